@@ -1,0 +1,64 @@
+package canon
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+)
+
+// Hash is a SHA-256 digest. Its text form is lower-case hexadecimal.
+type Hash [32]byte
+
+// Sum hashes "tidewater/1/", the tag, a zero byte and the parts. Each kind of value has its own tag,
+// so no hash can stand for two things. At most one part may vary in length.
+func Sum(tag string, parts ...[]byte) (sum Hash) {
+	var prefix [64]byte
+	h := sha256.New()
+	h.Write(append(append(append(prefix[:0], "tidewater/1/"...), tag...), 0))
+	for _, part := range parts {
+		h.Write(part)
+	}
+	h.Sum(sum[:0])
+	return sum
+}
+
+// SumOf hashes the canonical bytes of v under a tag.
+func SumOf(tag string, v Value) Hash { return Sum(tag, Encode(v)) }
+
+// Code implements Value.
+func (h *Hash) Code(c *Codec) { c.Fixed(h[:]) }
+
+// IsZero reports whether h is the zero value, which stands for "none".
+func (h Hash) IsZero() bool { return h == Hash{} }
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error { return ParseHex(h[:], text) }
+
+// Hex is a byte string whose text form is lower-case hexadecimal.
+type Hex []byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (b Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (b *Hex) UnmarshalText(text []byte) error {
+	*b = make(Hex, len(text)/2)
+	return ParseHex(*b, text)
+}
+
+// ParseHex fills dst exactly. It refuses upper case, so that a value has one spelling.
+func ParseHex(dst, text []byte) error {
+	if len(text) != 2*len(dst) || strings.ContainsAny(string(text), "ABCDEF") {
+		return fmt.Errorf("%w: want %d lower-case hexadecimal digits", ErrMalformed, 2*len(dst))
+	}
+	if _, err := hex.Decode(dst, text); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return nil
+}

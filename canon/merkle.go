@@ -1,0 +1,90 @@
+package canon
+
+import "encoding/binary"
+
+// Tree is a binary Merkle tree. Each level hashes neighbours in pairs and passes an odd last node up
+// unchanged. The root also binds the number of leaves, so a path proves its index and that number.
+type Tree struct{ levels [][]Hash }
+
+// Path leads from one leaf to a root.
+type Path struct {
+	Index    uint32 `json:"index"`
+	Leaves   uint32 `json:"leaves"`
+	Siblings []Hash `json:"siblings"`
+}
+
+// NewTree builds the tree over leaves, which it keeps.
+func NewTree(leaves []Hash) Tree {
+	t := Tree{levels: [][]Hash{leaves}}
+	for level := leaves; len(level) > 1; {
+		next := make([]Hash, 0, (len(level)+1)/2)
+		for ; len(level) > 1; level = level[2:] {
+			next = append(next, join(level[0], level[1]))
+		}
+		level = append(next, level...)
+		t.levels = append(t.levels, level)
+	}
+	return t
+}
+
+// Root returns the hash that commits to every leaf.
+func (t Tree) Root() Hash {
+	var top Hash
+	if last := t.levels[len(t.levels)-1]; len(last) > 0 {
+		top = last[0]
+	}
+	return crown(uint32(len(t.levels[0])), top)
+}
+
+// Path returns the path of the leaf at index.
+func (t Tree) Path(index int) Path {
+	p := Path{Index: uint32(index), Leaves: uint32(len(t.levels[0]))}
+	for _, level := range t.levels {
+		if index^1 < len(level) {
+			p.Siblings = append(p.Siblings, level[index^1])
+		}
+		index /= 2
+	}
+	return p
+}
+
+// Root returns the root that the path gives for leaf; ok is false if the path has the wrong shape.
+func (p *Path) Root(leaf Hash) (root Hash, ok bool) {
+	if p.Index >= p.Leaves {
+		return Hash{}, false
+	}
+	siblings := p.Siblings
+	for index, width := p.Index, uint64(p.Leaves); width > 1; index, width = index/2, (width+1)/2 {
+		switch {
+		case uint64(index^1) >= width:
+			continue
+		case len(siblings) == 0:
+			return Hash{}, false
+		case index%2 == 0:
+			leaf = join(leaf, siblings[0])
+		default:
+			leaf = join(siblings[0], leaf)
+		}
+		siblings = siblings[1:]
+	}
+	return crown(p.Leaves, leaf), len(siblings) == 0
+}
+
+// Proves reports whether the path leads from leaf to root.
+func (p *Path) Proves(leaf, root Hash) bool {
+	got, ok := p.Root(leaf)
+	return ok && got == root
+}
+
+// Code implements Value.
+func (p *Path) Code(c *Codec) {
+	U32(c, &p.Index)
+	U32(c, &p.Leaves)
+	Values(c, &p.Siblings, 32)
+}
+
+func join(left, right Hash) Hash { return Sum("node", left[:], right[:]) }
+
+func crown(leaves uint32, top Hash) Hash {
+	return Sum("root", binary.BigEndian.AppendUint32(nil, leaves), top[:])
+}

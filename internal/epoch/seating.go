@@ -1,0 +1,222 @@
+package epoch
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Seating is a grid: each row is a committee, and each column is the same seat in every committee.
+//
+// Batches spread along columns. A column is filled from one region and validators move only within
+// theirs, so nearly all of the log's traffic stays inside a region, on connections that never change.
+type Seating struct {
+	Committees [][]ledger.ValidatorID
+	Reserves   []ledger.ValidatorID // longest waiting first
+}
+
+// What a draw tries to avoid, worst first. Each weight outweighs any sum of the ones below it.
+const (
+	costOperator = 1 << 50 // for each seat over an operator's share of a committee
+	costRegion   = 1 << 38 // likewise for a region
+	costStaying  = 1 << 30
+	costAbsent   = 1 << 16 // for each pair of absent validators in a committee
+	costLuck     = 1 << 9
+)
+
+func firstSeating(roster *ledger.Roster, seed canon.Hash) Seating {
+	params := roster.Genesis.Params
+	seated := slices.Clone(roster.Fleet[:params.Seats()])
+	slices.SortStableFunc(seated, func(a, b ledger.ValidatorID) int {
+		va, vb := &roster.Validators[a], &roster.Validators[b]
+		return cmp.Or(cmp.Compare(va.Region, vb.Region), cmp.Compare(va.Operator, vb.Operator))
+	})
+	s := Seating{Committees: make([][]ledger.ValidatorID, params.Committees), Reserves: roster.Fleet[params.Seats():]}
+	for i, id := range seated {
+		c := i % len(s.Committees)
+		s.Committees[c] = append(s.Committees[c], id)
+	}
+	d := newDraw(roster, newRandom(seed, "seating", 0), func(ledger.ValidatorID) bool { return false })
+	for range 3 { // later passes mend what the order of columns forced on the first
+		for seat := range int(params.CommitteeSize) {
+			d.deal(s, seat, 0)
+		}
+	}
+	return s
+}
+
+// shuffled returns the seating of an epoch. The quarter of the columns that has sat longest is dealt
+// again, so a quarter of every committee moves. Each of those columns also takes in one reserve.
+func (s Seating) shuffled(roster *ledger.Roster, epoch uint64, seed canon.Hash, absent func(ledger.ValidatorID) bool) Seating {
+	s = s.clone()
+	d := newDraw(roster, newRandom(seed, "seating", epoch), absent)
+	size, quarter := len(s.Committees[0]), int((epoch-1)%4)
+	waiting := len(s.Reserves)
+	for seat := quarter; seat < size; seat += 4 {
+		if waiting > 0 {
+			d.relieve(&s, seat)
+			waiting--
+		}
+		d.deal(s, seat, costStaying)
+	}
+	return s
+}
+
+// fitted returns the seating with a new roster's joiners as reserves, and its leavers replaced.
+func (s Seating) fitted(roster *ledger.Roster) Seating {
+	s = s.clone()
+	placed := make([]bool, len(roster.Validators))
+	for _, id := range slices.Concat(append([][]ledger.ValidatorID{s.Reserves}, s.Committees...)...) {
+		placed[id] = true
+	}
+	s.Reserves = slices.DeleteFunc(s.Reserves, func(id ledger.ValidatorID) bool { return !roster.Has(id) })
+	for _, id := range roster.Fleet {
+		if !placed[id] {
+			s.Reserves = append(s.Reserves, id)
+		}
+	}
+	d := newDraw(roster, nil, func(ledger.ValidatorID) bool { return false })
+	for _, members := range s.Committees {
+		for seat, id := range members {
+			if !roster.Has(id) { // a roster always has enough validators for the seats
+				members[seat] = slices.MinFunc(s.Reserves, func(a, b ledger.ValidatorID) int {
+					return cmp.Compare(d.cost(a, members, seat), d.cost(b, members, seat))
+				})
+				s.Reserves = slices.DeleteFunc(s.Reserves, func(r ledger.ValidatorID) bool { return r == members[seat] })
+			}
+		}
+	}
+	return s
+}
+
+func (s Seating) clone() Seating {
+	clone := Seating{Reserves: slices.Clone(s.Reserves)}
+	for _, members := range s.Committees {
+		clone.Committees = append(clone.Committees, slices.Clone(members))
+	}
+	return clone
+}
+
+type draw struct {
+	roster    *ledger.Roster
+	random    *rand.ChaCha8
+	absent    func(ledger.ValidatorID) bool
+	operators map[uint16]int // validators of each
+	regions   map[string]int
+}
+
+func newDraw(roster *ledger.Roster, random *rand.ChaCha8, absent func(ledger.ValidatorID) bool) *draw {
+	d := &draw{roster, random, absent, map[uint16]int{}, map[string]int{}}
+	for _, id := range roster.Fleet {
+		d.operators[roster.Validators[id].Operator]++
+		d.regions[roster.Validators[id].Region]++
+	}
+	return d
+}
+
+// cost says how bad it would be for id to take a seat among members.
+func (d *draw) cost(id ledger.ValidatorID, members []ledger.ValidatorID, seat int) (cost int64) {
+	v, absent := &d.roster.Validators[id], d.absent(id)
+	operator, region := 1, 1
+	for i, member := range members {
+		if i == seat {
+			continue
+		}
+		other := &d.roster.Validators[member]
+		if other.Operator == v.Operator {
+			operator++
+		}
+		if other.Region == v.Region {
+			region++
+		}
+		if absent && d.absent(member) {
+			cost += costAbsent
+		}
+	}
+	committees := int(d.roster.Genesis.Params.Committees)
+	over := func(seats, total int) int64 { return int64(max(0, seats-(total+committees-1)/committees)) }
+	return cost + costOperator*over(operator, d.operators[v.Operator]) + costRegion*over(region, d.regions[v.Region])
+}
+
+// deal rearranges one column at the least total cost.
+func (d *draw) deal(s Seating, seat int, staying int64) {
+	column := make([]ledger.ValidatorID, len(s.Committees))
+	costs := make([][]int64, len(column))
+	for from := range column {
+		column[from] = s.Committees[from][seat]
+		for _, members := range s.Committees {
+			costs[from] = append(costs[from], d.cost(column[from], members, seat)+int64(d.random.Uint64()%costLuck))
+		}
+		costs[from][from] += staying
+	}
+	for to, from := range assign(costs) {
+		s.Committees[to][seat] = column[from]
+	}
+}
+
+// relieve seats the longest-waiting reserve in a column, in place of an absent member if there is one.
+// It stays a reserve if it could only sit where its operator has its share already.
+func (d *draw) relieve(s *Seating, seat int) {
+	reserve := s.Reserves[0]
+	best, bestCost := 0, int64(math.MaxInt64)
+	for c, members := range s.Committees {
+		cost := d.cost(reserve, members, seat) + int64(d.random.Uint64()%costLuck)
+		if !d.absent(members[seat]) {
+			cost += costStaying
+		}
+		if cost < bestCost {
+			best, bestCost = c, cost
+		}
+	}
+	if bestCost < costOperator {
+		reserve, s.Committees[best][seat] = s.Committees[best][seat], reserve
+	}
+	s.Reserves = append(s.Reserves[1:], reserve)
+}
+
+// assign gives each column of a square matrix its own row, at the least total cost. It adds rows one at
+// a time along shortest augmenting paths (the Hungarian method). It is written out because ties must
+// break the same way on every validator for as long as the log is replayed.
+func assign(costs [][]int64) (rowOf []int) {
+	n := len(costs)
+	rowOf = slices.Repeat([]int{-1}, n+1) // the last column holds the row being added
+	rowPrice, columnPrice := make([]int64, n), make([]int64, n+1)
+	for row := range n {
+		distance := slices.Repeat([]int64{math.MaxInt64}, n+1)
+		via, reached := make([]int, n+1), make([]bool, n+1)
+		at := n
+		for rowOf[n] = row; rowOf[at] >= 0; {
+			reached[at] = true
+			r, nearest := rowOf[at], -1
+			for c := range n {
+				if reached[c] {
+					continue
+				}
+				if d := costs[r][c] - rowPrice[r] - columnPrice[c]; d < distance[c] {
+					distance[c], via[c] = d, at
+				}
+				if nearest < 0 || distance[c] < distance[nearest] {
+					nearest = c
+				}
+			}
+			step := distance[nearest]
+			for c := range n + 1 {
+				if reached[c] {
+					rowPrice[rowOf[c]] += step
+					columnPrice[c] -= step
+				} else {
+					distance[c] -= step
+				}
+			}
+			at = nearest
+		}
+		for ; at != n; at = via[at] {
+			rowOf[at] = rowOf[via[at]]
+		}
+	}
+	return rowOf[:n]
+}

@@ -1,0 +1,130 @@
+// Package wire lists every message that crosses a connection, and frames it.
+//
+// A frame is a version byte, a kind byte and the message's canonical bytes. Nothing here is trusted:
+// Decode proves only that a message is well formed. Once sent or received, a message never changes, so
+// one value may go to many peers.
+package wire
+
+import (
+	"fmt"
+	"reflect"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// version is that of the message formats.
+const version = 1
+
+// Message is any of this package's pointer types that kinds lists.
+type Message interface{ canon.Value }
+
+// kinds gives each message its number. Append only.
+var kinds = []Message{
+	// Between validators.
+	1: (*Proposal)(nil), 2: (*Draft)(nil), 3: (*Vote)(nil), 4: (*Certified)(nil), 5: (*NewView)(nil),
+	6: (*Relay)(nil), 7: (*Want)(nil), 8: (*Found)(nil), 9: (*Behind)(nil), 10: (*Subscribe)(nil),
+	11: (*Status)(nil),
+	// From clients, and between validators too.
+	20: (*Submit)(nil), 21: (*Hello)(nil), 22: (*GetBlocks)(nil), 23: (*Blocks)(nil), 24: (*Refusal)(nil),
+	// Between clients and validators.
+	30: (*Follow)(nil), 31: (*Routes)(nil), 32: (*Update)(nil), 33: (*GetBalances)(nil), 34: (*Balances)(nil),
+	35: (*GetReceipt)(nil), 36: (*Receipt)(nil),
+}
+
+var kindOf = func() map[reflect.Type]uint8 {
+	byType := map[reflect.Type]uint8{}
+	for kind, m := range kinds {
+		if m != nil {
+			byType[reflect.TypeOf(m)] = uint8(kind)
+		}
+	}
+	return byType
+}()
+
+// Append appends m's frame to buf.
+func Append(buf []byte, m Message) []byte {
+	return canon.Append(append(buf, version), canon.Func(func(c *canon.Codec) { code(c, &m) }))
+}
+
+// Decode reads a frame. The message aliases data.
+func Decode(data []byte) (m Message, err error) {
+	err = canon.Decode(data, canon.Func(func(c *canon.Codec) {
+		canon.Version(c, version)
+		code(c, &m)
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func code(c *canon.Codec, m *Message) {
+	kind := kindOf[reflect.TypeOf(*m)]
+	if canon.U8(c, &kind); c.Reading() {
+		if int(kind) >= len(kinds) || kinds[kind] == nil {
+			c.Fail("there is no message of kind %d", kind)
+			return
+		}
+		*m = reflect.New(reflect.TypeOf(kinds[kind]).Elem()).Interface().(Message)
+	}
+	(*m).Code(c)
+}
+
+// Name returns the name of m's type, for logs and metrics.
+func Name(m Message) string { return reflect.TypeOf(m).Elem().Name() }
+
+// Bundles returns the bundles that m carries. A receiver may run ledger.CheckSignatures on them before
+// it hands m to the protocol, to move that work to another core.
+func Bundles(m Message) (bundles []*ledger.Bundle) {
+	switch m := m.(type) {
+	case *Submit:
+		return m.Bundles
+	case *Proposal:
+		if m.Batch != nil {
+			return m.Batch.Bundles
+		}
+	case *Found:
+		if m.Batch != nil {
+			return m.Batch.Bundles
+		}
+	case *Blocks:
+		for _, block := range m.Blocks {
+			for i := range block.Slots {
+				bundles = append(bundles, block.Slots[i].Bundles()...)
+			}
+		}
+	}
+	return bundles
+}
+
+// Role is what a peer's key makes it.
+type Role uint8
+
+// The roles.
+const (
+	Validator Role = iota
+	Processor
+	Auditor
+)
+
+// Peer is the authenticated other end of a connection.
+type Peer struct {
+	Role Role
+	ID   uint16
+	// Connection tells apart clients that hold the same key. It is zero for a validator.
+	Connection uint32
+}
+
+// ToValidator returns the peer that a validator is.
+func ToValidator(id ledger.ValidatorID) Peer { return Peer{Role: Validator, ID: uint16(id)} }
+
+func (p Peer) String() string {
+	return fmt.Sprintf("%s %d", [...]string{"validator", "processor", "auditor"}[p.Role], p.ID)
+}
+
+// Envelope is a message with its destination. Delivery is best effort.
+type Envelope struct {
+	To      Peer
+	Message Message
+}

@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+// ProfilePage is the number of consecutive accounts whose profiles share one hash.
+const ProfilePage = 4096
+
+func profilePages(accounts uint32) int { return int((accounts + ProfilePage - 1) / ProfilePage) }
+
+// ExtendProfiles adds a profile to a page's running hash, which starts at zero and takes the page's
+// non-empty profiles in order of index.
+func ExtendProfiles(page canon.Hash, index uint32, profile []byte) canon.Hash {
+	return canon.Sum("profile", page[:], binary.BigEndian.AppendUint32(nil, index), profile)
+}
+
+// Tip sums up everything that the log holds for one processor. Every header commits to all tips, which
+// lets a processor prove that it has missed none of its own entries and none of its income.
+type Tip struct {
+	Generation uint64
+	Accounts   uint32
+	Bundles    canon.Hash // running hash over its logged bundles, with their positions and outcomes
+	Credits    canon.Hash // running hash over the payments that others made to it
+}
+
+// Code implements canon.Value.
+func (t *Tip) Code(c *canon.Codec) {
+	canon.U64(c, &t.Generation)
+	canon.U32(c, &t.Accounts)
+	t.Bundles.Code(c)
+	t.Credits.Code(c)
+}
+
+// AddBundle extends the tip by a logged bundle's Result.Leaf.
+func (t *Tip) AddBundle(leaf canon.Hash) { t.Bundles = canon.Sum("bundles", t.Bundles[:], leaf[:]) }
+
+// AddCredits extends the tip by one block's credits, as made by AppendCredit.
+func (t *Tip) AddCredits(credits []byte) {
+	if len(credits) > 0 {
+		t.Credits = canon.Sum("credits", t.Credits[:], credits)
+	}
+}
+
+// AppendCredit appends a posted entry that pays another processor: its position, its payer's processor
+// and its own bytes.
+func AppendCredit(credits []byte, position uint64, payer ProcessorID, entry []byte) []byte {
+	credits = binary.BigEndian.AppendUint64(credits, position)
+	return append(binary.BigEndian.AppendUint16(credits, uint16(payer)), entry...)
+}
+
+// ReadCredit is the inverse of AppendCredit. It returns the credit's length, or 0 if there is none.
+func ReadCredit(credits []byte, e *Entry) (position uint64, n int) {
+	const prefix = 8 + 2
+	if len(credits) < prefix {
+		return 0, 0
+	}
+	if n = e.Read(ProcessorID(binary.BigEndian.Uint16(credits[8:])), credits[prefix:]); n == 0 {
+		return 0, 0
+	}
+	return binary.BigEndian.Uint64(credits), prefix + n
+}
+
+// Book is the replicated state of one processor, apart from its balances. Its size does not depend on
+// how much the processor has sent.
+type Book struct {
+	Tip
+	Key         keys.Public // the long-term key
+	PreviousKey keys.Public // the one before the last rotation, which may have granted bundles in flight
+	Writer      keys.Public // the current generation's key
+	// Every bundle of the generation below Watermark is logged. Logged has a bit, at number mod
+	// BundleWindow, for each of the next BundleWindow numbers.
+	Watermark uint64
+	Logged    [BundleWindow / 8]byte
+	// Profiles has the running hash of each page up to the last that has a profile.
+	Profiles []canon.Hash
+}
+
+// Code implements canon.Value.
+func (b *Book) Code(c *canon.Codec) {
+	b.Tip.Code(c)
+	c.Fixed(b.Key[:])
+	c.Fixed(b.PreviousKey[:])
+	c.Fixed(b.Writer[:])
+	canon.U64(c, &b.Watermark)
+	c.Fixed(b.Logged[:])
+	canon.Values(c, &b.Profiles, MaxAccounts/ProfilePage)
+}
+
+func (b *Book) bit(number uint64) (at *byte, mask byte) {
+	return &b.Logged[number%BundleWindow/8], 1 << (number % 8)
+}
+
+// has reports whether a bundle of the current generation is logged.
+func (b *Book) has(number uint64) bool {
+	at, mask := b.bit(number)
+	return number < b.Watermark || number-b.Watermark < BundleWindow && *at&mask != 0
+}
+
+func (b *Book) mark(number uint64) {
+	at, mask := b.bit(number)
+	*at |= mask
+	for at, mask = b.bit(b.Watermark); *at&mask != 0; at, mask = b.bit(b.Watermark) {
+		*at &^= mask
+		b.Watermark++
+	}
+}
+
+// Books is the state apart from balances. One that a State has published never changes.
+type Books struct {
+	Position uint64
+	Books    []Book  // indexed by ProcessorID.Book
+	Roster   *Roster // in force
+	Pending  *Roster // Roster with the amendments logged in this epoch; in force from the next
+}
+
+// NewBooks returns the books at genesis.
+func NewBooks(roster *Roster) *Books {
+	g := roster.Genesis
+	b := &Books{Roster: roster, Pending: roster, Books: []Book{newBook(g.Authority, 1)}}
+	for _, p := range g.Processors {
+		book := newBook(p.Party, p.Accounts)
+		book.Profiles = p.Profiles
+		b.Books = append(b.Books, book)
+	}
+	return b
+}
+
+func newBook(p Party, accounts uint32) Book {
+	return Book{Tip: Tip{Accounts: accounts}, Key: p.Key, PreviousKey: p.Key}
+}
+
+// Of returns a processor's book, or nil if there is no such processor.
+func (b *Books) Of(p ProcessorID) *Book {
+	if p.Book() >= len(b.Books) {
+		return nil
+	}
+	return &b.Books[p.Book()]
+}
+
+// Exists reports whether an account has been opened.
+func (b *Books) Exists(a Account) bool {
+	book := b.Of(a.Processor)
+	return book != nil && a.Index < book.Accounts
+}
+
+// Spent reports whether a bundle with this identity can never be logged from now on.
+func (b *Books) Spent(id BundleID) bool {
+	book := b.Of(id.Processor)
+	return book != nil && (id.Generation < book.Generation || id.Generation == book.Generation && book.has(id.Number))
+}
+
+// Genuine reports whether the bundle's processor really sent it, whether or not it is still of use.
+// Nothing else is pooled, forwarded or voted for, so junk costs its sender.
+func (b *Books) Genuine(bundle *Bundle) bool {
+	book, network := b.Of(bundle.ID.Processor), b.Roster.Network
+	if book == nil || bundle.Payload == nil || !bundle.Authentic(network) {
+		return false
+	}
+	return book.Generation > 0 && bundle.Writer == book.Writer ||
+		bundle.GrantedBy(network, book.Key) || bundle.GrantedBy(network, book.PreviousKey)
+}
+
+// Tips returns every book's tip.
+func (b *Books) Tips() []Tip {
+	tips := make([]Tip, len(b.Books))
+	for i := range b.Books {
+		tips[i] = b.Books[i].Tip
+	}
+	return tips
+}
+
+func (b *Books) clone() *Books {
+	clone := *b
+	clone.Books = slices.Clone(b.Books)
+	return &clone
+}

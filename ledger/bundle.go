@@ -1,0 +1,207 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+// Limits on a bundle.
+const (
+	MaxEntries = 2048
+	MaxPayload = 96 << 10
+	// BundleWindow is how far a bundle's number may run ahead of its generation's lowest unlogged one.
+	BundleWindow = 1024
+	// RunLength is the number of entries under one leaf of a payload's Merkle tree. A leaf for each
+	// entry would cost every validator more than executing it does.
+	RunLength = 16
+)
+
+// BundleID is a bundle's identity. At most one bundle with a given identity is ever logged. Number 0 is
+// the compare-and-swap that starts the generation.
+type BundleID struct {
+	Processor  ProcessorID `json:"processor"`
+	Generation uint64      `json:"generation"`
+	Number     uint64      `json:"number"`
+}
+
+// Code implements canon.Value.
+func (id *BundleID) Code(c *canon.Codec) {
+	canon.U16(c, &id.Processor)
+	canon.U64(c, &id.Generation)
+	canon.U64(c, &id.Number)
+}
+
+// Label is all of a bundle but its entries, which Root stands for.
+type Label struct {
+	ID        BundleID       `json:"id"`
+	Writer    keys.Public    `json:"writer"` // the generation's key
+	Grant     keys.Signature `json:"grant"`  // of Writer, by the processor's long-term key
+	Count     uint16         `json:"count"`
+	Root      canon.Hash     `json:"root"`
+	Signature keys.Signature `json:"signature"` // of the fields above, by Writer
+}
+
+// Code implements canon.Value.
+func (l *Label) Code(c *canon.Codec) {
+	l.codeSigned(c)
+	c.Fixed(l.Signature[:])
+}
+
+func (l *Label) codeSigned(c *canon.Codec) {
+	l.ID.Code(c)
+	c.Fixed(l.Writer[:])
+	c.Fixed(l.Grant[:])
+	canon.U16(c, &l.Count)
+	l.Root.Code(c)
+}
+
+// Digest names the bundle with its contents and signature.
+func (l *Label) Digest() canon.Hash { return canon.SumOf("bundle", l) }
+
+func (l *Label) signed(network canon.Hash) keys.Signed {
+	message := canon.Sum("bundle-signature", network[:], canon.Encode(canon.Func(l.codeSigned)))
+	return keys.Signed{Key: l.Writer, Message: message, Signature: l.Signature}
+}
+
+// GrantedBy reports whether longTerm certified the bundle's generation key.
+func (l *Label) GrantedBy(network canon.Hash, longTerm keys.Public) bool {
+	return longTerm.Verify(grantHash(network, l.ID, l.Writer), l.Grant)
+}
+
+func grantHash(network canon.Hash, id BundleID, writer keys.Public) canon.Hash {
+	id.Number = 0
+	return canon.Sum("grant", network[:], canon.Encode(&id), writer[:])
+}
+
+// Bundle is entries signed once by a processor's writer. After CheckSignatures it never changes, and
+// may be shared between goroutines.
+type Bundle struct {
+	Label
+	// Payload is the entries' bytes. It is nil where the log keeps only the label of a skipped bundle.
+	Payload []byte
+
+	checked, authentic bool
+}
+
+// Code implements canon.Value. Decoding checks that the payload is the one that the label names.
+func (b *Bundle) Code(c *canon.Codec) {
+	b.Label.Code(c)
+	canon.Bytes(c, &b.Payload, MaxPayload)
+	if !c.Decoded() || b.Payload == nil {
+		return
+	}
+	runs, count, err := SplitRuns(b.ID, b.Payload)
+	if err != nil {
+		c.Fail("bundle %v: %v", b.ID, err)
+	} else if count != int(b.Count) || RunTree(runs).Root() != b.Root {
+		c.Fail("bundle %v: the payload does not match the label", b.ID)
+	}
+}
+
+// Size is the length of the bundle's encoding.
+func (b *Bundle) Size() int { return 18 + 32 + 64 + 2 + 32 + 64 + 4 + len(b.Payload) }
+
+// Authentic reports whether the bundle is signed by the key that it carries. Whether that key speaks
+// for the processor is for the state to say.
+func (b *Bundle) Authentic(network canon.Hash) bool {
+	if !b.checked {
+		CheckSignatures(network, []*Bundle{b})
+	}
+	return b.authentic
+}
+
+// CheckSignatures works out Authentic for many bundles at once, and remembers the answers.
+func CheckSignatures(network canon.Hash, bundles []*Bundle) {
+	var unchecked []*Bundle
+	var signed []keys.Signed
+	for _, b := range bundles {
+		if !b.checked {
+			unchecked, signed = append(unchecked, b), append(signed, b.signed(network))
+		}
+	}
+	for i, valid := range keys.VerifyEach(signed) {
+		unchecked[i].checked, unchecked[i].authentic = true, valid
+	}
+}
+
+// SplitRuns checks a payload's form and cuts it into runs of RunLength entries.
+func SplitRuns(id BundleID, payload []byte) (runs [][]byte, count int, err error) {
+	var e Entry
+	for start, at := 0, 0; at < len(payload); {
+		n := e.Read(id.Processor, payload[at:])
+		if n == 0 {
+			return nil, 0, fmt.Errorf("entry %d is malformed", count)
+		}
+		if (e.Kind == Generation) != (id.Number == 0) {
+			return nil, 0, errors.New("a generation entry is bundle 0, and nothing else is")
+		}
+		at, count = at+n, count+1
+		if count%RunLength == 0 || at == len(payload) {
+			runs, start = append(runs, payload[start:at]), at
+		}
+	}
+	if count == 0 || count > MaxEntries || len(payload) > MaxPayload || id.Number == 0 && count > 1 {
+		return nil, 0, fmt.Errorf("%d entries in %d bytes are too few or too many", count, len(payload))
+	}
+	return runs, count, nil
+}
+
+// RunLeaf hashes one run of entries.
+func RunLeaf(run []byte) canon.Hash { return canon.Sum("run", run) }
+
+// RunTree returns the tree whose root a label carries.
+func RunTree(runs [][]byte) canon.Tree {
+	leaves := make([]canon.Hash, len(runs))
+	for i, run := range runs {
+		leaves[i] = RunLeaf(run)
+	}
+	return canon.NewTree(leaves)
+}
+
+// Pen signs the bundles of one generation.
+type Pen struct {
+	network canon.Hash
+	key     *keys.Private
+	label   Label
+}
+
+// NewGeneration grants a generation to the fresh key writer. Logging the returned bundle makes that key
+// the processor's one writer, provided that the generation before it is still the current one.
+func NewGeneration(network canon.Hash, p ProcessorID, generation uint64, longTerm, writer *keys.Private) (*Pen, *Bundle) {
+	label := Label{ID: BundleID{Processor: p, Generation: generation}, Writer: writer.Public()}
+	label.Grant = longTerm.Sign(grantHash(network, label.ID, label.Writer))
+	pen := &Pen{network: network, key: writer, label: label}
+	payload := (&Entry{Kind: Generation}).Append(nil)
+	return pen, pen.sign(0, payload, [][]byte{payload}, 1)
+}
+
+// Sign makes the bundle with the given number, from 1 up, out of entries encoded by Entry.Append.
+func (p *Pen) Sign(number uint64, payload []byte) (*Bundle, error) {
+	id := p.label.ID
+	id.Number = number
+	runs, count, err := SplitRuns(id, payload)
+	if err != nil {
+		return nil, err
+	}
+	return p.sign(number, payload, runs, count), nil
+}
+
+func (p *Pen) sign(number uint64, payload []byte, runs [][]byte, count int) *Bundle {
+	b := &Bundle{Label: p.label, Payload: payload}
+	b.ID.Number, b.Count, b.Root = number, uint16(count), RunTree(runs).Root()
+	b.Signature = p.key.Sign(b.signed(p.network).Message)
+	return b
+}
+
+// Buckets is the number of classes into which identities fall. It is a multiple of most committee counts.
+const Buckets = 6720
+
+// Bucket returns the bundle's class. The contents play no part, so rival versions meet in one place.
+func (id BundleID) Bucket() int {
+	sum := canon.SumOf("bucket", &id)
+	return int(binary.BigEndian.Uint64(sum[:]) % Buckets)
+}

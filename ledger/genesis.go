@@ -1,0 +1,220 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+// Limits on the size of a network.
+const (
+	MaxCommittees    = 64
+	MaxCommitteeSize = 64
+	MaxValidators    = 4096
+	MaxProcessors    = 1024
+	MaxWindow        = 32
+	MaxBatchBytes    = 4 << 20
+	// MaxAccounts bounds one processor's accounts, and so the memory that it can make validators hold.
+	MaxAccounts = 1 << 28
+	maxName     = 255
+)
+
+// Faults returns how many of n members may be faulty.
+func Faults(n int) int { return (n - 1) / 3 }
+
+// Quorum returns the least number of n members such that any two quorums share an honest one. The
+// familiar 2f+1 is too small unless n = 3f+1: this gives 20 of 30, not 19.
+func Quorum(n int) int { return (n+Faults(n))/2 + 1 }
+
+// Params are the rules that all validators must share.
+type Params struct {
+	Committees       uint16        `json:"committees"`
+	CommitteeSize    uint16        `json:"committee_size"`
+	Round            time.Duration `json:"round_ns"`
+	Window           uint64        `json:"window"` // rounds that committees may run ahead of the seal
+	EpochRounds      uint64        `json:"epoch_rounds"`
+	CheckpointEpochs uint64        `json:"checkpoint_epochs"` // epochs from one checkpoint's start to the next
+	BatchBytes       uint32        `json:"batch_bytes"`
+}
+
+// DefaultParams returns the usual rules for a network of the given shape and pace.
+func DefaultParams(committees, size int, round, epoch time.Duration) Params {
+	return Params{
+		Committees: uint16(committees), CommitteeSize: uint16(size), Round: round, Window: 8,
+		EpochRounds: uint64(max(4, epoch/max(round, 1))), CheckpointEpochs: 4,
+		BatchBytes: uint32(min(MaxBatchBytes, max(256<<10, (8<<20)/max(committees, 1)))),
+	}
+}
+
+// Seats returns the number of validators that sit in committees.
+func (p Params) Seats() int { return int(p.Committees) * int(p.CommitteeSize) }
+
+// Check reports the first rule that is out of range.
+func (p Params) Check() error {
+	switch {
+	case p.Committees < 1 || p.Committees > MaxCommittees:
+		return fmt.Errorf("there must be 1 to %d committees, not %d", MaxCommittees, p.Committees)
+	case p.CommitteeSize < 4 || p.CommitteeSize > MaxCommitteeSize:
+		return fmt.Errorf("a committee must have 4 to %d members, not %d", MaxCommitteeSize, p.CommitteeSize)
+	case p.Round < 10*time.Millisecond || p.Round > time.Minute:
+		return fmt.Errorf("a round must last from 10ms to 1m, not %v", p.Round)
+	case p.Window < 4 || p.Window > MaxWindow:
+		return fmt.Errorf("the window must be 4 to %d rounds, not %d", MaxWindow, p.Window)
+	case p.EpochRounds < 4 || p.EpochRounds > 1<<16:
+		return fmt.Errorf("an epoch must be 4 to 65536 rounds, not %d", p.EpochRounds)
+	case p.CheckpointEpochs < 1 || p.CheckpointEpochs > 1<<20:
+		return fmt.Errorf("checkpoints must be 1 to 2^20 epochs apart, not %d", p.CheckpointEpochs)
+	case p.BatchBytes < 2*MaxPayload || p.BatchBytes > MaxBatchBytes:
+		return fmt.Errorf("a batch must hold %d to %d bytes, not %d", 2*MaxPayload, MaxBatchBytes, p.BatchBytes)
+	}
+	return nil
+}
+
+// Code implements canon.Value.
+func (p *Params) Code(c *canon.Codec) {
+	canon.U16(c, &p.Committees)
+	canon.U16(c, &p.CommitteeSize)
+	canon.U64(c, &p.Round)
+	canon.U64(c, &p.Window)
+	canon.U64(c, &p.EpochRounds)
+	canon.U64(c, &p.CheckpointEpochs)
+	canon.U32(c, &p.BatchBytes)
+}
+
+// Party is a named key: an operator, an auditor or the authority.
+type Party struct {
+	Name string      `json:"name"`
+	Key  keys.Public `json:"key"`
+}
+
+// Code implements canon.Value.
+func (p *Party) Code(c *canon.Codec) {
+	canon.String(c, &p.Name, maxName)
+	c.Fixed(p.Key[:])
+}
+
+// Validator describes one validator.
+type Validator struct {
+	Operator   uint16             `json:"operator"`
+	Region     string             `json:"region"`
+	Address    string             `json:"address"`
+	Identity   keys.Public        `json:"identity"` // for TLS, and for signing proposals
+	VoteKey    keys.VoteKey       `json:"vote_key"`
+	Possession keys.VoteSignature `json:"possession"`
+	Removed    bool               `json:"removed,omitzero"`
+}
+
+// Code implements canon.Value.
+func (v *Validator) Code(c *canon.Codec) {
+	canon.U16(c, &v.Operator)
+	canon.String(c, &v.Region, maxName)
+	canon.String(c, &v.Address, maxName)
+	c.Fixed(v.Identity[:])
+	c.Fixed(v.VoteKey[:])
+	c.Fixed(v.Possession[:])
+	canon.Bool(c, &v.Removed)
+}
+
+// Processor describes a founding processor and the accounts that it brings.
+type Processor struct {
+	Party
+	Accounts       uint32 `json:"accounts"`
+	OpeningBalance int64  `json:"opening_balance,string"`
+	// Profiles commits to the profiles of those accounts, as Book.Profiles does; empty if none has one.
+	Profiles []canon.Hash `json:"profiles,omitempty"`
+}
+
+// Code implements canon.Value.
+func (p *Processor) Code(c *canon.Codec) {
+	p.Party.Code(c)
+	canon.U32(c, &p.Accounts)
+	canon.U64(c, &p.OpeningBalance)
+	canon.Values(c, &p.Profiles, MaxAccounts/ProfilePage)
+}
+
+// Genesis founds a network. Its hash is the network's name in everything that is signed.
+type Genesis struct {
+	Version    uint8       `json:"version"`
+	Name       string      `json:"name"`
+	Params     Params      `json:"params"`
+	Threshold  uint16      `json:"threshold"` // operators who must approve an amendment
+	Operators  []Party     `json:"operators"`
+	Validators []Validator `json:"validators"`
+	Processors []Processor `json:"processors"`
+	Authority  Party       `json:"authority"`
+	Auditors   []Party     `json:"auditors"`
+}
+
+// GenesisVersion is the only version of genesis that this program reads.
+const GenesisVersion = 1
+
+// Code implements canon.Value.
+func (g *Genesis) Code(c *canon.Codec) {
+	canon.U8(c, &g.Version)
+	canon.String(c, &g.Name, maxName)
+	g.Params.Code(c)
+	canon.U16(c, &g.Threshold)
+	canon.Values(c, &g.Operators, MaxValidators)
+	canon.Values(c, &g.Validators, MaxValidators)
+	canon.Values(c, &g.Processors, MaxProcessors)
+	g.Authority.Code(c)
+	canon.Values(c, &g.Auditors, MaxProcessors)
+}
+
+// Hash returns the network's name.
+func (g *Genesis) Hash() canon.Hash { return canon.SumOf("genesis", g) }
+
+// ParseGenesis reads genesis from JSON and applies Check.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	var g Genesis
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&g); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if err := g.Check(); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	return &g, nil
+}
+
+// Check reports what is wrong with g, leaving out the slow CheckPossession.
+func (g *Genesis) Check() error {
+	if g.Version != GenesisVersion {
+		return fmt.Errorf("version %d, but this program reads version %d", g.Version, GenesisVersion)
+	}
+	if err := g.Params.Check(); err != nil {
+		return err
+	}
+	if err := canon.Decode(canon.Encode(g), new(Genesis)); err != nil {
+		return fmt.Errorf("a name or list is too long: %w", err)
+	}
+	if n := len(g.Operators); 2*int(g.Threshold) <= n || int(g.Threshold) > n {
+		return fmt.Errorf("the threshold must be a majority of the %d operators, not %d", n, g.Threshold)
+	}
+	if len(g.Processors) == 0 {
+		return errors.New("there is no processor")
+	}
+	for i, p := range g.Processors {
+		if p.Accounts > MaxAccounts || p.OpeningBalance < 0 || len(p.Profiles) > profilePages(p.Accounts) {
+			return fmt.Errorf("processor %d has too many accounts or profiles, or a negative balance", i)
+		}
+	}
+	return NewRoster(g).check()
+}
+
+// CheckPossession verifies every validator's proof of possession, at about a millisecond each. Whoever
+// accepts a genesis hash as a root of trust should run it once.
+func (g *Genesis) CheckPossession(scheme keys.Scheme) error {
+	for id, v := range g.Validators {
+		if !scheme.Possessed(v.VoteKey, v.Possession) {
+			return fmt.Errorf("validator %d has no valid proof of possession of its vote key", id)
+		}
+	}
+	return nil
+}

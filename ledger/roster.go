@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+// MaxAmendments bounds a network's history of amendments, which every receipt carries.
+const MaxAmendments = 4096
+
+// ErrUnapproved marks an amendment without enough operators' signatures.
+var ErrUnapproved = errors.New("too few operators approved the amendment")
+
+// Roster says who belongs to the network: genesis with some amendments applied. It never changes.
+type Roster struct {
+	Genesis    *Genesis
+	Network    canon.Hash
+	Hash       canon.Hash // Network, or the digest of the last amendment
+	Amendments []*Amendment
+	Validators []Validator   // by ID, removed ones included
+	Fleet      []ValidatorID // those not removed, ascending; they vote on seals
+	Processors []Party       // by ID, with the keys that they joined with
+	Auditors   []Party
+}
+
+// NewRoster returns the founding roster.
+func NewRoster(g *Genesis) *Roster {
+	r := &Roster{Genesis: g, Network: g.Hash(), Validators: g.Validators, Auditors: g.Auditors}
+	r.Hash = r.Network
+	for _, p := range g.Processors {
+		r.Processors = append(r.Processors, p.Party)
+	}
+	r.listFleet()
+	return r
+}
+
+func (r *Roster) listFleet() {
+	r.Fleet = nil
+	for id, v := range r.Validators {
+		if !v.Removed {
+			r.Fleet = append(r.Fleet, ValidatorID(id))
+		}
+	}
+}
+
+// Has reports whether id is in the fleet.
+func (r *Roster) Has(id ValidatorID) bool {
+	return int(id) < len(r.Validators) && !r.Validators[id].Removed
+}
+
+func (r *Roster) check() error {
+	g := r.Genesis
+	if len(r.Fleet) < g.Params.Seats() {
+		return fmt.Errorf("%d validators cannot fill %d seats", len(r.Fleet), g.Params.Seats())
+	}
+	if len(r.Validators) > MaxValidators || max(len(r.Processors), len(r.Auditors)) > MaxProcessors {
+		return errors.New("too many validators, processors or auditors")
+	}
+	parties := slices.Concat(g.Operators, r.Processors, r.Auditors, []Party{g.Authority})
+	voteKeys := map[keys.VoteKey]bool{}
+	for _, id := range r.Fleet {
+		v := &r.Validators[id]
+		if int(v.Operator) >= len(g.Operators) || voteKeys[v.VoteKey] {
+			return fmt.Errorf("validator %d has an unknown operator or another's vote key", id)
+		}
+		voteKeys[v.VoteKey] = true
+		parties = append(parties, Party{Name: fmt.Sprint("validator ", id), Key: v.Identity})
+	}
+	seen := map[keys.Public]bool{}
+	for _, p := range parties {
+		if seen[p.Key] || !p.Key.Sound() {
+			return fmt.Errorf("the key of %q is weak or used twice", p.Name)
+		}
+		seen[p.Key] = true
+	}
+	return nil
+}
+
+// Amendment changes the roster. It names the roster that it changes, so it applies once, on one network.
+type Amendment struct {
+	Previous canon.Hash `json:"previous"`
+	// Validators are added (with the next unused ID), or moved, re-keyed or removed.
+	Validators []Change `json:"validators,omitempty"`
+	// Processors are added, with the next IDs and no accounts.
+	Processors []Party `json:"processors,omitempty"`
+	// Auditors are added; one that is on the roster already, with the same name and key, is removed.
+	Auditors  []Party    `json:"auditors,omitempty"`
+	Approvals []Approval `json:"approvals"`
+}
+
+// Change gives a validator's new description.
+type Change struct {
+	ID ValidatorID `json:"id"`
+	Validator
+}
+
+// Approval is an operator's signature of an amendment's Terms.
+type Approval struct {
+	Operator  uint16         `json:"operator"`
+	Signature keys.Signature `json:"signature"`
+}
+
+// Code implements canon.Value.
+func (a *Amendment) Code(c *canon.Codec) {
+	a.codeTerms(c)
+	canon.List(c, &a.Approvals, MaxValidators, func(c *canon.Codec, approval *Approval) {
+		canon.U16(c, &approval.Operator)
+		c.Fixed(approval.Signature[:])
+	})
+}
+
+func (a *Amendment) codeTerms(c *canon.Codec) {
+	a.Previous.Code(c)
+	canon.List(c, &a.Validators, MaxValidators, func(c *canon.Codec, change *Change) {
+		canon.U16(c, &change.ID)
+		change.Code(c)
+	})
+	canon.Values(c, &a.Processors, MaxProcessors)
+	canon.Values(c, &a.Auditors, MaxProcessors)
+}
+
+// Terms is the hash that operators sign.
+func (a *Amendment) Terms() canon.Hash { return canon.SumOf("terms", canon.Func(a.codeTerms)) }
+
+// Amend returns the roster that a makes of r, or why it may not.
+func (r *Roster) Amend(scheme keys.Scheme, a *Amendment) (*Roster, error) {
+	if a.Previous != r.Hash || len(r.Amendments) >= MaxAmendments {
+		return nil, fmt.Errorf("the amendment cannot follow roster %s", r.Hash)
+	}
+	if err := r.checkApprovals(a); err != nil {
+		return nil, err
+	}
+	next := *r
+	next.Hash = canon.SumOf("amendment", a)
+	next.Amendments = append(slices.Clip(r.Amendments), a)
+	next.Processors = slices.Concat(r.Processors, a.Processors)
+	next.Validators, next.Auditors = slices.Clone(r.Validators), slices.Clone(r.Auditors)
+	for _, change := range a.Validators {
+		switch {
+		case !change.Removed && !scheme.Possessed(change.VoteKey, change.Possession):
+			return nil, fmt.Errorf("validator %d has no valid proof of possession", change.ID)
+		case int(change.ID) == len(next.Validators):
+			next.Validators = append(next.Validators, change.Validator)
+		case next.Has(change.ID):
+			next.Validators[change.ID] = change.Validator
+		default:
+			return nil, fmt.Errorf("validator %d is neither in the fleet nor the next to join", change.ID)
+		}
+	}
+	for _, auditor := range a.Auditors {
+		if i := slices.Index(next.Auditors, auditor); i >= 0 {
+			next.Auditors = slices.Delete(next.Auditors, i, i+1)
+		} else {
+			next.Auditors = append(next.Auditors, auditor)
+		}
+	}
+	next.listFleet()
+	if err := next.check(); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+// Follow applies those amendments of a history from genesis that r does not have yet.
+func (r *Roster) Follow(scheme keys.Scheme, history []*Amendment) (*Roster, error) {
+	for i := len(r.Amendments); i < len(history); i++ {
+		var err error
+		if history[i] == nil {
+			return nil, fmt.Errorf("amendment %d is missing", i+1)
+		}
+		if r, err = r.Amend(scheme, history[i]); err != nil {
+			return nil, fmt.Errorf("amendment %d: %w", i+1, err)
+		}
+	}
+	return r, nil
+}
+
+// CodeAmendments codes a history of amendments.
+func CodeAmendments(c *canon.Codec, history *[]*Amendment) {
+	canon.List(c, history, MaxAmendments, canon.Required[Amendment])
+}
+
+func (r *Roster) checkApprovals(a *Amendment) error {
+	terms, operators := a.Terms(), r.Genesis.Operators
+	if len(a.Approvals) < int(r.Genesis.Threshold) {
+		return fmt.Errorf("%w: %d of %d", ErrUnapproved, len(a.Approvals), r.Genesis.Threshold)
+	}
+	seen := map[uint16]bool{}
+	for _, approval := range a.Approvals {
+		id := approval.Operator
+		if int(id) >= len(operators) || seen[id] || !operators[id].Key.Verify(terms, approval.Signature) {
+			return fmt.Errorf("%w: the approval of operator %d is repeated or forged", ErrUnapproved, id)
+		}
+		seen[id] = true
+	}
+	return nil
+}
