@@ -1,0 +1,110 @@
+// Command tidewater runs, uses, measures and audits a Tidewater network.
+//
+// This package holds flags and output only. Each subcommand is one file, which calls register from init.
+// The exit code is 0 for success, 1 for failure and 2 for bad usage.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// subcommand is an entry in the list of commands.
+type subcommand struct {
+	name, help string
+	flags      any
+}
+
+var subcommands []subcommand
+
+// register adds a subcommand. flags points to a kong struct, whose Run method returns an error and may
+// take a context.Context, which SIGINT and SIGTERM cancel, and an *output.
+func register(name, help string, flags any) {
+	subcommands = append(subcommands, subcommand{name, help, flags})
+}
+
+// usageError marks flags that parse but make no sense.
+type usageError struct{ error }
+
+// usagef returns an error that makes the exit code 2.
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// output is where a command reports. With --json, standard output is exactly one JSON object: the
+// command's result or, if it failed without one, {"error": "…"}. Progress belongs on standard error.
+type output struct {
+	JSON bool `help:"Print the result as one JSON object."`
+
+	stdout  io.Writer
+	printed bool
+}
+
+// print reports the result: value under --json, and otherwise the formatted text and a newline.
+func (o *output) print(value any, format string, args ...any) error {
+	o.printed = true
+	if !o.JSON {
+		_, err := fmt.Fprintln(o.stdout, strings.TrimSuffix(fmt.Sprintf(format, args...), "\n"))
+		return err
+	}
+	encoder := json.NewEncoder(o.stdout)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal kills at once
+
+	out := &output{stdout: os.Stdout}
+	err := run(ctx, out, os.Args[1:])
+	if err == nil {
+		return
+	}
+	fmt.Fprintln(os.Stderr, "tidewater:", err)
+	if out.JSON && !out.printed {
+		_ = out.print(map[string]string{"error": err.Error()}, "") // the exit code tells of the failure anyway
+	}
+	if errors.As(err, new(usageError)) {
+		os.Exit(exitUsage)
+	}
+	os.Exit(exitFailure)
+}
+
+func run(ctx context.Context, out *output, args []string) error {
+	options := []kong.Option{
+		kong.Name("tidewater"),
+		kong.Description("A Byzantine-tolerant settlement ledger. To try it, run: tidewater dev"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(out),
+	}
+	slices.SortFunc(subcommands, func(a, b subcommand) int { return strings.Compare(a.name, b.name) })
+	for _, c := range subcommands {
+		options = append(options, kong.DynamicCommand(c.name, c.help, "", c.flags))
+	}
+	parser, err := kong.New(out, options...)
+	if err != nil {
+		return err
+	}
+	parsed, err := parser.Parse(args)
+	if err != nil {
+		out.JSON = slices.Contains(args, "--json")
+		return usagef("%w (see --help)", err)
+	}
+	return parsed.Run()
+}
