@@ -1,0 +1,58 @@
+package writer
+
+import (
+	"encoding/binary"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Index remembers the processor's logged keys. It is a cache of the log: after any error the Writer
+// empties it and learns the keys again.
+type Index interface {
+	// Cursor returns the cursor of the last Put, or zero if the index is empty.
+	Cursor() Cursor
+	// Get returns a key's record, if any earlier Put had one.
+	Get(key ledger.Key) (record Record, found bool, err error)
+	// Put adds the keys logged since the last Put, up to a cursor. It does not keep the slice. A crash
+	// may lose the latest calls, but only whole and from the end.
+	Put(records []Record, at Cursor) error
+	// Reset empties the index.
+	Reset() error
+}
+
+// Record is what an Index holds for one key. It takes 48 bytes and has no pointers.
+type Record struct {
+	Key      ledger.Key
+	Position uint64
+	Opened   uint32
+	Outcome  ledger.Outcome
+	Contents Contents
+}
+
+// Contents tells apart two entries with one key: the kind, and then either the accounts and the amount
+// themselves, or 144 bits of the body's hash.
+type Contents [19]byte
+
+func contentsOf(e *ledger.Entry) (c Contents) {
+	c[0] = byte(e.Kind)
+	if !e.Kind.Moves() {
+		sum := canon.Sum("contents", e.Body)
+		copy(c[1:], sum[:])
+		return c
+	}
+	binary.BigEndian.PutUint32(c[1:], e.From.Index)
+	binary.BigEndian.PutUint16(c[5:], uint16(e.To.Processor))
+	binary.BigEndian.PutUint32(c[7:], e.To.Index)
+	binary.BigEndian.PutUint64(c[11:], uint64(e.Amount))
+	return c
+}
+
+// result answers whoever asked to log the given contents under the record's key.
+func (r *Record) result(asked Contents) Result {
+	result := Result{Key: r.Key, Status: Committed, Position: r.Position, Outcome: r.Outcome, Opened: r.Opened}
+	if asked != r.Contents {
+		result.Status = Conflict
+	}
+	return result
+}
