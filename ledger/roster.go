@@ -134,6 +134,12 @@ func (r *Roster) Amend(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 	if err := r.checkApprovals(a); err != nil {
 		return nil, err
 	}
+	return r.Preview(scheme, a)
+}
+
+// Preview returns the roster that a would make of r if it were approved. It is for those who are asked
+// to approve, and proves nothing.
+func (r *Roster) Preview(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 	next := *r
 	next.Hash = canon.SumOf("amendment", a)
 	next.Amendments = append(slices.Clip(r.Amendments), a)

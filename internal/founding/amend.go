@@ -1,0 +1,276 @@
+package founding
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Changes is what a proposer wants.
+type Changes struct {
+	// Add has new validators, processors and auditors.
+	Add    []Member
+	Remove []ledger.ValidatorID
+	Move   map[ledger.ValidatorID]Place
+	// Rekey gives a validator the keys, region and address of a new description by the same operator.
+	Rekey          map[ledger.ValidatorID]Member
+	RemoveAuditors []string
+}
+
+// Place is where a validator runs.
+type Place struct{ Region, Address string }
+
+// Proposal is an amendment that awaits approval. It carries the amendments before it, so that an
+// operator can judge and sign it with nothing but genesis, on a machine that is off the network.
+type Proposal struct {
+	Version   int                 `json:"version"`
+	History   []*ledger.Amendment `json:"history"`
+	Amendment ledger.Amendment    `json:"amendment"`
+}
+
+// Approval is one operator's signature of a proposal.
+type Approval struct {
+	Version int        `json:"version"`
+	Terms   canon.Hash `json:"terms"`
+	ledger.Approval
+}
+
+// Propose turns changes to a roster into a proposal.
+func Propose(roster *ledger.Roster, changes Changes) (*Proposal, error) {
+	a := ledger.Amendment{Previous: roster.Hash}
+	var err error
+	if a.Validators, err = changes.toValidators(roster); err != nil {
+		return nil, err
+	}
+	if err := changes.addTo(&a, roster); err != nil {
+		return nil, err
+	}
+	for _, name := range changes.RemoveAuditors {
+		i := slices.IndexFunc(roster.Auditors, func(p ledger.Party) bool { return p.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no auditor %q", name)
+		}
+		a.Auditors = append(a.Auditors, roster.Auditors[i])
+	}
+	p := &Proposal{Version: DescriptorVersion, History: roster.Amendments, Amendment: a}
+	if _, err := p.Review(roster.Genesis); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// toValidators returns the changes to validators that are in the fleet already, by ID.
+func (c *Changes) toValidators(roster *ledger.Roster) ([]ledger.Change, error) {
+	ids := slices.Concat(c.Remove, slices.Collect(maps.Keys(c.Move)), slices.Collect(maps.Keys(c.Rekey)))
+	slices.Sort(ids)
+	var changes []ledger.Change
+	for _, id := range ids {
+		if !roster.Has(id) {
+			return nil, fmt.Errorf("validator %d is not in the fleet", id)
+		}
+		v, err := c.changed(roster, id)
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, ledger.Change{ID: id, Validator: v})
+	}
+	return changes, nil
+}
+
+func (c *Changes) changed(roster *ledger.Roster, id ledger.ValidatorID) (ledger.Validator, error) {
+	v := roster.Validators[id]
+	if place, moved := c.Move[id]; moved {
+		v.Region, v.Address = cmp.Or(place.Region, v.Region), place.Address
+		return v, checkPlace(v.Region, v.Address)
+	}
+	m, rekeyed := c.Rekey[id]
+	if !rekeyed {
+		v.Removed = true
+		return v, nil
+	}
+	if err := m.Check(); err != nil {
+		return v, err
+	}
+	if m.Role != Validator || m.Operator != roster.Genesis.Operators[v.Operator].Key {
+		return v, fmt.Errorf("%s %q is not a validator of the operator of validator %d", m.Role, m.Name, id)
+	}
+	return m.validator(roster.Genesis.Operators)
+}
+
+func (c *Changes) addTo(a *ledger.Amendment, roster *ledger.Roster) error {
+	next := ledger.ValidatorID(len(roster.Validators))
+	for _, m := range c.Add {
+		if err := m.Check(); err != nil {
+			return err
+		}
+		switch {
+		case m.Role == Validator:
+			v, err := m.validator(roster.Genesis.Operators)
+			if err != nil {
+				return err
+			}
+			a.Validators = append(a.Validators, ledger.Change{ID: next, Validator: v})
+			next++
+		case m.Role == Processor && m.Accounts == 0:
+			a.Processors = append(a.Processors, m.Party)
+		case m.Role == Processor:
+			return fmt.Errorf("processor %q cannot bring accounts: after founding, they are opened through the log", m.Name)
+		case m.Role == Auditor && !slices.Contains(roster.Auditors, m.Party):
+			a.Auditors = append(a.Auditors, m.Party)
+		case m.Role == Auditor:
+			return fmt.Errorf("%q is an auditor already", m.Name)
+		default:
+			return fmt.Errorf("%s %q cannot be added: operators and the authority are fixed at founding", m.Role, m.Name)
+		}
+	}
+	return nil
+}
+
+// Review is a proposal that has been checked, as its approvers should see it.
+type Review struct {
+	Terms canon.Hash `json:"terms"`
+	// Effects has a sentence for everything that the amendment changes.
+	Effects []string `json:"effects"`
+	// Before and After are the rosters. After's hash is not final, since it covers the approvals.
+	Before *ledger.Roster `json:"-"`
+	After  *ledger.Roster `json:"-"`
+}
+
+// Review checks that the log would accept the proposal if it were approved. The proposer is not
+// trusted, so the effects are derived from the very bytes that an approval signs.
+func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
+	if p.Version != DescriptorVersion {
+		return nil, fmt.Errorf("proposal of version %d, but this program reads version %d", p.Version, DescriptorVersion)
+	}
+	before, err := ledger.NewRoster(genesis).Follow(keys.BLS, p.History)
+	if err != nil {
+		return nil, err
+	}
+	if p.Amendment.Previous != before.Hash {
+		return nil, errors.New("the proposal is for another network or roster")
+	}
+	if err := p.checkSize(genesis); err != nil {
+		return nil, err
+	}
+	after, err := before.Preview(keys.BLS, &p.Amendment)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkAddresses(after); err != nil {
+		return nil, err
+	}
+	r := &Review{Terms: p.Amendment.Terms(), Before: before, After: after}
+	if err := r.describe(&p.Amendment); err != nil {
+		return nil, err
+	}
+	if len(r.Effects) == 0 {
+		return nil, errors.New("the amendment changes nothing")
+	}
+	return r, nil
+}
+
+// checkSize makes sure, before anyone signs, that the amendment will fit in an entry with its approvals.
+func (p *Proposal) checkSize(genesis *ledger.Genesis) error {
+	full := p.Amendment
+	full.Approvals = make([]ledger.Approval, genesis.Threshold)
+	entry := ledger.Entry{Kind: ledger.Amend, Body: canon.Encode(&full)}
+	if err := cmp.Or(entry.Check(0), canon.Decode(entry.Body, new(ledger.Amendment))); err != nil {
+		return fmt.Errorf("the amendment is too large, so split it: %w", err)
+	}
+	return nil
+}
+
+func (r *Review) describe(a *ledger.Amendment) error {
+	changed := map[ledger.ValidatorID]bool{}
+	for _, change := range a.Validators {
+		if changed[change.ID] {
+			return fmt.Errorf("validator %d is changed twice", change.ID)
+		}
+		changed[change.ID] = true
+		r.describeValidator(change.ID, &change.Validator)
+	}
+	for i, p := range a.Processors {
+		r.say("add processor %d, %q, with key %x", len(r.Before.Processors)+i, p.Name, p.Key)
+	}
+	for _, p := range a.Auditors {
+		if slices.Contains(r.After.Auditors, p) {
+			r.say("add auditor %q, with key %x", p.Name, p.Key)
+		} else {
+			r.say("remove auditor %q", p.Name)
+		}
+	}
+	return nil
+}
+
+func (r *Review) describeValidator(id ledger.ValidatorID, v *ledger.Validator) {
+	operators := r.Before.Genesis.Operators
+	if !r.Before.Has(id) {
+		if v.Removed {
+			r.say("use up the ID %d", id)
+		} else {
+			r.say("add validator %d of %q, in %q at %q, with key %x", id, operators[v.Operator].Name, v.Region, v.Address, v.Identity)
+		}
+		return
+	}
+	old := &r.Before.Validators[id]
+	owner := operators[old.Operator].Name
+	if v.Removed {
+		r.say("remove validator %d of %q", id, owner)
+		return
+	}
+	if v.Operator != old.Operator {
+		r.say("hand validator %d from %q to %q", id, owner, operators[v.Operator].Name)
+	}
+	if v.Region != old.Region || v.Address != old.Address {
+		r.say("move validator %d of %q to %q at %q", id, owner, v.Region, v.Address)
+	}
+	if v.Identity != old.Identity || v.VoteKey != old.VoteKey {
+		r.say("re-key validator %d of %q, to key %x and vote key %x…", id, owner, v.Identity, v.VoteKey[:16])
+	}
+}
+
+func (r *Review) say(format string, args ...any) {
+	r.Effects = append(r.Effects, fmt.Sprintf(format, args...))
+}
+
+// Approve signs the reviewed terms with an operator's key.
+func (r *Review) Approve(key *keys.Private) (*Approval, error) {
+	operator := operatorOf(r.Before.Genesis.Operators, key.Public())
+	if operator < 0 {
+		return nil, errors.New("the key is not that of one of this network's operators")
+	}
+	return &Approval{DescriptorVersion, r.Terms, ledger.Approval{Operator: uint16(operator), Signature: key.Sign(r.Terms)}}, nil
+}
+
+// Entry returns the entry that enacts the proposal. It is the same for the same approvals in any order,
+// key included, so submitting it again is a retry.
+func (p *Proposal) Entry(genesis *ledger.Genesis, approvals []*Approval) (ledger.Entry, error) {
+	review, err := p.Review(genesis)
+	if err != nil {
+		return ledger.Entry{}, err
+	}
+	byOperator := map[uint16]ledger.Approval{}
+	for _, approval := range approvals {
+		if approval.Terms != review.Terms {
+			return ledger.Entry{}, fmt.Errorf("operator %d approved another proposal", approval.Operator)
+		}
+		byOperator[approval.Operator] = approval.Approval
+	}
+	a := p.Amendment
+	a.Approvals = nil
+	operators := slices.Sorted(maps.Keys(byOperator))
+	for _, operator := range operators[:min(len(operators), int(genesis.Threshold))] { // every receipt will carry them
+		a.Approvals = append(a.Approvals, byOperator[operator])
+	}
+	next, err := review.Before.Amend(keys.BLS, &a)
+	if err != nil {
+		return ledger.Entry{}, err
+	}
+	return ledger.Entry{Kind: ledger.Amend, Key: ledger.Key(next.Hash[:]), Body: canon.Encode(&a)}, nil
+}
