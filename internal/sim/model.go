@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"sort"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// model replays the log in the plainest way, sharing no logic with package ledger.
+type model struct {
+	w        *world
+	position uint64
+	accounts []ledger.Account // all that the log has touched
+	history  map[ledger.Account][]balance
+	offered  map[ownKey]ledger.Entry // what applications have asked for
+	logged   map[ownKey]placed
+	bundles  map[ledger.BundleID]uint64 // the height of each that is logged
+}
+
+type ownKey struct {
+	processor ledger.ProcessorID
+	key       ledger.Key
+}
+
+type placed struct {
+	position uint64
+	outcome  ledger.Outcome
+}
+
+// balance is an amount that holds from a height on.
+type balance struct {
+	height uint64
+	amount int64
+}
+
+func newModel(w *world) *model {
+	return &model{
+		w: w, history: map[ledger.Account][]balance{}, offered: map[ownKey]ledger.Entry{},
+		logged: map[ownKey]placed{}, bundles: map[ledger.BundleID]uint64{},
+	}
+}
+
+// balanceAt returns -1 for an account that does not exist.
+func (m *model) balanceAt(account ledger.Account, height uint64) int64 {
+	history := m.history[account]
+	if i := sort.Search(len(history), func(i int) bool { return history[i].height > height }); i > 0 {
+		return history[i-1].amount
+	}
+	if founders := m.w.founding.Genesis.Processors; int(account.Processor) < len(founders) && account.Index < founders[account.Processor].Accounts {
+		return founders[account.Processor].OpeningBalance
+	}
+	return -1
+}
+
+func (m *model) set(account ledger.Account, height uint64, amount int64) {
+	if m.history[account] == nil {
+		m.accounts = append(m.accounts, account)
+	}
+	m.history[account] = append(m.history[account], balance{height, amount})
+}
+
+func (m *model) apply(block *proof.Block) {
+	height := block.Header.Height
+	for _, slot := range block.Slots {
+		for i, bundle := range slot.Bundles() {
+			result := &slot.Results[i]
+			if result.Skip != ledger.NotSkipped {
+				m.w.result.Events["bundle skipped as "+result.Skip.String()]++
+				continue
+			}
+			if _, again := m.bundles[bundle.ID]; again {
+				m.w.fail("bundle %v is in the log twice", bundle.ID)
+			}
+			m.bundles[bundle.ID] = height
+			result.Each(bundle, func(l *ledger.Logged) { m.execute(bundle.ID.Processor, l, height) })
+		}
+	}
+	if block.Header.Position != m.position {
+		m.w.fail("header %d says position %d, but the log has %d entries", height, block.Header.Position, m.position)
+	}
+}
+
+func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, height uint64) {
+	if m.position++; l.Position != m.position {
+		m.w.fail("entry %d of the log has position %d", m.position, l.Position)
+	}
+	if l.Kind == ledger.Generation {
+		return
+	}
+	key := ownKey{p, l.Key}
+	if offered, ok := m.offered[key]; !ok || !offered.Equal(&l.Entry) {
+		m.w.fail("position %d holds an entry that processor %d never asked for", l.Position, p)
+	}
+	if first, again := m.logged[key]; again {
+		m.w.fail("key %s of processor %d is in the log twice, at %d and %d", l.Key, p, first.position, l.Position)
+	}
+	m.logged[key] = placed{l.Position, l.Outcome}
+	if l.Kind != ledger.Transfer {
+		return
+	}
+	from, to, want := m.balanceAt(l.From, height), m.balanceAt(l.To, height), ledger.Posted
+	switch {
+	case from < 0 || to < 0:
+		want = ledger.UnknownAccount
+	case l.From == l.To:
+		want = ledger.SameAccount
+	case from < l.Amount:
+		want = ledger.InsufficientFunds
+	default:
+		m.set(l.From, height, from-l.Amount)
+		m.set(l.To, height, to+l.Amount)
+	}
+	if l.Outcome != want {
+		m.w.fail("position %d has outcome %s, but replay gives %s", l.Position, l.Outcome, want)
+	}
+}
+
+// offer records that an application wants an entry logged.
+func (m *model) offer(p ledger.ProcessorID, e ledger.Entry) { m.offered[ownKey{p, e.Key}] = e }
+
+// transfer makes up and offers a transfer. Accounts are few and amounts large, so that order matters.
+func (w *world) transfer(p ledger.ProcessorID) ledger.Entry {
+	processors := w.founding.Genesis.Processors
+	index := func() uint32 { // a few at each end, and one that does not exist
+		return [...]uint32{0, 1, 2, processors[p].Accounts - 1, processors[p].Accounts / 2, processors[p].Accounts}[w.random.IntN(26)/5]
+	}
+	e := ledger.Entry{
+		Key: ledger.KeyOf(w.random.Uint64()), From: ledger.Account{Processor: p, Index: index()},
+		To:     ledger.Account{Processor: ledger.ProcessorID(w.random.IntN(len(processors))), Index: index()},
+		Amount: 1 + w.random.Int64N(processors[p].OpeningBalance),
+	}
+	w.referee.model.offer(p, e)
+	return e
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// patience is how long a healed network may take over any one step of its recovery.
+const patience = 90 * time.Second
+
+// Censorship is how long a bundle waited while at most f members of each committee were faulty.
+type Censorship struct {
+	Rounds, Bound uint64 // sealed rounds
+	Epochs        uint64 // epoch changes
+}
+
+func (c Censorship) compare(other Censorship) int {
+	return cmp.Compare(c.Rounds*max(1, other.Bound), other.Rounds*max(1, c.Bound))
+}
+
+// checkCensorship holds a bundle that was sent at one height, and has waited until another, to the bound.
+// Each of f faulty leaders in a row can hold it for two windows and a view change, and the rounds in
+// flight when it was sent add a window.
+func (w *world) checkCensorship(id ledger.BundleID, from, to uint64) {
+	log, f := w.referee.log, faults(w.shape.Size)
+	first, last := log[from].Epoch, log[to].Epoch
+	for epoch := first.Plan.Epoch; epoch <= last.Plan.Epoch; epoch++ {
+		for _, committee := range w.referee.opening(epoch).Epoch.Plan.Committees {
+			if w.faultyAmong(committee.Members) > f {
+				return
+			}
+		}
+	}
+	wait := Censorship{Rounds: last.Round - first.Round, Epochs: last.Plan.Epoch - first.Plan.Epoch}
+	wait.Bound = uint64(f+1)*(2*w.shape.Window+4) + w.shape.Window + wait.Epochs
+	if wait.Rounds > wait.Bound {
+		w.fail("censorship: bundle %v has waited %d rounds since block %d, and the bound is %d", id, wait.Rounds, from, wait.Bound)
+	}
+	if wait.compare(w.result.Censorship) > 0 {
+		w.result.Censorship = wait
+	}
+}
+
+// heal ends the storm. Liars go on lying.
+func (w *world) heal() {
+	w.tracef(nil, "HEAL")
+	w.stormy = false
+	for _, remedy := range w.remedy {
+		remedy()
+	}
+}
+
+func (w *world) checkProgress() {
+	w.await("rejoining", func() string { return w.laggard(0) })
+	w.tracef(nil, "CALM")
+	w.calm = true
+	w.runFor(10 * round)
+	w.sender.stopped = true
+	w.await("answering", w.unanswered)
+	height := w.referee.height()
+	w.await("catching up", func() string { return w.laggard(height) })
+	for _, m := range w.machines {
+		if m.up {
+			w.referee.checkState(m)
+		}
+	}
+	w.traceStatuses()
+}
+
+// await runs until nothing is missing.
+func (w *world) await(what string, missing func() string) {
+	for start := w.now; missing() != ""; w.runFor(round) {
+		if w.now-start > patience {
+			w.fail("no progress in %s: %s", what, missing())
+		}
+	}
+}
+
+// laggard names an honest member of the fleet that does not vote, or lacks a block.
+func (w *world) laggard(height uint64) string {
+	for _, m := range w.machines {
+		if m.faulty || !w.referee.head().Books.Roster.Has(m.id) {
+			continue
+		}
+		if !m.up {
+			return m.name + " is down"
+		}
+		if status := m.core.Status(); !status.Voting || !status.Current || status.Height < height {
+			return fmt.Sprintf("%s is at height %d of %d, voting=%t, current=%t", m.name, status.Height, w.referee.height(), status.Voting, status.Current)
+		}
+	}
+	return ""
+}
+
+func (w *world) unanswered() string {
+	if pending := w.sender.pending; len(pending) > 0 {
+		return fmt.Sprintf("bundle %v is not sealed", pending[0].bundle.ID)
+	}
+	return ""
+}

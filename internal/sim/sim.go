@@ -1,0 +1,102 @@
+// Package sim runs a whole network in one goroutine, on simulated clocks, links and disks. The
+// validators and writers in it are the production code. One seed decides everything, so a run that fails
+// fails again, with a trace.
+//
+// A run has three parts. In the storm, a scenario inflicts faults and liars. Then everything but the
+// liars is healed, and every honest validator must vote again. Last, in the calm, each new bundle must
+// be sealed within the censorship bound, and every transfer ever offered must have its answer.
+// Throughout, a referee checks the promises against its own model of the ledger.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+)
+
+// Scenario is a family of runs.
+type Scenario struct {
+	Name string
+	// Weight is its share of the seeds when none is asked for by name.
+	Weight int
+	shape  func(*rand.Rand) Shape
+	// plot schedules what happens in the storm. Nothing has started yet.
+	plot func(*world)
+}
+
+// Options say how much of a run to show. They never change what happens in it.
+type Options struct {
+	Trace    io.Writer
+	Messages bool // in the trace too
+}
+
+// Result is what happened in one run.
+type Result struct {
+	Seed      uint64
+	Scenario  string
+	Shape     Shape
+	Failure   string // empty if every promise was kept
+	Simulated time.Duration
+	Messages  int
+	Blocks    int
+	// Digest covers the log, and the time at which each block was sealed.
+	Digest canon.Hash
+	// Events counts the validators' events, and the faults and rare cases that the referee saw.
+	Events map[string]int
+	// Waits has the time from offer to verified answer of each transfer.
+	Waits []time.Duration
+	// Censorship is the longest wait of a bundle in the calm.
+	Censorship Censorship
+}
+
+// violation ends a run.
+type violation string
+
+// Run plays one seed of a scenario.
+func Run(seed uint64, scenario Scenario, options Options) Result {
+	random := rand.New(rand.NewPCG(seed, 0x7469646577617465))
+	w := newWorld(seed, scenario.shape(random), random, options)
+	w.result.Scenario = scenario.Name
+	w.guard(func() {
+		scenario.plot(w)
+		w.begin()
+		w.runFor(w.shape.Storm)
+		w.heal()
+		w.checkProgress()
+	})
+	return w.finish()
+}
+
+// guard turns a violation, or a panic in the code under test, into the run's failure.
+func (w *world) guard(play func()) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+			return
+		case violation:
+			w.result.Failure = string(cause)
+		default:
+			w.result.Failure = fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())
+		}
+		w.tracef(nil, "FAILED: %s", w.result.Failure)
+	}()
+	play()
+}
+
+func (w *world) fail(format string, args ...any) {
+	w.traceStatuses()
+	panic(violation(fmt.Sprintf(format, args...)))
+}
+
+func (w *world) finish() Result {
+	r := w.result
+	r.Simulated, r.Blocks = w.now, int(w.referee.height())
+	for _, s := range w.referee.log {
+		r.Digest = canon.Sum("run", r.Digest[:], fmt.Appendf(nil, "%20d %20d", s.at, r.Messages), s.canonical)
+	}
+	return r
+}
