@@ -1,0 +1,181 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// setting ties a name in the file, the environment and the flags to a field, and explains it.
+type setting struct {
+	name  string
+	value any
+	help  string
+}
+
+func (n *Node) settings() []setting {
+	t := &n.Timing
+	return []setting{
+		{"id", &n.ID, "This validator's number in the roster."},
+		{"genesis", &n.Genesis, "The genesis file. Relative paths start at this file's folder."},
+		{"key", &n.Key, "The validator's key file, which only its owner may read."},
+		{"data_dir", &n.DataDir, "Where the journal, log and checkpoints go. It holds no keys."},
+		{"listen", &n.Listen, "The address for validators, processors and auditors. Default: the one in genesis."},
+		{"http", &n.HTTP, "The address for status, health, metrics and profiles. It asks for no credential and shows\nno ledger contents; keep it on a private network. Default: none."},
+		{"peers", &n.Peers, "Addresses to dial in place of those in the roster, each as \"id=host:port\"."},
+		{"threads", &n.Threads, "How many cores to use at once. Default: up to 4."},
+		{"memory_mib", &n.MemoryMiB, "The memory to stay within. Default: the balances and a margin for the traffic."},
+		{"log.level", &n.Log.Level, "debug, info, warn or error. Default: info."},
+		{"log.format", &n.Log.Format, "text or json. Default: text."},
+		{"timing.heartbeat", &t.Heartbeat, "No timer can cause a wrong answer. Their defaults are in units of one round, or of 200ms if that is longer.\nThe time between rounds when the network is idle. Default: 5 units."},
+		{"timing.grace", &t.Grace, "The wait for a late slot before it is fenced. Default: 1 unit."},
+		{"timing.committee", &t.Committee, "The wait for a due slot before complaining of the committee's leader. Default: 3 units."},
+		{"timing.seal", &t.Seal, "The wait for a due seal before complaining of its leader. Default: 5 units."},
+		{"timing.skip", &t.Skip, "The wait for a sign of life from a new leader. Default: 3/4 of a unit."},
+		{"timing.aggregator", &t.Aggregator, "The wait for a late row of votes before going round its aggregator. Default: 1/2 of a unit."},
+		{"timing.fetch", &t.Fetch, "The wait for a missing batch before asking for it. Default: 1/5 of a unit."},
+		{"timing.resume", &t.Resume, "After a start, the wait for the fleet to move before trusting the journal. Default: 10 units."},
+		{"retention.keep", &n.Retention.Keep, "Blocks older than this, such as \"72h\", are pruned once every archive holds them. Default: keep all."},
+		{"retention.archives", &n.Retention.Archives, "The validators that keep the whole log."},
+	}
+}
+
+// Load reads a configuration file, and then applies the environment and the overrides, in that order.
+// The setting timing.grace, for example, is TIDEWATER_TIMING_GRACE in the environment and
+// "timing.grace=300ms" as an override. Lists are separated by commas.
+func Load(path string, overrides ...string) (Node, error) {
+	var n Node
+	var file map[string]any
+	if _, err := toml.DecodeFile(path, &file); err != nil {
+		return n, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	if err := n.setAll("", file); err != nil {
+		return n, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return n, err
+	}
+	for _, p := range []*string{&n.Genesis, &n.Key, &n.DataDir} {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(dir, *p)
+		}
+	}
+	for _, s := range n.settings() {
+		variable := "TIDEWATER_" + strings.ToUpper(strings.ReplaceAll(s.name, ".", "_"))
+		if text, ok := os.LookupEnv(variable); ok {
+			if err := n.set(s.name, text); err != nil {
+				return n, fmt.Errorf("%s: %w", variable, err)
+			}
+		}
+	}
+	for _, override := range overrides {
+		name, text, ok := strings.Cut(override, "=")
+		if !ok {
+			return n, fmt.Errorf("override %q is not name=value", override)
+		}
+		if err := n.set(name, text); err != nil {
+			return n, err
+		}
+	}
+	return n, nil
+}
+
+func (n *Node) setAll(prefix string, table map[string]any) (err error) {
+	for _, name := range slices.Sorted(maps.Keys(table)) {
+		switch value := table[name].(type) {
+		case map[string]any:
+			err = errors.Join(err, n.setAll(prefix+name+".", value))
+		case []any:
+			texts := make([]string, len(value))
+			for i := range value {
+				texts[i] = fmt.Sprint(value[i])
+			}
+			err = errors.Join(err, n.set(prefix+name, strings.Join(texts, ",")))
+		default:
+			err = errors.Join(err, n.set(prefix+name, fmt.Sprint(value)))
+		}
+	}
+	return err
+}
+
+func (n *Node) set(name, text string) (err error) {
+	all := n.settings()
+	i := slices.IndexFunc(all, func(s setting) bool { return s.name == name })
+	if i < 0 {
+		return fmt.Errorf("there is no setting %q", name)
+	}
+	list := strings.FieldsFunc(text, func(r rune) bool { return r == ',' || r == ' ' })
+	switch value := all[i].value.(type) {
+	case *string:
+		*value = text
+	case *[]string:
+		*value = list
+	case *int:
+		*value, err = strconv.Atoi(text)
+	case *time.Duration:
+		*value, err = time.ParseDuration(text)
+	case *ledger.ValidatorID:
+		*value, err = parseID(text)
+	case *[]ledger.ValidatorID:
+		*value = make([]ledger.ValidatorID, len(list))
+		for j := 0; j < len(list) && err == nil; j++ {
+			(*value)[j], err = parseID(list[j])
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func parseID(text string) (ledger.ValidatorID, error) {
+	id, err := strconv.ParseUint(text, 10, 16)
+	return ledger.ValidatorID(id), err
+}
+
+const preamble = `# A Tidewater validator. A setting such as timing.grace can be overridden by the environment
+# (TIDEWATER_TIMING_GRACE=300ms) and by a flag (--set timing.grace=300ms).
+`
+
+// Text returns the configuration as a file with every setting explained. Those left at their defaults
+// are commented out.
+func (n Node) Text() string {
+	var b strings.Builder
+	b.WriteString(preamble)
+	current := ""
+	for _, s := range n.settings() {
+		name := s.name
+		if section, rest, ok := strings.Cut(name, "."); ok {
+			if name = rest; section != current {
+				current = section
+				fmt.Fprintf(&b, "\n[%s]\n", section)
+			}
+		}
+		fmt.Fprintf(&b, "\n# %s\n", strings.ReplaceAll(s.help, "\n", "\n# "))
+		value := reflect.ValueOf(s.value).Elem()
+		if value.IsZero() && name != "id" {
+			b.WriteString("# ")
+		}
+		if value.Kind() == reflect.Slice && value.IsNil() {
+			value = reflect.MakeSlice(value.Type(), 0, 0)
+		}
+		line, _ := toml.Marshal(map[string]any{name: value.Interface()}) // every setting's type can be encoded
+		b.Write(line)
+	}
+	return b.String()
+}
+
+// Write writes Text to a file.
+func (n Node) Write(path string) error { return os.WriteFile(path, []byte(n.Text()), 0o644) }
