@@ -131,3 +131,13 @@ type Envelope struct {
 	To      Peer
 	Message Message
 }
+
+// Fetches reports whether m is a request that is served from disk. Its answer may be large, and travels
+// apart from votes; a validator accepts no such answer that it did not ask for.
+func Fetches(m Message) bool {
+	switch m.(type) {
+	case *GetBlocks, *GetManifest, *GetChunk, *GetPage, *GetHoldings, *GetProfile, *GetReceipt:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,88 @@
+package mesh
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// handshakeBytes is all that is read from a peer until it has proved its key.
+	handshakeBytes = 16 << 10
+	// welcome is the first byte from the accepting side. Without it a TLS 1.3 dialler could not tell
+	// that its own key had been accepted.
+	welcome = 1
+)
+
+var errStranger = errors.New("the key is not that of a known validator, processor or auditor")
+
+// newTLS returns the settings of both sides. A certificate is only an envelope for a key: TLS proves
+// that the peer holds it, and the sealed state says whose it is. The protocol name binds the handshake
+// to one network.
+func newTLS(network canon.Hash, key *keys.Private) *tls.Config {
+	private := ed25519.PrivateKey(key[:])
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	if err != nil {
+		panic(fmt.Sprintf("a fixed template and an Ed25519 key always make a certificate: %v", err))
+	}
+	return &tls.Config{
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{fmt.Sprintf("tidewater/1/%x", network[:])},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // handshake checks the key instead of a chain
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// handshake secures a socket, with a peer whose key passes check. It leaves a deadline set, for the welcome.
+func handshake(s *socket, base *tls.Config, dialled bool, check func(keys.Public) error) (*conn, error) {
+	c, config := &conn{socket: s, dialled: dialled}, base.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if state.NegotiatedProtocol != base.NextProtos[0] || len(state.PeerCertificates) != 1 {
+			return errors.New("the peer is not of this network")
+		}
+		key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+		if !ok {
+			return errStranger
+		}
+		c.key = keys.Public(key)
+		return check(c.key)
+	}
+	if c.tls = tls.Server(s, config); dialled {
+		c.tls = tls.Client(s, config)
+	}
+	s.allowance = handshakeBytes
+	if err := errors.Join(s.SetDeadline(time.Now().Add(handshakeTimeout)), c.tls.Handshake()); err != nil {
+		return nil, err
+	}
+	s.allowance = unlimited
+	return c, nil
+}
+
+// greet sends or awaits the welcome.
+func (c *conn) greet() (err error) {
+	greeting := []byte{welcome}
+	if c.dialled {
+		_, err = io.ReadFull(c.tls, greeting)
+	} else {
+		_, err = c.tls.Write(greeting)
+	}
+	if err != nil {
+		return fmt.Errorf("the validator did not accept this key: %w", err)
+	}
+	c.since = time.Now()
+	return c.socket.SetDeadline(time.Time{})
+}
