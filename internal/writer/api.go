@@ -25,6 +25,8 @@ var (
 	ErrOverloaded = errors.New("too much work is pending")
 	// ErrNotFound says that a seal younger than the question holds no such key or position.
 	ErrNotFound = errors.New("not in the log")
+	// ErrWrongKey says that the log gives the processor a long-term key that the Writer does not hold.
+	ErrWrongKey = errors.New("the processor's long-term key is another")
 	// ErrUnavailable says that many validators were asked for a receipt, and none still held its block.
 	ErrUnavailable = errors.New("no validator that was asked holds that part of the log")
 )
@@ -33,7 +35,7 @@ var (
 type Config struct {
 	Founding  *ledger.Roster // as genesis gives it
 	Processor ledger.ProcessorID
-	Key       *keys.Private // the processor's long-term key
+	Key       *keys.Private // the processor's long-term key; see also Writer.AddKey
 	Scheme    keys.Scheme
 	Index     Index
 	// Seed must be secret, and new at every start. Generation keys, nonces and choices derive from it.
@@ -52,8 +54,9 @@ type Config struct {
 // Cursor is a place in the log from which following can resume. The zero value stands for genesis.
 type Cursor struct {
 	proof.Cursor
-	Position uint64     // the last in the whole log, at that height
-	Roster   canon.Hash // whose fleet seals the next block
+	Position uint64      // the last in the whole log, at that height
+	Roster   canon.Hash  // whose fleet seals the next block
+	Rotated  keys.Public // the processor's long-term key; zero until its first rotation
 }
 
 // Code implements canon.Value.
@@ -61,6 +64,7 @@ func (at *Cursor) Code(c *canon.Codec) {
 	at.Cursor.Code(c)
 	canon.U64(c, &at.Position)
 	at.Roster.Code(c)
+	c.Fixed(at.Rotated[:])
 }
 
 // State is what a Writer can do at present.
@@ -136,7 +140,8 @@ type Reply struct {
 	Receipt  *proof.Receipt
 }
 
-// News is one block's verified news for the processor.
+// News is one block's verified news for the processor. The header and all under it are sealed, but in old
+// blocks Update.Seal itself may be unchecked, because a later seal vouches for them.
 type News struct {
 	Update *proof.Update
 	Cursor Cursor // after the block
@@ -174,11 +179,13 @@ type Effects struct {
 	News []News
 	// Roster, if not nil, has come into force. It gives the validators' addresses.
 	Roster *ledger.Roster
+	// Key, if not nil, has become the processor's long-term key. New connections should use it.
+	Key *keys.Private
 	// Neighbours, if not nil, replaces the set of validators to stay connected to.
 	Neighbours []ledger.ValidatorID
 	// Events are for logs and metrics.
 	Events []Event
-	// Fatal, if not nil, means that the index could not even be emptied. The Writer must not be used again.
+	// Fatal, if not nil, ends the Writer: its key is wrong, or its index could not even be emptied.
 	Fatal error
 }
 

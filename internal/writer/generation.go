@@ -1,0 +1,114 @@
+package writer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// tenure is how many seals a rival gets after its swap: one to hear of it, and one to log its bundles.
+// Counting seals rather than time lets duelling writers both progress however slow the network is.
+const tenure = 2
+
+// generation is the Writer's claim to be its processor's one writer.
+type generation struct {
+	keys   []*keys.Private // long-term keys, of which the log says which is right
+	wanted bool            // by Acquire, even without work
+
+	// pen is set from sending a swap until it loses or a later one is logged; held, from seeing it logged.
+	pen  *ledger.Pen
+	swap *ledger.Bundle
+	held bool
+
+	// After a rival's swap, the next waits for a height and then for a random time.
+	notBelow  uint64
+	notBefore time.Time
+}
+
+// Acquire takes the generation without waiting for work.
+func (w *Writer) Acquire() { w.generation.wanted = !w.generation.held }
+
+// AddKey gives the Writer another long-term key, which it uses if the log has a rotation to it.
+func (w *Writer) AddKey(key *keys.Private) {
+	if w.generation.private(key.Public()) == nil {
+		w.generation.keys = append(w.generation.keys, key)
+	}
+	if key.Public() == w.log.cursor.Rotated {
+		w.out.Key = key
+	}
+}
+
+func (g *generation) private(public keys.Public) *keys.Private {
+	if i := slices.IndexFunc(g.keys, func(k *keys.Private) bool { return k.Public() == public }); i >= 0 {
+		return g.keys[i]
+	}
+	return nil
+}
+
+func (w *Writer) onRotation(next keys.Public) {
+	if key := w.generation.private(next); key != nil {
+		w.out.Key = key
+	}
+	if !w.generation.held {
+		w.resign() // a swap that the old key granted can no longer win
+	}
+}
+
+// stepGeneration sends a swap when there is work and the last rival has had its turn.
+func (w *Writer) stepGeneration() {
+	g, at := &w.generation, &w.log.cursor
+	work := g.wanted || w.entries.askers > 0
+	if g.pen != nil || !work || !w.log.current || w.routes.plan == nil || at.Height < g.notBelow {
+		return
+	}
+	if g.notBelow != 0 {
+		if at.Height <= g.notBelow+tenure { // the rival is recent, and may still be duelling
+			g.notBefore = w.now.Add(w.params.Round/2 + time.Duration(w.random.Int64N(int64(2*w.params.Round))))
+		}
+		g.notBelow = 0
+	}
+	public, joined := w.longTermKey()
+	if !joined || !w.due(g.notBefore) {
+		return
+	}
+	longTerm := g.private(public)
+	if longTerm == nil {
+		w.out.Fatal = fmt.Errorf("%w: the log has %x for processor %d", ErrWrongKey, public, w.config.Processor)
+		return
+	}
+	g.pen, g.swap = ledger.NewGeneration(w.config.Founding.Network, w.config.Processor, at.Tip.Generation+1, longTerm, keys.FromSeed(w.secret()))
+	w.launch(g.swap)
+}
+
+// onSwap handles a logged swap, whoever sent it.
+func (w *Writer) onSwap(swap *ledger.Bundle) {
+	g := &w.generation
+	if g.pen != nil && swap.Label == g.swap.Label {
+		g.held, g.wanted, w.entries.unsifted = true, false, true
+		w.event("writing", "generation %d", swap.ID.Generation)
+		return
+	}
+	if g.held {
+		w.event("deposed", "another writer took generation %d", swap.ID.Generation)
+	}
+	w.resign()
+	g.notBelow = w.log.cursor.Height + tenure
+}
+
+// resign gives up the generation, or the swap for it. Entries in unlogged bundles go back to the queue.
+// Those bundles may yet be logged, but not after the next swap, and the queue is sifted then.
+func (w *Writer) resign() {
+	g := &w.generation
+	g.pen, g.swap, g.held = nil, nil, false
+	var unlogged []*ledger.Bundle
+	for _, f := range w.outbox.flights {
+		if f.bundle.ID.Number != 0 {
+			unlogged = append(unlogged, f.bundle)
+		}
+	}
+	w.entries.requeue(unlogged)
+	w.outbox = outbox{usual: w.outbox.usual}
+}

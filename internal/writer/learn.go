@@ -1,0 +1,201 @@
+package writer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// learnt is what the Writer knows of the log.
+//
+// The index and the feed each come with a cursor from an earlier run, which may be old or of another
+// log. Following starts from the lower. The first verified update proves that one right, and the higher
+// is compared with the log in passing. Until both are proved the Writer is not current, and does not read
+// the index.
+type learnt struct {
+	cursor  Cursor
+	indexed Cursor // how far the index is
+	fed     Cursor // how far the feed is
+	// current means that a nonce made since following began has been sealed.
+	current bool
+	// doubters have contradicted the cursor that following began from, which is proved once resumed.
+	doubters []ledger.ValidatorID
+	resumed  bool
+
+	roster *ledger.Roster // the one that the cursor names or, until it is adopted, an ancestor
+	newest *ledger.Roster // the latest ever adopted
+	epoch  uint64
+	plan   canon.Hash // in the header at the cursor
+
+	records []Record // scratch space for one block
+}
+
+// learnFrom starts following afresh.
+func (w *Writer) learnFrom(at Cursor) {
+	l, network := &w.log, w.config.Founding.Network
+	if at.Height == 0 {
+		at = Cursor{Cursor: proof.Cursor{Header: network}, Roster: network}
+	}
+	*l = learnt{cursor: at, indexed: l.indexed, fed: l.fed, resumed: at.Height == 0, roster: w.config.Founding, newest: l.newest}
+	w.resign()
+	w.fresh.restart()
+	w.following.quietSince = w.now
+	for _, s := range w.following.sources {
+		*s = source{id: s.id}
+		w.follow(s)
+	}
+}
+
+// doubt counts a validator against the cursor that following began from. If more object than a committee
+// can have liars, the log is read from genesis, which settles the matter. Liars can cost time that way,
+// but cannot make the Writer throw a good index away.
+func (w *Writer) doubt(id ledger.ValidatorID) {
+	l := &w.log
+	if l.resumed || slices.Contains(l.doubters, id) {
+		return
+	}
+	if l.doubters = append(l.doubters, id); len(l.doubters) > ledger.Faults(int(w.params.CommitteeSize)) {
+		w.event("cursor_doubted", "%d validators deny the stored header %d", len(l.doubters), l.cursor.Height)
+		w.learnFrom(Cursor{})
+	}
+}
+
+// advance checks all of an update but its signatures, and returns the cursor after it.
+func (w *Writer) advance(at Cursor, u *proof.Update) (Cursor, error) {
+	inner, err := u.Check(at.Cursor, w.config.Processor, w.config.Feed != nil)
+	if err != nil {
+		return at, err
+	}
+	if u.Header.Roster != at.Roster {
+		return at, fmt.Errorf("%w: header %d is of another roster than the one before names", proof.ErrInvalid, u.Header.Height)
+	}
+	next := Cursor{Cursor: inner, Position: u.Header.Position, Roster: u.Header.NextRoster, Rotated: at.Rotated}
+	u.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+		if l.Kind == ledger.Rotate && l.Outcome == ledger.Posted {
+			copy(next.Rotated[:], l.Body)
+		}
+	})
+	return next, nil
+}
+
+// adoptRoster finds the roster that the cursor names among a source's amendments. Approved amendments
+// are not enough, since they need not have been logged.
+func (w *Writer) adoptRoster(s *source) bool {
+	l := &w.log
+	roster := l.roster
+	for roster.Hash != l.cursor.Roster {
+		if s.routes == nil || len(roster.Amendments) >= len(s.routes.Amendments) {
+			return false
+		}
+		var err error
+		if roster, err = roster.Amend(w.config.Scheme, s.routes.Amendments[len(roster.Amendments)]); err != nil {
+			s.routes = nil // not to be tried again
+			return false
+		}
+	}
+	if l.roster = roster; len(roster.Amendments) > len(l.newest.Amendments) {
+		l.newest, w.out.Roster = roster, roster
+	}
+	return true
+}
+
+// learn takes in the next sealed block. It returns false if following had to start afresh instead.
+func (w *Writer) learn(n News) bool {
+	l, h := &w.log, &n.Update.Header
+	if n.Cursor.Rotated != l.cursor.Rotated {
+		w.onRotation(n.Cursor.Rotated)
+	}
+	l.cursor, l.resumed, l.epoch, l.plan = n.Cursor, true, h.Epoch, h.Plan
+	w.learnEntries(n.Update)
+	present := w.onNonces(n.Update.Nonces)
+
+	// A stored cursor is false if the log differs at its height, or reaches the present short of it.
+	isFalse := func(stored Cursor) bool {
+		return stored.Height == h.Height && stored != n.Cursor || stored.Height > h.Height && present
+	}
+	if isFalse(l.indexed) {
+		w.discardIndex(fmt.Errorf("its header %d is of another log", l.indexed.Height))
+		return false
+	}
+	if isFalse(l.fed) {
+		w.event("feed_restarted", "its header %d is of another log", l.fed.Height)
+		l.fed = Cursor{}
+		w.learnFrom(Cursor{})
+		return false
+	}
+	if h.Height > l.indexed.Height {
+		if err := w.config.Index.Put(l.records, n.Cursor); err != nil {
+			w.discardIndex(err)
+			return false
+		}
+		l.indexed = n.Cursor
+	}
+	if w.config.Feed != nil && h.Height > l.fed.Height {
+		l.fed, w.out.News = n.Cursor, append(w.out.News, n)
+	}
+	if present && !l.current {
+		l.current, w.entries.unsifted = true, true
+		w.event("current", "at height %d", h.Height)
+	}
+	return true
+}
+
+// learnEntries answers for a block's entries, and leaves their records in the scratch space.
+func (w *Writer) learnEntries(u *proof.Update) {
+	w.log.records, w.outbox.sealed = w.log.records[:0], true
+	for i := range u.Slots {
+		w.onSlot(&u.Slots[i].Slot)
+		for _, p := range u.Slots[i].Bundles {
+			w.onLogged(p.Bundle)
+			if p.Bundle.ID.Number == 0 {
+				w.onSwap(p.Bundle)
+				continue
+			}
+			p.Result.Each(p.Bundle, func(l *ledger.Logged) {
+				record := Record{Key: l.Key, Position: l.Position, Opened: l.Opened, Outcome: l.Outcome, Contents: contentsOf(&l.Entry)}
+				w.log.records = append(w.log.records, record)
+				w.answer(&record)
+			})
+		}
+	}
+}
+
+// find looks a key up in the index. If that fails the Writer is no longer current.
+func (w *Writer) find(key ledger.Key) (Record, bool) {
+	if !w.log.current {
+		return Record{}, false
+	}
+	record, found, err := w.config.Index.Get(key)
+	if err != nil {
+		w.discardIndex(err)
+		return Record{}, false
+	}
+	return record, found
+}
+
+func (w *Writer) discardIndex(reason error) {
+	w.event("index_discarded", "%v", reason)
+	if err := w.config.Index.Reset(); err != nil {
+		w.out.Fatal = fmt.Errorf("emptying the index of keys: %w (because: %w)", err, reason)
+	}
+	w.log.indexed = Cursor{}
+	w.learnFrom(Cursor{})
+}
+
+// longTermKey returns the key that the log gives the processor; ok is false if it has not joined yet.
+func (w *Writer) longTermKey() (key keys.Public, ok bool) {
+	roster, p := w.log.newest, w.config.Processor
+	switch {
+	case w.log.cursor.Rotated != keys.Public{}:
+		return w.log.cursor.Rotated, true
+	case p == ledger.Authority:
+		return roster.Genesis.Authority.Key, true
+	case int(p) < len(roster.Processors):
+		return roster.Processors[p].Key, true
+	}
+	return key, false
+}

@@ -1,0 +1,192 @@
+package writer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	// overdueSeals must pass before a bundle is overdue. When the seal stalls, resending would not help.
+	overdueSeals = 3
+	// alarmBytes bounds what one seal makes the Writer send to each member of a committee. Under
+	// overload everything is overdue, and sending it all thirty times over would make that worse.
+	alarmBytes = 32 << 10
+)
+
+// outbox is the generation's bundles that are not logged yet.
+type outbox struct {
+	flights []*flight // oldest first
+	// free has the numbers up to last that no bundle has taken, ascending. A number fixes a bundle's
+	// committee, so passing one over steers work away from a committee that is full or late.
+	free []uint64
+	last uint64
+
+	nextCut time.Time
+	blocked bool          // no number is usable until a seal comes or the routes change
+	sealed  bool          // a block has been learnt since the last Step
+	usual   time.Duration // a moving average of how long a bundle takes to be logged
+}
+
+// flight is a bundle on its way.
+type flight struct {
+	bundle *ledger.Bundle
+	epoch  uint64
+	owner  int
+	sentTo []ledger.ValidatorID // in this epoch
+	// When its wait began: at the first sending in this epoch, or at the last alarm.
+	since  time.Time
+	height uint64
+	alarms int
+}
+
+// share is how many bytes may be in flight to one committee. Validators drop what is beyond their share.
+func (w *Writer) share() int { return int(w.params.BatchBytes) / 2 }
+
+// stepBundles cuts bundles from the queue: full ones at once, and the rest once in each Bundling.
+func (w *Writer) stepBundles() {
+	e, o := &w.entries, &w.outbox
+	limit := min(ledger.MaxPayload, w.share()/4)
+	for w.generation.held && !e.unsifted && !o.blocked && e.queued > 0 {
+		if full := e.queued >= ledger.MaxEntries || len(e.queue) >= limit; !full && !w.due(o.nextCut) {
+			return
+		}
+		size, count := e.measure(limit)
+		number, ok := w.takeNumber(new(ledger.Bundle).Size() + size)
+		if o.blocked = !ok; o.blocked {
+			return
+		}
+		bundle, err := w.generation.pen.Sign(number, e.take(size, count))
+		if err != nil { // Submit checked every entry
+			w.out.Fatal = fmt.Errorf("cutting bundle %d: %w", number, err)
+			return
+		}
+		o.nextCut = w.now.Add(w.config.Bundling)
+		w.launch(bundle)
+	}
+}
+
+// takeNumber returns the lowest free number whose committee has room for a bundle, and is not late.
+// A late one will do if there is no other, or if the lowest free number is holding the window back.
+func (w *Writer) takeNumber(size int) (number uint64, ok bool) {
+	o, plan := &w.outbox, w.routes.plan
+	var load [ledger.MaxCommittees]int
+	var late [ledger.MaxCommittees]bool
+	lowest := o.last + 1
+	if len(o.free) > 0 {
+		lowest = o.free[0]
+	}
+	for _, f := range o.flights {
+		load[f.owner] += f.bundle.Size()
+		late[f.owner] = late[f.owner] || f.alarms > 0
+		lowest = min(lowest, f.bundle.ID.Number)
+	}
+	for o.last+1 < lowest+ledger.BundleWindow && (len(o.free) == 0 || o.last < o.free[0]+ledger.BundleWindow/2) {
+		o.last++
+		o.free = append(o.free, o.last)
+	}
+	choice, id := -1, w.generation.swap.ID
+	for i := range o.free {
+		id.Number = o.free[i]
+		c := plan.Owner(id)
+		if load[c] > 0 && load[c]+size > w.share() {
+			continue
+		}
+		if !late[c] && !w.routes.down[w.leaders(c)[0]] {
+			choice = i
+			break
+		}
+		if choice < 0 {
+			choice = i
+		}
+	}
+	if choice < 0 {
+		return 0, false
+	}
+	number = o.free[choice]
+	o.free = slices.Delete(o.free, choice, choice+1)
+	return number, true
+}
+
+func (w *Writer) launch(bundle *ledger.Bundle) {
+	f := &flight{bundle: bundle}
+	w.outbox.flights = append(w.outbox.flights, f)
+	w.assign(f)
+	w.offer(f, w.leaders(f.owner))
+}
+
+// assign starts a flight to the committee that owns it in the present epoch.
+func (w *Writer) assign(f *flight) {
+	plan := w.routes.plan
+	*f = flight{bundle: f.bundle, epoch: plan.Epoch, owner: plan.Owner(f.bundle.ID), since: w.now, height: w.log.cursor.Height}
+}
+
+// offer sends a bundle to those of the validators that have not had it.
+func (w *Writer) offer(f *flight, to []ledger.ValidatorID) {
+	var m *wire.Submit
+	for _, id := range to {
+		if slices.Contains(f.sentTo, id) {
+			continue
+		}
+		if m == nil {
+			m = &wire.Submit{Bundles: []*ledger.Bundle{f.bundle}}
+		}
+		f.sentTo = append(f.sentTo, id)
+		w.send(id, m)
+	}
+}
+
+// forgetSent assumes that a validator whose link was down has nothing that was sent to it.
+func (w *Writer) forgetSent(peer ledger.ValidatorID) {
+	for _, f := range w.outbox.flights {
+		f.sentTo = slices.DeleteFunc(f.sentTo, func(id ledger.ValidatorID) bool { return id == peer })
+	}
+	w.routes.changed = true
+}
+
+func (w *Writer) onLogged(bundle *ledger.Bundle) {
+	o := &w.outbox
+	if i := slices.IndexFunc(o.flights, func(f *flight) bool { return f.bundle.ID == bundle.ID }); i >= 0 {
+		if f := o.flights[i]; f.alarms == 0 {
+			o.usual += (w.now.Sub(f.since) - o.usual) / 16
+		}
+		o.flights = slices.Delete(o.flights, i, i+1)
+	}
+}
+
+// stepResends sends bundles after their owners and leaders, and raises the alarm over the overdue.
+func (w *Writer) stepResends() {
+	o := &w.outbox
+	if !o.sealed && !w.routes.changed {
+		return
+	}
+	var alarmed [ledger.MaxCommittees]int
+	for _, f := range o.flights {
+		if f.epoch != w.routes.plan.Epoch {
+			w.assign(f)
+		}
+		if o.sealed && alarmed[f.owner] < alarmBytes && w.overdue(f) {
+			alarmed[f.owner] += f.bundle.Size()
+			w.alarm(f)
+		}
+		w.offer(f, w.leaders(f.owner))
+	}
+	o.sealed, o.blocked = false, false
+}
+
+// overdue reports whether a bundle has waited four rounds, or twice what is usual on a slow network.
+func (w *Writer) overdue(f *flight) bool {
+	patience := min(max(4*w.unit, 2*w.outbox.usual)<<min(f.alarms, 2), 16*w.unit)
+	return w.log.cursor.Height >= f.height+overdueSeals && w.now.Sub(f.since) >= patience
+}
+
+// alarm sends a bundle to every member of its committee. They pass it to their leader, and replace the
+// leader if it still leaves the bundle out.
+func (w *Writer) alarm(f *flight) {
+	f.sentTo, f.since, f.height, f.alarms = nil, w.now, w.log.cursor.Height, f.alarms+1
+	w.offer(f, w.routes.plan.Committees[f.owner].Members)
+	w.event("overdue", "bundle %d at committee %d", f.bundle.ID.Number, f.owner)
+}
