@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/gateway"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func init() { register("gateway", "Serve one processor's HTTP API.", &gatewayCommand{}) }
+
+type gatewayCommand struct {
+	Genesis    string              `required:"" placeholder:"FILE" help:"The network's genesis."`
+	Processor  ledger.ProcessorID  `required:"" placeholder:"N" help:"The processor's number; 65535 for the clearing authority."`
+	KeyFile    string              `required:"" placeholder:"FILE" help:"The processor's long-term key. A rotation replaces this file."`
+	TokenFile  string              `required:"" placeholder:"FILE" help:"The bearer tokens to accept, one on each line."`
+	DataDir    string              `required:"" placeholder:"DIR" help:"Where to keep keys and events. It is a cache of the log, and may be lost."`
+	Listen     string              `default:"127.0.0.1:8700" placeholder:"HOST:PORT" help:"Where to serve."`
+	TLSCert    string              `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate chain."`
+	TLSKey     string              `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
+	Standby    bool                `help:"Follow the log, but become the processor's writer only when given work."`
+	Trust      *ledger.ValidatorID `placeholder:"VALIDATOR" help:"Take balances from this validator alone, such as your own, and not from a third of a committee."`
+	MaxPending int                 `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	if c.MaxPending < 0 {
+		return usagef("--max-pending must be positive")
+	}
+	setup, err := c.setup()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if setup.Certificate == nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		setup.Logger.Warn("tokens and payments cross the network in the clear; give --tls-cert and --tls-key")
+	}
+	setup.Logger.Info("serving", "processor", c.Processor, "address", listener.Addr(), "tls", setup.Certificate != nil)
+	return gateway.Run(ctx, setup, listener)
+}
+
+func (c *gatewayCommand) setup() (gateway.Config, error) {
+	setup := gateway.Config{
+		Processor: c.Processor, KeyFile: c.KeyFile, DataDir: c.DataDir, Standby: c.Standby, Trusted: c.Trust,
+		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	}
+	var err error
+	if setup.Genesis, err = config.LoadGenesis(c.Genesis); err != nil {
+		return setup, err
+	}
+	data, err := os.ReadFile(c.TokenFile)
+	if err == nil {
+		setup.Tokens, err = gateway.ParseTokens(string(data))
+	}
+	if err != nil {
+		return setup, fmt.Errorf("--token-file: %w", err)
+	}
+	if c.TLSCert != "" {
+		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+		if err != nil {
+			return setup, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		setup.Certificate = &certificate
+	}
+	return setup, nil
+}

@@ -1,0 +1,232 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/internal/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// These commands are for people. Each makes one call to a gateway.
+func init() {
+	register("transfer", "Pay from one account to another.", &transferCommand{})
+	register("balance", "Show balances, all at one position.", &balanceCommand{})
+	register("status", "Show how a gateway is doing.", &statusCommand{})
+	register("open", "Open an account.", &openCommand{})
+	register("issue", "Create money, as the clearing authority.", &issueCommand{})
+	register("redeem", "Destroy money in the clearing authority's account.", &redeemCommand{})
+	register("rotate-key", "Replace a processor's long-term key.", &rotateKeyCommand{})
+}
+
+// gatewayFlags find a gateway: by its address, or in the folder of a local network.
+type gatewayFlags struct {
+	Dir   devnet.Dir    `placeholder:"DIR" help:"The folder of a local network (default: .tidewater)."`
+	URL   string        `name:"url" env:"TIDEWATER_URL" help:"A gateway's address, in place of --dir."`
+	Token string        `env:"TIDEWATER_TOKEN" help:"Its token."`
+	CA    string        `name:"ca" placeholder:"FILE" help:"The PEM certificate to trust for it, in place of the system's."`
+	Wait  time.Duration `default:"30s" help:"How long to wait for an answer; up to 2m."`
+}
+
+// caller returns the way to a processor's gateway. With orAny, any gateway of a local network will do.
+func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, error) {
+	caller := &api.Caller{URL: f.URL, Token: f.Token, HTTP: &http.Client{Timeout: f.Wait + 10*time.Second}}
+	if f.CA != "" {
+		pem, err := os.ReadFile(f.CA)
+		roots := x509.NewCertPool()
+		if err != nil || !roots.AppendCertsFromPEM(pem) {
+			return nil, cmp.Or(err, fmt.Errorf("%s holds no PEM certificate", f.CA))
+		}
+		caller.HTTP.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}}
+	}
+	if f.URL != "" && f.Dir == "" {
+		if f.Token == "" {
+			return nil, usagef("--url needs --token or TIDEWATER_TOKEN")
+		}
+		return caller, nil
+	}
+	manifest, err := cmp.Or(f.Dir, devnet.DefaultDir).ReadManifest()
+	if err != nil {
+		return nil, fmt.Errorf("%w; start a network with tidewater dev, or give --url and --token", err)
+	}
+	gateways := manifest.Gateways
+	if manifest.Authority != nil {
+		gateways = append(gateways, *manifest.Authority)
+	}
+	caller.URL = ""
+	for _, g := range gateways {
+		if g.Processor == p || orAny && caller.URL == "" {
+			caller.URL, caller.Token = g.URL, g.Token
+		}
+	}
+	if caller.URL == "" {
+		return nil, fmt.Errorf("the local network has no gateway for processor %d", p)
+	}
+	return caller, nil
+}
+
+// submitFlags are shared by the commands that write to the log.
+type submitFlags struct {
+	gatewayFlags
+	Key *ledger.Key `help:"A UUID or decimal that names this for ever; the same key is never executed twice (default: a fresh UUID)."`
+}
+
+func (f *submitFlags) key() ledger.Key {
+	if f.Key == nil {
+		f.Key = new(ledger.Key(uuid.New()))
+	}
+	return *f.Key
+}
+
+// post sends a request. If its fate is unknown, the error says how to try again without paying twice.
+func (f *submitFlags) post(ctx context.Context, p ledger.ProcessorID, path string, request, answer any) error {
+	caller, err := f.caller(p, false)
+	if err != nil {
+		return err
+	}
+	err = caller.Post(ctx, path+"?wait="+f.Wait.String(), request, answer)
+	if problem := (*api.Problem)(nil); err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError) {
+		return fmt.Errorf("%w; to find out or try again, repeat the command with --key %s", err, f.key())
+	}
+	return err
+}
+
+// submit sends a request of one entry, and reports its result.
+func (f *submitFlags) submit(ctx context.Context, out *output, p ledger.ProcessorID, path string, request any) error {
+	var answer api.Results
+	if err := f.post(ctx, p, path, request, &answer); err != nil {
+		return err
+	}
+	if len(answer.Results) != 1 {
+		return fmt.Errorf("the gateway gave %d results for one entry", len(answer.Results))
+	}
+	return reportResult(out, answer.Results[0])
+}
+
+// reportResult prints a result, and fails unless it is posted.
+func reportResult(out *output, r api.Result) error {
+	text, failure := fmt.Sprintf("%s at position %d (key %s)", r.Outcome, r.Position, r.Key), error(nil)
+	switch {
+	case r.Status == api.Pending:
+		text, failure = fmt.Sprintf("pending (key %s)", r.Key), fmt.Errorf("it may yet commit; repeat the command with --key %s", r.Key)
+	case r.Status == api.Conflict:
+		text, failure = fmt.Sprintf("conflict (key %s)", r.Key), errors.New("that key has other contents; use a new one")
+	case !r.Posted():
+		failure = errors.New("nothing changed, and the outcome is final; a new attempt needs a new key")
+	case r.Account != nil:
+		text += fmt.Sprintf("\nthe new account is %s", r.Account)
+	case r.PublicKey != nil:
+		text += fmt.Sprintf("\nthe new public key is %x\ncopy the gateway's key file to your standbys and backups", r.PublicKey[:])
+	}
+	return cmp.Or(out.print(r, "%s", text), failure)
+}
+
+type transferCommand struct {
+	From   ledger.Account `arg:"" help:"The payer, as processor:index."`
+	To     ledger.Account `arg:"" help:"The payee."`
+	Amount int64          `arg:"" help:"Minor units."`
+	submitFlags
+}
+
+func (c *transferCommand) Run(ctx context.Context, out *output) error {
+	transfer := api.Transfer{Key: c.key(), From: c.From, To: c.To, Amount: c.Amount}
+	return c.submit(ctx, out, c.From.Processor, "/v1/transfers", api.Transfers{Transfers: []api.Transfer{transfer}})
+}
+
+type openCommand struct {
+	Profile   string             `help:"Up to 256 bytes that stay with the account."`
+	Processor ledger.ProcessorID `help:"Whose account, in a local network."`
+	submitFlags
+}
+
+func (c *openCommand) Run(ctx context.Context, out *output) error {
+	return c.submit(ctx, out, c.Processor, "/v1/accounts", api.Openings{Accounts: []api.Opening{{Key: c.key(), ProfileHex: []byte(c.Profile)}}})
+}
+
+type issueCommand struct {
+	To     ledger.Account `arg:"" help:"The account to credit."`
+	Amount int64          `arg:"" help:"Minor units."`
+	submitFlags
+}
+
+func (c *issueCommand) Run(ctx context.Context, out *output) error {
+	return c.submit(ctx, out, ledger.Authority, "/v1/issues", api.Issues{Issues: []api.Issue{{Key: c.key(), To: c.To, Amount: c.Amount}}})
+}
+
+type redeemCommand struct {
+	Amount int64 `arg:"" help:"Minor units, which must have been paid to 65535:0."`
+	submitFlags
+}
+
+func (c *redeemCommand) Run(ctx context.Context, out *output) error {
+	return c.submit(ctx, out, ledger.Authority, "/v1/redemptions", api.Redemptions{Redemptions: []api.Redemption{{Key: c.key(), Amount: c.Amount}}})
+}
+
+type rotateKeyCommand struct {
+	Processor ledger.ProcessorID `help:"Whose key, in a local network."`
+	submitFlags
+}
+
+func (c *rotateKeyCommand) Run(ctx context.Context, out *output) error {
+	var result api.Result
+	if err := c.post(ctx, c.Processor, "/v1/rotations", api.Rotation{Key: c.key()}, &result); err != nil {
+		return err
+	}
+	return reportResult(out, result)
+}
+
+type balanceCommand struct {
+	Accounts    []ledger.Account `arg:"" help:"Accounts, as processor:index."`
+	MinPosition uint64           `placeholder:"N" help:"Wait for the log to reach this position."`
+	gatewayFlags
+}
+
+func (c *balanceCommand) Run(ctx context.Context, out *output) error {
+	caller, err := c.caller(c.Accounts[0].Processor, true)
+	if err != nil {
+		return err
+	}
+	names := make([]string, len(c.Accounts))
+	for i, account := range c.Accounts {
+		names[i] = account.String()
+	}
+	var read api.Balances
+	path := fmt.Sprintf("/v1/balances?accounts=%s&min_position=%d&wait=%s", strings.Join(names, ","), c.MinPosition, c.Wait)
+	if err := caller.Get(ctx, path, &read); err != nil {
+		return err
+	}
+	var table strings.Builder
+	for _, b := range read.Balances {
+		fmt.Fprintf(&table, "%-14s %19d\n", b.Account, b.Balance)
+	}
+	return out.print(read, "%sas of position %d", &table, read.Position)
+}
+
+type statusCommand struct {
+	Processor ledger.ProcessorID `help:"Whose gateway, in a local network."`
+	gatewayFlags
+}
+
+func (c *statusCommand) Run(ctx context.Context, out *output) error {
+	caller, err := c.caller(c.Processor, false)
+	if err != nil {
+		return err
+	}
+	var h api.Health
+	if err := caller.Get(ctx, "/v1/status", &h); err != nil {
+		return err
+	}
+	return out.print(h, "processor  %d, with %d accounts\nnetwork    %s\nstate      %s, in generation %d\nposition   %d, and events up to %d\npending    %d",
+		h.Processor, h.Accounts, h.Network, h.State, h.Generation, h.Position, h.EventPosition, h.Pending)
+}

@@ -1,0 +1,158 @@
+// Package api holds the JSON that a gateway speaks, and a Caller that speaks it from the other side.
+// The gateway's OpenAPI document is generated from these types, so their doc tags are user documentation.
+package api
+
+import (
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Limits on one request.
+const (
+	MaxBody    = 4 << 20 // bytes
+	MaxEntries = 16384
+)
+
+// Transfers is the body of POST /v1/transfers.
+type Transfers struct {
+	Transfers []Transfer `json:"transfers" minItems:"1" maxItems:"16384"`
+}
+
+// Transfer moves money from one of the processor's accounts to any other account.
+type Transfer struct {
+	Key    ledger.Key     `json:"key" doc:"Your name for this transfer, for ever: a UUID or an unsigned decimal below 2^128."`
+	From   ledger.Account `json:"from" doc:"One of your accounts, as processor:index."`
+	To     ledger.Account `json:"to" doc:"Any other account."`
+	Amount int64          `json:"amount,string" doc:"Minor units, from 1 to 2^63-1, as a decimal string."`
+}
+
+// Openings is the body of POST /v1/accounts.
+type Openings struct {
+	Accounts []Opening `json:"accounts" minItems:"1" maxItems:"16384"`
+}
+
+// Opening opens the processor's next account.
+type Opening struct {
+	Key        ledger.Key `json:"key" doc:"Your name for this opening. It shares one space with the keys of transfers."`
+	Profile    string     `json:"profile,omitempty" doc:"Up to 256 bytes of text that stay with the account. Every validator holds them."`
+	ProfileHex canon.Hex  `json:"profile_hex,omitempty" doc:"The profile in hexadecimal instead, if it is not text."`
+}
+
+// Issues is the body of POST /v1/issues.
+type Issues struct {
+	Issues []Issue `json:"issues" minItems:"1" maxItems:"16384"`
+}
+
+// Issue creates money in an account.
+type Issue struct {
+	Key    ledger.Key     `json:"key"`
+	To     ledger.Account `json:"to"`
+	Amount int64          `json:"amount,string"`
+}
+
+// Redemptions is the body of POST /v1/redemptions.
+type Redemptions struct {
+	Redemptions []Redemption `json:"redemptions" minItems:"1" maxItems:"16384"`
+}
+
+// Redemption destroys money that has been paid into the authority's account, 65535:0.
+type Redemption struct {
+	Key    ledger.Key `json:"key"`
+	Amount int64      `json:"amount,string"`
+}
+
+// Amendments is the body of POST /v1/amendments.
+type Amendments struct {
+	Amendments []Amendment `json:"amendments" minItems:"1"`
+}
+
+// Amendment changes the roster at the next epoch. Its approvals give it force, so any processor may send it.
+type Amendment struct {
+	Key       ledger.Key `json:"key"`
+	Amendment canon.Hex  `json:"amendment" doc:"Its canonical bytes, in hexadecimal."`
+}
+
+// Rotation is the body of POST /v1/rotations.
+type Rotation struct {
+	Key ledger.Key `json:"key" doc:"Your name for this rotation. It shares one space with the keys of transfers."`
+}
+
+// Status says what is known of a key.
+type Status string
+
+// The three answers.
+const (
+	Committed Status = "committed" // it has a position and an outcome, for ever
+	Pending   Status = "pending"   // the wait ran out: it may yet commit
+	Conflict  Status = "conflict"  // the key names other contents, and these were not submitted
+)
+
+// Results answers a submission, in the order of the request.
+type Results struct {
+	Results []Result `json:"results"`
+}
+
+// Result is what became of one key.
+type Result struct {
+	Key       ledger.Key      `json:"key"`
+	Status    Status          `json:"status" enum:"committed,pending,conflict" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, and that these were not submitted."`
+	Position  uint64          `json:"position,omitzero" doc:"Its place in the log, if committed."`
+	Outcome   string          `json:"outcome,omitzero" enum:"posted,insufficient_funds,unknown_account,overflow,same_account,unauthorized,invalid" doc:"If committed. Only posted changed anything, but all are final."`
+	Account   *ledger.Account `json:"account,omitzero" doc:"The new account, for a posted opening."`
+	PublicKey *keys.Public    `json:"public_key,omitzero" doc:"The new long-term key, for a posted rotation."`
+}
+
+// Posted reports whether the entry took effect.
+func (r *Result) Posted() bool { return r.Status == Committed && r.Outcome == ledger.Posted.String() }
+
+// Balance is one account's balance.
+type Balance struct {
+	Account  ledger.Account `json:"account"`
+	Balance  int64          `json:"balance,string"`
+	Position uint64         `json:"position" doc:"The balance includes every entry up to this position, and none after it."`
+}
+
+// Balances is several balances at one position.
+type Balances struct {
+	Position uint64    `json:"position"`
+	Balances []Balance `json:"balances"`
+}
+
+// Event is a posted entry that debits or credits the processor.
+type Event struct {
+	Position uint64         `json:"position" doc:"GET /v1/receipts/{position} proves the event."`
+	Kind     ledger.Kind    `json:"kind" enum:"transfer,issue,redeem"`
+	Key      ledger.Key     `json:"key" doc:"The payer's key."`
+	From     ledger.Account `json:"from"`
+	To       ledger.Account `json:"to"`
+	Amount   int64          `json:"amount,string"`
+	Outcome  ledger.Outcome `json:"outcome" enum:"posted"`
+}
+
+// Statement is one page of an account's history.
+type Statement struct {
+	Account   ledger.Account `json:"account"`
+	Lines     []Line         `json:"lines"`
+	NextAfter uint64         `json:"next_after" doc:"The page is complete up to this position. Give it as after to read on."`
+	More      bool           `json:"more" doc:"Whether there may be further lines already."`
+}
+
+// Line is an event as it affected one account.
+type Line struct {
+	Event
+	Change  int64 `json:"change,string" doc:"Negative for a debit."`
+	Balance int64 `json:"balance,string" doc:"The account's balance after this line."`
+}
+
+// Health describes a gateway.
+type Health struct {
+	Processor     ledger.ProcessorID `json:"processor"`
+	Network       canon.Hash         `json:"network" doc:"The hash of genesis."`
+	State         string             `json:"state" enum:"learning,standby,writing" doc:"learning: it is reading its keys from the log. standby: it becomes the processor's writer when it has work. writing: it is the writer."`
+	Position      uint64             `json:"position" doc:"The highest position that it has verified."`
+	EventPosition uint64             `json:"event_position" doc:"How far events and statements reach."`
+	Generation    uint64             `json:"generation" doc:"How many writers the processor has had."`
+	Accounts      uint32             `json:"accounts" doc:"How many accounts the processor has."`
+	Pending       int                `json:"pending" doc:"Entries accepted and not yet committed."`
+}

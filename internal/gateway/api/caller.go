@@ -1,0 +1,98 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+)
+
+// Caller calls one gateway. A refusal comes back as a *Problem. Any other error leaves open whether the
+// gateway got the request, so send the same keys again.
+type Caller struct {
+	URL   string
+	Token string
+	HTTP  *http.Client // nil means http.DefaultClient
+}
+
+// Get fetches a path, which may have a query, into answer.
+func (c *Caller) Get(ctx context.Context, path string, answer any) error {
+	return c.call(ctx, http.MethodGet, path, nil, answer)
+}
+
+// Post sends request to a path, and fills answer.
+func (c *Caller) Post(ctx context.Context, path string, request, answer any) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, http.MethodPost, path, body, answer)
+}
+
+// Transfer submits transfers, and waits for as long as the gateway does by default.
+func (c *Caller) Transfer(ctx context.Context, transfers ...Transfer) ([]Result, error) {
+	var answer Results
+	if err := c.Post(ctx, "/v1/transfers", Transfers{transfers}, &answer); err != nil {
+		return nil, err
+	}
+	if len(answer.Results) != len(transfers) {
+		return nil, fmt.Errorf("the gateway gave %d results for %d transfers", len(answer.Results), len(transfers))
+	}
+	return answer.Results, nil
+}
+
+// Events calls visit for each event after a position, until visit returns false or the stream breaks.
+func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) bool) error {
+	body, err := c.open(ctx, http.MethodGet, fmt.Sprintf("/v1/events?after=%d", after), nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	lines := bufio.NewScanner(body)
+	for lines.Scan() {
+		if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
+			var event Event
+			if err := json.Unmarshal(data, &event); err != nil || !visit(event) {
+				return err
+			}
+		}
+	}
+	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+}
+
+func (c *Caller) call(ctx context.Context, method, path string, request []byte, answer any) error {
+	body, err := c.open(ctx, method, path, request)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.UnmarshalRead(body, answer)
+}
+
+func (c *Caller) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	var problem Problem
+	if json.UnmarshalRead(response.Body, &problem) != nil || problem.Code == "" {
+		return nil, fmt.Errorf("%s %s: %s", method, request.URL, response.Status)
+	}
+	return nil, &problem
+}

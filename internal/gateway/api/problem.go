@@ -1,0 +1,105 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// Code names a kind of problem. Codes never change their meaning, so programs may branch on them.
+type Code string
+
+// The codes. After any of them but Internal, nothing of the request has been submitted.
+const (
+	InvalidJSON      Code = "invalid_json"
+	InvalidParameter Code = "invalid_parameter"
+	MissingField     Code = "missing_field"
+	UnknownField     Code = "unknown_field"
+	InvalidKey       Code = "invalid_key"
+	InvalidAccount   Code = "invalid_account"
+	InvalidAmount    Code = "invalid_amount"
+	InvalidProfile   Code = "invalid_profile"
+	InvalidAmendment Code = "invalid_amendment"
+	SameAccount      Code = "same_account"
+	UnknownProcessor Code = "unknown_processor"
+	Unauthenticated  Code = "unauthenticated"
+	ForeignAccount   Code = "foreign_account"
+	NotAuthority     Code = "not_authority"
+	NoSuchCall       Code = "no_such_call"
+	UnknownKey       Code = "unknown_key"
+	UnknownAccount   Code = "unknown_account"
+	UnknownPosition  Code = "unknown_position"
+	WrongMethod      Code = "wrong_method"
+	BodyTimeout      Code = "body_timeout"
+	NotCommitted     Code = "not_committed"
+	RotationUnderWay Code = "rotation_under_way"
+	TooLarge         Code = "too_large"
+	Overloaded       Code = "overloaded"
+	Internal         Code = "internal"
+	Learning         Code = "learning"
+	Unavailable      Code = "unavailable"
+)
+
+// Statuses gives the HTTP status of every code.
+var Statuses = map[Code]int{
+	InvalidJSON: 400, InvalidParameter: 400, MissingField: 400, UnknownField: 400, InvalidKey: 400,
+	InvalidAccount: 400, InvalidAmount: 400, InvalidProfile: 400, InvalidAmendment: 400,
+	SameAccount: 400, UnknownProcessor: 400,
+	Unauthenticated: 401, ForeignAccount: 403, NotAuthority: 403,
+	NoSuchCall: 404, UnknownKey: 404, UnknownAccount: 404, UnknownPosition: 404,
+	WrongMethod: 405, BodyTimeout: 408, NotCommitted: 409, RotationUnderWay: 409, TooLarge: 413, Overloaded: 429,
+	Internal: 500, Learning: 503, Unavailable: 503,
+}
+
+// Problem is an error in the form of RFC 9457.
+type Problem struct {
+	Type   string `json:"type" doc:"The code, as a URI."`
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Code   Code   `json:"code" doc:"A stable name for the kind of problem."`
+	Detail string `json:"detail" doc:"What is wrong, and how to put it right."`
+	Field  string `json:"field,omitempty" doc:"The part of the request at fault, such as transfers[2].amount."`
+}
+
+// Problemf returns a problem whose detail should say both what is wrong and what to do.
+func Problemf(code Code, format string, args ...any) *Problem {
+	status := Statuses[code]
+	return &Problem{
+		Type: "urn:tidewater:problem:" + string(code), Title: http.StatusText(status), Status: status,
+		Code: code, Detail: fmt.Sprintf(format, args...),
+	}
+}
+
+// At names the field at fault, and returns p.
+func (p *Problem) At(field string) *Problem {
+	p.Field = field
+	return p
+}
+
+func (p *Problem) Error() string {
+	if p.Field == "" {
+		return fmt.Sprintf("%s (%s)", p.Detail, p.Code)
+	}
+	return fmt.Sprintf("%s: %s (%s)", p.Field, p.Detail, p.Code)
+}
+
+// Passing reports whether the same request may succeed later.
+func (p *Problem) Passing() bool {
+	return p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable || p.Code == NotCommitted
+}
+
+// GetStatus lets a handler return a problem as its error.
+func (p *Problem) GetStatus() int { return p.Status }
+
+// ContentType gives the media type of problems.
+func (p *Problem) ContentType(string) string { return "application/problem+json" }
+
+// GetHeaders returns the headers that go with the problem.
+func (p *Problem) GetHeaders() http.Header {
+	switch {
+	case p.Passing():
+		return http.Header{"Retry-After": {"1"}}
+	case p.Code == Unauthenticated:
+		return http.Header{"Www-Authenticate": {"Bearer"}}
+	}
+	return nil
+}
