@@ -6,9 +6,10 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 )
 
-// event is an action, or else the arrival of a message, which is too common to afford a closure.
+// event is an action, or one of the two things too common to afford a closure: a timer or a message.
 type event struct {
 	action   func()
+	wake     *process
 	from, to *host
 	message  wire.Message
 }

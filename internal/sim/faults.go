@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/journal"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/internal/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -24,7 +25,7 @@ var (
 	}
 	processFaults = []fault{
 		{"kill", kill}, {"power loss", powerLoss}, {"blackout", blackout}, {"pause", pause}, {"slow disks", slowDisks},
-		{"wrong clock", wrongClock},
+		{"wrong clock", wrongClock}, {"client crash", clientCrash},
 	}
 	diskFaults = []fault{{"wipe", wipe}, {"rollback", rollback}, {"damaged journal", damage}}
 )
@@ -59,13 +60,13 @@ func (w *world) victims() []*machine {
 	}
 	switch w.random.IntN(8) {
 	case 0, 1:
-		return keep(func(m *machine) bool { return m.up && m.core.Status().LeadsSeal })
+		return keep(func(m *machine) bool { return m.up() && m.core.Status().LeadsSeal })
 	case 2, 3:
-		leaders := keep(func(m *machine) bool { return m.up && m.core.Status().LeadsCommittee })
+		leaders := keep(func(m *machine) bool { return m.up() && m.core.Status().LeadsCommittee })
 		return leaders[:min(len(leaders), 1+w.random.IntN(2))]
 	case 4:
-		members := pick(w.random, w.referee.head().Epoch.Plan.Committees...).Members
-		return keep(func(m *machine) bool { return slices.Contains(members, m.id) && w.chance(0.7) })
+		committee := w.random.IntN(w.shape.Committees)
+		return keep(func(m *machine) bool { return m.sits(committee) && w.chance(0.7) })
 	case 5:
 		region := w.random.IntN(len(oneWay))
 		return keep(func(m *machine) bool { return m.region == region })
@@ -165,7 +166,7 @@ func statementOf(m wire.Message) *proof.Statement {
 
 // stopping stops machines in some way, and returns how to start them again.
 func (w *world) stopping(victims []*machine, stop func(*machine)) func() {
-	victims = slices.DeleteFunc(slices.Clone(victims), func(m *machine) bool { return !m.up })
+	victims = slices.DeleteFunc(slices.Clone(victims), func(m *machine) bool { return !m.up() })
 	for _, m := range victims {
 		stop(m)
 	}
@@ -182,15 +183,28 @@ func powerLoss(w *world) func() { return w.stopping(w.victims(), (*machine).lose
 func blackout(w *world) func()  { return w.stopping(w.machines, (*machine).losePower) }
 
 func pause(w *world) func() {
-	victims := w.victims()
-	for _, m := range victims {
-		m.pause()
-	}
-	return func() {
-		for _, m := range victims {
-			m.resume()
+	var paused []*process
+	victims := w.someSide()
+	for _, h := range w.hosts {
+		if victims[h] && h.up() {
+			h.process.paused, paused = true, append(paused, h.process)
 		}
 	}
+	return func() {
+		for _, p := range paused {
+			p.resume()
+		}
+	}
+}
+
+// clientCrash restarts a client with its index, with none, or with one that it had long ago.
+func clientCrash(w *world) func() {
+	c := pick(w.random, w.clients...)
+	w.end(c.host)
+	if w.chance(0.5) {
+		c.indexes = append(c.indexes, writer.NewMemoryIndex(1))
+	}
+	return c.start
 }
 
 func slowDisks(w *world) func() {
@@ -205,7 +219,7 @@ func wrongClock(w *world) func() {
 	victims = victims[:min(len(victims), faults(len(w.founding.Fleet)))]
 	set := func(offset, slow, fast time.Duration) {
 		for _, m := range victims {
-			running := m.up
+			running := m.up()
 			m.kill()
 			m.clock = clock{w.between(-offset, offset), w.between(slow, fast)}
 			if m.clock.offset -= w.now * m.clock.drift / 1000; running {
@@ -222,11 +236,11 @@ func wrongClock(w *world) func() {
 func (w *world) forgetting(harm func(*machine)) func() {
 	spare := w.spare()
 	victims := slices.DeleteFunc(w.victims(), func(m *machine) bool {
-		if m.up && !m.faulty && !m.amnesiac {
+		if m.up() && !m.faulty && !m.amnesiac {
 			spare--
 			return spare < 0
 		}
-		return !m.up
+		return !m.up()
 	})
 	return w.stopping(victims, func(m *machine) {
 		m.losePower()
@@ -236,18 +250,19 @@ func (w *world) forgetting(harm func(*machine)) func() {
 }
 
 // spare returns how many more validators may be faulty or without their memory.
-func (w *world) spare() int {
-	books := w.referee.head().Books
+func (w *world) spare() int { return faults(w.smallest) - w.unreliable() }
+
+func (w *world) unreliable() int {
 	taken := map[ledger.ValidatorID]bool{}
 	for _, m := range w.machines {
-		if live := &m.disk.durable; m.amnesiac && m.up && m.core.Status().Voting && live.Floor != nil && live.Height > m.forgotAt+w.shape.Window {
+		if live := &m.disk.durable; m.amnesiac && m.up() && m.core.Status().Voting && live.Floor != nil && live.Height > m.forgotAt+w.shape.Window {
 			m.amnesiac = false
 		}
 		if m.faulty || m.amnesiac {
 			taken[m.id] = true
 		}
 	}
-	return faults(min(len(books.Roster.Fleet), len(books.Pending.Fleet))) - len(taken)
+	return len(taken)
 }
 
 func wipe(w *world) func() {
@@ -262,7 +277,7 @@ func rollback(w *world) func() {
 		n := len(m.disk.records)
 		kept := n - w.random.IntN(min(n, pick(w.random, 5, 30, n))+1)
 		w.tracef(m.host, "is rolled back from %d records to %d", n, kept)
-		m.disk, m.rolledBack = m.disk.prefix(kept), true
+		m.disk, m.rolledBack = m.disk.prefix(kept, 0), true
 	})
 }
 
@@ -270,7 +285,8 @@ func rollback(w *world) func() {
 func damage(w *world) func() {
 	return w.forgetting(func(m *machine) {
 		w.tracef(m.host, "has a damaged journal")
-		records := m.disk.records
-		m.disk = newDisk(append(slices.Clone(records[:w.random.IntN(len(records)+1)]), &journal.Lost{})...)
+		m.disk = m.disk.prefix(w.random.IntN(len(m.disk.records)+1), 0)
+		m.disk.write([]journal.Record{&journal.Lost{}})
+		m.disk.sync(len(m.disk.records))
 	})
 }

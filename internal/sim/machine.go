@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/chain"
+	"github.com/tidewater-ledger/tidewater/internal/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/journal"
 	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
@@ -17,57 +17,39 @@ type machine struct {
 	*host
 	w      *world
 	id     ledger.ValidatorID
+	config validator.Config
 	disk   *disk
-	clock  clock
-	faulty bool // it counts among the third of the fleet that may lie
+	lie    *lie // nil unless it lies
+	// faulty puts it among the third of the fleet that may do anything.
+	faulty bool
 	// amnesiac is set from when its disk is harmed, at the height forgotAt, until it has safely rejoined.
 	amnesiac, rolledBack bool
 	forgotAt             uint64
-	*process
+	memory
 }
 
-// process is what a crash takes away.
-type process struct {
-	core       *validator.Validator
-	state      *chain.State
-	wake       time.Duration // when the next step is scheduled
-	paused     bool
-	backlog    []func() // what happened during a pause
-	held       []wire.Envelope
-	syncing    bool
-	neighbours []ledger.ValidatorID
-	links      []link // by validator: the last hint given
+// memory is what a crash takes away.
+type memory struct {
+	core      *catchup.Replica
+	height    uint64
+	held      []wire.Envelope // votes that wait for the disk
+	syncing   bool
+	followers []*follower
 }
 
-type link uint8
-
-const (
-	unknown link = iota
-	linked
-	broken
-)
-
-const never = time.Duration(1<<63 - 1)
-
-// clock is a machine's idea of the time: it starts wrong by offset, and gains drift parts in a thousand.
-type clock struct {
-	offset time.Duration
-	drift  time.Duration
-}
-
-var dawn = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-func (c clock) read(now time.Duration) time.Time { return dawn.Add(c.offset + now + now*c.drift/1000) }
-
-// reaches returns a moment at which the clock has just reached t.
-func (c clock) reaches(t time.Time) time.Duration {
-	return min(t.Sub(dawn)-c.offset, 1000*time.Hour)*1000/(1000+c.drift) + 2
-}
-
-func (w *world) addMachine(id ledger.ValidatorID, suffix string) *machine {
-	m := &machine{w: w, id: id, disk: newDisk(&journal.Floor{})}
-	m.host = w.addHost(fmt.Sprint("v", id, suffix), wire.ToValidator(id), w.regionOf(id))
-	m.receive = m.onMessage
+// addMachine creates a validator. If one has the ID already, the new one is its twin.
+func (w *world) addMachine(id ledger.ValidatorID) *machine {
+	described, identity, voter := w.secrets.Validator(int(id))
+	m := &machine{w: w, id: id, disk: newDisk(&journal.Floor{}), config: validator.Config{
+		Self: id, Identity: identity, Voter: voter, Scheme: w.scheme, Timing: validator.DefaultTiming(round),
+	}}
+	name := fmt.Sprint("v", id)
+	if int(id) == len(w.byID) {
+		w.byID = append(w.byID, m)
+	} else {
+		name += "'"
+	}
+	m.host = w.addHost(name, wire.ToValidator(id), int(described.Region[len(described.Region)-1]-'0'))
 	w.machines = append(w.machines, m)
 	return m
 }
@@ -76,131 +58,77 @@ func (m *machine) now() time.Time { return m.clock.read(m.w.now) }
 
 // start runs a new process on whatever the disk holds.
 func (m *machine) start() {
-	if m.up {
+	if m.up() {
 		return
 	}
 	w := m.w
-	state := chain.New(w.founding, w.scheme)
-	for block := m.disk.blocks[1]; block != nil; block = m.disk.blocks[state.Height()+1] {
-		if _, err := state.Replay(block); err != nil {
-			w.fail("%s cannot replay its own log: %v", m.name, err)
-		}
+	state, live, err := m.disk.load(w.founding, w.scheme)
+	if err != nil {
+		w.fail("%s cannot replay its own log: %v", m.name, err)
 	}
-	config := w.configOf(m.id)
-	w.fill(config.Nonce[:])
-	m.up, m.process = true, &process{state: state, wake: never, links: make([]link, w.validators())}
-	m.core = validator.New(m.now(), config, state, m.disk.recovered())
 	w.tracef(m.host, "starts at height %d", state.Height())
-	m.stir()
-	w.topologyChanged()
+	w.fill(m.config.Nonce[:])
+	m.memory = memory{height: state.Height()}
+	m.core = catchup.New(m.now(), catchup.Config{Config: m.config}, m.disk, state, live)
+	w.launch(m.host, m)
 }
 
-// kill ends the process. The operating system still writes out what it was given.
+// kill ends the process. The operating system still writes out the journal.
 func (m *machine) kill() {
-	if m.up {
-		m.w.tracef(m.host, "stops")
-		m.up, m.process = false, nil
-		m.w.topologyChanged()
+	if m.up() {
+		m.w.end(m.host)
+		m.disk = m.disk.prefix(len(m.disk.records), m.w.random.IntN(3))
 	}
 }
 
 // losePower also drops some of what was not synced. The store cuts a torn tail off at its first bad
 // record, so what survives is a prefix.
 func (m *machine) losePower() {
-	m.kill()
+	m.w.end(m.host)
 	d := m.disk
 	kept := d.synced
 	if m.w.chance(0.5) {
 		kept += m.w.random.IntN(len(d.records) - d.synced + 1)
 	}
 	m.w.tracef(m.host, "loses power and %d records", len(d.records)-kept)
-	m.disk = d.prefix(kept)
+	m.disk = d.prefix(kept, m.w.random.IntN(6))
 }
 
-func (m *machine) pause() {
-	if m.up {
-		m.paused = true
-	}
-}
-
-func (m *machine) resume() {
-	if !m.up || !m.paused {
-		return
-	}
-	backlog := m.backlog
-	m.paused, m.backlog = false, nil
-	for _, action := range backlog {
-		m.after(m.w.between(0, ms), action)
-	}
-}
-
-// after runs an action in the present process, if that still lives by then, and once it is not paused.
-func (m *machine) after(delay time.Duration, action func()) {
-	p := m.process
-	m.w.after(delay, func() {
-		switch {
-		case m.process != p:
-		case p.paused:
-			p.backlog = append(p.backlog, action)
-		default:
-			action()
+func (m *machine) receive(from wire.Peer, message wire.Message) {
+	if m.lie != nil && m.lie.hear != nil {
+		if message = m.lie.hear(from, message); message == nil {
+			return
 		}
-	})
-}
-
-func (m *machine) onMessage(from *host, message wire.Message) {
-	if m.paused {
-		m.backlog = append(m.backlog, func() { m.onMessage(from, message) })
-		return
-	}
-	if from.peer.Role == wire.Validator && m.links[from.peer.ID] != linked && m.w.connected(m.host, from) {
-		m.hint(ledger.ValidatorID(from.peer.ID), linked)
 	}
 	if !m.serve(from, message) {
-		m.core.Receive(m.now(), from.peer, message)
-		m.stir()
+		m.core.Receive(m.now(), from, message)
 	}
 }
 
-// stir schedules a step soon, so that inputs which come close together share one.
-func (m *machine) stir() {
-	const busy = 300 * time.Microsecond
-	if m.wake > m.w.now+busy {
-		m.wakeAt(m.w.now + m.w.between(busy/10, busy))
-	}
-}
+func (m *machine) link(peer ledger.ValidatorID, up bool) { m.core.Link(m.now(), peer, up) }
 
-func (m *machine) wakeAt(at time.Duration) {
-	m.wake = at
-	m.after(at-m.w.now, func() {
-		if m.wake == at {
-			m.step()
-		}
-	})
-}
-
-func (m *machine) step() {
-	w := m.w
+func (m *machine) step() time.Time {
 	effects, deadline := m.core.Step(m.now())
-	m.wake = never
-	if !deadline.IsZero() {
-		m.wakeAt(max(m.clock.reaches(deadline), w.now+ms/10))
-	}
 	for _, e := range effects.Events {
-		w.result.Events[e.Kind]++
-		w.tracef(m.host, "%s: %s", e.Kind, e.Detail)
+		m.w.note(m.host, e.Kind, e.Detail)
 	}
 	m.disk.write(effects.Save)
-	w.referee.observe(m, &effects)
+	m.disk.keep(effects.Keep)
+	m.w.referee.observe(m, &effects)
 	for _, e := range effects.Send {
-		m.emit(e)
+		m.send(e)
 	}
 	m.held = append(m.held, effects.Cast...)
 	m.flush()
-	if effects.Neighbours != nil {
-		m.neighbours = slices.Clone(effects.Neighbours)
-		m.after(w.between(ms, 50*ms), m.probe)
+	m.process.connect(effects.Neighbours)
+	if restored := effects.Keep.Restored; restored != nil {
+		m.height = restored.Block.Header.Height
 	}
+	if n := len(effects.Committed); n > 0 {
+		m.height = max(m.height, effects.Committed[n-1].Block.Header.Height)
+		m.feed()
+	}
+	return deadline
 }
 
 // flush lets held votes go once everything written before them is durable.
@@ -214,79 +142,30 @@ func (m *machine) flush() {
 	if written > m.disk.synced {
 		delay = m.w.between(m.w.fsync/4, m.w.fsync)
 	}
-	m.after(delay, func() {
+	m.process.after(delay, func() {
 		m.disk.sync(written)
 		m.syncing = false
 		for _, e := range held {
-			m.emit(e)
+			m.send(e)
 		}
 		m.flush()
 	})
 }
 
-func (m *machine) emit(e wire.Envelope) {
+func (m *machine) send(e wire.Envelope) {
 	m.w.referee.sent(m, e.Message)
-	if e.To == m.peer {
+	switch {
+	case e.To == m.peer:
 		m.w.traceMessage("", m.host, m.host, e.Message)
-		m.core.Receive(m.now(), m.peer, e.Message)
-		m.stir()
-		return
-	}
-	m.w.send(m.host, e)
-}
-
-func (m *machine) hint(peer ledger.ValidatorID, state link) {
-	if m.links[peer] != state && peer != m.id {
-		m.links[peer] = state
-		m.core.Link(m.now(), peer, state == linked)
-		m.stir()
+		m.process.deliver(m.host, e.Message)
+	case m.lie != nil && m.lie.say != nil:
+		m.lie.say(e)
+	default:
+		m.w.send(m.host, e)
 	}
 }
 
-// probe tells the validator of connections that have been made or lost.
-func (m *machine) probe() {
-	check := func(peer ledger.ValidatorID) {
-		state := broken
-		if slices.ContainsFunc(m.w.byPeer[wire.ToValidator(peer)], func(h *host) bool { return m.w.connected(m.host, h) }) {
-			state = linked
-		}
-		m.hint(peer, state)
-	}
-	for _, peer := range m.neighbours {
-		check(peer)
-	}
-	for peer, state := range m.links {
-		if state != unknown {
-			check(ledger.ValidatorID(peer))
-		}
-	}
-}
-
-// topologyChanged has validators notice, at once as after a reset, or only after a timeout.
-func (w *world) topologyChanged() {
-	delay := w.between(ms, 40*ms)
-	if w.stormy && w.chance(0.5) {
-		delay = w.between(ms, 2*time.Second)
-	}
-	if w.probing > w.now && w.probing <= w.now+delay {
-		return
-	}
-	w.probing = w.now + delay
-	w.after(delay, func() {
-		for _, m := range w.machines {
-			if m.up {
-				m.after(0, m.probe)
-			}
-		}
-	})
-}
-
-// refused notes that a message found nobody listening.
-func (w *world) refused(from, to *host) {
-	if m := w.machineAt(from); m != nil && m.up && to.peer.Role == wire.Validator && m.links[to.peer.ID] == unknown {
-		m.after(oneWay[to.region][from.region], func() {
-			m.hint(ledger.ValidatorID(to.peer.ID), broken)
-			w.topologyChanged()
-		})
-	}
+// sits reports whether the validator has a seat in a committee of the present epoch.
+func (m *machine) sits(committee int) bool {
+	return slices.Contains(m.w.referee.head().Epoch.Plan.Committees[committee].Members, m.id)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -11,9 +12,10 @@ import (
 type model struct {
 	w        *world
 	position uint64
+	entries  []placed
 	accounts []ledger.Account // all that the log has touched
 	history  map[ledger.Account][]balance
-	offered  map[ownKey]ledger.Entry // what applications have asked for
+	offered  map[ownKey][]ledger.Entry // what applications have asked for
 	logged   map[ownKey]placed
 	bundles  map[ledger.BundleID]uint64 // the height of each that is logged
 }
@@ -26,6 +28,11 @@ type ownKey struct {
 type placed struct {
 	position uint64
 	outcome  ledger.Outcome
+	entry    ledger.Entry
+}
+
+func (p *placed) matches(e *ledger.Entry, outcome ledger.Outcome) bool {
+	return p.entry.Equal(e) && p.outcome == outcome
 }
 
 // balance is an amount that holds from a height on.
@@ -36,7 +43,7 @@ type balance struct {
 
 func newModel(w *world) *model {
 	return &model{
-		w: w, history: map[ledger.Account][]balance{}, offered: map[ownKey]ledger.Entry{},
+		w: w, history: map[ledger.Account][]balance{}, offered: map[ownKey][]ledger.Entry{},
 		logged: map[ownKey]placed{}, bundles: map[ledger.BundleID]uint64{},
 	}
 }
@@ -85,17 +92,19 @@ func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, height uint64) {
 	if m.position++; l.Position != m.position {
 		m.w.fail("entry %d of the log has position %d", m.position, l.Position)
 	}
+	here := placed{l.Position, l.Outcome, l.Entry}
+	m.entries = append(m.entries, here)
 	if l.Kind == ledger.Generation {
 		return
 	}
 	key := ownKey{p, l.Key}
-	if offered, ok := m.offered[key]; !ok || !offered.Equal(&l.Entry) {
+	if !slices.ContainsFunc(m.offered[key], func(e ledger.Entry) bool { return e.Equal(&l.Entry) }) {
 		m.w.fail("position %d holds an entry that processor %d never asked for", l.Position, p)
 	}
 	if first, again := m.logged[key]; again {
 		m.w.fail("key %s of processor %d is in the log twice, at %d and %d", l.Key, p, first.position, l.Position)
 	}
-	m.logged[key] = placed{l.Position, l.Outcome}
+	m.logged[key] = here
 	if l.Kind != ledger.Transfer {
 		return
 	}
@@ -117,7 +126,9 @@ func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, height uint64) {
 }
 
 // offer records that an application wants an entry logged.
-func (m *model) offer(p ledger.ProcessorID, e ledger.Entry) { m.offered[ownKey{p, e.Key}] = e }
+func (m *model) offer(p ledger.ProcessorID, e ledger.Entry) {
+	m.offered[ownKey{p, e.Key}] = append(m.offered[ownKey{p, e.Key}], e)
+}
 
 // transfer makes up and offers a transfer. Accounts are few and amounts large, so that order matters.
 func (w *world) transfer(p ledger.ProcessorID) ledger.Entry {

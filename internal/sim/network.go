@@ -23,11 +23,13 @@ type host struct {
 	name    string
 	peer    wire.Peer
 	region  int
-	up      bool
-	receive func(from *host, m wire.Message)
+	clock   clock
+	process *process // nil while it is down
 	// arrivals has, by receiver, when the last message gets there: a connection keeps its order.
 	arrivals []time.Duration
 }
+
+func (h *host) up() bool { return h.process != nil }
 
 // weather is what befalls all messages. The zero value is a timely network.
 type weather struct {
@@ -53,6 +55,18 @@ func (w *world) addHost(name string, peer wire.Peer, region int) *host {
 	return h
 }
 
+func (w *world) hostsOf(peer wire.Peer) []*host { return w.byPeer[peer] }
+
+// reconnect gives a client a new connection number, so that answers to its last process are lost.
+func (w *world) reconnect(h *host) {
+	for _, m := range w.machines {
+		m.unfollow(h.peer)
+	}
+	w.numbers++
+	h.peer.Connection = w.numbers
+	w.byPeer[h.peer] = []*host{h}
+}
+
 // sever imposes a cut until the returned function is called.
 func (w *world) sever(c cut) (mend func()) {
 	w.cuts = append(w.cuts, &c)
@@ -73,12 +87,14 @@ func (w *world) severed(from, to *host, m wire.Message) bool {
 }
 
 func (w *world) connected(a, b *host) bool {
-	return a.up && b.up && !w.severed(a, b, nil) && !w.severed(b, a, nil)
+	return a.up() && b.up() && !w.severed(a, b, nil) && !w.severed(b, a, nil)
 }
 
 func (w *world) send(from *host, e wire.Envelope) {
-	for _, to := range w.byPeer[e.To] {
-		w.carry(from, to, e.Message)
+	for _, to := range w.hostsOf(e.To) {
+		if to.peer == e.To {
+			w.carry(from, to, e.Message)
+		}
 	}
 }
 
@@ -105,7 +121,7 @@ func (w *world) carry(from, to *host, m wire.Message) {
 }
 
 func (w *world) arrive(from, to *host, m wire.Message) {
-	if !to.up {
+	if !to.up() {
 		w.refused(from, to)
 		return
 	}
@@ -120,5 +136,5 @@ func (w *world) arrive(from, to *host, m wire.Message) {
 		m = decoded
 	}
 	w.traceMessage("", from, to, m)
-	to.receive(from, m)
+	to.process.deliver(from, m)
 }

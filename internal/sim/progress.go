@@ -27,12 +27,8 @@ func (c Censorship) compare(other Censorship) int {
 func (w *world) checkCensorship(id ledger.BundleID, from, to uint64) {
 	log, f := w.referee.log, faults(w.shape.Size)
 	first, last := log[from].Epoch, log[to].Epoch
-	for epoch := first.Plan.Epoch; epoch <= last.Plan.Epoch; epoch++ {
-		for _, committee := range w.referee.opening(epoch).Epoch.Plan.Committees {
-			if w.faultyAmong(committee.Members) > f {
-				return
-			}
-		}
+	if w.overfilled(from, to) {
+		return
 	}
 	wait := Censorship{Rounds: last.Round - first.Round, Epochs: last.Plan.Epoch - first.Plan.Epoch}
 	wait.Bound = uint64(f+1)*(2*w.shape.Window+4) + w.shape.Window + wait.Epochs
@@ -42,6 +38,19 @@ func (w *world) checkCensorship(id ledger.BundleID, from, to uint64) {
 	if wait.compare(w.result.Censorship) > 0 {
 		w.result.Censorship = wait
 	}
+}
+
+// overfilled reports whether a committee had more than f faulty members at any height between two.
+func (w *world) overfilled(from, to uint64) bool {
+	log := w.referee.log
+	for epoch := log[from].Epoch.Plan.Epoch; epoch <= log[to].Epoch.Plan.Epoch; epoch++ {
+		for _, committee := range w.referee.opening(epoch).Epoch.Plan.Committees {
+			if w.faultyAmong(committee.Members) > faults(w.shape.Size) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // heal ends the storm. Liars go on lying.
@@ -58,14 +67,12 @@ func (w *world) checkProgress() {
 	w.tracef(nil, "CALM")
 	w.calm = true
 	w.runFor(10 * round)
-	w.sender.stopped = true
+	w.closing = true
 	w.await("answering", w.unanswered)
 	height := w.referee.height()
 	w.await("catching up", func() string { return w.laggard(height) })
-	for _, m := range w.machines {
-		if m.up {
-			w.referee.checkState(m)
-		}
+	for _, m := range shuffled(w.random, w.machines)[:3] {
+		w.checkDisk(m)
 	}
 	w.traceStatuses()
 }
@@ -85,19 +92,42 @@ func (w *world) laggard(height uint64) string {
 		if m.faulty || !w.referee.head().Books.Roster.Has(m.id) {
 			continue
 		}
-		if !m.up {
+		if !m.up() {
 			return m.name + " is down"
 		}
 		if status := m.core.Status(); !status.Voting || !status.Current || status.Height < height {
 			return fmt.Sprintf("%s is at height %d of %d, voting=%t, current=%t", m.name, status.Height, w.referee.height(), status.Voting, status.Current)
 		}
+		if holes := m.disk.Holes(); height > 0 && len(holes) > 0 {
+			return fmt.Sprintf("%s lacks blocks %v", m.name, holes)
+		}
 	}
 	return ""
+}
+
+// checkDisk requires that a validator would restart with the balances that the model has.
+func (w *world) checkDisk(m *machine) {
+	state, _, err := m.disk.load(w.founding, w.scheme)
+	if err != nil {
+		w.fail("%s cannot replay its own log: %v", m.name, err)
+	}
+	model := w.referee.model
+	amounts, _ := state.Balances(state.Height(), model.accounts)
+	for i, account := range model.accounts {
+		if want := model.balanceAt(account, state.Height()); amounts[i] != want {
+			w.fail("at height %d, %s has %d in account %s, but replay gives %d", state.Height(), m.name, amounts[i], account, want)
+		}
+	}
 }
 
 func (w *world) unanswered() string {
 	if pending := w.sender.pending; len(pending) > 0 {
 		return fmt.Sprintf("bundle %v is not sealed", pending[0].bundle.ID)
+	}
+	for _, c := range w.clients {
+		if len(c.requests) > 0 {
+			return fmt.Sprintf("%s has no answer to %s %d", c.name, c.requests[0].kind, c.requests[0].number)
+		}
 	}
 	return ""
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/chain"
 	"github.com/tidewater-ledger/tidewater/internal/epoch"
-	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -49,14 +49,20 @@ func quorum(n int) (q int) {
 }
 
 // observe checks what a validator has just done. Even a liar's core is honest, so this holds for all.
-func (r *referee) observe(m *machine, effects *validator.Effects) {
+func (r *referee) observe(m *machine, effects *catchup.Effects) {
 	if effects.Fatal != nil {
 		r.w.fail("%s stopped: %v", m.name, effects.Fatal)
 	}
 	for _, evidence := range effects.Evidence {
-		if !r.w.machines[evidence.Signer].faulty {
+		if !r.w.byID[evidence.Signer].faulty {
 			r.w.fail("%s holds proof that honest v%d equivocated", m.name, evidence.Signer)
 		}
+	}
+	for _, block := range effects.Keep.Blocks {
+		r.committed(m, chain.Committed{Block: block})
+	}
+	if restored := effects.Keep.Restored; restored != nil {
+		r.committed(m, *restored)
 	}
 	for _, committed := range effects.Committed {
 		r.committed(m, committed)
@@ -67,8 +73,8 @@ func (r *referee) committed(m *machine, c chain.Committed) {
 	h := &c.Block.Header
 	r.scratch = canon.Append(r.scratch[:0], canon.Func(c.Block.CodeCanonical))
 	switch {
-	case h.Height > r.height()+1:
-		r.w.fail("%s committed block %d, but nobody has block %d", m.name, h.Height, h.Height-1)
+	case h.Height > r.height()+1 || h.Height > r.height() && c.Books == nil:
+		r.w.fail("%s committed block %d, which nobody has executed", m.name, h.Height)
 	case h.Height == r.height()+1:
 		r.extend(m, c)
 	case !bytes.Equal(r.scratch, r.log[h.Height].canonical):
@@ -76,7 +82,9 @@ func (r *referee) committed(m *machine, c chain.Committed) {
 	case c.Block.Seal.Signers.Count() < quorum(len(r.log[h.Height-1].Books.Roster.Fleet)):
 		r.w.fail("%s committed block %d without a quorum", m.name, h.Height)
 	}
-	r.w.tracef(m.host, "commits block %d", h.Height)
+	if r.w.traceMessages {
+		r.w.tracef(m.host, "commits block %d", h.Height)
+	}
 }
 
 func (r *referee) extend(m *machine, c chain.Committed) {
@@ -121,16 +129,5 @@ func (r *referee) certified(group proof.Group, c *proof.Certificate, want proof.
 	}
 	if err := group.Verify(r.w.scheme, c, quorum(len(group.Members))); err != nil {
 		r.w.fail("the log has no quorum for %s: %v", describeStatement(&want), err)
-	}
-}
-
-// checkState compares a validator's balances with the model's at the same height.
-func (r *referee) checkState(m *machine) {
-	accounts, height := r.model.accounts, m.state.Height()
-	amounts, _ := m.state.Balances(height, accounts)
-	for i, account := range accounts {
-		if want := r.model.balanceAt(account, height); amounts[i] != want {
-			r.w.fail("at height %d, %s has %d in account %s, but replay gives %d", height, m.name, amounts[i], account, want)
-		}
 	}
 }

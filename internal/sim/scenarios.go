@@ -11,6 +11,8 @@ var Scenarios = []Scenario{
 	{"crash", 100, small, func(w *world) { w.storm(processFaults) }},
 	{"network", 100, small, func(w *world) { w.storm(networkFaults) }},
 	{"disks", 100, small, func(w *world) { w.storm(diskFaults); w.storm(processFaults, networkFaults) }},
+	{"amendments", 40, small, func(w *world) { w.amendments(); w.storm(diskFaults, processFaults, networkFaults) }},
+	{"duel", 40, small, func(w *world) { w.duel(); w.storm(processFaults, networkFaults) }},
 	{"thirty", 2, thirty, func(w *world) { w.storm(diskFaults, processFaults, networkFaults) }},
 	{"full-healthy", 0, full, func(*world) {}},
 }
@@ -38,6 +40,12 @@ func Mixed(seed uint64) Scenario {
 		}
 	}
 	panic("unreachable")
+}
+
+// duel gives the client's processor a second writer.
+func (w *world) duel() {
+	first, second := w.clients[0], w.addClient(w.clients[0].processor)
+	first.rival, second.rival = second, first
 }
 
 // small includes sizes that are not 3f+1, where a quorum of 2f+1 would be too few.

@@ -18,7 +18,6 @@ type sender struct {
 	writer  *testnet.Writer
 	pending []*awaited
 	logged  []*ledger.Bundle
-	stopped bool
 }
 
 // awaited is a bundle that is resent until it is sealed.
@@ -33,7 +32,6 @@ type awaited struct {
 func newSender(w *world, p ledger.ProcessorID) *sender {
 	s := &sender{w: w, writer: w.secrets.Writer(p, 1)}
 	s.host = w.addHost("sender", wire.Peer{Role: wire.Processor, ID: uint16(p), Connection: 1}, w.random.IntN(len(oneWay)))
-	s.up, s.receive = true, func(*host, wire.Message) {}
 	s.await(s.writer.Swap)
 	w.every(round/4, s.resend)
 	w.every(pick(w.random, round, 2*round, 10*round), s.offer)
@@ -45,8 +43,8 @@ func (s *sender) ready() bool { return len(s.logged) > 0 }
 
 func (s *sender) offer() bool {
 	w := s.w
-	if s.stopped || !s.ready() {
-		return !s.stopped
+	if w.closing || !s.ready() {
+		return !w.closing
 	}
 	bundle := s.sign()
 	s.await(bundle)

@@ -47,7 +47,7 @@ func (w *world) tracePlan(plan *proof.Plan) {
 
 func (w *world) traceStatuses() {
 	for _, m := range w.machines {
-		if m.up {
+		if m.up() {
 			w.tracef(m.host, "status %+v faulty=%t", m.core.Status(), m.faulty)
 		} else {
 			w.tracef(m.host, "status down")

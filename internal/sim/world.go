@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/testnet"
-	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -51,16 +50,23 @@ type world struct {
 	secrets  *testnet.Network
 	founding *ledger.Roster
 	scheme   keys.Scheme
-	machines []*machine // those of genesis by ID; twins and newcomers follow
+	machines []*machine
+	byID     []*machine // without twins
+	clients  []*client
 	sender   *sender
 	referee  *referee
 	result   Result
 
 	stormy  bool          // until the healing
 	calm    bool          // once every honest validator votes again
+	closing bool          // once no more work is offered
 	remedy  []func()      // undoes each fault of the storm
 	fsync   time.Duration // the longest that one takes
 	probing time.Duration // when validators next notice changed links
+
+	numbers  uint32         // the last given to a request or a connection
+	amending *ledger.Bundle // holds the latest amendment
+	smallest int            // the fewest validators that the fleet has had, or may come to have
 
 	trace         io.Writer
 	traceMessages bool
@@ -78,10 +84,12 @@ func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *wor
 		result: Result{Seed: seed, Shape: shape, Events: map[string]int{}},
 		stormy: true, fsync: 4 * ms, trace: options.Trace, traceMessages: options.Messages,
 	}
+	w.smallest = len(w.founding.Fleet)
 	w.referee = newReferee(w)
 	for _, id := range w.founding.Fleet {
-		w.addMachine(id, "")
+		w.addMachine(id)
 	}
+	w.addClient(1)
 	return w
 }
 
@@ -92,38 +100,21 @@ func (w *world) begin() {
 	for _, m := range w.machines {
 		w.after(w.between(0, 50*ms), m.start)
 	}
+	for _, c := range w.clients {
+		w.after(w.between(0, 5*round), c.start)
+	}
 	w.sender = newSender(w, 0)
 }
 
 func (w *world) validators() int { return len(w.founding.Validators) + newcomers }
 
-func (w *world) regionOf(id ledger.ValidatorID) int {
-	region := w.founding.Validators[int(id)%len(w.founding.Validators)].Region
-	return int(region[len(region)-1] - '0')
-}
-
-func (w *world) configOf(id ledger.ValidatorID) validator.Config {
-	return validator.Config{
-		Self: id, Identity: w.secrets.Identities[id], Voter: w.secrets.Voters[id], Scheme: w.scheme,
-		Timing: validator.DefaultTiming(round),
-	}
-}
-
-func (w *world) machineAt(h *host) *machine {
-	if i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.host == h }); i >= 0 {
-		return w.machines[i]
-	}
-	return nil
-}
-
 func (w *world) lies(h *host) bool {
-	m := w.machineAt(h)
-	return m != nil && m.faulty
+	return h.peer.Role == wire.Validator && w.byID[h.peer.ID].faulty
 }
 
 func (w *world) faultyAmong(ids []ledger.ValidatorID) (n int) {
 	for _, id := range ids {
-		if w.machines[id].faulty {
+		if w.byID[id].faulty {
 			n++
 		}
 	}
@@ -147,13 +138,24 @@ func (w *world) runFor(length time.Duration) {
 	end := w.now + length
 	for w.agenda.due(end) {
 		var e event
-		if w.now, e = w.agenda.pop(); e.action != nil {
+		switch w.now, e = w.agenda.pop(); {
+		case e.action != nil:
 			e.action()
-		} else {
+		case e.wake != nil:
+			e.wake.onWake()
+		default:
 			w.arrive(e.from, e.to, e.message)
 		}
 	}
 	w.now = end
+}
+
+// note counts an event.
+func (w *world) note(h *host, kind, detail string) {
+	w.result.Events[kind]++
+	if w.trace != nil {
+		w.tracef(h, "%s: %s", kind, detail)
+	}
 }
 
 func (w *world) chance(p float64) bool { return p > 0 && w.random.Float64() < p }
