@@ -215,7 +215,7 @@ func slowDisks(w *world) func() {
 // wrongClock restarts machines with clocks that are off by up to hours, and run at half to twice the
 // speed. Healing leaves each within seconds and a few parts in a thousand.
 func wrongClock(w *world) func() {
-	victims := w.victims()
+	victims := slices.DeleteFunc(w.victims(), func(m *machine) bool { return m.faulty })
 	victims = victims[:min(len(victims), faults(len(w.founding.Fleet)))]
 	set := func(offset, slow, fast time.Duration) {
 		for _, m := range victims {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // machine stands in for package node: it feeds one validator, and carries out its effects.
@@ -19,7 +20,9 @@ type machine struct {
 	id     ledger.ValidatorID
 	config validator.Config
 	disk   *disk
-	lie    *lie // nil unless it lies
+	// All that comes and goes passes through hear and say, which a liar wraps.
+	hear func(from wire.Peer, m wire.Message)
+	say  func(wire.Envelope)
 	// faulty puts it among the third of the fleet that may do anything.
 	faulty bool
 	// amnesiac is set from when its disk is harmed, at the height forgotAt, until it has safely rejoined.
@@ -50,6 +53,7 @@ func (w *world) addMachine(id ledger.ValidatorID) *machine {
 		name += "'"
 	}
 	m.host = w.addHost(name, wire.ToValidator(id), int(described.Region[len(described.Region)-1]-'0'))
+	m.hear, m.say = m.handle, func(e wire.Envelope) { w.send(m.host, e) }
 	w.machines = append(w.machines, m)
 	return m
 }
@@ -94,12 +98,9 @@ func (m *machine) losePower() {
 	m.disk = d.prefix(kept, m.w.random.IntN(6))
 }
 
-func (m *machine) receive(from wire.Peer, message wire.Message) {
-	if m.lie != nil && m.lie.hear != nil {
-		if message = m.lie.hear(from, message); message == nil {
-			return
-		}
-	}
+func (m *machine) receive(from wire.Peer, message wire.Message) { m.hear(from, message) }
+
+func (m *machine) handle(from wire.Peer, message wire.Message) {
 	if !m.serve(from, message) {
 		m.core.Receive(m.now(), from, message)
 	}
@@ -154,15 +155,15 @@ func (m *machine) flush() {
 
 func (m *machine) send(e wire.Envelope) {
 	m.w.referee.sent(m, e.Message)
-	switch {
-	case e.To == m.peer:
-		m.w.traceMessage("", m.host, m.host, e.Message)
-		m.process.deliver(m.host, e.Message)
-	case m.lie != nil && m.lie.say != nil:
-		m.lie.say(e)
-	default:
-		m.w.send(m.host, e)
+	if vote, ok := e.Message.(*wire.Vote); ok && m.w.coalition != nil && vote.Phase <= proof.Commit {
+		m.w.coalition.overhear(vote.Statement, vote.Signers)
 	}
+	if e.To != m.peer {
+		m.say(e)
+		return
+	}
+	m.w.traceMessage("", m.host, m.host, e.Message)
+	m.process.deliver(m.host, e.Message)
 }
 
 // sits reports whether the validator has a seat in a committee of the present epoch.

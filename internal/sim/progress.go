@@ -8,8 +8,11 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// patience is how long a healed network may take over any one step of its recovery.
-const patience = 90 * time.Second
+// patience is how long a healed network may take over any one step of its recovery. It allows for a few
+// epochs, since only the end of one takes a bucket from a captured committee.
+func (w *world) patience() time.Duration {
+	return 90*time.Second + 4*time.Duration(w.shape.EpochRounds)*round
+}
 
 // Censorship is how long a bundle waited while at most f members of each committee were faulty.
 type Censorship struct {
@@ -80,7 +83,7 @@ func (w *world) checkProgress() {
 // await runs until nothing is missing.
 func (w *world) await(what string, missing func() string) {
 	for start := w.now; missing() != ""; w.runFor(round) {
-		if w.now-start > patience {
+		if w.now-start > w.patience() {
 			w.fail("no progress in %s: %s", what, missing())
 		}
 	}

@@ -13,8 +13,46 @@ var Scenarios = []Scenario{
 	{"disks", 100, small, func(w *world) { w.storm(diskFaults); w.storm(processFaults, networkFaults) }},
 	{"amendments", 40, small, func(w *world) { w.amendments(); w.storm(diskFaults, processFaults, networkFaults) }},
 	{"duel", 40, small, func(w *world) { w.duel(); w.storm(processFaults, networkFaults) }},
-	{"thirty", 2, thirty, func(w *world) { w.storm(diskFaults, processFaults, networkFaults) }},
+	{"twins", 80, small, func(w *world) { w.twins(w.anywhere()); w.perhapsStorm() }},
+	{"forkers", 120, small, func(w *world) { w.corrupt(w.anywhere(), w.someWays(forkers)...); w.perhapsStorm() }},
+	{"split-brain", 60, small, splitBrain},
+	{"spoilers", 80, small, func(w *world) { w.corrupt(w.columns(), w.someWays(spoilers)...) }},
+	{"captured", 40, capturable, captured},
+	{"everything", 100, small, everything},
+	{"bls", 1, withBLS, everything},
+	{"thirty", 2, thirty, everything},
+	{"full", 0, full, everything},
 	{"full-healthy", 0, full, func(*world) {}},
+	{"full-silent", 0, full, func(w *world) { w.corrupt(w.columns(), liar{"silent", silent}) }},
+}
+
+func (w *world) perhapsStorm() {
+	if w.chance(0.8) {
+		w.storm(diskFaults, processFaults, networkFaults)
+	}
+}
+
+// splitBrain aims straight at a fork: rival proposals while the steps of agreement go missing.
+func splitBrain(w *world) {
+	w.corrupt(w.anywhere(), liar{"equivocator", equivocator}, liar{"forgetful", forgetful})
+	w.storm([]fault{{"lost phase", lostPhase}})
+	w.storm(diskFaults, processFaults)
+}
+
+func captured(w *world) {
+	w.corrupt(w.wholeCommittee(), append(w.someWays(forkers, spoilers), liar{"equivocator", equivocator})...)
+	w.perhapsStorm()
+}
+
+func everything(w *world) {
+	w.corrupt(pick(w.random, w.anywhere, w.columns)(), w.someWays(forkers, spoilers)...)
+	if w.chance(0.3) {
+		w.amendments()
+	}
+	if w.chance(0.3) {
+		w.duel()
+	}
+	w.storm(diskFaults, processFaults, networkFaults)
 }
 
 // Named returns the scenario with a name.
@@ -56,6 +94,20 @@ func small(random *rand.Rand) Shape {
 		Window: pick[uint64](random, 4, 4, 8), EpochRounds: pick[uint64](random, 4, 15, 15, 30, 300),
 		Storm: time.Duration(pick(random, 4, 8, 14)) * time.Second, Encoded: random.IntN(20) == 0,
 	}
+}
+
+// capturable has so many committees that the fleet can bear to lose a quorum of one.
+func capturable(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.Committees, shape.Size, shape.EpochRounds = pick(random, 3, 4), 4, pick[uint64](random, 15, 30)
+	return shape
+}
+
+func withBLS(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.Committees, shape.Size, shape.Storm = pick(random, 1, 2), 4, 3*time.Second
+	shape.BLS, shape.Encoded = true, true
+	return shape
 }
 
 func thirty(random *rand.Rand) Shape {

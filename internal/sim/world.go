@@ -43,19 +43,20 @@ const (
 // world is one run.
 type world struct {
 	network
-	shape    Shape
-	random   *rand.Rand
-	now      time.Duration
-	agenda   agenda
-	secrets  *testnet.Network
-	founding *ledger.Roster
-	scheme   keys.Scheme
-	machines []*machine
-	byID     []*machine // without twins
-	clients  []*client
-	sender   *sender
-	referee  *referee
-	result   Result
+	shape     Shape
+	random    *rand.Rand
+	now       time.Duration
+	agenda    agenda
+	secrets   *testnet.Network
+	founding  *ledger.Roster
+	scheme    keys.Scheme
+	machines  []*machine
+	byID      []*machine // without twins
+	clients   []*client
+	sender    *sender
+	coalition *coalition // nil unless liars collude
+	referee   *referee
+	result    Result
 
 	stormy  bool          // until the healing
 	calm    bool          // once every honest validator votes again

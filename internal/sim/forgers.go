@@ -1,0 +1,356 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/pbft"
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// coalition is the liars acting as one. It overhears every vote, adds all of its own to any statement,
+// and shows the certificates that result to whom it likes, when it likes.
+type coalition struct {
+	w      *world
+	voters map[proof.Statement]proof.Signers
+	rivals map[proof.Statement]wire.Message // the other proposal that a leader made, by the core's own
+}
+
+func (w *world) conspire() *coalition {
+	if w.coalition == nil {
+		w.coalition = &coalition{w, map[proof.Statement]proof.Signers{}, map[proof.Statement]wire.Message{}}
+	}
+	return w.coalition
+}
+
+// overhear adds votes for a statement. It tries the certificate one vote short, too.
+func (c *coalition) overhear(s proof.Statement, votes proof.Signers) {
+	group := c.w.referee.groupOf(s.Instance)
+	signers, known := c.voters[s]
+	if !known {
+		signers = proof.NewSigners(len(group.Members))
+		c.voters[s] = signers
+	}
+	before := signers.Count()
+	for seat, id := range group.Members {
+		if votes.Has(seat) || c.w.byID[id].faulty {
+			signers.Add(seat)
+		}
+	}
+	if count, need := signers.Count(), quorum(len(group.Members)); count > before && count >= need-1 && before < need {
+		certificate := &wire.Certified{Certificate: proof.Certificate{Statement: s, Signers: slices.Clone(signers)}}
+		c.w.secrets.Sign(group, &certificate.Certificate)
+		c.show(certificate, group)
+		if s.Phase == proof.Prepare {
+			s.Phase = proof.Commit
+			c.overhear(s, nil)
+		}
+	}
+}
+
+// show has a liar send a message to some of a group, or of the fleet.
+func (c *coalition) show(message wire.Message, group proof.Group) {
+	w := c.w
+	liars := slices.DeleteFunc(slices.Clone(group.Members), func(id ledger.ValidatorID) bool { return !w.byID[id].faulty })
+	if len(liars) == 0 {
+		return
+	}
+	speaker, audience := w.byID[pick(w.random, liars...)], w.some(pick(w.random, group.Members, group.Roster.Fleet))
+	w.after(pick(w.random, 0, 0, w.between(0, 10*round)), func() {
+		for _, id := range audience {
+			speaker.tell(id, message)
+		}
+	})
+}
+
+// equivocator signs a rival to each of its proposals, for some or all of those who get it. As a new
+// leader it thereby ignores what the last view prepared, and it doctors the reports to match.
+func equivocator(m *machine) {
+	c := m.w.conspire()
+	share := pick(m.w.random, 0.2, 0.5, 0.5, 1)
+	m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
+		if !m.w.chance(share) {
+			return message
+		}
+		var rival wire.Message
+		switch inner := unwrapped(message).(type) {
+		case *wire.Proposal:
+			rival = c.rival(inner.Statement, func() wire.Message { return m.rivalProposal(inner) })
+		case *wire.Draft:
+			rival = c.rival(inner.Header.Statement(proof.Prepare, inner.View), func() wire.Message { return m.rivalDraft(inner) })
+		case *wire.NewView:
+			rival = m.doctor(inner)
+		}
+		if rival == nil {
+			return message
+		}
+		return rewrapped(message, rival)
+	})
+}
+
+func rewrapped(original, inner wire.Message) wire.Message {
+	if _, ok := original.(*wire.Relay); ok {
+		return &wire.Relay{Inner: inner}
+	}
+	return inner
+}
+
+func (c *coalition) rival(to proof.Statement, forge func() wire.Message) wire.Message {
+	if c.rivals[to] == nil {
+		c.rivals[to] = forge()
+	}
+	return c.rivals[to]
+}
+
+// rivalProposal returns a batch for the same slot that is reordered, or has bundles that are already
+// logged, in flight elsewhere or forged. It returns nil if the machine only passes the proposal on.
+func (m *machine) rivalProposal(p *wire.Proposal) wire.Message {
+	w := m.w
+	if m.config.Identity.Sign(p.ProposalMessage(w.founding.Network)) != p.Signature {
+		return nil
+	}
+	batch := &ledger.Batch{
+		Epoch: p.Term, Round: p.Sequence, Committee: p.Committee,
+		Nonces: []ledger.Nonce{{1}}, Bundles: shuffled(w.random, wire.Bundles(p)),
+	}
+	if s := w.sender; s.ready() {
+		switch old := pick(w.random, s.logged...); w.random.IntN(6) {
+		case 0, 1:
+			batch.Bundles = append(batch.Bundles, old)
+		case 2:
+			next := *old
+			next.ID.Number = s.writer.Next
+			batch.Bundles = append(batch.Bundles, w.forge(&next))
+		case 3:
+			for _, a := range s.pending {
+				batch.Bundles = append(batch.Bundles, a.bundle)
+			}
+		}
+	}
+	statement := p.Statement
+	statement.Digest = batch.Digest()
+	w.coalition.overhear(statement, nil)
+	return m.propose(statement, batch)
+}
+
+func (m *machine) propose(s proof.Statement, batch *ledger.Batch) *wire.Proposal {
+	return &wire.Proposal{Statement: s, Signature: m.config.Identity.Sign(s.ProposalMessage(m.w.founding.Network)), Batch: batch}
+}
+
+// rivalDraft returns a header that is just as valid, being a nanosecond later, or one with a false result.
+func (m *machine) rivalDraft(d *wire.Draft) wire.Message {
+	if m.draft(d.Candidate, d.View, nil).Signature != d.Signature {
+		return nil
+	}
+	candidate := d.Candidate
+	candidate.Header.Time++
+	if candidate.Header.Reveal == (proof.Header{}).Reveal {
+		candidate.Header.Proposer = m.id
+	}
+	if m.w.chance(0.1) {
+		candidate.Header.Position++
+	}
+	return m.draft(candidate, d.View, d.Previous)
+}
+
+func (m *machine) draft(candidate wire.Candidate, view uint32, previous *proof.Certificate) *wire.Draft {
+	s := candidate.Header.Statement(proof.Prepare, view)
+	return &wire.Draft{Candidate: candidate, View: view, Previous: previous, Signature: m.config.Identity.Sign(s.ProposalMessage(m.w.founding.Network))}
+}
+
+// doctor takes what was prepared out of a NewView, in one of the ways that a careless check would miss.
+func (m *machine) doctor(n *wire.NewView) wire.Message {
+	doctored := &wire.NewView{NewView: n.NewView}
+	doctored.Reports = slices.Clone(n.Reports)
+	prepared := func(report pbft.Vote) bool { return len(report.Prepared) > 0 }
+	switch m.w.random.IntN(4) {
+	case 0:
+		doctored.Reports = slices.DeleteFunc(doctored.Reports, prepared)
+	case 1:
+		doctored.Reports = slices.Repeat(slices.DeleteFunc(doctored.Reports, prepared), 3)
+	case 2:
+		for i := range doctored.Reports {
+			doctored.Reports[i].Prepared = nil
+		}
+	}
+	return doctored
+}
+
+// forgetful reports that it prepared nothing, and perhaps that later rounds are sealed than are.
+func forgetful(m *machine) {
+	m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
+		vote, ok := message.(*wire.Vote)
+		if !ok || vote.Phase != proof.Report {
+			return message
+		}
+		report := vote.Vote
+		report.Prepared, report.Base = nil, report.Base+pick[uint64](m.w.random, 0, 0, 1, 3, 1<<40)
+		report.Digest = canon.SumOf("report", canon.Func(func(c *canon.Codec) { canon.U64(c, &report.Base) }))
+		return m.sign(report)
+	})
+}
+
+func voteFor(s proof.Statement) pbft.Vote {
+	return pbft.Vote{Certificate: proof.Certificate{Statement: s}}
+}
+
+// sign returns the machine's own vote for what v says, or nil if it has no say in that instance.
+func (m *machine) sign(v pbft.Vote) wire.Message {
+	group := m.w.referee.groupOf(v.Instance)
+	seat := group.Seat(m.id)
+	if seat < 0 {
+		return nil
+	}
+	v.Signers, v.Signature = proof.NewSigners(len(group.Members)), m.config.Voter.Sign(v.Message(m.w.founding.Network))
+	v.Signers.Add(seat)
+	return &wire.Vote{Vote: v}
+}
+
+// mutator also sends messages that are nearly right: for a neighbouring view, round, term or committee
+// and properly signed, or with a byte changed.
+func mutator(m *machine) {
+	say, rate := m.say, pick(m.w.random, 0.02, 0.2)
+	m.say = func(e wire.Envelope) {
+		if m.w.chance(rate) {
+			if mutant := m.mutate(e.Message); mutant != nil {
+				say(wire.Envelope{To: e.To, Message: mutant})
+			}
+			if m.w.chance(0.5) {
+				return
+			}
+		}
+		say(e)
+	}
+}
+
+func (m *machine) mutate(message wire.Message) wire.Message {
+	if m.w.chance(0.4) {
+		return m.w.garble(message)
+	}
+	switch inner := unwrapped(message).(type) {
+	case *wire.Proposal:
+		s := m.w.nudge(inner.Statement)
+		if inner.Batch == nil || m.w.chance(0.2) {
+			s.Digest = canon.Hash{}
+			return m.propose(s, nil)
+		}
+		batch := *inner.Batch
+		batch.Epoch, batch.Round, batch.Committee = s.Term, s.Sequence, s.Committee
+		s.Digest = batch.Digest()
+		return m.propose(s, &batch)
+	case *wire.Draft:
+		return rewrapped(message, m.draft(inner.Candidate, m.w.nudge(proof.Statement{View: inner.View}).View, inner.Previous))
+	case *wire.Vote:
+		vote := inner.Vote
+		vote.Statement = m.w.nudge(vote.Statement)
+		return m.sign(vote)
+	}
+	return m.w.garble(message)
+}
+
+func (w *world) nudge(s proof.Statement) proof.Statement {
+	by := pick(w.random, -1, 1, 1, 2, w.shape.Size, 1<<31)
+	switch w.random.IntN(6) {
+	case 0, 1:
+		s.View += uint32(by)
+	case 2:
+		s.Sequence += uint64(by)
+	case 3:
+		s.Term += uint64(by)
+	case 4:
+		s.Committee += uint16(by)
+	default:
+		s.Phase += proof.Phase(by)
+	}
+	return s
+}
+
+// garble changes a byte of a message, and returns nil if it then does not decode.
+func (w *world) garble(message wire.Message) wire.Message {
+	frame := wire.Append(nil, message)
+	at := 2 + w.random.IntN(min(len(frame)-2, pick(w.random, 32, 256, len(frame))))
+	frame[at] += pick[byte](w.random, 1, 1, 255, 128)
+	garbled, _ := wire.Decode(frame)
+	return garbled
+}
+
+// falseSource answers those who catch up with altered data, false heights or nothing much, or crawls.
+func falseSource(m *machine) {
+	crawl := pick(m.w.random, 0, 0, round, 10*round)
+	isAnswer := func(message wire.Message) bool {
+		switch message.(type) {
+		case *wire.Blocks, *wire.Chunk, *wire.Manifest, *wire.Holdings, *wire.Status, *wire.Found:
+			return true
+		}
+		return false
+	}
+	m.delay(func(message wire.Message) time.Duration {
+		if isAnswer(message) {
+			return crawl
+		}
+		return 0
+	})
+	m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
+		if !isAnswer(message) || m.w.chance(0.2) {
+			return message
+		}
+		if m.w.chance(0.5) {
+			return m.w.garble(message)
+		}
+		return m.understate(message)
+	})
+}
+
+// understate answers with what is true but old, or too little.
+func (m *machine) understate(message wire.Message) wire.Message {
+	var old *proof.Sealed
+	if block := pick(m.w.random, m.w.referee.log...).Block; block != nil {
+		old = &block.Sealed
+	}
+	switch message := message.(type) {
+	case *wire.Blocks:
+		return &wire.Blocks{
+			Request: message.Request, Height: pick(m.w.random, 0, message.Height, 1<<50),
+			Blocks: message.Blocks[:min(len(message.Blocks), m.w.random.IntN(2))],
+		}
+	case *wire.Status:
+		return &wire.Status{Nonce: message.Nonce, Head: old}
+	case *wire.Holdings:
+		return &wire.Holdings{Request: message.Request, Head: old, Archived: 1 << 50}
+	}
+	return nil
+}
+
+// falseReader gives clients the same wrong balances as the other liars, updates with entries left out or
+// outcomes changed, and false routes and receipts.
+func falseReader(m *machine) {
+	m.rewrite(func(to wire.Peer, message wire.Message) wire.Message {
+		switch message := message.(type) {
+		case *wire.Balances:
+			return &wire.Balances{Request: message.Request, Amounts: slices.Repeat([]int64{424242}, len(message.Amounts))}
+		case *wire.Update:
+			if len(message.Slots) > 0 {
+				return m.w.falsify(message)
+			}
+		}
+		if to.Role == wire.Processor && m.w.chance(0.3) {
+			return m.w.garble(message)
+		}
+		return message
+	})
+}
+
+func (w *world) falsify(honest *wire.Update) wire.Message {
+	u := *honest
+	if w.chance(0.5) {
+		u.Slots = nil
+		return &u
+	}
+	u.Slots = slices.Clone(u.Slots)
+	u.Slots[0].Bundles = slices.Clone(u.Slots[0].Bundles)
+	u.Slots[0].Bundles[0].Result.Rejections = []ledger.Rejection{{Outcome: ledger.Overflow}}
+	return &u
+}
