@@ -134,10 +134,7 @@ func (s *State) Claims(h *proof.Header, certificates proof.Certificates, known f
 		}
 	}
 	if s.OpensEpoch() {
-		claims = append(claims, keys.Claim{
-			Keys:    []*keys.VoteKey{&s.Roster().Validators[h.Proposer].VoteKey},
-			Message: epoch.RevealMessage(s.Roster().Network, h.Epoch), Signature: h.Reveal,
-		})
+		claims = append(claims, epoch.RevealClaim(s.Roster(), h))
 	}
 	return claims, nil
 }

@@ -50,6 +50,15 @@ type Manifest struct {
 
 // Code implements canon.Value.
 func (m *Manifest) Code(c *canon.Codec) {
+	m.codeScan(c)
+	canon.U64(c, &m.Position)
+	canon.Values(c, &m.Books, ledger.MaxProcessors+1)
+	ledger.CodeAmendments(c, &m.Amendments)
+	canon.U32(c, &m.InForce)
+	canon.Required(c, &m.Epoch)
+}
+
+func (m *Manifest) codeScan(c *canon.Codec) {
 	canon.Version(c, 1)
 	canon.U64(c, &m.From)
 	canon.U64(c, &m.Height)
@@ -60,11 +69,6 @@ func (m *Manifest) Code(c *canon.Codec) {
 		canon.U64(c, &info.Height)
 		info.Hash.Code(c)
 	})
-	canon.U64(c, &m.Position)
-	canon.Values(c, &m.Books, ledger.MaxProcessors+1)
-	ledger.CodeAmendments(c, &m.Amendments)
-	canon.U32(c, &m.InForce)
-	canon.Required(c, &m.Epoch)
 }
 
 // Checkpoint returns what headers say of this manifest.
@@ -112,11 +116,29 @@ func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest
 		m.Chunks = append(m.Chunks, ChunkInfo{uint16(at.book), uint32(at.start), s.Height(), canon.Sum("chunk", data)})
 		at.start += ChunkAccounts
 	}
+	s.describe(m)
+	s.checkpoint, s.scan = m.Checkpoint(), nil
+	return chunks, m
+}
+
+// describe sets what a manifest says of the state apart from balances.
+func (s *State) describe(m *Manifest) {
 	books := s.Books()
 	m.Height, m.Position, m.Books, m.Epoch = s.Height(), books.Position, books.Books, s.epoch
 	m.Amendments, m.InForce = books.Pending.Amendments, uint32(len(books.Roster.Amendments))
-	s.checkpoint, s.scan = m.Checkpoint(), nil
-	return chunks, m
+}
+
+// books is the inverse of describe.
+func (m *Manifest) books(founding *ledger.Roster, scheme keys.Scheme) (_ *ledger.Books, err error) {
+	if int(m.InForce) > len(m.Amendments) {
+		return nil, rejected("the manifest of checkpoint %d lacks amendments", m.Height)
+	}
+	books := &ledger.Books{Position: m.Position, Books: m.Books}
+	if books.Roster, err = founding.Follow(scheme, m.Amendments[:m.InForce]); err != nil {
+		return nil, err
+	}
+	books.Pending, err = books.Roster.Follow(scheme, m.Amendments)
+	return books, err
 }
 
 func encodeBalances(balances []int64) []byte {
@@ -141,15 +163,11 @@ type Restoration struct {
 // Restore starts from a manifest that the caller has checked against a sealed header, or has written
 // itself. It allocates all balances.
 func Restore(founding *ledger.Roster, scheme keys.Scheme, m *Manifest) (*Restoration, error) {
-	if int(m.InForce) > len(m.Amendments) || m.Height < m.From || uint64(len(m.Headers)) != m.Height-m.From+1 {
+	if m.Height < m.From || uint64(len(m.Headers)) != m.Height-m.From+1 {
 		return nil, rejected("the manifest of checkpoint %d contradicts itself", m.Height)
 	}
-	books := &ledger.Books{Position: m.Position, Books: m.Books}
-	var err error
-	if books.Roster, err = founding.Follow(scheme, m.Amendments[:m.InForce]); err != nil {
-		return nil, err
-	}
-	if books.Pending, err = books.Roster.Follow(scheme, m.Amendments); err != nil {
+	books, err := m.books(founding, scheme)
+	if err != nil {
 		return nil, err
 	}
 	r := &Restoration{

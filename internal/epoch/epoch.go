@@ -82,6 +82,14 @@ func RevealMessage(network canon.Hash, epoch uint64) canon.Hash {
 	return canon.Sum("reveal", network[:], canon.Encode(canon.Func(func(c *canon.Codec) { canon.U64(c, &epoch) })))
 }
 
+// RevealClaim returns the signature check for a header's Reveal. The proposer must be on the roster.
+func RevealClaim(roster *ledger.Roster, h *proof.Header) keys.Claim {
+	return keys.Claim{
+		Keys:    []*keys.VoteKey{&roster.Validators[h.Proposer].VoteKey},
+		Message: RevealMessage(roster.Network, h.Epoch), Signature: h.Reveal,
+	}
+}
+
 // Observe returns the state after a block, and whether that block ends the epoch. If so, call Turn.
 func (s *State) Observe(roster *ledger.Roster, h *proof.Header, slots []proof.Filled) (next *State, over bool) {
 	next = s.clone()

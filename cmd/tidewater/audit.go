@@ -1,0 +1,169 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/audit"
+	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/devnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func init() {
+	register("audit", "Check the whole log against genesis, and export what it says.", &auditCommand{})
+}
+
+type auditCommand struct {
+	Dir       devnet.Dir                    `group:"What to audit" placeholder:"D" help:"A network made by dev; it gives --genesis and --key-file (default: .tidewater)."`
+	Genesis   string                        `group:"What to audit" placeholder:"FILE" help:"The network's genesis.json, the only thing that is trusted."`
+	KeyFile   string                        `group:"What to audit" placeholder:"FILE" help:"An auditor's or a processor's key."`
+	Validator []ledger.ValidatorID          `group:"What to audit" placeholder:"ID" help:"Read this validator's log only; with several, compare them (default: whoever has the blocks)."`
+	Address   map[ledger.ValidatorID]string `group:"What to audit" placeholder:"ID=HOST:PORT" mapsep:"," help:"Reach a validator at another address than the roster's."`
+	File      []string                      `group:"What to audit" placeholder:"RAW" sep:"none" help:"Read an exported --raw file, offline; with --validator, compare the two."`
+
+	Until    *uint64       `group:"How far" placeholder:"POSITION" help:"Stop at exactly this position."`
+	Follow   bool          `group:"How far" help:"Keep up with the live log until interrupted."`
+	State    string        `group:"How far" placeholder:"FOLDER" help:"Save progress here, and resume from it."`
+	Patience time.Duration `group:"How far" default:"1m" help:"How long to wait for a validator that is down or restoring, or for --until."`
+
+	History  string `group:"Exports" placeholder:"FILE" help:"Write every transfer as CSV."`
+	Balances string `group:"Exports" placeholder:"FILE" help:"Write every balance as CSV."`
+	Raw      string `group:"Exports" placeholder:"FILE" help:"Write the log's canonical bytes, and their seals to FILE.seals."`
+
+	Net       bool      `group:"Net positions" help:"Print what processors owe one another. The flags below imply it."`
+	NetFrom   uint64    `group:"Net positions" placeholder:"POSITION" help:"The first position to count."`
+	NetTo     uint64    `group:"Net positions" placeholder:"POSITION" help:"The last position to count."`
+	NetSince  time.Time `group:"Net positions" placeholder:"TIME" help:"The first time to count, such as 2030-01-31T17:00:00Z."`
+	NetBefore time.Time `group:"Net positions" placeholder:"TIME" help:"The first time to leave out."`
+}
+
+func (c *auditCommand) check() error {
+	switch {
+	case c.Dir != "" && c.Genesis != "":
+		return usagef("give --dir or --genesis, not both")
+	case c.Genesis != "" && c.KeyFile == "" && c.online():
+		return usagef("--genesis needs --key-file to ask validators, or --file to work offline")
+	case c.Follow && len(c.File) > 0:
+		return usagef("--follow reads from validators, not from --file")
+	case c.NetTo > 0 && c.NetFrom > c.NetTo || !c.NetBefore.IsZero() && c.NetSince.After(c.NetBefore):
+		return usagef("the range for net positions ends before it starts")
+	case c.Patience <= 0:
+		return usagef("--patience must be positive")
+	}
+	for _, written := range []string{c.History, c.Balances, c.Raw} {
+		if slices.ContainsFunc(c.File, func(read string) bool { return sameFile(read, written) }) {
+			return usagef("%s cannot be both read and written", written)
+		}
+	}
+	return nil
+}
+
+func sameFile(a, b string) bool {
+	one, err1 := os.Stat(a)
+	other, err2 := os.Stat(b)
+	return err1 == nil && err2 == nil && os.SameFile(one, other)
+}
+
+func (c *auditCommand) online() bool { return len(c.File) == 0 || len(c.Validator) > 0 }
+
+func (c *auditCommand) Run(ctx context.Context, out *output) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	dir := cmp.Or(c.Dir, devnet.DefaultDir)
+	genesis, err := config.LoadGenesis(cmp.Or(c.Genesis, dir.Genesis()))
+	if err != nil {
+		return err
+	}
+	o := audit.Options{
+		Genesis: genesis, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
+		Files: audit.Files{History: c.History, Balances: c.Balances, Raw: c.Raw}, Progress: auditProgress(),
+	}
+	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince, Before: c.NetBefore}); c.Net || r != (audit.Range{}) {
+		o.Net = &r
+	}
+	for _, path := range c.File {
+		file, err := audit.OpenFile(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		o.Sources = append(o.Sources, file)
+	}
+	if c.online() {
+		key, err := config.LoadKey(cmp.Or(c.KeyFile, dir.AuditorKey()), config.Auditor, config.Processor)
+		if err != nil {
+			return err
+		}
+		network := audit.Dial(genesis, key.Private(), c.Address)
+		defer network.Close()
+		network.Patience = c.Patience
+		o.Sources = append(o.Sources, network.Sources(c.Validator...)...)
+	}
+	report, err := audit.Run(ctx, o)
+	if fault := new(audit.Fault); errors.As(err, &fault) && out.JSON {
+		return errors.Join(err, out.print(map[string]any{"error": err.Error(), "first_bad_position": fault.Position, "fault": fault}, ""))
+	} else if err != nil {
+		return err
+	}
+	return out.print(report, "%s", auditText(report))
+}
+
+// auditProgress returns a callback that writes a line to standard error every few seconds.
+func auditProgress() func(audit.Progress) {
+	var last audit.Progress
+	var at time.Time
+	return func(p audit.Progress) {
+		if at.IsZero() {
+			last, at = p, time.Now()
+		} else if passed := time.Since(at); passed >= 2*time.Second {
+			goal := ""
+			if p.Goal >= p.Height {
+				goal = fmt.Sprintf(" of %d (%d%%)", p.Goal, 100*p.Height/p.Goal)
+			}
+			fmt.Fprintf(os.Stderr, "block %d%s, position %d, %.0f entries/s\n",
+				p.Height, goal, p.Position, float64(p.Position-last.Position)/passed.Seconds())
+			last, at = p, time.Now()
+		}
+	}
+}
+
+func auditText(r *audit.Report) string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "The log of %s is correct.\n", strings.Join(r.Sources, " and "))
+	fmt.Fprintf(w, "position\t%d (block %d, epoch %d)\n", r.Position, r.Height, r.Epoch)
+	if r.ResumedAt > 0 {
+		fmt.Fprintf(w, "resumed at\t%d\n", r.ResumedAt)
+	}
+	fmt.Fprintf(w, "transfers\t%d, of which %d posted\n", r.Transfers, r.Posted)
+	fmt.Fprintf(w, "outstanding\t%s (issued %s, redeemed %s)\n", r.Outstanding, r.Issued, r.Redeemed)
+	fmt.Fprintf(w, "log hash\t%s\nnetwork\t%s\n", r.LogHash, r.Network)
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(w, "warning\t%s\n", warning)
+	}
+	if n := r.Net; n != nil {
+		standing := "so far"
+		if n.Closed {
+			standing = "final"
+		}
+		fmt.Fprintf(w, "\nNet positions over positions %d to %d (%s)\n\npayer\tpayee\tsent\treturned\tnet\n", n.First, n.Last, standing)
+		for _, p := range n.Pairs {
+			fmt.Fprintf(w, "%d\t%d\t%s\t%s\t%s\n", p.Payer, p.Payee, p.Sent, p.Returned, p.Net)
+		}
+		fmt.Fprint(w, "\nprocessor\tsent\treceived\tnet\n")
+		for _, p := range n.Processors {
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", p.Processor, p.Sent, p.Received, p.Net)
+		}
+	}
+	_ = w.Flush() // a strings.Builder cannot fail
+	return text.String()
+}

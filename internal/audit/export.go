@@ -1,0 +1,203 @@
+package audit
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Files names what an audit writes. An empty name leaves that file out.
+type Files struct {
+	History  string // CSV: every transfer
+	Balances string // CSV: every account
+	// Raw gets the canonical bytes of the blocks up to the one that holds the last position. Their
+	// seals, which differ between validators, go to SealsOf(Raw).
+	Raw string
+}
+
+// SealsOf returns the name of the file that has the seals of a raw log.
+func SealsOf(raw string) string { return raw + ".seals" }
+
+// lengths says how long the growing files are.
+type lengths struct{ History, Raw, Seals int64 }
+
+// exports writes the Files.
+type exports struct {
+	history, raw, seals *output
+	balances            string
+	position            uint64  // the last one recorded
+	atPosition          lengths // after the block that holds it
+	scratch             []byte
+}
+
+// openExports starts the files, or continues them from the given lengths.
+func openExports(files Files, at lengths) (*exports, error) {
+	e := &exports{balances: files.Balances}
+	var errs [3]error
+	if e.history, errs[0] = openOutput(files.History, at.History); at.History == 0 {
+		e.history.write([]byte("position,key,from,to,amount,outcome\n"))
+	}
+	if files.Raw != "" {
+		e.raw, errs[1] = openOutput(files.Raw, at.Raw)
+		e.seals, errs[2] = openOutput(SealsOf(files.Raw), at.Seals)
+	}
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, errors.Join(err, e.close())
+	}
+	return e, nil
+}
+
+func (e *exports) transfer(l *ledger.Logged) {
+	if e.history == nil {
+		return
+	}
+	row := append(strconv.AppendUint(e.scratch[:0], l.Position, 10), ',')
+	row = append(append(row, l.Key.String()...), ',')
+	row = appendAccount(appendAccount(row, l.From), l.To)
+	row = append(strconv.AppendInt(row, l.Amount, 10), ',')
+	e.scratch = append(append(row, l.Outcome.String()...), '\n')
+	e.history.write(e.scratch)
+}
+
+// appendAccount appends a cell and its comma.
+func appendAccount(row []byte, a ledger.Account) []byte {
+	row = append(strconv.AppendUint(row, uint64(a.Processor), 10), ':')
+	return append(strconv.AppendUint(row, uint64(a.Index), 10), ',')
+}
+
+// block ends a block, after which the audit stands at a position. Whoever follows the files sees it at once.
+func (e *exports) block(b *proof.Block, position uint64) error {
+	if e.raw != nil {
+		e.record(e.raw, canon.Func(b.CodeCanonical))
+		e.record(e.seals, &b.Seal)
+	}
+	if position > e.position {
+		e.position, e.atPosition = position, e.lengths()
+	}
+	return errors.Join(e.history.flush(), e.raw.flush(), e.seals.flush())
+}
+
+// record writes a value after its length.
+func (e *exports) record(o *output, v canon.Value) {
+	e.scratch = canon.Append(append(e.scratch[:0], 0, 0, 0, 0), v)
+	binary.BigEndian.PutUint32(e.scratch, uint32(len(e.scratch)-4))
+	o.write(e.scratch)
+}
+
+func (e *exports) lengths() lengths { return lengths{e.history.size(), e.raw.size(), e.seals.size()} }
+
+func (e *exports) sync() error { return errors.Join(e.history.sync(), e.raw.sync(), e.seals.sync()) }
+
+// finish writes the balances, with or without the authority's.
+// If trim is set it drops the empty blocks after the last position, so that
+// the raw log depends on that position alone.
+func (e *exports) finish(balances [][]int64, withAuthority, trim bool) error {
+	if trim {
+		if err := errors.Join(e.raw.cut(e.atPosition.Raw), e.seals.cut(e.atPosition.Seals)); err != nil {
+			return err
+		}
+	}
+	o, err := openOutput(e.balances, 0)
+	if o == nil {
+		return err
+	}
+	o.write([]byte("account,balance\n"))
+	for book, accounts := range balances {
+		if book == ledger.Authority.Book() && !withAuthority {
+			continue
+		}
+		for index, balance := range accounts {
+			row := appendAccount(e.scratch[:0], ledger.Account{Processor: ledger.BookOwner(book), Index: uint32(index)})
+			e.scratch = append(strconv.AppendInt(row, balance, 10), '\n')
+			o.write(e.scratch)
+		}
+	}
+	return o.close()
+}
+
+func (e *exports) close() error {
+	return errors.Join(e.history.close(), e.raw.close(), e.seals.close())
+}
+
+// output is a file that grows. A nil one takes everything and keeps nothing. A failed write shows at
+// the next flush.
+type output struct {
+	file   *os.File
+	buffer *bufio.Writer
+	length int64
+}
+
+// openOutput keeps the first bytes of a file, and writes after them.
+func openOutput(path string, keep int64) (*output, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	o := &output{file: file, buffer: bufio.NewWriterSize(file, 1<<20), length: keep}
+	if err := o.cut(keep); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return o, nil
+}
+
+// cut shortens a flushed file. A pipe is left as it is.
+func (o *output) cut(length int64) error {
+	if o == nil {
+		return nil
+	}
+	info, err := o.file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	if info.Size() < length {
+		return fmt.Errorf("%s is shorter than when the audit was saved", o.file.Name())
+	}
+	_, err = o.file.Seek(length, io.SeekStart)
+	return errors.Join(err, o.file.Truncate(length))
+}
+
+func (o *output) write(data []byte) {
+	if o != nil {
+		n, _ := o.buffer.Write(data) // the buffer remembers an error
+		o.length += int64(n)
+	}
+}
+
+func (o *output) size() int64 {
+	if o == nil {
+		return 0
+	}
+	return o.length
+}
+
+func (o *output) flush() error {
+	if o == nil {
+		return nil
+	}
+	return o.buffer.Flush()
+}
+
+func (o *output) sync() error {
+	if o == nil {
+		return nil
+	}
+	return errors.Join(o.flush(), o.file.Sync())
+}
+
+func (o *output) close() error {
+	if o == nil {
+		return nil
+	}
+	return errors.Join(o.flush(), o.file.Close())
+}

@@ -1,0 +1,146 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Fault says where a log first goes wrong.
+type Fault struct {
+	// Position is the first bad one. Damage to an entry is traced to the start of its bundle, since a
+	// signature covers no less; damage to a slot or a header, to the first position under it.
+	Position uint64 `json:"position"`
+	Height   uint64 `json:"height,omitempty"`
+	Origin   string `json:"origin,omitempty"` // whose copy it was; empty if every copy has the fault
+	Problem  string `json:"problem"`
+
+	source Source // set if another copy may be good
+}
+
+func (f *Fault) Error() string {
+	text := fmt.Sprintf("first bad position %d", f.Position)
+	if f.Height > 0 {
+		text += fmt.Sprintf(", in block %d", f.Height)
+	}
+	if f.Origin != "" {
+		text += ", from " + f.Origin
+	}
+	return text + ": " + f.Problem
+}
+
+// fork describes two different blocks that were both sealed, which takes a third of the fleet lying.
+func (a *auditor) fork(one, other *served) *Fault {
+	return &Fault{
+		Position: a.report.Position + 1, Height: a.state.Height() + 1,
+		Problem: fmt.Sprintf("%s and %s hold different blocks, both sealed: %s and %s",
+			one.origin, other.origin, one.block.Header.Hash(), other.block.Header.Hash()),
+	}
+}
+
+// locate narrows down what is wrong with a copy of the next block.
+func (a *auditor) locate(c *served) *Fault {
+	fault := &Fault{
+		Position: a.report.Position + 1, Height: a.state.Height() + 1,
+		Origin: c.origin, Problem: c.err.Error(), source: c.source,
+	}
+	b := c.block
+	if b == nil || b.Header.Previous != a.state.HeadHash() || b.Verify(a.Scheme, a.state.Roster()) != nil {
+		return fault
+	}
+	executed, position := a.rehearse(c), fault.Position
+	for i := range b.Slots {
+		slot := &b.Slots[i]
+		cut := c.cut && i == len(b.Slots)-1
+		end, whole := a.signedPart(slot, position, cut)
+		if !whole {
+			fault.Position = end
+			return fault
+		}
+		if !a.certified(slot) {
+			fault.Position = position
+			return fault
+		}
+		if executed != nil {
+			if at, differs := firstDifference(slot, &executed.Slots[i], position); differs {
+				fault.Position = at
+				return fault
+			}
+		}
+		position = end
+	}
+	return fault
+}
+
+// signedPart walks a slot that starts at a position, for as long as its bundles are signed and in their
+// places. It returns the position after them. If cut is set, decoding stopped in the last bundle.
+func (a *auditor) signedPart(slot *proof.Filled, position uint64, cut bool) (end uint64, whole bool) {
+	for j, bundle := range slot.Bundles() {
+		if cut && j == len(slot.Bundles())-1 || j >= len(slot.Results) {
+			return position, false
+		}
+		result := &slot.Results[j]
+		if logged := result.Skip == ledger.NotSkipped; logged != (bundle.Payload != nil) ||
+			logged && (result.First != position || !bundle.Authentic(a.founding.Network)) {
+			return position, false
+		} else if logged {
+			position += uint64(bundle.Count)
+		}
+	}
+	return position, !cut
+}
+
+// rehearse returns what executing the copy's batches gives, or nil if they cannot be executed.
+func (a *auditor) rehearse(c *served) *proof.Block {
+	if c.cut {
+		return nil
+	}
+	batches := make([]*ledger.Batch, len(c.block.Slots))
+	for i := range batches {
+		batches[i] = c.block.Slots[i].Batch
+	}
+	executed, _ := a.state.Execute(c.block.Header, c.block.Certificates(), batches) // nil on error
+	a.state.AllBalances()                                                           // undoes it
+	return executed
+}
+
+// certified reports whether a slot has the batch that its committee voted for.
+func (a *auditor) certified(slot *proof.Filled) bool {
+	if slot.HasBatch() != (slot.Batch != nil) || slot.Batch != nil && slot.Batch.Digest() != slot.Certificate.Digest {
+		return false
+	}
+	if slot.Fenced() {
+		return true
+	}
+	claim, err := slot.Claim(a.state.Roster(), a.state.Epoch().Plan.Epoch)
+	return err == nil && a.Scheme.Verify(claim)
+}
+
+// firstDifference returns the first position at which a slot's results are not those of execution.
+func firstDifference(got, want *proof.Filled, position uint64) (at uint64, differs bool) {
+	for j, bundle := range got.Bundles() {
+		g, w := &got.Results[j], &want.Results[j]
+		if g.Skip != w.Skip || g.First != w.First || g.Accounts != w.Accounts {
+			return position, true
+		}
+		if !slices.Equal(g.Rejections, w.Rejections) {
+			same := 0
+			for same < min(len(g.Rejections), len(w.Rejections)) && g.Rejections[same] == w.Rejections[same] {
+				same++
+			}
+			index := bundle.Count - 1
+			for _, rest := range [][]ledger.Rejection{g.Rejections[same:], w.Rejections[same:]} {
+				if len(rest) > 0 {
+					index = min(index, rest[0].Index)
+				}
+			}
+			return position + uint64(index), true
+		}
+		if g.Skip == ledger.NotSkipped {
+			position += uint64(bundle.Count)
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,114 @@
+package audit
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// maxRecord bounds a block in a raw log. It is more than a header may cover.
+const maxRecord = 1 << 29
+
+// File is a Source that reads a raw log and its seals, as Files.Raw wrote them.
+type File struct {
+	files      [2]*os.File
+	raw, seals *bufio.Reader
+	next       uint64 // the height of the next record
+}
+
+// OpenFile opens a raw log, and the file of seals beside it.
+func OpenFile(path string) (*File, error) {
+	raw, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	seals, err := os.Open(SealsOf(path))
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("a raw log needs its seals: %w", err), raw.Close())
+	}
+	return &File{files: [2]*os.File{raw, seals}, raw: bufio.NewReaderSize(raw, 1<<20), seals: bufio.NewReader(seals), next: 1}, nil
+}
+
+// Close closes the files.
+func (f *File) Close() error { return errors.Join(f.files[0].Close(), f.files[1].Close()) }
+
+func (f *File) String() string { return f.files[0].Name() }
+
+// Height implements Source.
+func (*File) Height(context.Context) (uint64, error) { return Unknown, nil }
+
+// Origin implements Source.
+func (f *File) Origin() string { return f.String() }
+
+// Reject implements Source.
+func (*File) Reject(string) bool { return false }
+
+// Block implements Source.
+func (f *File) Block(ctx context.Context, height uint64) (*proof.Block, error) {
+	if height < f.next {
+		if err := f.rewind(); err != nil {
+			return nil, err
+		}
+	}
+	for ; f.next < height && ctx.Err() == nil; f.next++ {
+		if _, err := readRecord(f.raw); err != nil {
+			return nil, err
+		}
+		if _, err := readRecord(f.seals); err != nil {
+			return nil, err
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	f.next++
+	raw, rawErr := readRecord(f.raw)
+	seal, sealErr := readRecord(f.seals)
+	if rawEnded, sealsEnded := errors.Is(rawErr, io.EOF), errors.Is(sealErr, io.EOF); rawEnded && sealsEnded {
+		return nil, io.EOF
+	} else if rawEnded || sealsEnded {
+		return nil, fmt.Errorf("%w: the block or its seal is missing", canon.ErrMalformed)
+	}
+	b := new(proof.Block)
+	if err := errors.Join(sealErr, canon.Decode(seal, &b.Seal)); err != nil {
+		return nil, fmt.Errorf("its seal: %w", err)
+	}
+	if err := canon.Decode(raw, canon.Func(b.CodeCanonical)); rawErr == nil {
+		return b, err
+	}
+	return b, rawErr
+}
+
+func (f *File) rewind() error {
+	_, rawErr := f.files[0].Seek(0, io.SeekStart)
+	_, sealErr := f.files[1].Seek(0, io.SeekStart)
+	f.raw.Reset(f.files[0])
+	f.seals.Reset(f.files[1])
+	f.next = 1
+	return errors.Join(rawErr, sealErr)
+}
+
+// readRecord reads a 32-bit length and that many bytes. If they are cut short it returns what there is,
+// with canon.ErrMalformed. The error is io.EOF only between records.
+func readRecord(r io.Reader) ([]byte, error) {
+	var length uint32
+	if err := binary.Read(r, binary.BigEndian, &length); errors.Is(err, io.ErrUnexpectedEOF) || length > maxRecord {
+		return nil, fmt.Errorf("%w: a record's length is cut short or too great", canon.ErrMalformed)
+	} else if err != nil {
+		return nil, err
+	}
+	record := bytes.NewBuffer(make([]byte, 0, min(length, proof.MaxBlockBytes)+bytes.MinRead))
+	n, err := io.CopyN(record, r, int64(length))
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: the file ends %d bytes early", canon.ErrMalformed, int64(length)-n)
+	}
+	return record.Bytes(), err
+}

@@ -1,0 +1,82 @@
+package chain
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Snapshot is a still picture of sealed state at any height, apart from the balances. Unlike a
+// checkpoint it proves nothing and stops the world: it is how an auditor saves its own work.
+type Snapshot struct {
+	whole      Manifest // without chunks
+	head       *proof.Sealed
+	checkpoint proof.Checkpoint
+	scan       *scan
+}
+
+// Code implements canon.Value.
+func (p *Snapshot) Code(c *canon.Codec) {
+	p.whole.Code(c)
+	canon.Optional(c, &p.head)
+	p.checkpoint.Code(c)
+	canon.Optional(c, &p.scan)
+}
+
+// Code implements canon.Value, for the part of the manifest that a scan has filled in so far.
+func (s *scan) Code(c *canon.Codec) {
+	book, start := uint32(s.book), uint32(s.start)
+	s.manifest.codeScan(c)
+	canon.U32(c, &book)
+	if canon.U32(c, &start); c.Reading() {
+		s.book, s.start = int(book), int(start)
+	}
+}
+
+// Snapshot returns a picture that is valid until the next Commit.
+func (s *State) Snapshot() *Snapshot {
+	p := &Snapshot{head: s.head, checkpoint: s.checkpoint, scan: s.scan}
+	s.describe(&p.whole)
+	return p
+}
+
+// WriteBalances writes the balances that go with a Snapshot.
+func (s *State) WriteBalances(w io.Writer) error {
+	for _, book := range s.AllBalances() {
+		for chunk := range slices.Chunk(book, ChunkAccounts) {
+			if _, err := w.Write(encodeBalances(chunk)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// State returns the pictured state. The caller vouches for the snapshot and for the balances.
+func (p *Snapshot) State(founding *ledger.Roster, scheme keys.Scheme, balances io.Reader) (*State, error) {
+	books, err := p.whole.books(founding, scheme)
+	if err != nil {
+		return nil, err
+	}
+	s := &State{
+		scheme: scheme, accounts: ledger.EmptyState(books, scheme), epoch: p.whole.Epoch,
+		head: p.head, headHash: founding.Network, checkpoint: p.checkpoint, scan: p.scan,
+	}
+	if p.head != nil {
+		s.headHash = p.head.Header.Hash()
+	}
+	for _, book := range s.accounts.Balances {
+		for chunk := range slices.Chunk(book, ChunkAccounts) {
+			if err := binary.Read(balances, binary.BigEndian, chunk); err != nil {
+				return nil, fmt.Errorf("balances: %w", err)
+			}
+		}
+	}
+	return s, nil
+}
