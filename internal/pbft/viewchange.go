@@ -1,0 +1,233 @@
+package pbft
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// pass is how many successors a complaining member tries before it returns to the first.
+	pass = 8
+	// maxBackoff caps the doubling of timeouts, so that a long partition is not followed by a long wait.
+	maxBackoff = 4
+	// complaintLife, in units of Skip, is how long a leader keeps complaints that led to nothing.
+	complaintLife = 32
+)
+
+type complaints struct {
+	tries int
+	next  time.Time
+	sweep time.Time
+}
+
+// blocking is the least number of members that must include an honest one.
+func (r *Replica) blocking() int { return ledger.Faults(len(r.Group.Members)) + 1 }
+
+// Patience stretches a timeout. It doubles for each view that began and decided nothing, so silent
+// successors, whose views never begin, cost no back-off.
+func (r *Replica) Patience(timeout time.Duration) time.Duration {
+	return timeout << min(max(r.failures-1, 0), maxBackoff)
+}
+
+// Tick complains for as long as fedUp is true, passing over successors that gone says cannot answer.
+// It returns when to call it again, or the zero time.
+func (r *Replica) Tick(now time.Time, fedUp bool, gone func(ledger.ValidatorID) bool) time.Time {
+	c := &r.complaints
+	if r.Voting && !r.active && r.report == nil {
+		r.sendReport()
+	}
+	if !fedUp || !r.Voting {
+		if c.tries = 0; now.After(c.sweep) {
+			// Stray complaints must not add up, over a whole epoch, to depose a good leader.
+			r.tally.Age(func(s proof.Statement) bool { return s.Phase == proof.Complaint })
+			c.sweep = now.Add(complaintLife * r.Skip)
+		}
+		return time.Time{}
+	}
+	if c.tries > 0 && now.Before(c.next) {
+		return c.next
+	}
+	for skipped := 0; skipped < pass-1 && gone(r.Leader(r.successor(c.tries))); skipped++ {
+		c.tries++
+	}
+	r.cast(&Vote{}, proof.Statement{Instance: r.Instance, Phase: proof.Complaint, View: r.successor(c.tries)})
+	c.tries++
+	c.next = now.Add(r.Patience(r.Skip) << min(c.tries/pass, 1))
+	return c.next
+}
+
+// successor returns the view to ask for at a given try. Every other pass covers the nearest successors,
+// where members that began to complain at different times meet soonest. The passes between reach
+// further each time, and so come to everyone.
+func (r *Replica) successor(try int) uint32 {
+	offset := try % pass
+	if passes := try / pass; passes%2 == 1 {
+		offset += pass * (passes + 1) / 2
+	}
+	return r.view + 1 + uint32(offset%len(r.Group.Members))
+}
+
+// Heeds reports whether a complaint is well formed and asks for a view that is worth counting.
+func (r *Replica) Heeds(vote *Vote) bool {
+	return vote.Statement == proof.Statement{Instance: r.Instance, Phase: proof.Complaint, View: vote.View} &&
+		vote.View > r.view && vote.View-r.view <= 2*uint32(len(r.Group.Members))
+}
+
+// enter leaves all views below the given one for good.
+func (r *Replica) enter(view uint32) {
+	r.view, r.active, r.failures = view, false, r.failures+1
+	r.floor, r.locks, r.newView, r.summons, r.report = 0, nil, nil, nil, nil
+	r.complaints.tries = 0
+	clear(r.proven)
+	r.tally.Drop(func(s proof.Statement) bool { return s.View < view || s.View == view && s.Phase == proof.Complaint })
+}
+
+func (r *Replica) sendReport() {
+	report := &Vote{Base: r.base, Prepared: r.prepared()}
+	statement := proof.Statement{
+		Instance: r.Instance, Phase: proof.Report, View: r.view, Digest: reportDigest(report.Base, report.Prepared),
+	}
+	r.out.Entered = append(r.out.Entered, statement)
+	r.report = r.cast(report, statement)
+}
+
+// wellFormed checks a report for a view without any signature.
+func (r *Replica) wellFormed(report *Vote, view uint32) bool {
+	want := proof.Statement{Instance: r.Instance, Phase: proof.Report, View: view, Digest: reportDigest(report.Base, report.Prepared)}
+	last := report.Base
+	for _, c := range report.Prepared {
+		if c.Instance != r.Instance || c.Phase != proof.Prepare || c.View >= view ||
+			c.Sequence <= last || c.Sequence-report.Base > r.Window {
+			return false
+		}
+		last = c.Sequence
+	}
+	// An instance with a window of one is a single height, where all members have the same base.
+	return report.Statement == want && (r.Window > 1 || report.Base == r.base)
+}
+
+// CheckReport returns a report for the view that is being opened, with verified certificates, or nil if
+// it is of no use now. The report's own signature is left for a Tally.
+func (r *Replica) CheckReport(report *Vote) (*Vote, error) {
+	// A report from beyond this member's base cannot be told from a lie. It will be asked for again.
+	if report.View != r.view || r.active || report.Base > r.base {
+		return nil, nil
+	}
+	if !r.wellFormed(report, r.view) {
+		return nil, ErrMisplaced
+	}
+	checked := *report
+	checked.Prepared = nil
+	for _, c := range report.Prepared {
+		if r.proven[c.Statement] == nil {
+			if err := r.Group.Verify(r.Scheme, c, r.Group.Quorum()); err != nil {
+				return nil, err
+			}
+			r.proven[c.Statement] = c
+		}
+		checked.Prepared = append(checked.Prepared, r.proven[c.Statement])
+	}
+	return &checked, nil
+}
+
+func (r *Replica) collectReport(from ledger.ValidatorID, vote *Vote) error {
+	report, err := r.CheckReport(vote)
+	if report == nil {
+		return err
+	}
+	r.tally.Add(from, report)
+	if r.Heard(proof.Report, 0).Count() < r.Group.Quorum() {
+		return nil
+	}
+	n := &NewView{Instance: r.Instance, View: r.view}
+	for _, statement := range r.tally.Statements() {
+		if statement.Phase != proof.Report || statement.View != r.view {
+			continue
+		}
+		if sum := r.tally.Sum(statement, 1); sum != nil {
+			n.Reports = append(n.Reports, *sum)
+		}
+	}
+	if r.reporters(n) >= r.Group.Quorum() { // unless forgeries have just been thrown out
+		r.out.NewView = n
+		r.begin(n)
+	}
+	return nil
+}
+
+func (r *Replica) reporters(n *NewView) int {
+	all := proof.NewSigners(len(r.Group.Members))
+	for i := range n.Reports {
+		unite(all, n.Reports[i].Signers)
+	}
+	return all.Count()
+}
+
+// NewView takes in a NewView from anyone.
+func (r *Replica) NewView(n *NewView) error {
+	if n.View < r.view || n.View == r.view && r.active {
+		return nil
+	}
+	if n.Instance != r.Instance || len(n.Reports) > 2*len(r.Group.Members) {
+		return ErrMisplaced
+	}
+	var claims []keys.Claim
+	for i := range n.Reports {
+		claim, err := r.Group.Claim(&n.Reports[i].Certificate, 1)
+		if err != nil || !r.wellFormed(&n.Reports[i], n.View) {
+			return ErrMisplaced
+		}
+		claims = append(claims, claim)
+	}
+	if r.reporters(n) < r.Group.Quorum() {
+		return ErrMisplaced
+	}
+	_, locks := n.locks()
+	for _, sequence := range slices.Sorted(maps.Keys(locks)) {
+		claim, err := r.Group.Claim(locks[sequence], r.Group.Quorum())
+		if err != nil {
+			return err
+		}
+		claims = append(claims, claim)
+	}
+	if err := proof.VerifyClaims(r.Scheme, claims...); err != nil {
+		return err
+	}
+	if n.View > r.view {
+		r.enter(n.View)
+	}
+	r.begin(n)
+	return nil
+}
+
+// locks returns the highest base reported, and the highest certificate of each sequence number above it.
+// Below that base some reporter has forgotten its votes, so the reports prove nothing.
+func (n *NewView) locks() (floor uint64, locks map[uint64]*proof.Certificate) {
+	locks = map[uint64]*proof.Certificate{}
+	for i := range n.Reports {
+		floor = max(floor, n.Reports[i].Base)
+	}
+	for i := range n.Reports {
+		for _, c := range n.Reports[i].Prepared {
+			if old := locks[c.Sequence]; c.Sequence > floor && (old == nil || old.View < c.View) {
+				locks[c.Sequence] = c
+			}
+		}
+	}
+	return floor, locks
+}
+
+func (r *Replica) begin(n *NewView) {
+	r.active, r.newView = true, n
+	r.floor, r.locks = n.locks()
+	r.tally.Drop(func(s proof.Statement) bool { return s.Phase == proof.Report })
+}
+
+// ViewProof returns what would bring another member into this view: its NewView, or else the complaints
+// that opened it. Both are nil in view 0 and after a restart.
+func (r *Replica) ViewProof() (*NewView, *proof.Certificate) { return r.newView, r.summons }

@@ -1,0 +1,82 @@
+package validator
+
+import "time"
+
+// clock says when each round falls due, by this validator's own timer. Wall clocks play no part.
+//
+// Every validator restarts it on the seal that opens an epoch, which aligns them to within a network
+// delay. From there it counts rounds by itself, with two corrections. It jumps forward when most
+// committees have sent a round that it has not reached. And it never gets more than a round ahead of
+// what a third of them have sent.
+type clock struct {
+	last      uint64    // the highest round that is due
+	lastAt    time.Time // when it was due
+	notBefore time.Time // for the round after
+	blocked   bool      // that round is outside the window, or the one before has not been seen
+	resting   bool      // the network is idle
+	seen      uint64    // the highest round that a third of the committees are known to have sent
+	ahead     int       // rounds in a row that were seen over half a round after they were due
+}
+
+// restart makes the epoch's first round due soon, leaving time for bundles to reach their new owners.
+func (v *Validator) restartClock() {
+	sealed := v.sealedRound()
+	v.clock = clock{last: sealed, seen: sealed, lastAt: v.now.Add(v.params.Round/4 - v.params.Round)}
+}
+
+func (v *Validator) stepClock() {
+	c := &v.clock
+	for {
+		blocked := c.last >= v.state.Horizon() || c.seen < c.last
+		resting := v.idle()
+		if c.blocked && !blocked || c.resting && !resting {
+			c.notBefore = v.now
+		}
+		c.blocked, c.resting = blocked, resting
+		interval := v.params.Round
+		if resting {
+			interval = v.Timing.Heartbeat
+		}
+		at := latest(c.lastAt.Add(interval), c.notBefore)
+		if blocked || !v.reached(at) {
+			return
+		}
+		v.fallDue(c.last+1, at)
+	}
+}
+
+// idle reports whether the log has been quiet, and nothing is known to be on its way into it.
+func (v *Validator) idle() bool {
+	return v.state.Epoch().Idle(v.params) && v.spread.busyUntil <= v.sealedRound() &&
+		v.pool.waiting == 0 && (v.lane == nil || len(v.lane.nonces) == 0)
+}
+
+// fallDue makes every round up to the given one due.
+func (v *Validator) fallDue(round uint64, at time.Time) {
+	for c := &v.clock; c.last < round; c.lastAt = at {
+		if c.last++; c.last > v.sealedRound() {
+			v.spread.round(c.last).due = at
+		}
+	}
+}
+
+// sawRound takes in how many working committees, other than one that this validator leads, are known
+// to have sent their batch for a round.
+func (v *Validator) sawRound(round uint64, committees int) {
+	c, others := &v.clock, v.grid.working
+	if v.lane != nil && v.lane.leader() == v.Self && !v.lane.benched {
+		others--
+	}
+	if 2*committees > others && committees > 0 {
+		v.fallDue(round, v.now)
+	}
+	if 3*committees < others || round <= c.seen {
+		return
+	}
+	c.seen, v.spread.round(round).seen = round, v.now
+	if round != c.last || v.now.Sub(c.lastAt) <= v.params.Round/2 {
+		c.ahead = 0
+	} else if c.ahead++; c.ahead >= 3 {
+		c.lastAt, c.ahead = v.now.Add(-v.params.Round/4), 0
+	}
+}

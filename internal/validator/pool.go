@@ -1,0 +1,244 @@
+package validator
+
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// A bundle ages by ageOfRound in each sealed round, or by 1 if its committee's batch was full.
+const (
+	ageOfRound = 16
+	// forwardAge is when every member passes a bundle to the leader. A few do so at once.
+	forwardAge = 2 * ageOfRound
+	// censoredAge is when members complain that the leader has not ordered it.
+	censoredAge = 5 * ageOfRound
+)
+
+// pool holds genuine bundles until they are sealed.
+type pool struct {
+	byID    map[ledger.BundleID]*pooled
+	queues  []queue // by book
+	size    int
+	waiting int  // bundles that this validator's committee owns
+	turn    int  // the queue that is served first in the next batch
+	review  bool // something may need forwarding
+	oldest  int  // the greatest age of an owned bundle that is not in a batch
+}
+
+type queue struct {
+	bundles []*pooled // oldest first
+	size    int
+}
+
+type pooled struct {
+	*ledger.Bundle
+	owner     int    // the committee
+	round     uint64 // of the unsealed batch that holds it, or 0
+	age       int    // under the present leader
+	forwarded bool   // to the present leader
+}
+
+func newPool() pool { return pool{byID: map[ledger.BundleID]*pooled{}} }
+
+func (v *Validator) owns(p *pooled) bool { return v.lane != nil && p.owner == int(v.lane.committee) }
+
+// keep pools a genuine bundle, unless its processor would then have more than share bytes there.
+func (v *Validator) keep(b *ledger.Bundle, share int) *pooled {
+	pool := &v.pool
+	for len(pool.queues) <= b.ID.Processor.Book() {
+		pool.queues = append(pool.queues, queue{})
+	}
+	q := &pool.queues[b.ID.Processor.Book()]
+	if p := pool.byID[b.ID]; p != nil || q.size+b.Size() > share {
+		return p
+	}
+	p := &pooled{Bundle: b, owner: v.plan().Owner(b.ID)}
+	pool.byID[b.ID], q.bundles = p, append(q.bundles, p)
+	pool.size, q.size = pool.size+b.Size(), q.size+b.Size()
+	if v.owns(p) {
+		pool.waiting++
+	}
+	return p
+}
+
+func (v *Validator) onSubmit(from wire.Peer, m *wire.Submit) {
+	books := v.state.Books()
+	for _, b := range m.Bundles {
+		if v.pool.byID[b.ID] != nil || books.Spent(b.ID) || !books.Genuine(b) {
+			continue
+		}
+		// Another committee's bundle is kept for a while too: its sender may be in the next epoch.
+		if p := v.keep(b, int(v.params.BatchBytes)); p == nil {
+			v.event("pool_full", "processor %d", b.ID.Processor)
+		} else if v.owns(p) {
+			v.pool.review = true
+		} else if from.Role != wire.Validator {
+			v.forward([]*pooled{p})
+		}
+	}
+}
+
+// forward sends bundles to the leaders of their committees.
+func (v *Validator) forward(bundles []*pooled) {
+	byOwner := make([][]*ledger.Bundle, len(v.plan().Committees))
+	for _, p := range bundles {
+		byOwner[p.owner], p.forwarded = append(byOwner[p.owner], p.Bundle), true
+	}
+	for c, list := range byOwner {
+		leader := v.plan().Committees[c].Leader(v.state.Epoch().Views[c])
+		if v.lane != nil && c == int(v.lane.committee) {
+			leader = v.lane.leader()
+		}
+		for part := range slices.Chunk(list, 8) {
+			v.send(leader, &wire.Submit{Bundles: part})
+		}
+	}
+}
+
+// reviewPool makes sure that the leader has every bundle that this member may blame it for. A retry
+// reaches all members together, so only about one in eight passes it on at once.
+func (v *Validator) reviewPool() {
+	if !v.pool.review {
+		return
+	}
+	v.pool.review, v.pool.oldest = false, 0
+	var due []*pooled
+	for _, q := range v.pool.queues {
+		for _, p := range q.bundles {
+			if !v.owns(p) || p.round != 0 {
+				continue
+			}
+			if p.forwarded {
+				v.pool.oldest = max(v.pool.oldest, p.age)
+			} else if p.age >= forwardAge || (uint64(v.grid.self.column)+p.ID.Number)%8 == 0 {
+				due, p.age = append(due, p), min(p.age, forwardAge)
+			}
+		}
+	}
+	if len(due) > 0 {
+		v.forward(due)
+	}
+}
+
+// take chooses the bundles of a batch: one from each processor in turn, oldest first.
+func (v *Validator) take() (bundles []*ledger.Bundle) {
+	pool, room := &v.pool, int(v.params.BatchBytes)
+	next := make([]int, len(pool.queues))
+	for found := true; found; {
+		found = false
+		for i := range pool.queues {
+			book := (pool.turn + i) % len(pool.queues)
+			q := pool.queues[book].bundles
+			for next[book] < len(q) && (q[next[book]].round != 0 || !v.owns(q[next[book]])) {
+				next[book]++
+			}
+			if next[book] == len(q) {
+				continue
+			}
+			p := q[next[book]]
+			if p.Size() > room || len(bundles) == ledger.MaxBundles {
+				pool.turn = book
+				return bundles
+			}
+			bundles, room, found = append(bundles, p.Bundle), room-p.Size(), true
+			next[book]++
+		}
+	}
+	return bundles
+}
+
+// markOrdered notes the bundles of this committee's batch. They stay in the pool, so that they are
+// back in their bucket if the slot ends as nil or a fence.
+func (v *Validator) markOrdered(batch *ledger.Batch) {
+	for _, b := range batch.Bundles {
+		if p := v.keep(b, int(v.params.Window)*int(v.params.BatchBytes)); p != nil && p.Label == b.Label {
+			p.round = batch.Round
+		}
+	}
+	v.pool.review = true
+}
+
+// renewPool gives a new leader a fresh start with every bundle.
+func (v *Validator) renewPool() {
+	for _, p := range v.pool.byID {
+		p.round, p.age, p.forwarded = 0, 0, false
+	}
+	v.pool.review = true
+}
+
+// settlePool removes what a block has dealt with, and ages the rest.
+func (v *Validator) settlePool(block *proof.Block) {
+	if len(v.pool.byID) == 0 {
+		return
+	}
+	age := 0
+	served := map[ledger.ProcessorID]bool{} // in a full batch
+	for i := range block.Slots {
+		slot := &block.Slots[i]
+		for _, b := range slot.Bundles() {
+			if p := v.pool.byID[b.ID]; p != nil && p.Label == b.Label {
+				delete(v.pool.byID, b.ID)
+			}
+		}
+		if int(slot.Committee) != v.grid.self.row {
+			continue
+		}
+		if age += ageOfRound; slot.Batch != nil && v.full(slot.Batch) {
+			age -= ageOfRound - 1
+			for _, b := range slot.Bundles() {
+				served[b.ID.Processor] = true
+			}
+		}
+	}
+	v.filterPool(func(p *pooled) bool {
+		if p.age += age; served[p.ID.Processor] {
+			p.age = 0
+		}
+		if p.round != 0 && p.round <= block.Header.Round {
+			p.round, p.age = 0, min(p.age, forwardAge)
+		}
+		expired := !v.owns(p) && p.age > int(v.params.Window)*ageOfRound
+		return v.pool.byID[p.ID] == p && !v.state.Books().Spent(p.ID) && !expired
+	})
+}
+
+func (v *Validator) full(batch *ledger.Batch) bool {
+	const largest = ledger.MaxPayload + 256
+	return len(batch.Bundles) == ledger.MaxBundles || batch.Size()+largest > int(v.params.BatchBytes)
+}
+
+// handOverPool sorts the pool under a new epoch's buckets. A leader of the old epoch passes on what is
+// no longer its own, which is quicker than waiting for the writers to send it again.
+func (v *Validator) handOverPool(led bool) {
+	var leaving []*pooled
+	v.filterPool(func(p *pooled) bool {
+		if p.owner = v.plan().Owner(p.ID); !v.owns(p) && led {
+			leaving = append(leaving, p)
+		}
+		return v.owns(p)
+	})
+	v.renewPool()
+	v.forward(leaving)
+}
+
+func (v *Validator) filterPool(stays func(*pooled) bool) {
+	pool := &v.pool
+	pool.waiting, pool.review = 0, true
+	for i := range pool.queues {
+		q := &pool.queues[i]
+		q.bundles = slices.DeleteFunc(q.bundles, func(p *pooled) bool {
+			if !stays(p) {
+				delete(pool.byID, p.ID)
+				pool.size, q.size = pool.size-p.Size(), q.size-p.Size()
+				return true
+			}
+			if v.owns(p) {
+				pool.waiting++
+			}
+			return false
+		})
+	}
+}

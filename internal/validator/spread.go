@@ -1,0 +1,204 @@
+package validator
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/journal"
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// maxOffers bounds the batches that one slot can make this validator hold unasked.
+	maxOffers = 4
+	// maxMisses is how many of a committee's batches in a row must be fetched before its source is dropped.
+	maxMisses = 2
+)
+
+// spread is what this validator has of the epoch's unsealed rounds, and where it comes from.
+type spread struct {
+	committees int
+	rounds     map[uint64]*round
+	batches    map[canon.Hash]*ledger.Batch // by digest; all are in the journal
+	busyUntil  uint64                       // the last round known to have a batch that is not empty
+
+	sources     []ledger.ValidatorID // by committee: who passes its batches here
+	misses      []int
+	review      bool                 // a source may be gone
+	subscribers []ledger.ValidatorID // who gets this committee's batches from here
+	wants       []*want
+	unchecked   []offered // foreign certificates that wait to be verified together
+}
+
+type round struct {
+	due   time.Time // zero until then
+	seen  time.Time // when a third of the committees had sent a batch
+	third time.Time // when a third of the slots were certified; known to the seal's leader
+	sent  int       // committees counted for sawRound
+	slots []slot
+}
+
+type slot struct {
+	offers      []*wire.Proposal
+	counted     bool
+	certificate *proof.Certificate // verified
+	certifiedAt time.Time
+	passedTo    []ledger.ValidatorID // the seal leaders that have been sent the certificate
+}
+
+func (s *spread) round(number uint64) *round {
+	if s.rounds[number] == nil {
+		s.rounds[number] = &round{slots: make([]slot, s.committees)}
+	}
+	return s.rounds[number]
+}
+
+func (s *spread) slot(statement *proof.Statement) *slot {
+	return &s.round(statement.Sequence).slots[statement.Committee]
+}
+
+func (v *Validator) newSpread() spread {
+	committees := v.plan().Committees
+	s := spread{
+		committees: len(committees), rounds: map[uint64]*round{}, batches: map[canon.Hash]*ledger.Batch{},
+		misses: make([]int, len(committees)), review: true,
+	}
+	for _, committee := range committees {
+		s.sources = append(s.sources, committee.Members[v.grid.self.column])
+	}
+	if v.grid.self.seated {
+		s.subscribers = slices.Clone(v.grid.column)
+	}
+	return s
+}
+
+// settle forgets the rounds that have been sealed.
+func (s *spread) settle(sealed uint64) {
+	maps.DeleteFunc(s.rounds, func(number uint64, _ *round) bool { return number <= sealed })
+	maps.DeleteFunc(s.batches, func(_ canon.Hash, b *ledger.Batch) bool { return b.Round <= sealed })
+	s.unchecked = slices.DeleteFunc(s.unchecked, func(o offered) bool { return o.Sequence <= sealed })
+}
+
+var errMalformed = errors.New("it is malformed")
+
+// fits reports whether a batch is one that the statement's slot could hold, and has its digest.
+func (v *Validator) fits(batch *ledger.Batch, s *proof.Statement) bool {
+	if batch == nil {
+		return s.Digest.IsZero()
+	}
+	return batch.Epoch == s.Term && batch.Round == s.Sequence && batch.Committee == s.Committee &&
+		batch.Whole() && batch.Size() <= int(v.params.BatchBytes) && batch.Digest() == s.Digest
+}
+
+func (v *Validator) onProposal(from ledger.ValidatorID, m *wire.Proposal) error {
+	c := int(m.Committee)
+	if m.Committee == proof.Fleet || m.Sequence == 0 || m.Phase != proof.Prepare || !v.grid.sits(from, c) {
+		return errMalformed
+	}
+	l, slot := v.lane, v.spread.slot(&m.Statement)
+	own, leader := v.grid.sits(v.Self, c), v.plan().Committees[c].Leader(m.View)
+	rival := slices.IndexFunc(slot.offers, func(o *wire.Proposal) bool { return o.View == m.View })
+	switch {
+	case rival >= 0 && slot.offers[rival].Digest == m.Digest:
+		if own && from == leader && m.View == l.view {
+			v.repeatVote(from, l.replica, proof.Prepare, m.Sequence)
+			l.replica.Accept(m.Sequence, m.Digest) // in case it could not vote the first time
+		}
+		return nil
+	case own && m.View < l.view:
+		return nil
+	case own && (m.View > l.view || !l.active):
+		v.postpone(from, m)
+		v.askView(from)
+		return nil
+	case !own && (len(slot.offers) >= maxOffers || len(slot.offers) > 0 && from != v.spread.sources[c]):
+		return nil
+	}
+	if !v.fits(m.Batch, &m.Statement) || !v.signedBy(leader, &m.Statement, m.Signature) {
+		return errMalformed
+	}
+	switch {
+	case rival >= 0:
+		first := slot.offers[rival]
+		v.accuse(leader, first.Statement, first.Signature, m.Statement, m.Signature)
+		if own {
+			l.strikes.condemn()
+		}
+	case own:
+		v.onOwnProposal(m)
+	default:
+		v.record(from, m)
+	}
+	return nil
+}
+
+// record keeps a leader's proposal and its batch.
+func (v *Validator) record(from ledger.ValidatorID, m *wire.Proposal) {
+	c, r := int(m.Committee), v.spread.round(m.Sequence)
+	slot := &r.slots[c]
+	slot.offers = append(slot.offers, m)
+	if m.Batch != nil && v.hold(m.Digest, m.Batch) && from == v.spread.sources[c] {
+		v.spread.misses[c] = 0
+	}
+	// Any member can sign for some far view, so only a leader that is known to lead may move the clock.
+	leads := m.View == v.state.Epoch().Views[c] || v.grid.sits(v.Self, c)
+	if leads && !slot.counted && from != v.Self && !v.plan().Committees[c].Benched {
+		slot.counted = true
+		r.sent++
+	}
+	v.sawRound(m.Sequence, r.sent)
+}
+
+// hold keeps a batch until its round is sealed, and reports whether it is new.
+func (v *Validator) hold(digest canon.Hash, batch *ledger.Batch) bool {
+	if v.spread.batches[digest] != nil {
+		return false
+	}
+	v.spread.batches[digest] = batch
+	v.save(&journal.Batch{Digest: digest, Batch: batch})
+	if !batch.Empty() {
+		v.spread.busyUntil = max(v.spread.busyUntil, batch.Round)
+	}
+	return true
+}
+
+func (v *Validator) onSubscribe(from ledger.ValidatorID, m *wire.Subscribe) {
+	s := &v.spread
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(id ledger.ValidatorID) bool { return id == from })
+	if m.On && v.lane != nil && len(s.subscribers) < 3*len(v.grid.column)+8 {
+		s.subscribers = append(s.subscribers, from)
+	}
+}
+
+// stepSpread replaces the sources that are gone or have served badly.
+func (v *Validator) stepSpread() {
+	s := &v.spread
+	if !s.review {
+		return
+	}
+	s.review = false
+	for c, source := range s.sources {
+		if v.grid.sits(v.Self, c) || !v.gone(source) && !v.now.Before(v.peers.poor[source]) {
+			continue
+		}
+		if other := v.choose(v.plan().Committees[c].Members, source); !v.gone(other) && (v.gone(source) || !v.now.Before(v.peers.poor[other])) {
+			v.changeSource(c, other)
+		}
+	}
+}
+
+func (v *Validator) changeSource(committee int, source ledger.ValidatorID) {
+	s, epoch := &v.spread, v.plan().Epoch
+	if old := s.sources[committee]; !v.peers.down[old] {
+		v.send(old, &wire.Subscribe{Epoch: epoch})
+	}
+	v.send(source, &wire.Subscribe{Epoch: epoch, On: true})
+	v.event("source_changed", "committee %d: validator %d for %d", committee, source, s.sources[committee])
+	s.sources[committee], s.misses[committee] = source, 0
+	v.announceNeighbours()
+}

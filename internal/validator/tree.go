@@ -1,0 +1,341 @@
+package validator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/pbft"
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// The seal's messages travel through a tree of two levels. The leader sends each to one aggregator in
+// every row, at first the one in its own column and so in its own region. The aggregator passes it to
+// the row, adds up the answers and sends the sum back. A voter answers whoever asked it, so the leader
+// can go round a bad aggregator without telling anyone.
+
+// tree is this validator's part in that tree, for one view of one height.
+type tree struct {
+	askers []ledger.ValidatorID // as a voter
+
+	row      *pbft.Tally // as an aggregator
+	relayed  []proof.Statement
+	gathered []*gathering
+
+	question *question // as the leader
+	quickAt  time.Time // when a third of the fleet had answered the question
+}
+
+// gathering is an aggregator's progress with one statement.
+type gathering struct {
+	statement proof.Statement
+	sent      int       // signers in the last sum
+	next      time.Time // for the next sum, or zero
+}
+
+// announce sends a message of the leader to the whole fleet, and awaits answers in a phase, if not 0.
+func (v *Validator) announce(m wire.Message, answer proof.Phase) {
+	s := v.seal
+	send := v.send
+	if _, ok := m.(*wire.Draft); ok {
+		send = v.cast
+		v.reviewAggregators()
+	}
+	relay := &wire.Relay{Inner: m}
+	for row := range v.grid.rows {
+		if row != v.grid.self.row {
+			send(v.aggregator(row), relay)
+		}
+	}
+	for _, id := range v.grid.rows[v.grid.self.row] {
+		if id != v.Self {
+			send(id, m)
+		}
+	}
+	if s.question, s.quickAt = nil, (time.Time{}); answer != 0 {
+		patience := s.replica.Patience(4 * v.Timing.Aggregator)
+		s.question = &question{message: m, phase: answer, sequence: s.height, next: v.after(patience)}
+	}
+}
+
+func (v *Validator) aggregator(row int) ledger.ValidatorID {
+	a := &v.conduct.aggregators[row]
+	if v.gone(a.id) || v.now.Before(v.peers.poor[a.id]) && !a.chosen {
+		*a = aggregator{id: v.choose(v.grid.rows[row]), chosen: true}
+	}
+	return a.id
+}
+
+func (v *Validator) replaceAggregator(row int) ledger.ValidatorID {
+	a := &v.conduct.aggregators[row]
+	v.distrust(a.id)
+	v.event("aggregator_replaced", "row %d: validator %d", row, a.id)
+	*a = aggregator{id: v.choose(v.grid.rows[row], a.id), chosen: true}
+	return a.id
+}
+
+// reviewAggregators replaces those that have let two headers pass without a word. The fleet may have
+// sealed without their rows, but those rows have not been hearing of it.
+func (v *Validator) reviewAggregators() {
+	for row := range v.conduct.aggregators {
+		a := &v.conduct.aggregators[row]
+		if a.silent++; a.silent > 2 && row != v.grid.self.row {
+			v.replaceAggregator(row)
+		}
+	}
+}
+
+func (v *Validator) heardAggregator(id ledger.ValidatorID) {
+	if int(id) < len(v.grid.places) {
+		if a := &v.conduct.aggregators[v.grid.places[id].row]; a.id == id {
+			a.silent = 0
+		}
+	}
+}
+
+// chase goes after the votes that the leader lacks: first through other aggregators, then directly.
+func (v *Validator) chase() {
+	s := v.seal
+	q := s.question
+	if q == nil || !v.reached(q.next) {
+		return
+	}
+	q.tries++
+	q.next = v.after(s.replica.Patience(v.Timing.Aggregator) << min(q.tries, 4))
+	heard, fleet := s.replica.Heard(q.phase, s.height), s.replica.Group
+	var missing []ledger.ValidatorID
+	for row, members := range v.grid.rows {
+		silent := slices.DeleteFunc(slices.Clone(members), func(id ledger.ValidatorID) bool {
+			return heard.Has(fleet.Seat(id))
+		})
+		if row != v.grid.self.row && len(members)-len(silent) < ledger.Quorum(len(members)) {
+			relay, first := &wire.Relay{Inner: q.message}, v.replaceAggregator(row)
+			v.cast(first, relay)
+			v.cast(v.choose(members, first), relay)
+			if q.tries == 1 {
+				continue
+			}
+		}
+		missing = append(missing, slices.DeleteFunc(silent, func(id ledger.ValidatorID) bool {
+			return id == v.Self || v.gone(id) && q.tries < 3
+		})...)
+	}
+	// Each direct question may cost a handshake, so ask only a few times as many as are needed.
+	v.random.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
+	lack := max(1, fleet.Quorum()-heard.Count())
+	for _, id := range missing[:min(len(missing), 4*lack*q.tries, 32<<min(q.tries, 4))] {
+		v.cast(id, q.message)
+	}
+	v.event("votes_chased", "height %d, try %d: %d heard", s.height, q.tries, heard.Count())
+}
+
+// onQuestion follows a good message from up the tree. It notes who wants the answer, and passes the
+// message to the row if asked to.
+func (v *Validator) onQuestion(from ledger.ValidatorID, m wire.Message, answer proof.Statement, relay bool) {
+	s := v.seal
+	if seal := s.replica.Decision(s.height); seal != nil {
+		if relay {
+			v.relaySeal(seal)
+		}
+		return
+	}
+	inRow := v.grid.places[from].row == v.grid.self.row
+	if answer.View != s.view || from != s.leader() && (relay || !inRow) {
+		return
+	}
+	if relay {
+		from = v.Self
+		if m = v.checkedCopy(m); m == nil {
+			return
+		}
+		for _, id := range v.grid.rows[v.grid.self.row] {
+			v.send(id, m)
+		}
+		if answer.Phase != 0 && answer.Phase <= proof.Commit && !slices.Contains(s.relayed, answer) {
+			s.relayed = append(s.relayed, answer)
+		}
+	}
+	if !slices.Contains(s.askers, from) {
+		s.askers = append(s.askers, from)
+	}
+	v.repeatVote(from, s.replica, answer.Phase, s.height)
+}
+
+// checkedCopy returns this validator's own verified copy of a message, or nil if it has none. A message
+// that said nothing new was not verified, and the row would blame the aggregator for a forgery.
+func (v *Validator) checkedCopy(m wire.Message) wire.Message {
+	s := v.seal
+	newView, summons := s.replica.ViewProof()
+	switch m := m.(type) {
+	case *wire.Draft:
+		if s.draft != nil && s.draft.Header == m.Header {
+			return s.draft
+		}
+	case *wire.NewView:
+		if newView != nil {
+			return &wire.NewView{NewView: *newView}
+		}
+	case *wire.Certified:
+		for _, known := range []*proof.Certificate{summons, s.replica.Highest(s.height)} {
+			if known != nil && known.Statement == m.Statement {
+				return &wire.Certified{Certificate: *known}
+			}
+		}
+	}
+	return nil
+}
+
+func (v *Validator) relaySeal(seal *proof.Certificate) {
+	if v.conduct.relayed < seal.Term {
+		v.conduct.relayed = seal.Term
+		m := &wire.Certified{Certificate: *seal}
+		for _, id := range v.grid.rows[v.grid.self.row] {
+			v.send(id, m)
+		}
+	}
+}
+
+// flushSeal sends what the seal's replica has produced.
+func (v *Validator) flushSeal() {
+	s := v.seal
+	v.noticeSealView()
+	out := v.drain(s.replica)
+	for _, certificate := range out.Certified {
+		v.announce(&wire.Certified{Certificate: *certificate}, answerTo(certificate.Phase))
+	}
+	if out.NewView != nil {
+		v.announce(&wire.NewView{NewView: *out.NewView}, 0)
+	}
+	for _, vote := range out.Votes {
+		m := &wire.Vote{Vote: *vote}
+		switch leader := s.replica.Leader(vote.View); {
+		case leader == v.Self:
+			v.cast(v.Self, m)
+		case vote.Phase == proof.Complaint:
+			v.cast(v.complaintAggregator(leader), m)
+		default:
+			for _, id := range s.askers {
+				v.cast(id, m)
+			}
+		}
+	}
+}
+
+// complaintAggregator returns where this row adds up its complaints to a successor. Nobody has asked for
+// them, so it goes by rule: the member in the successor's column, or the next that can be reached. A
+// fleet of a few rows, or a validator that has long been complaining in vain, goes to the successor.
+func (v *Validator) complaintAggregator(successor ledger.ValidatorID) ledger.ValidatorID {
+	row := v.grid.rows[v.grid.self.row]
+	desperate := v.now.Sub(v.seal.viewSince) > 4*v.Timing.Seal+v.Timing.Heartbeat
+	if len(v.grid.rows) > 4 && !desperate {
+		for i := range row {
+			if id := row[(v.grid.places[successor].column+i)%len(row)]; !v.gone(id) {
+				return id
+			}
+		}
+	}
+	return successor
+}
+
+func (v *Validator) onSealVote(from ledger.ValidatorID, vote *pbft.Vote) error {
+	s := v.seal
+	fleet, row := s.replica.Group, v.grid.places[from].row
+	if !fleet.Fits(vote.Signers) {
+		return errMalformed
+	}
+	// A sum that reached across rows could overlap every honest one, and so make them all useless.
+	for seat := range vote.Signers.Seats() {
+		if v.grid.places[fleet.Members[seat]].row != row {
+			return errMalformed
+		}
+	}
+	if vote.Phase == proof.Complaint && vote.View <= s.view {
+		v.tellView(from, s.replica)
+		return nil
+	}
+	if s.replica.Leader(vote.View) != v.Self {
+		if row != v.grid.self.row || !v.signedOnlyBy(fleet, vote.Signers, from) {
+			return errMalformed
+		}
+		return v.gather(from, vote)
+	}
+	v.heardAggregator(from)
+	err := s.replica.Collect(from, vote)
+	if q := s.question; q != nil && s.quickAt.IsZero() && 3*s.replica.Heard(q.phase, s.height).Count() >= len(fleet.Members) {
+		s.quickAt, q.next = v.now, v.now.Add(s.replica.Patience(v.Timing.Aggregator))
+	}
+	return err
+}
+
+// gather takes one vote of this row, as its aggregator.
+func (v *Validator) gather(from ledger.ValidatorID, vote *pbft.Vote) (err error) {
+	s := v.seal
+	switch {
+	case vote.Phase == proof.Report:
+		if vote, err = s.replica.CheckReport(vote); vote == nil {
+			return err
+		}
+	case !s.replica.Heeds(vote) && !slices.Contains(s.relayed, vote.Statement):
+		return nil
+	}
+	if s.row == nil {
+		s.row = pbft.NewTally(s.replica.Group, v.Scheme)
+	}
+	s.row.Add(from, vote)
+	i := slices.IndexFunc(s.gathered, func(g *gathering) bool { return g.statement == vote.Statement })
+	if i < 0 {
+		s.gathered = slices.DeleteFunc(s.gathered, func(g *gathering) bool { return s.row.Named(g.statement) == 0 })
+		i, s.gathered = len(s.gathered), append(s.gathered, &gathering{statement: vote.Statement})
+	}
+	v.scheduleSum(s.gathered[i])
+	return nil
+}
+
+// scheduleSum decides when to send the leader a sum: at once when the whole row has voted, in a moment
+// when its share of a quorum has, and otherwise after a wait for more.
+func (v *Validator) scheduleSum(g *gathering) {
+	row, named := v.grid.rows[v.grid.self.row], v.seal.row.Named(g.statement)
+	reachable := 0
+	for _, id := range row {
+		if !v.gone(id) {
+			reachable++
+		}
+	}
+	wait := v.Timing.Aggregator / 3
+	switch {
+	case named <= g.sent && g.statement.Phase != proof.Complaint:
+		g.sent = 0 // the row has been asked again, so the last sum may have been lost
+	case named >= reachable:
+		wait = 0
+	case named >= ledger.Quorum(len(row)) && g.sent < ledger.Quorum(len(row)):
+		wait = v.Timing.Aggregator / 16
+	case g.sent == 0 && g.statement.Phase <= proof.Commit:
+		wait = v.Timing.Aggregator
+	}
+	if at := v.now.Add(wait); g.next.IsZero() || at.Before(g.next) {
+		g.next = at
+	}
+}
+
+func (v *Validator) stepTree() {
+	s := v.seal
+	v.flushSeal()
+	if s.replica.Decision(s.height) != nil {
+		return
+	}
+	highest := s.replica.Highest(s.height)
+	for _, g := range s.gathered {
+		overtaken := g.statement.Phase == proof.Prepare && highest != nil && highest.View == s.view
+		if g.next.IsZero() || overtaken || !v.reached(g.next) {
+			continue
+		}
+		g.next = time.Time{}
+		if sum := s.row.Sum(g.statement, 1); sum != nil {
+			g.sent = sum.Signers.Count()
+			v.send(s.replica.Leader(sum.View), &wire.Vote{Vote: *sum})
+		}
+		v.shunForgers(s.row.Forgers())
+	}
+	v.chase()
+}
