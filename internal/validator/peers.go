@@ -82,16 +82,19 @@ func (v *Validator) shunForgers(forgers []ledger.ValidatorID) {
 }
 
 func (v *Validator) setDown(id ledger.ValidatorID, down bool) {
-	if !down {
-		delete(v.peers.down, id)
-	} else if id != v.Self {
-		v.peers.down[id], v.spread.review = true, true
+	if id != v.Self && v.peers.down[id] != down {
+		v.peers.down[id], v.spread.review = down, true
 	}
 }
 
 // gone reports whether nothing can be expected from a validator for now.
 func (v *Validator) gone(id ledger.ValidatorID) bool {
 	return v.peers.down[id] || v.now.Before(v.peers.shunned[id])
+}
+
+// serves reports whether a validator is fit to be a source or aggregator.
+func (v *Validator) serves(id ledger.ValidatorID) bool {
+	return !v.gone(id) && !v.now.Before(v.peers.poor[id])
 }
 
 // distrust avoids a validator as a source or aggregator for about two epochs.

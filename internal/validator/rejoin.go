@@ -80,9 +80,10 @@ func (v *Validator) stepRejoin() {
 		asked = append(asked, v.anyPeer())
 	}
 	if v.now.Sub(v.seal.since) >= v.Timing.Resume/2 && len(r.witnesses) < needed {
-		asked = append(asked, v.grid.near...)
-		for range needed - len(r.witnesses) {
-			if v.now.Sub(v.seal.since) >= 2*v.Timing.Resume { // its neighbours are too few
+		if fleet := v.state.Roster().Fleet; len(fleet) <= 2*maxWitnesses {
+			asked = append(asked, fleet...)
+		} else if asked = append(asked, v.grid.near...); len(v.grid.near) < needed || v.now.Sub(v.seal.since) >= 2*v.Timing.Resume {
+			for range 2 * (needed - len(r.witnesses)) { // its neighbours are not enough
 				asked = append(asked, v.anyPeer())
 			}
 		}
@@ -162,7 +163,7 @@ func (v *Validator) setFloor(floor *journal.Floor) {
 // becomeCurrent starts the validator's timers afresh: nobody is to blame for the time that it was away.
 func (v *Validator) becomeCurrent(how string) {
 	v.event(how, "at height %d", v.state.Height())
-	v.rejoin.current = true
+	v.rejoin.current, v.spread.review = true, true
 	v.seal.viewSince = v.now
 	if v.lane != nil {
 		v.lane.viewSince = v.now

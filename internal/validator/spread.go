@@ -175,19 +175,24 @@ func (v *Validator) onSubscribe(from ledger.ValidatorID, m *wire.Subscribe) {
 	}
 }
 
-// stepSpread replaces the sources that are gone or have served badly.
+// stepSpread replaces the sources that are gone or have served badly, and returns to the column when
+// it can. While the whole fleet is starting, most peers are gone and there is nothing to choose.
 func (v *Validator) stepSpread() {
 	s := &v.spread
-	if !s.review {
+	if !s.review || !v.rejoin.current {
 		return
 	}
 	s.review = false
 	for c, source := range s.sources {
-		if v.grid.sits(v.Self, c) || !v.gone(source) && !v.now.Before(v.peers.poor[source]) {
-			continue
-		}
-		if other := v.choose(v.plan().Committees[c].Members, source); !v.gone(other) && (v.gone(source) || !v.now.Before(v.peers.poor[other])) {
-			v.changeSource(c, other)
+		members := v.plan().Committees[c].Members
+		switch usual := members[v.grid.self.column]; {
+		case v.grid.sits(v.Self, c):
+		case source != usual && v.serves(usual):
+			v.changeSource(c, usual)
+		case !v.serves(source):
+			if other := v.choose(members, source); v.serves(other) || v.gone(source) && !v.gone(other) {
+				v.changeSource(c, other)
+			}
 		}
 	}
 }

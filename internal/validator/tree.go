@@ -61,7 +61,7 @@ func (v *Validator) announce(m wire.Message, answer proof.Phase) {
 
 func (v *Validator) aggregator(row int) ledger.ValidatorID {
 	a := &v.conduct.aggregators[row]
-	if v.gone(a.id) || v.now.Before(v.peers.poor[a.id]) && !a.chosen {
+	if v.gone(a.id) || !v.serves(a.id) && !a.chosen {
 		*a = aggregator{id: v.choose(v.grid.rows[row]), chosen: true}
 	}
 	return a.id
