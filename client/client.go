@@ -1,164 +1,204 @@
-// Package client is a processor's way to the ledger.
+// Package client is a processor's way to the ledger. It submits entries, retries them until they are
+// logged, and answers only with what it has verified against genesis.
+//
+// # Keys
+//
+// Every entry has a key of the caller's choice, and a key is logged at most once, for ever. So the way to
+// recover from any doubt (a deadline, a crash, a lost disk) is to submit the same entry again: if it was
+// logged, the answer is the first one, rejections included. An entry cannot be called back. When a
+// context ends, only the waiting does.
+//
+// # One writer
+//
+// Any number of clients may act for one processor, but one writes at a time. A client first learns the
+// processor's logged keys, and then stands by until it has work. It takes over by an entry in the log,
+// which voids whatever the last writer still had on its way. Two clients that both have work take turns,
+// which is safe but slow.
+//
+// # Trust
+//
+// Results, receipts and the feed rest on the fleet's seals. A balance rests on more members of one
+// committee agreeing than can be faulty in it, or on Options.Trusted.
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/keyindex"
+	"github.com/tidewater-ledger/tidewater/internal/mesh"
+	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/internal/writer"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Options say whom a Client acts for. Genesis and Key are required.
-type Options struct {
-	Genesis   *ledger.Genesis
-	Processor ledger.ProcessorID // or ledger.Authority
-	Key       *keys.Private      // the processor's long-term key
-	// IndexDir holds the index of logged keys. If it is empty the index is in memory, and is learnt
-	// from the log at every start.
-	IndexDir string
-	// Bundling is the least time between two bundles that are not full. The default is 20 ms.
-	Bundling time.Duration
-	// MaxPending bounds the entries that are submitted and unanswered. The default is 2^20.
-	MaxPending int
-	// Trusted, if not nil, is a validator whose word alone settles a balance.
-	Trusted *ledger.ValidatorID
-	// Feed, if not nil, gets the News of every block after FeedFrom, empty ones included, in order and on
-	// one goroutine. Store each News.Cursor together with what you make of it, and pass the last as
-	// FeedFrom at the next start. If that cursor is of another log, the feed starts again at height 1.
-	// A feed that falls far behind holds the client up; one that returns an error stops it.
-	Feed     func(*News) error
-	FeedFrom Cursor
-	// Logger hears of changes of state and of validators that misbehave. The default discards.
-	Logger *slog.Logger
+const (
+	// inputBacklog bounds the messages and reads that wait for the loop. Beyond it, their senders wait.
+	inputBacklog = 32
+	// feedBacklog bounds the blocks that wait for Options.Feed. Beyond it, the loop waits.
+	feedBacklog = 128
+)
+
+// Client acts for one processor. It is safe for concurrent use.
+type Client struct {
+	options Options
+	pool    *mesh.Pool
+	inputs  chan func(*loop)
+	inbox   inbox
+	feed    chan News
+
+	requests atomic.Uint64 // numbers reads
+	roster   atomic.Pointer[ledger.Roster]
+	mu       sync.Mutex
+	progress Progress
+
+	running context.Context
+	stop    context.CancelCauseFunc
+	done    chan struct{}
+	failure error // set before done is closed
 }
 
-type (
-	// Result is the answer for one key.
-	Result = writer.Result
-	// Status says how far an entry has come.
-	Status = writer.Status
-	// Balances are accounts as they stood at one position.
-	Balances = writer.Balances
-	// Progress is a client's view of itself.
-	Progress = writer.Progress
-	// State is what a client can do at present.
-	State = writer.State
-	// News is one block's verified debits and credits.
-	News = writer.News
-	// Cursor is a place in the feed. The zero value stands for genesis.
-	Cursor = writer.Cursor
-)
+// Open starts a client and returns at once. Work that is given to it waits until it has learnt the log.
+func Open(options Options) (*Client, error) {
+	if err := options.check(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.MaxPending = cmp.Or(options.MaxPending, writer.DefaultMaxPending)
+	config := writer.Config{
+		Founding: ledger.NewRoster(options.Genesis), Processor: options.Processor, Key: options.Key, Scheme: keys.BLS,
+		Bundling: options.Bundling, MaxPending: options.MaxPending, Trusted: options.Trusted,
+	}
+	rand.Read(config.Seed[:])
+	if options.Feed != nil {
+		config.Feed = &options.FeedFrom
+	}
+	var err error
+	if config.Index, err = openIndex(&options, config.Founding); err != nil {
+		return nil, err
+	}
 
-// The statuses and states.
-const (
-	Pending   = writer.Pending
-	Committed = writer.Committed
-	Conflict  = writer.Conflict
+	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan News, feedBacklog), done: make(chan struct{})}
+	c.inbox.room, c.inbox.filled = options.MaxPending, make(chan struct{}, 1)
+	c.running, c.stop = context.WithCancelCause(context.Background())
+	c.roster.Store(config.Founding)
+	c.pool = mesh.NewPool(mesh.PoolOptions{Roster: config.Founding, Key: options.Key, Receive: c.receive, Link: c.link, Log: options.Logger})
+	l := newLoop(c, writer.New(time.Now(), config))
+	if options.NextKey != nil {
+		l.addKey(options.NextKey)
+	}
+	go c.run(l, config.Index)
+	return c, nil
+}
 
-	Learning = writer.Learning
-	Standby  = writer.Standby
-	Writing  = writer.Writing
-)
+func (o *Options) check() error {
+	switch {
+	case o.Genesis == nil || o.Key == nil:
+		return errors.New("a client needs genesis and the processor's key")
+	case o.Bundling < 0 || o.MaxPending < 0:
+		return errors.New("the bundling time and the bound on pending entries cannot be negative")
+	}
+	return o.Genesis.Check()
+}
 
-// Errors.
-var (
-	ErrInvalid     = writer.ErrInvalid
-	ErrOverloaded  = writer.ErrOverloaded
-	ErrNotFound    = writer.ErrNotFound
-	ErrUnavailable = writer.ErrUnavailable
-	ErrClosed      = errors.New("the client is closed")
-	// ErrUnknownAccount is from Balance.
-	ErrUnknownAccount = errors.New("the account has not been opened")
-)
+func openIndex(o *Options, founding *ledger.Roster) (writer.Index, error) {
+	if o.IndexDir != "" {
+		return keyindex.Open(o.IndexDir, founding.Network, o.Processor, o.Logger)
+	}
+	var salt [8]byte
+	rand.Read(salt[:])
+	return writer.NewMemoryIndex(binary.LittleEndian.Uint64(salt[:])), nil
+}
 
-// Client is safe for concurrent use.
-type Client struct{}
+// run is the client's life.
+func (c *Client) run(l *loop, index writer.Index) {
+	var feeding sync.WaitGroup
+	if c.options.Feed != nil {
+		feeding.Go(c.runFeed)
+	}
+	l.run()
+	c.pool.Close()
+	l.abandon()
+	feeding.Wait()
+	if cause := context.Cause(c.running); !errors.Is(cause, ErrClosed) {
+		c.failure = cause
+	}
+	if closer, ok := index.(io.Closer); ok {
+		c.failure = errors.Join(c.failure, closer.Close())
+	}
+	close(c.done)
+}
 
-// Open starts a client and returns at once; work given to it waits until it has learnt the log.
-func Open(options Options) (*Client, error) { panic("todo") }
+func (c *Client) runFeed() {
+	for c.running.Err() == nil {
+		select {
+		case news := <-c.feed:
+			if err := c.options.Feed(&news); err != nil {
+				c.stop(fmt.Errorf("the feed failed at height %d: %w", news.Cursor.Height, err))
+			}
+		case <-c.running.Done():
+		}
+	}
+}
 
-// Close stops the client. Unanswered entries get a Pending result.
-func (c *Client) Close() error { panic("todo") }
+// Close stops the client, and returns what made it fail if it had stopped already. Entries that are still
+// unanswered get a Pending result. It must not be called from a callback.
+func (c *Client) Close() error {
+	c.stop(ErrClosed)
+	<-c.done
+	return c.failure
+}
 
-// Done is closed when the client has stopped; Close then says why.
-func (c *Client) Done() <-chan struct{} { panic("todo") }
+// Done is closed when the client has stopped. Close then says why.
+func (c *Client) Done() <-chan struct{} { return c.done }
+
+func (c *Client) closed() error {
+	if cause := context.Cause(c.running); cause != nil && !errors.Is(cause, ErrClosed) {
+		return fmt.Errorf("%w: %w", ErrClosed, cause)
+	}
+	return ErrClosed
+}
 
 // Progress describes the client.
-func (c *Client) Progress() Progress { panic("todo") }
-
-// Acquire takes the generation without waiting for work, and returns once the client is Writing.
-func (c *Client) Acquire(ctx context.Context) error { panic("todo") }
-
-// Submit accepts all of the entries or none, and returns at once without keeping the slice. It calls
-// answer once for each entry, on the client's own goroutine, so answer must not block.
-func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Result)) error {
-	panic("todo")
+func (c *Client) Progress() Progress {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.progress
 }
 
-// Commit submits entries of any kind and waits for their results, in order. If ctx ends first, it
-// returns ctx's error along with the results, of which the unanswered are Pending.
-func (c *Client) Commit(ctx context.Context, entries ...ledger.Entry) ([]Result, error) {
-	panic("todo")
+// Roster returns the latest roster that the client has seen come into force.
+func (c *Client) Roster() *ledger.Roster { return c.roster.Load() }
+
+// post hands an input to the loop.
+func (c *Client) post(ctx context.Context, input func(*loop)) error {
+	select {
+	case c.inputs <- input:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-c.running.Done():
+		return c.closed()
+	}
 }
 
-// Transfer commits one transfer.
-func (c *Client) Transfer(ctx context.Context, key ledger.Key, from, to ledger.Account, amount int64) (Result, error) {
-	panic("todo")
+// tell is post for an input that nobody waits on, and that does not matter once the client has stopped.
+func (c *Client) tell(input func(*loop)) { _ = c.post(context.Background(), input) }
+
+func (c *Client) receive(from ledger.ValidatorID, m wire.Message) {
+	arrived := time.Now() // how long the loop takes says nothing of the validator
+	c.tell(func(l *loop) { l.writer.Receive(arrived, from, m) })
 }
 
-// OpenAccount opens the processor's next account, whose index is Result.Opened.
-func (c *Client) OpenAccount(ctx context.Context, key ledger.Key, profile []byte) (Result, error) {
-	panic("todo")
-}
-
-// Rotate replaces the processor's long-term key. Store next safely first.
-func (c *Client) Rotate(ctx context.Context, key ledger.Key, next *keys.Private) (Result, error) {
-	panic("todo")
-}
-
-// Issue creates money in an account. Only the authority may.
-func (c *Client) Issue(ctx context.Context, key ledger.Key, to ledger.Account, amount int64) (Result, error) {
-	panic("todo")
-}
-
-// Redeem destroys money in the authority's own account.
-func (c *Client) Redeem(ctx context.Context, key ledger.Key, amount int64) (Result, error) {
-	panic("todo")
-}
-
-// Amend logs an approved change of the roster.
-func (c *Client) Amend(ctx context.Context, key ledger.Key, amendment *ledger.Amendment) (Result, error) {
-	panic("todo")
-}
-
-// Roster returns the roster in force at the last verified header.
-func (c *Client) Roster() *ledger.Roster { panic("todo") }
-
-// Lookup returns a key's Committed or Pending result, or ErrNotFound.
-func (c *Client) Lookup(ctx context.Context, key ledger.Key) (Result, error) { panic("todo") }
-
-// Receipt returns the verified receipt of a key, or ErrNotFound, or ErrPending.
-func (c *Client) Receipt(ctx context.Context, key ledger.Key) (*proof.Receipt, error) { panic("todo") }
-
-// ErrPending says that a key has no receipt yet.
-var ErrPending = errors.New("the entry is still pending")
-
-// ReceiptAt returns the verified receipt of a position, or ErrNotFound.
-func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt, error) {
-	panic("todo")
-}
-
-// Balances reads up to 1024 accounts at one position, waiting for the log to reach minPosition.
-func (c *Client) Balances(ctx context.Context, minPosition uint64, accounts ...ledger.Account) (Balances, error) {
-	panic("todo")
-}
-
-// Balance reads one account.
-func (c *Client) Balance(ctx context.Context, account ledger.Account) (amount int64, position uint64, err error) {
-	panic("todo")
+func (c *Client) link(id ledger.ValidatorID, up bool) {
+	c.tell(func(l *loop) { l.writer.Link(time.Now(), id, up) })
 }

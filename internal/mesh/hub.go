@@ -59,15 +59,18 @@ type hub struct {
 	shunned    sync.Map // keys.Public, for as long as it is kept out
 	complaints rate.Sometimes
 
-	mu      sync.Mutex
-	roster  *ledger.Roster
-	members map[keys.Public]wire.Peer
-	links   map[wire.Peer]*link
-	conns   map[*conn]*link
+	mu     sync.Mutex
+	roster *ledger.Roster
+	// identities are what this end may dial as, with the one last accepted first.
+	identities []*tls.Config
+	members    map[keys.Public]wire.Peer
+	links      map[wire.Peer]*link
+	conns      map[*conn]*link
 }
 
 func (h *hub) start(roster *ledger.Roster, key *keys.Private, idle time.Duration) {
 	h.tls, h.log = newTLS(roster.Network, key), cmp.Or(h.log, slog.New(slog.DiscardHandler))
+	h.identities = []*tls.Config{h.tls}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.links, h.conns, h.meter.traffic = map[wire.Peer]*link{}, map[*conn]*link{}, map[Flow]Traffic{}
 	h.budget.evicted, h.complaints.Interval = h.shun, 5*time.Second
@@ -158,7 +161,27 @@ func (h *hub) keep(ids []ledger.ValidatorID, spread time.Duration) {
 	}
 }
 
-func (h *hub) dial(peer wire.Peer) (*conn, error) {
+// dial connects to a validator as the first of this end's identities that it accepts.
+func (h *hub) dial(peer wire.Peer) (c *conn, err error) {
+	h.mu.Lock()
+	identities := slices.Clone(h.identities)
+	h.mu.Unlock()
+	for _, identity := range identities {
+		if c, err = h.dialAs(peer, identity); errors.Is(err, errUnwelcome) {
+			continue
+		}
+		if err == nil {
+			h.mu.Lock()
+			i := slices.Index(h.identities, identity)
+			h.identities[0], h.identities[i] = identity, h.identities[0]
+			h.mu.Unlock()
+		}
+		break
+	}
+	return c, err
+}
+
+func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
 	h.mu.Lock()
 	roster, id := h.roster, ledger.ValidatorID(peer.ID)
 	h.mu.Unlock()
@@ -179,7 +202,7 @@ func (h *hub) dial(peer wire.Peer) (*conn, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(h.ctx, func() { _ = s.Close() })()
-	c, err := handshake(s, h.tls, true, func(key keys.Public) error {
+	c, err := handshake(s, identity, true, func(key keys.Public) error {
 		if key != v.Identity {
 			return fmt.Errorf("%s does not hold the key of %v", tcp.RemoteAddr(), peer)
 		}

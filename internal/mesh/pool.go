@@ -62,6 +62,14 @@ func (p *Pool) Keep(ids []ledger.ValidatorID) { p.keep(ids, 0) }
 // SetRoster changes whom the pool dials, and drops validators that were removed or given new keys.
 func (p *Pool) SetRoster(roster *ledger.Roster) { p.setMembers(roster, validatorsOf(roster)) }
 
+// AddKey gives the pool another key to try where a validator refuses those that it has. A validator cuts
+// a processor's old key off as soon as a rotation is sealed, which may be before the processor hears of it.
+func (p *Pool) AddKey(key *keys.Private) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.identities = append(p.identities, newTLS(p.roster.Network, key))
+}
+
 // Drop breaks the connection to a validator, if there is one.
 func (p *Pool) Drop(id ledger.ValidatorID) { p.drop(wire.ToValidator(id)) }
 

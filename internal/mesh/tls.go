@@ -24,7 +24,10 @@ const (
 	welcome = 1
 )
 
-var errStranger = errors.New("the key is not that of a known validator, processor or auditor")
+var (
+	errStranger  = errors.New("the key is not that of a known validator, processor or auditor")
+	errUnwelcome = errors.New("the validator did not accept this key")
+)
 
 // newTLS returns the settings of both sides. A certificate is only an envelope for a key: TLS proves
 // that the peer holds it, and the sealed state says whose it is. The protocol name binds the handshake
@@ -81,7 +84,7 @@ func (c *conn) greet() (err error) {
 		_, err = c.tls.Write(greeting)
 	}
 	if err != nil {
-		return fmt.Errorf("the validator did not accept this key: %w", err)
+		return fmt.Errorf("%w: %w", errUnwelcome, err)
 	}
 	c.since = time.Now()
 	return c.socket.SetDeadline(time.Time{})

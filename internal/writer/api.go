@@ -111,11 +111,12 @@ func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // Result is the answer for one key. For a conflict, it describes the entry that holds the key.
 type Result struct {
-	Key      ledger.Key
-	Position uint64
-	Opened   uint32 // the new account's index, if the entry is a posted Open
-	Status   Status
-	Outcome  ledger.Outcome
+	Key       ledger.Key
+	Position  uint64
+	Opened    uint32 // the new account's index, if the entry is a posted Open
+	Status    Status
+	Outcome   ledger.Outcome
+	Committee uint8 // that ordered the entry
 }
 
 // Answer is the final result of one submitted entry: Committed or Conflict.
@@ -179,8 +180,6 @@ type Effects struct {
 	News []News
 	// Roster, if not nil, has come into force. It gives the validators' addresses.
 	Roster *ledger.Roster
-	// Key, if not nil, has become the processor's long-term key. New connections should use it.
-	Key *keys.Private
 	// Neighbours, if not nil, replaces the set of validators to stay connected to.
 	Neighbours []ledger.ValidatorID
 	// Events are for logs and metrics.

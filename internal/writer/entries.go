@@ -153,3 +153,15 @@ func (e *entries) take(size, count int) []byte {
 	}
 	return payload
 }
+
+// Abandon returns an Answer, in no particular order, for every entry that Step has not given one. Most are
+// Pending. The Writer must not be used again.
+func (w *Writer) Abandon() []Answer {
+	answers := w.out.Answers
+	for key, first := range w.entries.first {
+		for _, a := range append(w.entries.again[key], first) {
+			answers = append(answers, Answer{a.request, int(a.index), Result{Key: key, Status: Pending}})
+		}
+	}
+	return answers
+}

@@ -36,9 +36,6 @@ func (w *Writer) AddKey(key *keys.Private) {
 	if w.generation.private(key.Public()) == nil {
 		w.generation.keys = append(w.generation.keys, key)
 	}
-	if key.Public() == w.log.cursor.Rotated {
-		w.out.Key = key
-	}
 }
 
 func (g *generation) private(public keys.Public) *keys.Private {
@@ -46,15 +43,6 @@ func (g *generation) private(public keys.Public) *keys.Private {
 		return g.keys[i]
 	}
 	return nil
-}
-
-func (w *Writer) onRotation(next keys.Public) {
-	if key := w.generation.private(next); key != nil {
-		w.out.Key = key
-	}
-	if !w.generation.held {
-		w.resign() // a swap that the old key granted can no longer win
-	}
 }
 
 // stepGeneration sends a swap when there is work and the last rival has had its turn.
@@ -111,4 +99,17 @@ func (w *Writer) resign() {
 	}
 	w.entries.requeue(unlogged)
 	w.outbox = outbox{usual: w.outbox.usual}
+}
+
+// KeyBefore returns the long-term key that signs a rotation to next: the present one or, if that rotation
+// has been logged already, the one that it replaced. It returns nil if the Writer knows of neither.
+func (w *Writer) KeyBefore(next keys.Public) *keys.Private {
+	g := &w.generation
+	if present, _ := w.longTermKey(); present != next && g.private(present) != nil {
+		return g.private(present)
+	}
+	if i := slices.Index(g.keys, g.private(next)); i > 0 {
+		return g.keys[i-1]
+	}
+	return nil
 }

@@ -21,13 +21,23 @@ type Index interface {
 	Reset() error
 }
 
-// Record is what an Index holds for one key. It takes 48 bytes and has no pointers.
+// Record is what an Index holds for one key. It takes 56 bytes and has no pointers.
 type Record struct {
-	Key      ledger.Key
-	Position uint64
-	Opened   uint32
-	Outcome  ledger.Outcome
-	Contents Contents
+	Key       ledger.Key
+	Position  uint64
+	Opened    uint32
+	Outcome   ledger.Outcome
+	Committee uint8
+	Contents  Contents
+}
+
+// Code implements canon.Value. The key is left out, since an index stores the rest under it.
+func (r *Record) Code(c *canon.Codec) {
+	canon.U64(c, &r.Position)
+	canon.U32(c, &r.Opened)
+	canon.U8(c, &r.Outcome)
+	canon.U8(c, &r.Committee)
+	c.Fixed(r.Contents[:])
 }
 
 // Contents tells apart two entries with one key: the kind, and then either the accounts and the amount
@@ -50,7 +60,7 @@ func contentsOf(e *ledger.Entry) (c Contents) {
 
 // result answers whoever asked to log the given contents under the record's key.
 func (r *Record) result(asked Contents) Result {
-	result := Result{Key: r.Key, Status: Committed, Position: r.Position, Outcome: r.Outcome, Opened: r.Opened}
+	result := Result{Key: r.Key, Status: Committed, Position: r.Position, Outcome: r.Outcome, Opened: r.Opened, Committee: r.Committee}
 	if asked != r.Contents {
 		result.Status = Conflict
 	}

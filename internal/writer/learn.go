@@ -106,8 +106,8 @@ func (w *Writer) adoptRoster(s *source) bool {
 // learn takes in the next sealed block. It returns false if following had to start afresh instead.
 func (w *Writer) learn(n News) bool {
 	l, h := &w.log, &n.Update.Header
-	if n.Cursor.Rotated != l.cursor.Rotated {
-		w.onRotation(n.Cursor.Rotated)
+	if n.Cursor.Rotated != l.cursor.Rotated && !w.generation.held {
+		w.resign() // a swap that the old key granted can no longer win
 	}
 	l.cursor, l.resumed, l.epoch, l.plan = n.Cursor, true, h.Epoch, h.Plan
 	w.learnEntries(n.Update)
@@ -156,7 +156,10 @@ func (w *Writer) learnEntries(u *proof.Update) {
 				continue
 			}
 			p.Result.Each(p.Bundle, func(l *ledger.Logged) {
-				record := Record{Key: l.Key, Position: l.Position, Opened: l.Opened, Outcome: l.Outcome, Contents: contentsOf(&l.Entry)}
+				record := Record{
+					Key: l.Key, Contents: contentsOf(&l.Entry),
+					Position: l.Position, Outcome: l.Outcome, Opened: l.Opened, Committee: uint8(u.Slots[i].Committee),
+				}
 				w.log.records = append(w.log.records, record)
 				w.answer(&record)
 			})

@@ -46,6 +46,10 @@ type flight struct {
 // share is how many bytes may be in flight to one committee. Validators drop what is beyond their share.
 func (w *Writer) share() int { return int(w.params.BatchBytes) / 2 }
 
+// NextBundle returns the time before which only a full bundle is cut. A caller loses little by holding
+// submissions back until then.
+func (w *Writer) NextBundle() time.Time { return w.outbox.nextCut }
+
 // stepBundles cuts bundles from the queue: full ones at once, and the rest once in each Bundling.
 func (w *Writer) stepBundles() {
 	e, o := &w.entries, &w.outbox

@@ -1,0 +1,164 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/internal/writer"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// loop is what only the client's own goroutine touches.
+type loop struct {
+	*Client
+	writer *writer.Writer
+	keys   []keys.Public
+
+	mail      mail
+	submitted uint64 // numbers submissions
+	open      map[uint64]*submission
+	readers   map[uint64]chan<- writer.Reply
+	acquirers []chan struct{}
+}
+
+func newLoop(c *Client, w *writer.Writer) *loop {
+	return &loop{
+		Client: c, writer: w, keys: []keys.Public{c.options.Key.Public()},
+		open: map[uint64]*submission{}, readers: map[uint64]chan<- writer.Reply{},
+	}
+}
+
+func (l *loop) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for filled := l.inbox.filled; l.running.Err() == nil; {
+		select {
+		case input := <-l.inputs:
+			input(l)
+		case <-filled:
+		case <-timer.C:
+		case <-l.running.Done():
+		}
+		for range len(l.inputs) {
+			(<-l.inputs)(l)
+		}
+		l.takeMail()
+		effects, deadline := l.writer.Step(time.Now())
+		l.apply(&effects)
+
+		// Until the next bundle is due, submissions gather in the inbox without waking the loop for each.
+		filled = l.inbox.filled
+		if cut := l.writer.NextBundle(); time.Now().Before(cut) {
+			if filled = nil; cut.Before(deadline) {
+				deadline = cut
+			}
+		}
+		timer.Reset(time.Until(deadline))
+	}
+}
+
+func (l *loop) takeMail() {
+	l.mail = l.inbox.swap(l.mail)
+	entries := l.mail.entries
+	for _, s := range l.mail.submissions {
+		l.submitted++
+		if err := l.writer.Submit(l.submitted, entries[:s.count]); err != nil {
+			l.stop(fmt.Errorf("an accepted submission was refused: %w", err)) // the inbox applies the same rules
+		}
+		l.open[l.submitted], entries = &s, entries[s.count:]
+	}
+}
+
+func (l *loop) apply(effects *writer.Effects) {
+	if effects.Roster != nil {
+		l.pool.SetRoster(effects.Roster)
+		l.roster.Store(effects.Roster)
+	}
+	l.send(effects.Send)
+	if effects.Neighbours != nil {
+		l.pool.Keep(effects.Neighbours)
+	}
+	l.publish(l.writer.Progress())
+	l.answer(effects.Answers)
+	for _, reply := range effects.Replies {
+		if reader, ok := l.readers[reply.Request]; ok {
+			delete(l.readers, reply.Request)
+			reader <- reply
+		}
+	}
+	for _, news := range effects.News {
+		select {
+		case l.feed <- news:
+		case <-l.running.Done():
+			return
+		}
+	}
+	for _, e := range effects.Events {
+		level := slog.LevelInfo
+		if e.Kind == "overdue" || e.Kind == "source_dropped" { // many of these come while a network is in trouble
+			level = slog.LevelDebug
+		}
+		l.options.Logger.Log(context.Background(), level, e.Kind, "processor", l.options.Processor, "detail", e.Detail)
+	}
+	if effects.Fatal != nil {
+		l.stop(effects.Fatal)
+	}
+}
+
+// send encodes a message once for all the neighbouring envelopes that hold it.
+func (l *loop) send(envelopes []wire.Envelope) {
+	var to []ledger.ValidatorID
+	for i, e := range envelopes {
+		to = append(to, ledger.ValidatorID(e.To.ID))
+		if i+1 == len(envelopes) || envelopes[i+1].Message != e.Message {
+			l.pool.Send(e.Message, to...)
+			to = to[:0]
+		}
+	}
+}
+
+func (l *loop) publish(progress Progress) {
+	l.mu.Lock()
+	l.progress = progress
+	l.mu.Unlock()
+	if progress.State == Writing {
+		for _, acquired := range l.acquirers {
+			close(acquired)
+		}
+		l.acquirers = nil
+	}
+}
+
+func (l *loop) answer(answers []writer.Answer) {
+	l.inbox.release(len(answers))
+	var s *submission
+	for i, a := range answers {
+		if i == 0 || a.Request != answers[i-1].Request {
+			s = l.open[a.Request]
+		}
+		if s.count--; s.count == 0 {
+			delete(l.open, a.Request)
+		}
+		s.answer(a.Index, a.Result)
+	}
+}
+
+// abandon answers for everything that the stopped client had accepted.
+func (l *loop) abandon() {
+	l.inbox.close()
+	l.takeMail()
+	l.answer(l.writer.Abandon())
+}
+
+func (l *loop) addKey(key *keys.Private) {
+	if !slices.Contains(l.keys, key.Public()) {
+		l.keys = append(l.keys, key.Public())
+		l.writer.AddKey(key)
+		l.pool.AddKey(key)
+	}
+}

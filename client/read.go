@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/internal/writer"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Lookup returns a key's result: Committed, or Pending if this client is still trying to log it. It says
+// ErrNotFound only after it has seen a seal that is younger than the call, which takes a round or two.
+func (c *Client) Lookup(ctx context.Context, key ledger.Key) (Result, error) {
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Lookup(request, key) })
+	return reply.Result, err
+}
+
+// Receipt returns the receipt of one of the processor's keys, which anyone can verify against genesis.
+// The error is ErrPending or ErrNotFound if the key is not logged.
+func (c *Client) Receipt(ctx context.Context, key ledger.Key) (*proof.Receipt, error) {
+	result, err := c.Lookup(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	if result.Status == Pending {
+		return nil, ErrPending
+	}
+	receipt, err := c.ReceiptAt(ctx, result.Position)
+	if err != nil {
+		return nil, err
+	}
+	if receipt.Entry.Key != key || receipt.Proof.Bundle.ID.Processor != c.options.Processor {
+		return nil, fmt.Errorf("%w: position %d does not hold key %v", proof.ErrInvalid, result.Position, key)
+	}
+	return receipt, nil
+}
+
+// ReceiptAt returns the verified receipt of any position, such as that of a payment to the processor.
+func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt, error) {
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Receipt(request, position) })
+	return reply.Receipt, err
+}
+
+// Balances reads up to 1024 accounts at one position. That is no lower than any position that the client
+// had reported before the call, nor than any committed before it was opened, nor than minPosition, for
+// which it waits.
+func (c *Client) Balances(ctx context.Context, minPosition uint64, accounts ...ledger.Account) (Balances, error) {
+	accounts = slices.Clone(accounts)
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Balances(request, accounts, minPosition) })
+	return reply.Balances, err
+}
+
+// Balance reads one account, as Balances does.
+func (c *Client) Balance(ctx context.Context, account ledger.Account) (amount int64, position uint64, err error) {
+	balances, err := c.Balances(ctx, 0, account)
+	if err != nil {
+		return 0, 0, err
+	}
+	if balances.Amounts[0] < 0 {
+		return 0, balances.Position, fmt.Errorf("%w: %v", ErrUnknownAccount, account)
+	}
+	return balances.Amounts[0], balances.Position, nil
+}
+
+func (c *Client) read(ctx context.Context, begin func(w *writer.Writer, request uint64)) (writer.Reply, error) {
+	request, replied := c.requests.Add(1), make(chan writer.Reply, 1)
+	err := c.post(ctx, func(l *loop) {
+		l.takeMail() // so that a key submitted before this call is known
+		l.readers[request] = replied
+		begin(l.writer, request)
+	})
+	if err != nil {
+		return writer.Reply{}, err
+	}
+	select {
+	case reply := <-replied:
+		return reply, reply.Err
+	case <-ctx.Done():
+		c.tell(func(l *loop) {
+			delete(l.readers, request)
+			l.writer.Cancel(request)
+		})
+		return writer.Reply{}, ctx.Err()
+	case <-c.running.Done():
+		return writer.Reply{}, c.closed()
+	}
+}

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/writer"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Options say whom a Client acts for. Genesis and Key are required.
+type Options struct {
+	Genesis   *ledger.Genesis
+	Processor ledger.ProcessorID // or ledger.Authority
+	Key       *keys.Private      // the processor's long-term key
+	// NextKey, if not nil, is the key of a rotation that may or may not have been logged. The client uses
+	// whichever of the two the log says.
+	NextKey *keys.Private
+	// IndexDir, a directory of the client's own, holds the index of logged keys. Without one the index is
+	// in memory, and is learnt from the log at every start.
+	IndexDir string
+	// Bundling is the least time between two bundles that are not full. The default is 20 ms.
+	Bundling time.Duration
+	// MaxPending bounds the entries that are submitted and unanswered. The default is 2^20.
+	MaxPending int
+	// Trusted, if not nil, is a validator whose word alone settles a balance.
+	Trusted *ledger.ValidatorID
+	// Feed, if not nil, gets the News of every block after FeedFrom, empty ones included, in order and on
+	// one goroutine. Store each News.Cursor together with what you make of it, and pass the last as
+	// FeedFrom at the next start. If that cursor is of another log, the feed starts again at height 1.
+	// A feed that falls far behind holds the client up; one that returns an error stops it.
+	Feed     func(*News) error
+	FeedFrom Cursor
+	// Logger hears of changes of state and of validators that misbehave. The default discards.
+	Logger *slog.Logger
+}
+
+type (
+	// Result is the answer for one key: its Key and Status and, unless that is Pending, the Position,
+	// Outcome and ordering Committee of the entry that holds the key. Opened is a new account's index.
+	Result = writer.Result
+	// Status is Pending, Committed or Conflict.
+	Status = writer.Status
+	// Balances are Amounts as they stood at one Position, with -1 for an account that had not been opened.
+	Balances = writer.Balances
+	// Progress is a client's State, the Height and Position that it has verified, and its Pending entries.
+	Progress = writer.Progress
+	// State is Learning, Standby or Writing.
+	State = writer.State
+	// News is one block's verified debits and credits, which Each visits by position, and the Cursor after it.
+	News = writer.News
+	// Cursor is a place in the feed. The zero value stands for genesis.
+	Cursor = writer.Cursor
+)
+
+// The statuses of an entry.
+const (
+	Pending   = writer.Pending   // it is not known to be logged, and may yet be
+	Committed = writer.Committed // it holds a final position; its Outcome says whether it was posted
+	Conflict  = writer.Conflict  // its key is logged with other contents, so it never will be
+)
+
+// The states of a client.
+const (
+	Learning = writer.Learning // it has not reached the present, so work and reads wait
+	Standby  = writer.Standby  // it follows the log, and becomes the writer when it has work
+	Writing  = writer.Writing  // it is the processor's one writer
+)
+
+var (
+	// ErrInvalid refuses a request that no network could serve. Nothing was submitted.
+	ErrInvalid = writer.ErrInvalid
+	// ErrOverloaded refuses a request because too many are unanswered. Nothing was submitted.
+	ErrOverloaded = writer.ErrOverloaded
+	// ErrNotFound says that a seal younger than the question holds no such key or position.
+	ErrNotFound = writer.ErrNotFound
+	// ErrPending says that a key has no receipt yet.
+	ErrPending = errors.New("the entry is still pending")
+	// ErrUnavailable says that many validators were asked for a receipt, and none still held its block.
+	ErrUnavailable = writer.ErrUnavailable
+	// ErrUnknownAccount says that an account has not been opened.
+	ErrUnknownAccount = errors.New("the account has not been opened")
+	// ErrWrongKey stops a client that needs the processor's long-term key and finds that it has another.
+	ErrWrongKey = writer.ErrWrongKey
+	// ErrClosed says that the client has stopped. If it failed, the error also wraps the cause.
+	ErrClosed = errors.New("the client is closed")
+)

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/writer"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Acquire makes the client the processor's writer without waiting for work, and returns once it is.
+func (c *Client) Acquire(ctx context.Context) error {
+	acquired := make(chan struct{})
+	err := c.post(ctx, func(l *loop) {
+		l.writer.Acquire()
+		l.acquirers = append(l.acquirers, acquired)
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-acquired:
+		return nil
+	case <-ctx.Done():
+		c.tell(func(l *loop) {
+			l.acquirers = slices.DeleteFunc(l.acquirers, func(other chan struct{}) bool { return other == acquired })
+		})
+		return ctx.Err()
+	case <-c.running.Done():
+		return c.closed()
+	}
+}
+
+// Submit accepts all of the entries or none, and returns at once without keeping the slice. Entries are
+// not logged in any particular order: to have one follow another, wait for the first one's result.
+//
+// It calls answer once for each entry, with a result that is Pending only if the client stops first. The
+// calls are made on the client's own goroutine, so answer must not block; it may call Submit.
+func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Result)) error {
+	if err := writer.CheckEntries(c.options.Processor, entries); err != nil || len(entries) == 0 {
+		return err
+	}
+	if c.running.Err() != nil {
+		return c.closed()
+	}
+	return c.inbox.put(entries, answer)
+}
+
+// Commit submits entries of any kind and waits for their results, in order. If ctx ends or the client
+// stops first, it returns an error along with the results, of which the unanswered are Pending. With any
+// other error nothing was submitted, and there are no results.
+func (c *Client) Commit(ctx context.Context, entries ...ledger.Entry) ([]Result, error) {
+	results, left, answered := make([]Result, len(entries)), len(entries), make(chan struct{})
+	for i := range entries {
+		results[i].Key = entries[i].Key
+	}
+	var mu sync.Mutex
+	err := c.Submit(entries, func(i int, result Result) {
+		mu.Lock()
+		defer mu.Unlock()
+		results[i] = result
+		if left--; left == 0 {
+			close(answered)
+		}
+	})
+	if err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	select {
+	case <-answered:
+		if slices.ContainsFunc(results, func(r Result) bool { return r.Status == Pending }) {
+			return results, c.closed()
+		}
+		return results, nil
+	case <-ctx.Done():
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.Clone(results), ctx.Err()
+	}
+}
+
+func (c *Client) commitOne(ctx context.Context, entry ledger.Entry) (Result, error) {
+	results, err := c.Commit(ctx, entry)
+	if len(results) == 0 {
+		return Result{Key: entry.Key}, err
+	}
+	return results[0], err
+}
+
+// Transfer commits one transfer from one of the processor's accounts. A rejection, such as for
+// insufficient funds, is an Outcome and not an error.
+func (c *Client) Transfer(ctx context.Context, key ledger.Key, from, to ledger.Account, amount int64) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Transfer, Key: key, From: from, To: to, Amount: amount})
+}
+
+// OpenAccount opens the processor's next account, whose index is the result's Opened.
+func (c *Client) OpenAccount(ctx context.Context, key ledger.Key, profile []byte) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Open, Key: key, Body: profile})
+}
+
+// Issue creates money in an account. Only the authority may.
+func (c *Client) Issue(ctx context.Context, key ledger.Key, to ledger.Account, amount int64) (Result, error) {
+	own := ledger.Account{Processor: ledger.Authority}
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Issue, Key: key, From: own, To: to, Amount: amount})
+}
+
+// Redeem destroys money in the authority's own account. Only the authority may.
+func (c *Client) Redeem(ctx context.Context, key ledger.Key, amount int64) (Result, error) {
+	own := ledger.Account{Processor: ledger.Authority}
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Redeem, Key: key, From: own, To: own, Amount: amount})
+}
+
+// Amend logs a change of the roster that operators have approved.
+func (c *Client) Amend(ctx context.Context, key ledger.Key, amendment *ledger.Amendment) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Amend, Key: key, Body: canon.Encode(amendment)})
+}
+
+// Rotate replaces the processor's long-term key. Store next safely first, and until the result is known
+// open clients with both keys, as Options.Key and Options.NextKey. Such a client may repeat the call.
+func (c *Client) Rotate(ctx context.Context, key ledger.Key, next *keys.Private) (Result, error) {
+	var old *keys.Private
+	err := c.call(ctx, func(l *loop) {
+		l.addKey(next)
+		old = l.writer.KeyBefore(next.Public())
+	})
+	if err != nil {
+		return Result{Key: key}, err
+	}
+	if old == nil {
+		return Result{Key: key}, fmt.Errorf("%w: the next key is the present one", ErrInvalid)
+	}
+	return c.commitOne(ctx, ledger.Rotation(c.Roster().Network, c.options.Processor, key, old, next.Public()))
+}
+
+// call runs a function on the loop and waits for it.
+func (c *Client) call(ctx context.Context, input func(*loop)) error {
+	ran := make(chan struct{})
+	if err := c.post(ctx, func(l *loop) { input(l); close(ran) }); err != nil {
+		return err
+	}
+	select {
+	case <-ran:
+		return nil
+	case <-c.running.Done():
+		return c.closed()
+	}
+}
