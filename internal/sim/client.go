@@ -193,6 +193,7 @@ func (c *client) checkReply(r *request, reply *writer.Reply) {
 		w.note(c.host, "receipt unavailable", "")
 	case reply.Err != nil:
 		w.fail("wrong answer: %s was told %q of %s %d", c.name, reply.Err, r.kind, r.number)
+	case r.kind == lookup && reply.Result.Status == writer.Pending: // which promises nothing
 	case r.kind == lookup:
 		c.checkResult(r, reply.Result)
 	case r.kind == receipt:

@@ -17,9 +17,9 @@ import (
 // disk stands in for package store: it is what outlives a validator's process. No account in a run has
 // a profile.
 type disk struct {
-	records []journal.Record
-	synced  int          // records that are durable
-	durable journal.Live // what those come to
+	records []journal.Record // nil where one is corrupt
+	synced  int              // records that are durable
+	durable journal.Live     // what those come to
 	kept    []kept
 
 	height    uint64
@@ -64,7 +64,9 @@ func (d *disk) put(block *proof.Block) {
 
 func (d *disk) sync(upTo int) {
 	for ; d.synced < upTo; d.synced++ {
-		d.durable.Apply(d.records[d.synced])
+		if record := d.records[d.synced]; record != nil {
+			d.durable.Apply(record)
+		}
 	}
 }
 
@@ -127,7 +129,10 @@ func (d *disk) load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State, 
 		}
 		d.putCheckpoint(committed.Chunks, committed.Manifest)
 	}
-	d.sync(len(d.records))
+	if d.sync(len(d.records)); state.Height() > d.durable.Height { // fetched blocks had outrun the journal
+		d.write([]journal.Record{&journal.Sealed{Block: d.blocks[state.Height()]}})
+		d.sync(len(d.records))
+	}
 	live := d.durable
 	live.Records = slices.Clone(live.Records)
 	return state, live, nil

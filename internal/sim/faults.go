@@ -276,16 +276,24 @@ func rollback(w *world) func() {
 	return w.forgetting(func(m *machine) {
 		n := len(m.disk.records)
 		kept := n - w.random.IntN(min(n, pick(w.random, 5, 30, n))+1)
+		if slices.Contains(m.disk.records[:kept], nil) {
+			return // the store would notice that damage again
+		}
 		w.tracef(m.host, "is rolled back from %d records to %d", n, kept)
 		m.disk, m.rolledBack = m.disk.prefix(kept, 0), true
 	})
 }
 
-// damage is corruption that the store notices: it keeps what came before, and says that the rest is lost.
+// damage is corruption of a few records, which the store notices. It leaves holes in the log, and
+// withdraws its trust in the journal.
 func damage(w *world) func() {
 	return w.forgetting(func(m *machine) {
-		w.tracef(m.host, "has a damaged journal")
-		m.disk = m.disk.prefix(w.random.IntN(len(m.disk.records)+1), 0)
+		records := m.disk.records
+		from := w.random.IntN(len(records) + 1)
+		to := min(len(records), from+pick(w.random, 1, 10, 100))
+		w.tracef(m.host, "has records %d to %d of %d damaged", from, to, len(records))
+		clear(records[from:to])
+		m.disk = m.disk.prefix(len(records), 0)
 		m.disk.write([]journal.Record{&journal.Lost{}})
 		m.disk.sync(len(m.disk.records))
 	})

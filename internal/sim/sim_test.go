@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"os"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+var seeds = flag.Uint64("seeds", 300, "how many seeds TestSeeds runs")
+
+func named(t testing.TB, name string) Scenario {
+	t.Helper()
+	scenario, ok := Named(name)
+	if !ok {
+		t.Fatalf("there is no scenario %q", name)
+	}
+	return scenario
+}
+
+func requirePassed(t *testing.T, r Result) {
+	t.Helper()
+	if r.Failure != "" {
+		t.Errorf("%s\nto see it: go run ./cmd/tidewater-sim --scenario %s --seed %d --trace", r.Failure, r.Scenario, r.Seed)
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	var summary Summary
+	Sweep(1, *seeds, runtime.GOMAXPROCS(0), Mixed, func(r Result) bool {
+		requirePassed(t, r)
+		summary.Add(r)
+		return summary.Failures < 5
+	})
+	var report strings.Builder
+	summary.Print(&report)
+	t.Log("\n" + report.String())
+	// Clean runs prove little unless they go where the bugs would be.
+	for _, kind := range []string{"slot fenced", "slot nil", "bundle skipped as repeated", "writer: deposed", "answer to balances"} {
+		if summary.Reached(kind) == 0 {
+			t.Errorf("no run reached %q", kind)
+		}
+	}
+}
+
+// The mix gives these too few seeds to be sure of one.
+func TestRareScenarios(t *testing.T) {
+	for _, name := range []string{"bls", "thirty"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requirePassed(t, Run(1, named(t, name), Options{}))
+		})
+	}
+}
+
+func TestASeedReproducesARun(t *testing.T) {
+	traced := func(seed uint64, scenario Scenario) (Result, string) {
+		trace := sha256.New()
+		return Run(seed, scenario, Options{Trace: trace, Messages: true}), string(trace.Sum(nil))
+	}
+	for _, name := range []string{"disks", "amendments", "duel", "twins", "forkers", "captured", "everything"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario, traces := named(t, name), map[string]bool{}
+			for seed := range uint64(3) {
+				first, trace := traced(seed, scenario)
+				if _, again := traced(seed, scenario); again != trace {
+					t.Errorf("seed %d gave two traces", seed)
+				}
+				if untraced := Run(seed, scenario, Options{}); !reflect.DeepEqual(first, untraced) {
+					t.Errorf("seed %d gave another result without a trace", seed)
+				}
+				traces[trace] = true
+			}
+			if len(traces) < 3 {
+				t.Error("different seeds gave the same trace")
+			}
+		})
+	}
+}
+
+func TestRegressions(t *testing.T) {
+	file, err := os.Open("testdata/regressions")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	for lines := bufio.NewScanner(file); lines.Scan(); {
+		if lines.Text() == "" || lines.Text()[0] == '#' {
+			continue
+		}
+		var name string
+		var seed uint64
+		if _, err := fmt.Sscan(lines.Text(), &name, &seed); err != nil {
+			t.Fatalf("%q: %v", lines.Text(), err)
+		}
+		t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
+			t.Parallel()
+			requirePassed(t, Run(seed, named(t, name), Options{}))
+		})
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		Run(seed, Mixed(seed), Options{})
+	}
+}
