@@ -112,6 +112,10 @@ func (m *machine) step() time.Time {
 	effects, deadline := m.core.Step(m.now())
 	for _, e := range effects.Events {
 		m.w.note(m.host, e.Kind, e.Detail)
+		if m.rolledBack && (e.Kind == "resumed" || e.Kind == "rejoined") {
+			// To trust an old journal is to be faulty without knowing it.
+			m.faulty, m.rolledBack = m.faulty || e.Kind == "resumed", false
+		}
 	}
 	m.disk.write(effects.Save)
 	m.disk.keep(effects.Keep)
