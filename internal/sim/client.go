@@ -172,7 +172,9 @@ func (c *client) take(number uint64) *request {
 
 func (c *client) checkResult(r *request, got writer.Result) {
 	logged, ok := c.w.referee.model.logged[ownKey{c.processor, r.entry.Key}]
-	want := writer.Result{Key: r.entry.Key, Position: logged.position, Outcome: logged.outcome, Status: writer.Committed}
+	want := writer.Result{
+		Key: r.entry.Key, Status: writer.Committed, Position: logged.position, Outcome: logged.outcome, Committee: uint8(logged.committee),
+	}
 	if r.kind == submission && !logged.entry.Equal(&r.entry) {
 		want.Status = writer.Conflict
 	}

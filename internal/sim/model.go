@@ -26,9 +26,10 @@ type ownKey struct {
 }
 
 type placed struct {
-	position uint64
-	outcome  ledger.Outcome
-	entry    ledger.Entry
+	position  uint64
+	outcome   ledger.Outcome
+	entry     ledger.Entry
+	committee uint16
 }
 
 func (p *placed) matches(e *ledger.Entry, outcome ledger.Outcome) bool {
@@ -80,7 +81,7 @@ func (m *model) apply(block *proof.Block) {
 				m.w.fail("bundle %v is in the log twice", bundle.ID)
 			}
 			m.bundles[bundle.ID] = height
-			result.Each(bundle, func(l *ledger.Logged) { m.execute(bundle.ID.Processor, l, height) })
+			result.Each(bundle, func(l *ledger.Logged) { m.execute(bundle.ID.Processor, l, slot.Committee, height) })
 		}
 	}
 	if block.Header.Position != m.position {
@@ -88,11 +89,11 @@ func (m *model) apply(block *proof.Block) {
 	}
 }
 
-func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, height uint64) {
+func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, committee uint16, height uint64) {
 	if m.position++; l.Position != m.position {
 		m.w.fail("entry %d of the log has position %d", m.position, l.Position)
 	}
-	here := placed{l.Position, l.Outcome, l.Entry}
+	here := placed{l.Position, l.Outcome, l.Entry, committee}
 	m.entries = append(m.entries, here)
 	if l.Kind == ledger.Generation {
 		return
