@@ -9,11 +9,11 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -21,29 +21,23 @@ import (
 // Node is a validator's configuration. The zero value of a field means its default; settings describes
 // each one.
 type Node struct {
-	ID        ledger.ValidatorID
-	Genesis   string
-	Key       string
-	DataDir   string
-	Listen    string
-	HTTP      string
-	Peers     []string
-	Threads   int
-	MemoryMiB int
-	Log       Log
-	Timing    validator.Timing
-	Retention Retention
+	ID         ledger.ValidatorID
+	Genesis    string
+	Key        string
+	DataDir    string
+	Listen     string
+	HTTP       string
+	Peers      []string
+	Threads    int
+	MemoryMiB  int
+	SegmentKiB int
+	Log        Log
+	Timing     validator.Timing
+	Retention  catchup.Retention
 }
 
 // Log says what is written to standard error.
 type Log struct{ Level, Format string }
-
-// Retention says how much of the log a validator keeps. By default it keeps all.
-type Retention struct {
-	// Keep is the age beyond which blocks may be pruned, once every archive has shown that it holds them.
-	Keep     time.Duration
-	Archives []ledger.ValidatorID
-}
 
 // Setup is a configuration that has been checked, with the files that it names.
 type Setup struct {
@@ -67,9 +61,9 @@ func (n Node) Resolve() (*Setup, error) {
 	if s.Secrets, err = LoadKey(n.Key, Validator); err != nil {
 		return nil, err
 	}
-	err = errors.Join(s.checkIdentity(), s.checkPaths(), s.resolveAddresses(), s.resolveTiming(), s.checkRetention(), s.resolveLog())
-	if n.Threads < 0 || n.MemoryMiB < 0 {
-		err = errors.Join(err, errors.New("threads and memory_mib cannot be negative"))
+	err = errors.Join(s.checkIdentity(), s.checkPaths(), s.resolveAddresses(), s.resolveTiming(), s.Retention.Check(s.ID), s.resolveLog())
+	if n.Threads < 0 || n.MemoryMiB < 0 || n.SegmentKiB < 0 {
+		err = errors.Join(err, errors.New("threads, memory_mib and segment_kib cannot be negative"))
 	}
 	if err != nil {
 		return nil, err
@@ -139,18 +133,6 @@ func (s *Setup) resolveTiming() error {
 	}
 	if err := s.Timing.Check(round); err != nil {
 		return fmt.Errorf("timing: %w", err)
-	}
-	return nil
-}
-
-func (s *Setup) checkRetention() error {
-	switch r := s.Retention; {
-	case r.Keep < 0:
-		return errors.New("retention.keep cannot be negative")
-	case r.Keep > 0 && len(r.Archives) == 0:
-		return errors.New("retention.keep needs retention.archives: a validator prunes only what is held elsewhere")
-	case slices.Contains(r.Archives, s.ID):
-		return errors.New("retention.archives names this validator itself")
 	}
 	return nil
 }

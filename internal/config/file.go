@@ -36,6 +36,7 @@ func (n *Node) settings() []setting {
 		{"peers", &n.Peers, "Addresses to dial in place of those in the roster, each as \"id=host:port\"."},
 		{"threads", &n.Threads, "How many cores to use at once. Default: up to 4."},
 		{"memory_mib", &n.MemoryMiB, "The memory to stay within. Default: the balances and a margin for the traffic."},
+		{"segment_kib", &n.SegmentKiB, "The size of the log's files, which are pruned whole. Only tests need less than the default."},
 		{"log.level", &n.Log.Level, "debug, info, warn or error. Default: info."},
 		{"log.format", &n.Log.Format, "text or json. Default: text."},
 		{"timing.heartbeat", &t.Heartbeat, "No timer can cause a wrong answer. Their defaults are in units of one round, or of 200ms if that is longer.\nThe time between rounds when the network is idle. Default: 5 units."},
@@ -46,8 +47,9 @@ func (n *Node) settings() []setting {
 		{"timing.aggregator", &t.Aggregator, "The wait for a late row of votes before going round its aggregator. Default: 1/2 of a unit."},
 		{"timing.fetch", &t.Fetch, "The wait for a missing batch before asking for it. Default: 1/5 of a unit."},
 		{"timing.resume", &t.Resume, "After a start, the wait for the fleet to move before trusting the journal. Default: 10 units."},
-		{"retention.keep", &n.Retention.Keep, "Blocks older than this, such as \"72h\", are pruned once every archive holds them. Default: keep all."},
-		{"retention.archives", &n.Retention.Archives, "The validators that keep the whole log."},
+		{"retention.archives", &n.Retention.Archives, "Validators that keep the whole log. This one prunes only what they show that they hold.\nDefault: none, and it keeps everything."},
+		{"retention.copies", &n.Retention.Copies, "How many of the archives must hold a block before it is pruned. Default: 2."},
+		{"retention.blocks", &n.Retention.Blocks, "How many recent blocks to keep even so."},
 	}
 }
 
@@ -124,6 +126,8 @@ func (n *Node) set(name, text string) (err error) {
 		*value = list
 	case *int:
 		*value, err = strconv.Atoi(text)
+	case *uint64:
+		*value, err = strconv.ParseUint(text, 10, 64)
 	case *time.Duration:
 		*value, err = time.ParseDuration(text)
 	case *ledger.ValidatorID:

@@ -136,7 +136,7 @@ type Envelope struct {
 // apart from votes; a validator accepts no such answer that it did not ask for.
 func Fetches(m Message) bool {
 	switch m.(type) {
-	case *GetBlocks, *GetManifest, *GetChunk, *GetPage, *GetHoldings, *GetProfile, *GetReceipt:
+	case *GetBlocks, *GetManifest, *GetChunk, *GetPage, *GetProfile, *GetReceipt:
 		return true
 	}
 	return false

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/node"
+)
+
+func init() { register("node", "Run a validator.", &nodeCommand{}) }
+
+type nodeCommand struct {
+	Start    nodeStartCommand    `cmd:"" default:"withargs" help:"Run the validator (the default)."`
+	Create   nodeCreateCommand   `cmd:"" help:"Write a new validator's first journal. Never use it to replace a lost disk."`
+	Check    nodeCheckCommand    `cmd:"" help:"Check the configuration, and print it with its defaults filled in."`
+	Template nodeTemplateCommand `cmd:"" help:"Print a configuration file with every setting explained."`
+}
+
+type nodeFlags struct {
+	Config string   `required:"" type:"path" env:"TIDEWATER_CONFIG" placeholder:"FILE" help:"The configuration file."`
+	Set    []string `sep:"none" placeholder:"NAME=VALUE" help:"Override a setting, such as timing.grace=300ms."`
+}
+
+func (f *nodeFlags) setup() (*config.Setup, error) {
+	c, err := config.Load(f.Config, f.Set...)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	setup, err := c.Resolve()
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return setup, nil
+}
+
+type nodeStartCommand struct {
+	nodeFlags
+	TrustJournal bool `help:"After a blackout, vote although the journal is empty or damaged. This validator then counts among the faulty."`
+}
+
+func (c *nodeStartCommand) Run(ctx context.Context) error {
+	setup, err := c.setup()
+	if err != nil {
+		return err
+	}
+	options := &slog.HandlerOptions{Level: setup.Level}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if setup.Log.Format == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	log := slog.New(handler).With("validator", setup.ID)
+	return node.Run(ctx, setup, node.Options{Log: log, TrustJournal: c.TrustJournal, OwnsProcess: true})
+}
+
+type nodeCreateCommand struct{ nodeFlags }
+
+func (c *nodeCreateCommand) Run(out *output) error {
+	setup, err := c.setup()
+	if err != nil {
+		return err
+	}
+	if err := node.Create(setup); err != nil {
+		return err
+	}
+	return out.print(map[string]any{"id": setup.ID, "data_dir": setup.DataDir}, "Created validator %d in %s.", setup.ID, setup.DataDir)
+}
+
+type nodeCheckCommand struct{ nodeFlags }
+
+func (c *nodeCheckCommand) Run(out *output) error {
+	setup, err := c.setup()
+	if err != nil {
+		return err
+	}
+	return out.print(map[string]any{"network": setup.Founding.Network, "config": setup.Text()}, "%s", setup.Text())
+}
+
+type nodeTemplateCommand struct{}
+
+func (*nodeTemplateCommand) Run(out *output) error {
+	text := config.Node{Genesis: "genesis.json", Key: "validator.key", DataDir: "data"}.Text()
+	return out.print(map[string]string{"config": text}, "%s", text)
+}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+)
+
+const (
+	maxHTTPConnections = 128
+	maxBlocksShown     = 128
+	// stuckAfter is how long one turn of the loop may last before the node calls itself unhealthy.
+	stuckAfter = 30 * time.Second
+)
+
+// serveHTTP opens the port for operators, if one is configured, until the node stops.
+func (n *node) serveHTTP() error {
+	if n.setup.HTTP == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", n.setup.HTTP)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler: n.routes(), ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+	}
+	go func() { _ = server.Serve(netutil.LimitListener(listener, maxHTTPConnections)) }()
+	context.AfterFunc(n.ctx, func() { _ = server.Close() })
+	return nil
+}
+
+func (n *node) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", probe(n.healthy))
+	mux.Handle("GET /readyz", probe(n.ready))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.Handle("GET /status", n.show(func() (any, error) { return n.status.Load(), nil }))
+	mux.Handle("GET /plan", n.show(func() (any, error) { return n.feed.latest().plan(), nil }))
+	mux.Handle("GET /evidence", n.show(func() (any, error) { return n.evidence.all() }))
+	mux.HandleFunc("GET /blocks", func(w http.ResponseWriter, r *http.Request) {
+		after, err := strconv.ParseUint(cmp.Or(r.FormValue("after"), "0"), 10, 64)
+		if err != nil {
+			http.Error(w, "after must be a height", http.StatusBadRequest)
+			return
+		}
+		n.show(func() (any, error) { return n.feed.after(after, maxBlocksShown), nil })(w, r)
+	})
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+var errLoading = errors.New("loading the state from disk")
+
+// show answers with JSON, once the node has started.
+func (n *node) show(get func() (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if n.status.Load() == nil {
+			http.Error(w, errLoading.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		value, err := get()
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(value) // an error means that the reader has gone
+	}
+}
+
+func probe(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}
+}
+
+// healthy fails only if a restart might help. Lagging and loading are no reason for one.
+func (n *node) healthy() error {
+	if since := n.busySince.Load(); since != 0 && time.Since(time.Unix(0, since)) > stuckAfter {
+		return fmt.Errorf("the loop has been held up for over %v, most likely by the disk", stuckAfter)
+	}
+	return nil
+}
+
+// ready says whether the validator votes, and keeps up with a log that is moving.
+func (n *node) ready() error {
+	status := n.status.Load()
+	if status == nil {
+		return errLoading
+	}
+	timing, silence := n.setup.Timing, time.Since(n.feed.latest().at)
+	switch {
+	case !status.Current:
+		return errNotCurrent
+	case status.KnownHeight > status.Height+n.setup.Founding.Genesis.Params.Window:
+		return fmt.Errorf("%d blocks behind", status.KnownHeight-status.Height)
+	case !status.Voting:
+		return errors.New("not voting yet")
+	case silence > 3*(timing.Heartbeat+timing.Seal):
+		return fmt.Errorf("no block for %v", silence.Round(time.Second))
+	}
+	return n.healthy()
+}

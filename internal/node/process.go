@@ -1,0 +1,69 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"time"
+)
+
+const (
+	// defaultThreads is enough for the loop, the scribe and two readers. More only wake each other up.
+	defaultThreads = 4
+	// Garbage may grow to twice the live memory that is not balances, within these bounds.
+	minGarbage = 24 << 20
+	maxGarbage = 192 << 20
+	// margin is the default room for all but the balances: 150 million of them then fit in 1.7 GiB.
+	margin = 560 << 20
+)
+
+func setThreads(threads int) {
+	if threads > 0 {
+		runtime.GOMAXPROCS(threads)
+	} else if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > defaultThreads {
+		runtime.GOMAXPROCS(defaultThreads)
+	}
+}
+
+// paceCollector keeps garbage in proportion to the traffic. By default the collector would let the heap
+// double, although nearly all of a large one is balances, which are never garbage and cost nothing to
+// scan; and it would run many times a second on a small one.
+func (n *node) paceCollector() {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	var percent, limit int64
+	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for ticks := time.Tick(time.Second); ; {
+		var balances int64
+		for books, i := n.feed.latest().books.Books, 0; i < len(books); i++ {
+			balances += 8 * int64(books[i].Accounts)
+		}
+		runtimemetrics.Read(live)
+		wantPercent, wantLimit := pace(balances, int64(live[0].Value.Uint64()), int64(n.setup.MemoryMiB)<<20)
+		// Each change stops the world, so small ones are not worth making.
+		if wantPercent > percent*5/4 || wantPercent < percent*4/5 {
+			percent = wantPercent
+			debug.SetGCPercent(int(percent))
+		}
+		if wantLimit > limit+16<<20 {
+			limit = wantLimit
+			debug.SetMemoryLimit(limit)
+		}
+		select {
+		case <-ticks:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// pace returns the collector's settings for a live heap that includes the balances.
+func pace(balances, live, configured int64) (percent, limit int64) {
+	garbage := min(max(2*(live-balances), minGarbage, balances/8), maxGarbage)
+	if limit = configured; limit == 0 {
+		limit = balances + margin
+	}
+	return max(1, 100*garbage/max(live, balances, 4<<20)), limit
+}
