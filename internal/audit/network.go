@@ -33,6 +33,7 @@ type Network struct {
 	roster   *ledger.Roster
 	requests uint64
 	calls    map[uint64]*call
+	down     map[ledger.ValidatorID]bool // the pool tells of an outage once, not at each dial that fails
 }
 
 // call is a GetBlocks on its way.
@@ -45,7 +46,7 @@ type call struct {
 // Dial prepares connections under an auditor's or a processor's key. Addresses, if any, are used in
 // place of those in the roster.
 func Dial(genesis *ledger.Genesis, key *keys.Private, addresses map[ledger.ValidatorID]string) *Network {
-	n := &Network{Patience: DefaultPatience, roster: ledger.NewRoster(genesis), calls: map[uint64]*call{}}
+	n := &Network{Patience: DefaultPatience, roster: ledger.NewRoster(genesis), calls: map[uint64]*call{}, down: map[ledger.ValidatorID]bool{}}
 	n.pool = mesh.NewPool(mesh.PoolOptions{Roster: n.roster, Key: key, Addresses: addresses, Receive: n.receive, Link: n.link})
 	return n
 }
@@ -106,23 +107,38 @@ func (n *Network) forget(calls ...*call) {
 // wait returns the answer to a call, and forgets it. A refusal is returned as the error.
 func (n *Network) wait(ctx context.Context, c *call, timeout time.Duration) (*wire.Blocks, error) {
 	defer n.forget(c)
-	var err error
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-time.After(timeout):
-		err = errNoAnswer
-	case m := <-c.answer:
-		switch m := m.(type) {
-		case *wire.Blocks:
-			return m, nil
-		case *wire.Refusal:
-			err = m
-		default:
-			err = errNoLink
+	failed := func(err error) (*wire.Blocks, error) { return nil, fmt.Errorf("validator %d: %w", c.to, err) }
+	expired, redialled := time.After(timeout), time.After(redialWait)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-expired:
+			return failed(errNoAnswer)
+		case <-redialled:
+			if n.isDown(c.to) {
+				return failed(errNoLink)
+			}
+		case m := <-c.answer:
+			switch m := m.(type) {
+			case *wire.Blocks:
+				return m, nil
+			case *wire.Refusal:
+				return failed(m)
+			default:
+				return failed(errNoLink)
+			}
 		}
 	}
-	return nil, fmt.Errorf("validator %d: %w", c.to, err)
+}
+
+// redialWait is how long a call waits for a validator that was down to connect after all.
+const redialWait = 300 * time.Millisecond
+
+func (n *Network) isDown(id ledger.ValidatorID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.down[id]
 }
 
 func (n *Network) receive(from ledger.ValidatorID, m wire.Message) {
@@ -144,6 +160,7 @@ func (n *Network) receive(from ledger.ValidatorID, m wire.Message) {
 func (n *Network) link(id ledger.ValidatorID, up bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.down[id] = !up
 	for request, c := range n.calls {
 		if !up && c.to == id {
 			delete(n.calls, request)

@@ -1,0 +1,5 @@
+//go:build long
+
+package audit
+
+func init() { everyByte = true }

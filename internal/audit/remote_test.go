@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/mesh"
+	"github.com/tidewater-ledger/tidewater/internal/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// server is a validator that does nothing but serve blocks, over a real connection.
+type server struct {
+	blocks       []*proof.Block
+	oldest, held atomic.Uint64 // the heights that it has
+}
+
+func (s *server) answer(m *wire.GetBlocks) wire.Message {
+	if m.From < s.oldest.Load() {
+		return &wire.Refusal{Request: m.Request, Reason: wire.Gone}
+	}
+	answer := &wire.Blocks{Request: m.Request, Height: s.held.Load()}
+	if m.From <= answer.Height {
+		answer.Blocks = s.blocks[m.From-1 : min(answer.Height, m.From-1+min(uint64(m.Count), 1+m.From%11))]
+	}
+	return answer
+}
+
+// serve starts the validators that are not nil, and dials them with a key.
+func serve(t *testing.T, s *testnet.Sealer, key *keys.Private, servers ...*server) *Network {
+	addresses := map[ledger.ValidatorID]string{}
+	for id := range s.Network.Identities {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if addresses[ledger.ValidatorID(id)] = listener.Addr().String(); id >= len(servers) || servers[id] == nil {
+			defer listener.Close()
+			continue
+		}
+		var m *mesh.Mesh
+		m = mesh.New(mesh.Options{
+			Self: ledger.ValidatorID(id), Key: s.Network.Identities[id], Books: s.State.Books(), Listener: listener,
+			Link: func(wire.Peer, bool) {},
+			Receive: func(from wire.Peer, request wire.Message, _ int) {
+				if request, ok := request.(*wire.GetBlocks); ok {
+					m.Send(wire.Envelope{To: from, Message: servers[id].answer(request)})
+				}
+			},
+		})
+		go m.Serve()
+		t.Cleanup(m.Close)
+	}
+	network := Dial(s.Network.Genesis, key, addresses)
+	t.Cleanup(network.Close)
+	return network
+}
+
+func holding(blocks []*proof.Block, oldest, held int) *server {
+	s := &server{blocks: blocks}
+	s.oldest.Store(uint64(oldest))
+	s.held.Store(uint64(held))
+	return s
+}
+
+func TestAnyValidatorWillDo(t *testing.T) {
+	s := history(testnet.Shape{}, 100)
+	all, lies := len(s.Blocks), resealed(s)
+	lies[30].Seal.Signature[0]++
+	// Only the liar claims the full height at first, and nobody else has the whole log.
+	pruned := holding(s.Blocks, 50, all-1)
+	network := serve(t, s, s.Network.Auditor, nil, holding(lies, 1, all), pruned, nil, holding(s.Blocks, 1, 60))
+	o := options(s)
+	o.Sources = network.Sources()
+	o.Progress = func(p Progress) {
+		if p.Height == 70 {
+			pruned.held.Store(uint64(all))
+		}
+	}
+	r := run(t, o)
+	if r.Position != s.State.Books().Position || len(r.Warnings) != 1 || !strings.Contains(r.Warnings[0], "block 31, from validator 1") {
+		t.Errorf("got %+v", r)
+	}
+	o.Sources = network.Sources(1)
+	if f := fault(t, o); f.Height != 31 || f.Origin != "validator 1" {
+		t.Error(f)
+	}
+}
+
+func TestAPinnedValidatorIsWaitedFor(t *testing.T) {
+	s := history(testnet.Shape{}, 30)
+	restoring := holding(s.Blocks, 10, 20)
+	network := serve(t, s, s.Network.Auditor, holding(s.Blocks, 1, len(s.Blocks)), restoring)
+	o := options(s)
+	o.Sources, network.Patience = network.Sources(1), time.Second
+	if _, err := Run(t.Context(), o); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("from a validator without the first blocks: %v", err)
+	}
+	network.Patience = DefaultPatience
+	time.AfterFunc(200*time.Millisecond, func() { restoring.oldest.Store(1) })
+	time.AfterFunc(600*time.Millisecond, func() { restoring.held.Store(uint64(len(s.Blocks))) })
+	if r := run(t, o); r.Height != s.State.Height() {
+		t.Errorf("got %+v", r)
+	}
+}
+
+func TestAStrangerCannotRead(t *testing.T) {
+	s := history(testnet.Shape{}, 1)
+	network := serve(t, s, keys.Generate(), holding(s.Blocks, 1, 2))
+	o := options(s)
+	o.Sources, network.Patience = network.Sources(), time.Second
+	if _, err := Run(t.Context(), o); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestFollowing(t *testing.T) {
+	s := history(testnet.Shape{}, 12)
+	live := holding(s.Blocks, 1, 3)
+	ctx, cancel := context.WithCancel(t.Context())
+	o := options(s)
+	o.Sources, o.Follow, o.Files = serve(t, s, s.Network.Processors[0], live).Sources(0), true, filesIn(t.TempDir())
+	o.Progress = func(p Progress) {
+		if p.Height == s.State.Height() {
+			cancel()
+		} else if p.Height == live.held.Load() {
+			live.held.Add(1)
+		}
+	}
+	report, err := Run(ctx, o)
+	if err != nil || report.Height != s.State.Height() {
+		t.Fatalf("got %+v and %v", report, err)
+	}
+	checkExports(t, s, o.Files, report)
+}
