@@ -1,0 +1,157 @@
+package mesh
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func lengths(values ...uint32) (b []byte) {
+	for _, v := range values {
+		b = binary.BigEndian.AppendUint32(b, v)
+	}
+	return b
+}
+
+// awaitClosed fails unless the other side ends the connection, well before a handshake would time out.
+func awaitClosed(t *testing.T, c net.Conn) {
+	t.Helper()
+	must(t, c.SetReadDeadline(time.Now().Add(handshakeTimeout*3/4)))
+	if _, err := io.Copy(io.Discard, c); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the connection stayed open")
+	}
+}
+
+func TestWrongKeysAreRefused(t *testing.T) {
+	f := newFixture(t)
+	_, heard := f.start(0)
+	otherNetwork := *f.Roster
+	otherNetwork.Network[0]++
+	for name, c := range map[string]struct {
+		roster *ledger.Roster
+		key    *keys.Private
+		dial   ledger.ValidatorID
+	}{
+		"a stranger":                  {f.Roster, keys.Generate(), 0},
+		"an operator":                 {f.Roster, f.Operators[0], 0},
+		"the validator itself":        {f.Roster, f.Identities[0], 0},
+		"a client of another network": {&otherNetwork, f.Processors[0], 0},
+		"another at 1's address":      {f.Roster, f.Processors[0], 1},
+	} {
+		p, client := f.pool(c.roster, c.key, map[ledger.ValidatorID]string{1: f.Roster.Validators[0].Address})
+		p.Send(note(1), c.dial)
+		if news := <-client.links; news.up || len(heard.inbox) > 0 {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+}
+
+func TestBadFramesEndTheConnection(t *testing.T) {
+	for name, c := range map[string]struct {
+		role  wire.Role
+		bytes []byte
+	}{
+		"garbage":               {wire.Validator, append(lengths(3), 1, 200, 3)},
+		"oversized":             {wire.Validator, lengths(64 << 20)},
+		"oversized for a role":  {wire.Auditor, lengths(freeBytes + 1)},
+		"oversized bulk":        {wire.Validator, lengths(bulkBit|8, 1<<30)},
+		"bulk from a client":    {wire.Processor, lengths(bulkBit|8, 4, 0)},
+		"piece beyond its end":  {wire.Validator, lengths(bulkBit|100, 10)},
+		"piece without a frame": {wire.Validator, lengths(bulkBit|2, 0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			m, heard := f.start(0)
+			raw := f.raw([]*keys.Private{f.Identities[1], f.Processors[0], f.Auditor}[c.role])
+			_, err := raw.tls.Write(c.bytes)
+			must(t, err)
+			awaitClosed(t, raw.tls)
+			if m.Stats().Shunned != 1 || len(heard.inbox) > 0 {
+				t.Errorf("%d were shunned, and %d messages delivered", m.Stats().Shunned, len(heard.inbox))
+			}
+		})
+	}
+}
+
+func TestUnaskedBulkIsSkipped(t *testing.T) {
+	f := newFixture(t)
+	a, heardA := f.start(0)
+	b, heardB := f.start(1)
+	b.Send(to(0, &wire.GetPage{}))
+	heardA.next()
+	must(t, a.Stream(t.Context(), wire.ToValidator(1), large(1)))
+	must(t, a.Stream(t.Context(), wire.ToValidator(1), large(2)))
+	a.Send(to(1, note(3)))
+	if page, ok := heardB.next().message.(*wire.Page); !ok || page.Request != 1 {
+		t.Fatal("the answer that was asked for did not come")
+	}
+	heardB.expect(3)
+}
+
+func TestStalledFramesGiveWay(t *testing.T) {
+	f := newFixture(t)
+	m, heard := f.start(0)
+	m.budget.limit = 4 * firstAllocation
+	used := func() int {
+		m.budget.mu.Lock()
+		defer m.budget.mu.Unlock()
+		return m.budget.used
+	}
+	var stalled []*conn
+	for i := range 4 {
+		stalled = append(stalled, f.raw(f.Identities[2+i]))
+		_, err := stalled[i].tls.Write(lengths(4<<20, 0))
+		must(t, err)
+		eventually(t, "only a first allocation is made", func() bool { return used() == (i+1)*firstAllocation })
+	}
+	honest, _ := f.start(1)
+	honest.Send(to(0, large(1)))
+	heard.next()
+	awaitClosed(t, stalled[0].tls)
+	if used() > m.budget.limit {
+		t.Errorf("%d bytes are in use", used())
+	}
+}
+
+func TestConnectionsForOneKeyAreBounded(t *testing.T) {
+	f := newFixture(t)
+	m, _ := f.start(0)
+	first := f.raw(f.Processors[0])
+	eventually(t, "it is in", func() bool { return m.Stats().Connections[wire.Processor] == 1 })
+	for range 2 * maxPerKey {
+		f.raw(f.Processors[0])
+	}
+	awaitClosed(t, first.tls)
+	eventually(t, "the oldest are closed", func() bool { return m.Stats().Connections[wire.Processor] == maxPerKey })
+}
+
+func TestStrangersCannotFillTheLobby(t *testing.T) {
+	f := newFixture(t)
+	_, heard := f.start(0)
+	var silent []net.Conn
+	for range maxHandshakes + 1 {
+		c, err := net.Dial("tcp", f.Roster.Validators[0].Address)
+		must(t, err)
+		defer c.Close()
+		silent = append(silent, c)
+	}
+	awaitClosed(t, silent[0])
+	p, _ := f.pool(f.Roster, f.Processors[0], nil)
+	p.Send(note(1), 0)
+	heard.expect(1)
+
+	// One record after another of a client hello that claims to be 60 KB long.
+	record := append([]byte{22, 3, 1, 0x10, 0, 1, 0, 0xf0, 0}, make([]byte, 0x1000-4)...)
+	talker := silent[maxHandshakes]
+	_, _ = talker.Write(bytes.Repeat(record, 5))
+	awaitClosed(t, talker)
+}
