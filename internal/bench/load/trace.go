@@ -1,0 +1,113 @@
+package load
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Trace streams rows from CSV:
+//
+//	# processors=60 accounts=150000000 opening_balance=100000
+//	at_us,key,from,to,amount
+//	0,17,0:4,3:9,250
+type Trace struct {
+	// Processors, Accounts and OpeningBalance describe the network that the trace was made for. Each is
+	// nil unless a comment at the top gives it.
+	Processors, Accounts, OpeningBalance *int64
+
+	csv     *csv.Reader
+	skipped int // lines read before csv took over
+	last    time.Duration
+}
+
+const traceColumns = "at_us,key,from,to,amount"
+
+// NewTrace reads the lines that come before the first row.
+func NewTrace(r io.Reader) (*Trace, error) {
+	t, buffered := new(Trace), bufio.NewReaderSize(r, 1<<20)
+	for {
+		next, _ := buffered.Peek(1) // an error comes again with the first row
+		if len(next) == 0 || '0' <= next[0] && next[0] <= '9' {
+			break
+		}
+		line, err := buffered.ReadSlice('\n')
+		if t.skipped++; err == nil || errors.Is(err, io.EOF) {
+			err = t.readHeading(strings.TrimSpace(string(line)))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("trace, line %d: %w", t.skipped, err)
+		}
+	}
+	t.csv = csv.NewReader(buffered)
+	t.csv.Comment, t.csv.FieldsPerRecord, t.csv.ReuseRecord = '#', -1, true
+	return t, nil
+}
+
+func (t *Trace) readHeading(line string) error {
+	comment, isComment := strings.CutPrefix(line, "#")
+	if !isComment && line != "" && line != traceColumns {
+		return fmt.Errorf("the columns must be %s, not %.60q", traceColumns, line)
+	}
+	settings := map[string]**int64{"processors": &t.Processors, "accounts": &t.Accounts, "opening_balance": &t.OpeningBalance}
+	for field := range strings.FieldsSeq(comment) {
+		if name, text, ok := strings.Cut(field, "="); ok && settings[name] != nil {
+			value, err := strconv.ParseInt(text, 10, 64)
+			if err != nil || value < 0 {
+				return fmt.Errorf("%s is %.30q, not a number", name, text)
+			}
+			*settings[name] = &value
+		}
+	}
+	return nil
+}
+
+// Repeats implements Source. A repeated key is a retry.
+func (*Trace) Repeats() bool { return true }
+
+// Next implements Source.
+func (t *Trace) Next(row *Row) error {
+	fields, err := t.csv.Read()
+	if errors.Is(err, io.EOF) {
+		return io.EOF
+	} else if err != nil {
+		return fmt.Errorf("trace, after its first %d lines: %w", t.skipped, err)
+	}
+	if err := t.parse(fields, row); err != nil {
+		line, _ := t.csv.FieldPos(0)
+		return fmt.Errorf("trace, line %d: %w", t.skipped+line, err)
+	}
+	return nil
+}
+
+// maxTime bounds a trace, so that a wrong unit or a date in place of an offset is noticed.
+const maxTime = 7 * 24 * time.Hour
+
+func (t *Trace) parse(fields []string, row *Row) error {
+	if len(fields) != 5 {
+		return fmt.Errorf("%d fields, not the five of %s", len(fields), traceColumns)
+	}
+	micros, err := strconv.ParseInt(fields[0], 10, 64)
+	if err != nil || micros < 0 || micros > maxTime.Microseconds() {
+		return fmt.Errorf("time %.30q is not a number of microseconds within a week of the start", fields[0])
+	}
+	if row.At = time.Duration(micros) * time.Microsecond; row.At < t.last {
+		return errors.New("the rows are not sorted by time")
+	}
+	t.last = row.At
+	if row.Amount, err = strconv.ParseInt(fields[4], 10, 64); err != nil || row.Amount <= 0 {
+		return fmt.Errorf("amount %.30q is not a positive 64-bit integer", fields[4])
+	}
+	var keyErr, fromErr, toErr error
+	row.Key, keyErr = ledger.ParseKey(fields[1])
+	row.From, fromErr = ledger.ParseAccount(fields[2])
+	row.To, toErr = ledger.ParseAccount(fields[3])
+	return errors.Join(keyErr, fromErr, toErr)
+}
