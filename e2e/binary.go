@@ -146,7 +146,7 @@ func Admit(t testing.TB) {
 	if _, already := admitted.LoadOrStore(t, true); already {
 		return
 	}
-	for rooms := max(1, runtime.NumCPU()/coresPerNetwork); ; time.Sleep(100 * time.Millisecond) {
+	for rooms := max(1, runtime.GOMAXPROCS(0)/coresPerNetwork); ; time.Sleep(100 * time.Millisecond) {
 		for room := range rooms {
 			lock := flock.New(filepath.Join(workDir(), fmt.Sprintf("room-%d.lock", room)))
 			if free, err := lock.TryLock(); err != nil {

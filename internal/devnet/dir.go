@@ -13,7 +13,7 @@ import (
 
 // Dir is the folder of a test network.
 //
-//	genesis.json   the root of trust; written last, so its presence means that founding finished
+//	genesis.json   the root of trust
 //	network.json   the Plan: where every process listens
 //	dev.json       the Manifest: what runs now
 //	keys/          everyone's keys and tokens
@@ -71,6 +71,17 @@ func (d Dir) ValidatorData(id ledger.ValidatorID) string { return d.path("data",
 // GatewayData returns the path of a gateway's disk.
 func (d Dir) GatewayData(p ledger.ProcessorID) string { return d.path("data", "gateway-%d", p) }
 
+func (d Dir) log(name string, n int) string { return d.path("logs", "%s-%d.log", name, n) }
+
+// absolute returns the folder's one true name, by which its processes are recognised.
+func (d Dir) absolute() (Dir, error) {
+	path, err := filepath.Abs(string(d))
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	return Dir(path), err
+}
+
 // ReadGenesis reads and checks genesis.
 func (d Dir) ReadGenesis() (*ledger.Genesis, error) {
 	data, err := os.ReadFile(d.Genesis())
@@ -94,6 +105,8 @@ func (d Dir) ReadManifest() (*Manifest, error) {
 
 // Plan is what genesis does not say about a test network. It never changes.
 type Plan struct {
+	// Host names the machine that this folder is on, if the network has several.
+	Host string `json:"host,omitempty"`
 	Validators []Placement `json:"validators"`
 	// Gateways has an address for each processor. It is empty in a network of several hosts, as are
 	// Authority and Console.
@@ -104,12 +117,18 @@ type Plan struct {
 
 // Placement says where a validator runs.
 type Placement struct {
-	Host  string `json:"host"`
+	Host  string `json:"host,omitempty"`
 	Admin string `json:"admin"` // the address of its status and metrics
 }
 
-// StatusURL returns where the validator describes itself.
-func (p Placement) StatusURL() string { return "http://" + p.Admin + "/status" }
+// Fleet lists the validators of all hosts, with their IDs and status pages only.
+func (p *Plan) Fleet() []Validator {
+	fleet := make([]Validator, len(p.Validators))
+	for id, placement := range p.Validators {
+		fleet[id] = Validator{ID: ledger.ValidatorID(id), StatusURL: "http://" + placement.Admin + "/status"}
+	}
+	return fleet
+}
 
 // Manifest lists the processes of a running local network.
 type Manifest struct {

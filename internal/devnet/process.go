@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -39,6 +40,39 @@ func (m *Manifest) allGateways() (all []*Gateway) {
 	return all
 }
 
+// program returns the path of this program. One that `go run` built may vanish when it ends, so it is
+// copied into the folder, and the commands in the manifest go on working.
+func (d Dir) program() (string, error) {
+	path, err := os.Executable()
+	if err != nil || !strings.Contains(path, "go-build") {
+		return path, err
+	}
+	program, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	path = d.path("", "tidewater")
+	return path, errors.Join(os.RemoveAll(path), os.WriteFile(path, program, 0o755))
+}
+
+// validators describes the processes of the validators on the plan's own host.
+func (d Dir) validators(program string, plan *Plan) (own []Validator) {
+	for i, v := range plan.Fleet() {
+		if plan.Validators[i].Host == plan.Host {
+			v.DataDir, v.Log = d.ValidatorData(v.ID), d.log("validator", i)
+			v.Command = []string{program, "node", "--config", d.ValidatorConfig(v.ID)}
+			own = append(own, v)
+		}
+	}
+	// Go starts threads by the core. On a crowded machine they would only contend, and use up PIDs.
+	if threads := max(2, 4*runtime.GOMAXPROCS(0)/max(1, len(own))); threads < 4 {
+		for i := range own {
+			own[i].Env = []string{fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("TIDEWATER_THREADS=", threads)}
+		}
+	}
+	return own
+}
+
 // Alive reports whether a process runs. One that has ended but has not been reaped does not, once all
 // of its threads are gone, and with them its sockets and locks.
 func Alive(pid int) bool {
@@ -62,7 +96,7 @@ func (p *Process) Wipe() error {
 }
 
 // start runs the process, and calls ended, from another goroutine, when it is gone.
-func (p *Process) start(attributes *syscall.SysProcAttr, ended func(error)) error {
+func (p *Process) start(attributes *syscall.SysProcAttr, ended func(*os.ProcessState)) error {
 	log, err := os.OpenFile(p.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
@@ -76,7 +110,10 @@ func (p *Process) start(attributes *syscall.SysProcAttr, ended func(error)) erro
 		return fmt.Errorf("starting %s: %w", p.name(), err)
 	}
 	p.PID = command.Process.Pid
-	go func() { ended(command.Wait()) }()
+	go func() {
+		_ = command.Wait() // the state tells
+		ended(command.ProcessState)
+	}()
 	return nil
 }
 

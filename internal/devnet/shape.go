@@ -1,0 +1,119 @@
+package devnet
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// ErrShape marks a request for a network that cannot exist, or that is not the one in the folder.
+var ErrShape = errors.New("unusable shape")
+
+// Shape is the network that someone asks for. What is nil takes its default when a network is founded,
+// and may be anything when one is resumed.
+type Shape struct {
+	Committees       *int64         `placeholder:"4" help:"Number of committees."`
+	CommitteeSize    *int64         `placeholder:"7" help:"Validators in each committee."`
+	Reserves         *int64         `placeholder:"0" help:"Validators beyond the seats."`
+	Processors       *int64         `placeholder:"4" help:"Number of processors. Each is also an operator."`
+	Accounts         *int64         `placeholder:"100000" help:"Accounts in all, split evenly among processors."`
+	OpeningBalance   *int64         `placeholder:"100000" help:"What each account holds at first."`
+	Epoch            *time.Duration `placeholder:"60s" help:"Length of an epoch."`
+	Round            *time.Duration `placeholder:"200ms" help:"Length of a round. The default is slower on a machine with too few cores."`
+	CheckpointEpochs *int64         `placeholder:"4" help:"Epochs from one checkpoint to the next."`
+}
+
+const usualRound = 200 * time.Millisecond
+
+// paceFor returns the shortest round, from the usual one up, at which validators that share a machine
+// leave half of it idle. Each spends a fixed time on a round, and some more for each committee's
+// certificate.
+func paceFor(validators, committees int64, cores int) time.Duration {
+	const fixed, perCommittee, step = 8 * time.Millisecond, 700 * time.Microsecond, 50 * time.Millisecond
+	work := time.Duration(validators) * (fixed + time.Duration(committees)*perCommittee)
+	return max(usualRound, (2*work/time.Duration(cores)).Round(step))
+}
+
+func or[T any](value *T, otherwise T) T {
+	if value == nil {
+		return otherwise
+	}
+	return *value
+}
+
+func (s Shape) committees() int64 { return or(s.Committees, 4) }
+func (s Shape) seats() int64      { return s.committees() * or(s.CommitteeSize, 7) }
+func (s Shape) validators() int64 { return s.seats() + or(s.Reserves, 0) }
+
+// check refuses numbers that would not survive conversion to the types of genesis.
+func (s Shape) check() error {
+	processors := or(s.Processors, 4)
+	for _, limit := range []struct {
+		name          string
+		value, lo, hi int64
+	}{
+		{"--committees", s.committees(), 1, ledger.MaxCommittees},
+		{"--committee-size", or(s.CommitteeSize, 7), 4, ledger.MaxCommitteeSize},
+		{"--reserves", or(s.Reserves, 0), 0, ledger.MaxValidators - s.seats()},
+		{"--processors", processors, 1, ledger.MaxProcessors},
+		{"--accounts", or(s.Accounts, 100_000), processors, processors * ledger.MaxAccounts},
+		{"--opening-balance", or(s.OpeningBalance, 0), 0, math.MaxInt64},
+		{"--checkpoint-epochs", or(s.CheckpointEpochs, 1), 1, 1 << 20},
+	} {
+		if limit.value < limit.lo || limit.value > limit.hi {
+			return fmt.Errorf("%w: %s must be from %d to %d, not %d", ErrShape, limit.name, limit.lo, limit.hi, limit.value)
+		}
+	}
+	if or(s.Epoch, 1) <= 0 {
+		return fmt.Errorf("%w: --epoch must be positive", ErrShape)
+	}
+	return nil
+}
+
+// params returns the rules of a shape that has passed check.
+func (s Shape) params(defaultRound time.Duration) (ledger.Params, error) {
+	p := ledger.DefaultParams(int(s.committees()), int(or(s.CommitteeSize, 7)), or(s.Round, defaultRound), or(s.Epoch, time.Minute))
+	p.CheckpointEpochs = uint64(or(s.CheckpointEpochs, int64(p.CheckpointEpochs)))
+	if err := p.Check(); err != nil {
+		return p, fmt.Errorf("%w: %w", ErrShape, err)
+	}
+	return p, nil
+}
+
+// Matches reports each way in which an existing network contradicts the shape.
+func (s Shape) Matches(g *ledger.Genesis) error {
+	var accounts int64
+	for _, p := range g.Processors {
+		accounts += int64(p.Accounts)
+	}
+	p := g.Params
+	epoch := time.Duration(p.EpochRounds) * p.Round
+	if s.Epoch != nil && ledger.DefaultParams(1, 4, p.Round, *s.Epoch).EpochRounds == p.EpochRounds {
+		epoch = *s.Epoch // it was rounded in the same way at the founding
+	}
+	err := errors.Join(
+		same("committees", s.Committees, int64(p.Committees)),
+		same("committee-size", s.CommitteeSize, int64(p.CommitteeSize)),
+		same("reserves", s.Reserves, int64(len(g.Validators)-p.Seats())),
+		same("processors", s.Processors, int64(len(g.Processors))),
+		same("accounts", s.Accounts, accounts),
+		same("opening-balance", s.OpeningBalance, g.Processors[0].OpeningBalance),
+		same("epoch", s.Epoch, epoch),
+		same("round", s.Round, p.Round),
+		same("checkpoint-epochs", s.CheckpointEpochs, int64(p.CheckpointEpochs)),
+	)
+	if err != nil {
+		return fmt.Errorf("%w: %w\nLeave that out to use the existing ledger, or name another --dir", ErrShape, err)
+	}
+	return nil
+}
+
+func same[T comparable](flag string, asked *T, founded T) error {
+	if or(asked, founded) != founded {
+		return fmt.Errorf("the network was founded with --%s %v, not %v", flag, founded, *asked)
+	}
+	return nil
+}
