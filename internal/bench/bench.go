@@ -111,6 +111,7 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 
 	err = errors.Join(err, r.finish())
 	r.result.Start, r.result.Duration, r.result.Epochs = r.Start, max(r.Duration, r.lastDue), epochs
+	r.result.Senders = len(r.lanes)
 	if !config.Start.IsZero() {
 		r.result.Start = config.Start // exactly as the other hosts have it
 	}

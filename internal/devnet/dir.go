@@ -106,7 +106,7 @@ func (d Dir) ReadManifest() (*Manifest, error) {
 // Plan is what genesis does not say about a test network. It never changes.
 type Plan struct {
 	// Host names the machine that this folder is on, if the network has several.
-	Host string `json:"host,omitempty"`
+	Host       string      `json:"host,omitempty"`
 	Validators []Placement `json:"validators"`
 	// Gateways has an address for each processor. It is empty in a network of several hosts, as are
 	// Authority and Console.

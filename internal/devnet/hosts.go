@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -166,4 +167,28 @@ func (g Group) Pause(ctx context.Context, duration time.Duration) {
 	case <-ctx.Done():
 	case <-time.After(duration):
 	}
+}
+
+// Choose draws validators for a fault, from those that answer: perCommittee from each committee as it
+// sits now, or else count from all.
+func Choose(ctx context.Context, fleet []Validator, perCommittee, count int) ([]ledger.ValidatorID, error) {
+	statuses := Statuses(ctx, fleet)
+	epoch := Count(statuses).Epoch
+	var chosen []ledger.ValidatorID
+	taken := map[int]int{} // by committee
+	for _, i := range rand.Perm(len(fleet)) {
+		switch s := statuses[i]; {
+		case s == nil:
+		case perCommittee > 0 && s.Epoch != epoch:
+			return nil, fmt.Errorf("validator %d is in epoch %d, not %d: try again", fleet[i].ID, s.Epoch, epoch)
+		case len(chosen) < count || s.Committee >= 0 && taken[s.Committee] < perCommittee:
+			chosen = append(chosen, fleet[i].ID)
+			taken[s.Committee]++
+		}
+	}
+	if len(chosen) < max(1, count, perCommittee*len(taken)) {
+		return nil, fmt.Errorf("only %d validators could be chosen", len(chosen))
+	}
+	slices.Sort(chosen)
+	return chosen, nil
 }

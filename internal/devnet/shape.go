@@ -34,7 +34,7 @@ const usualRound = 200 * time.Millisecond
 func paceFor(validators, committees int64, cores int) time.Duration {
 	const fixed, perCommittee, step = 8 * time.Millisecond, 700 * time.Microsecond, 50 * time.Millisecond
 	work := time.Duration(validators) * (fixed + time.Duration(committees)*perCommittee)
-	return max(usualRound, (2*work/time.Duration(cores)).Round(step))
+	return max(usualRound, (2 * work / time.Duration(cores)).Round(step))
 }
 
 func or[T any](value *T, otherwise T) T {

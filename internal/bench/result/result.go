@@ -27,6 +27,8 @@ type Result struct {
 	FirstAnswer time.Duration `json:"first_answer_ns,omitzero"`
 	LastAnswer  time.Duration `json:"last_answer_ns,omitzero"`
 
+	// Senders is how many processors send in the whole run, on all load hosts.
+	Senders    int          `json:"senders,omitzero"`
 	Processors []*Processor `json:"processors,omitempty"`
 	// Committees has, for each committee and second, the waits of the transfers that were due in that
 	// second and that the committee ordered. Gateways do not say, so it is empty over HTTP.
@@ -142,6 +144,14 @@ func (r *Result) Merge(part *Result) error {
 	}
 	r.mergeSeries(part)
 	r.mergeTotals(part)
+	return nil
+}
+
+// Complete reports a load host whose part is missing, and whose failure would otherwise go unseen.
+func (r *Result) Complete() error {
+	if len(r.Processors) < r.Senders {
+		return fmt.Errorf("the results cover only %d of the %d processors that sent", len(r.Processors), r.Senders)
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package result
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -25,6 +26,29 @@ func (m Millis) String() string {
 
 // Span is a part of a run, in whole seconds from From up to To. The zero Span is the whole run.
 type Span struct{ From, To time.Duration }
+
+// UnmarshalText reads two times such as "60s..90s", either of which may be left out.
+func (s *Span) UnmarshalText(text []byte) error {
+	from, to, found := strings.Cut(string(text), "..")
+	var fromErr, toErr error
+	s.From, fromErr = time.ParseDuration(cmp.Or(from, "0"))
+	s.To, toErr = time.ParseDuration(cmp.Or(to, "0"))
+	if !found || fromErr != nil || toErr != nil || s.From < 0 || to != "" && s.To <= s.From ||
+		s.From%time.Second != 0 || s.To%time.Second != 0 {
+		return fmt.Errorf("%q is not a range of whole seconds, such as 60s..90s or 70s..", text)
+	}
+	return nil
+}
+
+func (s Span) String() string {
+	switch {
+	case s.Whole():
+		return "The whole run"
+	case s.To == 0:
+		return fmt.Sprintf("Transfers due from %.0f s on", s.From.Seconds())
+	}
+	return fmt.Sprintf("Transfers due from %.0f s to %.0f s", s.From.Seconds(), s.To.Seconds())
+}
 
 // Whole reports whether the span leaves nothing out.
 func (s Span) Whole() bool { return s == Span{} }

@@ -1,0 +1,195 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/bench"
+	"github.com/tidewater-ledger/tidewater/internal/bench/load"
+	"github.com/tidewater-ledger/tidewater/internal/bench/result"
+	"github.com/tidewater-ledger/tidewater/internal/devnet"
+)
+
+func init() {
+	register("bench", "Put load on a test network, and check every answer.", &benchCommand{})
+}
+
+type benchCommand struct {
+	Send  benchRunCommand   `cmd:"" name:"run" default:"withargs" help:"Send load. This is the default."`
+	Merge benchMergeCommand `cmd:"" help:"Add up the result files of several hosts."`
+}
+
+type benchRunCommand struct {
+	Dir devnet.Dir `help:"A running network's folder. Without one, bench starts and stops a network of its own."`
+
+	Trace    string        `group:"Load" placeholder:"FILE" xor:"rate,duration,burst,surge" help:"Send the rows of a CSV trace."`
+	Rate     *float64      `group:"Load" placeholder:"1000" xor:"rate" help:"Generate this many transfers a second, on average."`
+	Duration time.Duration `group:"Load" placeholder:"30s" xor:"duration" help:"How long to generate load."`
+	Burst    float64       `group:"Load" placeholder:"2" xor:"burst" help:"The rate's factor for half a second in every five. 1 is steady."`
+	Surge    time.Duration `group:"Load" placeholder:"AFTER" xor:"surge" help:"Double the load for 10s, this long after the start."`
+	Via      string        `group:"Load" enum:"library,http" default:"library" help:"Through the client library, or the gateways (http)."`
+	IndexDir string        `group:"Load" help:"Keep the clients' indexes of keys in this folder, not in memory."`
+	Drain    time.Duration `group:"Load" default:"60s" help:"How long to wait for the last answers."`
+	Share    bench.Share   `group:"Load" default:"0/1" placeholder:"I/N" help:"Act for only the processors of load host I of N."`
+	StartAt  moment        `group:"Load" placeholder:"TIME" help:"Connect now, and start then: Unix seconds or RFC 3339."`
+
+	Receipts string `group:"Results" placeholder:"FILE" help:"Write a row of CSV for every answer."`
+	Cost     bool   `group:"Results" help:"Sample the CPU, memory and traffic of this machine's validators."`
+	resultFlags
+	networkFlags
+}
+
+// moment is a time on the command line.
+type moment struct{ time.Time }
+
+func (m *moment) UnmarshalText(text []byte) (err error) {
+	if seconds, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		m.Time = time.Unix(seconds, 0)
+		return nil
+	}
+	if m.Time, err = time.Parse(time.RFC3339, string(text)); err != nil {
+		return fmt.Errorf("%q is neither Unix seconds nor a time such as 2027-01-04T09:30:00Z", text)
+	}
+	return nil
+}
+
+func (c *benchRunCommand) profile() load.Profile {
+	return load.Profile{
+		Rate: *cmp.Or(c.Rate, new(1000.0)), Duration: cmp.Or(c.Duration, 30*time.Second), Burst: cmp.Or(c.Burst, 2), Surge: c.Surge,
+	}
+}
+
+func (c *benchRunCommand) Validate() error { return c.profile().Check() }
+
+func (c *benchRunCommand) Run(ctx context.Context, out *output) (err error) {
+	ctx, cancel := context.WithCancel(untilGoRunEnds(ctx))
+	defer cancel()
+	config := bench.Config{Start: c.StartAt.Time, Drain: c.Drain, Progress: os.Stderr}
+	closeFiles, err := c.openFiles(&config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, closeFiles()) }()
+	if c.Dir == "" {
+		stop, startErr := c.startNetwork(ctx)
+		if startErr != nil {
+			return shapeAsUsage(startErr)
+		}
+		defer func() { err = errors.Join(err, stop()) }()
+	}
+	target, err := bench.OpenTarget(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	if err := c.connect(ctx, target, &config); err != nil {
+		return err
+	}
+	outcome, err := c.measure(ctx, config)
+	outcome.Network, outcome.Description = target.Genesis.Hash(), c.describe(target)
+	if err = errors.Join(err, target.Close()); err == nil && c.Audit {
+		fmt.Fprintln(os.Stderr, "Auditing the log.")
+		err = target.Audit(ctx, outcome.Result, outcome.Positions)
+	}
+	return c.report(out, outcome.Result, err)
+}
+
+// openFiles opens the trace and the receipts first, so that a wrong name costs no wait.
+func (c *benchRunCommand) openFiles(config *bench.Config) (closeAll func() error, err error) {
+	if c.Trace != "" {
+		file, err := os.Open(c.Trace) // read until the program ends
+		if err != nil {
+			return nil, err
+		}
+		trace, err := load.NewTrace(file)
+		if err != nil {
+			return nil, err
+		}
+		if config.Source = trace; c.Dir == "" {
+			c.Processors, c.Accounts = cmp.Or(c.Processors, trace.Processors), cmp.Or(c.Accounts, trace.Accounts)
+			c.OpeningBalance = cmp.Or(c.OpeningBalance, trace.OpeningBalance)
+		}
+	}
+	if c.Receipts == "" {
+		return func() error { return nil }, nil
+	}
+	file, err := os.Create(c.Receipts)
+	config.Receipts = file
+	return file.Close, err
+}
+
+func (c *benchRunCommand) startNetwork(ctx context.Context) (stop func() error, err error) {
+	dir, err := os.MkdirTemp("", "tidewater-bench-")
+	if err != nil {
+		return nil, err
+	}
+	gateways := new(int64(0))
+	if c.Via == "http" {
+		gateways = c.Processors
+	}
+	c.Dir = devnet.Dir(dir)
+	fmt.Fprintln(os.Stderr, "Starting a network in", dir)
+	network, err := devnet.Start(ctx, devnet.Options{
+		Dir: c.Dir, Shape: c.Shape, Gateways: cmp.Or(c.Gateways, gateways), Bare: true, Progress: os.Stderr,
+	})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	return func() error { return errors.Join(network.Stop(), os.RemoveAll(dir)) }, nil
+}
+
+func (c *benchRunCommand) connect(ctx context.Context, target *bench.Target, config *bench.Config) error {
+	err := c.Matches(target.Genesis)
+	switch {
+	case err != nil:
+		return usageError{err}
+	case c.Via == "http":
+		err = target.UseGateways(ctx, c.Share, os.Stderr)
+	default:
+		fmt.Fprintln(os.Stderr, "Connecting as the network's processors.")
+		err = target.UseLibrary(ctx, c.Share, c.IndexDir, os.Stderr)
+	}
+	config.Senders, config.Epoch = target.Senders, target.Epoch
+	if err == nil && config.Source == nil {
+		config.Duration = c.profile().Duration
+		config.Source, err = target.Generate(c.profile())
+	}
+	return err
+}
+
+func (c *benchRunCommand) measure(ctx context.Context, config bench.Config) (*bench.Outcome, error) {
+	if !c.Cost {
+		return bench.Run(ctx, config)
+	}
+	sampling, stop := context.WithCancel(ctx)
+	var host *result.Host
+	sampled := make(chan error)
+	go func() {
+		var err error
+		host, err = bench.Sample(sampling, c.Dir, time.Second)
+		sampled <- err
+	}()
+	outcome, err := bench.Run(ctx, config)
+	stop()
+	if err := <-sampled; err != nil {
+		fmt.Fprintln(os.Stderr, "There are no samples:", err)
+	} else {
+		outcome.Hosts = append(outcome.Hosts, host)
+	}
+	return outcome, err
+}
+
+func (c *benchRunCommand) describe(target *bench.Target) string {
+	g, accounts := target.Genesis, uint64(0)
+	for _, p := range g.Processors {
+		accounts += uint64(p.Accounts)
+	}
+	return fmt.Sprintf("%d × %d validators, %d processors, %d accounts, rounds of %v: tidewater %s",
+		g.Params.Committees, g.Params.CommitteeSize, len(g.Processors), accounts, g.Params.Round, strings.Join(os.Args[1:], " "))
+}
