@@ -27,9 +27,9 @@ func (t *Target) Audit(ctx context.Context, r *result.Result, given *Positions) 
 	if c.last == 0 {
 		return nil
 	}
-	source := audit.Dial(t.Genesis, key.Private())
-	defer source.Close()
-	if _, err := audit.Run(ctx, audit.Options{Genesis: t.Genesis, Source: source, Until: c.last, Entry: c.see}); err != nil {
+	network := audit.Dial(t.Genesis, key.Private(), nil)
+	defer network.Close()
+	if _, err := audit.Run(ctx, audit.Options{Genesis: t.Genesis, Sources: network.Sources(), Until: &c.last, Entry: c.see}); err != nil {
 		return fmt.Errorf("audit: %w", err)
 	}
 	c.conclude()

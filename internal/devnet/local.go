@@ -270,10 +270,11 @@ func (l *Local) startServices(ctx context.Context) error {
 	}
 	return poll(ctx, 50*time.Millisecond, func() (bool, error) {
 		for p, url := range probes {
-			if l.ended[p].Load() {
+			ended := l.ended[p].Load()
+			if ended && p != l.console { // the ledger can do without that
 				return false, p.lastWords()
 			}
-			if _, err := get(ctx, url); err == nil {
+			if _, err := get(ctx, url); err == nil || ended {
 				delete(probes, p)
 			}
 		}
