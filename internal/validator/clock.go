@@ -18,9 +18,12 @@ type clock struct {
 	ahead     int       // rounds in a row that were seen over half a round after they were due
 }
 
-// restart makes the epoch's first round due soon, leaving time for bundles to reach their new owners.
+// restartClock makes the epoch's first round due soon, leaving time for bundles to reach their new owners.
 func (v *Validator) restartClock() {
 	sealed := v.sealedRound()
+	for _, r := range v.spread.rounds {
+		r.due, r.seen = time.Time{}, time.Time{}
+	}
 	v.clock = clock{last: sealed, seen: sealed, lastAt: v.now.Add(v.params.Round/4 - v.params.Round)}
 }
 

@@ -66,6 +66,8 @@ func (v *Validator) stepRejoin() {
 		if r.floor == nil {
 			v.setFloor(&journal.Floor{})
 		}
+		v.seal.since = v.now
+		v.restartClock()
 		v.becomeCurrent("resumed")
 		return
 	}
@@ -166,7 +168,7 @@ func (v *Validator) becomeCurrent(how string) {
 	v.rejoin.current, v.spread.review = true, true
 	v.seal.viewSince = v.now
 	if v.lane != nil {
-		v.lane.viewSince = v.now
+		v.lane.viewSince, v.lane.stalled = v.now, time.Time{}
 	}
 	v.wake(v.now)
 }
