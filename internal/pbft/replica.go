@@ -219,13 +219,13 @@ func (r *Replica) cast(vote *Vote, statement proof.Statement) *Vote {
 }
 
 // Vote returns the vote that the member has cast in this view in a phase, or nil. It is for a leader
-// that asks again.
+// that asks again. A vote that has not been drained yet is withheld, since it is not in the journal.
 func (r *Replica) Vote(phase proof.Phase, sequence uint64) *Vote {
 	vote := r.report
 	if phase <= proof.Commit {
 		vote = r.peek(sequence).votes[phase-proof.Prepare]
 	}
-	if vote == nil || vote.View != r.view {
+	if vote == nil || vote.View != r.view || slices.Contains(r.out.Votes, vote) {
 		return nil
 	}
 	return vote
