@@ -1,0 +1,71 @@
+// Look-ups, which show the ledger's contents and so need the token.
+
+import { count } from "./paint.js";
+
+const $ = (id) => document.getElementById(id);
+
+// A token in the address's fragment never reaches a server or its logs. It is moved out of sight at once.
+function takeToken() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (given) {
+    sessionStorage.setItem("token", given);
+    history.replaceState(null, "", location.pathname);
+  }
+  $("token").value = sessionStorage.getItem("token") ?? "";
+}
+takeToken();
+addEventListener("hashchange", takeToken);
+
+function request(query) {
+  if (query.startsWith("{")) return ["api/receipts", { method: "POST", body: query }];
+  if (query.includes(":")) return [`api/accounts/${encodeURIComponent(query)}`, {}];
+  return [`api/positions/${encodeURIComponent(query.replaceAll(",", ""))}`, {}];
+}
+
+function facts(found) {
+  if (found.account) return [["Account", found.account], ["Balance", BigInt(found.balance).toLocaleString("en")], ["At position", count(found.position)]];
+  const t = found.transfer, { slot, header } = found.proof;
+  return [
+    ["Position", `${count(found.position)}, ${found.outcome}`],
+    t ? ["Transfer", `${BigInt(t.amount).toLocaleString("en")} from ${t.from} to ${t.to}`] : ["Entry", found.entry.kind],
+    ["Key", (t ?? found.entry).key],
+    ["Verified", `committee ${slot.committee} in round ${count(slot.round)}, seal ${count(header.height)}`],
+  ];
+}
+
+function show(found, text) {
+  const table = document.createElement("table");
+  for (const [name, value] of facts(found)) {
+    const row = table.insertRow();
+    row.appendChild(document.createElement("th")).textContent = name;
+    row.insertCell().textContent = value;
+  }
+  $("answer").replaceChildren(table);
+  if (!found.proof) return;
+  const link = $("answer").appendChild(document.createElement("a"));
+  link.href = `data:application/json,${encodeURIComponent(text)}`;
+  link.download = `receipt-${found.position}.json`;
+  link.textContent = "Save the receipt";
+}
+
+export async function lookUp(query) {
+  $("query").value = query;
+  $("answer").className = "";
+  $("answer").textContent = "Looking…";
+  sessionStorage.setItem("token", $("token").value);
+  try {
+    const [path, options] = request(String(query).trim());
+    const response = await fetch(path, { ...options, headers: { Authorization: `Bearer ${$("token").value}` } });
+    const text = await response.text();
+    if (!response.ok) throw new Error(text);
+    show(JSON.parse(text), text);
+  } catch (error) {
+    $("answer").className = "refused";
+    $("answer").textContent = error.message;
+  }
+}
+
+$("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  lookUp($("query").value);
+});
