@@ -1,21 +1,41 @@
-// Package console shows a running network in a browser.
+// Package console shows a running network in a browser, from a page that is part of the binary.
+//
+// How the log moves comes from validators' status ports, which are believed as they are: the console is
+// an operator's instrument, not a proof. What the log holds is read as an auditor, is verified, and is
+// shown only for a token.
+//
+// One goroutine follows the blocks of one validator, and one each asks the others how far they are.
+// They fill a picture, from which every browser gets the same view, so a browser costs validators nothing.
 package console
 
 import (
+	"cmp"
 	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
+//go:embed page
+var files embed.FS
+
 // Config says what a console watches, and who may read the ledger through it.
 type Config struct {
 	Genesis *ledger.Genesis
-	// StatusURLs are validators' status pages, in any order. A few are enough to see the log; only
+	// StatusURLs are validators' status ports, in any order. A few are enough to see the log; only
 	// those listed can be shown as lagging.
 	StatusURLs []string
+	// Gateways are base URLs whose metrics tell how long transfers wait for their receipts.
+	Gateways []string
 	// Auditor is the key with which the console reads the ledger. Without one, there are no look-ups.
 	Auditor *keys.Private
 	// Token is what a browser must present for a look-up.
@@ -24,10 +44,100 @@ type Config struct {
 }
 
 // Console is an http.Handler for the page and its data.
-type Console struct{ http.Handler }
+type Console struct {
+	config   Config
+	founding *ledger.Roster
+	mux      http.ServeMux
+	client   *http.Client
+	reader   *reader      // nil without an auditor's key
+	viewed   atomic.Int64 // when a browser last asked, in Unix nanoseconds
+
+	mu      sync.Mutex
+	picture *picture
+}
 
 // New returns a console that shows nothing until Run is called.
-func New(config Config) (*Console, error) { return &Console{http.NotFoundHandler()}, nil }
+func New(config Config) (*Console, error) {
+	if len(config.StatusURLs) == 0 {
+		return nil, errors.New("a console needs the status URL of at least one validator")
+	}
+	if config.Auditor != nil && config.Token == "" {
+		return nil, errors.New("a console that can read the ledger needs a token")
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c := &Console{
+		config: config, founding: ledger.NewRoster(config.Genesis),
+		client: &http.Client{Timeout: askTimeout, Transport: &http.Transport{IdleConnTimeout: attention}},
+	}
+	c.picture = newPicture(c.founding, config.StatusURLs)
+	if config.Auditor != nil {
+		c.reader = newReader(c.founding, config.Auditor)
+	}
+	page, err := fs.Sub(files, "page")
+	if err != nil {
+		return nil, err
+	}
+	c.mux.Handle("GET /", http.FileServerFS(page))
+	c.mux.HandleFunc("GET /api/view", c.serveView)
+	c.mux.HandleFunc("GET /api/fleet", c.serveFleet)
+	c.mux.Handle("GET /api/positions/{position}", c.guard(c.findPosition))
+	c.mux.Handle("GET /api/accounts/{account}", c.guard(c.findAccount))
+	c.mux.Handle("POST /api/receipts", c.guard(c.checkReceipt))
+	return c, nil
+}
 
 // Run watches the network until the context ends.
-func (c *Console) Run(ctx context.Context) { <-ctx.Done() }
+func (c *Console) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { c.follow(ctx) })
+	group.Go(func() { c.sample(ctx) })
+	for i := range c.config.StatusURLs {
+		group.Go(func() { c.poll(ctx, i) })
+	}
+	group.Wait()
+	c.client.CloseIdleConnections()
+	if c.reader != nil {
+		c.reader.pool.Close()
+	}
+}
+
+// ServeHTTP implements http.Handler. The policy keeps the page from loading anything from elsewhere.
+func (c *Console) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	c.mux.ServeHTTP(w, r)
+}
+
+// with runs f while it alone has the picture.
+func (c *Console) with(f func(p *picture)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f(c.picture)
+}
+
+func (c *Console) serveView(w http.ResponseWriter, _ *http.Request) {
+	now := time.Now()
+	c.viewed.Store(now.UnixNano())
+	var v *view
+	c.with(func(p *picture) { v = p.view(now) })
+	writeJSON(w, v)
+}
+
+func (c *Console) serveFleet(w http.ResponseWriter, _ *http.Request) {
+	var roster *ledger.Roster
+	c.with(func(p *picture) { roster = p.roster })
+	validators := make([]map[string]string, len(roster.Validators))
+	for id, v := range roster.Validators {
+		validators[id] = map[string]string{"region": v.Region, "address": v.Address}
+		if !v.Removed {
+			validators[id]["operator"] = roster.Genesis.Operators[v.Operator].Name
+		}
+	}
+	writeJSON(w, map[string]any{"roster": roster.Hash, "validators": validators})
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(value) // the browser has gone
+}

@@ -28,13 +28,14 @@ function say(level, text) {
 
 function showFigures() {
   const { network, head, samples } = view;
-  const recent = samples.slice(-5), waits = recent.filter((s) => s.p99_ms);
+  const recent = samples.slice(-5), receipt = recent.findLast((s) => s.p99_ms)?.p99_ms;
+  const wait = receipt ?? recent.findLast((s) => s.sealing_ms)?.sealing_ms;
   $("network").textContent = `${network.name} · ${network.committees} committees of ${network.committee_size} · ${network.hash.slice(0, 12)}`;
   $("position").textContent = count(head.position);
   $("sealed").textContent = `seal ${count(head.height)}, round ${count(head.round)}`;
   $("rate").textContent = count(recent.reduce((sum, s) => sum + s.entries, 0) / Math.max(1, recent.length));
-  $("wait").textContent = waits.length ? duration(waits.at(-1).p99_ms) : "–";
-  $("wait-source").textContent = network.wait;
+  $("wait").textContent = wait ? duration(wait) : "–";
+  $("wait-source").textContent = receipt ? "for a verified receipt at gateways, p99" : "from batch to seal, median";
   $("epoch").textContent = count(head.epoch);
   $("epoch-progress").value = Math.min(1, Math.max(0, head.round + 1 - head.first_round) / network.epoch_rounds);
   $("in-step").textContent = `${view.health.filter((h) => h === "ok").length} of ${head.watched}`;
@@ -45,7 +46,7 @@ function showTables() {
   const who = (id) => [id, fleet.validators[id]?.operator ?? "", fleet.validators[id]?.region ?? ""];
   const seat = (c) => (c < 0 ? "reserve" : c);
   fill($("laggards"), ["Validator", "Operator", "Region", "State"],
-    view.laggards.map((l) => [...who(l.id), l.behind ? `${l.health}, ${count(l.behind)} seals behind` : l.health]), "Every watched validator is in step.");
+    view.laggards.map((l) => [...who(l.id < 0 ? l.url : l.id), l.behind ? `${l.health}, ${count(l.behind)} seals behind` : l.health]), "Every watched validator is in step.");
   fill($("moved"), ["Validator", "Operator", "Region", "Committee"],
     view.moved.map((m) => [...who(m.id), `${seat(m.from)} → ${seat(m.to)}`]), "No change of epoch has been seen yet.");
   $("laggard-count").textContent = view.laggards.length || "";
@@ -59,7 +60,7 @@ function show() {
   find = drawGrid($("grid"), view);
   $("merged-range").textContent = drawMerged($("merged"), view);
   drawChart($("rate-chart"), view.samples, [["entries", "batch"]], count);
-  drawChart($("wait-chart"), view.samples, [["p99_ms", "p99"], ["p50_ms", "batch"]], duration);
+  drawChart($("wait-chart"), view.samples, [["sealing_ms", "faint"], ["p99_ms", "p99"], ["p50_ms", "batch"]], duration);
 }
 
 async function get(path) {

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/founding"
+	"github.com/tidewater-ledger/tidewater/internal/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func init() {
+	register("amend", "Change the roster: propose, show, approve and submit.", &struct {
+		Propose amendProposeCommand `cmd:"" help:"Write a proposal. Anyone may."`
+		Show    amendShowCommand    `cmd:"" help:"Check a proposal, and say what it would do."`
+		Approve amendApproveCommand `cmd:"" help:"Sign a proposal, as one operator. It needs no network."`
+		Submit  amendSubmitCommand  `cmd:"" help:"Log an approved proposal through a gateway. It takes effect at the next epoch."`
+	}{})
+}
+
+type amendProposeCommand struct {
+	Genesis string `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
+	Status  string `required:"" placeholder:"URL" help:"A validator's status port, for the amendments so far."`
+
+	Add           []string                      `placeholder:"FILE" help:"A descriptor of new validators, processors or auditors."`
+	Remove        []ledger.ValidatorID          `placeholder:"ID" help:"A validator to remove."`
+	Move          map[ledger.ValidatorID]string `placeholder:"ID=[REGION@]HOST:PORT" help:"A validator's new place."`
+	Rekey         map[ledger.ValidatorID]string `placeholder:"ID=FILE" help:"A descriptor with just the validator's new keys and place."`
+	RemoveAuditor []string                      `placeholder:"NAME" help:"An auditor to remove."`
+	Out           string                        `default:"proposal.json" placeholder:"FILE" help:"Where to write the proposal."`
+}
+
+func (c *amendProposeCommand) changes() (changes founding.Changes, err error) {
+	changes = founding.Changes{
+		Remove: c.Remove, RemoveAuditors: c.RemoveAuditor,
+		Move: map[ledger.ValidatorID]founding.Place{}, Rekey: map[ledger.ValidatorID]founding.Member{},
+	}
+	for id, place := range c.Move {
+		at := strings.LastIndex(place, "@")
+		changes.Move[id] = founding.Place{Region: place[:max(0, at)], Address: place[at+1:]}
+	}
+	for id, file := range c.Rekey {
+		d, err := founding.Read[founding.Descriptor](file)
+		if err != nil {
+			return changes, err
+		} else if len(d.Members) != 1 {
+			return changes, fmt.Errorf("%s must describe one validator, but has %d members", file, len(d.Members))
+		}
+		changes.Rekey[id] = d.Members[0]
+	}
+	added, err := founding.ReadAll[founding.Descriptor](c.Add)
+	for _, d := range added {
+		changes.Add = slices.Concat(changes.Add, d.Members)
+	}
+	return changes, err
+}
+
+func (c *amendProposeCommand) Run(ctx context.Context, out *output) error {
+	changes, err := c.changes()
+	if err != nil {
+		return err
+	}
+	roster, err := rosterFlags{Genesis: c.Genesis, Status: c.Status}.latest(ctx)
+	if err != nil {
+		return err
+	}
+	proposal, err := founding.Propose(roster, changes)
+	if err != nil {
+		return err
+	}
+	review, err := proposal.Review(roster.Genesis)
+	if err != nil {
+		return err
+	}
+	if err := founding.Write(c.Out, proposal); err != nil {
+		return err
+	}
+	return printReview(out, review, "Send "+c.Out+" to the operators.")
+}
+
+// proposalFlags name a proposal and its network.
+type proposalFlags struct {
+	Proposal string `arg:"" help:"The proposal's file."`
+	Genesis  string `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
+}
+
+func (f proposalFlags) read() (*founding.Proposal, *founding.Review, error) {
+	genesis, err := config.LoadGenesis(f.Genesis)
+	if err != nil {
+		return nil, nil, err
+	}
+	proposal, err := founding.Read[founding.Proposal](f.Proposal)
+	if err != nil {
+		return nil, nil, err
+	}
+	review, err := proposal.Review(genesis)
+	return proposal, review, err
+}
+
+func printReview(out *output, r *founding.Review, last string) error {
+	g, before, after := r.Before.Genesis, len(r.Before.Fleet), len(r.After.Fleet)
+	return out.print(r, "Amendment %d of %q will:\n  %s\nA seal needs %d of %d validators now, and will need %d of %d.\n"+
+		"%d of %d operators must approve the terms %s\n%s",
+		len(r.After.Amendments), g.Name, strings.Join(r.Effects, "\n  "), ledger.Quorum(before), before, ledger.Quorum(after), after,
+		g.Threshold, len(g.Operators), r.Terms, last)
+}
+
+type amendShowCommand struct{ proposalFlags }
+
+func (c *amendShowCommand) Run(out *output) error {
+	_, review, err := c.read()
+	if err != nil {
+		return err
+	}
+	return printReview(out, review, "")
+}
+
+type amendApproveCommand struct {
+	proposalFlags
+	Key string `default:"operator.key" placeholder:"FILE" help:"The operator's key."`
+	Out string `default:"approval.json" placeholder:"FILE" help:"Where to write the approval."`
+}
+
+func (c *amendApproveCommand) Run(out *output) error {
+	_, review, err := c.read()
+	if err != nil {
+		return err
+	}
+	key, err := config.LoadKey(c.Key, config.Operator)
+	if err != nil {
+		return err
+	}
+	approval, err := review.Approve(key.Private())
+	if err != nil {
+		return err
+	}
+	if err := founding.Write(c.Out, approval); err != nil {
+		return err
+	}
+	return printReview(out, review, "If that is what you meant, send "+c.Out+" to the proposer.")
+}
+
+type amendSubmitCommand struct {
+	proposalFlags
+	Approvals []string `arg:"" help:"The operators' approvals."`
+	gatewayFlags
+}
+
+func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
+	proposal, review, err := c.read()
+	if err != nil {
+		return err
+	}
+	approvals, err := founding.ReadAll[founding.Approval](c.Approvals)
+	if err != nil {
+		return err
+	}
+	entry, err := proposal.Entry(review.Before.Genesis, approvals)
+	if err != nil {
+		return err
+	}
+	caller, err := c.caller(0, true)
+	if err != nil {
+		return err
+	}
+	var answer api.Results
+	request := api.Amendments{Amendments: []api.Amendment{{Key: entry.Key, Amendment: entry.Body}}}
+	if err := caller.Post(ctx, "/v1/amendments?wait="+c.Wait.String(), request, &answer); err != nil {
+		return fmt.Errorf("%w; it is safe to repeat the command", err)
+	}
+	switch {
+	case len(answer.Results) != 1 || answer.Results[0].Status == api.Pending:
+		return errors.New("the amendment may yet commit; repeat the command to find out")
+	case answer.Results[0].Outcome == ledger.Invalid.String():
+		return errors.New("the log refused the amendment: the roster has changed since it was proposed")
+	}
+	return reportResult(out, answer.Results[0])
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/console"
+)
+
+func init() { register("console", "Watch a network in a browser.", &consoleCommand{}) }
+
+type consoleCommand struct {
+	StatusURLs []string `arg:"" name:"status-url" help:"Validators' status ports. One is enough to see the log; only those given can be seen to lag."`
+
+	Genesis   string   `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
+	Listen    string   `default:"127.0.0.1:8480" placeholder:"HOST:PORT" help:"Where to serve the page. It is plain HTTP."`
+	Gateway   []string `placeholder:"URL" help:"Gateways whose waits to show."`
+	KeyFile   string   `and:"lookups" placeholder:"FILE" help:"An auditor's key, for looking up positions and accounts."`
+	TokenFile string   `and:"lookups" placeholder:"FILE" help:"The secret that a browser must give for a look-up."`
+}
+
+func (c *consoleCommand) open() (*console.Console, error) {
+	genesis, err := config.LoadGenesis(c.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	settings := console.Config{Genesis: genesis, StatusURLs: c.StatusURLs, Gateways: c.Gateway}
+	if c.KeyFile != "" {
+		key, err := config.LoadKey(c.KeyFile, config.Auditor)
+		if err != nil {
+			return nil, err
+		}
+		token, err := os.ReadFile(c.TokenFile)
+		if err != nil {
+			return nil, err
+		}
+		settings.Auditor, settings.Token = key.Private(), strings.TrimSpace(string(token))
+	}
+	return console.New(settings)
+}
+
+func (c *consoleCommand) Run(ctx context.Context, out *output) error {
+	handler, err := c.open()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	url := "http://" + listener.Addr().String()
+	if err := out.print(map[string]string{"url": url}, "The console is at %s", url); err != nil {
+		return err
+	}
+	go handler.Run(ctx)
+	server := &http.Server{Handler: handler, ReadTimeout: 30 * time.Second, WriteTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

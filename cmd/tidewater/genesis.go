@@ -1,0 +1,95 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/founding"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func init() {
+	register("genesis", "Assemble genesis from descriptors, or check one.", &struct {
+		Assemble genesisAssembleCommand `cmd:"" help:"Make genesis. The same flags and descriptors, in any order, give the same hash."`
+		Show     genesisShowCommand     `cmd:"" help:"Check a genesis file, and print its hash and who is in it."`
+	}{})
+}
+
+type genesisAssembleCommand struct {
+	Descriptors []string `arg:"" help:"Every founder's descriptor."`
+
+	Name          string        `required:"" help:"The network's name."`
+	Committees    uint16        `default:"32" help:"Committees that order in parallel."`
+	CommitteeSize uint16        `default:"30" help:"Seats in each. Validators beyond the seats are reserves."`
+	Round         time.Duration `default:"200ms" help:"The time from one batch of a committee to its next."`
+	Epoch         time.Duration `default:"60s" help:"The time from one draw to the next."`
+	Threshold     uint16        `help:"Operators who must approve an amendment (default: more than two thirds)."`
+	Out           string        `default:"genesis.json" placeholder:"FILE" help:"Where to write it."`
+}
+
+func (c *genesisAssembleCommand) Run(out *output) error {
+	params := ledger.DefaultParams(int(c.Committees), int(c.CommitteeSize), c.Round, c.Epoch)
+	if err := params.Check(); err != nil {
+		return usagef("%w", err)
+	}
+	descriptors, err := founding.ReadAll[founding.Descriptor](c.Descriptors)
+	if err != nil {
+		return err
+	}
+	g, err := founding.Assemble(founding.Charter{Name: c.Name, Params: params, Threshold: int(c.Threshold)}, descriptors)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(c.Out); err == nil {
+		if old, err := config.LoadGenesis(c.Out); err != nil || old.Hash() != g.Hash() {
+			return fmt.Errorf("%s exists and is not this genesis; a network may depend on it", c.Out)
+		}
+	}
+	if err := config.WriteGenesis(c.Out, g); err != nil {
+		return err
+	}
+	return printGenesis(out, g)
+}
+
+type genesisShowCommand struct {
+	File string `arg:"" default:"genesis.json" help:"The genesis file."`
+}
+
+func (c *genesisShowCommand) Run(out *output) error {
+	g, err := config.LoadGenesis(c.File)
+	if err != nil {
+		return err
+	}
+	if err := g.CheckPossession(keys.BLS); err != nil {
+		return err
+	}
+	return printGenesis(out, g)
+}
+
+func printGenesis(out *output, g *ledger.Genesis) error {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%q: %d validators for %d committees of %d; %d of %d operators approve an amendment\n",
+		g.Name, len(g.Validators), g.Params.Committees, g.Params.CommitteeSize, g.Threshold, len(g.Operators))
+	ids := make([][]int, len(g.Operators))
+	for id, v := range g.Validators {
+		ids[v.Operator] = append(ids[v.Operator], id)
+	}
+	for i, operator := range g.Operators {
+		fmt.Fprintf(&b, "operator %q runs validators %v\n", operator.Name, ids[i])
+	}
+	for id, p := range g.Processors {
+		fmt.Fprintf(&b, "processor %d, %q, brings %d accounts of %d each\n", id, p.Name, p.Accounts, p.OpeningBalance)
+	}
+	for _, auditor := range g.Auditors {
+		fmt.Fprintf(&b, "auditor %q\n", auditor.Name)
+	}
+	fmt.Fprintf(&b, "authority %q\nhash %s", g.Authority.Name, g.Hash())
+	return out.print(map[string]any{
+		"hash": g.Hash(), "name": g.Name, "validators": len(g.Validators), "operators": len(g.Operators),
+		"processors": len(g.Processors), "threshold": g.Threshold,
+	}, "%s", b.String())
+}

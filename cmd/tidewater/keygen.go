@@ -1,0 +1,39 @@
+package main
+
+import (
+	"cmp"
+
+	"github.com/tidewater-ledger/tidewater/internal/founding"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func init() {
+	register("keygen", "Make a secret key, and add its public half to a descriptor.", &keygenCommand{})
+}
+
+type keygenCommand struct {
+	Role string `arg:"" enum:"operator,validator,processor,auditor,authority" help:"One of ${enum}."`
+	Name string `arg:"" help:"The holder's name."`
+
+	Dir            string `default:"." help:"The folder for the key. A validator's needs operator.key in it."`
+	Descriptor     string `placeholder:"FILE" help:"The descriptor to add to (default: descriptor.json in the folder)."`
+	Region         string `help:"A validator's region."`
+	Address        string `placeholder:"HOST:PORT" help:"Where others reach a validator."`
+	Accounts       uint32 `help:"The accounts that a founding processor brings."`
+	OpeningBalance int64  `help:"What each of them holds, in minor units."`
+}
+
+func (c *keygenCommand) Run(out *output) error {
+	folder := founding.Folder(c.Dir)
+	descriptor := cmp.Or(c.Descriptor, folder.Descriptor())
+	m, err := folder.Generate(founding.Member{
+		Role: founding.Role(c.Role), Party: ledger.Party{Name: c.Name}, Region: c.Region, Address: c.Address,
+		Accounts: c.Accounts, OpeningBalance: c.OpeningBalance,
+	}, descriptor)
+	if err != nil {
+		return err
+	}
+	secret := folder.KeyFile(m.Role, m.Name)
+	return out.print(map[string]any{"key": m.Key, "key_file": secret, "descriptor": descriptor},
+		"%s %s has key %x\nKeep %s secret. Publish %s.", m.Role, m.Name, m.Key, secret, descriptor)
+}

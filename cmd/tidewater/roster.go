@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/node"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// rosterFlags say where to learn who is in a network.
+type rosterFlags struct {
+	Genesis string `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
+	Status  string `placeholder:"URL" help:"A validator's status port, for the amendments since genesis."`
+}
+
+// latest returns the roster after every logged amendment, in force or not. Amendments prove themselves,
+// so the status port can at worst leave out the newest.
+func (f rosterFlags) latest(ctx context.Context) (*ledger.Roster, error) {
+	genesis, err := config.LoadGenesis(f.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	var plan node.Plan
+	if f.Status != "" {
+		if err := node.Get(ctx, f.Status, "/plan", &plan); err != nil {
+			return nil, err
+		}
+	}
+	return ledger.NewRoster(genesis).Follow(keys.BLS, slices.Concat(plan.Amendments, plan.Pending))
+}

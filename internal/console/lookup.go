@@ -1,0 +1,105 @@
+package console
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	lookupTimeout   = 10 * time.Second
+	maxReceiptBytes = 4 << 20
+)
+
+// refusal is a look-up's failure that is the asker's to mend.
+type refusal struct {
+	error
+	code int
+}
+
+func refuse(code int, format string, args ...any) error {
+	return refusal{fmt.Errorf(format, args...), code}
+}
+
+// guard serves a look-up to those who have the token.
+func (c *Console) guard(find func(*http.Request) (any, error)) http.Handler {
+	want := sha256.Sum256([]byte("Bearer " + c.config.Token))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.reader == nil {
+			http.Error(w, "This console has no auditor's key, so it cannot read the ledger.", http.StatusForbidden)
+			return
+		}
+		if got := sha256.Sum256([]byte(r.Header.Get("Authorization"))); subtle.ConstantTimeCompare(got[:], want[:]) == 0 {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(w, "The ledger's contents need the console's token.", http.StatusUnauthorized)
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout)
+		defer cancel()
+		r.Body = http.MaxBytesReader(w, r.Body, maxReceiptBytes)
+		found, err := find(r.WithContext(ctx))
+		if err == nil {
+			writeJSON(w, found)
+			return
+		}
+		why := refusal{err, http.StatusBadGateway}
+		errors.As(err, &why)
+		http.Error(w, why.Error(), why.code)
+	})
+}
+
+func (c *Console) findPosition(r *http.Request) (any, error) {
+	position, err := strconv.ParseUint(r.PathValue("position"), 10, 64)
+	if err != nil || position == 0 {
+		return nil, refuse(http.StatusBadRequest, "give a position from 1, an account such as 0:17, or a receipt")
+	}
+	roster, last := c.present()
+	if position > last {
+		return nil, refuse(http.StatusNotFound, "the log ends at position %d", last)
+	}
+	return c.reader.receipt(r.Context(), roster, position)
+}
+
+func (c *Console) findAccount(r *http.Request) (any, error) {
+	account, err := ledger.ParseAccount(r.PathValue("account"))
+	if err != nil {
+		return nil, refusal{err, http.StatusBadRequest}
+	}
+	var roster *ledger.Roster
+	var height uint64
+	c.with(func(p *picture) { roster, height = p.roster, p.height })
+	balance, position, err := c.reader.balance(r.Context(), roster, height, account)
+	if err != nil {
+		return nil, err
+	} else if balance < 0 {
+		return nil, refuse(http.StatusNotFound, "account %s had not been opened at position %d", account, position)
+	}
+	return map[string]any{"account": account, "balance": strconv.FormatInt(balance, 10), "position": position}, nil
+}
+
+func (c *Console) checkReceipt(r *http.Request) (any, error) {
+	var receipt proof.Receipt
+	err := json.NewDecoder(r.Body).Decode(&receipt)
+	if err == nil {
+		err = receipt.Verify(keys.BLS, c.founding)
+	}
+	if err != nil {
+		return nil, refuse(http.StatusUnprocessableEntity, "not a valid receipt of this network: %w", err)
+	}
+	return &receipt, nil
+}
+
+func (c *Console) present() (roster *ledger.Roster, position uint64) {
+	c.with(func(p *picture) { roster, position = p.roster, p.position })
+	return roster, position
+}
