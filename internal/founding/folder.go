@@ -2,12 +2,14 @@ package founding
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/internal/config"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -73,30 +75,18 @@ func (f Folder) Generate(m Member, descriptorFile string) (Member, error) {
 	return m, Write(descriptorFile, descriptor)
 }
 
-// Configure completes the configuration of the validator whose key file node names, from a roster that
-// has that key. The addresses that genesis lacks become peers, so that the validator can find the fleet
-// before it has the log that tells where they are.
+// Configure completes a validator's configuration from a roster that has its key.
 func Configure(node config.Node, roster *ledger.Roster) (config.Node, error) {
 	key, err := config.LoadKey(node.Key, config.Validator)
 	if err != nil {
 		return node, err
 	}
-	identity, founders, found := key.Public(), roster.Genesis.Validators, false
-	for _, id := range roster.Fleet {
-		v := &roster.Validators[id]
-		known := int(id) < len(founders) && founders[id].Address == v.Address
-		switch {
-		case v.Identity == identity:
-			if node.ID, found = id, true; !known && node.Listen == "" {
-				node.Listen = v.Address
-			}
-		case !known:
-			node.Peers = append(node.Peers, fmt.Sprintf("%d=%s", id, v.Address))
-		}
-	}
-	if !found {
+	identity := key.Public()
+	id := slices.IndexFunc(roster.Validators, func(v ledger.Validator) bool { return v.Identity == identity && !v.Removed })
+	if id < 0 {
 		return node, fmt.Errorf("no validator of the roster has the key in %s", node.Key)
 	}
+	node.ID, node.Listen = ledger.ValidatorID(id), cmp.Or(node.Listen, roster.Validators[id].Address)
 	_, err = node.Resolve()
 	return node, err
 }

@@ -177,7 +177,7 @@ func TestAmendment(t *testing.T) {
 		t.Fatal(err)
 	}
 	node := must(Configure(config.Node{Genesis: genesisFile, Key: folders[0].KeyFile(Validator, "three"), DataDir: t.TempDir()}, roster))
-	if node.ID != 6 || node.Listen != "ash:3" || !slices.Equal(node.Peers, []string{"2=cedar:9"}) {
+	if node.ID != 6 || node.Listen != "ash:3" {
 		t.Errorf("the joiner's configuration: %+v", node)
 	}
 
