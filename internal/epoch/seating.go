@@ -83,8 +83,9 @@ func (s Seating) fitted(roster *ledger.Roster) Seating {
 	for _, members := range s.Committees {
 		for seat, id := range members {
 			if !roster.Has(id) { // a roster always has enough validators for the seats
+				cost := d.costs(members, seat)
 				members[seat] = slices.MinFunc(s.Reserves, func(a, b ledger.ValidatorID) int {
-					return cmp.Compare(d.cost(a, members, seat), d.cost(b, members, seat))
+					return cmp.Compare(cost(a), cost(b))
 				})
 				s.Reserves = slices.DeleteFunc(s.Reserves, func(r ledger.ValidatorID) bool { return r == members[seat] })
 			}
@@ -102,54 +103,75 @@ func (s Seating) clone() Seating {
 }
 
 type draw struct {
-	roster    *ledger.Roster
-	random    *rand.ChaCha8
-	absent    func(ledger.ValidatorID) bool
-	operators map[uint16]int // validators of each
-	regions   map[string]int
+	roster *ledger.Roster
+	random *rand.ChaCha8
+	traits []traits // by validator
+	// The most seats that each operator and region should have in one committee.
+	operatorShare, regionShare []int
+}
+
+type traits struct {
+	operator, region int
+	absent           bool
 }
 
 func newDraw(roster *ledger.Roster, random *rand.ChaCha8, absent func(ledger.ValidatorID) bool) *draw {
-	d := &draw{roster, random, absent, map[uint16]int{}, map[string]int{}}
+	d := &draw{roster: roster, random: random, traits: make([]traits, len(roster.Validators))}
+	d.operatorShare = make([]int, len(roster.Genesis.Operators))
+	regions := map[string]int{}
 	for _, id := range roster.Fleet {
-		d.operators[roster.Validators[id].Operator]++
-		d.regions[roster.Validators[id].Region]++
+		v := &roster.Validators[id]
+		if _, known := regions[v.Region]; !known {
+			regions[v.Region], d.regionShare = len(regions), append(d.regionShare, 0)
+		}
+		d.traits[id] = traits{int(v.Operator), regions[v.Region], absent(id)}
+		d.operatorShare[v.Operator]++
+		d.regionShare[regions[v.Region]]++
+	}
+	committees := int(roster.Genesis.Params.Committees)
+	for _, shares := range [][]int{d.operatorShare, d.regionShare} {
+		for i, total := range shares {
+			shares[i] = (total + committees - 1) / committees
+		}
 	}
 	return d
 }
 
-// cost says how bad it would be for id to take a seat among members.
-func (d *draw) cost(id ledger.ValidatorID, members []ledger.ValidatorID, seat int) (cost int64) {
-	v, absent := &d.roster.Validators[id], d.absent(id)
-	operator, region := 1, 1
-	for i, member := range members {
-		if i == seat {
-			continue
-		}
-		other := &d.roster.Validators[member]
-		if other.Operator == v.Operator {
-			operator++
-		}
-		if other.Region == v.Region {
-			region++
-		}
-		if absent && d.absent(member) {
-			cost += costAbsent
+// costs returns a function that says how bad it would be for a validator to take a seat among members.
+func (d *draw) costs(members []ledger.ValidatorID, seat int) func(ledger.ValidatorID) int64 {
+	operators, regions, absent := make([]int, len(d.operatorShare)), make([]int, len(d.regionShare)), int64(0)
+	for i, id := range members {
+		if t := d.traits[id]; i != seat && d.roster.Has(id) {
+			operators[t.operator]++
+			regions[t.region]++
+			if t.absent {
+				absent++
+			}
 		}
 	}
-	committees := int(d.roster.Genesis.Params.Committees)
-	over := func(seats, total int) int64 { return int64(max(0, seats-(total+committees-1)/committees)) }
-	return cost + costOperator*over(operator, d.operators[v.Operator]) + costRegion*over(region, d.regions[v.Region])
+	return func(id ledger.ValidatorID) int64 {
+		t := d.traits[id]
+		cost := costOperator*int64(max(0, operators[t.operator]+1-d.operatorShare[t.operator])) +
+			costRegion*int64(max(0, regions[t.region]+1-d.regionShare[t.region]))
+		if t.absent {
+			cost += costAbsent * absent
+		}
+		return cost
+	}
 }
 
 // deal rearranges one column at the least total cost.
 func (d *draw) deal(s Seating, seat int, staying int64) {
-	column := make([]ledger.ValidatorID, len(s.Committees))
+	var column []ledger.ValidatorID
+	var costIn []func(ledger.ValidatorID) int64
+	for _, members := range s.Committees {
+		column, costIn = append(column, members[seat]), append(costIn, d.costs(members, seat))
+	}
 	costs := make([][]int64, len(column))
-	for from := range column {
-		column[from] = s.Committees[from][seat]
-		for _, members := range s.Committees {
-			costs[from] = append(costs[from], d.cost(column[from], members, seat)+int64(d.random.Uint64()%costLuck))
+	for from, id := range column {
+		costs[from] = make([]int64, len(column))
+		for to, cost := range costIn {
+			costs[from][to] = cost(id) + int64(d.random.Uint64()%costLuck)
 		}
 		costs[from][from] += staying
 	}
@@ -164,8 +186,8 @@ func (d *draw) relieve(s *Seating, seat int) {
 	reserve := s.Reserves[0]
 	best, bestCost := 0, int64(math.MaxInt64)
 	for c, members := range s.Committees {
-		cost := d.cost(reserve, members, seat) + int64(d.random.Uint64()%costLuck)
-		if !d.absent(members[seat]) {
+		cost := d.costs(members, seat)(reserve) + int64(d.random.Uint64()%costLuck)
+		if !d.traits[members[seat]].absent {
 			cost += costStaying
 		}
 		if cost < bestCost {
