@@ -43,8 +43,9 @@ type flight struct {
 	alarms int
 }
 
-// share is how many bytes may be in flight to one committee. Validators drop what is beyond their share.
-func (w *Writer) share() int { return int(w.params.BatchBytes) / 2 }
+// share is how many bytes may be in flight to one committee. A validator drops what would take a
+// processor beyond a batch in its pool, and may hold some bundles of other committees too.
+func (w *Writer) share() int { return int(w.params.BatchBytes) * 3 / 4 }
 
 // NextBundle returns the time before which only a full bundle is cut. A caller loses little by holding
 // submissions back until then.
@@ -53,7 +54,7 @@ func (w *Writer) NextBundle() time.Time { return w.outbox.nextCut }
 // stepBundles cuts bundles from the queue: full ones at once, and the rest once in each Bundling.
 func (w *Writer) stepBundles() {
 	e, o := &w.entries, &w.outbox
-	limit := min(ledger.MaxPayload, w.share()/4)
+	limit := min(ledger.MaxPayload, w.share()/6)
 	for w.generation.held && !e.unsifted && !o.blocked && e.queued > 0 {
 		if full := e.queued >= ledger.MaxEntries || len(e.queue) >= limit; !full && !w.due(o.nextCut) {
 			return
