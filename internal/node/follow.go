@@ -30,8 +30,8 @@ type follower struct {
 
 // follow runs on the client's reader. It waits for the stream that it replaces, so the two never mix.
 func (fs *followers) follow(n *node, from wire.Peer, request *wire.Follow) {
-	if from.Role != wire.Processor {
-		n.refuse(from, 0, wire.Forbidden, "only a processor can follow")
+	if from.Role == wire.Validator {
+		n.refuse(from, 0, wire.Forbidden, "only a client can follow")
 		return
 	}
 	if old := fs.end(from); old != nil {
@@ -51,7 +51,7 @@ func (fs *followers) follow(n *node, from wire.Peer, request *wire.Follow) {
 	go func() {
 		defer close(f.done)
 		defer fs.remove(from, f)
-		if err := n.stream(f.ctx, from, request); f.ctx.Err() == nil {
+		if err := n.stream(f.ctx, from, request); err != nil && f.ctx.Err() == nil {
 			// In the stream's own lane, so that it comes after the last update.
 			_ = n.answer(n.ctx, from, refusal(0, err))
 		}
@@ -82,7 +82,7 @@ func (fs *followers) count() int {
 	return len(fs.byPeer)
 }
 
-// stream sends updates until it cannot.
+// stream sends updates until it cannot. An auditor has none, and gets only the Routes, for its amendments.
 func (n *node) stream(ctx context.Context, to wire.Peer, request *wire.Follow) error {
 	var routes *wire.Routes
 	for next := request.From; ctx.Err() == nil; {
@@ -92,7 +92,7 @@ func (n *node) stream(ctx context.Context, to wire.Peer, request *wire.Follow) e
 		}
 		if h.reroutes(routes) {
 			routes = h.routes()
-			if err := n.answer(n.ctx, to, routes); err != nil {
+			if err := n.answer(n.ctx, to, routes); err != nil || to.Role == wire.Auditor {
 				return err
 			}
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/catchup"
@@ -81,6 +82,9 @@ func (l *loop) turn() (deadline time.Time) {
 		return deadline
 	}
 	l.carryOut(&effects)
+	if !deadline.After(now) {
+		runtime.Gosched() // the core has put off heavy work so that its messages can leave first
+	}
 	return deadline
 }
 
@@ -98,6 +102,7 @@ func (l *loop) deliver(now time.Time, in input) {
 }
 
 func (l *loop) carryOut(e *catchup.Effects) {
+	l.scribe.queue(e) // first, since votes wait for it
 	now := time.Now()
 	if e.Keep.Restored != nil {
 		l.publish(now, e.Keep.Restored)
@@ -117,7 +122,7 @@ func (l *loop) carryOut(e *catchup.Effects) {
 		l.feed.setCurrent(status.Current)
 	}
 	l.round = status.Round
-	l.scribe.queue(e)
+	l.scribe.keepPace()
 }
 
 func (l *loop) publish(now time.Time, c *chain.Committed) {

@@ -45,7 +45,7 @@ func newScribe(n *node) *scribe {
 	return s
 }
 
-// queue takes a step's effects, and waits while the disk is too far behind.
+// queue takes a step's effects.
 func (s *scribe) queue(e *catchup.Effects) {
 	if len(e.Save)+len(e.Cast)+len(e.Evidence) == 0 && e.Keep.Empty() {
 		return
@@ -55,6 +55,12 @@ func (s *scribe) queue(e *catchup.Effects) {
 	defer s.mu.Unlock()
 	s.jobs, s.backlog = append(s.jobs, j), s.backlog+j.size
 	s.changed.Broadcast()
+}
+
+// keepPace waits while the disk is too far behind.
+func (s *scribe) keepPace() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for s.backlog > maxBacklog && !s.closed {
 		s.changed.Wait()
 	}
