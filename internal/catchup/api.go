@@ -4,10 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
+
+// DefaultPace is what a good disk writes while it still syncs the journal promptly.
+const DefaultPace = 512 << 20
 
 // Config is a validator's, and what it does about the past. The zero value of each added field is a
 // good default.
@@ -25,7 +29,7 @@ type Config struct {
 type Retention struct {
 	Archives []ledger.ValidatorID // validators that keep everything
 	Copies   int                  // how many of them must show that they hold a block; 2 if zero
-	Blocks   uint64               // recent blocks to keep even so
+	Keep     time.Duration        // the least stretch of recent log to keep even so
 }
 
 func (r Retention) prunes() bool { return len(r.Archives) > 0 }
@@ -40,8 +44,10 @@ func (r Retention) copies() int {
 // Check reports why validator self could never prune safely under r.
 func (r Retention) Check(self ledger.ValidatorID) error {
 	switch distinct := slices.Compact(slices.Sorted(slices.Values(r.Archives))); {
-	case !r.prunes() && (r.Copies != 0 || r.Blocks != 0):
+	case !r.prunes() && (r.Copies != 0 || r.Keep != 0):
 		return errors.New("retention needs archives: a validator prunes only what they hold")
+	case r.Keep < 0:
+		return errors.New("the time to keep blocks for cannot be negative")
 	case len(distinct) < len(r.Archives) || slices.Contains(r.Archives, self):
 		return errors.New("the archives must be other validators, each named once")
 	case r.prunes() && (r.copies() < 1 || r.copies() > len(r.Archives)):

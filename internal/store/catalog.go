@@ -105,6 +105,9 @@ func (c *catalog) place(span catchup.Span, g *segment) {
 		from--
 		span.First = c.runs[from].First
 	}
+	if next := max(from, to); next < len(c.runs) && c.runs[next].segment == g && c.runs[next].First == span.Last+1 {
+		span.Last, to = c.runs[next].Last, next+1
+	}
 	if g != nil {
 		pieces, c.height = append(pieces, run{span, g}), max(c.height, span.Last)
 	}

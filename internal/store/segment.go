@@ -64,11 +64,15 @@ func (s *summary) add(e entry) {
 		s.before = e.before
 	}
 	s.before, s.after = min(s.before, e.before), max(s.after, e.after)
-	if i := slices.IndexFunc(s.heights, func(span catchup.Span) bool { return span.Last+1 == e.height }); i >= 0 {
-		s.heights[i].Last++
-	} else {
-		s.heights = append(s.heights, catchup.Span{First: e.height, Last: e.height})
-	}
+	span := catchup.Span{First: e.height, Last: e.height}
+	s.heights = slices.DeleteFunc(s.heights, func(old catchup.Span) bool {
+		touches := old.First <= e.height+1 && e.height <= old.Last+1
+		if touches {
+			span = catchup.Span{First: min(span.First, old.First), Last: max(span.Last, old.Last)}
+		}
+		return touches
+	})
+	s.heights = append(s.heights, span)
 }
 
 func (s *summary) below(height uint64) bool {

@@ -1,0 +1,115 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// perSource is the most requests that one source has at a time.
+const perSource = 4
+
+// source is a peer, and how it has served.
+type source struct {
+	id      ledger.ValidatorID
+	local   bool          // in this validator's region
+	cost    time.Duration // of an answer, smoothed and with penalties; zero until it has been tried
+	busy    int           // requests that it has not answered, overdue ones included
+	strikes int           // failures in a row
+	resting time.Time     // it is asked nothing until then
+	asked   time.Time
+}
+
+// sources gives each request to the peer that should answer it soonest. So a crawler gets next to
+// nothing, and the load spreads just as far as spreading helps.
+type sources struct {
+	all      []source // own region first, and otherwise in an order of this replica's own
+	recent   [15]time.Duration
+	answers  int
+	typical  time.Duration // the median of recent
+	explored time.Time
+}
+
+func newSources(r *Replica) *sources {
+	roster, self := r.books.Roster, r.config.Self
+	s := &sources{typical: r.config.Timing.Fetch}
+	var far []source
+	for _, i := range r.random.Perm(len(roster.Fleet)) {
+		switch id := roster.Fleet[i]; {
+		case id == self:
+		case int(self) < len(roster.Validators) && roster.Validators[id].Region == roster.Validators[self].Region:
+			s.all = append(s.all, source{id: id, local: true})
+		default:
+			far = append(far, source{id: id})
+		}
+	}
+	s.all = append(s.all, far...)
+	return s
+}
+
+// expected is how long a source should take over one more request. Another region must be three times
+// as quick to be worth its bandwidth.
+func (s *sources) expected(peer *source) time.Duration {
+	cost := peer.cost
+	if cost == 0 {
+		cost = 2 * s.typical
+	}
+	if !peer.local {
+		cost *= 3
+	}
+	return cost * time.Duration(peer.busy+1)
+}
+
+// pick returns nil if no source is free. Once in each interval it takes the one that it has left alone
+// for longest, since those that it knows may all be slow.
+func (s *sources) pick(now time.Time, interval time.Duration) (best *source) {
+	explore := now.Sub(s.explored) >= interval
+	for i := range s.all {
+		peer := &s.all[i]
+		switch {
+		case peer.busy >= perSource || now.Before(peer.resting) || peer.busy > 0 && peer.strikes > 0:
+		case best == nil, explore && peer.asked.Before(best.asked), !explore && s.expected(peer) < s.expected(best):
+			best = peer
+		}
+	}
+	if best != nil {
+		if best.busy, best.asked = best.busy+1, now; explore {
+			s.explored = now
+		}
+	}
+	return best
+}
+
+// served records a useful answer.
+func (s *sources) served(peer *source, took time.Duration) {
+	took = max(took, time.Microsecond)
+	if peer.cost == 0 || peer.strikes > 0 {
+		peer.cost = took
+	}
+	peer.cost, peer.strikes = (3*peer.cost+took)/4, 0
+	s.recent[s.answers%len(s.recent)] = took
+	s.answers++
+	sorted := slices.Sorted(slices.Values(s.recent[:min(s.answers, len(s.recent))]))
+	s.typical = sorted[len(sorted)/2]
+}
+
+// failed rests a source for a time that doubles, and puts it behind all those not tried yet.
+func (s *sources) failed(peer *source, now time.Time, unit time.Duration) {
+	if now.Before(peer.resting) {
+		return // its other requests were sent before it was known to fail
+	}
+	peer.strikes++
+	peer.cost = min(max(2*peer.cost, 8*s.typical), time.Hour)
+	peer.resting = now.Add(unit << min(peer.strikes, 7))
+}
+
+// nextRested returns when the next source stops resting, if any is.
+func (s *sources) nextRested(now time.Time) (at time.Time, ok bool) {
+	for i := range s.all {
+		if until := s.all[i].resting; until.After(now) && (!ok || until.Before(at)) {
+			at, ok = until, true
+		}
+	}
+	return at, ok
+}
