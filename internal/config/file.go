@@ -49,7 +49,7 @@ func (n *Node) settings() []setting {
 		{"timing.resume", &t.Resume, "After a start, the wait for the fleet to move before trusting the journal. Default: 10 units."},
 		{"retention.archives", &n.Retention.Archives, "Validators that keep the whole log. This one prunes only what they show that they hold.\nDefault: none, and it keeps everything."},
 		{"retention.copies", &n.Retention.Copies, "How many of the archives must hold a block before it is pruned. Default: 2."},
-		{"retention.blocks", &n.Retention.Blocks, "How many recent blocks to keep even so."},
+		{"retention.keep", &n.Retention.Keep, "How much of the recent log to keep even so, such as \"72h\". Default: what the checkpoints need."},
 	}
 }
 
