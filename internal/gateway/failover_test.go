@@ -337,3 +337,31 @@ func TestRotationUnderLoadAndCrashes(t *testing.T) {
 	a.work("with the fourth key")
 	a.matches(n, g)
 }
+
+// BenchmarkTakeover kills the writer under load, and times the first commit through a warm standby. The
+// killed gateway comes back as the next standby.
+func BenchmarkTakeover(b *testing.B) {
+	n := network{e2e.Start(b, "--processors=2", "--accounts=1000")}
+	writer, standby := n.another(b, &n.Gateways[0], "--standby"), n.another(b, &n.Gateways[0], "--standby")
+	n.Kill(&n.Gateways[0].Process)
+	a := runApplication(b, writer)
+	var waits []time.Duration
+	for b.Loop() {
+		awaitPath(b, callerOf(standby), "/readyz")
+		a.work("before the failure")
+		time.Sleep(rand.N(200 * time.Millisecond)) // at any moment of a round
+		killed := time.Now()
+		a.use(standby, writer)
+		n.Kill(&writer.Process)
+		a.record(pay(b, callerOf(standby), transfer(uint64(len(waits)), "0:300", "0:301", 1)))
+		waits = append(waits, time.Since(killed))
+		a.use(standby, standby)
+		n.Restart(&writer.Process)
+		writer, standby = standby, writer
+	}
+	a.matches(n, writer)
+	slices.Sort(waits)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(waits[len(waits)/2].Seconds(), "median-s")
+	b.ReportMetric(slices.Max(waits).Seconds(), "worst-s")
+}

@@ -81,13 +81,18 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
+	g.rotations = &rotations{file: c.KeyFile, log: c.Logger}
+	rotation, next, err := g.rotations.unfinished()
+	if err != nil {
+		return err
+	}
 	if g.history, err = history.Open(filepath.Join(c.DataDir, "history"), c.Genesis, c.Processor, c.Logger); err != nil {
 		return fmt.Errorf("opening the history of events: %w", err)
 	}
 	defer func() { err = errors.Join(err, g.history.Close()) }()
 	g.client, err = client.Open(client.Options{
-		Genesis: c.Genesis, Processor: c.Processor, Key: key.Private(), IndexDir: filepath.Join(c.DataDir, "keys"),
-		MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Trusted: c.Trusted,
+		Genesis: c.Genesis, Processor: c.Processor, Key: key.Private(), NextKey: next,
+		IndexDir: filepath.Join(c.DataDir, "keys"), MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Trusted: c.Trusted,
 		Feed: g.history.Append, FeedFrom: g.history.Cursor(), Logger: c.Logger,
 	})
 	if err != nil {
@@ -96,11 +101,9 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	defer func() { err = errors.Join(err, g.client.Close()) }()
 
 	g.metrics = newMetrics(g)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	g.rotations = &rotations{ctx: ctx, file: c.KeyFile, rotate: g.client.Rotate, log: c.Logger}
-	if err := g.rotations.resume(); err != nil {
-		return err
+	g.rotations.client = g.client
+	if next != nil {
+		g.rotations.run(rotation, next)
 	}
 	if !c.Standby {
 		go g.client.Acquire(ctx) //nolint:errcheck // it only saves the first transfer from doing so

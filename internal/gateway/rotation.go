@@ -34,15 +34,15 @@ const (
 // A start that finds the file of step 1 goes on from step 2. It makes the same entry, and so learns its
 // first result. No key is ever deleted but by step 3.
 type rotations struct {
-	ctx    context.Context // the gateway's, because a rotation outlives the request that began it
 	file   string
-	rotate func(context.Context, ledger.Key, *keys.Private) (client.Result, error)
+	client *client.Client
 	log    *slog.Logger
 
 	mu      sync.Mutex
-	current *rotation
+	running *rotation // the last to begin, even if it is done
 }
 
+// rotation is steps 2 and 3. It outlives the request that began it.
 type rotation struct {
 	key  ledger.Key
 	next keys.Public
@@ -54,76 +54,66 @@ type rotation struct {
 
 func (r *rotations) path(suffix string, key ledger.Key) string { return r.file + suffix + key.String() }
 
-// resume takes up a rotation that a crash interrupted.
-func (r *rotations) resume() error {
-	key, found, err := r.unfinished()
-	if found {
-		_, err = r.begin(key)
-	}
-	return err
-}
-
-func (r *rotations) unfinished() (key ledger.Key, found bool, err error) {
+// unfinished returns the rotation that is between steps 1 and 3. If there is none, next is nil.
+func (r *rotations) unfinished() (key ledger.Key, next *keys.Private, err error) {
 	files, err := os.ReadDir(filepath.Dir(r.file))
 	for _, file := range files {
 		if name, ok := strings.CutPrefix(file.Name(), filepath.Base(r.file)+nextSuffix); ok && key.UnmarshalText([]byte(name)) == nil {
-			return key, true, nil
+			saved, err := config.LoadKey(r.path(nextSuffix, key), config.Processor)
+			if err != nil {
+				return key, nil, err
+			}
+			return key, saved.Private(), nil
 		}
 	}
-	return key, false, err
+	return key, nil, err
 }
 
-// join returns the rotation with this key, if it is the last that this process began.
-func (r *rotations) join(key ledger.Key) *rotation {
+// join returns the rotation with this key if it is unfinished, and otherwise, if fresh is set, begins it.
+func (r *rotations) join(key ledger.Key, fresh bool) (*rotation, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.current != nil && r.current.key == key && !r.current.failed() {
-		return r.current
+	if r.running != nil && r.running.key == key {
+		return r.running, nil
 	}
-	return nil
-}
-
-func (r *rotation) failed() bool {
-	select {
-	case <-r.done:
-		return r.err != nil
-	default:
-		return false
+	saved, next, err := r.unfinished()
+	switch {
+	case err != nil:
+		return nil, err
+	case next != nil && saved == key:
+		return r.run(key, next), nil
+	case !fresh:
+		return nil, nil
+	case next != nil:
+		return nil, api.Problemf(api.RotationUnderWay, "the rotation with key %s is not finished; send that again first", saved)
 	}
-}
-
-// begin starts or takes up the rotation with this key.
-func (r *rotations) begin(key ledger.Key) (*rotation, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.current != nil && r.current.key == key && !r.current.failed() {
-		return r.current, nil
-	}
-	other, found, err := r.unfinished()
-	if found && other != key {
-		return nil, api.Problemf(api.RotationUnderWay, "the rotation with key %s is not finished; send that again first", other)
-	} else if err == nil && !found {
-		err = r.generate(key)
-	}
-	if err != nil {
+	if next, err = r.generate(key); err != nil {
 		return nil, fmt.Errorf("saving the next key: %w", err)
 	}
-	next, err := config.LoadKey(r.path(nextSuffix, key), config.Processor)
-	if err != nil {
-		return nil, err
-	}
+	return r.run(key, next), nil
+}
+
+// run starts step 2. The caller holds mu, or is alone.
+func (r *rotations) run(key ledger.Key, next *keys.Private) *rotation {
 	begun := &rotation{key: key, next: next.Public(), done: make(chan struct{})}
-	r.current = begun
+	r.running = begun
 	go func() {
 		defer close(begun.done)
-		if begun.result, begun.err = r.rotate(r.ctx, key, next.Private()); begun.err == nil {
+		begun.result, begun.err = r.client.Rotate(context.Background(), key, next) // closing the client ends it
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if begun.err == nil {
 			begun.err = r.finish(begun)
+		}
+		if begun.err != nil {
+			r.running = nil // so that a retry takes it up again
 		}
 		r.log.Info("rotation of the long-term key", "key", key, "status", begun.result.Status, "outcome", begun.result.Outcome, "error", begun.err)
 	}()
-	return begun, nil
+	return begun
 }
 
+// finish does step 3, or puts aside a key that the log will never name.
 func (r *rotations) finish(done *rotation) error {
 	target := r.path(unusedSuffix, done.key)
 	if done.result.Status == client.Committed && done.result.Outcome == ledger.Posted {
@@ -133,12 +123,12 @@ func (r *rotations) finish(done *rotation) error {
 }
 
 // generate does step 1, so that the file appears whole or not at all.
-func (r *rotations) generate(key ledger.Key) error {
-	draft := r.file + ".draft-" + rand.Text()
-	if err := config.NewKey(config.Processor).Write(draft); err != nil {
-		return err
+func (r *rotations) generate(key ledger.Key) (*keys.Private, error) {
+	next, draft := config.NewKey(config.Processor), r.file+".draft-"+rand.Text()
+	if err := next.Write(draft); err != nil {
+		return nil, err
 	}
-	return renameDurably(draft, r.path(nextSuffix, key))
+	return next.Private(), renameDurably(draft, r.path(nextSuffix, key))
 }
 
 func renameDurably(from, to string) error {
@@ -157,7 +147,10 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 	if p != nil {
 		return nil, p
 	}
-	r := g.rotations.join(key)
+	r, err := g.rotations.join(key, false)
+	if err != nil {
+		return nil, err
+	}
 	if r == nil {
 		// A repeat of an earlier rotation must not make a fresh key, which would be other contents.
 		logged, err := g.client.Receipt(ctx, key)
@@ -167,7 +160,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 		case !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrPending):
 			return nil, err
 		}
-		if r, err = g.rotations.begin(key); err != nil {
+		if r, err = g.rotations.join(key, true); err != nil {
 			return nil, err
 		}
 	}

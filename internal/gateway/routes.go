@@ -164,8 +164,9 @@ func register[I, O any](a huma.API, op huma.Operation, handle func(context.Conte
 	})
 }
 
-// The framework makes its own errors, which here are all about parameters, through this one hook.
+// The framework has only globals for these. Its own errors, here, are all about parameters.
 func init() {
+	huma.DefaultArrayNullable = false
 	huma.NewError = func(status int, message string, details ...error) huma.StatusError {
 		for _, detail := range details {
 			if d := (*huma.ErrorDetail)(nil); errors.As(detail, &d) {
@@ -194,7 +195,15 @@ func apiConfig() huma.Config {
 // finishDocument adds what types do not say.
 func finishDocument(document *huma.OpenAPI) {
 	document.Paths["/v1/events"].Get.Responses["200"].Content = content[api.Event](document, "text/event-stream")
-	code := document.Components.Schemas.Map()["Problem"].Properties["code"]
+	schemas := document.Components.Schemas
+	for name, schema := range schemas.Map() { // the framework overlooks the option that quotes a number
+		for _, field := range reflect.VisibleFields(schemas.TypeFromRef("#/components/schemas/" + name)) {
+			if property, quoted := strings.CutSuffix(field.Tag.Get("json"), ",string"); quoted {
+				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^-?[0-9]+$", Description: field.Tag.Get("doc")}
+			}
+		}
+	}
+	code := schemas.Map()["Problem"].Properties["code"]
 	for _, name := range slices.Sorted(maps.Keys(api.Statuses)) {
 		code.Enum = append(code.Enum, name)
 	}
