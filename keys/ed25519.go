@@ -4,6 +4,8 @@ package keys
 
 import (
 	"crypto/rand"
+	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -45,9 +47,21 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // expanded remembers decompressed keys. It changes the time that a check takes, never its answer.
 var expanded = cache.NewVerifier(cache.NewLRUCache(512))
 
+// recent remembers signatures that were valid, each in the place that its first bytes name. One grant comes
+// with many bundles, and in the simulator one proposal is checked by a whole fleet.
+var recent [1 << 12]atomic.Pointer[Signed]
+
 // Verify reports whether signature is p's signature of message.
 func (p Public) Verify(message canon.Hash, signature Signature) bool {
-	return expanded.VerifyWithOptions(p[:], message[:], signature[:], zip215)
+	signed, place := Signed{p, message, signature}, &recent[int(binary.BigEndian.Uint16(signature[:]))%len(recent)]
+	if known := place.Load(); known != nil && *known == signed {
+		return true
+	}
+	valid := expanded.VerifyWithOptions(p[:], message[:], signature[:], zip215)
+	if valid {
+		place.Store(&Signed{p, message, signature})
+	}
+	return valid
 }
 
 // Sound reports whether p may be registered. ZIP-215 accepts keys of small order, for which anyone
