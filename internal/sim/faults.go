@@ -244,7 +244,7 @@ func (w *world) forgetting(harm func(*machine)) func() {
 	})
 	return w.stopping(victims, func(m *machine) {
 		m.losePower()
-		m.amnesiac, m.forgotAt = true, w.referee.height()
+		m.harmed, m.amnesiac, m.forgotAt = true, true, w.referee.height()
 		harm(m)
 	})
 }

@@ -25,9 +25,9 @@ type machine struct {
 	say  func(wire.Envelope)
 	// faulty puts it among the third of the fleet that may do anything.
 	faulty bool
-	// amnesiac is set from when its disk is harmed, at the height forgotAt, until it has safely rejoined.
-	amnesiac, rolledBack bool
-	forgotAt             uint64
+	// It is amnesiac from when its disk is harmed, at the height forgotAt, until it has safely rejoined.
+	harmed, amnesiac, rolledBack bool
+	forgotAt                     uint64
 	memory
 }
 
@@ -110,13 +110,6 @@ func (m *machine) link(peer ledger.ValidatorID, up bool) { m.core.Link(m.now(), 
 
 func (m *machine) step() time.Time {
 	effects, deadline := m.core.Step(m.now())
-	for _, e := range effects.Events {
-		m.w.note(m.host, e.Kind, e.Detail)
-		if m.rolledBack && (e.Kind == "resumed" || e.Kind == "rejoined") {
-			// To trust an old journal is to be faulty without knowing it.
-			m.faulty, m.rolledBack = m.faulty || e.Kind == "resumed", false
-		}
-	}
 	m.disk.write(effects.Save)
 	m.disk.keep(effects.Keep)
 	m.w.referee.observe(m, &effects)

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/chain"
 	"github.com/tidewater-ledger/tidewater/internal/epoch"
+	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -50,6 +52,9 @@ func quorum(n int) (q int) {
 
 // observe checks what a validator has just done. Even a liar's core is honest, so this holds for all.
 func (r *referee) observe(m *machine, effects *catchup.Effects) {
+	for _, e := range effects.Events {
+		r.event(m, e)
+	}
 	if effects.Fatal != nil {
 		r.w.fail("%s stopped: %v", m.name, effects.Fatal)
 	}
@@ -66,6 +71,19 @@ func (r *referee) observe(m *machine, effects *catchup.Effects) {
 	}
 	for _, committed := range effects.Committed {
 		r.committed(m, committed)
+	}
+}
+
+func (r *referee) event(m *machine, e validator.Event) {
+	r.w.note(m.host, e.Kind, e.Detail)
+	switch e.Kind {
+	case "resumed", "rejoined": // to trust an old journal is to be faulty without knowing it
+		m.faulty, m.rolledBack = m.faulty || m.rolledBack && e.Kind == "resumed", false
+	case "peer_shunned": // liars who could turn the honest against each other could stop the fleet
+		var id int
+		if _, err := fmt.Sscanf(e.Detail, "validator %d:", &id); err != nil || !m.faulty && !r.w.byID[id].faulty {
+			r.w.fail("framed: %s shuns honest %s", m.name, e.Detail)
+		}
 	}
 }
 

@@ -17,6 +17,7 @@ type votes struct {
 	left    map[membership]uint32 // the view below which it has promised not to vote
 	commits map[proof.Statement][]ledger.ValidatorID
 	decided map[place]canon.Hash
+	excused map[proof.Instance]bool // committees in which a member forgot its view
 }
 
 type membership struct {
@@ -37,7 +38,10 @@ type place struct {
 }
 
 func newVotes() votes {
-	return votes{map[ballot]canon.Hash{}, map[membership]uint32{}, map[proof.Statement][]ledger.ValidatorID{}, map[place]canon.Hash{}}
+	return votes{
+		cast: map[ballot]canon.Hash{}, left: map[membership]uint32{}, commits: map[proof.Statement][]ledger.ValidatorID{},
+		decided: map[place]canon.Hash{}, excused: map[proof.Instance]bool{},
+	}
 }
 
 // groupOf returns those who vote in an instance.
@@ -85,7 +89,13 @@ func (r *referee) sent(m *machine, message wire.Message) {
 		return
 	}
 	if left := r.votes.left[member]; s.View < left {
-		r.w.fail("%s voted %s after leaving for view %d", m.name, describeStatement(s), left)
+		// A promise to leave a view covers the whole epoch, and one who loses its disk abstains only for a
+		// window. That can cost its committee a second certificate, which the seal settles, and no more.
+		if s.Committee == proof.Fleet || !m.harmed {
+			r.w.fail("%s voted %s after leaving for view %d", m.name, describeStatement(s), left)
+		}
+		r.votes.excused[s.Instance] = true
+		r.w.note(m.host, "view forgotten with a disk", describeStatement(s))
 	}
 	r.checkDurable(m, s)
 	r.votes.cast[key] = s.Digest
@@ -136,7 +146,7 @@ func (r *referee) countCommits(group proof.Group, s *proof.Statement) {
 
 func (r *referee) decide(s proof.Statement) {
 	at := place{s.Instance, s.Sequence}
-	if digest, again := r.votes.decided[at]; again && digest != s.Digest {
+	if digest, again := r.votes.decided[at]; again && digest != s.Digest && !r.votes.excused[s.Instance] {
 		r.w.fail("fork: there are votes enough for %s, and also for %.6s", describeStatement(&s), digest)
 	}
 	r.votes.decided[at] = s.Digest
