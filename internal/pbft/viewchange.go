@@ -38,7 +38,7 @@ func (r *Replica) Patience(timeout time.Duration) time.Duration {
 // It returns when to call it again, or the zero time.
 func (r *Replica) Tick(now time.Time, fedUp bool, gone func(ledger.ValidatorID) bool) time.Time {
 	c := &r.complaints
-	if r.Voting && !r.active && r.report == nil {
+	if r.Voting && !r.active && r.report == nil && !r.committedInView() {
 		r.sendReport()
 	}
 	if !fedUp || !r.Voting {
@@ -85,6 +85,12 @@ func (r *Replica) enter(view uint32) {
 	r.complaints.tries = 0
 	clear(r.proven)
 	r.tally.Drop(func(s proof.Statement) bool { return s.View < view || s.View == view && s.Phase == proof.Complaint })
+}
+
+// committedInView reports whether the view began before a restart. It then needs no report, and one that
+// listed the view's own certificates would be malformed.
+func (r *Replica) committedInView() bool {
+	return slices.ContainsFunc(r.prepared(), func(c *proof.Certificate) bool { return c.View == r.view })
 }
 
 func (r *Replica) sendReport() {
