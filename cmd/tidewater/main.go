@@ -90,6 +90,7 @@ func run(ctx context.Context, out *output, args []string) error {
 		kong.Name("tidewater"),
 		kong.Description("A Byzantine-tolerant settlement ledger. To try it, run: tidewater dev"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Help(help),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(out),
 	}
@@ -107,4 +108,18 @@ func run(ctx context.Context, out *output, args []string) error {
 		return usagef("%w (see --help)", err)
 	}
 	return parsed.Run()
+}
+
+// help also explains a command's default subcommand, whose flags are given as if they were its own.
+func help(options kong.HelpOptions, parsed *kong.Context) error {
+	command := parsed.Selected()
+	if err := kong.DefaultHelpPrinter(options, parsed); err != nil || command == nil || command.DefaultCmd == nil {
+		return err
+	}
+	usual, err := kong.Trace(parsed.Kong, []string{command.Name, command.DefaultCmd.Name})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(parsed.Stdout)
+	return kong.DefaultHelpPrinter(options, usual)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	requestSpacing = 5 * time.Millisecond // between requests that are not full
 	requestTimeout = 30 * time.Second     // a paused gateway never answers
 	retryPause     = 100 * time.Millisecond
+
+	unknownCommittee = math.MaxUint8 // a gateway does not say which one ordered a transfer
 )
 
 // gatewaySender is a Sender that calls a gateway, and repeats a request until every transfer in it has
@@ -100,7 +103,7 @@ func (s *gatewaySender) refused(problem *api.Problem, transfers []api.Transfer, 
 
 // convert leaves out the position of a result that makes no sense, so that it is counted as wrong.
 func convert(r api.Result) client.Result {
-	converted := client.Result{Key: r.Key, Status: client.Committed}
+	converted := client.Result{Key: r.Key, Status: client.Committed, Committee: unknownCommittee}
 	if r.Status == api.Conflict {
 		converted.Status = client.Conflict
 	} else if r.Status == api.Committed && converted.Outcome.UnmarshalText([]byte(r.Outcome)) == nil {

@@ -103,6 +103,9 @@ func (r *recorder) record(p *result.Processor, a *answer) {
 func (r *recorder) recordCommit(p *result.Processor, a *answer) {
 	entry := a.row.Entry()
 	p.Digest.Add(&entry, a.Position, a.Outcome)
+	if a.Committee != unknownCommittee {
+		r.result.CommitteeWaits(int(a.Committee), a.row.At).Add(a.at-a.row.At, result.Coarse)
+	}
 	r.result.CountOutcome(a.Outcome, 1)
 	result.At(&r.result.Arrivals, a.at).Committed++
 	if r.committed++; r.committed == 1 || a.at < r.result.FirstAnswer {
