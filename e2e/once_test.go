@@ -103,8 +103,10 @@ func (e *echoes) connect(n *Network, p ledger.ProcessorID) committer {
 	w := &echoer{echoes: e, fleet: roster.Fleet, writer: writer.New(time.Now(), config), inputs: make(chan func()), seen: map[ledger.BundleID]bool{}}
 	w.pool = mesh.NewPool(mesh.PoolOptions{
 		Roster: roster, Key: config.Key,
-		Receive: func(from ledger.ValidatorID, m wire.Message) { w.do(ctx, func() { w.writer.Receive(time.Now(), from, m) }) },
-		Link:    func(id ledger.ValidatorID, up bool) { w.do(ctx, func() { w.writer.Link(time.Now(), id, up) }) },
+		Receive: func(from ledger.ValidatorID, m wire.Message) {
+			w.do(ctx, func() { w.writer.Receive(time.Now(), from, m) })
+		},
+		Link: func(id ledger.ValidatorID, up bool) { w.do(ctx, func() { w.writer.Link(time.Now(), id, up) }) },
 	})
 	go w.run(ctx)
 	return w.commit
