@@ -214,7 +214,7 @@ func (v *Validator) flushSeal() {
 			v.cast(v.Self, m)
 		case vote.Phase == proof.Complaint:
 			v.cast(v.complaintAggregator(leader), m)
-		default:
+		case vote.View == s.view: // the askers of a later view would take an older vote for a lie
 			for _, id := range s.askers {
 				v.cast(id, m)
 			}
