@@ -124,6 +124,9 @@ func (v *Validator) compose() *wire.Candidate {
 			break
 		}
 		certificates, batches, last = append(certificates, closed...), append(batches, contents...), last+1
+		if v.present(closed) < v.grid.third() {
+			break // a voter's clock may be waiting for this round, so it could never accept a fence in the next
+		}
 	}
 	if last == v.sealedRound() {
 		return nil
@@ -143,6 +146,16 @@ func (v *Validator) compose() *wire.Candidate {
 	return &wire.Candidate{Header: block.Header, Certificates: certificates}
 }
 
+// present counts the working committees that have a certificate among those of one round.
+func (v *Validator) present(round proof.Certificates) (n int) {
+	for c, certificate := range round {
+		if certificate != nil && !v.plan().Committees[c].Benched {
+			n++
+		}
+	}
+	return n
+}
+
 // closeRound returns how each slot of a round would be closed now; ok is false if one must be waited for.
 func (v *Validator) closeRound(number uint64) (certificates proof.Certificates, batches []*ledger.Batch, ok bool) {
 	r := v.spread.round(number)
@@ -150,7 +163,6 @@ func (v *Validator) closeRound(number uint64) (certificates proof.Certificates, 
 		return nil, nil, false
 	}
 	certificates, batches = make(proof.Certificates, len(r.slots)), make([]*ledger.Batch, len(r.slots))
-	late, present := false, 0
 	for c := range r.slots {
 		if certificate := r.slots[c].certificate; certificate != nil {
 			batches[c] = v.spread.batches[certificate.Digest]
@@ -160,13 +172,9 @@ func (v *Validator) closeRound(number uint64) (certificates proof.Certificates, 
 				v.need(certificate)
 			}
 		}
-		if !v.plan().Committees[c].Benched {
-			if late = late || certificates[c] == nil; certificates[c] != nil {
-				present++
-			}
-		}
 	}
-	if v.sawRound(number, present); !late {
+	present := v.present(certificates)
+	if v.sawRound(number, present); present == v.grid.working {
 		return certificates, batches, true
 	}
 	return certificates, batches, v.graceOver(number, present, r.third, v.grace())

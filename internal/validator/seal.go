@@ -276,12 +276,7 @@ func (v *Validator) timelyHeader(c *candidate) bool {
 	committees := v.plan().Committees
 	timely := true
 	for i := 0; i < len(c.Certificates); i += len(committees) {
-		number, certified := v.sealedRound()+1+uint64(i/len(committees)), 0
-		for j, certificate := range c.Certificates[i : i+len(committees)] {
-			if certificate != nil && !committees[j].Benched {
-				certified++
-			}
-		}
+		number, certified := v.sealedRound()+1+uint64(i/len(committees)), v.present(c.Certificates[i:i+len(committees)])
 		v.sawRound(number, certified)
 		// The leader's grace starts later than the round is due, so a voter with half of it rarely waits.
 		timely = timely && (certified == v.grid.working || v.graceOver(number, certified, time.Time{}, v.grace()/2))
