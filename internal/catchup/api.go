@@ -23,6 +23,9 @@ type Config struct {
 	// Collect, if not nil, is called once a state has been dropped and before the next is allocated. A
 	// process passes debug.FreeOSMemory, so that it never holds two.
 	Collect func()
+	// Adopt, if not nil, is shown the balances of each state before a validator starts on it, so that a
+	// process can ask for huge pages. It must not change them.
+	Adopt func(balances [][]int64)
 }
 
 // Retention says what a validator may prune. With no archives it keeps, and backfills, the whole log.

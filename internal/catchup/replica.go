@@ -67,8 +67,11 @@ type Replica struct {
 // reference to it, or a restoration would need memory for two.
 func New(now time.Time, config Config, disk Disk, state *chain.State, recovered journal.Live) *Replica {
 	return newReplica(now, config, disk, state, recovered,
-		func(now time.Time, config validator.Config, state *chain.State, live journal.Live) core {
-			return validator.New(now, config, state, live)
+		func(now time.Time, c validator.Config, state *chain.State, live journal.Live) core {
+			if config.Adopt != nil {
+				config.Adopt(state.AllBalances())
+			}
+			return validator.New(now, c, state, live)
 		})
 }
 

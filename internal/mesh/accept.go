@@ -1,12 +1,16 @@
 package mesh
 
 import (
+	"crypto/tls"
 	"errors"
+	"hash/maphash"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -15,6 +19,8 @@ import (
 const (
 	// maxHandshakes bounds the connections that have not proved a key. A whole fleet may dial at once.
 	maxHandshakes = 1024
+	// handshakeRate is how many handshakes a second one host may ask for, after a first 2×maxHandshakes.
+	handshakeRate = 200
 	// maxPerKey bounds one client's connections. One more closes the oldest, which may well be dead.
 	maxPerKey = 16
 	// clientPatience lets a follower stop reading for a while without losing its connection.
@@ -50,7 +56,9 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 		return err
 	}
 	var peer wire.Peer
-	c, err := handshake(s, m.tls, false, func(key keys.Public) error {
+	config := m.tls.Clone()
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, m.lobby.charge(hostOf(tcp)) }
+	c, err := handshake(s, config, false, func(key keys.Public) error {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		var known bool
@@ -101,6 +109,25 @@ type lobby struct {
 	mu     sync.Mutex
 	byHost map[netip.Addr][]*net.TCPConn
 	count  int
+	// Hosts share a fixed number of allowances, by a secret hash, so that no number of them uses more memory.
+	seed       maphash.Seed
+	allowances [64]*rate.Limiter
+}
+
+func newLobby() *lobby {
+	l := &lobby{byHost: map[netip.Addr][]*net.TCPConn{}, seed: maphash.MakeSeed()}
+	for i := range l.allowances {
+		l.allowances[i] = rate.NewLimiter(handshakeRate, 2*maxHandshakes)
+	}
+	return l
+}
+
+// charge comes between a well-formed hello and the arithmetic of answering it.
+func (l *lobby) charge(host netip.Addr) error {
+	if !l.allowances[maphash.Comparable(l.seed, host)%uint64(len(l.allowances))].Allow() {
+		return errors.New("too many handshakes from one host")
+	}
+	return nil
 }
 
 func hostOf(c *net.TCPConn) netip.Addr {
@@ -111,9 +138,6 @@ func hostOf(c *net.TCPConn) netip.Addr {
 func (l *lobby) enter(c *net.TCPConn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.byHost == nil {
-		l.byHost = map[netip.Addr][]*net.TCPConn{}
-	}
 	l.byHost[hostOf(c)] = append(l.byHost[hostOf(c)], c)
 	if l.count++; l.count <= maxHandshakes {
 		return

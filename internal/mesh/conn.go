@@ -89,6 +89,7 @@ type limits struct {
 // reader cuts a connection's bytes into frames.
 type reader struct {
 	conn   *conn
+	in     io.Reader
 	limits limits
 	budget *budget
 	length [lengthBytes]byte
@@ -145,7 +146,7 @@ func (r *reader) next() (*arriving, error) {
 }
 
 func (r *reader) readLength() (uint32, error) {
-	_, err := io.ReadFull(r.conn.tls, r.length[:])
+	_, err := io.ReadFull(r.in, r.length[:])
 	return binary.BigEndian.Uint32(r.length[:]), err
 }
 
@@ -172,7 +173,7 @@ func (r *reader) readPiece(n int) error {
 	}
 	if a.skipped {
 		a.missing -= n
-		_, err := io.CopyN(io.Discard, r.conn.tls, int64(n))
+		_, err := io.CopyN(io.Discard, r.in, int64(n))
 		return err
 	}
 	return r.fill(a, n)
@@ -190,7 +191,7 @@ func (r *reader) fill(a *arriving, n int) error {
 			a.data = append(make([]byte, 0, size), a.data...)
 		}
 		a.data = a.data[:min(have+n, cap(a.data))]
-		got, err := io.ReadFull(r.conn.tls, a.data[have:])
+		got, err := io.ReadFull(r.in, a.data[have:])
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,4 +155,39 @@ func TestStrangersCannotFillTheLobby(t *testing.T) {
 	talker := silent[maxHandshakes]
 	_, _ = talker.Write(bytes.Repeat(record, 5))
 	awaitClosed(t, talker)
+}
+
+func TestHandshakesFromOneHostAreRationed(t *testing.T) {
+	f := newFixture(t)
+	m, _ := f.start(0)
+	for _, allowance := range m.lobby.allowances {
+		allowance.SetLimit(0)
+		allowance.SetBurst(1)
+	}
+	f.raw(f.Processors[0])
+	p, _ := f.pool(f.Roster, f.Processors[0], nil)
+	if _, err := p.dial(wire.ToValidator(0)); err == nil {
+		t.Error("a handshake beyond the allowance was answered")
+	}
+}
+
+// FuzzReader feeds a connection's reader any bytes. It must end, within its limits and owing nothing.
+func FuzzReader(f *testing.F) {
+	frame := encode(note(1))
+	f.Add(frame)
+	f.Add(slices.Concat(lengths(bulkBit|6), frame[:6], frame, lengths(bulkBit|uint32(len(frame)-6)), frame[6:], lengths(0)))
+	f.Add(lengths(bulkBit|4, 0, 200<<10, 1))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c, b := new(conn), &budget{limit: arrivingBytes}
+		c.owed.Store(1)
+		r := reader{conn: c, in: bytes.NewReader(data), budget: b, limits: limits{prompt: 1 << 20, bulk: 2 << 20, onlyAsked: true}}
+		delivered := 0
+		_ = r.run(func(frame []byte) error {
+			delivered += lengthBytes + len(frame)
+			return nil
+		})
+		if delivered > len(data) || b.used != 0 || len(b.claims) != 0 {
+			t.Errorf("%d bytes gave %d, and left %d claimed", len(data), delivered, b.used)
+		}
+	})
 }

@@ -45,7 +45,7 @@ type Mesh struct {
 	hub
 	self     ledger.ValidatorID
 	listener *net.TCPListener
-	lobby    lobby
+	lobby    *lobby
 	books    atomic.Pointer[ledger.Books]
 	clients  atomic.Uint32 // connections so far
 	warm     atomic.Bool   // it has had neighbours before
@@ -59,7 +59,7 @@ func New(o Options) *Mesh {
 		wire.Processor: {prompt: submitBytes},
 		wire.Auditor:   {prompt: freeBytes},
 	}
-	m := &Mesh{self: o.Self, listener: o.Listener, hub: hub{
+	m := &Mesh{self: o.Self, listener: o.Listener, lobby: newLobby(), hub: hub{
 		addresses: o.Addresses, log: o.Log, receive: o.Receive, news: news{listener: o.Link},
 		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
 		limits: func(role wire.Role) limits { return byRole[role] },

@@ -71,19 +71,23 @@ func (c *counter) start(n *node) {
 func (c *counter) queue(from wire.Peer, number uint64, m wire.Message) {
 	if !allowed(from.Role, m) {
 		c.refuse(from, number, wire.Forbidden, "only validators and auditors may ask for "+wire.Name(m))
-		return
+	} else if !c.add(from, request{number, m}) {
+		c.refuse(from, number, wire.Busy, "too many requests at once")
 	}
+}
+
+func (c *counter) add(from wire.Peer, r request) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	waiting, active := c.queues[from]
 	if len(waiting) >= maxRequests {
-		c.refuse(from, number, wire.Busy, "too many requests at once")
-		return
+		return false
 	}
-	c.queues[from] = append(waiting, request{number, m})
+	c.queues[from] = append(waiting, r)
 	if !active {
 		go c.attend(from)
 	}
+	return true
 }
 
 func (c *counter) attend(peer wire.Peer) {

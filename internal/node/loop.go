@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"runtime"
 	"time"
 
@@ -147,6 +148,23 @@ func (l *loop) note(now time.Time, event validator.Event) {
 		l.log.Debug(event.Kind, "detail", event.Detail)
 		return
 	}
-	l.log.Info(event.Kind, "detail", event.Detail, "unlogged", e.skipped)
+	attributes := []any{"detail", event.Detail}
+	if e.skipped > 0 {
+		attributes = append(attributes, "others_since", e.skipped)
+	}
+	l.log.Log(l.ctx, levelOf(event.Kind), event.Kind, attributes...)
 	*e = eventLog{last: now}
+}
+
+// levelOf keeps the log quiet about the small repairs that a healthy network makes all the time.
+func levelOf(event string) slog.Level {
+	switch event {
+	case "aggregator_replaced", "batch_early", "batch_fetched", "batch_locked", "block_fetched", "header_fetched",
+		"source_changed", "votes_chased":
+		return slog.LevelDebug
+	case "batch_refused", "equivocation", "false_source", "fence_unfair", "header_refused", "journal_old", "peer_shunned",
+		"pool_full":
+		return slog.LevelWarn
+	}
+	return slog.LevelInfo
 }

@@ -14,10 +14,13 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-ledger/tidewater/internal/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/config"
@@ -28,6 +31,10 @@ import (
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
+
+// breather is how long a connection goes unread after a message that no queue holds back, so that a
+// flood of those cannot keep a thread busy.
+const breather = 5 * time.Millisecond
 
 // Core is the protocol that a node drives; catchup.Replica describes each method.
 type Core interface {
@@ -66,6 +73,7 @@ type node struct {
 
 	store     *store.Store
 	mesh      *mesh.Mesh
+	checkers  *semaphore.Weighted
 	inbox     *inbox
 	scribe    *scribe
 	feed      *feed
@@ -132,6 +140,7 @@ func (n *node) start() (Core, error) {
 	n.log.Info("started", "listen", n.setup.Listen, "height", state.Height(), "position", state.Books().Position,
 		"journal_intact", live.Floor != nil, "loading", time.Since(began).Round(time.Millisecond))
 	n.feed, n.scribe = newFeed(state), newScribe(n)
+	n.checkers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1))
 	n.counter.start(n)
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
@@ -142,9 +151,8 @@ func (n *node) start() (Core, error) {
 		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal,
 	}
 	rand.Read(c.Nonce[:])
-	useHugePages(state.AllBalances())
 	var core Core = catchup.New(time.Now(),
-		catchup.Config{Config: c, Retention: n.setup.Retention, Collect: debug.FreeOSMemory}, n.store, state, live)
+		catchup.Config{Config: c, Retention: n.setup.Retention, Collect: debug.FreeOSMemory, Adopt: useHugePages}, n.store, state, live)
 	if n.options.Wrap != nil {
 		core = n.options.Wrap(core, c)
 	}
@@ -181,17 +189,26 @@ func diskFailure(err error) error {
 func (n *node) receive(from wire.Peer, m wire.Message, size int) {
 	if follow, ok := m.(*wire.Follow); ok {
 		n.followers.follow(n, from, follow)
+		time.Sleep(breather)
 	} else if request, ok := served(m); ok {
 		n.counter.queue(from, request, m)
 	} else {
-		in := input{from: from, message: m, size: size}
-		if bundles := wire.Bundles(m); len(bundles) > 0 {
-			began := time.Now()
-			ledger.CheckSignatures(n.setup.Founding.Network, bundles)
-			in.cost = time.Since(began)
-		}
-		n.inbox.put(in)
+		n.inbox.put(input{from: from, message: m, size: size, cost: n.precheck(m)})
 	}
+}
+
+// precheck checks the signatures of a message's bundles if a thread is spare, and says how long that took.
+// One thread is always left to the loop, or a flood of signatures would starve it. What is not checked
+// here the core checks if it needs to, at the expense of the sender's place in the inbox.
+func (n *node) precheck(m wire.Message) time.Duration {
+	bundles := wire.Bundles(m)
+	if len(bundles) == 0 || !n.checkers.TryAcquire(1) {
+		return 0
+	}
+	defer n.checkers.Release(1)
+	began := time.Now()
+	ledger.CheckSignatures(n.setup.Founding.Network, bundles)
+	return time.Since(began)
 }
 
 func (n *node) link(peer wire.Peer, up bool) {
@@ -225,6 +242,8 @@ func (n *node) answer(ctx context.Context, to wire.Peer, m wire.Message) error {
 	return n.mesh.Stream(ctx, to, m)
 }
 
+// refuse runs on the goroutine that reads the peer's connection.
 func (n *node) refuse(to wire.Peer, request uint64, reason wire.Reason, detail string) {
 	n.mesh.Send(wire.Envelope{To: to, Message: &wire.Refusal{Request: request, Reason: reason, Detail: detail}})
+	time.Sleep(breather)
 }
