@@ -106,10 +106,10 @@ func (l *loop) carryOut(e *catchup.Effects) {
 	l.scribe.queue(e) // first, since votes wait for it
 	now := time.Now()
 	if e.Keep.Restored != nil {
-		l.publish(now, e.Keep.Restored)
+		l.publish(now, e.Keep.Restored, validator.Timeline{})
 	}
 	for i := range e.Committed {
-		l.publish(now, &e.Committed[i])
+		l.publish(now, &e.Committed[i], e.Timelines[i])
 	}
 	if e.Neighbours != nil {
 		l.mesh.SetNeighbours(e.Neighbours)
@@ -126,9 +126,10 @@ func (l *loop) carryOut(e *catchup.Effects) {
 	l.scribe.keepPace()
 }
 
-func (l *loop) publish(now time.Time, c *chain.Committed) {
+func (l *loop) publish(now time.Time, c *chain.Committed, timeline validator.Timeline) {
 	l.mesh.SetBooks(c.Books)
 	summary := summarize(now, c.Block)
+	summary.Timeline = timeline
 	l.feed.publish(c, summary)
 	l.metrics.countBlock(summary)
 	if s := l.seen[summary.Round%uint64(len(l.seen))]; s.round == summary.Round {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -27,6 +28,7 @@ type Block struct {
 	Time      time.Time          `json:"time"`      // the header's
 	Committed time.Time          `json:"committed"` // when this validator learned of the seal
 	Slots     []Slot             `json:"slots"`
+	Timeline  validator.Timeline `json:"timeline"`
 }
 
 // Slot sums up how one committee's turn was closed.

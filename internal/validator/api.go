@@ -77,6 +77,8 @@ type Effects struct {
 	// Committed lists newly sealed blocks, in order; Save has them too. Clients may be told at once,
 	// since a quorum has everything behind a seal on disk.
 	Committed []chain.Committed
+	// Timelines has one element for each of Committed.
+	Timelines []Timeline
 	// Neighbours, if not nil, replaces the set of validators to stay connected to.
 	Neighbours []ledger.ValidatorID
 	// Events are for logs and metrics. The protocol does not depend on them.
@@ -88,6 +90,16 @@ type Effects struct {
 	Ahead *proof.Sealed
 	// Fatal, if not nil, means that a sealed block contradicts this validator's state. It must stop.
 	Fatal error
+}
+
+// Timeline is when a block passed each stage at this validator. A stage that it did not see is zero.
+type Timeline struct {
+	Due       time.Time `json:"due,omitzero"`       // its first round
+	Spread    time.Time `json:"spread,omitzero"`    // that round's last batch came
+	Certified time.Time `json:"certified,omitzero"` // and the last of its certificates that comes here
+	Drafted   time.Time `json:"drafted,omitzero"`   // the header came
+	Accepted  time.Time `json:"accepted,omitzero"`  // it was checked and executed
+	Prepared  time.Time `json:"prepared,omitzero"`  // a quorum had done so
 }
 
 // Event is something that a validator did or noticed. Kind is a short fixed name.

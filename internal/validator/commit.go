@@ -13,6 +13,7 @@ func (v *Validator) commit(done chain.Committed) {
 	block, before := done.Block, v.seal
 	v.rejoinAfter(block, before)
 	v.out.Committed = append(v.out.Committed, done)
+	v.out.Timelines = append(v.out.Timelines, v.timeline(block.Slots[0].Round))
 
 	v.judgeSeal(block, before)
 	v.judgeLane(block)
@@ -27,6 +28,15 @@ func (v *Validator) commit(done chain.Committed) {
 		v.announceNeighbours()
 	}
 	v.wake(v.now)
+}
+
+func (v *Validator) timeline(first uint64) Timeline {
+	r, s := v.spread.round(first), v.seal
+	t := Timeline{Due: r.due, Spread: r.lastBatch, Drafted: s.draftAt, Accepted: s.acceptedAt, Prepared: s.preparedAt}
+	for i := range r.slots {
+		t.Certified = latest(t.Certified, r.slots[i].certifiedAt)
+	}
+	return t
 }
 
 // advance moves the window past a block, within an epoch. The seal overrides whatever the committee

@@ -31,6 +31,8 @@ type sealer struct {
 	accepted  bool        // in this view and since this start
 	refuted   bool        // this view's leader has shown itself faulty
 
+	acceptedAt, preparedAt time.Time // for the Timeline
+
 	candidates map[canon.Hash]*candidate
 	tree
 }
@@ -179,7 +181,7 @@ func (v *Validator) considerHeader() {
 	if !ready || !vouched && !s.replica.Leading() && !v.timelyHeader(c) {
 		return
 	}
-	if !c.saved {
+	if s.acceptedAt = v.now; !c.saved {
 		c.saved = true
 		v.save(&journal.Candidate{Candidate: c.Candidate})
 	}

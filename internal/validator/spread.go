@@ -41,6 +41,8 @@ type round struct {
 	third time.Time // when a third of the slots were certified; known to the seal's leader
 	sent  int       // committees counted for sawRound
 	slots []slot
+
+	lastBatch time.Time
 }
 
 type slot struct {
@@ -159,7 +161,7 @@ func (v *Validator) hold(digest canon.Hash, batch *ledger.Batch) bool {
 	if v.spread.batches[digest] != nil {
 		return false
 	}
-	v.spread.batches[digest] = batch
+	v.spread.batches[digest], v.spread.round(batch.Round).lastBatch = batch, v.now
 	v.save(&journal.Batch{Digest: digest, Batch: batch})
 	if !batch.Empty() {
 		v.spread.busyUntil = max(v.spread.busyUntil, batch.Round)

@@ -325,6 +325,9 @@ func (v *Validator) stepTree() {
 		return
 	}
 	highest := s.replica.Highest(s.height)
+	if highest != nil && s.preparedAt.IsZero() {
+		s.preparedAt = v.now
+	}
 	for _, g := range s.gathered {
 		overtaken := g.statement.Phase == proof.Prepare && highest != nil && highest.View == s.view
 		if g.next.IsZero() || overtaken || !v.reached(g.next) {
