@@ -73,7 +73,7 @@ func welcome(network *devnet.Local) string {
 	fmt.Fprintf(&text, "%s a network of %d validators (%d × %d) and %d processors, with rounds of %v. Ctrl-C stops it.\n\n",
 		verb, len(g.Validators), g.Params.Committees, g.Params.CommitteeSize, len(g.Processors), g.Params.Round)
 	fmt.Fprintf(&text, "  folder     %s (dev.json lists every process)\n", network.Dir)
-	fmt.Fprintf(&text, "  console    %s (token for look-ups: %s)\n", network.ConsoleURL, network.ConsoleToken)
+	fmt.Fprintf(&text, "  console    %s/#token=%s\n", network.ConsoleURL, network.ConsoleToken)
 	for _, gateway := range network.Gateways {
 		fmt.Fprintf(&text, "  gateway %-2d %s\n", gateway.Processor, gateway.URL)
 	}

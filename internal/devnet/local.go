@@ -123,7 +123,7 @@ func foundLocal(d Dir, shape Shape) error {
 		return err
 	}
 	validators := int(shape.validators())
-	ports, err := claimPorts(d, 2+2*validators+int(or(shape.Processors, 4)))
+	ports, err := ClaimPorts(d, 2+2*validators+int(or(shape.Processors, 4)))
 	if err != nil {
 		return err
 	}

@@ -19,12 +19,12 @@ const (
 	blockSize = 32
 )
 
-// claimPorts finds n loopback addresses for the network in d.
+// ClaimPorts finds n loopback addresses for the network in d.
 //
 // Validators' addresses are part of genesis, so a port must stay free while its process is down, or the
 // whole network is. Each block in use therefore has a link, in a folder that all of this user's networks
 // share, to the network that claimed it. The claim lapses when that network's folder is deleted.
-func claimPorts(d Dir, n int) ([]string, error) {
+func ClaimPorts(d Dir, n int) ([]string, error) {
 	claims := filepath.Join(os.TempDir(), fmt.Sprint("tidewater-ports-", os.Getuid()))
 	if err := os.MkdirAll(claims, 0o700); err != nil {
 		return nil, err
