@@ -220,6 +220,7 @@ func (l *Local) spawn(p *Process) error {
 	ended := new(atomic.Bool)
 	err := p.start(DieWithParent(), func(state *os.ProcessState) {
 		ended.Store(true)
+		time.Sleep(time.Second) // Ctrl-C reaches the children too, and some before Stop is called
 		if !l.stopping.Load() {
 			fmt.Fprintf(l.progress, "%s ended (%v), and stays down; its log is %s\n", p.name(), state, p.Log)
 		}
