@@ -74,4 +74,6 @@ type Status struct {
 	MissingChunks int    `json:"missing_chunks"`
 	MissingBlocks uint64 `json:"missing_blocks"` // of those that it means to keep
 	MissingPages  int    `json:"missing_profile_pages"`
+	// Complete means that it has looked, and holds every block and profile that it means to.
+	Complete bool `json:"complete"`
 }

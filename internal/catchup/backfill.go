@@ -36,6 +36,7 @@ type backfill struct {
 	missingBlocks uint64
 	missingPages  int
 
+	swept      bool
 	nextSweep  time.Time
 	untilPages int       // sweeps
 	owed       int       // bytes received and not yet charged
@@ -43,11 +44,13 @@ type backfill struct {
 }
 
 func (b *backfill) step(r *Replica, now time.Time) {
+	if !b.swept && !r.core.Status().Current {
+		return // reaching the present comes first
+	}
 	if !now.Before(b.nextSweep) {
-		if b.nextSweep = now.Add(r.config.Timing.Heartbeat); r.core.Status().Current {
-			b.sweepBlocks(r)
-			b.sweepPages(r)
-		}
+		b.swept, b.nextSweep = true, now.Add(r.config.Timing.Heartbeat)
+		b.sweepBlocks(r)
+		b.sweepPages(r)
 	}
 	r.wake(b.nextSweep)
 	if b.queueBlocks(r); idle(b.blocks) && idle(b.pages) {

@@ -86,14 +86,14 @@ func (f *fetcher) step(now time.Time, held bool) {
 			r.wake(now.Add(r.config.Timing.Fetch / 4))
 			return
 		}
-		peer := f.sources.pick(now, r.config.Timing.Seal)
+		t := f.queue[0]
+		peer := f.sources.pick(now, t.failures > 0, r.config.Timing.Seal)
 		if peer == nil {
 			if at, ok := f.sources.nextRested(now); ok {
 				r.wake(at)
 			}
 			return
 		}
-		t := f.queue[0]
 		f.attempts = append(f.attempts, &attempt{task: t, number: r.ask(peer.id, t.request), source: peer, sent: now})
 		f.queue, f.lastSent, waiting = f.queue[1:], now, waiting+1
 		r.wake(now.Add(f.patience()))
@@ -112,7 +112,9 @@ func (f *fetcher) expire(now time.Time) (waiting int) {
 	patience, surplus := f.patience(), len(f.attempts)-f.window-maxOverdue
 	f.attempts = slices.DeleteFunc(f.attempts, func(a *attempt) bool {
 		if !a.overdue && now.Sub(a.sent) >= patience {
-			f.fail(now, a)
+			if f.fail(now, a); len(f.queue) == 1 && !a.task.done {
+				f.queue = append(f.queue, a.task) // nothing else needs the window, so ask two
+			}
 			a.overdue, f.late = true, f.late+1
 		}
 		switch {

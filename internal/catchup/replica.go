@@ -215,6 +215,7 @@ func (r *Replica) Status() Status {
 	if r.core != nil {
 		status.Status = r.core.Status()
 	}
+	status.Complete = r.backfill.swept && status.MissingBlocks == 0 && status.MissingPages == 0
 	if r.restoration != nil {
 		status.Restoring, status.MissingChunks = r.restoration.target.Height, r.restoration.missingChunks
 	}

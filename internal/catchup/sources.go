@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,6 +22,12 @@ type source struct {
 	asked   time.Time
 }
 
+func (s *source) proven() bool { return s.cost > 0 && s.strikes == 0 }
+
+func (s *source) free(now time.Time) bool {
+	return s.busy < perSource && !now.Before(s.resting) && (s.busy == 0 || s.strikes == 0)
+}
+
 // sources gives each request to the peer that should answer it soonest. So a crawler gets next to
 // nothing, and the load spreads just as far as spreading helps.
 type sources struct {
@@ -29,11 +36,12 @@ type sources struct {
 	answers  int
 	typical  time.Duration // the median of recent
 	explored time.Time
+	random   *rand.Rand
 }
 
 func newSources(r *Replica) *sources {
 	roster, self := r.books.Roster, r.config.Self
-	s := &sources{typical: r.config.Timing.Fetch}
+	s := &sources{typical: r.config.Timing.Fetch, random: r.random}
 	var far []source
 	for _, i := range r.random.Perm(len(roster.Fleet)) {
 		switch id := roster.Fleet[i]; {
@@ -61,15 +69,28 @@ func (s *sources) expected(peer *source) time.Duration {
 	return cost * time.Duration(peer.busy+1)
 }
 
-// pick returns nil if no source is free. Once in each interval it takes the one that it has left alone
-// for longest, since those that it knows may all be slow.
-func (s *sources) pick(now time.Time, interval time.Duration) (best *source) {
-	explore := now.Sub(s.explored) >= interval
+// pick returns nil if no source is free. A task that has failed before is not risked on a stranger: it
+// goes to a source that has just served or, failing that, to any at random, since a whole region may be
+// down. For others, once in each interval it takes the source that it has left alone for longest, since
+// those that it knows may all be slow.
+func (s *sources) pick(now time.Time, retry bool, interval time.Duration) (best *source) {
+	explore, start := !retry && now.Sub(s.explored) >= interval, 0
+	better := func(peer *source) bool { return s.expected(peer) < s.expected(best) }
+	if explore {
+		better = func(peer *source) bool { return peer.asked.Before(best.asked) }
+	} else if retry && len(s.all) > 0 {
+		start = s.random.IntN(len(s.all))
+		better = func(peer *source) bool {
+			if peer.proven() != best.proven() {
+				return peer.proven()
+			} else if peer.proven() {
+				return s.expected(peer) < s.expected(best)
+			}
+			return peer.strikes+peer.busy < best.strikes+best.busy
+		}
+	}
 	for i := range s.all {
-		peer := &s.all[i]
-		switch {
-		case peer.busy >= perSource || now.Before(peer.resting) || peer.busy > 0 && peer.strikes > 0:
-		case best == nil, explore && peer.asked.Before(best.asked), !explore && s.expected(peer) < s.expected(best):
+		if peer := &s.all[(start+i)%len(s.all)]; peer.free(now) && (best == nil || better(peer)) {
 			best = peer
 		}
 	}

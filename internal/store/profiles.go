@@ -337,7 +337,11 @@ func (p *profiles) page(id wire.PageID, count int) ([][]byte, error) {
 	hashes := books.Books[id.Book].Profiles
 	if int(id.Number) >= len(hashes) || hashes[id.Number].IsZero() {
 		return make([][]byte, count), nil
-	} else if hashes[id.Number] != sum.hash {
+	}
+	// After a crash the cells may be ahead of the books, having outlived the block that opened them.
+	opened := int(books.Books[id.Book].Accounts - id.First())
+	ahead := int(sum.cells) > opened
+	if !ahead && sum.hash != hashes[id.Number] {
 		return nil, catchup.ErrGone
 	}
 	data, err := p.read(id, sum.cells)
@@ -348,8 +352,11 @@ func (p *profiles) page(id wire.PageID, count int) ([][]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	list := make([][]byte, count)
-	copy(list, parseCells(data))
+	cells, list := parseCells(data), make([][]byte, count)
+	if ahead && (&wire.Page{ID: id, Profiles: cells[:opened]}).Hash() != hashes[id.Number] {
+		return nil, catchup.ErrGone
+	}
+	copy(list, cells)
 	return list, nil
 }
 

@@ -18,11 +18,14 @@ var Start = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type Sealer struct {
 	Network *Network
 	State   *chain.State
+	Start   time.Time      // of round 0; a log that real validators will continue needs one in the past
 	Blocks  []*proof.Block // all so far; a long run may empty it
 }
 
 // Sealer returns a sealer at genesis.
-func (n *Network) Sealer() *Sealer { return &Sealer{Network: n, State: chain.New(n.Roster, n.Scheme)} }
+func (n *Network) Sealer() *Sealer {
+	return &Sealer{Network: n, Start: Start, State: chain.New(n.Roster, n.Scheme)}
+}
 
 // Content is what goes under one header.
 type Content struct {
@@ -71,7 +74,7 @@ func (s *Sealer) Execute(content Content) *proof.Block {
 		Height: s.State.Height() + 1, Previous: s.State.HeadHash(), Epoch: state.Plan.Epoch,
 		Round: min(state.Round+cmp.Or(content.Rounds, 1), s.State.Horizon()), Proposer: state.SealLeader,
 	}
-	h.Time = Start.Add(time.Duration(h.Round) * s.State.Params().Round).UnixNano()
+	h.Time = s.Start.Add(time.Duration(h.Round) * s.State.Params().Round).UnixNano()
 	if s.State.OpensEpoch() {
 		h.Reveal = s.Network.Voter(roster.Validators[h.Proposer].VoteKey).Sign(epoch.RevealMessage(roster.Network, h.Epoch))
 	}

@@ -107,7 +107,7 @@ func (n *Network) Validator(i int) (ledger.Validator, *keys.Private, keys.Voter)
 		newVoter = keys.NewVoter
 	}
 	party, identity := n.Party(fmt.Sprint("validator ", i))
-	voter, operator := newVoter(n.secret(fmt.Sprint("voter ", i))), i%n.shape.Operators
+	voter, operator := newVoter(n.VoteSeed(i)), i%n.shape.Operators
 	v := ledger.Validator{
 		Operator: uint16(operator), Region: fmt.Sprint("region-", (operator+i/n.shape.Operators)%n.shape.Regions),
 		Address: fmt.Sprint("127.0.0.1:", 20000+i), Identity: party.Key, VoteKey: voter.Key(), Possession: voter.Possession(),
@@ -115,6 +115,9 @@ func (n *Network) Validator(i int) (ledger.Validator, *keys.Private, keys.Voter)
 	n.voters[v.VoteKey] = voter
 	return v, identity, voter
 }
+
+// VoteSeed returns what the i-th validator's vote key is derived from.
+func (n *Network) VoteSeed(i int) [32]byte { return n.secret(fmt.Sprint("voter ", i)) }
 
 // Voter returns the secret behind a vote key of this network.
 func (n *Network) Voter(key keys.VoteKey) keys.Voter { return n.voters[key] }
