@@ -1,0 +1,116 @@
+# "page" means that money is not moving, or that someone lies. "ticket" means that margin is being used up.
+# The thresholds suit rounds of 200 ms and epochs of a minute. docs/operators.md explains the remedies.
+groups:
+  - name: tidewater-network
+    rules:
+      - alert: LogStalled
+        # An idle network still seals a heartbeat every second.
+        expr: max(changes(tidewater_height[40s])) == 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: None of your validators has seen a seal for a minute.
+          action: Ask another operator whether it is the fleet or your network. After a blackout, follow the guide.
+
+      - alert: CommitteeFenced
+        expr: >-
+          max by (committee) (
+            sum by (instance, committee) (rate(tidewater_slots_total{kind="fence"}[2m]))
+            / sum by (instance, committee) (rate(tidewater_slots_total[2m]))
+          ) > 0.2
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: Committee {{ $labels.committee }} is holding up the log.
+          action: The console shows its leader, and which of its members are down.
+
+      - alert: CommitteeBenched
+        expr: max by (committee) (tidewater_benched) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Committee {{ $labels.committee }} is benched, and others do its work.
+          action: It probably lacks a quorum. The console shows which of its members are down.
+
+      - alert: SealsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidewater_seal_wait_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: One round in a hundred waits over a second for its seal.
+          action: Look for fences, changes of view and slow disks on the dashboard.
+
+      - alert: Equivocation
+        expr: tidewater_evidence > (tidewater_evidence offset 1h or tidewater_evidence * 0)
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds new proof that a leader signed two proposals."
+          action: Run tidewater evidence --status {{ $labels.instance }}, and have the signer re-keyed or removed.
+
+  - name: tidewater-validator
+    rules:
+      - alert: ValidatorDown
+        expr: up{job="tidewater-validator"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Read its last log line. It stops on purpose when its disk fails or fills.
+
+      - alert: ValidatorNotVoting
+        expr: max_over_time(tidewater_voting[10m]) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not vote."
+          action: If its missing chunks fall, it is catching up. If not, check that its key is in the roster and that it has peers.
+
+      - alert: ValidatorLagging
+        expr: scalar(max(tidewater_known_height)) - tidewater_height > 150
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} stays over 150 seals behind."
+          action: Check its CPU, disk and network.
+
+      - alert: ValidatorIsolated
+        expr: tidewater_connections{role="validator"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is connected to no validator."
+          action: Check the firewall, and that it has not been removed or re-keyed.
+
+      - alert: DiskSlow
+        expr: histogram_quantile(0.99, rate(tidewater_fsync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 100 ms to sync, and every vote waits for that."
+          action: Give it a disk of its own, or a faster one.
+
+  - name: tidewater-gateway
+    rules:
+      - alert: GatewayDown
+        expr: up{job="tidewater-gateway"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Start it or a standby, and send every unanswered transfer again with the same key.
+
+      - alert: ReceiptsSlow
+        expr: histogram_quantile(0.99, rate(tidewater_gateway_wait_seconds_bucket[2m])) > 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: At {{ $labels.instance }}, one request in a hundred waits over 2 s for its receipts.
+          action: The console says whether the log is late. If it is not, check that only one gateway gets this processor's work.
+
+      - alert: GatewayRefusing
+        expr: rate(tidewater_gateway_entries_total{status="refused"}[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps turning entries away."
+          action: More is offered than the log takes. If the log is on time, raise --max-pending.

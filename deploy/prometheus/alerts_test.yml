@@ -1,0 +1,35 @@
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+
+tests:
+  - name: one stuck validator is not a stalled log, but all of them are
+    interval: 10s
+    input_series:
+      - {series: 'tidewater_height{instance="a"}', values: 5x60}
+      - {series: 'tidewater_height{instance="b"}', values: 0+10x30 300x30}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="LogStalled"}', eval_time: 4m, exp_samples: []}
+      - expr: count(ALERTS{alertname="LogStalled", alertstate="firing"})
+        eval_time: 6m10s
+        exp_samples: [{value: 1}]
+
+  - name: the late committee is named, and no other
+    interval: 10s
+    input_series:
+      - {series: 'tidewater_slots_total{instance="a", committee="3", kind="batch"}', values: 0+25x60}
+      - {series: 'tidewater_slots_total{instance="a", committee="3", kind="fence"}', values: 0+25x60}
+      - {series: 'tidewater_slots_total{instance="a", committee="4", kind="batch"}', values: 0+49x60}
+      - {series: 'tidewater_slots_total{instance="a", committee="4", kind="fence"}', values: 0+1x60}
+    promql_expr_test:
+      - expr: count by (committee) (ALERTS{alertname="CommitteeFenced", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{committee="3"}', value: 1}]
+
+  - name: kept evidence pages for an hour, and not for ever
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_evidence{instance="a"}', values: 0x10 1x100}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="Equivocation"}', eval_time: 5m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="Equivocation"})', eval_time: 12m, exp_samples: [{value: 1}]}
+      - {expr: 'ALERTS{alertname="Equivocation"}', eval_time: 90m, exp_samples: []}
