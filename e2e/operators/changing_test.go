@@ -40,7 +40,7 @@ func (c *changer) port() (port string) {
 
 func (c *changer) run(args ...string) e2e.Result {
 	c.t.Helper()
-	return e2e.Run(c.t, append(args, "--genesis", c.Dir.Genesis())...)
+	return e2e.Run(c.t, append(slices.Clip(args), "--genesis", c.Dir.Genesis())...)
 }
 
 func (c *changer) plan() (plan node.Plan) {
@@ -74,8 +74,8 @@ func (c *changer) approve(name string, changes ...string) (submit []string) {
 func (c *changer) enact(submit []string) {
 	c.t.Helper()
 	before := len(c.plan().Amendments)
-	if short := c.run(submit[:len(submit)-1]...); short.Code == 0 {
-		c.t.Fatal("an amendment went through with one approval too few")
+	if short := c.run(submit[:len(submit)-1]...); !strings.Contains(short.Stderr, ledger.ErrUnapproved.Error()) {
+		c.t.Fatalf("with one approval too few: %+v", short)
 	}
 	c.run(submit...).Must(c.t)
 	e2e.Eventually(c.t, "the amendment to come into force", func() bool { return len(c.plan().Amendments) > before })

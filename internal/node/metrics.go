@@ -28,7 +28,7 @@ func newMetrics(n *node) *metrics {
 		buckets := prometheus.ExponentialBucketsRange(from, to, 20)
 		return with.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
 	}
-	return &metrics{
+	m := &metrics{
 		registry: registry,
 		slots:    counters("slots_total", "Sealed slots, by committee and kind: batch, nil or fence.", "committee", "kind"),
 		events:   counters("events_total", "Things that the protocol did or noticed, by kind.", "kind"),
@@ -36,6 +36,13 @@ func newMetrics(n *node) *metrics {
 		fsync:    histogram("fsync_seconds", "Time to make the journal durable.", 100e-6, 10),
 		wait:     histogram("seal_wait_seconds", "Time from the first batch of a block's last round until its seal.", 10e-3, 20),
 	}
+	// A series that appeared only with its first fence would hide that fence from rate().
+	for c := range int(n.setup.Founding.Genesis.Params.Committees) {
+		for _, kind := range []string{"batch", "nil", "fence"} {
+			m.slots.WithLabelValues(strconv.Itoa(c), kind)
+		}
+	}
+	return m
 }
 
 func (m *metrics) countBlock(b Block) {
