@@ -15,6 +15,8 @@ linters:
     - nolintlint
     - unconvert
   settings:
+    staticcheck:
+      checks: [all, -QF*, -ST1000] # quick fixes are matters of taste
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -23,7 +25,7 @@ linters:
       - std-error-handling # of Close, Flush, printing and removing
     rules:
       - path: _test\.go
-        linters: [errcheck]
+        linters: [bodyclose, errcheck, misspell]
 
 formatters:
   enable:

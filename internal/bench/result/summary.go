@@ -35,7 +35,7 @@ func (s *Span) UnmarshalText(text []byte) error {
 	s.To, toErr = time.ParseDuration(cmp.Or(to, "0"))
 	if !found || fromErr != nil || toErr != nil || s.From < 0 || to != "" && s.To <= s.From ||
 		s.From%time.Second != 0 || s.To%time.Second != 0 {
-		return fmt.Errorf("%q is not a range of whole seconds, such as 60s..90s or 70s..", text)
+		return fmt.Errorf("%q is not a range of whole seconds, such as 70s.. or 60s..90s", text)
 	}
 	return nil
 }
