@@ -78,13 +78,12 @@ func KeyOf(n uint64) (k Key) {
 
 // ParseKey reads a UUID or an unsigned decimal below 2^128.
 func ParseKey(text string) (Key, error) {
-	if n, err := strconv.ParseUint(text, 10, 64); err == nil {
-		return KeyOf(n), nil
-	}
 	if len(text) == 36 && text[8] == '-' {
 		if id, err := uuid.Parse(text); err == nil {
 			return Key(id), nil
 		}
+	} else if n, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return KeyOf(n), nil
 	} else if k, ok := parseWideKey(text); ok {
 		return k, nil
 	}

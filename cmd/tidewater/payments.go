@@ -227,6 +227,6 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 	if err := caller.Get(ctx, "/v1/status", &h); err != nil {
 		return err
 	}
-	return out.print(h, "processor  %d, with %d accounts\nnetwork    %s\nstate      %s, in generation %d\nposition   %d, and events up to %d\npending    %d",
-		h.Processor, h.Accounts, h.Network, h.State, h.Generation, h.Position, h.EventPosition, h.Pending)
+	return out.print(h, "processor  %d, with %d accounts\nnetwork    %s\nstate      %s, in generation %d\nposition   %d, and events up to %d\npending    %d\nlast block %d ms ago",
+		h.Processor, h.Accounts, h.Network, h.State, h.Generation, h.Position, h.EventPosition, h.Pending, h.SilenceMS)
 }

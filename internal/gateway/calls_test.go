@@ -102,12 +102,13 @@ func testBadCalls(t *testing.T, c *api.Caller) {
 		{"/v1/accounts/0:1?min_position=999999999&wait=300ms", api.Unavailable, ""},
 		{"/v1/accounts/1:1/statement", api.ForeignAccount, "account"},
 		{"/v1/accounts/0:9999/statement?wait=2m", api.UnknownAccount, "account"},
+		{"/v1/accounts/0:1?%ff=1", api.InvalidParameter, "\ufffd"},
 		{"/v1/balances", api.InvalidParameter, "accounts"},
 		{"/v1/events?after=x", api.InvalidParameter, "after"},
 	} {
 		refused(t, c, "GET", bad.path, nil, bad.code, bad.field)
 	}
-	for _, path := range []string{"/v1/accounts/0:1", "/v1/events", "/v1/status", "/v1/transfers/1", "/openapi/../v1/status"} {
+	for _, path := range []string{"/v1/accounts/0:1", "/v1/events", "/v1/status", "/v1/transfers/1", "/openapi/../v1/status", "/debug/pprof/heap"} {
 		refused(t, &api.Caller{URL: c.URL}, "GET", path, nil, api.Unauthenticated, "Authorization")
 	}
 	refused(t, c, "POST", "/v1/issues", strings.NewReader(`{"issues":[{"key":1,"to":"0:1","amount":"5"}]}`), api.NotAuthority, "")

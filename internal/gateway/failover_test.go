@@ -255,6 +255,41 @@ func TestFailoverUnderLoad(t *testing.T) {
 	a.matches(n, standby)
 }
 
+// TestLaggingValidators leaves each validator behind in turn, by pause or by a lost disk, and brings it
+// back just as the gateway starts with no memory of what it has answered.
+func TestLaggingValidators(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	g := &n.Gateways[0]
+	a := runApplication(t, g)
+	for i := range n.Validators {
+		v := &n.Validators[i]
+		if i%2 == 0 {
+			n.Pause(&v.Process)
+		} else {
+			n.Wipe(&v.Process)
+		}
+		a.work(fmt.Sprint("without validator ", i))
+		_, floor := a.progress()
+		n.Wipe(&g.Process)
+		if i%2 == 0 {
+			n.Continue(&v.Process)
+		} else {
+			n.Restart(&v.Process)
+		}
+		n.Restart(&g.Process)
+		awaitPath(t, callerOf(g), "/healthz")
+		if b := read[api.Balance](t, callerOf(g), "/v1/accounts/0:1"); b.Position < floor {
+			t.Errorf("the first read went back from position %d to %d", floor, b.Position)
+		}
+		e2e.Eventually(t, "the validator to vote again", func() bool {
+			status := n.Status(v.ID)
+			return status != nil && status.Voting && status.Position >= floor
+		})
+	}
+	a.matches(n, g)
+}
+
 func TestAStuckConsumerLosesNothingAndStopsNobody(t *testing.T) {
 	t.Parallel()
 	n := start(t)

@@ -16,8 +16,10 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -27,17 +29,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Bounds on what callers can make a gateway hold. Beyond each, the answer is 429.
+// Bounds on what callers can make a gateway hold. Beyond them, the answer is 429.
 const (
-	DefaultMaxPending = 1 << 19 // entries accepted and not yet committed
-	maxRequests       = 1 << 15 // being served
-	maxUploads        = 128     // bodies being read
-	maxStreams        = 256     // of events
+	DefaultMaxPending = 1 << 19         // entries accepted and not yet committed
+	maxRequests       = 1 << 15         // being served
+	maxConnections    = 2 * maxRequests // beyond this one, callers wait to be accepted
+	maxUploads        = 128             // bodies being read
+	maxStreams        = 256             // of events
 )
 
 const (
 	readTimeout  = 30 * time.Second
 	writeTimeout = 3 * time.Minute // longer than readTimeout and the longest wait together
+	silentRounds = 50              // without a block, after which a gateway is not ready
 	stopTimeout  = 2 * time.Second
 )
 
@@ -66,6 +70,7 @@ type gateway struct {
 	history   *history.Store
 	rotations *rotations
 	metrics   *metrics
+	heard     atomic.Pointer[time.Time] // when the last block came
 
 	requests, uploads, streams *semaphore.Weighted
 }
@@ -77,6 +82,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		Config: c, network: c.Genesis.Hash(), requests: semaphore.NewWeighted(maxRequests),
 		uploads: semaphore.NewWeighted(maxUploads), streams: semaphore.NewWeighted(maxStreams),
 	}
+	g.heard.Store(new(time.Now()))
 	key, err := config.LoadKey(c.KeyFile, config.Processor)
 	if err != nil {
 		return err
@@ -93,7 +99,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: key.Private(), NextKey: next,
 		IndexDir: filepath.Join(c.DataDir, "keys"), MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Trusted: c.Trusted,
-		Feed: g.history.Append, FeedFrom: g.history.Cursor(), Logger: c.Logger,
+		Feed: g.hear, FeedFrom: g.history.Cursor(), Logger: c.Logger,
 	})
 	if err != nil {
 		return err
@@ -108,8 +114,17 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	if !c.Standby {
 		go g.client.Acquire(ctx) //nolint:errcheck // it only saves the first transfer from doing so
 	}
-	return g.serve(ctx, listener)
+	return g.serve(ctx, netutil.LimitListener(listener, maxConnections))
 }
+
+// hear takes each block's news, after its transfers have been answered.
+func (g *gateway) hear(news *client.News) error {
+	g.heard.Store(new(time.Now()))
+	return g.history.Append(news)
+}
+
+// silence returns how long ago the last block came. Even an idle network seals one every few rounds.
+func (g *gateway) silence() time.Duration { return time.Since(*g.heard.Load()) }
 
 // serve returns only once no handler runs, since they use the stores.
 func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -37,7 +38,7 @@ func (g *gateway) lookUp(ctx context.Context, in *keyInput) (*answer[api.Result]
 	return &answer[api.Result]{g.resultOf(ledger.Transfer, result)}, err
 }
 
-// receipt is a proof.Receipt, whose form docs/ describes better than a schema of its Go type would.
+// receipt is a proof.Receipt, which has a JSON form of its own, and so needs a schema by hand.
 type receipt struct{ *proof.Receipt }
 
 // Schema implements huma.SchemaProvider.
@@ -136,7 +137,7 @@ func (g *gateway) status(context.Context, *struct{}) (*answer[api.Health], error
 	events, p := g.history.Position(), g.client.Progress()
 	return &answer[api.Health]{api.Health{
 		Processor: g.Processor, Network: g.network, State: p.State.String(), Position: p.Position, EventPosition: events,
-		Generation: p.Generation, Accounts: p.Accounts, Pending: p.Pending,
+		Generation: p.Generation, Accounts: p.Accounts, Pending: p.Pending, SilenceMS: g.silence().Milliseconds(),
 	}}, nil
 }
 
@@ -147,6 +148,9 @@ func (g *gateway) alive(context.Context, *struct{}) (*answer[string], error) {
 func (g *gateway) ready(context.Context, *struct{}) (*answer[string], error) {
 	if g.client.Progress().State == client.Learning {
 		return nil, learning()
+	}
+	if silence := g.silence(); silence > silentRounds*g.Genesis.Params.Round {
+		return nil, api.Problemf(api.Unavailable, "no block has come for %v: the log is stalled, or this gateway is cut off or has a replaced key", silence.Round(time.Second))
 	}
 	return &answer[string]{"ready"}, nil
 }

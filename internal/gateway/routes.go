@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/pprof"
 	"reflect"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/gateway/api"
@@ -41,7 +43,7 @@ func (g *gateway) routes(a huma.API) {
 	post[api.Amendments](a, "/v1/amendments", "amend", "Log changes of the roster that the operators have approved", g.submitter(amendmentForm))
 	get(a, "/v1/status", "getStatus", "Describe the gateway", g.status)
 	get(a, "/healthz", "isAlive", "Succeed if the gateway runs", g.alive)
-	get(a, "/readyz", "isReady", "Succeed once the gateway has learnt its keys", g.ready)
+	get(a, "/readyz", "isReady", "Succeed if the gateway has learnt its keys, and still hears from the log", g.ready)
 }
 
 // isPublic reports whether a path needs no token. Those say nothing of any payment.
@@ -55,6 +57,8 @@ func (g *gateway) handler() http.Handler {
 	g.routes(a)
 	finishDocument(a.OpenAPI())
 	mux.Handle("GET /metrics", g.metrics.handler)
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { unrouted(mux, w, r) })
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -86,14 +90,14 @@ func refuse(w http.ResponseWriter, p *api.Problem) {
 	maps.Copy(w.Header(), p.GetHeaders())
 	w.Header().Set("Content-Type", p.ContentType(""))
 	w.WriteHeader(p.Status)
-	_ = writeJSON(w, p) // if the caller has gone, there is nobody to tell
+	_ = writeJSON(w, p) // a problem always encodes
 }
 
 func writeJSON(w io.Writer, value any) error {
-	if err := json.MarshalWrite(w, value); err != nil {
-		return err
+	text, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true)) // a problem may quote the request
+	if err == nil {
+		_, _ = w.Write(append(text, '\n')) // if the caller has gone, there is nobody to tell
 	}
-	_, err := io.WriteString(w, "\n")
 	return err
 }
 

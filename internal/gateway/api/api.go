@@ -155,4 +155,5 @@ type Health struct {
 	Generation    uint64             `json:"generation" doc:"How many writers the processor has had."`
 	Accounts      uint32             `json:"accounts" doc:"How many accounts the processor has."`
 	Pending       int                `json:"pending" doc:"Entries accepted and not yet committed."`
+	SilenceMS     int64              `json:"silence_ms" doc:"Milliseconds since it verified a block. Even an idle network seals one every few rounds."`
 }

@@ -23,6 +23,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -75,6 +76,7 @@ func (m *mark) Code(c *canon.Codec) {
 // Store is one processor's history. One goroutine may call Append while any number read.
 type Store struct {
 	db          *pebble.DB
+	damaged     *atomic.Bool
 	processor   ledger.ProcessorID
 	segmentSize int
 	balances    balances // only Append uses these two
@@ -104,10 +106,12 @@ func Open(dir string, genesis *ledger.Genesis, processor ledger.ProcessorID, log
 var errUnreadable = errors.New("the history is unreadable")
 
 func open(dir string, genesis *ledger.Genesis, processor ledger.ProcessorID, log *slog.Logger) (*Store, error) {
+	damaged := new(atomic.Bool)
 	db, err := pebble.Open(dir, &pebble.Options{
 		CacheSize: 16 << 20, MemTableSize: 16 << 20, MaxOpenFiles: 256, Logger: pebbleLogger{log},
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			log.Error("the history of events is damaged: restart the gateway to repair it", "file", info.Path,
+			damaged.Store(true)
+			log.Error("the history of events is damaged", "file", info.Path,
 				"error", errors.Join(info.Details, os.WriteFile(filepath.Join(dir, damagedFile), nil, 0o600)))
 		}},
 	})
@@ -118,7 +122,7 @@ func open(dir string, genesis *ledger.Genesis, processor ledger.ProcessorID, log
 		}
 		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
-	s := &Store{db: db, processor: processor, segmentSize: segmentPostings, advanced: make(chan struct{})}
+	s := &Store{db: db, damaged: damaged, processor: processor, segmentSize: segmentPostings, advanced: make(chan struct{})}
 	if int(processor) < len(genesis.Processors) {
 		founder := &genesis.Processors[processor]
 		s.balances.founded, s.balances.opening = founder.Accounts, founder.OpeningBalance
@@ -193,6 +197,9 @@ func (s *Store) Await(ctx context.Context, position uint64) error {
 // Append adds the news of the block after Cursor, or starts again with that of the first block. After an
 // error the store may still be read, but must be opened again before the next Append.
 func (s *Store) Append(news *client.News) error {
+	if s.damaged.Load() {
+		return fmt.Errorf("%w: start again, and it will be rebuilt from the log", errUnreadable)
+	}
 	v := s.view()
 	batch := s.db.NewBatch()
 	defer batch.Close()

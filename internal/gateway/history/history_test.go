@@ -214,6 +214,35 @@ func TestOpenRefusesAForeignFolderAndDiscardsADamagedOne(t *testing.T) {
 	f.check(t, s)
 }
 
+func TestRotInAnOpenHistoryIsNeverServed(t *testing.T) {
+	f, dir := newFixture(40, 1), t.TempDir()
+	s := f.open(t, dir)
+	for range 20 {
+		f.seal(40, 500)
+	}
+	f.feed(t, s)
+	if err := s.db.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	files, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	file, err := os.OpenFile(files[0], os.O_WRONLY, 0)
+	if err == nil {
+		_, err = file.WriteAt([]byte("rot"), 20_000)
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	f.seal(40, 10)
+	if _, _, err := s.Events(0, 1<<20); err == nil || s.Append(newsOf(f.sealer.Blocks[s.Cursor().Height])) == nil {
+		t.Fatal("the store carried on with a damaged table")
+	}
+	s.Close()
+	s = f.open(t, dir)
+	defer s.Close()
+	f.feed(t, s)
+	f.check(t, s)
+}
+
 // BenchmarkAppend stores blocks of 20,000 transfers within one processor of 2.5 million accounts.
 func BenchmarkAppend(b *testing.B) {
 	const accounts, bundles, each = 2_500_000, 10, 2000
