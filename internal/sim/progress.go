@@ -3,9 +3,12 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // patience is how long a healed network may take over any one step of its recovery. It allows for a few
@@ -68,7 +71,7 @@ func (w *world) heal() {
 func (w *world) checkProgress() {
 	w.await("rejoining", func() string { return w.laggard(0) })
 	w.tracef(nil, "CALM")
-	w.calm = true
+	w.calm, w.result.Recovery = true, w.now-w.shape.Storm
 	w.runFor(10 * round)
 	w.closing = true
 	w.await("answering", w.unanswered)
@@ -82,11 +85,34 @@ func (w *world) checkProgress() {
 
 // await runs until nothing is missing.
 func (w *world) await(what string, missing func() string) {
-	for start := w.now; missing() != ""; w.runFor(round) {
-		if w.now-start > w.patience() {
+	// A starved fleet seals only fences, each after a heartbeat and the longest grace, until the draw has
+	// brought reserves into every column. That takes up to four epochs after the present one.
+	timing := validator.DefaultTiming(round)
+	allowance := 5 * 2 * time.Duration(w.shape.Window) * (timing.Heartbeat + 9*timing.Grace)
+	for deadline := w.now + w.patience(); missing() != ""; w.runFor(round) {
+		if allowance > 0 && w.starved() {
+			allowance, deadline = allowance-round, deadline+round
+			w.result.Events["starved of committees"]++
+		}
+		if w.now > deadline {
 			w.fail("no progress in %s: %s", what, missing())
 		}
 	}
+}
+
+// starved reports whether the fleet has a quorum only thanks to its reserves, and no committee has one.
+// Nothing can be ordered then, not even the nonces by which the missing members would rejoin.
+func (w *world) starved() bool {
+	quorate := func(members []ledger.ValidatorID) bool {
+		current := slices.DeleteFunc(slices.Clone(members), func(id ledger.ValidatorID) bool {
+			m := w.byID[id]
+			return m.faulty || !m.up() || !m.core.Status().Current
+		})
+		return len(current) >= quorum(len(members))
+	}
+	head := w.referee.head()
+	return len(head.Epoch.Plan.Reserves) > 0 && quorate(head.Books.Roster.Fleet) &&
+		!slices.ContainsFunc(head.Epoch.Plan.Committees, func(c proof.Committee) bool { return quorate(c.Members) })
 }
 
 // laggard names an honest member of the fleet that does not vote, or lacks a block.

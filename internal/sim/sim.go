@@ -49,6 +49,8 @@ type Result struct {
 	Events map[string]int
 	// Waits has the time from offer to verified answer of each transfer.
 	Waits []time.Duration
+	// Recovery is the time from the healing until every honest validator voted again.
+	Recovery time.Duration
 	// Censorship is the longest wait of a bundle in the calm.
 	Censorship Censorship
 }

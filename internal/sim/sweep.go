@@ -38,6 +38,7 @@ type Summary struct {
 	scenarios map[string]*tally
 	reached   map[string]int // runs with each event
 	censored  Result         // the run that came closest to the censorship bound
+	slowest   []Result       // to recover, worst first
 	epochs    uint64         // the most epoch changes that such a run's worst bundle waited through
 }
 
@@ -72,6 +73,9 @@ func (s *Summary) Add(r Result) {
 	if r.Censorship.compare(s.censored.Censorship) > 0 {
 		s.censored = r
 	}
+	s.slowest = append(s.slowest, r)
+	slices.SortFunc(s.slowest, func(a, b Result) int { return cmp.Compare(b.Recovery, a.Recovery) })
+	s.slowest = s.slowest[:min(len(s.slowest), 5)]
 	s.epochs = max(s.epochs, r.Censorship.Epochs)
 }
 
@@ -103,6 +107,9 @@ func (s *Summary) Print(out io.Writer) {
 	worst := s.censored
 	fmt.Fprintf(out, "\nclosest to the censorship bound: %d of %d rounds (%s %d); most epoch changes waited through: %d\n",
 		worst.Censorship.Rounds, worst.Censorship.Bound, worst.Scenario, worst.Seed, s.epochs)
+	for _, r := range s.slowest {
+		fmt.Fprintf(out, "slow to recover: %v (%s %d: %v)\n", r.Recovery, r.Scenario, r.Seed, r.Shape)
+	}
 	fmt.Fprintln(out, "\nruns that reached each event:")
 	for _, kind := range slices.SortedFunc(maps.Keys(s.reached), func(a, b string) int {
 		return cmp.Or(cmp.Compare(s.reached[a], s.reached[b]), cmp.Compare(a, b))
