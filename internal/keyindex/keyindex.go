@@ -1,12 +1,12 @@
 // Package keyindex keeps a processor's logged keys on disk, in Pebble.
 //
-// Nearly every question is about a key that is new, so Bloom filters answer most without touching the
-// disk. Records are written in the background, each batch together with its cursor, and without a
-// write-ahead log: the ledger is that log, so a crash only means learning the last half minute again.
+// Nearly every question is about a key that is new, so it should cost a hash table and a few Bloom
+// filters, and neither a disk nor a walk down one of Pebble's memtables. Recent records therefore gather
+// in a map. From time to time they go to disk in the background, as one batch with their cursor. There is
+// no write-ahead log: the ledger is that log, and a crash only means learning the last seconds again.
 package keyindex
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +14,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,10 +25,11 @@ import (
 )
 
 const (
-	// maxBacklog bounds the records that wait to be written. Beyond it, Put waits.
-	maxBacklog = 1 << 18
-	flushEvery = 30 * time.Second
-	version    = 1
+	// Recent records are saved when there are this many, or they are this old. If twice as many gather
+	// before the last save has ended, Put waits for it.
+	saveRecords = 1 << 19
+	saveEvery   = 15 * time.Second
+	version     = 1
 )
 
 // markKey cannot be mistaken for an entry's key, which has 16 bytes.
@@ -62,21 +61,15 @@ type Index struct {
 // database is an Index from one Reset to the next.
 type database struct {
 	db      *pebble.DB
-	healthy context.Context // ends, with the cause, when Pebble fails in the background
+	healthy context.Context // ends, with the cause, when anything fails in the background
 	fail    context.CancelCauseFunc
 
-	reader     *pebble.Iterator // nil, or a view of at least the first readerSees batches
-	readerSees uint64
-
-	wake    chan struct{} // closed to end the background writer
-	emptied chan struct{} // tells Put that the backlog has been taken
-	stopped chan struct{}
-
-	mu sync.Mutex
-	// Every record is in backlog, or in writing, or in the first written batches.
-	backlog, writing map[ledger.Key]writer.Record
-	backlogMark      mark
-	written          uint64
+	// Every record is in recent, or in saving, or in the tables that reader sees.
+	recent  map[ledger.Key]writer.Record
+	saving  map[ledger.Key]writer.Record // read by the background too, so unchanged until saved is closed
+	reader  *pebble.Iterator             // made when needed
+	saved   chan struct{}                // nil unless a save is under way
+	savedAt time.Time
 }
 
 // Open opens the index in a directory, or creates it. One that is damaged or is another's is emptied.
@@ -91,7 +84,9 @@ func Open(dir string, network canon.Hash, processor ledger.ProcessorID, log *slo
 	}
 	x := &Index{dir: filepath.Join(dir, "keys"), log: log, lock: lock, mark: mark{network: network, processor: processor}}
 	if err = x.open(); err == nil {
-		err = x.readMark()
+		if err = x.readMark(); err != nil {
+			x.fail(err) // so that no mark is saved over it
+		}
 	}
 	if err != nil && !isEnvironment(err) {
 		log.Warn("emptying the index of keys", "dir", dir, "reason", err)
@@ -104,21 +99,17 @@ func Open(dir string, network canon.Hash, processor ledger.ProcessorID, log *slo
 }
 
 func (x *Index) open() (err error) {
-	d := &database{
-		wake: make(chan struct{}, 1), emptied: make(chan struct{}, 1), stopped: make(chan struct{}),
-		backlog: map[ledger.Key]writer.Record{}, writing: map[ledger.Key]writer.Record{},
-	}
+	d := &database{recent: map[ledger.Key]writer.Record{}, saving: map[ledger.Key]writer.Record{}, savedAt: time.Now()}
 	d.healthy, d.fail = context.WithCancelCause(context.Background())
 	if d.db, err = openPebble(x.dir, x.log, d.fail); err != nil {
 		return err
 	}
 	x.database = d
-	go d.writeBacklog()
 	return nil
 }
 
 func (x *Index) readMark() error {
-	value, found, err := x.read(markKey, 0)
+	value, found, err := x.read(markKey)
 	if !found {
 		return err
 	}
@@ -141,17 +132,14 @@ func (x *Index) Get(key ledger.Key) (writer.Record, bool, error) {
 	if x.database == nil {
 		return writer.Record{}, false, os.ErrClosed
 	}
-	x.mu.Lock()
-	record, found := x.backlog[key]
+	record, found := x.recent[key]
 	if !found {
-		record, found = x.writing[key]
+		record, found = x.saving[key]
 	}
-	written := x.written
-	x.mu.Unlock()
 	if found {
 		return record, true, nil
 	}
-	value, found, err := x.read(key[:], written)
+	value, found, err := x.read(key[:])
 	if !found {
 		return writer.Record{}, false, err
 	}
@@ -160,17 +148,12 @@ func (x *Index) Get(key ledger.Key) (writer.Record, bool, error) {
 	return stored, err == nil, err
 }
 
-// read looks in the first written batches, at least. It reuses an iterator, because DB.Get builds one
-// for each call and ignores the filters of the lowest level, where most keys are.
-func (d *database) read(key []byte, written uint64) (value []byte, found bool, err error) {
-	if d.readerSees < written {
-		d.closeReader()
-	}
+// read looks in the tables on disk. It reuses an iterator, because DB.Get would build one for each call.
+func (d *database) read(key []byte) (value []byte, found bool, err error) {
 	if d.reader == nil {
-		if d.reader, err = d.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		if d.reader, err = d.db.NewIter(&pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: true}); err != nil {
 			return nil, false, err
 		}
-		d.readerSees = written
 	}
 	if !d.reader.SeekPrefixGE(key) {
 		return nil, false, d.reader.Error()
@@ -191,83 +174,73 @@ func (x *Index) Put(records []writer.Record, at writer.Cursor) error {
 	if x.database == nil {
 		return os.ErrClosed
 	}
-	x.closeReader() // an idle one would keep old tables alive
 	x.mark.cursor = at
-	x.mu.Lock()
 	for i := range records {
-		x.backlog[records[i].Key] = records[i]
+		x.recent[records[i].Key] = records[i]
 	}
-	x.backlogMark = x.mark
-	full := len(x.backlog) >= maxBacklog
-	select {
-	case <-x.emptied: // old news
-	default:
-	}
-	x.mu.Unlock()
-	signal(x.wake)
-	if full {
-		select {
-		case <-x.emptied:
-		case <-x.healthy.Done():
-		}
+	x.endSave(len(x.recent) >= 2*saveRecords)
+	if len(x.recent) >= saveRecords || time.Since(x.savedAt) >= saveEvery {
+		x.beginSave(x.mark)
 	}
 	return context.Cause(x.healthy)
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+// beginSave hands the recent records to the background, unless that is busy or has failed.
+func (d *database) beginSave(at mark) {
+	if d.saved != nil || d.healthy.Err() != nil {
+		return
 	}
+	d.recent, d.saving, d.saved, d.savedAt = d.saving, d.recent, make(chan struct{}), time.Now()
+	go func(records map[ledger.Key]writer.Record, saved chan struct{}) {
+		defer close(saved)
+		if err := d.save(records, &at); err != nil {
+			d.fail(err)
+		}
+	}(d.saving, d.saved)
 }
 
-// writeBacklog runs in the background until wake is closed or a write fails.
-func (d *database) writeBacklog() {
-	defer close(d.stopped)
-	flushed := time.Now()
-	for range d.wake {
-		d.mu.Lock()
-		d.backlog, d.writing = d.writing, d.backlog
-		at := d.backlogMark
-		signal(d.emptied)
-		d.mu.Unlock()
-
-		err := d.write(d.writing, &at)
-		if err == nil && time.Since(flushed) >= flushEvery {
-			flushed = time.Now()
-			_, err = d.db.AsyncFlush()
-		}
-		if err != nil {
-			d.fail(err)
+// endSave lets go of the records that are now on disk, if the save has ended or it is told to wait for that.
+func (d *database) endSave(wait bool) {
+	if d.saved == nil {
+		return
+	}
+	if !wait {
+		select {
+		case <-d.saved:
+		default:
 			return
 		}
-		d.mu.Lock()
-		clear(d.writing)
-		d.written++
-		d.mu.Unlock()
 	}
+	if <-d.saved; d.healthy.Err() == nil {
+		d.closeReader()
+		clear(d.saving)
+	}
+	d.saved = nil
 }
 
-func (d *database) write(records map[ledger.Key]writer.Record, at *mark) error {
-	sorted := make([]writer.Record, 0, len(records))
-	for _, record := range records {
-		sorted = append(sorted, record)
-	}
-	// A memtable takes keys faster in order.
-	slices.SortFunc(sorted, func(a, b writer.Record) int { return bytes.Compare(a.Key[:], b.Key[:]) })
-	batch := d.db.NewBatch()
+func (d *database) save(records map[ledger.Key]writer.Record, at *mark) error {
+	batch := d.db.NewBatchWithSize(64 * len(records))
 	defer batch.Close()
+	var record writer.Record
 	var value []byte
-	for i := range sorted {
-		value = canon.Append(value[:0], &sorted[i])
-		if err := batch.Set(sorted[i].Key[:], value, nil); err != nil {
+	for _, record = range records {
+		value = canon.Append(value[:0], &record)
+		if err := batch.Set(record.Key[:], value, nil); err != nil {
 			return err
 		}
 	}
-	if err := batch.Set(markKey, canon.Encode(at), nil); err != nil {
+	if err := errors.Join(batch.Set(markKey, canon.Encode(at), nil), batch.Commit(pebble.NoSync)); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	flushed, err := d.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-d.healthy.Done(): // Pebble would retry a failed flush for ever
+	}
+	return nil
 }
 
 // Reset implements writer.Index. If the trouble is the machine's, such as a full disk, it keeps the index
@@ -277,8 +250,9 @@ func (x *Index) Reset() error {
 		if cause := context.Cause(x.healthy); isEnvironment(cause) {
 			return cause
 		}
+		x.fail(os.ErrClosed) // nothing is worth saving
 	}
-	_ = x.close() // whatever it could not save is about to go
+	_ = x.close()
 	x.mark.cursor = writer.Cursor{}
 	// Half a database might pass for a whole one, so it is moved aside in one step before it is deleted.
 	trash := x.dir + ".old"
@@ -297,23 +271,9 @@ func (x *Index) close() error {
 		return nil
 	}
 	x.database = nil
+	d.endSave(true)
+	d.beginSave(x.mark)
+	d.endSave(true)
 	d.closeReader()
-	close(d.wake)
-	select {
-	case <-d.stopped:
-	case <-d.healthy.Done():
-		select {
-		case <-d.stopped:
-		case <-time.After(5 * time.Second): // a write waits for a flush that cannot succeed
-			return context.Cause(d.healthy)
-		}
-	}
-	flushed, err := d.db.AsyncFlush()
-	if err == nil {
-		select {
-		case <-flushed:
-		case <-d.healthy.Done():
-		}
-	}
-	return errors.Join(err, context.Cause(d.healthy), d.db.Close())
+	return errors.Join(context.Cause(d.healthy), d.db.Close())
 }

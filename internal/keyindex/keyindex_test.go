@@ -73,8 +73,12 @@ func TestRecordsAreFoundAtOnceAndAfterARestart(t *testing.T) {
 		if x.Cursor().Height != 8*life {
 			t.Fatalf("it resumes at %d", x.Cursor().Height)
 		}
-		for range 8 {
+		for i := range 8 {
+			if i%3 == 0 {
+				x.savedAt = time.Time{} // lookups then meet records on their way to disk
+			}
 			grow(t, x, 1)
+			x.endSave(i%3 == 2)
 			must(t, check(t, x))
 		}
 		must(t, x.Close())

@@ -13,18 +13,19 @@ import (
 )
 
 const (
-	// cacheBytes holds the memtables and the filters. At 14 bits a key, that is the filters of about
-	// 200 million keys; beyond that, more and more lookups read a filter from the file system.
-	cacheBytes    = 512 << 20
-	memTableBytes = 64 << 20
-	filterBits    = 14
+	// cacheBytes, at 14 bits a key, holds the filters of about 200 million keys. Beyond that, more and
+	// more lookups read a filter from the file system.
+	cacheBytes = 384 << 20
+	filterBits = 14
 )
 
 // openPebble opens a database that reports trouble in the background to fail.
 func openPebble(dir string, log *slog.Logger, fail func(error)) (*pebble.DB, error) {
 	options := &pebble.Options{
-		DisableWAL: true, CacheSize: cacheBytes, MemTableSize: memTableBytes, Logger: logger{log},
-		FormatMajorVersion: pebble.FormatNewest, LBaseMaxBytes: 4 * memTableBytes, L0StopWritesThreshold: 24,
+		DisableWAL: true, CacheSize: cacheBytes, Logger: logger{log},
+		FormatMajorVersion: pebble.FormatNewest, LBaseMaxBytes: 256 << 20,
+		// Only one batch is ever waiting, however large, and a stalled write could not be cancelled.
+		MemTableStopWritesThreshold: 64, L0StopWritesThreshold: 1000,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: fail,

@@ -150,7 +150,7 @@ func TestFormerFleetCannotSeal(t *testing.T) {
 }
 
 // otherLog returns the cursor and index of a different history of the same network.
-func otherLog(t *testing.T, rounds time.Duration) *MemoryIndex {
+func otherLog(t testing.TB, rounds time.Duration) *MemoryIndex {
 	w, index := newWorld(t, testnet.Shape{}), NewMemoryIndex(1)
 	w.start(withIndex(index)).commit(pay(2, 7), pay(50, 7), pay(1, 7))
 	w.run(rounds * round)
@@ -176,8 +176,8 @@ func TestAnyIndexIsSafe(t *testing.T) {
 		"empty":                func(*world, Index) Index { return NewMemoryIndex(1) },
 		"old":                  func(_ *world, old Index) Index { return old },
 		"damaged":              func(_ *world, old Index) Index { return &failingIndex{old, true} },
-		"of a shorter log":     func(w *world, _ Index) Index { return otherLog(w.T, 1) },
-		"of a much longer log": func(w *world, _ Index) Index { return otherLog(w.T, 2000) },
+		"of a shorter log":     func(w *world, _ Index) Index { return otherLog(w.TB, 1) },
+		"of a much longer log": func(w *world, _ Index) Index { return otherLog(w.TB, 2000) },
 		"of another processor": func(w *world, _ Index) Index {
 			other := w.start(func(c *Config) { c.Processor, c.Key = 1, w.Network.Processors[1] })
 			other.reach(Standby)

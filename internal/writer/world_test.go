@@ -20,7 +20,7 @@ const (
 // world is a fleet without consensus: a sealer that seals once a round whatever has reached a leader, and
 // validators that serve its blocks. Every message takes a tick, and goes through its encoding.
 type world struct {
-	*testing.T
+	testing.TB
 	*testnet.Sealer
 	now   time.Time
 	users []*user
@@ -48,11 +48,12 @@ type letter struct {
 // user is a Writer with all that it has said.
 type user struct {
 	*Writer
-	world    *world
-	streams  map[ledger.ValidatorID]*stream
-	wakeAt   time.Time
-	requests uint64
-	verifies int
+	world     *world
+	streams   map[ledger.ValidatorID]*stream
+	wakeAt    time.Time
+	requests  uint64
+	verifies  int
+	answering time.Duration // real time, in the Steps that gave answers
 
 	results map[uint64][]Result
 	replies map[uint64]Reply
@@ -67,8 +68,8 @@ type stream struct {
 	plan *proof.Plan
 }
 
-func newWorld(t *testing.T, shape testnet.Shape) *world {
-	return &world{T: t, Sealer: testnet.New(shape).Sealer(), now: testnet.Start, delay: map[ledger.ValidatorID]time.Duration{}}
+func newWorld(t testing.TB, shape testnet.Shape) *world {
+	return &world{TB: t, Sealer: testnet.New(shape).Sealer(), now: testnet.Start, delay: map[ledger.ValidatorID]time.Duration{}}
 }
 
 type countingScheme struct {
@@ -153,7 +154,10 @@ func (w *world) takePool() []*ledger.Bundle {
 
 func (u *user) step() {
 	var effects Effects
-	effects, u.wakeAt = u.Step(u.world.now)
+	began := time.Now()
+	if effects, u.wakeAt = u.Step(u.world.now); len(effects.Answers) > 0 {
+		u.answering += time.Since(began)
+	}
 	for _, a := range effects.Answers {
 		if u.results[a.Request][a.Index].Status != Pending {
 			u.world.Fatalf("entry %d of request %d was answered twice", a.Index, a.Request)
