@@ -16,10 +16,25 @@ type entries struct {
 	// a rival writer might yet log its contents, and "conflict" would have been a lie.
 	again  map[ledger.Key][]asker
 	askers int
+	// told has keys that are answered but still in first. Taking them out can wait until the answers have left.
+	told []ledger.Key
 
-	queue    []byte // encoded entries, oldest first
-	queued   int
+	queue    parcel
 	unsifted bool // the queue may have entries whose keys are logged
+}
+
+// parcel is encoded entries, oldest first, each with its first asker.
+type parcel struct {
+	payload []byte
+	askers  []asker
+}
+
+func (p *parcel) add(entry *ledger.Entry, a asker) {
+	p.payload, p.askers = entry.Append(p.payload), append(p.askers, a)
+}
+
+func (p *parcel) extend(more parcel) {
+	p.payload, p.askers = append(p.payload, more.payload...), append(p.askers, more.askers...)
 }
 
 type asker struct {
@@ -65,28 +80,46 @@ func (w *Writer) submit(entry *ledger.Entry, a asker) {
 		w.tell(a, &record)
 	} else {
 		e.first[entry.Key] = a
-		e.queue, e.queued = entry.Append(e.queue), e.queued+1
+		e.queue.add(entry, a)
 	}
 }
 
 func (w *Writer) pending(key ledger.Key) bool {
-	_, pending := w.entries.first[key]
+	_, pending := w.entries.firstAsker(key)
 	return pending
+}
+
+func (e *entries) firstAsker(key ledger.Key) (asker, bool) {
+	e.forgetTold()
+	a, pending := e.first[key]
+	return a, pending
+}
+
+func (e *entries) forgetTold() {
+	for _, key := range e.told {
+		delete(e.first, key)
+	}
+	e.told = e.told[:0]
 }
 
 // answer tells everyone who waits for a key how it was logged.
 func (w *Writer) answer(record *Record) {
+	if first, pending := w.entries.firstAsker(record.Key); pending {
+		w.answerKnown(first, record)
+	}
+}
+
+// answerKnown is answer for a pending key whose first asker is at hand, which spares a miss of the cache.
+func (w *Writer) answerKnown(first asker, record *Record) {
 	e := &w.entries
-	first, pending := e.first[record.Key]
-	if !pending {
-		return
-	}
-	delete(e.first, record.Key)
+	e.told = append(e.told, record.Key)
 	w.tell(first, record)
-	for _, a := range e.again[record.Key] {
-		w.tell(a, record)
+	if again, ok := e.again[record.Key]; ok {
+		for _, a := range again {
+			w.tell(a, record)
+		}
+		delete(e.again, record.Key)
 	}
-	delete(e.again, record.Key)
 }
 
 func (w *Writer) tell(a asker, record *Record) {
@@ -98,43 +131,31 @@ func (w *Writer) tell(a asker, record *Record) {
 // generation. It also bounds a queue whose entries a rival keeps logging.
 func (w *Writer) sift() {
 	e := &w.entries
-	if !e.unsifted && e.queued <= 2*e.askers {
+	if !e.unsifted && len(e.queue.askers) <= 2*e.askers {
 		return
 	}
 	old := e.queue
-	e.queue, e.queued, e.unsifted = nil, 0, false
-	for _, entry := range ledger.Entries(w.config.Processor, old) {
+	e.queue, e.unsifted = parcel{}, false
+	for i, entry := range ledger.Entries(w.config.Processor, old.payload) {
 		if !w.pending(entry.Key) {
 			continue
 		}
 		if record, logged := w.find(entry.Key); logged {
 			w.answer(&record)
 		} else {
-			e.queue, e.queued = entry.Append(e.queue), e.queued+1
+			e.queue.add(entry, old.askers[i])
 		}
 	}
 }
 
-// requeue puts the entries of bundles at the front of the queue.
-func (e *entries) requeue(bundles []*ledger.Bundle) {
-	if len(bundles) == 0 {
-		return
-	}
-	var front []byte
-	for _, b := range bundles {
-		front, e.queued = append(front, b.Payload...), e.queued+int(b.Count)
-	}
-	e.queue = append(front, e.queue...)
-}
-
-// measure returns how much of the queue fits in a bundle of the given size. One entry always does.
-func (e *entries) measure(limit int) (size, count int) {
-	if len(e.queue) <= limit && e.queued <= ledger.MaxEntries {
-		return len(e.queue), e.queued
+// measure returns how much of the parcel fits in a bundle of the given size. One entry always does.
+func (p *parcel) measure(limit int) (size, count int) {
+	if len(p.payload) <= limit && len(p.askers) <= ledger.MaxEntries {
+		return len(p.payload), len(p.askers)
 	}
 	var entry ledger.Entry
-	for count < min(e.queued, ledger.MaxEntries) {
-		n := entry.Read(0, e.queue[size:])
+	for count < min(len(p.askers), ledger.MaxEntries) {
+		n := entry.Read(0, p.payload[size:])
 		if count > 0 && size+n > limit {
 			break
 		}
@@ -144,19 +165,20 @@ func (e *entries) measure(limit int) (size, count int) {
 }
 
 // take removes what measure found, and returns it.
-func (e *entries) take(size, count int) []byte {
-	payload := append([]byte(nil), e.queue[:size]...)
-	if e.queued -= count; e.queued == 0 {
-		e.queue = e.queue[:0]
+func (p *parcel) take(size, count int) (front parcel) {
+	front.extend(parcel{p.payload[:size], p.askers[:count]})
+	if count == len(p.askers) {
+		*p = parcel{p.payload[:0], p.askers[:0]}
 	} else {
-		e.queue = e.queue[size:]
+		*p = parcel{p.payload[size:], p.askers[count:]}
 	}
-	return payload
+	return front
 }
 
 // Abandon returns an Answer, in no particular order, for every entry that Step has not given one. Most are
 // Pending. The Writer must not be used again.
 func (w *Writer) Abandon() []Answer {
+	w.entries.forgetTold()
 	answers := w.out.Answers
 	for key, first := range w.entries.first {
 		for _, a := range append(w.entries.again[key], first) {

@@ -68,7 +68,7 @@ func (w *Writer) stepGeneration() {
 		return
 	}
 	g.pen, g.swap = ledger.NewGeneration(w.config.Founding.Network, w.config.Processor, at.Tip.Generation+1, longTerm, keys.FromSeed(w.secret()))
-	w.launch(g.swap)
+	w.launch(g.swap, nil)
 }
 
 // onSwap handles a logged swap, whoever sent it.
@@ -91,13 +91,16 @@ func (w *Writer) onSwap(swap *ledger.Bundle) {
 func (w *Writer) resign() {
 	g := &w.generation
 	g.pen, g.swap, g.held = nil, nil, false
-	var unlogged []*ledger.Bundle
+	var unlogged parcel
 	for _, f := range w.outbox.flights {
 		if f.bundle.ID.Number != 0 {
-			unlogged = append(unlogged, f.bundle)
+			unlogged.extend(parcel{f.bundle.Payload, f.askers})
 		}
 	}
-	w.entries.requeue(unlogged)
+	if len(unlogged.askers) > 0 {
+		unlogged.extend(w.entries.queue)
+		w.entries.queue = unlogged
+	}
 	w.outbox = outbox{usual: w.outbox.usual}
 }
 

@@ -31,7 +31,10 @@ type learnt struct {
 	epoch  uint64
 	plan   canon.Hash // in the header at the cursor
 
-	records []Record // scratch space for one block
+	// records are those of the last block. If unfiled, the index is yet to be given them: that can wait
+	// until the answers have left, but not until it is next used.
+	records []Record
+	unfiled bool
 }
 
 // learnFrom starts following afresh.
@@ -106,6 +109,9 @@ func (w *Writer) adoptRoster(s *source) bool {
 // learn takes in the next sealed block. It returns false if following had to start afresh instead.
 func (w *Writer) learn(n News) bool {
 	l, h := &w.log, &n.Update.Header
+	if !w.file() {
+		return false
+	}
 	if n.Cursor.Rotated != l.cursor.Rotated && !w.generation.held {
 		w.resign() // a swap that the old key granted can no longer win
 	}
@@ -128,11 +134,7 @@ func (w *Writer) learn(n News) bool {
 		return false
 	}
 	if h.Height > l.indexed.Height {
-		if err := w.config.Index.Put(l.records, n.Cursor); err != nil {
-			w.discardIndex(err)
-			return false
-		}
-		l.indexed = n.Cursor
+		l.indexed, l.unfiled = n.Cursor, true
 	}
 	if w.config.Feed != nil && h.Height > l.fed.Height {
 		l.fed, w.out.News = n.Cursor, append(w.out.News, n)
@@ -144,13 +146,13 @@ func (w *Writer) learn(n News) bool {
 	return true
 }
 
-// learnEntries answers for a block's entries, and leaves their records in the scratch space.
+// learnEntries answers for a block's entries, and makes their records.
 func (w *Writer) learnEntries(u *proof.Update) {
 	w.log.records, w.outbox.sealed = w.log.records[:0], true
 	for i := range u.Slots {
 		w.onSlot(&u.Slots[i].Slot)
 		for _, p := range u.Slots[i].Bundles {
-			w.onLogged(p.Bundle)
+			askers := w.land(p.Bundle)
 			if p.Bundle.ID.Number == 0 {
 				w.onSwap(p.Bundle)
 				continue
@@ -161,15 +163,32 @@ func (w *Writer) learnEntries(u *proof.Update) {
 					Position: l.Position, Outcome: l.Outcome, Opened: l.Opened, Committee: uint8(u.Slots[i].Committee),
 				}
 				w.log.records = append(w.log.records, record)
-				w.answer(&record)
+				if askers != nil {
+					w.answerKnown(askers[l.Position-p.Result.First], &record)
+				} else {
+					w.answer(&record)
+				}
 			})
 		}
 	}
 }
 
+// file gives the index the last block's records. It returns false if following had to start afresh.
+func (w *Writer) file() bool {
+	if !w.log.unfiled {
+		return true
+	}
+	w.log.unfiled = false
+	err := w.config.Index.Put(w.log.records, w.log.indexed)
+	if err != nil {
+		w.discardIndex(err)
+	}
+	return err == nil
+}
+
 // find looks a key up in the index. If that fails the Writer is no longer current.
 func (w *Writer) find(key ledger.Key) (Record, bool) {
-	if !w.log.current {
+	if !w.log.current || !w.file() {
 		return Record{}, false
 	}
 	record, found, err := w.config.Index.Get(key)

@@ -34,6 +34,7 @@ type outbox struct {
 // flight is a bundle on its way.
 type flight struct {
 	bundle *ledger.Bundle
+	askers []asker // the first of each entry
 	epoch  uint64
 	owner  int
 	sentTo []ledger.ValidatorID // in this epoch
@@ -55,22 +56,23 @@ func (w *Writer) NextBundle() time.Time { return w.outbox.nextCut }
 func (w *Writer) stepBundles() {
 	e, o := &w.entries, &w.outbox
 	limit := min(ledger.MaxPayload, w.share()/6)
-	for w.generation.held && !e.unsifted && !o.blocked && e.queued > 0 {
-		if full := e.queued >= ledger.MaxEntries || len(e.queue) >= limit; !full && !w.due(o.nextCut) {
+	for w.generation.held && !e.unsifted && !o.blocked && len(e.queue.askers) > 0 {
+		if full := len(e.queue.askers) >= ledger.MaxEntries || len(e.queue.payload) >= limit; !full && !w.due(o.nextCut) {
 			return
 		}
-		size, count := e.measure(limit)
+		size, count := e.queue.measure(limit)
 		number, ok := w.takeNumber(new(ledger.Bundle).Size() + size)
 		if o.blocked = !ok; o.blocked {
 			return
 		}
-		bundle, err := w.generation.pen.Sign(number, e.take(size, count))
+		taken := e.queue.take(size, count)
+		bundle, err := w.generation.pen.Sign(number, taken.payload)
 		if err != nil { // Submit checked every entry
 			w.out.Fatal = fmt.Errorf("cutting bundle %d: %w", number, err)
 			return
 		}
 		o.nextCut = w.now.Add(w.config.Bundling)
-		w.launch(bundle)
+		w.launch(bundle, taken.askers)
 	}
 }
 
@@ -116,8 +118,8 @@ func (w *Writer) takeNumber(size int) (number uint64, ok bool) {
 	return number, true
 }
 
-func (w *Writer) launch(bundle *ledger.Bundle) {
-	f := &flight{bundle: bundle}
+func (w *Writer) launch(bundle *ledger.Bundle, askers []asker) {
+	f := &flight{bundle: bundle, askers: askers}
 	w.outbox.flights = append(w.outbox.flights, f)
 	w.assign(f)
 	w.offer(f, w.leaders(f.owner))
@@ -126,7 +128,8 @@ func (w *Writer) launch(bundle *ledger.Bundle) {
 // assign starts a flight to the committee that owns it in the present epoch.
 func (w *Writer) assign(f *flight) {
 	plan := w.routes.plan
-	*f = flight{bundle: f.bundle, epoch: plan.Epoch, owner: plan.Owner(f.bundle.ID), since: w.now, height: w.log.cursor.Height}
+	f.epoch, f.owner = plan.Epoch, plan.Owner(f.bundle.ID)
+	f.sentTo, f.since, f.height, f.alarms = nil, w.now, w.log.cursor.Height, 0
 }
 
 // offer sends a bundle to those of the validators that have not had it.
@@ -152,14 +155,18 @@ func (w *Writer) forgetSent(peer ledger.ValidatorID) {
 	w.routes.changed = true
 }
 
-func (w *Writer) onLogged(bundle *ledger.Bundle) {
+// land ends the flight of a logged bundle and returns its askers, or nil if it was not in flight.
+func (w *Writer) land(bundle *ledger.Bundle) []asker {
 	o := &w.outbox
-	if i := slices.IndexFunc(o.flights, func(f *flight) bool { return f.bundle.ID == bundle.ID }); i >= 0 {
-		if f := o.flights[i]; f.alarms == 0 {
-			o.usual += (w.now.Sub(f.since) - o.usual) / 16
-		}
-		o.flights = slices.Delete(o.flights, i, i+1)
+	i := slices.IndexFunc(o.flights, func(f *flight) bool { return f.bundle.Label == bundle.Label })
+	if i < 0 {
+		return nil
 	}
+	f := o.flights[i]
+	if o.flights = slices.Delete(o.flights, i, i+1); f.alarms == 0 {
+		o.usual += (w.now.Sub(f.since) - o.usual) / 16
+	}
+	return f.askers
 }
 
 // stepResends sends bundles after their owners and leaders, and raises the alarm over the overdue.

@@ -126,6 +126,8 @@ func (w *Writer) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 // that it last returned.
 func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.now, w.deadline = now, now.Add(5*w.unit)
+	w.entries.forgetTold()
+	w.file()
 	w.stepRuns()
 	w.sift()
 	w.stepReads()
@@ -135,6 +137,9 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.stepGeneration()
 	w.stepBundles()
 	w.stepNeighbours()
+	if len(w.entries.told) > 0 { // the rest of a block's work, once its answers have left
+		w.after(time.Millisecond)
+	}
 
 	effects = w.out
 	w.out, w.spare = Effects{Answers: w.spare[:0]}, effects.Answers

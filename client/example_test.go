@@ -1,0 +1,129 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// A processor pays, tries again as if it had crashed, and checks the receipt as anyone could.
+func Example() {
+	genesis, key := exampleNetwork(0)
+	c, err := client.Open(client.Options{Genesis: genesis, Processor: 0, Key: key})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+
+	invoice := ledger.KeyOf(1001)
+	payer, payee := ledger.Account{Processor: 0, Index: 7}, ledger.Account{Processor: 3, Index: 9}
+	for _, amount := range []int64{250, 250, 300} {
+		result, err := c.Transfer(ctx, invoice, payer, payee, amount)
+		if err != nil {
+			log.Fatal(err) // it may yet commit: send the same again to find out
+		}
+		fmt.Println(amount, result.Status)
+	}
+
+	balance, _, err := c.Balance(ctx, payer)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println("balance:", balance)
+
+	receipt, err := c.Receipt(ctx, invoice)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println(receipt.Entry.Amount, receipt.Outcome, receipt.Verify(keys.BLS, ledger.NewRoster(genesis)))
+	// Output:
+	// 250 committed
+	// 250 committed
+	// 300 conflict
+	// balance: 750
+	// 250 posted <nil>
+}
+
+// At high rates, entries go in by the slice and results come out through a callback.
+func ExampleClient_Submit() {
+	genesis, key := exampleNetwork(1)
+	c, err := client.Open(client.Options{Genesis: genesis, Processor: 1, Key: key})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	var entries []ledger.Entry
+	for n := range uint64(1500) { // the account holds only 1000
+		from, to := ledger.Account{Processor: 1, Index: 0}, ledger.Account{Processor: 1, Index: 1}
+		entries = append(entries, ledger.Entry{Key: ledger.KeyOf(n), From: from, To: to, Amount: 1})
+	}
+	outcomes := map[ledger.Outcome]int{}
+	var unanswered sync.WaitGroup
+	unanswered.Add(len(entries))
+	err = c.Submit(entries, func(_ int, result client.Result) {
+		if result.Status == client.Committed {
+			outcomes[result.Outcome]++
+		}
+		unanswered.Done()
+	})
+	if errors.Is(err, client.ErrOverloaded) {
+		log.Fatal("none of them was taken: wait for some results, and submit again")
+	} else if err != nil {
+		log.Fatal(err)
+	}
+	unanswered.Wait()
+	fmt.Println(outcomes)
+	// Output: map[posted:1000 insufficient_funds:500]
+}
+
+// The feed tells a processor of every debit and credit. A real one would store news.Cursor with them, and
+// start from it next time.
+func Example_feed() {
+	genesis, key := exampleNetwork(2)
+	dir, err := os.MkdirTemp("", "index")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+
+	fed := make(chan ledger.Entry, 1)
+	c, err := client.Open(client.Options{
+		Genesis: genesis, Processor: 2, Key: key, IndexDir: dir,
+		Feed: func(news *client.News) error {
+			news.Each(func(l *ledger.Logged) {
+				if l.Kind.Moves() && l.Outcome == ledger.Posted {
+					fed <- l.Entry
+				}
+			})
+			return nil
+		},
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	ctx := context.Background()
+	opened, err := c.OpenAccount(ctx, ledger.KeyOf(1), []byte(`{"name": "Ada"}`))
+	if err != nil {
+		log.Fatal(err)
+	}
+	from, to := ledger.Account{Processor: 2, Index: 0}, ledger.Account{Processor: 2, Index: opened.Opened}
+	if _, err := c.Transfer(ctx, ledger.KeyOf(2), from, to, 40); err != nil {
+		log.Fatal(err)
+	}
+	entry := <-fed
+	fmt.Println(entry.From, "paid", entry.Amount, "to", entry.To)
+	// Output: 2:0 paid 40 to 2:100
+}
