@@ -26,7 +26,7 @@ func Sample(ctx context.Context, d devnet.Dir, interval time.Duration) (*result.
 	if err != nil {
 		return nil, fmt.Errorf("sampling needs /proc: %w", err)
 	}
-	host, s := &result.Host{Name: cmp.Or(plan.Host, "local")}, sampler{system: system, group: group}
+	host, s := &result.Host{Name: cmp.Or(plan.Host, "local")}, sampler{system: system, group: group, patience: interval * 3 / 4}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for before := s.read(ctx); ; {
@@ -45,6 +45,8 @@ type sampler struct {
 	system  procfs.FS
 	group   devnet.Group
 	running []*devnet.Process
+	// patience is how long a validator may take to say that it votes. A paused one must not delay samples.
+	patience time.Duration
 }
 
 // reading holds counters, which a Sample has the growth of, and gauges.
@@ -78,6 +80,8 @@ func (s *sampler) read(ctx context.Context) reading {
 	if devices, err := s.system.NetDev(); err == nil {
 		r.Received, r.Sent = devices.Total().RxBytes, devices.Total().TxBytes
 	}
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
 	r.Voting = devnet.Count(devnet.Statuses(ctx, s.group)).Voting
 	return r
 }
