@@ -48,7 +48,11 @@ func encode(m wire.Message) []byte {
 	for _, bundle := range wire.Bundles(m) {
 		size += bundle.Size() + 16
 	}
-	frame := wire.Append(make([]byte, lengthBytes, size), m)
+	return encodeInto(make([]byte, 0, size), m)
+}
+
+func encodeInto(room []byte, m wire.Message) []byte {
+	frame := wire.Append(binary.BigEndian.AppendUint32(room[:0], 0), m)
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
 	return frame
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,9 @@ func (m *Mesh) SetNeighbours(ids []ledger.ValidatorID) {
 	m.keep(slices.DeleteFunc(slices.Clone(ids), func(id ledger.ValidatorID) bool { return id == m.self }), spread)
 }
 
+// wrappings are the buffers of bulk frames. Unlike prompt frames, those have one reader and a known end.
+var wrappings = sync.Pool{New: func() any { return new([]byte) }}
+
 // Stream sends a message in the bulk lane, and waits until the last of it has been written. If ctx ends
 // first, the connection is broken, since the peer is not reading. A validator accepts such a message
 // only in answer to one for which wire.Fetches holds.
@@ -114,7 +118,9 @@ func (m *Mesh) Stream(ctx context.Context, to wire.Peer, message wire.Message) e
 	if l == nil {
 		return ErrUnreachable
 	}
-	p := &parcel{rest: encode(message), done: make(chan error, 1)}
+	frame := wrappings.Get().(*[]byte)
+	*frame = encodeInto(*frame, message)
+	p := &parcel{rest: *frame, done: make(chan error, 1)}
 	m.meter.count(message, Out, len(p.rest)-lengthBytes)
 	c := l.ship(p)
 	if c == nil {
@@ -122,6 +128,9 @@ func (m *Mesh) Stream(ctx context.Context, to wire.Peer, message wire.Message) e
 	}
 	select {
 	case err := <-p.done:
+		if err == nil { // otherwise a writer may still be reading it
+			wrappings.Put(frame)
+		}
 		return err
 	case <-ctx.Done():
 		c.close()

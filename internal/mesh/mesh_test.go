@@ -3,6 +3,8 @@ package mesh
 import (
 	"context"
 	"slices"
+	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -190,21 +192,36 @@ func TestChangedKeysAreDropped(t *testing.T) {
 	}
 }
 
-// BenchmarkBroadcast sends a small message to seven peers, and waits for all to have it.
+// BenchmarkBroadcast reports the processor time, at both ends, of a message to each of seven peers. It
+// pauses between broadcasts, as a validator does, since waking up is much of the cost.
 func BenchmarkBroadcast(b *testing.B) {
-	f := newFixture(b)
-	m, _ := f.start(0)
-	var heard []*ears
-	var envelopes []wire.Envelope
-	message := note(1)
-	for id := ledger.ValidatorID(1); id < 8; id++ {
-		_, e := f.start(id)
-		heard, envelopes = append(heard, e), append(envelopes, to(id, message))
+	for _, size := range []int{200, 40_000, 250_000} {
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			f, message := newFixture(b), &wire.Chunk{Data: make([]byte, size)}
+			m, _ := f.start(0)
+			var heard []*ears
+			var envelopes []wire.Envelope
+			for id := ledger.ValidatorID(1); id < 8; id++ {
+				_, e := f.start(id)
+				m.Send(to(id, note(0)))
+				e.expect(0)
+				heard, envelopes = append(heard, e), append(envelopes, to(id, message))
+			}
+			before := processorTime(b)
+			for b.Loop() {
+				m.Send(envelopes...)
+				for _, e := range heard {
+					<-e.inbox
+				}
+				time.Sleep(2 * time.Millisecond)
+			}
+			b.ReportMetric(float64((processorTime(b)-before).Microseconds())/float64(b.N*len(heard)), "cpu-µs/message")
+		})
 	}
-	for b.Loop() {
-		m.Send(envelopes...)
-		for _, e := range heard {
-			<-e.inbox
-		}
-	}
+}
+
+func processorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
