@@ -66,12 +66,12 @@ func BenchmarkRestore(b *testing.B) {
 	}
 	const processors = 60
 	r := prepareRestore(b, sources, processors, uint32(*restoreAccounts/processors), 300)
-	voting, complete, peak := r.fetch(time.Hour)
+	voting, profiles, complete, peak := r.fetch(time.Hour)
 	r.verify()
 	noError(b, os.RemoveAll(r.target.DataDir))
 	size, plain := r.plainCopy()
 	for unit, value := range map[string]float64{
-		"ns/op": 0, "GB": float64(size) / 1e9, "s-to-voting": voting.Seconds(), "s-to-complete": complete.Seconds(),
+		"ns/op": 0, "GB": float64(size) / 1e9, "s-to-voting": voting.Seconds(), "s-to-profiles": profiles.Seconds(), "s-to-complete": complete.Seconds(),
 		"s-plain-copy": plain.Seconds(), "x-plain-copy": complete.Seconds() / plain.Seconds(), "peak-MiB": float64(peak) / (1 << 20),
 	} {
 		b.ReportMetric(value, unit)
@@ -221,14 +221,17 @@ func replicaStatus(v *devnet.Validator) (status catchup.Status) {
 	return status
 }
 
-// fetch starts the target on an empty disk. It is complete when it has everything, has synced it and has
-// stopped.
-func (r *restoring) fetch(limit time.Duration) (voting, complete time.Duration, peakBytes int64) {
+// fetch starts the target on an empty disk. It is complete when it has the whole log as well as the
+// profiles, has synced them and has stopped.
+func (r *restoring) fetch(limit time.Duration) (voting, profiles, complete time.Duration, peakBytes int64) {
 	began := time.Now()
 	r.Restart(&r.target.Process)
 	for status := (catchup.Status{}); !status.Voting || !status.Complete; time.Sleep(20 * time.Millisecond) {
 		if status = replicaStatus(r.target); status.Voting {
 			voting = cmp.Or(voting, time.Since(began))
+		}
+		if status.MissingPages > 0 {
+			profiles = time.Since(began)
 		}
 		if time.Since(began) > limit || !devnet.Alive(r.target.PID) {
 			r.t.Fatalf("after %v: %+v", time.Since(began), status)
@@ -241,7 +244,7 @@ func (r *restoring) fetch(limit time.Duration) (voting, complete time.Duration, 
 	r.End(syscall.SIGTERM, &r.target.Process)
 	complete = time.Since(began)
 	r.Kill(r.Processes()...)
-	return voting, complete, peakBytes << 10
+	return voting, profiles, complete, peakBytes << 10
 }
 
 // verify reads the target's disk back: every page's hash, and about 200 pages in full.

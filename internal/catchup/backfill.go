@@ -22,15 +22,16 @@ const (
 	// pageSweeps is how many heartbeats pass between looks at every page's hash.
 	pageSweeps = 10
 	// A block is checked on the protocol's goroutine, so it counts against the pace as its size times
-	// blockWeight, plus blockToll for its seal. By default that allows 16 MiB or 64 blocks a second.
+	// blockWeight, plus blockToll for its seal. By default that allows 16 MiB or 128 blocks a second.
 	blockWeight = 32
-	blockToll   = 8 << 20
+	blockToll   = 4 << 20
 )
 
 // backfill fetches the profiles and blocks that a running validator lacks, whether it never had them or
 // found them damaged. It sweeps over all that should be held, again and again, so it needs no memory of
 // why something is missing, and a restart loses nothing.
 type backfill struct {
+	from          uint64   // the height at which the validator started
 	blocks, pages *fetcher // nil until needed
 	holes         []Span   // of this sweep, that have no task yet
 	missingBlocks uint64
@@ -38,13 +39,32 @@ type backfill struct {
 
 	swept      bool
 	nextSweep  time.Time
-	untilPages int       // sweeps
-	owed       int       // bytes received and not yet charged
-	paidUntil  time.Time // nothing is asked before then
+	untilPages int // sweeps
+
+	// Blocks cost computing and pages cost writing, so neither waits for the other.
+	blockMeter, pageMeter meter
+}
+
+// meter holds fetching to a pace.
+type meter struct {
+	owed      int // bytes received and not yet charged
+	paidUntil time.Time
+}
+
+func (m *meter) holds(r *Replica, now time.Time) bool {
+	if credit := now.Add(-r.config.Timing.Fetch); m.paidUntil.Before(credit) {
+		m.paidUntil = credit
+	}
+	m.paidUntil = m.paidUntil.Add(time.Duration(m.owed) * time.Second / time.Duration(cmp.Or(r.config.Pace, DefaultPace)))
+	if m.owed = 0; !now.Before(m.paidUntil) {
+		return false
+	}
+	r.wake(m.paidUntil)
+	return true
 }
 
 func (b *backfill) step(r *Replica, now time.Time) {
-	if !b.swept && !r.core.Status().Current {
+	if !b.swept && (!r.core.Status().Current || r.disk.Height() < b.from) {
 		return // reaching the present comes first
 	}
 	if !now.Before(b.nextSweep) {
@@ -56,29 +76,17 @@ func (b *backfill) step(r *Replica, now time.Time) {
 	if b.queueBlocks(r); idle(b.blocks) && idle(b.pages) {
 		return
 	}
-	held := b.yields(r, now)
-	for _, f := range []*fetcher{b.pages, b.blocks} {
-		if f != nil {
-			f.step(now, held)
-		}
+	status := r.core.Status()
+	lagging := status.KnownHeight > status.Height+maxLag
+	if !idle(b.pages) {
+		b.pages.step(now, b.pageMeter.holds(r, now) || lagging)
+	}
+	if !idle(b.blocks) {
+		b.blocks.step(now, b.blockMeter.holds(r, now) || lagging)
 	}
 }
 
 func idle(f *fetcher) bool { return f == nil || f.open == 0 }
-
-// yields reports whether backfill should wait, for the pace or for the validator.
-func (b *backfill) yields(r *Replica, now time.Time) bool {
-	if credit := now.Add(-r.config.Timing.Fetch); b.paidUntil.Before(credit) {
-		b.paidUntil = credit
-	}
-	b.paidUntil = b.paidUntil.Add(time.Duration(b.owed) * time.Second / time.Duration(cmp.Or(r.config.Pace, DefaultPace)))
-	if b.owed = 0; now.Before(b.paidUntil) {
-		r.wake(b.paidUntil)
-		return true
-	}
-	status := r.core.Status()
-	return status.KnownHeight > status.Height+maxLag
-}
 
 func (b *backfill) sweepBlocks(r *Replica) {
 	var holes []Span
@@ -108,7 +116,7 @@ func (b *backfill) queueBlocks(r *Replica) {
 			b.holes = slices.Delete(b.holes, len(b.holes)-1, len(b.holes))
 		}
 		b.blocks.add(blocksTask(span, func(block *proof.Block) error {
-			b.owed += blockWeight*BlockSize(block) + blockToll
+			b.blockMeter.owed += blockWeight*BlockSize(block) + blockToll
 			if err := r.verify(block); err != nil {
 				return err
 			}
@@ -159,7 +167,8 @@ func (b *backfill) pageTask(r *Replica, id wire.PageID, count uint32, hash canon
 				return false, errors.New("not the sealed profiles")
 			}
 			r.effects.Keep.Pages = append(r.effects.Keep.Pages, page)
-			b.owed, b.missingPages = b.owed+int(count)*ledger.MaxProfile, b.missingPages-1
+			b.pageMeter.owed += int(count) * ledger.MaxProfile
+			b.missingPages--
 			return true, nil
 		},
 	}

@@ -192,7 +192,7 @@ func TestNothingIsAskedThatCannotBeWritten(t *testing.T) {
 }
 
 func TestBackfillYields(t *testing.T) {
-	w := newWorld(t, 0, catchup.Config{Pace: 8 << 20})
+	w := newWorld(t, 0, catchup.Config{Pace: 4 << 20})
 	w.restore(w.top(), time.Second)
 	w.asked, w.core().status.KnownHeight = nil, 1000
 	if w.pass(5 * time.Second); len(w.asked) > 0 {

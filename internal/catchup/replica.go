@@ -85,7 +85,7 @@ func newReplica(now time.Time, config Config, disk Disk, state *chain.State, rec
 
 // run starts a validator on a state.
 func (r *Replica) run(now time.Time, state *chain.State) {
-	r.head, r.books, r.backfill = state.Head(), state.Books(), backfill{}
+	r.head, r.books, r.backfill = state.Head(), state.Books(), backfill{from: state.Height()}
 	live := r.live
 	live.Records = slices.Clone(live.Records)
 	r.core = r.start(now, r.config.Config, state, live)

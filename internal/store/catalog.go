@@ -221,16 +221,24 @@ func (c *catalog) index(g *segment) ([]entry, error) {
 		return entries, nil
 	}
 	if c.dir.load(g.name()+indexSuffix, new(summary), codeEntries(&entries)) != nil {
-		found, err := scan(c.dir, g)
-		if err != nil {
-			return nil, err
-		}
-		entries = append([]entry{}, found.entries...)
+		return c.reindex(g)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cache(g, entries)
 	return entries, nil
+}
+
+// reindex keeps the entries in memory for good, so that no reader can make it scan twice.
+func (c *catalog) reindex(g *segment) ([]entry, error) {
+	found, err := scan(c.dir, g)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g.entries = append([]entry{}, found.entries...)
+	return g.entries, nil
 }
 
 // block turns a block that it finds damaged into a hole.

@@ -124,7 +124,7 @@ func TestFailedWriteStopsTheStore(t *testing.T) {
 		fs, p := created(t), new(progress)
 		var writes atomic.Int64
 		failing := onWrites(fs, func(op errorfs.Op) error {
-			if op.Kind != errorfs.OpFilePreallocate && op.Path != "/" && writes.Add(1) == failAt {
+			if op.Path != "/" && writes.Add(1) == failAt {
 				return syscall.ENOSPC // once only, so a retry would succeed
 			}
 			return nil

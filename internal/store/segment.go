@@ -23,12 +23,8 @@ const (
 	indexSuffix   = ".index"
 )
 
-const (
-	// maxSegmentBlocks ends a segment of small blocks, which keeps its index quick to search.
-	maxSegmentBlocks = 8192
-	// reserveBytes is allocated ahead of the writes, so that most syncs need not find free space.
-	reserveBytes = 4 << 20
-)
+// maxSegmentBlocks ends a segment of small blocks, which keeps its index quick to search.
+const maxSegmentBlocks = 8192
 
 // segment is one file of the log. It stands alone: no frame refers to another file.
 type segment struct {
@@ -97,12 +93,11 @@ type writer struct {
 	syncing sync.Mutex // keeps the file open during a sync
 	closed  bool
 
-	pending  []byte // frames that are not written yet
-	written  uint32
-	durable  uint32
-	reserved int64
-	blocks   int
-	batches  map[canon.Hash]extent // whole ones that a block may yet refer to
+	pending []byte // frames that are not written yet
+	written uint32
+	durable uint32
+	blocks  int
+	batches map[canon.Hash]extent // whole ones that a block may yet refer to
 }
 
 // newWriter starts a segment with what is live. That beginning is durable before the file has its name,
@@ -167,10 +162,6 @@ func (w *writer) block(b *proof.Block) entry {
 func (w *writer) flush() error {
 	if len(w.pending) == 0 {
 		return nil
-	}
-	if end := int64(w.size()); end > w.reserved {
-		w.reserved = end + min(end, reserveBytes)
-		_ = w.file.Preallocate(int64(w.written), w.reserved-int64(w.written)) // only a hint; the write decides
 	}
 	_, err := w.file.Write(w.pending)
 	w.written, w.pending = w.size(), w.pending[:0]
