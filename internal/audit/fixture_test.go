@@ -91,6 +91,7 @@ func read(t testing.TB, path string) string {
 
 func write(t testing.TB, path, data string) {
 	t.Helper()
+	_ = os.Remove(path) // some file systems flush a file that is written over
 	if err := os.WriteFile(path, []byte(data), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,214 @@
+package ledger_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/testnet"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// bank is a state in which processor 0 has a writer.
+type bank struct {
+	*testnet.Network
+	*ledger.State
+	t *testing.T
+	w *testnet.Writer
+}
+
+func newBank(t *testing.T) *bank {
+	n := testnet.New(testnet.Shape{Reserves: 1})
+	b := &bank{n, ledger.NewState(n.Roster, n.Scheme), t, n.Writer(0, 1)}
+	b.expect("the first swap", b.w.Swap, ledger.NotSkipped)
+	return b
+}
+
+func (b *bank) expect(what string, bundle *ledger.Bundle, want ledger.Skip) ledger.Result {
+	b.t.Helper()
+	result := execute(b.t, b.State, false, bundle)[0]
+	if b.Commit(); result.Skip != want {
+		b.t.Fatalf("%s is %v, want %v", what, result.Skip, want)
+	}
+	return result
+}
+
+func (b *bank) log(what string, e ledger.Entry, want ledger.Outcome) {
+	b.t.Helper()
+	bundle := b.w.Bundle(e)
+	result := b.expect(what, bundle, ledger.NotSkipped)
+	result.Each(bundle, func(l *ledger.Logged) {
+		if l.Outcome != want {
+			b.t.Errorf("%s is %v, want %v", what, l.Outcome, want)
+		}
+	})
+}
+
+var payment = testnet.Transfer(1, "0:1", "1:1", 1)
+
+func TestEachBundleIsLoggedOnceAsTheWindowTurns(t *testing.T) {
+	b, random := newBank(t), rand.New(rand.NewPCG(1, 1))
+	var bundles []*ledger.Bundle
+	for range 3 * ledger.BundleWindow {
+		bundles = append(bundles, b.w.Bundle(payment))
+	}
+	ledger.CheckSignatures(b.Roster.Network, bundles)
+	for start := 0; start < len(bundles); start += ledger.BundleWindow / 2 {
+		if beyond := start + ledger.BundleWindow; beyond < len(bundles) {
+			b.expect("the first beyond the window", bundles[beyond], ledger.Early)
+		}
+		for _, i := range random.Perm(ledger.BundleWindow / 2) {
+			b.expect("a new bundle", bundles[start+i], ledger.NotSkipped)
+			b.expect("the same again", bundles[start+i], ledger.Repeated)
+			b.expect("the one that had its bit", bundles[(start+i)%ledger.BundleWindow], ledger.Repeated)
+		}
+	}
+}
+
+func TestOnlyTheProcessorsOneWriterIsHeard(t *testing.T) {
+	b := newBank(t)
+	_, thief := b.Party("thief")
+	stolen, elsewhere := b.WriterWith(0, 1, thief), testnet.New(testnet.Shape{}).Writer(0, 2)
+	altered, regranted := b.w.Bundle(payment), b.Writer(0, 2).Swap
+	altered.ID.Number++
+	regranted.Grant = b.w.Swap.Grant
+	for what, c := range map[string]struct {
+		bundle *ledger.Bundle
+		skip   ledger.Skip
+	}{
+		"a thief's bundle":            {stolen.Bundle(payment), ledger.Stale},
+		"a thief's swap":              {b.WriterWith(0, 2, thief).Swap, ledger.Forged},
+		"another processor's swap":    {b.WriterWith(0, 2, b.Processors[1]).Swap, ledger.Forged},
+		"a swap for another network":  {elsewhere.Swap, ledger.Forged},
+		"a swap with an earlier grant": {regranted, ledger.Forged},
+		"a renumbered bundle":         {altered, ledger.Forged},
+		"no processor's swap":         {b.WriterWith(2, 1, thief).Swap, ledger.Forged},
+		"a bundle of generation 0":    {b.WriterWith(1, 0, thief).Bundle(testnet.Transfer(1, "1:1", "0:1", 1)), ledger.Stale},
+	} {
+		if b.expect(what, c.bundle, c.skip); b.Sealed.Genuine(c.bundle) {
+			t.Errorf("%s passes for genuine", what)
+		}
+	}
+	_, rivalKey := b.Party("rival")
+	_, rival := ledger.NewGeneration(b.Roster.Network, 0, 2, b.Processors[0], rivalKey)
+	late := b.w.Bundle(payment)
+	b.expect("a swap that skips a generation", b.Writer(0, 3).Swap, ledger.Stale)
+	b.expect("the winning swap", b.Writer(0, 2).Swap, ledger.NotSkipped)
+	b.expect("the losing swap", rival, ledger.Stale)
+	b.expect("the first swap again", b.w.Swap, ledger.Stale)
+	if b.expect("the deposed writer's bundle", late, ledger.Stale); !b.Sealed.Genuine(late) || !b.Sealed.Spent(late.ID) {
+		t.Error("the deposed writer's bundle should be genuine, and spent")
+	}
+}
+
+func TestALogCannotDropALoggedPayload(t *testing.T) {
+	b := newBank(t)
+	b.Begin()
+	if _, err := b.Apply(&ledger.Bundle{Label: b.w.Bundle(payment).Label}); !errors.Is(err, ledger.ErrNoPayload) {
+		t.Error(err)
+	}
+}
+
+func TestRotation(t *testing.T) {
+	b := newBank(t)
+	old, key := b.Processors[0], ledger.KeyOf(1)
+	party, next := b.Party("next")
+	rotation := func(by *keys.Private, to keys.Public) ledger.Entry { return ledger.Rotation(b.Roster.Network, 0, key, by, to) }
+	rekeyed, short := rotation(old, party.Key), rotation(old, party.Key)
+	rekeyed.Key, short.Body = ledger.KeyOf(2), short.Body[:95]
+	b.log("a rotation signed by the new key", rotation(next, party.Key), ledger.Unauthorized)
+	b.log("a rotation under another entry's key", rekeyed, ledger.Unauthorized)
+	b.log("a short rotation", short, ledger.Invalid)
+	for _, taken := range []*keys.Private{old, b.Processors[1], b.Authority, b.Auditor, b.Identities[3], b.Operators[0]} {
+		b.log("a rotation to a key in use", rotation(old, taken.Public()), ledger.Invalid)
+	}
+	b.log("a rotation to a weak key", rotation(old, keys.Public{1}), ledger.Invalid)
+	b.log("a rotation", rotation(old, party.Key), ledger.Posted)
+	b.log("a rotation by the old key", rotation(old, keys.FromSeed([32]byte{}).Public()), ledger.Unauthorized)
+	b.expect("a swap by the old key", b.Writer(0, 2).Swap, ledger.Forged)
+	b.expect("a swap by the new key", b.WriterWith(0, 2, next).Swap, ledger.NotSkipped)
+}
+
+// Peers are told apart by key, so no amendment may hand out one that a processor has rotated to.
+func TestAnAmendmentCannotTakeARotatedKey(t *testing.T) {
+	b := newBank(t)
+	party, _ := b.Party("next")
+	b.log("a rotation", ledger.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), b.Processors[0], party.Key), ledger.Posted)
+	joiner, _, _ := b.Validator(9)
+	joiner.Identity = party.Key
+	for _, a := range []ledger.Amendment{
+		{Processors: []ledger.Party{party}}, {Auditors: []ledger.Party{party}}, {Validators: []ledger.Change{{ID: 9, Validator: joiner}}},
+	} {
+		b.log("an amendment", b.Approve(b.Roster, ledger.KeyOf(2), &a), ledger.Invalid)
+	}
+}
+
+func TestBadAmendments(t *testing.T) {
+	b := newBank(t)
+	joiner, _, _ := b.Validator(9)
+	change := func(id ledger.ValidatorID, edit func(*ledger.Validator)) ledger.Amendment {
+		v := joiner
+		edit(&v)
+		return ledger.Amendment{Validators: []ledger.Change{{ID: id, Validator: v}}}
+	}
+	first, removed := b.Genesis.Validators[0], ledger.Validator{Removed: true}
+	for what, a := range map[string]ledger.Amendment{
+		"a gap in the IDs":     change(10, func(*ledger.Validator) {}),
+		"no possession":        change(9, func(v *ledger.Validator) { v.Possession = first.Possession }),
+		"a copied vote key":    change(9, func(v *ledger.Validator) { v.VoteKey, v.Possession = first.VoteKey, first.Possession }),
+		"a copied identity":    change(9, func(v *ledger.Validator) { v.Identity = first.Identity }),
+		"an unknown operator":  change(9, func(v *ledger.Validator) { v.Operator = 4 }),
+		"too few for the seats": {Validators: []ledger.Change{{ID: 0, Validator: removed}, {ID: 1, Validator: removed}}},
+		"a reused ID":          {Validators: []ledger.Change{{ID: 0, Validator: removed}, {ID: 0, Validator: joiner}}},
+		"a weak processor":     {Processors: []ledger.Party{{Key: keys.Public{1}}}},
+	} {
+		b.log(what, b.Approve(b.Roster, ledger.Key{}, &a), ledger.Invalid)
+	}
+	for what, spoil := range map[string]func(*ledger.Amendment){
+		"too few approvals":   func(a *ledger.Amendment) { a.Approvals = a.Approvals[1:] },
+		"a repeated approval": func(a *ledger.Amendment) { a.Approvals[1] = a.Approvals[0] },
+		"a stranger":          func(a *ledger.Amendment) { a.Approvals[1].Operator = 4 },
+		"changed terms":       func(a *ledger.Amendment) { a.Validators[0].Address = "elsewhere" },
+	} {
+		a := change(9, func(*ledger.Validator) {})
+		b.Approve(b.Roster, ledger.Key{}, &a)
+		spoil(&a)
+		b.log(what, ledger.Entry{Kind: ledger.Amend, Body: canon.Encode(&a)}, ledger.Unauthorized)
+	}
+	if b.log("junk", ledger.Entry{Kind: ledger.Amend, Body: []byte{1}}, ledger.Invalid); b.Sealed.Pending != b.Roster {
+		t.Error("the roster changed")
+	}
+}
+
+func TestAnAmendmentAppliesOnceAtTheEpochsEnd(t *testing.T) {
+	b := newBank(t)
+	party, key := b.Party("joiner")
+	e := b.Approve(b.Roster, ledger.Key{}, &ledger.Amendment{
+		Processors: []ledger.Party{party}, Auditors: b.Genesis.Auditors,
+		Validators: []ledger.Change{{ID: 2, Validator: ledger.Validator{Removed: true}}},
+	})
+	b.log("the amendment", e, ledger.Posted)
+	b.log("the amendment again", e, ledger.Invalid)
+	b.expect("the joiner's early swap", b.WriterWith(2, 1, key).Swap, ledger.Forged)
+	if b.Sealed.Roster != b.Roster {
+		t.Fatal("it is in force already")
+	}
+	execute(t, b.State, true)
+	b.Commit()
+	b.expect("the joiner's swap", b.WriterWith(2, 1, key).Swap, ledger.NotSkipped)
+	if r := b.Sealed.Roster; r.Has(2) || slices.Contains(r.Fleet, 2) || len(r.Auditors) != 0 || !b.Roster.Has(2) || len(b.Roster.Auditors) != 1 {
+		t.Error("the new roster is unchanged, or the old one is changed")
+	}
+}
+
+func TestTwoQuorumsShareAnHonestMember(t *testing.T) {
+	for n := 1; n <= ledger.MaxValidators; n++ {
+		q, f := ledger.Quorum(n), ledger.Faults(n)
+		if 2*q-n <= f || 2*(q-1)-n > f || q > n-f || 3*f >= n {
+			t.Fatalf("%d members have a quorum of %d, with %d faulty", n, q, f)
+		}
+	}
+}

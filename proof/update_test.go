@@ -1,0 +1,128 @@
+package proof_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// updateOf returns a processor's update as it would arrive.
+func updateOf(t testing.TB, b *proof.Block, p ledger.ProcessorID) *proof.Update {
+	u := new(proof.Update)
+	if err := canon.Decode(canon.Encode(proof.NewProver(b).Update(p, true)), u); err != nil {
+		t.Fatal(err)
+	}
+	return u
+}
+
+// cursorAfter follows blocks from genesis, and checks that the updates hold what the blocks do.
+func cursorAfter(t testing.TB, s *testnet.Sealer, blocks []*proof.Block, p ledger.ProcessorID) proof.Cursor {
+	at := proof.Cursor{Header: s.Network.Roster.Network}
+	for _, b := range blocks {
+		u := updateOf(t, b, p)
+		var got, want []uint64
+		u.Each(func(_ *ledger.Bundle, l *ledger.Logged) { got = append(got, l.Position) })
+		for rest := u.Credits; len(rest) > 0; {
+			position, n := ledger.ReadCredit(rest, new(ledger.Entry))
+			got, rest = append(got, position), rest[n:]
+		}
+		b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {
+			if bundle.ID.Processor == p || l.Outcome == ledger.Posted && l.Kind.Moves() && l.To.Processor == p {
+				want = append(want, l.Position)
+			}
+		})
+		var err error
+		if at, err = u.Check(at, p, true); err != nil || !slices.Equal(slices.Sorted(slices.Values(got)), want) {
+			t.Fatalf("processor %d at height %d has %v, want %v; error %v", p, b.Header.Height, got, want, err)
+		}
+	}
+	return at
+}
+
+func TestUpdatesHoldAllOfAProcessorsNews(t *testing.T) {
+	s, _ := amended(testnet.Shape{})
+	for _, p := range []ledger.ProcessorID{0, 1, 2, 3, ledger.Authority} { // 2 joins on the way, and 3 never does
+		cursorAfter(t, s, s.Blocks, p)
+	}
+}
+
+func TestAnUpdateCannotOmitOrAdd(t *testing.T) {
+	s, last := amended(testnet.Shape{})
+	at, other := cursorAfter(t, s, s.Blocks[:len(s.Blocks)-1], 0), updateOf(t, last, 1)
+	busy := slices.IndexFunc(updateOf(t, last, 0).Slots, func(s proof.SlotUpdate) bool { return len(s.Bundles) > 1 })
+	for name, lie := range map[string]func(*proof.Update, *proof.SlotUpdate){
+		"nothing":            nil,
+		"no bundles":         func(u *proof.Update, _ *proof.SlotUpdate) { u.Slots = nil },
+		"a bundle left out":  func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles = s.Bundles[1:] },
+		"a bundle twice":     func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles = append(s.Bundles, s.Bundles[0]) },
+		"bundles reordered":  func(_ *proof.Update, s *proof.SlotUpdate) { slices.Reverse(s.Bundles) },
+		"another's bundles":  func(u *proof.Update, _ *proof.SlotUpdate) { u.Slots = append(u.Slots, other.Slots...) },
+		"no payload":         func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Bundle.Payload = nil },
+		"another position":   func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Result.First++ },
+		"another outcome":    func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Result.Rejections = []ledger.Rejection{{Outcome: ledger.Invalid}} },
+		"a false path":       func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Path = s.Bundles[1].Path },
+		"another committee":  func(_ *proof.Update, s *proof.SlotUpdate) { slices.Reverse(s.Members) },
+		"no credits":         func(u *proof.Update, _ *proof.SlotUpdate) { u.Credits = nil },
+		"a credit more":      func(u *proof.Update, _ *proof.SlotUpdate) { u.Credits = slices.Concat(u.Credits, other.Credits) },
+		"the old tip":        func(u *proof.Update, _ *proof.SlotUpdate) { u.Tip, u.Slots, u.Credits = at.Tip, nil, nil },
+		"another's update":   func(u *proof.Update, _ *proof.SlotUpdate) { *u = *other },
+		"a newcomer's tip":   func(u *proof.Update, _ *proof.SlotUpdate) { *u = *updateOf(t, last, 2) },
+		"never having joined": func(u *proof.Update, _ *proof.SlotUpdate) { *u = *updateOf(t, last, 9); u.TipPath.Leaves = 1 },
+		"a nonce more":       func(u *proof.Update, _ *proof.SlotUpdate) { u.Nonces = append(u.Nonces, ledger.Nonce{2}) },
+		"an earlier block":   func(u *proof.Update, _ *proof.SlotUpdate) { *u = *updateOf(t, s.Blocks[len(s.Blocks)-2], 0) },
+		"another header":     func(u *proof.Update, _ *proof.SlotUpdate) { u.Header.Time++ },
+	} {
+		u := updateOf(t, last, 0)
+		if lie != nil {
+			lie(u, &u.Slots[busy])
+		}
+		_, err := u.Check(at, 0, true)
+		if err = errors.Join(err, u.Verify(s.Network.Scheme, s.State.Roster())); errors.Is(err, proof.ErrInvalid) != (lie != nil) {
+			t.Errorf("an update with %s: %v", name, err)
+		}
+	}
+}
+
+func TestEveryBucketHasOneWorkingOwner(t *testing.T) {
+	plan := &proof.Plan{Epoch: 3, Committees: []proof.Committee{{}, {Benched: true}, {}, {}}}
+	working := &proof.Plan{Epoch: 3, Committees: make([]proof.Committee, 4)}
+	next := &proof.Plan{Epoch: 4, Committees: working.Committees}
+	var load [4]int
+	for number := range uint64(9000) {
+		id := ledger.BundleID{Generation: 1, Number: number}
+		load[plan.Owner(id)]++
+		if usual := working.Owner(id); usual != 1 && plan.Owner(id) != usual || next.Owner(id) != (usual+1)%4 {
+			t.Fatalf("bundle %d: benching moved it, or a new epoch did not", number)
+		}
+	}
+	if load[1] != 0 || min(load[0], load[2], load[3]) < 2800 {
+		t.Errorf("the committees have %v bundles", load)
+	}
+}
+
+// FuzzBlock checks that a header fixes every byte under it.
+func FuzzBlock(f *testing.F) {
+	s, last := amended(testnet.Shape{})
+	at, canonical := cursorAfter(f, s, s.Blocks[:len(s.Blocks)-1], 0), canon.Encode(canon.Func(last.CodeCanonical))
+	f.Add(canon.Encode(last))
+	f.Add(canon.Encode(updateOf(f, last, 0)))
+	f.Add(canon.Encode(s.State.Epoch().Plan))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var b proof.Block
+		var u proof.Update
+		testnet.CheckDecoding(t, data, new(proof.Plan))
+		if testnet.CheckDecoding(t, data, &b) && b.Check() == nil && b.Header == last.Header &&
+			!slices.Equal(canon.Encode(canon.Func(b.CodeCanonical)), canonical) {
+			t.Fatal("two blocks have one header")
+		}
+		if testnet.CheckDecoding(t, data, &u) {
+			_, _ = u.Check(at, 0, true) // neither may panic
+			_ = u.Verify(s.Network.Scheme, s.State.Roster())
+		}
+	})
+}
