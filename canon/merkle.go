@@ -10,7 +10,7 @@ type Tree struct{ levels [][]Hash }
 type Path struct {
 	Index    uint32 `json:"index"`
 	Leaves   uint32 `json:"leaves"`
-	Siblings []Hash `json:"siblings"`
+	Siblings []Hash `json:"siblings,omitempty"`
 }
 
 // NewTree builds the tree over leaves, which it keeps.

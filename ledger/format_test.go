@@ -36,7 +36,9 @@ func TestBadAccounts(t *testing.T) {
 }
 
 func TestMalformedEntries(t *testing.T) {
-	entry := func(kind ledger.Kind, rest ...byte) []byte { return slices.Concat([]byte{byte(kind)}, make([]byte, 16), rest) }
+	entry := func(kind ledger.Kind, rest ...byte) []byte {
+		return slices.Concat([]byte{byte(kind)}, make([]byte, 16), rest)
+	}
 	for name, data := range map[string][]byte{
 		"a padded number":     entry(ledger.Transfer, 0x81, 0, 1, 1, 1),
 		"an amount of 2^63":   entry(ledger.Transfer, 1, 1, 1, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 1),

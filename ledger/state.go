@@ -244,6 +244,20 @@ func (b *Books) holds(key keys.Public) bool {
 		slices.ContainsFunc(b.Pending.Genesis.Operators, isParty)
 }
 
+// clashes reports whether a roster gives someone a key that a processor has rotated to. The roster
+// cannot tell, since it knows only the keys that processors joined with.
+func (b *Books) clashes(r *Roster) bool {
+	rotated := map[keys.Public]bool{}
+	for i := range b.Books {
+		if book := &b.Books[i]; book.Key != book.PreviousKey {
+			rotated[book.Key] = true
+		}
+	}
+	isRotated := func(p Party) bool { return rotated[p.Key] }
+	return slices.ContainsFunc(r.Processors, isRotated) || slices.ContainsFunc(r.Auditors, isRotated) ||
+		slices.ContainsFunc(r.Validators, func(v Validator) bool { return !v.Removed && rotated[v.Identity] })
+}
+
 func (s *State) amend(body []byte) Outcome {
 	var a Amendment
 	if canon.Decode(body, &a) != nil {
@@ -252,7 +266,7 @@ func (s *State) amend(body []byte) Outcome {
 	next, err := s.draft.Pending.Amend(s.scheme, &a)
 	if errors.Is(err, ErrUnapproved) {
 		return Unauthorized
-	} else if err != nil {
+	} else if err != nil || s.draft.clashes(next) {
 		return Invalid
 	}
 	s.draft.Pending = next

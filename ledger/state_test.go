@@ -79,14 +79,14 @@ func TestOnlyTheProcessorsOneWriterIsHeard(t *testing.T) {
 		bundle *ledger.Bundle
 		skip   ledger.Skip
 	}{
-		"a thief's bundle":            {stolen.Bundle(payment), ledger.Stale},
-		"a thief's swap":              {b.WriterWith(0, 2, thief).Swap, ledger.Forged},
-		"another processor's swap":    {b.WriterWith(0, 2, b.Processors[1]).Swap, ledger.Forged},
-		"a swap for another network":  {elsewhere.Swap, ledger.Forged},
+		"a thief's bundle":             {stolen.Bundle(payment), ledger.Stale},
+		"a thief's swap":               {b.WriterWith(0, 2, thief).Swap, ledger.Forged},
+		"another processor's swap":     {b.WriterWith(0, 2, b.Processors[1]).Swap, ledger.Forged},
+		"a swap for another network":   {elsewhere.Swap, ledger.Forged},
 		"a swap with an earlier grant": {regranted, ledger.Forged},
-		"a renumbered bundle":         {altered, ledger.Forged},
-		"no processor's swap":         {b.WriterWith(2, 1, thief).Swap, ledger.Forged},
-		"a bundle of generation 0":    {b.WriterWith(1, 0, thief).Bundle(testnet.Transfer(1, "1:1", "0:1", 1)), ledger.Stale},
+		"a renumbered bundle":          {altered, ledger.Forged},
+		"no processor's swap":          {b.WriterWith(2, 1, thief).Swap, ledger.Forged},
+		"a bundle of generation 0":     {b.WriterWith(1, 0, thief).Bundle(testnet.Transfer(1, "1:1", "0:1", 1)), ledger.Stale},
 	} {
 		if b.expect(what, c.bundle, c.skip); b.Sealed.Genuine(c.bundle) {
 			t.Errorf("%s passes for genuine", what)
@@ -116,7 +116,9 @@ func TestRotation(t *testing.T) {
 	b := newBank(t)
 	old, key := b.Processors[0], ledger.KeyOf(1)
 	party, next := b.Party("next")
-	rotation := func(by *keys.Private, to keys.Public) ledger.Entry { return ledger.Rotation(b.Roster.Network, 0, key, by, to) }
+	rotation := func(by *keys.Private, to keys.Public) ledger.Entry {
+		return ledger.Rotation(b.Roster.Network, 0, key, by, to)
+	}
 	rekeyed, short := rotation(old, party.Key), rotation(old, party.Key)
 	rekeyed.Key, short.Body = ledger.KeyOf(2), short.Body[:95]
 	b.log("a rotation signed by the new key", rotation(next, party.Key), ledger.Unauthorized)
@@ -156,14 +158,14 @@ func TestBadAmendments(t *testing.T) {
 	}
 	first, removed := b.Genesis.Validators[0], ledger.Validator{Removed: true}
 	for what, a := range map[string]ledger.Amendment{
-		"a gap in the IDs":     change(10, func(*ledger.Validator) {}),
-		"no possession":        change(9, func(v *ledger.Validator) { v.Possession = first.Possession }),
-		"a copied vote key":    change(9, func(v *ledger.Validator) { v.VoteKey, v.Possession = first.VoteKey, first.Possession }),
-		"a copied identity":    change(9, func(v *ledger.Validator) { v.Identity = first.Identity }),
-		"an unknown operator":  change(9, func(v *ledger.Validator) { v.Operator = 4 }),
+		"a gap in the IDs":      change(10, func(*ledger.Validator) {}),
+		"no possession":         change(9, func(v *ledger.Validator) { v.Possession = first.Possession }),
+		"a copied vote key":     change(9, func(v *ledger.Validator) { v.VoteKey, v.Possession = first.VoteKey, first.Possession }),
+		"a copied identity":     change(9, func(v *ledger.Validator) { v.Identity = first.Identity }),
+		"an unknown operator":   change(9, func(v *ledger.Validator) { v.Operator = 4 }),
 		"too few for the seats": {Validators: []ledger.Change{{ID: 0, Validator: removed}, {ID: 1, Validator: removed}}},
-		"a reused ID":          {Validators: []ledger.Change{{ID: 0, Validator: removed}, {ID: 0, Validator: joiner}}},
-		"a weak processor":     {Processors: []ledger.Party{{Key: keys.Public{1}}}},
+		"a reused ID":           {Validators: []ledger.Change{{ID: 0, Validator: removed}, {ID: 0, Validator: joiner}}},
+		"a weak processor":      {Processors: []ledger.Party{{Key: keys.Public{1}}}},
 	} {
 		b.log(what, b.Approve(b.Roster, ledger.Key{}, &a), ledger.Invalid)
 	}

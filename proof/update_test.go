@@ -56,26 +56,28 @@ func TestAnUpdateCannotOmitOrAdd(t *testing.T) {
 	at, other := cursorAfter(t, s, s.Blocks[:len(s.Blocks)-1], 0), updateOf(t, last, 1)
 	busy := slices.IndexFunc(updateOf(t, last, 0).Slots, func(s proof.SlotUpdate) bool { return len(s.Bundles) > 1 })
 	for name, lie := range map[string]func(*proof.Update, *proof.SlotUpdate){
-		"nothing":            nil,
-		"no bundles":         func(u *proof.Update, _ *proof.SlotUpdate) { u.Slots = nil },
-		"a bundle left out":  func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles = s.Bundles[1:] },
-		"a bundle twice":     func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles = append(s.Bundles, s.Bundles[0]) },
-		"bundles reordered":  func(_ *proof.Update, s *proof.SlotUpdate) { slices.Reverse(s.Bundles) },
-		"another's bundles":  func(u *proof.Update, _ *proof.SlotUpdate) { u.Slots = append(u.Slots, other.Slots...) },
-		"no payload":         func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Bundle.Payload = nil },
-		"another position":   func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Result.First++ },
-		"another outcome":    func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Result.Rejections = []ledger.Rejection{{Outcome: ledger.Invalid}} },
-		"a false path":       func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Path = s.Bundles[1].Path },
-		"another committee":  func(_ *proof.Update, s *proof.SlotUpdate) { slices.Reverse(s.Members) },
-		"no credits":         func(u *proof.Update, _ *proof.SlotUpdate) { u.Credits = nil },
-		"a credit more":      func(u *proof.Update, _ *proof.SlotUpdate) { u.Credits = slices.Concat(u.Credits, other.Credits) },
-		"the old tip":        func(u *proof.Update, _ *proof.SlotUpdate) { u.Tip, u.Slots, u.Credits = at.Tip, nil, nil },
-		"another's update":   func(u *proof.Update, _ *proof.SlotUpdate) { *u = *other },
-		"a newcomer's tip":   func(u *proof.Update, _ *proof.SlotUpdate) { *u = *updateOf(t, last, 2) },
+		"nothing":           nil,
+		"no bundles":        func(u *proof.Update, _ *proof.SlotUpdate) { u.Slots = nil },
+		"a bundle left out": func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles = s.Bundles[1:] },
+		"a bundle twice":    func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles = append(s.Bundles, s.Bundles[0]) },
+		"bundles reordered": func(_ *proof.Update, s *proof.SlotUpdate) { slices.Reverse(s.Bundles) },
+		"another's bundles": func(u *proof.Update, _ *proof.SlotUpdate) { u.Slots = append(u.Slots, other.Slots...) },
+		"no payload":        func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Bundle.Payload = nil },
+		"another position":  func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Result.First++ },
+		"another outcome": func(_ *proof.Update, s *proof.SlotUpdate) {
+			s.Bundles[0].Result.Rejections = []ledger.Rejection{{Outcome: ledger.Invalid}}
+		},
+		"a false path":        func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Path = s.Bundles[1].Path },
+		"another committee":   func(_ *proof.Update, s *proof.SlotUpdate) { slices.Reverse(s.Members) },
+		"no credits":          func(u *proof.Update, _ *proof.SlotUpdate) { u.Credits = nil },
+		"a credit more":       func(u *proof.Update, _ *proof.SlotUpdate) { u.Credits = slices.Concat(u.Credits, other.Credits) },
+		"the old tip":         func(u *proof.Update, _ *proof.SlotUpdate) { u.Tip, u.Slots, u.Credits = at.Tip, nil, nil },
+		"another's update":    func(u *proof.Update, _ *proof.SlotUpdate) { *u = *other },
+		"a newcomer's tip":    func(u *proof.Update, _ *proof.SlotUpdate) { *u = *updateOf(t, last, 2) },
 		"never having joined": func(u *proof.Update, _ *proof.SlotUpdate) { *u = *updateOf(t, last, 9); u.TipPath.Leaves = 1 },
-		"a nonce more":       func(u *proof.Update, _ *proof.SlotUpdate) { u.Nonces = append(u.Nonces, ledger.Nonce{2}) },
-		"an earlier block":   func(u *proof.Update, _ *proof.SlotUpdate) { *u = *updateOf(t, s.Blocks[len(s.Blocks)-2], 0) },
-		"another header":     func(u *proof.Update, _ *proof.SlotUpdate) { u.Header.Time++ },
+		"a nonce more":        func(u *proof.Update, _ *proof.SlotUpdate) { u.Nonces = append(u.Nonces, ledger.Nonce{2}) },
+		"an earlier block":    func(u *proof.Update, _ *proof.SlotUpdate) { *u = *updateOf(t, s.Blocks[len(s.Blocks)-2], 0) },
+		"another header":      func(u *proof.Update, _ *proof.SlotUpdate) { u.Header.Time++ },
 	} {
 		u := updateOf(t, last, 0)
 		if lie != nil {

@@ -79,10 +79,15 @@ func (n *Network) learn(roster *ledger.Roster) {
 	}
 }
 
-func (n *Network) fleet() []ledger.ValidatorID {
+func (n *Network) current() *ledger.Roster {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.roster.Fleet
+	return n.roster
+}
+
+// askRoster asks validators for the amendments so far. Following from the far future gets nothing else.
+func (n *Network) askRoster(ids []ledger.ValidatorID) {
+	n.pool.Send(&wire.Follow{From: Unknown}, ids...)
 }
 
 // ask sends a request, which the caller must forget in the end.
@@ -148,6 +153,10 @@ func (n *Network) receive(from ledger.ValidatorID, m wire.Message) {
 		request = m.Request
 	case *wire.Refusal:
 		request = m.Request
+	case *wire.Routes: // amendments prove themselves
+		if roster, err := n.current().Follow(keys.BLS, m.Amendments); err == nil {
+			n.learn(roster)
+		}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

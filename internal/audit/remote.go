@@ -60,7 +60,7 @@ func (r *remote) Reject(origin string) bool {
 
 // candidates returns the fleet but for those rejected.
 func (r *remote) candidates() []ledger.ValidatorID {
-	return slices.DeleteFunc(slices.Clone(r.network.fleet()), func(id ledger.ValidatorID) bool {
+	return slices.DeleteFunc(slices.Clone(r.network.current().Fleet), func(id ledger.ValidatorID) bool {
 		return slices.Contains(r.rejected, originOf(id))
 	})
 }
@@ -102,6 +102,7 @@ func (r *remote) sample(ctx context.Context) (highest uint64, err error) {
 	if ids = ids[:min(len(ids), sampleSize)]; r.pinned {
 		ids = append(ids, r.current)
 	}
+	r.network.askRoster(ids)
 	var calls []*call
 	for _, id := range ids {
 		calls = append(calls, r.network.ask(id, Unknown, 1))
@@ -148,7 +149,7 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 		refused := errors.As(err, &refusal)
 		behind := errors.Is(err, errBehind)
 		switch waited := time.Since(began); {
-		case refused && refusal.Reason == wire.Gone && !r.pinned && pruned < len(r.network.fleet()):
+		case refused && refusal.Reason == wire.Gone && !r.pinned && pruned < len(r.network.current().Fleet):
 			began, pruned = time.Now(), pruned+1 // an archive may be the last to be asked
 			r.moveOn()
 			continue
