@@ -68,10 +68,11 @@ type Outcome struct {
 
 type run struct {
 	Config
-	lanes   []*lane // by processor; nil where Senders is
-	offered atomic.Uint64
-	backlog int
-	lastDue time.Duration
+	lanes    []*lane // by processor; nil where Senders is
+	offered  atomic.Uint64
+	backlog  int
+	lastDue  time.Duration
+	lateness time.Duration
 	*recorder
 }
 
@@ -111,7 +112,7 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 
 	err = errors.Join(err, r.finish())
 	r.result.Start, r.result.Duration, r.result.Epochs = r.Start, max(r.Duration, r.lastDue), epochs
-	r.result.Senders = len(r.lanes)
+	r.result.Senders, r.result.Lateness = len(r.lanes), r.lateness
 	if !config.Start.IsZero() {
 		r.result.Start = config.Start // exactly as the other hosts have it
 	}
@@ -185,6 +186,7 @@ func (r *run) enqueue(rows []load.Row, now time.Duration) []load.Row {
 		row := &rows[due]
 		l := r.lanes[row.From.Processor]
 		*result.At(&l.offered, row.At)++
+		r.lateness = max(r.lateness, now-row.At)
 		if r.lastDue = row.At; r.backlog < maxBacklog {
 			l.queue = append(l.queue, *row)
 			r.backlog++

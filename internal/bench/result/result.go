@@ -26,6 +26,8 @@ type Result struct {
 	Duration    time.Duration `json:"duration_ns,omitzero"` // of the schedule
 	FirstAnswer time.Duration `json:"first_answer_ns,omitzero"`
 	LastAnswer  time.Duration `json:"last_answer_ns,omitzero"`
+	// Lateness is the most by which a row was sent late. If it is large, a load host was short of CPU.
+	Lateness time.Duration `json:"lateness_ns,omitzero"`
 
 	// Senders is how many processors send in the whole run, on all load hosts.
 	Senders    int          `json:"senders,omitzero"`
@@ -175,7 +177,7 @@ func (r *Result) mergeTotals(part *Result) {
 		r.FirstAnswer = part.FirstAnswer
 	}
 	r.Duration, r.LastAnswer = max(r.Duration, part.Duration), max(r.LastAnswer, part.LastAnswer)
-	r.Wrong, r.Audited = r.Wrong+part.Wrong, r.Audited && part.Audited
+	r.Wrong, r.Audited, r.Lateness = r.Wrong+part.Wrong, r.Audited && part.Audited, max(r.Lateness, part.Lateness)
 	for outcome, count := range part.Outcomes {
 		r.CountOutcome(outcome, count)
 	}

@@ -17,6 +17,8 @@ type Millis float64
 // every comparison with a limit, as null or a string might not.
 const Never Millis = math.MaxFloat64
 
+func millis(d time.Duration) Millis { return Millis(d.Microseconds()) / 1000 }
+
 func (m Millis) String() string {
 	if m == Never {
 		return "∞"
@@ -78,6 +80,7 @@ type Summary struct {
 	WorstCommitteeP99  Millis `json:"worst_committee_p99_ms,omitzero"`
 	OtherCommitteesP99 Millis `json:"other_committees_p99_ms,omitzero"`
 	LongestGap         Millis `json:"longest_gap_ms"`
+	Lateness           Millis `json:"max_lateness_ms"` // in the whole run
 
 	Epochs   uint64                    `json:"epochs"` // that the span touched: one more than the changes
 	Outcomes map[ledger.Outcome]uint64 `json:"outcomes"`
@@ -121,7 +124,7 @@ func (r *Result) Summarize(span Span) *Summary {
 	s.P999, s.Max = all.Quantile(0.999, s.Offered), all.Quantile(1, s.Offered)
 	r.summarizeRates(s, span)
 	r.summarizeCommittees(s, span)
-	s.Epochs = r.epochs(span)
+	s.Epochs, s.Lateness = r.epochs(span), millis(r.Lateness)
 	return s
 }
 
@@ -132,7 +135,7 @@ func (r *Result) summarizeRates(s *Summary, span Span) {
 	for i, arrivals := range r.Arrivals {
 		if span.holdsSecond(i) {
 			s.Committed += arrivals.Committed
-			s.LongestGap = max(s.LongestGap, Millis(arrivals.Gap.Microseconds())/1000)
+			s.LongestGap = max(s.LongestGap, millis(arrivals.Gap))
 		}
 	}
 	scheduled, answering := span.To-span.From, span.To-span.From
@@ -200,7 +203,7 @@ func (s *Summary) Lines() [][2]string {
 		audit = "compared with an audit of the log"
 	}
 	lines := [][2]string{
-		{"offered", fmt.Sprintf("%.0f/s (%d in %.1f s)", s.OfferedPerS, s.Offered, s.Seconds)},
+		{"offered", fmt.Sprintf("%.0f/s (%d in %.1f s, sent at most %v late)", s.OfferedPerS, s.Offered, s.Seconds, s.Lateness)},
 		{"committed", fmt.Sprintf("%.0f/s (%d)", s.CommittedPerS, s.Committed)},
 		{"wait", fmt.Sprintf("p50 %v, p99 %v, p99.9 %v, max %v", s.P50, s.P99, s.P999, s.Max)},
 		{"worst processor", fmt.Sprintf("p99 %v (processor %d)", s.WorstProcessorP99, s.WorstProcessor)},
