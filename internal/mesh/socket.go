@@ -75,9 +75,9 @@ func (s *socket) Read(p []byte) (int, error) {
 // fill reads all that has arrived, and reports whether there was anything to learn.
 func (s *socket) fill(fd uintptr) bool {
 	in := buffers.Get().(*[bufferBytes]byte)
-	n, err := readNow(fd, in[:])
+	n, err := syscall.Read(int(fd), in[:])
 	for errors.Is(err, syscall.EINTR) {
-		n, err = readNow(fd, in[:])
+		n, err = syscall.Read(int(fd), in[:])
 	}
 	if err == nil && n > 0 {
 		s.in, s.unread = in, in[:n]
@@ -126,7 +126,7 @@ func (s *socket) flush() (err error) {
 	s.out = s.out[:0]
 	waitErr := s.raw.Write(func(fd uintptr) bool {
 		for len(rest) > 0 && err == nil {
-			switch n, failure := writeNow(fd, rest); {
+			switch n, failure := syscall.Write(int(fd), rest); {
 			case failure == nil:
 				rest = rest[n:]
 			case errors.Is(failure, syscall.EAGAIN):

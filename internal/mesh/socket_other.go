@@ -2,12 +2,6 @@
 
 package mesh
 
-import (
-	"syscall"
-	"time"
-)
+import "time"
 
 func tune(int, time.Duration) {}
-
-func readNow(fd uintptr, p []byte) (int, error)  { return syscall.Read(int(fd), p) }
-func writeNow(fd uintptr, p []byte) (int, error) { return syscall.Write(int(fd), p) }
