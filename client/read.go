@@ -64,6 +64,15 @@ func (c *Client) Balance(ctx context.Context, account ledger.Account) (amount in
 	return balances.Amounts[0], balances.Position, nil
 }
 
+// Profile returns what an account was opened with, which may be nothing. It is believed as a balance is.
+func (c *Client) Profile(ctx context.Context, account ledger.Account) ([]byte, error) {
+	if _, _, err := c.Balance(ctx, account); err != nil {
+		return nil, err
+	}
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Profile(request, account) })
+	return reply.Profile, err
+}
+
 func (c *Client) read(ctx context.Context, begin func(w *writer.Writer, request uint64)) (writer.Reply, error) {
 	request, replied := c.requests.Add(1), make(chan writer.Reply, 1)
 	err := c.post(ctx, func(l *loop) {

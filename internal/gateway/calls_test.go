@@ -198,6 +198,12 @@ func testAccountsAndMoney(t *testing.T, n network, c *api.Caller) {
 	if r := read[proof.Receipt](t, c, "/v1/transfers/400/receipt"); string(r.Entry.Body) != "Zoë" {
 		t.Errorf("the profile is %q", r.Entry.Body)
 	}
+	for account, want := range map[string]string{"0:500": "Zoë", "0:501": "", "0:7": ""} {
+		if got := read[api.Profile](t, c, "/v1/accounts/%s/profile", account); got.Profile != want {
+			t.Errorf("the validators have %+v", got)
+		}
+	}
+	refused(t, c, "GET", "/v1/accounts/0:9999/profile", nil, api.UnknownAccount, "account")
 	authority := callerOf(n.Authority)
 	issued := submit(t, authority, "/v1/issues", `{"issues": [{"key": 1, "to": "0:500", "amount": "900"}]}`)[0]
 	pay(t, c, transfer(402, "0:500", "65535:0", 600))

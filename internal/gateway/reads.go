@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"time"
+	"unicode/utf8"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -94,6 +95,21 @@ func (g *gateway) balance(ctx context.Context, in *balanceInput) (*answer[api.Ba
 		return nil, err
 	}
 	return &answer[api.Balance]{read.Balances[0]}, nil
+}
+
+func (g *gateway) profile(ctx context.Context, in *balanceInput) (*answer[api.Profile], error) {
+	read, err := g.read(ctx, in.Floor, "account", in.Account)
+	if err != nil {
+		return nil, err
+	}
+	profile := api.Profile{Account: read.Balances[0].Account}
+	data, err := g.client.Profile(ctx, profile.Account)
+	if utf8.Valid(data) {
+		profile.Profile = string(data)
+	} else {
+		profile.ProfileHex = data
+	}
+	return &answer[api.Profile]{profile}, err
 }
 
 type balancesInput struct {

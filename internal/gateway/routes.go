@@ -34,6 +34,7 @@ func (g *gateway) routes(a huma.API) {
 	get(a, "/v1/receipts/{position}", "getReceiptAt", "Get the receipt of a position, such as an incoming payment's", g.receiptAt)
 	post[api.Openings](a, "/v1/accounts", "openAccounts", "Open accounts", g.submitter(openingForm))
 	get(a, "/v1/accounts/{account}", "getBalance", "Read a balance", g.balance)
+	get(a, "/v1/accounts/{account}/profile", "getProfile", "Read what an account was opened with", g.profile)
 	get(a, "/v1/balances", "getBalances", "Read several balances at one position", g.balances)
 	get(a, "/v1/accounts/{account}/statement", "getStatement", "Read a page of a statement, with running balances", g.statement)
 	get(a, "/v1/events", "streamEvents", "Follow every debit and credit, in order and without gaps", g.events)

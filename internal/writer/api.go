@@ -139,6 +139,7 @@ type Reply struct {
 	Result   Result
 	Balances Balances
 	Receipt  *proof.Receipt
+	Profile  []byte
 }
 
 // News is one block's verified news for the processor. The header and all under it are sealed, but in old

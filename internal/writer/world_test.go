@@ -211,6 +211,8 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 		} else {
 			w.post(id, u, &wire.Refusal{Request: m.Request, Reason: wire.Gone})
 		}
+	case *wire.GetProfile:
+		w.post(id, u, &wire.Profile{Request: m.Request, Data: []byte("of " + m.Account.String())})
 	case *wire.GetReceipt:
 		w.post(id, u, &wire.Receipt{Request: m.Request, Receipt: w.receipt(m.Position)})
 	}

@@ -92,6 +92,8 @@ func (w *Writer) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 		w.onUpdate(from, &m.Update)
 	case *wire.Balances:
 		w.onReadAnswer(from, m.Request, m)
+	case *wire.Profile:
+		w.onReadAnswer(from, m.Request, m)
 	case *wire.Receipt:
 		w.onReadAnswer(from, m.Request, m)
 	case *wire.Refusal:

@@ -113,6 +113,13 @@ type Balance struct {
 	Position uint64         `json:"position" doc:"The balance includes every entry up to this position, and none after it."`
 }
 
+// Profile is what an account was opened with.
+type Profile struct {
+	Account    ledger.Account `json:"account"`
+	Profile    string         `json:"profile,omitempty" doc:"Absent if the profile is empty, or is not text."`
+	ProfileHex canon.Hex      `json:"profile_hex,omitempty" doc:"In place of a profile that is not text."`
+}
+
 // Balances is several balances at one position.
 type Balances struct {
 	Position uint64    `json:"position"`
