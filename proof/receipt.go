@@ -107,7 +107,7 @@ func (r *Receipt) Verify(scheme keys.Scheme, founding *ledger.Roster) error {
 type receiptJSON struct {
 	Version  int            `json:"version"`
 	Transfer *transferJSON  `json:"transfer,omitempty"`
-	Entry    *ledger.Entry  `json:"entry,omitempty"`
+	Entry    *entryJSON     `json:"entry,omitempty"`
 	Position uint64         `json:"position"`
 	Outcome  ledger.Outcome `json:"outcome"`
 	Proof    Evidence       `json:"proof"`
@@ -120,11 +120,26 @@ type transferJSON struct {
 	Amount int64          `json:"amount,string"`
 }
 
+// entryJSON has accounts and an amount exactly if the kind moves money, even account 0:0.
+type entryJSON struct {
+	Kind   ledger.Kind     `json:"kind"`
+	Key    ledger.Key      `json:"key"`
+	From   *ledger.Account `json:"from,omitempty"`
+	To     *ledger.Account `json:"to,omitempty"`
+	Amount *int64          `json:"amount,string,omitempty"`
+	Body   canon.Hex       `json:"body,omitempty"`
+}
+
 // MarshalJSON implements json.Marshaler.
 func (r *Receipt) MarshalJSON() ([]byte, error) {
-	j := receiptJSON{Version: FormatVersion, Entry: &r.Entry, Position: r.Position, Outcome: r.Outcome, Proof: r.Proof}
-	if e := &r.Entry; e.Kind == ledger.Transfer {
-		j.Entry, j.Transfer = nil, &transferJSON{e.Key, e.From, e.To, e.Amount}
+	j := receiptJSON{Version: FormatVersion, Position: r.Position, Outcome: r.Outcome, Proof: r.Proof}
+	switch e := &r.Entry; {
+	case e.Kind == ledger.Transfer:
+		j.Transfer = &transferJSON{e.Key, e.From, e.To, e.Amount}
+	case e.Kind.Moves():
+		j.Entry = &entryJSON{Kind: e.Kind, Key: e.Key, From: &e.From, To: &e.To, Amount: &e.Amount}
+	default:
+		j.Entry = &entryJSON{Kind: e.Kind, Key: e.Key, Body: e.Body}
 	}
 	return json.Marshal(j)
 }
@@ -140,8 +155,11 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 	*r = Receipt{Position: j.Position, Outcome: j.Outcome, Proof: j.Proof}
 	if t := j.Transfer; t != nil {
 		r.Entry = ledger.Entry{Key: t.Key, From: t.From, To: t.To, Amount: t.Amount}
-	} else if j.Entry != nil {
-		r.Entry = *j.Entry
+	} else if e := j.Entry; e != nil {
+		r.Entry = ledger.Entry{Kind: e.Kind, Key: e.Key, Body: e.Body}
+		if e.From != nil && e.To != nil && e.Amount != nil {
+			r.Entry.From, r.Entry.To, r.Entry.Amount = *e.From, *e.To, *e.Amount
+		}
 	}
 	again, err := r.MarshalJSON()
 	if err != nil {

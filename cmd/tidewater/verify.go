@@ -22,8 +22,12 @@ type verifyCommand struct {
 
 // verified is what a good receipt proves.
 type verified struct {
-	Valid bool `json:"valid"`
-	ledger.Entry
+	Valid     bool               `json:"valid"`
+	Kind      ledger.Kind        `json:"kind"`
+	Key       ledger.Key         `json:"key"`
+	From      *ledger.Account    `json:"from,omitempty"`
+	To        *ledger.Account    `json:"to,omitempty"`
+	Amount    int64              `json:"amount,string,omitzero"`
 	Processor ledger.ProcessorID `json:"processor"`
 	Position  uint64             `json:"position"`
 	Outcome   ledger.Outcome     `json:"outcome"`
@@ -52,11 +56,12 @@ func (c *verifyCommand) Run(out *output) error {
 		return fmt.Errorf("genesis: %w", err)
 	}
 	v := verified{
-		Valid: true, Entry: r.Entry, Processor: r.Proof.Bundle.ID.Processor, Position: r.Position, Outcome: r.Outcome,
+		Valid: true, Kind: r.Entry.Kind, Key: r.Entry.Key, Processor: r.Proof.Bundle.ID.Processor, Position: r.Position, Outcome: r.Outcome,
 		Network: founding.Network, LogHash: audit.LogHash(r.Proof.Header.Hash(), r.Position),
 	}
 	what := fmt.Sprintf("%s by processor %d", v.Kind, v.Processor)
 	if v.Kind.Moves() {
+		v.From, v.To, v.Amount = &r.Entry.From, &r.Entry.To, r.Entry.Amount
 		what = fmt.Sprintf("%s of %d from %s to %s", v.Kind, v.Amount, v.From, v.To)
 	}
 	return out.print(v, "valid: position %d holds key %s, %s: %s", v.Position, v.Key, what, v.Outcome)

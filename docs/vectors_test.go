@@ -1,0 +1,113 @@
+// Package docs has the tests that keep the published formats true.
+package docs
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/audit"
+	"github.com/tidewater-ledger/tidewater/internal/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+var update = flag.Bool("update", false, "rewrite the test vectors; only for a new version of the formats")
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// story seals the history that the vectors tell, and returns the blocks of the two receipts.
+func story() (s *testnet.Sealer, busy, amended *proof.Block) {
+	s = testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true}).Sealer()
+	n := s.Network
+	zero, one, authority := n.Writer(0, 1), n.Writer(1, 1), n.Writer(ledger.Authority, 1)
+	s.Seal(zero.Swap, one.Swap, authority.Swap)
+
+	var payments []ledger.Entry
+	for i := range uint64(17) {
+		payments = append(payments, testnet.Transfer(i, "0:1", "1:2", 60))
+	}
+	payments[16].Key = must(ledger.ParseKey("123e4567-e89b-12d3-a456-426614174000"))
+	next, _ := n.Party("next key")
+	joiner, _, _ := n.Validator(8)
+	paying := zero.Bundle(payments...)
+	busy = s.Commit(testnet.Content{Nonces: []ledger.Nonce{{1, 2, 3}}, Bundles: []*ledger.Bundle{paying, paying, one.Bundle(
+		ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(1), Body: []byte("a profile")},
+		testnet.Transfer(2, "1:0", "1:3", 300), testnet.Transfer(3, "1:0", "0:9", 1), testnet.Transfer(4, "1:0", "65535:0", 40),
+		ledger.Rotation(n.Roster.Network, 1, ledger.KeyOf(5), n.Processors[1], next.Key),
+		n.Approve(n.Roster, ledger.KeyOf(6), &ledger.Amendment{Validators: []ledger.Change{{ID: 8, Validator: joiner}}}),
+	)}}).Block
+	s.Commit(testnet.Content{Rounds: 2, Fenced: []int{0}, Nil: []int{1}})
+
+	own := testnet.Account("65535:0")
+	return s, busy, s.Seal(authority.Bundle(
+		ledger.Entry{Kind: ledger.Redeem, Key: ledger.KeyOf(1), From: own, To: own, Amount: 40},
+		ledger.Entry{Kind: ledger.Issue, Key: ledger.KeyOf(2), From: own, To: testnet.Account("0:0"), Amount: 1 << 40},
+	))
+}
+
+// sealed serves a sealer's blocks to an audit.
+type sealed struct{ *testnet.Sealer }
+
+func (sealed) String() string                           { return "the story" }
+func (sealed) Origin() string                           { return "the story" }
+func (sealed) Reject(string) bool                       { return false }
+func (s sealed) Height(context.Context) (uint64, error) { return s.State.Height(), nil }
+
+func (s sealed) Block(_ context.Context, height uint64) (*proof.Block, error) {
+	return s.Blocks[height-1], nil
+}
+
+func steps(r *proof.Receipt, report *audit.Report) map[string]any {
+	e, encoding := &r.Proof, func(v canon.Value) canon.Hex { return canon.Encode(v) }
+	return map[string]any{
+		"network": report.Network, "last_position": report.Position, "log_hash": report.LogHash,
+		"entry": canon.Hex(r.Entry.Append(nil)), "run_leaf": ledger.RunLeaf(e.Run),
+		"label": encoding(&e.Bundle), "label_hash": e.Bundle.Digest(), "result": encoding(&e.Result), "result_leaf": e.Result.Leaf(&e.Bundle),
+		"slot": encoding(&e.Slot), "slot_vote_message": e.Slot.Certificate.Message(report.Network),
+		"header": encoding(&e.Header), "header_hash": e.Header.Hash(), "seal": encoding(&e.Seal), "seal_vote_message": e.Seal.Message(report.Network),
+	}
+}
+
+func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
+	dir := t.TempDir()
+	if *update {
+		dir = "vectors"
+	}
+	s, busy, amended := story()
+	files := audit.Files{History: filepath.Join(dir, "history.csv"), Balances: filepath.Join(dir, "balances.csv"), Raw: filepath.Join(dir, "log.raw")}
+	report := must(audit.Run(t.Context(), audit.Options{Genesis: s.Network.Genesis, Sources: []audit.Source{sealed{s}}, Files: files}))
+	var rejected uint64
+	busy.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+		if l.Outcome == ledger.InsufficientFunds {
+			rejected = l.Position
+		}
+	})
+	history := s.State.Roster().Amendments
+	transfer := must(proof.NewProver(busy).Receipt(rejected, history))
+	for name, value := range map[string]any{
+		"genesis.json": s.Network.Genesis, "receipt-transfer.json": transfer, "steps.json": steps(transfer, report),
+		"receipt-amended.json": must(proof.NewProver(amended).Receipt(report.Position, history)),
+	} {
+		if err := os.WriteFile(filepath.Join(dir, name), append(must(json.MarshalIndent(value, "", "  ")), '\n'), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, file := range must(os.ReadDir(dir)) {
+		if !bytes.Equal(must(os.ReadFile(filepath.Join(dir, file.Name()))), vector(file.Name())) {
+			t.Errorf("%s has changed. If that is meant, change formats.md too, and run: go test ./docs -update", file.Name())
+		}
+	}
+}
+
+func vector(name string) []byte { return must(os.ReadFile(filepath.Join("vectors", name))) }
