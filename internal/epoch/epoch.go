@@ -28,6 +28,7 @@ type State struct {
 	started   int64    // the time of the header before this epoch; for epoch 0, of the first header
 	quiet     uint64   // rounds since anything happened
 	lastSeen  []uint64 // by validator: the last round whose certificate it signed
+	lastAsked []uint64 // by validator: the last round that its committee certified
 	records   []record // by committee
 	operators []penalty
 }
@@ -61,6 +62,7 @@ func New(roster *ledger.Roster) *State {
 	s := &State{
 		seed:      roster.Network,
 		lastSeen:  make([]uint64, len(roster.Validators)),
+		lastAsked: make([]uint64, len(roster.Validators)),
 		records:   make([]record, roster.Genesis.Params.Committees),
 		operators: make([]penalty, len(roster.Genesis.Operators)),
 	}
@@ -120,6 +122,9 @@ func (s *State) observeSlot(roster *ledger.Roster, slot *proof.Filled) {
 		return
 	}
 	r.fenced, r.certified = 0, r.certified+1
+	for _, id := range slot.Members {
+		s.lastAsked[id] = slot.Round
+	}
 	for seat := range slot.Certificate.Signers.Seats() {
 		s.lastSeen[slot.Members[seat]] = slot.Round
 	}
@@ -155,7 +160,7 @@ func (s *State) Turn(roster *ledger.Roster, now int64) *State {
 	next, epoch := s.clone(), s.Plan.Epoch+1
 	next.started = now
 	for len(next.lastSeen) < len(roster.Validators) {
-		next.lastSeen = append(next.lastSeen, s.Round)
+		next.lastSeen, next.lastAsked = append(next.lastSeen, s.Round), append(next.lastAsked, s.Round)
 	}
 	length := s.Round + 1 - s.Plan.FirstRound
 	for c := range next.records {
@@ -167,8 +172,26 @@ func (s *State) Turn(roster *ledger.Roster, now int64) *State {
 		}
 		r.fenced, r.certified = 0, 0
 	}
-	next.begin(epoch, s.Next.fitted(roster), roster)
+	next.begin(epoch, next.seating(roster), roster)
 	return next
+}
+
+// seating returns who sits where in the next epoch. Next was drawn an epoch ago, and may gather validators
+// that have died since. It is then drawn again, at the price of cold connections. Live validators far from
+// their leader miss certificates too, so that price is paid only if some leader has failed.
+func (s *State) seating(roster *ledger.Roster) Seating {
+	early, absent := s.Next.fitted(roster), s.absences(roster)
+	if slices.Max(s.Views) == 0 || early.stalled(absent) == 0 {
+		return early
+	}
+	current := Seating{Reserves: s.Plan.Reserves}
+	for _, committee := range s.Plan.Committees {
+		current.Committees = append(current.Committees, committee.Members)
+	}
+	if late := current.fitted(roster).shuffled(roster, s.Plan.Epoch+1, s.seed, absent); late.stalled(absent) < early.stalled(absent) {
+		return late
+	}
+	return early
 }
 
 // begin makes the plan of an epoch, and draws the seating of the one after.
@@ -197,14 +220,30 @@ func (s *State) begin(epoch uint64, seating Seating, roster *ledger.Roster) {
 	}
 	plan.Succession = s.succession(roster, roster.Fleet, []ledger.ValidatorID{s.SealLeader}, epoch, random)
 	s.Plan, s.SealLeader, s.Views = plan, plan.Succession[0], make([]uint32, len(plan.Committees))
-	s.Next = seating.shuffled(roster, epoch+1, s.seed, func(id ledger.ValidatorID) bool { return s.absent(roster, id) })
+	s.Next = seating.shuffled(roster, epoch+1, s.seed, s.absences(roster))
 }
 
 // absent reports whether a validator has signed no sealed certificate lately.
 func (s *State) absent(roster *ledger.Roster, id ledger.ValidatorID) bool {
-	params := roster.Genesis.Params
-	return s.Round-s.lastSeen[id] > min(params.EpochRounds, 3*params.Window)/2
+	return s.Round-s.lastSeen[id] > lately(roster.Genesis.Params)
 }
+
+// absences tells the missing from those who only shared a committee with too many of them. A draw that
+// took both for dead would spread the wrong ones, and stall further committees in every epoch.
+func (s *State) absences(roster *ledger.Roster) func(ledger.ValidatorID) absence {
+	return func(id ledger.ValidatorID) absence {
+		switch {
+		case s.lastAsked[id]-s.lastSeen[id] > lately(roster.Genesis.Params):
+			return missing
+		case s.absent(roster, id):
+			return unheard
+		}
+		return present
+	}
+}
+
+// lately is a number of rounds.
+func lately(params ledger.Params) uint64 { return min(params.EpochRounds, 3*params.Window) / 2 }
 
 // SealLeaderOf returns who leads the next height in a view.
 func (s *State) SealLeaderOf(view uint32) ledger.ValidatorID {
@@ -215,7 +254,7 @@ func (s *State) SealLeaderOf(view uint32) ledger.ValidatorID {
 
 func (s *State) clone() *State {
 	clone := *s
-	clone.Views, clone.lastSeen = slices.Clone(s.Views), slices.Clone(s.lastSeen)
+	clone.Views, clone.lastSeen, clone.lastAsked = slices.Clone(s.Views), slices.Clone(s.lastSeen), slices.Clone(s.lastAsked)
 	clone.records, clone.operators = slices.Clone(s.records), slices.Clone(s.operators)
 	return &clone
 }
@@ -232,6 +271,7 @@ func (s *State) Code(c *canon.Codec) {
 	canon.U64(c, &s.started)
 	canon.U64(c, &s.quiet)
 	canon.List(c, &s.lastSeen, ledger.MaxValidators, canon.U64)
+	canon.List(c, &s.lastAsked, ledger.MaxValidators, canon.U64)
 	canon.List(c, &s.records, ledger.MaxCommittees, func(c *canon.Codec, r *record) {
 		canon.U64(c, &r.fenced)
 		canon.U64(c, &r.certified)

@@ -24,9 +24,20 @@ const (
 	costOperator = 1 << 50 // for each seat over an operator's share of a committee
 	costRegion   = 1 << 38 // likewise for a region
 	costStaying  = 1 << 30
-	costAbsent   = 1 << 16 // for each pair of absent validators in a committee
+	costAbsent   = 1 << 15 // for each pair of validators in a committee, times both their absences
 	costLuck     = 1 << 9
 )
+
+// absence is what the log shows of a validator lately, as a weight.
+type absence int64
+
+const (
+	present absence = iota
+	unheard         // it has had no certificate to sign: its committee was fenced, or it had no seat
+	missing         // its committee went on without it
+)
+
+func allPresent(ledger.ValidatorID) absence { return present }
 
 func firstSeating(roster *ledger.Roster, seed canon.Hash) Seating {
 	params := roster.Genesis.Params
@@ -40,7 +51,7 @@ func firstSeating(roster *ledger.Roster, seed canon.Hash) Seating {
 		c := i % len(s.Committees)
 		s.Committees[c] = append(s.Committees[c], id)
 	}
-	d := newDraw(roster, newRandom(seed, "seating", 0), func(ledger.ValidatorID) bool { return false })
+	d := newDraw(roster, newRandom(seed, "seating", 0), allPresent)
 	for range 3 { // later passes mend what the order of columns forced on the first
 		for seat := range int(params.CommitteeSize) {
 			d.deal(s, seat, 0)
@@ -51,7 +62,7 @@ func firstSeating(roster *ledger.Roster, seed canon.Hash) Seating {
 
 // shuffled returns the seating of an epoch. The quarter of the columns that has sat longest is dealt
 // again, so a quarter of every committee moves. Each of those columns also takes in one reserve.
-func (s Seating) shuffled(roster *ledger.Roster, epoch uint64, seed canon.Hash, absent func(ledger.ValidatorID) bool) Seating {
+func (s Seating) shuffled(roster *ledger.Roster, epoch uint64, seed canon.Hash, absent func(ledger.ValidatorID) absence) Seating {
 	s = s.clone()
 	d := newDraw(roster, newRandom(seed, "seating", epoch), absent)
 	size, quarter := len(s.Committees[0]), int((epoch-1)%4)
@@ -79,7 +90,7 @@ func (s Seating) fitted(roster *ledger.Roster) Seating {
 			s.Reserves = append(s.Reserves, id)
 		}
 	}
-	d := newDraw(roster, nil, func(ledger.ValidatorID) bool { return false })
+	d := newDraw(roster, nil, allPresent)
 	for _, members := range s.Committees {
 		for seat, id := range members {
 			if !roster.Has(id) { // a roster always has enough validators for the seats
@@ -92,6 +103,17 @@ func (s Seating) fitted(roster *ledger.Roster) Seating {
 		}
 	}
 	return s
+}
+
+// stalled counts the committees that have too many missing members for a quorum.
+func (s Seating) stalled(absent func(ledger.ValidatorID) absence) (committees int) {
+	for _, members := range s.Committees {
+		left := slices.DeleteFunc(slices.Clone(members), func(id ledger.ValidatorID) bool { return absent(id) == missing })
+		if len(left) < ledger.Quorum(len(members)) {
+			committees++
+		}
+	}
+	return committees
 }
 
 func (s Seating) clone() Seating {
@@ -112,10 +134,10 @@ type draw struct {
 
 type traits struct {
 	operator, region int
-	absent           bool
+	absent           absence
 }
 
-func newDraw(roster *ledger.Roster, random *rand.ChaCha8, absent func(ledger.ValidatorID) bool) *draw {
+func newDraw(roster *ledger.Roster, random *rand.ChaCha8, absent func(ledger.ValidatorID) absence) *draw {
 	d := &draw{roster: roster, random: random, traits: make([]traits, len(roster.Validators))}
 	d.operatorShare = make([]int, len(roster.Genesis.Operators))
 	regions := map[string]int{}
@@ -139,24 +161,18 @@ func newDraw(roster *ledger.Roster, random *rand.ChaCha8, absent func(ledger.Val
 
 // costs returns a function that says how bad it would be for a validator to take a seat among members.
 func (d *draw) costs(members []ledger.ValidatorID, seat int) func(ledger.ValidatorID) int64 {
-	operators, regions, absent := make([]int, len(d.operatorShare)), make([]int, len(d.regionShare)), int64(0)
+	operators, regions, absent := make([]int, len(d.operatorShare)), make([]int, len(d.regionShare)), present
 	for i, id := range members {
 		if t := d.traits[id]; i != seat && d.roster.Has(id) {
 			operators[t.operator]++
 			regions[t.region]++
-			if t.absent {
-				absent++
-			}
+			absent += t.absent
 		}
 	}
 	return func(id ledger.ValidatorID) int64 {
 		t := d.traits[id]
-		cost := costOperator*int64(max(0, operators[t.operator]+1-d.operatorShare[t.operator])) +
-			costRegion*int64(max(0, regions[t.region]+1-d.regionShare[t.region]))
-		if t.absent {
-			cost += costAbsent * absent
-		}
-		return cost
+		return costOperator*int64(max(0, operators[t.operator]+1-d.operatorShare[t.operator])) +
+			costRegion*int64(max(0, regions[t.region]+1-d.regionShare[t.region])) + costAbsent*int64(t.absent*absent)
 	}
 }
 
@@ -187,7 +203,7 @@ func (d *draw) relieve(s *Seating, seat int) {
 	best, bestCost := 0, int64(math.MaxInt64)
 	for c, members := range s.Committees {
 		cost := d.costs(members, seat)(reserve) + int64(d.random.Uint64()%costLuck)
-		if !d.traits[members[seat]].absent {
+		if d.traits[members[seat]].absent == present {
 			cost += costStaying
 		}
 		if cost < bestCost {

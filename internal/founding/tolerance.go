@@ -172,6 +172,11 @@ func nextEpoch(roster *ledger.Roster, state *epoch.State, down []bool, random *r
 		slots[c].Slot = proof.Slot{
 			Round: header.Round, Committee: uint16(c), Members: committee.Members, Certificate: certify(committee.Members, down),
 		}
+		if certificate := slots[c].Certificate; certificate != nil {
+			for certificate.View = state.Views[c]; down[committee.Leader(certificate.View)]; {
+				certificate.View++
+			}
+		}
 	}
 	state, _ = state.Observe(roster, &header, slots)
 	return state.Turn(roster, 0)

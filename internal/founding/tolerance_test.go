@@ -2,9 +2,11 @@ package founding
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/epoch"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -20,6 +22,26 @@ func TestToleranceOfTheFullFleet(t *testing.T) {
 	}
 	if fifth := got.Random[2]; fifth.Faulty != 192 || fifth.StalledLater >= fifth.Stalled/2 {
 		t.Errorf("the draw should spread the absent: %+v", fifth)
+	}
+}
+
+func TestNineDeadInEveryCommitteeNeverStallOne(t *testing.T) {
+	roster := imagine(32, 30, 960, 60, 4)
+	for seed := range uint64(3) {
+		random, state, down := rand.New(rand.NewPCG(seed, 0)), epoch.New(roster), make([]bool, 960)
+		for _, committee := range state.Plan.Committees {
+			for _, seat := range random.Perm(30)[:9] {
+				down[committee.Members[seat]] = true
+			}
+		}
+		for range 20 {
+			state = nextEpoch(roster, state, down, random)
+			for c, committee := range state.Plan.Committees {
+				if certify(committee.Members, down) == nil {
+					t.Fatalf("seed %d: committee %d has no quorum in epoch %d", seed, c, state.Plan.Epoch)
+				}
+			}
+		}
 	}
 }
 
