@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -56,9 +55,8 @@ func (c *command) trace(scenario func(uint64) sim.Scenario) (passed bool) {
 }
 
 func (c *command) sweep(scenario func(uint64) sim.Scenario) (passed bool) {
-	// A run's heap is small and short-lived, so collecting by growth would take most of the time.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(int64(2<<30 + c.Workers<<26))
+	// A run's heap is small and short-lived, so the collector would never stop. This is never touched.
+	defer runtime.KeepAlive(make([]byte, 128<<20+c.Workers<<25))
 	var summary sim.Summary
 	start := time.Now()
 	sim.Sweep(c.Seed, c.Seeds, c.Workers, scenario, func(r sim.Result) bool {

@@ -21,7 +21,8 @@ type client struct {
 	indexes   []*writer.MemoryIndex // on the disks that it may start with
 	requests  []*request            // unanswered, oldest first
 	offered   []ledger.Entry
-	seen      uint64 // the highest position that this process has been told
+	serving   time.Duration // since its first answer
+	seen      uint64        // the highest position that this process has been told
 }
 
 // request is a submission or a read.
@@ -47,7 +48,11 @@ func (w *world) addClient(p ledger.ProcessorID) *client {
 	c := &client{w: w, processor: p, indexes: []*writer.MemoryIndex{writer.NewMemoryIndex(1)}}
 	c.host = w.addHost(fmt.Sprint("p", p, ".", len(w.clients)), wire.Peer{Role: wire.Processor, ID: uint16(p)}, w.random.IntN(len(oneWay)))
 	w.clients = append(w.clients, c)
-	w.every(pick(w.random, round, 3*round, 8*round), func() bool {
+	pace := pick(w.random, round, 3*round, 8*round)
+	if w.shape.Committees > 8 { // few such runs must give enough waits
+		pace = round / 20
+	}
+	w.every(pace, func() bool {
 		if c.up() && !c.process.paused && !w.closing {
 			c.work()
 		}
@@ -150,7 +155,11 @@ func (c *client) step() time.Time {
 	for _, answer := range effects.Answers {
 		r := c.take(answer.Request)
 		c.checkResult(r, answer.Result)
-		c.w.result.Waits = append(c.w.result.Waits, c.w.now-r.asked)
+		if c.serving == 0 {
+			c.serving = c.w.now
+		} else if r.asked > c.serving {
+			c.w.result.Waits = append(c.w.result.Waits, c.w.now-r.asked)
+		}
 	}
 	for _, reply := range effects.Replies {
 		c.checkReply(c.take(reply.Request), &reply)

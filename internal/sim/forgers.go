@@ -16,12 +16,18 @@ import (
 type coalition struct {
 	w      *world
 	voters map[proof.Statement]proof.Signers
-	rivals map[proof.Statement]wire.Message // the other proposal that a leader made, by the core's own
+	// backed says, of some digests, whether to show their certificates to everyone at once, or never.
+	backed   map[canon.Hash]bool
+	reckless bool // it shows what it has of all other digests
+	junks    []*ledger.Bundle
+	rivals   map[proof.Statement]wire.Message // the other proposal that a leader made, by the core's own
 }
 
 func (w *world) conspire() *coalition {
 	if w.coalition == nil {
-		w.coalition = &coalition{w, map[proof.Statement]proof.Signers{}, map[proof.Statement]wire.Message{}}
+		w.coalition = &coalition{
+			w: w, voters: map[proof.Statement]proof.Signers{}, backed: map[canon.Hash]bool{}, rivals: map[proof.Statement]wire.Message{},
+		}
 	}
 	return w.coalition
 }
@@ -43,12 +49,31 @@ func (c *coalition) overhear(s proof.Statement, votes proof.Signers) {
 	if count, need := signers.Count(), quorum(len(group.Members)); count > before && count >= need-1 && before < need {
 		certificate := &wire.Certified{Certificate: proof.Certificate{Statement: s, Signers: slices.Clone(signers)}}
 		c.w.secrets.Sign(group, &certificate.Certificate)
-		c.show(certificate, group)
+		if backed, settled := c.backed[s.Digest]; !settled && c.reckless {
+			c.show(certificate, group)
+		} else if backed && count >= need {
+			c.announce(certificate)
+		}
 		if s.Phase == proof.Prepare {
 			s.Phase = proof.Commit
 			c.overhear(s, nil)
 		}
 	}
+}
+
+// announce does a committee leader's duty with a certificate, after the time that the votes would take.
+func (c *coalition) announce(certificate *wire.Certified) {
+	w, s := c.w, &certificate.Statement
+	committee := &w.referee.opening(s.Term).Epoch.Plan.Committees[s.Committee]
+	leader := w.byID[committee.Leader(s.View)]
+	w.after(10*ms, func() {
+		for _, id := range committee.Members {
+			leader.tell(id, certificate)
+		}
+		if leader.up() {
+			leader.process.deliver(leader.host, certificate) // its core passes it to the seal's leader
+		}
+	})
 }
 
 // show has a liar send a message to some of a group, or of the fleet.
@@ -70,6 +95,7 @@ func (c *coalition) show(message wire.Message, group proof.Group) {
 // leader it thereby ignores what the last view prepared, and it doctors the reports to match.
 func equivocator(m *machine) {
 	c := m.w.conspire()
+	c.reckless = true
 	share := pick(m.w.random, 0.2, 0.5, 0.5, 1)
 	m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
 		if !m.w.chance(share) {
@@ -109,7 +135,7 @@ func (c *coalition) rival(to proof.Statement, forge func() wire.Message) wire.Me
 // logged, in flight elsewhere or forged. It returns nil if the machine only passes the proposal on.
 func (m *machine) rivalProposal(p *wire.Proposal) wire.Message {
 	w := m.w
-	if m.config.Identity.Sign(p.ProposalMessage(w.founding.Network)) != p.Signature {
+	if !m.proposed(p) {
 		return nil
 	}
 	batch := &ledger.Batch{
@@ -134,6 +160,10 @@ func (m *machine) rivalProposal(p *wire.Proposal) wire.Message {
 	statement.Digest = batch.Digest()
 	w.coalition.overhear(statement, nil)
 	return m.propose(statement, batch)
+}
+
+func (m *machine) proposed(p *wire.Proposal) bool {
+	return m.config.Identity.Public().Verify(p.ProposalMessage(m.w.founding.Network), p.Signature)
 }
 
 func (m *machine) propose(s proof.Statement, batch *ledger.Batch) *wire.Proposal {

@@ -24,7 +24,7 @@ var (
 	}
 	// spoilers try to slow the network down, or to keep somebody out.
 	spoilers = []liar{
-		{"silent", silent}, {"censor", censor}, {"just in time", justInTime}, {"too early", tooEarly},
+		{"silent", silent}, {"dead", dead}, {"just in time", justInTime}, {"too early", tooEarly},
 		{"unfair fencer", unfairFencer}, {"partial aggregator", partialAggregator}, {"withholder", withholder},
 		{"complainer", complainer},
 	}
@@ -132,18 +132,9 @@ func silent(m *machine) {
 	m.withhold(func(wire.Peer, wire.Message) bool { return m.w.now > from })
 }
 
-// censor leads well, but for the bundles of the sender or of all, and perhaps for those who rejoin.
-func censor(m *machine) {
-	all, nonces := m.w.result.Seed%2 == 0, m.w.result.Seed%3 == 0
-	m.ignore(func(message wire.Message) bool {
-		switch message := message.(type) {
-		case *wire.Submit:
-			return all || slices.ContainsFunc(message.Bundles, func(b *ledger.Bundle) bool { return b.ID.Processor == 0 })
-		case *wire.Hello:
-			return nonces
-		}
-		return false
-	})
+// dead stops for good at some moment.
+func dead(m *machine) {
+	m.w.after(m.w.between(50*ms, m.w.shape.Storm), func() { m.kill(); m.dead = true })
 }
 
 // justInTime leads as slowly as some timer allows.

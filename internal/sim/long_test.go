@@ -8,7 +8,7 @@ import (
 )
 
 func TestFullSize(t *testing.T) {
-	for _, name := range []string{"full-healthy", "full-silent", "full"} {
+	for _, name := range []string{"full-healthy", "full-dead", "full"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			requirePassed(t, Run(1, named(t, name), Options{}))

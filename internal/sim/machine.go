@@ -24,7 +24,7 @@ type machine struct {
 	hear func(from wire.Peer, m wire.Message)
 	say  func(wire.Envelope)
 	// faulty puts it among the third of the fleet that may do anything.
-	faulty bool
+	faulty, dead bool
 	// It is amnesiac from when its disk is harmed, at the height forgotAt, until it has safely rejoined.
 	harmed, amnesiac, rolledBack bool
 	forgotAt                     uint64
@@ -62,7 +62,7 @@ func (m *machine) now() time.Time { return m.clock.read(m.w.now) }
 
 // start runs a new process on whatever the disk holds.
 func (m *machine) start() {
-	if m.up() {
+	if m.up() || m.dead {
 		return
 	}
 	w := m.w

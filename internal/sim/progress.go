@@ -72,6 +72,9 @@ func (w *world) checkProgress() {
 	w.await("rejoining", func() string { return w.laggard(0) })
 	w.tracef(nil, "CALM")
 	w.calm, w.result.Recovery = true, w.now-w.shape.Storm
+	for _, a := range w.sender.pending {
+a.since = w.referee.height()
+}
 	w.runFor(10 * round)
 	w.closing = true
 	w.await("answering", w.unanswered)

@@ -17,13 +17,15 @@ var Scenarios = []Scenario{
 	{"forkers", 120, small, func(w *world) { w.corrupt(w.anywhere(), w.someWays(forkers)...); w.perhapsStorm() }},
 	{"split-brain", 60, small, splitBrain},
 	{"spoilers", 80, small, func(w *world) { w.corrupt(w.columns(), w.someWays(spoilers)...) }},
+	{"censors", 40, longEpochs, censoring},
 	{"captured", 40, capturable, captured},
 	{"everything", 100, small, everything},
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
+	{"thirty-censors", 0, func(r *rand.Rand) Shape { return widened(longEpochs(r), r) }, censoring},
 	{"full", 0, full, everything},
 	{"full-healthy", 0, full, func(*world) {}},
-	{"full-silent", 0, full, func(w *world) { w.corrupt(w.columns(), liar{"silent", silent}) }},
+	{"full-dead", 0, full, func(w *world) { w.corrupt(w.columns(), liar{"dead", dead}) }},
 }
 
 func (w *world) perhapsStorm() {
@@ -39,13 +41,15 @@ func splitBrain(w *world) {
 	w.storm(diskFaults, processFaults)
 }
 
+func censoring(w *world) { w.corrupt(w.columns(), pick(w.random, censors...)) }
+
 func captured(w *world) {
-	w.corrupt(w.wholeCommittee(), append(w.someWays(forkers, spoilers), liar{"equivocator", equivocator})...)
+	w.corrupt(w.wholeCommittee(), append(w.someWays(forkers, spoilers, censors[:1]), liar{"equivocator", equivocator})...)
 	w.perhapsStorm()
 }
 
 func everything(w *world) {
-	w.corrupt(pick(w.random, w.anywhere, w.columns)(), w.someWays(forkers, spoilers)...)
+	w.corrupt(pick(w.random, w.anywhere, w.columns)(), w.someWays(forkers, spoilers, censors[:1])...)
 	if w.chance(0.3) {
 		w.amendments()
 	}
@@ -96,6 +100,13 @@ func small(random *rand.Rand) Shape {
 	}
 }
 
+// longEpochs leaves a censor to its committee: rotating the buckets would soon end its power anyway.
+func longEpochs(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.EpochRounds, shape.Reserves, shape.Storm = 300, 0, time.Second
+	return shape
+}
+
 // capturable has so many committees that the fleet can bear to lose a quorum of one.
 func capturable(random *rand.Rand) Shape {
 	shape := small(random)
@@ -110,8 +121,9 @@ func withBLS(random *rand.Rand) Shape {
 	return shape
 }
 
-func thirty(random *rand.Rand) Shape {
-	shape := small(random)
+func thirty(random *rand.Rand) Shape { return widened(small(random), random) }
+
+func widened(shape Shape, random *rand.Rand) Shape {
 	shape.Committees, shape.Size, shape.Window = pick(random, 1, 2, 2, 4), 30, 8
 	return shape
 }

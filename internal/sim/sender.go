@@ -25,8 +25,7 @@ type awaited struct {
 	bundle *ledger.Bundle
 	sent   time.Duration
 	epoch  uint64 // in which it was last sent
-	since  uint64 // the height of the log when it was first sent
-	calm   bool   // whether the censorship bound applies to it
+	since  uint64 // the height of the log when it was first sent, or the calm began
 }
 
 func newSender(w *world, p ledger.ProcessorID) *sender {
@@ -90,7 +89,7 @@ func (s *sender) submit(bundle *ledger.Bundle, to ...ledger.ValidatorID) {
 
 func (s *sender) await(bundle *ledger.Bundle) {
 	at := s.w.referee.head().Epoch
-	s.pending = append(s.pending, &awaited{bundle, s.w.now, at.Plan.Epoch, s.w.referee.height(), s.w.calm})
+	s.pending = append(s.pending, &awaited{bundle, s.w.now, at.Plan.Epoch, s.w.referee.height()})
 	owner := at.Plan.Owner(bundle.ID)
 	s.submit(bundle, at.Plan.Committees[owner].Leader(at.Views[owner]))
 }
@@ -104,7 +103,7 @@ func (s *sender) resend() bool {
 		} else {
 			height = s.w.referee.height()
 		}
-		if a.calm {
+		if s.w.calm && height > a.since {
 			s.w.checkCensorship(a.bundle.ID, a.since, height)
 		}
 		if !logged && (a.epoch != plan.Epoch || s.w.now-a.sent > 3*round) {

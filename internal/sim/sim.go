@@ -47,7 +47,7 @@ type Result struct {
 	Digest canon.Hash
 	// Events counts the validators' events, and the faults and rare cases that the referee saw.
 	Events map[string]int
-	// Waits has the time from offer to verified answer of each transfer.
+	// Waits has the time from offer to verified answer of each transfer, once the first has had its answer.
 	Waits []time.Duration
 	// Recovery is the time from the healing until every honest validator voted again.
 	Recovery time.Duration

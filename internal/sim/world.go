@@ -77,7 +77,9 @@ func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *wor
 	secrets := testnet.New(testnet.Shape{
 		Seed: seed, Committees: shape.Committees, Size: shape.Size, Reserves: shape.Reserves, Regions: len(oneWay),
 		Processors: processors, EpochRounds: shape.EpochRounds, BLS: shape.BLS,
-		Edit: func(g *ledger.Genesis) { g.Params.Window, g.Params.CheckpointEpochs = shape.Window, 1+seed%2 },
+		Edit: func(g *ledger.Genesis) {
+			g.Params.Window, g.Params.CheckpointEpochs, g.Params.BatchBytes = shape.Window, 1+seed%2, 256<<10
+		},
 	})
 	w := &world{
 		network: network{byPeer: map[wire.Peer][]*host{}},
