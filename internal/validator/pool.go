@@ -39,6 +39,7 @@ type pooled struct {
 	round     uint64 // of the unsealed batch that holds it, or 0
 	age       int    // under the present leader
 	forwarded bool   // to the present leader
+	lapsed    bool   // that leader has put it in a batch that was not sealed
 }
 
 func newPool() pool { return pool{byID: map[ledger.BundleID]*pooled{}} }
@@ -154,7 +155,7 @@ func (v *Validator) take() (bundles []*ledger.Bundle) {
 // back in their bucket if the slot ends as nil or a fence.
 func (v *Validator) markOrdered(batch *ledger.Batch) {
 	for _, b := range batch.Bundles {
-		if p := v.keep(b, int(v.params.Window)*int(v.params.BatchBytes)); p != nil && p.Label == b.Label {
+		if p := v.keep(b, int(v.params.Window)*int(v.params.BatchBytes)); p != nil && p.Label == b.Label && p.round == 0 {
 			p.round = batch.Round
 		}
 	}
@@ -164,7 +165,7 @@ func (v *Validator) markOrdered(batch *ledger.Batch) {
 // renewPool gives a new leader a fresh start with every bundle.
 func (v *Validator) renewPool() {
 	for _, p := range v.pool.byID {
-		p.round, p.age, p.forwarded = 0, 0, false
+		p.round, p.age, p.forwarded, p.lapsed = 0, 0, false, false
 	}
 	v.pool.review = true
 }
@@ -186,9 +187,10 @@ func (v *Validator) settlePool(block *proof.Block) {
 		if int(slot.Committee) != v.grid.self.row {
 			continue
 		}
-		if age += ageOfRound; slot.Batch != nil && v.full(slot.Batch) {
+		age += ageOfRound
+		if logged := loggedIn(slot); v.full(logged) {
 			age -= ageOfRound - 1
-			for _, b := range slot.Bundles() {
+			for _, b := range logged.Bundles {
 				served[b.ID.Processor] = true
 			}
 		}
@@ -198,11 +200,25 @@ func (v *Validator) settlePool(block *proof.Block) {
 			p.age = 0
 		}
 		if p.round != 0 && p.round <= block.Header.Round {
-			p.round, p.age = 0, min(p.age, forwardAge)
+			if !p.lapsed { // only once, or a leader could keep proposing it in slots that it lets fail
+				p.age = min(p.age, forwardAge)
+			}
+			p.round, p.lapsed = 0, true
 		}
 		expired := !v.owns(p) && p.age > int(v.params.Window)*ageOfRound
 		return v.pool.byID[p.ID] == p && !v.state.Books().Spent(p.ID) && !expired
 	})
+}
+
+// loggedIn leaves out the bundles that were skipped, since a leader can fill a batch with those for free.
+func loggedIn(slot *proof.Filled) *ledger.Batch {
+	var logged ledger.Batch
+	for i, b := range slot.Bundles() {
+		if slot.Results[i].Skip == ledger.NotSkipped {
+			logged.Bundles = append(logged.Bundles, b)
+		}
+	}
+	return &logged
 }
 
 func (v *Validator) full(batch *ledger.Batch) bool {
