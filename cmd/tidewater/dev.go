@@ -51,16 +51,17 @@ func shapeAsUsage(err error) error {
 // untilGoRunEnds ends the context if this program was started by `go run` and that has ended, since it
 // does not pass SIGTERM on.
 func untilGoRunEnds(ctx context.Context) context.Context {
-	if program, _ := os.Executable(); !strings.Contains(program, "go-build") {
+	parent := os.Getppid()
+	if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", parent)); string(name) != "go\n" {
 		return ctx
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	go func(parent int) {
+	go func() {
 		defer cancel()
 		for os.Getppid() == parent {
 			time.Sleep(200 * time.Millisecond)
 		}
-	}(os.Getppid())
+	}()
 	return ctx
 }
 
