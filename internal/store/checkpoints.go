@@ -162,7 +162,8 @@ func (c *checkpoints) complete(m *chain.Manifest) error {
 			return nil
 		}
 	}
-	if err := c.file.SyncData(); err != nil { // a killed process may have written some
+	// The chunks, some of which a killed process may have written, and their file's name.
+	if err := errors.Join(c.file.SyncData(), c.dir.sync()); err != nil {
 		return err
 	}
 	if err := c.dir.save(fmt.Sprintf(manifestName, m.From, m.Height), m); err != nil {
@@ -182,7 +183,7 @@ func (c *checkpoints) complete(m *chain.Manifest) error {
 // demote makes a checkpoint incomplete. Its sound chunks can still spare a download.
 func (c *checkpoints) demote(span catchup.Span) error {
 	c.setList(slices.DeleteFunc(slices.Clone(c.list()), func(other catchup.Span) bool { return other == span }))
-	return c.dir.remove(fmt.Sprintf(manifestName, span.First, span.Last))
+	return errors.Join(c.dir.remove(fmt.Sprintf(manifestName, span.First, span.Last)), c.dir.sync())
 }
 
 func readChunkHeader(file io.ReaderAt, from uint64, index int) (length int, err error) {

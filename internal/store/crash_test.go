@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -159,5 +160,35 @@ func checkRefuses(t *testing.T, store *Store) {
 		if !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("call %d after the failure: %v", i, err)
 		}
+	}
+}
+
+// A start reads what a killed process had not synced, and acts on it, so it must make that durable.
+func TestPowerLossAfterARestart(t *testing.T) {
+	t.Parallel()
+	s := told()
+	for killAt, reached := int64(1), true; reached; killAt += 1 + killAt/200 {
+		fs := created(t)
+		var writes atomic.Int64
+		if store, err := Open(dir, options(onWrites(fs, func(errorfs.Op) error {
+			if writes.Add(1) >= killAt {
+				return syscall.EINTR
+			}
+			return nil
+		}))); err == nil {
+			_, _, _ = store.Load(s.network.Roster, s.network.Scheme) // each fails once it is killed
+			_, _ = s.play(store, new(progress)), store.Close()
+		}
+		reached = writes.Load() >= killAt
+		before := s.start(t, fs)
+		after := s.start(t, clone(fs, 0, nil))
+		if describe(after.live) != describe(before.live) || !slices.Equal(after.Checkpoints(), before.Checkpoints()) {
+			t.Fatalf("killed at write %d, it started with %v and %s, and then had %v and %s",
+				killAt, before.Checkpoints(), describe(before.live), after.Checkpoints(), describe(after.live))
+		}
+		if holes, profiles := s.checkTruth(t, after); holes+profiles > 0 || after.warnings.Load() > 0 {
+			t.Fatalf("killed at write %d: %d holes, %d profiles missing, %d warnings", killAt, holes, profiles, after.warnings.Load())
+		}
+		must(t, errors.Join(before.Close(), after.Close()))
 	}
 }

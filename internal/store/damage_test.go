@@ -134,6 +134,7 @@ func TestLoadFallsBackToAnOlderCheckpoint(t *testing.T) {
 	for _, path := range slices.Backward(chunks) { // and at last to genesis
 		writeFile(t, fs, path, []byte("junk"))
 		store := s.start(t, killed(fs))
+		store.warnings.Store(0)
 		s.checkWhole(t, store, len(s.records), len(s.records))
 		if held := store.Checkpoints(); len(held) != keptCheckpoints {
 			t.Fatalf("replay left checkpoints %v", held)

@@ -47,10 +47,11 @@ func makeFolder(disk vfs.FS, path string) (folder, error) {
 	return folder{disk, path}, parent.sync()
 }
 
-// sub makes a folder inside f if need be, and lists its whole files in order.
+// sub makes a folder inside f if need be, and lists its whole files in order. It makes their names durable
+// first, since a killed process may not have.
 func (f folder) sub(name string) (sub folder, names []string, err error) {
 	sub = folder{f.fs, f.join(name)}
-	if err := errors.Join(f.fs.MkdirAll(sub.path, 0o700), f.sync()); err != nil {
+	if err := errors.Join(f.fs.MkdirAll(sub.path, 0o700), f.sync(), sub.sync()); err != nil {
 		return sub, nil, err
 	}
 	all, err := f.fs.List(sub.path)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -171,17 +173,32 @@ func must(t testing.TB, err error) {
 // started is a store as a node would find it.
 type started struct {
 	*Store
-	state *chain.State
-	live  journal.Live
+	state    *chain.State
+	live     journal.Live
+	warnings *lines
+}
+
+// lines counts the lines of a log, and keeps the last.
+type lines struct {
+	atomic.Int64
+	last atomic.Value
+}
+
+func (l *lines) Write(line []byte) (int, error) {
+	l.last.Store(string(line))
+	l.Add(1)
+	return len(line), nil
 }
 
 func (s *story) start(t testing.TB, fs vfs.FS) started {
 	t.Helper()
-	store, err := Open(dir, options(fs))
+	o, warnings := options(fs), new(lines)
+	o.Log = slog.New(slog.NewTextHandler(warnings, nil))
+	store, err := Open(dir, o)
 	must(t, err)
 	state, live, err := store.Load(s.network.Roster, s.network.Scheme)
 	must(t, err)
-	return started{store, state, live}
+	return started{store, state, live, warnings}
 }
 
 func created(t testing.TB) *vfs.MemFS {
@@ -246,6 +263,9 @@ func (s *story) checkWhole(t testing.TB, store started, synced, appended int) {
 	}
 	if !found {
 		t.Fatalf("recovered %s\nbut had synced %s", got, describe(s.live(synced)))
+	}
+	if store.warnings.Load() > 0 {
+		t.Fatal("it found damage: ", store.warnings.last.Load())
 	}
 	if holes, profiles := s.checkTruth(t, store); holes+profiles > 0 || store.state.Height() != store.live.Height {
 		t.Fatalf("%d holes, %d profiles missing, and the state is at %d of %d", holes, profiles, store.state.Height(), store.live.Height)
