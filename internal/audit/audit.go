@@ -10,7 +10,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/chain"
@@ -96,6 +99,7 @@ type auditor struct {
 	keys     *keyLog
 	exports  *exports
 	net      *netting
+	debits   []debit // of the last block
 	// beyond is the last block if it runs past Until: the state has executed more than the report covers.
 	beyond    *proof.Block
 	settleDue time.Time
@@ -136,7 +140,7 @@ func open(o Options) (*auditor, error) {
 	if len(o.Sources) == 0 {
 		return nil, errors.New("there is no log to audit")
 	}
-	if err := errors.Join(o.Genesis.Check(), o.Genesis.CheckPossession(o.Scheme)); err != nil {
+	if err := checkGenesis(o.Genesis, o.Scheme); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	a := &auditor{Options: o, founding: ledger.NewRoster(o.Genesis), settleDue: time.Now().Add(settleEvery)}
@@ -153,6 +157,22 @@ func open(o Options) (*auditor, error) {
 		return nil, errors.Join(err, a.keys.close())
 	}
 	return a, nil
+}
+
+// checkGenesis is Genesis.Check and CheckPossession, on all cores.
+func checkGenesis(g *ledger.Genesis, scheme keys.Scheme) error {
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	checks.Go(g.Check)
+	for id, v := range g.Validators {
+		checks.Go(func() error {
+			if !scheme.Possessed(v.VoteKey, v.Possession) {
+				return fmt.Errorf("validator %d has no valid proof of possession of its vote key", id)
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
 }
 
 func (a *auditor) close() error { return errors.Join(a.keys.close(), a.exports.close()) }
@@ -179,147 +199,4 @@ func (a *auditor) firstFault(fault *Fault) error {
 		return repeat
 	}
 	return fault
-}
-
-// record does an auditor's own work on a block that the state has just executed.
-func (a *auditor) record(b *proof.Block) error {
-	last, balances := b.Header.Position, a.state.AllBalances()
-	if a.Until != nil && last > *a.Until {
-		last, a.beyond = *a.Until, b
-	}
-	netted := a.net.observe(&b.Header, a.report.Position, last)
-	var fault *Fault
-	b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {
-		if l.Position > last || fault != nil {
-			return
-		}
-		if l.Outcome == ledger.Posted && l.Kind.Moves() && balances[l.From.Processor.Book()][l.From.Index] < 0 {
-			fault = &Fault{Position: l.Position, Height: b.Header.Height, Problem: fmt.Sprintf("account %s is overdrawn", l.From)}
-		}
-		a.count(bundle.ID.Processor, l, netted)
-	})
-	if fault != nil {
-		return fault
-	}
-	if last > a.report.Position {
-		a.report.Position, a.report.LogHash = last, LogHash(a.state.HeadHash(), last)
-	}
-	if err := errors.Join(a.exports.block(b, a.report.Position), a.keys.err); err != nil {
-		return fmt.Errorf("%w: %w", errOutput, err)
-	}
-	return nil
-}
-
-var errOutput = errors.New("cannot write")
-
-func (a *auditor) count(p ledger.ProcessorID, l *ledger.Logged, netted bool) {
-	if l.Kind != ledger.Generation {
-		a.keys.add(p, l.Key, l.Position)
-	}
-	if l.From.Processor == ledger.Authority || l.To.Processor == ledger.Authority {
-		a.authorityNamed = true
-	}
-	if l.Kind == ledger.Transfer {
-		a.report.Transfers++
-		a.exports.transfer(l)
-	}
-	if l.Outcome == ledger.Posted {
-		switch l.Kind {
-		case ledger.Transfer:
-			if a.report.Posted++; netted {
-				a.net.add(l)
-			}
-		case ledger.Issue:
-			a.report.Issued.add(l.Amount)
-		case ledger.Redeem:
-			a.report.Redeemed.add(l.Amount)
-		default:
-		}
-	}
-	if a.Entry != nil {
-		a.Entry(l)
-	}
-}
-
-// settleEvery is the least time between two settlings. They also take no more than a fifth of the time.
-const settleEvery = 30 * time.Second
-
-// settle runs the checks that pass over everything, and saves the progress that they vouch for.
-func (a *auditor) settle() error {
-	began := time.Now()
-	defer func() { a.settleDue = time.Now().Add(max(settleEvery, 4*time.Since(began))) }()
-	if err := a.keys.check(); err != nil {
-		return err
-	}
-	if a.beyond != nil { // progress was saved before that block
-		return nil
-	}
-	if err := a.checkSum(a.state.AllBalances()); err != nil {
-		return err
-	}
-	if err := a.save(); err != nil {
-		return fmt.Errorf("%w: %w", errOutput, err)
-	}
-	return nil
-}
-
-// checkSum checks balances as of the report's position against what is outstanding.
-func (a *auditor) checkSum(balances [][]int64) error {
-	var sum Money
-	for book, accounts := range balances {
-		for index, balance := range accounts {
-			if balance < 0 {
-				account := ledger.Account{Processor: ledger.BookOwner(book), Index: uint32(index)}
-				return &Fault{Position: a.report.Position, Problem: fmt.Sprintf("account %s is overdrawn", account)}
-			}
-			sum.add(balance)
-		}
-	}
-	outstanding := a.report.Issued.minus(a.report.Redeemed)
-	for _, p := range a.Genesis.Processors {
-		outstanding = outstanding.plus(product(uint64(p.Accounts), uint64(p.OpeningBalance)))
-	}
-	if a.report.Outstanding = outstanding; sum != outstanding {
-		return &Fault{Position: a.report.Position, Problem: fmt.Sprintf("the balances add up to %s, but %s is outstanding", sum, outstanding)}
-	}
-	return nil
-}
-
-func (a *auditor) finish() (*Report, error) {
-	balances := a.state.AllBalances()
-	if a.beyond != nil {
-		balances = rewind(balances, a.beyond, a.report.Position)
-		if err := a.checkSum(balances); err != nil {
-			return nil, err
-		}
-	}
-	if err := a.exports.finish(balances, a.authorityNamed, a.State == ""); err != nil {
-		return nil, err
-	}
-	if head := a.state.Head(); head != nil {
-		a.report.Height, a.report.Epoch = head.Header.Height, head.Header.Epoch
-	}
-	for _, source := range a.Sources {
-		a.report.Sources = append(a.report.Sources, source.String())
-	}
-	a.report.Net = a.net.settlement()
-	return &a.report, nil
-}
-
-// rewind takes balances back to a position inside the last block. It spoils the state that they came from.
-func rewind(balances [][]int64, b *proof.Block, position uint64) [][]int64 {
-	opened := make([]int, len(balances))
-	b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {
-		if l.Position <= position {
-			return
-		}
-		l.Changes(func(a ledger.Account, amount int64) { balances[a.Processor.Book()][a.Index] -= amount })
-		if l.Kind == ledger.Open && l.Outcome == ledger.Posted {
-			opened[bundle.ID.Processor.Book()]++
-		}
-	})
-	for book := range balances {
-		balances[book] = balances[book][:len(balances[book])-opened[book]]
-	}
-	return balances
 }

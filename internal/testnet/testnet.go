@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -134,11 +135,18 @@ func (n *Network) Certify(group proof.Group, s proof.Statement, count int) *proo
 
 // Sign sets a certificate's signature to that of its signers.
 func (n *Network) Sign(group proof.Group, c *proof.Certificate) {
-	var signatures []keys.VoteSignature
-	message := c.Message(n.Roster.Network)
-	for seat := range c.Signers.Seats() {
-		signatures = append(signatures, n.Voter(group.Roster.Validators[group.Members[seat]].VoteKey).Sign(message))
+	seats, message := slices.Collect(c.Signers.Seats()), c.Message(n.Roster.Network)
+	signatures := make([]keys.VoteSignature, len(seats))
+	var signing sync.WaitGroup
+	for i, seat := range seats {
+		sign := func() { signatures[i] = n.Voter(group.Roster.Validators[group.Members[seat]].VoteKey).Sign(message) }
+		if n.shape.BLS { // a large fleet would take one core a tenth of a second
+			signing.Go(sign)
+		} else {
+			sign()
+		}
 	}
+	signing.Wait()
 	c.Signature, _ = n.Scheme.Combine(signatures)
 }
 

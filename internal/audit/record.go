@@ -1,0 +1,168 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// record does an auditor's own work on a block that the state has just executed.
+func (a *auditor) record(b *proof.Block) error {
+	last := b.Header.Position
+	if a.Until != nil && last > *a.Until {
+		last, a.beyond = *a.Until, b
+	}
+	netted := a.net.observe(&b.Header, a.report.Position, last)
+	a.debits = a.debits[:0]
+	b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {
+		if l.Position <= last {
+			a.count(bundle.ID.Processor, l, netted)
+		}
+	})
+	if err := a.checkDebits(); err != nil {
+		return err
+	}
+	if last > a.report.Position {
+		a.report.Position, a.report.LogHash = last, LogHash(a.state.HeadHash(), last)
+	}
+	if err := errors.Join(a.exports.block(b, a.report.Position), a.keys.err); err != nil {
+		return fmt.Errorf("%w: %w", errOutput, err)
+	}
+	return nil
+}
+
+var errOutput = errors.New("cannot write")
+
+func (a *auditor) count(p ledger.ProcessorID, l *ledger.Logged, netted bool) {
+	if l.Kind != ledger.Generation {
+		a.keys.add(p, l.Key, l.Position)
+	}
+	if l.From.Processor == ledger.Authority || l.To.Processor == ledger.Authority {
+		a.authorityNamed = true
+	}
+	if l.Kind == ledger.Transfer {
+		a.report.Transfers++
+		a.exports.transfer(l)
+	}
+	if l.Outcome == ledger.Posted && l.Kind.Moves() {
+		a.debits = append(a.debits, debit{l.From, l.Position})
+		switch l.Kind {
+		case ledger.Transfer:
+			if a.report.Posted++; netted {
+				a.net.add(l)
+			}
+		case ledger.Issue:
+			a.report.Issued.add(l.Amount)
+		case ledger.Redeem:
+			a.report.Redeemed.add(l.Amount)
+		default:
+		}
+	}
+	if a.Entry != nil {
+		a.Entry(l)
+	}
+}
+
+// debit is a position at which an account paid.
+type debit struct {
+	ledger.Account
+	position uint64
+}
+
+// checkDebits looks at the balance of each payer in the last block. It has a loop of its own so that
+// the cache misses overlap: taken one at a time, they cost more than execution.
+func (a *auditor) checkDebits() error {
+	balances := a.state.AllBalances()
+	for _, d := range a.debits {
+		if balances[d.Processor.Book()][d.Index] < 0 {
+			return &Fault{Position: d.position, Height: a.state.Height(), Problem: fmt.Sprintf("account %s is overdrawn", d.Account)}
+		}
+	}
+	return nil
+}
+
+// settleEvery is the least time between two settlings. They also take no more than a fifth of the time.
+const settleEvery = 30 * time.Second
+
+// settle runs the checks that pass over everything, and saves the progress that they vouch for.
+func (a *auditor) settle() error {
+	began := time.Now()
+	defer func() { a.settleDue = time.Now().Add(max(settleEvery, 4*time.Since(began))) }()
+	if err := a.keys.check(); err != nil {
+		return err
+	}
+	if a.beyond != nil { // progress was saved before that block
+		return nil
+	}
+	if err := a.checkSum(a.state.AllBalances()); err != nil {
+		return err
+	}
+	if err := a.save(); err != nil {
+		return fmt.Errorf("%w: %w", errOutput, err)
+	}
+	return nil
+}
+
+// checkSum checks balances as of the report's position against what is outstanding.
+func (a *auditor) checkSum(balances [][]int64) error {
+	var sum Money
+	for book, accounts := range balances {
+		for index, balance := range accounts {
+			if balance < 0 {
+				account := ledger.Account{Processor: ledger.BookOwner(book), Index: uint32(index)}
+				return &Fault{Position: a.report.Position, Problem: fmt.Sprintf("account %s is overdrawn", account)}
+			}
+			sum.add(balance)
+		}
+	}
+	outstanding := a.report.Issued.minus(a.report.Redeemed)
+	for _, p := range a.Genesis.Processors {
+		outstanding = outstanding.plus(product(uint64(p.Accounts), uint64(p.OpeningBalance)))
+	}
+	if a.report.Outstanding = outstanding; sum != outstanding {
+		return &Fault{Position: a.report.Position, Problem: fmt.Sprintf("the balances add up to %s, but %s is outstanding", sum, outstanding)}
+	}
+	return nil
+}
+
+func (a *auditor) finish() (*Report, error) {
+	balances := a.state.AllBalances()
+	if a.beyond != nil {
+		balances = rewind(balances, a.beyond, a.report.Position)
+		if err := a.checkSum(balances); err != nil {
+			return nil, err
+		}
+	}
+	if err := a.exports.finish(balances, a.authorityNamed, a.State == ""); err != nil {
+		return nil, err
+	}
+	if head := a.state.Head(); head != nil {
+		a.report.Height, a.report.Epoch = head.Header.Height, head.Header.Epoch
+	}
+	for _, source := range a.Sources {
+		a.report.Sources = append(a.report.Sources, source.String())
+	}
+	a.report.Net = a.net.settlement()
+	return &a.report, nil
+}
+
+// rewind takes balances back to a position inside the last block. It spoils the state that they came from.
+func rewind(balances [][]int64, b *proof.Block, position uint64) [][]int64 {
+	opened := make([]int, len(balances))
+	b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {
+		if l.Position <= position {
+			return
+		}
+		l.Changes(func(a ledger.Account, amount int64) { balances[a.Processor.Book()][a.Index] -= amount })
+		if l.Kind == ledger.Open && l.Outcome == ledger.Posted {
+			opened[bundle.ID.Processor.Book()]++
+		}
+	})
+	for book := range balances {
+		balances[book] = balances[book][:len(balances[book])-opened[book]]
+	}
+	return balances
+}
