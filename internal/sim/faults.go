@@ -238,7 +238,7 @@ func (w *world) forgetting(harm func(*machine)) func() {
 	victims := slices.DeleteFunc(w.victims(), func(m *machine) bool {
 		if m.up() && !m.faulty && !m.amnesiac {
 			spare--
-			return spare < 0
+			return spare < 0 && !w.mayHalt
 		}
 		return !m.up()
 	})

@@ -73,8 +73,8 @@ func (w *world) checkProgress() {
 	w.tracef(nil, "CALM")
 	w.calm, w.result.Recovery = true, w.now-w.shape.Storm
 	for _, a := range w.sender.pending {
-a.since = w.referee.height()
-}
+		a.since = w.referee.height()
+	}
 	w.runFor(10 * round)
 	w.closing = true
 	w.await("answering", w.unanswered)

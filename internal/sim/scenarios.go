@@ -11,6 +11,7 @@ var Scenarios = []Scenario{
 	{"crash", 100, small, func(w *world) { w.storm(processFaults) }},
 	{"network", 100, small, func(w *world) { w.storm(networkFaults) }},
 	{"disks", 100, small, func(w *world) { w.storm(diskFaults); w.storm(processFaults, networkFaults) }},
+	{"mass-wipe", 20, small, massWipe},
 	{"amendments", 40, small, func(w *world) { w.amendments(); w.storm(diskFaults, processFaults, networkFaults) }},
 	{"duel", 40, small, func(w *world) { w.duel(); w.storm(processFaults, networkFaults) }},
 	{"twins", 80, small, func(w *world) { w.twins(w.anywhere()); w.perhapsStorm() }},
@@ -39,6 +40,13 @@ func splitBrain(w *world) {
 	w.corrupt(w.anywhere(), liar{"equivocator", equivocator}, liar{"forgetful", forgetful})
 	w.storm([]fault{{"lost phase", lostPhase}})
 	w.storm(diskFaults, processFaults)
+}
+
+// massWipe empties more disks than the fleet can do without. It may halt for good, but not go wrong.
+func massWipe(w *world) {
+	w.mayHalt = true
+	w.storm([]fault{{"wipe", wipe}, {"damaged journal", damage}})
+	w.storm(processFaults, networkFaults)
 }
 
 func censoring(w *world) { w.corrupt(w.columns(), pick(w.random, censors...)) }

@@ -67,8 +67,11 @@ func Run(seed uint64, scenario Scenario, options Options) Result {
 		scenario.plot(w)
 		w.begin()
 		w.runFor(w.shape.Storm)
-		w.heal()
-		w.checkProgress()
+		if w.heal(); w.mayHalt {
+			w.runFor(10 * time.Second)
+		} else {
+			w.checkProgress()
+		}
 	})
 	return w.finish()
 }

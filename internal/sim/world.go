@@ -60,6 +60,7 @@ type world struct {
 
 	stormy  bool          // until the healing
 	calm    bool          // once every honest validator votes again
+	mayHalt bool          // the storm is beyond what progress is promised for
 	closing bool          // once no more work is offered
 	remedy  []func()      // undoes each fault of the storm
 	fsync   time.Duration // the longest that one takes
