@@ -93,11 +93,11 @@ func Open(options Options) (*Client, error) {
 	c.running, c.stop = context.WithCancelCause(context.Background())
 	c.roster.Store(config.Founding)
 	c.pool = mesh.NewPool(mesh.PoolOptions{Roster: config.Founding, Key: options.Key, Receive: c.receive, Link: c.link, Log: options.Logger})
-	l := newLoop(c, writer.New(time.Now(), config))
+	l := newLoop(c, config)
 	if options.NextKey != nil {
 		l.addKey(options.NextKey)
 	}
-	go c.run(l, config.Index)
+	go c.run(l)
 	return c, nil
 }
 
@@ -121,7 +121,7 @@ func openIndex(o *Options, founding *ledger.Roster) (writer.Index, error) {
 }
 
 // run is the client's life.
-func (c *Client) run(l *loop, index writer.Index) {
+func (c *Client) run(l *loop) {
 	var feeding sync.WaitGroup
 	if c.options.Feed != nil {
 		feeding.Go(c.runFeed)
@@ -133,7 +133,7 @@ func (c *Client) run(l *loop, index writer.Index) {
 	if cause := context.Cause(c.running); !errors.Is(cause, ErrClosed) {
 		c.failure = cause
 	}
-	if closer, ok := index.(io.Closer); ok {
+	if closer, ok := l.index.(io.Closer); ok {
 		c.failure = errors.Join(c.failure, closer.Close())
 	}
 	close(c.done)

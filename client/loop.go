@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/keyindex"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/internal/writer"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -17,6 +18,7 @@ import (
 type loop struct {
 	*Client
 	writer *writer.Writer
+	index  writer.Index
 	keys   []keys.Public
 
 	mail      mail
@@ -26,9 +28,9 @@ type loop struct {
 	acquirers []chan struct{}
 }
 
-func newLoop(c *Client, w *writer.Writer) *loop {
+func newLoop(c *Client, config writer.Config) *loop {
 	return &loop{
-		Client: c, writer: w, keys: []keys.Public{c.options.Key.Public()},
+		Client: c, writer: writer.New(time.Now(), config), index: config.Index, keys: []keys.Public{c.options.Key.Public()},
 		open: map[uint64]*submission{}, readers: map[uint64]chan<- writer.Reply{},
 	}
 }
@@ -65,6 +67,9 @@ func (l *loop) run() {
 func (l *loop) takeMail() {
 	l.mail = l.inbox.swap(l.mail)
 	entries := l.mail.entries
+	if index, onDisk := l.index.(*keyindex.Index); onDisk {
+		index.Prefetch(entries)
+	}
 	for _, s := range l.mail.submissions {
 		l.submitted++
 		if err := l.writer.Submit(l.submitted, entries[:s.count]); err != nil {

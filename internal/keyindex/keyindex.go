@@ -64,11 +64,11 @@ type database struct {
 	healthy context.Context // ends, with the cause, when anything fails in the background
 	fail    context.CancelCauseFunc
 
-	// Every record is in recent, or in saving, or in the tables that reader sees.
+	// Every record is in recent, or in saving, or in the tables.
 	recent  map[ledger.Key]writer.Record
 	saving  map[ledger.Key]writer.Record // read by the background too, so unchanged until saved is closed
-	reader  *pebble.Iterator             // made when needed
-	saved   chan struct{}                // nil unless a save is under way
+	tables  tables
+	saved   chan struct{} // nil unless a save is under way
 	savedAt time.Time
 }
 
@@ -104,12 +104,12 @@ func (x *Index) open() (err error) {
 	if d.db, err = openPebble(x.dir, x.log, d.fail); err != nil {
 		return err
 	}
-	x.database = d
+	x.database, d.tables = d, tables{db: d.db, prefetched: map[ledger.Key]lookup{}}
 	return nil
 }
 
 func (x *Index) readMark() error {
-	value, found, err := x.read(markKey)
+	value, found, err := x.tables.read(0, markKey)
 	if !found {
 		return err
 	}
@@ -132,40 +132,20 @@ func (x *Index) Get(key ledger.Key) (writer.Record, bool, error) {
 	if x.database == nil {
 		return writer.Record{}, false, os.ErrClosed
 	}
-	record, found := x.recent[key]
-	if !found {
-		record, found = x.saving[key]
-	}
-	if found {
+	if record, found := x.recent[key]; found {
 		return record, true, nil
 	}
-	value, found, err := x.read(key[:])
-	if !found {
-		return writer.Record{}, false, err
+	if record, found := x.saving[key]; found {
+		return record, true, nil
 	}
-	stored := writer.Record{Key: key}
-	err = canon.Decode(value, &stored)
-	return stored, err == nil, err
+	return x.tables.get(key)
 }
 
-// read looks in the tables on disk. It reuses an iterator, because DB.Get would build one for each call.
-func (d *database) read(key []byte) (value []byte, found bool, err error) {
-	if d.reader == nil {
-		if d.reader, err = d.db.NewIter(&pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: true}); err != nil {
-			return nil, false, err
-		}
-	}
-	if !d.reader.SeekPrefixGE(key) {
-		return nil, false, d.reader.Error()
-	}
-	value, err = d.reader.ValueAndErr()
-	return value, err == nil, err
-}
-
-func (d *database) closeReader() {
-	if d.reader != nil {
-		_ = d.reader.Close() // it repeats an error that read has returned
-		d.reader = nil
+// Prefetch makes the next calls of Get for the entries' keys cheap, by reading the disk for many at once.
+// It changes no answer.
+func (x *Index) Prefetch(entries []ledger.Entry) {
+	if x.database != nil {
+		x.tables.prefetch(entries)
 	}
 }
 
@@ -212,7 +192,7 @@ func (d *database) endSave(wait bool) {
 		}
 	}
 	if <-d.saved; d.healthy.Err() == nil {
-		d.closeReader()
+		d.tables.refresh()
 		clear(d.saving)
 	}
 	d.saved = nil
@@ -274,6 +254,6 @@ func (x *Index) close() error {
 	d.endSave(true)
 	d.beginSave(x.mark)
 	d.endSave(true)
-	d.closeReader()
+	d.tables.refresh()
 	return errors.Join(context.Cause(d.healthy), d.db.Close())
 }

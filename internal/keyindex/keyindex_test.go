@@ -54,6 +54,11 @@ func grow(t testing.TB, x *Index, blocks int) {
 func check(t *testing.T, x *Index) error {
 	t.Helper()
 	count := x.Cursor().Height * perBlock
+	var every3rd []ledger.Entry
+	for n := uint64(0); n < count+perBlock; n += 3 {
+		every3rd = append(every3rd, ledger.Entry{Key: recordOf(n).Key})
+	}
+	x.Prefetch(every3rd)
 	for n := range count + perBlock {
 		got, found, err := x.Get(recordOf(n).Key)
 		if err != nil {
@@ -82,6 +87,18 @@ func TestRecordsAreFoundAtOnceAndAfterARestart(t *testing.T) {
 			must(t, check(t, x))
 		}
 		must(t, x.Close())
+	}
+}
+
+func TestPrefetchedAbsenceDoesNotOutliveASave(t *testing.T) {
+	x := open(t, t.TempDir())
+	defer x.Close()
+	must(t, check(t, x)) // which prefetches keys of the next block
+	grow(t, x, 100)      // a batch too large for a memtable
+	x.beginSave(x.mark)
+	x.endSave(true)
+	if _, found, err := x.Get(recordOf(0).Key); !found || len(x.recent)+len(x.saving) > 0 {
+		t.Errorf("found %v, %v", found, err)
 	}
 }
 
@@ -170,17 +187,21 @@ func TestDamageNeverGivesAWrongAnswer(t *testing.T) {
 	}
 }
 
-// BenchmarkNewKeys looks new keys up and then puts them, a round's worth at a time. Run it with
+// BenchmarkNewKeys looks new keys up and then puts them, a bundle's worth at a time. Run it with
 // -benchtime 10000000x.
 func BenchmarkNewKeys(b *testing.B) {
 	x := open(b, b.TempDir())
 	defer x.Close()
 	var getting, longest time.Duration
-	records := make([]writer.Record, 20_000)
+	records, entries := make([]writer.Record, 2000), make([]ledger.Entry, 2000)
 	for done := 0; done < b.N; done += len(records) {
 		began := time.Now()
 		for i := range records {
 			binary.BigEndian.PutUint64(records[i].Key[:], rand.Uint64())
+			entries[i].Key = records[i].Key
+		}
+		x.Prefetch(entries)
+		for i := range records {
 			if _, found, err := x.Get(records[i].Key); found || err != nil {
 				b.Fatal(found, err)
 			}

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// cacheBytes, at 14 bits a key, holds the filters of about 200 million keys. Beyond that, more and
-	// more lookups read a filter from the file system.
 	cacheBytes = 384 << 20
 	filterBits = 14
 )

@@ -275,3 +275,20 @@ func TestFeedIsGaplessFromAnyCursor(t *testing.T) {
 		}
 	}
 }
+
+// Two sources that are equally late never show each other up, and never fall silent.
+func TestSourcesThatDragTogetherAreFoundOut(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	u.reach(Writing)
+	for _, id := range u.sourceIDs() {
+		w.delay[id] = 3 * round
+	}
+	var took time.Duration
+	for key := range uint64(10) {
+		took = w.await(u.submit(pay(key, 1)))
+	}
+	if took > round+2*tick {
+		t.Errorf("the tenth transfer still took %v", took)
+	}
+}

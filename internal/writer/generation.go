@@ -23,7 +23,9 @@ type generation struct {
 	swap *ledger.Bundle
 	held bool
 
-	// After a rival's swap, the next waits for a height and then for a random time.
+	// After a rival's swap, the next waits for a height. A Writer that the rival deposed or beat then waits
+	// for a random time too, so that of several such none always wins.
+	lost      bool
 	notBelow  uint64
 	notBefore time.Time
 }
@@ -48,15 +50,16 @@ func (g *generation) private(public keys.Public) *keys.Private {
 // stepGeneration sends a swap when there is work and the last rival has had its turn.
 func (w *Writer) stepGeneration() {
 	g, at := &w.generation, &w.log.cursor
+	g.wanted = g.wanted && !g.held // not sooner, or a generation that is won and lost at once would go unseen
 	work := g.wanted || w.entries.askers > 0
 	if g.pen != nil || !work || !w.log.current || w.routes.plan == nil || at.Height < g.notBelow {
 		return
 	}
 	if g.notBelow != 0 {
-		if at.Height <= g.notBelow+tenure { // the rival is recent, and may still be duelling
+		if g.lost && at.Height <= g.notBelow+tenure { // or the duel is over
 			g.notBefore = w.now.Add(w.params.Round/2 + time.Duration(w.random.Int64N(int64(2*w.params.Round))))
 		}
-		g.notBelow = 0
+		g.notBelow, g.lost = 0, false
 	}
 	public, joined := w.longTermKey()
 	if !joined || !w.due(g.notBefore) {
@@ -75,15 +78,15 @@ func (w *Writer) stepGeneration() {
 func (w *Writer) onSwap(swap *ledger.Bundle) {
 	g := &w.generation
 	if g.pen != nil && swap.Label == g.swap.Label {
-		g.held, g.wanted, w.entries.unsifted = true, false, true
+		g.held, w.entries.unsifted = true, true
 		w.event("writing", "generation %d", swap.ID.Generation)
 		return
 	}
 	if g.held {
 		w.event("deposed", "another writer took generation %d", swap.ID.Generation)
 	}
+	g.notBelow, g.lost = w.log.cursor.Height+tenure, g.lost || g.pen != nil
 	w.resign()
-	g.notBelow = w.log.cursor.Height + tenure
 }
 
 // resign gives up the generation, or the swap for it. Entries in unlogged bundles go back to the queue.

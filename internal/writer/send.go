@@ -25,10 +25,11 @@ type outbox struct {
 	free []uint64
 	last uint64
 
-	nextCut time.Time
-	blocked bool          // no number is usable until a seal comes or the routes change
-	sealed  bool          // a block has been learnt since the last Step
-	usual   time.Duration // a moving average of how long a bundle takes to be logged
+	nextCut  time.Time
+	blocked  bool          // no number is usable until a seal comes or the routes change
+	sealed   bool          // a block has been learnt since the last Step
+	troubled bool          // a bundle has been slow since the last audition
+	usual    time.Duration // a moving average of how long a bundle takes to be logged
 }
 
 // flight is a bundle on its way.
@@ -163,6 +164,7 @@ func (w *Writer) land(bundle *ledger.Bundle) []asker {
 		return nil
 	}
 	f := o.flights[i]
+	o.troubled = o.troubled || w.now.Sub(f.since) > 3*w.unit
 	if o.flights = slices.Delete(o.flights, i, i+1); f.alarms == 0 {
 		o.usual += (w.now.Sub(f.since) - o.usual) / 16
 	}
@@ -200,5 +202,6 @@ func (w *Writer) overdue(f *flight) bool {
 func (w *Writer) alarm(f *flight) {
 	f.sentTo, f.since, f.height, f.alarms = nil, w.now, w.log.cursor.Height, f.alarms+1
 	w.offer(f, w.routes.plan.Committees[f.owner].Members)
+	w.outbox.troubled = true
 	w.event("overdue", "bundle %d at committee %d", f.bundle.ID.Number, f.owner)
 }

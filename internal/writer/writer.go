@@ -3,10 +3,10 @@
 //
 // # Following
 //
-// A Writer follows two validators at once and believes neither. Each block's update proves, against the
-// sealed header, that it holds all of the processor's news (follow.go). The updates fill the index of
-// keys, and give every answer (learn.go). A nonce that comes back sealed shows that the Writer has
-// reached the present (fresh.go).
+// A Writer follows two validators at once (sources.go) and believes neither. Each block's update proves,
+// against the sealed header, that it holds all of the processor's news (follow.go). The updates fill the
+// index of keys, and give every answer (learn.go). A nonce that comes back sealed shows that the Writer
+// has reached the present (fresh.go).
 //
 // # At most once
 //
@@ -110,7 +110,7 @@ func (w *Writer) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 	w.now = now
 	if s := w.source(peer); s != nil && !up {
 		w.drop(s, "the connection is down")
-	} else if s != nil && w.routes.down[peer] {
+	} else if s != nil && (s.heard || w.routes.down[peer]) { // a new connection knows of no Follow
 		w.follow(s)
 	}
 	if up && w.routes.down[peer] {
