@@ -70,14 +70,15 @@ func (c *changer) approve(name string, changes ...string) (submit []string) {
 	return submit
 }
 
-// enact submits an amendment, and waits until it is in force.
-func (c *changer) enact(submit []string) {
+// enact submits an amendment, calls meanwhile once it is logged, and waits until it is in force.
+func (c *changer) enact(submit []string, meanwhile func()) {
 	c.t.Helper()
 	before := len(c.plan().Amendments)
 	if short := c.run(submit[:len(submit)-1]...); !strings.Contains(short.Stderr, ledger.ErrUnapproved.Error()) {
 		c.t.Fatalf("with one approval too few: %+v", short)
 	}
 	c.run(submit...).Must(c.t)
+	meanwhile()
 	e2e.Eventually(c.t, "the amendment to come into force", func() bool { return len(c.plan().Amendments) > before })
 }
 
@@ -146,17 +147,17 @@ func TestTheRosterChangesUnderLoad(t *testing.T) {
 	joinerKey, joinerFile := c.keygen(0, "validator", "joiner", "--region", n.Genesis.Validators[0].Region, "--address", c.port())
 	processorKey, processorFile := c.keygen(0, "processor", "newcomer")
 	overtaken := c.approve("overtaken", "--remove", "4")
-	c.enact(c.approve("first", "--add", joinerFile, "--add", processorFile))
+	c.enact(c.approve("first", "--add", joinerFile, "--add", processorFile), func() { c.join(joiner, joinerKey) })
 	if late := c.run(overtaken...); late.Code == 0 || !strings.Contains(late.Stderr, "the roster has changed") {
 		t.Fatalf("a proposal for the old roster: %+v", late)
 	}
-	c.join(joiner, joinerKey)
 	c.await(joiner, "take a seat", sits)
 	c.keepReceipt(load)
 
 	old, place := n.Genesis.Validators[rekeyed], c.port()
 	newKey, newFile := c.keygen(old.Operator, "validator", "fresh", "--region", old.Region, "--address", old.Address)
-	c.enact(c.approve("second", "--rekey", fmt.Sprint(rekeyed, "=", newFile), "--move", fmt.Sprint(moved, "=elsewhere@", place), "--remove", fmt.Sprint(removed)))
+	second := c.approve("second", "--rekey", fmt.Sprint(rekeyed, "=", newFile), "--move", fmt.Sprint(moved, "=elsewhere@", place), "--remove", fmt.Sprint(removed))
+	c.enact(second, func() { c.Kill(&n.Validators[rekeyed].Process) }) // so its disk most likely knows only its old key
 	c.restartWith(rekeyed, "key="+newKey)
 	c.Wipe(&n.Validators[moved].Process)
 	c.restartWith(moved, "listen="+place)
