@@ -13,7 +13,7 @@ import (
 
 // Defaults for the zero fields of a Config.
 const (
-	DefaultBundling   = 20 * time.Millisecond
+	DefaultBundling   = 50 * time.Millisecond
 	DefaultMaxPending = 1 << 20
 )
 
