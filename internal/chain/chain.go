@@ -33,7 +33,8 @@ type State struct {
 	scan       *scan
 	recent     []*proof.Block // the last few sealed, oldest first
 
-	open      *proof.Block // executed but not sealed
+	applied   []proof.Filled // the batches in the accounts' draft, with their results
+	open      *proof.Block   // executed but not sealed
 	openEpoch *epoch.State
 }
 
@@ -150,16 +151,8 @@ func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches
 	if err := s.fill(h.Epoch, slots, batches); err != nil {
 		return nil, err
 	}
-	s.open = nil
-	s.accounts.Begin()
-	for i := range slots {
-		slots[i].Results = make([]ledger.Result, len(slots[i].Bundles()))
-		for j, bundle := range slots[i].Bundles() {
-			if slots[i].Results[j], err = s.accounts.Apply(bundle); err != nil {
-				s.accounts.Undo()
-				return nil, fmt.Errorf("%w: bundle %v: %w", ErrRejected, bundle.ID, err)
-			}
-		}
+	if err := s.apply(slots); err != nil {
+		return nil, err
 	}
 	next, over := s.epoch.Observe(s.Roster(), &h, slots)
 	books := s.accounts.Finish(over)
@@ -173,6 +166,63 @@ func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches
 	s.open, s.openEpoch = &proof.Block{Sealed: proof.Sealed{Header: h}, Slots: slots, Tips: books.Tips()}, next
 	s.open.Summarize()
 	return s.open, nil
+}
+
+// Anticipate executes a whole batch in the hope that it is the next of the next block. Execute keeps
+// this work if the guesses were right, and undoes it otherwise.
+func (s *State) Anticipate(batch *ledger.Batch) {
+	if s.open == nil {
+		_ = s.applyBatch(batch) // only a missing payload is an error, and Execute would report it
+	}
+}
+
+// apply gives each slot its results.
+func (s *State) apply(slots []proof.Filled) error {
+	var batches []*ledger.Batch
+	for i := range slots {
+		if slots[i].Batch != nil {
+			batches = append(batches, slots[i].Batch)
+		}
+	}
+	guessed := func(f proof.Filled, b *ledger.Batch) bool { return f.Batch == b }
+	if s.open != nil || len(s.applied) > len(batches) || !slices.EqualFunc(s.applied, batches[:len(s.applied)], guessed) {
+		s.undo()
+	}
+	if len(batches) == 0 {
+		s.accounts.Begin()
+	}
+	for _, batch := range batches[len(s.applied):] {
+		if err := s.applyBatch(batch); err != nil {
+			return err
+		}
+	}
+	for i, next := 0, 0; i < len(slots); i++ {
+		if slots[i].Batch != nil {
+			slots[i].Results, next = s.applied[next].Results, next+1
+		}
+	}
+	return nil
+}
+
+func (s *State) applyBatch(batch *ledger.Batch) (err error) {
+	if len(s.applied) == 0 {
+		s.accounts.Begin()
+	}
+	ledger.CheckSignatures(s.Roster().Network, batch.Bundles)
+	results := make([]ledger.Result, len(batch.Bundles))
+	for i, bundle := range batch.Bundles {
+		if results[i], err = s.accounts.Apply(bundle); err != nil {
+			s.undo()
+			return fmt.Errorf("%w: bundle %v: %w", ErrRejected, bundle.ID, err)
+		}
+	}
+	s.applied = append(s.applied, proof.Filled{Batch: batch, Results: results})
+	return nil
+}
+
+func (s *State) undo() {
+	s.accounts.Undo()
+	s.applied, s.open = nil, nil
 }
 
 func (s *State) planHash() canon.Hash {
@@ -218,6 +268,7 @@ func (s *State) Commit(seal proof.Certificate) Committed {
 	head := block.Sealed // a copy, so that the head does not keep the batches alive
 	s.accounts.Commit()
 	s.epoch, s.head, s.headHash, s.open = s.openEpoch, &head, block.Header.Hash(), nil
+	s.applied = nil
 	s.remember(&block)
 	done := Committed{Block: &block, Books: s.Books(), Epoch: s.epoch}
 	done.Chunks, done.Manifest = s.advanceScan(previous)
@@ -244,80 +295,4 @@ func (s *State) Replay(b *proof.Block) (Committed, error) {
 		}
 	}
 	return s.Commit(b.Seal), nil
-}
-
-// Bounds on the recent past in which balances can be read.
-const (
-	recentBlocks = 16
-	recentBytes  = 24 << 20
-)
-
-func (s *State) remember(b *proof.Block) {
-	s.recent = append(s.recent, b)
-	size := 0
-	for i := len(s.recent) - 1; i > 0; i-- {
-		for j := range s.recent[i].Slots {
-			if batch := s.recent[i].Slots[j].Batch; batch != nil {
-				size += batch.Size()
-			}
-		}
-		if size > recentBytes || len(s.recent)-i >= recentBlocks {
-			s.recent = slices.Delete(s.recent, 0, i)
-			return
-		}
-	}
-}
-
-// Recent returns the last few sealed blocks, oldest first. The slice is valid until the next Commit.
-func (s *State) Recent() []*proof.Block { return s.recent }
-
-// Balances returns balances as they were at a recent sealed height, with -1 for an account that had
-// not been opened; ok is false if the height is in the future or too far back.
-func (s *State) Balances(height uint64, accounts []ledger.Account) (amounts []int64, ok bool) {
-	if height > s.Height() || height < s.Height() && s.Height()-height >= uint64(len(s.recent)) {
-		return nil, false
-	}
-	later, tips := slices.Clone(s.recent[len(s.recent)-int(s.Height()-height):]), s.Books().Tips()
-	if len(later) > 0 {
-		tips = s.recent[len(s.recent)-len(later)-1].Tips
-	}
-	if s.open != nil {
-		later = append(later, s.open)
-	}
-	since := changes(later, accounts)
-	for _, a := range accounts {
-		amount := int64(-1)
-		if book := a.Processor.Book(); book < len(tips) && a.Index < tips[book].Accounts {
-			amount = s.accounts.Balances[book][a.Index] - since[a]
-		}
-		amounts = append(amounts, amount)
-	}
-	return amounts, true
-}
-
-// changes sums what the blocks did to each account.
-func changes(blocks []*proof.Block, accounts []ledger.Account) map[ledger.Account]int64 {
-	sums := make(map[ledger.Account]int64, len(accounts))
-	var maybe [1 << 13]bool // spares most entries a map look-up
-	for _, a := range accounts {
-		maybe[a.Index%uint32(len(maybe))] = true
-	}
-	for _, block := range blocks {
-		block.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
-			l.Changes(func(a ledger.Account, amount int64) {
-				if maybe[a.Index%uint32(len(maybe))] {
-					sums[a] += amount
-				}
-			})
-		})
-	}
-	return sums
-}
-
-// AllBalances returns the live arrays of balances, by ProcessorID.Book, after undoing any open block.
-// They are valid until the next Execute or Replay, and must not be changed.
-func (s *State) AllBalances() [][]int64 {
-	s.accounts.Undo()
-	s.open = nil
-	return s.accounts.Balances
 }

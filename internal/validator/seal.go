@@ -10,12 +10,20 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/journal"
 	"github.com/tidewater-ledger/tidewater/internal/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // maxSkew is how far ahead of its own clock a voter lets a header's time be.
 const maxSkew = time.Minute
+
+// Heavy work is done a few milliseconds at a time, so that the committee's messages do not queue
+// behind it: the slowest of all committees decides when a round can be sealed.
+const (
+	claimsPerStep = 8
+	bytesPerStep  = 256 << 10
+)
 
 // sealer is this validator's part in sealing one height.
 type sealer struct {
@@ -33,13 +41,15 @@ type sealer struct {
 
 	acceptedAt, preparedAt time.Time // for the Timeline
 
-	candidates map[canon.Hash]*candidate
+	anticipated int // committees whose batch for the next round has been executed ahead of the header
+	candidates  map[canon.Hash]*candidate
 	tree
 }
 
 type candidate struct {
 	wire.Candidate
-	checked bool // its certificates are good
+	checked bool         // its form is good
+	claims  []keys.Claim // its signatures that are still to be verified
 	saved   bool
 }
 
@@ -160,8 +170,31 @@ func (v *Validator) stepSeal() {
 	if s.replica.Voting && s.active && !s.accepted {
 		v.considerHeader()
 	}
+	if len(s.candidates) == 0 {
+		v.anticipate()
+	}
 	v.wake(s.replica.Tick(v.now, v.fedUpWithSeal(), func(ledger.ValidatorID) bool { return false }))
 	v.flushSeal()
+}
+
+// anticipate executes the next round's batches as they come, while their committees are still voting.
+// The merged order is fixed in advance, so unless a slot is fenced the header will find this done.
+func (v *Validator) anticipate() {
+	s, slots := v.seal, v.spread.round(v.sealedRound()+1).slots
+	for size := 0; s.anticipated < len(slots); s.anticipated++ {
+		offers := slots[s.anticipated].offers
+		switch {
+		case size >= bytesPerStep:
+			v.wake(v.now)
+			return
+		case len(offers) == 0 && !v.plan().Committees[s.anticipated].Benched:
+			return
+		case len(offers) > 0 && offers[0].Batch != nil:
+			batch := v.spread.batches[offers[0].Digest]
+			v.state.Anticipate(batch)
+			size += batch.Size()
+		}
+	}
 }
 
 // considerHeader votes for this view's header once it is known, valid and timely. As leader, it then
@@ -233,14 +266,11 @@ func (v *Validator) validate(c *candidate, vouched bool) (ready bool, err error)
 		return true, nil
 	}
 	if !c.checked {
-		claims, err := v.state.Claims(&c.Header, c.Certificates, v.verified)
-		if err == nil && !vouched {
-			if err = proof.VerifyClaims(v.Scheme, claims...); c.Header.Proposer != v.seal.leader() {
-				err = errors.New("it names another proposer")
-			}
-		}
-		if err != nil {
+		if c.claims, err = v.state.Claims(&c.Header, c.Certificates, v.verified); err != nil {
 			return false, err
+		}
+		if !vouched && c.Header.Proposer != v.seal.leader() {
+			return false, errors.New("it names another proposer")
 		}
 		c.checked = true
 	}
@@ -252,6 +282,14 @@ func (v *Validator) validate(c *candidate, vouched bool) (ready bool, err error)
 				ready = false
 			}
 		}
+	}
+	if len(c.claims) > 0 && !vouched {
+		n := min(len(c.claims), claimsPerStep)
+		if err := proof.VerifyClaims(v.Scheme, c.claims[:n]...); err != nil {
+			return false, err
+		}
+		c.claims, ready = c.claims[n:], false
+		v.wake(v.now)
 	}
 	if !ready {
 		return false, nil
