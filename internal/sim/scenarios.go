@@ -103,7 +103,7 @@ func small(random *rand.Rand) Shape {
 // longEpochs leaves a censor to its committee: rotating the buckets would soon end its power anyway.
 func longEpochs(random *rand.Rand) Shape {
 	shape := small(random)
-	shape.EpochRounds, shape.Reserves, shape.Storm = 300, 0, time.Second
+	shape.EpochRounds, shape.Reserves, shape.Storm = pick(random, 300, 300, shape.EpochRounds), 0, time.Second
 	return shape
 }
 
