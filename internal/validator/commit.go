@@ -18,6 +18,7 @@ func (v *Validator) commit(done chain.Committed) {
 	v.judgeSeal(block, before)
 	v.judgeLane(block)
 	v.settlePool(block)
+	v.settleWatch(block)
 	if done.Epoch.Plan.Epoch != block.Header.Epoch {
 		v.beginEpoch()
 	} else {
@@ -54,13 +55,18 @@ func (v *Validator) advance(block *proof.Block) {
 // beginEpoch takes up this validator's place in a new plan. Slots of the old one that were not sealed
 // are void, and their bundles go to the buckets' new owners.
 func (v *Validator) beginEpoch() {
-	led := v.lane != nil && v.lane.leader() == v.Self
+	old, neglected := v.lane, v.neglected()
+	led := old != nil && old.leader() == v.Self
 	epoch := v.state.Epoch()
 	v.grid = newGrid(epoch.Plan, epoch.Next.Committees, len(v.state.Roster().Validators), v.Self)
 	v.spread, v.lane = v.newSpread(), nil
 	if v.grid.self.seated {
 		v.lane = v.newLane()
 		v.lane.replica.Voting = v.mayOrder()
+		// An epoch may be too short to show up a censor, so a leader that stays keeps its record.
+		if old != nil && old.leader() == v.lane.leader() {
+			v.lane.watch, v.lane.neglect = old.watch, neglected
+		}
 	}
 	v.conduct.beginEpoch(&v.grid)
 	v.restartClock()

@@ -11,9 +11,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// maxNonces bounds the nonces that wait at a leader. Their makers send them again.
-const maxNonces = 4 * ledger.MaxNonces
-
 // lane is this validator's seat in a committee, for one epoch.
 type lane struct {
 	committee uint16
@@ -32,12 +29,9 @@ type lane struct {
 	loudUntil uint64 // the round up to which this member advertises its committee's certificates
 
 	nonces    []asked
+	watch     watch
+	neglect   bool // this leader ended the last epoch with a bundle left out
 	questions []question
-}
-
-type asked struct {
-	by    wire.Peer
-	nonce ledger.Nonce
 }
 
 // question is something that the leader has announced and needs votes on.
@@ -66,31 +60,6 @@ func (v *Validator) newLane() *lane {
 	return l
 }
 
-// orderNonce gets a nonce into this committee's next batch. Each sender has a few places in the queue.
-func (v *Validator) orderNonce(from wire.Peer, m *wire.Hello) {
-	l := v.lane
-	switch {
-	case l == nil || m.Nonce == ledger.Nonce{}:
-	case l.leader() != v.Self:
-		if !m.Forwarded {
-			v.send(l.leader(), &wire.Hello{Nonce: m.Nonce, Forwarded: true})
-		}
-	case l.replica.Voting && len(l.nonces) < maxNonces:
-		from.Connection = 0
-		places := 0
-		for _, a := range l.nonces {
-			if a.nonce == m.Nonce {
-				return
-			} else if a.by == from {
-				places++
-			}
-		}
-		if places < 4 {
-			l.nonces = append(l.nonces, asked{from, m.Nonce})
-		}
-	}
-}
-
 func (v *Validator) stepOrder() {
 	l := v.lane
 	if l == nil {
@@ -116,7 +85,7 @@ func (v *Validator) noticeLaneView() {
 	if view != l.view {
 		v.event("committee_view", "committee %d enters view %d", l.committee, view)
 		l.strikes.pardon()
-		l.nonces = nil
+		l.nonces, l.watch.age, l.neglect = nil, 0, false
 	}
 	l.view, l.active, l.viewSince, l.viewRound = view, active, v.now, v.clock.last
 	v.renewPool()
@@ -152,10 +121,7 @@ func (v *Validator) propose(round uint64) {
 	l := v.lane
 	m := &wire.Proposal{Statement: proof.Statement{Instance: l.replica.Instance, Phase: proof.Prepare, View: l.view, Sequence: round}}
 	if round == v.clock.last {
-		m.Batch = &ledger.Batch{Epoch: m.Term, Round: round, Committee: l.committee, Bundles: v.take()}
-		for _, a := range l.nonces[:min(len(l.nonces), ledger.MaxNonces)] {
-			m.Batch.Nonces = append(m.Batch.Nonces, a.nonce)
-		}
+		m.Batch = &ledger.Batch{Epoch: m.Term, Round: round, Committee: l.committee, Nonces: v.chooseNonces(), Bundles: v.take()}
 		m.Digest = m.Batch.Digest()
 	}
 	if !l.replica.Accept(round, m.Digest) {
@@ -164,7 +130,7 @@ func (v *Validator) propose(round uint64) {
 	m.Signature = v.Identity.Sign(m.ProposalMessage(v.network))
 	v.record(v.Self, m)
 	if m.Batch != nil {
-		l.nonces = l.nonces[len(m.Batch.Nonces):]
+		l.nonces = slices.DeleteFunc(l.nonces, func(a asked) bool { return slices.Contains(m.Batch.Nonces, a.nonce) })
 		v.markOrdered(m.Batch)
 	} else {
 		v.event("nil_proposed", "round %d", round)
@@ -342,7 +308,8 @@ func (v *Validator) fedUpWithLane() bool {
 			return true
 		}
 	}
-	return l.active && (l.strikes.out() || v.pool.oldest >= censoredAge && l.leader() != v.Self)
+	censoring := v.pool.oldest >= censoredAge || l.neglect || l.watch.age >= nonceCensored
+	return l.active && (l.strikes.out() || censoring && l.leader() != v.Self)
 }
 
 func (l *lane) progress(round uint64) {

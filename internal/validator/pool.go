@@ -124,6 +124,14 @@ func (v *Validator) reviewPool() {
 	}
 }
 
+// neglected reports whether the leader has had time enough for some bundle that is still not sealed.
+// It is for epochs so short that a censor would never see a bundle reach censoredAge.
+func (v *Validator) neglected() bool {
+	return v.params.EpochRounds < 2*censoredAge/ageOfRound && slices.ContainsFunc(v.pool.queues, func(q queue) bool {
+		return slices.ContainsFunc(q.bundles, func(p *pooled) bool { return v.owns(p) && (p.lapsed || p.age > forwardAge) })
+	})
+}
+
 // take chooses the bundles of a batch: one from each processor in turn, oldest first.
 func (v *Validator) take() (bundles []*ledger.Bundle) {
 	pool, room := &v.pool, int(v.params.BatchBytes)
