@@ -114,6 +114,9 @@ func (b *Bundle) Authentic(network canon.Hash) bool {
 	return b.authentic
 }
 
+// Checked reports whether Authentic is known already.
+func (b *Bundle) Checked() bool { return b.checked }
+
 // CheckSignatures works out Authentic for many bundles at once, and remembers the answers.
 func CheckSignatures(network canon.Hash, bundles []*Bundle) {
 	var unchecked []*Bundle

@@ -202,7 +202,8 @@ func (n *node) receive(from wire.Peer, m wire.Message, size int) {
 // here the core checks if it needs to, at the expense of the sender's place in the inbox.
 func (n *node) precheck(m wire.Message) time.Duration {
 	bundles := wire.Bundles(m)
-	if len(bundles) == 0 || !n.checkers.TryAcquire(1) {
+	// A round's proposals come all at once. The core checks them together, and after its urgent messages.
+	if _, proposal := m.(*wire.Proposal); proposal || len(bundles) == 0 || !n.checkers.TryAcquire(1) {
 		return 0
 	}
 	defer n.checkers.Release(1)

@@ -1,6 +1,11 @@
 package validator
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+)
 
 // clock says when each round falls due, by this validator's own timer. Wall clocks play no part.
 //
@@ -81,5 +86,47 @@ func (v *Validator) sawRound(round uint64, committees int) {
 		c.ahead = 0
 	} else if c.ahead++; c.ahead >= 3 {
 		c.lastAt, c.ahead = v.now.Add(-v.params.Round/4), 0
+	}
+}
+
+// A round can be sealed only when its last certificate has reached the seal's leader. So that leader
+// tells each committee how late its certificates come, and committee leaders propose that much sooner.
+// This makes up for timers that started apart, for distance and for slow machines alike.
+
+// timeToPropose reports whether this committee's leader should fill its slot in a round now.
+func (v *Validator) timeToPropose(round uint64) bool {
+	c, lead := &v.clock, v.lane.lead
+	switch {
+	case round == c.last:
+		return v.reached(c.lastAt.Add(-lead))
+	case round == c.last+1 && lead > 0 && !c.blocked && !c.resting:
+		return v.reached(latest(c.lastAt.Add(v.params.Round-lead), c.notBefore))
+	}
+	return round < c.last
+}
+
+// lateness returns, as the seal's leader, how each committee did in a round against the median.
+func (v *Validator) lateness(number uint64) []time.Duration {
+	slots := v.spread.round(number).slots
+	late := make([]time.Duration, len(slots))
+	for c := range slots {
+		if slots[c].certificate != nil {
+			late[c] = slots[c].certifiedAt.Sub(v.now)
+		}
+	}
+	median := slices.Sorted(slices.Values(late))[len(late)/2]
+	for c := range late {
+		late[c] -= median
+	}
+	return late
+}
+
+// heedLateness moves the lead a quarter of the way. It also leaks, so that the committees cannot drift
+// together, and is bounded, so that a lying leader of the seal costs less than a round.
+func (v *Validator) heedLateness(m *wire.Draft) {
+	if l := v.lane; l != nil && len(m.Lateness) == len(v.grid.rows) {
+		bound := v.params.Round / 2
+		late := min(max(m.Lateness[l.committee], -bound), bound)
+		l.lead = min(max(l.lead-l.lead/32+late/4, -bound/2), bound)
 	}
 }

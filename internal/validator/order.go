@@ -26,7 +26,8 @@ type lane struct {
 	certified uint64    // the highest round known to be certified
 	stalled   time.Time // since when the round after it has been due, or zero
 	strikes   strikes
-	loudUntil uint64 // the round up to which this member advertises its committee's certificates
+	lead      time.Duration // how long before a round is due its leader proposes
+	loudUntil uint64        // the round up to which this member advertises its committee's certificates
 
 	nonces    []asked
 	watch     watch
@@ -85,7 +86,7 @@ func (v *Validator) noticeLaneView() {
 	if view != l.view {
 		v.event("committee_view", "committee %d enters view %d", l.committee, view)
 		l.strikes.pardon()
-		l.nonces, l.watch.age, l.neglect = nil, 0, false
+		l.nonces, l.watch.age, l.neglect, l.lead = nil, 0, false, 0
 	}
 	l.view, l.active, l.viewSince, l.viewRound = view, active, v.now, v.clock.last
 	v.renewPool()
@@ -111,7 +112,7 @@ func (v *Validator) stepSlot(round uint64) {
 				v.markOrdered(batch)
 			}
 		}
-	} else if r.Leading() && round <= v.clock.last && r.Decision(round) == nil {
+	} else if r.Leading() && r.Decision(round) == nil && v.timeToPropose(round) {
 		v.propose(round)
 	}
 }
@@ -120,7 +121,7 @@ func (v *Validator) stepSlot(round uint64) {
 func (v *Validator) propose(round uint64) {
 	l := v.lane
 	m := &wire.Proposal{Statement: proof.Statement{Instance: l.replica.Instance, Phase: proof.Prepare, View: l.view, Sequence: round}}
-	if round == v.clock.last {
+	if round >= v.clock.last {
 		m.Batch = &ledger.Batch{Epoch: m.Term, Round: round, Committee: l.committee, Nonces: v.chooseNonces(), Bundles: v.take()}
 		m.Digest = m.Batch.Digest()
 	}
@@ -184,7 +185,7 @@ func (v *Validator) onCommitteeMessage(from ledger.ValidatorID, instance proof.I
 	l := v.lane
 	if l == nil || instance.Committee != l.committee {
 		if m, ok := m.(*wire.Certified); ok {
-			v.onForeignCertificate(from, &m.Certificate)
+			v.onForeignCertificate(offered{Certificate: &m.Certificate, from: from, at: v.now})
 		}
 		return nil
 	}

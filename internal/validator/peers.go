@@ -137,6 +137,10 @@ func subject(m wire.Message) (instance proof.Instance, round uint64, ok bool) {
 		return m.Instance, 0, true
 	case *wire.Behind:
 		return m.Instance, 0, true
+	case *wire.Preview:
+		if len(m.Certificates) > 0 {
+			return proof.Instance{Term: m.Certificates[0].Term}, m.Certificates[0].Sequence, true
+		}
 	case *wire.Subscribe:
 		return proof.Instance{Term: m.Epoch}, 0, true
 	case *wire.Draft:
@@ -217,6 +221,8 @@ func weight(m wire.Message) int {
 			return 2*certificate + m.Batch.Size()
 		}
 	case *wire.Draft:
+		return certificate * (1 + len(m.Certificates))
+	case *wire.Preview:
 		return certificate * (1 + len(m.Certificates))
 	case *wire.Vote:
 		return certificate * (1 + len(m.Prepared))

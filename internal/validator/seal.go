@@ -21,8 +21,9 @@ const maxSkew = time.Minute
 // Heavy work is done a few milliseconds at a time, so that the committee's messages do not queue
 // behind it: the slowest of all committees decides when a round can be sealed.
 const (
-	claimsPerStep = 8
-	bytesPerStep  = 256 << 10
+	claimsPerStep     = 8
+	signaturesPerStep = 64 // of bundles; checking many together halves the cost of each
+	bytesPerStep      = 256 << 10
 )
 
 // sealer is this validator's part in sealing one height.
@@ -131,6 +132,7 @@ func (v *Validator) onDraft(m *wire.Draft) error {
 		return nil
 	}
 	s.draft = m
+	v.heedLateness(m)
 	s.add(&m.Candidate)
 	if s.draftAt.IsZero() {
 		s.draftAt = v.now
@@ -166,15 +168,34 @@ func (v *Validator) stepSeal() {
 		v.finish(seal)
 		return
 	}
-	v.checkCertificates()
-	if s.replica.Voting && s.active && !s.accepted {
+	// One piece of heavy work in each step, the most urgent first. A voter leaves the next round's
+	// certificates alone while it owes a vote on a header.
+	owed := s.replica.Voting && s.active && !s.accepted
+	busy := (!owed || len(s.candidates) == 0) && v.checkCertificates()
+	if owed {
 		v.considerHeader()
 	}
-	if len(s.candidates) == 0 {
-		v.anticipate()
+	if v.preview(); !busy && v.deadline.After(v.now) && len(v.out.Cast) == 0 {
+		v.workAhead()
+	} else if len(v.spread.unsigned) > 0 || len(s.candidates) == 0 {
+		v.wake(v.now)
 	}
 	v.wake(s.replica.Tick(v.now, v.fedUpWithSeal(), func(ledger.ValidatorID) bool { return false }))
 	v.flushSeal()
+}
+
+// workAhead uses a free moment for work that a header will need.
+func (v *Validator) workAhead() {
+	s := &v.spread
+	complete := v.clock.last > v.sealedRound() && s.round(v.clock.last).sent >= v.grid.working-1
+	if len(s.unsigned) >= signaturesPerStep || len(s.unsigned) > 0 && (complete || v.reached(s.unsignedAt.Add(v.Timing.Fetch/2))) {
+		n := min(len(s.unsigned), 2*signaturesPerStep)
+		ledger.CheckSignatures(v.network, s.unsigned[:n])
+		s.unsigned = s.unsigned[n:]
+		v.wake(v.now)
+	} else if len(s.unsigned) == 0 && len(v.seal.candidates) == 0 {
+		v.anticipate()
+	}
 }
 
 // anticipate executes the next round's batches as they come, while their committees are still voting.
@@ -221,7 +242,8 @@ func (v *Validator) considerHeader() {
 	if s.accepted = s.replica.Accept(s.height, c.Header.Hash()); !s.replica.Leading() {
 		return
 	}
-	s.draft, s.draftAt = &wire.Draft{Candidate: c.Candidate, View: s.view}, v.now
+	s.draft, s.draftAt = &wire.Draft{Candidate: c.Candidate, View: s.view, Lateness: v.lateness(c.Header.Round)}, v.now
+	v.heedLateness(s.draft)
 	statement := c.Header.Statement(proof.Prepare, s.view)
 	s.draft.Signature = v.Identity.Sign(statement.ProposalMessage(v.network))
 	if head := v.state.Head(); head != nil {

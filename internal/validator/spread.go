@@ -32,15 +32,18 @@ type spread struct {
 	review      bool                 // a source may be gone
 	subscribers []ledger.ValidatorID // who gets this committee's batches from here
 	wants       []*want
-	unchecked   []offered // foreign certificates that wait to be verified together
+	unsigned    []*ledger.Bundle // held, and waiting to have their signatures checked together
+	unsignedAt  time.Time        // since when
+	unchecked   []offered        // foreign certificates that wait to be verified together
 }
 
 type round struct {
-	due   time.Time // zero until then
-	seen  time.Time // when a third of the committees had sent a batch
-	third time.Time // when a third of the slots were certified; known to the seal's leader
-	sent  int       // committees counted for sawRound
-	slots []slot
+	due       time.Time // zero until then
+	seen      time.Time // when a third of the committees had sent a batch
+	third     time.Time // when a third of the slots were certified; known to the seal's leader
+	sent      int       // committees counted for sawRound
+	previewed int       // slots that were certified at the last preview
+	slots     []slot
 
 	lastBatch time.Time
 }
@@ -50,6 +53,7 @@ type slot struct {
 	counted     bool
 	certificate *proof.Certificate // verified
 	certifiedAt time.Time
+	previewed   bool
 	passedTo    []ledger.ValidatorID // the seal leaders that have been sent the certificate
 }
 
@@ -81,6 +85,7 @@ func (v *Validator) newSpread() spread {
 
 // settle forgets the rounds that have been sealed.
 func (s *spread) settle(sealed uint64) {
+	s.unsigned = slices.DeleteFunc(s.unsigned, (*ledger.Bundle).Checked)
 	maps.DeleteFunc(s.rounds, func(number uint64, _ *round) bool { return number <= sealed })
 	maps.DeleteFunc(s.batches, func(_ canon.Hash, b *ledger.Batch) bool { return b.Round <= sealed })
 	s.unchecked = slices.DeleteFunc(s.unchecked, func(o offered) bool { return o.Sequence <= sealed })
@@ -162,6 +167,10 @@ func (v *Validator) hold(digest canon.Hash, batch *ledger.Batch) bool {
 		return false
 	}
 	v.spread.batches[digest], v.spread.round(batch.Round).lastBatch = batch, v.now
+	if len(v.spread.unsigned) == 0 {
+		v.spread.unsignedAt = v.now
+	}
+	v.spread.unsigned = append(v.spread.unsigned, batch.Bundles...)
 	v.save(&journal.Batch{Digest: digest, Batch: batch})
 	if !batch.Empty() {
 		v.spread.busyUntil = max(v.spread.busyUntil, batch.Round)

@@ -42,20 +42,28 @@ func (v *Validator) announce(m wire.Message, answer proof.Phase) {
 		send = v.cast
 		v.reviewAggregators()
 	}
-	relay := &wire.Relay{Inner: m}
+	v.broadcast(send, m, &wire.Relay{Inner: m})
+	if s.question, s.quickAt = nil, (time.Time{}); answer != 0 {
+		patience := s.replica.Patience(4 * v.Timing.Aggregator)
+		s.question = &question{message: m, phase: answer, sequence: s.height, next: v.after(patience)}
+	}
+}
+
+// broadcast sends the leader's message to its own row, and in relay form to the others' aggregators.
+func (v *Validator) broadcast(send func(ledger.ValidatorID, wire.Message), m, relay wire.Message) {
 	for row := range v.grid.rows {
 		if row != v.grid.self.row {
 			send(v.aggregator(row), relay)
 		}
 	}
+	v.sendToRow(send, m)
+}
+
+func (v *Validator) sendToRow(send func(ledger.ValidatorID, wire.Message), m wire.Message) {
 	for _, id := range v.grid.rows[v.grid.self.row] {
 		if id != v.Self {
 			send(id, m)
 		}
-	}
-	if s.question, s.quickAt = nil, (time.Time{}); answer != 0 {
-		patience := s.replica.Patience(4 * v.Timing.Aggregator)
-		s.question = &question{message: m, phase: answer, sequence: s.height, next: v.after(patience)}
 	}
 }
 
@@ -149,9 +157,7 @@ func (v *Validator) onQuestion(from ledger.ValidatorID, m wire.Message, answer p
 		if m = v.checkedCopy(m); m == nil {
 			return
 		}
-		for _, id := range v.grid.rows[v.grid.self.row] {
-			v.send(id, m)
-		}
+		v.sendToRow(v.send, m)
 		if answer.Phase != 0 && answer.Phase <= proof.Commit && !slices.Contains(s.relayed, answer) {
 			s.relayed = append(s.relayed, answer)
 		}
@@ -189,10 +195,7 @@ func (v *Validator) checkedCopy(m wire.Message) wire.Message {
 func (v *Validator) relaySeal(seal *proof.Certificate) {
 	if v.conduct.relayed < seal.Term {
 		v.conduct.relayed = seal.Term
-		m := &wire.Certified{Certificate: *seal}
-		for _, id := range v.grid.rows[v.grid.self.row] {
-			v.send(id, m)
-		}
+		v.sendToRow(v.send, &wire.Certified{Certificate: *seal})
 	}
 }
 

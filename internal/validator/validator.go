@@ -112,6 +112,8 @@ func (v *Validator) fromValidator(from ledger.ValidatorID, m wire.Message) {
 		} else {
 			err = v.onCommitteeMessage(from, instance, m)
 		}
+	case *wire.Preview:
+		v.onPreview(from, m)
 	case *wire.Want:
 		v.onWant(from, m)
 	case *wire.Found:

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/pbft"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -41,6 +43,9 @@ type Draft struct {
 	View      uint32
 	Signature keys.Signature     // the leader's, of the ProposalMessage of the header's Prepare statement
 	Previous  *proof.Certificate // the seal before, for a voter that missed it; nil at height 1
+	// Lateness is a hint, not signed: how much later than the median each committee's certificate for
+	// the header's last round reached the leader.
+	Lateness []time.Duration
 }
 
 // Code implements canon.Value.
@@ -49,6 +54,19 @@ func (m *Draft) Code(c *canon.Codec) {
 	canon.U32(c, &m.View)
 	c.Fixed(m.Signature[:])
 	canon.Optional(c, &m.Previous)
+	canon.List(c, &m.Lateness, ledger.MaxCommittees, canon.U64)
+}
+
+// Preview shows certificates of one round ahead of the header that will hold them.
+type Preview struct {
+	Certificates proof.Certificates // no fences
+	Relay        bool               // to an aggregator, for its row
+}
+
+// Code implements canon.Value.
+func (m *Preview) Code(c *canon.Codec) {
+	canon.List(c, &m.Certificates, ledger.MaxCommittees, canon.Required[proof.Certificate])
+	canon.Bool(c, &m.Relay)
 }
 
 // Vote carries votes to a leader or an aggregator.
