@@ -1,0 +1,45 @@
+# What a transfer and a certificate cost
+
+Measured on one core of a 32-core AMD EPYC machine that was busy with other work (load average 30 to 40), so a quiet machine
+should do better. These are the parts alone, without sockets or disks.
+
+## A transfer, by the length of its bundle
+
+    go test ./internal/chain -run '^$' -bench Transfer -cpu 1 -benchtime 20x
+
+Transfers go between random accounts out of 150 million, in blocks of 32 slots, without huge pages. Execution includes
+checking the block against its header and building its Merkle trees, as a validator that replays a block must.
+
+| In a bundle | Decode | Signatures | Execute | In all | Bytes in the log | Cores at 200,000/s |
+|---|---|---|---|---|---|---|
+| 1 | 1,294 ns | 23,610 ns | 7,197 ns | 32.1 µs | 264 | 6.4 |
+| 16 | 87 ns | 1,093 ns | 493 ns | 1.67 µs | 40 | 0.33 |
+| 160 | 62 ns | 122 ns | 198 ns | 382 ns | 27 | 0.076 |
+| 2,000 | 55 ns | 17 ns | 165 ns | 237 ns | 26 | 0.047 |
+
+Bundles of one transfer cost 84 times the CPU and ten times the bytes of bundles of 160, on every validator. One core
+could carry 31,000 of them a second. Bundling is what makes the target possible, and lengths beyond a few hundred gain little.
+
+## Committee certificates: BLS or Ed25519
+
+    go test ./keys -run '^$' -bench Certificates -cpu 1 -count 3 -benchtime 0.5s
+
+A round has 32 certificates of 20 votes. These are medians of three runs.
+
+| | BLS | Ed25519 |
+|---|---|---|
+| A member signs a vote | 174 µs | 13 µs |
+| A leader checks 20 votes and makes the certificate | 1.94 ms | 0.35 ms |
+| Every validator checks a round's certificates, together | 22 ms | 12 ms |
+| Signatures and signer sets in a round | 1,664 bytes | 41,088 bytes |
+
+Ed25519 takes about half the CPU: at five rounds a second, 0.06 core against 0.11. The guess beforehand was 10 ms for BLS, and
+this is twice that. Checking certificates therefore costs a validator more than 200,000 transfers a second do.
+
+BLS is 25 times smaller. Certificates travel with each proposed header, so Ed25519 would have the seal's leader send
+41 KB to each of 32 aggregators, and each of those send it to 29 members, on the path to every receipt. It would also add
+18 GB a day to the log, busy or not, and 1.2 KB to each receipt. The seal needs BLS in any case: 640 Ed25519 votes would put 41 KB
+in every receipt.
+
+Certificates stay BLS. The case for Ed25519 is a validator that is short of CPU rather than of bandwidth. That variant was not
+built into the protocol, so its effect on the wait is not measured.
