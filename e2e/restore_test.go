@@ -40,13 +40,14 @@ import (
 
 var (
 	restoreAccounts = flag.Int("accounts", 6_000_000, "accounts, each with a full profile, that BenchmarkRestore fetches")
+	restoreProfiled = flag.Int("profiled", 60, "how many of the 60 processors have profiles, for a disk that cannot hold all")
 	restoreSources  = flag.String("sources", "", "a folder, ideally on another device, for the disks that BenchmarkRestore reads")
 )
 
 func TestEmptyValidatorFetchesImportedProfiles(t *testing.T) {
 	t.Parallel()
 	Admit(t)
-	r := prepareRestore(t, t.TempDir(), 3, 10_000, 20)
+	r := prepareRestore(t, t.TempDir(), restoreShape{processors: 3, profiled: 3, accounts: 10_000, epochRounds: 20})
 	r.fetch(Patience)
 	r.verify()
 }
@@ -64,8 +65,7 @@ func BenchmarkRestore(b *testing.B) {
 		noError(b, err)
 		b.Cleanup(func() { os.RemoveAll(sources) })
 	}
-	const processors = 60
-	r := prepareRestore(b, sources, processors, uint32(*restoreAccounts/processors), 300)
+	r := prepareRestore(b, sources, restoreShape{processors: 60, profiled: min(*restoreProfiled, 60), accounts: uint32(*restoreAccounts / 60), epochRounds: 300})
 	voting, profiles, complete, peak := r.fetch(time.Hour)
 	r.verify()
 	noError(b, os.RemoveAll(r.target.DataDir))
@@ -83,6 +83,12 @@ func noError(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+type restoreShape struct {
+	processors, profiled int
+	accounts             uint32 // of each processor
+	epochRounds          uint64
 }
 
 // restoring is a network of four whose last validator has not started yet.
@@ -146,17 +152,17 @@ func freeAddresses(t testing.TB, n int) (addresses []string) {
 	return addresses
 }
 
-func prepareRestore(t testing.TB, sources string, processors int, accounts uint32, epochRounds uint64) *restoring {
+func prepareRestore(t testing.TB, sources string, shape restoreShape) *restoring {
 	r := &restoring{Network: &Network{t: t, Manifest: new(devnet.Manifest)}, original: filepath.Join(sources, "original")}
 	noError(t, store.Create(r.original, store.Options{}))
 	disk, err := store.Open(r.original, store.Options{})
 	noError(t, err)
-	hashes, home := importProfiles(t, disk, processors, accounts), t.TempDir()
+	hashes, home := importProfiles(t, disk, shape.profiled, shape.accounts), t.TempDir()
 	addresses := freeAddresses(t, 8)
 	r.keys = testnet.New(testnet.Shape{
-		Committees: 1, Processors: processors, Accounts: accounts, EpochRounds: epochRounds, BLS: true,
+		Committees: 1, Processors: shape.processors, Accounts: shape.accounts, EpochRounds: shape.epochRounds, BLS: true,
 		Edit: func(g *ledger.Genesis) {
-			for p := range g.Processors {
+			for p := range hashes {
 				g.Processors[p].Profiles = hashes[p]
 			}
 			for id := range g.Validators {
@@ -164,7 +170,7 @@ func prepareRestore(t testing.TB, sources string, processors int, accounts uint3
 			}
 		},
 	})
-	writeHistory(t, disk, r.keys, uint64(processors)*uint64(accounts))
+	writeHistory(t, disk, r.keys, uint64(shape.processors)*uint64(shape.accounts))
 	noError(t, errors.Join(disk.Close(), config.WriteGenesis(filepath.Join(home, "genesis.json"), r.keys.Genesis)))
 
 	for id := range r.keys.Genesis.Validators {
