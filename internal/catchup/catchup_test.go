@@ -2,6 +2,7 @@ package catchup_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -128,6 +129,27 @@ func TestBadSources(t *testing.T) {
 			t.Logf("restored in %v; %d requests in all; events %v", restored, len(w.asked), w.events)
 		})
 	}
+}
+
+// FuzzAnswers has most peers garble what they send.
+func FuzzAnswers(f *testing.F) {
+	for seed := range uint64(8) {
+		f.Add(seed, uint16(10<<seed), byte(1<<seed))
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, reach uint16, flip byte) {
+		w, random := newWorld(t, 0, catchup.Config{}), rand.New(rand.NewPCG(seed, 0))
+		w.conduct = func(peer ledger.ValidatorID, _, answer wire.Message) (wire.Message, time.Duration) {
+			if peer%3 == 1 {
+				return answer, prompt
+			}
+			frame := wire.Append(nil, answer)
+			frame[random.IntN(min(int(reach)+1, len(frame)))] ^= flip
+			garbled, _ := wire.Decode(frame)
+			return garbled, time.Millisecond
+		}
+		w.restore(w.top(), time.Minute)
+		w.complete(time.Minute)
+	})
 }
 
 func TestOwnLinkIsSlow(t *testing.T) {

@@ -106,7 +106,7 @@ func (r *Replica) height() uint64 {
 
 // Receive handles a message from an authenticated peer, other than those for Serve.
 func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
-	if request, ok := answers(m); ok && request >= ownRequests {
+	if request, _ := answers(m); Fetched(m) {
 		if from.Role == wire.Validator {
 			r.receiveAnswer(now, ledger.ValidatorID(from.ID), request, m)
 		}
@@ -120,6 +120,13 @@ func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
 		refusal := &wire.Refusal{Request: ask.Request, Reason: wire.Lagging, Detail: "restoring a checkpoint"}
 		r.effects.Send = append(r.effects.Send, wire.Envelope{To: from, Message: refusal})
 	}
+}
+
+// Fetched reports whether m answers a replica rather than its validator. Blocks in it are vouched for by
+// their seals and never executed, so their bundles' signatures need no checking.
+func Fetched(m wire.Message) bool {
+	request, ok := answers(m)
+	return ok && request >= ownRequests
 }
 
 // answers returns the request that m answers, if it is a kind that a replica may have asked for.

@@ -203,7 +203,7 @@ func (n *node) receive(from wire.Peer, m wire.Message, size int) {
 func (n *node) precheck(m wire.Message) time.Duration {
 	bundles := wire.Bundles(m)
 	// A round's proposals come all at once. The core checks them together, and after its urgent messages.
-	if _, proposal := m.(*wire.Proposal); proposal || len(bundles) == 0 || !n.checkers.TryAcquire(1) {
+	if _, proposal := m.(*wire.Proposal); proposal || catchup.Fetched(m) || len(bundles) == 0 || !n.checkers.TryAcquire(1) {
 		return 0
 	}
 	defer n.checkers.Release(1)
