@@ -105,6 +105,25 @@ func TestBundleLoggedJustBeforeTheSwapIsNotRepeated(t *testing.T) {
 	}
 }
 
+func TestRivalGetsItsTurnHoweverSlowTheSeal(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	u.reach(Writing)
+	w.stalled = true
+	w.Writer(0)
+	w.run(round)
+	u.submitted()
+	results := u.submit(pay(1, 1))
+	for range 2 {
+		if w.run(5 * time.Second); len(u.submitted()) > 0 {
+			t.Fatal("it swapped before the rival could have logged a bundle")
+		}
+		w.Seal()
+	}
+	w.stalled = false
+	w.await(results)
+}
+
 // duel gives overlapping work to writers of one processor, on a network that loses and delays messages.
 func duel(t *testing.T, seed uint64, writers int) *world {
 	w, random := newWorld(t, testnet.Shape{Seed: seed, EpochRounds: 12}), rand.New(rand.NewPCG(seed, 0))

@@ -63,16 +63,17 @@ func TestLyingSourcesAreReplaced(t *testing.T) {
 
 func TestFalsePlanIsNotUsed(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
-	u := w.start()
-	w.tick()
-	liars := u.sourceIDs()
-	w.mail, w.tamper = nil, func(from ledger.ValidatorID, m wire.Message) wire.Message {
+	var liars []ledger.ValidatorID // the first three that are followed
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		if len(liars) < 3 && !slices.Contains(liars, from) {
+			liars = append(liars, from)
+		}
 		if routes, ok := m.(*wire.Routes); ok && slices.Contains(liars, from) {
-			routes.Plan.Committees = nil
+			routes.Plan.Committees = nil // to use it is to divide by zero
 		}
 		return m
 	}
-	u.commit(pay(1, 1))
+	w.start().commit(pay(1, 1))
 }
 
 func TestSlowSourcesGiveWayToQuickOnes(t *testing.T) {
