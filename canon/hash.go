@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"hash"
 	"strings"
 )
 
@@ -13,14 +14,25 @@ type Hash [32]byte
 // Sum hashes "tidewater/1/", the tag, a zero byte and the parts. Each kind of value has its own tag,
 // so no hash can stand for two things. At most one part may vary in length.
 func Sum(tag string, parts ...[]byte) (sum Hash) {
-	var prefix [64]byte
+	var buf [64]byte
 	h := sha256.New()
-	h.Write(append(append(append(prefix[:0], "tidewater/1/"...), tag...), 0))
+	h.Write(appendPrefix(buf[:0], tag))
 	for _, part := range parts {
 		h.Write(part)
 	}
 	h.Sum(sum[:0])
 	return sum
+}
+
+// Stream returns a hash to which the parts of a Sum can be written bit by bit.
+func Stream(tag string) hash.Hash {
+	h := sha256.New()
+	h.Write(appendPrefix(nil, tag))
+	return h
+}
+
+func appendPrefix(buf []byte, tag string) []byte {
+	return append(append(append(buf, "tidewater/1/"...), tag...), 0)
 }
 
 // SumOf hashes the canonical bytes of v under a tag.

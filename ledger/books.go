@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"hash"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -41,8 +42,34 @@ func (t *Tip) AddBundle(leaf canon.Hash) { t.Bundles = canon.Sum("bundles", t.Bu
 
 // AddCredits extends the tip by one block's credits, as made by AppendCredit.
 func (t *Tip) AddCredits(credits []byte) {
-	if len(credits) > 0 {
-		t.Credits = canon.Sum("credits", t.Credits[:], credits)
+	stream := creditStream{pending: credits}
+	stream.finish(t)
+}
+
+// creditStream is AddCredits in instalments. Hashing each kilobyte while it is still in the processor's
+// cache is much cheaper than gathering a whole block's credits first.
+type creditStream struct {
+	pending []byte
+	hash    hash.Hash // nil until there is a credit
+}
+
+const creditInstalment = 1 << 10
+
+func (s *creditStream) flush(t *Tip) {
+	if len(s.pending) == 0 {
+		return
+	}
+	if s.hash == nil {
+		s.hash = canon.Stream("credits")
+		s.hash.Write(t.Credits[:])
+	}
+	s.hash.Write(s.pending)
+	s.pending = s.pending[:0]
+}
+
+func (s *creditStream) finish(t *Tip) {
+	if s.flush(t); s.hash != nil {
+		t.Credits, s.hash = canon.Hash(s.hash.Sum(nil)), nil
 	}
 }
 

@@ -22,10 +22,10 @@ type State struct {
 	scheme  keys.Scheme
 	draft   *Books
 	applied []applied
-	credits [][]byte // by book: the draft's credits, in buffers that are reused
-	ownPage []bool   // by book: whether the draft has its own copy of Profiles
-	entries []parsed // scratch space for one bundle
-	touched int64    // keeps the compiler from dropping the loads in warm
+	credits []creditStream // by book: the draft's credits
+	ownPage []bool         // by book: whether the draft has its own copy of Profiles
+	entries []parsed       // scratch space for one bundle
+	touched int64          // keeps the compiler from dropping the loads in warm
 }
 
 type applied struct {
@@ -64,10 +64,10 @@ func (s *State) Begin() {
 	s.Undo()
 	s.draft = s.Sealed.clone()
 	for len(s.credits) < len(s.draft.Books) {
-		s.credits, s.ownPage = append(s.credits, nil), append(s.ownPage, false)
+		s.credits, s.ownPage = append(s.credits, creditStream{}), append(s.ownPage, false)
 	}
 	for i := range s.credits {
-		s.credits[i], s.ownPage[i] = s.credits[i][:0], false
+		s.credits[i], s.ownPage[i] = creditStream{pending: s.credits[i].pending[:0]}, false
 	}
 }
 
@@ -193,7 +193,11 @@ func (s *State) move(e *parsed) Outcome {
 	}
 	if e.To.Processor != e.From.Processor {
 		payee := e.To.Processor.Book()
-		s.credits[payee] = AppendCredit(s.credits[payee], s.draft.Position, e.From.Processor, e.bytes)
+		credits := &s.credits[payee]
+		credits.pending = AppendCredit(credits.pending, s.draft.Position, e.From.Processor, e.bytes)
+		if len(credits.pending) >= creditInstalment {
+			credits.flush(&s.draft.Books[payee].Tip)
+		}
 	}
 	return Posted
 }
@@ -278,7 +282,7 @@ func (s *State) amend(body []byte) Outcome {
 func (s *State) Finish(endsEpoch bool) *Books {
 	d := s.draft
 	for i := range d.Books {
-		d.Books[i].AddCredits(s.credits[i])
+		s.credits[i].finish(&d.Books[i].Tip)
 	}
 	if endsEpoch {
 		for _, p := range d.Pending.Processors[len(d.Roster.Processors):] {

@@ -78,7 +78,12 @@ func (s *sampler) read(ctx context.Context) reading {
 		r.HostCPU = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 	}
 	if devices, err := s.system.NetDev(); err == nil {
-		r.Received, r.Sent = devices.Total().RxBytes, devices.Total().TxBytes
+		// Tunnels and bridges count the same bytes again, so only the busiest device is read.
+		for _, device := range devices {
+			if device.RxBytes > r.Received {
+				r.Received, r.Sent = device.RxBytes, device.TxBytes
+			}
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()

@@ -21,7 +21,7 @@ const maxSkew = time.Minute
 // Heavy work is done a few milliseconds at a time, so that the committee's messages do not queue
 // behind it: the slowest of all committees decides when a round can be sealed.
 const (
-	claimsPerStep     = 8
+	claimsPerStep     = 11
 	signaturesPerStep = 64 // of bundles; checking many together halves the cost of each
 	bytesPerStep      = 256 << 10
 )
