@@ -16,7 +16,7 @@ import (
 func init() { register("console", "Watch a network in a browser.", &consoleCommand{}) }
 
 type consoleCommand struct {
-	StatusURLs []string `arg:"" name:"status-url" help:"Validators' status ports. One is enough to see the log; only those given can be seen to lag."`
+	StatusURLs []string `arg:"" name:"status-url" help:"Validators' status ports, each as URL or ID=URL. One is enough to see the log; only those given can be seen to lag."`
 
 	Genesis   string   `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
 	Listen    string   `default:"127.0.0.1:8480" placeholder:"HOST:PORT" help:"Where to serve the page. It is plain HTTP."`

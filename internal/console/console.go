@@ -32,7 +32,7 @@ var files embed.FS
 type Config struct {
 	Genesis *ledger.Genesis
 	// StatusURLs are validators' status ports, in any order. A few are enough to see the log; only
-	// those listed can be shown as lagging.
+	// those listed can be shown as lagging. One written as "ID=URL" can be named even if it never answers.
 	StatusURLs []string
 	// Gateways are base URLs whose metrics tell how long transfers wait for their receipts.
 	Gateways []string
@@ -47,6 +47,7 @@ type Config struct {
 type Console struct {
 	config   Config
 	founding *ledger.Roster
+	urls     []string // by target
 	mux      http.ServeMux
 	client   *http.Client
 	reader   *reader      // nil without an auditor's key
@@ -70,6 +71,9 @@ func New(config Config) (*Console, error) {
 		client: &http.Client{Timeout: askTimeout, Transport: &http.Transport{IdleConnTimeout: attention}},
 	}
 	c.picture = newPicture(c.founding, config.StatusURLs)
+	for _, t := range c.picture.targets {
+		c.urls = append(c.urls, t.url)
+	}
 	if config.Auditor != nil {
 		c.reader = newReader(c.founding, config.Auditor)
 	}
@@ -91,7 +95,7 @@ func (c *Console) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { c.follow(ctx) })
 	group.Go(func() { c.sample(ctx) })
-	for i := range c.config.StatusURLs {
+	for i := range c.urls {
 		group.Go(func() { c.poll(ctx, i) })
 	}
 	group.Wait()

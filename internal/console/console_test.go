@@ -81,6 +81,16 @@ func TestVerdict(t *testing.T) {
 	}
 }
 
+func TestAValidatorThatNeverAnsweredIsNamedIfItCanBe(t *testing.T) {
+	p := newPicture(small.Roster, []string{"5=http://five", "http://other/?a=b"})
+	p.report(0, nil, 0)
+	p.report(1, nil, 0)
+	want := []laggard{{-1, "http://other/?a=b", down, 0}, {5, "http://five", down, 0}}
+	if v := p.view(start); !slices.Equal(v.Laggards, want) || v.Health[5] != down {
+		t.Errorf("got %v and %v", v.Laggards, v.Health)
+	}
+}
+
 func TestRoundsAndMoves(t *testing.T) {
 	p := healthy()
 	seal(p, "fence")
@@ -188,7 +198,7 @@ func TestWatchingTheFullFleetIsCheap(t *testing.T) {
 		go c.Run(ctx)
 
 		time.Sleep(10 * time.Second)
-		if n := fleet.requests.Swap(0); n > 10*4 {
+		if n := fleet.requests.Swap(0); n > 960+10*4 { // each is asked once who it is
 			t.Errorf("%d requests in 10 s without a browser", n)
 		}
 		for range 100 { // many browsers

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/node"
@@ -46,7 +48,7 @@ type picture struct {
 // target is one status port.
 type target struct {
 	url    string
-	id     int // -1 until it has answered
+	id     int // -1 until it has answered, unless it was given
 	health health
 	behind uint64 // seals, when it was last asked
 }
@@ -93,7 +95,12 @@ type move struct {
 func newPicture(roster *ledger.Roster, urls []string) *picture {
 	p := &picture{roster: roster, views: make([]uint32, roster.Genesis.Params.Committees), replan: true}
 	for _, url := range urls {
-		p.targets = append(p.targets, target{url: url, id: -1, health: unknown})
+		t := target{url: url, id: -1, health: unknown}
+		name, rest, _ := strings.Cut(url, "=")
+		if id, err := strconv.ParseUint(name, 10, 16); err == nil {
+			t.url, t.id = rest, int(id)
+		}
+		p.targets = append(p.targets, t)
 	}
 	return p
 }

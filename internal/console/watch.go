@@ -14,7 +14,7 @@ import (
 const (
 	askTimeout = 2 * time.Second
 	// attention is how long after a browser's last request the console still works at full pace. Without
-	// a browser it follows one validator, once a second, and asks the others nothing.
+	// a browser it follows one validator, once a second, and asks the others only who they are.
 	attention = 15 * time.Second
 	// followPace is the time between requests for blocks.
 	followPace = 200 * time.Millisecond
@@ -37,10 +37,12 @@ func pause(ctx context.Context, d time.Duration) bool {
 
 // poll asks one validator how far it is, again and again.
 func (c *Console) poll(ctx context.Context, i int) {
-	n := time.Duration(len(c.config.StatusURLs))
+	n := time.Duration(len(c.urls))
 	period := max(time.Second, n*pollPace)
 	for wait := period * time.Duration(i) / n; pause(ctx, wait); wait = period {
-		if c.watched() {
+		var nameless bool // once it is down, it is too late to ask who it is
+		c.with(func(p *picture) { nameless = p.targets[i].id < 0 })
+		if nameless || c.watched() {
 			_, _ = c.ask(ctx, i) // the picture has the outcome
 		}
 	}
@@ -88,7 +90,7 @@ func (c *Console) read(ctx context.Context, source int) error {
 	var blocks []node.Block
 	var known picture
 	c.with(func(p *picture) {
-		p.followed, p.source, p.heard = c.config.StatusURLs[source], *status, time.Now()
+		p.followed, p.source, p.heard = c.urls[source], *status, time.Now()
 		known = *p
 	})
 	if status.Height > known.height {
@@ -136,5 +138,5 @@ func (c *Console) sample(ctx context.Context) {
 
 func (c *Console) getJSON(ctx context.Context, target int, path string, value any) error {
 	decode := func(body io.Reader) error { return json.NewDecoder(body).Decode(value) }
-	return node.Read(ctx, c.client, c.config.StatusURLs[target], path, decode)
+	return node.Read(ctx, c.client, c.urls[target], path, decode)
 }

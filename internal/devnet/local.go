@@ -179,7 +179,7 @@ func (l *Local) describeConsole(program, address string) *Process {
 		command = append(command, "--gateway", g.URL)
 	}
 	for _, v := range l.Validators {
-		command = append(command, v.StatusURL)
+		command = append(command, fmt.Sprint(v.ID, "=", v.StatusURL))
 	}
 	return &Process{Command: command, Log: d.path("logs", "console.log")}
 }
