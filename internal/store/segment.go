@@ -26,6 +26,9 @@ const (
 // maxSegmentBlocks ends a segment of small blocks, which keeps its index quick to search.
 const maxSegmentBlocks = 8192
 
+// cachedBytes of the newest log stay in the page cache, for peers and clients that are just behind.
+const cachedBytes = 4 << 20
+
 // segment is one file of the log. It stands alone: no frame refers to another file.
 type segment struct {
 	number uint64
@@ -93,11 +96,12 @@ type writer struct {
 	syncing sync.Mutex // keeps the file open during a sync
 	closed  bool
 
-	pending []byte // frames that are not written yet
-	written uint32
-	durable uint32
-	blocks  int
-	batches map[canon.Hash]extent // whole ones that a block may yet refer to
+	pending  []byte // frames that are not written yet
+	written  uint32
+	durable  uint32
+	uncached uint32
+	blocks   int
+	batches  map[canon.Hash]extent // whole ones that a block may yet refer to
 }
 
 // newWriter starts a segment with what is live. That beginning is durable before the file has its name,
