@@ -139,6 +139,7 @@ func (c *checkpoints) sync() error {
 		return nil
 	}
 	c.unsynced = 0
+	defer uncache(c.file, 0)
 	return c.file.SyncData()
 }
 
