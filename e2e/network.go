@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/validator"
@@ -51,9 +52,12 @@ func (n *Network) Resume() {
 	if err := os.Remove(filepath.Join(string(n.Dir), "dev.json")); err != nil && !errors.Is(err, os.ErrNotExist) {
 		n.t.Fatal(err)
 	}
+	if err := os.MkdirAll(filepath.Join(string(n.Dir), "logs"), 0o755); err != nil {
+		n.t.Fatal(err)
+	}
 	n.dev = devnet.Process{
 		Command: append([]string{Binary(n.t), "dev", "--dir", string(n.Dir)}, n.flags...),
-		Log:     filepath.Join(string(n.Dir), "dev.log"),
+		Log:     filepath.Join(string(n.Dir), "logs", "dev.log"),
 	}
 	n.spawn(&n.dev)
 	var err error
@@ -198,7 +202,14 @@ func (n *Network) explain() {
 		var states strings.Builder
 		for id, status := range devnet.Statuses(context.Background(), n.Validators) {
 			fmt.Fprintf(&states, "validator %d: %+v\n", id, status)
+			if p := &n.Validators[id].Process; status == nil && devnet.Alive(p.PID) {
+				stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.PID))
+				fmt.Fprintf(&states, "  it runs but does not answer, so its log will end with its stacks: %.40s\n", stat)
+				n.Signal(syscall.SIGQUIT, p)
+				n.Continue(p)
+			}
 		}
+		time.Sleep(time.Second) // for the stacks
 		n.t.Logf("at the end:\n%s", &states)
 	}
 	kept, err := os.MkdirTemp("", "tidewater-failed-")
