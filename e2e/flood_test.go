@@ -5,6 +5,7 @@ package e2e_test
 import (
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"testing"
@@ -32,7 +33,7 @@ func TestFloodsNeitherStarveNorSwellAValidator(t *testing.T) {
 	defer floods.Wait()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	flood := func(keyFile string, connections int, m wire.Message) {
+	flood := func(keyFile string, connections int, next func() wire.Message) {
 		key, err := config.LoadKey(keyFile)
 		if err != nil {
 			t.Fatal(err)
@@ -42,16 +43,16 @@ func TestFloodsNeitherStarveNorSwellAValidator(t *testing.T) {
 			floods.Go(func() {
 				defer pool.Close()
 				for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
-					pool.Send(m, 0)
+					pool.Send(next(), 0)
 				}
 			})
 		}
 	}
-	flood(n.Dir.ValidatorKey(3), 1, junk(t, roster))
-	flood(n.Dir.ProcessorKey(ledger.Authority), 14, junk(t, roster))
-	flood(n.Dir.ProcessorKey(ledger.Authority), 2, &wire.Follow{From: 1, Credits: true})
-	flood(n.Dir.AuditorKey(), 4, &wire.GetBlocks{From: 1, Count: wire.MaxBlocks})
-	flood(n.Dir.AuditorKey(), 12, junk(t, roster))
+	flood(n.Dir.ValidatorKey(3), 1, forgeries(t, roster))
+	flood(n.Dir.ProcessorKey(ledger.Authority), 14, forgeries(t, roster))
+	flood(n.Dir.ProcessorKey(ledger.Authority), 2, func() wire.Message { return &wire.Follow{From: 1, Credits: true} })
+	flood(n.Dir.AuditorKey(), 4, func() wire.Message { return &wire.GetBlocks{From: 1, Count: wire.MaxBlocks} })
+	flood(n.Dir.AuditorKey(), 12, forgeries(t, roster))
 	floods.Go(func() {
 		stranger := tls.Dialer{NetDialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}}
 		stranger.Config = &tls.Config{InsecureSkipVerify: true}
@@ -81,16 +82,22 @@ func TestFloodsNeitherStarveNorSwellAValidator(t *testing.T) {
 	}
 }
 
-// junk returns a Submit that is as costly to check as any of its size: well signed, by nobody's writer.
-func junk(t *testing.T, roster *ledger.Roster) *wire.Submit {
+// forgeries makes Submits full of bundles whose signatures take the full arithmetic to refuse. No two are
+// alike, so remembering answers does not help.
+func forgeries(t *testing.T, roster *ledger.Roster) func() wire.Message {
 	pen, _ := ledger.NewGeneration(roster.Network, 0, 1<<40, keys.Generate(), keys.Generate())
-	entry, m := testnet.Transfer(1, "0:1", "0:2", 1), new(wire.Submit)
-	for number := range uint64(wire.MaxSubmitted) {
-		bundle, err := pen.Sign(number+1, entry.Append(nil))
-		if err != nil {
-			t.Fatal(err)
-		}
-		m.Bundles = append(m.Bundles, bundle)
+	entry := testnet.Transfer(1, "0:1", "0:2", 1)
+	model, err := pen.Sign(1, entry.Append(nil))
+	if err != nil {
+		t.Fatal(err)
 	}
-	return m
+	return func() wire.Message {
+		m := new(wire.Submit)
+		for range wire.MaxSubmitted {
+			forged := *model
+			forged.ID.Number = 2 + rand.Uint64N(1<<60)
+			m.Bundles = append(m.Bundles, &forged)
+		}
+		return m
+	}
 }
