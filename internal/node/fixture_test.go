@@ -140,7 +140,10 @@ func (f *fixture) do(e validator.Effects) {
 // commit seals a block, and returns once the node has published it.
 func (f *fixture) commit(content testnet.Content) {
 	c := f.sealer.Commit(content)
-	f.do(validator.Effects{Save: []journal.Record{&journal.Sealed{Block: c.Block}}, Committed: []chain.Committed{c}})
+	f.do(validator.Effects{
+		Save:      []journal.Record{&journal.Sealed{Block: c.Block}},
+		Committed: []chain.Committed{c}, Timelines: make([]validator.Timeline, 1),
+	})
 	f.do(validator.Effects{})
 }
 
