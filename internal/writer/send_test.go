@@ -20,14 +20,15 @@ func writing(t *testing.T, committees int) (*world, *user) {
 
 func TestFirstEntryLeavesAtOnceAndTheRestTogether(t *testing.T) {
 	w, u := writing(t, 2)
-	for key := range uint64(5) {
+	const later = uint16(DefaultBundling / tick)
+	for key := range uint64(1 + later) {
 		u.submit(pay(key, 1))
 		w.tick()
 	}
-	if sent := u.submitted(); len(sent) != 2 || sent[0].Count != 1 || sent[1].Count != 4 {
-		t.Errorf("five entries in 20 ms made %d bundles", len(sent))
+	if sent := u.submitted(); len(sent) != 2 || sent[0].Count != 1 || sent[1].Count != later {
+		t.Errorf("an entry at every tick for %v made %d bundles", DefaultBundling, len(sent))
 	}
-	u.submit(payments(10, 2*ledger.MaxEntries+1)...)
+	u.submit(payments(1000, 2*ledger.MaxEntries+1)...)
 	if w.tick(); len(u.submitted()) != 2 {
 		t.Error("full bundles waited")
 	}
