@@ -8,7 +8,7 @@ nothing need stall, showed otherwise: the draw itself made the stalls.
 
 Committees without a quorum in successive epochs, 32 × 30, 60 operators, four regions:
 
-| Dead | Before | After |
+| Dead | Before | After the first two changes below |
 |---|---|---|
 | nine in each | 0 7 0 5 1 4 1 5 0 4 1 2 1 1 0 0 … | 0 in all 30 epochs |
 | nine in each, other seats | 0 8 0 9 3 6 6 8 9 10 9 12 11 12 12 10 13 14 … | 0 in all 30 (five runs in all) |
@@ -30,12 +30,24 @@ Committees without a quorum in successive epochs, 32 × 30, 60 operators, four r
   That gives up warm connections for one epoch. Certificates stop at a quorum, so healthy validators far from their leader
   look missing too; the redraw is therefore tried only after some committee has changed its leader.
 
-I expected also to need a cost for a lost quorum that outweighs staying in place. These two left nothing for it to
-mend, so I did not build it. I made both changes together, and have not measured either alone. Seal votes
-would show who is alive even in a fenced committee, but honest validators hold different sets of them, so they cannot feed
-replicated state.
+I made both changes together, and have not measured either alone.
 
-**Limits.** This is the draw alone, with full certificates; it has not been measured on a running 32 × 30 network. Validators
-that die in the last few rounds of an epoch are not yet missing at its turn, and can still stall committees for one short
-epoch. `TestNineDeadInEveryCommitteeNeverStallOne` keeps the first case, and `tidewater tolerance` prints the second: after
-four epochs, 4% of epochs have a stall, down from 100%.
+**That was not enough, and my model hid it.** I had let every live member sign. A real certificate stops at 20, so with 21 alive
+the slowest looks as missing as the nine dead. That makes 320 missing for 320 places, which the draw cannot pack exactly. With
+certificates of the first 20 (nearest regions first, and the same validators always slowest), all five runs from nine dead in each
+stalled again, up to six committees at once, and 288 at random never recovered.
+
+| Option | Result with such certificates |
+|---|---|
+| A cost for a lost quorum that outweighs staying in place | Not built: healthy committees also have exactly ten missing, so it could stop the quarter from moving |
+| Learn who is alive from seal votes | Not possible: honest validators hold different sets of them |
+| **Weight 2, 3, then 4 with each epoch missing** | Nine in each: no stall in 20 runs of 30 epochs. At random: none after epochs 4, 4 and 6 |
+| Weight 2, then 3 | The same for nine in each. At random: none after epochs 6, 4 and 6 |
+| Weights 2 to 8, unheard 3 | The same for nine in each. At random: none after epochs 7, 6 and 7 |
+
+Age works because the slow are heard now and then, under a nearer leader or when they are needed, and the dead never.
+
+**Limits.** This is the draw alone; it has not been measured on a running 32 × 30 network. Validators that die in the last few
+rounds of an epoch are not yet missing at its turn, and can still stall committees. `TestNineDeadInEveryCommitteeNeverStallOne`
+keeps the first case, with certificates of 20, and fails without the weights. `tidewater tolerance` prints the second: from the
+fifth to the twelfth epoch, 12.5% of epochs have a stall.

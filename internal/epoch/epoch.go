@@ -232,9 +232,9 @@ func (s *State) absent(roster *ledger.Roster, id ledger.ValidatorID) bool {
 // took both for dead would spread the wrong ones, and stall further committees in every epoch.
 func (s *State) absences(roster *ledger.Roster) func(ledger.ValidatorID) absence {
 	return func(id ledger.ValidatorID) absence {
-		switch {
-		case s.lastAsked[id]-s.lastSeen[id] > lately(roster.Genesis.Params):
-			return missing
+		switch params, missed := roster.Genesis.Params, s.lastAsked[id]-s.lastSeen[id]; {
+		case missed > lately(params):
+			return min(missing+absence((missed-1)/params.EpochRounds), longMissing)
 		case s.absent(roster, id):
 			return unheard
 		}

@@ -24,8 +24,8 @@ const (
 	costOperator = 1 << 50 // for each seat over an operator's share of a committee
 	costRegion   = 1 << 38 // likewise for a region
 	costStaying  = 1 << 30
-	costAbsent   = 1 << 15 // for each pair of validators in a committee, times both their absences
-	costLuck     = 1 << 9
+	costAbsent   = 1 << 13 // for each pair of validators in a committee, times both their absences
+	costLuck     = 1 << 7
 )
 
 // absence is what the log shows of a validator lately, as a weight.
@@ -35,6 +35,9 @@ const (
 	present absence = iota
 	unheard         // it has had no certificate to sign: its committee was fenced, or it had no seat
 	missing         // its committee went on without it
+	// It weighs one more for each epoch that it stays missing, up to this. A certificate stops at a quorum,
+	// so the slowest of the living are missing too, but seldom for as long as the dead.
+	longMissing = missing + 2
 )
 
 func allPresent(ledger.ValidatorID) absence { return present }
@@ -108,7 +111,7 @@ func (s Seating) fitted(roster *ledger.Roster) Seating {
 // stalled counts the committees that have too many missing members for a quorum.
 func (s Seating) stalled(absent func(ledger.ValidatorID) absence) (committees int) {
 	for _, members := range s.Committees {
-		left := slices.DeleteFunc(slices.Clone(members), func(id ledger.ValidatorID) bool { return absent(id) == missing })
+		left := slices.DeleteFunc(slices.Clone(members), func(id ledger.ValidatorID) bool { return absent(id) >= missing })
 		if len(left) < ledger.Quorum(len(members)) {
 			committees++
 		}

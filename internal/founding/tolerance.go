@@ -3,6 +3,7 @@ package founding
 import (
 	"cmp"
 	"encoding/binary"
+	"hash/crc32"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -154,7 +155,7 @@ func stalledLater(roster *ledger.Roster, faulty, epochs int, random *rand.Rand) 
 		state := first
 		for i := range settlingEpochs + trialEpochs {
 			state = nextEpoch(roster, state, down, random)
-			lacksQuorum := func(c proof.Committee) bool { return certify(c.Members, down) == nil }
+			lacksQuorum := func(c proof.Committee) bool { return certify(roster, &c, down) == nil }
 			if i >= settlingEpochs && slices.ContainsFunc(state.Plan.Committees, lacksQuorum) {
 				stalled++
 			}
@@ -163,37 +164,43 @@ func stalledLater(roster *ledger.Roster, faulty, epochs int, random *rand.Rand) 
 	return float64(stalled) / float64(trials*trialEpochs)
 }
 
-// nextEpoch shows the draw an epoch's last round, signed by all who are not down, and turns the epoch.
+// nextEpoch shows the draw an epoch's last round, as it would be certified, and turns the epoch.
 func nextEpoch(roster *ledger.Roster, state *epoch.State, down []bool, random *rand.Rand) *epoch.State {
 	header := proof.Header{Round: state.LastRound(roster.Genesis.Params), Proposer: state.SealLeader}
 	binary.BigEndian.PutUint64(header.Reveal[:], random.Uint64())
 	slots := make([]proof.Filled, len(state.Plan.Committees))
 	for c, committee := range state.Plan.Committees {
-		slots[c].Slot = proof.Slot{
-			Round: header.Round, Committee: uint16(c), Members: committee.Members, Certificate: certify(committee.Members, down),
-		}
-		if certificate := slots[c].Certificate; certificate != nil {
-			for certificate.View = state.Views[c]; down[committee.Leader(certificate.View)]; {
-				certificate.View++
-			}
-		}
+		slots[c].Slot = proof.Slot{Round: header.Round, Committee: uint16(c), Members: committee.Members}
+		slots[c].Certificate = certify(roster, &committee, down)
 	}
 	state, _ = state.Observe(roster, &header, slots)
 	return state.Turn(roster, 0)
 }
 
-// certify returns an unsigned certificate of the members who are up, or nil if they are too few.
-func certify(members []ledger.ValidatorID, down []bool) *proof.Certificate {
-	signers := proof.NewSigners(len(members))
-	for seat, id := range members {
-		if !down[id] {
-			signers.Add(seat)
-		}
-	}
-	if signers.Count() < ledger.Quorum(len(members)) {
+// certify returns an unsigned certificate, or nil if too few members are up. Like a real one it has only
+// the first quorum to answer, which hides who else is alive. Regions are at made-up distances, and within
+// one the same validators are always the slowest.
+func certify(roster *ledger.Roster, committee *proof.Committee, down []bool) *proof.Certificate {
+	members, quorum := committee.Members, ledger.Quorum(len(committee.Members))
+	up := slices.DeleteFunc(slices.Clone(members), func(id ledger.ValidatorID) bool { return down[id] })
+	if len(up) < quorum {
 		return nil
 	}
-	return &proof.Certificate{Signers: signers}
+	certificate := &proof.Certificate{Signers: proof.NewSigners(len(members))}
+	for down[committee.Leader(certificate.View)] {
+		certificate.View++
+	}
+	home := roster.Validators[committee.Leader(certificate.View)].Region
+	distance := func(id ledger.ValidatorID) uint32 {
+		return crc32.ChecksumIEEE([]byte(home)) ^ crc32.ChecksumIEEE([]byte(roster.Validators[id].Region))
+	}
+	slices.SortFunc(up, func(a, b ledger.ValidatorID) int {
+		return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(a, b))
+	})
+	for _, id := range up[:quorum] {
+		certificate.Signers.Add(slices.Index(members, id))
+	}
+	return certificate
 }
 
 // Imagine returns a roster without keys, for Assess: validators are dealt evenly to operators, and each

@@ -34,10 +34,10 @@ func TestNineDeadInEveryCommitteeNeverStallOne(t *testing.T) {
 				down[committee.Members[seat]] = true
 			}
 		}
-		for range 20 {
+		for range 30 {
 			state = nextEpoch(roster, state, down, random)
 			for c, committee := range state.Plan.Committees {
-				if certify(committee.Members, down) == nil {
+				if certify(roster, &committee, down) == nil {
 					t.Fatalf("seed %d: committee %d has no quorum in epoch %d", seed, c, state.Plan.Epoch)
 				}
 			}
