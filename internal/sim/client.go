@@ -22,6 +22,7 @@ type client struct {
 	requests  []*request            // unanswered, oldest first
 	offered   []ledger.Entry
 	serving   time.Duration // since its first answer
+	fed       writer.Cursor // how far its feed of news has come
 	seen      uint64        // the highest position that this process has been told
 }
 
@@ -72,6 +73,10 @@ func (c *client) start() {
 		Index: pick(w.random, c.indexes...),
 	}
 	w.fill(config.Seed[:])
+	if w.result.Seed%2 == 0 {
+		from := c.fed
+		config.Feed = &from
+	}
 	w.reconnect(c.host)
 	c.writer, c.seen = writer.New(c.clock.read(w.now), config), 0
 	w.tracef(c.host, "starts")
@@ -105,6 +110,9 @@ func (c *client) work() {
 		w.referee.model.offer(c.processor, old)
 		c.submit(old)
 	case 2:
+		if r := c.rival; r != nil && len(r.offered) > 0 { // a key that this writer may not have heard of
+			old = pick(w.random, r.offered[max(0, len(r.offered)-3):]...)
+		}
 		c.writer.Lookup(c.ask(lookup, old, w.referee.model.position).number, old.Key)
 	case 3:
 		if c.seen > 0 {
@@ -164,6 +172,9 @@ func (c *client) step() time.Time {
 	for _, reply := range effects.Replies {
 		c.checkReply(c.take(reply.Request), &reply)
 	}
+	for i := range effects.News {
+		c.checkNews(&effects.News[i])
+	}
 	c.process.connect(effects.Neighbours)
 	return deadline
 }
@@ -215,6 +226,29 @@ func (c *client) checkReply(r *request, reply *writer.Reply) {
 	default:
 		c.checkBalances(r, reply.Balances)
 	}
+}
+
+// checkNews requires every entry of the processor's own, and every payment to it, once and in order.
+func (c *client) checkNews(news *writer.News) {
+	var got, want []uint64
+	entries := c.w.referee.model.entries
+	news.Each(func(l *ledger.Logged) {
+		if l.Position <= uint64(len(entries)) && entries[l.Position-1].matches(&l.Entry, l.Outcome) {
+			got = append(got, l.Position)
+		} else {
+			c.w.fail("wrong answer: %s was fed a false entry at position %d", c.name, l.Position)
+		}
+	})
+	for _, p := range entries[c.fed.Position:news.Cursor.Position] {
+		paid := p.entry.Kind == ledger.Transfer && p.outcome == ledger.Posted && p.entry.To.Processor == c.processor
+		if paid || p.processor == c.processor {
+			want = append(want, p.position)
+		}
+	}
+	if news.Cursor.Height != c.fed.Height+1 || !slices.Equal(got, want) {
+		c.w.fail("wrong answer: after block %d, %s was fed block %d with %v of %v", c.fed.Height, c.name, news.Cursor.Height, got, want)
+	}
+	c.fed = news.Cursor
 }
 
 func (c *client) checkBalances(r *request, got writer.Balances) {

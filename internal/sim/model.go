@@ -30,6 +30,7 @@ type placed struct {
 	outcome   ledger.Outcome
 	entry     ledger.Entry
 	committee uint16
+	processor ledger.ProcessorID
 }
 
 func (p *placed) matches(e *ledger.Entry, outcome ledger.Outcome) bool {
@@ -93,7 +94,7 @@ func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, committee uint16
 	if m.position++; l.Position != m.position {
 		m.w.fail("entry %d of the log has position %d", m.position, l.Position)
 	}
-	here := placed{l.Position, l.Outcome, l.Entry, committee}
+	here := placed{l.Position, l.Outcome, l.Entry, committee, p}
 	m.entries = append(m.entries, here)
 	if l.Kind == ledger.Generation {
 		return

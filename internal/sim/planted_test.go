@@ -28,7 +28,7 @@ func TestPlantedBugs(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			out, _ := exec.Command(simulator, "--scenario", scenario, "--seeds", "20000", "--max-failures", "10").CombinedOutput()
+			out, _ := exec.Command(simulator, "--scenario", scenario, "--seeds", "20000", "--max-failures", "3").CombinedOutput()
 			caught := regexp.MustCompile(`(?m)^FAIL .*(` + strings.TrimSpace(d.Expected) + `).*`).Find(out)
 			if caught == nil {
 				t.Fatalf("the bug was not caught, or not as expected:\n%s", out)

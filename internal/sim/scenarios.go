@@ -3,6 +3,8 @@ package sim
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/wire"
 )
 
 // Scenarios lists every family of runs.
@@ -12,6 +14,7 @@ var Scenarios = []Scenario{
 	{"network", 100, small, func(w *world) { w.storm(networkFaults) }},
 	{"disks", 100, small, func(w *world) { w.storm(diskFaults); w.storm(processFaults, networkFaults) }},
 	{"mass-wipe", 20, small, massWipe},
+	{"catch-up", 40, shortEpochs, catchUp},
 	{"amendments", 40, small, func(w *world) { w.amendments(); w.storm(diskFaults, processFaults, networkFaults) }},
 	{"duel", 40, small, func(w *world) { w.duel(); w.storm(processFaults, networkFaults) }},
 	{"twins", 80, small, func(w *world) { w.twins(w.anywhere()); w.perhapsStorm() }},
@@ -40,6 +43,35 @@ func splitBrain(w *world) {
 	w.corrupt(w.anywhere(), liar{"equivocator", equivocator}, liar{"forgetful", forgetful})
 	w.storm([]fault{{"lost phase", lostPhase}})
 	w.storm(diskFaults, processFaults)
+}
+
+// catchUp keeps validators away for so long that they restore checkpoints, from sources that may lie, and
+// interrupts them while they do.
+func catchUp(w *world) {
+	if faults(len(w.byID)) > 1 {
+		w.corrupt(w.anywhere()[:1], liar{"false source", falseSource})
+	}
+	if w.chance(0.3) {
+		w.amendments()
+	}
+	w.every(20*round, func() bool {
+		if w.stormy {
+			w.inflict(pick(w.random, diskFaults...), w.between(round, 20*round))
+		}
+		return w.stormy
+	})
+	for _, m := range w.machines {
+		m.ignore(func(message wire.Message) bool {
+			if _, chunk := message.(*wire.Chunk); chunk && w.stormy && w.chance(0.05) {
+				w.after(w.between(0, 20*ms), func() { w.after(round, w.stopping([]*machine{m}, (*machine).losePower)) })
+				w.note(m.host, "fault: power loss while restoring", "")
+			}
+			return false
+		})
+	}
+	if w.chance(0.5) {
+		w.storm(networkFaults[:1])
+	}
 }
 
 // massWipe empties more disks than the fleet can do without. It may halt for good, but not go wrong.
@@ -100,12 +132,18 @@ func (w *world) duel() {
 
 // small includes sizes that are not 3f+1, where a quorum of 2f+1 would be too few.
 func small(random *rand.Rand) Shape {
-	grid := pick(random, [][2]int{{1, 4}, {1, 4}, {1, 5}, {1, 6}, {1, 7}, {2, 4}, {2, 4}, {2, 4}, {2, 5}, {2, 6}, {3, 4}, {2, 7}, {4, 4}}...)
+	grid := pick(random, [][2]int{{1, 4}, {1, 4}, {1, 5}, {1, 6}, {1, 7}, {2, 4}, {2, 4}, {2, 4}, {2, 5}, {2, 6}, {3, 4}, {2, 7}, {4, 4}, {5, 4}}...)
 	return Shape{
 		Committees: grid[0], Size: grid[1], Reserves: pick(random, 0, 0, 0, 1, 2),
 		Window: pick[uint64](random, 4, 4, 8), EpochRounds: pick[uint64](random, 4, 15, 15, 30, 300),
 		Storm: time.Duration(pick(random, 4, 8, 14)) * time.Second, Encoded: random.IntN(20) == 0,
 	}
+}
+
+func shortEpochs(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.EpochRounds, shape.Storm = pick[uint64](random, 4, 6), 12*time.Second
+	return shape
 }
 
 // longEpochs leaves a censor to its committee: rotating the buckets would soon end its power anyway.
@@ -118,7 +156,7 @@ func longEpochs(random *rand.Rand) Shape {
 // capturable has so many committees that the fleet can bear to lose a quorum of one.
 func capturable(random *rand.Rand) Shape {
 	shape := small(random)
-	shape.Committees, shape.Size, shape.EpochRounds = pick(random, 3, 4), 4, pick[uint64](random, 15, 30)
+	shape.Committees, shape.Size, shape.EpochRounds = pick(random, 3, 4, 5), 4, pick[uint64](random, 15, 30)
 	return shape
 }
 
