@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // The fuzzer's network is always the same up to the moment of its message, so the messages that it starts
-// from are nearly right: they are those of the same run, in which leaders change and a disk is restored.
-const fuzzStorm = 4 * time.Second
+// from are nearly right: they are those of the same run, in which leaders change and a disk is lost.
+const fuzzStorm = 5 * time.Second
 
 func fuzzScenario(plot func(w *world, liar *machine)) Scenario {
 	return Scenario{
@@ -25,8 +26,8 @@ func fuzzScenario(plot func(w *world, liar *machine)) Scenario {
 			liar := w.byID[plan.Succession[1]]
 			liar.faulty = true
 			first := w.byID[plan.Succession[0]]
-			w.after(500*ms, func() { first.kill(); first.disk = newDisk() })
-			w.after(3*time.Second, first.start)
+			w.after(2500*ms, func() { first.kill(); first.disk = newDisk() })
+			w.after(4*time.Second, first.start)
 			plot(w, liar)
 		},
 	}
@@ -47,8 +48,12 @@ func FuzzMessages(f *testing.F) {
 				if s := statementOf(message); s != nil {
 					kind += string([]byte{byte(s.Phase), byte(s.Committee >> 8)})
 				}
-				if _, have := samples[kind]; w.stormy && (!have || w.now < time.Second) {
+				if _, have := samples[kind]; w.stormy && (!have || w.now < 3*time.Second) {
 					samples[kind] = sample{uint16(w.now/ms) - 20, wire.Append(nil, message)}
+				}
+				if c, ok := message.(*wire.Certified); ok && c.Committee != proof.Fleet && w.now < 3*time.Second {
+					// Two committees are too few to make one of these.
+					samples["preview"] = sample{uint16(w.now/ms) - 20, wire.Append(nil, &wire.Preview{Certificates: proof.Certificates{&c.Certificate}})}
 				}
 				return false
 			})

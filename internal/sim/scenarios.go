@@ -24,6 +24,7 @@ var Scenarios = []Scenario{
 	{"censors", 40, longEpochs, censoring},
 	{"captured", 40, capturable, captured},
 	{"everything", 100, small, everything},
+	{"many-committees", 5, wide, everything},
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
 	{"thirty-censors", 0, func(r *rand.Rand) Shape { return widened(longEpochs(r), r) }, censoring},
@@ -157,6 +158,13 @@ func longEpochs(random *rand.Rand) Shape {
 func capturable(random *rand.Rand) Shape {
 	shape := small(random)
 	shape.Committees, shape.Size, shape.EpochRounds = pick(random, 3, 4, 5), 4, pick[uint64](random, 15, 30)
+	return shape
+}
+
+// wide has enough committees for complaints to be aggregated and certificates to be previewed.
+func wide(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.Committees, shape.Size, shape.Storm = 6+random.IntN(5), 4, 6*time.Second
 	return shape
 }
 

@@ -22,8 +22,8 @@ import (
 //	kill|wipe|start ID...         act on validators
 //	drop KIND [seal] [commit]     lose such messages
 //	mend                          stop losing them
-//	run blocks=N|for=D|voting=ID [show=(ID,...)] [messages=(WORD,...)]
-//	                              run, and show the blocks and those validators' events and messages
+//	run blocks=N|for=D|voting=ID [show=ID lines=(WORD,...)]
+//	                              run, and show the blocks and its events and messages with those words
 //	status ID...
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
@@ -76,6 +76,10 @@ func (s *script) found(t *testing.T, d *datadriven.TestData) {
 		return true
 	})
 	s.await("starting", func() string { return s.laggard(5) })
+	for height := s.referee.height(); s.referee.height() == height; {
+		s.runFor(ms)
+	}
+	s.runFor(round / 4) // to a lull between two rounds
 	at := s.referee.head().Epoch
 	fmt.Fprintf(&s.out, "the seal is led by v%d, then v%d, then v%d\n", at.SealLeaderOf(0), at.SealLeaderOf(1), at.SealLeaderOf(2))
 	for c, committee := range at.Plan.Committees {
@@ -128,13 +132,13 @@ func (s *script) drop(d *datadriven.TestData) {
 func (s *script) run(t *testing.T, d *datadriven.TestData) {
 	var blocks uint64
 	var length time.Duration
-	var voter string
-	var shown, kinds []string
+	var voter, shown string
+	var words []string
 	d.MaybeScanArgs(t, "blocks", &blocks)
 	d.MaybeScanArgs(t, "for", &length)
 	d.MaybeScanArgs(t, "voting", &voter)
 	d.MaybeScanArgs(t, "show", &shown)
-	d.MaybeScanArgs(t, "messages", &kinds)
+	d.MaybeScanArgs(t, "lines", &words)
 	var trace strings.Builder
 	s.trace, s.traceMessages = &trace, true
 	height, end := s.referee.height()+blocks, s.now+length
@@ -151,20 +155,22 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) {
 	}
 	for line := range strings.Lines(trace.String()) {
 		fields := strings.Fields(line)[1:] // without the time
-		isMessage := slices.Contains(fields, "<-")
-		wanted := func(field string) bool { return slices.Contains(kinds, field) }
-		if fields[0] == "*" || slices.Contains(shown, fields[0]) && fields[1] != "commits" && (!isMessage || slices.ContainsFunc(fields, wanted)) {
+		wanted := func(field string) bool { return slices.Contains(words, strings.TrimSuffix(field, ":")) }
+		if fields[0] == "*" || fields[0] == shown && fields[1] != "lost" && slices.ContainsFunc(fields, wanted) {
 			s.show(strings.TrimPrefix(strings.Join(fields, " "), "* "))
 		}
 	}
 }
 
-var digest, batch = regexp.MustCompile(`\b[0-9a-f]{6}\b`), regexp.MustCompile(`\[\d+\]`)
+var (
+	digest, batch = regexp.MustCompile(`\b[0-9a-f]{6}\b`), regexp.MustCompile(`\[\d+\]`)
+	source        = regexp.MustCompile(`( <-) v\d+| x\d+$| from validator \d+`)
+)
 
-// show leaves out what would change with any small shift in timing: repeats, sizes and the digests
-// themselves, which get a letter each.
+// show leaves out what would change with any small shift in timing: repeats, senders, sizes and the
+// digests themselves, which get a letter each.
 func (s *script) show(line string) {
-	line = digest.ReplaceAllStringFunc(batch.ReplaceAllString(line, "[batch]"), func(digest string) string {
+	line = digest.ReplaceAllStringFunc(batch.ReplaceAllString(source.ReplaceAllString(line, "$1"), "[batch]"), func(digest string) string {
 		if !slices.Contains(s.digests, digest) {
 			s.digests = append(s.digests, digest)
 		}
