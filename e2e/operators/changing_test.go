@@ -62,6 +62,8 @@ func (c *changer) keygen(operator uint16, role, name string, flags ...string) (k
 func (c *changer) approve(name string, changes ...string) (submit []string) {
 	proposal := c.path("%s.json", name)
 	c.run(append([]string{"amend", "propose", "--status", c.Validators[0].StatusURL, "--out", proposal}, changes...)...).Must(c.t)
+	c.run("amend", "show", proposal).Must(c.t)
+	c.run("tolerance", "--proposal", proposal).Must(c.t)
 	submit = []string{"amend", "submit", "--dir", string(c.Dir), "--wait", "2m", proposal}
 	for operator := range int(c.Genesis.Threshold) {
 		submit = append(submit, c.path("%s-%d.json", name, operator))

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/e2e"
 	"github.com/tidewater-ledger/tidewater/internal/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/node"
 	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -141,8 +142,10 @@ func TestTheConsoleInABrowser(t *testing.T) {
 	b.lookUp(strings.Replace(string(text), `"1234"`, `"1235"`, 1), "not a valid receipt")
 
 	// Losing a whole committee leaves the fleet a bare quorum.
-	for _, v := range n.Select(func(s *validator.Status) bool { return s.Committee == 1 }) {
-		n.Kill(&v.Process)
+	var plan node.Plan
+	check(t, node.Get(t.Context(), n.Validators[0].StatusURL, "/plan", &plan))
+	for _, id := range plan.Committees[1].Members {
+		n.Kill(&n.Validators[id].Process)
 	}
 	b.await("verdict", "Committee 1 is")
 	b.awaitColour("grid", "bad")
