@@ -3,7 +3,7 @@
 //
 // It is a cache of the log, so nothing is synced: after a crash it holds an earlier state, whose cursor
 // says where to go on. Three kinds of record are kept in Pebble, each written in ascending order of key,
-// so that compaction has next to nothing to rewrite:
+// which keeps compaction cheap:
 //
 //   - events, in chunks, by position;
 //   - the account index, in segments. Postings gather in memory, and are sorted and written a million at a
