@@ -23,8 +23,9 @@ type Config struct {
 	// Collect, if not nil, is called once a state has been dropped and before the next is allocated. A
 	// process passes debug.FreeOSMemory, so that it never holds two.
 	Collect func()
-	// Adopt, if not nil, is shown the balances of each state before a validator starts on it, so that a
-	// process can ask for huge pages. It must not change them.
+	// Adopt, if not nil, is shown the balances of each state, so that a process can ask for huge pages.
+	// It must not change them. That waits until the validator is current: before, the state may yet be
+	// dropped, and whoever still held it would keep it in memory beside the next.
 	Adopt func(balances [][]int64)
 }
 

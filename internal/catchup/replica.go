@@ -55,6 +55,8 @@ type Replica struct {
 	books *ledger.Books // after head
 	links map[ledger.ValidatorID]bool
 
+	unadopted [][]int64 // the core's balances, until Adopt has had them
+
 	restoration *restoration // nil unless a checkpoint is wanted
 	backfill    backfill
 	pruner      pruner
@@ -68,9 +70,6 @@ type Replica struct {
 func New(now time.Time, config Config, disk Disk, state *chain.State, recovered journal.Live) *Replica {
 	return newReplica(now, config, disk, state, recovered,
 		func(now time.Time, c validator.Config, state *chain.State, live journal.Live) core {
-			if config.Adopt != nil {
-				config.Adopt(state.AllBalances())
-			}
 			return validator.New(now, c, state, live)
 		})
 }
@@ -86,6 +85,9 @@ func newReplica(now time.Time, config Config, disk Disk, state *chain.State, rec
 // run starts a validator on a state.
 func (r *Replica) run(now time.Time, state *chain.State) {
 	r.head, r.books, r.backfill = state.Head(), state.Books(), backfill{from: state.Height()}
+	if r.config.Adopt != nil {
+		r.unadopted = slices.Clone(state.AllBalances())
+	}
 	live := r.live
 	live.Records = slices.Clone(live.Records)
 	r.core = r.start(now, r.config.Config, state, live)
@@ -201,6 +203,10 @@ func (r *Replica) stepCore(now time.Time) {
 		last := effects.Committed[len(effects.Committed)-1]
 		head := last.Block.Sealed // a copy, so that it does not keep the batches alive
 		r.head, r.books = &head, last.Books
+	}
+	if r.unadopted != nil && r.core.Status().Current {
+		r.config.Adopt(r.unadopted)
+		r.unadopted = nil
 	}
 	ahead := effects.Ahead
 	effects.Ahead = nil

@@ -105,7 +105,7 @@ func (s *restoration) stopValidator() {
 		Position: last.Position, Height: last.Height, Round: last.Round, Epoch: last.Epoch, Committee: -1,
 		KnownHeight: max(last.KnownHeight, s.target.Height),
 	}
-	r.effects.Neighbours = []ledger.ValidatorID{}
+	r.unadopted, r.effects.Neighbours = nil, []ledger.ValidatorID{}
 }
 
 func (s *restoration) begin() (err error) {
