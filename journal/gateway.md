@@ -9,7 +9,7 @@ Every figure here is from a 32-core AMD EPYC that other builds and tests were us
 ## The result
 
 At c168fa7. There is one processor, so every transfer goes through one gateway and posts to two of its accounts, which
-is the worst case for statements. Keys are UUIDs.
+is the worst case for statements. Keys are 128 random bits.
 
     tidewater dev --dir D --committees 2 --committee-size 4 --processors 1 --accounts 2500000
     tidewater bench --dir D --via http --rate 100000 --burst 1 --duration 81s    # four times, one gateway process
@@ -31,7 +31,7 @@ is the worst case for statements. Keys are UUIDs.
 - Events trailed the answers by at most one block in every sample.
 - At 24 million events, a page of a statement took 6 to 12 ms, for hot and for quiet accounts, and one `curl` read old
   events at 515,000 a second.
-- The disk holds about 115 bytes a transfer (62 of history, 53 of keys), or 1 TB a day at this rate. Nothing is pruned.
+- The disk holds about 120 bytes a transfer, a little over half of it history, or 1 TB a day at this rate. Nothing is pruned.
 
 Two earlier runs were worse. The first had a p99 of 2.8 s. The second, under a load average of 500, committed only
 86,000/s; its profile put 80% of the client's one loop in lookups of keys, and 43% of those in Pebble's memtables. The
@@ -76,9 +76,13 @@ from the same types that the Go caller sends.
 
 A standby follows the log and indexes keys, so taking over costs one round trip through the log for the generation and
 one for the transfer. From SIGKILL of the writer under load to the first commit through the standby, on 4 × 7, 15 times:
-median 0.38 s, worst 0.54 s, against a goal of 3 s. The load was about 1,500 transfers a second, not the peak.
+median 0.38 s, worst 0.54 s, against a goal of 3 s. The load was about 1,300 transfers a second, not the peak.
 
     go test ./internal/gateway -run - -bench Takeover -benchtime 15x
+
+An empty disk is another matter. With those 32 million keys in the log, a wiped gateway had read 26.7 million when we
+stopped it after 65 s: 410,000 a second, in 1.5 GiB. That is only four times the peak rate, so a day at the peak would
+take six hours or more to learn. A large processor needs its standby, or a copy of the data folder, however old.
 
 ## Manners
 
