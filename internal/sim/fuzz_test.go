@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -33,35 +35,82 @@ func fuzzScenario(plot func(w *world, liar *machine)) Scenario {
 	}
 }
 
-// FuzzMessages has a validator or a processor send any frame that decodes to everyone, at any moment. No
-// promise may break, nothing may panic, and the network must go on.
-func FuzzMessages(f *testing.F) {
-	type sample struct {
-		at    uint16
-		frame []byte
-	}
-	samples := map[string]sample{}
+// recording is what the fuzzer's run holds when nothing is injected.
+type recording struct {
+	samples map[string]sample // one of each kind
+	signed  []sample          // every signature, and when it was first on the network
+}
+
+type sample struct {
+	at   time.Duration
+	data []byte
+}
+
+func record() *recording {
+	r := &recording{samples: map[string]sample{}}
 	Run(1, fuzzScenario(func(w *world, _ *machine) {
 		for _, m := range w.machines {
-			m.ignore(func(message wire.Message) bool {
-				kind := wire.Name(message) + wire.Name(unwrapped(message))
-				if s := statementOf(message); s != nil {
-					kind += string([]byte{byte(s.Phase), byte(s.Committee >> 8)})
-				}
-				if _, have := samples[kind]; w.stormy && (!have || w.now < 3*time.Second) {
-					samples[kind] = sample{uint16(w.now/ms) - 20, wire.Append(nil, message)}
-				}
-				if c, ok := message.(*wire.Certified); ok && c.Committee != proof.Fleet && w.now < 3*time.Second {
-					// Two committees are too few to make one of these.
-					samples["preview"] = sample{uint16(w.now/ms) - 20, wire.Append(nil, &wire.Preview{Certificates: proof.Certificates{&c.Certificate}})}
-				}
-				return false
-			})
+			m.ignore(func(message wire.Message) bool { r.add(w.now, message); return false })
+			m.withhold(func(_ wire.Peer, message wire.Message) bool { r.add(w.now, message); return false })
 		}
 	}), Options{})
-	for _, kind := range slices.Sorted(maps.Keys(samples)) {
-		f.Add(samples[kind].frame, samples[kind].at, false, true)
-		f.Add(samples[kind].frame, samples[kind].at, true, false)
+	return r
+}
+
+func (r *recording) add(now time.Duration, message wire.Message) {
+	if now >= fuzzStorm {
+		return
+	}
+	kind, signatures := wire.Name(message)+wire.Name(unwrapped(message)), [][]byte{}
+	switch m := unwrapped(message).(type) {
+	case *wire.Proposal:
+		signatures = append(signatures, m.Signature[:])
+	case *wire.Draft:
+		signatures = append(signatures, m.Signature[:])
+	case *wire.Vote:
+		signatures = append(signatures, m.Signature[:])
+	case *wire.NewView:
+		signatures = append(signatures, m.Reports[0].Signature[:])
+	case *wire.Certified:
+		if signatures = append(signatures, m.Signature[:]); m.Committee != proof.Fleet { // two committees make no previews
+			r.add(now, &wire.Preview{Certificates: proof.Certificates{&m.Certificate}})
+		}
+	}
+	for _, bundle := range wire.Bundles(message) {
+		signatures = append(signatures, bundle.Signature[:])
+	}
+	for _, signature := range signatures {
+		if !slices.ContainsFunc(r.signed, func(s sample) bool { return bytes.Equal(s.data, signature) }) {
+			r.signed = append(r.signed, sample{now, signature})
+		}
+	}
+	if s := statementOf(message); s != nil {
+		kind += fmt.Sprint(s.Phase, s.Committee == proof.Fleet)
+	}
+	if _, have := r.samples[kind]; !have || now < 3*time.Second {
+		r.samples[kind] = sample{now, wire.Append(nil, message)}
+	}
+}
+
+// earliest returns when a liar could first have made a frame. It cannot quote a signature from the future.
+func (r *recording) earliest(frame []byte) (at time.Duration) {
+	for _, s := range r.signed {
+		if bytes.Contains(frame, s.data) {
+			at = max(at, s.at+1)
+		}
+	}
+	return at
+}
+
+// FuzzMessages has a validator or a processor send any frame that decodes to everyone, at any moment. No
+// promise may break, nothing may panic, and the network must go on. Each input is a whole run, so pass
+// -fuzzminimizetime=0, or shrinking takes all the time.
+func FuzzMessages(f *testing.F) {
+	r := record()
+	for _, kind := range slices.Sorted(maps.Keys(r.samples)) {
+		s := r.samples[kind]
+		f.Add(s.data, uint16(s.at/ms), false, true)
+		f.Add(s.data, uint16(s.at/ms), true, false)
 	}
 	f.Fuzz(func(t *testing.T, frame []byte, at uint16, fromProcessor, signed bool) {
 		message, err := wire.Decode(frame)
@@ -69,7 +118,7 @@ func FuzzMessages(f *testing.F) {
 			return
 		}
 		result := Run(1, fuzzScenario(func(w *world, liar *machine) {
-			w.after(time.Duration(at)*ms%fuzzStorm, func() {
+			w.after(max(time.Duration(at)*ms%fuzzStorm, r.earliest(frame)), func() {
 				from := liar.host
 				if fromProcessor {
 					from = w.sender.host

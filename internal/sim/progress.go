@@ -71,13 +71,14 @@ func (w *world) heal() {
 func (w *world) checkProgress() {
 	w.await("rejoining", func() string { return w.laggard(0) })
 	w.tracef(nil, "CALM")
-	w.calm, w.result.Recovery = true, w.now-w.shape.Storm
+	w.calm = true
 	for _, a := range w.sender.pending {
 		a.since = w.referee.height()
 	}
 	w.runFor(10 * round)
 	w.closing = true
 	w.await("answering", w.unanswered)
+	w.result.Recovery = w.now - w.shape.Storm
 	height := w.referee.height()
 	w.await("catching up", func() string { return w.laggard(height) })
 	for _, m := range shuffled(w.random, w.machines)[:3] {

@@ -49,7 +49,7 @@ type Result struct {
 	Events map[string]int
 	// Waits has the time from offer to verified answer of each transfer, once the first has had its answer.
 	Waits []time.Duration
-	// Recovery is the time from the healing until every honest validator voted again.
+	// Recovery is the time from the healing until every honest validator voted again and all was answered.
 	Recovery time.Duration
 	// Censorship is the longest wait of a bundle in the calm.
 	Censorship Censorship
