@@ -32,7 +32,11 @@ func (w *world) conspire() *coalition {
 	return w.coalition
 }
 
-// overhear adds votes for a statement. It tries the certificate one vote short, too.
+// brazen reports whether equivocators also send what is plainly invalid. That tests the checks, but gets
+// them shunned for the rest of the run, so mostly they do not.
+func (w *world) brazen() bool { return w.result.Seed%4 == 2 }
+
+// overhear adds votes for a statement. Brazen liars try the certificate one vote short, too.
 func (c *coalition) overhear(s proof.Statement, votes proof.Signers) {
 	group := c.w.referee.groupOf(s.Instance)
 	signers, known := c.voters[s]
@@ -46,7 +50,7 @@ func (c *coalition) overhear(s proof.Statement, votes proof.Signers) {
 			signers.Add(seat)
 		}
 	}
-	if count, need := signers.Count(), quorum(len(group.Members)); count > before && count >= need-1 && before < need {
+	if count, need := signers.Count(), quorum(len(group.Members)); count > before && before < need && (count >= need || count == need-1 && c.w.brazen()) {
 		certificate := &wire.Certified{Certificate: proof.Certificate{Statement: s, Signers: slices.Clone(signers)}}
 		c.w.secrets.Sign(group, &certificate.Certificate)
 		if backed, settled := c.backed[s.Digest]; !settled && c.reckless {
@@ -108,7 +112,9 @@ func equivocator(m *machine) {
 		case *wire.Draft:
 			rival = c.rival(inner.Header.Statement(proof.Prepare, inner.View), func() wire.Message { return m.rivalDraft(inner) })
 		case *wire.NewView:
-			rival = m.doctor(inner)
+			if m.w.brazen() {
+				rival = m.doctor(inner)
+			}
 		}
 		if rival == nil {
 			return message
@@ -180,7 +186,7 @@ func (m *machine) rivalDraft(d *wire.Draft) wire.Message {
 	if candidate.Header.Reveal == (proof.Header{}).Reveal {
 		candidate.Header.Proposer = m.id
 	}
-	if m.w.chance(0.1) {
+	if m.w.brazen() && m.w.chance(0.2) {
 		candidate.Header.Position++
 	}
 	return m.draft(candidate, d.View, d.Previous)
