@@ -1,0 +1,73 @@
+# The simulator
+
+**Problem.** The protocol had been checked on paper only. A fault test on real processes takes many seconds, tries one
+schedule, and cannot be run again the same way. `internal/sim` runs the production validator, replica and writer in one
+goroutine, on simulated links, clocks and disks, from one seed.
+
+    go run ./cmd/tidewater-sim --seeds 100000                           a sweep; each seed draws its scenario
+    go run ./cmd/tidewater-sim --scenario twins --seed 7 --trace        one run (--messages for every message)
+    go test -tags long -run PlantedBugs -v ./internal/sim               shows that it can fail
+
+## Choices
+
+**Check rules, not only outcomes.** A fork needs a broken rule *and* a rare schedule. So the referee also checks each vote as
+it leaves: that its record is durable, that it contradicts no vote of any earlier life, and that no second value has votes
+enough for the liars to complete its certificate. The first bug below would also need a power loss within one fsync to do
+harm; the rule caught it in the eighth seed. The referee has its own quorum arithmetic and its own ledger, or a quorum of 19 would have agreed with itself.
+
+**Liars wrap honest cores.** The other ways were switches in the core, which would put lying code in the product, or liars
+written from nothing, which would know too little of the protocol to get far. A wrapper holds the keys and changes what goes in
+and out. A coalition overhears all votes, adds its own, and shows the certificates to whom it likes.
+
+**Bugs are planted with `go build -overlay`**, from diffs in `internal/sim/testdata/planted`. The price is that a diff goes
+stale when its line changes; the test then says so.
+
+**Speed.** Messages go by pointer and votes use a linear model of BLS, except in one run in twenty (encoded) and one in
+a thousand (real BLS). A seed first cost 99 ms (`go test -bench Seed`), a third of it in checking the same Ed25519 proposal
+at every validator. Remembering valid signatures in package `keys` took sweeps from about 105 to about 50 ms a seed.
+
+## What it found
+
+| Seed | What happened | Now |
+|---|---|---|
+| forkers 8 | **Safety.** A postponed proposal was handled twice in one step. The second time repeated the vote, which left before its record had reached the journal. | A vote cannot be repeated until it has been drained. |
+| crash 17 | A member that restarted inside a view reported for that view again, listing the view's own certificates. Its honest leader took that for a lie, and ignored it for 30 s. | It does not report. |
+| crash 269 | A seal vote of the old view went to an asker of the new one, who shunned the voter. | Votes go only to askers of their view. |
+| disks 329 | With no committee sending, voters' clocks stop at different rounds. The leader fenced three rounds at once, one voter could never accept that, and the fleet needed that voter: 50 s a block. | A header ends with the first round that most committees missed. |
+| censors 68 | **The censorship bound was false.** Bundles age slowly while batches are full, and a leader could fill them for free with bundles that get skipped. | Only logged bundles count. |
+| censors 57 | **Likewise.** A leader proposed the bundle every third round and let that slot fail. Each fence made the bundle young again, and two good slots paid off the strike. | That pardon is given once. |
+| censors 171 | Nobody complained of a leader that dropped nonces. If liars led every committee, no writer could start and no validator rejoin, for ever. | Each member watches one nonce. |
+| censors 52, 664 | In epochs of four rounds no bundle ever grew old enough for a complaint. My first fix counted neglected epochs in a row, and a bundle that went to and fro between two censors beat it. | In short epochs, one is enough. |
+
+The two cases of shunning passed every promise. I saw them only as a p99 wait of 41 and 53 s in two scenarios, and then made
+"no honest validator shuns another" a check of its own. In the first 3,000 seeds no censor came near the bound (9 of 28 rounds); the
+attacks that broke it came from reading the pool's rules for what they forgive.
+
+Seeds are kept in `testdata/regressions`, but a seed plays out differently after any change of timing. So four of these bugs
+are also among the planted ones.
+
+## Checks that failed and were wrong
+
+- **disks 187.** A wiped member voted in a view that it had left. A report binds for the whole epoch, while a validator that
+  rejoins abstains for one window. With f liars beside it, that can give one slot two certificates, as a captured committee can,
+  and the seal settles it. The referee excuses this for committees only, and for harmed disks only.
+- **amendments 2426.** One committee of five, two reserves, two members without journals. The fleet had its quorum and the
+  committee did not, so only fences were sealed, 2.7 s each, and no nonce was ordered until the draw had seated the reserves:
+  two minutes. My limit had counted four epochs at their usual length. Time in just that state is now allowed for, up to five
+  such epochs. It cannot arise without reserves. Putting nonces in the header would end it.
+- **The fuzzer** stalled the fleet by sending a true seal a moment before it was signed, which it had from a recording of the same
+  run. Frames now wait until their signatures exist.
+
+## Checks that were too weak
+
+- A writer that says "not found" without a fresh seal survived 20,000 seeds, since clients looked up only their own keys. They
+  now look up their rival's, and it is caught.
+- Equivocators also sent certificates one vote short, and so were shunned within their first second. Only a quarter do now.
+
+## What it does not cover
+
+- Packages `node`, `mesh` and `store` are modelled, not run: the disk is a list of records that loses a suffix, and computing
+  takes no time. So it says nothing of overload, or of one peer starving others of processor time.
+- No account has a profile, nobody prunes, and no key is rotated. Amendments only add and remove validators.
+- The censorship bound does not hold while batches are really full of newly logged bundles; ages then run 16 times slower.
+- A wrong balance is not a failure once a committee has had more than f liars, since balances carry no proof.
