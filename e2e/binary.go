@@ -43,13 +43,12 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer lock.Close()
-	binary := filepath.Join(workDir(), "tidewater")
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "./cmd/tidewater")
+	command := exec.Command("go", "build", "-buildvcs=false", "-o", workDir(), "./cmd/tidewater", "./cmd/tidewater-liar")
 	command.Dir = Root()
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	return binary, nil
+	return filepath.Join(workDir(), "tidewater"), nil
 })
 
 // noteSources looks at every source file. go test remembers the files that a test looks at, and would
@@ -72,6 +71,9 @@ func Binary(t testing.TB) string {
 	}
 	return binary
 }
+
+// Liar returns the path of tidewater-liar.
+func Liar(t testing.TB) string { return Binary(t) + "-liar" }
 
 // Result is how a run of the program ended.
 type Result struct {

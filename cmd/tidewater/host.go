@@ -93,10 +93,14 @@ func (s *selection) act(ctx context.Context, host *hostCommand, out *output, ver
 	return out.print(map[string]any{"validators": ids, "time": at}, "%s validators %v at %s.", verb, ids, at.Format("15:04:05.000"))
 }
 
-type hostStartCommand struct{ selection }
+type hostStartCommand struct {
+	selection
+	Program   string   `type:"existingfile" placeholder:"PATH" help:"Run this in place of tidewater: another version, say."`
+	Arguments []string `arg:"" optional:"" help:"Further arguments for each validator, after --."`
+}
 
 func (c *hostStartCommand) Run(ctx context.Context, host *hostCommand, out *output) error {
-	return c.act(ctx, host, out, "Started", func(g devnet.Group) error { return g.Start(ctx) })
+	return c.act(ctx, host, out, "Started", func(g devnet.Group) error { return g.With(c.Program, c.Arguments).Start(ctx) })
 }
 
 type hostStopCommand struct{ selection }
@@ -164,14 +168,26 @@ func (c *hostStatusCommand) Run(ctx context.Context, host *hostCommand, out *out
 type hostChooseCommand struct {
 	PerCommittee int `required:"" xor:"how" help:"This many at random from each committee, as they sit now."`
 	Count        int `required:"" xor:"how" help:"This many at random from all."`
+	Operators    int `required:"" xor:"how" help:"All of the first N operators. The network need not run."`
+}
+
+func (c *hostChooseCommand) choose(ctx context.Context, dir devnet.Dir) ([]ledger.ValidatorID, error) {
+	if c.Operators != 0 {
+		g, err := dir.ReadGenesis()
+		if err != nil {
+			return nil, err
+		}
+		return devnet.OperatedBy(g, c.Operators)
+	}
+	plan, err := dir.ReadPlan()
+	if err != nil {
+		return nil, err
+	}
+	return devnet.Choose(ctx, plan.Fleet(), c.PerCommittee, c.Count)
 }
 
 func (c *hostChooseCommand) Run(ctx context.Context, host *hostCommand, out *output) error {
-	plan, err := host.Dir.ReadPlan()
-	if err != nil {
-		return err
-	}
-	ids, err := devnet.Choose(ctx, plan.Fleet(), c.PerCommittee, c.Count)
+	ids, err := c.choose(ctx, host.Dir)
 	if err != nil {
 		return err
 	}

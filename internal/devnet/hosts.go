@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,6 +127,15 @@ func (g Group) Running() []*Process {
 	return slices.DeleteFunc(processes, func(p *Process) bool { return p.PID == 0 })
 }
 
+// With returns the group as run by another program, unless that is empty, and with further arguments.
+func (g Group) With(program string, arguments []string) Group {
+	g = slices.Clone(g)
+	for i := range g {
+		g[i].Command = slices.Concat([]string{cmp.Or(program, g[i].Command[0])}, g[i].Command[1:], arguments)
+	}
+	return g
+}
+
 // Start starts those that do not run, and returns when each answers for its status.
 func (g Group) Start(ctx context.Context) error {
 	g.Running()
@@ -167,6 +177,20 @@ func (g Group) Pause(ctx context.Context, duration time.Duration) {
 	case <-ctx.Done():
 	case <-time.After(duration):
 	}
+}
+
+// OperatedBy lists the founding validators of the first few operators. Unlike those that Choose draws,
+// they stay evenly spread over the committees however the members move.
+func OperatedBy(g *ledger.Genesis, operators int) (ids []ledger.ValidatorID, err error) {
+	if operators < 1 || operators > len(g.Operators) {
+		return nil, fmt.Errorf("there are %d operators, so %d cannot be chosen", len(g.Operators), operators)
+	}
+	for id, v := range g.Validators {
+		if int(v.Operator) < operators {
+			ids = append(ids, ledger.ValidatorID(id))
+		}
+	}
+	return ids, nil
 }
 
 // Choose draws validators for a fault, from those that answer: perCommittee from each committee as it

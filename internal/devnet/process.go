@@ -132,16 +132,25 @@ func (p *Process) lastWords() error {
 func locate(processes []*Process) {
 	byArguments := map[string]*Process{}
 	for _, p := range processes {
-		p.PID, byArguments[strings.Join(p.Command[1:], "\x00")] = 0, p
+		p.PID, byArguments[identity(p.Command)] = 0, p
 	}
 	all, _ := procfs.AllProcs()
 	for _, candidate := range all {
 		if command, err := candidate.CmdLine(); err == nil && len(command) > 1 {
-			if p := byArguments[strings.Join(command[1:], "\x00")]; p != nil {
+			if p := byArguments[identity(command)]; p != nil {
 				p.PID = candidate.PID
 			}
 		}
 	}
+}
+
+// identity is the arguments that tell a process from others. A validator is known by its configuration,
+// whichever program runs it and with whatever further flags.
+func identity(command []string) string {
+	if len(command) > 4 && command[1] == "node" {
+		command = command[:4]
+	}
+	return strings.Join(command[1:], "\x00")
 }
 
 func signalAll(processes []*Process, signal syscall.Signal) {

@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"cmd", "e2e"},
 	{"internal/bench"},
 	{"internal/devnet"},
-	{"internal/console", "internal/gateway", "internal/founding", "internal/sim"},
+	{"internal/console", "internal/gateway", "internal/founding", "internal/sim", "internal/liar"},
 	{"client", "internal/node", "internal/audit"},
 	{"internal/config", "internal/mesh", "internal/store", "internal/keyindex", "internal/testnet"},
 	// From here down, all but keys is pure.
@@ -39,7 +39,10 @@ var layers = [][]string{
 }
 
 // forTests must not be part of the program that handles money.
-var forTests = []string{"internal/sim", "internal/testnet", "e2e"}
+var forTests = []string{"internal/sim", "internal/liar", "internal/testnet", "e2e"}
+
+// testPrograms are the only other packages that may import those.
+var testPrograms = []string{"cmd/tidewater-sim", "cmd/tidewater-liar"}
 
 // pureImports is all that a pure package may import from outside the module. Where names are listed,
 // the package can reach the clock, the console or shared randomness, and only those may be used.
@@ -87,7 +90,7 @@ func faults(pkg string, file *ast.File) (found []string) {
 			if otherLine <= line && otherRoot != root {
 				found = append(found, "imports "+own+", which is not below it")
 			}
-			if slices.Contains(forTests, otherRoot) && !slices.Contains(forTests, root) && pkg != "cmd/tidewater-sim" {
+			if slices.Contains(forTests, otherRoot) && !slices.Contains(forTests, root) && !slices.Contains(testPrograms, pkg) {
 				found = append(found, "imports "+own+", which is for tests")
 			}
 		} else if names, allowed := pureImports[imported]; pure(pkg) && (!allowed || spec.Name != nil) {
@@ -155,9 +158,10 @@ func TestImportsPointDownAndTheCoreIsPure(t *testing.T) {
 
 func TestEachRuleCanFail(t *testing.T) {
 	for source, pkg := range map[string]string{
-		`import "` + module + `proof"`:            "ledger",
-		`import "` + module + `internal/store"`:   "internal/mesh",
-		`import "` + module + `internal/testnet"`: "cmd/tidewater",
+		`import "` + module + `proof"`:             "ledger",
+		`import "` + module + `internal/store"`:    "internal/mesh",
+		`import "` + module + `internal/testnet"`:  "cmd/tidewater",
+		`import "` + module + `internal/liar"`:     "cmd/tidewater",
 		`import "os"`:                              "internal/chain",
 		`import "net"`:                             "internal/wire",
 		`import clock "time"`:                      "internal/writer",

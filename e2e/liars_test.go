@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/bench/result"
+	"github.com/tidewater-ledger/tidewater/internal/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/validator"
+)
+
+// One of the four members of each committee lies, starting with those who lead. Load is sent until each
+// lie has been told, and all of it must be answered, and agree with a replay of the log.
+func TestLiarsCostTimeButNoAnswer(t *testing.T) {
+	t.Parallel()
+	for _, lies := range []string{"slow,censor,fence,withhold", "equivocate,forge,false-answers"} {
+		t.Run(lies, func(t *testing.T) {
+			t.Parallel()
+			n := Start(t, "--committees", "2", "--committee-size", "4", "--gateways", "0", "--epoch", "4s")
+			t.Cleanup(func() {
+				if group, err := n.Dir.Group(); err == nil {
+					_ = group.End(syscall.SIGKILL)
+				}
+			})
+			leader := n.Find("the seal's leader", func(s *validator.Status) bool { return s.LeadsSeal }).ID
+			var ids []string
+			for id, v := range n.Genesis.Validators {
+				if v.Operator == n.Genesis.Validators[leader].Operator {
+					ids = append(ids, fmt.Sprint(id))
+				}
+			}
+			host := func(args ...string) { Run(t, append([]string{"host", "--dir", string(n.Dir)}, args...)...).Must(t) }
+			// All stop at once, or the fleet would pass the lead to an honest validator meanwhile.
+			n.KillAll()
+			host("start", "--ids", strings.Join(ids, ","), "--program", Liar(t), "--", "--lie", lies)
+			host("start")
+			Eventually(t, "every lie to be told", func() bool {
+				var s result.Summary
+				n.Run("bench", "--rate", "500", "--duration", "5s", "--audit", "--json").Must(t).JSON(t, &s)
+				if s.Offered < 2499 || s.Committed != s.Offered || s.Wrong != 0 || !s.Audited {
+					t.Fatalf("%+v", s)
+				}
+				untold := untold(t, n.Dir, lies)
+				t.Logf("p99 %v, longest %v; not yet told: %v", s.P99, s.Max, untold)
+				return len(untold) == 0
+			})
+		})
+	}
+}
+
+func untold(t *testing.T, dir devnet.Dir, lies string) (names []string) {
+	var logs []byte
+	files, _ := filepath.Glob(filepath.Join(string(dir), "logs", "validator-*"))
+	for _, file := range files {
+		log, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		logs = append(logs, log...)
+	}
+	for name := range strings.SplitSeq(lies, ",") {
+		if !strings.Contains(string(logs), " how="+name+" ") {
+			names = append(names, name)
+		}
+	}
+	return names
+}
