@@ -48,6 +48,9 @@ func DefaultTiming(round time.Duration) Timing {
 	}
 }
 
+// retry is how long a question may go unanswered before it is asked again.
+func (t Timing) retry() time.Duration { return 2 * t.Aggregator }
+
 // Check reports timers that would work against each other.
 func (t Timing) Check(round time.Duration) error {
 	switch {

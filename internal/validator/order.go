@@ -266,7 +266,7 @@ func (v *Validator) flushLane() {
 func (v *Validator) ask(m wire.Message, phase proof.Phase, sequence uint64) {
 	l := v.lane
 	l.questions = slices.DeleteFunc(l.questions, func(q question) bool { return q.sequence == sequence })
-	l.questions = append(l.questions, question{message: m, phase: phase, sequence: sequence, next: v.after(v.Timing.Grace)})
+	l.questions = append(l.questions, question{message: m, phase: phase, sequence: sequence, next: v.after(v.Timing.retry())})
 }
 
 // repeatQuestions asks the members that have not answered, in case a message was lost.
@@ -284,7 +284,7 @@ func (v *Validator) repeatQuestions() {
 			continue
 		}
 		q.tries++
-		q.next = v.after(v.Timing.Grace << min(q.tries, 3))
+		q.next = v.after(v.Timing.retry() << min(q.tries, 3))
 		heard := l.replica.Heard(q.phase, q.sequence)
 		for seat, id := range l.members {
 			if !heard.Has(seat) && id != v.Self {

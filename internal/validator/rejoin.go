@@ -74,7 +74,7 @@ func (v *Validator) stepRejoin() {
 	if !v.reached(r.nextHello) {
 		return
 	}
-	r.nextHello, r.hellos = v.after(2*v.Timing.Grace), r.hellos+1
+	r.nextHello, r.hellos = v.after(2*v.Timing.retry()), r.hellos+1
 	hello := &wire.Hello{Nonce: v.Nonce}
 	// Peers in other committees too, so that one leader cannot keep the nonce out.
 	asked := []ledger.ValidatorID{v.choose(v.grid.near), v.choose(v.grid.column)}

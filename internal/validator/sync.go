@@ -64,7 +64,7 @@ func (v *Validator) stepSync() {
 	}
 	s.request++
 	s.asked = append(s.asked[max(0, len(s.asked)-3):], peer)
-	s.next, s.hintAt = v.after(v.Timing.Grace<<min(1+s.failures, 3)), time.Time{}
+	s.next, s.hintAt = v.after(v.Timing.retry()<<min(1+s.failures, 3)), time.Time{}
 	s.failures++ // until it answers
 	v.send(peer, &wire.GetBlocks{Request: s.request, From: from, Count: wire.MaxBlocks})
 }
@@ -75,7 +75,7 @@ func (v *Validator) lagging() bool {
 		return true
 	}
 	// Messages of the next height often overtake a seal by a moment.
-	if !s.hintAt.IsZero() && v.reached(latest(s.hintAt, v.seal.since).Add(v.Timing.Grace)) {
+	if !s.hintAt.IsZero() && v.reached(latest(s.hintAt, v.seal.since).Add(v.Timing.retry())) {
 		return true
 	}
 	since, due := v.sealDue()
