@@ -152,13 +152,13 @@ func (v *Validator) onRefusal(from ledger.ValidatorID, m *wire.Refusal) {
 }
 
 // farBehind is the number of blocks beyond which restoring a checkpoint is cheaper than replaying them,
-// taking a block to be a megabyte.
+// taking a block to be a megabyte that costs four times as much to execute as to copy.
 func (v *Validator) farBehind() uint64 {
 	var accounts uint64
 	for _, book := range v.state.Books().Books {
 		accounts += uint64(book.Accounts)
 	}
-	return 8*accounts>>20 + 2*v.params.EpochRounds
+	return 8*accounts>>22 + 2*v.params.EpochRounds
 }
 
 func (v *Validator) status(nonce ledger.Nonce) *wire.Status {
