@@ -31,7 +31,8 @@ type remote struct {
 	network  *Network
 	pinned   bool
 	current  ledger.ValidatorID
-	rejected []string // origins
+	rejected []string             // origins
+	left     []ledger.ValidatorID // since all last had a turn
 
 	calls   []*call // for consecutive ranges, in order
 	count   uint32  // blocks in a request
@@ -65,14 +66,19 @@ func (r *remote) candidates() []ledger.ValidatorID {
 	})
 }
 
-// moveOn turns to the next validator, if there is one.
+// moveOn turns to another validator, if there is one, and to each before any has a second turn. The order
+// is random: neighbouring IDs tend to share an operator or a machine, and so to be silent together.
 func (r *remote) moveOn() bool {
 	candidates := r.candidates()
 	if len(candidates) == 0 {
 		return false
 	}
-	next, _ := slices.BinarySearch(candidates, r.current+1)
-	r.turnTo(candidates[next%len(candidates)])
+	r.left = append(r.left, r.current)
+	fresh := slices.DeleteFunc(slices.Clone(candidates), func(id ledger.ValidatorID) bool { return slices.Contains(r.left, id) })
+	if len(fresh) == 0 {
+		r.left, fresh = nil, candidates
+	}
+	r.turnTo(fresh[rand.IntN(len(fresh))])
 	return true
 }
 
@@ -149,7 +155,7 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 		refused := errors.As(err, &refusal)
 		behind := errors.Is(err, errBehind)
 		switch waited := time.Since(began); {
-		case refused && refusal.Reason == wire.Gone && !r.pinned && pruned < len(r.network.current().Fleet):
+		case refused && refusal.Reason == wire.Gone && !r.pinned && pruned < 2*len(r.network.current().Fleet):
 			began, pruned = time.Now(), pruned+1 // an archive may be the last to be asked
 			r.moveOn()
 			continue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -140,4 +141,17 @@ func TestFollowing(t *testing.T) {
 		t.Fatalf("got %+v and %v", report, err)
 	}
 	checkExports(t, s, o.Files, report)
+}
+
+// Were validators asked in order of ID, a silent machine or operator would cost a timeout for each of its own.
+func TestEachValidatorHasATurnInNoFixedOrder(t *testing.T) {
+	s := history(testnet.Shape{Committees: 4, Size: 8}, 1)
+	r := &remote{network: serve(t, s, s.Network.Auditor)}
+	asked := []ledger.ValidatorID{r.current}
+	for len(asked) < len(s.Network.Roster.Fleet) && r.moveOn() {
+		asked = append(asked, r.current)
+	}
+	if slices.IsSorted(asked) || !slices.Equal(slices.Sorted(slices.Values(asked)), s.Network.Roster.Fleet) {
+		t.Errorf("asked %v", asked)
+	}
 }
