@@ -207,3 +207,12 @@ func overlap(a, b proof.Signers) bool {
 	}
 	return false
 }
+
+func covers(all, some proof.Signers) bool {
+	for i := range all {
+		if some[i]&^all[i] != 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -150,13 +150,15 @@ func (r *Replica) collectReport(from ledger.ValidatorID, vote *Vote) error {
 	if r.Heard(proof.Report, 0).Count() < r.Group.Quorum() {
 		return nil
 	}
-	n := &NewView{Instance: r.Instance, View: r.view}
+	// A liar can sign any number of reports, so one is taken only if it adds a reporter.
+	n, taken := &NewView{Instance: r.Instance, View: r.view}, proof.NewSigners(len(r.Group.Members))
 	for _, statement := range r.tally.Statements() {
-		if statement.Phase != proof.Report || statement.View != r.view {
+		if statement.Phase != proof.Report || statement.View != r.view || covers(taken, r.tally.index[statement].named) {
 			continue
 		}
-		if sum := r.tally.Sum(statement, 1); sum != nil {
+		if sum := r.tally.Sum(statement, 1); sum != nil && !covers(taken, sum.Signers) {
 			n.Reports = append(n.Reports, *sum)
+			unite(taken, sum.Signers)
 		}
 	}
 	if r.reporters(n) >= r.Group.Quorum() { // unless forgeries have just been thrown out

@@ -1,0 +1,138 @@
+package pbft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+var dawn = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func nobody(ledger.ValidatorID) bool { return false }
+
+func TestTenComplaintsChangeTheViewAndNineDoNot(t *testing.T) {
+	g := newGroup(t, 30)
+	for seat := range 10 {
+		if view, _ := g.replicas[29].View(); view != 0 {
+			t.Fatalf("%d complaints opened view %d", seat, view)
+		}
+		g.replicas[seat].Tick(dawn, true, nobody)
+		g.settle(seats(0, 30))
+	}
+	if view, active := g.replicas[29].View(); view != 1 || !active {
+		t.Fatalf("ten complaints led to view %d (active: %t)", view, active)
+	}
+	g.decide(digestA, seats(0, 30))
+}
+
+// Nine liars and eleven others may have decided. The next quorum of reports has just one of the eleven.
+func TestOneReporterKeepsWhatMayBeDecided(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		g := newGroup(t, 30)
+		g.replicas[19].Accept(next, digestA)
+		g.must(g.replicas[19].Certified(g.certify(about(proof.Prepare, 0, digestA))))
+		if g.drain(19); restart {
+			g.restart(19)
+		}
+		g.summon(20, seats(19, 30))
+		g.must(g.replicas[20].Collect(0, g.report(20, base, nil, seats(0, 9)...)))
+		g.settle(seats(19, 30))
+		for _, r := range g.replicas[19:] {
+			if r.Permits(next, digestB) || !r.Permits(next, digestA) || !r.Permits(next+1, digestB) {
+				t.Fatalf("member %d is not locked to what was prepared, and to that alone (restart: %t)", r.Self, restart)
+			}
+		}
+	}
+}
+
+func TestAReportEndsAllLowerViews(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		g := newGroup(t, 4)
+		r := g.replicas[3]
+		r.Accept(next, digestA)
+		g.summon(1, []int{3})
+		if g.settle([]int{3}); restart {
+			r = g.restart(3)
+		}
+		g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestA))))
+		if r.Accept(next+1, digestA) || len(g.drain(3).Votes) > 0 {
+			t.Errorf("it voted after reporting (restart: %t)", restart)
+		}
+	}
+}
+
+func TestTheHighestCertificateAboveTheFloorLocks(t *testing.T) {
+	g := newGroup(t, 4)
+	prepared := func(view uint32, digest [32]byte) []*proof.Certificate {
+		return []*proof.Certificate{g.certify(about(proof.Prepare, view, digest))}
+	}
+	n := &NewView{View: 2, Reports: []Vote{
+		*g.report(2, base, prepared(0, digestA), 0), *g.report(2, base, prepared(1, digestB), 1), *g.report(2, base, prepared(0, digestA), 2),
+	}}
+	if g.must(g.replicas[3].NewView(n)); !g.replicas[3].Permits(next, digestB) || g.replicas[3].Permits(next, digestA) {
+		t.Error("the certificate of the higher view does not lock")
+	}
+	n.Reports[1] = *g.report(2, next, nil, 1) // it has forgotten the round, since that is sealed
+	if g.must(g.replicas[0].NewView(n)); g.replicas[0].Permits(next, digestA) || !g.replicas[0].Permits(next+1, digestA) {
+		t.Error("a round that a reporter has forgotten is open, or the next is not")
+	}
+}
+
+func TestDoctoredNewViewsAreRefused(t *testing.T) {
+	g := newGroup(t, 4)
+	prepare := about(proof.Prepare, 0, digestA)
+	with := func(c *proof.Certificate) Vote { return *g.report(2, base, []*proof.Certificate{c}, 0) }
+	for name, doctor := range map[string]func(reports []Vote){
+		"":                          func([]Vote) {},
+		"a reporter counted twice":  func(reports []Vote) { reports[0] = reports[1] },
+		"a certificate taken out":   func(reports []Vote) { reports[0].Prepared = nil },
+		"a base changed":            func(reports []Vote) { reports[0].Base = next },
+		"a report for a lower view": func(reports []Vote) { reports[0] = *g.report(1, base, nil, 0) },
+		"a report forged":           func(reports []Vote) { reports[0] = *g.report(2, base, nil, 0); reports[0].Signature[0]++ },
+		"a lock a vote short":       func(reports []Vote) { reports[0] = with(g.sign(prepare, 0, 1)) },
+		"a lock of its own view":    func(reports []Vote) { reports[0] = with(g.certify(about(proof.Prepare, 2, digestB))) },
+		"signers of another size":   func(reports []Vote) { reports[0].Signers = nil },
+	} {
+		n := &NewView{View: 2, Reports: []Vote{with(g.certify(prepare)), *g.report(2, base, nil, 1, 2)}}
+		doctor(n.Reports)
+		r := g.restart(3)
+		err := r.NewView(n)
+		if view, _ := r.View(); (err == nil) != (name == "") || (view == 2) != (name == "") {
+			t.Errorf("%q: view %d, %v", name, view, err)
+		}
+	}
+}
+
+// One liar signs many different reports. If the leader put them all in its NewView, that would be over
+// the limit, and every member would shun it.
+func TestALiarCannotSpoilAnHonestNewView(t *testing.T) {
+	g, honest := newGroup(t, 30), seats(1, 30)
+	g.summon(1, honest)
+	for claimed := range uint64(base) {
+		g.must(g.replicas[1].Collect(0, g.report(1, claimed, nil, 0)))
+	}
+	g.settle(honest)
+	g.decide(digestA, honest)
+}
+
+func TestALiarCannotRaiseTheFloor(t *testing.T) {
+	g, honest := newGroup(t, 4), seats(1, 4)
+	g.summon(1, honest)
+	g.must(g.replicas[1].Collect(0, g.report(1, 1<<40, nil, 0)))
+	g.settle(honest)
+	g.decide(digestA, honest)
+}
+
+func TestComplaintsReachEveryMemberAndSkipTheGone(t *testing.T) {
+	g := newGroup(t, 30)
+	r, asked := g.replicas[0], map[ledger.ValidatorID]bool{}
+	for now, tries := dawn, 0; tries < 100; tries++ {
+		now = r.Tick(now, true, func(id ledger.ValidatorID) bool { return id == 1 })
+		asked[r.Leader(g.drain(0).Votes[0].View)] = true
+	}
+	if len(asked) != 29 || asked[1] {
+		t.Errorf("it asked %v", asked)
+	}
+}
