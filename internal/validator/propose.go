@@ -61,11 +61,11 @@ func (v *Validator) closeRound(number uint64) (certificates proof.Certificates, 
 	certificates, batches = make(proof.Certificates, len(r.slots)), make([]*ledger.Batch, len(r.slots))
 	for c := range r.slots {
 		if certificate := r.slots[c].certificate; certificate != nil {
-			batches[c] = v.spread.batches[certificate.Digest]
-			if batches[c] != nil || certificate.Digest.IsZero() {
-				certificates[c] = certificate
-			} else {
+			switch batch := v.spread.batches[certificate.Digest]; {
+			case batch == nil && !certificate.Digest.IsZero():
 				v.need(certificate)
+			case batch == nil || batch.Round == number && int(batch.Committee) == c: // a captured committee can name any
+				certificates[c], batches[c] = certificate, batch
 			}
 		}
 	}
