@@ -21,7 +21,7 @@ type want struct {
 
 // need fetches what a certificate names, if it does not come by itself in a moment.
 func (v *Validator) need(certificate *proof.Certificate) {
-	if v.wanted(certificate.Digest) != nil {
+	if slices.ContainsFunc(v.spread.wants, func(w *want) bool { return w.certificate.Statement == certificate.Statement }) {
 		return
 	}
 	w := &want{certificate: certificate, next: v.now}
@@ -45,9 +45,11 @@ func (v *Validator) need(certificate *proof.Certificate) {
 	v.spread.wants = append(v.spread.wants, w)
 }
 
-func (v *Validator) wanted(digest canon.Hash) *want {
+// wanted looks a want up by its place as well as its digest. A draft's batches are asked for before its
+// certificates are checked, and a false one may name a true digest for another slot.
+func (v *Validator) wanted(committee uint16, sequence uint64, digest canon.Hash) *want {
 	for _, w := range v.spread.wants {
-		if w.certificate.Digest == digest {
+		if c := w.certificate; c.Committee == committee && c.Sequence == sequence && c.Digest == digest {
 			return w
 		}
 	}
@@ -113,14 +115,14 @@ func (v *Validator) onFound(from ledger.ValidatorID, m *wire.Found) {
 	if len(v.spread.wants) == 0 {
 		return
 	}
-	if c := m.Candidate; c != nil && v.wanted(c.Header.Hash()) != nil && c.Certificates.Hash() == c.Header.Certificates {
+	if c := m.Candidate; c != nil && v.wanted(proof.Fleet, c.Header.Height, c.Header.Hash()) != nil && c.Certificates.Hash() == c.Header.Certificates {
 		v.event("header_fetched", "height %d from validator %d", c.Header.Height, from)
 		v.seal.add(c)
 	}
 	if m.Batch == nil {
 		return
 	}
-	w := v.wanted(m.Batch.Digest())
+	w := v.wanted(m.Batch.Committee, m.Batch.Round, m.Batch.Digest())
 	if w == nil || w.certificate.Sequence <= v.sealedRound() || !v.fits(m.Batch, &w.certificate.Statement) ||
 		!v.hold(w.certificate.Digest, m.Batch) {
 		return
