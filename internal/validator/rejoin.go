@@ -121,10 +121,11 @@ func (v *Validator) onLevelStatus(from ledger.ValidatorID, m *wire.Status) error
 	return nil
 }
 
-// forgot reports whether a certificate of the fleet names a vote of this validator that its journal lacks.
+// forgot reports whether a certificate of the fleet names a prepare or commit of this validator that its
+// journal lacks. Complaints are never journalled, so they prove nothing.
 func (v *Validator) forgot(fleet proof.Group, c *proof.Certificate) bool {
 	seat := fleet.Seat(v.Self)
-	if seat < 0 || !c.Signers.Has(seat) || c.Term <= v.rejoin.recovered.Height {
+	if seat < 0 || !c.Signers.Has(seat) || c.Term <= v.rejoin.recovered.Height || c.Phase > proof.Commit {
 		return false
 	}
 	promises := v.rejoin.recovered.Promises(c.Instance)
