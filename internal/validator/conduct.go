@@ -75,7 +75,7 @@ func (v *Validator) judgeSeal(block *proof.Block, before *sealer) {
 	for i := range block.Slots {
 		if s := &block.Slots[i]; s.Fenced() {
 			fenced++
-			unfair = unfair || v.unfairlyFenced(s, before) && benched == 0
+			unfair = unfair || v.unfairlyFenced(s, before) && !v.plan().Committees[s.Committee].Benched
 		}
 	}
 	rounds := len(block.Slots) / len(v.grid.rows)
