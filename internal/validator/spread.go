@@ -123,8 +123,10 @@ func (v *Validator) onProposal(from ledger.ValidatorID, m *wire.Proposal) error 
 		v.postpone(from, m)
 		v.askView(from)
 		return nil
-	case !own && (len(slot.offers) >= maxOffers || len(slot.offers) > 0 && from != v.spread.sources[c]):
+	case !own && len(slot.offers) >= maxOffers:
 		return nil
+	case !own && from != v.spread.sources[c] && (len(slot.offers) > 0 || m.View != v.state.Epoch().Views[c]):
+		return nil // any member can sign for some far view, and have the whole fleet store and execute junk
 	}
 	if !v.fits(m.Batch, &m.Statement) || !v.signedBy(leader, &m.Statement, m.Signature) {
 		return errMalformed
