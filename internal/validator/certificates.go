@@ -50,10 +50,26 @@ func (v *Validator) passToSealLeader(slot *slot) {
 
 func (v *Validator) onForeignCertificate(o offered) {
 	s := &v.spread
-	if o.Phase == proof.Commit && o.Sequence != 0 && s.slot(&o.Statement).certificate == nil &&
-		len(s.unchecked) < int(v.params.Window)*s.committees {
-		s.unchecked = append(s.unchecked, o)
+	if o.Phase != proof.Commit || o.Sequence == 0 || !v.worthChecking(o) {
+		return
 	}
+	if s.unchecked = append(s.unchecked, o); len(s.unchecked) <= int(v.params.Window)*s.committees {
+		return
+	}
+	// Whoever has most waiting makes way, since an honest leader sends its certificate only once.
+	waiting, most := map[ledger.ValidatorID]int{}, 0
+	for i, o := range s.unchecked {
+		if waiting[o.from]++; waiting[o.from] > waiting[s.unchecked[most].from] || o.from == s.unchecked[most].from {
+			most = i
+		}
+	}
+	s.unchecked = slices.Delete(s.unchecked, most, most+1)
+}
+
+// worthChecking is false once the slot has a certificate, or the sender has offered a false one.
+func (v *Validator) worthChecking(o offered) bool {
+	return v.spread.slot(&o.Statement).certificate == nil && !v.now.Before(v.peers.shunned[o.from]) &&
+		(!o.previewed || v.serves(o.from))
 }
 
 // checkCertificates verifies foreign certificates in groups, which is three times cheaper. It waits a
@@ -61,9 +77,7 @@ func (v *Validator) onForeignCertificate(o offered) {
 // whether it did any work.
 func (v *Validator) checkCertificates() bool {
 	s := &v.spread
-	s.unchecked = slices.DeleteFunc(s.unchecked, func(o offered) bool {
-		return s.slot(&o.Statement).certificate != nil || o.previewed && !v.serves(o.from)
-	})
+	s.unchecked = slices.DeleteFunc(s.unchecked, func(o offered) bool { return !v.worthChecking(o) })
 	if len(s.unchecked) == 0 {
 		return false
 	}
@@ -85,10 +99,12 @@ func (v *Validator) checkCertificates() bool {
 	s.unchecked = s.unchecked[n:]
 	allGood := v.Scheme.Verify(claims...)
 	for i, o := range offers {
-		if !allGood && !v.Scheme.Verify(claims[i]) {
-			v.refuseCertificate(o)
-		} else if s.slot(&o.Statement).certificate == nil {
+		switch {
+		case !v.worthChecking(o):
+		case allGood || v.Scheme.Verify(claims[i]):
 			v.takeCertificate(o)
+		default:
+			v.refuseCertificate(o)
 		}
 	}
 	v.wake(v.now)

@@ -174,7 +174,8 @@ func (v *Validator) timely(from ledger.ValidatorID, m wire.Message, instance pro
 	return false
 }
 
-// Bounds on messages kept for later. Over a bound, the oldest go, and are fetched again if needed.
+// Bounds on messages kept for later. Over a bound, the oldest goes of those whose senders hold at least
+// an even share. It is fetched again if needed.
 const (
 	maxEarly        = 4096
 	maxEarlyBytes   = 32 << 20
@@ -184,9 +185,11 @@ const (
 type early struct {
 	queue []postponed
 	size  int
-	count map[ledger.ValidatorID]int
+	held  map[ledger.ValidatorID]holding
 	stale bool // the height or a view has changed since they were last tried
 }
+
+type holding struct{ count, size int }
 
 type postponed struct {
 	from    ledger.ValidatorID
@@ -196,19 +199,33 @@ type postponed struct {
 
 func (v *Validator) postpone(from ledger.ValidatorID, m wire.Message) {
 	e, p := &v.early, postponed{from, m, weight(m)}
-	if e.count == nil {
-		e.count = map[ledger.ValidatorID]int{}
+	if e.held == nil {
+		e.held = map[ledger.ValidatorID]holding{}
 	}
-	e.queue, e.size = append(e.queue, p), e.size+p.size
-	e.count[from]++
-	for e.count[from] > maxEarlyPerPeer || len(e.queue) > maxEarly || e.size > maxEarlyBytes {
-		i := 0
-		if e.count[from] > maxEarlyPerPeer {
-			i = slices.IndexFunc(e.queue, func(p postponed) bool { return p.from == from })
-		}
-		e.size -= e.queue[i].size
-		e.count[e.queue[i].from]--
-		e.queue = slices.Delete(e.queue, i, i+1)
+	e.queue = append(e.queue, p)
+	e.account(p, 1)
+	if e.held[from].count > maxEarlyPerPeer {
+		e.dropOldest(func(p postponed) bool { return p.from == from })
+	}
+	for len(e.queue) > maxEarly {
+		e.dropOldest(func(p postponed) bool { return e.held[p.from].count*len(e.held) >= len(e.queue) })
+	}
+	for e.size > maxEarlyBytes {
+		e.dropOldest(func(p postponed) bool { return e.held[p.from].size*len(e.held) >= e.size })
+	}
+}
+
+func (e *early) dropOldest(match func(postponed) bool) {
+	i := slices.IndexFunc(e.queue, match)
+	e.account(e.queue[i], -1)
+	e.queue = slices.Delete(e.queue, i, i+1)
+}
+
+func (e *early) account(p postponed, sign int) {
+	h := e.held[p.from]
+	h.count, h.size, e.size = h.count+sign, h.size+sign*p.size, e.size+sign*p.size
+	if e.held[p.from] = h; h.count == 0 {
+		delete(e.held, p.from)
 	}
 }
 

@@ -393,8 +393,10 @@ func (v *Validator) onFutureSeal(from ledger.ValidatorID, m wire.Message) {
 		m = relay.Inner
 	}
 	if draft, ok := m.(*wire.Draft); ok && draft.Previous != nil && draft.Previous.Instance == v.seal.replica.Instance {
-		// The sender may have passed it on unchecked, so a bad one is not held against it.
-		_ = v.seal.replica.Certified(draft.Previous)
+		// The sender may have passed it on unchecked, so for a bad one it only loses the right to send more.
+		if v.serves(from) && v.seal.replica.Certified(draft.Previous) != nil {
+			v.distrust(from)
+		}
 		v.noticeSealView()
 	}
 	v.suspectLag(from)

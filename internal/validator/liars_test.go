@@ -1,0 +1,150 @@
+package validator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// A captured committee can certify any digest. Executing another slot's batch in its place is an error,
+// which would stop each leader of the seal in turn.
+func TestACapturedCommitteeCertifiesAnotherSlotsBatch(t *testing.T) {
+	fleet := newFleet(3, 4)
+	s := voting(t, fleet, fleet.State.Epoch().SealLeader)
+	honest, captured := (s.grid.self.row+1)%3, (s.grid.self.row+2)%3
+	batch := s.batch(honest)
+	s.hear(s.proposal(batch, 0))
+	statement := s.statement(proof.Commit, batch)
+	for _, c := range []int{honest, captured} {
+		statement.Committee = uint16(c)
+		s.hear(s.grid.rows[c][0], &wire.Certified{Certificate: *s.certificate(statement)})
+	}
+	s.run(s.Timing.Committee + s.Timing.Grace)
+	if d := s.seal.draft; d == nil || d.Certificates[honest] == nil || d.Certificates[captured] != nil {
+		t.Errorf("the draft is %+v", d)
+	}
+}
+
+// The batches under a draft are asked for before its certificates are checked. A false one that names a
+// true batch for a later round must not keep that batch from being fetched for its own.
+func TestAFalseDraftCannotBlockAFetch(t *testing.T) {
+	fleet := newFleet(2, 4)
+	block := fleet.Execute(testnet.Content{Rounds: 2})
+	s := voting(t, fleet, follower(fleet, 0))
+	batch, lie := block.Slots[1].Batch, *block.Slots[3].Certificate
+	lie.Digest = batch.Digest()
+	s.hear(s.seal.leader(), s.draft(block.Header, proof.Certificates{nil, nil, nil, &lie}))
+	s.run(0)
+
+	s.need(block.Slots[1].Certificate)
+	s.hear(s.grid.rows[1][0], &wire.Found{Batch: batch})
+	if s.spread.batches[batch.Digest()] == nil {
+		t.Error("the batch was refused")
+	}
+}
+
+// Complaints and reports are not journalled as prepares and commits are. After a blackout, a liar that
+// could pass them off as forgotten votes would keep the fleet from ever resuming.
+func TestOnlyForgottenVotesShowAJournalToBeOld(t *testing.T) {
+	for phase, old := range map[proof.Phase]bool{proof.Prepare: true, proof.Commit: true, proof.Complaint: false, proof.Report: false} {
+		s := restarted(t, newFleet(1, 4), 0)
+		shown := s.certificate(proof.Statement{Instance: s.seal.replica.Instance, Phase: phase, View: 1, Sequence: 1})
+		s.hear(1, &wire.Status{Nonce: s.Nonce, Prepared: shown})
+		s.hear(2, &wire.Status{Nonce: s.Nonce})
+		if s.run(2 * s.Timing.Resume); s.Status().Current == old {
+			t.Errorf("after a certificate of phase %d, it resumed: %t", phase, s.Status().Current)
+		}
+	}
+}
+
+// A benched committee's slots are fenced as a matter of course, which is no licence to fence the others'.
+func TestUnfairFencesCountWhileACommitteeIsBenched(t *testing.T) {
+	fleet := newFleet(3, 4)
+	for !fleet.State.Epoch().Plan.Committees[2].Benched {
+		fleet.Commit(testnet.Content{Fenced: []int{2}})
+	}
+	for fenced, blamed := range map[int]bool{1: true, 2: false} {
+		s := voting(t, fleet, follower(fleet, 0))
+		for range 3 {
+			s.certify(s.certificate(s.statement(proof.Commit, s.batch(fenced))), s.now.Add(-s.Timing.Grace))
+			s.seal.draftAt = s.now
+			s.sealed(testnet.Content{Fenced: []int{fenced}})
+		}
+		if s.fedUpWithSeal() != blamed {
+			t.Errorf("after fences of committee %d, it complains: %t", fenced, !blamed)
+		}
+	}
+}
+
+// Every member leads some far view, and so can sign a batch for it.
+func TestStrangersCannotPushBatchesOfViewsThatHaveNotBegun(t *testing.T) {
+	fleet := newFleet(2, 7)
+	s := voting(t, fleet, follower(fleet, 0))
+	for view := uint32(1); view < 7; view++ {
+		if liar, m := s.proposal(s.batch(1), view); liar != s.spread.sources[1] {
+			s.hear(liar, m)
+		}
+	}
+	if len(s.spread.batches) > 0 {
+		t.Error("it has stored one, and would check its signatures and execute it")
+	}
+}
+
+func TestForgeriesCostAFewChecksForEachLiar(t *testing.T) {
+	for name, forgery := range map[string]func(s *trial, digest canon.Hash) wire.Message{
+		"seals in drafts of the next height": func(s *trial, digest canon.Hash) wire.Message {
+			seal := s.certificate(proof.Statement{Instance: s.seal.replica.Instance, Phase: proof.Commit, Sequence: 1, Digest: digest})
+			return &wire.Draft{Candidate: wire.Candidate{Header: proof.Header{Height: 2}}, Previous: forged(seal)}
+		},
+		"certificates": func(s *trial, digest canon.Hash) wire.Message {
+			statement := s.statement(proof.Commit, s.batch(1))
+			statement.Digest = digest
+			return &wire.Certified{Certificate: *forged(s.certificate(statement))}
+		},
+	} {
+		fleet := newFleet(16, 4)
+		s := voting(t, fleet, follower(fleet, 0))
+		for i := range 100 {
+			s.hear(s.grid.rows[1][0], forgery(s, canon.Hash{byte(i)}))
+		}
+		if s.run(time.Second); s.checks.claims > 2*claimsPerStep {
+			t.Errorf("%s: one liar cost %d signature checks", name, s.checks.claims)
+		}
+	}
+}
+
+// A committee's leader passes on its certificate only once.
+func TestLiarsCannotCrowdOutACertificate(t *testing.T) {
+	fleet := newFleet(2, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	statement := s.statement(proof.Commit, s.batch(1))
+	for range 100 {
+		s.hear(s.grid.rows[1][0], &wire.Certified{Certificate: *forged(s.certificate(statement))})
+	}
+	s.hear(s.grid.rows[1][1], &wire.Certified{Certificate: *s.certificate(statement)})
+	if s.run(s.Timing.Fetch); s.spread.slot(&statement).certificate == nil {
+		t.Error("the true certificate was dropped")
+	}
+}
+
+// An epoch's first proposals often overtake the seal that opens it.
+func TestLiarsCannotCrowdOutAnEarlyMessage(t *testing.T) {
+	fleet := newFleet(2, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	batch := s.batch(1)
+	batch.Epoch++
+	honest, early := s.proposal(batch, 0)
+	s.hear(honest, early)
+	junk := &wire.Proposal{Statement: early.Statement, Batch: &ledger.Batch{Bundles: []*ledger.Bundle{{Payload: make([]byte, 2<<20)}}}}
+	for range maxEarlyPerPeer {
+		s.hear(s.lane.leader(), junk)
+	}
+	if s.early.size > maxEarlyBytes || s.early.queue[0].message != wire.Message(early) {
+		t.Errorf("it holds %d bytes, and the oldest is from validator %d", s.early.size, s.early.queue[0].from)
+	}
+}
