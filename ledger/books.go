@@ -182,13 +182,14 @@ func (b *Books) Spent(id BundleID) bool {
 }
 
 // Genuine reports whether the bundle's processor really sent it, whether or not it is still of use.
-// Nothing else is pooled, forwarded or voted for, so junk costs its sender.
+// Nothing else is pooled or forwarded, so junk costs its sender. A genuine bundle stays so until it is
+// spent, or the processor's long-term key is rotated.
 func (b *Books) Genuine(bundle *Bundle) bool {
 	book, network := b.Of(bundle.ID.Processor), b.Roster.Network
 	if book == nil || bundle.Payload == nil || !bundle.Authentic(network) {
 		return false
 	}
-	return book.Generation > 0 && bundle.Writer == book.Writer ||
+	return book.Generation > 0 && bundle.ID.Generation == book.Generation && bundle.Writer == book.Writer ||
 		bundle.GrantedBy(network, book.Key) || bundle.GrantedBy(network, book.PreviousKey)
 }
 

@@ -154,6 +154,10 @@ func (v *Validator) onOwnProposal(m *wire.Proposal) {
 			l.strikes.add(true)
 			return
 		}
+		if slices.ContainsFunc(m.Batch.Bundles, v.ungranted) {
+			v.event("batch_ungranted", "round %d", m.Sequence)
+			l.strikes.add(true)
+		}
 	}
 	v.record(l.leader(), m)
 	for _, id := range v.spread.subscribers {
@@ -168,10 +172,17 @@ func (v *Validator) onOwnProposal(m *wire.Proposal) {
 	}
 }
 
+// ungranted reports whether a well-signed bundle has a key that does not speak for its processor. That
+// depends on the state, in which the leader may be a seal behind or ahead, so it counts against the leader
+// without costing the batch its votes. Execution skips such a bundle.
+func (v *Validator) ungranted(b *ledger.Bundle) bool {
+	return !v.state.Books().Genuine(b) && !v.state.Books().Spent(b.ID)
+}
+
 func (v *Validator) checkBundles(batch *ledger.Batch) error {
 	ledger.CheckSignatures(v.network, batch.Bundles)
 	for _, b := range batch.Bundles {
-		if !v.state.Books().Genuine(b) {
+		if !b.Authentic(v.network) || v.state.Books().Of(b.ID.Processor) == nil {
 			return errors.New("a bundle is forged")
 		}
 		if v.plan().Owner(b.ID) != int(batch.Committee) {

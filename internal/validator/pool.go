@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -35,11 +36,13 @@ type queue struct {
 
 type pooled struct {
 	*ledger.Bundle
-	owner     int    // the committee
-	round     uint64 // of the unsealed batch that holds it, or 0
-	age       int    // under the present leader
-	forwarded bool   // to the present leader
-	lapsed    bool   // that leader has put it in a batch that was not sealed
+	key       keys.Public // its processor's, when it was last found genuine
+	owner     int         // the committee
+	round     uint64      // of the unsealed batch that holds it, or 0
+	age       int         // under the present leader
+	forwarded bool        // to the present leader
+	again     bool        // to be forwarded again, since that leader may have had no room for it
+	lapsed    bool        // that leader has put it in a batch that was not sealed
 }
 
 func newPool() pool { return pool{byID: map[ledger.BundleID]*pooled{}} }
@@ -56,7 +59,7 @@ func (v *Validator) keep(b *ledger.Bundle, share int) *pooled {
 	if p := pool.byID[b.ID]; p != nil || q.size+b.Size() > share {
 		return p
 	}
-	p := &pooled{Bundle: b, owner: v.plan().Owner(b.ID)}
+	p := &pooled{Bundle: b, owner: v.plan().Owner(b.ID), key: v.state.Books().Of(b.ID.Processor).Key}
 	pool.byID[b.ID], q.bundles = p, append(q.bundles, p)
 	pool.size, q.size = pool.size+b.Size(), q.size+b.Size()
 	if v.owns(p) {
@@ -71,8 +74,14 @@ func (v *Validator) onSubmit(from wire.Peer, m *wire.Submit) {
 		if v.pool.byID[b.ID] != nil || books.Spent(b.ID) || !books.Genuine(b) {
 			continue
 		}
+		// Members blame the leader for what they have passed on, so it has room for theirs until that
+		// processor alone would fill its batches.
+		share := int(v.params.BatchBytes)
+		if v.isMember(from) && v.plan().Owner(b.ID) == v.grid.self.row {
+			share = v.windowBytes()
+		}
 		// Another committee's bundle is kept for a while too: its sender may be in the next epoch.
-		if p := v.keep(b, int(v.params.BatchBytes)); p == nil {
+		if p := v.keep(b, share); p == nil {
 			v.event("pool_full", "processor %d", b.ID.Processor)
 		} else if v.owns(p) {
 			v.pool.review = true
@@ -81,6 +90,8 @@ func (v *Validator) onSubmit(from wire.Peer, m *wire.Submit) {
 		}
 	}
 }
+
+func (v *Validator) windowBytes() int { return int(v.params.Window) * int(v.params.BatchBytes) }
 
 // forward sends bundles to the leaders of their committees.
 func (v *Validator) forward(bundles []*pooled) {
@@ -114,7 +125,7 @@ func (v *Validator) reviewPool() {
 			}
 			if p.forwarded {
 				v.pool.oldest = max(v.pool.oldest, p.age)
-			} else if p.age >= forwardAge || (uint64(v.grid.self.column)+p.ID.Number)%8 == 0 {
+			} else if p.age >= forwardAge || !p.again && (uint64(v.grid.self.column)+p.ID.Number)%8 == 0 {
 				due, p.age = append(due, p), min(p.age, forwardAge)
 			}
 		}
@@ -163,7 +174,10 @@ func (v *Validator) take() (bundles []*ledger.Bundle) {
 // back in their bucket if the slot ends as nil or a fence.
 func (v *Validator) markOrdered(batch *ledger.Batch) {
 	for _, b := range batch.Bundles {
-		if p := v.keep(b, int(v.params.Window)*int(v.params.BatchBytes)); p != nil && p.Label == b.Label && p.round == 0 {
+		if !v.state.Books().Genuine(b) {
+			continue
+		}
+		if p := v.keep(b, v.windowBytes()); p != nil && p.Label == b.Label && p.round == 0 {
 			p.round = batch.Round
 		}
 	}
@@ -173,7 +187,7 @@ func (v *Validator) markOrdered(batch *ledger.Batch) {
 // renewPool gives a new leader a fresh start with every bundle.
 func (v *Validator) renewPool() {
 	for _, p := range v.pool.byID {
-		p.round, p.age, p.forwarded, p.lapsed = 0, 0, false, false
+		p.round, p.age, p.forwarded, p.again, p.lapsed = 0, 0, false, false, false
 	}
 	v.pool.review = true
 }
@@ -184,7 +198,7 @@ func (v *Validator) settlePool(block *proof.Block) {
 		return
 	}
 	age := 0
-	served := map[ledger.ProcessorID]bool{} // in a full batch
+	served := map[ledger.ProcessorID]bool{} // in a full batch, or by ordering its junk
 	for i := range block.Slots {
 		slot := &block.Slots[i]
 		for _, b := range slot.Bundles() {
@@ -196,6 +210,11 @@ func (v *Validator) settlePool(block *proof.Block) {
 			continue
 		}
 		age += ageOfRound
+		for i, b := range slot.Bundles() {
+			if slot.Results[i].Skip != ledger.NotSkipped && v.premature(b) {
+				served[b.ID.Processor] = true
+			}
+		}
 		if logged := loggedIn(slot); v.full(logged) {
 			age -= ageOfRound - 1
 			for _, b := range logged.Bundles {
@@ -205,7 +224,7 @@ func (v *Validator) settlePool(block *proof.Block) {
 	}
 	v.filterPool(func(p *pooled) bool {
 		if p.age += age; served[p.ID.Processor] {
-			p.age = 0
+			p.age, p.again, p.forwarded = 0, p.again || p.forwarded, false
 		}
 		if p.round != 0 && p.round <= block.Header.Round {
 			if !p.lapsed { // only once, or a leader could keep proposing it in slots that it lets fail
@@ -214,8 +233,22 @@ func (v *Validator) settlePool(block *proof.Block) {
 			p.round, p.lapsed = 0, true
 		}
 		expired := !v.owns(p) && p.age > int(v.params.Window)*ageOfRound
-		return v.pool.byID[p.ID] == p && !v.state.Books().Spent(p.ID) && !expired
+		return v.pool.byID[p.ID] == p && !v.state.Books().Spent(p.ID) && !expired && v.stillGenuine(p)
 	})
+}
+
+// stillGenuine checks a bundle again if its processor has rotated its key.
+func (v *Validator) stillGenuine(p *pooled) bool {
+	books, before := v.state.Books(), p.key
+	p.key = books.Of(p.ID.Processor).Key
+	return p.key == before || books.Genuine(p.Bundle)
+}
+
+// premature reports whether a processor has signed a bundle that cannot be logged yet, as no conforming
+// writer does. A swap that is next in line is no such thing, whichever key granted it.
+func (v *Validator) premature(b *ledger.Bundle) bool {
+	books := v.state.Books()
+	return !books.Spent(b.ID) && books.Genuine(b) && (b.ID.Number > 0 || b.ID.Generation > books.Of(b.ID.Processor).Generation+1)
 }
 
 // loggedIn leaves out the bundles that were skipped, since a leader can fill a batch with those for free.
