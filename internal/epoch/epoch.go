@@ -66,7 +66,7 @@ func New(roster *ledger.Roster) *State {
 		records:   make([]record, roster.Genesis.Params.Committees),
 		operators: make([]penalty, len(roster.Genesis.Operators)),
 	}
-	s.begin(0, firstSeating(roster, s.seed), roster)
+	s.begin(0, firstSeating(roster, s.seed), roster, []ledger.ValidatorID{0})
 	return s
 }
 
@@ -162,9 +162,14 @@ func (s *State) Turn(roster *ledger.Roster, now int64) *State {
 	for len(next.lastSeen) < len(roster.Validators) {
 		next.lastSeen, next.lastAsked = append(next.lastSeen, s.Round), append(next.lastAsked, s.Round)
 	}
-	length := s.Round + 1 - s.Plan.FirstRound
+	length, sealer := s.Round+1-s.Plan.FirstRound, []ledger.ValidatorID{s.SealLeader}
 	for c := range next.records {
 		r := &next.records[c]
+		// The seal's leader can keep a bundle out by fencing one slot in each window, and nobody can tell
+		// that from a slow committee. So it does not stay after an epoch that would have allowed it.
+		if !s.Plan.Committees[c].Benched && (length-r.certified)*stuckAfter(roster.Genesis.Params) >= length {
+			sealer = nil
+		}
 		if !s.Plan.Committees[c].Benched && r.fenced >= min(stuckAfter(roster.Genesis.Params), length/2+1) {
 			r.bench.impose(epoch)
 		} else if r.fenced < r.certified {
@@ -172,7 +177,7 @@ func (s *State) Turn(roster *ledger.Roster, now int64) *State {
 		}
 		r.fenced, r.certified = 0, 0
 	}
-	next.begin(epoch, next.seating(roster), roster)
+	next.begin(epoch, next.seating(roster), roster, sealer)
 	return next
 }
 
@@ -194,8 +199,9 @@ func (s *State) seating(roster *ledger.Roster) Seating {
 	return early
 }
 
-// begin makes the plan of an epoch, and draws the seating of the one after.
-func (s *State) begin(epoch uint64, seating Seating, roster *ledger.Roster) {
+// begin makes the plan of an epoch, and draws the seating of the one after. Sealer has the seal's leader,
+// if that may stay.
+func (s *State) begin(epoch uint64, seating Seating, roster *ledger.Roster, sealer []ledger.ValidatorID) {
 	plan := &proof.Plan{Epoch: epoch, FirstRound: s.Round + 1, Reserves: seating.Reserves}
 	random := newRandom(s.seed, "leaders", epoch)
 	working := 0
@@ -218,7 +224,10 @@ func (s *State) begin(epoch uint64, seating Seating, roster *ledger.Roster) {
 			plan.Committees[c].Benched, s.records[c].bench = false, penalty{}
 		}
 	}
-	plan.Succession = s.succession(roster, roster.Fleet, []ledger.ValidatorID{s.SealLeader}, epoch, random)
+	plan.Succession = s.succession(roster, roster.Fleet, sealer, epoch, random)
+	if order := plan.Succession; sealer == nil && order[0] == s.SealLeader {
+		order[0], order[1] = order[1], order[0]
+	}
 	s.Plan, s.SealLeader, s.Views = plan, plan.Succession[0], make([]uint32, len(plan.Committees))
 	s.Next = seating.shuffled(roster, epoch+1, s.seed, s.absences(roster))
 }

@@ -256,3 +256,18 @@ func FuzzState(f *testing.F) {
 	f.Add(canon.Encode(epoch.New(testnet.New(testnet.Shape{Reserves: 1}).Roster)))
 	f.Fuzz(func(t *testing.T, data []byte) { testnet.CheckDecoding(t, data, new(epoch.State)) })
 }
+
+// A leader of the seal can censor by fencing each slot that holds some bundle: it sends its header before
+// anyone else knows that the slot is certified, so nobody can call that unfair.
+func TestASealLeaderThatKeepsFencingDoesNotStay(t *testing.T) {
+	for every, stays := range map[uint64]bool{3: false, 12: false, 40: true} {
+		f := newFleet(t, testnet.New(testnet.Shape{Committees: 3, EpochRounds: 300}).Roster)
+		f.fenced = func(c int) bool { return c == 1 && f.Round%every == 0 }
+		for range 10 {
+			before := f.SealLeader
+			if f.turn(f.roster); (f.SealLeader == before) != stays {
+				t.Fatalf("after fencing one slot in %d, the leader stayed: %t", every, !stays)
+			}
+		}
+	}
+}

@@ -25,6 +25,9 @@ func (v *Validator) commit(done chain.Committed) {
 		v.advance(block)
 	}
 	v.beginHeight()
+	if block.Header.Proposer != done.Epoch.SealLeader { // the new epoch has another
+		v.conduct.strikes.score = 0
+	}
 	if before.replica.Leader(0) != done.Epoch.SealLeader {
 		v.announceNeighbours()
 	}
