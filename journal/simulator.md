@@ -64,6 +64,30 @@ are also among the planted ones.
   now look up their rival's, and it is caught.
 - Equivocators also sent certificates one vote short, and so were shunned within their first second. Only a quarter do now.
 
+## Results
+
+At commit a8132f9 (the rows marked * at c4a8410), on a busy 32-core EPYC. Every run passed. Waits are simulated, from offer to
+verified answer, in four regions, with no time for computing.
+
+| `go run ./cmd/tidewater-sim` | Simulated | Wait p50, p99 | Took |
+|---|---|---|---|
+| `--seeds 100000 --workers 8` | 342 h, 2.7 million blocks, 576 million messages | healthy seeds: 261, 428 ms | 14 min 19 s |
+| `--scenario thirty --seeds 300` * | 65 min | | 64 s on 3 cores |
+| `--scenario thirty-censors --seeds 100` | 19 min | | 30 s on 2 cores |
+| `--scenario full-healthy` * (32 × 30) | 10 s | 322, 447 ms | 49 s |
+| `--scenario full-dead` * (nine die in each committee) | 10 s | 364, 525 ms | 41 s |
+| `--scenario full --seeds 6` * (liars and faults) | 108 s | 644 ms, 3.9 s | 225 s on 2 cores |
+
+- **Censorship.** The closest to the bound was 28 of 41 rounds; with nine censors in a committee of 30, 46 of 208. The aim of two
+  epochs is missed where epochs are very short: one bundle waited through five epoch changes, in a sweep whose epochs go down to
+  four rounds. The bound is in rounds, and 208 is less than one usual epoch of 300.
+- **Recovery** after the healing took at most 59 s, apart from the 1,048 runs that spent time with no working committee.
+- **Rare branches**, by runs that reached them: a stored cursor doubted 8, a view forgotten with a disk 31, a restore abandoned 42,
+  a false receipt 107, a header refused 276, a false source 352, power lost while restoring 515, a forged bundle skipped at the
+  merge 583, a repeated one 4,377, a checkpoint restored 4,811, an old journal detected 9,665. Never reached: a full pool (only
+  the flood test fills one), a discarded index and a restarted feed.
+- **All 26 planted bugs are caught.** `FuzzMessages` ran 200,000 inputs in 100 s without a failure; many of those do not decode.
+
 ## What it does not cover
 
 - Packages `node`, `mesh` and `store` are modelled, not run: the disk is a list of records that loses a suffix, and computing
