@@ -1,0 +1,271 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/csv"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+)
+
+const (
+	maxVerified = 300 // receipts given to `tidewater verify`; all are compared with the log
+	forgeEvery  = 10  // of those, one in so many is also given with a field changed
+)
+
+// An audit is what `tidewater audit --validator` made of one validator's log.
+type audit struct {
+	Validator int    `json:"validator"`
+	Failure   string `json:"failure,omitempty"`
+	Network   string `json:"network"`
+	Position  uint64 `json:"position"`
+	LogHash   string `json:"log_hash"`
+	Exports   string `json:"exports"` // the hashes of its raw log, history and balances
+}
+
+// A verdict is what `tidewater verify` said of the receipt on a line of the record.
+type verdict struct {
+	entry
+	Line    int    `json:"line"`
+	Forged  string `json:"forged,omitempty"` // the field that was changed first
+	Valid   bool   `json:"valid"`
+	LogHash string `json:"log_hash"`
+}
+
+// A block is the end of one block of the raw log.
+type block struct {
+	position       uint64
+	hash, previous [32]byte
+}
+
+// evidence is everything that the record is judged against.
+type evidence struct {
+	openings []opening
+	audits   []audit
+	verdicts []verdict
+	history  []entry // this and the rest are from the first audit that passed
+	balances map[string]string
+	blocks   []block
+}
+
+var exports = []string{"raw", "history", "balances"}
+
+// collectAudits audits several validators up to the end of the log, the favoured ones first.
+func collectAudits(ctx context.Context, o *options, n *network, favoured []int) error {
+	dir := filepath.Join(o.out, "audits")
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	rng := o.rng("audits")
+	rng.Shuffle(len(favoured), func(i, j int) { favoured[i], favoured[j] = favoured[j], favoured[i] })
+	var audits []audit
+	for _, id := range append(favoured[:min(len(favoured), o.audits*2/3)], rng.Perm(len(n.admin))...) {
+		if len(audits) < o.audits && !slices.ContainsFunc(audits, func(a audit) bool { return a.Validator == id }) {
+			audits = append(audits, audit{Validator: id})
+		}
+	}
+	top, _ := summarise(n.statuses(ctx))
+	fmt.Printf("auditing %d validators up to position %d\n", len(audits), top.Position)
+	inParallel(len(audits), 4, func(i int) {
+		if err := audits[i].run(ctx, n, dir, top.Position, o.patience.String()); err != nil {
+			audits[i].Failure = err.Error()
+		}
+	})
+	kept := map[string]bool{} // one copy of each different log
+	for _, a := range audits {
+		if a.Failure == "" && kept[a.Exports] {
+			for _, export := range append(exports, "raw.seals") {
+				os.Remove(exportPath(dir, a.Validator, export))
+			}
+		}
+		kept[a.Exports] = true
+	}
+	listing, err := json.MarshalIndent(audits, "", "  ")
+	return errors.Join(err, ctx.Err(), os.WriteFile(filepath.Join(dir, "audits.json"), listing, 0o644))
+}
+
+func exportPath(dir string, validator int, export string) string {
+	return filepath.Join(dir, fmt.Sprintf("validator-%d.%s", validator, export))
+}
+
+func (a *audit) run(ctx context.Context, n *network, dir string, until uint64, patience string) error {
+	args := []string{"audit", "--dir", n.dir, "--validator", strconv.Itoa(a.Validator), "--until", fmt.Sprint(until), "--patience", patience}
+	for _, export := range exports {
+		args = append(args, "--"+export, exportPath(dir, a.Validator, export))
+	}
+	if err := n.tidewater(ctx, a, args...); err != nil {
+		return err
+	}
+	for _, export := range exports {
+		file, err := os.Open(exportPath(dir, a.Validator, export))
+		if err != nil {
+			return err
+		}
+		hash := sha256.New()
+		_, err = io.Copy(hash, file)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+		a.Exports += fmt.Sprintf("%s:%x ", export, hash.Sum(nil)[:16])
+	}
+	return nil
+}
+
+func readEvidence(ctx context.Context, o *options, n *network, ops []*op) (*evidence, error) {
+	dir := filepath.Join(o.out, "audits")
+	e := &evidence{openings: n.genesis.Processors, balances: map[string]string{}}
+	if err := readJSON(filepath.Join(dir, "audits.json"), &e.audits); err != nil {
+		return nil, err
+	}
+	first := slices.IndexFunc(e.audits, func(a audit) bool { return a.Failure == "" })
+	if first < 0 {
+		return nil, fmt.Errorf("no validator's log passed its audit: %+v", e.audits)
+	}
+	id := e.audits[first].Validator
+	return e, errors.Join(
+		readCSV(exportPath(dir, id, "history"), 6, func(row []string) error {
+			position, err := strconv.ParseUint(row[0], 10, 64)
+			e.history = append(e.history, entry{transfer: transfer{row[1], row[2], row[3], row[4]}, Position: position, Outcome: row[5]})
+			return err
+		}),
+		readCSV(exportPath(dir, id, "balances"), 2, func(row []string) error {
+			e.balances[row[0]] = row[1]
+			return nil
+		}),
+		e.readBlocks(exportPath(dir, id, "raw")),
+		e.verifyReceipts(ctx, n, dir, ops))
+}
+
+func readCSV(path string, columns int, take func([]string) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	in := csv.NewReader(file)
+	in.FieldsPerRecord = columns
+	for _, err = in.Read(); err == nil; {
+		var row []string
+		if row, err = in.Read(); err == nil {
+			err = take(row)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+// readBlocks takes the headers from a raw log, as docs/formats.md lays them out.
+func (e *evidence) readBlocks(path string) error {
+	const previousAt, positionAt, headerSize = 9, 115, 387
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for in := bufio.NewReader(file); ; {
+		var start [4 + headerSize]byte
+		if _, err := io.ReadFull(in, start[:]); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		header := start[4:]
+		e.blocks = append(e.blocks, block{binary.BigEndian.Uint64(header[positionAt:]), tagged("header", header), [32]byte(header[previousAt:])})
+		if _, err := in.Discard(int(binary.BigEndian.Uint32(start[:])) - headerSize); err != nil {
+			return err
+		}
+	}
+}
+
+func tagged(tag string, data []byte) [32]byte {
+	return sha256.Sum256(append([]byte("tidewater/1/"+tag+"\x00"), data...))
+}
+
+// logHash names the log up to a position, or is empty if the log is shorter.
+func (e *evidence) logHash(position uint64) string {
+	i := slices.IndexFunc(e.blocks, func(b block) bool { return b.position >= position })
+	if i < 0 {
+		return ""
+	}
+	hash := tagged("log", binary.BigEndian.AppendUint64(e.blocks[i].hash[:], position))
+	return hex.EncodeToString(hash[:])
+}
+
+type receipt struct {
+	Version  int             `json:"version"`
+	Transfer transfer        `json:"transfer"`
+	Position uint64          `json:"position"`
+	Outcome  string          `json:"outcome"`
+	Proof    json.RawMessage `json:"proof"`
+}
+
+// verifyReceipts gives `tidewater verify` receipts from all through the record, and forgeries of some.
+func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, ops []*op) error {
+	var lines []int
+	for i, o := range ops {
+		if o.Receipt != nil {
+			lines = append(lines, i+1)
+		}
+	}
+	fields := []string{"key", "from", "to", "amount", "position", "outcome"}
+	for i, count := 0, min(len(lines), maxVerified); i < count; i++ {
+		line := lines[i*len(lines)/count]
+		e.verdicts = append(e.verdicts, verdict{Line: line})
+		if i%forgeEvery == 0 {
+			e.verdicts = append(e.verdicts, verdict{Line: line, Forged: fields[i/forgeEvery%len(fields)]})
+		}
+	}
+	errs := make([]error, len(e.verdicts))
+	inParallel(len(e.verdicts), min(8, runtime.NumCPU()), func(i int) {
+		v, path := &e.verdicts[i], filepath.Join(dir, fmt.Sprintf("receipt-%d.json", i))
+		text := []byte(ops[v.Line-1].Receipt)
+		if v.Forged != "" {
+			text, errs[i] = forge(text, v.Forged)
+		}
+		errs[i] = errors.Join(errs[i], os.WriteFile(path, text, 0o644))
+		defer os.Remove(path)
+		// The exit code is what a script would go by.
+		v.Valid = n.tidewater(ctx, v, "verify", "--genesis", n.genesisPath(), path) == nil
+	})
+	return errors.Join(append(errs, ctx.Err())...)
+}
+
+func forge(text []byte, field string) ([]byte, error) {
+	var r receipt
+	if err := json.Unmarshal(text, &r); err != nil {
+		return nil, err
+	}
+	another := func(s *string, a, b string) {
+		if *s == a {
+			a = b
+		}
+		*s = a
+	}
+	switch payer := processorOf(r.Transfer.From); field {
+	case "key":
+		another(&r.Transfer.Key, "1", "2")
+	case "from":
+		another(&r.Transfer.From, fmt.Sprint(payer, ":0"), fmt.Sprint(payer, ":2"))
+	case "to":
+		another(&r.Transfer.To, "0:0", "1:0")
+	case "amount":
+		another(&r.Transfer.Amount, "1", "2")
+	case "position":
+		r.Position++
+	case "outcome":
+		another(&r.Outcome, "posted", "insufficient_funds")
+	}
+	return json.Marshal(r)
+}

@@ -1,0 +1,276 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A load is the clients at work on a network, and the faults of their gateways. It is the same whether the
+// validators are this program's children or on other machines.
+type load struct {
+	*options
+	net     *network
+	rec     *recorder
+	clients []*client // the first duels all the time
+	prober  *client   // sends only probes, and its gateways fail only in a blackout
+
+	accusations   map[accusation]bool
+	gatewayFaults sync.Mutex // held by whoever is disturbing gateways
+	stopSending   context.CancelFunc
+	stopAll       context.CancelFunc
+	senders       sync.WaitGroup
+	followers     sync.WaitGroup
+}
+
+func newLoad(o *options, n *network) (*load, error) {
+	if len(n.genesis.Processors) < 3 {
+		return nil, errors.New("the check needs a network with at least three processors")
+	}
+	out := filepath.Join(o.out, "gateways")
+	if err := os.MkdirAll(out, 0o700); err != nil {
+		return nil, err
+	}
+	rec, err := newRecorder(o.recordPath())
+	if err != nil {
+		return nil, err
+	}
+	l := &load{options: o, net: n, rec: rec, accusations: map[accusation]bool{}, stopSending: func() {}, stopAll: func() {}}
+	for p := range min(4, len(n.genesis.Processors)) {
+		c := &client{processor: p, payees: n.genesis.Processors, rec: rec, rng: o.rng(fmt.Sprint("client", p))}
+		if c.gateways[0], err = newGateway(n, rec, out, p, "a"); err != nil {
+			return nil, err
+		}
+		var flags []string
+		if p > 0 {
+			flags = []string{"--standby"}
+		}
+		if c.gateways[1], err = newGateway(n, rec, out, p, "b", flags...); err != nil {
+			return nil, err
+		}
+		l.clients = append(l.clients, c)
+	}
+	l.clients, l.prober = l.clients[:len(l.clients)-1], l.clients[len(l.clients)-1]
+	return l, nil
+}
+
+func (l *load) everyone() []*client { return append(slices.Clone(l.clients), l.prober) }
+
+func (l *load) gateways() (all []*process) {
+	for _, c := range l.everyone() {
+		all = append(all, c.gateways[0].process, c.gateways[1].process)
+	}
+	return all
+}
+
+func (l *load) start(ctx context.Context) error {
+	if !l.awaitVoters(ctx) {
+		return errors.New("the validators are not all voting")
+	}
+	top, _ := summarise(l.net.statuses(ctx))
+	begin := &op{Kind: opBegin, Position: top.Position, Note: fmt.Sprintf("seed %d at %s", l.seed, l.rec.began.Format(time.RFC3339Nano))}
+	for _, c := range l.everyone() {
+		begin.Processors = append(begin.Processors, c.processor)
+		c.counter.Store(top.Position << 32) // clear of the keys of an earlier record
+	}
+	l.rec.add(begin)
+	if err := each(l.gateways(), (*process).start); err != nil {
+		return err
+	}
+	ctx, l.stopAll = context.WithCancel(ctx)
+	sending, stop := context.WithCancel(ctx)
+	l.stopSending = stop
+	l.clients[0].duels.Store(true)
+	for _, c := range l.clients {
+		l.senders.Go(func() { c.run(ctx, sending, l.rate/len(l.clients)) })
+		l.followers.Go(func() { c.follow(ctx, l.rng(fmt.Sprint("stream", c.processor)), top.Position) })
+	}
+	l.senders.Go(func() {
+		for rng := l.rng("gateways"); sleep(sending, time.Duration(1000+rng.IntN(5000))*time.Millisecond); {
+			if err := l.disturbGateway(sending, rng); err != nil {
+				l.rec.add(&op{Kind: opExit, Note: "a gateway's fault", Failure: err.Error()})
+			}
+		}
+	})
+	return nil
+}
+
+// disturbGateway hurts one gateway, or makes a processor write through both of its own, for a moment.
+func (l *load) disturbGateway(ctx context.Context, rng *rand.Rand) error {
+	l.gatewayFaults.Lock()
+	defer l.gatewayFaults.Unlock()
+	c := l.clients[rng.IntN(len(l.clients))]
+	g := c.gateways[(int(c.current.Load())+rng.IntN(4)/3)%2] // mostly the writer
+	lasts := time.Duration(rng.IntN(3000)) * time.Millisecond
+	disk := g.backUp
+	switch _, noBackup := os.Stat(g.dataDir + ".old"); rng.IntN(6) {
+	case 0:
+		l.rec.fault("  pause %s", g.name)
+		err := g.pause()
+		sleep(ctx, callTimeout/2+2*lasts) // often long enough for the client to turn to the other
+		return errors.Join(err, g.resume())
+	case 1:
+		l.rec.fault("  duel of processor %d's gateways", c.processor)
+		defer c.duels.Store(c.duels.Swap(true))
+		sleep(ctx, lasts)
+		return nil
+	case 2:
+		l.rec.fault("  wipe %s", g.name)
+		disk = g.wipe
+	case 3, 4:
+		if noBackup == nil {
+			l.rec.fault("  roll back %s", g.name)
+			disk = g.rollBack
+			break
+		}
+		fallthrough
+	default:
+		l.rec.fault("  kill %s", g.name)
+	}
+	kill(g.process)
+	err := disk()
+	sleep(ctx, lasts/2)
+	return errors.Join(err, g.start())
+}
+
+// expect records whether something that is promised happens within the patience.
+func (l *load) expect(ctx context.Context, what string, happen func(context.Context, *op)) bool {
+	patient, cancel := context.WithTimeout(ctx, l.patience)
+	defer cancel()
+	o := &op{Kind: opProgress, Start: l.rec.now(), Note: what}
+	happen(patient, o)
+	if patient.Err() != nil {
+		o.Failure = fmt.Sprintf("not within %v %s", l.patience, o.Failure)
+		l.rec.say("%s: %s", what, o.Failure)
+	} else {
+		o.Failure = ""
+	}
+	if ctx.Err() == nil {
+		l.rec.add(o)
+	}
+	return o.Failure == ""
+}
+
+func (l *load) awaitVoters(ctx context.Context) bool {
+	return l.expect(ctx, "all validators vote", func(ctx context.Context, o *op) {
+		for {
+			_, silent := summarise(l.net.statuses(ctx))
+			if ctx.Err() != nil || len(silent) == 0 {
+				return
+			}
+			o.Failure = fmt.Sprint("for ", silent)
+			sleep(ctx, 300*time.Millisecond)
+		}
+	})
+}
+
+// awaitCommit sends a new transfer. On a healed network it also counts the epochs that pass meanwhile.
+func (l *load) awaitCommit(ctx context.Context, when string, healed bool) bool {
+	return l.expect(ctx, "a transfer commits "+when, func(ctx context.Context, o *op) {
+		before, _ := summarise(l.net.statuses(ctx))
+		l.prober.settle(ctx, []transfer{l.prober.probe()})
+		if after, _ := summarise(l.net.statuses(ctx)); healed {
+			o.Epochs = after.Epoch - before.Epoch
+		}
+	})
+}
+
+// collectAccusations records whom the proofs of equivocation name that have appeared since it was last called.
+func (l *load) collectAccusations(ctx context.Context, liars []int) {
+	o := &op{Kind: opAccused, Start: l.rec.now(), Liars: liars}
+	for _, a := range slices.Concat(askAll[[]accusation](ctx, l.net, "/evidence")...) {
+		if !l.accusations[a] {
+			l.accusations[a] = true
+			o.Accused = append(o.Accused, a.Signer)
+		}
+	}
+	l.rec.add(o)
+}
+
+// finish lets every client get its answers and events, and then has it ask a gateway with an empty disk about
+// every key again.
+func (l *load) finish(ctx context.Context) error {
+	l.stopSending()
+	l.senders.Wait()
+	l.clients[0].duels.Store(false)
+	l.rec.say("waiting for the last answers")
+	errs := make([]error, len(l.clients))
+	inParallel(len(l.clients), len(l.clients), func(i int) { errs[i] = l.finishClient(ctx, l.clients[i]) })
+	l.rec.add(&op{Kind: opEnd})
+	return errors.Join(append(errs, ctx.Err())...)
+}
+
+func (l *load) finishClient(ctx context.Context, c *client) error {
+	name := fmt.Sprintf("processor %d", c.processor)
+	if !l.expect(ctx, name+" has every answer", func(ctx context.Context, _ *op) {
+		answered, cancel := context.WithCancel(ctx)
+		go func() {
+			c.writes.Wait()
+			cancel()
+		}()
+		<-answered.Done()
+	}) {
+		return nil
+	}
+	l.expect(ctx, name+" has every event", func(ctx context.Context, _ *op) {
+		last := c.settle(ctx, []transfer{c.probe()})
+		for c.streamed.Load() < last && sleep(ctx, 100*time.Millisecond) {
+		}
+	})
+	kill(c.gateways[0].process, c.gateways[1].process)
+	c.current.Store(0)
+	if err := errors.Join(c.gateways[0].wipe(), c.gateways[0].start()); err != nil {
+		return err
+	}
+	l.expect(ctx, name+" has every answer again, from an empty disk", func(ctx context.Context, _ *op) {
+		for batch := range slices.Chunk(c.sent, 8192) {
+			c.settle(ctx, batch)
+		}
+	})
+	return nil
+}
+
+func (l *load) close() error {
+	l.stopAll()
+	l.senders.Wait()
+	l.followers.Wait()
+	for _, c := range l.clients {
+		c.writes.Wait()
+	}
+	kill(l.gateways()...)
+	return l.rec.close()
+}
+
+// record loads a network whose validators run, and fail, elsewhere.
+func record(ctx context.Context, o *options) (err error) {
+	n, err := openNetwork(o.binary, o.dir)
+	if err != nil {
+		return err
+	}
+	l, err := newLoad(o, n)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, l.close()) }()
+	if err := l.start(ctx); err != nil {
+		return err
+	}
+	l.rec.say("recording: faults may begin. Create %s to finish early", o.stopPath())
+	for end := l.rec.now() + o.duration; l.rec.now() < end && sleep(ctx, 2*time.Second); {
+		top, silent := summarise(n.statuses(ctx))
+		l.rec.fault("epoch %d, position %d, %d of %d validators vote", top.Epoch, l.rec.position(), len(n.admin)-len(silent), len(n.admin))
+		if _, err := os.Stat(o.stopPath()); err == nil {
+			break
+		}
+	}
+	l.awaitVoters(ctx)
+	l.awaitCommit(ctx, "after healing", true)
+	l.collectAccusations(ctx, nil)
+	return l.finish(ctx)
+}

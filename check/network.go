@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A network is the folder that `tidewater dev` or `tidewater host found` made.
+type network struct {
+	binary  string
+	dir     string
+	genesis genesis
+	admin   []string // each validator's status address
+}
+
+type genesis struct {
+	Params struct {
+		Committees    int `json:"committees"`
+		CommitteeSize int `json:"committee_size"`
+	} `json:"params"`
+	Validators []struct {
+		Operator int    `json:"operator"`
+		Address  string `json:"address"`
+	} `json:"validators"`
+	Processors []opening `json:"processors"`
+}
+
+type opening struct {
+	Accounts int   `json:"accounts"`
+	Balance  int64 `json:"opening_balance,string"`
+}
+
+type status struct {
+	Position       uint64 `json:"position"`
+	Epoch          int    `json:"epoch"`
+	Committee      int    `json:"committee"`
+	LeadsCommittee bool   `json:"leads_committee"`
+	LeadsSeal      bool   `json:"leads_seal"`
+	Voting         bool   `json:"voting"`
+}
+
+func openNetwork(binary, dir string) (*network, error) {
+	n := &network{binary: binary, dir: dir}
+	var layout struct{ Validators []struct{ Admin string } }
+	if err := errors.Join(readJSON(n.genesisPath(), &n.genesis), readJSON(filepath.Join(dir, "network.json"), &layout)); err != nil {
+		return nil, err
+	}
+	for _, v := range layout.Validators {
+		n.admin = append(n.admin, v.Admin)
+	}
+	return n, nil
+}
+
+func (n *network) genesisPath() string { return filepath.Join(n.dir, "genesis.json") }
+
+// askAll asks every validator's status port. One that does not answer has the zero value.
+func askAll[T any](ctx context.Context, n *network, path string) []T {
+	all := make([]T, len(n.admin))
+	inParallel(len(all), 256, func(id int) {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.admin[id]+path, nil)
+		if err != nil {
+			return
+		}
+		if response, err := web.Do(request); err == nil {
+			_ = json.NewDecoder(response.Body).Decode(&all[id]) // half an answer is none
+			response.Body.Close()
+		}
+	})
+	return all
+}
+
+func (n *network) statuses(ctx context.Context) []status { return askAll[status](ctx, n, "/status") }
+
+// An accusation is a proof of equivocation.
+type accusation struct {
+	Signer     int       `json:"signer"`
+	Signatures [2]string `json:"signatures"`
+}
+
+// summarise gives the highest position and epoch, and the validators that do not vote.
+func summarise(all []status) (top status, silent []int) {
+	for id, s := range all {
+		top.Position, top.Epoch = max(top.Position, s.Position), max(top.Epoch, s.Epoch)
+		if !s.Voting {
+			silent = append(silent, id)
+		}
+	}
+	return top, silent
+}
+
+// tidewater runs a command of the binary with --json.
+func (n *network) tidewater(ctx context.Context, answer any, args ...string) error {
+	var complaints strings.Builder
+	cmd := exec.CommandContext(ctx, n.binary, append(args, "--json")...)
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	if decodeErr := json.Unmarshal(out, answer); err == nil {
+		return decodeErr
+	}
+	text := strings.TrimSpace(complaints.String())
+	return fmt.Errorf("%s: %w: %s", args[0], err, text[max(0, len(text)-400):])
+}
+
+// A member is a validator as dev.json describes it.
+type member struct {
+	Command []string `json:"command"`
+	DataDir string   `json:"data_dir"`
+}
+
+// found makes a network with `tidewater dev` and stops it, so that the check can run every process as its own child.
+func found(ctx context.Context, binary, dir string, flags ...string) ([]member, error) {
+	var output strings.Builder
+	dev := exec.Command(binary, append([]string{"dev", "--dir", dir, "--gateways", "0"}, flags...)...)
+	dev.Stdout, dev.Stderr = &output, &output
+	if err := dev.Start(); err != nil {
+		return nil, err
+	}
+	running, ended := context.WithTimeout(ctx, 3*time.Minute)
+	defer ended()
+	exit := make(chan error, 1)
+	go func() {
+		exit <- dev.Wait()
+		ended()
+	}()
+	var listing struct{ Validators []member }
+	err := errors.New("it ended at once")
+	for err != nil && sleep(running, 100*time.Millisecond) {
+		err = readJSON(filepath.Join(dir, "dev.json"), &listing)
+	}
+	_ = dev.Process.Signal(syscall.SIGTERM) // it may have ended already
+	if err = errors.Join(err, <-exit); err != nil {
+		return nil, fmt.Errorf("tidewater dev: %w\n%s", err, &output)
+	}
+	return listing.Validators, nil
+}
+
+func readJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, value)
+}

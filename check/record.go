@@ -1,0 +1,182 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+// The kinds of op. The first group are calls to a gateway; the second are the check's own observations.
+const (
+	opSubmit    = "submit"
+	opMalformed = "malformed" // a submission that must be refused whole
+	opLookup    = "lookup"
+	opReceipt   = "receipt"
+	opBalances  = "balances"
+	opStatement = "statement"
+	opEvents    = "events"
+
+	opBegin    = "begin" // Position is where the log stood, and Processors who sends
+	opFault    = "fault"
+	opExit     = "exit"     // a process ended unasked
+	opProgress = "progress" // something that was promised to happen did, or did not (Failure)
+	opAccused  = "accused"  // proofs of equivocation name Accused; Liars may be named
+	opEnd      = "end"
+)
+
+// An op is one line of the record. Its times are on one monotonic clock: Start is read before the request
+// leaves, and End after the answer has come.
+type op struct {
+	Kind      string        `json:"kind"`
+	Start     time.Duration `json:"start_ns"`
+	End       time.Duration `json:"end_ns"`
+	Gateway   string        `json:"gateway,omitempty"`
+	Processor int           `json:"processor"`
+	Note      string        `json:"note,omitempty"`
+
+	Transfers   []transfer `json:"transfers,omitempty"`
+	Key         string     `json:"key,omitempty"`
+	Accounts    []string   `json:"accounts,omitempty"`
+	After       uint64     `json:"after,omitempty"`
+	MinPosition uint64     `json:"min_position,omitempty"`
+
+	Status    int             `json:"status,omitempty"` // 0 if there was no answer
+	Code      string          `json:"code,omitempty"`
+	Failure   string          `json:"failure,omitempty"`
+	Results   []result        `json:"results,omitempty"`
+	Position  uint64          `json:"position,omitempty"`
+	Balances  []balance       `json:"balances,omitempty"`
+	Entries   []entry         `json:"entries,omitempty"`
+	NextAfter uint64          `json:"next_after,omitempty"`
+	Receipt   json.RawMessage `json:"receipt,omitempty"`
+
+	Processors []int `json:"processors,omitempty"`
+	Epochs     int   `json:"epochs,omitempty"`
+	Accused    []int `json:"accused,omitempty"`
+	Liars      []int `json:"liars,omitempty"`
+
+	line int
+}
+
+type transfer struct {
+	Key    string `json:"key"`
+	From   string `json:"from"`
+	To     string `json:"to"`
+	Amount string `json:"amount"`
+}
+
+type result struct {
+	Key      string `json:"key"`
+	Status   string `json:"status"`
+	Position uint64 `json:"position,omitempty"`
+	Outcome  string `json:"outcome,omitempty"`
+}
+
+type balance struct {
+	Account  string `json:"account"`
+	Balance  string `json:"balance"`
+	Position uint64 `json:"position"`
+}
+
+// An entry is a row of an audit's history, an event, or (with Change and Balance) a line of a statement.
+type entry struct {
+	transfer
+	Position uint64 `json:"position"`
+	Outcome  string `json:"outcome"`
+	Change   string `json:"change,omitempty"`
+	Balance  string `json:"balance,omitempty"`
+}
+
+// shown is the highest position that the answer showed to be in the log.
+func (o *op) shown() uint64 {
+	top := o.Position
+	for _, r := range o.Results {
+		top = max(top, r.Position)
+	}
+	for _, e := range o.Entries {
+		top = max(top, e.Position)
+	}
+	return top
+}
+
+// A recorder appends ops to a file.
+type recorder struct {
+	began time.Time
+
+	mu      sync.Mutex
+	file    *os.File
+	out     *bufio.Writer
+	err     error
+	highest uint64
+}
+
+func newRecorder(path string) (*recorder, error) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	return &recorder{began: time.Now(), file: file, out: bufio.NewWriter(file)}, nil
+}
+
+func (r *recorder) now() time.Duration { return time.Since(r.began) }
+
+func (r *recorder) add(o *op) {
+	if o.End == 0 {
+		o.End = r.now()
+	}
+	line, err := json.Marshal(o)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.highest = max(r.highest, o.shown())
+	if err == nil {
+		_, err = r.out.Write(append(line, '\n'))
+	}
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// position is the highest that any client has seen.
+func (r *recorder) position() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.highest
+}
+
+func (r *recorder) say(format string, args ...any) {
+	fmt.Printf("%7.1fs  %s\n", r.now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (r *recorder) fault(format string, args ...any) {
+	r.say(format, args...)
+	r.add(&op{Kind: opFault, Start: r.now(), Note: fmt.Sprintf(format, args...)})
+}
+
+func (r *recorder) close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Join(r.err, r.out.Flush(), r.file.Close())
+}
+
+func readRecord(path string) ([]*op, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var ops []*op
+	for in := json.NewDecoder(file); ; {
+		o := new(op)
+		if err := in.Decode(o); errors.Is(err, io.EOF) {
+			return ops, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, len(ops)+1, err)
+		}
+		ops = append(ops, o)
+	}
+}
