@@ -28,7 +28,7 @@ func runLocal(ctx context.Context, o *options, canCut bool) (err error) {
 	// With as many operators as seats in a committee, each has one seat in each.
 	members, err := found(ctx, o.binary, o.dir, "--committees", strconv.Itoa(o.committees),
 		"--committee-size", strconv.Itoa(o.committeeSize), "--processors", strconv.Itoa(o.committeeSize),
-		"--accounts", strconv.Itoa(20000*o.committeeSize), "--epoch", o.epoch.String(), "--checkpoint-epochs", "2")
+		"--accounts", strconv.Itoa(150000/o.committeeSize*o.committeeSize), "--epoch", o.epoch.String(), "--checkpoint-epochs", "2")
 	if err != nil {
 		return err
 	}
