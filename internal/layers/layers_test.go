@@ -19,7 +19,7 @@ const module = "github.com/tidewater-ledger/tidewater/"
 // layers lists every package, from the top. One may import only from the lines below its own, and from
 // its own subfolders, which share its line.
 var layers = [][]string{
-	{"cmd", "e2e"},
+	{"check", "cmd", "e2e"},
 	{"internal/bench"},
 	{"internal/devnet"},
 	{"internal/console", "internal/gateway", "internal/founding", "internal/sim", "internal/liar"},
