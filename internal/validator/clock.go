@@ -29,7 +29,7 @@ func (v *Validator) restartClock() {
 	for _, r := range v.spread.rounds {
 		r.due, r.seen = time.Time{}, time.Time{}
 	}
-	v.clock = clock{last: sealed, seen: sealed, lastAt: v.now.Add(v.params.Round/4 - v.params.Round)}
+	v.clock = clock{last: sealed, seen: sealed, lastAt: v.now.Add(v.params.Round/8 - v.params.Round)}
 }
 
 func (v *Validator) stepClock() {

@@ -68,12 +68,12 @@ func (v *Validator) beginEpoch() {
 		v.lane.replica.Voting = v.mayOrder()
 		// An epoch may be too short to show up a censor, so a leader that stays keeps its record.
 		if old != nil && old.leader() == v.lane.leader() {
-			v.lane.watch, v.lane.neglect = old.watch, neglected
+			v.lane.watch, v.lane.neglect, v.lane.lead = old.watch, neglected, old.lead
 		}
 	}
 	v.conduct.beginEpoch(&v.grid)
 	v.restartClock()
-	v.handOverPool(led)
+	v.handOverPool(led, v.grid.working == len(v.grid.rows))
 	v.announceNeighbours()
 }
 

@@ -23,12 +23,18 @@ type aggregator struct {
 	id     ledger.ValidatorID
 	chosen bool // rather than being the row's member in this validator's column
 	silent int  // drafts since it last sent votes
+	late   int  // drafts since its row's prepares last came in time to count
 }
 
 func (c *conduct) beginEpoch(g *grid) {
+	old := c.aggregators
 	c.aggregators, c.accused = nil, nil
-	for _, row := range g.rows {
-		c.aggregators = append(c.aggregators, aggregator{id: row[g.self.column]})
+	for r, row := range g.rows {
+		a := aggregator{id: row[g.self.column]}
+		if old != nil && old[r].chosen && slices.Contains(row, old[r].id) {
+			a = old[r]
+		}
+		c.aggregators = append(c.aggregators, a)
 	}
 	c.strikes.level = max(0, c.strikes.level-1)
 }

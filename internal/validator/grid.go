@@ -73,7 +73,8 @@ func (g *grid) third() int { return (g.working + 2) / 3 }
 func (v *Validator) announceNeighbours() {
 	near := slices.Concat(v.grid.near, v.spread.sources)
 	if v.lane != nil && v.lane.leader() == v.Self {
-		near = append(near, v.state.Epoch().SealLeader)
+		// The next committee takes over this one's buckets.
+		near = append(near, v.state.Epoch().SealLeader, v.leaderOf((int(v.lane.committee)+1)%len(v.grid.rows)))
 	}
 	slices.Sort(near)
 	v.out.Neighbours = slices.DeleteFunc(slices.Compact(near), func(id ledger.ValidatorID) bool { return id == v.Self })

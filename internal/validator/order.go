@@ -71,6 +71,9 @@ func (v *Validator) stepOrder() {
 	for round := v.sealedRound() + 1; round <= v.state.Horizon(); round++ {
 		v.stepSlot(round)
 	}
+	if _, last := l.replica.Accepted(v.state.Epoch().LastRound(v.params)); last && l.replica.Leading() {
+		v.sendAhead()
+	}
 	v.reviewPool()
 	v.wake(l.replica.Tick(v.now, v.fedUpWithLane(), v.gone))
 	v.flushLane()

@@ -102,16 +102,20 @@ func (v *Validator) distrust(id ledger.ValidatorID) {
 	v.peers.poor[id] = v.now.Add(2 * time.Duration(v.params.EpochRounds) * v.params.Round)
 }
 
+// nearby reports whether a validator is in this one's region.
+func (v *Validator) nearby(id ledger.ValidatorID) bool {
+	validators := v.state.Roster().Validators
+	return int(v.Self) < len(validators) && validators[id].Region == validators[v.Self].Region
+}
+
 // choose picks one of some other validators at random, preferring those that are reachable, then those
 // that have served well, then those in this region. With no other to pick, it returns this validator.
 func (v *Validator) choose(among []ledger.ValidatorID, except ...ledger.ValidatorID) ledger.ValidatorID {
-	validators := v.state.Roster().Validators
 	best, bestScore := v.Self, uint32(0)
 	for _, id := range among {
 		score := 1 + v.random.Uint32()>>8
 		for bit, good := range [...]bool{
-			int(v.Self) < len(validators) && validators[id].Region == validators[v.Self].Region,
-			!v.now.Before(v.peers.poor[id]), !v.gone(id), !slices.Contains(except, id),
+			v.nearby(id), !v.now.Before(v.peers.poor[id]), !v.gone(id), !slices.Contains(except, id),
 		} {
 			if good {
 				score |= 1 << (26 + bit)

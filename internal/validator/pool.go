@@ -43,6 +43,7 @@ type pooled struct {
 	forwarded bool        // to the present leader
 	again     bool        // to be forwarded again, since that leader may have had no room for it
 	lapsed    bool        // that leader has put it in a batch that was not sealed
+	sentAhead bool        // to its committee of the next epoch
 }
 
 func newPool() pool { return pool{byID: map[ledger.BundleID]*pooled{}} }
@@ -99,15 +100,23 @@ func (v *Validator) forward(bundles []*pooled) {
 	for _, p := range bundles {
 		byOwner[p.owner], p.forwarded = append(byOwner[p.owner], p.Bundle), true
 	}
-	for c, list := range byOwner {
-		leader := v.plan().Committees[c].Leader(v.state.Epoch().Views[c])
-		if v.lane != nil && c == int(v.lane.committee) {
-			leader = v.lane.leader()
-		}
+	v.submit(byOwner)
+}
+
+func (v *Validator) submit(byCommittee [][]*ledger.Bundle) {
+	for c, list := range byCommittee {
 		for part := range slices.Chunk(list, 8) {
-			v.send(leader, &wire.Submit{Bundles: part})
+			v.send(v.leaderOf(c), &wire.Submit{Bundles: part})
 		}
 	}
+}
+
+// leaderOf returns who leads a committee, as far as this validator knows.
+func (v *Validator) leaderOf(committee int) ledger.ValidatorID {
+	if v.lane != nil && committee == int(v.lane.committee) {
+		return v.lane.leader()
+	}
+	return v.plan().Committees[committee].Leader(v.state.Epoch().Views[committee])
 }
 
 // reviewPool makes sure that the leader has every bundle that this member may blame it for. A retry
@@ -267,14 +276,34 @@ func (v *Validator) full(batch *ledger.Batch) bool {
 	return len(batch.Bundles) == ledger.MaxBundles || batch.Size()+largest > int(v.params.BatchBytes)
 }
 
+// sendAhead runs at a leader that has filled its epoch's last slot. It passes what it can no longer order
+// to the committee that owns it next, so that the first round of the new epoch has it.
+func (v *Validator) sendAhead() {
+	next := *v.plan()
+	next.Epoch++
+	byOwner := make([][]*ledger.Bundle, len(next.Committees))
+	for _, q := range v.pool.queues {
+		for _, p := range q.bundles {
+			if v.owns(p) && p.round == 0 && !p.sentAhead {
+				owner := next.Owner(p.ID)
+				byOwner[owner], p.sentAhead = append(byOwner[owner], p.Bundle), true
+			}
+		}
+	}
+	v.submit(byOwner)
+}
+
 // handOverPool sorts the pool under a new epoch's buckets. A leader of the old epoch passes on what is
 // no longer its own, which is quicker than waiting for the writers to send it again.
-func (v *Validator) handOverPool(led bool) {
+func (v *Validator) handOverPool(led, noneBenched bool) {
 	var leaving []*pooled
 	v.filterPool(func(p *pooled) bool {
-		if p.owner = v.plan().Owner(p.ID); !v.owns(p) && led {
+		p.owner = v.plan().Owner(p.ID)
+		// What was sent ahead is with the committee's old leader, which does the same as this one.
+		if led && (!p.sentAhead || v.owns(p) || !noneBenched) {
 			leaving = append(leaving, p)
 		}
+		p.sentAhead = false
 		return v.owns(p)
 	})
 	v.renewPool()

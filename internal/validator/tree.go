@@ -15,6 +15,9 @@ import (
 // the row, adds up the answers and sends the sum back. A voter answers whoever asked it, so the leader
 // can go round a bad aggregator without telling anyone.
 
+// maxLate is how many quorums in a row an aggregator may miss.
+const maxLate = 5
+
 // tree is this validator's part in that tree, for one view of one height.
 type tree struct {
 	askers []ledger.ValidatorID // as a voter
@@ -84,12 +87,22 @@ func (v *Validator) replaceAggregator(row int) ledger.ValidatorID {
 }
 
 // reviewAggregators replaces those that have let two headers pass without a word. The fleet may have
-// sealed without their rows, but those rows have not been hearing of it.
+// sealed without their rows, but those rows have not been hearing of it. It also tries another in place
+// of one that keeps missing the quorum, so that over time the tree comes to rest on quick machines.
 func (v *Validator) reviewAggregators() {
 	for row := range v.conduct.aggregators {
 		a := &v.conduct.aggregators[row]
-		if a.silent++; a.silent > 2 && row != v.grid.self.row {
+		a.silent, a.late = a.silent+1, a.late+1
+		switch {
+		case row == v.grid.self.row:
+		case a.silent > 2:
 			v.replaceAggregator(row)
+		case a.late > maxLate:
+			// It may be the row that is slow, so this is not held against the aggregator.
+			if other := v.choose(v.grid.rows[row], a.id); v.serves(other) && v.nearby(other) {
+				*a = aggregator{id: other, chosen: true}
+			}
+			a.late = 0
 		}
 	}
 }
@@ -264,6 +277,9 @@ func (v *Validator) onSealVote(from ledger.ValidatorID, vote *pbft.Vote) error {
 		return v.gather(from, vote)
 	}
 	v.heardAggregator(from)
+	if a := &v.conduct.aggregators[row]; a.id == from && vote.Phase == proof.Prepare && s.replica.Highest(s.height) == nil {
+		a.late = 0
+	}
 	err := s.replica.Collect(from, vote)
 	if q := s.question; q != nil && s.quickAt.IsZero() && 3*s.replica.Heard(q.phase, s.height).Count() >= len(fleet.Members) {
 		s.quickAt, q.next = v.now, v.now.Add(s.replica.Patience(v.Timing.Aggregator))
