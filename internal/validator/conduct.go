@@ -85,8 +85,7 @@ func (v *Validator) judgeSeal(block *proof.Block, before *sealer) {
 		}
 	}
 	rounds := len(block.Slots) / len(v.grid.rows)
-	seen := v.spread.round(block.Slots[0].Round).seen
-	slow := !seen.IsZero() && v.now.Sub(latest(seen, before.since)) > v.grace()+v.Timing.Committee
+	slow := v.slowSeal(block, before)
 	if unfair {
 		v.event("fence_unfair", "height %d", block.Header.Height)
 	}
@@ -104,6 +103,18 @@ func (v *Validator) judgeSeal(block *proof.Block, before *sealer) {
 	} else {
 		c.mostlyFenced = 0
 	}
+}
+
+// slowSeal reports whether the leader was late with a header, or the whole height took too long. A header
+// is due two graces after its first round's batches: one for their certificates, and one for a fence.
+// If that has passed before the height opens, the leader has only the time to execute and send.
+func (v *Validator) slowSeal(block *proof.Block, before *sealer) bool {
+	seen := v.spread.round(block.Slots[0].Round).seen
+	if seen.IsZero() {
+		return false
+	}
+	due := latest(seen.Add(v.grace()+v.Timing.Grace), before.since.Add(v.Timing.Aggregator*3/2))
+	return before.draftAt.After(due) || v.now.Sub(latest(seen, before.since)) > v.grace()+v.Timing.Committee
 }
 
 // judgeLane does the same for this committee's slots in the block.
