@@ -1,9 +1,11 @@
 package mesh
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"hash/maphash"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -70,6 +72,7 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 	if err != nil {
 		return err
 	}
+	m.lobby.recognize(c.key, hostOf(tcp))
 	if err := c.greet(); err != nil {
 		return err
 	}
@@ -112,19 +115,41 @@ type lobby struct {
 	// Hosts share a fixed number of allowances, by a secret hash, so that no number of them uses more memory.
 	seed       maphash.Seed
 	allowances [64]*rate.Limiter
+	// The host from which a key was last proved has an allowance of its own, which strangers elsewhere cannot spend.
+	lastHost map[keys.Public]netip.Addr
+	own      map[netip.Addr]*rate.Limiter
 }
 
 func newLobby() *lobby {
 	l := &lobby{byHost: map[netip.Addr][]*net.TCPConn{}, seed: maphash.MakeSeed()}
+	l.lastHost, l.own = map[keys.Public]netip.Addr{}, map[netip.Addr]*rate.Limiter{}
 	for i := range l.allowances {
-		l.allowances[i] = rate.NewLimiter(handshakeRate, 2*maxHandshakes)
+		l.allowances[i] = newAllowance()
 	}
 	return l
 }
 
+func newAllowance() *rate.Limiter { return rate.NewLimiter(handshakeRate, 2*maxHandshakes) }
+
+// recognize notes that a key has been proved from a host.
+func (l *lobby) recognize(key keys.Public, host netip.Addr) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.lastHost[key]
+	if l.lastHost[key] = host; l.own[host] == nil {
+		l.own[host] = newAllowance()
+	}
+	if old.IsValid() && old != host && !slices.Contains(slices.Collect(maps.Values(l.lastHost)), old) {
+		delete(l.own, old)
+	}
+}
+
 // charge comes between a well-formed hello and the arithmetic of answering it.
 func (l *lobby) charge(host netip.Addr) error {
-	if !l.allowances[maphash.Comparable(l.seed, host)%uint64(len(l.allowances))].Allow() {
+	l.mu.Lock()
+	allowance := cmp.Or(l.own[host], l.allowances[maphash.Comparable(l.seed, host)%uint64(len(l.allowances))])
+	l.mu.Unlock()
+	if !allowance.Allow() {
 		return errors.New("too many handshakes from one host")
 	}
 	return nil
@@ -132,7 +157,15 @@ func (l *lobby) charge(host netip.Addr) error {
 
 func hostOf(c *net.TCPConn) netip.Addr {
 	address, _ := c.RemoteAddr().(*net.TCPAddr)
-	return address.AddrPort().Addr()
+	return hostAt(address.AddrPort().Addr())
+}
+
+// hostAt takes an IPv6 subnet for one host, since one machine can use all of its addresses.
+func hostAt(address netip.Addr) netip.Addr {
+	if address = address.Unmap(); address.Is6() {
+		return netip.PrefixFrom(address, 64).Masked().Addr()
+	}
+	return address
 }
 
 func (l *lobby) enter(c *net.TCPConn) {

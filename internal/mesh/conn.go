@@ -96,6 +96,7 @@ type reader struct {
 	in     io.Reader
 	limits limits
 	budget *budget
+	asked  *budget // takes its place for bulk frames that this side has asked for
 	length [lengthBytes]byte
 	prompt arriving
 	bulk   arriving
@@ -106,14 +107,23 @@ type arriving struct {
 	data    []byte
 	missing int
 	skipped bool
-	exempt  bool // from the budget
+	asked   bool
 	claim   claim
 }
 
+func (r *reader) budgetOf(a *arriving) *budget {
+	if a.asked {
+		return r.asked
+	}
+	return r.budget
+}
+
+func (r *reader) release(a *arriving) { r.budgetOf(a).release(&a.claim) }
+
 // run hands each frame to deliver until there is an error.
 func (r *reader) run(deliver func(frame []byte) error) error {
-	defer r.budget.release(&r.prompt.claim)
-	defer r.budget.release(&r.bulk.claim)
+	defer r.release(&r.prompt)
+	defer r.release(&r.bulk)
 	for {
 		a, err := r.next()
 		if err != nil {
@@ -125,7 +135,7 @@ func (r *reader) run(deliver func(frame []byte) error) error {
 		if !a.skipped {
 			err = deliver(a.data)
 		}
-		r.budget.release(&a.claim)
+		r.release(a)
 		if *a = (arriving{}); err != nil {
 			return err
 		}
@@ -166,10 +176,10 @@ func (r *reader) readPiece(n int) error {
 		}
 		a.missing, n = int(total), n-lengthBytes
 		if r.limits.onlyAsked {
-			if a.exempt = r.conn.owed.Load() > 0; a.exempt {
+			if a.asked = r.conn.owed.Load() > 0; a.asked {
 				r.conn.owed.Add(-1)
 			}
-			a.skipped = !a.exempt
+			a.skipped = !a.asked
 		}
 	}
 	if n <= 0 || n > a.missing {
@@ -189,9 +199,7 @@ func (r *reader) fill(a *arriving, n int) error {
 		have := len(a.data)
 		if have == cap(a.data) {
 			size := min(have+a.missing, max(firstAllocation, 4*have))
-			if !a.exempt {
-				r.budget.take(&a.claim, r.conn, size)
-			}
+			r.budgetOf(a).take(&a.claim, r.conn, size)
 			a.data = append(make([]byte, 0, size), a.data...)
 		}
 		a.data = a.data[:min(have+n, cap(a.data))]

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -160,15 +163,28 @@ func TestStrangersCannotFillTheLobby(t *testing.T) {
 func TestHandshakesFromOneHostAreRationed(t *testing.T) {
 	f := newFixture(t)
 	m, _ := f.start(0)
-	for _, allowance := range m.lobby.allowances {
-		allowance.SetLimit(0)
-		allowance.SetBurst(1)
+	allow := func(burst int, allowances ...*rate.Limiter) {
+		for _, allowance := range allowances {
+			allowance.SetLimit(0)
+			allowance.SetBurst(burst)
+		}
 	}
-	f.raw(f.Processors[0])
 	p, _ := f.pool(f.Roster, f.Processors[0], nil)
-	if _, err := p.dial(wire.ToValidator(0)); err == nil {
-		t.Error("a handshake beyond the allowance was answered")
+	refused := func(whose string) {
+		if _, err := p.dial(wire.ToValidator(0)); err == nil {
+			t.Errorf("a handshake beyond %s allowance was answered", whose)
+		}
 	}
+	allow(1, m.lobby.allowances[:]...)
+	stranger, _ := f.pool(f.Roster, keys.Generate(), nil)
+	_, _ = stranger.dial(wire.ToValidator(0)) // spends it
+	refused("a stranger's")
+
+	host := netip.MustParseAddr("127.0.0.1")
+	m.lobby.recognize(f.Processors[0].Public(), host)
+	allow(1, m.lobby.own[host])
+	f.raw(f.Processors[0])
+	refused("a member's")
 }
 
 // FuzzReader feeds a connection's reader any bytes. It must end, within its limits and owing nothing.
@@ -180,7 +196,7 @@ func FuzzReader(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, b := new(conn), &budget{limit: arrivingBytes}
 		c.owed.Store(1)
-		r := reader{conn: c, in: bytes.NewReader(data), budget: b, limits: limits{prompt: 1 << 20, bulk: 2 << 20, onlyAsked: true}}
+		r := reader{conn: c, in: bytes.NewReader(data), budget: b, asked: b, limits: limits{prompt: 1 << 20, bulk: 2 << 20, onlyAsked: true}}
 		delivered := 0
 		_ = r.run(func(frame []byte) error {
 			delivered += lengthBytes + len(frame)
@@ -190,4 +206,44 @@ func FuzzReader(f *testing.F) {
 			t.Errorf("%d bytes gave %d, and left %d claimed", len(data), delivered, b.used)
 		}
 	})
+}
+
+func TestStalledAnswersGiveWay(t *testing.T) {
+	f := newFixture(t)
+	m, heard := f.start(0)
+	m.asked.limit = 4 * firstAllocation
+	var stalled []*conn
+	for id := ledger.ValidatorID(1); id <= 5; id++ {
+		liar := f.raw(f.Identities[id])
+		heard.awaitLink(wire.ToValidator(id), true)
+		m.Send(to(id, &wire.GetPage{}))
+		_, err := io.ReadFull(liar.tls, make([]byte, len(encode(&wire.GetPage{}))))
+		must(t, err)
+		_, err = liar.tls.Write(lengths(bulkBit|1<<20, 32<<20, 0))
+		must(t, err)
+		stalled = append(stalled, liar)
+	}
+	eventually(t, "one of five is dropped", func() bool { return m.Stats().Connections[wire.Validator] == len(stalled)-1 })
+}
+
+func TestASubnetIsOneHost(t *testing.T) {
+	host := func(address string) netip.Addr { return hostAt(netip.MustParseAddr(address)) }
+	if host("2001:db8::1") != host("2001:db8::ffff:2") || host("::ffff:192.0.2.1") != host("192.0.2.1") {
+		t.Error("one machine can pass for many")
+	}
+	if host("2001:db8::1") == host("2001:db8:0:1::1") || host("::ffff:192.0.2.1") == host("::ffff:192.0.2.2") {
+		t.Error("two machines share an allowance")
+	}
+}
+
+func TestStrangersCannotSpendAMembersAllowance(t *testing.T) {
+	f := newFixture(t)
+	m, _ := f.start(0)
+	f.raw(f.Processors[0])
+	eventually(t, "it is in", func() bool { return m.Stats().Connections[wire.Processor] == 1 })
+	for _, allowance := range m.lobby.allowances { // as strangers at a few hundred addresses would leave them
+		allowance.SetLimit(0)
+		allowance.SetBurst(0)
+	}
+	f.raw(f.Processors[0])
 }

@@ -55,7 +55,8 @@ type hub struct {
 	cancel     context.CancelFunc
 	news       news
 	meter      meter
-	budget     budget
+	budget     budget   // of large frames that nobody asked for
+	asked      budget   // of answers
 	shunned    sync.Map // keys.Public, for as long as it is kept out
 	complaints rate.Sometimes
 
@@ -73,7 +74,7 @@ func (h *hub) start(roster *ledger.Roster, key *keys.Private, idle time.Duration
 	h.identities = []*tls.Config{h.tls}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.links, h.conns, h.meter.traffic = map[wire.Peer]*link{}, map[*conn]*link{}, map[Flow]Traffic{}
-	h.budget.evicted, h.complaints.Interval = h.shun, 5*time.Second
+	h.budget.evicted, h.asked.evicted, h.complaints.Interval = h.shun, h.shun, 5*time.Second
 	go h.sweep(cmp.Or(idle, defaultIdle))
 }
 

@@ -180,7 +180,7 @@ func (l *link) adopt(c *conn) {
 
 func (l *link) read(c *conn) {
 	h := l.hub
-	r := reader{conn: c, in: c.tls, limits: h.limits(l.peer.Role), budget: &h.budget}
+	r := reader{conn: c, in: c.tls, limits: h.limits(l.peer.Role), budget: &h.budget, asked: &h.asked}
 	err := r.run(func(frame []byte) error {
 		m, err := wire.Decode(frame)
 		if err != nil {

@@ -22,6 +22,8 @@ const (
 	slack = 1 << 20
 	// arrivingBytes is the budget for large frames that nobody asked for.
 	arrivingBytes = 128 << 20
+	// arrivingAnswers is the budget for answers, in those of the largest size. Honest ones are far smaller.
+	arrivingAnswers = 4
 )
 
 // Options describe a validator.
@@ -63,6 +65,7 @@ func New(o Options) *Mesh {
 	m := &Mesh{self: o.Self, listener: o.Listener, lobby: newLobby(), hub: hub{
 		addresses: o.Addresses, log: o.Log, receive: o.Receive, news: news{listener: o.Link},
 		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
+		asked:  budget{limit: arrivingAnswers * bulkLimit(params)},
 		limits: func(role wire.Role) limits { return byRole[role] },
 		below:  func(peer wire.Peer) bool { return uint16(o.Self) < peer.ID },
 	}}
