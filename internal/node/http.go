@@ -9,11 +9,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 )
 
 const (
@@ -34,10 +36,51 @@ func (n *node) serveHTTP() error {
 	}
 	server := &http.Server{
 		Handler: n.routes(), ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		ConnState: new(visitors).note,
 	}
-	go func() { _ = server.Serve(netutil.LimitListener(listener, maxHTTPConnections)) }()
+	go func() {
+		if err := server.Serve(listener); n.ctx.Err() == nil {
+			n.log.Error("the status port has closed", "error", err)
+		}
+	}()
 	context.AfterFunc(n.ctx, func() { _ = server.Close() })
 	return nil
+}
+
+// visitors bounds the port's connections. One more closes that which has been quiet for longest: if it
+// had to wait instead, anyone could keep the probes out by holding connections open.
+type visitors struct {
+	mu    sync.Mutex
+	conns []net.Conn // the quietest first
+}
+
+func (v *visitors) note(c net.Conn, state http.ConnState) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.conns = slices.DeleteFunc(v.conns, func(other net.Conn) bool { return other == c }); state != http.StateClosed {
+		v.conns = append(v.conns, c)
+	}
+	if len(v.conns) > maxHTTPConnections {
+		_ = shift(&v.conns).Close()
+	}
+}
+
+// local serves only this machine. Profiling slows the node at will, and stacks show its memory, while
+// the rest of the port is for other operators' consoles too.
+func local(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if from, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !from.Addr().IsLoopback() && !isOwn(r, from.Addr()) {
+			http.Error(w, "profiles are served only to the validator's own machine", http.StatusForbidden)
+			return
+		}
+		serve(w, r)
+	}
+}
+
+// isOwn reports whether an address is the one that the request came to.
+func isOwn(r *http.Request, address netip.Addr) bool {
+	own, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return ok && own.AddrPort().Addr().Unmap() == address
 }
 
 func (n *node) routes() http.Handler {
@@ -56,9 +99,9 @@ func (n *node) routes() http.Handler {
 		}
 		n.show(func() (any, error) { return n.feed.after(after, maxBlocksShown), nil })(w, r)
 	})
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("GET /debug/pprof/", local(pprof.Index))
+	mux.HandleFunc("GET /debug/pprof/profile", local(pprof.Profile))
+	mux.HandleFunc("GET /debug/pprof/trace", local(pprof.Trace))
 	return mux
 }
 

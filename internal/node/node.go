@@ -122,6 +122,7 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 	if cause := context.Cause(n.ctx); !errors.Is(cause, context.Cause(ctx)) {
 		return cause
 	}
+	n.log.Info("stopped", "reason", context.Cause(ctx))
 	return nil
 }
 
