@@ -26,6 +26,7 @@ type Network struct {
 	// Patience is how long a source waits for a block that a validator is restoring, or cannot be asked
 	// for. It waits a quarter as long for a validator that is merely behind.
 	Patience time.Duration
+	Scheme   keys.Scheme // of seals and amendments
 
 	pool *mesh.Pool
 
@@ -46,7 +47,10 @@ type call struct {
 // Dial prepares connections under an auditor's or a processor's key. Addresses, if any, are used in
 // place of those in the roster.
 func Dial(genesis *ledger.Genesis, key *keys.Private, addresses map[ledger.ValidatorID]string) *Network {
-	n := &Network{Patience: DefaultPatience, roster: ledger.NewRoster(genesis), calls: map[uint64]*call{}, down: map[ledger.ValidatorID]bool{}}
+	n := &Network{
+		Patience: DefaultPatience, Scheme: keys.BLS,
+		roster: ledger.NewRoster(genesis), calls: map[uint64]*call{}, down: map[ledger.ValidatorID]bool{},
+	}
 	n.pool = mesh.NewPool(mesh.PoolOptions{Roster: n.roster, Key: key, Addresses: addresses, Receive: n.receive, Link: n.link})
 	return n
 }
@@ -154,7 +158,7 @@ func (n *Network) receive(from ledger.ValidatorID, m wire.Message) {
 	case *wire.Refusal:
 		request = m.Request
 	case *wire.Routes: // amendments prove themselves
-		if roster, err := n.current().Follow(keys.BLS, m.Amendments); err == nil {
+		if roster, err := n.current().Follow(n.Scheme, m.Amendments); err == nil {
 			n.learn(roster)
 		}
 	}

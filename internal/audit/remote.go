@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/chain"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -102,7 +104,7 @@ func (r *remote) Height(ctx context.Context) (uint64, error) {
 	}
 }
 
-func (r *remote) sample(ctx context.Context) (highest uint64, err error) {
+func (r *remote) sample(ctx context.Context) (_ uint64, err error) {
 	ids := r.candidates()
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	if ids = ids[:min(len(ids), sampleSize)]; r.pinned {
@@ -113,21 +115,44 @@ func (r *remote) sample(ctx context.Context) (highest uint64, err error) {
 	for _, id := range ids {
 		calls = append(calls, r.network.ask(id, Unknown, 1))
 	}
-	answered, deadline := false, time.Now().Add(sampleWait)
+	var claims []claim
+	deadline := time.Now().Add(sampleWait)
 	for _, c := range calls {
-		answer, failure := r.network.wait(ctx, c, max(time.Until(deadline), 10*time.Millisecond))
-		if failure != nil {
+		if answer, failure := r.network.wait(ctx, c, max(time.Until(deadline), 10*time.Millisecond)); failure != nil {
 			err = failure
-		} else if !answered || answer.Height > highest {
-			if answered, highest = true, min(answer.Height, Unknown-1); !r.pinned {
-				r.turnTo(c.to)
-			}
+		} else {
+			claims = append(claims, claim{c.to, min(answer.Height, Unknown-1)})
 		}
 	}
-	if answered {
-		return highest, nil
+	if len(claims) == 0 {
+		return 0, err
 	}
-	return 0, err
+	best := r.believe(ctx, claims)
+	if !r.pinned {
+		r.turnTo(best.by)
+	}
+	return best.height, nil
+}
+
+// claim is what a validator says its height is.
+type claim struct {
+	by     ledger.ValidatorID
+	height uint64
+}
+
+// believe returns the highest claim that is close to all the others, or that a seal bears out. A network
+// seals for ever, so an audit that made for a false height would never end.
+func (r *remote) believe(ctx context.Context, claims []claim) claim {
+	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.height, a.height) })
+	lowest, window := claims[len(claims)-1].height, r.network.current().Genesis.Params.Window
+	return claims[slices.IndexFunc(claims, func(c claim) bool {
+		if c.height-lowest <= window {
+			return true
+		}
+		answer, err := r.network.wait(ctx, r.network.ask(c.by, c.height, 1), answerWait)
+		return err == nil && len(answer.Blocks) > 0 && answer.Blocks[0].Header.Height == c.height &&
+			chain.VerifySeal(r.network.Scheme, r.network.current(), &answer.Blocks[0].Sealed) == nil
+	})]
 }
 
 func (r *remote) Block(ctx context.Context, height uint64) (*proof.Block, error) {

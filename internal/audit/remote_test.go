@@ -22,6 +22,7 @@ import (
 type server struct {
 	blocks       []*proof.Block
 	oldest, held atomic.Uint64 // the heights that it has
+	boast        uint64        // a height that it claims instead, if not zero
 }
 
 func (s *server) answer(m *wire.GetBlocks) wire.Message {
@@ -32,6 +33,7 @@ func (s *server) answer(m *wire.GetBlocks) wire.Message {
 	if m.From <= answer.Height {
 		answer.Blocks = s.blocks[m.From-1 : min(answer.Height, m.From-1+min(uint64(m.Count), 1+m.From%11))]
 	}
+	answer.Height = max(answer.Height, s.boast)
 	return answer
 }
 
@@ -61,6 +63,7 @@ func serve(t *testing.T, s *testnet.Sealer, key *keys.Private, servers ...*serve
 		t.Cleanup(m.Close)
 	}
 	network := Dial(s.Network.Genesis, key, addresses)
+	network.Scheme = s.Network.Scheme
 	t.Cleanup(network.Close)
 	return network
 }
@@ -141,6 +144,20 @@ func TestFollowing(t *testing.T) {
 		t.Fatalf("got %+v and %v", report, err)
 	}
 	checkExports(t, s, o.Files, report)
+}
+
+func TestAFalseHeightDoesNotKeepAnAuditGoing(t *testing.T) {
+	s := history(testnet.Shape{}, 30)
+	liar := holding(s.Blocks, 1, len(s.Blocks))
+	liar.boast = 1 << 60
+	o := options(s)
+	o.Sources = serve(t, s, s.Network.Auditor, holding(s.Blocks, 1, len(s.Blocks)), liar).Sources()
+	o.Progress = func(p Progress) {
+		if p.Goal != s.State.Height() { // a live network seals for ever, so no other end would come
+			t.Fatalf("the goal is height %d", p.Goal)
+		}
+	}
+	run(t, o)
 }
 
 // Were validators asked in order of ID, a silent machine or operator would cost a timeout for each of its own.
