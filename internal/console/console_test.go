@@ -213,3 +213,28 @@ func TestWatchingTheFullFleetIsCheap(t *testing.T) {
 		}
 	})
 }
+
+func TestOneStatusPortCannotBlindTheConsole(t *testing.T) {
+	p := healthy()
+	p.addBlock(&node.Block{Height: 1 << 60, Epoch: 1 << 50}, start)
+	p.setPlan(node.Plan{Epoch: 1 << 50, Committees: plan.Committees}, small.Roster)
+	for id := 1; id < 8; id++ {
+		p.report(id, statusOf(id, 21), p.height)
+	}
+	if p.height > 21 || p.plan.Epoch > 0 {
+		t.Errorf("seven validators are at height 21, and the picture at %d, in epoch %d", p.height, p.plan.Epoch)
+	}
+
+	p.sealedAt, p.sampledAt = start, start
+	p.addSample(nil, histogram{math.MaxFloat64: 1, math.Inf(1): 1})
+	if _, err := json.Marshal(p.view(start)); err != nil {
+		t.Error(err)
+	}
+
+	p = newPicture(small.Roster, []string{"5=http://five", "6=http://six"})
+	p.report(0, nil, 0)
+	p.report(1, statusOf(5, 0), 0)
+	if health := p.view(start).Health[5]; health != down {
+		t.Errorf("validator 6 made validator 5 look %s", health)
+	}
+}

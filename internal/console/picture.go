@@ -112,13 +112,38 @@ func (p *picture) report(i int, status *node.Status, head uint64) {
 	if t.health, t.behind = down, 0; status == nil {
 		return
 	}
-	t.id, t.health = int(status.ID), inStep
+	if t.health = inStep; t.id < 0 { // once named, a port cannot speak for another
+		t.id = int(status.ID)
+	}
 	if status.Height+p.roster.Genesis.Params.Window < head {
 		t.health, t.behind = lagging, head-status.Height
 	}
 	if !status.Voting {
 		t.health = rejoining
 	}
+	if t.health == lagging && head == p.height && p.misled() {
+		p.forget()
+	}
+}
+
+// misled reports whether more of the voters lag than a seal could do without, so that the blocks which
+// the picture was given cannot have been real.
+func (p *picture) misled() bool {
+	count := map[health]int{}
+	for _, t := range p.targets {
+		count[t.health]++
+	}
+	return count[lagging] > 2*max(1, count[inStep])
+}
+
+// forget starts the picture afresh, but for its charts.
+func (p *picture) forget() {
+	fresh := newPicture(p.roster, nil)
+	fresh.targets, fresh.samples, fresh.heard = p.targets, p.samples, p.heard
+	for i := range fresh.targets {
+		fresh.targets[i].health, fresh.targets[i].behind = unknown, 0
+	}
+	*p = *fresh
 }
 
 // choose returns a target to follow: one in step if any is, else one that may be up.
@@ -193,9 +218,17 @@ func seats(plan node.Plan) map[ledger.ValidatorID]int {
 	return seats
 }
 
+// millis converts a wait. Nonsense becomes zero, since JSON has no word for some of it.
+func millis(seconds float64) float64 {
+	if seconds > 0 && seconds < 1e6 {
+		return 1000 * seconds
+	}
+	return 0
+}
+
 // addSample closes a second.
 func (p *picture) addSample(waits, sealing histogram) {
-	s := sample{Fences: p.fences, Median: 1000 * waits.quantile(0.5), P99: 1000 * waits.quantile(0.99), Sealing: 1000 * sealing.quantile(0.5)}
+	s := sample{Fences: p.fences, Median: millis(waits.quantile(0.5)), P99: millis(waits.quantile(0.99)), Sealing: millis(sealing.quantile(0.5))}
 	// The headers' own clock says how long these entries took to come. By the console's, a steady rate
 	// would jump with every seal that fell just outside its second.
 	if took := p.sealedAt.Sub(p.sampledAt); took > 0 {
