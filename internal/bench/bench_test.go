@@ -201,3 +201,28 @@ func BenchmarkRow(b *testing.B) {
 		b.Fatal(err)
 	}
 }
+
+func TestAConflictIsRightOnlyForOtherContents(t *testing.T) {
+	const trace = "0,1,0:0,0:1,5\n1000,1,0:0,0:1,6\n2000,1,0:0,0:1,5\n"
+	for conflicting, wrong := range map[int]uint64{2: 0, 0: 1, 3: 2} { // the row that is told so, from 1
+		row := 0
+		f := &fakeLedger{tamper: func(r *client.Result) bool {
+			if row++; row == conflicting {
+				r.Status = client.Conflict
+			}
+			return false
+		}}
+		if s := runFake(t, f, trace).Summarize(result.Span{}); s.Wrong != wrong || s.Unanswered != 0 {
+			t.Errorf("with a conflict for row %d: %+v", conflicting, s)
+		}
+	}
+}
+
+func TestABurstIsRatedByItsAnswers(t *testing.T) {
+	for _, last := range []string{"0", "10"} {
+		s := runFake(t, new(fakeLedger), "0,1,0:0,0:1,5\n"+last+",2,0:0,0:1,5\n").Summarize(result.Span{})
+		if s.CommittedPerS < 19 || s.CommittedPerS > 20 || s.OfferedPerS == 0 {
+			t.Errorf("two transfers in %v: %+v", fakeWait, s)
+		}
+	}
+}

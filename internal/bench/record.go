@@ -95,7 +95,7 @@ func (r *recorder) record(p *result.Processor, a *answer) {
 	second.Waits.Add(wait, result.Coarse)
 	p.AllWaits.Add(wait, result.Fine)
 	r.recent.Add(wait, result.Coarse)
-	if r.receipts != nil && a.Status == client.Committed {
+	if r.receipts != nil {
 		r.writeReceipt(a, wait)
 	}
 }
@@ -121,14 +121,22 @@ func (r *recorder) writeReceipt(a *answer, wait time.Duration) {
 	line := append(r.receipts.AvailableBuffer(), a.row.Key.String()...)
 	line = strconv.AppendUint(append(line, ','), uint64(a.row.From.Processor), 10)
 	line = strconv.AppendUint(append(line, ':'), uint64(a.row.From.Index), 10)
-	line = strconv.AppendUint(append(line, ','), a.Position, 10)
-	line = append(append(line, ','), a.Outcome.String()...)
+	if a.Status == client.Conflict {
+		line = append(line, ",0,conflict"...)
+	} else {
+		line = strconv.AppendUint(append(line, ','), a.Position, 10)
+		line = append(append(line, ','), a.Outcome.String()...)
+	}
 	line = strconv.AppendInt(append(line, ','), wait.Microseconds(), 10)
 	_, _ = r.receipts.Write(append(line, '\n')) // Flush reports any error
 }
 
 // finish completes the result, once the lanes are still.
 func (r *recorder) finish() error {
+	for _, row := range r.checker.unexplained() {
+		r.result.Wrong++
+		r.result.Complain("transfer %v from %v was refused, because its key is logged with contents that this run did not send", row.Key, row.From)
+	}
 	for _, t := range r.tracks {
 		for second, offered := range t.offered {
 			result.At(&t.processor.Seconds, time.Duration(second)*time.Second).Offered = offered

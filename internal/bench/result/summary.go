@@ -141,6 +141,9 @@ func (r *Result) summarizeRates(s *Summary, span Span) {
 	scheduled, answering := span.To-span.From, span.To-span.From
 	if span.Whole() { // a network that falls behind takes longer than the schedule
 		scheduled, answering = r.Duration, max(r.Duration, r.LastAnswer-r.FirstAnswer)
+		if r.Duration < r.FirstAnswer { // one burst, whose answers may all come at once
+			scheduled, answering = cmp.Or(scheduled, r.LastAnswer), r.LastAnswer
+		}
 	}
 	if scheduled > 0 {
 		s.Seconds = scheduled.Seconds()
