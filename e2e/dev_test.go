@@ -3,6 +3,7 @@ package e2e
 import (
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/devnet"
@@ -105,4 +106,16 @@ func TestExitCodes(t *testing.T) {
 	if help := Run(t, "bench", "--help").Must(t); !strings.Contains(help.Stdout, "--trace") {
 		t.Errorf("the help of bench has no flags:\n%s", help.Stdout)
 	}
+}
+
+// The system hangs up on a paused process when the shell that started its group ends.
+func TestAHangupEndsNoServer(t *testing.T) {
+	t.Parallel()
+	n := Start(t, smallest...)
+	servers := []*devnet.Process{&n.Validators[0].Process, &n.Gateways[0].Process}
+	n.Pause(servers...)
+	n.Signal(syscall.SIGHUP, servers...)
+	n.Signal(syscall.SIGCONT, servers...)
+	n.Run("transfer", "0:0", "1:0", "1").Must(t)
+	Eventually(t, "the validator to answer", func() bool { return n.Status(0) != nil })
 }

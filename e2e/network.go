@@ -108,10 +108,10 @@ func (n *Network) spawn(p *devnet.Process) {
 	go command.Wait() //nolint:errcheck // only to reap it
 }
 
-// Signal sends a signal to those of the processes that have not been killed.
+// Signal sends a signal to those of the processes that still run.
 func (n *Network) Signal(signal syscall.Signal, processes ...*devnet.Process) {
 	for _, p := range processes {
-		if p.PID != 0 {
+		if p.Runs() {
 			_ = syscall.Kill(p.PID, signal) // it may have ended by itself
 		}
 	}
@@ -122,7 +122,7 @@ func (n *Network) End(signal syscall.Signal, processes ...*devnet.Process) {
 	n.t.Helper()
 	n.Signal(signal, processes...)
 	for _, p := range processes {
-		Eventually(n.t, fmt.Sprint("the end of ", p.Command), func() bool { return !devnet.Alive(p.PID) })
+		Eventually(n.t, fmt.Sprint("the end of ", p.Command), func() bool { return !p.Runs() })
 		p.PID = 0
 	}
 }
@@ -133,8 +133,16 @@ func (n *Network) Kill(processes ...*devnet.Process) { n.End(syscall.SIGKILL, pr
 // Pause freezes processes.
 func (n *Network) Pause(processes ...*devnet.Process) { n.Signal(syscall.SIGSTOP, processes...) }
 
-// Continue wakes paused processes.
-func (n *Network) Continue(processes ...*devnet.Process) { n.Signal(syscall.SIGCONT, processes...) }
+// Continue wakes paused processes. It fails the test if one has ended meanwhile.
+func (n *Network) Continue(processes ...*devnet.Process) {
+	n.t.Helper()
+	n.Signal(syscall.SIGCONT, processes...)
+	for _, p := range processes {
+		if p.PID != 0 && !p.Runs() {
+			n.t.Errorf("%v ended while it was paused:\n%s", p.Command, tail(n.Output(), 5))
+		}
+	}
+}
 
 // Restart runs processes again by their commands, killing those that still run. It does not wait for
 // them to be ready.
@@ -206,7 +214,7 @@ func (n *Network) explain() {
 				stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.PID))
 				fmt.Fprintf(&states, "  it runs but does not answer, so its log will end with its stacks: %.40s\n", stat)
 				n.Signal(syscall.SIGQUIT, p)
-				n.Continue(p)
+				n.Signal(syscall.SIGCONT, p)
 			}
 		}
 		time.Sleep(time.Second) // for the stacks

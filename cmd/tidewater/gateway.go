@@ -30,6 +30,7 @@ type gatewayCommand struct {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
+	outliveShell()
 	if c.MaxPending < 0 {
 		return usagef("--max-pending must be positive")
 	}

@@ -66,8 +66,16 @@ func (o *output) print(value any, format string, args ...any) error {
 	return encoder.Encode(value)
 }
 
+// outliveShell keeps a server running through a hangup. The system sends one, which is fatal and leaves
+// nothing in the log, to a process that happens to be paused when the shell that started it ends.
+func outliveShell() { signal.Ignore(syscall.SIGHUP) }
+
 func main() {
-	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	stops := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		stops = append(stops, syscall.SIGHUP) // so that dev takes its children with it
+	}
+	ctx, _ := signal.NotifyContext(context.Background(), stops...)
 	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) }) // a second Ctrl-C kills at once
 
 	out := &output{stdout: os.Stdout}

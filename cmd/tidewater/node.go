@@ -41,6 +41,7 @@ type nodeStartCommand struct {
 }
 
 func (c *nodeStartCommand) Run(ctx context.Context) error {
+	outliveShell()
 	setup, err := c.setup()
 	if err != nil {
 		return err

@@ -87,6 +87,18 @@ func Alive(pid int) bool {
 	return err == nil && (stat.State != "Z" || stat.NumThreads > 1)
 }
 
+// Runs reports whether the process is alive, and its PID has not passed to another. On a busy machine the
+// numbers come round within a minute, and a signal to an old one hits whoever has a thread by that number.
+func (p *Process) Runs() bool {
+	if process, err := procfs.NewProc(p.PID); err == nil {
+		// There are no arguments for a moment, as a process starts and as it ends.
+		if command, _ := process.CmdLine(); len(command) > 0 && !slices.Equal(command[1:], p.Command[1:]) {
+			return false
+		}
+	}
+	return Alive(p.PID)
+}
+
 // Wipe empties the disk of a process that does not run.
 func (p *Process) Wipe() error {
 	if err := os.RemoveAll(p.DataDir); err != nil {
@@ -155,7 +167,7 @@ func identity(command []string) string {
 
 func signalAll(processes []*Process, signal syscall.Signal) {
 	for _, p := range processes {
-		if p.PID > 0 {
+		if p.Runs() {
 			_ = syscall.Kill(p.PID, signal) // it may have ended by itself
 		}
 	}
@@ -168,7 +180,7 @@ func end(processes []*Process, signal syscall.Signal) error {
 		signalAll(left, signal)
 		signalAll(left, syscall.SIGCONT) // a paused process cannot act on SIGTERM
 		for deadline := time.Now().Add(stopPatience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-			if left = slices.DeleteFunc(left, func(p *Process) bool { return !Alive(p.PID) }); len(left) == 0 {
+			if left = slices.DeleteFunc(left, func(p *Process) bool { return !p.Runs() }); len(left) == 0 {
 				return nil
 			}
 		}
