@@ -43,16 +43,22 @@ type record struct {
 // penalty lasts twice as long each time that it is earned again soon.
 type penalty struct{ until, length uint64 }
 
-const maxPenalty = 32 // epochs
+// Lengths of penalties, in epochs. A benched committee's capacity is missed, so it is soon tried again.
+// A demoted operator costs nothing, and every lying leader that gets a turn delays somebody by seconds.
+const (
+	firstBench    = 1
+	firstDemotion = 8
+	maxPenalty    = 32
+)
 
-func (p *penalty) impose(from uint64) {
+func (p *penalty) impose(from, first uint64) {
 	if p.until > from {
 		return
 	}
 	if p.length > 0 && from <= p.until+p.length {
 		p.length = min(2*p.length, maxPenalty)
 	} else {
-		p.length = 1
+		p.length = first
 	}
 	p.until = from + p.length
 }
@@ -137,7 +143,7 @@ func (s *State) observeSlot(roster *ledger.Roster, slot *proof.Filled) {
 }
 
 func (s *State) blame(roster *ledger.Roster, leader ledger.ValidatorID) {
-	s.operators[roster.Validators[leader].Operator].impose(s.Plan.Epoch + 1)
+	s.operators[roster.Validators[leader].Operator].impose(s.Plan.Epoch+1, firstDemotion)
 }
 
 // stuckAfter is how many fences in a row show that a committee needs more than a view change. It is
@@ -171,7 +177,7 @@ func (s *State) Turn(roster *ledger.Roster, now int64) *State {
 			sealer = nil
 		}
 		if !s.Plan.Committees[c].Benched && r.fenced >= min(stuckAfter(roster.Genesis.Params), length/2+1) {
-			r.bench.impose(epoch)
+			r.bench.impose(epoch, firstBench)
 		} else if r.fenced < r.certified {
 			r.bench.until = min(r.bench.until, epoch) // it works again
 		}

@@ -191,9 +191,9 @@ func (w *Writer) stepResends() {
 	o.sealed, o.blocked = false, false
 }
 
-// overdue reports whether a bundle has waited four rounds, or twice what is usual on a slow network.
+// overdue reports whether a bundle has waited four rounds, or two more than is usual on a slow network.
 func (w *Writer) overdue(f *flight) bool {
-	patience := min(max(4*w.unit, 2*w.outbox.usual)<<min(f.alarms, 2), 16*w.unit)
+	patience := min(max(4*w.unit, w.outbox.usual+2*w.unit)<<min(f.alarms, 2), 16*w.unit)
 	return w.log.cursor.Height >= f.height+overdueSeals && w.now.Sub(f.since) >= patience
 }
 
