@@ -68,10 +68,10 @@ func (e *exported) audit(t *testing.T, raw, seals string) *Fault {
 	return f
 }
 
-// everyByte extends all kinds of damage, and not only alteration, to every byte. The tag long sets it.
-var everyByte bool
+func TestDamageToAnyByteIsLocated(t *testing.T) { locateDamage(t, false) }
 
-func TestDamageToAnyByteIsLocated(t *testing.T) {
+// locateDamage alters every byte of a log in turn. everyByte does the same with the other kinds of damage.
+func locateDamage(t *testing.T, everyByte bool) {
 	for name, damage := range map[string]func(data string, at int) string{
 		"altered": func(data string, at int) string {
 			return data[:at] + string([]byte{data[at] ^ 1<<(at%8)}) + data[at+1:]

@@ -2,4 +2,6 @@
 
 package audit
 
-func init() { everyByte = true }
+import "testing"
+
+func TestAnyDamageToAnyByteIsLocated(t *testing.T) { locateDamage(t, true) }

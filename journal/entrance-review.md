@@ -1,0 +1,55 @@
+# A hostile review of the entrances
+
+**Problem.** Each package that faces a network had been tested only by whoever wrote it. This review was made by
+reading `internal/{mesh,node,catchup,gateway,console,writer,keyindex}`, `client` and the network side of
+`internal/audit` as a stranger, a lying validator and a corrupt processor would. Every finding below is a test that
+failed before its fix. None gave a wrong answer; all cost availability or memory.
+
+| Who | Could | Now | Test |
+|---|---|---|---|
+| Validators that were asked for something | Each stall an answer of up to 64 MiB in mid-frame, outside any budget: 20 GiB from a third of 960 | Answers share a budget of four of the largest; the oldest gives way | `TestStalledAnswersGiveWay` |
+| One machine with an IPv6 subnet | Pass for any number of hosts | A /64 is one host | `TestASubnetIsOneHost` |
+| Strangers at a few hundred addresses | Spend all 64 shared handshake allowances, so that no member could connect again | The host from which a key was last proved has its own | `TestStrangersCannotSpendAMembersAllowance` |
+| Anyone who reaches a status port | Hold its 128 connections, so that `/healthz` hung and a supervisor would restart a healthy validator | One more closes the quietest | `TestHeldConnectionsDoNotShutTheStatusPort` |
+| The same | Force collections, run traces and read stacks | Only the validator's own machine may | `TestOnlyItsOwnMachineMayProfile` |
+| One validator of the eight that an audit samples | Claim height 2^60, so that an audit of a live network never ended | A height that stands out needs its seal | `TestAFalseHeightDoesNotKeepAnAuditGoing` |
+| One status port | Freeze a console for good with a false height, break its JSON with an infinite bucket, or report for another validator | It starts afresh when most voters seem to lag; nonsense is dropped; a port keeps its name | `TestOneStatusPortCannotBlindTheConsole` |
+
+## Can a key be logged twice?
+
+I found no way. I followed: the index failing inside `submit`, `sift` and `learn`; a swap that is still on its way
+when following starts afresh; a rival's bundle between two swaps; a rotation while a swap is in flight; a stale
+prefetch across a save of the index; stored cursors of another log; and runs of updates across a change of roster.
+Each ends in `resign` or in a sift before the next bundle is cut. This is reading, not proof.
+
+## Left as it is
+
+- A balance or profile is believed from f+1 members of one committee, so a captured committee can forge one.
+- Any processor can read any balance and the receipt of any position. Members have no secrets from each other.
+- Strangers at many addresses can still delay a member's *first* connection since a validator started.
+- A gateway takes 65,536 connections before it asks for a token. It belongs inside its processor's network.
+- An audit does not leave a validator that is slow but answers every request in time. Name another with `--validator`.
+- `govulncheck` v1.11.0 could not reach its database from here, so **the dependencies have not been checked**.
+
+## The paused validator that never came back
+
+Once, in `TestLaggingValidators`, a validator was paused and continued, and never answered or logged again.
+1,418 more pauses had not repeated it.
+
+Wrong guesses: a deadlock (`/status` takes no lock), the status port's limit (real, see above, but a validator that
+wakes logs its view changes, and this one logged nothing), and a signal to a reused process number (the harness could
+send one; it now compares the arguments first).
+
+It came back by accident. I left three networks pausing their validators in the background, and in the same instant
+each lost the one that happened to be paused: `ended (signal: hangup)`. That was when the shell that had started them
+ended. The system hangs up on the stopped members of a process group that is orphaned; two `sleep`s, one of them
+stopped, show the same. Go dies of that signal without a word. The failed run's own record of how its validator ended
+was not kept, so this is the same symptom reproduced, not a confession.
+
+A pause must cost only time, so `node` and `gateway` now ignore hangups (`TestAHangupEndsNoServer`), a validator logs
+why it stops, and the harness fails at once, with the reason, if a process ends while paused.
+
+## From outside
+
+Odd inputs to the commands showed two faults in `bench`. A conflict that the trace itself caused was counted as a wrong
+answer and had no row in the receipts. A trace whose rows were all due at once was rated at 0 a second.
