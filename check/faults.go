@@ -20,6 +20,8 @@ var faults = map[string]func(*fleet, context.Context) error{
 	"wipe":      (*fleet).wipeSome,
 	"rollback":  (*fleet).rollBackSome,
 	"damage":    (*fleet).damageSome,
+	"full":      (*fleet).fillDisks,
+	"rolling":   (*fleet).restartInTurn,
 	"blackout":  (*fleet).blackOut,
 	"amnesia":   (*fleet).blackOutAndForget,
 	"cut":       (*fleet).cutOffSome,
@@ -28,7 +30,10 @@ var faults = map[string]func(*fleet, context.Context) error{
 	"captured":  (*fleet).captureCommittee,
 }
 
-var errSkipped = errors.New("SKIPPED")
+var (
+	errSkipped     = errors.New("SKIPPED")
+	errNoNamespace = fmt.Errorf("%w, for want of namespaces", errSkipped)
+)
 
 func (f *fleet) tolerated() int { return (len(f.validators) - 1) / 3 }
 
@@ -140,6 +145,45 @@ func (f *fleet) damageSome(context.Context) error {
 	return f.restart("damage", f.draw(len(f.validators)/4), func(p *process) error { return p.damage(rng) })
 }
 
+// fillDisks requires a clean stop, and then starts the validators on what they had written.
+func (f *fleet) fillDisks(ctx context.Context) error {
+	if f.firewall == nil {
+		return errNoNamespace
+	}
+	ids := f.draw(len(f.validators) / 4)
+	if err := f.restart("give small disks to", ids, (*process).moveToMemory); err != nil {
+		return err
+	}
+	f.awaitVoters(ctx)
+	f.rec.fault("fill the disks of %v", ids)
+	if err := each(f.processes(ids), (*process).fillDisk); err != nil {
+		return err
+	}
+	f.awaitStop(ctx, ids, "on a full disk")
+	f.carryOn(ctx, "full disks")
+	return f.restart("make room for", ids, (*process).moveBack)
+}
+
+func (f *fleet) awaitStop(ctx context.Context, ids []int, why string) {
+	f.expect(ctx, "validators stop "+why, func(ctx context.Context, _ *op) {
+		for slices.ContainsFunc(f.processes(ids), (*process).isRunning) && sleep(ctx, 50*time.Millisecond) {
+		}
+	})
+}
+
+// restartInTurn is the operators' guide's upgrade, a quarter at a time.
+func (f *fleet) restartInTurn(ctx context.Context) error {
+	for ids := range slices.Chunk(f.rng.Perm(len(f.validators)), len(f.validators)/4) {
+		f.rec.fault("stop and start %v", ids)
+		err := each(f.processes(ids), (*process).terminate)
+		f.awaitStop(ctx, ids, "on SIGTERM")
+		if err = errors.Join(err, each(f.validators, (*process).start)); err != nil || !f.awaitVoters(ctx) {
+			return err
+		}
+	}
+	return nil
+}
+
 // outage kills every validator and gateway at once, and starts them in a random order.
 func (f *fleet) outage(meanwhile func() error) error {
 	f.gatewayFaults.Lock()
@@ -197,11 +241,9 @@ func (f *fleet) partition(ids []int, both bool, during func()) error {
 	return f.firewall.heal()
 }
 
-var errCannotCut = fmt.Errorf("%w, for want of a firewall", errSkipped)
-
 func (f *fleet) cutOffSome(ctx context.Context) error {
 	if f.firewall == nil {
-		return errCannotCut
+		return errNoNamespace
 	}
 	return f.partition(f.draw(len(f.validators)/4), true, func() { f.carryOn(ctx, "a cut") })
 }
@@ -209,7 +251,7 @@ func (f *fleet) cutOffSome(ctx context.Context) error {
 // split moves through three partitions without a pause.
 func (f *fleet) split(ctx context.Context) error {
 	if f.firewall == nil {
-		return errCannotCut
+		return errNoNamespace
 	}
 	linger := func() { f.linger(ctx) }
 	return errors.Join(

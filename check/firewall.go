@@ -10,12 +10,12 @@ import (
 	"syscall"
 )
 
-// isolated is set in the environment once the check has a network namespace of its own. Only there does it touch
-// the firewall.
+// isolated is set in the environment once the check has namespaces of its own. Only there does it touch the
+// firewall or mount anything.
 const isolated = "TIDEWATER_CHECK_ISOLATED"
 
-// isolate runs this program again in new network and process namespaces. It returns nil once there, and otherwise
-// the reason why it cannot.
+// isolate runs this program again in new network, mount and process namespaces. It returns nil once there, and
+// otherwise the reason why it cannot.
 func isolate() error {
 	if os.Getenv(isolated) != "" {
 		return quietly(exec.Command("ip", "link", "set", "lo", "up"))
@@ -24,7 +24,7 @@ func isolate() error {
 	if err != nil {
 		return err
 	}
-	unshare := []string{"unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"}
+	unshare := []string{"unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
 	trial := exec.Command(unshare[0], append(unshare[1:], "sh", "-c", "ip link set lo up && nft -f -")...)
 	trial.Stdin = strings.NewReader(ruleset(1, "meta skgid 1"))
 	if err := quietly(trial); err != nil {

@@ -126,7 +126,7 @@ func parse(mode string, args []string) (*options, error) {
 func run(ctx context.Context, o *options) (err error) {
 	cannotCut := isolate()
 	if cannotCut != nil {
-		fmt.Printf("Nothing will be cut off. That takes Linux, root, unshare, ip and nft: %v\n", cannotCut)
+		fmt.Printf("Nothing will be cut off, and no disk filled. Those take Linux, root, unshare, ip and nft: %v\n", cannotCut)
 	}
 	temporary := o.out == ""
 	if temporary {

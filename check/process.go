@@ -29,6 +29,7 @@ type process struct {
 	mu      sync.Mutex
 	running *os.Process // nil while it is meant to be down
 	ended   chan struct{}
+	mayStop bool // it has a reason to end, with an exit code of 0 or 1, and then stays down
 }
 
 func (p *process) start() error { return p.startAs(p.command) }
@@ -57,7 +58,7 @@ func (p *process) launch(command []string) error {
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", p.name, err)
 	}
-	p.running, p.ended = cmd.Process, make(chan struct{})
+	p.running, p.ended, p.mayStop = cmd.Process, make(chan struct{}), false
 	go p.supervise(cmd, p.ended)
 	return nil
 }
@@ -68,6 +69,10 @@ func (p *process) supervise(cmd *exec.Cmd, ended chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.running != cmd.Process {
+		return
+	}
+	if code := cmd.ProcessState.ExitCode(); p.mayStop && (code == 0 || code == 1) {
+		p.running = nil
 		return
 	}
 	p.rec.say("%s ended unasked: %v", p.name, err)
@@ -119,8 +124,22 @@ func (p *process) signal(s syscall.Signal) error {
 	return nil
 }
 
-func (p *process) pause() error  { return p.signal(syscall.SIGSTOP) }
-func (p *process) resume() error { return p.signal(syscall.SIGCONT) }
+func (p *process) allowStop() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mayStop = true
+	return nil
+}
+
+func (p *process) isRunning() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.running != nil
+}
+
+func (p *process) terminate() error { return errors.Join(p.allowStop(), p.signal(syscall.SIGTERM)) }
+func (p *process) pause() error     { return p.signal(syscall.SIGSTOP) }
+func (p *process) resume() error    { return p.signal(syscall.SIGCONT) }
 
 // The operations on disks need the process to be down.
 
@@ -134,6 +153,32 @@ func (p *process) backUp() error {
 
 func (p *process) rollBack() error {
 	return errors.Join(os.RemoveAll(p.dataDir), os.Rename(p.dataDir+".old", p.dataDir))
+}
+
+// moveToMemory puts the data on a file system of its own, which fillDisk can fill and moveBack removes.
+func (p *process) moveToMemory() error {
+	if err := errors.Join(p.backUp(), quietly(exec.Command("mount", "-t", "tmpfs", "check", p.dataDir))); err != nil {
+		return err
+	}
+	return os.CopyFS(p.dataDir, os.DirFS(p.dataDir+".old"))
+}
+
+// fillDisk shrinks the file system to what it holds. Unlike the others, it is for a running process.
+func (p *process) fillDisk() (err error) {
+	defer func() { err = errors.Join(err, p.resume()) }()
+	var disk syscall.Statfs_t
+	if err := errors.Join(p.allowStop(), p.pause(), syscall.Statfs(p.dataDir, &disk)); err != nil {
+		return err
+	}
+	const slack = 64 // blocks, for a write that is under way
+	return quietly(exec.Command("mount", "-o", fmt.Sprintf("remount,nr_blocks=%d", disk.Blocks-disk.Bfree+slack), p.dataDir))
+}
+
+func (p *process) moveBack() error {
+	if err := errors.Join(p.backUp(), quietly(exec.Command("umount", p.dataDir))); err != nil {
+		return err
+	}
+	return p.rollBack()
 }
 
 // damage inverts one byte in about half of the files.
