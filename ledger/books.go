@@ -92,6 +92,9 @@ func ReadCredit(credits []byte, e *Entry) (position uint64, n int) {
 	return binary.BigEndian.Uint64(credits), prefix + n
 }
 
+// MaxRotations bounds how often one processor may replace its long-term key.
+const MaxRotations = 4096
+
 // Book is the replicated state of one processor, apart from its balances. Its size does not depend on
 // how much the processor has sent.
 type Book struct {
@@ -99,6 +102,8 @@ type Book struct {
 	Key         keys.Public // the long-term key
 	PreviousKey keys.Public // the one before the last rotation, which may have granted bundles in flight
 	Writer      keys.Public // the current generation's key
+	// Retired has the long-term keys before Key. None may come back, so no rotation can be logged twice.
+	Retired []keys.Public
 	// Every bundle of the generation below Watermark is logged. Logged has a bit, at number mod
 	// BundleWindow, for each of the next BundleWindow numbers.
 	Watermark uint64
@@ -113,6 +118,7 @@ func (b *Book) Code(c *canon.Codec) {
 	c.Fixed(b.Key[:])
 	c.Fixed(b.PreviousKey[:])
 	c.Fixed(b.Writer[:])
+	canon.List(c, &b.Retired, MaxRotations, func(c *canon.Codec, key *keys.Public) { c.Fixed(key[:]) })
 	canon.U64(c, &b.Watermark)
 	c.Fixed(b.Logged[:])
 	canon.Values(c, &b.Profiles, MaxAccounts/ProfilePage)

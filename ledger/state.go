@@ -231,9 +231,10 @@ func (s *State) rotate(p ProcessorID, e *Entry) Outcome {
 	if !book.Key.Verify(rotationHash(s.draft.Roster.Network, p, e.Key, next), keys.Signature(e.Body[keySize:])) {
 		return Unauthorized
 	}
-	if !next.Sound() || s.draft.holds(next) {
+	if !next.Sound() || s.draft.holds(next) || slices.Contains(book.Retired, next) || len(book.Retired) == MaxRotations {
 		return Invalid
 	}
+	book.Retired = append(slices.Clip(book.Retired), book.Key) // the sealed book shares the array
 	book.PreviousKey, book.Key = book.Key, next
 	return Posted
 }

@@ -214,3 +214,17 @@ func TestTwoQuorumsShareAnHonestMember(t *testing.T) {
 		}
 	}
 }
+
+// A rotation's signature holds for as long as its signer is the key. If that key could come back, whoever
+// had stolen a generation's key could log the rotation again.
+func TestAKeyNeverComesBack(t *testing.T) {
+	b := newBank(t)
+	first, second, third := b.Processors[0], keys.FromSeed([32]byte{2}), keys.FromSeed([32]byte{3})
+	rotation := func(by, to *keys.Private) ledger.Entry {
+		return ledger.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), by, to.Public())
+	}
+	b.log("a rotation", rotation(first, second), ledger.Posted)
+	b.log("another", rotation(second, third), ledger.Posted)
+	b.log("a rotation back", rotation(third, second), ledger.Invalid)
+	b.log("a replay", rotation(second, third), ledger.Unauthorized)
+}
