@@ -54,9 +54,9 @@ func (k *Kind) UnmarshalText(text []byte) error {
 type Entry struct {
 	Kind   Kind      `json:"kind"`
 	Key    Key       `json:"key"`
-	From   Account   `json:"from,omitzero"`
-	To     Account   `json:"to,omitzero"`
-	Amount int64     `json:"amount,string,omitzero"`
+	From   Account   `json:"from"`
+	To     Account   `json:"to"`
+	Amount int64     `json:"amount,string"`
 	Body   canon.Hex `json:"body,omitempty"`
 }
 

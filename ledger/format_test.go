@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/testnet"
@@ -179,4 +180,23 @@ func FuzzText(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestARoundMustFitInABlock(t *testing.T) {
+	for committees := 1; committees <= ledger.MaxCommittees; committees++ {
+		p := ledger.DefaultParams(committees, 4, time.Second, time.Minute)
+		if err := p.Check(); err != nil {
+			t.Errorf("the defaults for %d committees: %v", committees, err)
+		}
+		if p.BatchBytes = ledger.MaxBatchBytes; (p.Check() == nil) != (committees <= 4) {
+			t.Errorf("the largest batches in %d committees: %v", committees, p.Check())
+		}
+	}
+}
+
+func TestJSONShowsTheFirstAccount(t *testing.T) {
+	text, err := json.Marshal(testnet.Transfer(1, "0:0", "0:0", 5))
+	if want := `{"kind":"transfer","key":"1","from":"0:0","to":"0:0","amount":"5"}`; err != nil || string(text) != want {
+		t.Errorf("got %s, %v", text, err)
+	}
 }

@@ -19,6 +19,8 @@ const (
 	MaxProcessors    = 1024
 	MaxWindow        = 32
 	MaxBatchBytes    = 4 << 20
+	// MaxRoundBytes bounds all committees' batches in one round, and so a block, its frame and its updates.
+	MaxRoundBytes = 16 << 20
 	// MaxAccounts bounds one processor's accounts, and so the memory that it can make validators hold.
 	MaxAccounts = 1 << 28
 	maxName     = 255
@@ -71,6 +73,8 @@ func (p Params) Check() error {
 		return fmt.Errorf("checkpoints must be 1 to 2^20 epochs apart, not %d", p.CheckpointEpochs)
 	case p.BatchBytes < 2*MaxPayload || p.BatchBytes > MaxBatchBytes:
 		return fmt.Errorf("a batch must hold %d to %d bytes, not %d", 2*MaxPayload, MaxBatchBytes, p.BatchBytes)
+	case int(p.Committees)*int(p.BatchBytes) > MaxRoundBytes:
+		return fmt.Errorf("%d batches of %d bytes are more than the %d that a round may hold", p.Committees, p.BatchBytes, MaxRoundBytes)
 	}
 	return nil
 }

@@ -9,8 +9,8 @@ import (
 // Limits on a block.
 const (
 	MaxSlots = ledger.MaxWindow * ledger.MaxCommittees
-	// MaxBlockBytes bounds the batches under a header that covers more than one round.
-	MaxBlockBytes = 16 << 20
+	// MaxBlockBytes bounds the batches under a header. One round always fits.
+	MaxBlockBytes = ledger.MaxRoundBytes
 	maxNonces     = MaxSlots * ledger.MaxNonces
 )
 
