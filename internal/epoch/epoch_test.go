@@ -163,18 +163,18 @@ func TestOperatorsInOneRegionEach(t *testing.T) {
 	}
 }
 
-// The draw improves one column at a time. When operators straddle regions and there is no slack, as with
-// 2 x 7, 7 operators and 3 regions, it can therefore leave an operator one seat over its share.
+// Where operators straddle regions with no slack, as with 2 x 7, 7 operators and 3 regions, no change to a
+// single column brings every operator down to its share.
 func TestSmallShapes(t *testing.T) {
 	t.Parallel()
 	for _, committees := range []int{1, 2, 3, 4, 7} {
 		for _, size := range []int{4, 5, 7, 30} {
 			for _, operators := range []int{1, 3, size, 2 * size} {
 				share := ((committees*size+operators-1)/operators + committees - 1) / committees
-				for regions, limit := range map[int]int{1: share, 3: share + 1} {
+				for _, regions := range []int{1, 2, 3, 4} {
 					shape := testnet.Shape{Committees: committees, Size: size, Operators: operators, Regions: regions, EpochRounds: 4}
-					for f := newFleet(t, testnet.New(shape).Roster); f.Plan.Epoch < 12; {
-						if f.turn(f.roster); most(f, operator) > limit {
+					for f := newFleet(t, testnet.New(shape).Roster); f.Plan.Epoch <= 12; f.turn(f.roster) {
+						if most(f, operator) > share {
 							t.Fatalf("%+v: an operator has %d seats in epoch %d", shape, most(f, operator), f.Plan.Epoch)
 						}
 					}

@@ -60,7 +60,41 @@ func firstSeating(roster *ledger.Roster, seed canon.Hash) Seating {
 			d.deal(s, seat, 0)
 		}
 	}
+	for d.level(s) { // dealing a column never raises an operator over its share again
+	}
 	return s
+}
+
+// level takes one seat from an operator that has more than its share of a committee, and reports whether
+// there was one. Dealing changes one column at a time, and this may need several at once.
+func (d *draw) level(s Seating) bool {
+	seats := make([][]int, len(s.Committees)) // by committee, then by operator
+	for c, members := range s.Committees {
+		seats[c] = make([]int, len(d.operatorShare))
+		for _, id := range members {
+			seats[c][d.traits[id].operator]++
+		}
+	}
+	for operator, share := range d.operatorShare {
+		over := slices.IndexFunc(seats, func(held []int) bool { return held[operator] > share })
+		if over < 0 {
+			continue
+		}
+		under := slices.IndexFunc(seats, func(held []int) bool { return held[operator] < share })
+		// Each swap brings another operator in, which gives up a seat in turn, until one comes that had
+		// fewer seats here than there. An operator that had at least as many always has one left to give.
+		here, there, swapped := s.Committees[over], s.Committees[under], make([]bool, len(s.Committees[over]))
+		for seats[over][operator] >= seats[under][operator] {
+			seat := 0
+			for swapped[seat] || d.traits[here[seat]].operator != operator {
+				seat++
+			}
+			here[seat], there[seat], swapped[seat] = there[seat], here[seat], true
+			operator = d.traits[here[seat]].operator
+		}
+		return true
+	}
+	return false
 }
 
 // shuffled returns the seating of an epoch. The quarter of the columns that has sat longest is dealt
