@@ -244,7 +244,8 @@ func (w *world) forgetting(harm func(*machine)) func() {
 	})
 	return w.stopping(victims, func(m *machine) {
 		m.losePower()
-		m.harmed, m.amnesiac, m.forgotAt = true, true, w.referee.height()
+		m.amnesiac, m.forgotAt = true, w.referee.height()
+		w.referee.votes.forget(m.id)
 		harm(m)
 	})
 }

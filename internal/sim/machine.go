@@ -26,8 +26,8 @@ type machine struct {
 	// faulty puts it among the third of the fleet that may do anything.
 	faulty, dead bool
 	// It is amnesiac from when its disk is harmed, at the height forgotAt, until it has safely rejoined.
-	harmed, amnesiac, rolledBack bool
-	forgotAt                     uint64
+	amnesiac, rolledBack bool
+	forgotAt             uint64
 	memory
 }
 

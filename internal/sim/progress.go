@@ -93,8 +93,9 @@ func (w *world) await(what string, missing func() string) {
 	// brought reserves into every column. That takes up to four epochs after the present one.
 	timing := validator.DefaultTiming(round)
 	allowance := 5 * 2 * time.Duration(w.shape.Window) * (timing.Heartbeat + 9*timing.Grace)
+	lastEpoch := w.referee.head().Epoch.Plan.Epoch + 4
 	for deadline := w.now + w.patience(); missing() != ""; w.runFor(round) {
-		if allowance > 0 && w.starved() {
+		if allowance > 0 && w.referee.head().Epoch.Plan.Epoch <= lastEpoch && w.starved() {
 			allowance, deadline = allowance-round, deadline+round
 			w.result.Events["starved of committees"]++
 		}
@@ -115,6 +116,9 @@ func (w *world) starved() bool {
 		return len(current) >= quorum(len(members))
 	}
 	head := w.referee.head()
+	if head.Block == nil || slices.ContainsFunc(head.Block.Slots, func(s proof.Filled) bool { return !s.Fenced() }) {
+		return false // the liars are helping, or it has only just begun
+	}
 	return len(head.Epoch.Plan.Reserves) > 0 && quorate(head.Books.Roster.Fleet) &&
 		!slices.ContainsFunc(head.Epoch.Plan.Committees, func(c proof.Committee) bool { return quorate(c.Members) })
 }

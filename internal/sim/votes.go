@@ -17,7 +17,9 @@ type votes struct {
 	left    map[membership]uint32 // the view below which it has promised not to vote
 	commits map[proof.Statement][]ledger.ValidatorID
 	decided map[place]canon.Hash
-	excused map[proof.Instance]bool // committees in which a member forgot its view
+
+	forgotten map[membership]uint32                   // promises that went with a disk
+	forgetful map[proof.Instance][]ledger.ValidatorID // who has broken one of those
 }
 
 type membership struct {
@@ -40,7 +42,18 @@ type place struct {
 func newVotes() votes {
 	return votes{
 		cast: map[ballot]canon.Hash{}, left: map[membership]uint32{}, commits: map[proof.Statement][]ledger.ValidatorID{},
-		decided: map[place]canon.Hash{}, excused: map[proof.Instance]bool{},
+		decided: map[place]canon.Hash{}, forgotten: map[membership]uint32{}, forgetful: map[proof.Instance][]ledger.ValidatorID{},
+	}
+}
+
+// forget releases a validator whose disk has been harmed from the promises made so far in committees. A
+// promise to leave a view covers the whole epoch, and one who rejoins abstains only for a window.
+func (v *votes) forget(id ledger.ValidatorID) {
+	for member, view := range v.left {
+		if member.voter == id && member.Committee != proof.Fleet {
+			v.forgotten[member] = max(v.forgotten[member], view)
+			delete(v.left, member)
+		}
 	}
 }
 
@@ -89,12 +102,10 @@ func (r *referee) sent(m *machine, message wire.Message) {
 		return
 	}
 	if left := r.votes.left[member]; s.View < left {
-		// A promise to leave a view covers the whole epoch, and one who loses its disk abstains only for a
-		// window. That can cost its committee a second certificate, which the seal settles, and no more.
-		if s.Committee == proof.Fleet || !m.harmed {
-			r.w.fail("%s voted %s after leaving for view %d", m.name, describeStatement(s), left)
-		}
-		r.votes.excused[s.Instance] = true
+		r.w.fail("%s voted %s after leaving for view %d", m.name, describeStatement(s), left)
+	}
+	if s.View < r.votes.forgotten[member] && !slices.Contains(r.votes.forgetful[s.Instance], m.id) {
+		r.votes.forgetful[s.Instance] = append(r.votes.forgetful[s.Instance], m.id)
 		r.w.note(m.host, "view forgotten with a disk", describeStatement(s))
 	}
 	r.checkDurable(m, s)
@@ -132,21 +143,22 @@ func (r *referee) checkDurable(m *machine, s *proof.Statement) {
 }
 
 // countCommits treats a value as decided once the liars could complete its certificate, even if nobody
-// ever does. A captured committee is promised nothing.
+// ever does. A captured committee is promised nothing, and a member that has broken a forgotten promise
+// counts towards capturing it.
 func (r *referee) countCommits(group proof.Group, s *proof.Statement) {
 	n, voters := len(group.Members), r.votes.commits[*s]
 	if len(voters)+faults(n) < quorum(n) || r.votes.decided[place{s.Instance, s.Sequence}] == s.Digest && !s.Digest.IsZero() {
 		return
 	}
-	liars := r.w.faultyAmong(group.Members)
-	if liars <= faults(n) && len(voters)-r.w.faultyAmong(voters)+liars >= quorum(n) {
+	liars, forgetful := r.w.faultyAmong(group.Members), r.votes.forgetful[s.Instance]
+	if liars+len(forgetful)-r.w.faultyAmong(forgetful) <= faults(n) && len(voters)-r.w.faultyAmong(voters)+liars >= quorum(n) {
 		r.decide(*s)
 	}
 }
 
 func (r *referee) decide(s proof.Statement) {
 	at := place{s.Instance, s.Sequence}
-	if digest, again := r.votes.decided[at]; again && digest != s.Digest && !r.votes.excused[s.Instance] {
+	if digest, again := r.votes.decided[at]; again && digest != s.Digest {
 		r.w.fail("fork: there are votes enough for %s, and also for %.6s", describeStatement(&s), digest)
 	}
 	r.votes.decided[at] = s.Digest
