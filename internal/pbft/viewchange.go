@@ -1,11 +1,9 @@
 package pbft
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -184,32 +182,46 @@ func (r *Replica) NewView(n *NewView) error {
 	if n.Instance != r.Instance || len(n.Reports) > 2*len(r.Group.Members) {
 		return ErrMisplaced
 	}
-	var claims []keys.Claim
 	for i := range n.Reports {
-		claim, err := r.Group.Claim(&n.Reports[i].Certificate, 1)
-		if err != nil || !r.wellFormed(&n.Reports[i], n.View) {
+		if !r.Group.Fits(n.Reports[i].Signers) || !r.wellFormed(&n.Reports[i], n.View) {
 			return ErrMisplaced
 		}
-		claims = append(claims, claim)
 	}
 	if r.reporters(n) < r.Group.Quorum() {
 		return ErrMisplaced
 	}
-	_, locks := n.locks()
-	for _, sequence := range slices.Sorted(maps.Keys(locks)) {
-		claim, err := r.Group.Claim(locks[sequence], r.Group.Quorum())
-		if err != nil {
-			return err
-		}
-		claims = append(claims, claim)
-	}
-	if err := proof.VerifyClaims(r.Scheme, claims...); err != nil {
+	if err := r.verify(n); err != nil {
 		return err
 	}
 	if n.View > r.view {
 		r.enter(n.View)
 	}
 	r.begin(n)
+	return nil
+}
+
+// verify checks a NewView's signatures one at a time, and each statement once. In the fleet, reports can
+// differ only in a certificate that a quorum has really signed, so no liar can make this take long.
+func (r *Replica) verify(n *NewView) error {
+	seen := map[proof.Statement]bool{}
+	for i := range n.Reports {
+		report := &n.Reports[i]
+		if seen[report.Statement] {
+			return ErrMisplaced
+		}
+		seen[report.Statement] = true
+		if err := r.Group.Verify(r.Scheme, &report.Certificate, 1); err != nil {
+			return err
+		}
+		for _, c := range report.Prepared {
+			if !seen[c.Statement] {
+				if err := r.Group.Verify(r.Scheme, c, r.Group.Quorum()); err != nil {
+					return err
+				}
+				seen[c.Statement] = true
+			}
+		}
+	}
 	return nil
 }
 

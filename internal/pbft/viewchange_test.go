@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -134,5 +135,41 @@ func TestComplaintsReachEveryMemberAndSkipTheGone(t *testing.T) {
 	}
 	if len(asked) != 29 || asked[1] {
 		t.Errorf("it asked %v", asked)
+	}
+}
+
+type countingScheme struct {
+	keys.Scheme
+	claims int
+}
+
+func (s *countingScheme) Verify(claims ...keys.Claim) bool {
+	s.claims += len(claims)
+	return s.Scheme.Verify(claims...)
+}
+
+// Anyone may pass on a NewView, and each report in it costs a pairing. In the fleet a liar could thus
+// take seconds of anyone's time with one message.
+func TestAPaddedNewViewCostsAFewChecks(t *testing.T) {
+	g := newGroup(t, 64)
+	for name, report := range map[string]func(seat int) *Vote{
+		"the same report":   func(int) *Vote { return g.report(99, base, nil, 0) },
+		"liars, one by one": func(seat int) *Vote { return g.report(99, base, nil, seat) },
+		"false certificates": func(seat int) *Vote {
+			return g.report(99, base, []*proof.Certificate{g.sign(about(proof.Prepare, uint32(seat), digestA), seats(0, 21)...)}, seat)
+		},
+	} {
+		n, scheme := &NewView{View: 99}, &countingScheme{Scheme: g.secrets.Scheme}
+		for seat := range 21 {
+			n.Reports = append(n.Reports, *report(seat))
+		}
+		rest := g.report(99, base, []*proof.Certificate{g.certify(about(proof.Prepare, 98, digestA))}, seats(21, 64)...)
+		rest.Signature[0]++
+		n.Reports = append(n.Reports, *rest)
+		r := g.restart(63)
+		r.Window, r.Scheme = 1, scheme
+		if err := r.NewView(n); err == nil || scheme.claims > 4 {
+			t.Errorf("%s: %d checks, %v", name, scheme.claims, err)
+		}
 	}
 }
