@@ -27,6 +27,7 @@ type count struct {
 	statement proof.Statement
 	parts     []part        // at most one from each sender
 	named     proof.Signers // the union of the parts
+	sum       *Vote         // the last that was verified
 	aged      bool
 }
 
@@ -99,6 +100,9 @@ func (t *Tally) Sum(statement proof.Statement, threshold int) *Vote {
 		if signers.Count() < threshold {
 			return nil
 		}
+		if c.sum != nil && slices.Equal(c.sum.Signers, signers) { // a vote that is repeated costs no check
+			return c.sum
+		}
 		signatures := make([]keys.VoteSignature, len(chosen))
 		for i, p := range chosen {
 			signatures[i] = p.vote.Signature
@@ -106,7 +110,8 @@ func (t *Tally) Sum(statement proof.Statement, threshold int) *Vote {
 		sum, ok := *chosen[0].vote, false
 		sum.Signers = signers
 		if sum.Signature, ok = t.scheme.Combine(signatures); ok && t.group.Verify(t.scheme, &sum.Certificate, 1) == nil {
-			return &sum
+			c.sum = &sum
+			return c.sum
 		}
 		if !t.sift(c) {
 			return nil

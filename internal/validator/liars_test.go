@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -146,5 +147,58 @@ func TestLiarsCannotCrowdOutAnEarlyMessage(t *testing.T) {
 	}
 	if s.early.size > maxEarlyBytes || s.early.queue[0].message != wire.Message(early) {
 		t.Errorf("it holds %d bytes, and the oldest is from validator %d", s.early.size, s.early.queue[0].from)
+	}
+}
+
+// complain has members of the validator's row sign a complaint of the seal, for it to add up.
+func (s *trial) complain(view uint32, members []ledger.ValidatorID) {
+	fleet := s.seal.replica.Group
+	for _, id := range members {
+		vote := &wire.Vote{}
+		vote.Statement = proof.Statement{Instance: s.seal.replica.Instance, Phase: proof.Complaint, View: view}
+		vote.Signers = proof.NewSigners(len(fleet.Members))
+		vote.Signers.Add(fleet.Seat(id))
+		s.fleet.Network.Sign(fleet, &vote.Certificate)
+		s.hear(id, vote)
+	}
+}
+
+// Complaints are well signed and nobody asks for them, so they could keep any validator checking sums.
+func TestComplaintsCannotKeepAnAggregatorBusy(t *testing.T) {
+	fleet := newFleet(5, 30)
+	s := voting(t, fleet, follower(fleet, 0))
+	row := slices.DeleteFunc(slices.Clone(s.grid.rows[0]), func(id ledger.ValidatorID) bool { return id == s.Self })
+	for view := range uint32(100) {
+		s.complain(1+view, row[:9])
+	}
+	if s.run(s.params.Round); s.checks.claims > 0 {
+		t.Errorf("nine liars cost %d signature checks", s.checks.claims)
+	}
+	view := uint32(1)
+	if s.seal.replica.Leader(view) == s.Self {
+		view++
+	}
+	s.checks.claims, s.sent = 0, nil
+	for range 10 {
+		s.complain(view, row[:10])
+		s.run(s.Timing.Aggregator / 2)
+	}
+	summed := slices.ContainsFunc(s.sent, func(e wire.Envelope) bool {
+		vote, ok := e.Message.(*wire.Vote)
+		return ok && vote.Signers.Count() == 10 && e.To == wire.ToValidator(s.seal.replica.Leader(view))
+	})
+	if !summed || s.checks.claims > 1 {
+		t.Errorf("ten members' complaints were passed on: %t, for %d checks", summed, s.checks.claims)
+	}
+}
+
+// Signatures are checked ahead only in free moments, and a busy validator may have none.
+func TestBatchesThatLostAreNotKeptForChecking(t *testing.T) {
+	fleet := newFleet(2, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	junk := s.batch(1, fleet.Network.Writer(0, 9).Swap)
+	s.hold(junk.Digest(), junk)
+	if s.spread.settle(junk.Round); len(s.spread.unsigned) > 0 {
+		t.Error("its bundles outlive its round")
 	}
 }

@@ -85,9 +85,14 @@ func (v *Validator) newSpread() spread {
 
 // settle forgets the rounds that have been sealed.
 func (s *spread) settle(sealed uint64) {
-	s.unsigned = slices.DeleteFunc(s.unsigned, (*ledger.Bundle).Checked)
 	maps.DeleteFunc(s.rounds, func(number uint64, _ *round) bool { return number <= sealed })
 	maps.DeleteFunc(s.batches, func(_ canon.Hash, b *ledger.Batch) bool { return b.Round <= sealed })
+	held := 0
+	for _, batch := range s.batches {
+		held += len(batch.Bundles)
+	}
+	s.unsigned = slices.DeleteFunc(s.unsigned, (*ledger.Bundle).Checked)
+	s.unsigned = slices.Delete(s.unsigned, 0, max(0, len(s.unsigned)-held)) // those of batches that lost
 	s.unchecked = slices.DeleteFunc(s.unchecked, func(o offered) bool { return o.Sequence <= sealed })
 }
 

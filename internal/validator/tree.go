@@ -307,7 +307,11 @@ func (v *Validator) gather(from ledger.ValidatorID, vote *pbft.Vote) (err error)
 		s.gathered = slices.DeleteFunc(s.gathered, func(g *gathering) bool { return s.row.Named(g.statement) == 0 })
 		i, s.gathered = len(s.gathered), append(s.gathered, &gathering{statement: vote.Statement})
 	}
-	v.scheduleSum(s.gathered[i])
+	// Nobody asks for complaints, so liars alone must not be able to have them summed. The rows that this
+	// silences hold too few honest members to matter once the rest have lost patience too.
+	if vote.Phase != proof.Complaint || s.row.Named(vote.Statement) > ledger.Faults(len(v.grid.rows[v.grid.self.row])) {
+		v.scheduleSum(s.gathered[i])
+	}
 	return nil
 }
 
