@@ -99,9 +99,8 @@ const MaxRotations = 4096
 // how much the processor has sent.
 type Book struct {
 	Tip
-	Key         keys.Public // the long-term key
-	PreviousKey keys.Public // the one before the last rotation, which may have granted bundles in flight
-	Writer      keys.Public // the current generation's key
+	Key    keys.Public // the long-term key
+	Writer keys.Public // the current generation's key
 	// Retired has the long-term keys before Key. None may come back, so no rotation can be logged twice.
 	Retired []keys.Public
 	// Every bundle of the generation below Watermark is logged. Logged has a bit, at number mod
@@ -116,7 +115,6 @@ type Book struct {
 func (b *Book) Code(c *canon.Codec) {
 	b.Tip.Code(c)
 	c.Fixed(b.Key[:])
-	c.Fixed(b.PreviousKey[:])
 	c.Fixed(b.Writer[:])
 	canon.List(c, &b.Retired, MaxRotations, func(c *canon.Codec, key *keys.Public) { c.Fixed(key[:]) })
 	canon.U64(c, &b.Watermark)
@@ -164,7 +162,7 @@ func NewBooks(roster *Roster) *Books {
 }
 
 func newBook(p Party, accounts uint32) Book {
-	return Book{Tip: Tip{Accounts: accounts}, Key: p.Key, PreviousKey: p.Key}
+	return Book{Tip: Tip{Accounts: accounts}, Key: p.Key}
 }
 
 // Of returns a processor's book, or nil if there is no such processor.
@@ -196,7 +194,7 @@ func (b *Books) Genuine(bundle *Bundle) bool {
 		return false
 	}
 	return book.Generation > 0 && bundle.ID.Generation == book.Generation && bundle.Writer == book.Writer ||
-		bundle.GrantedBy(network, book.Key) || bundle.GrantedBy(network, book.PreviousKey)
+		bundle.GrantedBy(network, book.Key)
 }
 
 // Tips returns every book's tip.

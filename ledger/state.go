@@ -235,7 +235,7 @@ func (s *State) rotate(p ProcessorID, e *Entry) Outcome {
 		return Invalid
 	}
 	book.Retired = append(slices.Clip(book.Retired), book.Key) // the sealed book shares the array
-	book.PreviousKey, book.Key = book.Key, next
+	book.Key = next
 	return Posted
 }
 
@@ -254,7 +254,7 @@ func (b *Books) holds(key keys.Public) bool {
 func (b *Books) clashes(r *Roster) bool {
 	rotated := map[keys.Public]bool{}
 	for i := range b.Books {
-		if book := &b.Books[i]; book.Key != book.PreviousKey {
+		if book := &b.Books[i]; len(book.Retired) > 0 {
 			rotated[book.Key] = true
 		}
 	}

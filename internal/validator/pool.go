@@ -254,7 +254,7 @@ func (v *Validator) stillGenuine(p *pooled) bool {
 }
 
 // premature reports whether a processor has signed a bundle that cannot be logged yet, as no conforming
-// writer does. A swap that is next in line is no such thing, whichever key granted it.
+// writer does. A swap that is next in line is no such thing.
 func (v *Validator) premature(b *ledger.Bundle) bool {
 	books := v.state.Books()
 	return !books.Spent(b.ID) && books.Genuine(b) && (b.ID.Number > 0 || b.ID.Generation > books.Of(b.ID.Processor).Generation+1)

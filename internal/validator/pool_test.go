@@ -22,7 +22,7 @@ func bulky(plan *proof.Plan, w *testnet.Writer, committee int) *ledger.Bundle {
 	}
 }
 
-// rotations returns two that leave the processor's founding key neither its key nor its previous one.
+// rotations returns a bundle with two of them.
 func rotations(n *testnet.Network, w *testnet.Writer) *ledger.Bundle {
 	second, third := keys.FromSeed([32]byte{2}), keys.FromSeed([32]byte{3})
 	return w.Bundle(
@@ -127,5 +127,19 @@ func TestAProcessorThatFloodsTheLeaderCannotComplainOfIt(t *testing.T) {
 		if !s.fedUpWithLane() {
 			t.Errorf("after a flood that was %s, it never complains", name)
 		}
+	}
+}
+
+// A processor rotates its key because it may be stolen. The thief must not go on filling its share, or
+// taking the place of its next swap.
+func TestARetiredKeyGetsNothingPooled(t *testing.T) {
+	fleet := newFleet(1, 4)
+	n, w, next := fleet.Network, fleet.Writer(0), keys.FromSeed([32]byte{2})
+	fleet.Seal(w.Bundle(ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(1), n.Processors[0], next.Public())))
+	s := voting(t, fleet, follower(fleet, 0))
+	inFlight, swap := w.Bundle(testnet.Transfer(2, "0:1", "1:1", 1)), n.WriterWith(0, 2, next).Swap
+	s.submit(n.Writer(0, 2).Swap, swap, inFlight)
+	if len(s.pool.byID) != 2 || s.pool.byID[swap.ID].Bundle != swap {
+		t.Errorf("%d bundles are pooled, or the thief's swap is", len(s.pool.byID))
 	}
 }
