@@ -70,7 +70,7 @@ func TestTheHighestCertificateAboveTheFloorLocks(t *testing.T) {
 		return []*proof.Certificate{g.certify(about(proof.Prepare, view, digest))}
 	}
 	n := &NewView{View: 2, Reports: []Vote{
-		*g.report(2, base, prepared(0, digestA), 0), *g.report(2, base, prepared(1, digestB), 1), *g.report(2, base, prepared(0, digestA), 2),
+		*g.report(2, base, prepared(0, digestA), 0), *g.report(2, base, prepared(1, digestB), 1), *g.report(2, base-1, prepared(0, digestA), 2),
 	}}
 	if g.must(g.replicas[3].NewView(n)); !g.replicas[3].Permits(next, digestB) || g.replicas[3].Permits(next, digestA) {
 		t.Error("the certificate of the higher view does not lock")
