@@ -202,3 +202,27 @@ func TestBatchesThatLostAreNotKeptForChecking(t *testing.T) {
 		t.Error("its bundles outlive its round")
 	}
 }
+
+// An aggregator that keeps the seal's messages from its row, and sends only the liars' votes, leaves the
+// row's honest members behind. They would blame the leader for that.
+func TestAnAggregatorMustSpeakForItsRow(t *testing.T) {
+	for signers, stays := range map[int]bool{9: false, 20: true} {
+		fleet := newFleet(2, 30)
+		s := voting(t, fleet, fleet.State.Epoch().SealLeader)
+		row, group := 1-s.grid.self.row, s.seal.replica.Group
+		first, sum := s.aggregator(row), &wire.Vote{}
+		sum.Statement = proof.Statement{Instance: s.seal.replica.Instance, Phase: proof.Prepare, Sequence: 1}
+		sum.Signers = proof.NewSigners(len(group.Members))
+		for _, id := range s.grid.rows[row][:signers] {
+			sum.Signers.Add(group.Seat(id))
+		}
+		fleet.Network.Sign(group, &sum.Certificate)
+		for range maxLate + 1 {
+			s.reviewAggregators()
+			s.hear(first, sum)
+		}
+		if (s.aggregator(row) == first) != stays {
+			t.Errorf("with %d votes in each sum, it stayed: %t", signers, !stays)
+		}
+	}
+}

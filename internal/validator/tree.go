@@ -277,7 +277,8 @@ func (v *Validator) onSealVote(from ledger.ValidatorID, vote *pbft.Vote) error {
 		return v.gather(from, vote)
 	}
 	v.heardAggregator(from)
-	if a := &v.conduct.aggregators[row]; a.id == from && vote.Phase == proof.Prepare && s.replica.Highest(s.height) == nil {
+	inTime := vote.Phase == proof.Prepare && s.replica.Highest(s.height) == nil
+	if a := &v.conduct.aggregators[row]; a.id == from && inTime && vote.Signers.Count() >= ledger.Quorum(len(v.grid.rows[row])) {
 		a.late = 0
 	}
 	err := s.replica.Collect(from, vote)
