@@ -50,12 +50,13 @@ type block struct {
 
 // evidence is everything that the record is judged against.
 type evidence struct {
-	openings []opening
-	audits   []audit
-	verdicts []verdict
-	history  []entry // this and the rest are from the first audit that passed
-	balances map[string]string
-	blocks   []block
+	openings   []opening
+	roundBound int
+	audits     []audit
+	verdicts   []verdict
+	history    []entry // this and the rest are from the first audit that passed
+	balances   map[string]string
+	blocks     []block
 }
 
 var exports = []string{"raw", "history", "balances"}
@@ -123,7 +124,7 @@ func (a *audit) run(ctx context.Context, n *network, dir string, until uint64, p
 
 func readEvidence(ctx context.Context, o *options, n *network, ops []*op) (*evidence, error) {
 	dir := filepath.Join(o.out, "audits")
-	e := &evidence{openings: n.genesis.Processors, balances: map[string]string{}}
+	e := &evidence{openings: n.genesis.Processors, roundBound: n.genesis.roundBound(), balances: map[string]string{}}
 	if err := readJSON(filepath.Join(dir, "audits.json"), &e.audits); err != nil {
 		return nil, err
 	}

@@ -269,18 +269,19 @@ func (f *fleet) corruptOperators(ctx context.Context) error {
 			ids = append(ids, id)
 		}
 	}
-	return f.lie(ctx, ids, f.lies)
+	return f.lie(ctx, ids, f.lies, true)
 }
 
 // captureCommittee has a whole committee lie. It is documented that one could forge a balance, so it does not try.
 func (f *fleet) captureCommittee(ctx context.Context) error {
 	c := f.rng.IntN(f.committees)
 	lies := slices.DeleteFunc(slices.Clone(f.lies), func(lie string) bool { return lie == forgeBalances })
-	return f.lie(ctx, f.those(ctx, func(s status) bool { return s.Committee == c }), lies)
+	return f.lie(ctx, f.those(ctx, func(s status) bool { return s.Committee == c }), lies, false)
 }
 
 // lie replaces validators with liars. It kills honest leaders, so that liars get to lead, and splits the network.
-func (f *fleet) lie(ctx context.Context, ids []int, lies []string) error {
+// If the liars are few enough in each committee, transfers must keep to the bound.
+func (f *fleet) lie(ctx context.Context, ids []int, lies []string, bounded bool) error {
 	if f.liar == "" {
 		return fmt.Errorf("%w, for want of a liar", errSkipped)
 	}
@@ -304,6 +305,9 @@ func (f *fleet) lie(ctx context.Context, ids []int, lies []string) error {
 			return err
 		}
 		f.carryOn(ctx, "liars that may lead")
+		if bounded && f.awaitVoters(ctx, ids...) {
+			f.timeProbes(ctx, "among liars")
+		}
 	}
 	if f.firewall != nil {
 		if err := f.partition(f.draw(len(f.validators)/2), true, func() { f.linger(ctx) }); err != nil {

@@ -130,12 +130,12 @@ func (g *gateway) lookUp(ctx context.Context, key string) {
 }
 
 // receipt asks by key, as a payer does, or else by position, as a payee does.
-func (g *gateway) receipt(ctx context.Context, key string, position uint64) {
+func (g *gateway) receipt(ctx context.Context, key string, position uint64) *op {
 	o, path := &op{Kind: opReceipt, Key: key}, "/v1/transfers/"+key+"/receipt"
 	if key == "" {
 		o.MinPosition, path = position, fmt.Sprintf("/v1/receipts/%d", position)
 	}
-	g.call(ctx, o, fmt.Sprintf("%s?wait=%v", path, gatewayWait), nil, func(body []byte) error {
+	return g.call(ctx, o, fmt.Sprintf("%s?wait=%v", path, gatewayWait), nil, func(body []byte) error {
 		var r receipt
 		if err := json.Unmarshal(body, &r); err != nil {
 			return err

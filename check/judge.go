@@ -41,7 +41,7 @@ var rules = []string{
 }
 
 // maxEpochs is how many changes of epoch a transfer may see on a healed network: the end of the epoch in which it
-// was sent, and two whole ones.
+// was sent, and two whole ones. The guarantees' "two epochs" assume a minute each; the bound in rounds does not.
 const maxEpochs = 3
 
 // A judge holds a record against the evidence. It touches no file, process or clock.
@@ -153,6 +153,7 @@ func (j *judge) judgeOp(o *op) {
 	case opProgress:
 		j.check(ruleProgress, o, o.Failure == "", "%s: %s", o.Note, o.Failure)
 		j.check(ruleProgress, o, o.Epochs <= maxEpochs, "%s: only after %d epochs", o.Note, o.Epochs)
+		j.check(ruleProgress, o, o.Rounds <= j.roundBound, "%s: after %d rounds, beyond the bound of %d", o.Note, o.Rounds, j.roundBound)
 	case opExit:
 		j.check(ruleStaysUp, o, false, "%s: %s", o.Note, o.Failure)
 	case opAccused:

@@ -28,10 +28,11 @@ func correctStory() *story {
 		network = [32]byte{1}
 	)
 	s := &story{named: map[string]*op{}, evidence: &evidence{
-		openings: []opening{{3, 100}, {3, 100}},
-		history:  []entry{pay, tooMuch, payBack, longKey},
-		balances: map[string]string{"0:1": "45", "0:2": "100", "1:1": "155"},
-		blocks:   []block{{3, [32]byte{2}, network}, {5, [32]byte{3}, [32]byte{2}}},
+		roundBound: 48,
+		openings:   []opening{{3, 100}, {3, 100}},
+		history:    []entry{pay, tooMuch, payBack, longKey},
+		balances:   map[string]string{"0:1": "45", "0:2": "100", "1:1": "155"},
+		blocks:     []block{{3, [32]byte{2}, network}, {5, [32]byte{3}, [32]byte{2}}},
 	}}
 	for id := range 2 {
 		s.audits = append(s.audits, audit{Validator: id, Network: hex.EncodeToString(network[:]), Position: 5, LogHash: s.logHash(5)})
@@ -147,6 +148,7 @@ var doctorings = map[string]map[string]func(*story){
 	ruleProgress: {
 		"never":     func(s *story) { s.named["probe"].Failure = "not within 2m" },
 		"late":      func(s *story) { s.named["probe"].Epochs = maxEpochs + 1 },
+		"censored":  func(s *story) { s.named["probe"].Rounds = 49 },
 		"cut short": func(s *story) { s.ops = s.ops[:len(s.ops)-1] },
 	},
 	ruleStaysUp:     {"a panic": func(s *story) { s.ops = append(s.ops, &op{Kind: opExit}) }},

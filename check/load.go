@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -157,10 +158,11 @@ func (l *load) expect(ctx context.Context, what string, happen func(context.Cont
 	return o.Failure == ""
 }
 
-func (l *load) awaitVoters(ctx context.Context) bool {
+func (l *load) awaitVoters(ctx context.Context, except ...int) bool {
 	return l.expect(ctx, "all validators vote", func(ctx context.Context, o *op) {
 		for {
 			_, silent := summarise(l.net.statuses(ctx))
+			silent = slices.DeleteFunc(silent, func(id int) bool { return slices.Contains(except, id) })
 			if ctx.Err() != nil || len(silent) == 0 {
 				return
 			}
@@ -179,6 +181,24 @@ func (l *load) awaitCommit(ctx context.Context, when string, healed bool) bool {
 			o.Epochs = after.Epoch - before.Epoch
 		}
 	})
+}
+
+// timeProbes counts the sealed rounds that a few transfers take, one after another, so that they meet different
+// committees. The bound holds only while at most f of each committee are faulty, and the prober's gateway is writing.
+func (l *load) timeProbes(ctx context.Context, when string) {
+	for range 3 {
+		l.expect(ctx, "a transfer commits "+when, func(ctx context.Context, o *op) {
+			before, _ := summarise(l.net.statuses(ctx))
+			probe := l.prober.probe()
+			l.prober.settle(ctx, []transfer{probe})
+			var r struct {
+				Proof struct{ Slot struct{ Round int } }
+			}
+			for json.Unmarshal(l.prober.writer().receipt(ctx, probe.Key, 0).Receipt, &r) != nil && sleep(ctx, 100*time.Millisecond) {
+			}
+			o.Rounds = r.Proof.Slot.Round - before.Round
+		})
+	}
 }
 
 // collectAccusations records whom the proofs of equivocation name that have appeared since it was last called.
@@ -271,6 +291,7 @@ func record(ctx context.Context, o *options) (err error) {
 	}
 	l.awaitVoters(ctx)
 	l.awaitCommit(ctx, "after healing", true)
+	l.timeProbes(ctx, "after healing")
 	l.collectAccusations(ctx, nil)
 	return l.finish(ctx)
 }

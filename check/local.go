@@ -91,6 +91,7 @@ func (f *fleet) endure(ctx context.Context) error {
 			if !f.awaitVoters(ctx) || !f.awaitCommit(ctx, "after "+name, true) {
 				return nil
 			}
+			f.timeProbes(ctx, "after "+name)
 			f.collectAccusations(ctx, f.liars)
 			f.liars = nil
 			f.rec.say("recovered, at position %d", f.rec.position())

@@ -36,7 +36,7 @@ const (
 	forgeBalances = "false-answers"
 )
 
-var shortFaults = []string{"leaders", "wipe", "blackout", "cut", "liars"}
+var shortFaults = []string{"wipe", "blackout", "cut", "liars"}
 
 type options struct {
 	binary, liar, dir, out    string

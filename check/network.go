@@ -26,12 +26,19 @@ type genesis struct {
 	Params struct {
 		Committees    int `json:"committees"`
 		CommitteeSize int `json:"committee_size"`
+		Window        int `json:"window"`
 	} `json:"params"`
 	Validators []struct {
 		Operator int    `json:"operator"`
 		Address  string `json:"address"`
 	} `json:"validators"`
 	Processors []opening `json:"processors"`
+}
+
+// roundBound is the bound of docs/guarantees.md, in sealed rounds.
+func (g *genesis) roundBound() int {
+	f, w := (g.Params.CommitteeSize-1)/3, g.Params.Window
+	return (f+1)*(2*w+4) + w
 }
 
 type opening struct {
@@ -41,6 +48,7 @@ type opening struct {
 
 type status struct {
 	Position       uint64 `json:"position"`
+	Round          int    `json:"round"`
 	Epoch          int    `json:"epoch"`
 	Committee      int    `json:"committee"`
 	LeadsCommittee bool   `json:"leads_committee"`
@@ -88,10 +96,10 @@ type accusation struct {
 	Signatures [2]string `json:"signatures"`
 }
 
-// summarise gives the highest position and epoch, and the validators that do not vote.
+// summarise gives the highest position, round and epoch, and the validators that do not vote.
 func summarise(all []status) (top status, silent []int) {
 	for id, s := range all {
-		top.Position, top.Epoch = max(top.Position, s.Position), max(top.Epoch, s.Epoch)
+		top.Position, top.Round, top.Epoch = max(top.Position, s.Position), max(top.Round, s.Round), max(top.Epoch, s.Epoch)
 		if !s.Voting {
 			silent = append(silent, id)
 		}

@@ -57,6 +57,7 @@ type op struct {
 
 	Processors []int `json:"processors,omitempty"`
 	Epochs     int   `json:"epochs,omitempty"`
+	Rounds     int   `json:"rounds,omitempty"`
 	Accused    []int `json:"accused,omitempty"`
 	Liars      []int `json:"liars,omitempty"`
 
