@@ -50,7 +50,7 @@ are also among the planted ones.
 
 - **disks 187.** A wiped member voted in a view that it had left. A report binds for the whole epoch, while a validator that
   rejoins abstains for one window. With f liars beside it, that can give one slot two certificates, as a captured committee can,
-  and the seal settles it. The referee excuses this for committees only, and for harmed disks only.
+  and the seal settles it. The referee counts such a member as one more faulty one in that committee.
 - **amendments 2426.** One committee of five, two reserves, two members without journals. The fleet had its quorum and the
   committee did not, so only fences were sealed, 2.7 s each, and no nonce was ordered until the draw had seated the reserves:
   two minutes. My limit had counted four epochs at their usual length. Time in just that state is now allowed for, up to five

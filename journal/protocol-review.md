@@ -1,0 +1,90 @@
+# A hostile review of the protocol
+
+**Problem.** The simulator had run 100,000 clean seeds, but its liars do what their author thought of. So someone who had not
+written the code read packages `pbft`, `validator`, `chain`, `epoch`, `journal`, `ledger` and `proof`, and asked of each message:
+what if a liar sends this, well signed, a thousand times, or at the worst moment?
+
+**Result.** No way to fork the log, lose a commit, log a transfer twice or forge a receipt was found. That is one reading, and not
+a proof. There were many ways to stop or slow the log. Each test below was run, and failed, before its fix.
+
+    go test ./internal/pbft ./internal/validator ./internal/epoch ./ledger
+
+Most tests put one real validator on trial (`internal/validator/trial_test.go`), with the test signing for everyone else. Liars in
+the simulator were the other choice; but these attacks need exact aim, and the simulator does not charge for computing.
+
+## Stalls
+
+| What was wrong | Now | Test | Commit |
+|---|---|---|---|
+| **One** liar signed over 60 different reports. The honest new leader put them all in its NewView, which was then over the limit, and every member shunned it. | A report is taken only if it adds a reporter. | ALiarCannotSpoilAnHonestNewView | 1d8e8d9 |
+| A captured committee certified the digest of another slot's batch. The seal's leader could not execute that, and stopped its process; so would each successor. | The slot is fenced. | ACapturedCommitteeCertifiesAnotherSlotsBatch | a3ec601 |
+| A false draft named a true batch for a later round. That batch could then not be fetched for its own round, for good if a header with it was locked. | Wants are kept by slot and digest. | AFalseDraftCannotBlockAFetch | 85586c0 |
+| After a blackout, a quorum's complaints or reports passed for forgotten votes, so one liar could make validators distrust intact journals. | Only prepares and commits count. | OnlyForgottenVotesShowAJournalToBeOld | 4a36db9 |
+| A **processor** had a bundle pooled and then made it cease to be genuine, by a swap or by rotations. Leaders would keep proposing it and members refusing the batch, in every committee at once. | Votes no longer depend on state: a false grant is a strike, and execution skips it. Pools drop such bundles. | ABundleThatStopsBeingGenuine | 43f4e7a |
+| A processor filled its share of the leader's pool, and gave the members a bundle to complain about. | What members pass on has a larger share. Filling that too resets the processor's ages. | AFullShareDoesNotKeepOut…, AProcessorThatFloods… | 43f4e7a |
+| The key before a rotation could still get bundles pooled, so its thief could take the place of the next swap. | It cannot. | ARetiredKeyGetsNothingPooled | 69c5ed7 |
+
+## Censorship
+
+| What was wrong | Now | Test | Commit |
+|---|---|---|---|
+| **The seal's leader could censor for ever**, by fencing each slot that held the bundle, with a header sent before anyone knew the slot to be certified. | It does not stay after an epoch in which a sixteenth (1 in two windows) of some committee's slots were fenced. | ASealLeaderThatKeepsFencingDoesNotStay; in the simulator, ACensoringSealLeaderLastsOneEpoch | b426f2d |
+| While any committee was benched, no fence counted as unfair. | Only the benched one's are free. | UnfairFencesCountWhileACommitteeIsBenched | 793c57e |
+| An aggregator that hid headers from its row, and sent only liars' votes, was never replaced. | Its sums must hold a quorum of the row. | AnAggregatorMustSpeakForItsRow | cbfa005 |
+
+For the first, I weighed a stricter rule of timing. But a voter does not know when the leader had a third of the certificates, so
+any such rule either leaves a gap or lets slow committees frame an honest leader; and one fence in three rounds never adds up to
+enough strikes. Changing the leader in every epoch would hand the seal to a liar even when nothing is wrong. In the simulator
+(4 × 7, epochs of 60 rounds, four seeds) the bundle was logged in round 61 three times and in round 23 once. Without the rule, those
+three runs were still censored when I stopped them in round 120. My first version of that attack passed without the rule, since
+the liar came to lead the bundle's committee and its honest core let the bundle through.
+
+## Time and memory
+
+| What was wrong | Now | Test | Commit |
+|---|---|---|---|
+| A NewView of the fleet could hold 1,920 reports, each checked before a false one was noticed. | Each statement once, stopping at the first false one. | APaddedNewViewCostsAFewChecks | 3df3e0a |
+| Well-signed complaints for 100 views cost any member of the liars' row 100 pairings, again and again. | An aggregator sums only what more than f of its row say, and remembers the sum. | ComplaintsCannotKeepAnAggregatorBusy | 4d34efc |
+| 100 forged seals cost 100 pairings and the sender nothing; 100 forged certificates cost 200. | The first forgery ends the checking. | ForgeriesCostAFewChecksForEachLiar | 884bf70 |
+| One liar could push honest certificates and early messages out of their queues. | Whoever holds most makes way. | LiarsCannotCrowdOut… | 884bf70 |
+| Any member could have the whole fleet store, check and execute a batch of some far view. | Only a source can. | StrangersCannotPushBatches… | 0561b39 |
+| The bundles of batches that lost were kept until a free moment came. | They go with their round. | BatchesThatLostAreNotKeptForChecking | 4d34efc |
+
+## Known before
+
+| What was wrong | Now | Test | Commit |
+|---|---|---|---|
+| After B → C → B, the rotation B → C could be replayed. | No key comes back; a book lists up to 4,096 retired ones. A counter in the signature would have changed a rotation's bytes between retries. | AKeyNeverComesBack | 7881494 |
+| The rules allowed 256 MB in a round, more than an update can carry. | 16 MiB. | ARoundMustFitInABlock | 1a02dae |
+| An entry's JSON left out account 0:0. | It always has both accounts. | JSONShowsTheFirstAccount | 1a02dae |
+| The draw could leave an operator a seat over its share. | The first seating swaps along a chain of columns, which always succeeds; dealing a column never undoes that. | SmallShapes, strict again | 835390a |
+
+Package `pbft` now has tests of its own. `TestTheNineteenOfThirtyFork` tries every split of the honest: nine liars never get two
+digests decided, and ten do.
+
+## Tests that were changed after they had failed
+
+| Change | As strict? | Verdict |
+|---|---|---|
+| A second committee certificate is excused after a lost disk (disks 187) | **No.** Once any disk had been harmed, all that member's later promises were void, and one slip excused every fork of that committee for the epoch, even with no liars. | The reason is sound: the seal picks one certificate, and all the promises rest on the seal. Abstaining for the rest of the epoch would close the gap, at up to a minute for each wiped member. Now only promises made *before* the harm are released, and the member counts as one more faulty one: with at most f in all, a fork fails the run (e012cf4). |
+| Time is allowed for a starved fleet (amendments 2426) | **No**: up to 112 or 224 s more. It also applied while liars kept a committee working. | It excuses a real weakness, **not fixed**: rejoining needs a working committee. The cure, nonces in the header, changes the log's format. The promise is in epochs, and holds. The allowance now needs a block of nothing but fences, and ends after five epochs (e012cf4). A new test goes straight to that state: all of 600 runs recovered, 598 by epoch 3 and two in epoch 4 (`go test ./internal/sim -run AStarved -v -seeds 10000`). |
+| An operator may have one seat too many (SmallShapes) | **No.** | It hid a bug. Fixed, and restored. |
+| The fuzzer's frames wait until their signatures exist | Yes, for anything that a liar can do. | Sound. |
+| Transcripts leave out senders, sizes and repeats; `blackout` and `fence` were rewritten | Yes in what they are for: the order of events, who votes when, and the referee's checks. In `blackout` the wiped member still abstains to round 12. | Sound. `fence` changed with the new rule for the seal's leader. |
+| A validator that resumes from a rolled-back journal counts as faulty | It is the stated model, and stays within f. | Sound. |
+| Patience went from 90 s to 90 s and four epochs; the long sweep from 10,000 seeds to 3,000 | No, but the first came before the core ran, and the second saves time. | Neither answered a failure that I could find. |
+
+The history of `e2e` showed no limit that was loosened.
+
+## Still open
+
+These come from reading; only the first has a test.
+
+- The bound on censorship in rounds holds against committees' leaders. Against the seal's it is the rest of the epoch and one more,
+  for each liar that leads in a row. Liars that get slots fenced can now also make an honest leader go at an epoch's end.
+- f+1 complaints depose a leader, so 288 liars need only 32 honest ones. Lying aggregators that serve just twenty of their rows can
+  make that many late. The log goes on, but liars can come to lead the seal, and honest operators get the blame.
+- Liars can take all of a member's places for subscribers. That triples what it sends, and those whose source lies must fetch.
+- A peer may ask for 32 batches in each round, and a lying source may push three false batches for each slot.
+- A header's time has no lower bound but the last header's. A lying leader can hold it still, and so shift a cut-off.
+- The forty witnesses of a validator that resumes may all be liars. That matters only if its disk is old and it hears nobody else.
