@@ -68,6 +68,9 @@ func (n *Network) Resume() {
 		n.Manifest, err = n.Dir.ReadManifest()
 		return err == nil
 	})
+	for _, p := range n.Processes() {
+		p.Attach(p.PID)
+	}
 	if n.Genesis, err = n.Dir.ReadGenesis(); err != nil {
 		n.t.Fatal(err)
 	}
@@ -104,7 +107,7 @@ func (n *Network) spawn(p *devnet.Process) {
 	if err := command.Start(); err != nil {
 		n.t.Fatal(err)
 	}
-	p.PID = command.Process.Pid
+	p.Attach(command.Process.Pid)
 	go command.Wait() //nolint:errcheck // only to reap it
 }
 

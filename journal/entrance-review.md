@@ -38,7 +38,8 @@ Once, in `TestLaggingValidators`, a validator was paused and continued, and neve
 
 Wrong guesses: a deadlock (`/status` takes no lock), the status port's limit (real, see above, but a validator that
 wakes logs its view changes, and this one logged nothing), and a signal to a reused process number (the harness could
-send one; it now compares the arguments first).
+send one; it now compares the time of birth first. Comparing the arguments, my first try, broke three tests that restart
+a validator with other ones).
 
 It came back by accident. I left three networks pausing their validators in the background, and in the same instant
 each lost the one that happened to be paused: `ended (signal: hangup)`. That was when the shell that had started them

@@ -146,6 +146,8 @@ type Process struct {
 	Command []string `json:"command"`
 	Env     []string `json:"env,omitempty"` // tuning for a crowded machine; Command works without it
 	Log     string   `json:"log"`
+
+	born birth
 }
 
 // Validator is a validator's process.

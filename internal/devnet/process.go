@@ -87,16 +87,28 @@ func Alive(pid int) bool {
 	return err == nil && (stat.State != "Z" || stat.NumThreads > 1)
 }
 
-// Runs reports whether the process is alive, and its PID has not passed to another. On a busy machine the
-// numbers come round within a minute, and a signal to an old one hits whoever has a thread by that number.
-func (p *Process) Runs() bool {
-	if process, err := procfs.NewProc(p.PID); err == nil {
-		// There are no arguments for a moment, as a process starts and as it ends.
-		if command, _ := process.CmdLine(); len(command) > 0 && !slices.Equal(command[1:], p.Command[1:]) {
-			return false
+// birth tells a process from a later one with its PID.
+type birth struct {
+	pid int
+	at  uint64 // clock ticks since boot; zero if there is no such process, or no /proc
+}
+
+func birthOf(pid int) birth {
+	if process, err := procfs.NewProc(pid); err == nil {
+		if stat, err := process.Stat(); err == nil {
+			return birth{pid, stat.Starttime}
 		}
 	}
-	return Alive(p.PID)
+	return birth{pid: pid}
+}
+
+// Attach makes p stand for the process that has a PID now.
+func (p *Process) Attach(pid int) { p.PID, p.born = pid, birthOf(pid) }
+
+// Runs reports whether the process is alive, and its PID has not passed to another since Attach. On a busy
+// machine the numbers soon come round, and a signal to an old one hits whoever has a thread by that number.
+func (p *Process) Runs() bool {
+	return Alive(p.PID) && (p.born.pid != p.PID || p.born == birthOf(p.PID))
 }
 
 // Wipe empties the disk of a process that does not run.
@@ -121,7 +133,7 @@ func (p *Process) start(attributes *syscall.SysProcAttr, ended func(*os.ProcessS
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", p.name(), err)
 	}
-	p.PID = command.Process.Pid
+	p.Attach(command.Process.Pid)
 	go func() {
 		_ = command.Wait() // the state tells
 		ended(command.ProcessState)
@@ -150,7 +162,7 @@ func locate(processes []*Process) {
 	for _, candidate := range all {
 		if command, err := candidate.CmdLine(); err == nil && len(command) > 1 {
 			if p := byArguments[identity(command)]; p != nil {
-				p.PID = candidate.PID
+				p.Attach(candidate.PID)
 			}
 		}
 	}

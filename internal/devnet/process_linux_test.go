@@ -4,7 +4,6 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
-	"time"
 )
 
 func TestAReusedNumberIsNotSignalled(t *testing.T) {
@@ -13,10 +12,11 @@ func TestAReusedNumberIsNotSignalled(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = bystander.Wait() })
-	gone := &Process{PID: bystander.Process.Pid, Command: []string{"tidewater", "node"}}
-	for deadline := time.Now().Add(stopPatience); gone.Runs() && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond) // until it has its arguments
+	gone := &Process{Command: []string{"sleep", "600"}}
+	if gone.Attach(bystander.Process.Pid); !gone.Runs() {
+		t.Fatal("a process was not recognized")
 	}
+	gone.born.at-- // as if an earlier one had had the number
 	if err := end([]*Process{gone}, syscall.SIGKILL); err != nil || !Alive(gone.PID) {
 		t.Errorf("a process was killed in the place of one that had ended (error: %v)", err)
 	}
