@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -45,24 +44,6 @@ type backfill struct {
 	blockMeter, pageMeter meter
 }
 
-// meter holds fetching to a pace.
-type meter struct {
-	owed      int // bytes received and not yet charged
-	paidUntil time.Time
-}
-
-func (m *meter) holds(r *Replica, now time.Time) bool {
-	if credit := now.Add(-r.config.Timing.Fetch); m.paidUntil.Before(credit) {
-		m.paidUntil = credit
-	}
-	m.paidUntil = m.paidUntil.Add(time.Duration(m.owed) * time.Second / time.Duration(cmp.Or(r.config.Pace, DefaultPace)))
-	if m.owed = 0; !now.Before(m.paidUntil) {
-		return false
-	}
-	r.wake(m.paidUntil)
-	return true
-}
-
 func (b *backfill) step(r *Replica, now time.Time) {
 	if !b.swept && (!r.core.Status().Current || r.disk.Height() < b.from) {
 		return // reaching the present comes first
@@ -79,10 +60,10 @@ func (b *backfill) step(r *Replica, now time.Time) {
 	status := r.core.Status()
 	lagging := status.KnownHeight > status.Height+maxLag
 	if !idle(b.pages) {
-		b.pages.step(now, b.pageMeter.holds(r, now) || lagging)
+		b.pages.step(now, b.pageMeter.holds(r, now, r.pace(now, 1)) || lagging)
 	}
 	if !idle(b.blocks) {
-		b.blocks.step(now, b.blockMeter.holds(r, now) || lagging)
+		b.blocks.step(now, b.blockMeter.holds(r, now, r.pace(now, blockWeight/4)) || lagging)
 	}
 }
 

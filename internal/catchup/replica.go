@@ -59,6 +59,7 @@ type Replica struct {
 
 	restoration *restoration // nil unless a checkpoint is wanted
 	backfill    backfill
+	traffic     traffic
 	pruner      pruner
 
 	effects  Effects
@@ -108,6 +109,9 @@ func (r *Replica) height() uint64 {
 
 // Receive handles a message from an authenticated peer, other than those for Serve.
 func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
+	if p, ok := m.(*wire.Proposal); ok && p.Batch != nil && from.Role == wire.Validator {
+		r.traffic.add(now, p.Batch.Size())
+	}
 	if request, _ := answers(m); Fetched(m) {
 		if from.Role == wire.Validator {
 			r.receiveAnswer(now, ledger.ValidatorID(from.ID), request, m)

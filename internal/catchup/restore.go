@@ -24,6 +24,7 @@ type restoration struct {
 	replica *Replica
 	target  proof.Checkpoint
 	pieces  *fetcher
+	meter   meter
 
 	manifest      *chain.Manifest
 	building      *chain.Restoration // nil while the validator runs
@@ -87,7 +88,7 @@ func (s *restoration) step(now time.Time) {
 	if s.pieces.failures == 0 {
 		s.progressed = now
 	}
-	s.pieces.step(now, false)
+	s.pieces.step(now, s.meter.holds(r, now, r.pace(now, 1)))
 	s.watch(now)
 }
 
@@ -164,6 +165,7 @@ func (s *restoration) chunkTask(index int) *task {
 			keep := &s.replica.effects.Keep
 			keep.Chunks = append(keep.Chunks, chain.Chunk{From: from, Index: index, Data: answer.Data})
 			s.missingChunks--
+			s.meter.owed += len(answer.Data)
 			return true, nil
 		},
 	}
@@ -173,6 +175,7 @@ func (s *restoration) takeBlock(b *proof.Block) error {
 	if err := s.building.AddBlock(b); err != nil {
 		return err
 	}
+	s.meter.owed += BlockSize(b)
 	keep := &s.replica.effects.Keep
 	keep.Blocks = append(keep.Blocks, b)
 	return nil

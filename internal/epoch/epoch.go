@@ -29,6 +29,7 @@ type State struct {
 	quiet     uint64   // rounds since anything happened
 	lastSeen  []uint64 // by validator: the last round whose certificate it signed
 	lastAsked []uint64 // by validator: the last round that its committee certified
+	tardiness []uint16 // by validator: a moving average of how often its committee certified without it
 	records   []record // by committee
 	operators []penalty
 }
@@ -69,6 +70,7 @@ func New(roster *ledger.Roster) *State {
 		seed:      roster.Network,
 		lastSeen:  make([]uint64, len(roster.Validators)),
 		lastAsked: make([]uint64, len(roster.Validators)),
+		tardiness: make([]uint16, len(roster.Validators)),
 		records:   make([]record, roster.Genesis.Params.Committees),
 		operators: make([]penalty, len(roster.Genesis.Operators)),
 	}
@@ -128,11 +130,14 @@ func (s *State) observeSlot(roster *ledger.Roster, slot *proof.Filled) {
 		return
 	}
 	r.fenced, r.certified = 0, r.certified+1
-	for _, id := range slot.Members {
+	for seat, id := range slot.Members {
 		s.lastAsked[id] = slot.Round
-	}
-	for seat := range slot.Certificate.Signers.Seats() {
-		s.lastSeen[slot.Members[seat]] = slot.Round
+		s.tardiness[id] -= s.tardiness[id] / tardyRounds
+		if slot.Certificate.Signers.Has(seat) {
+			s.lastSeen[id] = slot.Round
+		} else {
+			s.tardiness[id] += tardyStep
+		}
 	}
 	if old := s.Views[slot.Committee]; slot.Certificate.View > old {
 		for i := range min(slot.Certificate.View-old, uint32(len(committee.Members))) {
@@ -167,6 +172,7 @@ func (s *State) Turn(roster *ledger.Roster, now int64) *State {
 	next.started = now
 	for len(next.lastSeen) < len(roster.Validators) {
 		next.lastSeen, next.lastAsked = append(next.lastSeen, s.Round), append(next.lastAsked, s.Round)
+		next.tardiness = append(next.tardiness, 0)
 	}
 	length, sealer := s.Round+1-s.Plan.FirstRound, []ledger.ValidatorID{s.SealLeader}
 	for c := range next.records {
@@ -270,6 +276,7 @@ func (s *State) SealLeaderOf(view uint32) ledger.ValidatorID {
 func (s *State) clone() *State {
 	clone := *s
 	clone.Views, clone.lastSeen, clone.lastAsked = slices.Clone(s.Views), slices.Clone(s.lastSeen), slices.Clone(s.lastAsked)
+	clone.tardiness = slices.Clone(s.tardiness)
 	clone.records, clone.operators = slices.Clone(s.records), slices.Clone(s.operators)
 	return &clone
 }
@@ -287,6 +294,7 @@ func (s *State) Code(c *canon.Codec) {
 	canon.U64(c, &s.quiet)
 	canon.List(c, &s.lastSeen, ledger.MaxValidators, canon.U64)
 	canon.List(c, &s.lastAsked, ledger.MaxValidators, canon.U64)
+	canon.List(c, &s.tardiness, ledger.MaxValidators, canon.U16)
 	canon.List(c, &s.records, ledger.MaxCommittees, func(c *canon.Codec, r *record) {
 		canon.U64(c, &r.fenced)
 		canon.U64(c, &r.certified)

@@ -26,7 +26,8 @@ type syncer struct {
 	failures int
 	refused  int // answers in a row that the blocks are gone
 
-	queue []fetched // consecutive, not yet verified
+	rested time.Time // before which no further block is replayed
+	queue  []fetched // consecutive, not yet verified
 }
 
 type fetched struct {
@@ -44,7 +45,7 @@ func (v *Validator) suspectLag(ahead ledger.ValidatorID) {
 func (v *Validator) stepSync() {
 	s := &v.sync
 	s.queue = slices.DeleteFunc(s.queue, func(f fetched) bool { return f.Header.Height <= v.state.Height() })
-	if len(s.queue) > 0 && len(v.out.Committed) == 0 {
+	if len(s.queue) > 0 && len(v.out.Committed) == 0 && v.reached(s.rested) {
 		v.replay(s.queue[0])
 		v.wake(v.now)
 	}
@@ -104,7 +105,24 @@ func (v *Validator) replay(f fetched) {
 	}
 	v.event("block_fetched", "height %d from validator %d", f.Header.Height, f.from)
 	v.sync.queue = v.sync.queue[1:]
+	if v.sync.eager {
+		v.sync.rested = v.now.Add(v.replayPause(f.Block))
+	}
 	v.commit(done)
+}
+
+// replayPause keeps a long replay from taking a whole core away from whoever shares the machine, and from
+// draining its sources. It still allows three times the pace at which the blocks were made.
+func (v *Validator) replayPause(block *proof.Block) time.Duration {
+	const bytesPerSecond = 16 << 20
+	size := 0
+	for i := range block.Slots {
+		if batch := block.Slots[i].Batch; batch != nil {
+			size += batch.Size()
+		}
+	}
+	rounds := time.Duration(len(block.Slots) / len(v.grid.rows))
+	return min(rounds*v.params.Round/3, time.Duration(size)*time.Second/bytesPerSecond)
 }
 
 func (v *Validator) answers(from ledger.ValidatorID, request uint64) bool {
