@@ -124,7 +124,7 @@ func (f *fleet) wipeSome(ctx context.Context) error {
 	ids := f.draw(len(f.validators) / 4)
 	err := f.restart("wipe", ids, (*process).wipe)
 	sleep(ctx, time.Duration(f.rng.IntN(1500))*time.Millisecond)
-	return errors.Join(err, f.restart("interrupt", ids[:len(ids)/2], func(*process) error { return nil }))
+	return errors.Join(err, f.restart("interrupt", ids[:len(ids)/2], leaveAlone))
 }
 
 // takeBackups returns once the validators vote again, and the backups have grown old.
@@ -159,24 +159,33 @@ func (f *fleet) fillDisks(ctx context.Context) error {
 	if err := each(f.processes(ids), (*process).fillDisk); err != nil {
 		return err
 	}
-	f.awaitStop(ctx, ids, "on a full disk")
+	if err := f.awaitStop(ctx, ids, "on a full disk", (*process).keepFull); err != nil {
+		return err
+	}
 	f.carryOn(ctx, "full disks")
 	return f.restart("make room for", ids, (*process).moveBack)
 }
 
-func (f *fleet) awaitStop(ctx context.Context, ids []int, why string) {
-	f.expect(ctx, "validators stop "+why, func(ctx context.Context, _ *op) {
-		for slices.ContainsFunc(f.processes(ids), (*process).isRunning) && sleep(ctx, 50*time.Millisecond) {
+// awaitStop expects validators to end, and calls meanwhile for each until they all have.
+func (f *fleet) awaitStop(ctx context.Context, ids []int, why string, meanwhile func(*process) error) (err error) {
+	f.expect(ctx, "validators stop "+why, func(ctx context.Context, o *op) {
+		for running := ids; err == nil && len(running) > 0 && sleep(ctx, 50*time.Millisecond); {
+			err = each(f.processes(ids), meanwhile)
+			running = slices.DeleteFunc(slices.Clone(running), func(id int) bool { return !f.validators[id].isRunning() })
+			o.Failure = fmt.Sprint("for ", running)
 		}
 	})
+	return err
 }
+
+func leaveAlone(*process) error { return nil }
 
 // restartInTurn is the operators' guide's upgrade, a quarter at a time.
 func (f *fleet) restartInTurn(ctx context.Context) error {
 	for ids := range slices.Chunk(f.rng.Perm(len(f.validators)), len(f.validators)/4) {
 		f.rec.fault("stop and start %v", ids)
 		err := each(f.processes(ids), (*process).terminate)
-		f.awaitStop(ctx, ids, "on SIGTERM")
+		err = errors.Join(err, f.awaitStop(ctx, ids, "on SIGTERM", leaveAlone))
 		if err = errors.Join(err, each(f.validators, (*process).start)); err != nil || !f.awaitVoters(ctx) {
 			return err
 		}

@@ -174,8 +174,26 @@ func (p *process) fillDisk() (err error) {
 	return quietly(exec.Command("mount", "-o", fmt.Sprintf("remount,nr_blocks=%d", disk.Blocks-disk.Bfree+slack), p.dataDir))
 }
 
+func (p *process) ballastPath() string { return filepath.Join(p.dataDir, "ballast") }
+
+// keepFull takes whatever room there is. A validator makes some by deleting an old checkpoint.
+func (p *process) keepFull() error {
+	ballast, err := os.OpenFile(p.ballastPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer ballast.Close()
+	for zeros := make([]byte, 1<<16); err == nil; {
+		_, err = ballast.Write(zeros)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	return err
+}
+
 func (p *process) moveBack() error {
-	if err := errors.Join(p.backUp(), quietly(exec.Command("umount", p.dataDir))); err != nil {
+	if err := errors.Join(os.Remove(p.ballastPath()), p.backUp(), quietly(exec.Command("umount", p.dataDir))); err != nil {
 		return err
 	}
 	return p.rollBack()
