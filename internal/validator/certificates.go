@@ -21,8 +21,8 @@ type offered struct {
 }
 
 // onOwnCertificate passes a decision of this committee to the seal's leader. That is the committee
-// leader's job, until a slot is fenced although it was certified in time. Then every member does it
-// for a while, and shows the certificates to its column, so that the fleet can see who is at fault.
+// leader's job, until a slot is fenced although it was certified in time. Then other members do it
+// too for a while, and all show the certificates to their columns, so that the fleet can see who is at fault.
 func (v *Validator) onOwnCertificate(c *proof.Certificate) {
 	l, slot := v.lane, v.spread.slot(&c.Statement)
 	loud := c.Sequence <= l.loudUntil
@@ -36,9 +36,15 @@ func (v *Validator) onOwnCertificate(c *proof.Certificate) {
 			}
 		}
 	}
-	if loud || l.leader() == v.Self {
+	if loud && v.oneOfFew(c, len(l.members)) || l.leader() == v.Self {
 		v.passToSealLeader(slot)
 	}
+}
+
+// oneOfFew picks about four out of some validators to pass a certificate on, and others for the next. If
+// all did, the seal's leader would drown in copies, fence more slots, and so keep everyone loud.
+func (v *Validator) oneOfFew(c *proof.Certificate, among int) bool {
+	return (uint64(v.Self)+c.Sequence+uint64(c.Committee))%uint64(max(1, among/4)) == 0
 }
 
 func (v *Validator) passToSealLeader(slot *slot) {
@@ -117,7 +123,7 @@ func (v *Validator) takeCertificate(o offered) {
 		v.need(o.Certificate)
 	}
 	// Before the leader is blamed for fencing this slot, a few witnesses make sure that it knows.
-	if !o.previewed && (uint64(v.Self)+o.Sequence)%16 == 0 {
+	if !o.previewed && v.oneOfFew(o.Certificate, len(v.state.Roster().Fleet)) {
 		v.passToSealLeader(v.spread.slot(&o.Statement))
 	}
 }

@@ -69,9 +69,10 @@ func (s *strikes) pardon() {
 }
 
 // unfairlyFenced reports whether this validator held a fenced slot's certificate well before the header.
+// A leader that has just taken over is not held to that: the certificates went to the one before.
 func (v *Validator) unfairlyFenced(s *proof.Filled, before *sealer) bool {
 	slot := &v.spread.round(s.Round).slots[s.Committee]
-	return s.Fenced() && slot.certificate != nil && slot.certifiedAt.Add(v.Timing.Grace/2).Before(before.draftAt)
+	return before.view == 0 && s.Fenced() && slot.certificate != nil && slot.certifiedAt.Add(v.Timing.Grace/2).Before(before.draftAt)
 }
 
 // judgeSeal runs when a block has been committed, while the grid and the spread are still its own.
