@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// stride is the factor between rates until one has passed and one has failed.
-	stride = 1.4
+	// stride is the first factor between rates. It grows until one has passed and one has failed.
+	stride = 1.3
 	// precision is the ratio of a failed rate to a passed one at which a search ends.
 	precision = 1.1
 	// leastRate is where a search gives up.
@@ -28,7 +28,7 @@ func search(variants []string, guess float64, passes func(variant string, rate f
 		if best.passed > 0 {
 			rate = rounded(best.passed * precision)
 		}
-		for rate >= leastRate && time.Now().Before(deadline) {
+		for step := stride; rate >= leastRate && time.Now().Before(deadline); step *= 1.2 {
 			if passes(variant, rate) {
 				f.passed = rate
 			} else {
@@ -37,7 +37,7 @@ func search(variants []string, guess float64, passes func(variant string, rate f
 			if f.failed > 0 && f.failed <= max(f.passed, best.passed)*precision*1.01 {
 				break
 			}
-			rate = f.next()
+			rate = f.next(step)
 		}
 		if f.passed > best.passed || best.variant == "" {
 			best = f
@@ -46,12 +46,12 @@ func search(variants []string, guess float64, passes func(variant string, rate f
 	return best
 }
 
-func (f finding) next() float64 {
+func (f finding) next(step float64) float64 {
 	switch {
 	case f.failed == 0:
-		return rounded(f.passed * stride)
+		return rounded(f.passed * step)
 	case f.passed == 0:
-		return rounded(f.failed / stride)
+		return rounded(f.failed / step)
 	}
 	return rounded(math.Sqrt(f.passed * f.failed))
 }

@@ -10,10 +10,10 @@ import (
 // Tuning is the settings that were worth varying. The defaults are the best that were found.
 type Tuning struct {
 	Stock       bool          `help:"Leave CometBFT's own settings as they come, but for timeout_commit."`
-	Links       []int         `default:"1,4,10" help:"Validator i connects to i+k for each k, and so has twice as many peers. 0 is a full mesh."`
+	Links       []int         `default:"1,6" help:"Validator i connects to i+k for each k, and so has twice as many peers. 0 is a full mesh."`
 	Flood       bool          `help:"Send each bundle to one validator and let mempools gossip, not to the next proposers."`
 	Commit      time.Duration `default:"0s" help:"timeout_commit."`
-	GossipSleep time.Duration `default:"10ms" help:"peer_gossip_sleep_duration."`
+	GossipSleep time.Duration `default:"3ms" help:"peer_gossip_sleep_duration."`
 	Intraloop   time.Duration `default:"0s" help:"peer_gossip_intraloop_sleep_duration."`
 	Flush       time.Duration `default:"2ms" help:"flush_throttle_timeout."`
 	PacketKiB   int           `name:"packet-kib" default:"64" help:"max_packet_msg_payload_size."`
