@@ -34,7 +34,7 @@ type compareCommand struct {
 	Memory   string        `default:"/dev/shm" help:"A folder in memory, where fsync is free."`
 	On       []string      `default:"disk,memory" enum:"disk,memory" help:"Where validators keep their files."`
 	Duration time.Duration `default:"6s" help:"How long each rate is sent, to a new network."`
-	Budget   time.Duration `default:"7m" help:"Start no new try after this long. Each search has an equal share of what is left."`
+	Budget   time.Duration `default:"7m15s" help:"Start no new try after this long. Each search has an equal share of what is left."`
 
 	commands map[string][]string // by system
 }
@@ -68,6 +68,9 @@ func (c *compareCommand) Run(ctx context.Context) error {
 			}
 			if i == 0 {
 				baseline = f.passed
+			}
+			if f.cutShort {
+				f.variant += " (time ran out before all was tried)"
 			}
 			fmt.Fprintf(out, "%s\t%s\t%.0f\t%v\t%v\t%.0f\t%s\t%.1fx\t%s\n",
 				medium, s.name, f.passed, best.P50, best.P99, f.failed, best.load, f.passed/baseline, f.variant)

@@ -18,6 +18,7 @@ const (
 type finding struct {
 	variant        string
 	passed, failed float64 // zero if none did
+	cutShort       bool    // time ran out, so the limit may be higher
 }
 
 // search finds the highest rate that any variant passes. It narrows down the first one's limit from a
@@ -28,7 +29,10 @@ func search(variants []string, guess float64, passes func(variant string, rate f
 		if best.passed > 0 {
 			rate = rounded(best.passed * precision)
 		}
-		for step := stride; rate >= leastRate && time.Now().Before(deadline); step *= 1.2 {
+		for step := stride; rate >= leastRate; step *= 1.2 {
+			if f.cutShort = time.Now().After(deadline); f.cutShort {
+				break
+			}
 			if passes(variant, rate) {
 				f.passed = rate
 			} else {
@@ -42,6 +46,7 @@ func search(variants []string, guess float64, passes func(variant string, rate f
 		if f.passed > best.passed || best.variant == "" {
 			best = f
 		}
+		best.cutShort = f.cutShort
 	}
 	return best
 }

@@ -17,6 +17,9 @@ func TestSearchFindsTheBestVariantsLimit(t *testing.T) {
 			}
 		}
 	}
+	if f := search([]string{"best"}, 1e5, passes, time.Time{}); !f.cutShort {
+		t.Errorf("with no time: %+v", f)
+	}
 	if f := search([]string{"broken"}, 1e5, passes, later); f.passed != 0 {
 		t.Errorf("a system that passes nothing: %+v", f)
 	}
