@@ -1,0 +1,67 @@
+# Against CometBFT
+
+The aim: with 32 validators each, on one machine, five times CometBFT's highest rate at p99 ≤ 1 s.
+
+    go run -C bench/cometbft .        # under 8 minutes; the last lines are the table
+
+**It was missed in every run so far.** All of them shared the machine with other tests, whose load came and went
+from one try to the next, so the rates are lower bounds and the ratios are rough.
+
+| Run | Files on | Load average, 32 cores | CometBFT | Tidewater | Ratio |
+|---|---|---|---|---|---|
+| [1](../bench/cometbft/results/1-memory-busy.txt) | `/dev/shm` | 280–356 | 120,000 | none: time ran out, failing at 364,000 | – |
+| [2](../bench/cometbft/results/2-memory-busy.txt) | `/dev/shm` | 84–269 | 363,000, and still passing when time ran out | 1,070,000 (1 × 32, 100 ms) | at most 2.9 |
+| [3](../bench/cometbft/results/3-disk-busy.txt) | disk | 271–330 | 181,000 | 308,000 (1 × 32, 200 ms; no time for other shapes) | 1.7 |
+
+`/dev/shm` makes fsync free, so those rows compare protocols and CPU, not systems that anyone could run. Each try is
+6 s of steady load on a new network. That is short: a rate some 10% beyond what can be sustained may pass, for both.
+
+## What is the same
+
+CometBFT 1.0.1 is an unmodified library, with the application in its process. Each validator is a process of four
+threads, with its own sockets and files, and syncs its consensus log, signer's state and blocks as usual. A transaction
+is one of our bundles, decoded, hashed, verified and executed by package `ledger`, once on each validator. Bundles are
+cut by the same rule (2,048 entries or 50 ms). The generator, clock and checks are those of `tidewater bench`: 60
+processors, a million accounts, open loop, from the time that a transfer was due.
+
+## What favours CometBFT
+
+- Its wait ends when the client has checked the commit's signatures and the bundle's place under the header. The
+  outcome is taken on a validator's word, as its proof comes a block later. A Tidewater receipt proves the outcome.
+- One client checks each commit for all 60 processors, and keeps no index of keys. Tidewater runs 60 real clients.
+- Mempools do not gossip. The client works out who proposes next, and sends to them in binary, not JSON-RPC.
+- Each validator has four peers. Four liars could cut one off, where 32 validators should bear ten.
+- The application writes no checkpoints, and the transaction index is off.
+
+## Tuning
+
+Single tries, on a machine whose load moved between 50 and 290, so only large differences mean anything.
+[All of them](../bench/cometbft/results/tuning.txt). Unless it says otherwise: six peers, gossip sleep 10 ms, flush
+2 ms, `timeout_commit` 0, recheck off, rate limits lifted, 64 KiB packets, 16 MiB blocks, Pebble, `GOGC=400`, `/dev/shm`.
+
+| Change | p99 at 200,000/s |
+|---|---|
+| None | 328 ms |
+| Four peers (chosen: it took a fifth less CPU) | 372 ms |
+| Full mesh | collapsed, at 109,000/s |
+| Mempool gossip, from one random validator | 2,828 ms |
+| Gossip sleep 30 ms | 455 ms |
+| Sleep of up to 5 ms inside the gossip loop | 1,076 ms |
+| Flush 10 ms | 495 ms |
+| `timeout_commit` 50 ms | 529 ms |
+
+With four peers and 650,000/s offered, a gossip sleep of 3 ms (chosen) carried 537,000/s, 1 ms 510,000 and 10 ms
+376,000. With 600,000/s offered, goleveldb, two threads, and `GOGC=1000` with 16 KiB packets each carried less than
+the 271,000/s without them. The block size was not varied: no block came near it at a rate that passed. Stock settings
+with a full mesh did not carry 20,000/s, but that try met the worst load. Other versions of CometBFT were not tried.
+
+## What this says
+
+- I expected CometBFT to stop near 125,000/s. Much of its usual slowness is redundant gossip, which a sparse graph
+  and a client that knows the proposer remove. What is left is a fair opponent at this size.
+- On disk, 32 copies of the log share one device of 275 MB/s. A transfer is about 23 bytes, so one copy each allows at
+  most about 370,000/s. Tidewater's 308,000 is near that, and no protocol could reach five times 181,000 here.
+- One committee of 32 beat 4 × 8 and 8 × 4. Committees spread a leader's traffic over many machines' links, and
+  loopback has no such limit, so here they only add certificates. This comparison cannot show what they are for.
+- Just above its limit in run 2, Tidewater's median stayed near 250 ms while 2% went unanswered. That looks like one
+  client falling behind (the busiest sends 42%, over 500,000/s), not the validators. It is a guess; I have no profile.
