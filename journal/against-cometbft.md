@@ -5,13 +5,15 @@ The aim: with 32 validators each, on one machine, five times CometBFT's highest 
     go run -C bench/cometbft .        # under 8 minutes; the last lines are the table
 
 **It was missed in every run so far.** All of them shared the machine with other tests, whose load came and went
-from one try to the next, so the rates are lower bounds and the ratios are rough.
+from one try to the next, so the rates are lower bounds and the ratios are rough. Each covered one medium
+(`--on`), in under three minutes. The load average includes what the tries before added.
 
 | Run | Files on | Load average, 32 cores | CometBFT | Tidewater | Ratio |
 |---|---|---|---|---|---|
 | [1](../bench/cometbft/results/1-memory-busy.txt) | `/dev/shm` | 280–356 | 120,000 | none: time ran out, failing at 364,000 | – |
 | [2](../bench/cometbft/results/2-memory-busy.txt) | `/dev/shm` | 84–269 | 363,000, and still passing when time ran out | 1,070,000 (1 × 32, 100 ms) | at most 2.9 |
 | [3](../bench/cometbft/results/3-disk-busy.txt) | disk | 271–330 | 181,000 | 308,000 (1 × 32, 200 ms; no time for other shapes) | 1.7 |
+| [4](../bench/cometbft/results/4-memory-busy.txt) | `/dev/shm` | 248–453 | 326,000, and still passing when time ran out | 727,000 (1 × 32, 100 ms) | at most 2.2 |
 
 `/dev/shm` makes fsync free, so those rows compare protocols and CPU, not systems that anyone could run. Each try is
 6 s of steady load on a new network. That is short: a rate some 10% beyond what can be sustained may pass, for both.
@@ -60,8 +62,8 @@ with a full mesh did not carry 20,000/s, but that try met the worst load. Other 
 - I expected CometBFT to stop near 125,000/s. Much of its usual slowness is redundant gossip, which a sparse graph
   and a client that knows the proposer remove. What is left is a fair opponent at this size.
 - On disk, 32 copies of the log share one device of 275 MB/s. A transfer is about 23 bytes, so one copy each allows at
-  most about 370,000/s. Tidewater's 308,000 is near that, and no protocol could reach five times 181,000 here.
-- One committee of 32 beat 4 × 8 and 8 × 4. Committees spread a leader's traffic over many machines' links, and
-  loopback has no such limit, so here they only add certificates. This comparison cannot show what they are for.
+  most about 370,000/s. Tidewater's 308,000 is near that, and no protocol that stores these bytes could reach five times 181,000.
+- Neither 4 × 8 nor 8 × 4 beat one committee of 32, in the few tries that they had. Committees spread a leader's
+  traffic over many machines' links, and loopback has no such limit. This comparison cannot show what they are for.
 - Just above its limit in run 2, Tidewater's median stayed near 250 ms while 2% went unanswered. That looks like one
   client falling behind (the busiest sends 42%, over 500,000/s), not the validators. It is a guess; I have no profile.
