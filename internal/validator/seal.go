@@ -1,29 +1,14 @@
 package validator
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/journal"
 	"github.com/tidewater-ledger/tidewater/internal/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
-	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
-)
-
-// maxSkew is how far ahead of its own clock a voter lets a header's time be.
-const maxSkew = time.Minute
-
-// Heavy work is done a few milliseconds at a time, so that the committee's messages do not queue
-// behind it: the slowest of all committees decides when a round can be sealed.
-const (
-	claimsPerStep     = 11
-	signaturesPerStep = 64 // of bundles; checking many together halves the cost of each
-	bytesPerStep      = 256 << 10
 )
 
 // sealer is this validator's part in sealing one height.
@@ -45,13 +30,6 @@ type sealer struct {
 	anticipated int // committees whose batch for the next round has been executed ahead of the header
 	candidates  map[canon.Hash]*candidate
 	tree
-}
-
-type candidate struct {
-	wire.Candidate
-	checked bool         // its form is good
-	claims  []keys.Claim // its signatures that are still to be verified
-	saved   bool
 }
 
 func (s *sealer) leader() ledger.ValidatorID { return s.replica.Leader(s.view) }
@@ -182,169 +160,6 @@ func (v *Validator) stepSeal() {
 	}
 	v.wake(s.replica.Tick(v.now, v.fedUpWithSeal(), func(ledger.ValidatorID) bool { return false }))
 	v.flushSeal()
-}
-
-// workAhead uses a free moment for work that a header will need.
-func (v *Validator) workAhead() {
-	s := &v.spread
-	complete := v.clock.last > v.sealedRound() && s.round(v.clock.last).sent >= v.grid.working-1
-	if len(s.unsigned) >= signaturesPerStep || len(s.unsigned) > 0 && (complete || v.reached(s.unsignedAt.Add(v.Timing.Fetch/2))) {
-		n := min(len(s.unsigned), 2*signaturesPerStep)
-		ledger.CheckSignatures(v.network, s.unsigned[:n])
-		s.unsigned = s.unsigned[n:]
-		v.wake(v.now)
-	} else if len(s.unsigned) == 0 && len(v.seal.candidates) == 0 {
-		v.anticipate()
-	}
-}
-
-// anticipate executes the next round's batches as they come, while their committees are still voting.
-// The merged order is fixed in advance, so unless a slot is fenced the header will find this done.
-func (v *Validator) anticipate() {
-	s, slots := v.seal, v.spread.round(v.sealedRound()+1).slots
-	for size := 0; s.anticipated < len(slots); s.anticipated++ {
-		offers := slots[s.anticipated].offers
-		switch {
-		case size >= bytesPerStep:
-			v.wake(v.now)
-			return
-		case len(offers) == 0 && !v.plan().Committees[s.anticipated].Benched:
-			return
-		case len(offers) > 0 && offers[0].Batch != nil:
-			batch := v.spread.batches[offers[0].Digest]
-			v.state.Anticipate(batch)
-			size += batch.Size()
-		}
-	}
-}
-
-// considerHeader votes for this view's header once it is known, valid and timely. As leader, it then
-// proposes it.
-func (v *Validator) considerHeader() {
-	s := v.seal
-	c, vouched := v.currentHeader()
-	if c == nil || !s.replica.Permits(s.height, c.Header.Hash()) {
-		return
-	}
-	ready, err := v.validate(c, vouched)
-	if err != nil {
-		v.event("header_refused", "height %d: %v", s.height, err)
-		s.refuted = true
-		delete(s.candidates, c.Header.Hash())
-	}
-	if !ready || !vouched && !s.replica.Leading() && !v.timelyHeader(c) {
-		return
-	}
-	if s.acceptedAt = v.now; !c.saved {
-		c.saved = true
-		v.save(&journal.Candidate{Candidate: c.Candidate})
-	}
-	if s.accepted = s.replica.Accept(s.height, c.Header.Hash()); !s.replica.Leading() {
-		return
-	}
-	s.draft, s.draftAt = &wire.Draft{Candidate: c.Candidate, View: s.view, Lateness: v.lateness(c.Header.Round)}, v.now
-	v.heedLateness(s.draft)
-	statement := c.Header.Statement(proof.Prepare, s.view)
-	s.draft.Signature = v.Identity.Sign(statement.ProposalMessage(v.network))
-	if head := v.state.Head(); head != nil {
-		s.draft.Previous = &head.Seal
-	}
-	v.announce(s.draft, proof.Prepare)
-}
-
-// currentHeader returns the header of this view, if it is known, and whether a quorum has prepared it.
-func (v *Validator) currentHeader() (c *candidate, vouched bool) {
-	s := v.seal
-	certificate := s.replica.Lock(s.height)
-	if highest := s.replica.Highest(s.height); highest != nil && highest.View == s.view {
-		certificate = highest
-	}
-	if certificate != nil {
-		if c = s.candidates[certificate.Digest]; c == nil {
-			v.need(certificate)
-		}
-		return c, true
-	}
-	if digest, ok := s.replica.Accepted(s.height); ok { // before a restart
-		return s.candidates[digest], false
-	}
-	if s.draft != nil {
-		return s.candidates[s.draft.Header.Hash()], false
-	}
-	if s.replica.Leading() {
-		if composed := v.compose(); composed != nil {
-			c = s.add(composed)
-			c.checked = true
-		}
-	}
-	return c, false
-}
-
-// validate checks a header's certificates, gets its batches and executes them. It reports whether the
-// header is now the open block, or an error if it never can be. Certificates that a quorum has checked
-// are not checked again.
-func (v *Validator) validate(c *candidate, vouched bool) (ready bool, err error) {
-	if open := v.state.Open(); open != nil && open.Header == c.Header {
-		return true, nil
-	}
-	if !c.checked {
-		if c.claims, err = v.state.Claims(&c.Header, c.Certificates, v.verified); err != nil {
-			return false, err
-		}
-		if !vouched && c.Header.Proposer != v.seal.leader() {
-			return false, errors.New("it names another proposer")
-		}
-		c.checked = true
-	}
-	batches, ready := make([]*ledger.Batch, len(c.Certificates)), true
-	for i, certificate := range c.Certificates {
-		if certificate != nil && !certificate.Digest.IsZero() {
-			if batches[i] = v.spread.batches[certificate.Digest]; batches[i] == nil {
-				v.need(certificate)
-				ready = false
-			}
-		}
-	}
-	if len(c.claims) > 0 && !vouched {
-		n := min(len(c.claims), claimsPerStep)
-		if err := proof.VerifyClaims(v.Scheme, c.claims[:n]...); err != nil {
-			return false, err
-		}
-		c.claims, ready = c.claims[n:], false
-		v.wake(v.now)
-	}
-	if !ready {
-		return false, nil
-	}
-	if c.Header.Round > v.sealedRound()+1 && sizeOf(batches) > proof.MaxBlockBytes {
-		return false, errors.New("it covers too many bytes")
-	}
-	block, err := v.state.Execute(c.Header, c.Certificates, batches)
-	if err == nil && block.Header != c.Header {
-		err = errors.New("executing it gives another header")
-	}
-	return err == nil, err
-}
-
-// verified reports whether this very certificate has been checked before.
-func (v *Validator) verified(c *proof.Certificate) bool {
-	known := v.spread.slot(&c.Statement).certificate
-	return known != nil && known.Statement == c.Statement && known.Signature == c.Signature && bytes.Equal(known.Signers, c.Signers)
-}
-
-// timelyHeader reports whether a valid header may be voted for yet. Time only ever delays a vote: once
-// the grace has passed, a fence is accepted even if the batch is at hand.
-func (v *Validator) timelyHeader(c *candidate) bool {
-	committees := v.plan().Committees
-	timely := true
-	for i := 0; i < len(c.Certificates); i += len(committees) {
-		number, certified := v.sealedRound()+1+uint64(i/len(committees)), v.present(c.Certificates[i:i+len(committees)])
-		v.sawRound(number, certified)
-		// The leader's grace starts later than the round is due, so a voter with half of it rarely waits.
-		timely = timely && (certified == v.grid.working || v.graceOver(number, certified, time.Time{}, v.grace()/2))
-	}
-	ahead := time.Unix(0, c.Header.Time).Sub(v.now) - maxSkew
-	return timely && (ahead <= 0 || v.reached(v.now.Add(ahead)))
 }
 
 // finish commits the header that a seal names, as soon as it has been executed.

@@ -5,9 +5,14 @@
 // clock. Receive only records what has arrived. Step then looks at the whole state and does whatever
 // has become possible, so the order in which things arrive needs no cases of its own.
 //
-// A transfer passes through the files in this order: pool, order, spread, propose, seal (with tree
-// carrying the fleet's votes), commit. Beside that path are clock, which says when a round is due;
-// sync and rejoin, for a validator that is behind or has just started; and reads.
+// A transfer passes through the files in this order: pool, order, spread, certificates, compose,
+// validate, seal and commit. The rest stand beside that path:
+//
+//   - in the committee: lane (its messages and views), questions, forward, censorship and nonces;
+//   - in the fleet: tree and relay carry the seal's votes, anticipate works ahead of a header, and fetch
+//     gets what did not come;
+//   - in both: grid and peers say who is where, clock when a round is due, and conduct which leader must go;
+//   - sync and rejoin, for a validator that is behind or has just started; and reads.
 package validator
 
 import (

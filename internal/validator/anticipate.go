@@ -1,0 +1,47 @@
+package validator
+
+import (
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Heavy work is done a few milliseconds at a time, so that the committee's messages do not queue
+// behind it: the slowest of all committees decides when a round can be sealed.
+const (
+	claimsPerStep     = 11
+	signaturesPerStep = 64 // of bundles; checking many together halves the cost of each
+	bytesPerStep      = 256 << 10
+)
+
+// workAhead uses a free moment for work that a header will need.
+func (v *Validator) workAhead() {
+	s := &v.spread
+	complete := v.clock.last > v.sealedRound() && s.round(v.clock.last).sent >= v.grid.working-1
+	if len(s.unsigned) >= signaturesPerStep || len(s.unsigned) > 0 && (complete || v.reached(s.unsignedAt.Add(v.Timing.Fetch/2))) {
+		n := min(len(s.unsigned), 2*signaturesPerStep)
+		ledger.CheckSignatures(v.network, s.unsigned[:n])
+		s.unsigned = s.unsigned[n:]
+		v.wake(v.now)
+	} else if len(s.unsigned) == 0 && len(v.seal.candidates) == 0 {
+		v.anticipate()
+	}
+}
+
+// anticipate executes the next round's batches as they come, while their committees are still voting.
+// The merged order is fixed in advance, so unless a slot is fenced the header will find this done.
+func (v *Validator) anticipate() {
+	s, slots := v.seal, v.spread.round(v.sealedRound()+1).slots
+	for size := 0; s.anticipated < len(slots); s.anticipated++ {
+		offers := slots[s.anticipated].offers
+		switch {
+		case size >= bytesPerStep:
+			v.wake(v.now)
+			return
+		case len(offers) == 0 && !v.plan().Committees[s.anticipated].Benched:
+			return
+		case len(offers) > 0 && offers[0].Batch != nil:
+			batch := v.spread.batches[offers[0].Digest]
+			v.state.Anticipate(batch)
+			size += batch.Size()
+		}
+	}
+}
