@@ -54,3 +54,11 @@ why it stops, and the harness fails at once, with the reason, if a process ends 
 
 Odd inputs to the commands showed two faults in `bench`. A conflict that the trace itself caused was counted as a wrong
 answer and had no row in the receipts. A trace whose rows were all due at once was rated at 0 a second.
+
+## A false alarm from the fuzzer
+
+The first whole run of `.ci/run` to reach `FuzzMessages` failed there: "proof that honest v0 equivocated". The input came
+from Go's cache, where an older commit's fuzzing had left it. It is a draft that v0 really signed in that commit's
+history (the signature is in its recording, and the input passes there), and never signed in this one. No liar could
+have it, so each run now starts with an empty cache. The test and its stored inputs are unchanged. By hand, run
+`go clean -fuzzcache` after changing the protocol.
