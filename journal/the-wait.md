@@ -1,0 +1,74 @@
+# Following the bottleneck to a second
+
+**Problem.** On one large machine the first complete version answered in about 300 ms. On two-core machines, four
+validators each, it collapsed: at 200,000/s the p99 was 23 s. Each validator records when a block passes each stage
+(`/blocks`, summed up by `scripts/stages.py`), and that is how each step below was chosen. The runs are in
+[results/](../results/README.md). Each is a single run on machines whose speed varies, so only large differences count.
+
+## Scaled down: 32 committees of 4, on 32 machines
+
+| Run | Change | p99 | What the stages showed |
+|---|---|---|---|
+| 01 | First version, 200 ms rounds | 23,118 ms | Late headers caused view changes and fences, which caused more work |
+| 02 | 300 ms rounds; a bundle every 50 ms, not 20 | 1,564 ms | Checking a header held the loop for up to 100 ms, and committee votes queued behind it |
+| 03 | Execute batches as they arrive; check certificates a few at a time | 2,150 ms | **Worse.** A height took 335 ms, more than a round, so rounds queued for the seal |
+| 04 | Previews; lateness hints; bundles' signatures checked together | 1,168 ms | From header to vote, 53 ms became 6 ms |
+
+**Wrong guess: that the median machine matters.** Identical work took from 5.5 to 16 s of CPU on different machines. A
+round waits for the slowest of 32 leaders, so the slow machines set the pace, and run 03's profile, taken on a quick one,
+looked fine.
+
+**Wrong guess: that transfers are the work.** Of a validator's 62 ms a round, 23 went to BLS and 8 to bundles' signatures;
+execution was 12. A branch-free decoder for entries measured no faster, and was dropped. Cheaper certificates were
+considered on paper and refused: sampling them is not safe, and a linear signature scheme would have been our own
+cryptography. What worked was to move the checking into time that was being spent waiting anyway: the seal's leader
+*previews* certificates once two thirds have come.
+
+**Wrong guess: that one restart of the clock aligns an epoch.** The seal that restarts it reached validators over 100 ms
+apart, and the latest leader then delayed every round for a minute. Wall clocks would fix that, but nothing may depend on
+them. Hints from the seal's leader correct distance and slow machines as well.
+
+## Full size: the length of a round
+
+| Run | Round | p50 | p99 | Cores for a validator |
+|---|---|---|---|---|
+| 05 | 300 ms | 581 ms | 907 ms | 0.25 |
+| 07, first 17 s | **250 ms** | 549 ms | 836 ms | 0.27 |
+| 06, first 38 s | 200 ms | 614 ms | 1,163 ms | 0.29 |
+
+A height takes 160 to 200 ms under load: four trips through the tree, and two fsyncs. With 200 ms rounds there is no slack,
+and every burst leaves a queue. Run 06 also had its seal's leader on a slow machine, and 07's stretch has no change of
+epoch, so 250 against 300 is not settled. We use 250 ms at this size. The default stays 200 ms, which is right on one site.
+
+## Full size: the tail
+
+Short runs met the target and the first long one did not (09: p99 1,262 ms). The bad seconds followed changes of epoch.
+
+- **New leaders on slow machines** were fenced a few times before they were replaced. Certificates already say who is
+  quick, since they hold the first twenty votes; succession now prefers those who are in nearly all of them. The seal's
+  leader likewise drops aggregators that keep missing the quorum.
+- **Bundles missed the new epoch's first round**, since they had to cross a new connection to get there. A bucket always
+  moves to the next committee, so each leader keeps that one connection warm, and sends bundles ahead.
+
+With a change of epoch every 15 s, four times the usual share of bad seconds, the p99 was then 918 ms once the first epoch's
+leaders, who are chosen blind, had been sorted out, and 1,098 ms with them (10).
+
+## Liars
+
+A liar that led the seal and held each header for 525 ms stayed under every limit for 55 s (08: p99 3,533 ms). The limit was
+on the whole height. There is now also one on the leader's own part, and a failed leader's operator stays back for eight
+epochs, not one. With the same liars the p99 was 1,284 ms (11). A liar that learns the new limit can still add about 200 ms
+to each height; that has not been measured. Some liars lost their places before the load began, in both runs.
+
+Those runs showed a fault of my own. After one unfair-looking fence, every member and a sixteenth of all witnesses sent each
+certificate to the seal's leader: some 2,900 messages a round. It fell behind, fenced more, and was replaced, five times in
+twenty idle seconds. Now about four members and four witnesses do so.
+
+## A quarter of the fleet wiped
+
+Catch-up ran as fast as it could, with one wiped validator on every machine, and the log all but stopped for a minute, twice
+(09: p99 23 s). Giving way on the validator's own loop was not enough, because the cost falls on the machine. Fetching is
+now paced by the log's own rate (`internal/catchup/pace.go`): about 18 MiB/s beside 200,000 transfers a second, and
+unlimited beside an idle log.
+
+FINAL
