@@ -14,14 +14,14 @@ const (
 
 // workAhead uses a free moment for work that a header will need.
 func (v *Validator) workAhead() {
-	s := &v.spread
+	s, waiting := &v.spread, len(v.spread.uncheckedBundles)
 	complete := v.clock.last > v.sealedRound() && s.round(v.clock.last).sent >= v.grid.working-1
-	if len(s.unsigned) >= signaturesPerStep || len(s.unsigned) > 0 && (complete || v.reached(s.unsignedAt.Add(v.Timing.Fetch/2))) {
-		n := min(len(s.unsigned), 2*signaturesPerStep)
-		ledger.CheckSignatures(v.network, s.unsigned[:n])
-		s.unsigned = s.unsigned[n:]
+	if waiting >= signaturesPerStep || waiting > 0 && (complete || v.reached(s.bundlesSince.Add(v.Timing.Fetch/2))) {
+		n := min(waiting, 2*signaturesPerStep)
+		ledger.CheckSignatures(v.network, s.uncheckedBundles[:n])
+		s.uncheckedBundles = s.uncheckedBundles[n:]
 		v.wake(v.now)
-	} else if len(s.unsigned) == 0 && len(v.seal.candidates) == 0 {
+	} else if waiting == 0 && len(v.seal.candidates) == 0 {
 		v.anticipate()
 	}
 }

@@ -198,7 +198,7 @@ func TestBatchesThatLostAreNotKeptForChecking(t *testing.T) {
 	s := voting(t, fleet, follower(fleet, 0))
 	junk := s.batch(1, fleet.Network.Writer(0, 9).Swap)
 	s.hold(junk.Digest(), junk)
-	if s.spread.settle(junk.Round); len(s.spread.unsigned) > 0 {
+	if s.spread.settle(junk.Round); len(s.spread.uncheckedBundles) > 0 {
 		t.Error("its bundles outlive its round")
 	}
 }

@@ -13,7 +13,7 @@ import (
 // for one from each member, so however many others flood in, only a censor fails to order it.
 
 const (
-	// maxNonces bounds the nonces that wait at a leader, but for its members'. Their makers send them again.
+	// maxNonces bounds the nonces that wait at a leader; only members may add more. One that is dropped is sent again.
 	maxNonces = 4 * ledger.MaxNonces
 	// noncePlaces is how many of those may be from one sender.
 	noncePlaces = 4

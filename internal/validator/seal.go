@@ -155,7 +155,7 @@ func (v *Validator) stepSeal() {
 	}
 	if v.preview(); !busy && v.deadline.After(v.now) && len(v.out.Cast) == 0 {
 		v.workAhead()
-	} else if len(v.spread.unsigned) > 0 || len(s.candidates) == 0 {
+	} else if len(v.spread.uncheckedBundles) > 0 || len(s.candidates) == 0 {
 		v.wake(v.now)
 	}
 	v.wake(s.replica.Tick(v.now, v.fedUpWithSeal(), func(ledger.ValidatorID) bool { return false }))

@@ -32,9 +32,10 @@ type spread struct {
 	review      bool                 // a source may be gone
 	subscribers []ledger.ValidatorID // who gets this committee's batches from here
 	wants       []*want
-	unsigned    []*ledger.Bundle // held, and waiting to have their signatures checked together
-	unsignedAt  time.Time        // since when
-	unchecked   []offered        // foreign certificates that wait to be verified together
+
+	uncheckedBundles []*ledger.Bundle // held, and waiting to have their signatures checked together
+	bundlesSince     time.Time        // since when
+	unchecked        []offered        // foreign certificates that wait to be verified together
 }
 
 type round struct {
@@ -91,8 +92,8 @@ func (s *spread) settle(sealed uint64) {
 	for _, batch := range s.batches {
 		held += len(batch.Bundles)
 	}
-	s.unsigned = slices.DeleteFunc(s.unsigned, (*ledger.Bundle).Checked)
-	s.unsigned = slices.Delete(s.unsigned, 0, max(0, len(s.unsigned)-held)) // those of batches that lost
+	s.uncheckedBundles = slices.DeleteFunc(s.uncheckedBundles, (*ledger.Bundle).Checked)
+	s.uncheckedBundles = slices.Delete(s.uncheckedBundles, 0, max(0, len(s.uncheckedBundles)-held)) // those of batches that lost
 	s.unchecked = slices.DeleteFunc(s.unchecked, func(o offered) bool { return o.Sequence <= sealed })
 }
 
@@ -174,10 +175,10 @@ func (v *Validator) hold(digest canon.Hash, batch *ledger.Batch) bool {
 		return false
 	}
 	v.spread.batches[digest], v.spread.round(batch.Round).lastBatch = batch, v.now
-	if len(v.spread.unsigned) == 0 {
-		v.spread.unsignedAt = v.now
+	if len(v.spread.uncheckedBundles) == 0 {
+		v.spread.bundlesSince = v.now
 	}
-	v.spread.unsigned = append(v.spread.unsigned, batch.Bundles...)
+	v.spread.uncheckedBundles = append(v.spread.uncheckedBundles, batch.Bundles...)
 	v.save(&journal.Batch{Digest: digest, Batch: batch})
 	if !batch.Empty() {
 		v.spread.busyUntil = max(v.spread.busyUntil, batch.Round)
