@@ -10,7 +10,7 @@ documents and `--help` alone.
   no proxy and no change of addresses.
 - A rule that had nothing to check fails the run.
 
-**Runs**, on a machine that others kept at a load average of 100 to 330, so no time here is a measurement.
+**Runs**, on a machine that other work kept at a load average of 100 to 330, so no time here is a measurement.
 
 | `go run ./check …` | Faults | Transfers | Result |
 |---|---|---|---|
@@ -22,4 +22,4 @@ documents and `--help` alone.
 **What failed.** Two of 30 validators did not stop on a full disk. The fault shrank the file system once, and their disks
 had room again: they logged no failed write, and wrote about 5 MB more. The likely cause is that the check's copy had
 inflated a sparse checkpoint to 7.9 MB, which they then deleted. The fault now takes any room that appears, and expects the
-same as before.
+same as before. The [review](protocol-review.md#tests-that-were-changed-after-they-had-failed) has a second opinion.

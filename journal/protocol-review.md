@@ -76,6 +76,14 @@ digests decided, and ten do.
 
 The history of `e2e` showed no limit that was loosened.
 
+Later changes, and this review's own, were checked by someone who wrote none of them:
+
+| Change | As strict? | Verdict |
+|---|---|---|
+| The `full` fault of `check` keeps taking any room that appears (76c4e56; seed 406630059) | Yes: the same validators must stop, with the same exit codes and patience, and vote again. | The test was wrong. The two that did not stop were killed after two minutes, and then loaded heights 431 and 432 from intact journals; one that had stopped loaded 267. So about 90,000 more transfers had reached disks with 256 KiB to spare, which were therefore not full. The sparse checkpoint fits (31 chunks of 256 KiB), but the disks were not kept, so that cause is inferred. The write that fails will now more often be the journal's than a checkpoint's; `TestFailedWriteStopsTheStore` covers the store's other writes. |
+| The referee excuses less (e012cf4) | Stricter than what it replaced: each excuse is a part of the old one. It remains weaker than the tests that first failed. | Sound. A forgotten promise is one that the old rule excused too, a fork of the seal is never excused, and the starved fleet's allowance only gained conditions. What is still excused is listed with the known limits in [ARCHITECTURE.md](../ARCHITECTURE.md#known-limits-of-the-protocol). |
+| `fence` was rewritten twice (b426f2d, c6156d1) | Yes: the same commands, compared exactly. The fences, the epoch's early end and the bench are unchanged. | Sound. The first shows the seal passing from v0 to v5, as the new rule demands. The second changes only the order of successors. It shows the dead v1 and v2 ranked before the slow but living v6, since a fenced committee's members gather no tardiness. That costs only time. |
+
 ## Still open
 
 These come from reading; only the first has a test.
