@@ -78,19 +78,27 @@ def sleep_until(when):
     time.sleep(max(0, when - time.time()))
 
 
+def await_load(bench):
+    """Returns the time at which the load began, going by the first row of progress."""
+    for line in bench.stderr:
+        if row := re.match(r" *(\d+)s ", line):
+            return time.time() - int(row[1])
+        sys.stderr.write(line)
+    sys.exit(1)
+
+
 def measure(options, folder):
     with open(f"{folder}/dev.json") as manifest:
         validators = json.load(manifest)["validators"]
     sample = validators[:: 1 + len(validators) // 129]
-    start = int(time.time()) + options.connect
-    end = start + options.duration
-    command = [options.program, "bench", "--dir", folder, "--json", "--audit", "--cost", f"--start-at={start}"]
+    command = [options.program, "bench", "--dir", folder, "--json", "--audit", "--cost"]
     command += [f"--rate={options.rate}", f"--duration={options.duration}s", "--drain=40s"]
     if options.pause_at:
         command.append(f"--range={options.pause_at}s..{options.pause_at + PAUSE}s")
-    bench = subprocess.Popen(command, stdout=subprocess.PIPE)
+    bench = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     try:
-        sleep_until(start + 1)
+        start = await_load(bench)
+        end = start + options.duration
         before = counters(sample)
         if options.pause_at:
             sleep_until(start + options.pause_at)
@@ -102,6 +110,8 @@ def measure(options, folder):
     finally:
         bench.kill()
 
+    if "error" in result:
+        sys.exit(result["error"])
     seconds = after["time"] - before["time"]
     cost = result["validator_cost"]
     line = "{committed_per_s:.0f}/s p50 {p50_ms:.0f} p99 {p99_ms:.0f} worst {worst_processor_p99_ms:.0f}".format(**result)
@@ -123,7 +133,6 @@ def main():
     parser.add_argument("--program", default="./tidewater")
     parser.add_argument("--rate", type=int, default=200_000, help="transfers a second")
     parser.add_argument("--duration", type=int, default=15, help="seconds of load")
-    parser.add_argument("--connect", type=int, default=4, help="seconds for the clients to connect")
     parser.add_argument("--pause-at", type=int, help="freeze a committee's leader after this many seconds")
     options, shape = parser.parse_known_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
