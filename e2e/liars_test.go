@@ -20,16 +20,15 @@ func TestLiarsCostTimeButNoAnswer(t *testing.T) {
 	for _, lies := range []string{"slow,censor,fence,withhold", "equivocate,forge,false-answers"} {
 		t.Run(lies, func(t *testing.T) {
 			t.Parallel()
-			n := Start(t, "--committees", "2", "--committee-size", "4", "--gateways", "0", "--epoch", "4s")
+			n, operator := startLedByOneOperator(t)
 			t.Cleanup(func() {
 				if group, err := n.Dir.Group(); err == nil {
 					_ = group.End(syscall.SIGKILL)
 				}
 			})
-			leader := n.Find("the seal's leader", func(s *validator.Status) bool { return s.LeadsSeal }).ID
 			var ids []string
 			for id, v := range n.Genesis.Validators {
-				if v.Operator == n.Genesis.Validators[leader].Operator {
+				if v.Operator == operator {
 					ids = append(ids, fmt.Sprint(id))
 				}
 			}
@@ -49,6 +48,21 @@ func TestLiarsCostTimeButNoAnswer(t *testing.T) {
 				return len(untold) == 0
 			})
 		})
+	}
+}
+
+// startLedByOneOperator founds networks until one operator leads both the seal and a committee. Good leaders
+// stay, and clients send only to them, so a liar who starts without a committee may never get to censor.
+func startLedByOneOperator(t *testing.T) (n *Network, operator uint16) {
+	for {
+		n = Start(t, "--committees", "2", "--committee-size", "4", "--gateways", "0", "--epoch", "4s")
+		operator = n.Genesis.Validators[n.Find("the seal's leader", func(s *validator.Status) bool { return s.LeadsSeal }).ID].Operator
+		for _, v := range n.Select(func(s *validator.Status) bool { return s.LeadsCommittee }) {
+			if n.Genesis.Validators[v.ID].Operator == operator {
+				return n, operator
+			}
+		}
+		n.KillAll()
 	}
 }
 
