@@ -4,9 +4,9 @@ The aim: with 32 validators each, on one machine, five times CometBFT's highest 
 
     go run -C bench/cometbft .        # under 8 minutes; the last lines are the table
 
-**It was missed in every run so far.** All of them shared the machine with other tests, whose load came and went
-from one try to the next, so the rates are lower bounds and the ratios are rough. Each covered one medium
-(`--on`), in under three minutes. The load average includes what the tries before added.
+**It was reached on disk in one run of two, and missed in memory in all.** All runs shared the machine with other tests, whose load came and went
+from one try to the next, so the rates are lower bounds and the ratios are rough. The first four each covered one medium
+(`--on`), in under three minutes; the fifth is the whole command, at dc6a97f, beside much less. The load average includes what the tries before added.
 
 | Run | Files on | Load average, 32 cores | CometBFT | Tidewater | Ratio |
 |---|---|---|---|---|---|
@@ -14,6 +14,8 @@ from one try to the next, so the rates are lower bounds and the ratios are rough
 | [2](../bench/cometbft/results/2-memory-busy.txt) | `/dev/shm` | 84–269 | 363,000, and still passing when time ran out | 1,070,000 (1 × 32, 100 ms) | at most 2.9 |
 | [3](../bench/cometbft/results/3-disk-busy.txt) | disk | 271–330 | 181,000 | 308,000 (1 × 32, 200 ms; no time for other shapes) | 1.7 |
 | [4](../bench/cometbft/results/4-memory-busy.txt) | `/dev/shm` | 248–453 | 326,000, and still passing when time ran out | 727,000 (1 × 32, 100 ms) | at most 2.2 |
+| [5](../bench/cometbft/results/5-both.txt) | disk | 12–52 | 170,000 | 974,000 (4 × 8, 200 ms) | 5.7 |
+| 5 | `/dev/shm` | 29–52 | 570,000 | 1,030,000 (4 × 8, 100 ms) | 1.8 |
 
 `/dev/shm` makes fsync free, so those rows compare protocols and CPU, not systems that anyone could run. Each try is
 6 s of steady load on a new network. That is short: a rate some 10% beyond what can be sustained may pass, for both.
@@ -61,9 +63,10 @@ with a full mesh did not carry 20,000/s, but that try met the worst load. Other 
 
 - I expected CometBFT to stop near 125,000/s. Much of its usual slowness is redundant gossip, which a sparse graph
   and a client that knows the proposer remove. What is left is a fair opponent at this size.
-- On disk, 32 copies of the log share one device of 275 MB/s. A transfer is about 23 bytes, so one copy each allows at
-  most about 370,000/s. Tidewater's 308,000 is near that, and no protocol that stores these bytes could reach five times 181,000.
-- Neither 4 × 8 nor 8 × 4 beat one committee of 32, in the few tries that they had. Committees spread a leader's
-  traffic over many machines' links, and loopback has no such limit. This comparison cannot show what they are for.
+- I thought that the disk, which took 275 MB/s from one writer, capped any protocol near 370,000/s. Run 5 shows that to be wrong,
+  at least for six seconds: Tidewater was nearly as fast on disk as in memory. CometBFT lost 70% on disk, so the 5.7 is about
+  how the two use a disk, and the 1.8 about protocols and CPU. Other tests were using that disk, and it is one run.
+- In run 5, four committees of 8 beat one of 32, by about a quarter. Committees spread a leader's traffic over many machines'
+  links, and loopback has no such limit, so this comparison cannot show most of what they are for.
 - Just above its limit in run 2, Tidewater's median stayed near 250 ms while 2% went unanswered. That looks like one
   client falling behind (the busiest sends 42%, over 500,000/s), not the validators. It is a guess; I have no profile.

@@ -71,4 +71,12 @@ Catch-up ran as fast as it could, with one wiped validator on every machine, and
 now paced by the log's own rate (`internal/catchup/pace.go`): about 18 MiB/s beside 200,000 transfers a second, and
 unlimited beside an idle log.
 
-FINAL
+With that, 97% of the rate held over the next 110 s (12), but the p99 was still 7 s. While 240 abstain, a seal needs 640 of the
+other 720, and so it needs the slow machines. A slower pace would shorten those waits and lengthen the time without slack; only
+this one pace was tried.
+
+## Where it stands
+
+Run 12 has all of these changes: over 330 healthy seconds, p99 844 ms, and 926 ms for the worst processor. They were made
+together, so which of them mattered most is not known. Next would be a seal that overlaps with the one before, which would allow
+shorter rounds; and bundles cut just before their round, which would save up to 50 ms and most of their signatures.
