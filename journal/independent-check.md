@@ -23,3 +23,18 @@ documents and `--help` alone.
 had room again: they logged no failed write, and wrote about 5 MB more. The likely cause is that the check's copy had
 inflated a sparse checkpoint to 7.9 MB, which they then deleted. The fault now takes any room that appears, and expects the
 same as before. The [review](protocol-review.md#tests-that-were-changed-after-they-had-failed) has a second opinion.
+
+**On real machines**, at b8ec374: `check record -duration 230s` and `check judge`, with 4 × 30 validators on 30 two-core
+machines in four regions 20 to 40 ms apart, and epochs of 10 s. The faults, beside the check's own on the gateways:
+
+| At | Fault |
+|---|---|
+| 25 s | All 30 machines lose power, and with it every write that was not synced |
+| 32 s | Again, three seconds after the validators were started |
+| 65 to 90 s | One region is cut off |
+| 100 to 125 s | Another's disks are held to 20 operations and 2 MiB a second |
+| 130 to 155 s | A third's disks are full. All 32 of its validators stopped, and started again once there was room |
+| 175 s | All lose power once more |
+
+All 19 rules held, over 426,393 transfers and the logs of 12 validators ([output](../results/checks/real-machines.txt)). No
+validator's log shows a panic or a distrusted journal, though a power loss also takes the last lines of those logs.

@@ -95,3 +95,10 @@ verified answer, in four regions, with no time for computing.
 - No account has a profile, nobody prunes, and no key is rotated. Amendments only add and remove validators.
 - The censorship bound does not hold while batches are really full of newly logged bundles; ages then run 16 times slower.
 - A wrong balance is not a failure once a committee has had more than f liars, since balances carry no proof.
+
+## The last sweep
+
+At b8ec374, after the reviews' fixes, seeds 1 to 102,000 were clean: 350 simulated hours, in six parts of
+`tidewater-sim --seed N --seeds 17000`. The closest to the censorship bound was 27 of 41 rounds.
+[The output](../results/checks/simulator.txt) counts the runs that reached each branch. The rarest were a client doubting its stored
+cursor (9 runs), a view forgotten with a disk (22), and a restore given up for a newer checkpoint (51).
