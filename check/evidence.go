@@ -46,6 +46,7 @@ type verdict struct {
 type block struct {
 	position       uint64
 	hash, previous [32]byte
+	time           int64
 }
 
 // evidence is everything that the record is judged against.
@@ -169,7 +170,7 @@ func readCSV(path string, columns int, take func([]string) error) error {
 
 // readBlocks takes the headers from a raw log, as docs/formats.md lays them out.
 func (e *evidence) readBlocks(path string) error {
-	const previousAt, positionAt, headerSize = 9, 115, 387
+	const previousAt, timeAt, positionAt, headerSize = 9, 57, 115, 387
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -183,7 +184,10 @@ func (e *evidence) readBlocks(path string) error {
 			return err
 		}
 		header := start[4:]
-		e.blocks = append(e.blocks, block{binary.BigEndian.Uint64(header[positionAt:]), tagged("header", header), [32]byte(header[previousAt:])})
+		e.blocks = append(e.blocks, block{
+			position: binary.BigEndian.Uint64(header[positionAt:]), time: int64(binary.BigEndian.Uint64(header[timeAt:])),
+			hash: tagged("header", header), previous: [32]byte(header[previousAt:]),
+		})
 		if _, err := in.Discard(int(binary.BigEndian.Uint32(start[:])) - headerSize); err != nil {
 			return err
 		}
@@ -220,7 +224,7 @@ func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, o
 			lines = append(lines, i+1)
 		}
 	}
-	fields := []string{"key", "from", "to", "amount", "position", "outcome"}
+	fields := []string{"key", "from", "to", "amount", "position", "outcome", "field", "outcome in front"}
 	for i, count := 0, min(len(lines), maxVerified); i < count; i++ {
 		line := lines[i*len(lines)/count]
 		e.verdicts = append(e.verdicts, verdict{Line: line})
@@ -267,6 +271,10 @@ func forge(text []byte, field string) ([]byte, error) {
 		r.Position++
 	case "outcome":
 		another(&r.Outcome, "posted", "insufficient_funds")
+	case "field":
+		return append([]byte(`{"note":"paid",`), text[1:]...), nil
+	case "outcome in front": // readers differ on which of two copies they take
+		return append([]byte(`{"outcome":"overflow",`), text[1:]...), nil
 	}
 	return json.Marshal(r)
 }

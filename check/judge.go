@@ -118,6 +118,7 @@ func (j *judge) compareAudits() {
 	previous := first.Network
 	for i, b := range j.blocks {
 		j.check(ruleOneLog, nil, hex.EncodeToString(b.previous[:]) == previous, "block %d does not follow the one before", i+1)
+		j.check(ruleOneLog, nil, i == 0 || b.time > j.blocks[i-1].time, "the time of block %d has not grown", i+1)
 		previous = hex.EncodeToString(b.hash[:])
 	}
 }

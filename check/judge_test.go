@@ -32,7 +32,7 @@ func correctStory() *story {
 		openings:   []opening{{3, 100}, {3, 100}},
 		history:    []entry{pay, tooMuch, payBack, longKey},
 		balances:   map[string]string{"0:1": "45", "0:2": "100", "1:1": "155"},
-		blocks:     []block{{3, [32]byte{2}, network}, {5, [32]byte{3}, [32]byte{2}}},
+		blocks:     []block{{3, [32]byte{2}, network, 1}, {5, [32]byte{3}, [32]byte{2}, 2}},
 	}}
 	for id := range 2 {
 		s.audits = append(s.audits, audit{Validator: id, Network: hex.EncodeToString(network[:]), Position: 5, LogHash: s.logHash(5)})
@@ -83,6 +83,7 @@ var doctorings = map[string]map[string]func(*story){
 		"logs differ":     func(s *story) { s.audits[1].Exports = "other" },
 		"an audit fails":  func(s *story) { s.audits[0].Failure = "first bad position 2" },
 		"a broken chain":  func(s *story) { s.blocks[1].previous[0]++ },
+		"time stands":     func(s *story) { s.blocks[1].time = 1 },
 		"a position used": func(s *story) { s.history[1].Position = 2 },
 	},
 	ruleReplay: {
