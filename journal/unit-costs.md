@@ -41,5 +41,30 @@ BLS is 25 times smaller. Certificates travel with each proposed header, so Ed255
 18 GB a day to the log, busy or not, and 1.2 KB to each receipt. The seal needs BLS in any case: 640 Ed25519 votes would put 41 KB
 in every receipt.
 
-Certificates stay BLS. The case for Ed25519 is a validator that is short of CPU rather than of bandwidth. That variant was not
-built into the protocol, so its effect on the wait is not measured.
+### Both, built and run
+
+The variant is commit `9ae6035`, brought up to date in `061e3f7`. Both are in this history, merged without their changes.
+Committees vote with their identity keys, a certificate lists the signatures, and the seal stays BLS. It is compared with
+`1517e84` (4 × 30) and `dc6a97f` (the rest), in alternating runs on one 32-core machine. All were audited and right.
+
+    scripts/measure.py --committees C --committee-size N --processors 60 --accounts 1000000 \
+        --rate 50000 --round 200ms --duration 10
+
+| | BLS | Ed25519 |
+|---|---|---|
+| 4 × 30: p99, ms | 425, 430, 414 | 407, 384, 383 |
+| 4 × 30: cores a validator | 0.159, 0.161, 0.155 | 0.138, 0.132, 0.133 |
+| 4 × 30: MB/s in | 1.40 | 1.43 |
+| 32 × 4: p99, ms | 6,078, 10,011, 7,881 | 1,304, 435, 553 |
+| 32 × 4: committed a second | 34,000, 30,000, 37,000 | 49,000, 50,000, 49,000 |
+| 32 × 30, one run as in [the baseline](baseline.md): p99 | 10.2 s | 9.5 s |
+| 32 × 30: cores a validator; MB/s in | 0.025; 0.03 | 0.023; 0.05 |
+
+On one machine Ed25519 wins: by 16% of the CPU and 40 ms at 4 × 30, and at 32 × 4 by the difference between coping and
+overload. But 32 × 4 flatters it, since a certificate there has 3 signatures instead of 20, while BLS costs the same for either.
+The host was short of CPU during the second and third BLS runs at 32 × 4, the third Ed25519 run and both at 32 × 30, so the
+last two rows settle nothing. Three earlier BLS runs at 32 × 4 gave no figures, probably because their clients had not connected
+by a fixed start; Ed25519 then gave 1,250, 420 and 431 ms.
+
+Certificates stay BLS for now, and not because they measured faster. Loopback makes Ed25519's bytes free, and the comparison that
+would decide, 32 × 30 across regions, has not been run. It is the first thing to try if validators are short of CPU.

@@ -1,0 +1,52 @@
+# The baseline
+
+The baseline is commit `cde3a85`. It is the first at which the tests of resubmission, dead leaders, a dead committee, a
+blackout and altered receipts all pass, and it completed both founding benchmarks below. Its parent, `fb99a24`, has the same
+tests but fails `TestAReceiptWithAnyFieldChangedIsRefused`.
+
+All runs were on one 32-core AMD EPYC virtual machine with 125 GB and a disk that takes 1.6 GB/s. It ran nothing else, but its
+host had other tenants. Validators and load share the cores, over loopback. Every run in the tables had no answer missing or
+wrong, by an audit. The runs are short. Each command begins with:
+
+    tidewater bench --committee-size 30 --processors 60 --gateways 0 --cost --audit
+
+## 4 × 30
+
+    … --accounts 1000000  --rate 50000  --duration 15s --round 200ms
+    … --accounts 15000000 --rate 200000 --duration 15s --round 200ms --drain 20s
+
+| Rate | Commit | p99 of each run, ms | Median | p50 of each run | Cores a validator |
+|---|---|---|---|---|---|
+| 50,000 | baseline | 1,416, 504, 525 | 525 | 763, 328, 360 | 0.180 to 0.195 |
+| 50,000 | `3cc73c9` | 408, 406, 417 | 408 | 292, 287, 295 | 0.150 to 0.155 |
+| 200,000 | baseline | 22,970, 1,404, 1,396 | 1,404 | 8,765, 769, 827 | 0.205 to 0.208 |
+| 200,000 | `3cc73c9` | 956, 850, 882 | 882 | 601, 466, 512 | 0.195 to 0.199 |
+| 200,000, disks in memory | baseline | 1,010 | | 600 | 0.225 |
+| 200,000, disks in memory | `3cc73c9` | 586 | | 325 | 0.191 |
+
+"Disks in memory" is `TMPDIR=/dev/shm`, where fsync is free; it shows only what sharing one disk costs. The baseline's first
+runs were the first on a fresh machine, whose cores then waited 67 s for the host; at 200,000 it committed only 93,000 a second.
+
+The median p99 fell by 22% at 50,000 a second and by 37% at 200,000. **The target of 500 ms at 200,000 is missed**, even with
+the disks in memory: 120 validators need 24 of the 32 cores on average, all at the same moment of each round. Other rounds did
+not help, in one run each: 150 ms gave a p99 of 1,578 ms, and 300 ms gave 874. On another such machine, `85fe402` gave 423 ms
+at 50,000, and 749 ms at 200,000 (668 in memory), so machines differ by about as much as these commits do from that one.
+
+## All 960 validators on one machine
+
+    … --committees 32 --accounts 1000000 --round 3s --epoch 18s --rate 200 --duration 24s --drain 40s
+
+| Commit | Round | Rate | Epoch changes | p50 | p99 | Cores a validator | Largest |
+|---|---|---|---|---|---|---|---|
+| baseline | 3 s | 200 | 1 | 3.9 s | 5.5 s | 0.023 | 70 MiB |
+| `3cc73c9` | 3 s | 200 | 2 | 4.8 s | 6.9 s | 0.027 | 70 MiB |
+| `dc6a97f`, on a contended host | 3 s | 200 | 2 | 6.6 s | 10.2 s | 0.025 | 70 MiB |
+| `1517e84`, `--epoch 32s --duration 40s` | 4 s | 2,000 | 1 | 5.9 s | 8.6 s | 0.028 | 83 MiB |
+
+These are single runs, of about 100 s with the start. They show that the whole fleet works, not how fast: each validator has a
+thirtieth of a core. The later commits are no better than the baseline here, and may be worse.
+
+The first try, at 2 s rounds and 2,000 a second, overloaded the machine. `85fe402` answered everything rightly, with a p99 of
+26 s, but had not stopped by the limit of 130 s; `fb99a24` had not finished its audit. The guess had been that such a rate costs
+nothing. But 60 processors cut it into many short bundles, whose signatures all 960 check: in profiles of 42 validators at 4 s
+rounds, that took 32% of the time, and BLS 35%.

@@ -1,0 +1,33 @@
+# What more committees cost a validator
+
+Every validator receives, checks and executes the whole log, so committees divide only the work of ordering. The design put
+a validator's unavoidable computing at 0.1 core for 200,000 transfers a second, or 500 ns a transfer. This is what it really
+uses, with sockets, journal and kernel, at commit `dc6a97f`:
+
+    TMPDIR=/dev/shm scripts/measure.py --committees C --committee-size 4 --processors 60 \
+        --accounts 15000000 --rate 200000 --round 200ms --duration 10
+
+**Scaled down:** committees of 4, a tenth of the accounts, disks in memory, and one 32-core AMD EPYC machine for validators and
+load alike. Two runs each where two figures are given; all were audited, with no answer missing or wrong.
+
+| Committees | Cores | Times the unavoidable | Messages in, a second | MB/s in | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | 0.226, 0.194 | 2.1 | 312 | 5.22 | 190, 179 | 313, 304 |
+| 2 | 0.196, 0.195 | 2.0 | 184 | 5.22 | 196, 195 | 322, 316 |
+| 4 | 0.199, 0.201 | 2.0 | 126 | 5.22 | 198, 199 | 316, 314 |
+| 8 | 0.228, 0.246 | 2.4 | 113 | 5.22 | 217, 228 | 347, 356 |
+| 16 | 0.329, 0.302 | 3.2 | 140 | 5.23 | 310, 303 | 572, 446 |
+| 32 | no result within 50 s | | | | | |
+| 1, rounds of 400 ms | 0.196 | 2.0 | 293 | 5.13 | 321 | 544 |
+| 32, rounds of 400 ms, overloaded | 0.226 | 2.3 | 108 | 5.00 | 1,545 | 2,701 |
+
+- A transfer costs a validator about 1 µs, twice the unavoidable, up to four committees, and 1.6 µs at sixteen. With four
+  committees of 30 it is also twice: 0.195 to 0.199 core ([the baseline](baseline.md)).
+- Bytes do not grow with committees: each validator receives the log once.
+- Messages first fall, as the clients' bundles are shared among more validators, and then rise, since each committee adds
+  a batch and a certificate to each round. At 32 committees and 50,000 transfers a second they were about 210 a second.
+- **32 committees at 200 ms do not fit on this machine.** 128 validators have a quarter of a core each, less the clients' share,
+  and sixteen committees already need more. At 400 ms it committed 186,000 a second. So that row measures the machine, and
+  the rise at sixteen includes contention for its cores, which we did not separate from the protocol's own cost.
+- The likely cause of the growth is certificates, which every validator checks for every committee. Cheaper ones let 32
+  committees fit at 50,000 a second, where BLS did not: see [unit costs](unit-costs.md).
