@@ -2,6 +2,7 @@ package keys
 
 import (
 	"crypto/rand"
+	"slices"
 	"sync"
 
 	blst "github.com/supranational/blst/bindings/go"
@@ -20,6 +21,8 @@ type Claim struct {
 	Keys      []*VoteKey
 	Message   canon.Hash
 	Signature VoteSignature
+	// Listed, if not empty, takes the place of all the above: each of these signatures holds.
+	Listed []Signed
 }
 
 // Scheme checks and adds vote signatures. BLS is the only one outside the simulator.
@@ -75,6 +78,14 @@ func (v blsVoter) sign(message, suite []byte) VoteSignature {
 }
 
 func (b *bls) Verify(claims ...Claim) bool {
+	var listed []Signed
+	claims = slices.DeleteFunc(slices.Clone(claims), func(c Claim) bool {
+		listed = append(listed, c.Listed...)
+		return len(c.Listed) > 0
+	})
+	if slices.Contains(VerifyEach(listed), false) {
+		return false
+	}
 	if len(claims) == 0 {
 		return true
 	}

@@ -45,7 +45,7 @@ func (k *Private) Sign(message canon.Hash) Signature {
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 // expanded remembers decompressed keys. It changes the time that a check takes, never its answer.
-var expanded = cache.NewVerifier(cache.NewLRUCache(512))
+var expanded = cache.NewVerifier(cache.NewLRUCache(2048))
 
 // recent remembers signatures that were valid, each in the place that its first bytes name. One grant comes
 // with many bundles, and in the simulator one proposal is checked by a whole fleet.

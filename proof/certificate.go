@@ -115,13 +115,19 @@ type Certificate struct {
 	Statement
 	Signers   Signers            `json:"signers"`
 	Signature keys.VoteSignature `json:"signature"`
+	// Listed takes the place of Signature in a committee: each signer's by its identity key, in order of seat.
+	Listed []keys.Signature `json:"listed,omitempty"`
 }
 
 // Code implements canon.Value.
 func (v *Certificate) Code(c *canon.Codec) {
 	v.Statement.Code(c)
 	canon.Bytes(c, &v.Signers, ledger.MaxValidators/8)
-	c.Fixed(v.Signature[:])
+	if v.Committee == Fleet {
+		c.Fixed(v.Signature[:])
+		return
+	}
+	canon.List(c, &v.Listed, ledger.MaxCommitteeSize, func(c *canon.Codec, s *keys.Signature) { c.Fixed(s[:]) })
 }
 
 // Group is those who vote in an instance, in order of seat.
@@ -161,12 +167,19 @@ func (g Group) Claim(c *Certificate, threshold int) (keys.Claim, error) {
 		return keys.Claim{}, invalid("%d of %d signed, but %d must", count, len(g.Members), threshold)
 	}
 	claim := keys.Claim{Message: c.Message(g.Roster.Network), Signature: c.Signature}
+	if c.Committee != Fleet && (count == 0 || len(c.Listed) != count) {
+		return keys.Claim{}, invalid("%d signers have %d signatures", count, len(c.Listed))
+	}
 	claim.Keys = make([]*keys.VoteKey, 0, count)
 	for seat := range c.Signers.Seats() {
 		if !g.Roster.Has(g.Members[seat]) {
 			return keys.Claim{}, invalid("validator %d is not in the fleet", g.Members[seat])
 		}
-		claim.Keys = append(claim.Keys, &g.Roster.Validators[g.Members[seat]].VoteKey)
+		if signer := &g.Roster.Validators[g.Members[seat]]; c.Committee == Fleet {
+			claim.Keys = append(claim.Keys, &signer.VoteKey)
+		} else {
+			claim.Listed = append(claim.Listed, keys.Signed{Key: signer.Identity, Message: claim.Message, Signature: c.Listed[len(claim.Listed)]})
+		}
 	}
 	return claim, nil
 }

@@ -40,7 +40,8 @@ type Config struct {
 	Window   uint64        // how many sequence numbers may be open
 	Skip     time.Duration // how long a successor has to answer complaints
 	Scheme   keys.Scheme
-	Voter    keys.Voter
+	Voter    keys.Voter    // signs for the seal
+	Identity *keys.Private // signs in a committee
 }
 
 // Output is the work that a Replica has left for its caller.
@@ -213,7 +214,11 @@ func (r *Replica) commit(s *slot) bool {
 func (r *Replica) cast(vote *Vote, statement proof.Statement) *Vote {
 	vote.Statement, vote.Signers = statement, proof.NewSigners(len(r.Group.Members))
 	vote.Signers.Add(r.seat)
-	vote.Signature = r.Voter.Sign(statement.Message(r.Group.Roster.Network))
+	if message := statement.Message(r.Group.Roster.Network); statement.Committee == proof.Fleet {
+		vote.Signature = r.Voter.Sign(message)
+	} else {
+		vote.Listed = []keys.Signature{r.Identity.Sign(message)}
+	}
 	r.out.Votes = append(r.out.Votes, vote)
 	return vote
 }

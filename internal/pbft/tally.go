@@ -99,13 +99,9 @@ func (t *Tally) Sum(statement proof.Statement, threshold int) *Vote {
 		if signers.Count() < threshold {
 			return nil
 		}
-		signatures := make([]keys.VoteSignature, len(chosen))
-		for i, p := range chosen {
-			signatures[i] = p.vote.Signature
-		}
-		sum, ok := *chosen[0].vote, false
+		sum := *chosen[0].vote
 		sum.Signers = signers
-		if sum.Signature, ok = t.scheme.Combine(signatures); ok && t.group.Verify(t.scheme, &sum.Certificate, 1) == nil {
+		if t.combine(&sum, chosen) && t.group.Verify(t.scheme, &sum.Certificate, 1) == nil {
 			return &sum
 		}
 		if !t.sift(c) {
@@ -113,6 +109,27 @@ func (t *Tally) Sum(statement proof.Statement, threshold int) *Vote {
 		}
 	}
 	return nil
+}
+
+// combine gives sum the signatures of its parts. In a committee, each part has one signer.
+func (t *Tally) combine(sum *Vote, parts []*part) (ok bool) {
+	if sum.Committee != proof.Fleet {
+		sum.Listed = nil
+		for seat := range sum.Signers.Seats() {
+			i := slices.IndexFunc(parts, func(p *part) bool { return p.vote.Signers.Has(seat) })
+			if len(parts[i].vote.Listed) != 1 {
+				return false
+			}
+			sum.Listed = append(sum.Listed, parts[i].vote.Listed[0])
+		}
+		return true
+	}
+	signatures := make([]keys.VoteSignature, len(parts))
+	for i, p := range parts {
+		signatures[i] = p.vote.Signature
+	}
+	sum.Signature, ok = t.scheme.Combine(signatures)
+	return ok
 }
 
 // sift throws out forged parts, and reports whether there were any.

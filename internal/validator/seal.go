@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -329,7 +330,7 @@ func (v *Validator) validate(c *candidate, vouched bool) (ready bool, err error)
 // verified reports whether this very certificate has been checked before.
 func (v *Validator) verified(c *proof.Certificate) bool {
 	known := v.spread.slot(&c.Statement).certificate
-	return known != nil && known.Statement == c.Statement && known.Signature == c.Signature && bytes.Equal(known.Signers, c.Signers)
+	return known != nil && known.Statement == c.Statement && slices.Equal(known.Listed, c.Listed) && bytes.Equal(known.Signers, c.Signers)
 }
 
 // timelyHeader reports whether a valid header may be voted for yet. Time only ever delays a vote: once

@@ -228,6 +228,7 @@ func (v *Validator) event(kind, format string, args ...any) {
 // newReplica starts this validator's part in an instance, bound by any votes that its journal holds.
 func (v *Validator) newReplica(config pbft.Config, base uint64) *pbft.Replica {
 	config.Self, config.Skip, config.Scheme, config.Voter = v.Self, v.Timing.Skip, v.Scheme, v.Voter
+	config.Identity = v.Identity
 	return pbft.New(config, base, v.rejoin.recovered.Promises(config.Instance))
 }
 
