@@ -92,13 +92,17 @@ func ReadCredit(credits []byte, e *Entry) (position uint64, n int) {
 	return binary.BigEndian.Uint64(credits), prefix + n
 }
 
+// MaxRotations bounds how often one processor may replace its long-term key.
+const MaxRotations = 4096
+
 // Book is the replicated state of one processor, apart from its balances. Its size does not depend on
 // how much the processor has sent.
 type Book struct {
 	Tip
-	Key         keys.Public // the long-term key
-	PreviousKey keys.Public // the one before the last rotation, which may have granted bundles in flight
-	Writer      keys.Public // the current generation's key
+	Key    keys.Public // the long-term key
+	Writer keys.Public // the current generation's key
+	// Retired has the long-term keys before Key. None may come back, so no rotation can be logged twice.
+	Retired []keys.Public
 	// Every bundle of the generation below Watermark is logged. Logged has a bit, at number mod
 	// BundleWindow, for each of the next BundleWindow numbers.
 	Watermark uint64
@@ -111,8 +115,8 @@ type Book struct {
 func (b *Book) Code(c *canon.Codec) {
 	b.Tip.Code(c)
 	c.Fixed(b.Key[:])
-	c.Fixed(b.PreviousKey[:])
 	c.Fixed(b.Writer[:])
+	canon.List(c, &b.Retired, MaxRotations, func(c *canon.Codec, key *keys.Public) { c.Fixed(key[:]) })
 	canon.U64(c, &b.Watermark)
 	c.Fixed(b.Logged[:])
 	canon.Values(c, &b.Profiles, MaxAccounts/ProfilePage)
@@ -158,7 +162,7 @@ func NewBooks(roster *Roster) *Books {
 }
 
 func newBook(p Party, accounts uint32) Book {
-	return Book{Tip: Tip{Accounts: accounts}, Key: p.Key, PreviousKey: p.Key}
+	return Book{Tip: Tip{Accounts: accounts}, Key: p.Key}
 }
 
 // Of returns a processor's book, or nil if there is no such processor.
@@ -190,7 +194,7 @@ func (b *Books) Genuine(bundle *Bundle) bool {
 		return false
 	}
 	return book.Generation > 0 && bundle.ID.Generation == book.Generation && bundle.Writer == book.Writer ||
-		bundle.GrantedBy(network, book.Key) || bundle.GrantedBy(network, book.PreviousKey)
+		bundle.GrantedBy(network, book.Key)
 }
 
 // Tips returns every book's tip.

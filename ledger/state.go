@@ -231,10 +231,11 @@ func (s *State) rotate(p ProcessorID, e *Entry) Outcome {
 	if !book.Key.Verify(rotationHash(s.draft.Roster.Network, p, e.Key, next), keys.Signature(e.Body[keySize:])) {
 		return Unauthorized
 	}
-	if !next.Sound() || s.draft.holds(next) {
+	if !next.Sound() || s.draft.holds(next) || slices.Contains(book.Retired, next) || len(book.Retired) == MaxRotations {
 		return Invalid
 	}
-	book.PreviousKey, book.Key = book.Key, next
+	book.Retired = append(slices.Clip(book.Retired), book.Key) // the sealed book shares the array
+	book.Key = next
 	return Posted
 }
 
@@ -253,7 +254,7 @@ func (b *Books) holds(key keys.Public) bool {
 func (b *Books) clashes(r *Roster) bool {
 	rotated := map[keys.Public]bool{}
 	for i := range b.Books {
-		if book := &b.Books[i]; book.Key != book.PreviousKey {
+		if book := &b.Books[i]; len(book.Retired) > 0 {
 			rotated[book.Key] = true
 		}
 	}

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// stride is the factor between rates until one has passed and one has failed.
-	stride = 1.4
+	// stride is the first factor between rates. It grows until one has passed and one has failed.
+	stride = 1.3
 	// precision is the ratio of a failed rate to a passed one at which a search ends.
 	precision = 1.1
 	// leastRate is where a search gives up.
@@ -18,6 +18,7 @@ const (
 type finding struct {
 	variant        string
 	passed, failed float64 // zero if none did
+	cutShort       bool    // time ran out, so the limit may be higher
 }
 
 // search finds the highest rate that any variant passes. It narrows down the first one's limit from a
@@ -28,7 +29,10 @@ func search(variants []string, guess float64, passes func(variant string, rate f
 		if best.passed > 0 {
 			rate = rounded(best.passed * precision)
 		}
-		for rate >= leastRate && time.Now().Before(deadline) {
+		for step := stride; rate >= leastRate; step *= 1.2 {
+			if f.cutShort = time.Now().After(deadline); f.cutShort {
+				break
+			}
 			if passes(variant, rate) {
 				f.passed = rate
 			} else {
@@ -37,21 +41,22 @@ func search(variants []string, guess float64, passes func(variant string, rate f
 			if f.failed > 0 && f.failed <= max(f.passed, best.passed)*precision*1.01 {
 				break
 			}
-			rate = f.next()
+			rate = f.next(step)
 		}
 		if f.passed > best.passed || best.variant == "" {
 			best = f
 		}
+		best.cutShort = f.cutShort
 	}
 	return best
 }
 
-func (f finding) next() float64 {
+func (f finding) next(step float64) float64 {
 	switch {
 	case f.failed == 0:
-		return rounded(f.passed * stride)
+		return rounded(f.passed * step)
 	case f.passed == 0:
-		return rounded(f.failed / stride)
+		return rounded(f.failed / step)
 	}
 	return rounded(math.Sqrt(f.passed * f.failed))
 }

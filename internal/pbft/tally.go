@@ -27,6 +27,7 @@ type count struct {
 	statement proof.Statement
 	parts     []part        // at most one from each sender
 	named     proof.Signers // the union of the parts
+	sum       *Vote         // the last that was verified
 	aged      bool
 }
 
@@ -99,10 +100,14 @@ func (t *Tally) Sum(statement proof.Statement, threshold int) *Vote {
 		if signers.Count() < threshold {
 			return nil
 		}
+		if c.sum != nil && slices.Equal(c.sum.Signers, signers) { // a vote that is repeated costs no check
+			return c.sum
+		}
 		sum := *chosen[0].vote
 		sum.Signers = signers
 		if t.combine(&sum, chosen) && t.group.Verify(t.scheme, &sum.Certificate, 1) == nil {
-			return &sum
+			c.sum = &sum
+			return c.sum
 		}
 		if !t.sift(c) {
 			return nil
