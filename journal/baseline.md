@@ -30,7 +30,7 @@ runs were the first on a fresh machine, whose cores then waited 67 s for the hos
 The median p99 fell by 22% at 50,000 a second and by 37% at 200,000. **The target of 500 ms at 200,000 is missed**, even with
 the disks in memory: 120 validators need 24 of the 32 cores on average, all at the same moment of each round. Other rounds did
 not help, in one run each: 150 ms gave a p99 of 1,578 ms, and 300 ms gave 874. On another such machine, `85fe402` gave 423 ms
-at 50,000, and 749 ms at 200,000 (668 in memory), so machines differ by about as much as these commits do from that one.
+at 50,000, and 749 ms at 200,000 (668 in memory). Compare only figures from one machine.
 
 ## All 960 validators on one machine
 
