@@ -13,42 +13,58 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/validator"
 )
 
-// One of the four members of each committee lies, starting with those who lead. Load is sent until each
-// lie has been told, and all of it must be answered, and agree with a replay of the log.
+// One of the four members of each committee lies, starting with those who lead. All load must be answered,
+// and agree with a replay of the log, and on one network every lie must have been told.
+//
+// A liar can lose its lead before any bundle reaches it, and a slow one is never chosen again. Waiting would
+// then be in vain, so the test goes on to another network. A wrong or missing answer on any of them fails it.
 func TestLiarsCostTimeButNoAnswer(t *testing.T) {
 	t.Parallel()
 	for _, lies := range []string{"slow,censor,fence,withhold", "equivocate,forge,false-answers"} {
 		t.Run(lies, func(t *testing.T) {
 			t.Parallel()
-			n, operator := startLedByOneOperator(t)
-			t.Cleanup(func() {
-				if group, err := n.Dir.Group(); err == nil {
-					_ = group.End(syscall.SIGKILL)
-				}
-			})
-			var ids []string
-			for id, v := range n.Genesis.Validators {
-				if v.Operator == operator {
-					ids = append(ids, fmt.Sprint(id))
+			const networks = 8
+			for range networks {
+				if loadAmongLiars(t, lies) {
+					return
 				}
 			}
-			host := func(args ...string) { Run(t, append([]string{"host", "--dir", string(n.Dir)}, args...)...).Must(t) }
-			// All stop at once, or the fleet would pass the lead to an honest validator meanwhile.
-			n.KillAll()
-			host("start", "--ids", strings.Join(ids, ","), "--program", Liar(t), "--", "--lie", lies)
-			host("start")
-			Eventually(t, "every lie to be told", func() bool {
-				var s result.Summary
-				n.Run("bench", "--rate", "500", "--duration", "5s", "--audit", "--json").Must(t).JSON(t, &s)
-				if s.Offered < 2499 || s.Committed != s.Offered || s.Wrong != 0 || !s.Audited {
-					t.Fatalf("%+v", s)
-				}
-				untold := untold(t, n.Dir, lies)
-				t.Logf("p99 %v, longest %v; not yet told: %v", s.P99, s.Max, untold)
-				return len(untold) == 0
-			})
+			t.Fatalf("on none of %d networks was every lie told", networks)
 		})
 	}
+}
+
+// loadAmongLiars checks every answer of a new network, and reports whether all the lies were told there.
+func loadAmongLiars(t *testing.T, lies string) bool {
+	n, operator := startLedByOneOperator(t)
+	defer func() {
+		if group, err := n.Dir.Group(); err == nil {
+			_ = group.End(syscall.SIGKILL)
+		}
+	}()
+	var ids []string
+	for id, v := range n.Genesis.Validators {
+		if v.Operator == operator {
+			ids = append(ids, fmt.Sprint(id))
+		}
+	}
+	host := func(args ...string) { Run(t, append([]string{"host", "--dir", string(n.Dir)}, args...)...).Must(t) }
+	// All stop at once, or the fleet would pass the lead to an honest validator meanwhile.
+	n.KillAll()
+	host("start", "--ids", strings.Join(ids, ","), "--program", Liar(t), "--", "--lie", lies)
+	host("start")
+	for range 2 {
+		var s result.Summary
+		n.Run("bench", "--rate", "500", "--duration", "5s", "--audit", "--json").Must(t).JSON(t, &s)
+		if s.Offered < 2499 || s.Committed != s.Offered || s.Wrong != 0 || !s.Audited {
+			t.Fatalf("%+v", s)
+		}
+		untold := untold(t, n.Dir, lies)
+		if t.Logf("p99 %v, longest %v; not yet told: %v", s.P99, s.Max, untold); len(untold) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // startLedByOneOperator founds networks until one operator leads both the seal and a committee. Good leaders

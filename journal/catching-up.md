@@ -47,15 +47,16 @@ users. The plain copy sends the same files through one TLS connection to that di
 
     go test ./e2e -run '^$' -bench Restore -benchtime 1x -timeout 1h -sources /dev/shm -accounts N [-profiled P]
 
-| State (both scaled down) | Size | Voting | Profiles | Complete | Plain copy | Multiple | Peak memory |
+| State (the last two scaled down) | Size | Voting | Profiles | Complete | Plain copy | Multiple | Peak memory |
 |---|---|---|---|---|---|---|---|
+| 150 million accounts, all with profiles (971ab1c) | 39.9 GB | 4.9 s | 157 s | 157 s | 122 s | 1.29 | 1,416 MiB |
 | 18 million accounts, all with profiles | 4.8 GB | 2.3 s | 9.4 s | 11.0 s | 10.4 s | 1.05 | 270 MiB |
 | 150 million; 3 of 60 processors with profiles | 3.2 GB | 5.3 s | 7.8 s | 25.0 s | 6.4 s | 3.9 | 1,371 MiB |
 
 A quarter wiped at once, scaled down to 7 of 28 validators, 4 million accounts and 20,000 transfers a second (`tidewater dev
 --accounts 4000000 --epoch 6s --checkpoint-epochs 2`, under `tidewater bench --rate 20000 --duration 60s --audit`): all voted again
 within 3.0 s and had the whole log within 3.5 s. Over those 15 s, 99.3% of the offered rate was committed, and p99 rose from 274 ms
-to 1.2 s. Every answer matched the audit.
+to 1.2 s. Every answer matched the audit. At full size it went less well: see [the wait](the-wait.md#a-quarter-of-the-fleet-wiped).
 
 ## Pruning
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -78,12 +80,7 @@ func (s *sampler) read(ctx context.Context) reading {
 		r.HostCPU = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 	}
 	if devices, err := s.system.NetDev(); err == nil {
-		// Tunnels and bridges count the same bytes again, so only the busiest device is read.
-		for _, device := range devices {
-			if device.RxBytes > r.Received {
-				r.Received, r.Sent = device.RxBytes, device.TxBytes
-			}
-		}
+		r.Received, r.Sent = traffic(devices)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
@@ -100,4 +97,19 @@ func (r reading) since(before reading) result.Sample {
 		s.CPU, s.BusiestCPU = s.CPU+used, max(s.BusiestCPU, used)
 	}
 	return s
+}
+
+// traffic reads one device, since tunnels and traffic shapers count the same bytes again. Of the busy
+// ones it prefers one whose two counters differ: a device that only loops cannot tell in from out.
+func traffic(devices procfs.NetDev) (received, sent uint64) {
+	var most uint64
+	for _, device := range devices {
+		most = max(most, device.RxBytes)
+	}
+	for _, name := range slices.Sorted(maps.Keys(devices)) {
+		if device := devices[name]; device.RxBytes > most/2 && received == sent {
+			received, sent = device.RxBytes, device.TxBytes
+		}
+	}
+	return received, sent
 }
