@@ -16,7 +16,7 @@ import (
 // One of the four members of each committee lies, starting with those who lead. All load must be answered,
 // and agree with a replay of the log, and on one network every lie must have been told.
 //
-// A liar can lose its lead before any bundle reaches it, and a slow one is never chosen again. Waiting would
+// A liar can lose its lead before any bundle reaches it, and a slow one is seldom chosen again. Waiting would
 // then be in vain, so the test goes on to another network. A wrong or missing answer on any of them fails it.
 func TestLiarsCostTimeButNoAnswer(t *testing.T) {
 	t.Parallel()

@@ -85,6 +85,7 @@ Later changes, and this review's own, were checked by someone who wrote none of 
 | `fence` was rewritten twice (b426f2d, c6156d1) | Yes: the same commands, compared exactly. The fences, the epoch's early end and the bench are unchanged. | Sound. The first shows the seal passing from v0 to v5, as the new rule demands. The second changes only the order of successors. It shows the dead v1 and v2 ranked before the slow but living v6, since a fenced committee's members gather no tardiness. That costs only time. |
 | `TestLiarsCostTimeButNoAnswer` founds networks until the liars lead a committee as well as the seal (b8ec374) | Yes: the same lies, load, patience and audit, and the liars start with more power. Liars that lead only the seal are no longer tried here. | The test was wrong. In the failed run all 17 runs of load were answered and audited, with a p99 of at most 340 ms. The liars logged `slow`, `fence` and `withhold`, and lost the seal at height 6; only `censor` was missing. That they never led a committee is inferred from this, and is what the ranking of successors intends. If leaders change during the restart it can still fail in this way, but cannot pass wrongly. |
 | `.ci/run` fuzzes from an empty cache (e66c939) | Yes for what a liar can do. It gives up the 800 or so inputs that earlier runs had gathered, which a fresh machine never had. | The diagnosis is right, and hides no bug. On replay, the input is v0's own draft for height 2 at c4a8410 (digest 002807), where it passes. At 3cc73c9 and 47e24ce v0 signs d3778f instead, so the input is a second true signature, and the proof of equivocation is correct. **The cure is incomplete:** the stored input `c3d9565f…` has that same old signature, on a header with two bytes changed. As it is, it passed 20 of 20 replays at various moments, but no longer tests what it was kept for. With those two bytes set to zero, 4 of 20 gave the false alarm, and the fuzzer can make that change from an empty cache. That input should go. The other seeds are recorded afresh in each run. |
+| `TestLiarsCostTimeButNoAnswer` failed again on two cores, with every answer right but `censor` never told. It now goes on to another network, up to eight; and the stale fuzzing input above is deleted (38314c4) | Yes for answers: the checks are the same, and a failure is never retried. It no longer sees faults after a network's second load, or a regression that unseats leaders at most restarts but not all. | Accepted by a second reader, on reading alone. Why the liar lost its lead is inferred: the logs were not kept, so a needless view change after the restart is not ruled out. |
 
 ## Still open
 
