@@ -24,6 +24,15 @@ had room again: they logged no failed write, and wrote about 5 MB more. The like
 inflated a sparse checkpoint to 7.9 MB, which they then deleted. The fault now takes any room that appears, and expects the
 same as before. The [review](protocol-review.md#tests-that-were-changed-after-they-had-failed) has a second opinion.
 
+**Repeated on the finished code**, at 971ab1c. A second reader listed the promises again from the README and the guides. Most
+that were missing are now under [not checked here](../check/PROMISES.md#not-checked-here). Two got checks: that a header's time
+grows, and that a receipt with an added or repeated field is refused. Each run was made once, on 24 cores that other work shared.
+
+| `go run ./check …` | Faults | Transfers | Result |
+|---|---|---|---|
+| `-seed 212106761` | 16, twice | 564,755 | All 19 rules held |
+| `-seed 55649047 -committee-size 30 -rounds 1 -rate 1000` | 16 | 170,451 | All 19 rules held |
+
 **On real machines**, at b8ec374: `check record -duration 230s` and `check judge`, with 4 × 30 validators on 30 two-core
 machines in four regions 20 to 40 ms apart, and epochs of 10 s. The faults, beside the check's own on the gateways:
 
