@@ -75,6 +75,23 @@ With that, 97% of the rate held over the next 110 s (12), but the p99 was still 
 other 720, and so it needs the slow machines. A slower pace would shorten those waits and lengthen the time without slack; only
 this one pace was tried.
 
+## A collapse with four committees
+
+Run 12 ended before its last three validators had rejoined, so the wipe was repeated on a smaller fleet: 4 × 30 on 30 machines, at
+the same 200,000/s, with `--checkpoint-epochs 3` (16). All 120 voted again by the end, but the rate fell to 46% and did not come
+back; 15.9 million transfers were unanswered at the end. The audit agreed with every answer that was given.
+
+The blocks near the end show full batches of about 83,000 entries among fences, committees in their fifth view, and epochs that
+end early; in between, the committees that work are nearly empty. My reading, not yet tested:
+
+- With four committees a batch may be 2 MiB, and its leader must send it 29 times from a share of two cores. That takes longer than
+  the grace, so the slot is fenced, and the same backlog makes the next batch just as large. Changing the leader does not help.
+- Writers can run only 1,024 numbers ahead of their oldest unlogged bundle, so the stuck bundles idle the other committees too.
+
+With 32 committees a batch is at most 256 KiB, and both wipes and both surges drained. The simulator cannot show this, as sending
+takes no time there. **It is not fixed.** The likely cure is for a leader to halve its batches after a fence and grow them again;
+members' test for a "full" batch, which excuses leaving a bundle out, must then allow for that. Run 16 is the test to repeat.
+
 ## Where it stands
 
 Run 12 has all of these changes: over 330 healthy seconds, p99 844 ms, and 926 ms for the worst processor. They were made
