@@ -69,7 +69,7 @@ var layouts = map[string]string{
 	"Statement": "committee:2 term:8 phase:1 view:4 sequence:8 digest:hex", "Certificate": ":Statement signers:bytes signature:hex",
 	"Slot": "round:8 committee:2 members:*2 certificate:bool certificate:Certificate", "Checkpoint": "height:8 root:hex",
 	"Header": "height:8 previous:hex epoch:8 round:8 time_ns:8 proposer:2 reveal:hex position:8 certificates:hex slots:hex " +
-		"tips:hex nonces:hex roster:hex next_roster:hex plan:hex checkpoint:Checkpoint",
+		"tips:hex nonces:hex roster:hex next_roster:hex plan:hex checkpoint:Checkpoint hailed:bytes",
 }
 
 var outcomes = []string{"posted", "insufficient_funds", "unknown_account", "overflow", "same_account", "unauthorized", "invalid"}
@@ -84,7 +84,8 @@ func encode(kind string, v any) (data []byte) {
 	case "hex":
 		return must(hex.DecodeString(v.(string)))
 	case "bytes":
-		return encode("text", string(encode("hex", v)))
+		text, _ := v.(string) // left out if empty
+		return encode("text", string(encode("hex", text)))
 	case "text":
 		return append(integer(4, uint64(len(v.(string)))), v.(string)...)
 	case "outcome":
@@ -185,7 +186,7 @@ func TestASecondReaderVerifiesTheReceipts(t *testing.T) {
 		same(t, "the bundle's root", climb(proof.at("run_path"), hash("run", proof.hex("run"))), proof.at("bundle").hex("root"))
 		results := climb(proof.at("bundle_path"), hash("result", hash("bundle", encode("Label", proof["bundle"])), encode("Result", proof["result"])))
 		same(t, "the slots' root", climb(proof.at("slot_path"), hash("slot", results, encode("Slot", proof["slot"]))), proof.at("header").hex("slots"))
-		same(t, "the sealed digest", hash("header", []byte{1}, encode("Header", proof["header"])), proof.at("seal").hex("digest"))
+		same(t, "the sealed digest", hash("header", []byte{2}, encode("Header", proof["header"])), proof.at("seal").hex("digest"))
 
 		roster, fleet := network, genesis.list("validators")
 		for _, a := range proof.list("amendments") {
@@ -274,7 +275,10 @@ func TestASecondReaderReadsTheLog(t *testing.T) {
 	previous := r.network
 	for raw, seals := input(vector("log.raw")), input(vector("log.raw.seals")); len(raw) > 0; {
 		block := input(raw.bytes())
-		header := block.take(387)
+		start := block
+		block.take(387)
+		block.bytes() // the hailed nonces
+		header := block.since(start)
 		same(t, "the previous header", header[9:41], previous)
 		previous = hash("header", header)
 		same(t, "the sealed digest", seals.bytes()[23:55], previous)

@@ -7,12 +7,12 @@ import (
 )
 
 // FormatVersion is the version of headers, and so of the log and of receipts.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // Header sums up the next few rounds. Once it is sealed, they are committed.
 //
-// The proposer chooses only how many rounds it covers, which slots are fenced, Time, and which quorum's
-// certificate stands for a slot. Everything else follows from execution.
+// The proposer chooses only how many rounds it covers, which slots are fenced, Time, Hailed, and which
+// quorum's certificate stands for a slot. Everything else follows from execution.
 type Header struct {
 	Height   uint64     `json:"height"`
 	Previous canon.Hash `json:"previous"` // the header before, or genesis
@@ -36,6 +36,42 @@ type Header struct {
 	NextRoster canon.Hash `json:"next_roster"` // and whose seals the next
 	Plan       canon.Hash `json:"plan"`        // of the plan for the rounds after this header
 	Checkpoint Checkpoint `json:"checkpoint"`  // the latest
+
+	// Hailed is nearly always empty. It lets validators rejoin while no committee can order their nonces.
+	Hailed Hailed `json:"hailed,omitempty"`
+}
+
+// Hailed is the nonces that validators sent straight to a header's proposer, laid end to end. It is a
+// string so that headers can be compared.
+type Hailed string
+
+// With returns the list with one more nonce, unless it is full.
+func (h Hailed) With(nonce ledger.Nonce) Hailed {
+	if len(h) == ledger.MaxNonces*len(nonce) {
+		return h
+	}
+	return h + Hailed(nonce[:])
+}
+
+// Has reports whether a nonce is in the list.
+func (h Hailed) Has(nonce ledger.Nonce) bool {
+	for ; len(h) >= len(nonce); h = h[len(nonce):] {
+		if string(h[:len(nonce)]) == string(nonce[:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hailed) MarshalText() ([]byte, error) { return canon.Hex(h).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hailed) UnmarshalText(text []byte) error {
+	var raw canon.Hex
+	err := raw.UnmarshalText(text)
+	*h = Hailed(raw)
+	return err
 }
 
 // Checkpoint names the state after the block at Height. It is zero until the first is taken.
@@ -69,6 +105,7 @@ func (h *Header) Code(c *canon.Codec) {
 	h.NextRoster.Code(c)
 	h.Plan.Code(c)
 	h.Checkpoint.Code(c)
+	canon.String(c, (*string)(&h.Hailed), ledger.MaxNonces*len(ledger.Nonce{}))
 }
 
 // Hash is what the fleet votes on.

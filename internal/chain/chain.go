@@ -141,7 +141,7 @@ func (s *State) Claims(h *proof.Header, certificates proof.Certificates, known f
 }
 
 // Execute merges and executes batches on top of the sealed state, in place of any block executed
-// before. Of h it reads the fields up to Reveal; the returned block's header has the rest. There is one
+// before. Of h it reads the proposer's choices; the returned block's header has the rest. There is one
 // batch for each certificate, with that certificate's digest, or nil where the slot has none.
 func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches []*ledger.Batch) (*proof.Block, error) {
 	slots, err := s.slots(&h, certificates)

@@ -17,6 +17,14 @@
 //
 // If a digest was decided, a quorum holds its prepare certificate; that quorum shares an honest member
 // with every later quorum of reports; so, by induction on views, every later view locks that digest.
+//
+// That takes a reporter to stay out of lower views. One that loses its disk forgets having reported, and the
+// caller keeps it from voting only until the window that it had then has passed. So there is one more rule:
+//
+//   - Keep. A report vouches only for its own window. Beyond the window of any report in the NewView, a member
+//     that has committed a digest prepares no other, unless the lock is from that view or a later one.
+//
+// There, the quorum that decided shares an honest member with every later quorum of prepares, which is enough.
 package pbft
 
 import (
@@ -73,6 +81,7 @@ type Replica struct {
 	view    uint32
 	active  bool                          // the view is 0, or its NewView is known
 	floor   uint64                        // that NewView says nothing of sequence numbers up to here
+	reach   uint64                        // and all its reports vouch for those up to here
 	locks   map[uint64]*proof.Certificate // from that NewView
 	newView *NewView
 	summons *proof.Certificate // the complaints that opened the view
@@ -173,6 +182,9 @@ func (r *Replica) Permits(sequence uint64, digest canon.Hash) bool {
 		return accepted == digest
 	}
 	lock := r.locks[sequence]
+	if own := r.peek(sequence).prepared; sequence > r.reach && own != nil && (lock == nil || lock.View < own.View) && own.Digest != digest {
+		return false
+	}
 	return lock == nil || lock.Digest == digest
 }
 

@@ -1,6 +1,7 @@
 package pbft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -245,6 +246,7 @@ func (n *NewView) locks() (floor uint64, locks map[uint64]*proof.Certificate) {
 func (r *Replica) begin(n *NewView) {
 	r.active, r.newView = true, n
 	r.floor, r.locks = n.locks()
+	r.reach = slices.MinFunc(n.Reports, func(a, b Vote) int { return cmp.Compare(a.Base, b.Base) }).Base + r.Window
 	r.tally.Drop(func(s proof.Statement) bool { return s.Phase == proof.Report })
 }
 

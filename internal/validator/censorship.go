@@ -9,7 +9,8 @@ import (
 
 // This file ages pooled bundles, so that members can tell when their leader is leaving one out.
 
-// A bundle ages by ageOfRound in each sealed round, or by 1 if its committee's batch was full.
+// A bundle ages by ageOfRound in each sealed round, or by 1 if its committee's batch was full before every
+// processor had had a turn.
 const (
 	ageOfRound = 16
 	// forwardAge is when every member passes a bundle to the leader. A few do so at once.
@@ -83,9 +84,11 @@ func (v *Validator) settlePool(block *proof.Block) {
 			}
 		}
 		if logged := loggedIn(slot); v.full(logged) {
-			age -= ageOfRound - 1
 			for _, b := range logged.Bundles {
 				served[b.ID.Processor] = true
+			}
+			if !secondTurns(logged) {
+				age -= ageOfRound - 1
 			}
 		}
 	}
@@ -129,7 +132,16 @@ func loggedIn(slot *proof.Filled) *ledger.Batch {
 	return &logged
 }
 
+// secondTurns reports whether some processor has two bundles in a batch. There was then room for one of each.
+func secondTurns(batch *ledger.Batch) bool {
+	seen := map[ledger.ProcessorID]bool{}
+	for _, b := range batch.Bundles {
+		seen[b.ID.Processor] = true
+	}
+	return len(seen) < len(batch.Bundles)
+}
+
 func (v *Validator) full(batch *ledger.Batch) bool {
 	const largest = ledger.MaxPayload + 256
-	return len(batch.Bundles) == ledger.MaxBundles || batch.Size()+largest > int(v.params.BatchBytes)
+	return len(batch.Bundles) == ledger.MaxBundles || batch.Size()+largest > v.owed(0)
 }

@@ -18,7 +18,9 @@ func (v *Validator) commit(done chain.Committed) {
 	v.judgeSeal(block, before)
 	v.judgeLane(block)
 	v.settlePool(block)
+	v.settleRoom(block)
 	v.settleWatch(block)
+	v.settleHails(&block.Header)
 	if done.Epoch.Plan.Epoch != block.Header.Epoch {
 		v.beginEpoch()
 	} else {

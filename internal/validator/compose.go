@@ -29,7 +29,7 @@ func (v *Validator) compose() *wire.Candidate {
 	}
 	h := proof.Header{
 		Height: v.state.Height() + 1, Previous: v.state.HeadHash(), Epoch: v.plan().Epoch, Round: last,
-		Time: max(v.now.UnixNano(), v.state.Time()+1), Proposer: v.Self,
+		Time: max(v.now.UnixNano(), v.state.Time()+1), Proposer: v.Self, Hailed: v.chooseHailed(),
 	}
 	if v.state.OpensEpoch() {
 		h.Reveal = v.Voter.Sign(epoch.RevealMessage(v.network, h.Epoch))

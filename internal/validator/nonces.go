@@ -97,3 +97,32 @@ func (v *Validator) settleWatch(block *proof.Block) {
 		v.send(l.leader(), &wire.Hello{Nonce: l.watch.nonce, Forwarded: true})
 	}
 }
+
+// The fleet may have a quorum while no committee has one, or none but those that liars lead. The members
+// that would restore one could then never rejoin. So a validator that sees seals go by without its nonce
+// hails the seal's leader, which puts the nonce in a header. That leader is replaced with the epoch, which
+// ends early while committees are stuck.
+
+// onHail keeps one nonce for each validator, so that liars can delay the others by only a few headers.
+func (v *Validator) onHail(from ledger.ValidatorID, m *wire.Hail) {
+	if v.seal.leader() != v.Self || !v.state.Roster().Has(from) {
+		return
+	}
+	hail := asked{wire.ToValidator(from), m.Nonce}
+	if i := slices.IndexFunc(v.hails, func(a asked) bool { return a.by == hail.by }); i >= 0 {
+		v.hails[i] = hail
+	} else {
+		v.hails = append(v.hails, hail)
+	}
+}
+
+func (v *Validator) chooseHailed() (hailed proof.Hailed) {
+	for _, a := range v.hails {
+		hailed = hailed.With(a.nonce)
+	}
+	return hailed
+}
+
+func (v *Validator) settleHails(h *proof.Header) {
+	v.hails = slices.DeleteFunc(v.hails, func(a asked) bool { return h.Proposer != v.Self || h.Hailed.Has(a.nonce) })
+}

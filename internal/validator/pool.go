@@ -86,7 +86,7 @@ func (v *Validator) windowBytes() int { return int(v.params.Window) * int(v.para
 
 // take chooses the bundles of a batch: one from each processor in turn, oldest first.
 func (v *Validator) take() (bundles []*ledger.Bundle) {
-	pool, room := &v.pool, int(v.params.BatchBytes)
+	pool, room := &v.pool, v.batchRoom()
 	next := make([]int, len(pool.queues))
 	for found := true; found; {
 		found = false

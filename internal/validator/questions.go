@@ -34,7 +34,9 @@ func answerTo(phase proof.Phase) proof.Phase {
 func (v *Validator) ask(m wire.Message, phase proof.Phase, sequence uint64) {
 	l := v.lane
 	l.questions = slices.DeleteFunc(l.questions, func(q question) bool { return q.sequence == sequence })
-	l.questions = append(l.questions, question{message: m, phase: phase, sequence: sequence, next: v.after(v.Timing.retry())})
+	// A large batch may still be on its way, and a second copy would only hold up the next.
+	patience := v.Timing.retry() * time.Duration(1+2*weight(m)/leastRoom)
+	l.questions = append(l.questions, question{message: m, phase: phase, sequence: sequence, next: v.after(patience)})
 }
 
 // repeatQuestions asks the members that have not answered, in case a message was lost.

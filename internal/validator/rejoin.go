@@ -28,6 +28,7 @@ type rejoin struct {
 	current   bool
 	nextHello time.Time
 	hellos    int
+	passed    int                  // blocks that have been sealed while this validator kept up
 	witnesses []ledger.ValidatorID // at this validator's height
 }
 
@@ -80,6 +81,9 @@ func (v *Validator) stepRejoin() {
 	asked := []ledger.ValidatorID{v.choose(v.grid.near), v.choose(v.grid.column)}
 	if r.hellos%4 == 0 {
 		asked = append(asked, v.anyPeer())
+		if r.hellos >= 8 && r.passed >= 2 && level && !v.sync.eager {
+			v.send(v.seal.leader(), &wire.Hail{Nonce: v.Nonce})
+		}
 	}
 	if v.now.Sub(v.seal.since) >= v.Timing.Resume/2 && len(r.witnesses) < needed {
 		if fleet := v.state.Roster().Fleet; len(fleet) <= 2*maxWitnesses {
@@ -151,8 +155,10 @@ func (v *Validator) rejoinAfter(block *proof.Block, before *sealer) {
 	v.save(sealed)
 	r.recovered.Apply(sealed)
 	r.witnesses = nil
-	if !r.current && slices.Contains(block.Nonces(), v.Nonce) {
-		h := &block.Header
+	if !v.sync.eager {
+		r.passed++
+	}
+	if h := &block.Header; !r.current && (slices.Contains(block.Nonces(), v.Nonce) || h.Hailed.Has(v.Nonce)) {
 		v.setFloor(&journal.Floor{Height: h.Height, Epoch: h.Epoch, Round: block.Slots[0].Round - 1 + v.params.Window})
 		v.becomeCurrent("rejoined")
 	}

@@ -8,7 +8,7 @@
 // A transfer passes through the files in this order: pool, order, spread, certificates, compose,
 // validate, seal and commit. The rest stand beside that path:
 //
-//   - in the committee: lane (its messages and views), questions, forward, censorship and nonces;
+//   - in the committee: lane (its messages and views), questions, room, forward, censorship and nonces;
 //   - in the fleet: tree and relay carry the seal's votes, anticipate works ahead of a header, and fetch
 //     gets what did not come;
 //   - in both: grid and peers say who is where, clock when a round is due, and conduct which leader must go;
@@ -48,9 +48,11 @@ type Validator struct {
 	peers   peers
 	early   early
 	pool    pool
+	room    room
 	clock   clock
 	sync    syncer
 	rejoin  rejoin
+	hails   []asked // as the seal's leader, oldest first
 	reads   []read
 	conduct conduct
 	// These start afresh with each epoch.
@@ -68,6 +70,7 @@ func New(now time.Time, config Config, state *chain.State, recovered journal.Liv
 		random: rand.New(rand.NewChaCha8(canon.Sum("peers", config.Nonce[:]))),
 		peers:  newPeers(), pool: newPool(), voteKey: config.Voter.Key(),
 	}
+	v.room = room{estimate: int(v.params.BatchBytes), strain: make([]int, v.params.Committees)}
 	v.startRejoin(recovered)
 	v.beginEpoch()
 	v.beginHeight()
@@ -129,6 +132,8 @@ func (v *Validator) fromValidator(from ledger.ValidatorID, m wire.Message) {
 		v.onSubmit(wire.ToValidator(from), m)
 	case *wire.Hello:
 		v.onHello(from, m)
+	case *wire.Hail:
+		v.onHail(from, m)
 	case *wire.Status:
 		err = v.onStatus(from, m)
 	case *wire.Blocks:

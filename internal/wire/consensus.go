@@ -69,6 +69,12 @@ func (m *Preview) Code(c *canon.Codec) {
 	canon.Bool(c, &m.Relay)
 }
 
+// Hail asks the seal's leader to put a rejoining validator's nonce in a header.
+type Hail struct{ Nonce ledger.Nonce }
+
+// Code implements canon.Value.
+func (m *Hail) Code(c *canon.Codec) { m.Nonce.Code(c) }
+
 // Vote carries votes to a leader or an aggregator.
 type Vote struct{ pbft.Vote }
 
