@@ -1,6 +1,8 @@
 package keys
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -68,4 +70,55 @@ func measure(b *testing.B, roundBytes int, sign func(), assemble, verify func() 
 		}
 		b.ReportMetric(float64(roundBytes), "bytes/round")
 	})
+}
+
+// BenchmarkChecks times each kind of check that a validator makes, with signers that vary between checks.
+func BenchmarkChecks(b *testing.B) {
+	for _, shape := range []struct{ claims, signers, seats, fleet int }{
+		{1, 20, 30, 960}, {1, 80, 120, 120}, {1, 670, 960, 960}, {11, 20, 30, 960},
+	} {
+		b.Run(fmt.Sprintf("%dx%d-of-%d", shape.claims, shape.signers, shape.seats), func(b *testing.B) {
+			scheme, fleet := new(bls), make([]int, shape.fleet)
+			for i := range fleet {
+				fleet[i] = i
+			}
+			scheme.Verify(claim(canon.Hash{}, fleet...))
+			var groups [3][]Claim
+			for g := range groups {
+				for c := range shape.claims {
+					signers := rand.Perm(shape.seats)[:shape.signers]
+					for i := range signers {
+						signers[i] += c * shape.seats
+					}
+					groups[g] = append(groups[g], claim(canon.Hash{byte(g), byte(c)}, signers...))
+				}
+			}
+			for i := 0; b.Loop(); i++ {
+				if !scheme.Verify(groups[i%len(groups)]...) {
+					b.Fatal("refused")
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkBundles checks some of a round's bundles, which come in equal numbers from each writer.
+func BenchmarkBundles(b *testing.B) {
+	const round = 240
+	for _, shape := range []struct{ size, writers int }{{8, 60}, {60, 60}, {128, 60}, {240, 60}, {60, 240}, {128, 240}} {
+		b.Run(fmt.Sprintf("%d-from-%d", shape.size, shape.writers), func(b *testing.B) {
+			var groups [8][]Signed
+			for g := range groups {
+				for _, i := range rand.Perm(round)[:shape.size] {
+					key, message := FromSeed([32]byte{byte(i % shape.writers)}), canon.Hash{byte(i)}
+					groups[g] = append(groups[g], Signed{key.Public(), message, key.Sign(message)})
+				}
+			}
+			for i := 0; b.Loop(); i++ {
+				if slices.Contains(VerifyEach(groups[i%len(groups)]), false) {
+					b.Fatal("refused")
+				}
+			}
+		})
+	}
 }

@@ -2,7 +2,6 @@ package keys
 
 import (
 	"crypto/rand"
-	"sync"
 
 	blst "github.com/supranational/blst/bindings/go"
 
@@ -45,16 +44,20 @@ var (
 	possessionSuite = []byte("BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
 )
 
-// maxPoints bounds the cache of decompressed keys; it is emptied when full.
-const maxPoints = 16384
+// Left alone, the library splits a Miller loop or a multi-scalar product among goroutines, which gives up
+// the work that its terms share. The setting holds for the whole process.
+func init() { blst.SetMaxProcs(1) }
+
+// weightBytes is the length of a claim's weight. A group with a false claim passes once in 2⁶⁴ tries.
+const weightBytes = 8
+
+// minusGenerator is the negative of G2's generator.
+var minusGenerator = *new(blst.P2).SubAssign(blst.P2Generator()).ToAffine()
 
 // BLS is the real Scheme. It is safe for concurrent use.
-var BLS Scheme = &bls{points: map[VoteKey]*blst.P2Affine{}}
+var BLS Scheme = new(bls)
 
-type bls struct {
-	mu     sync.Mutex
-	points map[VoteKey]*blst.P2Affine
-}
+type bls struct{ keyring keyring }
 
 type blsVoter struct{ secret *blst.SecretKey }
 
@@ -74,67 +77,39 @@ func (v blsVoter) sign(message, suite []byte) VoteSignature {
 	return VoteSignature(new(blst.P1Affine).Sign(v.secret, message, suite).Compress())
 }
 
+// Verify checks that e(Σ wᵢ·signatureᵢ, −generator) · Π e(wᵢ·hashᵢ, keyᵢ) = 1, with one Miller loop for all
+// pairs. The weights w are secret, so that bad signatures cannot be made to cancel. That takes two bad
+// signatures, so the first weight may be 1.
 func (b *bls) Verify(claims ...Claim) bool {
-	if len(claims) == 0 {
+	n := len(claims)
+	if n == 0 {
 		return true
 	}
-	pairing := blst.PairingCtx(true, voteSuite)
+	weights := make([]byte, n*weightBytes)
+	rand.Read(weights[weightBytes:])
+	signatures, left, right := make(blst.P1Affines, n), make(blst.P1Affines, n+1), make(blst.P2Affines, n+1)
 	for i := range claims {
-		key := b.sum(claims[i].Keys)
-		signature := new(blst.P1Affine).Uncompress(claims[i].Signature[:])
-		if key == nil || signature == nil {
+		c := &claims[i]
+		if signatures[i].Uncompress(c.Signature[:]) == nil || !signatures[i].SigValidate(true) {
 			return false
 		}
-		var status int
-		if message := claims[i].Message; len(claims) == 1 {
-			status = blst.PairingAggregatePkInG2(pairing, key, false, signature, true, message[:])
-		} else {
-			status = blst.PairingMulNAggregatePkInG2(pairing, key, false, signature, true, weight(), 64, message[:])
-		}
-		if status != 0 {
+		key := b.keyring.sum(c.Keys)
+		if key == nil || key.Equals(new(blst.P2Affine)) { // the Miller loop is not defined at infinity
 			return false
 		}
-	}
-	blst.PairingCommit(pairing)
-	return blst.PairingFinalVerify(pairing)
-}
-
-// weight returns a secret non-zero multiplier, so that two bad signatures cannot be made to cancel.
-func weight() *blst.Scalar {
-	var b [32]byte
-	rand.Read(b[:8])
-	b[0] |= 1
-	return new(blst.Scalar).FromLEndian(b[:])
-}
-
-// sum adds public keys, or returns nil if there are none or one is not a point.
-func (b *bls) sum(keys []*VoteKey) *blst.P2Affine {
-	if len(keys) == 0 {
-		return nil
-	}
-	points := make(blst.P2Affines, len(keys))
-	for i, key := range keys {
-		point := b.point(key)
-		if point == nil {
-			return nil
+		hash := blst.HashToG1(c.Message[:], voteSuite)
+		if i > 0 {
+			hash.MultAssign(weights[i*weightBytes:][:weightBytes])
 		}
-		points[i] = *point
+		left[i], right[i] = *hash.ToAffine(), *key
 	}
-	return points.Add().ToAffine()
-}
-
-func (b *bls) point(key *VoteKey) *blst.P2Affine {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	point, known := b.points[*key]
-	if !known {
-		if len(b.points) >= maxPoints {
-			clear(b.points)
-		}
-		point = new(blst.P2Affine).Uncompress(key[:])
-		b.points[*key] = point
+	left[n], right[n] = signatures[0], minusGenerator
+	if n > 1 {
+		left[n] = *signatures[1:].Mult(weights[weightBytes:], 8*weightBytes).AddAssign(&signatures[0]).ToAffine()
 	}
-	return point
+	product, one := blst.Fp12MillerLoopN(right, left), blst.Fp12One()
+	product.FinalExp()
+	return product.Equals(&one)
 }
 
 func (*bls) Combine(signatures []VoteSignature) (VoteSignature, bool) {

@@ -79,20 +79,13 @@ type Signed struct {
 	Signature Signature
 }
 
-// VerifyEach gives the answers of Verify, in about half the time when most are valid.
+// VerifyEach gives the answers of Verify, in a third to a half of the time when all are valid.
 func VerifyEach(all []Signed) []bool {
-	switch len(all) {
-	case 0:
-		return nil
-	case 1:
-		return []bool{all[0].Key.Verify(all[0].Message, all[0].Signature)}
-	}
-	batch := ed25519.NewBatchVerifierWithCapacity(len(all))
+	answers, together := make([]bool, len(all)), len(all) > 1 && allValid(all)
 	for i := range all {
-		expanded.AddWithOptions(batch, all[i].Key[:], all[i].Message[:], all[i].Signature[:], zip215)
+		answers[i] = together || all[i].Key.Verify(all[i].Message, all[i].Signature)
 	}
-	_, valid := batch.Verify(rand.Reader)
-	return valid
+	return answers
 }
 
 // MarshalText implements encoding.TextMarshaler.
