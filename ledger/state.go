@@ -24,9 +24,13 @@ type State struct {
 	applied []applied
 	credits []creditStream // by book: the draft's credits
 	ownPage []bool         // by book: whether the draft has its own copy of Profiles
-	entries []parsed       // scratch space for one bundle
+	entries [stride]parsed // scratch space
 	touched int64          // keeps the compiler from dropping the loads in warm
 }
+
+// stride is how many entries are read, warmed and executed together: enough for their cache misses to
+// overlap, and so few that their balances are still at hand when their turn comes.
+const stride = 64
 
 type applied struct {
 	bundle *Bundle
@@ -87,14 +91,7 @@ func (s *State) Apply(b *Bundle) (Result, error) {
 	book.mark(b.ID.Number)
 
 	result := Result{First: s.draft.Position + 1, Accounts: book.Accounts}
-	s.parse(b)
-	s.warm()
-	for i := range s.entries {
-		s.draft.Position++
-		if outcome := s.execute(b.ID.Processor, &s.entries[i]); outcome != Posted {
-			result.Rejections = append(result.Rejections, Rejection{uint16(i), outcome})
-		}
-	}
+	result.Rejections = s.executeAll(b)
 	book.AddBundle(result.Leaf(&b.Label))
 	s.applied = append(s.applied, applied{b, result})
 	return result, nil
@@ -122,26 +119,37 @@ func (s *State) admit(b *Bundle) Skip {
 	return NotSkipped
 }
 
-func (s *State) parse(b *Bundle) {
-	s.entries = slices.Grow(s.entries[:0], int(b.Count))[:b.Count]
+func (s *State) executeAll(b *Bundle) (rejections []Rejection) {
 	rest := b.Payload
-	for i := range s.entries {
-		n := s.entries[i].Read(b.ID.Processor, rest)
-		s.entries[i].bytes, rest = rest[:n], rest[n:]
+	for first := 0; first < int(b.Count); first += stride {
+		entries := s.entries[:min(stride, int(b.Count)-first)]
+		for i := range entries {
+			n := entries[i].Read(b.ID.Processor, rest)
+			entries[i].bytes, rest = rest[:n], rest[n:]
+		}
+		s.warm(entries)
+		for i := range entries {
+			s.draft.Position++
+			if outcome := s.execute(b.ID.Processor, &entries[i]); outcome != Posted {
+				rejections = append(rejections, Rejection{uint16(first + i), outcome})
+			}
+		}
 	}
+	return rejections
 }
 
-// warm loads the bundle's balances in a loop where no load waits for another, so that the processor
-// overlaps the cache misses that execution would otherwise take one by one.
-func (s *State) warm() {
+// warm loads the entries' balances, so that the CPU overlaps the cache misses that execution would take
+// one by one. It overlaps only those within a few hundred instructions, so the last loop does nothing else.
+func (s *State) warm(entries []parsed) {
+	balances := make([]*int64, 0, 2*stride)
+	for i := range entries {
+		if from, to := s.balance(entries[i].From), s.balance(entries[i].To); from != nil && to != nil {
+			balances = append(balances, from, to)
+		}
+	}
 	var sum int64
-	for i := range s.entries {
-		if from := s.balance(s.entries[i].From); from != nil {
-			sum += *from
-		}
-		if to := s.balance(s.entries[i].To); to != nil {
-			sum += *to
-		}
+	for _, balance := range balances {
+		sum += *balance
 	}
 	s.touched = sum
 }
