@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash"
 	"strings"
+	"sync"
 )
 
 // Hash is a SHA-256 digest. Its text form is lower-case hexadecimal.
@@ -36,7 +37,16 @@ func appendPrefix(buf []byte, tag string) []byte {
 }
 
 // SumOf hashes the canonical bytes of v under a tag.
-func SumOf(tag string, v Value) Hash { return Sum(tag, Encode(v)) }
+func SumOf(tag string, v Value) Hash {
+	c := writers.Get().(*Codec)
+	defer writers.Put(c)
+	c.buf = appendPrefix(c.buf[:0], tag)
+	v.Code(c)
+	return sha256.Sum256(c.buf)
+}
+
+// writers saves SumOf two allocations, which cost as much as hashing a small value does.
+var writers = sync.Pool{New: func() any { return new(Codec) }}
 
 // Code implements Value.
 func (h *Hash) Code(c *Codec) { c.Fixed(h[:]) }

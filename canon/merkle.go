@@ -1,6 +1,9 @@
 package canon
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // Tree is a binary Merkle tree. Each level hashes neighbours in pairs and passes an odd last node up
 // unchanged. The root also binds the number of leaves, so a path proves its index and that number.
@@ -15,13 +18,16 @@ type Path struct {
 
 // NewTree builds the tree over leaves, which it keeps.
 func NewTree(leaves []Hash) Tree {
-	t := Tree{levels: [][]Hash{leaves}}
+	height := bits.Len(uint(len(leaves)))
+	t := Tree{levels: append(make([][]Hash, 0, height+1), leaves)}
+	nodes := make([]Hash, 0, len(leaves)+height) // of all levels
 	for level := leaves; len(level) > 1; {
-		next := make([]Hash, 0, (len(level)+1)/2)
+		start := len(nodes)
 		for ; len(level) > 1; level = level[2:] {
-			next = append(next, join(level[0], level[1]))
+			nodes = append(nodes, join(level[0], level[1]))
 		}
-		level = append(next, level...)
+		nodes = append(nodes, level...)
+		level = nodes[start:]
 		t.levels = append(t.levels, level)
 	}
 	return t

@@ -133,6 +133,8 @@ func CheckSignatures(network canon.Hash, bundles []*Bundle) {
 
 // SplitRuns checks a payload's form and cuts it into runs of RunLength entries.
 func SplitRuns(id BundleID, payload []byte) (runs [][]byte, count int, err error) {
+	const shortest = RunLength * (1 + len(Key{}) + 1) // of a whole run
+	runs = make([][]byte, 0, min(len(payload), MaxPayload)/shortest+1)
 	var e Entry
 	for start, at := 0, 0; at < len(payload); {
 		n := e.Read(id.Processor, payload[at:])
