@@ -68,6 +68,29 @@ func TestEachBundleIsLoggedOnceAsTheWindowTurns(t *testing.T) {
 	}
 }
 
+func TestALongBundleDoesWhatItsEntriesWouldOneByOne(t *testing.T) {
+	whole, apart, random := newBank(t), newBank(t), rand.New(rand.NewPCG(1, 1))
+	entries, accounts := make([]ledger.Entry, 1000), whole.Sealed.Of(0).Accounts
+	var want []ledger.Rejection
+	for i := range entries {
+		e := &entries[i]
+		if random.IntN(20) == 0 { // may move the balances, amid the transfers that use them
+			e.Kind, accounts = ledger.Open, accounts+1
+		} else {
+			e.From.Index, e.To.Index, e.Amount = random.Uint32N(accounts), random.Uint32N(accounts+1), random.Int64N(500)
+		}
+		for _, r := range apart.expect("one entry", apart.w.Bundle(*e), ledger.NotSkipped).Rejections {
+			want = append(want, ledger.Rejection{Index: uint16(i), Outcome: r.Outcome})
+		}
+	}
+	if got := whole.expect("all entries", whole.w.Bundle(entries...), ledger.NotSkipped).Rejections; !slices.Equal(got, want) {
+		t.Errorf("rejected %v, want %v", got, want)
+	}
+	if !slices.Equal(slices.Concat(whole.Balances...), slices.Concat(apart.Balances...)) || whole.Sealed.Position != apart.Sealed.Position {
+		t.Error("the balances or positions differ")
+	}
+}
+
 func TestOnlyTheProcessorsOneWriterIsHeard(t *testing.T) {
 	b := newBank(t)
 	_, thief := b.Party("thief")

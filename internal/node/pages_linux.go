@@ -16,7 +16,8 @@ const hugePage = 2 << 20
 // changes no byte, so it does no harm to the neighbours.
 func useHugePages(books [][]int64) {
 	books = slices.Clone(books) // the state goes on changing its own
-	go func() {                 // collapsing copies every page, which is too slow to wait for
+	// Collapsing copies every page, which is too slow to wait for.
+	go func() {
 		for _, balances := range books {
 			if size := 8 * uintptr(len(balances)); size >= hugePage {
 				at := uintptr(unsafe.Pointer(unsafe.SliceData(balances)))
