@@ -79,7 +79,7 @@ type Signed struct {
 	Signature Signature
 }
 
-// VerifyEach gives the answers of Verify, in a third to a half of the time when all are valid.
+// VerifyEach gives the answers of Verify, much sooner when all are valid.
 func VerifyEach(all []Signed) []bool {
 	answers, together := make([]bool, len(all)), len(all) > 1 && allValid(all)
 	for i := range all {
