@@ -170,25 +170,29 @@ func readCSV(path string, columns int, take func([]string) error) error {
 
 // readBlocks takes the headers from a raw log, as docs/formats.md lays them out.
 func (e *evidence) readBlocks(path string) error {
-	const previousAt, timeAt, positionAt, headerSize = 9, 57, 115, 387
+	const previousAt, timeAt, positionAt, hailedAt = 9, 57, 115, 387
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	for in := bufio.NewReader(file); ; {
-		var start [4 + headerSize]byte
+		var start [4 + hailedAt + 4]byte
 		if _, err := io.ReadFull(in, start[:]); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		header := start[4:]
+		hailed := make([]byte, binary.BigEndian.Uint32(start[4+hailedAt:]))
+		if _, err := io.ReadFull(in, hailed); err != nil {
+			return err
+		}
+		header := append(start[4:], hailed...)
 		e.blocks = append(e.blocks, block{
 			position: binary.BigEndian.Uint64(header[positionAt:]), time: int64(binary.BigEndian.Uint64(header[timeAt:])),
 			hash: tagged("header", header), previous: [32]byte(header[previousAt:]),
 		})
-		if _, err := in.Discard(int(binary.BigEndian.Uint32(start[:])) - headerSize); err != nil {
+		if _, err := in.Discard(int(binary.BigEndian.Uint32(start[:])) - len(header)); err != nil {
 			return err
 		}
 	}
