@@ -23,7 +23,7 @@ over pairs of calls, is the figure to believe; the benchmark's medians flatter t
 | 240 from 60 | 3,685 → 2,619 | 2,503 → 1,905 | 0.77 |
 | 128 from 240 | 2,108 → 2,072 | 1,459 → 1,475 | 1.00 |
 
-Weighted by a round, that is about 13% of the BLS checks and a tenth of the Ed25519 ones. The effect on the wait was not measured.
+Weighted by a round, that is about 13% of the BLS checks. The change to Ed25519 was taken out again; see below. The effect on the wait was not measured.
 
 ## Where the time goes
 
@@ -53,16 +53,16 @@ What is left to gain lies in making fewer checks: 32 certificates take 11.2 ms a
   now have 64 random bits; they had 63, since one bit was set to avoid zero. A zero weight is no likelier than any other lucky guess.
 - **The total minus the missing.** The keyring keeps the sum of all keys that it has seen. A claim that names most of them subtracts the rest,
   which takes 236 µs for 670 of 960, under one lock instead of 670. A process that has seen many networks' keys just adds as before.
-- **One term for each Ed25519 key.** A key's term has a factor of 253 bits and a signature's only 128, so adding up the factors of a
-  repeated key saves the larger part. The library's batch cannot, so `keys/batch.go` writes out the equation with the library's points and scalars.
-  It gains nothing when writers do not repeat, and a failed batch now decompresses each R a second time.
 
-`keys/reference_test.go` compares both equations with the libraries' plain verifiers. Six faults were planted, and it or the older tests
-caught each: no subgroup check, equal weights in either scheme, a repeated key counted once, no cofactor, and an unreduced scalar. Removing
+`keys/reference_test.go` compares this equation with the library's plain verifier. Three faults were planted, and it or the older tests
+caught each: no subgroup check, equal weights, and a repeated key counted once. Removing
 the test for a key at infinity fails nothing, since such claims are refused anyway; it stays because the loop is not defined there.
 
 ## Dropped
 
+- **One term for each Ed25519 key** (built in 7315a07; the rows for bundles above are its figures). Adding up the factors of a repeated
+  key saves a tenth of a batch, which is about 1% of a validator. The library's batch cannot do it, so it meant writing out the equation
+  that decides who may spend money. That is not worth 1%, and Ed25519 is the library's again.
 - **Another library.** gnark-crypto wins 71 µs on each check and loses 24 µs on each hash, which comes out level over a round.
   herumi's library was not available, and is unmeasured.
 - **Prepared lines for the generator.** They need a loop of their own, which costs more than one more pair in the shared loop (186 against 165 µs).

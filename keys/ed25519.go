@@ -79,13 +79,20 @@ type Signed struct {
 	Signature Signature
 }
 
-// VerifyEach gives the answers of Verify, much sooner when all are valid.
+// VerifyEach gives the answers of Verify, in about half the time when most are valid.
 func VerifyEach(all []Signed) []bool {
-	answers, together := make([]bool, len(all)), len(all) > 1 && allValid(all)
-	for i := range all {
-		answers[i] = together || all[i].Key.Verify(all[i].Message, all[i].Signature)
+	switch len(all) {
+	case 0:
+		return nil
+	case 1:
+		return []bool{all[0].Key.Verify(all[0].Message, all[0].Signature)}
 	}
-	return answers
+	batch := ed25519.NewBatchVerifierWithCapacity(len(all))
+	for i := range all {
+		expanded.AddWithOptions(batch, all[i].Key[:], all[i].Message[:], all[i].Signature[:], zip215)
+	}
+	_, valid := batch.Verify(rand.Reader)
+	return valid
 }
 
 // MarshalText implements encoding.TextMarshaler.

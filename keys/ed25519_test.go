@@ -51,7 +51,9 @@ func TestOrdinarySignaturesAreStandard(t *testing.T) {
 	}
 }
 
-func smallOrderSignatures(t *testing.T) (all []Signed) {
+// Libraries disagree on these 196 signatures. ZIP-215 accepts them all, and so must every validator.
+func TestSmallOrderPointsVerifyButCannotRegister(t *testing.T) {
+	all := []Signed{honest(1)}
 	for _, key := range smallOrder {
 		for _, r := range smallOrder {
 			var s Signed
@@ -61,12 +63,6 @@ func smallOrderSignatures(t *testing.T) (all []Signed) {
 			all = append(all, s)
 		}
 	}
-	return all
-}
-
-// Libraries disagree on these 196 signatures. ZIP-215 accepts them all, and so must every validator.
-func TestSmallOrderPointsVerifyButCannotRegister(t *testing.T) {
-	all := append(smallOrderSignatures(t), honest(1))
 	if i := slices.Index(agree(t, all...), false); i >= 0 {
 		t.Errorf("refused %x", all[i])
 	}

@@ -1,16 +1,12 @@
 package keys
 
 import (
-	"crypto/sha512"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -126,50 +122,5 @@ func TestKeyringSumsAreThePlainOnes(t *testing.T) {
 	ring.points = append(ring.points, make([]*blst.P2Affine, maxPoints)...)
 	if !ring.sum(keys[1:4]).Equals(plainSum(keys[1:4])) || len(ring.points) != 3 {
 		t.Error("a full keyring did not start afresh")
-	}
-}
-
-// twisted signs with points of small order added to the key and to R, which ZIP-215 allows.
-func twisted(inKey, inR int) Signed {
-	secret, nonce := scalar.NewFromUint64(7), scalar.NewFromUint64(uint64(11+inR))
-	point := func(factor *scalar.Scalar, twist int) []byte {
-		p := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, factor)
-		encoded, _ := p.Add(p, curve.EIGHT_TORSION[twist]).MarshalBinary()
-		return encoded
-	}
-	s, r := Signed{Key: Public(point(secret, inKey))}, point(nonce, inR)
-	hash := sha512.Sum512(slices.Concat(r, s.Key[:], s.Message[:]))
-	h, _ := scalar.NewFromBytesModOrderWide(hash[:])
-	response, _ := h.Add(h.Mul(h, secret), nonce).MarshalBinary()
-	s.Signature = Signature(slices.Concat(r, response))
-	return s
-}
-
-// VerifyEach would hide an equation that refuses too much, by checking singly, so this calls allValid.
-func TestBatchesAgreeWithThePlainVerifier(t *testing.T) {
-	plain := func(s Signed) bool { return ed25519.VerifyWithOptions(s.Key[:], s.Message[:], s.Signature[:], zip215) }
-	var valid []Signed
-	for i := range 64 {
-		key, message := FromSeed([32]byte{byte(i % 20)}), canon.Hash{byte(i)}
-		valid = append(valid, Signed{key.Public(), message, key.Sign(message)}, twisted(i/8, i%8))
-	}
-	valid = append(valid, smallOrderSignatures(t)...)
-	for _, size := range []int{2, 60, 128, len(valid)} { // the last is multiplied by another method
-		if !allValid(valid[:size]) || allValid(append(valid[:size:size], shifted(valid[0], big.NewInt(1)))) {
-			t.Errorf("wrong answer for %d signatures", size)
-		}
-	}
-	if allValid([]Signed{shifted(valid[0], big.NewInt(1)), shifted(valid[0], big.NewInt(-1))}) {
-		t.Error("errors under one key cancelled")
-	}
-	for _, s := range []Signed{valid[0], valid[19], valid[128], valid[len(valid)-1]} {
-		for bit := range 8 * (len(s.Key) + len(s.Signature)) {
-			raw := slices.Concat(s.Key[:], s.Signature[:])
-			raw[bit/8] ^= 1 << (bit % 8)
-			changed := Signed{Public(raw), s.Message, Signature(raw[len(s.Key):])}
-			if want := plain(changed); allValid([]Signed{s, changed}) != want {
-				t.Errorf("%x should be %t", changed, want)
-			}
-		}
 	}
 }

@@ -21,7 +21,7 @@ type Config struct {
 	// Pace caps backfill, in bytes of profiles a second. Blocks cost more to check, and come slower.
 	Pace int
 	// Collect, if not nil, is called once a state has been dropped and before the next is allocated. A
-	// process passes debug.FreeOSMemory, so that it never holds two.
+	// process passes runtime.GC, so that the next takes the same memory: fresh pages are slow to touch.
 	Collect func()
 	// Adopt, if not nil, is shown the balances of each state, so that a process can ask for huge pages.
 	// It must not change them. That waits until the validator is current: before, the state may yet be

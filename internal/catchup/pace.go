@@ -15,8 +15,12 @@ const (
 	overtaking = 3
 )
 
+// presumedRate is how busy the log is taken to be until it has been watched for a moment.
+const presumedRate = 4 << 20
+
 // traffic measures the log's present rate by the batches that peers pass on. They can only slow
-// fetching down to where the two bounds above meet.
+// fetching down to where the two bounds above meet. It is slow to believe in a fall: a log that
+// falters may be doing so because of the fetching, and must not be answered with more.
 type traffic struct {
 	rate, bytes int
 	since       time.Time
@@ -24,7 +28,11 @@ type traffic struct {
 
 func (t *traffic) add(now time.Time, bytes int) {
 	if elapsed := now.Sub(t.since); elapsed >= time.Second {
-		t.rate, t.bytes, t.since = int(float64(t.bytes)/elapsed.Seconds()), 0, now
+		least := t.rate - t.rate/32
+		if t.bytes == 0 {
+			least = t.rate >> (elapsed / time.Second)
+		}
+		t.rate, t.bytes, t.since = max(int(float64(t.bytes)/elapsed.Seconds()), least), 0, now
 	}
 	t.bytes += bytes
 }

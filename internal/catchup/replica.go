@@ -79,6 +79,7 @@ func newReplica(now time.Time, config Config, disk Disk, state *chain.State, rec
 	r := &Replica{config: config, disk: disk, start: start, live: recovered, links: map[ledger.ValidatorID]bool{}}
 	r.random = rand.New(rand.NewChaCha8(canon.Sum("replica", config.Identity[:], config.Nonce[:])))
 	r.request = r.random.Uint64() // so that an answer meant for an earlier process matches nothing
+	r.traffic = traffic{rate: presumedRate, since: now}
 	r.run(now, state)
 	return r
 }

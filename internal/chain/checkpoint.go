@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/epoch"
@@ -19,7 +20,11 @@ import (
 // ChunkAccounts is the most accounts in one chunk.
 const ChunkAccounts = 1 << 15
 
-const maxChunks = 1 << 20
+const (
+	maxChunks = 1 << 20
+	// chunkTime is the least time between chunks, on average, which holds a scan to 20 MiB a second.
+	chunkTime = time.Second / 80
+)
 
 // Chunk is a piece of a checkpoint.
 type Chunk struct {
@@ -87,7 +92,8 @@ type scan struct {
 	start    int
 }
 
-// advanceScan runs after each commit, at a pace that covers all accounts in about one epoch.
+// advanceScan runs after each commit, at a pace that covers all accounts in about one epoch, unless
+// epochs are so short that this would crowd out the log.
 func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest) {
 	params, number := s.Params(), s.epoch.Plan.Epoch
 	if s.scan == nil {
@@ -102,7 +108,7 @@ func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest
 	for _, book := range balances {
 		total += (len(book) + ChunkAccounts - 1) / ChunkAccounts
 	}
-	quota := total/int(params.EpochRounds) + 1
+	quota := min(total/int(params.EpochRounds)+1, max(int(params.Round/chunkTime), 1))
 	for at := s.scan; at.book < len(balances); {
 		if at.start >= len(balances[at.book]) {
 			at.book, at.start = at.book+1, 0

@@ -15,7 +15,6 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,7 +152,7 @@ func (n *node) start() (Core, error) {
 	}
 	rand.Read(c.Nonce[:])
 	var core Core = catchup.New(time.Now(),
-		catchup.Config{Config: c, Retention: n.setup.Retention, Collect: debug.FreeOSMemory, Adopt: useHugePages}, n.store, state, live)
+		catchup.Config{Config: c, Retention: n.setup.Retention, Collect: runtime.GC, Adopt: useHugePages}, n.store, state, live)
 	if n.options.Wrap != nil {
 		core = n.options.Wrap(core, c)
 	}
