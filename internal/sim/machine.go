@@ -98,9 +98,17 @@ func (m *machine) losePower() {
 	m.disk = d.prefix(kept, m.w.random.IntN(6))
 }
 
+// wipe ends the process, and empties the disk.
+func (m *machine) wipe() {
+	m.kill()
+	m.disk = newDisk()
+	m.w.referee.votes.forget(m.id)
+}
+
 func (m *machine) receive(from wire.Peer, message wire.Message) { m.hear(from, message) }
 
 func (m *machine) handle(from wire.Peer, message wire.Message) {
+	m.w.referee.saw(m, message)
 	if !m.serve(from, message) {
 		m.core.Receive(m.now(), from, message)
 	}

@@ -25,6 +25,7 @@ type host struct {
 	region  int
 	clock   clock
 	process *process // nil while it is down
+	uplink  *uplink  // nil if sending takes no time
 	// arrivals has, by receiver, when the last message gets there: a connection keeps its order.
 	arrivals []time.Duration
 }
@@ -92,7 +93,11 @@ func (w *world) connected(a, b *host) bool {
 
 func (w *world) send(from *host, e wire.Envelope) {
 	for _, to := range w.hostsOf(e.To) {
-		if to.peer == e.To {
+		switch {
+		case to.peer != e.To:
+		case from.uplink != nil:
+			w.enqueue(from, to, e.Message)
+		default:
 			w.carry(from, to, e.Message)
 		}
 	}

@@ -3,12 +3,9 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // patience is how long a healed network may take over any one step of its recovery. It allows for a few
@@ -89,38 +86,11 @@ func (w *world) checkProgress() {
 
 // await runs until nothing is missing.
 func (w *world) await(what string, missing func() string) {
-	// A starved fleet seals only fences, each after a heartbeat and the longest grace, until the draw has
-	// brought reserves into every column. That takes up to four epochs after the present one.
-	timing := validator.DefaultTiming(round)
-	allowance := 5 * 2 * time.Duration(w.shape.Window) * (timing.Heartbeat + 9*timing.Grace)
-	lastEpoch := w.referee.head().Epoch.Plan.Epoch + 4
 	for deadline := w.now + w.patience(); missing() != ""; w.runFor(round) {
-		if allowance > 0 && w.referee.head().Epoch.Plan.Epoch <= lastEpoch && w.starved() {
-			allowance, deadline = allowance-round, deadline+round
-			w.result.Events["starved of committees"]++
-		}
 		if w.now > deadline {
 			w.fail("no progress in %s: %s", what, missing())
 		}
 	}
-}
-
-// starved reports whether the fleet has a quorum only thanks to its reserves, and no committee has one.
-// Nothing can be ordered then, not even the nonces by which the missing members would rejoin.
-func (w *world) starved() bool {
-	quorate := func(members []ledger.ValidatorID) bool {
-		current := slices.DeleteFunc(slices.Clone(members), func(id ledger.ValidatorID) bool {
-			m := w.byID[id]
-			return m.faulty || !m.up() || !m.core.Status().Current
-		})
-		return len(current) >= quorum(len(members))
-	}
-	head := w.referee.head()
-	if head.Block == nil || slices.ContainsFunc(head.Block.Slots, func(s proof.Filled) bool { return !s.Fenced() }) {
-		return false // the liars are helping, or it has only just begun
-	}
-	return len(head.Epoch.Plan.Reserves) > 0 && quorate(head.Books.Roster.Fleet) &&
-		!slices.ContainsFunc(head.Epoch.Plan.Committees, func(c proof.Committee) bool { return quorate(c.Members) })
 }
 
 // laggard names an honest member of the fleet that does not vote, or lacks a block.

@@ -27,6 +27,7 @@ var Scenarios = []Scenario{
 	{"many-committees", 5, wide, everything},
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
+	{"stale-report", 0, ambushable, staleReport},
 	{"thirty-censors", 0, func(r *rand.Rand) Shape { return widened(longEpochs(r), r) }, censoring},
 	{"full", 0, full, everything},
 	{"full-healthy", 0, full, func(*world) {}},

@@ -58,6 +58,15 @@ func TestRareScenarios(t *testing.T) {
 	}
 }
 
+func TestAStaleReportForksNoCommittee(t *testing.T) {
+	for seed := range *seeds / 25 {
+		r := Run(seed, named(t, "stale-report"), Options{})
+		if requirePassed(t, r); r.Events["view forgotten with a disk"] == 0 || r.Events["stale report used"] == 0 {
+			t.Errorf("seed %d: the ambush was not sprung", seed)
+		}
+	}
+}
+
 func TestASeedReproducesARun(t *testing.T) {
 	traced := func(seed uint64, scenario Scenario) (Result, string) {
 		trace := sha256.New()

@@ -4,38 +4,61 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/journal"
 )
 
-// Sweeps seldom reach the state that await makes an allowance for, so this goes straight there: every
-// committee loses two disks, and the fleet has its quorum only thanks to the reserves.
-func TestAStarvedFleetRecoversWithinFiveEpochs(t *testing.T) {
+// Every committee loses two disks, and the fleet has its quorum only thanks to the reserves. Nothing can be
+// ordered, so the missing members must rejoin without a batch, and without waiting for the draw to seat reserves.
+func TestAFleetWithNoWorkingCommitteeLetsMembersRejoin(t *testing.T) {
 	for _, shape := range []Shape{{Committees: 1, Size: 4, Reserves: 3}, {Committees: 1, Size: 5, Reserves: 2}, {Committees: 2, Size: 4, Reserves: 5}} {
 		shape.Window, shape.EpochRounds = 4, 300
-		epochs := map[uint64]int{}
+		var longest time.Duration
 		for seed := range *seeds / 50 {
 			w := newWorld(seed, shape, rand.New(rand.NewPCG(seed, 1)), Options{})
 			w.stormy, w.closing, w.clients = false, true, nil
-			w.guard(w.starve)
-			epoch := w.referee.head().Epoch.Plan.Epoch
-			if epochs[epoch]++; w.result.Failure != "" || epoch > 5 || w.result.Events["starved of committees"] == 0 {
-				t.Errorf("%v, seed %d: epoch %d, starved for %d rounds: %s", shape, seed, epoch, w.result.Events["starved of committees"], w.result.Failure)
+			if w.guard(func() { longest = max(longest, w.starve()) }); w.result.Failure != "" {
+				t.Errorf("%v, seed %d: %s", shape, seed, w.result.Failure)
 			}
 		}
-		t.Logf("%v: runs by the epoch in which all voted again: %v", shape, epochs)
+		t.Logf("%v: all voted again within %v", shape, longest)
 	}
 }
 
-func (w *world) starve() {
+// starve returns how long the recovery took.
+func (w *world) starve() time.Duration {
 	w.begin()
 	w.await("starting", func() string { return w.laggard(3) })
 	for _, committee := range w.referee.head().Epoch.Plan.Committees {
 		for _, id := range shuffled(w.random, committee.Members)[:2] {
-			m := w.byID[id]
-			m.kill()
-			m.disk = newDisk()
-			w.referee.votes.forget(id)
-			w.after(time.Second, m.start)
+			w.byID[id].wipe()
+			w.after(time.Second, w.byID[id].start)
 		}
 	}
-	w.await("rejoining", func() string { return w.laggard(0) })
+	began := w.now
+	w.await("rejoining", func() string {
+		for _, m := range w.machines {
+			if !m.up() || !m.core.Status().Current {
+				return m.name + " has not rejoined"
+			}
+		}
+		return ""
+	})
+	for _, m := range w.machines {
+		if floor := m.floor(); floor.Epoch > 0 {
+			w.fail("%s had no nonce sealed until epoch %d", m.name, floor.Epoch)
+		}
+	}
+	w.await("voting", func() string { return w.laggard(0) })
+	return w.now - began
+}
+
+// floor returns where a machine last rejoined.
+func (m *machine) floor() (last *journal.Floor) {
+	for _, record := range m.disk.records {
+		if floor, ok := record.(*journal.Floor); ok {
+			last = floor
+		}
+	}
+	return last
 }

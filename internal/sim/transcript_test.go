@@ -107,8 +107,7 @@ func (s *script) act(command string, m *machine) {
 	case "kill":
 		m.kill()
 	case "wipe":
-		m.kill()
-		m.disk = newDisk()
+		m.wipe()
 	case "start":
 		m.start()
 	case "status":

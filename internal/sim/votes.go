@@ -13,13 +13,10 @@ import (
 // votes is every vote that has left an honest machine, in any of its lives. A fork needs a rare
 // schedule on top of a broken rule, so the rules are checked too: that finds a bug in far fewer seeds.
 type votes struct {
-	cast    map[ballot]canon.Hash
-	left    map[membership]uint32 // the view below which it has promised not to vote
-	commits map[proof.Statement][]ledger.ValidatorID
-	decided map[place]canon.Hash
-
-	forgotten map[membership]uint32                   // promises that went with a disk
-	forgetful map[proof.Instance][]ledger.ValidatorID // who has broken one of those
+	cast     map[ballot]canon.Hash
+	promised map[membership]*promises
+	commits  map[proof.Statement][]ledger.ValidatorID
+	decided  map[place]canon.Hash
 }
 
 type membership struct {
@@ -41,19 +38,8 @@ type place struct {
 
 func newVotes() votes {
 	return votes{
-		cast: map[ballot]canon.Hash{}, left: map[membership]uint32{}, commits: map[proof.Statement][]ledger.ValidatorID{},
-		decided: map[place]canon.Hash{}, forgotten: map[membership]uint32{}, forgetful: map[proof.Instance][]ledger.ValidatorID{},
-	}
-}
-
-// forget releases a validator whose disk has been harmed from the promises made so far in committees. A
-// promise to leave a view covers the whole epoch, and one who rejoins abstains only for a window.
-func (v *votes) forget(id ledger.ValidatorID) {
-	for member, view := range v.left {
-		if member.voter == id && member.Committee != proof.Fleet {
-			v.forgotten[member] = max(v.forgotten[member], view)
-			delete(v.left, member)
-		}
+		cast: map[ballot]canon.Hash{}, promised: map[membership]*promises{},
+		commits: map[proof.Statement][]ledger.ValidatorID{}, decided: map[place]canon.Hash{},
 	}
 }
 
@@ -80,6 +66,7 @@ func (r *referee) opening(epoch uint64) *sealed {
 
 // sent checks a message as it leaves a machine.
 func (r *referee) sent(m *machine, message wire.Message) {
+	r.saw(m, message)
 	vote, ok := message.(*wire.Vote)
 	if !ok || m.faulty || vote.Phase == proof.Complaint {
 		return
@@ -91,7 +78,10 @@ func (r *referee) sent(m *machine, message wire.Message) {
 	member := membership{m.id, s.Instance}
 	if s.Phase == proof.Report {
 		r.checkDurable(m, s)
-		r.votes.left[member] = max(r.votes.left[member], s.View)
+		p, made := r.votes.promisesOf(member), report{view: s.View, last: vote.Base + r.w.shape.Window}
+		if !slices.Contains(p.reports, made) {
+			p.reports = append(p.reports, made)
+		}
 		return
 	}
 	key := ballot{member, s.Phase, s.View, s.Sequence}
@@ -101,13 +91,7 @@ func (r *referee) sent(m *machine, message wire.Message) {
 		}
 		return
 	}
-	if left := r.votes.left[member]; s.View < left {
-		r.w.fail("%s voted %s after leaving for view %d", m.name, describeStatement(s), left)
-	}
-	if s.View < r.votes.forgotten[member] && !slices.Contains(r.votes.forgetful[s.Instance], m.id) {
-		r.votes.forgetful[s.Instance] = append(r.votes.forgetful[s.Instance], m.id)
-		r.w.note(m.host, "view forgotten with a disk", describeStatement(s))
-	}
+	r.checkPromises(m, s)
 	r.checkDurable(m, s)
 	r.votes.cast[key] = s.Digest
 	if s.Phase == proof.Commit {
@@ -143,15 +127,14 @@ func (r *referee) checkDurable(m *machine, s *proof.Statement) {
 }
 
 // countCommits treats a value as decided once the liars could complete its certificate, even if nobody
-// ever does. A captured committee is promised nothing, and a member that has broken a forgotten promise
-// counts towards capturing it.
+// ever does. A captured committee is promised nothing.
 func (r *referee) countCommits(group proof.Group, s *proof.Statement) {
 	n, voters := len(group.Members), r.votes.commits[*s]
 	if len(voters)+faults(n) < quorum(n) || r.votes.decided[place{s.Instance, s.Sequence}] == s.Digest && !s.Digest.IsZero() {
 		return
 	}
-	liars, forgetful := r.w.faultyAmong(group.Members), r.votes.forgetful[s.Instance]
-	if liars+len(forgetful)-r.w.faultyAmong(forgetful) <= faults(n) && len(voters)-r.w.faultyAmong(voters)+liars >= quorum(n) {
+	liars := r.w.faultyAmong(group.Members)
+	if liars <= faults(n) && len(voters)-r.w.faultyAmong(voters)+liars >= quorum(n) {
 		r.decide(*s)
 	}
 }

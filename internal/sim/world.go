@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 type Shape struct {
 	Committees, Size, Reserves int
 	Window, EpochRounds        uint64
+	BatchBytes                 uint32 // 256 KiB if zero
 	Storm                      time.Duration
 	BLS                        bool // real vote signatures
 	Encoded                    bool // messages go through their encoding, and not by pointer
@@ -79,7 +81,7 @@ func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *wor
 		Seed: seed, Committees: shape.Committees, Size: shape.Size, Reserves: shape.Reserves, Regions: len(oneWay),
 		Processors: processors, EpochRounds: shape.EpochRounds, BLS: shape.BLS,
 		Edit: func(g *ledger.Genesis) {
-			g.Params.Window, g.Params.CheckpointEpochs, g.Params.BatchBytes = shape.Window, 1+seed%2, 256<<10
+			g.Params.Window, g.Params.CheckpointEpochs, g.Params.BatchBytes = shape.Window, 1+seed%2, cmp.Or(shape.BatchBytes, 256<<10)
 		},
 	})
 	w := &world{
