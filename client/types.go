@@ -21,7 +21,8 @@ type Options struct {
 	// IndexDir, a directory of the client's own, holds the index of logged keys. Without one the index is
 	// in memory, and is learnt from the log at every start.
 	IndexDir string
-	// Bundling is the least time between two bundles that are not full. The default is 50 ms.
+	// Bundling is the least time between two bundles that are not full. The default is 50 ms, or a
+	// quarter of a round if that is less.
 	Bundling time.Duration
 	// MaxPending bounds the entries that are submitted and unanswered. The default is 2^20.
 	MaxPending int

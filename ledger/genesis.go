@@ -46,8 +46,10 @@ type Params struct {
 
 // DefaultParams returns the usual rules for a network of the given shape and pace.
 func DefaultParams(committees, size int, round, epoch time.Duration) Params {
+	const windowTime = 1600 * time.Millisecond // enough to replace a committee's leader, however short the rounds
 	return Params{
-		Committees: uint16(committees), CommitteeSize: uint16(size), Round: round, Window: 8,
+		Committees: uint16(committees), CommitteeSize: uint16(size), Round: round,
+		Window:      uint64(min(max(8, windowTime/max(round, 1)), MaxWindow)),
 		EpochRounds: uint64(max(4, epoch/max(round, 1))), CheckpointEpochs: 4,
 		BatchBytes: uint32(min(MaxBatchBytes, max(256<<10, (8<<20)/max(committees, 1)))),
 	}

@@ -91,8 +91,8 @@ func TestPortsStayClaimedWhileIdle(t *testing.T) {
 }
 
 func TestPaceLeavesHalfTheMachine(t *testing.T) {
-	got := []time.Duration{paceFor(28, 4, 32), paceFor(28, 4, 2), paceFor(960, 32, 32)}
-	if want := []time.Duration{200 * time.Millisecond, 300 * time.Millisecond, 1800 * time.Millisecond}; !slices.Equal(got, want) {
+	got := []time.Duration{paceFor(28, 4, 32), paceFor(120, 4, 32), paceFor(28, 4, 2), paceFor(960, 32, 32)}
+	if want := []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond, 1800 * time.Millisecond}; !slices.Equal(got, want) {
 		t.Errorf("rounds of %v, not %v", got, want)
 	}
 }

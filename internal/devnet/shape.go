@@ -22,19 +22,20 @@ type Shape struct {
 	Accounts         *int64         `placeholder:"100000" help:"Accounts in all, split evenly among processors."`
 	OpeningBalance   *int64         `placeholder:"100000" help:"What each account holds at first."`
 	Epoch            *time.Duration `placeholder:"60s" help:"Length of an epoch."`
-	Round            *time.Duration `placeholder:"200ms" help:"Length of a round. The default is slower on a machine with too few cores."`
+	Round            *time.Duration `placeholder:"200ms" help:"Length of a round. On one machine, the default goes by its cores: 100ms for a small network."`
 	CheckpointEpochs *int64         `placeholder:"4" help:"Epochs from one checkpoint to the next."`
 }
 
 const usualRound = 200 * time.Millisecond
 
-// paceFor returns the shortest round, from the usual one up, at which validators that share a machine
-// leave half of it idle. Each spends a fixed time on a round, and some more for each committee's
-// certificate.
+// paceFor returns the round for validators that share a machine. Each spends a fixed time on a round, and
+// some more for each committee's certificate. That may take half of the machine at the usual round or a
+// longer one, but only a fifth at a shorter, which must leave room for any load.
 func paceFor(validators, committees int64, cores int) time.Duration {
 	const fixed, perCommittee, step = 8 * time.Millisecond, 700 * time.Microsecond, 50 * time.Millisecond
 	work := time.Duration(validators) * (fixed + time.Duration(committees)*perCommittee)
-	return max(usualRound, (2 * work / time.Duration(cores)).Round(step))
+	work /= time.Duration(cores)
+	return max((2 * work).Round(step), min((5*work).Round(step), usualRound), usualRound/2)
 }
 
 func or[T any](value *T, otherwise T) T {

@@ -13,7 +13,7 @@ import (
 
 // Defaults for the zero fields of a Config.
 const (
-	DefaultBundling   = 50 * time.Millisecond
+	DefaultBundling   = 50 * time.Millisecond // or a quarter of a round, if that is less
 	DefaultMaxPending = 1 << 20
 )
 

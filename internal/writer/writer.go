@@ -62,7 +62,7 @@ type Writer struct {
 
 // New starts a Writer, which begins by learning the log. Call Step next.
 func New(now time.Time, config Config) *Writer {
-	config.Bundling = cmp.Or(config.Bundling, DefaultBundling)
+	config.Bundling = cmp.Or(config.Bundling, min(DefaultBundling, config.Founding.Genesis.Params.Round/4))
 	config.MaxPending = cmp.Or(config.MaxPending, DefaultMaxPending)
 	w := &Writer{config: config, params: config.Founding.Genesis.Params, now: now, secrets: rand.NewChaCha8(config.Seed)}
 	w.unit = max(w.params.Round, 200*time.Millisecond)
