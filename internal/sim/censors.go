@@ -48,7 +48,7 @@ func stuffer(m *machine) {
 			bundles = append(bundles, m.w.sender.logged[i])
 		}
 		junk := m.w.coalition.junk(owned)
-		return append(bundles, slices.Repeat([]*ledger.Bundle{junk}, int(m.w.founding.Genesis.Params.BatchBytes)/junk.Size()-1)...), true
+		return append(bundles, slices.Repeat([]*ledger.Bundle{junk}, max(1, int(m.w.founding.Genesis.Params.BatchBytes)/junk.Size()-1))...), true
 	})
 }
 
@@ -62,9 +62,13 @@ func (c *coalition) junk(wanted func(*ledger.Bundle) bool) *ledger.Bundle {
 		return c.junks[i]
 	}
 	writer := c.w.secrets.Writer(processors-1, 9)
+	entries := []ledger.Entry{{Kind: ledger.Amend, Body: make(canon.Hex, 40_000)}}
+	if c.w.shape.BatchBytes == 2*ledger.MaxPayload { // one bundle can fill such a batch
+		entries = slices.Repeat([]ledger.Entry{{Kind: ledger.Amend, Body: make(canon.Hex, ledger.MaxPayload/2-64)}}, 2)
+	}
 	for id := writer.Swap.ID; ; writer.Next++ {
 		if id.Number = writer.Next; wanted(&ledger.Bundle{Label: ledger.Label{ID: id}}) || writer.Next > 1000 {
-			c.junks = append(c.junks, writer.Bundle(ledger.Entry{Kind: ledger.Amend, Body: make(canon.Hex, 40_000)}))
+			c.junks = append(c.junks, writer.Bundle(entries...))
 			return c.junks[len(c.junks)-1]
 		}
 	}

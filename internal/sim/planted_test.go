@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"bufio"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -28,15 +29,28 @@ func TestPlantedBugs(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			out, _ := exec.Command(simulator, "--scenario", scenario, "--seeds", "20000", "--max-failures", "3").CombinedOutput()
-			caught := regexp.MustCompile(`(?m)^FAIL .*(` + strings.TrimSpace(d.Expected) + `).*`).Find(out)
-			if caught == nil {
-				t.Fatalf("the bug was not caught, or not as expected:\n%s", out)
-			}
-			t.Logf("%s", caught)
+			expected := regexp.MustCompile(`^FAIL .*(` + strings.TrimSpace(d.Expected) + `)`)
+			hunt(t, exec.Command(simulator, "--scenario", scenario, "--seeds", "20000", "--max-failures", "100"), expected)
 		})
 		return d.Expected
 	})
+}
+
+// hunt runs a sweep until it reports the expected failure. One bug can break several promises, and which
+// of them the first seeds show changes with the timing.
+func hunt(t *testing.T, sweep *exec.Cmd, expected *regexp.Regexp) {
+	out, err := sweep.StdoutPipe()
+	check(t, err)
+	check(t, sweep.Start())
+	defer func() { _, _ = sweep.Process.Kill(), sweep.Wait() }()
+	var others strings.Builder
+	for lines := bufio.NewScanner(out); lines.Scan(); others.WriteString(lines.Text() + "\n") {
+		if expected.Match(lines.Bytes()) {
+			t.Log(lines.Text())
+			return
+		}
+	}
+	t.Fatalf("the bug was not caught, or not as expected:\n%s", &others)
 }
 
 // overlay applies a diff to copies of its files, and returns the file that tells the compiler of them.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Scenarios lists every family of runs.
@@ -28,6 +29,7 @@ var Scenarios = []Scenario{
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
 	{"stale-report", 0, ambushable, staleReport},
+	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
 	{"thirty-censors", 0, func(r *rand.Rand) Shape { return widened(longEpochs(r), r) }, censoring},
 	{"full", 0, full, everything},
 	{"full-healthy", 0, full, func(*world) {}},
@@ -152,6 +154,14 @@ func shortEpochs(random *rand.Rand) Shape {
 func longEpochs(random *rand.Rand) Shape {
 	shape := small(random)
 	shape.EpochRounds, shape.Reserves, shape.Storm = pick(random, 300, 300, shape.EpochRounds), 0, time.Second
+	return shape
+}
+
+// smallBatches are filled by one bundle of junk. A stuffer that needs several gives itself away, since a
+// processor's second turn shows that there was room for everyone's first.
+func smallBatches(random *rand.Rand) Shape {
+	shape := longEpochs(random)
+	shape.BatchBytes = 2 * ledger.MaxPayload
 	return shape
 }
 

@@ -73,9 +73,7 @@ func (s *Summary) Add(r Result) {
 	if r.Censorship.compare(s.censored.Censorship) > 0 {
 		s.censored = r
 	}
-	if r.Events["starved of committees"] == 0 { // those take minutes, for a known reason
-		s.slowest = append(s.slowest, r)
-	}
+	s.slowest = append(s.slowest, r)
 	slices.SortFunc(s.slowest, func(a, b Result) int { return cmp.Compare(b.Recovery, a.Recovery) })
 	s.slowest = s.slowest[:min(len(s.slowest), 5)]
 	s.epochs = max(s.epochs, r.Censorship.Epochs)
