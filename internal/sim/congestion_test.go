@@ -114,18 +114,20 @@ func (l *load) drain(limit time.Duration) time.Duration {
 }
 
 // deposed counts the committees' leaders that were replaced. It is without cause if every slot of theirs in
-// the window before held a batch: they can then have been blamed only for what those left out.
+// the window before held a batch, and none took long enough for a timeout: they can then have been blamed only
+// for what those batches left out.
 func (l *load) deposed() (all, withoutCause int) {
 	type record struct {
 		view   uint32
-		missed uint64 // the last round without a batch
+		missed uint64 // the last round without a timely batch
 	}
 	records := map[proof.Instance]record{}
-	for _, s := range l.referee.log[1:] {
+	for before, s := range l.referee.log[1:] {
+		late := s.at-l.referee.log[before].at > l.machines[0].config.Timing.Committee
 		for _, slot := range s.Block.Slots {
 			instance := proof.Instance{Committee: slot.Committee, Term: s.Block.Header.Epoch}
 			r := records[instance]
-			if !slot.HasBatch() {
+			if late || !slot.HasBatch() {
 				r.missed = slot.Round
 			}
 			if !slot.Fenced() && slot.Certificate.View > r.view {
@@ -172,8 +174,8 @@ func TestABacklogDrainsUnderLoad(t *testing.T) {
 					took := l.drain(drainLimit)
 					all, withoutCause := l.deposed()
 					t.Logf("drained in %v, with %d leaders deposed, %d without cause", took, all, withoutCause)
-					if withoutCause > 1 {
-						l.fail("%d leaders were deposed though all their slots were sealed", withoutCause)
+					if withoutCause > 0 {
+						l.fail("%d leaders were deposed though all their slots were sealed in time", withoutCause)
 					}
 				})
 			})
