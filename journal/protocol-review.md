@@ -87,6 +87,27 @@ Later changes, and this review's own, were checked by someone who wrote none of 
 | `.ci/run` fuzzes from an empty cache (e66c939) | Yes for what a liar can do. It gives up the 800 or so inputs that earlier runs had gathered, which a fresh machine never had. | The diagnosis is right, and hides no bug. On replay, the input is v0's own draft for height 2 at c4a8410 (digest 002807), where it passes. At 3cc73c9 and 47e24ce v0 signs d3778f instead, so the input is a second true signature, and the proof of equivocation is correct. **The cure is incomplete:** the stored input `c3d9565f…` has that same old signature, on a header with two bytes changed. As it is, it passed 20 of 20 replays at various moments, but no longer tests what it was kept for. With those two bytes set to zero, 4 of 20 gave the false alarm, and the fuzzer can make that change from an empty cache. That input should go. The other seeds are recorded afresh in each run. |
 | `TestLiarsCostTimeButNoAnswer` failed again on two cores, with every answer right but `censor` never told. It now goes on to another network, up to eight; and the stale fuzzing input above is deleted (38314c4) | Yes for answers: the checks are the same, and a failure is never retried. It no longer sees faults after a network's second load, or a regression that unseats leaders at most restarts but not all. | Accepted by a second reader, on reading alone. Why the liar lost its lead is inferred: the logs were not kept, so a needless view change after the restart is not ruled out. |
 
+## The two excuses, removed
+
+Both weaknesses in the first table are now fixed in the protocol. The checks were restored by someone who did not write the fixes;
+[the simulator's journal](simulator.md#three-excuses-taken-back) has the runs. No transcript changed.
+
+| Check | As strict as at first? | Verdict |
+|---|---|---|
+| Patience (amendments 2426) | **Yes.** The allowance is deleted, and such runs count among the slowest again. The directed test now wants every nonce sealed within the epoch, where it allowed five. | Sound. A lying leader of the seal can ignore a hail, for as long as it leads. |
+| Two digests for a slot (disks 187) | **Yes.** With at most f liars a fork fails the run, whatever disks were lost. | Sound, by the argument below. |
+| No vote below a reported view | **No, in one respect.** Such a vote passes in a committee if the disk was harmed after the report *and* the slot is beyond that report's window. The protocol no longer promises more. | Two checks are new: no vote on a slot below a view in which the member has voted on it, and no vote against its own commit unless a NewView that it saw releases it. |
+
+**The argument for the rule *Keep*.** Let a quorum commit A in view u, and let v be the first later view in which a quorum prepares
+B. The two share an honest member. Had it lost its disk between its two votes it would have abstained from the slot, so it
+remembers the first. If every report in its NewView covers the slot, one is from an honest member of A's quorum, which committed
+before it reported, since even a lost disk keeps it out of that window; so the NewView locks A. If not, it needs a certificate for
+B from view u or later and before v, and there is none. Each member argues from its own NewView, so a leader gains nothing by
+showing several. I found no hole. As before, a validator that *resumes* from a rolled-back journal counts as faulty.
+
+The rule can cost time. One liar's report with a low base puts every slot beyond reach, and a slot that some have committed and
+the NewView does not lock may then find no quorum. It is fenced.
+
 ## Still open
 
 These come from reading; only the first has a test.
@@ -99,3 +120,5 @@ These come from reading; only the first has a test.
 - A peer may ask for 32 batches in each round, and a lying source may push three false batches for each slot.
 - A header's time has no lower bound but the last header's. A lying leader can hold it still, and so shift a cut-off.
 - The forty witnesses of a validator that resumes may all be liars. That matters only if its disk is old and it hears nobody else.
+- After a fence, a batch of 160 KiB counts as full. A censor with two processors of its own can fill that without a second turn, and
+  so make bundles age 16 times more slowly, whatever the largest batch is. It needs another fence every 24 rounds or so.

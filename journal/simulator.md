@@ -50,11 +50,12 @@ are also among the planted ones.
 
 - **disks 187.** A wiped member voted in a view that it had left. A report binds for the whole epoch, while a validator that
   rejoins abstains for one window. With f liars beside it, that can give one slot two certificates, as a captured committee can,
-  and the seal settles it. The referee counts such a member as one more faulty one in that committee.
+  and the seal settles it. For a while the referee counted such a member as one more faulty one. The protocol has since been fixed,
+  and the excuse is gone: see [below](#three-excuses-taken-back).
 - **amendments 2426.** One committee of five, two reserves, two members without journals. The fleet had its quorum and the
   committee did not, so only fences were sealed, 2.7 s each, and no nonce was ordered until the draw had seated the reserves:
-  two minutes. My limit had counted four epochs at their usual length. Time in just that state is now allowed for, up to five
-  such epochs. It cannot arise without reserves. Putting nonces in the header would end it.
+  two minutes. My limit had counted four epochs at their usual length. For a while, time in just that state was allowed
+  for. Nonces can now go in the header, and the allowance is gone.
 - **The fuzzer** stalled the fleet by sending a true seal a moment before it was signed, which it had from a recording of the same
   run. Frames now wait until their signatures exist.
 
@@ -91,7 +92,8 @@ verified answer, in four regions, with no time for computing.
 ## What it does not cover
 
 - Packages `node`, `mesh` and `store` are modelled, not run: the disk is a list of records that loses a suffix, and computing
-  takes no time. So it says nothing of overload, or of one peer starving others of processor time.
+  takes no time. Sending takes time only in the tests of congestion, and receiving never does. So it says little of overload, and
+  nothing of one peer starving others of processor time.
 - No account has a profile, nobody prunes, and no key is rotated. Amendments only add and remove validators.
 - The censorship bound does not hold while batches are really full of newly logged bundles; ages then run 16 times slower.
 - A wrong balance is not a failure once a committee has had more than f liars, since balances carry no proof.
@@ -102,3 +104,47 @@ At b8ec374, after the reviews' fixes, seeds 1 to 102,000 were clean: 350 simulat
 `tidewater-sim --seed N --seeds 17000`. The closest to the censorship bound was 27 of 41 rounds.
 [The output](../results/checks/simulator.txt) counts the runs that reached each branch. The rarest were a client doubting its stored
 cursor (9 runs), a view forgotten with a disk (22), and a restore given up for a newer checkpoint (51).
+
+## Three excuses taken back
+
+Three weaknesses were known at b7ceba8. Each got a test, written apart from its fix, that fails there.
+
+| `go test ./internal/sim -v -run` | At b7ceba8 | Now |
+|---|---|---|
+| `AStaleReport -seeds 2500` | 100 of 100 runs break the new rule; with that check off, all 100 fork the committee | none does |
+| `NoWorkingCommittee -seeds 10000` | in 600 of 600 runs a member cannot rejoin within the epoch | all do, and vote within 19.2 s |
+| `ABacklogDrains -seeds 1200` | 8 of 8 collapse: 20 s on, the oldest bundle has waited 16 to 22 s | see below |
+
+**The fork.** Random storms reach a forgotten view in about one run of 5,000, and had never made a fork of it. So the scenario
+`stale-report` plays the attack step by step. The referee now also holds each honest vote to its voter's earlier commit, by the
+NewViews that the voter has seen. Two planted bugs, one without the rule and one with the wrong report's window, are caught.
+
+**Congestion.** A host can now have an uplink, which its connections share evenly, each in order. The test has 4 × 7 validators,
+batches of up to 2 MiB, and a load of 300 KiB a slot. After two seconds of trouble, no bundle may be older than a second within 20 s.
+
+I first set the load at half of a leader's uplink. That failed with the fix too, and before any disturbance. A batch then takes
+half a round to send, so a large one's certificates queue behind the next batch, and its slot is fenced. **The test runs at a
+third**, the highest load tried at which b7ceba8 flows until it is disturbed. Runs that drained in time:
+
+| | 33% of the uplink | 40% | 50% |
+|---|---|---|---|
+| Batches sized by what was certified in time | 146 of 150, median 7.2 s | 6 of 16 | 0 of 6 |
+| **And** the next large batch waits for the last one's prepare certificate, and a fence cuts to at most 512 KiB, not to 256 | 150 of 150, median 5.9 s, longest 17.2 s | 11 of 16 | 0 of 6 |
+| The first, with small messages passing batches (in the model only) | | 15 of 16 | 3 of 16 |
+
+The first column is `-run ABacklogDrains -seeds 22500`. The others changed the uplink's rate and had bundles of 10 KiB, and the runs
+of 16 did not require the load to flow beforehand. Aiming the estimate lower, smoothing it, and leaving the lead out of it did no
+better. At 50% the fix avoids the collapse, but in the one run that I followed the waits grew to 6 s in 20 s. **So a backlog drains
+up to about a third of the uplink, and not at half.** The next gain is in the mesh, where votes would have to pass batches.
+
+The same test fails if a leader is deposed although its last window of slots was sealed in time, as happens in most runs if members
+still expect whole batches. That check was wrong at first: it allowed one such leader, and took timeouts for charges of censorship.
+Three runs in 50 failed it, and a probe in the members showed no such charge in any of them. It now leaves out slow blocks, and
+allows none. Two of the 150 runs still fail it, and I have not found out why.
+
+A censor that lets a slot be fenced, so that small batches count as full, went after 9 to 11 rounds in 25 runs. Without the rule
+about second turns it lasted 23 rounds or more.
+
+**Planted bugs.** All 28 are caught, but two needed work. One showed first as another failure than the expected one, so the hunt now
+goes on until that appears. The other, skipped bundles that fill a batch, survived 20,000 seeds: the rule about second turns stops
+that liar too. It is now hunted with batches that one bundle fills (`stuffers`).

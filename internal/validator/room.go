@@ -38,6 +38,15 @@ func (v *Validator) batchRoom() int {
 	return min(max(v.room.estimate, v.owed(int(v.params.Window))), int(v.params.BatchBytes))
 }
 
+// stillSending reports whether this leader's batch for a round is large and not prepared yet. The next one
+// must then wait, or the prepare certificate would queue behind it on every connection.
+func (v *Validator) stillSending(round uint64) bool {
+	r := v.lane.replica
+	digest, proposed := r.Accepted(round)
+	batch := v.spread.batches[digest]
+	return proposed && batch != nil && batch.Size() > leastRoom && r.Highest(round) == nil
+}
+
 // settleRoom learns from a block, while the spread still has its rounds. Members keep an estimate too,
 // since one of them is the next leader.
 func (v *Validator) settleRoom(block *proof.Block) {
@@ -62,7 +71,7 @@ func (v *Validator) estimateRoom(s *proof.Filled) {
 	}
 	size := slot.offers[0].Batch.Size()
 	if s.Fenced() && size > leastRoom {
-		*estimate = 0
+		*estimate = min(*estimate, size*2/3, 2*leastRoom)
 	}
 	if s.Fenced() || slot.certificate == nil || r.due.IsZero() {
 		return
