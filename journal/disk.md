@@ -50,6 +50,65 @@ We expected preallocation to help. It did not, so it is gone; these are single r
 Writing zeros first might spare the file system its own commit, but doubles the bytes, and has not been measured. Small syncs in
 the background cost a third of its speed, and are what keeps votes quick.
 
+## 120 validators on one disk
+
+At 200,000 transfers a second the p99 was 880 to 1,150 ms on the disk, and about 590 in memory. So we looked for a cheaper way
+to write. **We found none worth its code, and the store is as it was.** The machine was virtual: ext4 without a journal, on
+one virtio queue. None of the trial code was kept.
+
+First a model: 120 processes, each appending 1 MB and syncing four times in a round of 200 ms, for 15 rounds. The times are
+the sum of a round's four waits, as a range over two to four runs.
+
+| Way of writing | p50, ms | p99, ms | Kernel, cores |
+|---|---|---|---|
+| Through the page cache, with fdatasync (kept) | 40–66 | 76–106 | 1.3–2.1 |
+| With fsync | 37–64 | 63–91 | 1.5 |
+| Into preallocated space | 40–59 | 67–80 | 1.2–1.5 |
+| O_DIRECT, from a huge page | 49–64 | 60–74 | 0.6–1.1 |
+| The same, into preallocated space | 45–58 | 58–68 | 0.6–1.0 |
+| O_DIRECT with O_DSYNC | 61–63 | 72–79 | 0.6–1.1 |
+| Other committees' batches held back until the seal's vote | 55–62 | 88–98 | 1.8–2.6 |
+| Those batches written in the background, and never awaited (a weaker promise) | 23–29 | 38–45 | 0.9–1.8 |
+
+In an earlier series of single runs, with the machine slower, the kept way had a p50 of 89 ms. Starting writeback early gave
+94, leaving out the empty frame 81, and O_DIRECT from small pages 103. Overwriting blocks that had been written before gave
+48, but there are none until the log is pruned. **Votes without batches gave 4.5.** So a vote waits for the 120 MB that the
+one device must take each round, and no system call makes them fewer.
+
+Then the validators themselves, in alternating runs. The direct writer was a prototype that flatters the idea: it had
+preallocation, and wrote neither a block nor the empty frame before the next sync.
+
+    scripts/measure.py --committees 4 --committee-size 30 --processors 60 --accounts 15000000 --rate 200000 --duration 15
+
+| | p99 of a transfer, ms | Mean sync, ms | Mean append, ms | Kernel, cores of 32 |
+|---|---|---|---|---|
+| Page cache | 374, 385, 2,378 | 5.2, 4.7, 4.5 | 0.15, 0.18, 0.56 | 2.1, 2.7, 2.2 |
+| O_DIRECT | 374, 377, 414 | 4.3, 4.7, 6.0 | 0.06, 0.06, 0.09 | 1.8, 1.8, 2.2 |
+
+The 2,378 was one stall of a few seconds, in which a third of the machine's processor time went unaccounted for. Syncs were no
+slower in that run, but appends were; we did not find the cause. O_DIRECT saves perhaps half a core in 32. It would need a second
+way of writing, which the crash tests' file system cannot exercise, and would send readers of recent blocks to the device.
+
+Twenty minutes earlier, on a busier machine and before signatures and execution were made cheaper, the page cache had given
+700, 1,423 and 11,239 ms, and O_DIRECT 1,269, 1,732 and 3,922. The slow runs were those with few idle cores. Against such
+noise we also switched ways inside one run, every second or two:
+
+| At 170,000 a second | Page cache | Early writeback | O_DIRECT | O_DIRECT, early |
+|---|---|---|---|---|
+| A vote's wait, mean and p99, ms | 8.3, 49 | 8.8, 55 | 8.3, 50 | 8.9, 55 |
+
+| At 150,000 a second, votes wait for | All before them (kept) | Own batches; the seal's vote for all | Own batches only | Nothing |
+|---|---|---|---|---|
+| From a round's due time to its seal, median of 21–26, ms | 193 | 229 | 197 | 174 |
+
+The middle two wrote their own batches twice and read a little back, which counts against them. The last is unsafe, and bounds
+what any change of protocol could win at that load: about 20 ms. In an earlier try at 170,000, which ended in a collapse with
+some syncs near a second, the four were 273, 327, 276 and 129.
+
+Wrong guesses: that fresh pages for the cache were the cost (4% of the processors in the worst profile, and appends are
+usually a sixteenth of the time spent in the journal); that dropping old pages delays votes (0.6 ms, once in 22 syncs); and that a
+committee's vote should not wait for other committees' batches (the seal's vote then waits for them all at once).
+
 ## What the crash tests found
 
 They cut the power before every write (about 500 points, and as many again inside recovery), fail each write, and flip bits in
