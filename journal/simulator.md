@@ -129,22 +129,28 @@ third**, the highest load tried at which b7ceba8 flows until it is disturbed. Ru
 | | 33% of the uplink | 40% | 50% |
 |---|---|---|---|
 | Batches sized by what was certified in time | 146 of 150, median 7.2 s | 6 of 16 | 0 of 6 |
-| **And** the next large batch waits for the last one's prepare certificate, and a fence cuts to at most 512 KiB, not to 256 | 150 of 150, median 5.9 s, longest 17.2 s | 11 of 16 | 0 of 6 |
+| **And** the next batch waits up to half a round for a large one's prepare certificate, and a fence cuts to at most 512 KiB, not to 256 | 150 of 150, median 5.2 s, longest 17 s | 14 of 16 | 0 of 16 |
 | The first, with small messages passing batches (in the model only) | | 15 of 16 | 3 of 16 |
 
 The first column is `-run ABacklogDrains -seeds 22500`. The others changed the uplink's rate and had bundles of 10 KiB, and the runs
 of 16 did not require the load to flow beforehand. Aiming the estimate lower, smoothing it, and leaving the lead out of it did no
-better. At 50% the fix avoids the collapse, but in the one run that I followed the waits grew to 6 s in 20 s. **So a backlog drains
+better. The second row was chosen on these same seeds. Its wait had no limit at first, and then one lost batch cost a leader its
+place in 35 runs of 75. At 50% the first row avoids the collapse, but in the one run that I followed the waits grew to 6 s in 20 s. **So a backlog drains
 up to about a third of the uplink, and not at half.** The next gain is in the mesh, where votes would have to pass batches.
 
 The same test fails if a leader is deposed although its last window of slots was sealed in time, as happens in most runs if members
 still expect whole batches. That check was wrong at first: it allowed one such leader, and took timeouts for charges of censorship.
 Three runs in 50 failed it, and a probe in the members showed no such charge in any of them. It now leaves out slow blocks, and
-allows none. Two of the 150 runs still fail it, and I have not found out why.
+allows none. **Three of the 150 runs still fail it** (seeds 34, 44 and 48). The probe again shows only timeouts: the log alone cannot
+always tell why a leader went.
 
-A censor that lets a slot be fenced, so that small batches count as full, went after 9 to 11 rounds in 25 runs. Without the rule
-about second turns it lasted 23 rounds or more.
+A censor that lets a slot be fenced, so that small batches count as full, went after 9 to 11 rounds in 74 runs of 75. In
+the other (seed 44) it went after one round, which fails the test for having tested nothing. Without the rule about second turns it
+lasted 23 rounds or more.
 
 **Planted bugs.** All 28 are caught, but two needed work. One showed first as another failure than the expected one, so the hunt now
 goes on until that appears. The other, skipped bundles that fill a batch, survived 20,000 seeds: the rule about second turns stops
 that liar too. It is now hunted with batches that one bundle fills (`stuffers`).
+
+Mixed seeds 1 to 20,000 were clean with the three fixes and no excuses, as were 1,000 each of `stale-report` and `stuffers`. The
+slowest recovery took 41 s, counting the runs without a working committee. Seeds 1 to 6,000 were run again after the second row above.

@@ -45,7 +45,7 @@ func (v *Validator) stepSlot(round uint64) {
 				v.markOrdered(batch)
 			}
 		}
-	} else if r.Leading() && r.Decision(round) == nil && !v.stillSending(round-1) && v.timeToPropose(round) {
+	} else if r.Leading() && r.Decision(round) == nil && v.timeToPropose(round) && !v.holdBack(round) {
 		v.propose(round)
 	}
 }
