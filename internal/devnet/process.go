@@ -64,8 +64,8 @@ func (d Dir) validators(program string, plan *Plan) (own []Validator) {
 			own = append(own, v)
 		}
 	}
-	// Go starts threads by the core. On a crowded machine they would only contend, and use up PIDs.
-	if threads := max(2, 4*runtime.GOMAXPROCS(0)/max(1, len(own))); threads < 4 {
+	// Go starts threads by the core. On a crowded machine they would only wake each other up, and use up PIDs.
+	if threads := max(1, 2*runtime.GOMAXPROCS(0)/max(1, len(own))); threads < 4 {
 		for i := range own {
 			own[i].Env = []string{fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("TIDEWATER_THREADS=", threads)}
 		}
