@@ -163,8 +163,8 @@ func levelOf(event string) slog.Level {
 	case "aggregator_replaced", "batch_early", "batch_fetched", "batch_locked", "block_fetched", "header_fetched",
 		"source_changed", "votes_chased":
 		return slog.LevelDebug
-	case "batch_refused", "equivocation", "false_source", "fence_unfair", "header_refused", "journal_old", "peer_shunned",
-		"pool_full":
+	case "batch_refused", "censorship_suspected", "equivocation", "false_source", "fence_unfair", "header_refused",
+		"journal_old", "peer_shunned", "pool_full":
 		return slog.LevelWarn
 	}
 	return slog.LevelInfo

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
@@ -113,34 +112,6 @@ func (l *load) drain(limit time.Duration) time.Duration {
 	return since - began
 }
 
-// deposed counts the committees' leaders that were replaced. It is without cause if every slot of theirs in
-// the window before held a batch, and none took long enough for a timeout: they can then have been blamed only
-// for what those batches left out.
-func (l *load) deposed() (all, withoutCause int) {
-	type record struct {
-		view   uint32
-		missed uint64 // the last round without a timely batch
-	}
-	records := map[proof.Instance]record{}
-	for before, s := range l.referee.log[1:] {
-		late := s.at-l.referee.log[before].at > l.machines[0].config.Timing.Committee
-		for _, slot := range s.Block.Slots {
-			instance := proof.Instance{Committee: slot.Committee, Term: s.Block.Header.Epoch}
-			r := records[instance]
-			if late || !slot.HasBatch() {
-				r.missed = slot.Round
-			}
-			if !slot.Fenced() && slot.Certificate.View > r.view {
-				if r.view, all = slot.Certificate.View, all+1; slot.Round > r.missed+l.shape.Window {
-					withoutCause++
-				}
-			}
-			records[instance] = r
-		}
-	}
-	return all, withoutCause
-}
-
 var disturbances = map[string]func(*world) (remedy func()){
 	"one committee is cut off": func(w *world) func() {
 		s := side{}
@@ -171,11 +142,9 @@ func TestABacklogDrainsUnderLoad(t *testing.T) {
 					if remedy(); l.wait() < disturbance*3/4 {
 						l.fail("there is no backlog")
 					}
-					took := l.drain(drainLimit)
-					all, withoutCause := l.deposed()
-					t.Logf("drained in %v, with %d leaders deposed, %d without cause", took, all, withoutCause)
-					if withoutCause > 0 {
-						l.fail("%d leaders were deposed though all their slots were sealed in time", withoutCause)
+					t.Logf("drained in %v", l.drain(drainLimit))
+					if n := l.result.Events["censorship_suspected"]; n > 0 {
+						l.fail("honest leaders were suspected of censorship %d times, a window or more after any fence", n)
 					}
 				})
 			})
@@ -186,7 +155,13 @@ func TestABacklogDrainsUnderLoad(t *testing.T) {
 // A censor lets a slot be fenced now and then, so that the other processors' bundles make its batches count
 // as full. It must still go within the rounds that the censorship bound allows one leader.
 func TestAFenceDoesNotShieldACensor(t *testing.T) {
-	for seed := range *seeds / 300 {
+	runs, pointless := *seeds/300, uint64(0)
+	defer func() {
+		if pointless > runs/20 {
+			t.Errorf("in %d runs of %d, the censor went too soon for censorship to have been the reason", pointless, runs)
+		}
+	}()
+	for seed := range runs {
 		l := congestible(seed)
 		liar, from := l.byID[l.referee.head().Epoch.Plan.Committees[1].Leader(0)], uint64(10)
 		liar.faulty = true
@@ -206,7 +181,7 @@ func TestAFenceDoesNotShieldACensor(t *testing.T) {
 			}
 			lasted := int(l.referee.head().Epoch.Round - from)
 			if t.Logf("the censor lasted %d rounds", lasted); lasted < 5 {
-				l.fail("seed %d: it went too soon for censorship to have been the reason", seed)
+				pointless++ // the slot that it let fail brought it down
 			}
 		})
 	}

@@ -30,6 +30,7 @@ type lane struct {
 	nonces    []asked
 	watch     watch
 	neglect   bool // this leader ended the last epoch with a bundle left out
+	suspected bool // of censorship, when last asked
 	questions []question
 }
 
@@ -143,8 +144,18 @@ func (v *Validator) fedUpWithLane() bool {
 			return true
 		}
 	}
-	censoring := v.pool.oldest >= censoredAge || l.neglect || l.watch.age >= nonceCensored
-	return l.active && (l.strikes.out() || censoring && l.leader() != v.Self)
+	return l.active && (v.censored() || l.strikes.out())
+}
+
+// censored reports whether the leader has left out a bundle or a nonce for too long.
+func (v *Validator) censored() bool {
+	l := v.lane
+	censored := l.leader() != v.Self && (v.pool.oldest >= censoredAge || l.neglect || l.watch.age >= nonceCensored)
+	if censored && !l.suspected && !v.fencedLately() { // a fence would explain it
+		v.event("censorship_suspected", "committee %d, validator %d", l.committee, l.leader())
+	}
+	l.suspected = censored
+	return censored
 }
 
 func (l *lane) progress(round uint64) {

@@ -32,6 +32,9 @@ func (v *Validator) owed(ahead int) int {
 	return most - max(most-leastRoom, 0)*strain/relief
 }
 
+// fencedLately reports whether one of this committee's slots in the last window was fenced.
+func (v *Validator) fencedLately() bool { return v.room.strain[v.grid.self.row] > 2*relief }
+
 // batchRoom returns how many bytes this leader puts in a batch. Members judge the batch when it is sealed,
 // which may be a window later.
 func (v *Validator) batchRoom() int {

@@ -11,7 +11,8 @@
 //   - in the committee: lane (its messages and views), questions, room, forward, censorship and nonces;
 //   - in the fleet: tree and relay carry the seal's votes, anticipate works ahead of a header, and fetch
 //     gets what did not come;
-//   - in both: grid and peers say who is where, clock when a round is due, and conduct which leader must go;
+//   - in both: grid and peers say who is where, clock when a round is due, and conduct and patience which
+//     leader must go;
 //   - sync and rejoin, for a validator that is behind or has just started; and reads.
 package validator
 
@@ -45,16 +46,17 @@ type Validator struct {
 	yielded  bool // the last Step put off its heavy work
 
 	// These last as long as the process.
-	peers   peers
-	early   early
-	pool    pool
-	room    room
-	clock   clock
-	sync    syncer
-	rejoin  rejoin
-	hails   []asked // as the seal's leader, oldest first
-	reads   []read
-	conduct conduct
+	peers    peers
+	early    early
+	pool     pool
+	room     room
+	clock    clock
+	sync     syncer
+	rejoin   rejoin
+	hails    []asked // as the seal's leader, oldest first
+	reads    []read
+	conduct  conduct
+	patience patience
 	// These start afresh with each epoch.
 	grid   grid
 	spread spread
@@ -68,7 +70,7 @@ func New(now time.Time, config Config, state *chain.State, recovered journal.Liv
 	v := &Validator{
 		Config: config, state: state, params: state.Params(), network: state.Roster().Network, now: now,
 		random: rand.New(rand.NewChaCha8(canon.Sum("peers", config.Nonce[:]))),
-		peers:  newPeers(), pool: newPool(), voteKey: config.Voter.Key(),
+		peers:  newPeers(), pool: newPool(), voteKey: config.Voter.Key(), patience: patience{usual: config.Timing},
 	}
 	v.room = room{estimate: int(v.params.BatchBytes), strain: make([]int, v.params.Committees)}
 	v.startRejoin(recovered)
@@ -155,6 +157,7 @@ func (v *Validator) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 // Step acts on the inputs so far and on the time. Call it after one or more inputs, and at the deadline
 // that it last returned, which may be now.
 func (v *Validator) Step(now time.Time) (effects Effects, deadline time.Time) {
+	v.noticeLag(now)
 	v.now, v.deadline = now, now.Add(v.Timing.Heartbeat)
 	if v.out.Fatal != nil {
 		return Effects{Fatal: v.out.Fatal}, v.deadline
