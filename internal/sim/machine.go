@@ -44,7 +44,7 @@ type memory struct {
 func (w *world) addMachine(id ledger.ValidatorID) *machine {
 	described, identity, voter := w.secrets.Validator(int(id))
 	m := &machine{w: w, id: id, disk: newDisk(&journal.Floor{}), config: validator.Config{
-		Self: id, Identity: identity, Voter: voter, Scheme: w.scheme, Timing: validator.DefaultTiming(round),
+		Self: id, Identity: identity, Voter: voter, Scheme: w.scheme, Timing: validator.DefaultTiming(w.founding.Genesis.Params.Round),
 	}}
 	name := fmt.Sprint("v", id)
 	if int(id) == len(w.byID) {

@@ -11,7 +11,7 @@ import (
 // patience is how long a healed network may take over any one step of its recovery. It allows for a few
 // epochs, since only the end of one takes a bucket from a captured committee.
 func (w *world) patience() time.Duration {
-	return 90*time.Second + 4*time.Duration(w.shape.EpochRounds)*round
+	return 90*time.Second + 4*time.Duration(w.shape.EpochRounds)*w.founding.Genesis.Params.Round
 }
 
 // Censorship is how long a bundle waited while at most f members of each committee were faulty.

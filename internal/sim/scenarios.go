@@ -13,7 +13,7 @@ var Scenarios = []Scenario{
 	{"healthy", 10, small, func(*world) {}},
 	{"crash", 100, small, func(w *world) { w.storm(processFaults) }},
 	{"network", 100, small, func(w *world) { w.storm(networkFaults) }},
-	{"disks", 100, small, func(w *world) { w.storm(diskFaults); w.storm(processFaults, networkFaults) }},
+	{"disks", 100, small, unlucky},
 	{"mass-wipe", 20, small, massWipe},
 	{"catch-up", 40, shortEpochs, catchUp},
 	{"amendments", 40, small, func(w *world) { w.amendments(); w.storm(diskFaults, processFaults, networkFaults) }},
@@ -30,6 +30,9 @@ var Scenarios = []Scenario{
 	{"thirty", 2, thirty, everything},
 	{"stale-report", 0, ambushable, staleReport},
 	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
+	{"quick", 0, quick(small), func(w *world) { pick(w.random, everything, everything, splitBrain, unlucky)(w) }},
+	{"quick-censors", 0, quick(longEpochs), censoring},
+	{"quick-healthy", 0, quick(small), func(*world) {}},
 	{"thirty-censors", 0, func(r *rand.Rand) Shape { return widened(longEpochs(r), r) }, censoring},
 	{"full", 0, full, everything},
 	{"full-healthy", 0, full, func(*world) {}},
@@ -40,6 +43,12 @@ func (w *world) perhapsStorm() {
 	if w.chance(0.8) {
 		w.storm(diskFaults, processFaults, networkFaults)
 	}
+}
+
+// unlucky has every kind of fault, and no liars.
+func unlucky(w *world) {
+	w.storm(diskFaults)
+	w.storm(processFaults, networkFaults)
 }
 
 // splitBrain aims straight at a fork: rival proposals while the steps of agreement go missing.
@@ -141,6 +150,15 @@ func small(random *rand.Rand) Shape {
 		Committees: grid[0], Size: grid[1], Reserves: pick(random, 0, 0, 0, 1, 2),
 		Window: pick[uint64](random, 4, 4, 8), EpochRounds: pick[uint64](random, 4, 15, 15, 30, 300),
 		Storm: time.Duration(pick(random, 4, 8, 14)) * time.Second, Encoded: random.IntN(20) == 0,
+	}
+}
+
+// quick has the rounds and window of a small network on one machine, and epochs that last as long as before.
+func quick(usual func(*rand.Rand) Shape) func(*rand.Rand) Shape {
+	return func(random *rand.Rand) Shape {
+		shape := usual(random)
+		shape.Round, shape.Window, shape.EpochRounds = round/2, 16, 2*shape.EpochRounds
+		return shape
 	}
 }
 

@@ -50,7 +50,7 @@ func TestSeeds(t *testing.T) {
 
 // The mix gives these too few seeds to be sure of one.
 func TestRareScenarios(t *testing.T) {
-	for _, name := range []string{"bls", "thirty", "stuffers"} {
+	for _, name := range []string{"bls", "thirty", "stuffers", "quick", "quick-censors", "quick-healthy"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			requirePassed(t, Run(1, named(t, name), Options{}))

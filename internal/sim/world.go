@@ -18,7 +18,8 @@ import (
 type Shape struct {
 	Committees, Size, Reserves int
 	Window, EpochRounds        uint64
-	BatchBytes                 uint32 // 256 KiB if zero
+	BatchBytes                 uint32        // 256 KiB if zero
+	Round                      time.Duration // the usual one if zero; faults and clients keep their pace whatever it is
 	Storm                      time.Duration
 	BLS                        bool // real vote signatures
 	Encoded                    bool // messages go through their encoding, and not by pointer
@@ -26,6 +27,9 @@ type Shape struct {
 
 func (s Shape) String() string {
 	text := fmt.Sprintf("%dx%d+%d, window %d, epochs of %d", s.Committees, s.Size, s.Reserves, s.Window, s.EpochRounds)
+	if s.Round != 0 {
+		text += fmt.Sprint(", rounds of ", s.Round)
+	}
 	if s.BLS {
 		text += ", BLS"
 	}
@@ -82,6 +86,7 @@ func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *wor
 		Processors: processors, EpochRounds: shape.EpochRounds, BLS: shape.BLS,
 		Edit: func(g *ledger.Genesis) {
 			g.Params.Window, g.Params.CheckpointEpochs, g.Params.BatchBytes = shape.Window, 1+seed%2, cmp.Or(shape.BatchBytes, 256<<10)
+			g.Params.Round = cmp.Or(shape.Round, round)
 		},
 	})
 	w := &world{
