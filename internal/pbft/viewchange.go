@@ -141,6 +141,10 @@ func (r *Replica) CheckReport(report *Vote) (*Vote, error) {
 }
 
 func (r *Replica) collectReport(from ledger.ValidatorID, vote *Vote) error {
+	// A committee's members report for themselves, and each further report could cost a window of checks.
+	if r.Window > 1 && covers(r.Heard(proof.Report, 0), vote.Signers) {
+		return nil
+	}
 	report, err := r.CheckReport(vote)
 	if report == nil {
 		return err
@@ -201,21 +205,25 @@ func (r *Replica) NewView(n *NewView) error {
 	return nil
 }
 
-// verify checks a NewView's signatures one at a time, and each statement once. In the fleet, reports can
-// differ only in a certificate that a quorum has really signed, so no liar can make this take long.
+// verify checks a NewView's signatures one at a time, and each statement once, so that no liar can make it
+// take long. In the fleet, reports can differ only in a certificate that a quorum has really signed. In a
+// committee they can list any of the epoch's, but those of slots up to the floor lock nothing, and so are
+// not checked; and each report must add a reporter.
 func (r *Replica) verify(n *NewView) error {
-	seen := map[proof.Statement]bool{}
+	seen, taken := map[proof.Statement]bool{}, proof.NewSigners(len(r.Group.Members))
+	floor, _ := n.locks()
 	for i := range n.Reports {
 		report := &n.Reports[i]
-		if seen[report.Statement] {
+		if seen[report.Statement] || covers(taken, report.Signers) {
 			return ErrMisplaced
 		}
 		seen[report.Statement] = true
+		unite(taken, report.Signers)
 		if err := r.Group.Verify(r.Scheme, &report.Certificate, 1); err != nil {
 			return err
 		}
 		for _, c := range report.Prepared {
-			if !seen[c.Statement] {
+			if c.Sequence > floor && !seen[c.Statement] {
 				if err := r.Group.Verify(r.Scheme, c, r.Group.Quorum()); err != nil {
 					return err
 				}

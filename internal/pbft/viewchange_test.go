@@ -173,3 +173,42 @@ func TestAPaddedNewViewCostsAFewChecks(t *testing.T) {
 		}
 	}
 }
+
+// stuffed returns a report that lists a whole window of true certificates. Any member of a committee has
+// hundreds of those, from the rounds that are sealed.
+func (g *group) stuffed(view uint32, nth, signer int) *Vote {
+	var prepared []*proof.Certificate
+	from := uint64(nth) * g.replicas[0].Window
+	for sequence := range g.replicas[0].Window {
+		prepared = append(prepared, g.certify(proof.Statement{Phase: proof.Prepare, Sequence: from + sequence + 1}))
+	}
+	return g.report(view, from, prepared, signer)
+}
+
+func TestOldCertificatesCannotPadANewView(t *testing.T) {
+	g := newGroup(t, 30)
+	n, scheme := &NewView{View: 1}, &countingScheme{Scheme: g.secrets.Scheme}
+	for nth := range 59 {
+		n.Reports = append(n.Reports, *g.stuffed(1, nth, nth%9))
+	}
+	rest := g.report(1, base, nil, seats(9, 30)...)
+	rest.Signature[0]++
+	n.Reports = append(n.Reports, *rest)
+	g.replicas[29].Scheme = scheme
+	if err := g.replicas[29].NewView(n); err == nil || scheme.claims > 10 {
+		t.Errorf("nine liars cost %d checks, %v", scheme.claims, err)
+	}
+}
+
+func TestOldCertificatesCannotKeepANewLeaderBusy(t *testing.T) {
+	g := newGroup(t, 30)
+	leader, scheme := g.replicas[1], &countingScheme{Scheme: g.secrets.Scheme}
+	g.summon(1, []int{1})
+	leader.Scheme = scheme
+	for nth := range base / int(leader.Window) {
+		g.must(leader.Collect(0, g.stuffed(1, nth, 0)))
+	}
+	if scheme.claims > int(leader.Window) {
+		t.Errorf("one liar cost %d checks", scheme.claims)
+	}
+}

@@ -150,7 +150,7 @@ func (v *Validator) fedUpWithLane() bool {
 // censored reports whether the leader has left out a bundle or a nonce for too long.
 func (v *Validator) censored() bool {
 	l := v.lane
-	censored := l.leader() != v.Self && (v.pool.oldest >= censoredAge || l.neglect || l.watch.age >= nonceCensored)
+	censored := l.leader() != v.Self && (v.pool.oldest >= censoredAge || l.neglect || v.nonceNeglected())
 	if censored && !l.suspected && !v.fencedLately() { // a fence would explain it
 		v.event("censorship_suspected", "committee %d, validator %d", l.committee, l.leader())
 	}

@@ -226,3 +226,27 @@ func TestAnAggregatorMustSpeakForItsRow(t *testing.T) {
 		}
 	}
 }
+
+// Liars hail first, and change their nonces while each header is being sealed, so that none is ever settled.
+func TestLiarsCannotKeepTheirPlacesAmongHails(t *testing.T) {
+	fleet := newFleet(8, 30)
+	s := voting(t, fleet, fleet.State.Epoch().SealLeader)
+	others := slices.DeleteFunc(slices.Clone(s.state.Roster().Fleet), func(id ledger.ValidatorID) bool { return id == s.Self })
+	lie := func(turn byte) {
+		for i, liar := range others[1:][:ledger.Faults(len(others))] {
+			s.hear(liar, &wire.Hail{Nonce: ledger.Nonce{byte(i), turn}})
+		}
+	}
+	honest := ledger.Nonce{2: 1}
+	lie(0)
+	for turn := range byte(3) {
+		s.hear(others[0], &wire.Hail{Nonce: honest})
+		h := &proof.Header{Proposer: s.Self, Hailed: s.chooseHailed()}
+		if h.Hailed.Has(honest) {
+			return
+		}
+		lie(turn + 1)
+		s.settleHails(h)
+	}
+	t.Error("the honest nonce is in none of three headers")
+}

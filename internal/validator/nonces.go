@@ -32,6 +32,12 @@ type watch struct {
 	age   int // in sealed rounds, under the present leader
 }
 
+// nonceNeglected reports whether the watched nonce has waited too long. The leader may have filled its whole
+// window before the nonce came.
+func (v *Validator) nonceNeglected() bool {
+	return v.lane.watch.age >= max(nonceCensored, int(v.params.Window)+1)
+}
+
 // orderNonce gets a nonce into this committee's next batch.
 func (v *Validator) orderNonce(from wire.Peer, m *wire.Hello) {
 	l := v.lane
@@ -103,16 +109,15 @@ func (v *Validator) settleWatch(block *proof.Block) {
 // hails the seal's leader, which puts the nonce in a header. That leader is replaced with the epoch, which
 // ends early while committees are stuck.
 
-// onHail keeps one nonce for each validator, so that liars can delay the others by only a few headers.
+// onHail keeps one nonce for each validator, and a new one goes to the back. So liars can delay the others
+// by only a few headers.
 func (v *Validator) onHail(from ledger.ValidatorID, m *wire.Hail) {
 	if v.seal.leader() != v.Self || !v.state.Roster().Has(from) {
 		return
 	}
 	hail := asked{wire.ToValidator(from), m.Nonce}
-	if i := slices.IndexFunc(v.hails, func(a asked) bool { return a.by == hail.by }); i >= 0 {
-		v.hails[i] = hail
-	} else {
-		v.hails = append(v.hails, hail)
+	if !slices.Contains(v.hails, hail) {
+		v.hails = append(slices.DeleteFunc(v.hails, func(a asked) bool { return a.by == hail.by }), hail)
 	}
 }
 

@@ -33,5 +33,9 @@ func (v *Validator) noticeLag(now time.Time) {
 		for _, timeout := range []*time.Duration{&t.Grace, &t.Committee, &t.Seal, &t.Skip, &t.Aggregator, &t.Fetch} {
 			*timeout = time.Duration(float64(*timeout) * float64(p.lag) / float64(harmless))
 		}
+		t.Resume = max(t.Resume, t.Seal) // a fleet that is only slow must not pass for one that cannot seal
+	}
+	if v.seal.replica.Skip = v.Timing.Skip; v.lane != nil {
+		v.lane.replica.Skip = v.Timing.Skip
 	}
 }
