@@ -144,7 +144,7 @@ func TestABacklogDrainsUnderLoad(t *testing.T) {
 					}
 					t.Logf("drained in %v", l.drain(drainLimit))
 					if n := l.result.Events["censorship_suspected"]; n > 0 {
-						l.fail("honest leaders were suspected of censorship %d times, a window or more after any fence", n)
+						l.fail("honest leaders were suspected of censorship %d times, with their last slot sealed", n)
 					}
 				})
 			})
@@ -155,34 +155,41 @@ func TestABacklogDrainsUnderLoad(t *testing.T) {
 // A censor lets a slot be fenced now and then, so that the other processors' bundles make its batches count
 // as full. It must still go within the rounds that the censorship bound allows one leader.
 func TestAFenceDoesNotShieldACensor(t *testing.T) {
-	runs, pointless := *seeds/300, uint64(0)
-	defer func() {
-		if pointless > runs/20 {
-			t.Errorf("in %d runs of %d, the censor went too soon for censorship to have been the reason", pointless, runs)
-		}
-	}()
+	// The slot that it lets fail can bring it down before it has censored anything. That must be rare, and the
+	// seed must then show something with the next slot.
+	const soonest = 5
+	runs, replayed := *seeds/300, uint64(0)
 	for seed := range runs {
-		l := congestible(seed)
-		liar, from := l.byID[l.referee.head().Epoch.Plan.Committees[1].Leader(0)], uint64(10)
-		liar.faulty = true
-		liar.withhold(func(_ wire.Peer, m wire.Message) bool {
-			p, ok := m.(*wire.Proposal)
-			return ok && p.Sequence%16 == from-2
-		})
-		liar.ignore(func(m wire.Message) bool {
-			submit, ok := m.(*wire.Submit)
-			return ok && submit.Bundles[0].ID.Processor == 0 && l.referee.head().Epoch.Round >= from
-		})
-		l.play(t, func() {
-			for ; l.referee.head().Epoch.Views[1] == 0; l.runFor(round) {
-				if now := l.referee.head().Epoch.Round; now > from+3*l.shape.Window+4 {
-					l.fail("seed %d: the censor still leads in round %d", seed, now)
-				}
-			}
-			lasted := int(l.referee.head().Epoch.Round - from)
-			if t.Logf("the censor lasted %d rounds", lasted); lasted < 5 {
-				pointless++ // the slot that it let fail brought it down
-			}
-		})
+		if censorLasts(t, seed, 10) >= soonest {
+			continue
+		}
+		if replayed++; replayed > runs/20 || censorLasts(t, seed, 11) < soonest {
+			t.Errorf("seed %d: the censor went too soon for censorship to have been the reason", seed)
+		}
 	}
+}
+
+// censorLasts returns for how many rounds a leader stays that censors from a given one.
+func censorLasts(t *testing.T, seed, from uint64) int {
+	l := congestible(seed)
+	liar := l.byID[l.referee.head().Epoch.Plan.Committees[1].Leader(0)]
+	liar.faulty = true
+	liar.withhold(func(_ wire.Peer, m wire.Message) bool {
+		p, ok := m.(*wire.Proposal)
+		return ok && p.Sequence%16 == from-2
+	})
+	liar.ignore(func(m wire.Message) bool {
+		submit, ok := m.(*wire.Submit)
+		return ok && submit.Bundles[0].ID.Processor == 0 && l.referee.head().Epoch.Round >= from
+	})
+	l.play(t, func() {
+		for ; l.referee.head().Epoch.Views[1] == 0; l.runFor(round) {
+			if now := l.referee.head().Epoch.Round; now > from+3*l.shape.Window+4 {
+				l.fail("seed %d: the censor still leads in round %d", seed, now)
+			}
+		}
+	})
+	lasted := int(l.referee.head().Epoch.Round - from)
+	t.Logf("the censor lasted %d rounds", lasted)
+	return lasted
 }

@@ -29,7 +29,8 @@ func TestPlantedBugs(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			expected := regexp.MustCompile(`^FAIL .*(` + strings.TrimSpace(d.Expected) + `)`)
+			// The pattern must match the failure itself, and not the scenario's name before it.
+			expected := regexp.MustCompile(`^FAIL .*\) at \S+: .*(` + strings.TrimSpace(d.Expected) + `)`)
 			hunt(t, exec.Command(simulator, "--scenario", scenario, "--seeds", "20000", "--max-failures", "100"), expected)
 		})
 		return d.Expected

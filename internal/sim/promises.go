@@ -80,7 +80,7 @@ func (r *referee) checkPromises(m *machine, s *proof.Statement) {
 // releases reports whether a NewView lets a member vote against its own commit: a quorum's reports all
 // speak for the slot, or one has a certificate for the new digest that is no older than the commit.
 func (r *referee) releases(n *pbft.NewView, commit, vote *proof.Statement) bool {
-	if n.View != vote.View {
+	if n.View != vote.View || !r.genuine(n) {
 		return false
 	}
 	silent := func(report pbft.Vote) bool { return vote.Sequence > report.Base+r.w.shape.Window }
@@ -90,4 +90,19 @@ func (r *referee) releases(n *pbft.NewView, commit, vote *proof.Statement) bool 
 		})
 	}
 	return !slices.ContainsFunc(n.Reports, silent) || slices.ContainsFunc(n.Reports, overrules)
+}
+
+// genuine reports whether a quorum has signed a NewView's reports. Members are shown false ones too.
+func (r *referee) genuine(n *pbft.NewView) bool {
+	group, reporters := r.groupOf(n.Instance), map[int]bool{}
+	for i := range n.Reports {
+		report := &n.Reports[i].Certificate
+		if report.Phase != proof.Report || report.View != n.View || group.Verify(r.w.scheme, report, 1) != nil {
+			return false
+		}
+		for seat := range report.Signers.Seats() {
+			reporters[seat] = true
+		}
+	}
+	return len(reporters) >= quorum(len(group.Members))
 }

@@ -151,10 +151,11 @@ func (v *Validator) fedUpWithLane() bool {
 func (v *Validator) censored() bool {
 	l := v.lane
 	censored := l.leader() != v.Self && (v.pool.oldest >= censoredAge || l.neglect || v.nonceNeglected())
-	if censored && !l.suspected && !v.fencedLately() { // a fence would explain it
+	suspected := censored && !v.justFenced() // that would explain it
+	if suspected && !l.suspected {
 		v.event("censorship_suspected", "committee %d, validator %d", l.committee, l.leader())
 	}
-	l.suspected = censored
+	l.suspected = suspected
 	return censored
 }
 

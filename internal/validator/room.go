@@ -32,8 +32,10 @@ func (v *Validator) owed(ahead int) int {
 	return most - max(most-leastRoom, 0)*strain/relief
 }
 
-// fencedLately reports whether one of this committee's slots in the last window was fenced.
-func (v *Validator) fencedLately() bool { return v.room.strain[v.grid.self.row] > 2*relief }
+// justFenced reports whether this committee's last sealed slot was fenced.
+func (v *Validator) justFenced() bool {
+	return v.room.strain[v.grid.self.row] == 2*relief+int(v.params.Window)
+}
 
 // batchRoom returns how many bytes this leader puts in a batch. Members judge the batch when it is sealed,
 // which may be a window later.
