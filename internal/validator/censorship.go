@@ -74,7 +74,8 @@ func (v *Validator) settlePool(block *proof.Block) {
 				delete(v.pool.byID, b.ID)
 			}
 		}
-		if int(slot.Committee) != v.grid.self.row {
+		// A leader answers only for the rounds that fell due after it took over.
+		if int(slot.Committee) != v.grid.self.row || v.lane != nil && slot.Round <= v.lane.viewRound {
 			continue
 		}
 		age += ageOfRound

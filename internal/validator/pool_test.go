@@ -143,3 +143,23 @@ func TestARetiredKeyGetsNothingPooled(t *testing.T) {
 		t.Errorf("%d bundles are pooled, or the thief's swap is", len(s.pool.byID))
 	}
 }
+
+// The rounds that were due before a leader took over are sealed under it, but it could put nothing in them.
+func TestANewLeaderIsNotBlamedForOverdueRounds(t *testing.T) {
+	fleet := newFleet(1, 4)
+	w, plan := fleet.Writer(0), fleet.State.Epoch().Plan
+	s := voting(t, fleet, follower(fleet, 0))
+	s.submit(bulky(plan, w, 0))
+	overdue := s.sealedRound() + 6
+	s.fallDue(overdue, s.now)
+	summons := s.certificate(proof.Statement{Instance: s.lane.replica.Instance, Phase: proof.Complaint, View: 1})
+	s.hear(s.lane.leader(), &wire.Certified{Certificate: *summons})
+	for s.run(0); s.sealedRound() < overdue+censoredAge/ageOfRound; s.sealed(testnet.Content{}) {
+		if s.censored() {
+			t.Fatalf("it is blamed in round %d, having taken over in round %d", s.sealedRound(), overdue)
+		}
+	}
+	if !s.censored() {
+		t.Error("it is never blamed")
+	}
+}
