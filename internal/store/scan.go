@@ -50,7 +50,8 @@ func scan(dir folder, g *segment) (*scanned, error) {
 			err = readFrame(file, g.salt, f.extent, body)
 		}
 		if first, ok := body.(*start); ok && err == nil && first.version != formatVersion {
-			return nil, fmt.Errorf("%s: %w, version %d", g.name(), errVersion, first.version)
+			return nil, fmt.Errorf("%s is %w: version %d, but this program reads version %d; use the program that wrote it",
+				g.name(), errVersion, first.version, formatVersion)
 		}
 		if err == nil {
 			found.add(f, body)
