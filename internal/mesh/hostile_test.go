@@ -163,6 +163,7 @@ func TestStrangersCannotFillTheLobby(t *testing.T) {
 func TestHandshakesFromOneHostAreRationed(t *testing.T) {
 	f := newFixture(t)
 	m, _ := f.start(0)
+	forgetHosts(m)
 	allow := func(burst int, allowances ...*rate.Limiter) {
 		for _, allowance := range allowances {
 			allowance.SetLimit(0)
@@ -239,11 +240,47 @@ func TestASubnetIsOneHost(t *testing.T) {
 func TestStrangersCannotSpendAMembersAllowance(t *testing.T) {
 	f := newFixture(t)
 	m, _ := f.start(0)
+	forgetHosts(m)
 	f.raw(f.Processors[0])
 	eventually(t, "it is in", func() bool { return m.Stats().Connections[wire.Processor] == 1 })
-	for _, allowance := range m.lobby.allowances { // as strangers at a few hundred addresses would leave them
+	spendSharedAllowances(m)
+	f.raw(f.Processors[0])
+}
+
+func TestStrangersCannotDelayAValidatorsFirstConnection(t *testing.T) {
+	f := newFixture(t)
+	m, _ := f.start(0)
+	spendSharedAllowances(m)
+	f.raw(f.Identities[1])
+}
+
+func TestHandshakesBeyondThePaceWait(t *testing.T) {
+	const interval, count = 100 * time.Millisecond, 4
+	f := newFixture(t)
+	m, _ := f.start(0)
+	m.lobby.pace.SetLimit(rate.Every(interval))
+	m.lobby.pace.SetBurst(1)
+	began := time.Now()
+	for id := range count {
+		f.raw(f.Identities[1+id])
+	}
+	if took := time.Since(began); took < (count-1)*interval {
+		t.Errorf("%d handshakes took only %v", count, took)
+	}
+}
+
+// forgetHosts makes the test's machine a stranger, although the roster puts every validator on it.
+func forgetHosts(m *Mesh) {
+	m.lobby.mu.Lock()
+	defer m.lobby.mu.Unlock()
+	clear(m.lobby.lastHost)
+	clear(m.lobby.own)
+}
+
+// spendSharedAllowances does what strangers at a few hundred addresses would.
+func spendSharedAllowances(m *Mesh) {
+	for _, allowance := range m.lobby.allowances {
 		allowance.SetLimit(0)
 		allowance.SetBurst(0)
 	}
-	f.raw(f.Processors[0])
 }

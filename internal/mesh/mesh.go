@@ -95,6 +95,7 @@ func (m *Mesh) SetBooks(books *ledger.Books) {
 		delete(members, books.Roster.Validators[m.self].Identity)
 	}
 	m.setMembers(books.Roster, members)
+	m.lobby.expect(books.Roster)
 }
 
 // Send queues messages, none of them for this validator itself, and dials validators that are not

@@ -42,6 +42,7 @@ func newTLS(network canon.Hash, key *keys.Private) *tls.Config {
 	return &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
 		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // a stranger would choose the dearest
 		NextProtos:                  []string{fmt.Sprintf("tidewater/1/%x", network[:])},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // handshake checks the key instead of a chain

@@ -21,6 +21,9 @@ const (
 	answerPatience = 2 * time.Second
 	// An answer is also given up, with its connection, after this long.
 	answerTimeout = time.Minute
+	// On a single thread, reading rests for restFactor times as long as it has worked: encoding and sending the
+	// answer cost as much again. Only so much of one read counts, since a long one has waited for the disk.
+	restFactor, maxCounted = 2, 25 * time.Millisecond
 )
 
 // counter answers requests for the past. It serves each connection's requests one at a time, and the
@@ -29,6 +32,10 @@ type counter struct {
 	*node
 	work    chan struct{} // a token for each goroutine that is reading the disk or building proofs
 	answers chan struct{} // a token for each answer in memory
+
+	// With one thread there is one token of work, whose holder alone uses these.
+	oneThread     bool
+	began, rested time.Time
 
 	mu      sync.Mutex
 	queues  map[wire.Peer][]request // present while a goroutine serves the peer
@@ -64,7 +71,7 @@ func allowed(role wire.Role, m wire.Message) bool {
 }
 
 func (c *counter) start(n *node) {
-	c.node, c.queues = n, map[wire.Peer][]request{}
+	c.node, c.queues, c.oneThread = n, map[wire.Peer][]request{}, runtime.GOMAXPROCS(0) == 1
 	c.work, c.answers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), make(chan struct{}, maxAnswers)
 }
 
@@ -165,7 +172,7 @@ func (c *counter) beginAnswer() error {
 }
 
 // beginWork takes one of the few places for heavy work, and then gives way for a moment if the loop or
-// the scribe is behind.
+// the scribe is behind, or has to share its thread with that work.
 func (c *counter) beginWork(ctx context.Context) error {
 	select {
 	case c.work <- struct{}{}:
@@ -175,10 +182,23 @@ func (c *counter) beginWork(ctx context.Context) error {
 	if c.inbox.size() > senderMessages || c.scribe.size() > maxBacklog/4 {
 		time.Sleep(maxTurn)
 	}
+	if c.oneThread {
+		if owed := time.Until(c.rested); owed > breather { // short rests add up until one is worth a timer
+			time.Sleep(owed)
+		}
+		if c.began = time.Now(); c.rested.Before(c.began) {
+			c.rested = c.began
+		}
+	}
 	return nil
 }
 
-func (c *counter) endWork() { <-c.work }
+func (c *counter) endWork() {
+	if c.oneThread {
+		c.rested = c.rested.Add((1 + restFactor) * min(time.Since(c.began), maxCounted))
+	}
+	<-c.work
+}
 
 func (c *counter) read(r request) wire.Message {
 	h := c.feed.latest()

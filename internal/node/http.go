@@ -16,11 +16,16 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 )
 
 const (
 	maxHTTPConnections = 128
 	maxBlocksShown     = 128
+	// The port asks for no credential, and its work is taken from the loop. So open connections together get
+	// one answer in each answerGap, and pages that take a millisecond or so to make are rationed besides.
+	answerGap           = time.Millisecond
+	pageRate, pageBurst = 100, 200
 	// stuckAfter is how long one turn of the loop may last before the node calls itself unhealthy.
 	stuckAfter = 30 * time.Second
 )
@@ -54,7 +59,14 @@ type visitors struct {
 	conns []net.Conn // the quietest first
 }
 
+// note runs on the connection's own goroutine when it has been answered, so a pause holds up only its next request.
 func (v *visitors) note(c net.Conn, state http.ConnState) {
+	if open := v.update(c, state); state == http.StateIdle {
+		time.Sleep(time.Duration(open) * answerGap)
+	}
+}
+
+func (v *visitors) update(c net.Conn, state http.ConnState) (open int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.conns = slices.DeleteFunc(v.conns, func(other net.Conn) bool { return other == c }); state != http.StateClosed {
@@ -62,6 +74,18 @@ func (v *visitors) note(c net.Conn, state http.ConnState) {
 	}
 	if len(v.conns) > maxHTTPConnections {
 		_ = shift(&v.conns).Close()
+	}
+	return len(v.conns)
+}
+
+// rationed refuses a page when too many have been asked for. The probes and /status are never refused.
+func rationed(pages *rate.Limiter, page http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !pages.Allow() {
+			http.Error(w, "too many requests; ask again shortly", http.StatusTooManyRequests)
+			return
+		}
+		page.ServeHTTP(w, r)
 	}
 }
 
@@ -84,25 +108,27 @@ func isOwn(r *http.Request, address netip.Addr) bool {
 }
 
 func (n *node) routes() http.Handler {
-	mux := http.NewServeMux()
+	mux, pages := http.NewServeMux(), rate.NewLimiter(pageRate, pageBurst)
 	mux.Handle("GET /healthz", probe(n.healthy))
 	mux.Handle("GET /readyz", probe(n.ready))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.Handle("GET /status", n.show(func() (any, error) { return n.status.Load(), nil }))
-	mux.Handle("GET /plan", n.show(func() (any, error) { return n.feed.latest().plan(), nil }))
-	mux.Handle("GET /evidence", n.show(func() (any, error) { return n.evidence.all() }))
-	mux.HandleFunc("GET /blocks", func(w http.ResponseWriter, r *http.Request) {
-		after, err := strconv.ParseUint(cmp.Or(r.FormValue("after"), "0"), 10, 64)
-		if err != nil {
-			http.Error(w, "after must be a height", http.StatusBadRequest)
-			return
-		}
-		n.show(func() (any, error) { return n.feed.after(after, maxBlocksShown), nil })(w, r)
-	})
+	mux.Handle("GET /metrics", rationed(pages, promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{DisableCompression: true})))
+	mux.Handle("GET /plan", rationed(pages, n.show(func() (any, error) { return n.feed.latest().plan(), nil })))
+	mux.Handle("GET /evidence", rationed(pages, n.show(func() (any, error) { return n.evidence.all() })))
+	mux.Handle("GET /blocks", rationed(pages, http.HandlerFunc(n.showBlocks)))
 	mux.HandleFunc("GET /debug/pprof/", local(pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", local(pprof.Profile))
 	mux.HandleFunc("GET /debug/pprof/trace", local(pprof.Trace))
 	return mux
+}
+
+func (n *node) showBlocks(w http.ResponseWriter, r *http.Request) {
+	after, err := strconv.ParseUint(cmp.Or(r.FormValue("after"), "0"), 10, 64)
+	if err != nil {
+		http.Error(w, "after must be a height", http.StatusBadRequest)
+		return
+	}
+	n.show(func() (any, error) { return n.feed.after(after, maxBlocksShown), nil })(w, r)
 }
 
 var errLoading = errors.New("loading the state from disk")

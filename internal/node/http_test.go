@@ -33,3 +33,22 @@ func TestOnlyItsOwnMachineMayProfile(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesAreRationedButProbesAreNot(t *testing.T) {
+	n := new(node)
+	n.metrics = newMetrics(&node{setup: start(t, Options{}).setup})
+	routes := n.routes()
+	get := func(path string) int {
+		answer := httptest.NewRecorder()
+		routes.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, path, nil))
+		return answer.Code
+	}
+	for asked := 0; get("/plan") != http.StatusTooManyRequests; asked++ {
+		if asked > 100*pageBurst {
+			t.Fatal("no page was refused")
+		}
+	}
+	if code := get("/healthz"); code != http.StatusOK {
+		t.Errorf("the probe got %d", code)
+	}
+}
