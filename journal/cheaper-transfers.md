@@ -59,4 +59,5 @@ SHA-256 is 7% of a validator: each transfer is hashed in its run, and again in i
 could save perhaps half of that. It was not tried: the libraries that we know of either take only 64-byte messages or need goroutines,
 which the pure packages may not have, and we do not want hash code of our own.
 
-The first account opened in a book moves its balances to a larger array, for which nobody asks for huge pages until the next start.
+The first account opened in a book used to move its balances to a larger array. A book now starts with room for one more account
+in 64, which is 19 MB for 150 million. Beyond that it still moves, and nobody asks for huge pages again until the next start.

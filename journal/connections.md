@@ -57,4 +57,5 @@ packet costs more, the thing to cut is the number of messages.
 ## Not solved
 
 A peer that fills the link itself, or strangers on many addresses, still cost decryption and handshakes: a host gets 200
-handshakes a second, and honest peers behind the same address share that allowance.
+handshakes a second, and honest peers behind the same address share that allowance. That was too generous for a validator with one
+thread, and [has been tightened](entrance-review.md#one-thread).

@@ -15,6 +15,46 @@ failed before its fix. None gave a wrong answer; all cost availability or memory
 | One validator of the eight that an audit samples | Claim height 2^60, so that an audit of a live network never ended | A height that stands out needs its seal | `TestAFalseHeightDoesNotKeepAnAuditGoing` |
 | One status port | Freeze a console for good with a false height, break its JSON with an infinite bucket, or report for another validator | It starts afresh when most voters seem to lag; nonsense is dropped; a port keeps its name | `TestOneStatusPortCannotBlindTheConsole` |
 
+## One thread
+
+A second review came when validators on a crowded machine were given one thread. Until then "beside the loop" had meant
+another core. Now every goroutine with work gets its 10 ms before the loop's turn comes again, and the inbox, which is fair,
+never sees that time. `TestOneThreadOutlastsASiege` (`go test -tags long -run OneThread -v ./e2e`) attacks the one validator
+that every transfer needs, and fails if the median wait passes a second. One run of each, with the attackers and the
+network on the same six cores of a shared machine:
+
+| Attack | Before: p50, p99 in ms | After | Cure |
+|---|---|---|---|
+| None | 86, 141 | @nothing | |
+| Strangers at 250 addresses replay a hello | **5,349, 9,011** | @handshakes | See below |
+| A stranger with 100 connections to the status port asks ahead of the answers | **9,486, 19,284** | @status | An answered connection pauses 1 ms for each that is open; 100 dear pages a second |
+| A validator, an auditor and a processor copy the log without end | 521, 925 | @history | With one thread, reading rests twice as long as it worked |
+| Strangers connect and say nothing | 101, 333 | @silence | None needed |
+| Members send forged bundles on 33 connections | 272, 400 | @forgeries | None |
+| Members send large bundles on 17 | 369, 598 | @bulk | None |
+
+**Handshakes.** The 64 shared allowances of 200 a second came to 12,800, which is several cores, and the stranger could
+choose the dearest curve. They now come to 256 a second, only X25519 is offered (alone or with ML-KEM), and a host that has
+spent its allowance is closed on as it is accepted. Members' hosts keep 200 each, which many liars could add up, so all
+handshakes also wait in one line: 512 a second for each thread, after a first 1,024. Small shared allowances would have
+slowed a fleet's start, so the roster's addresses have their own from the beginning. That also closes most of a gap that the
+first review left (`TestStrangersCannotDelayAValidatorsFirstConnection`). I did not pace accepting itself: one stranger could
+then fill the kernel's backlog and keep members out.
+
+**The price of resting.** With 2.4 million transfers in the log of four validators with one thread each, `tidewater audit`
+took 0.97 s instead of 0.85, and a `bench` of one second, which first learns its keys, 2.8 s instead of 2.2 (two runs each).
+Followers at the head are served from memory, and never rest.
+
+**Also closed.** Strangers could hold all 65,536 of a gateway's connections, and any number of a console's. Both now close
+the quietest, as the status port did, and a gateway spares those that have shown a token (`TestStrangersCannotHoldAllConnections`).
+
+## An old folder taken for damage
+
+Headers went to version 2, and the store's own version stayed at 1. Started on a folder that the older program had written,
+a validator could decode no block, logged "the journal is damaged", **deleted the segment** and began at height 0. Every
+validator of an upgraded network would have done the same. The store's version is now that of headers, so it stops with both
+numbers and changes nothing (`TestAnOlderFormatIsRefusedAndLeftAlone`, on bytes that the older program wrote).
+
 ## Can a key be logged twice?
 
 I found no way. I followed: the index failing inside `submit`, `sift` and `learn`; a swap that is still on its way
@@ -26,8 +66,11 @@ Each ends in `resign` or in a sift before the next bundle is cut. This is readin
 
 - A balance or profile is believed from f+1 members of one committee, so a captured committee can forge one.
 - Any processor can read any balance and the receipt of any position. Members have no secrets from each other.
-- Strangers at many addresses can still delay a member's *first* connection since a validator started.
-- A gateway takes 65,536 connections before it asks for a token. It belongs inside its processor's network.
+- Strangers at many addresses can still delay the *first* connection, since a validator started, of a client, or of a
+  validator that does not dial from the numeric address that the roster gives it.
+- A corrupt member can slow a validator with one thread three or four times over (see below), and nobody shuns it.
+- A stranger who reaches a status port can use up its ration of pages, and so blind its metrics. The probes still answer.
+- `/metrics` of a gateway and the console's view need no token and have no ration. Both belong on a private network.
 - An audit does not leave a validator that is slow but answers every request in time. Name another with `--validator`.
 - `govulncheck` v1.11.0 could not reach its database from here, so **the dependencies have not been checked**.
 

@@ -32,6 +32,10 @@ type State struct {
 // overlap, and so few that their balances are still at hand when their turn comes.
 const stride = 64
 
+// A book has room for one more account in every headroom. Beyond that its balances move to a larger array,
+// which holds up execution for as long as the copy takes.
+const headroom = 64
+
 type applied struct {
 	bundle *Bundle
 	result Result
@@ -58,7 +62,8 @@ func NewState(roster *Roster, scheme keys.Scheme) *State {
 func EmptyState(books *Books, scheme keys.Scheme) *State {
 	s := &State{Sealed: books, scheme: scheme, Balances: make([][]int64, len(books.Books))}
 	for i := range books.Books {
-		s.Balances[i] = make([]int64, books.Books[i].Accounts)
+		accounts := books.Books[i].Accounts
+		s.Balances[i] = make([]int64, accounts, accounts+accounts/headroom)
 	}
 	return s
 }

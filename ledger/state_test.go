@@ -251,3 +251,11 @@ func TestAKeyNeverComesBack(t *testing.T) {
 	b.log("a rotation back", rotation(third, second), ledger.Invalid)
 	b.log("a replay", rotation(second, third), ledger.Unauthorized)
 }
+
+func TestABookHasRoomForNewAccounts(t *testing.T) {
+	books := &ledger.Books{Books: []ledger.Book{{Tip: ledger.Tip{Accounts: 100_000}}}}
+	balances := ledger.EmptyState(books, nil).Balances[0]
+	if grown := append(balances, make([]int64, 1000)...); &grown[0] != &balances[0] {
+		t.Error("opening accounts moved all the others")
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/config"
 	"github.com/tidewater-ledger/tidewater/internal/console"
+	"github.com/tidewater-ledger/tidewater/internal/visitors"
 )
 
 func init() { register("console", "Watch a network in a browser.", &consoleCommand{}) }
@@ -59,7 +60,11 @@ func (c *consoleCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	go handler.Run(ctx)
-	server := &http.Server{Handler: handler, ReadTimeout: 30 * time.Second, WriteTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
+	const maxConnections = 1024
+	server := &http.Server{
+		Handler: handler, ReadTimeout: 30 * time.Second, WriteTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		ConnState: visitors.New(maxConnections).Note,
+	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-ledger/tidewater/internal/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -102,7 +103,7 @@ func (k *keyLog) sync() ([]int64, error) {
 			syncing.Go(func() error { return k.shards[i].flush(true) })
 		}
 	}
-	return counts, errors.Join(syncing.Wait(), syncDir(k.dir))
+	return counts, errors.Join(syncing.Wait(), durable.SyncDir(k.dir))
 }
 
 // check returns a *Fault for the first position whose key its processor had used before.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/chain"
+	"github.com/tidewater-ledger/tidewater/internal/durable"
 )
 
 // progress is what an audit needs in order to go on, beside the balances.
@@ -67,7 +68,7 @@ func (a *auditor) save() error {
 	if err := errors.Join(err, o.sync(), o.close()); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(o.file.Name(), a.progressPath()), syncDir(a.State))
+	return durable.Rename(o.file.Name(), a.progressPath())
 }
 
 // load sets the state to the saved one, or to genesis if there is none.
@@ -131,12 +132,4 @@ func checkedBody(file *os.File) (io.Reader, error) {
 		return nil, errors.Join(err, errors.New("the saved progress is damaged"))
 	}
 	return io.NewSectionReader(file, 0, size), nil
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -34,7 +34,7 @@ func (n *Node) settings() []setting {
 		{"listen", &n.Listen, "The address for validators, processors and auditors. Default: the one in genesis."},
 		{"http", &n.HTTP, "The address for status, health, metrics and profiles. It asks for no credential and shows\nno ledger contents; keep it on a private network. Default: none."},
 		{"peers", &n.Peers, "Addresses to dial in place of those in the roster, each as \"id=host:port\"."},
-		{"threads", &n.Threads, "How many cores to use at once. Default: up to 4."},
+		{"threads", &n.Threads, "How many cores to use at once. Default: up to 4. On a machine with fewer cores than validators, 1 is best."},
 		{"memory_mib", &n.MemoryMiB, "The memory to stay within. Default: the balances and a margin for the traffic."},
 		{"segment_kib", &n.SegmentKiB, "The size of the log's files, which are pruned whole. Only tests need less than the default."},
 		{"log.level", &n.Log.Level, "debug, info, warn or error. Default: info."},

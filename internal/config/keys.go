@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/durable"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -89,7 +90,7 @@ func (k *Key) Write(path string) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return nil
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 // LoadKey reads a key file of one of the given roles, or of any if none is given. It refuses a file

@@ -176,15 +176,3 @@ func readJSON[T any](path string) (*T, error) {
 	}
 	return value, nil
 }
-
-// writeJSON replaces a file in one step, so that a reader never sees a part of it.
-func writeJSON(path string, value any, mode os.FileMode) error {
-	data, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(path+".new", append(data, '\n'), mode); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}

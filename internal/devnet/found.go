@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/durable"
 	"github.com/tidewater-ledger/tidewater/internal/node"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -122,7 +123,7 @@ func (f *founding) write(d Dir) error {
 	}
 	err = errors.Join(os.MkdirAll(string(d), 0o755), os.WriteFile(d.unfinished(), nil, 0o644),
 		os.MkdirAll(d.path("keys", ""), 0o700), os.MkdirAll(d.path("config", ""), 0o755), os.MkdirAll(d.path("logs", ""), 0o755),
-		config.WriteGenesis(d.Genesis(), g), writeJSON(d.plan(), &f.plan, 0o644),
+		config.WriteGenesis(d.Genesis(), g), durable.WriteJSON(d.plan(), &f.plan, 0o644),
 		f.key(config.Auditor, 0).Write(d.AuditorKey()), writeToken(d.ConsoleToken()), f.writeProcessor(d, ledger.Authority))
 	if err != nil {
 		return err

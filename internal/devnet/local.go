@@ -17,6 +17,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/tidewater-ledger/tidewater/internal/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -96,7 +97,7 @@ func (l *Local) start(ctx context.Context, options Options) error {
 	if err := l.startServices(ctx); err != nil {
 		return err
 	}
-	return writeJSON(l.Dir.manifest(), &l.Manifest, 0o600)
+	return durable.WriteJSON(l.Dir.manifest(), &l.Manifest, 0o600)
 }
 
 func (l *Local) foundOrResume(shape Shape) (err error) {

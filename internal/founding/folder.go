@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/durable"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -120,13 +121,4 @@ func ReadAll[T any](paths []string) ([]*T, error) {
 }
 
 // Write replaces a public JSON file in one step.
-func Write(path string, value any) error {
-	data, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(path+".new", append(data, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}
+func Write(path string, value any) error { return durable.WriteJSON(path, value, 0o644) }

@@ -26,6 +26,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/config"
 	"github.com/tidewater-ledger/tidewater/internal/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/visitors"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -34,6 +35,7 @@ const (
 	DefaultMaxPending = 1 << 19         // entries accepted and not yet committed
 	maxRequests       = 1 << 15         // being served
 	maxConnections    = 2 * maxRequests // beyond this one, callers wait to be accepted
+	maxStrangers      = 4096            // connections that have shown no token; beyond this one, the quietest is closed
 	maxUploads        = 128             // bodies being read
 	maxStreams        = 256             // of events
 )
@@ -70,6 +72,7 @@ type gateway struct {
 	history   *history.Store
 	rotations *rotations
 	metrics   *metrics
+	strangers *visitors.List
 	heard     atomic.Pointer[time.Time] // when the last block came
 
 	requests, uploads, streams *semaphore.Weighted
@@ -80,7 +83,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	g := &gateway{
 		Config: c, network: c.Genesis.Hash(), requests: semaphore.NewWeighted(maxRequests),
-		uploads: semaphore.NewWeighted(maxUploads), streams: semaphore.NewWeighted(maxStreams),
+		uploads: semaphore.NewWeighted(maxUploads), streams: semaphore.NewWeighted(maxStreams), strangers: visitors.New(maxStrangers),
 	}
 	g.heard.Store(new(time.Now()))
 	key, err := config.LoadKey(c.KeyFile, config.Processor)
@@ -126,6 +129,18 @@ func (g *gateway) hear(news *client.News) error {
 // silence returns how long ago the last block came. Even an idle network seals one every few rounds.
 func (g *gateway) silence() time.Duration { return time.Since(*g.heard.Load()) }
 
+// connKey finds a request's connection in its context.
+type connKey struct{}
+
+// admit checks a request's token. A connection that has shown one is no longer a stranger's.
+func (g *gateway) admit(r *http.Request) bool {
+	if !g.Tokens.admit(r.Header.Get("Authorization")) {
+		return false
+	}
+	g.strangers.Excuse(r.Context().Value(connKey{}).(net.Conn))
+	return true
+}
+
 // serve returns only once no handler runs, since they use the stores.
 func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -133,7 +148,8 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) 
 		Handler: g.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
 		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn), ConnState: g.strangers.Note,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 	}
 	failed := make(chan error, 1)
 	go func() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/durable"
 	"github.com/tidewater-ledger/tidewater/internal/gateway/api"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -119,7 +120,7 @@ func (r *rotations) finish(done *rotation) error {
 	if done.result.Status == client.Committed && done.result.Outcome == ledger.Posted {
 		target = r.file
 	}
-	return renameDurably(r.path(nextSuffix, done.key), target)
+	return durable.Rename(r.path(nextSuffix, done.key), target)
 }
 
 // generate does step 1, so that the file appears whole or not at all.
@@ -128,18 +129,7 @@ func (r *rotations) generate(key ledger.Key) (*keys.Private, error) {
 	if err := next.Write(draft); err != nil {
 		return nil, err
 	}
-	return next.Private(), renameDurably(draft, r.path(nextSuffix, key))
-}
-
-func renameDurably(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(to))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return next.Private(), durable.Rename(draft, r.path(nextSuffix, key))
 }
 
 func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], error) {

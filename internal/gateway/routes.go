@@ -64,7 +64,7 @@ func (g *gateway) handler() http.Handler {
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case !isPublic(r.URL.Path) && !g.Tokens.admit(r.Header.Get("Authorization")):
+		case !isPublic(r.URL.Path) && !g.admit(r):
 			refuse(w, api.Problemf(api.Unauthenticated, "send one of this gateway's tokens, as Authorization: Bearer TOKEN").At("Authorization"))
 		case !g.requests.TryAcquire(1):
 			refuse(w, api.Problemf(api.Overloaded, "%d requests are being served; put more transfers in fewer requests", maxRequests))

@@ -25,6 +25,7 @@ var layers = [][]string{
 	{"internal/console", "internal/gateway", "internal/founding", "internal/sim", "internal/liar"},
 	{"client", "internal/node", "internal/audit"},
 	{"internal/config", "internal/mesh", "internal/store", "internal/keyindex", "internal/testnet"},
+	{"internal/durable", "internal/visitors"},
 	// From here down, all but keys is pure.
 	{"internal/catchup", "internal/writer"},
 	{"internal/validator"},

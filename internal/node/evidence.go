@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/tidewater-ledger/tidewater/internal/durable"
 	"github.com/tidewater-ledger/tidewater/internal/validator"
 )
 
@@ -23,35 +24,12 @@ func (e evidence) keep(found validator.Equivocation) error {
 	if err != nil || len(names) >= maxEvidence {
 		return err
 	}
-	data, err := json.MarshalIndent(found, "", "  ")
-	if err != nil {
-		return err
-	}
 	if err := os.MkdirAll(e.dir, 0o755); err != nil {
 		return err
 	}
 	s := &found.Statements[0]
 	path := filepath.Join(e.dir, fmt.Sprintf("validator-%d-%d-%d-%d-%d.json", found.Signer, s.Committee, s.Term, s.Sequence, s.View))
-	f, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(append(data, '\n'))
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return errors.Join(syncDir(e.dir), syncDir(filepath.Dir(e.dir)))
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(durable.WriteJSON(path, found, 0o644), durable.SyncDir(filepath.Dir(e.dir)))
 }
 
 func (e evidence) names(prefix string) (names []string, err error) {

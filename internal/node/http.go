@@ -10,13 +10,13 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
-	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
+
+	"github.com/tidewater-ledger/tidewater/internal/visitors"
 )
 
 const (
@@ -41,7 +41,7 @@ func (n *node) serveHTTP() error {
 	}
 	server := &http.Server{
 		Handler: n.routes(), ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
-		ConnState: new(visitors).note,
+		ConnState: pacedVisitors(),
 	}
 	go func() {
 		if err := server.Serve(listener); n.ctx.Err() == nil {
@@ -52,30 +52,15 @@ func (n *node) serveHTTP() error {
 	return nil
 }
 
-// visitors bounds the port's connections. One more closes that which has been quiet for longest: if it
-// had to wait instead, anyone could keep the probes out by holding connections open.
-type visitors struct {
-	mu    sync.Mutex
-	conns []net.Conn // the quietest first
-}
-
-// note runs on the connection's own goroutine when it has been answered, so a pause holds up only its next request.
-func (v *visitors) note(c net.Conn, state http.ConnState) {
-	if open := v.update(c, state); state == http.StateIdle {
-		time.Sleep(time.Duration(open) * answerGap)
+// pacedVisitors returns the server's ConnState. That runs on a connection's own goroutine once it has been
+// answered, so a pause there holds up only its next request.
+func pacedVisitors() func(net.Conn, http.ConnState) {
+	open := visitors.New(maxHTTPConnections)
+	return func(c net.Conn, state http.ConnState) {
+		if open.Note(c, state); state == http.StateIdle {
+			time.Sleep(time.Duration(open.Len()) * answerGap)
+		}
 	}
-}
-
-func (v *visitors) update(c net.Conn, state http.ConnState) (open int) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.conns = slices.DeleteFunc(v.conns, func(other net.Conn) bool { return other == c }); state != http.StateClosed {
-		v.conns = append(v.conns, c)
-	}
-	if len(v.conns) > maxHTTPConnections {
-		_ = shift(&v.conns).Close()
-	}
-	return len(v.conns)
 }
 
 // rationed refuses a page when too many have been asked for. The probes and /status are never refused.

@@ -3,7 +3,7 @@
 // Connections' readers decode messages and check signatures, and leave them in the inbox. One goroutine,
 // the loop, feeds them to the core. A second, the scribe, writes what the core wants saved, and sends
 // each vote once it is durable. Clients and lagging validators are answered beside the loop, from recent
-// blocks and from disk, so none of them can hold up ordering.
+// blocks and from disk. On a single thread that work takes turns with the loop, and so it is rationed.
 package node
 
 import (
