@@ -21,17 +21,17 @@ A second review came when validators on a crowded machine were given one thread.
 another core. Now every goroutine with work gets its 10 ms before the loop's turn comes again, and the inbox, which is fair,
 never sees that time. `TestOneThreadOutlastsASiege` (`go test -tags long -run OneThread -v ./e2e`) attacks the one validator
 that every transfer needs, and fails if the median wait passes a second. One run of each, with the attackers and the
-network on the same six cores of a shared machine:
+network on the same six cores of a shared machine. It was much busier during the second run, as the first row shows:
 
 | Attack | Before: p50, p99 in ms | After | Cure |
 |---|---|---|---|
-| None | 86, 141 | @nothing | |
-| Strangers at 250 addresses replay a hello | **5,349, 9,011** | @handshakes | See below |
-| A stranger with 100 connections to the status port asks ahead of the answers | **9,486, 19,284** | @status | An answered connection pauses 1 ms for each that is open; 100 dear pages a second |
-| A validator, an auditor and a processor copy the log without end | 521, 925 | @history | With one thread, reading rests twice as long as it worked |
-| Strangers connect and say nothing | 101, 333 | @silence | None needed |
-| Members send forged bundles on 33 connections | 272, 400 | @forgeries | None |
-| Members send large bundles on 17 | 369, 598 | @bulk | None |
+| None | 86, 141 | 187, 669 | |
+| Strangers at 250 addresses replay a hello | **5,349, 9,011** | 142, 268 | See below |
+| A stranger with 100 connections to the status port asks ahead of the answers | **9,486, 19,284** | 96, 159 | An answered connection pauses 1 ms for each that is open; 100 dear pages a second |
+| A validator, an auditor and a processor copy the log without end | 521, 925 | 106, 173 | With one thread, reading rests twice as long as it worked |
+| Strangers connect and say nothing | 101, 333 | 122, 461 | None needed |
+| Members send forged bundles on 33 connections | 272, 400 | 417, 845 | None |
+| Members send large bundles on 17 | 369, 598 | 338, 492 | None |
 
 **Handshakes.** The 64 shared allowances of 200 a second came to 12,800, which is several cores, and the stranger could
 choose the dearest curve. They now come to 256 a second, only X25519 is offered (alone or with ML-KEM), and a host that has
@@ -46,7 +46,8 @@ took 0.97 s instead of 0.85, and a `bench` of one second, which first learns its
 Followers at the head are served from memory, and never rest.
 
 **Also closed.** Strangers could hold all 65,536 of a gateway's connections, and any number of a console's. Both now close
-the quietest, as the status port did, and a gateway spares those that have shown a token (`TestStrangersCannotHoldAllConnections`).
+the quietest, as the status port did, and a gateway spares those that have shown a token (`TestStrangersCannotHoldAllConnections`;
+the console uses the same code, and has no test of its own).
 
 ## An old folder taken for damage
 
@@ -68,7 +69,7 @@ Each ends in `resign` or in a sift before the next bundle is cut. This is readin
 - Any processor can read any balance and the receipt of any position. Members have no secrets from each other.
 - Strangers at many addresses can still delay the *first* connection, since a validator started, of a client, or of a
   validator that does not dial from the numeric address that the roster gives it.
-- A corrupt member can slow a validator with one thread three or four times over (see below), and nobody shuns it.
+- A corrupt member can slow a validator with one thread to waits of about 400 ms (see above), and nobody shuns it.
 - A stranger who reaches a status port can use up its ration of pages, and so blind its metrics. The probes still answer.
 - `/metrics` of a gateway and the console's view need no token and have no ration. Both belong on a private network.
 - An audit does not leave a validator that is slow but answers every request in time. Name another with `--validator`.
