@@ -108,17 +108,62 @@ showing several. I found no hole. As before, a validator that *resumes* from a r
 The rule can cost time. One liar's report with a low base puts every slot beyond reach, and a slot that some have committed and
 the NewView does not lock may then find no quorum. It is fenced.
 
+## A second review
+
+Another reader, who had written none of it, went over the core again, and hardest over what was new since b7ceba8. **Nothing was found
+that gives a wrong answer, loses data or panics.** Each test below failed before its fix.
+
+| What was wrong | Now | Test | Commit |
+|---|---|---|---|
+| **Liars could keep a hail out for as long as the leader led.** A changed nonce kept its sender's place, so 64 that changed theirs during each seal held every place in the header. | A new nonce goes to the back. | LiarsCannotKeepTheirPlacesAmongHails | a76f181 |
+| A committee's liars could pad a false NewView with true certificates of sealed rounds. One message cost 296 pairings with a window of 4, and more with a larger one. That would also have made its victims patient. | Each report must add a reporter. Certificates up to the floor lock nothing, and are not checked. The same message costs at most 10. | OldCertificatesCannotPadANewView | a76f181 |
+| One liar could do the same to a new leader, report by report. | One report from each member. | OldCertificatesCannotKeepANewLeaderBusy | a76f181 |
+| A lag at an epoch's start gave each silent successor up to 1.2 s, not 150 ms, for the whole epoch. | That timeout follows the others. | ALagDoesNotLastForTheEpoch | a76f181 |
+| A validator that was short of CPU waited 8 s for the seal's leader, but only 2 s before trusting its journal. | Resuming waits at least as long. | StretchedTimeoutsStillAgree | a76f181 |
+| Members complained of a nonce after nine rounds, which assumed a window of 8. With 16, an honest leader may have had no slot for it. | They wait for a window and a round, if that is longer. | ANonceMayWaitForAWholeWindow | a76f181 |
+| A new leader was charged with censorship for rounds that were due before it took over. | Those age no bundle. | ANewLeaderIsNotBlamedForOverdueRounds | b7bf544 |
+
+Read, with nothing found: the rule *Keep*; rejoining by a hailed nonce, which is as fresh as one in a batch; the field's encoding and JSON;
+BLS `Verify` and the keyring, with keys that cancel too; the pace of catching up; the scan's cap; and the timer slack. Patience reads
+the monotonic clock, so setting the time does not move it. None of that was tested under load.
+
+**Rounds of 100 ms, with a window of 16.** Three new scenarios leave the others' seeds alone. `quick` (3,000 seeds, liars and every fault),
+`quick-censors` (1,000) and `quick-healthy` (500) were all clean, and no bundle used half of the censorship bound. They showed one cost:
+recovery took up to 75 s, against 27 s in 3,000 mixed seeds. See the list below.
+
+    go run ./cmd/tidewater-sim --scenario quick --seeds 3000
+
+### Its verdicts on changed tests
+
+| Change | As strict? | Verdict |
+|---|---|---|
+| The drain test's load went from 50% of the uplink to 33% | **No.** | The test was right and the system falls short, so this is a miss, and is listed below. It is still a test that b7ceba8 fails. |
+| Its check for a leader deposed without cause became the event `censorship_suspected`, silent for a window after a fence | **No.** In 10 of 40 runs members made charges that it hid, and a charge that began in that window was never reported. | Now only a fence in the very last slot excuses one (acfc7a7). That failed 1 run of 150, and so found the last bug above; all 150 pass since its fix. If members expect whole batches, 10 runs of 10 fail. It does take the core's word. |
+| `TestAFenceDoesNotShieldACensor` tolerates one run in 20 that tests nothing | Yes for the bound on the censor; **no** in that a seed could show nothing. | In seed 44 the lost slot does bring the leader down before it censors. Such a seed must now show something with the next slot, and the limit of one in 20 stays (acfc7a7). All 75 last 9 to 11 rounds. |
+| The hunt for a planted bug goes on for 100 failures, not 3 | Yes: the expected failure must still appear. | Sound. But the pattern was also tried on the scenario's name, so `fork` matched any failure of `forkers`. It no longer is (acfc7a7), and all 28 are caught. |
+| `skipped-bundles-fill-a-batch` moved to `stuffers` | Yes. | Sound. In `censors` a second rule now stops that liar, so the bug could not show. |
+| Votes below a reported view | As the table above says, and **no** in one more respect: any NewView that a member was shown released its commit, even a forged or empty one. | The excuse after a lost disk is no wider than the protocol's. A NewView must now have a quorum's true signatures (acfc7a7). |
+
+That last check catches the planted bug `new-view-without-a-quorum` before it can fork anything, so its expected failure was changed from
+`fork` to `nothing released it` (efec8e8). **That change has had no second reader.**
+
 ## Still open
 
-These come from reading; only the first has a test.
+The second review found a small and sure cure for none of the older items. Only the first three here have been seen in a run.
 
+- A backlog drains only up to about a third of a leader's uplink, and not at half.
+- An epoch ends early after two windows of fences. While most committees are stuck, a round takes 2.7 s whatever its usual length, so
+  with a window of 16 that is about 85 s, twice as long as with 8 (`--scenario quick --seed 2401`).
 - The bound on censorship in rounds holds against committees' leaders. Against the seal's it is the rest of the epoch and one more,
   for each liar that leads in a row. Liars that get slots fenced can now also make an honest leader go at an epoch's end.
 - f+1 complaints depose a leader, so 288 liars need only 32 honest ones. Lying aggregators that serve just twenty of their rows can
   make that many late. The log goes on, but liars can come to lead the seal, and honest operators get the blame.
 - Liars can take all of a member's places for subscribers. That triples what it sends, and those whose source lies must fetch.
-- A peer may ask for 32 batches in each round, and a lying source may push three false batches for each slot.
-- A header's time has no lower bound but the last header's. A lying leader can hold it still, and so shift a cut-off.
+- A peer may ask for 32 batches in each round, however short, and a lying source may push three false batches for each slot.
+- A header's time has no lower bound but the last header's. A lying leader can hold it still, and so shift a cut-off. To blame it for that,
+  voters would have to trust their clocks.
 - The forty witnesses of a validator that resumes may all be liars. That matters only if its disk is old and it hears nobody else.
 - After a fence, a batch of 160 KiB counts as full. A censor with two processors of its own can fill that without a second turn, and
   so make bundles age 16 times more slowly, whatever the largest batch is. It needs another fence every 24 rounds or so.
+- A flood that makes validators late also makes them patient, to at most eight times their timeouts. A lying leader then lasts that much longer.
+- Liars' hails can add 1 KiB to every header, and so to every receipt.

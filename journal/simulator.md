@@ -142,7 +142,7 @@ The same test fails if a leader is deposed although its last window of slots was
 still expect whole batches. That check was wrong at first: it allowed one such leader, and took timeouts for charges of censorship.
 Three runs in 50 failed it, and a probe in the members showed no such charge in any of them. It now leaves out slow blocks, and
 allows none. **Three of the 150 runs still fail it** (seeds 34, 44 and 48). The probe again shows only timeouts: the log alone cannot
-always tell why a leader went.
+always tell why a leader went. It now asks the members, and all 150 pass; see the [second review](protocol-review.md#its-verdicts-on-changed-tests).
 
 A censor that lets a slot be fenced, so that small batches count as full, went after 9 to 11 rounds in 74 runs of 75. In
 the other (seed 44) it went after one round, which fails the test for having tested nothing. Without the rule about second turns it
