@@ -11,7 +11,7 @@ import (
 // Each pending key has its first asker's entry in the queue or in one unlogged bundle. While the
 // generation is held and the queue is sifted, the converse holds too, and none of those keys is logged.
 type entries struct {
-	first map[ledger.Key]asker
+	first firstAskers
 	// again has later askers of a pending key. One with other contents also waits for the log: until then
 	// a rival writer might yet log its contents, and "conflict" would have been a lie.
 	again  map[ledger.Key][]asker
@@ -66,9 +66,23 @@ func (w *Writer) Submit(request uint64, entries []ledger.Entry) error {
 		return ErrOverloaded
 	}
 	for i := range entries {
+		if i%stride == 0 {
+			w.warm(entries[i:min(i+stride, len(entries))])
+		}
 		w.submit(&entries[i], asker{request, int32(i), contentsOf(&entries[i])})
 	}
 	return nil
+}
+
+func (w *Writer) warm(entries []ledger.Entry) {
+	for i := range entries {
+		w.entries.first.warm(entries[i].Key)
+	}
+	if index, inMemory := w.config.Index.(*MemoryIndex); inMemory {
+		for i := range entries {
+			index.warm(entries[i].Key)
+		}
+	}
 }
 
 func (w *Writer) submit(entry *ledger.Entry, a asker) {
@@ -79,7 +93,7 @@ func (w *Writer) submit(entry *ledger.Entry, a asker) {
 	} else if record, logged := w.find(entry.Key); logged {
 		w.tell(a, &record)
 	} else {
-		e.first[entry.Key] = a
+		e.first.add(entry.Key, a)
 		e.queue.add(entry, a)
 	}
 }
@@ -91,15 +105,14 @@ func (w *Writer) pending(key ledger.Key) bool {
 
 func (e *entries) firstAsker(key ledger.Key) (asker, bool) {
 	e.forgetTold()
-	a, pending := e.first[key]
-	return a, pending
+	return e.first.get(key)
 }
 
 func (e *entries) forgetTold() {
-	for _, key := range e.told {
-		delete(e.first, key)
+	if len(e.told) > 0 {
+		e.first.remove(e.told)
+		e.told = e.told[:0]
 	}
-	e.told = e.told[:0]
 }
 
 // answer tells everyone who waits for a key how it was logged.
@@ -180,7 +193,7 @@ func (p *parcel) take(size, count int) (front parcel) {
 func (w *Writer) Abandon() []Answer {
 	w.entries.forgetTold()
 	answers := w.out.Answers
-	for key, first := range w.entries.first {
+	for key, first := range w.entries.first.all {
 		for _, a := range append(w.entries.again[key], first) {
 			answers = append(answers, Answer{a.request, int(a.index), Result{Key: key, Status: Pending}})
 		}

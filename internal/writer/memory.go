@@ -1,10 +1,8 @@
 package writer
 
 import (
-	"encoding/binary"
 	"errors"
 	"math"
-	"math/bits"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -23,12 +21,6 @@ type MemoryIndex struct {
 	count  uint32
 	pages  []*[pageRecords]Record
 	tables [1 << tableBits]table
-}
-
-// table is open-addressed. A cell has 32 bits of the key's hash above the record's number, from 1.
-type table struct {
-	cells []uint64
-	used  int
 }
 
 // NewMemoryIndex returns an empty index. A secret salt keeps anyone from choosing keys that collide.
@@ -60,6 +52,11 @@ func (m *MemoryIndex) Put(records []Record, at Cursor) error {
 		return errors.New("the index in memory is full")
 	}
 	for i := range records {
+		if i%stride == 0 {
+			for j := range records[i:min(i+stride, len(records))] {
+				m.warm(records[i+j].Key)
+			}
+		}
 		if m.count%pageRecords == 0 {
 			m.pages = append(m.pages, new([pageRecords]Record))
 		}
@@ -67,7 +64,7 @@ func (m *MemoryIndex) Put(records []Record, at Cursor) error {
 		m.count++
 		t, tag := m.place(records[i].Key)
 		if 4*t.used >= 3*len(t.cells) {
-			m.grow(t)
+			t.grow(32 + int(m.count%32)) // tables fill at the same pace, so they start at different sizes to grow at different times
 		}
 		t.insert(uint64(tag)<<32 | uint64(m.count))
 	}
@@ -81,43 +78,13 @@ func (m *MemoryIndex) Reset() error {
 	return nil
 }
 
+// warm readies the cache for a Get or a Put of the key.
+func (m *MemoryIndex) warm(key ledger.Key) {
+	t, tag := m.place(key)
+	t.warm(tag)
+}
+
 func (m *MemoryIndex) place(key ledger.Key) (*table, uint32) {
-	hash := mix(mix(binary.LittleEndian.Uint64(key[:8])^m.salt) ^ binary.LittleEndian.Uint64(key[8:]))
-	hash = mix(hash + m.salt)
+	hash := hashOf(key, m.salt)
 	return &m.tables[hash>>(64-tableBits)], uint32(hash)
-}
-
-func mix(x uint64) uint64 {
-	high, low := bits.Mul64(x, 0x9e3779b97f4a7c15)
-	return high ^ low
-}
-
-// grow doubles a table. Tables fill at the same pace, so they start at different sizes to grow at
-// different times.
-func (m *MemoryIndex) grow(t *table) {
-	old := t.cells
-	*t = table{cells: make([]uint64, max(2*len(old), 32+int(m.count%32)))}
-	for _, cell := range old {
-		if cell != 0 {
-			t.insert(cell)
-		}
-	}
-}
-
-func (t *table) home(tag uint32) int { return int(uint64(tag) * uint64(len(t.cells)) >> 32) }
-
-func (t *table) next(i int) int {
-	if i++; i < len(t.cells) {
-		return i
-	}
-	return 0
-}
-
-func (t *table) insert(cell uint64) {
-	i := t.home(uint32(cell >> 32))
-	for t.cells[i] != 0 {
-		i = t.next(i)
-	}
-	t.cells[i] = cell
-	t.used++
 }

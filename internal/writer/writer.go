@@ -68,7 +68,7 @@ func New(now time.Time, config Config) *Writer {
 	w.unit = max(w.params.Round, 200*time.Millisecond)
 	w.random = rand.New(rand.NewChaCha8(w.secret()))
 	w.generation.keys = []*keys.Private{config.Key}
-	w.entries = entries{first: map[ledger.Key]asker{}, again: map[ledger.Key][]asker{}}
+	w.entries = entries{first: newFirstAskers(config.Seed), again: map[ledger.Key][]asker{}}
 	w.routes.down = map[ledger.ValidatorID]bool{}
 	w.following.shunned = map[ledger.ValidatorID]time.Time{}
 	w.log.indexed, w.log.newest = config.Index.Cursor(), config.Founding
