@@ -40,6 +40,9 @@ func (n *node) paceCollector() {
 		for books, i := n.feed.latest().books.Books, 0; i < len(books); i++ {
 			balances += 8 * int64(books[i].Accounts)
 		}
+		if percent == 0 {
+			touchHeap(garbageFor(balances, balances))
+		}
 		runtimemetrics.Read(live)
 		wantPercent, wantLimit := pace(balances, int64(live[0].Value.Uint64()), int64(n.setup.MemoryMiB)<<20)
 		// Each change stops the world, so small ones are not worth making.
@@ -61,9 +64,27 @@ func (n *node) paceCollector() {
 
 // pace returns the collector's settings for a live heap that includes the balances.
 func pace(balances, live, configured int64) (percent, limit int64) {
-	garbage := min(max(2*(live-balances), minGarbage, balances/8), maxGarbage)
 	if limit = configured; limit == 0 {
 		limit = balances + margin
 	}
-	return max(1, 100*garbage/max(live, balances, 4<<20)), limit
+	return max(1, 100*garbageFor(balances, live)/max(live, balances, 4<<20)), limit
+}
+
+func garbageFor(balances, live int64) int64 {
+	return min(max(2*(live-balances), minGarbage, balances/8), maxGarbage)
+}
+
+// touchHeap uses once the memory that garbage will need. On a virtual machine the first touch of a page is
+// slow, and the whole fleet would otherwise pay for that together, in the first seconds of a load.
+func touchHeap(size int64) {
+	pieces := make([][]byte, size>>20)
+	for i := range pieces {
+		pieces[i] = make([]byte, 1<<20)
+		for at := 0; at < len(pieces[i]); at += os.Getpagesize() {
+			pieces[i][at] = 1
+		}
+		runtime.Gosched()
+	}
+	runtime.KeepAlive(pieces)
+	runtime.GC()
 }

@@ -79,15 +79,15 @@ func (v *Validator) worthChecking(o offered) bool {
 }
 
 // checkCertificates verifies foreign certificates in groups, which is three times cheaper. It waits a
-// few milliseconds for a group to form, but never when the next round could be complete. It reports
-// whether it did any work.
+// few milliseconds for a group to form, but not after a preview or when the next round could be complete. It
+// reports whether it did any work.
 func (v *Validator) checkCertificates() bool {
 	s := &v.spread
 	s.unchecked = slices.DeleteFunc(s.unchecked, func(o offered) bool { return !v.worthChecking(o) })
 	if len(s.unchecked) == 0 {
 		return false
 	}
-	complete := v.certifiedIn(s.round(v.sealedRound()+1))+len(s.unchecked) >= v.grid.working
+	complete := s.unchecked[0].previewed || v.certifiedIn(s.round(v.sealedRound()+1))+len(s.unchecked) >= v.grid.working
 	if !complete && len(s.unchecked) < claimsPerStep && !v.reached(s.unchecked[0].at.Add(v.Timing.Fetch/4)) {
 		return false
 	}
@@ -181,8 +181,25 @@ func (v *Validator) onPreview(from ledger.ValidatorID, m *wire.Preview) {
 		v.sendToRow(v.send, &wire.Preview{Certificates: m.Certificates})
 	}
 	for _, c := range m.Certificates {
-		v.onForeignCertificate(offered{c, from, v.now, true})
+		if !v.excused(c) {
+			v.onForeignCertificate(offered{c, from, v.now, true})
+		}
 	}
+}
+
+// excused reports whether this validator may vote for a header without checking a certificate's signature.
+func (v *Validator) excused(c *proof.Certificate) bool {
+	fleet := v.seal.replica.Group
+	seat := fleet.Seat(v.Self)
+	return seat >= 0 && excused(seat, len(fleet.Members), int(c.Committee), len(v.grid.rows))
+}
+
+// excused spares each committee's certificates a third of the fleet, since checking them is a voter's
+// largest cost. The excused and the liars together are one short of a quorum, so every quorum of
+// prepares still has an honest member that checked. That is the very margin that rules out a fork.
+func excused(seat, fleet, committee, committees int) bool {
+	spare := ledger.Quorum(fleet) - ledger.Faults(fleet) - 1
+	return (seat+committee*fleet/committees)%fleet < spare
 }
 
 func (v *Validator) certify(c *proof.Certificate, at time.Time) {

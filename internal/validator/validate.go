@@ -94,7 +94,8 @@ func (v *Validator) validate(c *candidate, vouched bool) (ready bool, err error)
 		return true, nil
 	}
 	if !c.checked {
-		if c.claims, err = v.state.Claims(&c.Header, c.Certificates, v.verified); err != nil {
+		known := func(c *proof.Certificate) bool { return v.verified(c) || v.excused(c) }
+		if c.claims, err = v.state.Claims(&c.Header, c.Certificates, known); err != nil {
 			return false, err
 		}
 		if !vouched && c.Header.Proposer != v.seal.leader() {
