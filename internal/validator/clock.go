@@ -17,11 +17,16 @@ type clock struct {
 	last      uint64    // the highest round that is due
 	lastAt    time.Time // when it was due
 	notBefore time.Time // for the round after
-	blocked   bool      // that round is outside the window, or the one before has not been seen
+	blocked   bool      // that round must wait for a seal, or for the one before to be seen
 	resting   bool      // the network is idle
 	seen      uint64    // the highest round that a third of the committees are known to have sent
 	ahead     int       // rounds in a row that were seen over half a round after they were due
 }
+
+// inFlight is how many rounds may be due and unsealed: one with the seal, and one with the committees. More
+// would only queue, and a round costs much the same however little it holds. So when the fleet is short of
+// CPU, rounds grow longer and fuller until it copes.
+const inFlight = 2
 
 // restartClock makes the epoch's first round due soon, leaving time for bundles to reach their new owners.
 func (v *Validator) restartClock() {
@@ -35,7 +40,7 @@ func (v *Validator) restartClock() {
 func (v *Validator) stepClock() {
 	c := &v.clock
 	for {
-		blocked := c.last >= v.state.Horizon() || c.seen < c.last
+		blocked := c.last >= min(v.state.Horizon(), v.sealedRound()+inFlight) || c.seen < c.last
 		resting := v.idle()
 		if c.blocked && !blocked || c.resting && !resting {
 			c.notBefore = v.now
