@@ -152,10 +152,18 @@ func (h *hub) send(envelopes []wire.Envelope) {
 	}
 }
 
+// keep dials new neighbours within spread, or at once if they are few: a new leader needs its few within the round.
 func (h *hub) keep(ids []ledger.ValidatorID, spread time.Duration) {
-	kept := map[*link]bool{}
+	const few = 4
+	kept, added := map[*link]bool{}, 0
 	for _, id := range ids {
-		kept[h.linkTo(wire.ToValidator(id))] = true
+		l := h.linkTo(wire.ToValidator(id))
+		if kept[l] = true; !l.isKept() {
+			added++
+		}
+	}
+	if added <= few {
+		spread = 0
 	}
 	for _, l := range h.allLinks() {
 		l.keep(kept[l], spread)

@@ -272,6 +272,12 @@ func (l *link) stillDialling(delay time.Duration) bool {
 	return l.dialling
 }
 
+func (l *link) isKept() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.kept
+}
+
 // keep says whether the link is to stay connected. A new connection is made within spread.
 func (l *link) keep(kept bool, spread time.Duration) {
 	l.mu.Lock()

@@ -55,6 +55,7 @@ func (v *Validator) advance(block *proof.Block) {
 	if v.lane != nil {
 		v.lane.replica.Advance(sealed)
 	}
+	v.warmUp()
 }
 
 // beginEpoch takes up this validator's place in a new plan. Slots of the old one that were not sealed

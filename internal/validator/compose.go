@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/epoch"
@@ -73,7 +74,9 @@ func (v *Validator) closeRound(number uint64) (certificates proof.Certificates, 
 	if v.sawRound(number, present); present == v.grid.working {
 		return certificates, batches, true
 	}
-	return certificates, batches, v.graceOver(number, present, r.third, v.grace())
+	// A certificate that came in time is not fenced because this leader is behind with its checking.
+	inTime := func(o offered) bool { return o.Sequence == number && o.at.Before(latest(r.third, r.due).Add(v.grace())) }
+	return certificates, batches, v.graceOver(number, present, r.third, v.grace()) && !slices.ContainsFunc(v.spread.unchecked, inTime)
 }
 
 // graceOver reports whether a round's missing slots may be fenced. The grace starts when a third of

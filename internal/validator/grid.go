@@ -19,6 +19,9 @@ type grid struct {
 	working int
 	// near is who to stay connected to, apart from the seal's leader.
 	near []ledger.ValidatorID
+	// upcoming is this validator's committee in the next epoch, and warming whether to connect to it yet.
+	upcoming []ledger.ValidatorID
+	warming  bool
 }
 
 type place struct {
@@ -53,7 +56,7 @@ func newGrid(plan *proof.Plan, next [][]ledger.ValidatorID, validators int, self
 	g.near = slices.Concat(g.column, g.rows[g.self.row])
 	for _, members := range next {
 		if slices.Contains(members, self) {
-			g.near = append(g.near, members...)
+			g.upcoming = members
 		}
 	}
 	slices.Sort(g.near)
@@ -69,9 +72,22 @@ func (g *grid) sits(id ledger.ValidatorID, committee int) bool {
 // third is the least number of working committees that makes a third of them.
 func (g *grid) third() int { return (g.working + 2) / 3 }
 
+// warmUp has this validator meet its next committee, at a time of its own in the middle of the epoch. If all
+// did so at the start, the handshakes would fall on the very rounds that have least time to spare.
+func (v *Validator) warmUp() {
+	turn := v.params.EpochRounds/8 + uint64(v.Self)%(v.params.EpochRounds/2)
+	if !v.grid.warming && v.sealedRound() >= v.plan().FirstRound+turn {
+		v.grid.warming = true
+		v.announceNeighbours()
+	}
+}
+
 // announceNeighbours tells the caller which connections to keep warm.
 func (v *Validator) announceNeighbours() {
 	near := slices.Concat(v.grid.near, v.spread.sources)
+	if v.grid.warming {
+		near = append(near, v.grid.upcoming...)
+	}
 	if v.lane != nil && v.lane.leader() == v.Self {
 		// The next committee takes over this one's buckets.
 		near = append(near, v.state.Epoch().SealLeader, v.leaderOf((int(v.lane.committee)+1)%len(v.grid.rows)))
