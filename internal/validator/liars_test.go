@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -249,4 +250,31 @@ func TestLiarsCannotKeepTheirPlacesAmongHails(t *testing.T) {
 		s.settleHails(h)
 	}
 	t.Error("the honest nonce is in none of three headers")
+}
+
+// enterSealView has a quorum that has prepared nothing begin a view of the seal.
+func (s *trial) enterSealView(view uint32) {
+	r := s.seal.replica
+	report := pbft.Vote{Base: s.state.Height()}
+	digest := canon.SumOf("report", canon.Func(func(c *canon.Codec) { canon.U64(c, &report.Base) }))
+	report.Certificate = *s.certificate(proof.Statement{Instance: r.Instance, Phase: proof.Report, View: view, Digest: digest})
+	if err := r.NewView(&pbft.NewView{Instance: r.Instance, View: view, Reports: []pbft.Vote{report}}); err != nil {
+		s.t.Fatal(err)
+	}
+	s.noticeSealView()
+}
+
+// A new leader keeps the header that it voted for in an earlier view. It must still check the certificates
+// that come, since it fences nothing while one that came in time is waiting.
+func TestAnUncheckedCertificateCannotSilenceANewSealLeader(t *testing.T) {
+	fleet := newFleet(4, 4)
+	s := voting(t, fleet, fleet.State.Epoch().SealLeaderOf(1))
+	block := fleet.Execute(testnet.Content{Fenced: []int{0, 1, 2, 3}})
+	s.seal.add(&wire.Candidate{Header: block.Header, Certificates: block.Certificates()}).saved = true
+	s.enterSealView(1)
+	other := (s.grid.self.row + 1) % 4
+	s.hear(s.grid.rows[other][0], &wire.Certified{Certificate: *forged(s.certificate(s.statement(proof.Commit, s.batch(other))))})
+	if s.run(10 * s.Timing.Seal); s.seal.draft == nil {
+		t.Error("it has proposed nothing")
+	}
 }

@@ -147,9 +147,9 @@ func (v *Validator) stepSeal() {
 		return
 	}
 	// One piece of heavy work in each step, the most urgent first. A voter leaves the next round's
-	// certificates alone while it owes a vote on a header.
+	// certificates alone while it owes a vote on a header. The leader needs them to make one.
 	owed := s.replica.Voting && s.active && !s.accepted
-	busy := (!owed || len(s.candidates) == 0) && v.checkCertificates()
+	busy := (!owed || len(s.candidates) == 0 || s.replica.Leading()) && v.checkCertificates()
 	if owed {
 		v.considerHeader()
 	}
