@@ -29,6 +29,7 @@ var Scenarios = []Scenario{
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
 	{"stale-report", 0, ambushable, staleReport},
+	{"counterfeit", 0, small, counterfeit},
 	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
 	{"quick", 0, quick(small), func(w *world) { pick(w.random, everything, everything, splitBrain, unlucky)(w) }},
 	{"quick-censors", 0, quick(longEpochs), censoring},

@@ -67,6 +67,18 @@ func TestAStaleReportForksNoCommittee(t *testing.T) {
 	}
 }
 
+func TestNoFalseCertificateIsSealed(t *testing.T) {
+	var summary Summary
+	for seed := range *seeds / 15 {
+		r := Run(seed, named(t, "counterfeit"), Options{})
+		requirePassed(t, r)
+		summary.Add(r)
+	}
+	if summary.Reached("header_refused") == 0 {
+		t.Error("no false certificate was drafted")
+	}
+}
+
 func TestASeedReproducesARun(t *testing.T) {
 	traced := func(seed uint64, scenario Scenario) (Result, string) {
 		trace := sha256.New()
