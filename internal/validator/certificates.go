@@ -188,10 +188,11 @@ func (v *Validator) onPreview(from ledger.ValidatorID, m *wire.Preview) {
 }
 
 // excused reports whether this validator may vote for a header without checking a certificate's signature.
+// One for a round that is not due yet is always checked, since it would move the clock.
 func (v *Validator) excused(c *proof.Certificate) bool {
 	fleet := v.seal.replica.Group
 	seat := fleet.Seat(v.Self)
-	return seat >= 0 && excused(seat, len(fleet.Members), int(c.Committee), len(v.grid.rows))
+	return seat >= 0 && c.Sequence <= v.clock.last && excused(seat, len(fleet.Members), int(c.Committee), len(v.grid.rows))
 }
 
 // excused spares each committee's certificates a third of the fleet, since checking them is a voter's

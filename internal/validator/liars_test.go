@@ -278,3 +278,27 @@ func TestAnUncheckedCertificateCannotSilenceANewSealLeader(t *testing.T) {
 		t.Error("it has proposed nothing")
 	}
 }
+
+// A header's certificates move a voter's clock, and say when later headers are due. False ones for a whole
+// window, of the committees that a voter need not check, would make the next leader look slow.
+func TestExcusedCertificatesCannotMoveTheClock(t *testing.T) {
+	fleet := newFleet(3, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	seat := s.seal.replica.Group.Seat(s.Self)
+	certificates := make(proof.Certificates, 3*s.params.Window)
+	for i := range certificates {
+		if excused(seat, 12, i%3, 3) {
+			statement := s.statement(proof.Commit, s.batch(i%3))
+			statement.Sequence, statement.Digest = uint64(1+i/3), canon.Hash{}
+			certificates[i] = forged(s.certificate(statement))
+		}
+	}
+	block, err := fleet.State.Execute(fleet.Execute(testnet.Content{Rounds: s.params.Window}).Header, certificates, make([]*ledger.Batch, len(certificates)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.hear(s.seal.leader(), s.draft(block.Header, certificates))
+	if s.run(0); s.clock.seen > 0 || !s.seal.refuted {
+		t.Errorf("it takes round %d for sent, and blames the leader: %t", s.clock.seen, s.seal.refuted)
+	}
+}
