@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strconv"
 	"sync"
@@ -127,16 +126,8 @@ func (c *client) settle(ctx context.Context, transfers []transfer) (position uin
 		g := c.writer()
 		o := g.submit(ctx, opSubmit, transfers, gatewayWait)
 		position = max(position, o.shown())
-		if o.Status == http.StatusOK && len(o.Results) == len(transfers) {
-			transfers = nil
-			for i, r := range o.Results {
-				if r.Status != "committed" && r.Status != "conflict" {
-					transfers = append(transfers, o.Transfers[i])
-				}
-			}
-			if transfers == nil {
-				return position
-			}
+		if transfers = o.open(); transfers == nil {
+			return position
 		}
 		if i := int32(slices.Index(c.gateways[:], g)); o.Status == 0 {
 			c.current.CompareAndSwap(i, 1-i)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -16,6 +17,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 const (
@@ -47,6 +49,9 @@ type block struct {
 	position       uint64
 	hash, previous [32]byte
 	time           int64
+	version        uint8
+	height         uint64
+	hailed         int // bytes
 }
 
 // evidence is everything that the record is judged against.
@@ -170,7 +175,7 @@ func readCSV(path string, columns int, take func([]string) error) error {
 
 // readBlocks takes the headers from a raw log, as docs/formats.md lays them out.
 func (e *evidence) readBlocks(path string) error {
-	const previousAt, timeAt, positionAt, hailedAt = 9, 57, 115, 387
+	const heightAt, previousAt, timeAt, positionAt, hailedAt = 1, 9, 57, 115, 387
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -183,7 +188,11 @@ func (e *evidence) readBlocks(path string) error {
 		} else if err != nil {
 			return err
 		}
-		hailed := make([]byte, binary.BigEndian.Uint32(start[4+hailedAt:]))
+		size, hailedSize := binary.BigEndian.Uint32(start[:]), binary.BigEndian.Uint32(start[4+hailedAt:])
+		if uint64(hailedSize)+hailedAt+4 > uint64(size) {
+			return fmt.Errorf("%s: the header of block %d is longer than the block", path, len(e.blocks)+1)
+		}
+		hailed := make([]byte, hailedSize)
 		if _, err := io.ReadFull(in, hailed); err != nil {
 			return err
 		}
@@ -191,8 +200,9 @@ func (e *evidence) readBlocks(path string) error {
 		e.blocks = append(e.blocks, block{
 			position: binary.BigEndian.Uint64(header[positionAt:]), time: int64(binary.BigEndian.Uint64(header[timeAt:])),
 			hash: tagged("header", header), previous: [32]byte(header[previousAt:]),
+			version: header[0], height: binary.BigEndian.Uint64(header[heightAt:]), hailed: len(hailed),
 		})
-		if _, err := in.Discard(int(binary.BigEndian.Uint32(start[:])) - len(header)); err != nil {
+		if _, err := in.Discard(int(size) - len(header)); err != nil {
 			return err
 		}
 	}
@@ -228,7 +238,7 @@ func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, o
 			lines = append(lines, i+1)
 		}
 	}
-	fields := []string{"key", "from", "to", "amount", "position", "outcome", "field", "outcome in front"}
+	fields := []string{"key", "from", "to", "amount", "position", "outcome", "field", "outcome in front", "hailed"}
 	for i, count := 0, min(len(lines), maxVerified); i < count; i++ {
 		line := lines[i*len(lines)/count]
 		e.verdicts = append(e.verdicts, verdict{Line: line})
@@ -236,11 +246,28 @@ func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, o
 			e.verdicts = append(e.verdicts, verdict{Line: line, Forged: fields[i/forgeEvery%len(fields)]})
 		}
 	}
+	var altered map[string][]byte
+	if len(lines) > 0 {
+		// One receipt has each value of its proof changed in turn: if possible, one with hailed nonces.
+		line := lines[max(0, slices.IndexFunc(lines, func(line int) bool { return bytes.Contains(ops[line-1].Receipt, []byte(`"hailed"`)) }))]
+		var err error
+		if altered, err = alterations(ops[line-1].Receipt); err != nil {
+			return err
+		}
+		e.verdicts = append(e.verdicts, verdict{Line: line})
+		for path := range altered {
+			if path == "version" || strings.HasPrefix(path, "proof.") {
+				e.verdicts = append(e.verdicts, verdict{Line: line, Forged: path})
+			}
+		}
+	}
 	errs := make([]error, len(e.verdicts))
 	inParallel(len(e.verdicts), min(8, runtime.NumCPU()), func(i int) {
 		v, path := &e.verdicts[i], filepath.Join(dir, fmt.Sprintf("receipt-%d.json", i))
 		text := []byte(ops[v.Line-1].Receipt)
-		if v.Forged != "" {
+		if v.Forged == "version" || strings.HasPrefix(v.Forged, "proof.") {
+			text = altered[v.Forged]
+		} else if v.Forged != "" {
 			text, errs[i] = forge(text, v.Forged)
 		}
 		errs[i] = errors.Join(errs[i], os.WriteFile(path, text, 0o644))
@@ -249,36 +276,4 @@ func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, o
 		v.Valid = n.tidewater(ctx, v, "verify", "--genesis", n.genesisPath(), path) == nil
 	})
 	return errors.Join(append(errs, ctx.Err())...)
-}
-
-func forge(text []byte, field string) ([]byte, error) {
-	var r receipt
-	if err := json.Unmarshal(text, &r); err != nil {
-		return nil, err
-	}
-	another := func(s *string, a, b string) {
-		if *s == a {
-			a = b
-		}
-		*s = a
-	}
-	switch payer := processorOf(r.Transfer.From); field {
-	case "key":
-		another(&r.Transfer.Key, "1", "2")
-	case "from":
-		another(&r.Transfer.From, fmt.Sprint(payer, ":0"), fmt.Sprint(payer, ":2"))
-	case "to":
-		another(&r.Transfer.To, "0:0", "1:0")
-	case "amount":
-		another(&r.Transfer.Amount, "1", "2")
-	case "position":
-		r.Position++
-	case "outcome":
-		another(&r.Outcome, "posted", "insufficient_funds")
-	case "field":
-		return append([]byte(`{"note":"paid",`), text[1:]...), nil
-	case "outcome in front": // readers differ on which of two copies they take
-		return append([]byte(`{"outcome":"overflow",`), text[1:]...), nil
-	}
-	return json.Marshal(r)
 }

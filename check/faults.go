@@ -12,22 +12,25 @@ import (
 // faults are what the validators go through. Each returns with everything running, honest and connected again.
 // None puts more than f validators among those that lie or have forgotten votes, since nothing is promised then.
 var faults = map[string]func(*fleet, context.Context) error{
-	"kill":      (*fleet).killSome,
-	"leaders":   (*fleet).killLeaders,
-	"committee": (*fleet).killCommittee,
-	"halt":      (*fleet).killTooMany,
-	"pause":     (*fleet).pauseSome,
-	"wipe":      (*fleet).wipeSome,
-	"rollback":  (*fleet).rollBackSome,
-	"damage":    (*fleet).damageSome,
-	"full":      (*fleet).fillDisks,
-	"rolling":   (*fleet).restartInTurn,
-	"blackout":  (*fleet).blackOut,
-	"amnesia":   (*fleet).blackOutAndForget,
-	"cut":       (*fleet).cutOffSome,
-	"split":     (*fleet).split,
-	"liars":     (*fleet).corruptOperators,
-	"captured":  (*fleet).captureCommittee,
+	"kill":       (*fleet).killSome,
+	"leaders":    (*fleet).killLeaders,
+	"committee":  (*fleet).killCommittee,
+	"halt":       (*fleet).killTooMany,
+	"pause":      (*fleet).pauseSome,
+	"wipe":       (*fleet).wipeSome,
+	"rollback":   (*fleet).rollBackSome,
+	"damage":     (*fleet).damageSome,
+	"full":       (*fleet).fillDisks,
+	"rolling":    (*fleet).restartInTurn,
+	"blackout":   (*fleet).blackOut,
+	"amnesia":    (*fleet).blackOutAndForget,
+	"cut":        (*fleet).cutOffSome,
+	"split":      (*fleet).split,
+	"liars":      (*fleet).corruptOperators,
+	"captured":   (*fleet).captureCommittee,
+	"stranded":   (*fleet).strand,
+	"old-folder": (*fleet).offerOldFolder,
+	"overload":   (*fleet).overload,
 }
 
 var (
@@ -119,10 +122,17 @@ func (f *fleet) restart(what string, ids []int, change func(*process) error) err
 	return errors.Join(each(f.processes(ids), change), each(f.processes(ids), (*process).start))
 }
 
+// forget is a restart after which the validators have much to catch up on, and the others go on sealing.
+func (f *fleet) forget(ctx context.Context, what string, ids []int, change func(*process) error) error {
+	kill(f.processes(ids)...)
+	f.watchRejoin(ctx, ids)
+	return f.restart(what, ids, change)
+}
+
 // wipeSome also kills the wiped validators once more while they catch up.
 func (f *fleet) wipeSome(ctx context.Context) error {
 	ids := f.draw(len(f.validators) / 4)
-	err := f.restart("wipe", ids, (*process).wipe)
+	err := f.forget(ctx, "wipe", ids, (*process).wipe)
 	sleep(ctx, time.Duration(f.rng.IntN(1500))*time.Millisecond)
 	return errors.Join(err, f.restart("interrupt", ids[:len(ids)/2], leaveAlone))
 }
@@ -137,12 +147,12 @@ func (f *fleet) takeBackups(ctx context.Context, ids []int) error {
 
 func (f *fleet) rollBackSome(ctx context.Context) error {
 	ids := f.draw(f.tolerated())
-	return errors.Join(f.takeBackups(ctx, ids), f.restart("roll back", ids, (*process).rollBack))
+	return errors.Join(f.takeBackups(ctx, ids), f.forget(ctx, "roll back", ids, (*process).rollBack))
 }
 
-func (f *fleet) damageSome(context.Context) error {
+func (f *fleet) damageSome(ctx context.Context) error {
 	rng := f.options.rng(fmt.Sprint("damage", f.rng.Uint64())) // the number of files must not change later draws
-	return f.restart("damage", f.draw(len(f.validators)/4), func(p *process) error { return p.damage(rng) })
+	return f.forget(ctx, "damage", f.draw(len(f.validators)/4), func(p *process) error { return p.damage(rng) })
 }
 
 // fillDisks requires a clean stop, and then starts the validators on what they had written.

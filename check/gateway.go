@@ -105,7 +105,7 @@ func (g *gateway) call(ctx context.Context, o *op, path string, body []byte, dec
 	} else {
 		var problem struct{ Code string }
 		err = json.Unmarshal(body, &problem)
-		o.Code = problem.Code
+		o.Code, o.RetryAfter = problem.Code, response.Header.Get("Retry-After")
 	}
 	if err != nil {
 		o.Failure = fmt.Sprintf("%v: %.200s", err, body)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 )
 
@@ -33,12 +34,25 @@ const (
 	ruleProgress    = "progress"
 	ruleStaysUp     = "stays-up"
 	ruleHonestVotes = "honest-votes"
+	ruleFormat      = "format"
+	ruleCatchUp     = "catch-up"
+	ruleOldFolder   = "old-folder"
+	ruleOverload    = "overload"
 )
 
 var rules = []string{
 	ruleOneLog, ruleReplay, ruleOnce, ruleKept, ruleConflict, ruleSent, ruleRefused, ruleOrder, ruleNotFound, ruleBalance,
 	ruleNeverBack, ruleEvents, ruleStatement, ruleReceipt, ruleForgery, ruleAnswers, ruleProgress, ruleStaysUp, ruleHonestVotes,
+	ruleFormat, ruleCatchUp, ruleOldFolder, ruleOverload,
 }
+
+// needFaults are the rules that only certain faults of a local run can try, with the ops that those leave.
+var needFaults = map[string][]string{ruleCatchUp: {opRejoined, opStranded}, ruleOldFolder: {opOldFolder}, ruleOverload: {opFlood}}
+
+const (
+	formatVersion        = 2
+	nonceSize, maxHailed = 16, 64
+)
 
 // maxEpochs is how many changes of epoch a transfer may see on a healed network: the end of the epoch in which it
 // was sent, and two whole ones. The guarantees' "two epochs" assume a minute each; the bound in rounds does not.
@@ -49,6 +63,7 @@ type judge struct {
 	*evidence
 	ops   []*op
 	log   *replay
+	clock int64               // the time of day at which the record began, if it says
 	end   uint64              // the log's last position
 	shown map[string]timeline // by gateway; "" is all of them
 
@@ -87,9 +102,14 @@ func (j *judge) check(rule string, o *op, holds bool, format string, args ...any
 
 // report prints the verdict. A rule that had nothing to check has not passed.
 func (j *judge) report(w io.Writer) (passed bool) {
-	failed := 0
+	failed, untried := 0, 0
 	for _, rule := range rules {
 		found, verdict := j.violations[rule], "ok"
+		if kinds := needFaults[rule]; kinds != nil && !slices.ContainsFunc(j.ops, func(o *op) bool { return slices.Contains(kinds, o.Kind) }) {
+			fmt.Fprintf(w, "%-13s not tried: this run had none of its faults\n", rule)
+			untried++
+			continue
+		}
 		if len(found) > 0 {
 			verdict = fmt.Sprintf("VIOLATED %d times", len(found))
 		} else if j.checks[rule] == 0 {
@@ -104,7 +124,7 @@ func (j *judge) report(w io.Writer) (passed bool) {
 		}
 	}
 	fmt.Fprintf(w, "%d ops against %d transfers in the logs of %d validators\n", len(j.ops), len(j.history), len(j.audits))
-	fmt.Fprintf(w, "rules: %d passed, %d failed\n", len(rules)-failed, failed)
+	fmt.Fprintf(w, "rules: %d passed, %d failed, %d not tried\n", len(rules)-failed-untried, failed, untried)
 	return failed == 0
 }
 
@@ -119,6 +139,8 @@ func (j *judge) compareAudits() {
 	for i, b := range j.blocks {
 		j.check(ruleOneLog, nil, hex.EncodeToString(b.previous[:]) == previous, "block %d does not follow the one before", i+1)
 		j.check(ruleOneLog, nil, i == 0 || b.time > j.blocks[i-1].time, "the time of block %d has not grown", i+1)
+		j.check(ruleFormat, nil, b.version == formatVersion && b.height == uint64(i+1), "block %d has version %d and height %d", i+1, b.version, b.height)
+		j.check(ruleFormat, nil, b.hailed%nonceSize == 0 && b.hailed <= maxHailed*nonceSize, "block %d has %d bytes of hailed nonces", i+1, b.hailed)
 		previous = hex.EncodeToString(b.hash[:])
 	}
 }
@@ -149,8 +171,22 @@ func (t timeline) before(moment time.Duration) (position uint64, line int) {
 func (j *judge) judgeOp(o *op) {
 	if o.shown() > 0 {
 		j.check(ruleKept, o, o.shown() <= j.end, "it showed position %d, but the log ends at %d", o.shown(), j.end)
+		j.judgeTime(o)
 	}
 	switch o.Kind {
+	case opBegin:
+		j.clock = o.Clock
+	case opRejoined:
+		j.check(ruleCatchUp, o, o.Held >= o.MinPosition, "%s voted at position %d, though it started after %d", o.Note, o.Held, o.MinPosition)
+	case opStranded:
+		j.check(ruleCatchUp, o, len(o.Voters) == 0, "%v voted with neither a journal nor a quorum to catch up with", o.Voters)
+	case opOldFolder:
+		j.check(ruleOldFolder, o, o.Exit == 1 && strings.Contains(o.Note, "version 1"), "it ended with %d, saying %q", o.Exit, o.Note)
+		j.check(ruleOldFolder, o, o.Before == o.Afterwards, "the folder was changed")
+	case opFlood:
+		if o.Offered >= 2*o.Logged || o.Unanswered > 0 { // a flood that the network kept up with shows nothing
+			j.check(ruleOverload, o, o.Unanswered == 0, "%d requests never got their answers", o.Unanswered)
+		}
 	case opProgress:
 		j.check(ruleProgress, o, o.Failure == "", "%s: %s", o.Note, o.Failure)
 		j.check(ruleProgress, o, o.Epochs <= maxEpochs, "%s: only after %d epochs", o.Note, o.Epochs)
@@ -166,11 +202,21 @@ func (j *judge) judgeOp(o *op) {
 	}
 }
 
+// judgeTime holds the header of the last block that an answer showed against the check's own clock.
+func (j *judge) judgeTime(o *op) {
+	shown := o.shown()
+	if i := sort.Search(len(j.blocks), func(i int) bool { return j.blocks[i].position >= shown }); i < len(j.blocks) && j.clock != 0 {
+		ahead := time.Duration(j.blocks[i].time-j.clock) - o.End
+		j.check(ruleFormat, o, ahead <= time.Minute, "the time of block %d is %v ahead", i+1, ahead)
+	}
+}
+
 func (j *judge) judgeAnswer(o *op) {
 	j.check(ruleAnswers, o, o.Failure == "" && (o.Status == http.StatusOK || o.Code != ""), "an unreadable %d: %s", o.Status, o.Failure)
-	busy := o.Status == http.StatusTooManyRequests || o.Status >= 500
 	switch byKey := o.Kind == opLookup || o.Kind == opReceipt && o.Key != ""; {
-	case busy:
+	case o.Status == http.StatusTooManyRequests || o.Status == http.StatusServiceUnavailable:
+		j.check(ruleAnswers, o, o.RetryAfter != "", "%d %s without Retry-After", o.Status, o.Code)
+	case o.Status >= 500:
 	case o.Kind == opMalformed:
 		j.check(ruleRefused, o, o.Status >= 400, "it accepted %v", o.Transfers[len(o.Transfers)-1])
 	case byKey && o.Status == http.StatusNotFound:
@@ -250,6 +296,7 @@ func (j *judge) judgeReceipt(o *op) {
 		want = j.log.byPosition[o.MinPosition]
 	}
 	j.check(ruleReceipt, o, err == nil && stated == want, "the receipt is of %v, but the log has %v", stated, want)
+	j.check(ruleFormat, o, r.Version == formatVersion, "the receipt is of version %d", r.Version)
 }
 
 func (j *judge) judgeVerdicts() {

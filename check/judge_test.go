@@ -32,7 +32,7 @@ func correctStory() *story {
 		openings:   []opening{{3, 100}, {3, 100}},
 		history:    []entry{pay, tooMuch, payBack, longKey},
 		balances:   map[string]string{"0:1": "45", "0:2": "100", "1:1": "155"},
-		blocks:     []block{{3, [32]byte{2}, network, 1}, {5, [32]byte{3}, [32]byte{2}, 2}},
+		blocks:     []block{{3, [32]byte{2}, network, 1, 2, 1, 0}, {5, [32]byte{3}, [32]byte{2}, 2, 2, 2, 32}},
 	}}
 	for id := range 2 {
 		s.audits = append(s.audits, audit{Validator: id, Network: hex.EncodeToString(network[:]), Position: 5, LogHash: s.logHash(5)})
@@ -53,9 +53,9 @@ func correctStory() *story {
 		e.Change, e.Balance = change, balance
 		return e
 	}
-	proof, _ := json.Marshal(receipt{Transfer: pay.transfer, Position: 2, Outcome: "posted"})
+	proof, _ := json.Marshal(receipt{Version: 2, Transfer: pay.transfer, Position: 2, Outcome: "posted"})
 
-	add("begin", op{Kind: opBegin, Position: 1, Processors: []int{0, 1}})
+	add("begin", op{Kind: opBegin, Clock: 1, Position: 1, Processors: []int{0, 1}})
 	add("early lookup", op{Kind: opLookup, Gateway: "b", Key: "1", Status: 404, Code: "unknown_key"})
 	submit("pay", pay)
 	submit("too much", tooMuch)
@@ -73,6 +73,11 @@ func correctStory() *story {
 	add("statement", op{Kind: opStatement, Gateway: "a", Accounts: []string{"0:1"}, NextAfter: 5, Entries: []entry{line(pay, "-60", "40"), line(payBack, "5", "45")}})
 	add("probe", op{Kind: opProgress, Epochs: 1})
 	add("accused", op{Kind: opAccused, Accused: []int{3}, Liars: []int{3}})
+	add("busy", op{Kind: opLookup, Gateway: "b", Key: "1", Status: 503, Code: "unavailable", RetryAfter: "1"})
+	add("rejoined", op{Kind: opRejoined, MinPosition: 4, Held: 4})
+	add("stranded", op{Kind: opStranded})
+	add("old folder", op{Kind: opOldFolder, Exit: 1, Note: "it is of version 1", Before: "a", Afterwards: "a"})
+	add("flood", op{Kind: opFlood, Offered: 10, Logged: 4})
 	add("end", op{Kind: opEnd})
 	return s
 }
@@ -144,6 +149,7 @@ var doctorings = map[string]map[string]func(*story){
 		"a result missing": func(s *story) { s.named["retry"].Results = nil },
 		"a fourth status":  func(s *story) { s.named["retry"].Results[0].Status = "failed" },
 		"a false 4xx":      func(s *story) { s.named["retry"].Status, s.named["retry"].Code = 400, "invalid_key" },
+		"no Retry-After":   func(s *story) { s.named["busy"].RetryAfter = "" },
 		"no code":          func(s *story) { s.named["malformed"].Code = "" },
 	},
 	ruleProgress: {
@@ -154,6 +160,24 @@ var doctorings = map[string]map[string]func(*story){
 	},
 	ruleStaysUp:     {"a panic": func(s *story) { s.ops = append(s.ops, &op{Kind: opExit}) }},
 	ruleHonestVotes: {"equivocation": func(s *story) { s.named["accused"].Liars = nil }},
+	ruleFormat: {
+		"an old header":    func(s *story) { s.blocks[0].version = 1 },
+		"a height skipped": func(s *story) { s.blocks[1].height = 3 },
+		"half a nonce":     func(s *story) { s.blocks[1].hailed = 8 },
+		"too many nonces":  func(s *story) { s.blocks[1].hailed = 65 * 16 },
+		"from the future":  func(s *story) { s.blocks[1].time = int64(2 * time.Minute) },
+		"an old receipt":   func(s *story) { s.named["receipt"].Receipt = []byte(`{"version":1}`) },
+	},
+	ruleCatchUp: {
+		"votes from behind":     func(s *story) { s.named["rejoined"].Held = 3 },
+		"votes with no journal": func(s *story) { s.named["stranded"].Voters = []int{2} },
+	},
+	ruleOldFolder: {
+		"runs on":   func(s *story) { s.named["old folder"].Exit = -1 },
+		"no reason": func(s *story) { s.named["old folder"].Note = "damaged" },
+		"deleted":   func(s *story) { s.named["old folder"].Afterwards = "b" },
+	},
+	ruleOverload: {"never drains": func(s *story) { s.named["flood"].Unanswered = 1 }},
 }
 
 func TestCorrectRecordPasses(t *testing.T) {
@@ -183,6 +207,14 @@ func TestRecordWithoutReadsDoesNotPass(t *testing.T) {
 	s.named["lagging read"].Status = 0
 	if j := judgeRecord(s.ops, s.evidence); len(j.violations) > 0 || j.report(io.Discard) {
 		t.Errorf("it passed, or had violations: %v", j.violations)
+	}
+}
+
+func TestFloodWithinCapacityDoesNotPass(t *testing.T) {
+	s := correctStory()
+	s.named["flood"].Logged = 6
+	if judgeRecord(s.ops, s.evidence).report(io.Discard) {
+		t.Error("it passed")
 	}
 }
 

@@ -45,12 +45,15 @@ func newLoad(o *options, n *network) (*load, error) {
 	l := &load{options: o, net: n, rec: rec, accusations: map[accusation]bool{}, stopSending: func() {}, stopAll: func() {}}
 	for p := range min(4, len(n.genesis.Processors)) {
 		c := &client{processor: p, payees: n.genesis.Processors, rec: rec, rng: o.rng(fmt.Sprint("client", p))}
-		if c.gateways[0], err = newGateway(n, rec, out, p, "a"); err != nil {
+		var flags []string
+		if p == 1 {
+			flags = []string{"--max-pending", "65536"} // so that a flood gets 429
+		}
+		if c.gateways[0], err = newGateway(n, rec, out, p, "a", flags...); err != nil {
 			return nil, err
 		}
-		var flags []string
 		if p > 0 {
-			flags = []string{"--standby"}
+			flags = append(flags, "--standby")
 		}
 		if c.gateways[1], err = newGateway(n, rec, out, p, "b", flags...); err != nil {
 			return nil, err
@@ -75,7 +78,7 @@ func (l *load) start(ctx context.Context) error {
 		return errors.New("the validators are not all voting")
 	}
 	top, _ := summarise(l.net.statuses(ctx))
-	begin := &op{Kind: opBegin, Position: top.Position, Note: fmt.Sprintf("seed %d at %s", l.seed, l.rec.began.Format(time.RFC3339Nano))}
+	begin := &op{Kind: opBegin, Position: top.Position, Clock: l.rec.began.UnixNano(), Note: fmt.Sprintf("seed %d at %s", l.seed, l.rec.began.Format(time.RFC3339Nano))}
 	for _, c := range l.everyone() {
 		begin.Processors = append(begin.Processors, c.processor)
 		c.counter.Store(top.Position << 32) // clear of the keys of an earlier record
@@ -219,6 +222,7 @@ func (l *load) finish(ctx context.Context) error {
 	l.stopSending()
 	l.senders.Wait()
 	l.clients[0].duels.Store(false)
+	l.knock(ctx)
 	l.rec.say("waiting for the last answers")
 	errs := make([]error, len(l.clients))
 	inParallel(len(l.clients), len(l.clients), func(i int) { errs[i] = l.finishClient(ctx, l.clients[i]) })

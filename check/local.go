@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 )
 
 const firstGroup = 40000
@@ -20,6 +21,7 @@ type fleet struct {
 	firewall   *firewall // nil without the privilege
 	liars      []int     // in the present fault
 	disks      []int     // all whose disks were wiped, rolled back or damaged
+	watchers   sync.WaitGroup
 }
 
 // runLocal founds a network, takes it through the faults under load, and collects the evidence.
@@ -40,6 +42,7 @@ func runLocal(ctx context.Context, o *options, canCut bool) (err error) {
 	if err != nil {
 		return err
 	}
+	fmt.Printf("rounds of %v, and a window of %d\n", n.genesis.Params.Round, n.genesis.Params.Window)
 	f := &fleet{load: l, rng: o.rng("validators")}
 	for id, m := range members {
 		name := fmt.Sprintf("validator-%d", id)
@@ -76,6 +79,7 @@ func (f *fleet) all() []*process { return append(slices.Clone(f.validators), f.g
 // endure injects the faults one after another, in an order drawn from the seed. After each, the network must
 // recover by itself; if it does not, the record says so, and there is no point in more.
 func (f *fleet) endure(ctx context.Context) error {
+	defer f.watchers.Wait()
 	if !f.awaitCommit(ctx, "at the start", false) {
 		return nil
 	}

@@ -24,9 +24,10 @@ type network struct {
 
 type genesis struct {
 	Params struct {
-		Committees    int `json:"committees"`
-		CommitteeSize int `json:"committee_size"`
-		Window        int `json:"window"`
+		Committees    int           `json:"committees"`
+		CommitteeSize int           `json:"committee_size"`
+		Window        int           `json:"window"`
+		Round         time.Duration `json:"round_ns"`
 	} `json:"params"`
 	Validators []struct {
 		Operator int    `json:"operator"`
@@ -73,19 +74,22 @@ func (n *network) genesisPath() string { return filepath.Join(n.dir, "genesis.js
 // askAll asks every validator's status port. One that does not answer has the zero value.
 func askAll[T any](ctx context.Context, n *network, path string) []T {
 	all := make([]T, len(n.admin))
-	inParallel(len(all), 256, func(id int) {
-		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-		defer cancel()
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.admin[id]+path, nil)
-		if err != nil {
-			return
-		}
-		if response, err := web.Do(request); err == nil {
-			_ = json.NewDecoder(response.Body).Decode(&all[id]) // half an answer is none
-			response.Body.Close()
-		}
-	})
+	inParallel(len(all), 256, func(id int) { all[id] = ask[T](ctx, n, id, path) })
 	return all
+}
+
+func ask[T any](ctx context.Context, n *network, id int, path string) (answer T) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.admin[id]+path, nil)
+	if err != nil {
+		return answer
+	}
+	if response, err := web.Do(request); err == nil {
+		_ = json.NewDecoder(response.Body).Decode(&answer) // half an answer is none
+		response.Body.Close()
+	}
+	return answer
 }
 
 func (n *network) statuses(ctx context.Context) []status { return askAll[status](ctx, n, "/status") }

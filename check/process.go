@@ -84,6 +84,15 @@ func (p *process) supervise(cmd *exec.Cmd, ended chan struct{}) {
 	}
 }
 
+// runBriefly runs a command that ought to end at once, and gives its exit code (-1 if it did not) and its last words.
+func runBriefly(ctx context.Context, command []string) (code int, words string) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	out, _ := cmd.CombinedOutput() // the exit code tells
+	return cmd.ProcessState.ExitCode(), string(out[max(0, len(out)-400):])
+}
+
 // lastWords is the start of the last panic in a log, or else its end.
 func lastWords(path string) []byte {
 	const length = 600

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -21,12 +22,16 @@ const (
 	opStatement = "statement"
 	opEvents    = "events"
 
-	opBegin    = "begin" // Position is where the log stood, and Processors who sends
-	opFault    = "fault"
-	opExit     = "exit"     // a process ended unasked
-	opProgress = "progress" // something that was promised to happen did, or did not (Failure)
-	opAccused  = "accused"  // proofs of equivocation name Accused; Liars may be named
-	opEnd      = "end"
+	opBegin     = "begin" // Position is where the log stood, and Processors who sends
+	opFault     = "fault"
+	opExit      = "exit"       // a process ended unasked
+	opProgress  = "progress"   // something that was promised to happen did, or did not (Failure)
+	opAccused   = "accused"    // proofs of equivocation name Accused; Liars may be named
+	opRejoined  = "rejoined"   // a validator first voted when it Held a position; clients had seen MinPosition before it started
+	opStranded  = "stranded"   // Voters voted without a journal, though the others were no quorum
+	opOldFolder = "old-folder" // a validator was started on a folder of an older format, and said Note
+	opFlood     = "flood"
+	opEnd       = "end"
 )
 
 // An op is one line of the record. Its times are on one monotonic clock: Start is read before the request
@@ -45,21 +50,32 @@ type op struct {
 	After       uint64     `json:"after,omitempty"`
 	MinPosition uint64     `json:"min_position,omitempty"`
 
-	Status    int             `json:"status,omitempty"` // 0 if there was no answer
-	Code      string          `json:"code,omitempty"`
-	Failure   string          `json:"failure,omitempty"`
-	Results   []result        `json:"results,omitempty"`
-	Position  uint64          `json:"position,omitempty"`
-	Balances  []balance       `json:"balances,omitempty"`
-	Entries   []entry         `json:"entries,omitempty"`
-	NextAfter uint64          `json:"next_after,omitempty"`
-	Receipt   json.RawMessage `json:"receipt,omitempty"`
+	Status     int             `json:"status,omitempty"` // 0 if there was no answer
+	Code       string          `json:"code,omitempty"`
+	RetryAfter string          `json:"retry_after,omitempty"`
+	Failure    string          `json:"failure,omitempty"`
+	Results    []result        `json:"results,omitempty"`
+	Position   uint64          `json:"position,omitempty"`
+	Balances   []balance       `json:"balances,omitempty"`
+	Entries    []entry         `json:"entries,omitempty"`
+	NextAfter  uint64          `json:"next_after,omitempty"`
+	Receipt    json.RawMessage `json:"receipt,omitempty"`
 
 	Processors []int `json:"processors,omitempty"`
 	Epochs     int   `json:"epochs,omitempty"`
 	Rounds     int   `json:"rounds,omitempty"`
 	Accused    []int `json:"accused,omitempty"`
 	Liars      []int `json:"liars,omitempty"`
+
+	Clock      int64  `json:"clock_ns,omitempty"` // the time of day at which the record's clock started
+	Held       uint64 `json:"held,omitempty"`
+	Voters     []int  `json:"voters,omitempty"`
+	Exit       int    `json:"exit,omitempty"`
+	Before     string `json:"before,omitempty"` // a folder's fingerprints
+	Afterwards string `json:"afterwards,omitempty"`
+	Offered    int    `json:"offered,omitempty"`
+	Logged     int    `json:"logged,omitempty"`
+	Unanswered int    `json:"unanswered,omitempty"`
 
 	line int
 }
@@ -103,6 +119,19 @@ func (o *op) shown() uint64 {
 		top = max(top, e.Position)
 	}
 	return top
+}
+
+// open gives the transfers of a submission that have no final answer yet.
+func (o *op) open() (transfers []transfer) {
+	if o.Status != http.StatusOK || len(o.Results) != len(o.Transfers) {
+		return o.Transfers
+	}
+	for i, r := range o.Results {
+		if r.Status != "committed" && r.Status != "conflict" {
+			transfers = append(transfers, o.Transfers[i])
+		}
+	}
+	return transfers
 }
 
 // A recorder appends ops to a file.
