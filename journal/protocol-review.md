@@ -145,11 +145,45 @@ recovery took up to 75 s, against 27 s in 3,000 mixed seeds. See the list below.
 | Votes below a reported view | As the table above says, and **no** in one more respect: any NewView that a member was shown released its commit, even a forged or empty one. | The excuse after a lost disk is no wider than the protocol's. A NewView must now have a quorum's true signatures (acfc7a7). |
 
 That last check catches the planted bug `new-view-without-a-quorum` before it can fork anything, so its expected failure was changed from
-`fork` to `nothing released it` (efec8e8). **That change has had no second reader.**
+`fork` to `nothing released it` (efec8e8). The third review has read that change.
+
+## A third review
+
+A third reader went over the changes from de9a571 to ae70e5d: certificates that a third of the fleet is excused from checking, two rounds
+in flight, fences that wait for checking, and meeting the next committee in mid-epoch. **Nothing was found that gives a wrong answer.**
+Two things cost time. Each test failed before its fix.
+
+| What was wrong | Now | Test | Commit |
+|---|---|---|---|
+| **One certificate could silence a new leader of the seal.** It checked none while it held an earlier view's header, and fenced nothing while one that came in time was unchecked. So it proposed nothing in its view. A forged one would do, and could be sent to each successor. | The leader always checks. | AnUncheckedCertificateCannotSilenceANewSealLeader | c54549d |
+| A draft with false certificates, of just those committees that a voter was excused from, made it take a whole window of rounds for sent. By its rules the next leader's headers would then be late. | Only a round that is due is excused. In `full-healthy`, seed 1, that took away none of 671,928 excuses. | ExcusedCertificatesCannotMoveTheClock | 3db1f8e |
+
+**Why no false certificate is sealed.** Take the first quorum of prepares for a header, in any view. Until then nothing vouched for it, so each
+honest voter checked all that it is not excused from, and after a restart did so again. Who is excused depends only on the height's roster and
+plan. The excused and f liars are one short of a quorum, so an honest voter checked each certificate. The header's hash covers the certificates'
+signatures, so that voter saw the very bytes that everyone stores. Locks, fetched headers and seals all come after such a quorum. An unchecked
+certificate never becomes a slot's own, and so is neither passed on nor held against a leader. It can make a voter fetch and execute a batch in vain.
+
+In the new scenario `counterfeit`, f liars vote for anything, and their leader claims that a committee decided nil. All of 1,000 seeds were clean, and
+in 745 a header was refused. With one validator too many excused, the false certificate reaches the log (planted bug `one-too-many-excused`).
+Its fleets are too small for previews. At 3db1f8e, 4,000 mixed seeds and 1,000 of `quick` were clean too, and all 29 planted bugs were caught.
+
+    go run ./cmd/tidewater-sim --scenario counterfeit --seeds 1000
+
+Read, with nothing found: two rounds in flight (the round after a seal can always fall due, and fences need no more), and the mid-epoch meeting.
+
+### Its verdicts on changed tests
+
+| Change | As strict? | Verdict |
+|---|---|---|
+| `new-view-without-a-quorum` expects `nothing released it`, not `fork` (efec8e8) | Yes: the same bug must be caught, at an earlier step. | Sound. With the referee's new check taken out, that bug still forks `split-brain` (seeds 65, 165, 188 and more). Other planted bugs still test the check for forks. |
+| Two tests of handshakes call `forgetHosts` first (f282230) | Yes. The roster now makes the test's host a member's, so without it one test has no stranger and the other cannot fail for its own reason. | Sound. They fail if nothing is rationed, if a member has no allowance of its own, or if a proved key does not earn one. A new test fails if the roster's hosts are not expected. |
+| The second review's tightenings (acfc7a7) | Yes: each excuses only a part of what was excused before. | Sound, by reading. Two gaps remain. The referee checks a report's signature, but not that its contents are those signed; a fork that followed would still fail the run. And the drain test still takes the core's word for censorship. |
+| The drain test's load, tried again at 50% of the uplink | The test stays at 33%. | Still a miss with two rounds in flight: 0 of 16 runs pass, and 8 of them fail before any disturbance. |
 
 ## Still open
 
-The second review found a small and sure cure for none of the older items. Only the first three here have been seen in a run.
+No review has found a small and sure cure for these. Only the first three have been seen in a run.
 
 - A backlog drains only up to about a third of a leader's uplink, and not at half.
 - An epoch ends early after two windows of fences. While most committees are stuck, a round takes 2.7 s whatever its usual length, so
@@ -167,3 +201,9 @@ The second review found a small and sure cure for none of the older items. Only 
   so make bundles age 16 times more slowly, whatever the largest batch is. It needs another fence every 24 rounds or so.
 - A flood that makes validators late also makes them patient, to at most eight times their timeouts. A lying leader then lasts that much longer.
 - Liars' hails can add 1 KiB to every header, and so to every receipt.
+- f+1 liars can now seal a false certificate, where it took a quorum of them. That many could already fork the log.
+- With two rounds in flight, a round lasts at least half the time from due to sealed. Distance, or a leader of the seal that is just
+  fast enough to stay, thus lengthens rounds, and with them epochs and every bound that is counted in rounds.
+- Forged certificates that come in time hold up a fence until the leader has checked them: at most a window's worth for each committee, and
+  each liar is then shunned for 30 s.
+- A validator that has not met its next committee when an epoch ends early, or by the clock, must connect to it at the start of the next.
