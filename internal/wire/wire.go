@@ -14,7 +14,7 @@ import (
 )
 
 // version is that of the message formats.
-const version = 1
+const version = 2
 
 // Message is any of this package's pointer types that kinds lists.
 type Message interface{ canon.Value }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/chain"
@@ -106,4 +107,13 @@ func FuzzDecode(f *testing.F) {
 		testnet.CheckMemory(t, frame, func() { _, _ = Decode(frame) })
 		check(t, frame)
 	})
+}
+
+// Messages of version 1 carried headers of version 1.
+func TestAnOldVersionIsRefusedByName(t *testing.T) {
+	frame := Append(nil, &Behind{})
+	frame[0] = 1
+	if _, err := Decode(frame); err == nil || !strings.Contains(err.Error(), "version 1") {
+		t.Errorf("the error is %v", err)
+	}
 }
