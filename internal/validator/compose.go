@@ -75,7 +75,9 @@ func (v *Validator) closeRound(number uint64) (certificates proof.Certificates, 
 		return certificates, batches, true
 	}
 	// A certificate that came in time is not fenced because this leader is behind with its checking.
-	inTime := func(o offered) bool { return o.Sequence == number && o.at.Before(latest(r.third, r.due).Add(v.grace())) }
+	inTime := func(o offered) bool {
+		return o.Sequence == number && o.at.Before(latest(r.third, r.due).Add(v.grace()))
+	}
 	return certificates, batches, v.graceOver(number, present, r.third, v.grace()) && !slices.ContainsFunc(v.spread.unchecked, inTime)
 }
 
