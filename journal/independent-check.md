@@ -47,3 +47,38 @@ machines in four regions 20 to 40 ms apart, and epochs of 10 s. The faults, besi
 
 All 19 rules held, over 426,393 transfers and the logs of 12 validators ([output](../results/checks/real-machines.txt)). No
 validator's log shows a panic or a distrusted journal, though a power loss also takes the last lines of those logs.
+
+## After headers of version 2
+
+A third reader listed the promises again from the documents, and read the check's parser of headers against
+[the formats](../docs/formats.md#blocks). Its offsets were right, but it ignored the version and trusted the length of `hailed`.
+Four rules and three faults were added. Each rule catches doctored records, and three have failed on real processes:
+
+| Rule | Has failed |
+|---|---|
+| `format`: versions, heights, hailed nonces, and a time at most a minute ahead | On doctored records only |
+| `catch-up`: where a validator stands when it first votes; nobody votes without a journal after a blackout (**stranded**) | With `--trust-journal` slipped into **stranded** |
+| `old-folder` | With the program of efec8e8, which took the folder for damaged and changed it |
+| `overload` | Below |
+
+The older rules now also see every value of one proof changed, a wrong token, 16,385 transfers at once, and `Retry-After`.
+
+A flood beyond a whole machine's capacity is too large to record, so **overload** lowers the capacity: 28 validators share a
+core. So placed, 4 × 7 committed 45,000 a second for `bench --rate 100000 --burst 1 --duration 10s`, which reads no balances.
+
+| At e56bb4b, `go run ./check …` ([output](../results/checks/one-machine.txt)) | Rounds | Transfers | Result |
+|---|---|---|---|
+| `-seed 65404907 -rounds 1` | 100 ms | 1,006,143 | 22 of 23. **Failed** `overload`: 90 requests of up to 8,192 had no answer after 120 s |
+| `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 200 ms | 980,300 | 22 of 23. **Failed** `overload`: 149 requests |
+| `-short -seed 115313239`, 45 s (49 s before) | 100 ms | 21,905 | The 21 that it tries held |
+
+**Balance reads starved the seal.** No answer was wrong, and the network recovered once it had its cores back. But in the first
+run of this fault, at ae70e5d, one block of 3 MB took 109 s and five changes of view. The first guesses were a silent leader of the
+seal, which had just been fixed, and other work on the same core. The failure outlived the fix, with the validators using all
+of their core. Profiles of three at 4 × 7 then showed 94 to 96% of their CPU in balance reads, decoding whole blocks on the
+loop that also votes (42 to 89% at 4 × 30). The check sends only about 80 such reads a second. With those taken out, as a diagnosis,
+374,176 transfers were logged during the flood, against 336 and 14,605, and all had their answers 68 s after it.
+
+**A test that was changed after it had failed.** `old-folder` first failed at ae70e5d because the check's copy of a real folder
+had lost its two empty subfolders, and the validator makes those before it refuses. The copy now has them, as the real one did.
+The comparison is the same.
