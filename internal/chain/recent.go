@@ -35,14 +35,14 @@ func (s *State) Recent() []*proof.Block { return s.recent }
 // Balances returns balances as they were at a recent sealed height, with -1 for an account that had
 // not been opened; ok is false if the height is in the future or too far back.
 func (s *State) Balances(height uint64, accounts []ledger.Account) (amounts []int64, ok bool) {
-	if height > s.Height() || height < s.Height() && s.Height()-height >= uint64(len(s.recent)) {
+	if !s.readable(height) {
 		return nil, false
 	}
-	later, tips := slices.Clone(s.recent[len(s.recent)-int(s.Height()-height):]), s.Books().Tips()
-	if len(later) > 0 {
-		tips = s.recent[len(s.recent)-len(later)-1].Tips
+	tips := s.Books().Tips()
+	if later := int(s.Height() - height); later > 0 {
+		tips = s.recent[len(s.recent)-later-1].Tips
 	}
-	since := changes(append(later, &proof.Block{Slots: s.applied}), accounts)
+	since := changes(s.after(height), accounts)
 	for _, a := range accounts {
 		amount := int64(-1)
 		if book := a.Processor.Book(); book < len(tips) && a.Index < tips[book].Accounts {
@@ -51,6 +51,31 @@ func (s *State) Balances(height uint64, accounts []ledger.Account) (amounts []in
 		amounts = append(amounts, amount)
 	}
 	return amounts, true
+}
+
+// EntriesAfter returns how many entries Balances must go through for a height: those of later blocks, and
+// those that are executed but not sealed.
+func (s *State) EntriesAfter(height uint64) (n int) {
+	if !s.readable(height) {
+		return 0
+	}
+	for _, block := range s.after(height) {
+		for i := range block.Slots {
+			for _, b := range block.Slots[i].Bundles() {
+				n += int(b.Count)
+			}
+		}
+	}
+	return n
+}
+
+func (s *State) readable(height uint64) bool {
+	return height == s.Height() || height < s.Height() && s.Height()-height < uint64(len(s.recent))
+}
+
+// after returns the blocks above a readable height, and then what has been executed of the next.
+func (s *State) after(height uint64) []*proof.Block {
+	return append(slices.Clone(s.recent[len(s.recent)-int(s.Height()-height):]), &proof.Block{Slots: s.applied})
 }
 
 // changes sums what the blocks did to each account.

@@ -31,11 +31,17 @@ func (v *Validator) noticeLag(now time.Time) {
 	if p.lag > harmless {
 		t := &v.Timing
 		for _, timeout := range []*time.Duration{&t.Grace, &t.Committee, &t.Seal, &t.Skip, &t.Aggregator, &t.Fetch} {
-			*timeout = time.Duration(float64(*timeout) * float64(p.lag) / float64(harmless))
+			*timeout = v.stretched(*timeout)
 		}
 		t.Resume = max(t.Resume, t.Seal) // a fleet that is only slow must not pass for one that cannot seal
 	}
 	if v.seal.replica.Skip = v.Timing.Skip; v.lane != nil {
 		v.lane.replica.Skip = v.Timing.Skip
 	}
+}
+
+// stretched returns a time in proportion to the lag, and never less than it was.
+func (v *Validator) stretched(d time.Duration) time.Duration {
+	p := &v.patience
+	return max(d, time.Duration(float64(d)*float64(p.lag)/float64(p.usual.Grace/2)))
 }

@@ -5,10 +5,16 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// maxReads bounds the reads that wait for a height.
-const maxReads = 1024
+const (
+	// maxReads bounds the reads that wait.
+	maxReads = 1024
+	// A balance is found by taking back every entry after the height that was asked for. Votes wait meanwhile,
+	// so reading then rests for about ten times as long.
+	restPerEntry = 200 * time.Nanosecond
+)
 
 type read struct {
 	from wire.Peer
@@ -27,20 +33,51 @@ func (v *Validator) onRead(from wire.Peer, m *wire.GetBalances) {
 	}
 }
 
-// stepReads answers at exactly the height that was asked for, so that answers can be compared.
+// stepReads answers at exactly the height that was asked for, so that answers can be compared. The latest
+// height goes first, being the cheapest.
 func (v *Validator) stepReads() {
+	height, ready := uint64(0), false
 	v.reads = slices.DeleteFunc(v.reads, func(r read) bool {
-		if r.Height > v.state.Height() {
-			if !v.reached(r.expires) {
-				return false
-			}
+		switch expired := v.reached(r.expires); {
+		case expired && r.Height > v.state.Height():
 			v.refuse(r.from, r.GetBalances, wire.Lagging, "that height is not sealed here")
-		} else if amounts, ok := v.state.Balances(r.Height, r.Accounts); ok {
-			v.reply(r.from, &wire.Balances{Request: r.Request, Amounts: amounts})
-		} else {
-			v.refuse(r.from, r.GetBalances, wire.Gone, "that height is too far back")
+		case r.Height > v.state.Height():
+			return false
+		case expired && v.now.Before(v.readsRest):
+			v.refuse(r.from, r.GetBalances, wire.Busy, "too many reads")
+		default:
+			height, ready = max(height, r.Height), true
+			return false
 		}
 		return true
+	})
+	if !ready {
+		return
+	}
+	if entries := v.state.EntriesAfter(height); entries == 0 || v.reached(v.readsRest) {
+		v.answerReads(height)
+		v.readsRest = latest(v.readsRest, v.now.Add(v.stretched(time.Duration(entries)*restPerEntry)))
+		v.wake(v.now)
+	}
+}
+
+// answerReads answers all reads of one height together.
+func (v *Validator) answerReads(height uint64) {
+	var accounts []ledger.Account
+	for _, r := range v.reads {
+		if r.Height == height {
+			accounts = append(accounts, r.Accounts...)
+		}
+	}
+	amounts, ok := v.state.Balances(height, accounts)
+	v.reads = slices.DeleteFunc(v.reads, func(r read) bool {
+		if n := len(r.Accounts); r.Height == height && ok {
+			v.reply(r.from, &wire.Balances{Request: r.Request, Amounts: amounts[:n:n]})
+			amounts = amounts[n:]
+		} else if r.Height == height {
+			v.refuse(r.from, r.GetBalances, wire.Gone, "that height is too far back")
+		}
+		return r.Height == height
 	})
 }
 

@@ -46,17 +46,18 @@ type Validator struct {
 	yielded  bool // the last Step put off its heavy work
 
 	// These last as long as the process.
-	peers    peers
-	early    early
-	pool     pool
-	room     room
-	clock    clock
-	sync     syncer
-	rejoin   rejoin
-	hails    []asked // as the seal's leader, oldest first
-	reads    []read
-	conduct  conduct
-	patience patience
+	peers     peers
+	early     early
+	pool      pool
+	room      room
+	clock     clock
+	sync      syncer
+	rejoin    rejoin
+	hails     []asked // as the seal's leader, oldest first
+	reads     []read
+	readsRest time.Time // before which only reads that cost nothing are answered
+	conduct   conduct
+	patience  patience
 	// These start afresh with each epoch.
 	grid   grid
 	spread spread
