@@ -2,9 +2,41 @@
 
 The aim: with 32 validators each, on one machine, five times CometBFT's highest rate at p99 ≤ 1 s.
 
-    go run -C bench/cometbft .        # under 8 minutes; the last lines are the table
+    go run -C bench/cometbft . --on disk --budget 3m20s        # the last lines are the table
 
-**It was reached on disk in one run of two, and missed in memory in all.** All runs shared the machine with other tests, whose load came and went
+**On disk it is reached: 7.1 times, the median of three runs.** The machine was a 32-core AMD EPYC virtual machine that ran
+nothing else, on a host with other tenants. [Every try](../bench/cometbft/results/6-to-11-disk-quiet.txt) is kept.
+
+| Run | Commit | CometBFT | Tidewater | Ratio |
+|---|---|---|---|---|
+| 7 | `dbc54ed` | 214,000 (two threads)* | 1,560,000 (8 × 4) | 7.3 |
+| 9 | `dbc54ed` | 219,000 | 1,560,000 (8 × 4) | 7.1 |
+| 11 | `dbc54ed` | 214,000 (two threads)* | 1,460,000 (8 × 4) | 6.8 |
+| 6 | `ea624d2` | 219,000 | 1,400,000 (4 × 8) | 6.4 |
+| 8 | `ea624d2` | 205,000 | 1,320,000 (4 × 8) | 6.4 |
+| 10 | `ea624d2` | 211,000 (two threads)* | 1,280,000 (8 × 4) | 6.1 |
+
+\* Time ran out before one or two of its variants. They lost in every run that tried them.
+
+- Each try is 6 s, with answers checked but no audit. Neither rate is shown to last: Tidewater's writes over 1 GB/s, and
+  [longer runs](baseline.md) have stalled at less.
+- **Much of the ratio is how the two use a disk.** With files in memory CometBFT reached 570,000 (run 5). That was not measured
+  again; against it, Tidewater's present rate would be under three times.
+- CometBFT gets our validators' timer slack, as its program links package `node`. In the even runs it was built without
+  `slack_linux.go`, which made no difference beyond the noise. Two threads did about as well as four, and one never won.
+- Tidewater's rounds are 200 ms, because at shorter ones it would cut bundles more often than CometBFT.
+
+## The busiest client
+
+`perf record -g` of `tidewater bench` at 1,600,000 a second, on a shared machine, put the clients' loops at 2.1 cores. The
+busiest processor sends 42%, so its one goroutine was about full. Much of that was misses of the cache in Go's map of pending
+keys. `dbc54ed` keeps them in a table of 8-byte cells, and warms that and the index for 64 keys at a time. It is the only change
+from `ea624d2`, and raised the median from 1,320,000 to 1,560,000. What is left of the profile is flat. A second goroutine for
+each client was not tried.
+
+## Earlier runs, on a busy machine
+
+These reached the aim on disk in one run of two, and missed it in memory in all. All runs shared the machine with other tests, whose load came and went
 from one try to the next, so the rates are lower bounds and the ratios are rough. The first four each covered one medium
 (`--on`), in under three minutes; the fifth is the whole command, at dc6a97f, beside much less. The load average includes what the tries before added.
 
@@ -22,7 +54,7 @@ from one try to the next, so the rates are lower bounds and the ratios are rough
 
 ## What is the same
 
-CometBFT 1.0.1 is an unmodified library, with the application in its process. Each validator is a process of four
+CometBFT 1.0.1 is an unmodified library, with the application in its process. Each validator is a process of up to four
 threads, with its own sockets and files, and syncs its consensus log, signer's state and blocks as usual. A transaction
 is one of our bundles, decoded, hashed, verified and executed by package `ledger`, once on each validator. Bundles are
 cut by the same rule (2,048 entries or 50 ms). The generator, clock and checks are those of `tidewater bench`: 60
@@ -59,7 +91,7 @@ With four peers and 650,000/s offered, a gossip sleep of 3 ms (chosen) carried 5
 the 271,000/s without them. The block size was not varied: no block came near it at a rate that passed. Stock settings
 with a full mesh did not carry 20,000/s, but that try met the worst load. Other versions of CometBFT were not tried.
 
-## What this says
+## What the earlier runs said
 
 - I expected CometBFT to stop near 125,000/s. Much of its usual slowness is redundant gossip, which a sparse graph
   and a client that knows the proposer remove. What is left is a fair opponent at this size.
@@ -69,4 +101,4 @@ with a full mesh did not carry 20,000/s, but that try met the worst load. Other 
 - In run 5, four committees of 8 beat one of 32, by about a quarter. Committees spread a leader's traffic over many machines'
   links, and loopback has no such limit, so this comparison cannot show most of what they are for.
 - Just above its limit in run 2, Tidewater's median stayed near 250 ms while 2% went unanswered. That looks like one
-  client falling behind (the busiest sends 42%, over 500,000/s), not the validators. It is a guess; I have no profile.
+  client falling behind (the busiest sends 42%, over 500,000/s), not the validators. That was a guess, which the [profile](#the-busiest-client) later bore out.

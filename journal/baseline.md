@@ -4,13 +4,50 @@ The baseline is commit `cde3a85`. It is the first at which the tests of resubmis
 blackout and altered receipts all pass, and it completed both founding benchmarks below. Its parent, `fb99a24`, has the same
 tests but fails `TestAReceiptWithAnyFieldChangedIsRefused`.
 
-All runs were on one 32-core AMD EPYC virtual machine with 125 GB and a disk that takes 1.6 GB/s. It ran nothing else, but its
-host had other tenants. Validators and load share the cores, over loopback. Every run in the tables had no answer missing or
-wrong, by an audit. The runs are short. Each command begins with:
+Each table is from one 32-core AMD EPYC virtual machine with 125 GB and one disk. It ran nothing else, but its host had other
+tenants, and such machines differ: compare only within a table. Validators and load share the cores, over loopback. Every run
+was audited, with no answer wrong, and none missing unless it says so. The runs are short. Each command begins with:
 
     tidewater bench --committee-size 30 --processors 60 --gateways 0 --cost --audit
 
-## 4 × 30
+## 4 × 30 at 200,000 a second, for 30 s
+
+    … --accounts 15000000 --rate 200000 --duration 30s --round 200ms --drain 20s
+
+The commits took turns. The run in brackets was a warm-up, and is in no median.
+
+| Commit | p99 of each run, ms | Median | p50, ms | Committed, thousands a second | Cores a validator |
+|---|---|---|---|---|---|
+| baseline | 9% to 38% unanswered in all six | ∞ | 3,271 to 12,657 | (75), 90, 112, 104, 110, 90 | 0.195 to 0.215 |
+| `589d8d0` | (7,524), 7,410, 6,967, 1,039, 787, 632 | 1,039 | 351 to 541 | (165), 175, 180, 199, 199, 200 | 0.166 to 0.185 |
+
+**The target of 500 ms is missed.** The baseline did not carry the load at all here, so the gain is in the rate: a median of
+199,000 a second against 104,000. The machine's cores waited 2 to 94 s a run for their host.
+
+The first three runs of `589d8d0` were like the others for 23 to 26 s, by when they had written some 18 GB. Then nothing was
+answered for two seconds, and waits grew to 8 s. The cause is not known. We suspect the virtual disk: on another fresh machine,
+`dd conv=fsync` of new 1 GiB files took 3.3 s each for twelve of them, and then 5.4 s.
+
+## From `b7ceba8` to `b3518e7`
+
+    … --accounts 15000000 --rate 200000 --duration 15s --round 200ms --drain 20s
+    taskset -c 0-15 … --accounts 15000000 --rate 200000 --duration 15s --round 200ms --drain 60s
+    tidewater bench --processors 60 --gateways 0 --cost --audit --rate 200000 --duration 10s --drain 20s
+
+| Run | Commit | p99 of each run, ms | p50, ms | Committed, thousands a second | Cores a validator |
+|---|---|---|---|---|---|
+| 4 × 30 | `b7ceba8` | 21,660, 1,659, 801 | 12,558, 659, 464 | 103, 197, 197 | 0.196 to 0.206 |
+| | `b3518e7` | 620, 543, 556 | 338, 319, 317 | 199, 199, 199 | 0.164 to 0.171 |
+| 4 × 30 on 16 cores | `b7ceba8` | 28,983, 16,613, 26,657 | 17,105, 6,779, 9,060 | 82, 105, 84 | 0.118 to 0.119 |
+| | `b3518e7` | 6,509, 2,304, 7,561 | 1,339, 794, 1,369 | 162, 196, 158 | 0.115 to 0.118 |
+| The default 4 × 7 | `b7ceba8` | 350, 332, 336 | 222, 212, 209 | 200, 200, 200 | 0.197 to 0.216 |
+| | `b3518e7` | 197, 194, 193 | 134, 130, 130 | 200, 200, 200 | 0.265 to 0.281 |
+
+4 × 30 comes to a median of 556 ms, **still short of 500**. The first run of `b7ceba8` was the machine's first, and its cores
+waited 115 s for the host during that commit's first three. The default network waits less because its rounds are now 100 ms,
+which costs a third more CPU.
+
+## Earlier: 4 × 30, with a disk that took 1.6 GB/s
 
     … --accounts 1000000  --rate 50000  --duration 15s --round 200ms
     … --accounts 15000000 --rate 200000 --duration 15s --round 200ms --drain 20s

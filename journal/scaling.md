@@ -2,7 +2,33 @@
 
 Every validator receives, checks and executes the whole log, so committees divide only the work of ordering. The design put
 a validator's unavoidable computing at 0.1 core for 200,000 transfers a second, or 500 ns a transfer. This is what it really
-uses, with sockets, journal and kernel, at commit `dc6a97f`:
+uses, with sockets, journal and kernel, at commit `dbc54ed`:
+
+    scripts/measure.py --committees C --committee-size 4 --processors 60 \
+        --accounts 15000000 --rate 200000 --round 200ms --duration 10
+
+**Scaled down:** committees of 4, a tenth of the accounts, and one 32-core AMD EPYC virtual machine, with one real disk, for
+validators and load alike. It ran nothing else. Two runs at 200 ms and one at 400; all audited, with no answer missing or wrong.
+
+| Committees | Cores | Times the unavoidable | Messages in, a second | p99, ms | At 400 ms: times | Messages | p99, ms |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.189, 0.217 | 2.0 | 313, 312 | 309, 311 | 1.7 | 293 | 516 |
+| 2 | 0.186, 0.207 | 2.0 | 184, 183 | 314, 327 | 1.7 | 160 | 552 |
+| 4 | 0.198, 0.204 | 2.0 | 127, 126 | 322, 321 | 1.6 | 98 | 551 |
+| 8 | 0.221, 0.218 | 2.2 | 113, 113 | 354, 361 | 1.6 | 74 | 575 |
+| 16 | 0.262, 0.265 | 2.6 | 140, 139 | 465, 533 | 1.9 | 78 | 685 |
+| 32, overloaded | 0.203, 0.204 | | 136, 194 | 12,067, 7,717 | 2.0 | 110 | 2,419 |
+
+- Up to eight committees the cost is what it was. At sixteen it fell from 3.2 times to 2.6, though on another machine.
+- **32 committees still do not fit.** At 200 ms they committed 104,000 and 136,000 a second, while the cores waited long for
+  their host. At 400 ms they committed 193,000. No longer round was tried, so there is no
+  series in which all six fit.
+- At `b3518e7`, which lengthens rounds under overload, one run of 32 committees at 200 ms on another such machine committed
+  188,000 a second: p99 2,953 ms, 0.182 core, and 83 messages a second. The other rows were not measured again.
+
+## Earlier, with disks in memory
+
+At commit `dc6a97f`:
 
     TMPDIR=/dev/shm scripts/measure.py --committees C --committee-size 4 --processors 60 \
         --accounts 15000000 --rate 200000 --round 200ms --duration 10
