@@ -45,8 +45,12 @@ machines in four regions 20 to 40 ms apart, and epochs of 10 s. The faults, besi
 | 130 to 155 s | A third's disks are full. All 32 of its validators stopped, and started again once there was room |
 | 175 s | All lose power once more |
 
-All 19 rules held, over 426,393 transfers and the logs of 12 validators ([output](../results/checks/real-machines.txt)). No
+All 19 rules held, over 426,393 transfers and the logs of 12 validators. No
 validator's log shows a panic or a distrusted journal, though a power loss also takes the last lines of those logs.
+
+**Again on real machines**, at f1851bc, with the same faults at about the same times. All 20 rules that this mode can try held, over 435,411 transfers
+([output](../results/checks/real-machines.txt)). All 32 validators with full disks stopped and later voted again, and no log shows a panic or a
+distrusted journal. The network was founded with `--committees 4 --committee-size 30 --processors 30 --accounts 150000 --epoch 10s --checkpoint-epochs 2`.
 
 ## After headers of version 2
 

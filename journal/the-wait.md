@@ -75,25 +75,38 @@ With that, 97% of the rate held over the next 110 s (12), but the p99 was still 
 other 720, and so it needs the slow machines. A slower pace would shorten those waits and lengthen the time without slack; only
 this one pace was tried.
 
-## A collapse with four committees
+Run 12 has all of these changes: over 330 healthy seconds, p99 844 ms, and 926 ms for the worst processor. A repeat of the wipe with
+four committees then collapsed (16); that story is in [overload.md](overload.md).
 
-Run 12 ended before its last three validators had rejoined, so the wipe was repeated on a smaller fleet: 4 × 30 on 30 machines, at
-the same 200,000/s, with `--checkpoint-epochs 3` (16). All 120 voted again by the end, but the rate fell to 46% and did not come
-back; 15.9 million transfers were unanswered at the end. The audit agreed with every answer that was given.
+## Slower machines
 
-The blocks near the end show full batches of about 83,000 entries among fences, committees in their fifth view, and epochs that
-end early; in between, the committees that work are nearly empty. My reading, not yet tested:
+The second time at full size, the machines were slower, and the code of run 12 collapsed on them with no fault at all (22). So 844 ms
+had been measured with no slack. What brought it back, in order:
 
-- With four committees a batch may be 2 MiB, and its leader must send it 29 times from a share of two cores. That takes longer than
-  the grace, so the slot is fenced, and the same backlog makes the next batch just as large. Changing the leader does not help.
-- Writers can run only 1,024 numbers ahead of their oldest unlogged bundle, so the stuck bundles idle the other committees too.
+| Run | Change | What the stages and profiles had shown |
+|---|---|---|
+| 19 | [Fewer wake-ups](wake-ups.md) | Three context switches in five were the runtime's own |
+| 21 | [Two thirds check each certificate](checking-certificates.md) | That was 37% of a validator's CPU |
+| 25 | [Two rounds in flight](overload.md#rounds-that-keep-coming) | A late seal did not slow the committees, so it never caught up |
+| 29 | Connections are made before they are needed, and not all at once | See below |
 
-With 32 committees a batch is at most 256 KiB, and both wipes and both surges drained. The simulator cannot show this, as sending
-takes no time there. **It is not fixed.** The likely cure is for a leader to halve its batches after a fence and grow them again;
-members' test for a "full" batch, which excuses leaving a bundle out, must then allow for that. Run 16 is the test to repeat.
+**Changes of epoch** were then the whole tail: the p99 of those seconds was 1.2 to 1.9 s, among others of 0.8 (25, 26). In an epoch's first
+round, the last certificate reached the seal's leader after 490 to 650 ms, against the usual 200. A new leader dialled it only when it had a certificate to send,
+and in that same second every validator was shaking hands with its committee of the *next* epoch. The first now happens at once, and the second
+at a time of each validator's own in mid-epoch. In run 29 the worst second of each change had a p99 of 0.8 to 1.4 s for the busiest processor. The barrier itself costs about 200 ms.
 
-## Where it stands
+Run 29 gave 844 ms again, by coincidence, and 860 ms for the worst processor. The highest rate under 2 s went from 300,000 to 400,000 a second.
+Shorter rounds (18, 25) and a shorter grace (23) gained nothing.
 
-Run 12 has all of these changes: over 330 healthy seconds, p99 844 ms, and 926 ms for the worst processor. They were made
-together, so which of them mattered most is not known. Next would be a seal that overlaps with the one before, which would allow
-shorter rounds; and bundles cut just before their round, which would save up to 50 ms and most of their signatures.
+**Wrong guess: that 32 committees of 4 stand in for 32 of 30.** They carry the same bytes, and with rounds of 200 ms gave a p99 of 598 ms. The same
+settings at full size gave 1,423 (18). A seal takes 130 ms among 120 validators and 230 among 960, and so no longer fits in the round.
+
+## What would reach 500 ms
+
+Nothing that was built. These were weighed on paper:
+
+- **Seals that overlap, with only some committees in each round.** Rounds of 80 ms might reach 500. But the seal's leader and aggregators
+  would need more than their half of a core, and a bundle that missed its committee's turn would wait for three more rounds.
+- **Dropping the committees' second phase**, since the seal overrides their decisions anyway. It would save about 50 ms, and they would no longer run PBFT.
+- **Bundles cut just before their round.** That halves their signatures, but a writer that is a little late loses a whole round, and writers are late in just the
+  bursts that set the p99.

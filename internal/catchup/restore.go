@@ -88,6 +88,11 @@ func (s *restoration) step(now time.Time) {
 	if s.pieces.failures == 0 {
 		s.progressed = now
 	}
+	// The meter is charged only when an answer comes, so a whole window may be asked for at once. That is little
+	// in chunks. But they are followed by blocks, and a window of a busy log's blocks would be over 100 MB.
+	if s.pieces.window = restoreWindow; s.missingChunks < restoreWindow && r.traffic.rate > presumedRate/2 {
+		s.pieces.window = blockWindow
+	}
 	s.pieces.step(now, s.meter.holds(r, now, r.pace(now, 1)))
 	s.watch(now)
 }
