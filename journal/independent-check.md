@@ -83,6 +83,26 @@ of their core. Profiles of three at 4 × 7 then showed 94 to 96% of their CPU in
 loop that also votes (42 to 89% at 4 × 30). The check sends only about 80 such reads a second. With those taken out, as a diagnosis,
 374,176 transfers were logged during the flood, against 336 and 14,605, and all had their answers 68 s after it.
 
+**Repeated after reads were rationed**, at f1851bc, by a fourth reader. The check was unchanged, and each run was made once.
+The first two are the commands that had failed, on the same cores.
+
+| `go run ./check …` ([output](../results/checks/one-machine.txt)) | Transfers | Logged during the flood | All answered after it | Result |
+|---|---|---|---|---|
+| `-seed 65404907 -rounds 1` | 1,856,261 | 139,478 (336 before) | 96 s | All 23 rules held |
+| `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 1,600,745 | 134,985 (14,665 before) | 75 s | All 23 rules held |
+| `-rounds 1`, which drew the seed 273083774 | 1,847,317 | 213,439 | 94 s | All 23 rules held |
+
+The limit is 120 s, so the margin is modest, and a slower core could miss it. With no reads at all, 4 × 7 had taken 68 s, with another seed.
+No rule requires that a read is answered, so a fix that dropped reads would have passed too. The records show that this one does not: from the
+start of the flood until it had drained, 87% and 92% of the balance reads in the first two runs got a balance, while gateways were being killed as usual.
+That gap and a few others are now under [not checked here](../check/PROMISES.md#not-checked-here).
+
 **A test that was changed after it had failed.** `old-folder` first failed at ae70e5d because the check's copy of a real folder
 had lost its two empty subfolders, and the validator makes those before it refuses. The copy now has them, as the real one did.
 The comparison is the same.
+
+The fourth reader's verdict: **the change is sound, and the test as strict.** Two folders written by the program of b7ceba8, one before its first
+checkpoint and one after, both had `checkpoints/` and `profiles/`. The program of f1851bc refused each, with and without `--trust-journal`, and
+left every name, mode and byte as it was. Without the two subfolders the first failure came back, and their creation was the only difference.
+So a copy that has lost its empty subfolders does gain them again, which loses nothing. The fixture has no checkpoint, so only that trial by hand
+shows that old checkpoints are spared.
