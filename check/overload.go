@@ -27,7 +27,7 @@ const (
 func (f *fleet) overload(ctx context.Context) (err error) {
 	all, err := allowedCores()
 	if err != nil {
-		return fmt.Errorf("%w: %v", errSkipped, err)
+		return fmt.Errorf("%w: %w", errSkipped, err)
 	}
 	few := all[max(0, len(all)-1-(len(f.validators)-1)/validatorsPerCore):]
 	f.rec.fault("crowd the validators onto cores %v, and send %d transfers a second for %v", few, floodRate, floodLasts)
