@@ -47,6 +47,27 @@ answered for two seconds, and waits grew to 8 s. The cause is not known. We susp
 waited 115 s for the host during that commit's first three. The default network waits less because its rounds are now 100 ms,
 which costs a third more CPU.
 
+## Would a shorter round reach 500 ms?
+
+Rounds now lengthen by themselves under load, so we guessed that a shorter one would cost nothing in a burst and gain between
+bursts. At `47f5571`, with the rounds taking turns:
+
+    … --accounts 15000000 --rate 200000 --duration 15s --round R --drain 20s
+
+The first machine chose the best round, and fresh runs on another tested that choice. Warm-ups are in brackets.
+
+| Machine | Round, ms | p99 of each run, ms | Median | p50, ms | Cores a validator |
+|---|---|---|---|---|---|
+| First: its cores waited up to 2 s a run for the host | 125 | 661, 757, 702 | 702 | 426 to 456 | 0.199 |
+| | 150 | (716), 615, 638, 602 | 615 | 354 to 389 | 0.193 to 0.197 |
+| | 175 | 618, 555, 537 | 555 | 302 to 317 | 0.180 to 0.182 |
+| | 200 | (1,946), 583, 600, 583 | 583 | 322 to 327 | 0.167 to 0.169 |
+| Second: 7 to 28 s | 175 | (1,030), 757, 937, 893, 782, 830, 777 | 806 | 426 to 488 | 0.179 to 0.182 |
+| | 200 | (1,304), 1,075, 819, 735, 807, 665, 1,015 | 813 | 356 to 438 | 0.169 to 0.174 |
+
+Every run committed 197,000 to 200,000 a second. **No run reached 500 ms, and the default stays at 200 ms.** Rounds of 125 and
+150 ms are worse. The lead of 175 ms did not hold on the second machine, where its p50 was worse, and it costs 6% more CPU.
+
 ## Earlier: 4 × 30, with a disk that took 1.6 GB/s
 
     … --accounts 1000000  --rate 50000  --duration 15s --round 200ms

@@ -20,11 +20,24 @@ validators and load alike. It ran nothing else. Two runs at 200 ms and one at 40
 | 32, overloaded | 0.203, 0.204 | | 136, 194 | 12,067, 7,717 | 2.0 | 110 | 2,419 |
 
 - Up to eight committees the cost is what it was. At sixteen it fell from 3.2 times to 2.6, though on another machine.
-- **32 committees still do not fit.** At 200 ms they committed 104,000 and 136,000 a second, while the cores waited long for
-  their host. At 400 ms they committed 193,000. No longer round was tried, so there is no
-  series in which all six fit.
+- **32 committees do not fit at these rounds.** At 200 ms they committed 104,000 and 136,000 a second, while the cores waited long for
+  their host. At 400 ms they committed 193,000.
 - At `b3518e7`, which lengthens rounds under overload, one run of 32 committees at 200 ms on another such machine committed
   188,000 a second: p99 2,953 ms, 0.182 core, and 83 messages a second. The other rows were not measured again.
+
+## All six, at rounds of 800 ms
+
+The same command with `--round 800ms`, at `47f5571`, on another such machine. One run each; all audited, with no answer missing
+or wrong.
+
+| Committees | Cores | Times the unavoidable | Messages in, a second | MB/s in | Committed, thousands a second | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.162 | 1.6 | 281 | 5.05 | 200 | 641 | 1,534 |
+| 2 | 0.146 | 1.5 | 147 | 5.13 | 200 | 583 | 1,002 |
+| 4 | 0.135 | 1.4 | 83 | 5.12 | 200 | 578 | 976 |
+| 8 | 0.135 | 1.4 | 54 | 5.11 | 200 | 618 | 1,033 |
+| 16 | 0.129 | 1.3 | 47 | 5.08 | 200 | 752 | 1,256 |
+| 32 | 0.144 | 1.4 | 55 | 4.75 | 198 | 1,090 | 2,292 |
 
 ## Earlier, with disks in memory
 
