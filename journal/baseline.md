@@ -54,7 +54,7 @@ bursts. At `47f5571`, with the rounds taking turns:
 
     … --accounts 15000000 --rate 200000 --duration 15s --round R --drain 20s
 
-The first machine chose the best round, and fresh runs on another tested that choice. Warm-ups are in brackets.
+The first machine chose the best round, and fresh runs on two others tested that choice. Warm-ups are in brackets.
 
 | Machine | Round, ms | p99 of each run, ms | Median | p50, ms | Cores a validator |
 |---|---|---|---|---|---|
@@ -64,9 +64,15 @@ The first machine chose the best round, and fresh runs on another tested that ch
 | | 200 | (1,946), 583, 600, 583 | 583 | 322 to 327 | 0.167 to 0.169 |
 | Second: 7 to 28 s | 175 | (1,030), 757, 937, 893, 782, 830, 777 | 806 | 426 to 488 | 0.179 to 0.182 |
 | | 200 | (1,304), 1,075, 819, 735, 807, 665, 1,015 | 813 | 356 to 438 | 0.169 to 0.174 |
+| Third: under 1 s | 175 | (785), 556, 557, 560, 546 | 557 | 293 to 303 | 0.174 to 0.177 |
+| | 200 | (579), 585, 548, 592, 560 | 572 | 311 to 320 | 0.161 to 0.165 |
 
 Every run committed 197,000 to 200,000 a second. **No run reached 500 ms, and the default stays at 200 ms.** Rounds of 125 and
-150 ms are worse. The lead of 175 ms did not hold on the second machine, where its p50 was worse, and it costs 6% more CPU.
+150 ms are worse. The third machine was added because the second was so contended. On both, the p99 at 175 ms lies within the
+range of that at 200. Its p50 is better on a quiet host and worse on a contended one, and it costs 5% to 7% more CPU.
+
+On the third machine, most single seconds had a p99 of about 375 ms at 175 ms rounds, and 420 at 200. The run's p99 is set by a
+few seconds, presumably those of the bursts, and the worst was 606 to 664 ms at either round.
 
 ## Earlier: 4 × 30, with a disk that took 1.6 GB/s
 

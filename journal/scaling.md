@@ -27,17 +27,23 @@ validators and load alike. It ran nothing else. Two runs at 200 ms and one at 40
 
 ## All six, at rounds of 800 ms
 
-The same command with `--round 800ms`, at `47f5571`, on another such machine. One run each; all audited, with no answer missing
-or wrong.
+The same command with `--round 800ms`, at `47f5571`, once on each of two other such machines. The first's cores waited up to
+13 s a run for their host, and the second's under 1 s. All were audited, with no answer missing or wrong.
 
-| Committees | Cores | Times the unavoidable | Messages in, a second | MB/s in | Committed, thousands a second | p50, ms | p99, ms |
-|---|---|---|---|---|---|---|---|
-| 1 | 0.162 | 1.6 | 281 | 5.05 | 200 | 641 | 1,534 |
-| 2 | 0.146 | 1.5 | 147 | 5.13 | 200 | 583 | 1,002 |
-| 4 | 0.135 | 1.4 | 83 | 5.12 | 200 | 578 | 976 |
-| 8 | 0.135 | 1.4 | 54 | 5.11 | 200 | 618 | 1,033 |
-| 16 | 0.129 | 1.3 | 47 | 5.08 | 200 | 752 | 1,256 |
-| 32 | 0.144 | 1.4 | 55 | 4.75 | 198 | 1,090 | 2,292 |
+| Committees | Cores | Times the unavoidable | Messages in, a second | MB/s in | p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | 0.162, 0.143 | 1.5 | 281, 282 | 5.05, 5.04 | 641, 636 | 1,534, 1,539 |
+| 2 | 0.146, 0.130 | 1.4 | 147, 148 | 5.13, 5.15 | 583, 558 | 1,002, 961 |
+| 4 | 0.135, 0.129 | 1.3 | 83, 82 | 5.12, 5.11 | 578, 573 | 976, 972 |
+| 8 | 0.135, 0.120 | 1.3 | 54, 54 | 5.11, 5.12 | 618, 603 | 1,033, 1,014 |
+| 16 | 0.129, 0.116 | 1.2 | 47, 48 | 5.08, 5.10 | 752, 701 | 1,256, 1,138 |
+| 32 | 0.144, 0.142 | 1.4 | 55, 58 | 4.75, 4.98 | 1,090, 1,004 | 2,292, 1,535 |
+
+- All six fit: each run committed 200,000 a second with no fence, except that the first of 32 committees committed 198,000.
+- A validator costs no more with 32 committees than with one. But that is at four times the usual round, so a quarter as many
+  certificates a second: it does not show that the cost is flat at 200 ms, where it rose.
+- The wait grows from 16 committees on, where validators outnumber the cores. One committee's long p99 came both times, and we
+  have not looked for its cause.
 
 ## Earlier, with disks in memory
 
