@@ -68,8 +68,8 @@ The first machine chose the best round, and fresh runs on two others tested that
 | | 200 | (579), 585, 548, 592, 560 | 572 | 311 to 320 | 0.161 to 0.165 |
 
 Every run committed 197,000 to 200,000 a second. **No run reached 500 ms, and the default stays at 200 ms.** Rounds of 125 and
-150 ms are worse. The third machine was added because the second was so contended. On both, the p99 at 175 ms lies within the
-range of that at 200. Its p50 is better on a quiet host and worse on a contended one, and it costs 5% to 7% more CPU.
+150 ms are worse. The third machine was added because the second was so contended. On both, the median p99 at 175 ms lies within the
+range of the runs at 200. Its p50 is better on a quiet host and worse on a contended one, and it costs 5% to 7% more CPU.
 
 On the third machine, most single seconds had a p99 of about 375 ms at 175 ms rounds, and 420 at 200. The run's p99 is set by a
 few seconds, presumably those of the bursts, and the worst was 606 to 664 ms at either round.
