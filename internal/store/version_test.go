@@ -19,7 +19,7 @@ func TestAnOlderFormatIsRefusedAndLeftAlone(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	path := fs.PathJoin(dir, "log", name)
 	must(t, fs.MkdirAll(fs.PathDir(path), 0o700))
-	writeFile(t, fs, path, old)
+	writeFile(t, fs, path, bytes.Clone(old)) // with the race detector on, this file system spoils what it is given
 
 	store, err := Open(dir, options(fs))
 	if err == nil {

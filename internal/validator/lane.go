@@ -59,6 +59,7 @@ func (v *Validator) noticeLaneView() {
 	}
 	if view != l.view {
 		v.event("committee_view", "committee %d enters view %d", l.committee, view)
+		v.patience.churn++
 		l.strikes.pardon()
 		l.nonces, l.watch.age, l.neglect, l.lead = nil, 0, false, 0
 	}

@@ -126,6 +126,7 @@ func (v *Validator) noticeSealView() {
 	}
 	if view != s.view {
 		v.event("seal_view", "height %d enters view %d", s.height, view)
+		v.patience.churn++
 		s.draft, s.accepted, s.refuted, s.tree = nil, false, false, tree{}
 		for digest, c := range s.candidates { // only one that was voted for can be needed again
 			if !c.saved {
