@@ -56,7 +56,8 @@ users. The plain copy sends the same files through one TLS connection to that di
 A quarter wiped at once, scaled down to 7 of 28 validators, 4 million accounts and 20,000 transfers a second (`tidewater dev
 --accounts 4000000 --epoch 6s --checkpoint-epochs 2`, under `tidewater bench --rate 20000 --duration 60s --audit`): all voted again
 within 3.0 s and had the whole log within 3.5 s. Over those 15 s, 99.3% of the offered rate was committed, and p99 rose from 274 ms
-to 1.2 s. Every answer matched the audit. At full size it went less well: see [the wait](the-wait.md#a-quarter-of-the-fleet-wiped).
+to 1.2 s. Every answer matched the audit. At full size it took more work: see [the wait](the-wait.md#a-quarter-of-the-fleet-wiped) and
+[overload](overload.md). Since the table above was measured, a start presumes a busy log for its first few seconds, which delays voting by about that much.
 
 ## Pruning
 

@@ -22,6 +22,9 @@ within 109 s. The healthy part's p99 fell from 2,589 to 868 ms. The first half m
 usual pace because epochs were short, fell on the wipe. Scans are now held to 20 MiB/s. Catching up also had a loop of its own, since
 it sped up when the log slowed down; it now believes in a quieter log only slowly.
 
+A dip remained, a minute after each wipe: 93% of the rate in the worst 30 s (33), and 94% at full size (29). I blamed the replay of blocks, but the logs
+put it before that, where a restore turns from chunks to blocks. Its sixteen requests at a time were then 170 MB. With two, the worst 30 s had 98% (34).
+
 ## Leaders replaced because the machine is slow
 
 **Problem.** 120 validators on too few cores did a third of the work that those cores could do. They received 88 MB of batches each
@@ -40,6 +43,14 @@ lateness for its own deadlines, which no leader controls (`patience.go`).
 
 One run each, unaudited. My first guess was that the smaller batches above had caused this. Without them it was the same: 41,000 and 48,000
 a second, against 44,000 (and 2,500, in a first run on cold memory).
+
+That was not enough on a very crowded core. The [independent check](independent-check.md) puts 28 validators on one, and one of its floods was not
+drained in the 120 s allowed. Each validator woke nearly on time, so nothing stretched, and the seal changed its leader every two or three heights
+throughout. A lag now counts for more after repeated changes of view; without any lag of its own, a validator is as impatient as ever. The seed that had
+failed then drained in 73 s, and one that had taken 96 s in 62.
+
+The same check had first found that **balance reads** could take 95% of such a validator's time, since each went through all entries after its height.
+They now share one pass, and rest after it.
 
 ## Rounds that keep coming
 
