@@ -98,9 +98,8 @@ start of the flood until it had drained, 87% and 92% of the balance reads in the
 That gap and a few others are now under [not checked here](../check/PROMISES.md#not-checked-here).
 
 **A fourth run failed `overload`.** Catching up had changed, so `go run ./check -rounds 1` was run once more, at 517b857, and drew the seed
-930110056. 22 of 23 rules held, over 1,687,762 transfers, and no answer was wrong. But 7 requests had no answer 120 s after the flood, and this is
-not fixed. The seal did not stall this time: the log grew in every ten seconds, and a probe committed within 4 s of the limit. It slowed, though, from
-25,000 entries a second just after the flood to about 6,000 for the last minute. The cause is not known. The gateways duelled four times
+930110056. 22 of 23 rules held, over 1,687,762 transfers, and no answer was wrong. But 7 requests had no answer 120 s after the flood. The seal did not stall this time: the log grew in every ten seconds, and a probe committed within 4 s of the limit. It slowed, though, from
+25,000 entries a second just after the flood to about 6,000 for the last minute. The checker could not tell why. The gateways duelled four times
 meanwhile, no profile was taken, and other work on that core was not ruled out. The run was not repeated.
 
 **A test that was changed after it had failed.** `old-folder` first failed at ae70e5d because the check's copy of a real folder

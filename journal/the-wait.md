@@ -101,6 +101,29 @@ Shorter rounds (18, 25) and a shorter grace (23) gained nothing.
 **Wrong guess: that 32 committees of 4 stand in for 32 of 30.** They carry the same bytes, and with rounds of 200 ms gave a p99 of 598 ms. The same
 settings at full size gave 1,423 (18). A seal takes 130 ms among 120 validators and 230 among 960, and so no longer fits in the round.
 
+## A third set of machines
+
+Run 29 was repeated on nearly the final code and fresh machines (35), to see the wipe after its last fix. **It missed both targets.** Healthy, the p99 was
+1,294 ms without the busiest processor. After the wipe, that processor fell 71 s behind. Beside run 29, over the healthy part:
+
+| | 29 | 35 |
+|---|---|---|
+| Cores for a validator, for about the same work | 0.209 | 0.241 |
+| Median from a round's due time to its last batch | 76 ms | 173 ms |
+| From the header to a quorum's prepares, at the seal's leader | 75 ms | 189 ms |
+| From there to the seal | 89 ms | 83 ms |
+| Between seals | 250 ms | 302 ms |
+
+Everything that needs CPU was slower, and the phase that needs none was not, so I believe that it is the machines. But the code had changed too, and no
+run of ae70e5d on those machines separates the two. That control is the first thing to do. What the run suggests, all untested:
+
+- Once the limit of two rounds in flight binds, each round starts with a seal's arrival, so its batches and the next header compete for the same moment.
+  Three in flight, or a round that lengthens smoothly, may do better.
+- With rounds of over a second, the busiest processor is held by its own limit of three quarters of a batch in flight to each committee. That would
+  explain why it alone fell behind. The limit should follow the time between seals.
+- An epoch is counted in rounds, so the slow one lasted over two minutes, and its weak committees kept their seats.
+- Catching up is paced by the log's rate, not by how long seals take, which is the better sign of a fleet in trouble.
+
 ## What would reach 500 ms
 
 Nothing that was built. These were weighed on paper:
