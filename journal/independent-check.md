@@ -100,7 +100,10 @@ That gap and a few others are now under [not checked here](../check/PROMISES.md#
 **A fourth run failed `overload`.** Catching up had changed, so `go run ./check -rounds 1` was run once more, at 517b857, and drew the seed
 930110056. 22 of 23 rules held, over 1,687,762 transfers, and no answer was wrong. But 7 requests had no answer 120 s after the flood. The seal did not stall this time: the log grew in every ten seconds, and a probe committed within 4 s of the limit. It slowed, though, from
 25,000 entries a second just after the flood to about 6,000 for the last minute. The checker could not tell why. The gateways duelled four times
-meanwhile, no profile was taken, and other work on that core was not ruled out. The run was not repeated.
+meanwhile, no profile was taken, and other work on that core was not ruled out. The validators' logs then showed [a storm of view changes](overload.md#leaders-replaced-because-the-machine-is-slow).
+
+**After that was fixed**, at 13dea14, the unchanged check was run once with each seed that had failed. All 23 rules held in each, and the floods drained in 73 s
+(930110056), 62 s (65404907) and 40 s (693368660, 4 × 30). These three runs were made by the author of the fix.
 
 **A test that was changed after it had failed.** `old-folder` first failed at ae70e5d because the check's copy of a real folder
 had lost its two empty subfolders, and the validator makes those before it refuses. The copy now has them, as the real one did.

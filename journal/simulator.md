@@ -105,7 +105,7 @@ At b8ec374, after the reviews' fixes, seeds 1 to 102,000 were clean: 350 simulat
 The rarest branches were a client doubting its stored
 cursor (9 runs), a view forgotten with a disk (22), and a restore given up for a newer checkpoint (51).
 
-At f1851bc, the final code, the same 102,000 seeds were clean again: 351 simulated hours, in five parts of `--seeds 20400`. So were 1,000 each of
+At f1851bc, and again at 13dea14, the same 102,000 seeds were clean: 351 simulated hours each time. At f1851bc so were 1,000 each of
 `counterfeit` and `stale-report`, 2,000 of `quick`, and two each of `full` and `full-dead`. [The output](../results/checks/simulator.txt) is of these runs.
 
 ## Three excuses taken back
