@@ -126,6 +126,10 @@ the block came again.
 Eight bugs were planted by hand, mostly dropped syncs. Six were caught at once; the other two are why
 `TestPowerLossAfterARestart` exists, and it catches both.
 
+`TestAnOlderFormatIsRefusedAndLeftAlone` was changed after failing with the race detector on (13dea14). In such builds Pebble's file system in memory spoils the
+buffer that it is given, which was also the test's expected value, so the test now passes a copy. A second reader confirmed that in Pebble's source, and found
+the test as strict.
+
 ## Left undone
 
 The old log is read back once after each start, at 4 MiB/s, and otherwise only when someone asks for it; a large archive needs
