@@ -81,6 +81,10 @@ func (p Params) Check() error {
 	return nil
 }
 
+// PoolShare is how many bytes of one processor's bundles a validator keeps for it: enough to fill the
+// batches of two unsealed rounds.
+func (p Params) PoolShare() int { return 2 * int(p.BatchBytes) }
+
 // Code implements canon.Value.
 func (p *Params) Code(c *canon.Codec) {
 	canon.U16(c, &p.Committees)

@@ -67,7 +67,7 @@ func (v *Validator) onSubmit(from wire.Peer, m *wire.Submit) {
 		}
 		// Members blame the leader for what they have passed on, so it has room for theirs until that
 		// processor alone would fill its batches.
-		share := int(v.params.BatchBytes)
+		share := v.params.PoolShare()
 		if v.isMember(from) && v.plan().Owner(b.ID) == v.grid.self.row {
 			share = v.windowBytes()
 		}

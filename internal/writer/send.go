@@ -20,8 +20,7 @@ const (
 // outbox is the generation's bundles that are not logged yet.
 type outbox struct {
 	flights []*flight // oldest first
-	// free has the numbers up to last that no bundle has taken, ascending. A number fixes a bundle's
-	// committee, so passing one over steers work away from a committee that is full or late.
+	// free has the numbers up to last that no bundle has taken, ascending.
 	free []uint64
 	last uint64
 
@@ -46,8 +45,8 @@ type flight struct {
 }
 
 // share is how many bytes may be in flight to one committee. A validator drops what would take a
-// processor beyond a batch in its pool, and may hold some bundles of other committees too.
-func (w *Writer) share() int { return int(w.params.BatchBytes) * 3 / 4 }
+// processor beyond its share of the pool, and may hold some bundles of other committees too.
+func (w *Writer) share() int { return w.params.PoolShare() * 3 / 4 }
 
 // NextBundle returns the time before which only a full bundle is cut. A caller loses little by holding
 // submissions back until then.
@@ -56,15 +55,21 @@ func (w *Writer) NextBundle() time.Time { return w.outbox.nextCut }
 // stepBundles cuts bundles from the queue: full ones at once, and the rest once in each Bundling.
 func (w *Writer) stepBundles() {
 	e, o := &w.entries, &w.outbox
-	limit := min(ledger.MaxPayload, w.share()/6)
 	for w.generation.held && !e.unsifted && !o.blocked && len(e.queue.askers) > 0 {
+		limit := w.bundleLimit()
 		if full := len(e.queue.askers) >= ledger.MaxEntries || len(e.queue.payload) >= limit; !full && !w.due(o.nextCut) {
 			return
 		}
 		size, count := e.queue.measure(limit)
-		number, ok := w.takeNumber(new(ledger.Bundle).Size() + size)
+		least, _ := e.queue.measure(0)
+		number, token, ok := w.takeNumber(size, least)
 		if o.blocked = !ok; o.blocked {
 			return
+		}
+		if token {
+			size, count = least, 1
+		} else {
+			o.nextCut = w.now.Add(w.config.Bundling)
 		}
 		taken := e.queue.take(size, count)
 		bundle, err := w.generation.pen.Sign(number, taken.payload)
@@ -72,51 +77,18 @@ func (w *Writer) stepBundles() {
 			w.out.Fatal = fmt.Errorf("cutting bundle %d: %w", number, err)
 			return
 		}
-		o.nextCut = w.now.Add(w.config.Bundling)
 		w.launch(bundle, taken.askers)
 	}
 }
 
-// takeNumber returns the lowest free number whose committee has room for a bundle, and is not late.
-// A late one will do if there is no other, or if the lowest free number is holding the window back.
-func (w *Writer) takeNumber(size int) (number uint64, ok bool) {
-	o, plan := &w.outbox, w.routes.plan
-	var load [ledger.MaxCommittees]int
-	var late [ledger.MaxCommittees]bool
-	lowest := o.last + 1
-	if len(o.free) > 0 {
-		lowest = o.free[0]
+// bundleLimit returns the most payload for a bundle. Small bundles make even batches, but while an old
+// one holds the window back, the numbers that are left must last.
+func (w *Writer) bundleLimit() int {
+	limit := int(w.params.BatchBytes) / 8
+	if f := w.outbox.flights; len(f) > 0 && f[len(f)-1].bundle.ID.Number > f[0].bundle.ID.Number+ledger.BundleWindow/8 {
+		limit *= 2
 	}
-	for _, f := range o.flights {
-		load[f.owner] += f.bundle.Size()
-		late[f.owner] = late[f.owner] || f.alarms > 0
-		lowest = min(lowest, f.bundle.ID.Number)
-	}
-	for o.last+1 < lowest+ledger.BundleWindow && (len(o.free) == 0 || o.last < o.free[0]+ledger.BundleWindow/2) {
-		o.last++
-		o.free = append(o.free, o.last)
-	}
-	choice, id := -1, w.generation.swap.ID
-	for i := range o.free {
-		id.Number = o.free[i]
-		c := plan.Owner(id)
-		if load[c] > 0 && load[c]+size > w.share() {
-			continue
-		}
-		if !late[c] && !w.routes.down[w.leaders(c)[0]] {
-			choice = i
-			break
-		}
-		if choice < 0 {
-			choice = i
-		}
-	}
-	if choice < 0 {
-		return 0, false
-	}
-	number = o.free[choice]
-	o.free = slices.Delete(o.free, choice, choice+1)
-	return number, true
+	return min(limit, ledger.MaxPayload)
 }
 
 func (w *Writer) launch(bundle *ledger.Bundle, askers []asker) {

@@ -125,3 +125,33 @@ func TestWorkIsSteeredAwayFromALateCommittee(t *testing.T) {
 	trickle(ledger.BundleWindow * DefaultBundling) // the numbers that were passed over must not block the window
 	w.await(results...)
 }
+
+// A busy writer runs out of numbers to pass over long before a slow committee is back.
+func TestSlowCommitteeDoesNotSetABusyWritersPace(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 4, Size: 4, EpochRounds: 1000, Edit: func(g *ledger.Genesis) {
+		g.Params.BatchBytes, g.Params.Window = 256<<10, ledger.MaxWindow
+	}})
+	u := w.start()
+	u.reach(Writing)
+	w.fenced = []int{1}
+	var results [][]Result
+	const perRound = 20 * 1024
+	for r := range uint64(50) {
+		results = append(results, u.submit(payments(r*perRound, perRound)...))
+		w.run(round)
+	}
+	w.run(2 * round)
+	waiting := 0
+	for _, list := range results[len(results)-10:] {
+		for i := range list {
+			if list[i].Position == 0 {
+				waiting++
+			}
+		}
+	}
+	if waiting > perRound/100 {
+		t.Errorf("%d entries of the last ten rounds are waiting", waiting)
+	}
+	w.fenced = nil
+	w.await(results...)
+}
