@@ -110,8 +110,8 @@ func (r *Replica) height() uint64 {
 
 // Receive handles a message from an authenticated peer, other than those for Serve.
 func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
-	if p, ok := m.(*wire.Proposal); ok && p.Batch != nil && from.Role == wire.Validator {
-		r.traffic.add(now, p.Batch.Size())
+	if p, ok := m.(*wire.Proposal); ok && from.Role == wire.Validator {
+		r.traffic.add(now, p.Size())
 	}
 	if request, _ := answers(m); Fetched(m) {
 		if from.Role == wire.Validator {

@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/journal"},
 	{"internal/wire"},
 	{"internal/chain"},
-	{"internal/pbft", "internal/epoch"},
+	{"internal/pbft", "internal/epoch", "internal/erasure"},
 	{"proof"},
 	{"ledger"},
 	{"keys"}, // draws secrets and batch weights at random, and locks its caches
@@ -57,6 +57,8 @@ var pureImports = map[string][]string{
 	"sync":                   {"Once", "OnceValue", "Mutex", "Pool"}, // for caches in values that callers share
 	"time":                   {"Time", "Duration", "Unix", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
 	"github.com/google/uuid": {"Parse", "UUID"},
+
+	"github.com/klauspost/reedsolomon": {"New", "Encoder", "WithMaxGoroutines", "WithInversionCache"}, // with one goroutine
 }
 
 // place returns the line of layers that holds a package, or -1, and the name under which it does.

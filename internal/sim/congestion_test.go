@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// The steady load gives each slot slotBytes, and takes a third of a leader's uplink. A full batch then takes
-	// 450 ms to send, which is far beyond the grace.
-	slotBytes, bundleBytes, headroom = 300 << 10, 20 << 10, 3
+	// The steady load gives each slot slotBytes, which would take half of a leader's uplink if it sent them whole.
+	// A full batch would then take 680 ms to send, which is far beyond the grace.
+	slotBytes, bundleBytes, headroom = 300 << 10, 20 << 10, 2
 	disturbance, drainLimit          = 2 * time.Second, 20 * time.Second
 	// A load is flowing while no bundle has waited longer than this.
 	flowing = 5 * round

@@ -70,10 +70,9 @@ func (v *Validator) propose(round uint64) {
 		v.event("nil_proposed", "round %d", round)
 	}
 	// Like a vote, a proposal waits for the disk, or a leader that crashed might sign two for one slot.
-	for _, id := range slices.Concat(l.members, v.spread.subscribers) {
-		if id != v.Self {
-			v.cast(id, m)
-		}
+	v.deal(m)
+	for _, id := range v.spread.subscribers {
+		v.cast(id, m)
 	}
 	v.ask(m, proof.Prepare, round)
 }

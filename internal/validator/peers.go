@@ -238,9 +238,7 @@ func weight(m wire.Message) int {
 	const certificate = 768
 	switch m := m.(type) {
 	case *wire.Proposal:
-		if m.Batch != nil {
-			return 2*certificate + m.Batch.Size()
-		}
+		return 2*certificate + m.Size()
 	case *wire.Draft:
 		return certificate * (1 + len(m.Certificates))
 	case *wire.Preview:

@@ -51,6 +51,7 @@ type round struct {
 
 type slot struct {
 	offers      []*wire.Proposal
+	assembly    *assembly // for this validator's own committee
 	counted     bool
 	certificate *proof.Certificate // verified
 	certifiedAt time.Time
@@ -117,7 +118,11 @@ func (v *Validator) onProposal(from ledger.ValidatorID, m *wire.Proposal) error 
 	own, leader := v.grid.sits(v.Self, c), v.plan().Committees[c].Leader(m.View)
 	rival := slices.IndexFunc(slot.offers, func(o *wire.Proposal) bool { return o.View == m.View })
 	switch {
-	case rival >= 0 && slot.offers[rival].Digest == m.Digest:
+	case m.Shard != nil && !own:
+		return errMalformed
+	case m.Shard != nil && m.View == l.view && l.active:
+		return v.onShard(from, m)
+	case m.Shard == nil && rival >= 0 && slot.offers[rival].Digest == m.Digest:
 		if own && from == leader && m.View == l.view {
 			v.repeatVote(from, l.replica, proof.Prepare, m.Sequence)
 			l.replica.Accept(m.Sequence, m.Digest) // in case it could not vote the first time

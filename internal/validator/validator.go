@@ -8,7 +8,7 @@
 // A transfer passes through the files in this order: pool, order, spread, certificates, compose,
 // validate, seal and commit. The rest stand beside that path:
 //
-//   - in the committee: lane (its messages and views), questions, room, forward, censorship and nonces;
+//   - in the committee: lane (its messages and views), questions, room, shards, forward, censorship and nonces;
 //   - in the fleet: tree and relay carry the seal's votes, anticipate works ahead of a header, and fetch
 //     gets what did not come;
 //   - in both: grid and peers say who is where, clock when a round is due, and conduct and patience which

@@ -16,6 +16,7 @@ type Proposal struct {
 	proof.Statement                // in the Prepare phase
 	Signature       keys.Signature // the leader's, of Statement.ProposalMessage
 	Batch           *ledger.Batch  // nil for a nil slot
+	Shard           *Shard         // in place of a large batch, within its committee
 }
 
 // Code implements canon.Value.
@@ -23,6 +24,33 @@ func (m *Proposal) Code(c *canon.Codec) {
 	m.Statement.Code(c)
 	c.Fixed(m.Signature[:])
 	canon.Optional(c, &m.Batch)
+	canon.Optional(c, &m.Shard)
+}
+
+// Size is how many bytes of its batch the proposal carries.
+func (m *Proposal) Size() (size int) {
+	if m.Batch != nil {
+		size += m.Batch.Size()
+	}
+	if m.Shard != nil {
+		size += len(m.Shard.Data) + len(m.Shard.Hashes)*len(canon.Hash{})
+	}
+	return size
+}
+
+// Shard is one seat's part of an encoded batch. The leader sends it to that seat, which shows the data to the others.
+type Shard struct {
+	Data []byte
+	// Only the leader gives these, and the proposal's signature.
+	Whole  uint32       // the length of the encoded batch
+	Hashes []canon.Hash // of every seat's data
+}
+
+// Code implements canon.Value.
+func (s *Shard) Code(c *canon.Codec) {
+	canon.Bytes(c, &s.Data, ledger.MaxBatchBytes)
+	canon.U32(c, &s.Whole)
+	canon.Values(c, &s.Hashes, ledger.MaxCommitteeSize)
 }
 
 // Candidate is a header that is not sealed yet, with what it takes to check it.

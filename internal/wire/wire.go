@@ -14,7 +14,7 @@ import (
 )
 
 // version is that of the message formats.
-const version = 2
+const version = 3
 
 // Message is any of this package's pointer types that kinds lists.
 type Message interface{ canon.Value }
