@@ -123,13 +123,15 @@ func (l *Liar) Step(now time.Time) (catchup.Effects, time.Time) {
 
 // distort returns what is to leave now in place of the core's messages.
 func (l *Liar) distort(now time.Time, honest []wire.Envelope) (out []wire.Envelope) {
+	dealer := l.newDealer(honest)
 	for _, e := range honest {
 		if e.To == wire.ToValidator(l.config.Self) {
 			out = append(out, e)
 			continue
 		}
 		var wait time.Duration
-		e.Message = l.Answer(e.To, e.Message)
+		truth := e.Message
+		e.Message = l.Answer(e.To, dealer.whole(truth))
 		for _, name := range l.options.Lies {
 			if say := lies[name].say; say != nil && e.Message != nil {
 				e.Message = l.count(name, e.Message, say(l, e.To, e.Message))
@@ -138,7 +140,7 @@ func (l *Liar) distort(now time.Time, honest []wire.Envelope) (out []wire.Envelo
 				wait = delay(l, e.Message)
 			}
 		}
-		if wait > 0 && e.Message != nil {
+		if e.Message = dealer.part(e.To, truth, e.Message); wait > 0 && e.Message != nil {
 			l.count("slow", e.Message, nil)
 			l.late = append(l.late, delayed{e, now.Add(wait)})
 		} else if e.Message != nil {

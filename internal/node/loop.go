@@ -160,8 +160,8 @@ func (l *loop) note(now time.Time, event validator.Event) {
 // levelOf keeps the log quiet about the small repairs that a healthy network makes all the time.
 func levelOf(event string) slog.Level {
 	switch event {
-	case "aggregator_replaced", "batch_early", "batch_fetched", "batch_locked", "block_fetched", "header_fetched",
-		"source_changed", "votes_chased":
+	case "aggregator_replaced", "batch_early", "batch_fetched", "batch_locked", "batch_rebuilt", "block_fetched",
+		"header_fetched", "source_changed", "votes_chased":
 		return slog.LevelDebug
 	case "batch_refused", "censorship_suspected", "equivocation", "false_source", "fence_unfair", "header_refused",
 		"journal_old", "peer_shunned", "pool_full":

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/erasure"
 	"github.com/tidewater-ledger/tidewater/internal/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -23,11 +22,9 @@ type assembly struct {
 	view   uint32
 	own    *wire.Proposal // the leader's, to this member
 	shards [][]byte       // by seat; once own has come, only those that match its hashes
-	heard  []bool         // by seat
-	done   bool
+	heard  []bool         // by seat: each is heard once
+	done   bool           // there were enough, and they have been let go
 }
-
-func hashShard(data []byte) canon.Hash { return canon.Sum("shard", data) }
 
 // deal sends the leader's proposal to its committee.
 func (v *Validator) deal(m *wire.Proposal) {
@@ -41,45 +38,35 @@ func (v *Validator) deal(m *wire.Proposal) {
 // cut returns the form in which each seat gets a proposal. Shards cost a hop and many messages, so a batch that
 // every leader must be able to send goes whole.
 func (v *Validator) cut(m *wire.Proposal) []*wire.Proposal {
-	parts := slices.Repeat([]*wire.Proposal{m}, len(v.lane.members))
-	if m.Batch == nil || m.Batch.Size() <= leastRoom {
-		return parts
+	if m.Size() > leastRoom {
+		if parts, err := m.Cut(len(v.lane.members)); err == nil { // no committee is too large for the code
+			return parts
+		}
 	}
-	whole := canon.Append(make([]byte, 0, m.Batch.Size()+batchOverhead), m.Batch)
-	shards, err := erasure.Cut(whole, len(parts))
-	if err != nil { // no committee is too large for the code, and whole batches would still do
-		return parts
-	}
-	hashes := make([]canon.Hash, len(shards))
-	for seat, data := range shards {
-		hashes[seat] = hashShard(data)
-		shard := &wire.Shard{Data: data, Whole: uint32(len(whole)), Hashes: hashes}
-		parts[seat] = &wire.Proposal{Statement: m.Statement, Signature: m.Signature, Shard: shard}
-	}
-	return parts
+	return slices.Repeat([]*wire.Proposal{m}, len(v.lane.members))
 }
 
-// batchOverhead bounds what a batch's encoding holds besides its bundles.
-const batchOverhead = 64 + ledger.MaxNonces*len(ledger.Nonce{})
-
-// onShard takes a shard from a member of this validator's committee, in its present view. Each seat is heard once.
+// onShard takes a shard from a member of this validator's committee, in its present view.
 func (v *Validator) onShard(from ledger.ValidatorID, m *wire.Proposal) error {
 	l, slot := v.lane, v.spread.slot(&m.Statement)
-	n, largest := len(l.members), int(v.params.BatchBytes)+batchOverhead
-	if size := len(m.Shard.Data); m.Batch != nil || size == 0 || size > erasure.ShardSize(largest, n) {
+	n, most := len(l.members), int(v.params.BatchBytes)
+	if size := len(m.Shard.Data); m.Batch != nil || most <= leastRoom || size == 0 || size > erasure.ShardSize(most+wire.BatchOverhead, n) {
 		return errMalformed
+	}
+	if l.leader() == v.Self {
+		return nil
 	}
 	if slot.assembly == nil || slot.assembly.view != l.view {
 		slot.assembly = &assembly{view: l.view, shards: make([][]byte, n), heard: make([]bool, n)}
 	}
 	a, seat := slot.assembly, l.replica.Group.Seat(from)
-	if a.done || a.heard[seat] || l.leader() == v.Self {
-		return nil
-	}
-	if a.heard[seat] = true; from != l.leader() {
+	if from == l.leader() {
+		if err := v.takeOwnShard(slot, m); err != nil {
+			return err
+		}
+	} else if !a.done && !a.heard[seat] {
+		a.heard[seat] = true
 		a.add(seat, m.Shard.Data)
-	} else if err := v.takeOwnShard(a, m); err != nil {
-		return err
 	}
 	if a.own != nil && a.count() >= erasure.Needed(n) {
 		if err := v.rebuild(a); err != nil {
@@ -91,7 +78,7 @@ func (v *Validator) onShard(from ledger.ValidatorID, m *wire.Proposal) error {
 
 // add keeps a shard, unless it is known to be false. Its sender is not blamed, since it may be the leader that lied.
 func (a *assembly) add(seat int, data []byte) {
-	if a.shards[seat] = data; data != nil && a.own != nil && hashShard(data) != a.own.Shard.Hashes[seat] {
+	if a.shards[seat] = data; data != nil && a.own != nil && wire.HashShard(data) != a.own.Shard.Hashes[seat] {
 		a.shards[seat] = nil
 	}
 }
@@ -106,17 +93,28 @@ func (a *assembly) count() (n int) {
 }
 
 // takeOwnShard passes on what the leader has sent this member, and checks the shards that came before it.
-func (v *Validator) takeOwnShard(a *assembly, m *wire.Proposal) error {
-	l, own := v.lane, v.grid.self.column
-	if hashes := m.Shard.Hashes; len(hashes) != len(l.members) || hashes[own] != hashShard(m.Shard.Data) {
+// One shard makes the member send many, so it must first be all that an honest leader's would be.
+func (v *Validator) takeOwnShard(slot *slot, m *wire.Proposal) error {
+	l, a, own := v.lane, slot.assembly, v.grid.self.column
+	first := slot.signed(m.View)
+	if a.own != nil && first.Digest == m.Digest {
+		return nil
+	}
+	s, n := m.Shard, len(l.members)
+	if s.Whole <= leastRoom || len(s.Data) != erasure.ShardSize(int(s.Whole), n) || len(s.Hashes) != n ||
+		s.Hashes[own] != wire.HashShard(s.Data) || !v.signedBy(l.leader(), &m.Statement, m.Signature) {
 		return errMalformed
+	}
+	if first != nil && first.Digest != m.Digest {
+		v.onRival(first, m)
+		return nil
 	}
 	a.own = m
 	for seat, data := range a.shards {
 		a.add(seat, data)
 	}
-	a.shards[own] = m.Shard.Data
-	shown := &wire.Proposal{Statement: m.Statement, Shard: &wire.Shard{Data: m.Shard.Data}}
+	a.shards[own] = s.Data
+	shown := &wire.Proposal{Statement: m.Statement, Shard: &wire.Shard{Data: s.Data}}
 	for _, id := range l.members {
 		if id != l.leader() {
 			v.send(id, shown)
@@ -127,13 +125,14 @@ func (v *Validator) takeOwnShard(a *assembly, m *wire.Proposal) error {
 
 // rebuild hands on the proposal that enough true shards make. Any fault in it is the leader's.
 func (v *Validator) rebuild(a *assembly) error {
-	m := &wire.Proposal{Statement: a.own.Statement, Signature: a.own.Signature, Batch: new(ledger.Batch)}
-	whole, err := erasure.Rebuild(a.shards, int(a.own.Shard.Whole))
-	if *a = (assembly{view: a.view, done: true}); err != nil {
+	shards := a.shards
+	if a.shards, a.done = nil, true; v.spread.slot(&a.own.Statement).offer(a.view) != nil {
+		return nil // it has come whole meanwhile
+	}
+	m, err := a.own.Rebuild(shards)
+	if err != nil {
 		return err
 	}
-	if err := canon.Decode(whole, m.Batch); err != nil {
-		return err
-	}
+	v.event("batch_rebuilt", "round %d", m.Sequence)
 	return v.onProposal(v.lane.leader(), m)
 }

@@ -59,6 +59,22 @@ type slot struct {
 	passedTo    []ledger.ValidatorID // the seal leaders that have been sent the certificate
 }
 
+// offer returns the proposal of a view that has been recorded, or nil.
+func (s *slot) offer(view uint32) *wire.Proposal {
+	if i := slices.IndexFunc(s.offers, func(o *wire.Proposal) bool { return o.View == view }); i >= 0 {
+		return s.offers[i]
+	}
+	return nil
+}
+
+// signed returns what a view's leader is known to have signed, if only by a shard, or nil.
+func (s *slot) signed(view uint32) *wire.Proposal {
+	if a := s.assembly; a != nil && a.view == view && a.own != nil {
+		return a.own
+	}
+	return s.offer(view)
+}
+
 func (s *spread) round(number uint64) *round {
 	if s.rounds[number] == nil {
 		s.rounds[number] = &round{slots: make([]slot, s.committees)}
@@ -116,13 +132,13 @@ func (v *Validator) onProposal(from ledger.ValidatorID, m *wire.Proposal) error 
 	}
 	l, slot := v.lane, v.spread.slot(&m.Statement)
 	own, leader := v.grid.sits(v.Self, c), v.plan().Committees[c].Leader(m.View)
-	rival := slices.IndexFunc(slot.offers, func(o *wire.Proposal) bool { return o.View == m.View })
+	held := slot.offer(m.View)
 	switch {
 	case m.Shard != nil && !own:
 		return errMalformed
 	case m.Shard != nil && m.View == l.view && l.active:
 		return v.onShard(from, m)
-	case m.Shard == nil && rival >= 0 && slot.offers[rival].Digest == m.Digest:
+	case m.Shard == nil && held != nil && held.Digest == m.Digest:
 		if own && from == leader && m.View == l.view {
 			v.repeatVote(from, l.replica, proof.Prepare, m.Sequence)
 			l.replica.Accept(m.Sequence, m.Digest) // in case it could not vote the first time
@@ -142,19 +158,24 @@ func (v *Validator) onProposal(from ledger.ValidatorID, m *wire.Proposal) error 
 	if !v.fits(m.Batch, &m.Statement) || !v.signedBy(leader, &m.Statement, m.Signature) {
 		return errMalformed
 	}
-	switch {
-	case rival >= 0:
-		first := slot.offers[rival]
-		v.accuse(leader, first.Statement, first.Signature, m.Statement, m.Signature)
-		if own {
-			l.strikes.condemn()
-		}
+	switch first := slot.signed(m.View); {
+	case first != nil && first.Digest != m.Digest:
+		v.onRival(first, m)
 	case own:
 		v.onOwnProposal(m)
 	default:
 		v.record(from, m)
 	}
 	return nil
+}
+
+// onRival takes two proposals that one leader has signed for the same slot and view.
+func (v *Validator) onRival(first, second *wire.Proposal) {
+	c := int(first.Committee)
+	v.accuse(v.plan().Committees[c].Leader(first.View), first.Statement, first.Signature, second.Statement, second.Signature)
+	if v.grid.sits(v.Self, c) {
+		v.lane.strikes.condemn()
+	}
 }
 
 // record keeps a leader's proposal and its batch.

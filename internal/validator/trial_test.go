@@ -35,8 +35,12 @@ func (s *countingScheme) Verify(claims ...keys.Claim) bool {
 }
 
 func newFleet(committees, size int) *testnet.Sealer {
+	return fleetWithBatches(committees, size, leastRoom)
+}
+
+func fleetWithBatches(committees, size int, batchBytes uint32) *testnet.Sealer {
 	return testnet.New(testnet.Shape{Committees: committees, Size: size, EpochRounds: 300, Edit: func(g *ledger.Genesis) {
-		g.Params.BatchBytes = 256 << 10
+		g.Params.BatchBytes = batchBytes
 	}}).Sealer()
 }
 

@@ -38,21 +38,6 @@ func (m *Proposal) Size() (size int) {
 	return size
 }
 
-// Shard is one seat's part of an encoded batch. The leader sends it to that seat, which shows the data to the others.
-type Shard struct {
-	Data []byte
-	// Only the leader gives these, and the proposal's signature.
-	Whole  uint32       // the length of the encoded batch
-	Hashes []canon.Hash // of every seat's data
-}
-
-// Code implements canon.Value.
-func (s *Shard) Code(c *canon.Codec) {
-	canon.Bytes(c, &s.Data, ledger.MaxBatchBytes)
-	canon.U32(c, &s.Whole)
-	canon.Values(c, &s.Hashes, ledger.MaxCommitteeSize)
-}
-
 // Candidate is a header that is not sealed yet, with what it takes to check it.
 type Candidate struct {
 	Header       proof.Header

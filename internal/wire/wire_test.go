@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/chain"
 	"github.com/tidewater-ledger/tidewater/internal/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/testnet"
@@ -33,6 +34,7 @@ func nested(t testing.TB) []Message {
 	report.Phase = proof.Report
 	draft, newView := &Draft{Candidate: candidate, Previous: &b.Seal}, &NewView{pbft.NewView{View: 2, Reports: []pbft.Vote{report}}}
 	return []Message{
+		&Proposal{Shard: &Shard{Data: []byte{1, 2, 3}, Whole: 5, Hashes: make([]canon.Hash, 4)}},
 		&Proposal{Batch: batch}, draft, &Vote{report}, newView, &Relay{Inner: draft}, &Relay{Inner: newView}, &Relay{Inner: &Certified{b.Seal}},
 		&Found{Batch: batch, Candidate: &candidate}, &Status{Head: &b.Sealed, Amendments: amendments, Prepared: &b.Seal},
 		&Submit{Bundles: batch.Bundles}, &Blocks{Blocks: []*proof.Block{b}}, &Refusal{Detail: "why"},

@@ -22,7 +22,9 @@ func (w *Writer) takeNumber(size, least int) (number uint64, token, ok bool) {
 		load[f.owner] += f.bundle.Size()
 		late[f.owner] = late[f.owner] || f.alarms > 0
 	}
-	fits := func(c, payload, room int) bool { return load[c] == 0 || load[c]+new(ledger.Bundle).Size()+payload <= room }
+	fits := func(c, payload, room int) bool {
+		return load[c] == 0 || load[c]+new(ledger.Bundle).Size()+payload <= room
+	}
 	roomy := func(c int) bool { return fits(c, size, w.share()) }
 	timely := func(c int) bool { return roomy(c) && !late[c] && !w.routes.down[w.leaders(c)[0]] }
 	o.openNumbers()
