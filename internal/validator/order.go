@@ -45,7 +45,7 @@ func (v *Validator) stepSlot(round uint64) {
 				v.markOrdered(batch)
 			}
 		}
-	} else if r.Leading() && r.Decision(round) == nil && v.timeToPropose(round) && !v.holdBack(round) {
+	} else if r.Leading() && r.Decision(round) == nil && v.timeToPropose(round) {
 		v.propose(round)
 	}
 }

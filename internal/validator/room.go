@@ -43,19 +43,6 @@ func (v *Validator) batchRoom() int {
 	return min(max(v.room.estimate, v.owed(int(v.params.Window))), int(v.params.BatchBytes))
 }
 
-// holdBack reports whether this leader's batch for the round before is large and not prepared yet. Its prepare
-// certificate would queue behind a new batch on every connection. But that batch may have been lost, and must
-// not take the next slot with it, so the wait ends half a round after that slot is due.
-func (v *Validator) holdBack(round uint64) bool {
-	r := v.lane.replica
-	digest, proposed := r.Accepted(round - 1)
-	if batch := v.spread.batches[digest]; !proposed || batch == nil || batch.Size() <= leastRoom || r.Highest(round-1) != nil {
-		return false
-	}
-	due := v.spread.round(round).due
-	return due.IsZero() || !v.reached(due.Add(v.params.Round/2))
-}
-
 // settleRoom learns from a block, while the spread still has its rounds. Members keep an estimate too,
 // since one of them is the next leader.
 func (v *Validator) settleRoom(block *proof.Block) {
