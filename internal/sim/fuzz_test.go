@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,20 +15,21 @@ import (
 )
 
 // The fuzzer's network is always the same up to the moment of its message, so the messages that it starts
-// from are nearly right: they are those of the same run, in which leaders change and a disk is lost.
+// from are nearly right: they are those of the same run, in which a batch is cut, leaders change and a disk is lost.
 const fuzzStorm = 5 * time.Second
 
 func fuzzScenario(plot func(w *world, liar *machine)) Scenario {
 	return Scenario{
 		Name: "fuzz",
 		shape: func(*rand.Rand) Shape {
-			return Shape{Committees: 2, Size: 4, Window: 4, EpochRounds: 6, Storm: fuzzStorm}
+			return Shape{Committees: 2, Size: 4, Window: 4, EpochRounds: 6, BatchBytes: cutBytes, Storm: fuzzStorm}
 		},
 		plot: func(w *world) {
 			plan := w.referee.head().Epoch.Plan
 			liar := w.byID[plan.Succession[1]]
 			liar.faulty = true
 			first := w.byID[plan.Succession[0]]
+			w.after(4500*ms, func() { w.sender.burst() })
 			w.after(2500*ms, func() { first.kill(); first.disk = newDisk() })
 			w.after(4*time.Second, first.start)
 			plot(w, liar)
@@ -87,6 +89,9 @@ func (r *recording) add(now time.Duration, message wire.Message) {
 	if s := statementOf(message); s != nil {
 		kind += fmt.Sprint(s.Phase, s.Committee == proof.Fleet)
 	}
+	if p, dealt := shardIn(message); p != nil {
+		kind += fmt.Sprint("shard", dealt)
+	}
 	if _, have := r.samples[kind]; !have || now < 3*time.Second {
 		r.samples[kind] = sample{now, wire.Append(nil, message)}
 	}
@@ -107,6 +112,9 @@ func (r *recording) earliest(frame []byte) (at time.Duration) {
 // -fuzzminimizetime=0, or shrinking takes all the time.
 func FuzzMessages(f *testing.F) {
 	r := record()
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(r.samples)), func(kind string) bool { return strings.Contains(kind, "shard") }) {
+		f.Fatal("no batch was cut")
+	}
 	for _, kind := range slices.Sorted(maps.Keys(r.samples)) {
 		s := r.samples[kind]
 		f.Add(s.data, uint16(s.at/ms), false, true)
@@ -146,7 +154,9 @@ func (m *machine) endorse(message wire.Message) wire.Message {
 		if inner.Batch != nil {
 			inner.Digest = inner.Batch.Digest()
 		}
-		return m.propose(inner.Statement, inner.Batch)
+		signed := m.propose(inner.Statement, inner.Batch)
+		signed.Shard = inner.Shard
+		return signed
 	case *wire.Draft:
 		inner.Header.Certificates = inner.Certificates.Hash()
 		return rewrapped(message, m.draft(inner.Candidate, inner.View, inner.Previous))

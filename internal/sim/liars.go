@@ -58,9 +58,14 @@ func (w *world) anywhere() []*machine {
 }
 
 // columns returns f members of every committee. They hold the same seats, so moves keep it at f.
-func (w *world) columns() (machines []*machine) {
+func (w *world) columns() []*machine { return w.columnsFrom(0) }
+
+// lastColumns is like columns, but leaves the first committee's lead to the honest.
+func (w *world) lastColumns() []*machine { return w.columnsFrom(w.shape.Size - faults(w.shape.Size)) }
+
+func (w *world) columnsFrom(rank int) (machines []*machine) {
 	plan := w.referee.head().Epoch.Plan
-	for _, id := range plan.Committees[0].Succession[:faults(w.shape.Size)] {
+	for _, id := range plan.Committees[0].Succession[rank:][:faults(w.shape.Size)] {
 		for _, committee := range plan.Committees {
 			machines = append(machines, w.byID[committee.Members[slices.Index(plan.Committees[0].Members, id)]])
 		}

@@ -28,6 +28,8 @@ var Scenarios = []Scenario{
 	{"many-committees", 5, wide, everything},
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
+	{"shards", 0, cuttable, sharded}, // see Mixed
+	{"thirty-shards", 0, thirtyCuttable, sharded},
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},
 	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
@@ -123,8 +125,12 @@ func Named(name string) (Scenario, bool) {
 	return Scenario{}, false
 }
 
-// Mixed returns the scenario that a seed gets when none is asked for.
+// Mixed returns the scenario that a seed gets when none is asked for. Every hundredth is set aside for
+// shards, since another weight would have given most seeds another scenario.
 func Mixed(seed uint64) Scenario {
+	if shards, ok := Named("shards"); ok && seed%100 == 0 {
+		return shards
+	}
 	total := 0
 	for _, s := range Scenarios {
 		total += s.Weight

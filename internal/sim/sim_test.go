@@ -50,7 +50,7 @@ func TestSeeds(t *testing.T) {
 
 // The mix gives these too few seeds to be sure of one.
 func TestRareScenarios(t *testing.T) {
-	for _, name := range []string{"bls", "thirty", "stuffers", "quick", "quick-censors", "quick-healthy"} {
+	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "quick", "quick-censors", "quick-healthy"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			requirePassed(t, Run(1, named(t, name), Options{}))
@@ -79,12 +79,27 @@ func TestNoFalseCertificateIsSealed(t *testing.T) {
 	}
 }
 
+func TestShardsAmongFaultsAndLiars(t *testing.T) {
+	var summary Summary
+	shards := named(t, "shards")
+	Sweep(1, *seeds/10, runtime.GOMAXPROCS(0), func(uint64) Scenario { return shards }, func(r Result) bool {
+		requirePassed(t, r)
+		summary.Add(r)
+		return summary.Failures < 5
+	})
+	for _, kind := range []string{"batch_rebuilt", "false shard shown", "misdeal"} {
+		if summary.Reached(kind) == 0 {
+			t.Errorf("no run reached %q", kind)
+		}
+	}
+}
+
 func TestASeedReproducesARun(t *testing.T) {
 	traced := func(seed uint64, scenario Scenario) (Result, string) {
 		trace := sha256.New()
 		return Run(seed, scenario, Options{Trace: trace, Messages: true}), string(trace.Sum(nil))
 	}
-	for _, name := range []string{"disks", "amendments", "duel", "twins", "forkers", "captured", "everything"} {
+	for _, name := range []string{"disks", "amendments", "duel", "twins", "forkers", "captured", "everything", "shards"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			scenario, traces := named(t, name), map[string]bool{}

@@ -107,6 +107,9 @@ func describe(message wire.Message) string {
 	switch m := message.(type) {
 	case *wire.Proposal:
 		detail = fmt.Sprintf("%s, %d bundles", describeStatement(&m.Statement), len(wire.Bundles(m)))
+		if m.Shard != nil {
+			detail = fmt.Sprintf("%s, a shard of %d bytes", describeStatement(&m.Statement), len(m.Shard.Data))
+		}
 	case *wire.Draft:
 		statement := m.Header.Statement(proof.Prepare, m.View)
 		detail = fmt.Sprintf("%s, to round %d", describeStatement(&statement), m.Header.Round)

@@ -181,3 +181,72 @@ func TestABatchThatCameWholeIsNotRebuilt(t *testing.T) {
 		t.Errorf("it rebuilt: %t, showed %d shards, and voted: %t", rebuilt, s.shardsSent(), s.voted(proof.Prepare))
 	}
 }
+
+// FuzzShards has any members send any parts of two batches, in two views, as they are or changed. Each step
+// takes four bytes. Only what a leader signed may be held, and one who sent nothing false is never shunned.
+func FuzzShards(f *testing.F) {
+	const n = 7
+	var honest []byte
+	for seat := range byte(n) {
+		honest = append(honest, seat, 0, 0, 0)
+	}
+	f.Add(honest)
+	for change := range byte(8) {
+		for at := 0; at < len(honest); at += 4 {
+			script := slices.Concat(honest, honest)
+			script[at+1], script[at+2], script[at+3] = byte(at/4)%3*change, change, 1
+			f.Add(script)
+		}
+	}
+	f.Fuzz(func(t *testing.T, script []byte) {
+		s := member(t, n, 2*leastRoom)
+		batches, lied := [2]*ledger.Batch{s.batchOf(leastRoom + 1), s.batchOf(leastRoom + 9)}, map[ledger.ValidatorID]bool{}
+		deals := [...][]*wire.Proposal{s.dealt(batches[0], 0), s.dealt(batches[1], 0), s.dealt(batches[0], 1)}
+		for ; len(script) >= 4; script = script[4:] {
+			seat, deal, change, by := int(script[0])%n, script[1]%3, script[2]%8, script[3]
+			from, column := s.lane.members[seat], seat
+			if from == s.Self {
+				continue
+			} else if from == s.lane.leader() {
+				column = s.grid.self.column
+			}
+			m := changed(deals[deal][column], change, by)
+			lied[from] = lied[from] || deal != 0 || change != 0
+			s.hear(from, m)
+		}
+		s.run(0)
+		for id := range s.peers.shunned {
+			if !lied[id] {
+				t.Errorf("it shuns honest validator %d", id)
+			}
+		}
+		for digest, batch := range s.spread.batches {
+			if batch.Digest() != digest || digest != batches[0].Digest() && digest != batches[1].Digest() {
+				t.Error("it holds a batch that nobody signed")
+			}
+		}
+	})
+}
+
+func changed(part *wire.Proposal, change, by byte) *wire.Proposal {
+	m, shard := *part, *part.Shard
+	m.Shard, shard.Data, shard.Hashes = &shard, slices.Clone(shard.Data), slices.Clone(shard.Hashes)
+	seat := slices.Index(shard.Hashes, wire.HashShard(shard.Data))
+	switch change {
+	case 1, 2:
+		if shard.Data[by]++; change == 2 {
+			shard.Hashes[seat] = wire.HashShard(shard.Data)
+		}
+	case 3:
+		shard.Data = shard.Data[:len(shard.Data)*int(by)/256]
+	case 4:
+		shard.Whole += uint32(int8(by))
+	case 5:
+		shard.Hashes = shard.Hashes[:int(by)%len(shard.Hashes)]
+	case 6:
+		shard.Hashes[int(by)%len(shard.Hashes)][0]++
+	case 7:
+		m.Digest[0] += by
+	}
+	return &m
+}
