@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -154,4 +155,47 @@ func TestSlowCommitteeDoesNotSetABusyWritersPace(t *testing.T) {
 	}
 	w.fenced = nil
 	w.await(results...)
+}
+
+// Committees fail and come back under a heavy load, and epochs end. Tokens must break no rule of numbers.
+func TestTokensKeepTheWindowAndTheShare(t *testing.T) {
+	for seed := range uint64(3) {
+		random, committees := rand.New(rand.NewPCG(seed, 0)), 2+int(seed)
+		w := newWorld(t, testnet.Shape{Committees: committees, Size: 4, EpochRounds: 25, Edit: func(g *ledger.Genesis) {
+			g.Params.BatchBytes, g.Params.Window = 2*ledger.MaxPayload, ledger.MaxWindow
+		}})
+		u := w.start(func(c *Config) { c.Bundling = tick })
+		u.reach(Writing)
+		var results [][]Result
+		labels, tokens := map[ledger.BundleID]ledger.Label{}, 0
+		const perTick = 150
+		for r := range uint64(60) {
+			if r%30 == 0 {
+				w.fenced = random.Perm(committees)[:1+random.IntN(committees/2)]
+			}
+			w.stalled = random.IntN(10) == 0
+			for range round / tick {
+				results = append(results, u.submit(payments(uint64(len(results))*perTick, perTick)...))
+				w.tick()
+			}
+			for _, b := range u.submitted() {
+				if label, again := labels[b.ID]; again && label != b.Label {
+					t.Fatalf("seed %d: bundle %v was signed twice", seed, b.ID)
+				} else if labels[b.ID] = b.Label; !again && b.Count == 1 && b.ID.Number > 0 {
+					tokens++
+				}
+			}
+			load, lowest := make([]int, committees), slices.Min(append(slices.Clone(u.outbox.free), u.outbox.last))
+			for _, f := range u.outbox.flights {
+				load[f.owner], lowest = load[f.owner]+f.bundle.Size(), min(lowest, f.bundle.ID.Number)
+			}
+			if slices.Max(load) > u.params.PoolShare() || u.outbox.last >= lowest+ledger.BundleWindow {
+				t.Fatalf("seed %d: %v bytes are in flight, with numbers from %d to %d", seed, load, lowest, u.outbox.last)
+			}
+		}
+		w.fenced, w.stalled = nil, false
+		if w.await(results...); tokens == 0 {
+			t.Errorf("seed %d: no token was sent", seed)
+		}
+	}
 }
