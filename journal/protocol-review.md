@@ -181,11 +181,62 @@ Read, with nothing found: two rounds in flight (the round after a seal can alway
 | The second review's tightenings (acfc7a7) | Yes: each excuses only a part of what was excused before. | Sound, by reading. Two gaps remain. The referee checks a report's signature, but not that its contents are those signed; a fork that followed would still fail the run. And the drain test still takes the core's word for censorship. |
 | The drain test's load, tried again at 50% of the uplink | The test stays at 33%. | Still a miss with two rounds in flight: 0 of 16 runs pass, and 8 of them fail before any disturbance. |
 
+## A fourth review
+
+A reader who had written neither went over batches in shards (71a92a3) and the writer's tokens (02e17ba). **Nothing was found that gives a
+wrong answer, blames an honest validator or panics.** The first three tests failed before their fix, 7a61814.
+
+| What was wrong | Now | Test |
+|---|---|---|
+| A member showed any shard of its leader's to 28 others: unsigned, of the wrong length, of a tiny batch, and even in networks where no batch is ever cut. With hashes that no other shard had, nothing was rebuilt and nobody blamed. | It first checks the signature and the lengths, and shuns a leader that fails. Where batches end at 256 KiB, any shard is malformed. | AMemberShowsNoShardThatItCanTellIsFalse |
+| **Equivocation in shards went unnoticed.** A member could be sent two signed proposals for one slot, and have neither proof nor a complaint. | A leader's shard counts as its proposal for that purpose. | EquivocationInShardsIsCaught |
+| A batch that had come whole meanwhile was rebuilt and decoded all the same. | It is not, though the member still shows its shard. | ABatchThatCameWholeIsNotRebuilt |
+| The real liar's `equivocate` and `forge` looked for a batch, found a shard, and told their committee the truth. | Lies see the whole batch, and what they make of it is cut again. | LiesReachBatchesThatAreCut |
+
+Tested, with nothing found: the honest alone rebuild the largest batch while f members show false shards, before or after the hashes are known,
+in committees of 4, 5, 6, 7, 30 and 64. Shards that are no codeword, uneven, or of another batch get no vote, and only the leader is shunned. Under
+failing committees and changing epochs, tokens sign no number twice, log no key twice, and keep within the window and the pool's share. Changes of view
+and epoch and restarts in the middle of an assembly are left to [the simulator](simulator.md#shards). By reading: an assembly holds about two batches'
+bytes at most, there is one for each slot of the window, and each member's shard is hashed once.
+
+### Its verdict on the drain test
+
+**As strict as the one that failed, and it passes.** 71a92a3 changed only the headroom, from 3 back to 2, and a comment. Load, uplink, limits, seeds and
+disturbances are those that the third review saw fail. The uplink is still sized for a leader that sends nine whole copies. The cut-off committee
+loses shards as it lost batches, and each run still fails unless a backlog has formed. Runs at headroom 2, of both disturbances:
+
+| Code | Seeds | Passed |
+|---|---|---|
+| 8cbc699, before shards | 0 to 3 | 0 of 8; four fail before the disturbance |
+| 71a92a3 | 7000 to 7074, never used before | 150 of 150; median 2.75 s, longest 6.55 s |
+| The same without `holdBack` | the same | 150 of 150; median 2.75 s, longest 7.2 s |
+| After this review, and with no charge of censorship excused by a fence | 9000 to 9074 | 150 of 150; longest 5.5 s |
+| With batches never cut | 8000 to 8005 | 0 of 12 |
+| With batches not sized after a fence | the same | 0 of 12 |
+| With members that expect whole batches | the same | 1 of 12; the others for charges of censorship |
+
+So the test still needs both shards and sizing, its check for censorship still bites, and that check's one excuse hid nothing. `holdBack`, which made a
+leader wait for its last large batch's certificate, gained nothing here or at any load below, and is deleted (6405bf2).
+
+**Shards send fewer bytes; they do not let a link run fuller.** With the uplink changed in a copy of the test, and the load given as a share of it:
+
+| If batches went whole | 50% | 57% | 67% | 80% | 100% |
+|---|---|---|---|---|---|
+| As a leader now sends them (4.5 copies, not 9) | 25% | 29% | 33% | 40% | 50% |
+| Runs that drained | 150 of 150 | 16 of 16 | 15 of 16 | 5 of 16 | 0 of 16 |
+| Without `holdBack` | 150 of 150 | | 15 of 16 | 5 of 16 | 0 of 16 |
+
+The limit is still about a third of the uplink, in bytes that are really sent. Committees of 30 gain more, 5 copies for 32: at 4 × 30, 4 runs of 4 drained
+at 50% and 2 of 2 at 100%, while at 200% (31% really sent) 4 of 4 failed before any disturbance. The model has no downlink, and a member now receives
+its committee's batch twice over.
+
+    go test ./internal/sim -run ABacklogDrains -seeds 22500     seeds 0 to 74; the runs above added an offset
+
 ## Still open
 
 No review has found a small and sure cure for these. Only the first three have been seen in a run.
 
-- A backlog drains only up to about a third of a leader's uplink, and not at half.
+- A backlog drains only while what a leader really sends takes up to about a third of its uplink. Columns still get batches whole.
 - An epoch ends early after two windows of fences. While most committees are stuck, a round takes 2.7 s whatever its usual length, so
   with a window of 16 that is about 85 s, twice as long as with 8 (`--scenario quick --seed 2401`).
 - The bound on censorship in rounds holds against committees' leaders. Against the seal's it is the rest of the epoch and one more,
@@ -207,3 +258,8 @@ No review has found a small and sure cure for these. Only the first three have b
 - Forged certificates that come in time hold up a fence until the leader has checked them: at most a window's worth for each committee, and
   each liar is then shunned for 30 s.
 - A validator that has not met its next committee when an epoch ends early, or by the clock, must connect to it at the start of the next.
+- A leader that gets no quorum in time repeats its proposal whole, to each member that has not voted. In a committee of 30 that is up to 15 times what the
+  shards took, just when its link is likely to be full.
+- A lying leader can deal well-formed shards whose hashes let nobody rebuild, and send the batch whole besides. Each member then sends two full batches'
+  bytes a slot in vain, and nobody is blamed. A batch stuffed with junk costs them as much.
+- A certificate no longer comes behind its batch on one connection, so a member that is slow to get its shards may fetch the batch as well.

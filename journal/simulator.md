@@ -157,3 +157,29 @@ that liar too. It is now hunted with batches that one bundle fills (`stuffers`).
 
 Mixed seeds 1 to 20,000 were clean with the three fixes and no excuses, as were 1,000 each of `stale-report` and `stuffers`. The
 slowest recovery took 41 s, counting the runs without a working committee. Seeds 1 to 6,000 were run again after the second row above.
+
+## Shards
+
+No storm made a batch large enough to be cut, so shards had met no fault. In `shards`, the sender gives one committee 270 KB about every fourth round, in
+the storm and in the calm. Committees have 7 members mostly, and else 4, 6 or 30; `thirty-shards` has up to four of 30. Beside the usual faults and liars
+there are three new ones, who all vote as usual. One keeps its shards, one shows false ones, and one deals falsely: no codeword, wrong hashes or length,
+another batch under a true signature, two batches, another's shard, or none, to some seats or to all.
+
+A new weight in the mix would have given most seeds another scenario. So every hundredth seed is set aside for `shards`, and the others play as before:
+seeds 1 to 99 give the same report as at 71a92a3. Seeds 1 to 5,000 took 333 s of processor time both before and after.
+
+| `go run ./cmd/tidewater-sim` | Failed | Runs that reached |
+|---|---|---|
+| `--scenario shards --seeds 3000` | 0 | a rebuild 2,962; a false shard 1,359; a false deal 743, each kind about 200; a committee's new view 2,190; an epoch's end 1,839; a rejoining 1,186 |
+| `--scenario thirty-shards --seeds 100` | 0 | a rebuild 98 |
+| `--seeds 5000` | 0 | |
+
+It found no bug; those in [the review](protocol-review.md#a-fourth-review) came from reading. Two new planted bugs are caught within seconds, and all 31 are
+caught. If shards are not checked against their hashes, an honest leader is shunned. If a rebuilt batch is not checked against its digest, the log gets a batch
+that its certificate does not name.
+
+`FuzzMessages` now starts from a run with a batch that is cut, but its shards are too large to mutate well. So `FuzzShards`, in package `validator`, scripts
+what one member hears, four bytes to a message. It ran 28,000 inputs in 45 s without a failure. Between real processes, `TestLargeBatchesTravelAsShards` commits
+and audits such batches with one member of four dead. The real liar's lies about shards have a test of their own, but none between processes.
+
+With shards, the drain test [runs at half of the uplink again](protocol-review.md#its-verdict-on-the-drain-test), and the wait in the second row of its table above is gone.
