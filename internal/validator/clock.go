@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -21,37 +20,13 @@ type clock struct {
 	blocked   bool      // that round must wait for a seal, or for the one before to be seen
 	resting   bool      // the network is idle
 	seen      uint64    // the highest round that a third of the committees are known to have sent
-	holding   bool
-	held      time.Duration
-	fenced    bool
 	ahead     int       // rounds in a row that were seen over half a round after they were due
 }
 
 // inFlight is how many rounds may be due and unsealed: one with the seal, and one with the committees. More
 // would only queue, and a round costs much the same however little it holds. So when the fleet is short of
 // CPU, rounds grow longer and fuller until it copes.
-var inFlight = uint64(2)
-var variant = os.Getenv("TW_X")
-
-func init() {
-	if variant == "three" {
-		inFlight = 3
-	}
-}
-
-func (v *Validator) headerAwaited() bool {
-	c, s := &v.clock, v.seal
-	if c.last <= v.sealedRound() || c.fenced || c.resting || variant != "accept" && variant != "strict" {
-		return false
-	}
-	if s.draft == nil || s.draft.Header.Round < c.last {
-		return true
-	}
-	if variant == "prepare" {
-		return s.preparedAt.IsZero()
-	}
-	return !s.accepted && s.replica.Voting
-}
+const inFlight = 2
 
 // restartClock makes the epoch's first round due soon, leaving time for bundles to reach their new owners.
 func (v *Validator) restartClock() {
@@ -79,16 +54,6 @@ func (v *Validator) stepClock() {
 		if blocked || !v.reached(at) {
 			return
 		}
-		end := at.Add(v.Timing.Grace)
-		if v.headerAwaited() && !v.reached(end) {
-			c.holding = true
-			return
-		}
-		if c.holding {
-			if at = v.now; at.After(end) {
-				at = end
-			}
-		}
 		v.fallDue(c.last+1, at)
 	}
 }
@@ -102,9 +67,6 @@ func (v *Validator) idle() bool {
 // fallDue makes every round up to the given one due.
 func (v *Validator) fallDue(round uint64, at time.Time) {
 	for c := &v.clock; c.last < round; c.lastAt = at {
-		if c.held = 0; c.holding {
-			c.held, c.holding = min(max(at.Sub(c.lastAt)-v.params.Round, 0), v.Timing.Grace), false
-		}
 		if c.last++; c.last > v.sealedRound() {
 			v.spread.round(c.last).due = at
 		}
@@ -139,15 +101,11 @@ func (v *Validator) sawRound(round uint64, committees int) {
 // timeToPropose reports whether this committee's leader should fill its slot in a round now.
 func (v *Validator) timeToPropose(round uint64) bool {
 	c, lead := &v.clock, v.lane.lead
-	held := c.held
-	if variant == "strict" {
-		held = 0
-	}
 	switch {
 	case round == c.last:
 		return v.reached(c.lastAt.Add(-lead))
-	case round == c.last+1 && lead > 0 && !c.blocked && !c.resting && !(variant == "strict" && v.headerAwaited()):
-		return v.reached(latest(c.lastAt.Add(v.params.Round+held-lead), c.notBefore))
+	case round == c.last+1 && lead > 0 && !c.blocked && !c.resting:
+		return v.reached(latest(c.lastAt.Add(v.params.Round-lead), c.notBefore))
 	}
 	return round < c.last
 }

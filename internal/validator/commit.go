@@ -51,12 +51,6 @@ func (v *Validator) advance(block *proof.Block) {
 	sealed := block.Header.Round
 	v.spread.settle(sealed)
 	v.fallDue(sealed, v.now.Add(-v.params.Round))
-	v.clock.fenced = false
-	for i := range block.Slots {
-		if s := &block.Slots[i]; s.Fenced() && !v.plan().Committees[s.Committee].Benched {
-			v.clock.fenced = true
-		}
-	}
 	v.clock.seen = max(v.clock.seen, sealed)
 	if v.lane != nil {
 		v.lane.replica.Advance(sealed)

@@ -213,7 +213,6 @@ func (v *Validator) stepTree() {
 	highest := s.replica.Highest(s.height)
 	if highest != nil && s.preparedAt.IsZero() {
 		s.preparedAt = v.now
-		v.wake(v.now)
 	}
 	for _, g := range s.gathered {
 		overtaken := g.statement.Phase == proof.Prepare && highest != nil && highest.View == s.view

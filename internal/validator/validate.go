@@ -41,7 +41,6 @@ func (v *Validator) considerHeader() {
 	if !ready || !vouched && !s.replica.Leading() && !v.timelyHeader(c) {
 		return
 	}
-	v.wake(v.now)
 	if s.acceptedAt = v.now; !c.saved {
 		c.saved = true
 		v.save(&journal.Candidate{Candidate: c.Candidate})
