@@ -71,7 +71,7 @@ func (w *Writer) stepGeneration() {
 		return
 	}
 	g.pen, g.swap = ledger.NewGeneration(w.config.Founding.Network, w.config.Processor, at.Tip.Generation+1, longTerm, keys.FromSeed(w.secret()))
-	w.launch(g.swap, nil)
+	w.launch(&flight{bundle: g.swap})
 }
 
 // onSwap handles a logged swap, whoever sent it.

@@ -12,31 +12,70 @@ import (
 // its share in the end would go no faster than that committee does. So the numbers that can wait no longer are
 // spent on tokens: bundles of one entry.
 
+// outlook is how each committee is doing, as far as this writer's own bundles show.
+type outlook struct {
+	*Writer
+	load [ledger.MaxCommittees]int
+	late [ledger.MaxCommittees]bool
+}
+
+func (w *Writer) outlook() *outlook {
+	l := &outlook{Writer: w}
+	if w.outbox.avoidIn == w.routes.plan.Epoch {
+		l.late = w.outbox.avoid
+	}
+	for _, f := range w.outbox.flights {
+		l.load[f.owner] += f.bundle.Size()
+		l.late[f.owner] = l.late[f.owner] || f.alarms > 0
+	}
+	return l
+}
+
+func (l *outlook) fits(committee, payload, room int) bool {
+	return l.load[committee] == 0 || l.load[committee]+new(ledger.Bundle).Size()+payload <= room
+}
+
+func (l *outlook) timely(committee int) bool {
+	return !l.late[committee] && !l.routes.down[l.leaders(committee)[0]]
+}
+
 // takeNumber returns a number for a payload of the given size, or else for a token with one of the least size.
 // Where most committees are full or late there is nothing to steer by, and tokens would only use numbers up.
 func (w *Writer) takeNumber(size, least int) (number uint64, token, ok bool) {
-	o, plan := &w.outbox, w.routes.plan
-	var load [ledger.MaxCommittees]int
-	var late [ledger.MaxCommittees]bool
-	for _, f := range o.flights {
-		load[f.owner] += f.bundle.Size()
-		late[f.owner] = late[f.owner] || f.alarms > 0
-	}
-	fits := func(c, payload, room int) bool {
-		return load[c] == 0 || load[c]+new(ledger.Bundle).Size()+payload <= room
-	}
-	roomy := func(c int) bool { return fits(c, size, w.share()) }
-	timely := func(c int) bool { return roomy(c) && !late[c] && !w.routes.down[w.leaders(c)[0]] }
-	o.openNumbers()
-	if number, ok = w.takeLowest(timely); ok {
+	l := w.outlook()
+	roomy := func(c int) bool { return l.fits(c, size, w.share()) }
+	good := func(c int) bool { return roomy(c) && l.timely(c) }
+	w.outbox.openNumbers()
+	if number, ok = w.takeLowest(good); ok {
 		return number, false, true
 	}
-	if mostly(plan, timely) {
-		number, ok = w.takeLowest(func(c int) bool { return fits(c, least, w.share()+w.share()/6) })
+	if mostly(w.routes.plan, good) {
+		number, ok = w.takeLowest(func(c int) bool { return l.fits(c, least, w.share()+w.share()/6) })
 		return number, true, ok
 	}
 	number, ok = w.takeLowest(roomy)
 	return number, false, ok
+}
+
+// renewIfJammed gives the generation up when its window is used up behind a bundle that a late committee
+// holds. The next swap voids that bundle, and its entries go to other committees.
+//
+// That also ends the members' watch over it, so no entry is moved twice: a censor's delay can at most double.
+func (w *Writer) renewIfJammed() {
+	o, plan := &w.outbox, w.routes.plan
+	if len(o.free) > 0 || o.moved > 0 || slices.ContainsFunc(o.flights, func(f *flight) bool { return f.moved }) {
+		return
+	}
+	l, swap := w.outlook(), w.generation.swap.ID
+	swap.Generation++
+	if !l.late[o.flights[0].owner] || !mostly(plan, l.timely) || !l.timely(plan.Owner(swap)) {
+		return
+	}
+	w.event("jammed", "bundle %d at committee %d", o.flights[0].bundle.ID.Number, o.flights[0].owner)
+	queued := len(w.entries.queue.askers)
+	w.resign()
+	o.avoid, o.avoidIn, o.moved = l.late, plan.Epoch, len(w.entries.queue.askers)-queued
+	w.after(0)
 }
 
 // mostly reports whether at least half of the working committees are good.

@@ -23,6 +23,11 @@ type outbox struct {
 	// free has the numbers up to last that no bundle has taken, ascending.
 	free []uint64
 	last uint64
+	// After a jam: the committees that were late, the epoch in which they were, and how many entries at
+	// the head of the queue may have been taken back.
+	avoid   [ledger.MaxCommittees]bool
+	avoidIn uint64
+	moved   int
 
 	nextCut  time.Time
 	blocked  bool          // no number is usable until a seal comes or the routes change
@@ -42,6 +47,7 @@ type flight struct {
 	since  time.Time
 	height uint64
 	alarms int
+	moved  bool // it may hold entries that were taken back after a jam
 }
 
 // share is how many bytes may be in flight to one committee. A validator drops what would take a
@@ -64,6 +70,7 @@ func (w *Writer) stepBundles() {
 		least, _ := e.queue.measure(0)
 		number, token, ok := w.takeNumber(size, least)
 		if o.blocked = !ok; o.blocked {
+			w.renewIfJammed()
 			return
 		}
 		if token {
@@ -77,7 +84,10 @@ func (w *Writer) stepBundles() {
 			w.out.Fatal = fmt.Errorf("cutting bundle %d: %w", number, err)
 			return
 		}
-		w.launch(bundle, taken.askers)
+		w.launch(&flight{bundle: bundle, askers: taken.askers, moved: o.moved > 0})
+		if o.moved = max(o.moved-count, 0); len(e.queue.askers) == 0 { // the rest were logged after all
+			o.moved = 0
+		}
 	}
 }
 
@@ -91,8 +101,7 @@ func (w *Writer) bundleLimit() int {
 	return min(limit, ledger.MaxPayload)
 }
 
-func (w *Writer) launch(bundle *ledger.Bundle, askers []asker) {
-	f := &flight{bundle: bundle, askers: askers}
+func (w *Writer) launch(f *flight) {
 	w.outbox.flights = append(w.outbox.flights, f)
 	w.assign(f)
 	w.offer(f, w.leaders(f.owner))

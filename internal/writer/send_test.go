@@ -199,3 +199,28 @@ func TestTokensKeepTheWindowAndTheShare(t *testing.T) {
 		}
 	}
 }
+
+func TestJammedWindowIsLeftForANewGeneration(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 4, Size: 4, EpochRounds: 1000, Edit: func(g *ledger.Genesis) {
+		g.Params.Window = ledger.MaxWindow // so that the epoch does not end early before the numbers run out
+	}})
+	u := w.start(func(c *Config) { c.Bundling = tick })
+	u.reach(Writing)
+	swap := u.generation.swap.ID
+	swap.Generation++
+	spared := w.State.Epoch().Plan.Owner(swap)
+	var results [][]Result
+	w.fenced = []int{(spared + 1) % 4}
+	for key := range uint64(ledger.BundleWindow + 5*round/tick) {
+		results = append(results, u.submit(pay(key, 1)))
+		w.tick()
+	}
+	if u.events["jammed"] != 1 || u.Progress().Pending > int(2*round/tick) || w.State.Epoch().Plan.Epoch != 0 {
+		t.Errorf("after %d jams, %d entries are waiting", u.events["jammed"], u.Progress().Pending)
+	}
+	w.fenced = nil
+	w.await(results...)
+	if logged := w.logged(); len(logged) != len(results) {
+		t.Errorf("%d entries were logged for %d", len(logged), len(results))
+	}
+}
