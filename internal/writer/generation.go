@@ -104,7 +104,8 @@ func (w *Writer) resign() {
 		unlogged.extend(w.entries.queue)
 		w.entries.queue = unlogged
 	}
-	w.outbox = outbox{usual: w.outbox.usual}
+	o := &w.outbox
+	*o = outbox{usual: o.usual, avoid: o.avoid, avoidIn: o.avoidIn, moved: o.moved}
 }
 
 // KeyBefore returns the long-term key that signs a rotation to next: the present one or, if that rotation

@@ -60,7 +60,8 @@ func (w *Writer) takeNumber(size, least int) (number uint64, token, ok bool) {
 // renewIfJammed gives the generation up when its window is used up behind a bundle that a late committee
 // holds. The next swap voids that bundle, and its entries go to other committees.
 //
-// That also ends the members' watch over it, so no entry is moved twice: a censor's delay can at most double.
+// That also ends the members' watch over it, so no entry is moved twice. Censors can then delay one
+// three times: in that bundle, in the swap, and in its new bundle.
 func (w *Writer) renewIfJammed() {
 	o, plan := &w.outbox, w.routes.plan
 	if len(o.free) > 0 || o.moved > 0 || slices.ContainsFunc(o.flights, func(f *flight) bool { return f.moved }) {

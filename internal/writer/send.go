@@ -23,8 +23,8 @@ type outbox struct {
 	// free has the numbers up to last that no bundle has taken, ascending.
 	free []uint64
 	last uint64
-	// After a jam: the committees that were late, the epoch in which they were, and how many entries at
-	// the head of the queue may have been taken back.
+	// After a jam: the committees that were late and have logged nothing in time since, the epoch in which
+	// they were, and how many entries at the head of the queue may have been taken back.
 	avoid   [ledger.MaxCommittees]bool
 	avoidIn uint64
 	moved   int
@@ -148,6 +148,7 @@ func (w *Writer) land(bundle *ledger.Bundle) []asker {
 	o.troubled = o.troubled || w.now.Sub(f.since) > 3*w.unit
 	if o.flights = slices.Delete(o.flights, i, i+1); f.alarms == 0 {
 		o.usual += (w.now.Sub(f.since) - o.usual) / 16
+		o.avoid[f.owner] = false
 	}
 	return f.askers
 }
