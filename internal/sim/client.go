@@ -18,6 +18,9 @@ type client struct {
 	processor ledger.ProcessorID
 	rival     *client // another writer for the same processor, which is given some of the same work
 	writer    *writer.Writer
+	bundling  time.Duration // the writer's; its default if zero
+	idleUntil time.Duration // it is given no work before then
+	onJam     func()
 	indexes   []*writer.MemoryIndex // on the disks that it may start with
 	requests  []*request            // unanswered, oldest first
 	offered   []ledger.Entry
@@ -54,7 +57,7 @@ func (w *world) addClient(p ledger.ProcessorID) *client {
 		pace = round / 20
 	}
 	w.every(pace, func() bool {
-		if c.up() && !c.process.paused && !w.closing {
+		if c.up() && !c.process.paused && !w.closing && w.now >= c.idleUntil {
 			c.work()
 		}
 		return !w.closing
@@ -70,7 +73,7 @@ func (c *client) start() {
 	w := c.w
 	config := writer.Config{
 		Founding: w.founding, Processor: c.processor, Key: w.secrets.Processors[c.processor], Scheme: w.scheme,
-		Index: pick(w.random, c.indexes...),
+		Index: pick(w.random, c.indexes...), Bundling: c.bundling,
 	}
 	w.fill(config.Seed[:])
 	if w.result.Seed%2 == 0 {
@@ -90,15 +93,20 @@ func (c *client) start() {
 	}
 }
 
+// offer submits a new transfer, perhaps to the rival too.
+func (c *client) offer() {
+	entry := c.w.transfer(c.processor)
+	c.offered = append(c.offered, entry)
+	c.submit(entry)
+	if r := c.rival; r != nil && r.up() && c.w.now >= r.idleUntil && c.w.chance(0.5) {
+		r.submit(entry)
+	}
+}
+
 func (c *client) work() {
 	w := c.w
 	if len(c.offered) == 0 || w.chance(0.6) {
-		entry := w.transfer(c.processor)
-		c.offered = append(c.offered, entry)
-		c.submit(entry)
-		if c.rival != nil && c.rival.up() && w.chance(0.5) {
-			c.rival.submit(entry)
-		}
+		c.offer()
 		return
 	}
 	old := pick(w.random, c.offered...)
@@ -156,6 +164,9 @@ func (c *client) step() time.Time {
 	}
 	for _, e := range effects.Events {
 		c.w.note(c.host, "writer: "+e.Kind, e.Detail)
+		if e.Kind == "jammed" && c.onJam != nil {
+			c.onJam()
+		}
 	}
 	for _, e := range effects.Send {
 		c.w.send(c.host, e)

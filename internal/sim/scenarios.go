@@ -30,6 +30,7 @@ var Scenarios = []Scenario{
 	{"thirty", 2, thirty, everything},
 	{"shards", 0, cuttable, sharded}, // see Mixed
 	{"thirty-shards", 0, thirtyCuttable, sharded},
+	{"jam", 0, jammable, jamming},
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},
 	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},

@@ -94,6 +94,21 @@ func TestShardsAmongFaultsAndLiars(t *testing.T) {
 	}
 }
 
+func TestAJammedWriterLogsEachKeyOnce(t *testing.T) {
+	var summary Summary
+	jam := named(t, "jam")
+	Sweep(1, *seeds/25, runtime.GOMAXPROCS(0), func(uint64) Scenario { return jam }, func(r Result) bool {
+		requirePassed(t, r)
+		summary.Add(r)
+		return summary.Failures < 5
+	})
+	for _, kind := range []string{"writer: jammed", "rival at a jam", "restart at a jam"} {
+		if summary.Reached(kind) == 0 {
+			t.Errorf("no run reached %q", kind)
+		}
+	}
+}
+
 func TestASeedReproducesARun(t *testing.T) {
 	traced := func(seed uint64, scenario Scenario) (Result, string) {
 		trace := sha256.New()
