@@ -232,6 +232,30 @@ its committee's batch twice over.
 
     go test ./internal/sim -run ABacklogDrains -seeds 22500     seeds 0 to 74; the runs above added an offset
 
+## A fifth review
+
+Another reader went over all changes from 8cbc699 to 730b933: the writer that leaves a jammed window for a new generation, the fourth review's own
+fixes to shards, and the doubled share of the pool. **Nothing was found that logs a key twice, loses or falsifies an answer, or panics.** Both tests
+failed before their fix.
+
+| What was wrong | Now | Test |
+|---|---|---|
+| The committee that caused a jam counted as late for the rest of the epoch, however soon it was back. It got only tokens while the others had room, and could be blamed for another jam with nothing overdue. | It is used again once it logs a bundle in time. | ACommitteeThatCausedAJamIsUsedAgainOnceItIsBack |
+| A rotation that landed between the resignation and the swap made the writer forget which entries it had moved, so they could be moved again. | It remembers. | NoEntryIsMovedTwiceAcrossARotation |
+| A comment said that a censor's delay could at most double. But the swap is a bundle too, and anyone can tell which committee will own it. | Three times, and [the guarantees](../docs/guarantees.md) say so. | None: by reading |
+
+In the new scenario `jam`, a writer cuts a bundle about every millisecond while committees lose their votes, up to 3% of all messages are lost, and some runs
+have liars. At a jam, a rival may be handed all the unanswered keys, or the writer be restarted. All of 600 seeds were clean: 391 had a jam, 219 a rival at
+one, and 130 a restart. If the queue is not sifted after a renewal, the scenario fails within seconds (planted bug `jammed-bundles-taken-for-void`). The
+simulator has no rotations, and holds only the sender's bundles to the censorship bound, not a writer's transfers.
+
+    go run ./cmd/tidewater-sim --scenario jam --seeds 600
+
+Read, with nothing found: the fixes to shards, and hostile shards of any length, view or sender. The gateway refuses work only while it is *learning*, so
+a renewal just shows as `standby` in its status and metrics for a few rounds; the console and the bench do not act on that. A processor can now make a
+validator pool two batches' bytes, 8 MiB at most, where members could already make it pool a window's, which is at least four. The most that a writer
+has in flight to one committee, 7 MiB, fits the 16 MiB that its connection queues. Batches and the inbox still serve senders in turn.
+
 ## Still open
 
 No review has found a small and sure cure for these. Only the first three have been seen in a run.
@@ -263,3 +287,7 @@ No review has found a small and sure cure for these. Only the first three have b
 - A lying leader can deal well-formed shards whose hashes let nobody rebuild, and send the batch whole besides. Each member then sends two full batches'
   bytes a slot in vain, and nobody is blamed. A batch stuffed with junk costs them as much.
 - A certificate no longer comes behind its batch on one connection, so a member that is slow to get its shards may fetch the batch as well.
+- A writer that renews its generation sends nothing until its swap is sealed. If the swap's committee sticks or censors just then, the writer waits
+  for it even though the first is back. Each renewal also ends the members' watch over the late bundle, so a censor may keep its place.
+- A writer does not renew while the late committee owns its next swap, while a bundle that may hold moved entries is unlogged, or if that committee's
+  share has no room left for tokens. It then waits for the committee, as it did before.
