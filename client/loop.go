@@ -105,8 +105,11 @@ func (l *loop) apply(effects *writer.Effects) {
 	}
 	for _, e := range effects.Events {
 		level := slog.LevelInfo
-		if e.Kind == "overdue" || e.Kind == "source_dropped" { // many of these come while a network is in trouble
+		switch e.Kind {
+		case "overdue", "source_dropped": // many of these come while a network is in trouble
 			level = slog.LevelDebug
+		case "jammed":
+			level = slog.LevelWarn
 		}
 		l.options.Logger.Log(context.Background(), level, e.Kind, "processor", l.options.Processor, "detail", e.Detail)
 	}
