@@ -169,9 +169,10 @@ func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches
 }
 
 // Anticipate executes a whole batch in the hope that it is the next of the next block. Execute keeps
-// this work if the guesses were right, and undoes it otherwise.
+// this work if the guesses were right, and undoes it otherwise. A batch without bundles is no guess: a
+// benched committee may propose one in every round, and have it fenced.
 func (s *State) Anticipate(batch *ledger.Batch) {
-	if s.open == nil {
+	if s.open == nil && len(batch.Bundles) > 0 {
 		_ = s.applyBatch(batch) // only a missing payload is an error, and Execute would report it
 	}
 }
@@ -180,7 +181,7 @@ func (s *State) Anticipate(batch *ledger.Batch) {
 func (s *State) apply(slots []proof.Filled) error {
 	var batches []*ledger.Batch
 	for i := range slots {
-		if slots[i].Batch != nil {
+		if len(slots[i].Bundles()) > 0 {
 			batches = append(batches, slots[i].Batch)
 		}
 	}
@@ -197,7 +198,7 @@ func (s *State) apply(slots []proof.Filled) error {
 		}
 	}
 	for i, next := 0, 0; i < len(slots); i++ {
-		if slots[i].Batch != nil {
+		if len(slots[i].Bundles()) > 0 {
 			slots[i].Results, next = s.applied[next].Results, next+1
 		}
 	}

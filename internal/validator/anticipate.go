@@ -28,6 +28,7 @@ func (v *Validator) workAhead() {
 
 // anticipate executes the next round's batches as they come, while their committees are still voting.
 // The merged order is fixed in advance, so unless a slot is fenced the header will find this done.
+// A wrong guess costs the whole round's work again, so a committee that keeps being fenced is expected to be.
 func (v *Validator) anticipate() {
 	s, slots := v.seal, v.spread.round(v.sealedRound()+1).slots
 	for size := 0; s.anticipated < len(slots); s.anticipated++ {
@@ -36,6 +37,7 @@ func (v *Validator) anticipate() {
 		case size >= bytesPerStep:
 			v.wake(v.now)
 			return
+		case v.spread.fences[s.anticipated] >= 2 && slots[s.anticipated].certificate == nil:
 		case len(offers) == 0 && !v.plan().Committees[s.anticipated].Benched:
 			return
 		case len(offers) > 0 && offers[0].Batch != nil:

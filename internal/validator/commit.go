@@ -49,6 +49,7 @@ func (v *Validator) timeline(first uint64) Timeline {
 // had decided, or was about to, for those rounds.
 func (v *Validator) advance(block *proof.Block) {
 	sealed := block.Header.Round
+	v.spread.countFences(block)
 	v.spread.settle(sealed)
 	v.fallDue(sealed, v.now.Add(-v.params.Round))
 	v.clock.seen = max(v.clock.seen, sealed)

@@ -26,6 +26,7 @@ type spread struct {
 	rounds     map[uint64]*round
 	batches    map[canon.Hash]*ledger.Batch // by digest; all are in the journal
 	busyUntil  uint64                       // the last round known to have a batch that is not empty
+	fences     []int                        // by committee: how many of its last sealed slots in a row were fenced
 
 	sources     []ledger.ValidatorID // by committee: who passes its batches here
 	misses      []int
@@ -90,7 +91,7 @@ func (v *Validator) newSpread() spread {
 	committees := v.plan().Committees
 	s := spread{
 		committees: len(committees), rounds: map[uint64]*round{}, batches: map[canon.Hash]*ledger.Batch{},
-		misses: make([]int, len(committees)), review: true,
+		fences: make([]int, len(committees)), misses: make([]int, len(committees)), review: true,
 	}
 	for _, committee := range committees {
 		s.sources = append(s.sources, committee.Members[v.grid.self.column])
@@ -99,6 +100,16 @@ func (v *Validator) newSpread() spread {
 		s.subscribers = slices.Clone(v.grid.column)
 	}
 	return s
+}
+
+func (s *spread) countFences(block *proof.Block) {
+	for i := range block.Slots {
+		if slot := &block.Slots[i]; slot.Fenced() {
+			s.fences[slot.Committee]++
+		} else {
+			s.fences[slot.Committee] = 0
+		}
+	}
 }
 
 // settle forgets the rounds that have been sealed.
