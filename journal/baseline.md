@@ -47,6 +47,17 @@ answered for two seconds, and waits grew to 8 s. The cause is not known. We susp
 waited 115 s for the host during that commit's first three. The default network waits less because its rounds are now 100 ms,
 which costs a third more CPU.
 
+## With shards
+
+    … --accounts 15000000 --rate 200000 --duration 20s --round 200ms --drain 20s
+
+| Commit | p99 of each run, ms | Median | p50, ms | Cores a validator |
+|---|---|---|---|---|
+| `8cbc699` | (752), 562, 554, 537, 537 | 546 | 310 to 324 | 0.163 to 0.167 |
+| `730b933` | (600), 603, 632, 561, 561 | 582 | 319 to 326 | 0.167 to 0.171 |
+
+[Shards](shards.md) cost 7% here, and so take this figure further from its target. They are kept for what they do on a slow link.
+
 ## Would a shorter round reach 500 ms?
 
 Rounds now lengthen by themselves under load, so we guessed that a shorter one would cost nothing in a burst and gain between

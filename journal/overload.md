@@ -13,7 +13,7 @@ fenced, and the same backlog made the next one as large. A new leader did the sa
 | Option | Verdict |
 |---|---|
 | A smaller fixed limit | Any limit is too large for some network, and too small for another |
-| Relay large batches through a few members | Five times the capacity, but a further hop, and a lying relay costs a quorum. Not built |
+| Relay large batches through a few members | Five times the capacity, but a further hop, and a lying relay costs a quorum. Not built; [shards](shards.md) later did this without trusting anyone |
 | Size batches by their delay, always | Members could no longer tell a full batch from censorship |
 | **Size them by their delay, but only for a while after a fence** | Chosen. The fence is in the log, so members know when to be lenient |
 
@@ -62,4 +62,4 @@ leader then fenced slots whose certificates it had not had time to check, and me
 cost less for each transfer. It is one condition in the clock. The same run then had a p99 of 1,246 ms, not 5,038 (25). The seal's leader
 also no longer fences a slot whose certificate came in time and only awaits its check.
 
-Three rounds in flight were not tried. With two, the limit binds only when a round takes over twice its length to be sealed.
+Three rounds in flight [were worse](the-wait.md#holding-rounds-back). With two, the limit binds only when a round takes over twice its length to be sealed.

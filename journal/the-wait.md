@@ -115,7 +115,7 @@ Run 29 was repeated on nearly the final code and fresh machines (35), to see the
 | Between seals | 250 ms | 302 ms |
 
 Everything that needs CPU was slower, and the phase that needs none was not, so I believe that it is the machines. But the code had changed too, and no
-run of ae70e5d on those machines separates the two. That control is the first thing to do. What the run suggests, all untested:
+run of ae70e5d on those machines separates the two. That control is the first thing to do. What the run suggested (the first two are taken up below):
 
 - Once the limit of two rounds in flight binds, each round starts with a seal's arrival, so its batches and the next header compete for the same moment.
   Three in flight, or a round that lengthens smoothly, may do better.
@@ -123,6 +123,33 @@ run of ae70e5d on those machines separates the two. That control is the first th
   explain why it alone fell behind. The limit should follow the time between seals.
 - An epoch is counted in rounds, so the slow one lasted over two minutes, and its weak committees kept their seats.
 - Catching up is paced by the log's rate, not by how long seals take, which is the better sign of a fleet in trouble.
+
+## Holding rounds back
+
+**Wrong guess: that run 35's batches and headers were in each other's way.** If so, it would help to let a round fall due only when the header before it
+has been accepted. That and three rounds in flight were built (ef24d95, chosen by `TW_X`; taken out again in 27c4cf0) and tried at 32 × 4 on 32 machines, with
+15 million accounts, for 25 s each ([run 36](../results/README.md)). A busy loop on every machine gave nearly the stages of run 35: 154 ms to the last batch, 187 to a quorum's
+prepares, and 296 between seals.
+
+| p99, ms (and the nominal round) | Quiet machines | With a busy loop |
+|---|---|---|
+| **Two in flight, as before** | 1,015 (250), 852 (200), 1,147 (140) | 1,266 (250), 1,267 (180) |
+| Three in flight | 1,160 (140) | 1,794 (180) |
+| Held for half a round at most, until the header is accepted | 884 (140) | 1,562 (180) |
+| The same, until it is prepared | 1,186 (140) | 1,658 (180) |
+| Held for a grace at most | 863 (200), 818 (140) | 1,283 (200) |
+| The same, and no leader proposes early | 868 (200), 849 (140) | 1,679 (200) |
+
+The two short holds came from a working copy just before that commit. Each figure is one run, and a single fence moves it by 200 ms. Holding may make too short a round harmless, but it did not beat a well-chosen one, and on the
+busy machines it gained nothing. Whatever the rule, seals came every 210 to 255 ms on the quiet machines and every 285 to 330 on the busy ones. **The pace is
+the CPU that a round costs on the slower machines**, and no schedule changes that.
+
+These runs are also a control of sorts. On the same quiet machines, the median wait before the wipe was 664 ms at ae70e5d, and 721 and 729 ms at two later commits
+(37 to 39), where an earlier set had given this shape a p99 of 598 ms. So the machines differ by more than the commits do.
+
+One waste did show in a profile of an overloaded network: 4% of the CPU went to undoing work done ahead of a header, and more to doing it again. A benched committee's
+leader proposes an empty batch in every round, and its fence made the whole round's guess wrong, for as long as the bench lasted. Empty batches are no longer part of the guess,
+and a committee that has been fenced twice in a row is expected to be again (0bcf522). That change was not timed by itself.
 
 ## What would reach 500 ms
 
