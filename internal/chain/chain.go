@@ -33,7 +33,7 @@ type State struct {
 	scan       *scan
 	recent     []*proof.Block // the last few sealed, oldest first
 
-	applied   []proof.Filled // the batches in the accounts' draft, with their results
+	applied   []proof.Filled // the batches with bundles in the accounts' draft, and their results
 	open      *proof.Block   // executed but not sealed
 	openEpoch *epoch.State
 }
@@ -169,15 +169,15 @@ func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches
 }
 
 // Anticipate executes a whole batch in the hope that it is the next of the next block. Execute keeps
-// this work if the guesses were right, and undoes it otherwise. A batch without bundles is no guess: a
-// benched committee may propose one in every round, and have it fenced.
+// this work if the guesses were right, and undoes it otherwise. A batch without bundles changes no
+// account, so both ignore it: a benched committee may propose one in every round, and have it fenced.
 func (s *State) Anticipate(batch *ledger.Batch) {
 	if s.open == nil && len(batch.Bundles) > 0 {
 		_ = s.applyBatch(batch) // only a missing payload is an error, and Execute would report it
 	}
 }
 
-// apply gives each slot its results.
+// apply gives each slot its results. It keeps what was anticipated only if the block begins with exactly that.
 func (s *State) apply(slots []proof.Filled) error {
 	var batches []*ledger.Batch
 	for i := range slots {

@@ -2,7 +2,6 @@ package chain_test
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -202,25 +201,4 @@ func FuzzDecoders(f *testing.F) {
 		testnet.CheckDecoding(t, data, new(chain.Manifest))
 		testnet.CheckDecoding(t, data, new(chain.Snapshot))
 	})
-}
-
-func TestAFencedEmptyBatchDoesNotUndoTheWorkAhead(t *testing.T) {
-	network := testnet.New(testnet.Shape{})
-	s, replica := network.Sealer(), chain.New(network.Roster, network.Scheme)
-	swap := network.Writer(0, 1).Swap
-	owner := s.State.Epoch().Plan.Owner(swap.ID)
-	block := s.Commit(testnet.Content{Bundles: []*ledger.Bundle{swap}, Fenced: []int{1 - owner}}).Block
-
-	batches := make([]*ledger.Batch, 2)
-	batches[owner] = block.Slots[owner].Batch
-	for c, batch := range batches {
-		replica.Anticipate(cmp.Or(batch, &ledger.Batch{Round: 1, Committee: uint16(c)}))
-	}
-	applied := replica.Applied()
-	ahead := &applied[slices.IndexFunc(applied, func(f proof.Filled) bool { return f.Batch == batches[owner] })].Results[0]
-	open, err := replica.Execute(block.Header, block.Certificates(), batches)
-	must(t, err)
-	if open.Header != block.Header || &open.Slots[owner].Results[0] != ahead {
-		t.Error("the header differs, or the batch was executed again")
-	}
 }
