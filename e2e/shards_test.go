@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/bench/result"
+	"github.com/tidewater-ledger/tidewater/internal/node"
 )
 
 // Long rounds make batches that are cut out of a load that two cores can bear. One member is dead, so the
@@ -22,12 +23,12 @@ func TestLargeBatchesTravelAsShards(t *testing.T) {
 	}
 	rebuilders := 0
 	for _, v := range n.Validators[:3] {
-		answer, err := http.Get(strings.TrimSuffix(v.StatusURL, "/status") + "/metrics")
+		var metrics []byte
+		err := node.Read(t.Context(), http.DefaultClient, v.StatusURL, "/metrics", func(body io.Reader) (err error) {
+			metrics, err = io.ReadAll(body)
+			return err
+		})
 		if err != nil {
-			t.Fatal(err)
-		}
-		metrics, err := io.ReadAll(answer.Body)
-		if _ = answer.Body.Close(); err != nil {
 			t.Fatal(err)
 		}
 		if strings.Contains(string(metrics), `kind="peer_shunned"`) {

@@ -183,7 +183,7 @@ Read, with nothing found: two rounds in flight (the round after a seal can alway
 
 ## A fourth review
 
-A reader who had written neither went over batches in shards (71a92a3) and the writer's tokens (02e17ba). **Nothing was found that gives a
+A reader who had written neither went over batches in shards (71a92a3) and the writer's fillers (02e17ba). **Nothing was found that gives a
 wrong answer, blames an honest validator or panics.** The first three tests failed before their fix, 7a61814.
 
 | What was wrong | Now | Test |
@@ -195,7 +195,7 @@ wrong answer, blames an honest validator or panics.** The first three tests fail
 
 Tested, with nothing found: the honest alone rebuild the largest batch while f members show false shards, before or after the hashes are known,
 in committees of 4, 5, 6, 7, 30 and 64. Shards that are no codeword, uneven, or of another batch get no vote, and only the leader is shunned. Under
-failing committees and changing epochs, tokens sign no number twice, log no key twice, and keep within the window and the pool's share. Changes of view
+failing committees and changing epochs, fillers sign no number twice, log no key twice, and keep within the window and the pool's share. Changes of view
 and epoch and restarts in the middle of an assembly are left to [the simulator](simulator.md#shards). By reading: an assembly holds about two batches'
 bytes at most, there is one for each slot of the window, and each member's shard is hashed once.
 
@@ -240,7 +240,7 @@ failed before their fix.
 
 | What was wrong | Now | Test |
 |---|---|---|
-| The committee that caused a jam counted as late for the rest of the epoch, however soon it was back. It got only tokens while the others had room, and could be blamed for another jam with nothing overdue. | It is used again once it logs a bundle in time. | ACommitteeThatCausedAJamIsUsedAgainOnceItIsBack |
+| The committee that caused a jam counted as late for the rest of the epoch, however soon it was back. It got only fillers while the others had room, and could be blamed for another jam with nothing overdue. | It is used again once it logs a bundle in time. | ACommitteeThatCausedAJamIsUsedAgainOnceItIsBack |
 | A rotation that landed between the resignation and the swap made the writer forget which entries it had moved, so they could be moved again. | It remembers. | NoEntryIsMovedTwiceAcrossARotation |
 | A comment said that a censor's delay could at most double. But the swap is a bundle too, and anyone can tell which committee will own it. | Three times, and [the guarantees](../docs/guarantees.md) say so. | None: by reading |
 
@@ -290,4 +290,4 @@ No review has found a small and sure cure for these. Only the first three have b
 - A writer that renews its generation sends nothing until its swap is sealed. If the swap's committee sticks or censors just then, the writer waits
   for it even though the first is back. Each renewal also ends the members' watch over the late bundle, so a censor may keep its place.
 - A writer does not renew while the late committee owns its next swap, while a bundle that may hold moved entries is unlogged, or if that committee's
-  share has no room left for tokens. It then waits for the committee, as it did before.
+  share has no room left for fillers. It then waits for the committee, as it did before.

@@ -67,14 +67,14 @@ func (l *load) start() {
 	}
 }
 
-var filler = make(canon.Hex, bundleBytes)
+var padding = make(canon.Hex, bundleBytes)
 
 // offer adds a bundle, and sends all that the writer's window has room for.
 func (l *load) offer(i int) {
 	s := l.senders[i]
 	l.due[i] = append(l.due[i], l.now)
 	for s.writer.Next <= uint64(len(l.due[i])) && s.writer.Next < s.oldest()+ledger.BundleWindow {
-		entry := ledger.Entry{Kind: ledger.Amend, Key: ledger.KeyOf(s.writer.Next), Body: filler}
+		entry := ledger.Entry{Kind: ledger.Amend, Key: ledger.KeyOf(s.writer.Next), Body: padding}
 		l.referee.model.offer(s.writer.Processor, entry)
 		s.await(s.writer.Bundle(entry))
 	}

@@ -30,22 +30,39 @@ func requirePassed(t *testing.T, r Result) {
 	}
 }
 
-func TestSeeds(t *testing.T) {
-	var summary Summary
-	Sweep(1, *seeds, runtime.GOMAXPROCS(0), Mixed, func(r Result) bool {
+// only gives every seed the same scenario.
+func only(t *testing.T, name string) func(uint64) Scenario {
+	scenario := named(t, name)
+	return func(uint64) Scenario { return scenario }
+}
+
+// sweep requires so many seeds to pass, and gives up after a few failures.
+func sweep(t *testing.T, count uint64, scenario func(seed uint64) Scenario) *Summary {
+	summary := new(Summary)
+	Sweep(1, count, runtime.GOMAXPROCS(0), scenario, func(r Result) bool {
 		requirePassed(t, r)
 		summary.Add(r)
 		return summary.Failures < 5
 	})
-	var report strings.Builder
-	summary.Print(&report)
-	t.Log("\n" + report.String())
-	// Clean runs prove little unless they go where the bugs would be.
-	for _, kind := range []string{"slot fenced", "slot nil", "bundle skipped as repeated", "writer: deposed", "answer to balances"} {
+	return summary
+}
+
+// Clean runs prove little unless they go where the bugs would be.
+func requireReached(t *testing.T, summary *Summary, kinds ...string) {
+	t.Helper()
+	for _, kind := range kinds {
 		if summary.Reached(kind) == 0 {
 			t.Errorf("no run reached %q", kind)
 		}
 	}
+}
+
+func TestSeeds(t *testing.T) {
+	summary := sweep(t, *seeds, Mixed)
+	var report strings.Builder
+	summary.Print(&report)
+	t.Log("\n" + report.String())
+	requireReached(t, summary, "slot fenced", "slot nil", "bundle skipped as repeated", "writer: deposed", "answer to balances")
 }
 
 // The mix gives these too few seeds to be sure of one.
@@ -80,33 +97,13 @@ func TestNoFalseCertificateIsSealed(t *testing.T) {
 }
 
 func TestShardsAmongFaultsAndLiars(t *testing.T) {
-	var summary Summary
-	shards := named(t, "shards")
-	Sweep(1, *seeds/10, runtime.GOMAXPROCS(0), func(uint64) Scenario { return shards }, func(r Result) bool {
-		requirePassed(t, r)
-		summary.Add(r)
-		return summary.Failures < 5
-	})
-	for _, kind := range []string{"batch_rebuilt", "false shard shown", "misdeal"} {
-		if summary.Reached(kind) == 0 {
-			t.Errorf("no run reached %q", kind)
-		}
-	}
+	summary := sweep(t, *seeds/10, only(t, "shards"))
+	requireReached(t, summary, "batch_rebuilt", "false shard shown", "misdeal")
 }
 
 func TestAJammedWriterLogsEachKeyOnce(t *testing.T) {
-	var summary Summary
-	jam := named(t, "jam")
-	Sweep(1, *seeds/25, runtime.GOMAXPROCS(0), func(uint64) Scenario { return jam }, func(r Result) bool {
-		requirePassed(t, r)
-		summary.Add(r)
-		return summary.Failures < 5
-	})
-	for _, kind := range []string{"writer: jammed", "rival at a jam", "restart at a jam"} {
-		if summary.Reached(kind) == 0 {
-			t.Errorf("no run reached %q", kind)
-		}
-	}
+	summary := sweep(t, *seeds/25, only(t, "jam"))
+	requireReached(t, summary, "writer: jammed", "rival at a jam", "restart at a jam")
 }
 
 func TestASeedReproducesARun(t *testing.T) {

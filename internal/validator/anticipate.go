@@ -2,6 +2,7 @@ package validator
 
 import (
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Heavy work is done a few milliseconds at a time, so that the committee's messages do not queue
@@ -11,6 +12,9 @@ const (
 	signaturesPerStep = 64 // of bundles; checking many together halves the cost of each
 	bytesPerStep      = 256 << 10
 )
+
+// stuckAfter is how many fences in a row make a committee's next slot likely to be fenced too.
+const stuckAfter = 2
 
 // workAhead uses a free moment for work that a header will need.
 func (v *Validator) workAhead() {
@@ -28,7 +32,8 @@ func (v *Validator) workAhead() {
 
 // anticipate executes the next round's batches as they come, while their committees are still voting.
 // The merged order is fixed in advance, so unless a slot is fenced the header will find this done.
-// A wrong guess costs the whole round's work again, so a committee that keeps being fenced is expected to be.
+// A wrong guess costs the whole round's work again, so the slot of a committee that keeps being fenced is
+// passed over, unless it is certified. Guesses affect only speed.
 func (v *Validator) anticipate() {
 	s, slots := v.seal, v.spread.round(v.sealedRound()+1).slots
 	for size := 0; s.anticipated < len(slots); s.anticipated++ {
@@ -37,13 +42,24 @@ func (v *Validator) anticipate() {
 		case size >= bytesPerStep:
 			v.wake(v.now)
 			return
-		case v.spread.fences[s.anticipated] >= 2 && slots[s.anticipated].certificate == nil:
+		case v.spread.fences[s.anticipated] >= stuckAfter && slots[s.anticipated].certificate == nil:
+			continue
 		case len(offers) == 0 && !v.plan().Committees[s.anticipated].Benched:
 			return
 		case len(offers) > 0 && offers[0].Batch != nil:
 			batch := v.spread.batches[offers[0].Digest]
 			v.state.Anticipate(batch)
 			size += batch.Size()
+		}
+	}
+}
+
+func (s *spread) countFences(block *proof.Block) {
+	for i := range block.Slots {
+		if slot := &block.Slots[i]; slot.Fenced() {
+			s.fences[slot.Committee]++
+		} else {
+			s.fences[slot.Committee] = 0
 		}
 	}
 }

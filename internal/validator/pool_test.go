@@ -84,16 +84,16 @@ func TestALeaderThatOrdersForgeriesIsReplaced(t *testing.T) {
 
 // The processor fills its share of the leader's pool, and gives the members a bundle to complain about.
 func TestAFullShareDoesNotKeepOutWhatMembersExpect(t *testing.T) {
-	for filler := range 2 {
+	for crowding := range 2 {
 		fleet := newFleet(2, 4)
 		w, plan := fleet.Writer(0), fleet.State.Epoch().Plan
 		s := voting(t, fleet, plan.Committees[0].Leader(0))
 		for range 10 {
-			s.submit(bulky(plan, w, filler))
+			s.submit(bulky(plan, w, crowding))
 		}
 		expected := bulky(plan, w, 0)
 		if s.hear(follower(fleet, 0), &wire.Submit{Bundles: []*ledger.Bundle{expected}}); s.pool.byID[expected.ID] == nil {
-			t.Errorf("with the share full of committee %d's bundles, the leader dropped it", filler)
+			t.Errorf("with the share full of committee %d's bundles, the leader dropped it", crowding)
 		}
 	}
 }

@@ -6,15 +6,15 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// A leader sends its batch to every member, and one that takes too long to send is fenced. Its bundles then
-// make the next batch larger still, so without this file a backlog could sustain itself for ever.
+// A batch that takes too long to reach the committee, whole or in shards, is fenced. Its bundles then make
+// the next batch larger still, so without this file a backlog could sustain itself for ever.
 //
 // A leader therefore sizes its batches by how long the last ones took. But members must be able to tell a
 // full batch from one that leaves a bundle out, and they cannot see that estimate. So a leader may go by it
 // only for a while after a fence, which all can see in the log. After that, it owes a whole batch again.
 
 const (
-	// leastRoom is what every leader must be able to send.
+	// leastRoom is what every leader must be able to send whole. Only larger batches are cut into shards.
 	leastRoom = 256 << 10
 	// relief is for how many rounds a fence excuses the least batches, and over how many more it wears off.
 	relief = 16

@@ -27,7 +27,7 @@ type sealer struct {
 
 	acceptedAt, preparedAt time.Time // for the Timeline
 
-	anticipated int // committees whose batch for the next round has been executed ahead of the header
+	anticipated int // slots of the next round that have been executed ahead of the header, or passed over
 	candidates  map[canon.Hash]*candidate
 	tree
 }

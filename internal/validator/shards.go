@@ -14,7 +14,7 @@ import (
 // batch back. Everyone then sends it about twice. Any quorum without its leader is half or more, so members that
 // lie or are silent cannot hold a batch up while the others could certify it.
 //
-// The leader tells each member the hashes of all shards, which keeps liars' shards out. Shards only carry:
+// The leader tells each member the hashes of all shards, which keeps liars' shards out. Shards prove nothing:
 // what they give back must be the batch that the leader signed for, and is then treated as if it had come whole.
 
 // assembly is what a member has of one slot's shards, in one view.
@@ -39,7 +39,7 @@ func (v *Validator) deal(m *wire.Proposal) {
 // every leader must be able to send goes whole.
 func (v *Validator) cut(m *wire.Proposal) []*wire.Proposal {
 	if m.Size() > leastRoom {
-		if parts, err := m.Cut(len(v.lane.members)); err == nil { // no committee is too large for the code
+		if parts, err := m.Cut(len(v.lane.members)); err == nil { // no committee is too large for the erasure code
 			return parts
 		}
 	}
@@ -78,7 +78,8 @@ func (v *Validator) onShard(from ledger.ValidatorID, m *wire.Proposal) error {
 
 // add keeps a shard, unless it is known to be false. Its sender is not blamed, since it may be the leader that lied.
 func (a *assembly) add(seat int, data []byte) {
-	if a.shards[seat] = data; data != nil && a.own != nil && wire.HashShard(data) != a.own.Shard.Hashes[seat] {
+	a.shards[seat] = data
+	if data != nil && a.own != nil && wire.HashShard(data) != a.own.Shard.Hashes[seat] {
 		a.shards[seat] = nil
 	}
 }
@@ -98,7 +99,7 @@ func (v *Validator) takeOwnShard(slot *slot, m *wire.Proposal) error {
 	l, a, own := v.lane, slot.assembly, v.grid.self.column
 	first := slot.signed(m.View)
 	if a.own != nil && first.Digest == m.Digest {
-		return nil
+		return nil // a repeat
 	}
 	s, n := m.Shard, len(l.members)
 	if s.Whole <= leastRoom || len(s.Data) != erasure.ShardSize(int(s.Whole), n) || len(s.Hashes) != n ||
@@ -126,7 +127,8 @@ func (v *Validator) takeOwnShard(slot *slot, m *wire.Proposal) error {
 // rebuild hands on the proposal that enough true shards make. Any fault in it is the leader's.
 func (v *Validator) rebuild(a *assembly) error {
 	shards := a.shards
-	if a.shards, a.done = nil, true; v.spread.slot(&a.own.Statement).offer(a.view) != nil {
+	a.shards, a.done = nil, true
+	if v.spread.slot(&a.own.Statement).offer(a.view) != nil {
 		return nil // it has come whole meanwhile
 	}
 	m, err := a.own.Rebuild(shards)

@@ -102,16 +102,6 @@ func (v *Validator) newSpread() spread {
 	return s
 }
 
-func (s *spread) countFences(block *proof.Block) {
-	for i := range block.Slots {
-		if slot := &block.Slots[i]; slot.Fenced() {
-			s.fences[slot.Committee]++
-		} else {
-			s.fences[slot.Committee] = 0
-		}
-	}
-}
-
 // settle forgets the rounds that have been sealed.
 func (s *spread) settle(sealed uint64) {
 	maps.DeleteFunc(s.rounds, func(number uint64, _ *round) bool { return number <= sealed })

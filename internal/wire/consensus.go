@@ -15,7 +15,7 @@ import (
 type Proposal struct {
 	proof.Statement                // in the Prepare phase
 	Signature       keys.Signature // the leader's, of Statement.ProposalMessage
-	Batch           *ledger.Batch  // nil for a nil slot
+	Batch           *ledger.Batch  // nil for a nil slot, or if there is a shard
 	Shard           *Shard         // in place of a large batch, within its committee
 }
 

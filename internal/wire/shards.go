@@ -12,7 +12,7 @@ const BatchOverhead = 64 + ledger.MaxNonces*len(ledger.Nonce{})
 // Shard is one seat's part of an encoded batch. The leader sends it to that seat, which shows the data to the others.
 type Shard struct {
 	Data []byte
-	// Only the leader gives these, and the proposal's signature.
+	// Only the leader's message has the fields below, and a signature on its proposal.
 	Whole  uint32       // the length of the encoded batch
 	Hashes []canon.Hash // of every seat's data
 }

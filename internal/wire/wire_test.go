@@ -92,8 +92,8 @@ func TestLengthsBuyNoMemory(t *testing.T) {
 				continue
 			}
 			for _, length := range []uint32{1 << 10, 1 << 12, 1 << 20} {
-				for _, filler := range []byte{0, 1} {
-					hostile := append(binary.BigEndian.AppendUint32(slices.Clone(frame[:at]), length), bytes.Repeat([]byte{filler}, 1<<14)...)
+				for _, padding := range []byte{0, 1} {
+					hostile := append(binary.BigEndian.AppendUint32(slices.Clone(frame[:at]), length), bytes.Repeat([]byte{padding}, 1<<14)...)
 					testnet.CheckMemory(t, hostile, func() { _, _ = Decode(hostile) })
 				}
 			}

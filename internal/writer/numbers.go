@@ -10,7 +10,7 @@ import (
 // A bundle's number fixes its committee, so passing one over steers work away from a committee that is full or
 // late. But the window moves on only when every number has been logged, and a writer that gave such a committee
 // its share in the end would go no faster than that committee does. So the numbers that can wait no longer are
-// spent on tokens: bundles of one entry.
+// spent on fillers: bundles of one entry.
 
 // outlook is how each committee is doing, as far as this writer's own bundles show.
 type outlook struct {
@@ -31,6 +31,7 @@ func (w *Writer) outlook() *outlook {
 	return l
 }
 
+// fits reports whether a bundle would keep the bytes in flight to a committee within room. The first always does.
 func (l *outlook) fits(committee, payload, room int) bool {
 	return l.load[committee] == 0 || l.load[committee]+new(ledger.Bundle).Size()+payload <= room
 }
@@ -39,9 +40,9 @@ func (l *outlook) timely(committee int) bool {
 	return !l.late[committee] && !l.routes.down[l.leaders(committee)[0]]
 }
 
-// takeNumber returns a number for a payload of the given size, or else for a token with one of the least size.
-// Where most committees are full or late there is nothing to steer by, and tokens would only use numbers up.
-func (w *Writer) takeNumber(size, least int) (number uint64, token, ok bool) {
+// takeNumber returns a number for a payload of size bytes, or else for a filler, whose payload has least bytes.
+// Where most committees are full or late there is nothing to steer by, and fillers would only use numbers up.
+func (w *Writer) takeNumber(size, least int) (number uint64, filler, ok bool) {
 	l := w.outlook()
 	roomy := func(c int) bool { return l.fits(c, size, w.share()) }
 	good := func(c int) bool { return roomy(c) && l.timely(c) }
@@ -50,6 +51,7 @@ func (w *Writer) takeNumber(size, least int) (number uint64, token, ok bool) {
 		return number, false, true
 	}
 	if mostly(w.routes.plan, good) {
+		// A full committee must still get fillers, so they may exceed the share, though not a validator's pool.
 		number, ok = w.takeLowest(func(c int) bool { return l.fits(c, least, w.share()+w.share()/6) })
 		return number, true, ok
 	}

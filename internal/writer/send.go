@@ -68,12 +68,12 @@ func (w *Writer) stepBundles() {
 		}
 		size, count := e.queue.measure(limit)
 		least, _ := e.queue.measure(0)
-		number, token, ok := w.takeNumber(size, least)
+		number, filler, ok := w.takeNumber(size, least)
 		if o.blocked = !ok; o.blocked {
 			w.renewIfJammed()
 			return
 		}
-		if token {
+		if filler {
 			size, count = least, 1
 		} else {
 			o.nextCut = w.now.Add(w.config.Bundling)

@@ -18,6 +18,12 @@
 // bundle only, and a retry is the same bytes again (send.go). An entry that has been bundled cannot be
 // called back, so a submission cannot be cancelled.
 //
+// # Steering
+//
+// A bundle's number decides its committee. The Writer passes over the numbers of committees that are full
+// or late, spends them on fillers when the window needs them, and takes a new generation if a late bundle
+// jams the window all the same (numbers.go).
+//
 // # Reads
 //
 // Lookups, balances and receipts (reads.go) are at or after the last verified header, which is at or
