@@ -10,13 +10,13 @@ bundles, six at a time. So it went 32 times as fast as its slowest committee: 32
 
 | Option | Verdict |
 |---|---|
-| **Spend those numbers on tokens, bundles of one entry** | Chosen (02e17ba). The late committee gets less to send, too. With bundles twice as large meanwhile, the window lasts this writer about 15 s |
+| **Spend those numbers on fillers, bundles of one entry** | Chosen (02e17ba). The late committee gets less to send, too. With bundles twice as large meanwhile, the window lasts this writer about 15 s |
 | **When the window is used up after all, take a new generation** | Chosen (730b933). The swap voids the late bundles, and the writer could already send such entries again. A censor can then delay one three times, not once |
 | A window of 4,096 | The simplest, but it changes the state's hash, and so the version of every receipt |
 | A window that slides past old numbers | Also a change of the log's rules |
 | Let a second committee order an overdue bundle | It would shorten those waits as well. But a hostile processor could then fill honest leaders' batches with duplicates, which members take for censorship |
 
-In the writer's own test, with one committee of four stuck for ten seconds, 168,424 of the last 204,800 entries were waiting without tokens, and under 204 are with them
+In the writer's own test, with one committee of four stuck for ten seconds, 168,424 of the last 204,800 entries were waiting without fillers, and under 204 are with them
 (`go test ./internal/writer -run SlowCommittee`).
 
 **Scaled down, the gain was small.** At 32 × 4, a wiped quarter stops a quarter of the committees, and others after each draw. One run each:
@@ -24,7 +24,7 @@ In the writer's own test, with one committee of four stuck for ten seconds, 168,
 | Run | | Of the rate, in the 30 s after the wipe | Most that the busiest processor had waiting | Longest wait |
 |---|---|---|---|---|
 | 37 | Before | 74% | 1.5 million | 31 s |
-| 38 | Tokens | 83% | 0.9 million | 30 s |
-| 39 | Tokens, and a new generation | 81% | 1.0 million | 36 s |
+| 38 | Fillers | 83% | 0.9 million | 30 s |
+| 39 | Fillers, and a new generation | 81% | 1.0 million | 36 s |
 
 All three had caught up a minute after the wipe. The new generation shows no gain there.
