@@ -5,7 +5,7 @@ which being late made more work. Run numbers are those of [results/](../results/
 
 ## Batches too large to send
 
-**Problem.** With four committees a batch may be 2 MiB, and its leader sends it 29 times. After a quarter of a 4 × 30 fleet was
+**Problem.** With four committees a batch may be 2 MiB, and its leader then sent it 29 times. After a quarter of a 4 × 30 fleet was
 wiped, the rate fell to 46% and stayed there (run 16: 15.9 million unanswered). A full batch took longer than the grace, so it was
 fenced, and the same backlog made the next one as large. A new leader did the same. With an uplink for each host, the
 [simulator](simulator.md) then collapsed in 8 runs of 8.

@@ -19,7 +19,7 @@ would send a fifth fewer bytes, but then a committee at its limit would need eve
 member the hashes of all, and what they rebuild must have the digest that it signed. The code is Reed-Solomon, from a library.
 
 **What it costs.** An extra hop, 28 more messages each way, and the members' share of the bytes. So only batches over 256 KiB are cut, and with
-32 committees none is. At 4 × 30 and 200,000/s about half are:
+32 committees and the default limit none is. At 4 × 30 and 200,000/s about half are:
 
 | p99, ms | Whole (8cbc699) | Shards |
 |---|---|---|
