@@ -37,7 +37,7 @@ only once the validator is current, and the peak is 1,371 MiB, of which 1,144 ar
 Old blocks are checked on the protocol's goroutine, so they are held to 128 a second or 16 MiB a second, and profiles to
 512 MiB a second. Both stop while the validator lags. At first they shared one budget, at 64 blocks a second, and 2.4 GB took
 24 s, five times a plain copy: the profiles were waiting for 1,199 small blocks. The limit on blocks still decides when a
-small state is complete, as the second row below shows. These limits are guesses that the runs below did not contradict.
+small state is complete, as the rows of 3.2 GB below show. These limits are guesses that the runs below did not contradict.
 
 ## Figures
 
@@ -47,17 +47,25 @@ users. The plain copy sends the same files through one TLS connection to that di
 
     go test ./e2e -run '^$' -bench Restore -benchtime 1x -timeout 1h -sources /dev/shm -accounts N [-profiled P]
 
-| State (the last two scaled down) | Size | Voting | Profiles | Complete | Plain copy | Multiple | Peak memory |
+| State (those under 39.9 GB are scaled down) | Size | Voting | Profiles | Complete | Plain copy | Multiple | Peak memory |
 |---|---|---|---|---|---|---|---|
 | 150 million accounts, all with profiles (971ab1c) | 39.9 GB | 4.9 s | 157 s | 157 s | 122 s | 1.29 | 1,416 MiB |
 | 18 million accounts, all with profiles | 4.8 GB | 2.3 s | 9.4 s | 11.0 s | 10.4 s | 1.05 | 270 MiB |
 | 150 million; 3 of 60 processors with profiles | 3.2 GB | 5.3 s | 7.8 s | 25.0 s | 6.4 s | 3.9 | 1,371 MiB |
+| 150 million accounts, all with profiles (0bcf522) | 39.9 GB | 8.7 s | 379 s | 379 s | 312 s | 1.22 | 1,434 MiB |
+| 18 million accounts, all with profiles (0bcf522) | 4.8 GB | 4.6 s | 12.6 s | 13.3 s | 11.8 s | 1.13 | 252 MiB |
+| 150 million; 3 of 60 processors with profiles (0bcf522) | 3.2 GB | 8.5 s | 10.9 s | 28.2 s | 7.7 s | 3.7 | 1,392 MiB |
+
+The rows at 0bcf522 are every run made at that commit. By then a start presumed a busy log for its first few seconds, and voting
+comes 2 to 4 s later. The full fetch took 2.4 times as long as before, but the plain copy took 2.6 times as long: both began fast and
+then filled the disk at 60 to 200 MB/s, with the machine nearly idle. So we blame the machine and not the pacing, though we did not
+run the old commit again to prove it. A slow disk flatters the multiple: at 512 MiB a second, 39.9 GB cannot take under about 75 s.
 
 A quarter wiped at once, scaled down to 7 of 28 validators, 4 million accounts and 20,000 transfers a second (`tidewater dev
 --accounts 4000000 --epoch 6s --checkpoint-epochs 2`, under `tidewater bench --rate 20000 --duration 60s --audit`): all voted again
 within 3.0 s and had the whole log within 3.5 s. Over those 15 s, 99.3% of the offered rate was committed, and p99 rose from 274 ms
 to 1.2 s. Every answer matched the audit. At full size it took more work: see [the wait](the-wait.md#a-quarter-of-the-fleet-wiped) and
-[overload](overload.md). Since the table above was measured, a start presumes a busy log for its first few seconds, which delays voting by about that much.
+[overload](overload.md). The scaled-down run was made before a start presumed a busy log.
 
 ## Pruning
 
