@@ -11,7 +11,7 @@ bundles, six at a time. So it went 32 times as fast as its slowest committee: 32
 | Option | Verdict |
 |---|---|
 | **Spend those numbers on fillers, bundles of one entry** | Chosen (02e17ba). The late committee gets less to send, too. With bundles twice as large meanwhile, the window lasts this writer about 15 s |
-| **When the window is used up after all, take a new generation** | Chosen (730b933). The swap voids the late bundles, and the writer could already send such entries again. A censor can then delay one three times, not once |
+| When the window is used up after all, take a new generation | Built (730b933, last in 32cb65a) and **taken out**. The swap voids the late bundles, and their entries go elsewhere. But a censor could then delay one three times, not once, and no run showed a gain |
 | A window of 4,096 | The simplest, but it changes the state's hash, and so the version of every receipt |
 | A window that slides past old numbers | Also a change of the log's rules |
 | Let a second committee order an overdue bundle | It would shorten those waits as well. But a hostile processor could then fill honest leaders' batches with duplicates, which members take for censorship |
@@ -28,3 +28,7 @@ In the writer's own test, with one committee of four stuck for ten seconds, 168,
 | 39 | Fillers, and a new generation | 81% | 1.0 million | 36 s |
 
 All three had caught up a minute after the wipe. The new generation shows no gain there.
+
+**With 960 validators** ([run 42](../results/README.md): 60 machines, 30 million accounts), the busiest processor got 99.9% of its rate over the 32 s until all 240 voted again, and never had more than
+242,000 transfers waiting. The longest wait was 13 s, and the window did not jam, so the new generation was never taken. That is only 2 s of slack, and run 35's waits of 22 s would still jam it for a while.
+The run is also kinder than 35, with a fifth of the accounts and larger machines, so it does not show that 35 would now pass.

@@ -236,13 +236,14 @@ its committee's batch twice over.
 
 Another reader went over all changes from 8cbc699 to 730b933: the writer that leaves a jammed window for a new generation, the fourth review's own
 fixes to shards, and the doubled share of the pool. **Nothing was found that logs a key twice, loses or falsifies an answer, or panics.** Both tests
-failed before their fix.
+failed before their fix. The renewal of a generation was [later taken out](busy-writer.md), and with it those tests and the longer bound. The scenario stays; its planted bug is now
+`queue-not-sifted-after-a-swap`.
 
 | What was wrong | Now | Test |
 |---|---|---|
 | The committee that caused a jam counted as late for the rest of the epoch, however soon it was back. It got only fillers while the others had room, and could be blamed for another jam with nothing overdue. | It is used again once it logs a bundle in time. | ACommitteeThatCausedAJamIsUsedAgainOnceItIsBack |
 | A rotation that landed between the resignation and the swap made the writer forget which entries it had moved, so they could be moved again. | It remembers. | NoEntryIsMovedTwiceAcrossARotation |
-| A comment said that a censor's delay could at most double. But the swap is a bundle too, and anyone can tell which committee will own it. | Three times, and [the guarantees](../docs/guarantees.md) say so. | None: by reading |
+| A comment said that a censor's delay could at most double. But the swap is a bundle too, and anyone can tell which committee will own it. | Three times. | None: by reading |
 
 In the new scenario `jam`, a writer cuts a bundle about every millisecond while committees lose their votes, up to 3% of all messages are lost, and some runs
 have liars. At a jam, a rival may be handed all the unanswered keys, or the writer be restarted. All of 600 seeds were clean: 391 had a jam, 219 a rival at
@@ -287,7 +288,4 @@ No review has found a small and sure cure for these. Only the first three have b
 - A lying leader can deal well-formed shards whose hashes let nobody rebuild, and send the batch whole besides. Each member then sends two full batches'
   bytes a slot in vain, and nobody is blamed. A batch stuffed with junk costs them as much.
 - A certificate no longer comes behind its batch on one connection, so a member that is slow to get its shards may fetch the batch as well.
-- A writer that renews its generation sends nothing until its swap is sealed. If the swap's committee sticks or censors just then, the writer waits
-  for it even though the first is back. Each renewal also ends the members' watch over the late bundle, so a censor may keep its place.
-- A writer does not renew while the late committee owns its next swap, while a bundle that may hold moved entries is unlogged, or if that committee's
-  share has no room left for fillers. It then waits for the committee, as it did before.
+- A writer whose window is jammed waits for the late committee.

@@ -18,7 +18,7 @@ func jammable(random *rand.Rand) Shape {
 }
 
 // jamming has a writer cut a bundle about every millisecond while committees get stuck. Messages are lost, there
-// may be liars, and just as the writer renews its generation a rival may wake or the writer be restarted.
+// may be liars, and just as the writer runs out of numbers a rival may wake or the writer be restarted.
 func jamming(w *world) {
 	fast := w.clients[0]
 	fast.bundling = ms / 10
@@ -45,7 +45,7 @@ func jamming(w *world) {
 	rival.idleUntil = w.shape.Storm // in a duel, nobody holds a generation for long enough to jam
 	fast.onJam = func() {
 		switch w.random.IntN(4) {
-		case 0, 1: // the rival's swap races the renewal, with keys that the old bundles may yet log
+		case 0, 1: // the rival takes over, with keys that the old bundles may yet log
 			w.note(rival.host, "rival at a jam", "")
 			rival.idleUntil = w.now
 			w.after(w.between(round, 5*round), func() { rival.idleUntil = w.shape.Storm })

@@ -71,7 +71,7 @@ func (w *Writer) stepGeneration() {
 		return
 	}
 	g.pen, g.swap = ledger.NewGeneration(w.config.Founding.Network, w.config.Processor, at.Tip.Generation+1, longTerm, keys.FromSeed(w.secret()))
-	w.launch(&flight{bundle: g.swap})
+	w.launch(g.swap, nil)
 }
 
 // onSwap handles a logged swap, whoever sent it.
@@ -104,8 +104,7 @@ func (w *Writer) resign() {
 		unlogged.extend(w.entries.queue)
 		w.entries.queue = unlogged
 	}
-	o := &w.outbox
-	*o = outbox{usual: o.usual, avoid: o.avoid, avoidIn: o.avoidIn, moved: o.moved}
+	w.outbox = outbox{usual: w.outbox.usual}
 }
 
 // KeyBefore returns the long-term key that signs a rotation to next: the present one or, if that rotation

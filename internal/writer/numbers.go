@@ -21,9 +21,6 @@ type outlook struct {
 
 func (w *Writer) outlook() *outlook {
 	l := &outlook{Writer: w}
-	if w.outbox.avoidIn == w.routes.plan.Epoch {
-		l.late = w.outbox.avoid
-	}
 	for _, f := range w.outbox.flights {
 		l.load[f.owner] += f.bundle.Size()
 		l.late[f.owner] = l.late[f.owner] || f.alarms > 0
@@ -59,26 +56,13 @@ func (w *Writer) takeNumber(size, least int) (number uint64, filler, ok bool) {
 	return number, false, ok
 }
 
-// renewIfJammed gives the generation up when its window is used up behind a bundle that a late committee
-// holds. The next swap voids that bundle, and its entries go to other committees.
-//
-// That also ends the members' watch over it, so no entry is moved twice. Censors can then delay one
-// three times: in that bundle, in the swap, and in its new bundle.
-func (w *Writer) renewIfJammed() {
-	o, plan := &w.outbox, w.routes.plan
-	if len(o.free) > 0 || o.moved > 0 || slices.ContainsFunc(o.flights, func(f *flight) bool { return f.moved }) {
-		return
+// noticeJam says, once for each, when the window is used up behind an overdue bundle. Nothing more can be sent
+// until that is logged.
+func (w *Writer) noticeJam() {
+	if o := &w.outbox; len(o.free) == 0 && o.flights[0].alarms > 0 && !o.flights[0].jams {
+		o.flights[0].jams = true
+		w.event("jammed", "bundle %d at committee %d", o.flights[0].bundle.ID.Number, o.flights[0].owner)
 	}
-	l, swap := w.outlook(), w.generation.swap.ID
-	swap.Generation++
-	if !l.late[o.flights[0].owner] || !mostly(plan, l.timely) || !l.timely(plan.Owner(swap)) {
-		return
-	}
-	w.event("jammed", "bundle %d at committee %d", o.flights[0].bundle.ID.Number, o.flights[0].owner)
-	queued := len(w.entries.queue.askers)
-	w.resign()
-	o.avoid, o.avoidIn, o.moved = l.late, plan.Epoch, len(w.entries.queue.askers)-queued
-	w.after(0)
 }
 
 // mostly reports whether at least half of the working committees are good.

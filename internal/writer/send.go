@@ -23,11 +23,6 @@ type outbox struct {
 	// free has the numbers up to last that no bundle has taken, ascending.
 	free []uint64
 	last uint64
-	// After a jam: the committees that were late and have logged nothing in time since, the epoch in which
-	// they were, and how many entries at the head of the queue may have been taken back.
-	avoid   [ledger.MaxCommittees]bool
-	avoidIn uint64
-	moved   int
 
 	nextCut  time.Time
 	blocked  bool          // no number is usable until a seal comes or the routes change
@@ -47,7 +42,7 @@ type flight struct {
 	since  time.Time
 	height uint64
 	alarms int
-	moved  bool // it may hold entries that were taken back after a jam
+	jams   bool // it has been reported for holding up the window
 }
 
 // share is how many bytes may be in flight to one committee. A validator drops what would take a
@@ -70,7 +65,7 @@ func (w *Writer) stepBundles() {
 		least, _ := e.queue.measure(0)
 		number, filler, ok := w.takeNumber(size, least)
 		if o.blocked = !ok; o.blocked {
-			w.renewIfJammed()
+			w.noticeJam()
 			return
 		}
 		if filler {
@@ -84,10 +79,7 @@ func (w *Writer) stepBundles() {
 			w.out.Fatal = fmt.Errorf("cutting bundle %d: %w", number, err)
 			return
 		}
-		w.launch(&flight{bundle: bundle, askers: taken.askers, moved: o.moved > 0})
-		if o.moved = max(o.moved-count, 0); len(e.queue.askers) == 0 { // the rest were logged after all
-			o.moved = 0
-		}
+		w.launch(bundle, taken.askers)
 	}
 }
 
@@ -101,7 +93,8 @@ func (w *Writer) bundleLimit() int {
 	return min(limit, ledger.MaxPayload)
 }
 
-func (w *Writer) launch(f *flight) {
+func (w *Writer) launch(bundle *ledger.Bundle, askers []asker) {
+	f := &flight{bundle: bundle, askers: askers}
 	w.outbox.flights = append(w.outbox.flights, f)
 	w.assign(f)
 	w.offer(f, w.leaders(f.owner))
@@ -148,7 +141,6 @@ func (w *Writer) land(bundle *ledger.Bundle) []asker {
 	o.troubled = o.troubled || w.now.Sub(f.since) > 3*w.unit
 	if o.flights = slices.Delete(o.flights, i, i+1); f.alarms == 0 {
 		o.usual += (w.now.Sub(f.since) - o.usual) / 16
-		o.avoid[f.owner] = false
 	}
 	return f.askers
 }

@@ -21,8 +21,7 @@
 // # Steering
 //
 // A bundle's number decides its committee. The Writer passes over the numbers of committees that are full
-// or late, spends them on fillers when the window needs them, and takes a new generation if a late bundle
-// jams the window all the same (numbers.go).
+// or late, and spends them on fillers when the window needs them (numbers.go).
 //
 // # Reads
 //
