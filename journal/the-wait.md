@@ -151,6 +151,22 @@ One waste did show in a profile of an overloaded network: 4% of the CPU went to 
 leader proposes an empty batch in every round, and its fence made the whole round's guess wrong, for as long as the bench lasted. Empty batches are no longer part of the guess,
 and a committee that has been fenced twice in a row is expected to be again (0bcf522). That change was not timed by itself.
 
+## The checkpoint's minute
+
+The next run at full size [filled its disks](../results/README.md) (41), but until then it showed something that was in the older ones too. The worst minute is
+the one in which a checkpoint is scanned, when each validator copies, hashes and writes 20 MiB a second beside a log of 5.
+
+| Run | p99 from 110 to 200 s | While scanning |
+|---|---|---|
+| 29 | 786 ms | 958 ms (240 to 290 s) |
+| 35, without the busiest processor | 1,114 ms | 1,262 ms (240 to 290 s) |
+| 41, that processor alone, with sixteen validators on a nearly full disk | 877 ms | 1,442 ms (210 to 248 s) |
+
+    tidewater bench merge results/29-long-and-wipe.json.gz --range 110s..200s,240s..290s
+
+A scan takes one epoch of every four. Spreading it over three is the next thing to try. It is not built: the pace is part of what headers seal, so it needs a new
+version of the log, and a restore would have more blocks to add.
+
 ## What would reach 500 ms
 
 Nothing that was built. These were weighed on paper:
