@@ -52,6 +52,27 @@ validator's log shows a panic or a distrusted journal, though a power loss also 
 ([output](../results/checks/real-machines.txt)). All 32 validators with full disks stopped and later voted again, and no log shows a panic or a
 distrusted journal. The network was founded with `--committees 4 --committee-size 30 --processors 30 --accounts 150000 --epoch 10s --checkpoint-epochs 2`.
 
+**A third time on real machines**, at 5790538, by a reader of the documents alone. It was run once: `check record` for 282 s, and `check judge -audits 16`.
+The network was founded as before, but on 16 two-core machines with `--per-host 8`, so it had 8 reserves. The validators' logs were kept on a disk that no fault
+emptied or filled.
+
+| At | Fault | Seen |
+|---|---|---|
+| 28 s | All 16 machines lose power | |
+| 35 s | Again, four seconds after the start | 110 validators had resumed, and the log had not moved |
+| 45 s | Again, six seconds after the next start | 118 voted, and the log had just moved. All voted 9 s after the third start |
+| 79 to 104 s | One region is cut off | The log kept moving |
+| 89 to 116 s | Meanwhile one machine elsewhere is held to 20 disk operations and 2 MiB a second | |
+| 119 to 144 s | So is a whole second region | All kept voting |
+| 150 to 175 s | A third's disks are full | All 32 stopped and said why. All voted 16 s after there was room |
+| 194 s | 32 validators are wiped, two on each machine | All voted 6 s later |
+| 229 s | 32 others are wiped | |
+| 233 s | All lose power | Two of the wiped had not yet rejoined. They came back without a journal, and rejoined once the others had sealed. All voted 12 s after the start |
+
+All 20 rules that this mode can try held, over 530,384 transfers ([output](../results/checks/real-machines-5790538.txt)). No log shows a panic, and only wiped
+validators distrusted their journals. The wipes came from outside, so `catch-up` did not judge them. Nobody lied, yet `censorship_suspected` was logged 50 times, 47 of
+them by validators that had restarted and did not yet vote, and `fence_unfair` once. So that warning can name an honest leader after a restart.
+
 ## After headers of version 2
 
 A third reader listed the promises again from the documents, and read the check's parser of headers against
