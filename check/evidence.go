@@ -56,13 +56,16 @@ type block struct {
 
 // evidence is everything that the record is judged against.
 type evidence struct {
-	openings   []opening
-	roundBound int
-	audits     []audit
-	verdicts   []verdict
-	history    []entry // this and the rest are from the first audit that passed
-	balances   map[string]string
-	blocks     []block
+	openings      []opening
+	roundBound    int
+	committeeSize int
+	oneSeat       map[int]int
+	audits        []audit
+	verdicts      []verdict
+	history       []entry // this and the rest are from the first audit that passed
+	balances      map[string]string
+	blocks        []block
+	slots         []slot
 }
 
 var exports = []string{"raw", "history", "balances"}
@@ -131,6 +134,7 @@ func (a *audit) run(ctx context.Context, n *network, dir string, until uint64, p
 func readEvidence(ctx context.Context, o *options, n *network, ops []*op) (*evidence, error) {
 	dir := filepath.Join(o.out, "audits")
 	e := &evidence{openings: n.genesis.Processors, roundBound: n.genesis.roundBound(), balances: map[string]string{}}
+	e.committeeSize, e.oneSeat = n.genesis.Params.CommitteeSize, n.genesis.oneSeat()
 	if err := readJSON(filepath.Join(dir, "audits.json"), &e.audits); err != nil {
 		return nil, err
 	}
@@ -173,7 +177,7 @@ func readCSV(path string, columns int, take func([]string) error) error {
 	return fmt.Errorf("%s: %w", path, err)
 }
 
-// readBlocks takes the headers from a raw log, as docs/formats.md lays them out.
+// readBlocks takes the headers and slots from a raw log, as docs/formats.md lays them out.
 func (e *evidence) readBlocks(path string) error {
 	const heightAt, previousAt, timeAt, positionAt, hailedAt = 1, 9, 57, 115, 387
 	file, err := os.Open(path)
@@ -202,8 +206,12 @@ func (e *evidence) readBlocks(path string) error {
 			hash: tagged("header", header), previous: [32]byte(header[previousAt:]),
 			version: header[0], height: binary.BigEndian.Uint64(header[heightAt:]), hailed: len(hailed),
 		})
-		if _, err := in.Discard(int(size) - len(header)); err != nil {
+		body := make([]byte, int(size)-len(header))
+		if _, err := io.ReadFull(in, body); err != nil {
 			return err
+		}
+		if err := e.readSlots(body); err != nil {
+			return fmt.Errorf("%s, block %d: %w", path, len(e.blocks), err)
 		}
 	}
 }

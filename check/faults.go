@@ -31,6 +31,7 @@ var faults = map[string]func(*fleet, context.Context) error{
 	"stranded":   (*fleet).strand,
 	"old-folder": (*fleet).offerOldFolder,
 	"overload":   (*fleet).overload,
+	"stuck":      (*fleet).stickCommittee,
 }
 
 var (
@@ -298,6 +299,10 @@ func (f *fleet) captureCommittee(ctx context.Context) error {
 	return f.lie(ctx, f.those(ctx, func(s status) bool { return s.Committee == c }), lies, false)
 }
 
+func (f *fleet) startLiar(v *process, lies []string) error {
+	return v.startAs(slices.Concat([]string{f.liar}, v.command[1:], []string{"--lie", strings.Join(lies, ",")}))
+}
+
 // lie replaces validators with liars. It kills honest leaders, so that liars get to lead, and splits the network.
 // If the liars are few enough in each committee, transfers must keep to the bound.
 func (f *fleet) lie(ctx context.Context, ids []int, lies []string, bounded bool) error {
@@ -311,7 +316,7 @@ func (f *fleet) lie(ctx context.Context, ids []int, lies []string, bounded bool)
 		own := slices.Clone(lies)
 		f.rng.Shuffle(len(own), func(i, j int) { own[i], own[j] = own[j], own[i] })
 		own = own[:1+f.rng.IntN(min(3, len(own)))]
-		if err := v.startAs(slices.Concat([]string{f.liar}, v.command[1:], []string{"--lie", strings.Join(own, ",")})); err != nil {
+		if err := f.startLiar(v, own); err != nil {
 			return err
 		}
 	}

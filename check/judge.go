@@ -38,16 +38,23 @@ const (
 	ruleCatchUp     = "catch-up"
 	ruleOldFolder   = "old-folder"
 	ruleOverload    = "overload"
+	ruleCertified   = "certified"
+	ruleSeats       = "seats"
+	ruleBundles     = "bundles"
+	ruleOpened      = "opened"
+	ruleShards      = "shards"
 )
 
 var rules = []string{
 	ruleOneLog, ruleReplay, ruleOnce, ruleKept, ruleConflict, ruleSent, ruleRefused, ruleOrder, ruleNotFound, ruleBalance,
 	ruleNeverBack, ruleEvents, ruleStatement, ruleReceipt, ruleForgery, ruleAnswers, ruleProgress, ruleStaysUp, ruleHonestVotes,
-	ruleFormat, ruleCatchUp, ruleOldFolder, ruleOverload,
+	ruleFormat, ruleCatchUp, ruleOldFolder, ruleOverload, ruleCertified, ruleSeats, ruleBundles, ruleOpened, ruleShards,
 }
 
 // needFaults are the rules that only certain faults of a local run can try, with the ops that those leave.
-var needFaults = map[string][]string{ruleCatchUp: {opRejoined, opStranded}, ruleOldFolder: {opOldFolder}, ruleOverload: {opFlood}}
+var needFaults = map[string][]string{
+	ruleCatchUp: {opRejoined, opStranded}, ruleOldFolder: {opOldFolder}, ruleOverload: {opFlood}, ruleOpened: {opOpen}, ruleShards: {opShards},
+}
 
 const (
 	formatVersion        = 2
@@ -67,6 +74,11 @@ type judge struct {
 	end   uint64              // the log's last position
 	shown map[string]timeline // by gateway; "" is all of them
 
+	opened   map[name]opened
+	openedAt map[string]uint64 // by account
+	widest   uint64            // the most of its window of numbers that any generation used
+	notes    []string
+
 	checks     map[string]int
 	violations map[string][]string
 }
@@ -77,6 +89,8 @@ func judgeRecord(ops []*op, e *evidence) *judge {
 		o.line = i + 1
 	}
 	j.compareAudits()
+	j.judgeSlots()
+	j.indexOpenings()
 	j.replayHistory()
 	j.buildTimelines()
 	for _, o := range ops {
@@ -123,6 +137,10 @@ func (j *judge) report(w io.Writer) (passed bool) {
 			fmt.Fprintf(w, "    %s\n", text)
 		}
 	}
+	for _, note := range j.notes {
+		fmt.Fprintln(w, note)
+	}
+	fmt.Fprintf(w, "%d batches of over 256 KiB in all; writers used up to %d of a window of %d numbers\n", j.largeBatches(0, j.end), j.widest, numberWindow)
 	fmt.Fprintf(w, "%d ops against %d transfers in the logs of %d validators\n", len(j.ops), len(j.history), len(j.audits))
 	fmt.Fprintf(w, "rules: %d passed, %d failed, %d not tried\n", len(rules)-failed-untried, failed, untried)
 	return failed == 0
@@ -187,6 +205,8 @@ func (j *judge) judgeOp(o *op) {
 		if o.Offered >= 2*o.Logged || o.Unanswered > 0 { // a flood that the network kept up with shows nothing
 			j.check(ruleOverload, o, o.Unanswered == 0, "%d requests never got their answers", o.Unanswered)
 		}
+	case opShards:
+		j.judgeShards(o)
 	case opProgress:
 		j.check(ruleProgress, o, o.Failure == "", "%s: %s", o.Note, o.Failure)
 		j.check(ruleProgress, o, o.Epochs <= maxEpochs, "%s: only after %d epochs", o.Note, o.Epochs)
@@ -231,6 +251,8 @@ func (j *judge) judgeAnswer(o *op) {
 		for i, r := range o.Results[:min(len(o.Results), len(o.Transfers))] {
 			j.judgeResult(o, o.Transfers[i].canonical(), r)
 		}
+	case o.Kind == opOpen:
+		j.judgeOpenings(o)
 	case o.Kind == opLookup:
 		for _, r := range o.Results {
 			t := j.log.byName[name{o.Processor, o.Key}].transfer // a lookup has no contents to conflict with

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"io"
@@ -28,14 +29,27 @@ func correctStory() *story {
 		network = [32]byte{1}
 	)
 	s := &story{named: map[string]*op{}, evidence: &evidence{
-		roundBound: 48,
-		openings:   []opening{{3, 100}, {3, 100}},
-		history:    []entry{pay, tooMuch, payBack, longKey},
-		balances:   map[string]string{"0:1": "45", "0:2": "100", "1:1": "155"},
-		blocks:     []block{{3, [32]byte{2}, network, 1, 2, 1, 0}, {5, [32]byte{3}, [32]byte{2}, 2, 2, 2, 32}},
+		roundBound:    48,
+		committeeSize: 4,
+		oneSeat:       map[int]int{0: 0, 1: 1, 2: 2, 3: 3, 4: 0},
+		openings:      []opening{{3, 100}, {3, 100}},
+		history:       []entry{pay, tooMuch, payBack, longKey},
+		balances:      map[string]string{"0:1": "45", "0:2": "100", "1:1": "155"},
+		blocks:        []block{{3, [32]byte{2}, network, 1, 2, 1, 0}, {7, [32]byte{3}, [32]byte{2}, 2, 2, 2, 32}},
 	}}
+	filled := func(block, size int, bundles ...bundle) slot {
+		round, digest := uint64(block+1), [32]byte{byte(block + 1)}
+		return slot{block, round, 0, []int{0, 1, 2, 3}, &vote{0, commitPhase, 3, round, digest}, digest, size, bundles}
+	}
+	s.slots = []slot{
+		filled(0, 100, bundle{0, 1, 0, 1, 1, nil}, bundle{0, 1, 2, 2, 2, nil}),
+		{round: 1, committee: 1},
+		filled(1, largeBatch+1, bundle{0, 1, 1, 4, 2, nil}, bundle{0, 1, 3, 6, 2, []opened{
+			{"8", "0:3", 6, sha256.Sum256([]byte(profileOf("8")))}, {key: "9", account: "0:4", position: 7},
+		}}),
+	}
 	for id := range 2 {
-		s.audits = append(s.audits, audit{Validator: id, Network: hex.EncodeToString(network[:]), Position: 5, LogHash: s.logHash(5)})
+		s.audits = append(s.audits, audit{Validator: id, Network: hex.EncodeToString(network[:]), Position: 7, LogHash: s.logHash(7)})
 	}
 	add := func(name string, o op) {
 		o.Start = time.Duration(len(s.ops)) * time.Second
@@ -45,7 +59,7 @@ func correctStory() *story {
 		}
 		s.ops, s.named[name] = append(s.ops, &o), &o
 	}
-	committed := func(e entry) []result { return []result{{e.Key, "committed", e.Position, e.Outcome}} }
+	committed := func(e entry) []result { return []result{{e.Key, "committed", e.Position, e.Outcome, ""}} }
 	submit := func(name string, e entry) {
 		add(name, op{Kind: opSubmit, Gateway: "a", Processor: processorOf(e.From), Transfers: []transfer{e.transfer}, Results: committed(e)})
 	}
@@ -78,6 +92,8 @@ func correctStory() *story {
 	add("stranded", op{Kind: opStranded})
 	add("old folder", op{Kind: opOldFolder, Exit: 1, Note: "it is of version 1", Before: "a", Afterwards: "a"})
 	add("flood", op{Kind: opFlood, Offered: 10, Logged: 4})
+	add("open", op{Kind: opOpen, Gateway: "a", Keys: []string{"8"}, Results: []result{{"8", "committed", 6, "posted", "0:3"}}})
+	add("shards", op{Kind: opShards, After: 3, Held: 7, Rebuilt: 1})
 	add("end", op{Kind: opEnd})
 	return s
 }
@@ -97,14 +113,17 @@ var doctorings = map[string]map[string]func(*story){
 		"money appears":     func(s *story) { s.balances["0:2"] = "101" },
 		"a missing balance": func(s *story) { delete(s.balances, "1:1") },
 	},
-	ruleOnce: {"paid twice": func(s *story) { s.history[1].Key = "1" }},
+	ruleOnce: {
+		"paid twice":   func(s *story) { s.history[1].Key = "1" },
+		"opened twice": func(s *story) { s.slots[2].bundles[1].opened[1].key = "8" },
+	},
 	ruleKept: {
 		"lost":                      func(s *story) { s.history = s.history[:3] },
 		"moved":                     func(s *story) { s.named["pay"].Results[0].Position = 3 },
 		"other contents":            func(s *story) { s.named["pay"].Transfers[0].Amount = "59" },
 		"a rejection retried posts": func(s *story) { s.named["retry"].Results[0].Outcome = "posted" },
 		"a wrong lookup":            func(s *story) { s.named["lookup"].Results[0].Position = 4 },
-		"a read beyond the log":     func(s *story) { s.named["lagging read"].Position = 6 },
+		"a read beyond the log":     func(s *story) { s.named["lagging read"].Position = 8 },
 	},
 	ruleConflict: {
 		"with itself":  func(s *story) { s.named["retry"].Results[0] = result{Key: "2", Status: "conflict"} },
@@ -178,6 +197,34 @@ var doctorings = map[string]map[string]func(*story){
 		"deleted":   func(s *story) { s.named["old folder"].Afterwards = "b" },
 	},
 	ruleOverload: {"never drains": func(s *story) { s.named["flood"].Unanswered = 1 }},
+	ruleCertified: {
+		"one short of a quorum": func(s *story) { s.slots[0].vote.signers = 2 },
+		"only prepared":         func(s *story) { s.slots[0].vote.phase = 1 },
+		"of another batch":      func(s *story) { s.slots[0].digest[1]++ },
+		"of another committee":  func(s *story) { s.slots[0].vote.committee = 1 },
+		"no certificate":        func(s *story) { s.slots[0].vote = nil },
+		"out of order":          func(s *story) { s.slots[1].round = 3 },
+	},
+	ruleSeats: {"two for one operator": func(s *story) { s.slots[0].members[1] = 4 }},
+	ruleBundles: {
+		"repeated":                   func(s *story) { s.slots[2].bundles[0].number = 2 },
+		"repeated below the window":  func(s *story) { s.slots[2].bundles[1].number = 1 },
+		"early":                      func(s *story) { s.slots[0].bundles[1].number = 1 + numberWindow },
+		"of a deposed writer":        func(s *story) { s.slots[2].bundles[0].generation, s.slots[2].bundles[0].number = 2, 0 },
+		"a gap in the positions":     func(s *story) { s.slots[0].bundles[1].count = 1 },
+		"positions without a bundle": func(s *story) { s.slots = s.slots[:2] },
+	},
+	ruleOpened: {
+		"another account":  func(s *story) { s.named["open"].Results[0].Account = "0:4" },
+		"another profile":  func(s *story) { s.slots[2].bundles[1].opened[0].profile[0]++ },
+		"lost":             func(s *story) { s.slots[2].bundles[1].opened = nil },
+		"an index skipped": func(s *story) { s.slots[2].bundles[1].opened[1].account = "0:5" },
+	},
+	ruleShards: {
+		"only small batches":    func(s *story) { s.slots[2].size = largeBatch },
+		"only before the fault": func(s *story) { s.named["shards"].After = 7 },
+		"none rebuilt":          func(s *story) { s.named["shards"].Rebuilt = 0 },
+	},
 }
 
 func TestCorrectRecordPasses(t *testing.T) {
@@ -215,6 +262,18 @@ func TestFloodWithinCapacityDoesNotPass(t *testing.T) {
 	s.named["flood"].Logged = 6
 	if judgeRecord(s.ops, s.evidence).report(io.Discard) {
 		t.Error("it passed")
+	}
+}
+
+// The vectors have every kind of entry, a skipped bundle, a fence and a nil slot.
+func TestSlotsOfTheVectorsPass(t *testing.T) {
+	e := &evidence{committeeSize: 4}
+	if err := e.readBlocks("../docs/vectors/log.raw"); err != nil {
+		t.Fatal(err)
+	}
+	j := &judge{evidence: e, end: e.blocks[len(e.blocks)-1].position, checks: map[string]int{}, violations: map[string][]string{}}
+	if j.judgeSlots(); len(j.violations) > 0 || j.checks[ruleBundles] < 2 {
+		t.Errorf("%v, in %v", j.violations, j.checks)
 	}
 }
 

@@ -21,6 +21,7 @@ type load struct {
 	rec     *recorder
 	clients []*client // the first duels all the time
 	prober  *client   // sends only probes, and its gateways fail only in a blackout
+	opener  *client   // only in a heavy run; its gateways too fail only in a blackout
 
 	accusations   map[accusation]bool
 	gatewayFaults sync.Mutex // held by whoever is disturbing gateways
@@ -43,7 +44,11 @@ func newLoad(o *options, n *network) (*load, error) {
 		return nil, err
 	}
 	l := &load{options: o, net: n, rec: rec, accusations: map[accusation]bool{}, stopSending: func() {}, stopAll: func() {}}
-	for p := range min(4, len(n.genesis.Processors)) {
+	processors := min(openerID, len(n.genesis.Processors))
+	if o.heavy {
+		processors++
+	}
+	for p := range processors {
 		c := &client{processor: p, payees: n.genesis.Processors, rec: rec, rng: o.rng(fmt.Sprint("client", p))}
 		var flags []string
 		if p == 1 {
@@ -60,11 +65,20 @@ func newLoad(o *options, n *network) (*load, error) {
 		}
 		l.clients = append(l.clients, c)
 	}
+	if o.heavy {
+		l.clients, l.opener = l.clients[:openerID], l.clients[openerID]
+	}
 	l.clients, l.prober = l.clients[:len(l.clients)-1], l.clients[len(l.clients)-1]
 	return l, nil
 }
 
-func (l *load) everyone() []*client { return append(slices.Clone(l.clients), l.prober) }
+func (l *load) everyone() []*client {
+	all := append(slices.Clone(l.clients), l.prober)
+	if l.heavy {
+		all = append(all, l.opener)
+	}
+	return all
+}
 
 func (l *load) gateways() (all []*process) {
 	for _, c := range l.everyone() {
@@ -94,6 +108,9 @@ func (l *load) start(ctx context.Context) error {
 	for _, c := range l.clients {
 		l.senders.Go(func() { c.run(ctx, sending, l.rate/len(l.clients)) })
 		l.followers.Go(func() { c.follow(ctx, l.rng(fmt.Sprint("stream", c.processor)), top.Position) })
+	}
+	if l.heavy {
+		l.senders.Go(func() { l.opener.openAccounts(ctx, sending, l.committees) })
 	}
 	l.senders.Go(func() {
 		for rng := l.rng("gateways"); sleep(sending, time.Duration(1000+rng.IntN(5000))*time.Millisecond); {
@@ -226,20 +243,27 @@ func (l *load) finish(ctx context.Context) error {
 	l.rec.say("waiting for the last answers")
 	errs := make([]error, len(l.clients))
 	inParallel(len(l.clients), len(l.clients), func(i int) { errs[i] = l.finishClient(ctx, l.clients[i]) })
+	if l.heavy {
+		l.awaitAnswers(ctx, l.opener)
+	}
 	l.rec.add(&op{Kind: opEnd})
 	return errors.Join(append(errs, ctx.Err())...)
 }
 
-func (l *load) finishClient(ctx context.Context, c *client) error {
-	name := fmt.Sprintf("processor %d", c.processor)
-	if !l.expect(ctx, name+" has every answer", func(ctx context.Context, _ *op) {
+func (l *load) awaitAnswers(ctx context.Context, c *client) bool {
+	return l.expect(ctx, fmt.Sprintf("processor %d has every answer", c.processor), func(ctx context.Context, _ *op) {
 		answered, cancel := context.WithCancel(ctx)
 		go func() {
 			c.writes.Wait()
 			cancel()
 		}()
 		<-answered.Done()
-	}) {
+	})
+}
+
+func (l *load) finishClient(ctx context.Context, c *client) error {
+	name := fmt.Sprintf("processor %d", c.processor)
+	if !l.awaitAnswers(ctx, c) {
 		return nil
 	}
 	l.expect(ctx, name+" has every event", func(ctx context.Context, _ *op) {
@@ -264,7 +288,7 @@ func (l *load) close() error {
 	l.stopAll()
 	l.senders.Wait()
 	l.followers.Wait()
-	for _, c := range l.clients {
+	for _, c := range l.everyone() {
 		c.writes.Wait()
 	}
 	kill(l.gateways()...)

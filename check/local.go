@@ -86,6 +86,7 @@ func (f *fleet) endure(ctx context.Context) error {
 	for range f.rounds {
 		for _, i := range f.rng.Perm(len(f.faults)) {
 			name := f.faults[i]
+			recovered := f.watchShards(ctx, name)
 			if err := faults[name](f, ctx); errors.Is(err, errSkipped) {
 				f.rec.say("%s: %v", name, err)
 				continue
@@ -96,6 +97,7 @@ func (f *fleet) endure(ctx context.Context) error {
 				return nil
 			}
 			f.timeProbes(ctx, "after "+name)
+			recovered()
 			f.collectAccusations(ctx, f.liars)
 			f.liars = nil
 			f.rec.say("recovered, at position %d", f.rec.position())

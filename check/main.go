@@ -46,6 +46,7 @@ type options struct {
 	epoch, duration, patience time.Duration
 	faults, lies              []string
 	validators                []int
+	heavy                     bool
 }
 
 func (o *options) recordPath() string { return filepath.Join(o.out, "record.jsonl") }
@@ -100,13 +101,21 @@ func parse(mode string, args []string) (*options, error) {
 	flags.Func("validators", "judge: `IDs` to audit first, with commas between them", func(list string) error {
 		return json.Unmarshal([]byte("["+list+"]"), &o.validators)
 	})
-	names := flags.String("faults", strings.Join(slices.Sorted(maps.Keys(faults)), ","), "run: which faults")
+	all := slices.Sorted(maps.Keys(faults))
+	usual := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == "stuck" })
+	names := flags.String("faults", "", "run: which of "+strings.Join(all, ",")+" (by default all but stuck)")
+	flags.BoolVar(&o.heavy, "heavy", false, "run: add a load that makes large batches; the default faults are then "+strings.Join(heavyFaults, ","))
 	lies := flags.String("lies", allLies, "run: what liars choose from")
 	short := flags.Bool("short", false, "run: one round of "+strings.Join(shortFaults, ", ")+" on 3 × 4")
 	if err := flags.Parse(args); err != nil {
 		return nil, err
 	}
 	o.faults, o.lies = strings.Split(*names, ","), strings.Split(*lies, ",")
+	if *names == "" && o.heavy {
+		o.faults = heavyFaults
+	} else if *names == "" {
+		o.faults = usual
+	}
 	if *short {
 		o.faults, o.rounds, o.committees, o.committeeSize, o.rate, o.audits = shortFaults, 1, 3, 4, 600, 6
 	}
@@ -114,9 +123,11 @@ func parse(mode string, args []string) (*options, error) {
 	case modes[mode] == nil || flags.NArg() > 0:
 		return nil, errors.New("the modes are run, record and judge, and come before the flags")
 	case slices.ContainsFunc(o.faults, func(name string) bool { return faults[name] == nil }):
-		return nil, fmt.Errorf("the faults are %s", flags.Lookup("faults").DefValue)
+		return nil, fmt.Errorf("the faults are %s", strings.Join(all, ","))
 	case o.audits < 2 || o.committeeSize < 4:
 		return nil, errors.New("it takes at least two audits, and committees of four")
+	case o.heavy && (mode != "run" || o.committeeSize <= openerID):
+		return nil, errors.New("-heavy is for a run with committees of five or more")
 	case mode != "run" && (o.binary == "" || o.dir == "" || o.out == ""):
 		return nil, fmt.Errorf("%s needs -binary, -dir and -out", mode)
 	}

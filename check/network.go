@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -40,6 +42,17 @@ type genesis struct {
 func (g *genesis) roundBound() int {
 	f, w := (g.Params.CommitteeSize-1)/3, g.Params.Window
 	return (f+1)*(2*w+4) + w
+}
+
+// oneSeat gives the operators of the validators, leaving out those that have too many for one seat in each committee.
+func (g *genesis) oneSeat() map[int]int {
+	operators, counts := map[int]int{}, map[int]int{}
+	for id, v := range g.Validators {
+		operators[id] = v.Operator
+		counts[v.Operator]++
+	}
+	maps.DeleteFunc(operators, func(_, operator int) bool { return counts[operator] > g.Params.Committees })
+	return operators
 }
 
 type opening struct {
@@ -79,17 +92,22 @@ func askAll[T any](ctx context.Context, n *network, path string) []T {
 }
 
 func ask[T any](ctx context.Context, n *network, id int, path string) (answer T) {
+	n.read(ctx, id, path, func(page io.Reader) { _ = json.NewDecoder(page).Decode(&answer) }) // half an answer is none
+	return answer
+}
+
+// read gives take a page of a validator's status port, if it answers.
+func (n *network) read(ctx context.Context, id int, path string, take func(io.Reader)) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.admin[id]+path, nil)
 	if err != nil {
-		return answer
+		return
 	}
 	if response, err := web.Do(request); err == nil {
-		_ = json.NewDecoder(response.Body).Decode(&answer) // half an answer is none
+		take(response.Body)
 		response.Body.Close()
 	}
-	return answer
 }
 
 func (n *network) statuses(ctx context.Context) []status { return askAll[status](ctx, n, "/status") }

@@ -21,6 +21,7 @@ const (
 	opBalances  = "balances"
 	opStatement = "statement"
 	opEvents    = "events"
+	opOpen      = "open" // accounts, under Keys
 
 	opBegin     = "begin" // Position is where the log stood, and Processors who sends
 	opFault     = "fault"
@@ -31,6 +32,7 @@ const (
 	opStranded  = "stranded"   // Voters voted without a journal, though the others were no quorum
 	opOldFolder = "old-folder" // a validator was started on a folder of an older format, and said Note
 	opFlood     = "flood"
+	opShards    = "shards" // between the positions After and Held, around the fault in Note, validators Rebuilt so many batches
 	opEnd       = "end"
 )
 
@@ -46,6 +48,7 @@ type op struct {
 
 	Transfers   []transfer `json:"transfers,omitempty"`
 	Key         string     `json:"key,omitempty"`
+	Keys        []string   `json:"keys,omitempty"`
 	Accounts    []string   `json:"accounts,omitempty"`
 	After       uint64     `json:"after,omitempty"`
 	MinPosition uint64     `json:"min_position,omitempty"`
@@ -76,6 +79,7 @@ type op struct {
 	Offered    int    `json:"offered,omitempty"`
 	Logged     int    `json:"logged,omitempty"`
 	Unanswered int    `json:"unanswered,omitempty"`
+	Rebuilt    int    `json:"rebuilt,omitempty"`
 
 	line int
 }
@@ -92,6 +96,7 @@ type result struct {
 	Status   string `json:"status"`
 	Position uint64 `json:"position,omitempty"`
 	Outcome  string `json:"outcome,omitempty"`
+	Account  string `json:"account,omitempty"`
 }
 
 type balance struct {

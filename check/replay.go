@@ -25,15 +25,17 @@ type replay struct {
 	statements map[string][]entry // each account's posted entries, with Change and Balance
 	events     map[int][]entry    // each processor's posted entries
 	balances   map[string]int64   // of accounts that have changed
+	openedAt   map[string]uint64  // where each new account was opened
+	position   uint64             // how far it has come
 }
 
 func (j *judge) replayHistory() {
-	r := &replay{j.openings, map[name]entry{}, map[uint64]entry{}, map[string][]entry{}, map[int][]entry{}, map[string]int64{}}
+	r := &replay{j.openings, map[name]entry{}, map[uint64]entry{}, map[string][]entry{}, map[int][]entry{}, map[string]int64{}, j.openedAt, 0}
 	j.log = r
 	var last uint64
 	for _, e := range j.history {
 		j.check(ruleOneLog, nil, e.Position > last, "the history has position %d after %d", e.Position, last)
-		last = e.Position
+		last, r.position = e.Position, e.Position
 		payer, payee := processorOf(e.From), processorOf(e.To)
 		first, repeated := r.byName[name{payer, e.Key}]
 		j.check(ruleOnce, nil, !repeated, "the log has both %v and %v", first, e)
@@ -105,7 +107,8 @@ func (r *replay) opening(account string) (balance int64, exists bool) {
 	index, err := strconv.Atoi(text)
 	p := processorOf(account)
 	if err != nil || p < 0 || p >= len(r.openings) || index >= r.openings[p].Accounts {
-		return 0, false
+		position, opened := r.openedAt[account]
+		return 0, opened && position < r.position
 	}
 	return r.openings[p].Balance, true
 }
