@@ -135,3 +135,35 @@ checkpoint and one after, both had `checkpoints/` and `profiles/`. The program o
 left every name, mode and byte as it was. Without the two subfolders the first failure came back, and their creation was the only difference.
 So a copy that has lost its empty subfolders does gain them again, which loses nothing. The fixture has no checkpoint, so only that trial by hand
 shows that old checkpoints are spared.
+
+## Large batches and stuck committees
+
+A fifth reader listed the promises again, at 451f2f5. **No run had tried shards under a fault**: the usual load makes batches of a few KiB, and only
+**overload**, in which no validator fails, makes some of over 256 KiB (29 to 40 in a run). Enough transfers would be too many to record, so `-heavy` adds a
+processor that opens accounts with full profiles, at ten times the bytes. The check now also reads every slot of the raw log. That gave the rules
+`certified`, `seats`, `bundles` and `opened`, and `shards`, which fails if a fault met no large batch. The fault **stuck** has a whole committee censor. It is
+not among the default faults, so old seeds draw what they drew before.
+
+| `go run ./check …` ([output](../results/checks/one-machine-451f2f5.txt)) | Transfers | Flood drained in | Result |
+|---|---|---|---|
+| `-rounds 1`, seed 721263465 | 1,710,669 | 69 s | The 26 rules that it tries held |
+| `-committee-size 30 -rounds 1 -rate 1000`, seed 675139954 | 1,546,604 | 58 s | All 26 held |
+| `-seed 930110056 -rounds 1` | 1,747,157 | 51 s | All 26 held |
+| `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 1,662,950 | 56 s | 25 of 26. **Failed** `honest-votes` |
+| `-seed 65404907 -rounds 1` | 1,782,507 | 58 s | 25 of 26. **Failed** `honest-votes` |
+| `-heavy -rounds 1`, seed 515472260 | 220,596 | | 25 of 26, with 429 large batches. **Failed** `shards`: none met **blackout** |
+| `-heavy` at 2 × 30, with five faults, seed 207744703 | 35,775 | | All 26 held, with 98 large batches |
+| `-heavy -faults stuck -epoch 60s`, seed 749064931 | 84,264 | | All 25 held. A writer used all 1,024 numbers of its window, so it did jam |
+| `-short`, seed 23281961, 51 s | 20,458 | | All 24 held |
+
+A first trial of `-heavy`, on one committee with the fault **leaders** alone, had passed too.
+
+**A validator served a damaged proof.** Both failures of `honest-votes` came just after **damage**, and named a validator that really had equivocated, as a liar,
+in an earlier fault. Every `equivocation` in the validators' logs is from that time. With 65404907, the inverted byte had hit the name of the field `signatures` in
+a file under `evidence/`. Tried by hand, `/evidence` serves such a file with signatures of zeros, which the check takes for a new proof, and `tidewater evidence` refuses.
+With 693368660 a later wipe had taken the file, but the seed's draws put a flip in that same word, at about that validator's turn. A byte inverted in a signature
+makes the whole page answer 500. So no honest validator equivocated and no client got a wrong answer, but a damaged disk does not "need nothing".
+
+**The blackout met no large batch** because the gateway that makes them became the writer a second after the check had called the fault over. All its requests
+were then answered. The rule was left as it is, so `-heavy` can fail in this way again, and no run here shows shards across a blackout. Nor does any liar's log show a
+lie about a shard itself: liars withheld, delayed, forged and equivocated on proposals, whose sizes they do not log.
