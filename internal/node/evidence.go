@@ -5,19 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/tidewater-ledger/tidewater/internal/durable"
 	"github.com/tidewater-ledger/tidewater/internal/validator"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // maxEvidence is how many proofs are kept against one signer. One convicts; a liar can make any number.
 const maxEvidence = 8
 
 // evidence is a folder with one JSON file for each equivocation. Only the scribe writes to it.
-type evidence struct{ dir string }
+type evidence struct {
+	dir     string
+	log     *slog.Logger
+	damaged *sync.Map // the names that have been warned of
+}
 
 func (e evidence) keep(found validator.Equivocation) error {
 	names, err := e.names(fmt.Sprintf("validator-%d-", found.Signer))
@@ -45,20 +52,29 @@ func (e evidence) names(prefix string) (names []string, err error) {
 	return names, err
 }
 
-func (e evidence) all() ([]validator.Equivocation, error) {
+// all returns the proofs that hold under a roster. A damaged file must neither accuse anyone nor hide the
+// others, so it is passed over, and left for the operator.
+func (e evidence) all(roster *ledger.Roster) ([]validator.Equivocation, error) {
 	names, err := e.names("")
+	all := []validator.Equivocation{}
+	for _, name := range names {
+		if found, err := e.read(name, roster); err == nil {
+			all = append(all, found)
+		} else if _, known := e.damaged.LoadOrStore(name, true); !known {
+			e.log.Warn("a proof of equivocation does not hold, and is not shown", "file", filepath.Join(e.dir, name), "error", err)
+		}
+	}
+	return all, err
+}
+
+func (e evidence) read(name string, roster *ledger.Roster) (found validator.Equivocation, err error) {
+	data, err := os.ReadFile(filepath.Join(e.dir, name))
 	if err != nil {
-		return nil, err
+		return found, err
 	}
-	all := make([]validator.Equivocation, len(names))
-	for i, name := range names {
-		data, err := os.ReadFile(filepath.Join(e.dir, name))
-		if err == nil {
-			err = json.Unmarshal(data, &all[i])
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
+	if err := json.Unmarshal(data, &found); err != nil {
+		return found, err
 	}
-	return all, nil
+	_, err = found.Verify(roster)
+	return found, err
 }

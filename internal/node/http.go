@@ -99,7 +99,7 @@ func (n *node) routes() http.Handler {
 	mux.Handle("GET /status", n.show(func() (any, error) { return n.status.Load(), nil }))
 	mux.Handle("GET /metrics", rationed(pages, promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{DisableCompression: true})))
 	mux.Handle("GET /plan", rationed(pages, n.show(func() (any, error) { return n.feed.latest().plan(), nil })))
-	mux.Handle("GET /evidence", rationed(pages, n.show(func() (any, error) { return n.evidence.all() })))
+	mux.Handle("GET /evidence", rationed(pages, n.show(func() (any, error) { return n.evidence.all(n.feed.latest().books.Roster) })))
 	mux.Handle("GET /blocks", rationed(pages, http.HandlerFunc(n.showBlocks)))
 	mux.HandleFunc("GET /debug/pprof/", local(pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", local(pprof.Profile))

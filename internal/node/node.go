@@ -97,7 +97,7 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 	}
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)
-	n.metrics, n.evidence = newMetrics(n), evidence{dir: filepath.Join(setup.DataDir, "evidence")}
+	n.metrics, n.evidence = newMetrics(n), evidence{dir: filepath.Join(setup.DataDir, "evidence"), log: n.log, damaged: new(sync.Map)}
 	if options.OwnsProcess {
 		setThreads(setup.Threads)
 	}

@@ -213,7 +213,7 @@ func TestOperatorsPort(t *testing.T) {
 	f.current.Store(true)
 	e := validator.Effects{Events: []validator.Event{{Kind: "seal_view"}}}
 	for i := range uint64(2 * maxEvidence) {
-		e.Evidence = append(e.Evidence, validator.Equivocation{Signer: 3, Statements: [2]proof.Statement{{Sequence: i}}})
+		e.Evidence = append(e.Evidence, equivocation(f.Network, 3, i))
 	}
 	e.Cast = []wire.Envelope{note(0, 0)} // comes back once the evidence is kept
 	f.do(e)

@@ -152,7 +152,8 @@ func (v *Validator) fedUpWithLane() bool {
 func (v *Validator) censored() bool {
 	l := v.lane
 	censored := l.leader() != v.Self && (v.pool.oldest >= censoredAge || l.neglect || v.nonceNeglected())
-	suspected := censored && !v.justFenced() // that would explain it
+	// A fence would explain it, and a member that has just started may have missed what was ordered.
+	suspected := censored && !v.justFenced() && l.replica.Voting
 	if suspected && !l.suspected {
 		v.event("censorship_suspected", "committee %d, validator %d", l.committee, l.leader())
 	}
