@@ -31,6 +31,7 @@ type client struct {
 	counter  atomic.Uint64 // the last small key; all processors use the same ones
 	streamed atomic.Uint64 // the highest event
 	writes   sync.WaitGroup
+	underWay sync.Map // the first key of each unanswered request to open accounts
 
 	rng  *rand.Rand // these two belong to run
 	sent []transfer

@@ -211,6 +211,7 @@ func (f *fleet) outage(meanwhile func() error) error {
 	f.rec.fault("kill everything")
 	all := f.all()
 	kill(all...)
+	f.noteInterrupted()
 	f.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	return errors.Join(meanwhile(), each(all, (*process).start))
 }

@@ -47,9 +47,11 @@ func (c *client) openAccounts(ctx, sending context.Context, committees int) {
 		for i := range keys {
 			keys[i] = strconv.FormatUint(c.counter.Add(1), 10)
 		}
+		c.underWay.Store(keys[0], true)
 		c.writes.Go(func() {
 			for !c.writer().openAccounts(ctx, keys) && sleep(ctx, 500*time.Millisecond) {
 			}
+			c.underWay.Delete(keys[0])
 			<-places
 		})
 	}
@@ -65,6 +67,36 @@ func (g *gateway) openAccounts(ctx context.Context, keys []string) (answered boo
 		return json.Unmarshal(body, &struct{ Results *[]result }{&o.Results})
 	})
 	return o.Status == http.StatusOK && !slices.ContainsFunc(o.Results, func(r result) bool { return r.Status == "pending" })
+}
+
+// noteInterrupted remembers the opener's requests that a blackout has left without an answer.
+func (f *fleet) noteInterrupted() {
+	if !f.heavy {
+		return
+	}
+	for key := range f.opener.underWay.Range {
+		f.interrupted = append(f.interrupted, key)
+	}
+}
+
+// awaitInterrupted requires all of those to be committed. The opener's gateway may become the writer later than the
+// prober's, and the recovery is not over until then. Requests made after the blackout are not waited for.
+func (f *fleet) awaitInterrupted(ctx context.Context) bool {
+	if len(f.interrupted) == 0 {
+		return true
+	}
+	return f.expect(ctx, "the openings that met a blackout commit", func(ctx context.Context, o *op) {
+		for {
+			f.interrupted = slices.DeleteFunc(f.interrupted, func(key any) bool {
+				_, unanswered := f.opener.underWay.Load(key)
+				return !unanswered
+			})
+			o.Failure = fmt.Sprintf("for %d requests", len(f.interrupted))
+			if len(f.interrupted) == 0 || !sleep(ctx, 20*time.Millisecond) {
+				return
+			}
+		}
+	})
 }
 
 // rebuilt gives each validator's count of the batches that it has put together from shards since it started.

@@ -22,6 +22,8 @@ type fleet struct {
 	liars      []int     // in the present fault
 	disks      []int     // all whose disks were wiped, rolled back or damaged
 	watchers   sync.WaitGroup
+
+	interrupted []any // keys of the opener's underWay when everything was killed
 }
 
 // runLocal founds a network, takes it through the faults under load, and collects the evidence.
@@ -97,6 +99,9 @@ func (f *fleet) endure(ctx context.Context) error {
 				return nil
 			}
 			f.timeProbes(ctx, "after "+name)
+			if !f.awaitInterrupted(ctx) {
+				return nil
+			}
 			recovered()
 			f.collectAccusations(ctx, f.liars)
 			f.liars = nil
