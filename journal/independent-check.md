@@ -167,3 +167,32 @@ makes the whole page answer 500. So no honest validator equivocated and no clien
 **The blackout met no large batch** because the gateway that makes them became the writer a second after the check had called the fault over. All its requests
 were then answered. The rule was left as it is, so `-heavy` can fail in this way again, and no run here shows shards across a blackout. Nor does any liar's log show a
 lie about a shard itself: liars withheld, delayed, forged and equivocated on proposals, whose sizes they do not log.
+
+## Repeated after damaged proofs were fixed
+
+A sixth reader ran the programs of 2622ec0. Each run was made once, and none failed. The runs at 4 × 7 had 8 cores, not 16, and rounds of 200 ms.
+
+| `go run ./check …` ([output](../results/checks/one-machine-2622ec0.txt)) | Transfers | Flood drained in | Damaged proofs | Result |
+|---|---|---|---|---|
+| `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 1,574,031 | 37 s | At 7 validators | All 26 rules that it tries held |
+| `-seed 65404907 -rounds 1` | 1,739,685 | 44 s | None reported | All 26 held |
+| `-rounds 1`, which drew the seed 96936329 | 1,843,298 | 40 s | None reported | All 26 held |
+| `-heavy -rounds 1 -seed 515472260`, with the check of 3429eea | 218,412 | | | All 26 held, with 464 large batches, 13 of them from **blackout** to its recovery |
+
+**Those passes do not show the fix by themselves.** A seed does not fix the timing. Only in the first run did validators warn of a damaged proof, and all seven
+files failed to parse, which `honest-votes` would not have noticed before either. So it was tried by hand, on a running validator with a real proof of 723 bytes.
+Each byte in turn was inverted in a copy beside the good file:
+
+| What `/evidence` gave | At 451f2f5 | At 2622ec0 |
+|---|---|---|
+| 500, which hides the good proof | 625 | 0 |
+| The good proof and an altered one | 80 | 0 |
+| The good proof alone, with a warning in the log | 0 | 705 |
+| The good proof twice: the byte was in the name of a field whose value is 0 | 18 | 18 |
+
+Nor does 2622ec0 show the file of the earlier failure, an empty file, half of one, `null`, or a proof changed to name another signer.
+
+**A test that was changed after it had failed.** The miss of `shards` was the check's mistake. A blackout kills every gateway, but the check judged the recovery by the
+prober's alone. Since 3429eea, a heavy run has not recovered from a blackout until every opening that was unanswered at a kill is committed, and `progress` fails if that
+takes more than the usual patience. Later requests are not waited for. The rule `shards`, the load, the draws and the other waits are as they were. The stretch in which `shards` counts
+batches does grow by this wait, which took 0.23 s in the run above. It shows that large batches are sealed in the recovery, not that shards were in flight at the kill.
