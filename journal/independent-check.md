@@ -196,3 +196,14 @@ Nor does 2622ec0 show the file of the earlier failure, an empty file, half of on
 prober's alone. Since 3429eea, a heavy run has not recovered from a blackout until every opening that was unanswered at a kill is committed, and `progress` fails if that
 takes more than the usual patience. Later requests are not waited for. The rule `shards`, the load, the draws and the other waits are as they were. The stretch in which `shards` counts
 batches does grow by this wait, which took 0.23 s in the run above. It shows that large batches are sealed in the recovery, not that shards were in flight at the kill.
+
+A seventh reader's verdict: **the old test was wrong, and the new one is as strict about every promise.** The old one gave the opener's gateway only as long as the
+prober happened to need, which no document promises, and which shrinks as the network gets faster. The rule `shards` by itself is now easier to meet, but it
+guards coverage, still needs a batch rebuilt after the restart, and the added wait can fail. With the opener's gateways left dead after **blackout**, at 2 × 5 with
+`-patience 15s`, `progress` failed on that wait, for 227 requests. With them restarted, all 25 rules held. The wait's only bound is the patience, so a gateway
+that is merely slow to write again is not caught. The failed run's record was gone by then, so its cause rests on its output and the account above.
+
+**A fourth time on real machines**, at 2622ec0, it was run once, with the third time's network and timetable of faults. All 23 rules that this mode can try held, over
+544,537 transfers and the logs of 16 validators ([output](../results/checks/real-machines-2622ec0.txt)); no log shows a panic, and only wiped validators distrusted
+their journals. Nobody lied, and `censorship_suspected` was logged 4 times (50 before), never by a validator that did not yet vote (47 before): all four came from the
+region that had been cut off, within 2 s of its return, and `fence_unfair` came 9 times (once before), all for one height as the cut began.
