@@ -257,6 +257,19 @@ a renewal just shows as `standby` in its status and metrics for a few rounds; th
 validator pool two batches' bytes, 8 MiB at most, where members could already make it pool a window's, which is at least four. The most that a writer
 has in flight to one committee, 7 MiB, fits the 16 MiB that its connection queues. Batches and the inbox still serve senders in turn.
 
+### A second reading of the last changes to tests
+
+At d634520, another reader went over the tests that changed after this review. None of them had failed first.
+
+| Change | As strict? |
+|---|---|
+| The renewal's tests went with it, and `jam` has another trigger and planted bug (451f2f5) | Yes, for all that still exists. Of 200 seeds, 191 now jam, where 128 did. The new planted bug is a coarser one |
+| `censorship_suspected` needs a voting member, and the drain test asserts on it (2622ec0) | Yes. No member there sees censorship before it votes, and a mutant that suspects too soon still fails the test |
+| Three sweeps share their code (2cb89cd) | Yes: the same seeds, counts and assertions |
+
+It found two older gaps. Nothing tested that a writer signs its swap again after a rotation; `TestASwapThatARotationVoidsIsSignedAgain` now does. And the drain test
+passes without the rule that a fence excuses a suspicion, so it does not guard that rule.
+
 ## Still open
 
 No review has found a small and sure cure for these. Only the first three have been seen in a run.

@@ -185,4 +185,4 @@ and audits such batches with one member of four dead. The real liar's lies about
 With shards, the drain test [runs at half of the uplink again](protocol-review.md#its-verdict-on-the-drain-test), and the wait in the second row of its table above is gone.
 
 At 451f2f5 and again at 2622ec0, with shards and fillers, `go run ./cmd/tidewater-sim --seeds 102000` was clean: 351 simulated hours and 2.7 million blocks, in four minutes
-([the report](../results/checks/simulator-2622ec0.txt) lists the rare branches). There are now 32 planted bugs.
+([the report](../results/checks/simulator-2622ec0.txt) lists the rare branches). Two seeds each of `full` and `full-dead` (32 × 30) were clean at d634520. There are now 32 planted bugs.

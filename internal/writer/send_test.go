@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/testnet"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -124,4 +125,20 @@ func TestWorkIsSteeredAwayFromALateCommittee(t *testing.T) {
 	w.await(results...)
 	trickle(ledger.BundleWindow * DefaultBundling) // the numbers that were passed over must not block the window
 	w.await(results...)
+}
+
+func TestASwapThatARotationVoidsIsSignedAgain(t *testing.T) {
+	w := newWorld(t, testnet.Shape{EpochRounds: 1000})
+	rival, next := w.Writer(0), keys.FromSeed([32]byte{7})
+	u := w.start()
+	u.AddKey(next)
+	u.reach(Standby)
+	w.run(2 * tenure * round) // the rival has its turn
+	w.stalled = true
+	results := u.submit(pay(1, 1))
+	w.until("the swap is sent", func() bool { return len(w.pool) > 0 })
+	w.takePool()
+	w.Seal(rival.Bundle(ledger.Rotation(w.Network.Roster.Network, 0, ledger.KeyOf(2), w.Network.Processors[0], next.Public())))
+	w.stalled = false
+	w.await(results)
 }
