@@ -11,7 +11,7 @@ import (
 const (
 	// defaultThreads is enough for the loop, the scribe and two readers. More only wake each other up.
 	defaultThreads = 4
-	// Garbage may grow to twice the live memory that is not balances, within these bounds.
+	// These bound the garbage that may gather between collections.
 	minGarbage = 24 << 20
 	maxGarbage = 192 << 20
 	// margin is the default room for all but the balances: 150 million of them then fit in 1.7 GiB.
@@ -70,8 +70,11 @@ func pace(balances, live, configured int64) (percent, limit int64) {
 	return max(1, 100*garbageFor(balances, live)/max(live, balances, 4<<20)), limit
 }
 
+// garbageFor allows twice the live memory that is not balances. A large ledger expects heavy traffic, so it
+// has as much room as its balances take from the start, and its heap need not grow when that traffic comes.
 func garbageFor(balances, live int64) int64 {
-	return min(max(2*(live-balances), minGarbage, balances/8), maxGarbage)
+	rest := max(live-balances, 0)
+	return min(max(2*rest, minGarbage, min(balances, maxGarbage)-rest), maxGarbage)
 }
 
 // touchHeap uses once the memory that garbage will need. On a virtual machine the first touch of a page is

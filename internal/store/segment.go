@@ -26,8 +26,9 @@ const (
 // maxSegmentBlocks ends a segment of small blocks, which keeps its index quick to search.
 const maxSegmentBlocks = 8192
 
-// cachedBytes of the newest log stay in the page cache, for peers and clients that are just behind.
-const cachedBytes = 4 << 20
+// cachedBytes of the newest log stay in the page cache, for peers and clients that are just behind. Under
+// load those are served from the blocks in memory, so more would only cost fresh pages.
+const cachedBytes = 512 << 10
 
 // segment is one file of the log. It stands alone: no frame refers to another file.
 type segment struct {

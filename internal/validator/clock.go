@@ -103,9 +103,9 @@ func (v *Validator) timeToPropose(round uint64) bool {
 	c, lead := &v.clock, v.lane.lead
 	switch {
 	case round == c.last:
-		return v.reached(c.lastAt.Add(-lead))
+		return v.reached(c.lastAt.Add(v.staggering(round) - lead))
 	case round == c.last+1 && lead > 0 && !c.blocked && !c.resting:
-		return v.reached(latest(c.lastAt.Add(v.params.Round-lead), c.notBefore))
+		return v.reached(latest(c.lastAt.Add(v.params.Round+v.staggering(round)-lead), c.notBefore))
 	}
 	return round < c.last
 }

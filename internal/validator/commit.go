@@ -19,6 +19,7 @@ func (v *Validator) commit(done chain.Committed) {
 	v.judgeLane(block)
 	v.settlePool(block)
 	v.settleRoom(block)
+	v.settleStagger(block)
 	v.settleWatch(block)
 	v.settleHails(&block.Header)
 	if done.Epoch.Plan.Epoch != block.Header.Epoch {

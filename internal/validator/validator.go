@@ -11,8 +11,8 @@
 //   - in the committee: lane (its messages and views), questions, room, shards, forward, censorship and nonces;
 //   - in the fleet: tree and relay carry the seal's votes, anticipate works ahead of a header, and fetch
 //     gets what did not come;
-//   - in both: grid and peers say who is where, clock when a round is due, and conduct and patience which
-//     leader must go;
+//   - in both: grid and peers say who is where, clock and stagger when a round begins, and conduct and
+//     patience which leader must go;
 //   - sync and rejoin, for a validator that is behind or has just started; and reads.
 package validator
 
@@ -51,6 +51,7 @@ type Validator struct {
 	pool      pool
 	room      room
 	clock     clock
+	stagger   stagger
 	sync      syncer
 	rejoin    rejoin
 	hails     []asked // as the seal's leader, oldest first

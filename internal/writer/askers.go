@@ -52,7 +52,7 @@ func (f *firstAskers) get(key ledger.Key) (asker, bool) {
 // add takes a key that is not there.
 func (f *firstAskers) add(key ledger.Key, a asker) {
 	if len(f.free) == 0 {
-		f.slots = append(f.slots, askerSlot{})
+		f.slots = append(roomFor(f.slots, 1), askerSlot{})
 		f.free = append(f.free, uint32(len(f.slots)))
 	}
 	number := f.free[len(f.free)-1]

@@ -148,7 +148,15 @@ func (w *Writer) learn(n News) bool {
 
 // learnEntries answers for a block's entries, and makes their records.
 func (w *Writer) learnEntries(u *proof.Update) {
-	w.log.records, w.outbox.sealed = w.log.records[:0], true
+	count := 0
+	for i := range u.Slots {
+		for _, p := range u.Slots[i].Bundles {
+			count += int(p.Bundle.Count)
+		}
+	}
+	w.log.records, w.outbox.sealed = roomFor(w.log.records[:0], count), true
+	answers := min(count, w.entries.askers)
+	w.out.Answers, w.entries.told = roomFor(w.out.Answers, answers), roomFor(w.entries.told, answers)
 	for i := range u.Slots {
 		w.onSlot(&u.Slots[i].Slot)
 		for _, p := range u.Slots[i].Bundles {
@@ -171,6 +179,15 @@ func (w *Writer) learnEntries(u *proof.Update) {
 			})
 		}
 	}
+}
+
+// roomFor makes room for n more elements in one step. Append grows a long slice by a quarter at a time, so
+// the first burst would copy it again and again, into fresh pages, while its answers wait.
+func roomFor[T any](s []T, n int) []T {
+	if cap(s)-len(s) >= n {
+		return s
+	}
+	return slices.Grow(s, max(n, 2*cap(s)-len(s)))
 }
 
 // file gives the index the last block's records. It returns false if following had to start afresh.
