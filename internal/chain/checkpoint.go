@@ -90,6 +90,26 @@ type scan struct {
 	manifest Manifest
 	book     int
 	start    int
+	unhashed [][]byte // the data of the manifest's last chunks; no more than one block's
+}
+
+// HashChunk hashes one chunk that the scan has copied, and reports whether there was one. Hashing costs
+// several times what copying does, and no receipt depends on it, so Commit leaves it for a free moment.
+// Whatever is left by the next Commit is done then.
+func (s *State) HashChunk() bool {
+	at := s.scan
+	if at == nil || len(at.unhashed) == 0 {
+		return false
+	}
+	chunks := at.manifest.Chunks
+	chunks[len(chunks)-len(at.unhashed)].Hash = canon.Sum("chunk", at.unhashed[0])
+	at.unhashed = slices.Delete(at.unhashed, 0, 1)
+	return true
+}
+
+func (s *State) hashChunks() {
+	for s.HashChunk() {
+	}
 }
 
 // advanceScan runs after each commit, at a pace that covers all accounts in about one epoch, unless
@@ -102,6 +122,7 @@ func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest
 		}
 		s.scan = &scan{manifest: Manifest{From: s.Height()}}
 	}
+	s.hashChunks()
 	m, balances := &s.scan.manifest, s.accounts.Balances
 	m.Headers = append(m.Headers, s.headHash)
 	total := 0
@@ -119,9 +140,10 @@ func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest
 		}
 		data := encodeBalances(balances[at.book][at.start:min(at.start+ChunkAccounts, len(balances[at.book]))])
 		chunks = append(chunks, Chunk{From: m.From, Index: len(m.Chunks), Data: data})
-		m.Chunks = append(m.Chunks, ChunkInfo{uint16(at.book), uint32(at.start), s.Height(), canon.Sum("chunk", data)})
-		at.start += ChunkAccounts
+		m.Chunks = append(m.Chunks, ChunkInfo{Book: uint16(at.book), Start: uint32(at.start), Height: s.Height()})
+		at.start, at.unhashed = at.start+ChunkAccounts, append(at.unhashed, data)
 	}
+	s.hashChunks()
 	s.describe(m)
 	s.checkpoint, s.scan = m.Checkpoint(), nil
 	return chunks, m

@@ -41,6 +41,7 @@ func (s *scan) Code(c *canon.Codec) {
 
 // Snapshot returns a picture that is valid until the next Commit.
 func (s *State) Snapshot() *Snapshot {
+	s.hashChunks()
 	p := &Snapshot{head: s.head, checkpoint: s.checkpoint, scan: s.scan}
 	s.describe(&p.whole)
 	return p

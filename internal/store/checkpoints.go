@@ -36,6 +36,7 @@ type checkpoints struct {
 	file     vfs.File // the last written to
 	from     uint64
 	unsynced int
+	scratch  []byte // for the chunk being written
 
 	mu   sync.Mutex
 	held []catchup.Span // complete, oldest first; replaced, never changed
@@ -88,9 +89,10 @@ func (c *checkpoints) put(chunks []chain.Chunk) error {
 		if old, err := readChunk(c.file, chunk.From, chunk.Index); err == nil && slices.Equal(old, chunk.Data) {
 			continue // a start has replayed it
 		}
-		data := binary.BigEndian.AppendUint32(make([]byte, 4, chunkHeaderBytes+len(chunk.Data)), uint32(len(chunk.Data)))
+		data := binary.BigEndian.AppendUint32(append(c.scratch[:0], 0, 0, 0, 0), uint32(len(chunk.Data)))
 		data = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data, chunk.From), uint32(chunk.Index)), chunk.Data...)
 		binary.BigEndian.PutUint32(data, checksum(data[4:]))
+		c.scratch = data
 		if _, err := c.file.WriteAt(data, int64(chunk.Index)*chunkStride); err != nil {
 			return err
 		}

@@ -16,7 +16,7 @@ const (
 // stuckAfter is how many fences in a row make a committee's next slot likely to be fenced too.
 const stuckAfter = 2
 
-// workAhead uses a free moment for work that a header will need.
+// workAhead uses a free moment for work that a header will need, or else for the checkpoint.
 func (v *Validator) workAhead() {
 	s, waiting := &v.spread, len(v.spread.uncheckedBundles)
 	complete := v.clock.last > v.sealedRound() && s.round(v.clock.last).sent >= v.grid.working-1
@@ -27,6 +27,9 @@ func (v *Validator) workAhead() {
 		v.wake(v.now)
 	} else if waiting == 0 && len(v.seal.candidates) == 0 {
 		v.anticipate()
+	}
+	if v.deadline.After(v.now) && v.state.HashChunk() {
+		v.wake(v.now)
 	}
 }
 
