@@ -268,7 +268,7 @@ At d634520, another reader went over the tests that changed after this review. N
 | Three sweeps share their code (2cb89cd) | Yes: the same seeds, counts and assertions |
 
 It found two older gaps. Nothing tested that a writer signs its swap again after a rotation; `TestASwapThatARotationVoidsIsSignedAgain` now does. And the drain test
-passes without the rule that a fence excuses a suspicion, so it does not guard that rule.
+passes without the rule that a fence excuses a suspicion, so it does not guard that rule. `TestOnlyAFenceJustBeforeExcusesASuspicion` now does.
 
 ## Still open
 

@@ -22,6 +22,7 @@ type trial struct {
 	fleet  *testnet.Sealer
 	checks *countingScheme
 	sent   []wire.Envelope
+	events []Event
 }
 
 type countingScheme struct {
@@ -92,6 +93,7 @@ func (s *trial) run(length time.Duration) {
 			s.t.Fatalf("the validator stopped: %v", effects.Fatal)
 		}
 		s.sent = slices.Concat(s.sent, effects.Send, effects.Cast)
+		s.events = append(s.events, effects.Events...)
 		now = latest(deadline, now.Add(10*time.Microsecond))
 		if !deadline.After(s.now) {
 			end = latest(end, now)
