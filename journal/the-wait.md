@@ -150,6 +150,7 @@ These runs are also a control of sorts. On the same quiet machines, the median w
 One waste did show in a profile of an overloaded network: 4% of the CPU went to undoing work done ahead of a header, and more to doing it again. A benched committee's
 leader proposes an empty batch in every round, and its fence made the whole round's guess wrong, for as long as the bench lasted. Empty batches are no longer part of the guess,
 and a committee that has been fenced twice in a row is expected to be again (0bcf522). That change was not timed by itself.
+`TestTheWorkAheadPassesOverAStuckCommittee` shows that the work is kept.
 
 ## The checkpoint's minute
 
