@@ -26,7 +26,7 @@ func (f *fleet) watchRejoin(ctx context.Context, ids []int) {
 			ctx, cancel := context.WithTimeout(ctx, f.patience)
 			defer cancel()
 			for start := f.rec.now(); sleep(ctx, 20*time.Millisecond); {
-				if s := ask[status](ctx, f.net, id, "/status"); s.Voting {
+				if s, _ := ask[status](ctx, f.net, id, "/status"); s.Voting {
 					f.rec.add(&op{Kind: opRejoined, Start: start, Note: f.validators[id].name, MinPosition: seen, Held: s.Position})
 					return
 				}

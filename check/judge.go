@@ -216,6 +216,7 @@ func (j *judge) judgeOp(o *op) {
 	case opAccused:
 		honest := slices.DeleteFunc(slices.Clone(o.Accused), func(id int) bool { return slices.Contains(o.Liars, id) })
 		j.check(ruleHonestVotes, o, len(honest) == 0, "there is proof that %v equivocated", honest)
+		j.check(ruleHonestVotes, o, len(o.Hiding) == 0, "/evidence answered 500 at %v, which hides any proofs", o.Hiding)
 	}
 	if o.Status != 0 {
 		j.judgeAnswer(o)

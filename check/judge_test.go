@@ -6,7 +6,10 @@ import (
 	"encoding/json"
 	"io"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -177,8 +180,11 @@ var doctorings = map[string]map[string]func(*story){
 		"censored":  func(s *story) { s.named["probe"].Rounds = 49 },
 		"cut short": func(s *story) { s.ops = s.ops[:len(s.ops)-1] },
 	},
-	ruleStaysUp:     {"a panic": func(s *story) { s.ops = append(s.ops, &op{Kind: opExit}) }},
-	ruleHonestVotes: {"equivocation": func(s *story) { s.named["accused"].Liars = nil }},
+	ruleStaysUp: {"a panic": func(s *story) { s.ops = append(s.ops, &op{Kind: opExit}) }},
+	ruleHonestVotes: {
+		"equivocation":       func(s *story) { s.named["accused"].Liars = nil },
+		"500 from /evidence": func(s *story) { s.named["accused"].Hiding = []int{1} },
+	},
 	ruleFormat: {
 		"an old header":    func(s *story) { s.blocks[0].version = 1 },
 		"a height skipped": func(s *story) { s.blocks[1].height = 3 },
@@ -262,6 +268,31 @@ func TestFloodWithinCapacityDoesNotPass(t *testing.T) {
 	s.named["flood"].Logged = 6
 	if judgeRecord(s.ops, s.evidence).report(io.Discard) {
 		t.Error("it passed")
+	}
+}
+
+func TestA500FromEvidenceIsRecorded(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record")
+	rec, err := newRecorder(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &load{net: &network{}, rec: rec}
+	for _, code := range []int{200, 500, 429, 503} {
+		port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) }))
+		defer port.Close()
+		l.net.admin = append(l.net.admin, port.Listener.Addr().String())
+	}
+	l.collectAccusations(t.Context(), nil)
+	if err := rec.close(); err != nil {
+		t.Fatal(err)
+	}
+	ops, err := readRecord(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(ops[0].Hiding, []int{1}) {
+		t.Errorf("the record names %v", ops[0].Hiding)
 	}
 }
 

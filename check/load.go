@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -221,10 +222,17 @@ func (l *load) timeProbes(ctx context.Context, when string) {
 	}
 }
 
-// collectAccusations records whom the proofs of equivocation name that have appeared since it was last called.
+// collectAccusations records whom the proofs of equivocation name that have appeared since it was last called,
+// and who failed to show its proofs. To be down, loading (503) or busy (429) is no such failure.
 func (l *load) collectAccusations(ctx context.Context, liars []int) {
 	o := &op{Kind: opAccused, Start: l.rec.now(), Liars: liars}
-	for _, a := range slices.Concat(askAll[[]accusation](ctx, l.net, "/evidence")...) {
+	pages, codes := askAll[[]accusation](ctx, l.net, "/evidence")
+	for id, code := range codes {
+		if code == http.StatusInternalServerError {
+			o.Hiding = append(o.Hiding, id)
+		}
+	}
+	for _, a := range slices.Concat(pages...) {
 		if !l.accusations[a] {
 			l.accusations[a] = true
 			o.Accused = append(o.Accused, a.Signer)

@@ -84,33 +84,39 @@ func openNetwork(binary, dir string) (*network, error) {
 
 func (n *network) genesisPath() string { return filepath.Join(n.dir, "genesis.json") }
 
-// askAll asks every validator's status port. One that does not answer has the zero value.
-func askAll[T any](ctx context.Context, n *network, path string) []T {
-	all := make([]T, len(n.admin))
-	inParallel(len(all), 256, func(id int) { all[id] = ask[T](ctx, n, id, path) })
-	return all
+// askAll asks every validator's status port. One that does not answer has the zero value, and the code 0.
+func askAll[T any](ctx context.Context, n *network, path string) (all []T, codes []int) {
+	all, codes = make([]T, len(n.admin)), make([]int, len(n.admin))
+	inParallel(len(all), 256, func(id int) { all[id], codes[id] = ask[T](ctx, n, id, path) })
+	return all, codes
 }
 
-func ask[T any](ctx context.Context, n *network, id int, path string) (answer T) {
-	n.read(ctx, id, path, func(page io.Reader) { _ = json.NewDecoder(page).Decode(&answer) }) // half an answer is none
-	return answer
+func ask[T any](ctx context.Context, n *network, id int, path string) (answer T, code int) {
+	code = n.read(ctx, id, path, func(page io.Reader) { _ = json.NewDecoder(page).Decode(&answer) }) // half an answer is none
+	return answer, code
 }
 
-// read gives take a page of a validator's status port, if it answers.
-func (n *network) read(ctx context.Context, id int, path string, take func(io.Reader)) {
+// read gives take a page of a validator's status port, if it answers. It returns the HTTP status, or 0.
+func (n *network) read(ctx context.Context, id int, path string, take func(io.Reader)) int {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.admin[id]+path, nil)
 	if err != nil {
-		return
+		return 0
 	}
-	if response, err := web.Do(request); err == nil {
-		take(response.Body)
-		response.Body.Close()
+	response, err := web.Do(request)
+	if err != nil {
+		return 0
 	}
+	defer response.Body.Close()
+	take(response.Body)
+	return response.StatusCode
 }
 
-func (n *network) statuses(ctx context.Context) []status { return askAll[status](ctx, n, "/status") }
+func (n *network) statuses(ctx context.Context) []status {
+	all, _ := askAll[status](ctx, n, "/status")
+	return all
+}
 
 // An accusation is a proof of equivocation.
 type accusation struct {

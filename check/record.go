@@ -27,7 +27,7 @@ const (
 	opFault     = "fault"
 	opExit      = "exit"       // a process ended unasked
 	opProgress  = "progress"   // something that was promised to happen did, or did not (Failure)
-	opAccused   = "accused"    // proofs of equivocation name Accused; Liars may be named
+	opAccused   = "accused"    // proofs of equivocation name Accused; Liars may be named. Hiding answered 500 instead
 	opRejoined  = "rejoined"   // a validator first voted when it Held a position; clients had seen MinPosition before it started
 	opStranded  = "stranded"   // Voters voted without a journal, though the others were no quorum
 	opOldFolder = "old-folder" // a validator was started on a folder of an older format, and said Note
@@ -69,6 +69,7 @@ type op struct {
 	Rounds     int   `json:"rounds,omitempty"`
 	Accused    []int `json:"accused,omitempty"`
 	Liars      []int `json:"liars,omitempty"`
+	Hiding     []int `json:"hiding,omitempty"`
 
 	Clock      int64  `json:"clock_ns,omitempty"` // the time of day at which the record's clock started
 	Held       uint64 `json:"held,omitempty"`

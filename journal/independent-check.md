@@ -191,6 +191,7 @@ Each byte in turn was inverted in a copy beside the good file:
 | The good proof twice: the byte was in the name of a field whose value is 0 | 18 | 18 |
 
 Nor does 2622ec0 show the file of the earlier failure, an empty file, half of one, `null`, or a proof changed to name another signer.
+In these runs a 500 from `/evidence` broke no rule. It now breaks `honest-votes`.
 
 **A test that was changed after it had failed.** The miss of `shards` was the check's mistake. A blackout kills every gateway, but the check judged the recovery by the
 prober's alone. Since 3429eea, a heavy run has not recovered from a blackout until every opening that was unanswered at a kill is committed, and `progress` fails if that
