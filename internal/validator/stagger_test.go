@@ -103,3 +103,20 @@ func TestNoLeaderWaitsForARoundThatLacksABatch(t *testing.T) {
 		t.Errorf("it waited %v", held)
 	}
 }
+
+// Batches that were put off look like a clock that is ahead, and correcting the clock must not renew the wait.
+func TestTheWaitIsNotRenewedWhenTheClockIsCorrected(t *testing.T) {
+	s := prompt(t)
+	s.open(3)
+	next := s.sealedRound() + 2
+	s.lane.lead, s.clock.ahead = -s.params.Round/8, 2 // as after two staggered rounds
+	s.until(func() bool { return s.clock.last == next })
+	owed := s.spread.round(next).due.Add(-s.lane.lead)
+	s.run(s.params.Round * 9 / 16)
+	s.now = s.spread.round(next).due.Add(s.params.Round * 9 / 16)
+	s.othersSend(next, 3)
+	s.until(func() bool { return s.proposed(next) })
+	if held := s.now.Sub(owed).Truncate(time.Millisecond); held > s.params.Round/2 {
+		t.Errorf("it waited %v in a round of %v", held, s.params.Round)
+	}
+}
