@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -40,11 +41,12 @@ func (n *node) paceCollector() {
 		for books, i := n.feed.latest().books.Books, 0; i < len(books); i++ {
 			balances += 8 * int64(books[i].Accounts)
 		}
-		if percent == 0 {
-			touchHeap(garbageFor(balances, balances))
+		wantLimit := cmp.Or(int64(n.setup.MemoryMiB)<<20, balances+margin)
+		if percent == 0 { // what is touched is all live at once, so the limit could not hold it back
+			touchHeap(min(garbageFor(balances, balances), max(wantLimit-balances, 0)/2))
 		}
 		runtimemetrics.Read(live)
-		wantPercent, wantLimit := pace(balances, int64(live[0].Value.Uint64()), int64(n.setup.MemoryMiB)<<20)
+		wantPercent := percentFor(balances, int64(live[0].Value.Uint64()))
 		// Each change stops the world, so small ones are not worth making.
 		if wantPercent > percent*5/4 || wantPercent < percent*4/5 {
 			percent = wantPercent
@@ -62,12 +64,9 @@ func (n *node) paceCollector() {
 	}
 }
 
-// pace returns the collector's settings for a live heap that includes the balances.
-func pace(balances, live, configured int64) (percent, limit int64) {
-	if limit = configured; limit == 0 {
-		limit = balances + margin
-	}
-	return max(1, 100*garbageFor(balances, live)/max(live, balances, 4<<20)), limit
+// percentFor returns the collector's setting for a live heap that includes the balances.
+func percentFor(balances, live int64) int64 {
+	return max(1, 100*garbageFor(balances, live)/max(live, balances, 4<<20))
 }
 
 // garbageFor allows twice the live memory that is not balances. A large ledger expects heavy traffic, so it

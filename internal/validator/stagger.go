@@ -10,8 +10,8 @@ import (
 // next round's batches would then take the cores and disks from its last votes, and both rounds would be late.
 // So a leader staggers its batch: it lets that seal finish first, if it does so soon.
 //
-// Across regions a seal takes longer than a round however idle the machines are, and under lasting overload
-// two rounds at once keep them fuller. In both cases seals are seldom prompt, and nobody waits.
+// Where distance or lasting load makes sealing take longer than a round, two rounds at once are the rule, and
+// waiting would only slow the log. There, seals are seldom prompt, and nobody waits.
 
 const (
 	// A seal earns one credit if it comes before the next round's batch is owed, and otherwise costs lateCost.
@@ -22,13 +22,17 @@ const (
 
 type stagger struct{ credit int }
 
-// staggering returns how long this leader may put off a round's batch for the seal before it. A round that
-// lacks a committee's batch is waiting for its fence, not for the machines.
+// staggering returns how long this leader may put off a round's batch for the seal before it.
 func (v *Validator) staggering(round uint64) time.Duration {
-	if round != v.sealedRound()+2 || v.stagger.credit < fullCredit/2 || v.spread.round(round-1).sent < v.grid.working-1 {
+	switch {
+	case round != v.sealedRound()+2 || v.stagger.credit < fullCredit/2:
+		return 0
+	case v.spread.round(round-1).sent < v.grid.working-1: // that seal waits for a fence, not for the machines
+		return 0
+	case v.clock.seen >= round: // a third of the committees have not waited, so the grace is about to start
 		return 0
 	}
-	return min(v.params.Round, v.Timing.Grace) / 2 // well within the grace, should other leaders not wait
+	return min(v.params.Round, v.Timing.Grace) / 2
 }
 
 // settleStagger learns from a block, while the spread still has its rounds. Members keep count too, since
