@@ -165,8 +165,21 @@ the one in which a checkpoint is scanned, when each validator copies, hashes and
 
     tidewater bench merge results/29-long-and-wipe.json.gz --range 110s..200s,240s..290s
 
-A scan takes one epoch of every four. Spreading it over three is the next thing to try. It is not built: the pace is part of what headers seal, so it needs a new
-version of the log, and a restore would have more blocks to add.
+A scan takes one epoch of every four. Spreading it over three is not built: the pace is part of what headers seal, so it needs a new version of the log, and
+a wiped validator would have three epochs' blocks to add, where the wipe already misses its target.
+
+A profile showed that the scan took 6 ms of the loop after each seal, before any receipt could leave, and that four fifths of that was hashing. Chunks are now only copied
+then, and hashed in free moments (cdb8e56); the store also stopped allocating a copy of each. Sixteen validators ran on five cores at the full pace of a scan, old and new in turn:
+
+    taskset -c 0-4 tidewater dev --dir net --gateways 0 --committees 4 --committee-size 4 --processors 60 --accounts 75000000 --epoch 30s --checkpoint-epochs 1 --round 250ms
+    taskset -c 16-31 tidewater bench --dir net --rate 200000 --duration 50s --cost --range 5s..25s,30s..50s
+
+| What the scan added, in three unaudited runs | To p50, ms | To p99, ms |
+|---|---|---|
+| Hashed after the seal | 17, 8, 17 | 12, 0, 20 |
+| Hashed in free moments | 0, 4, 4 | −4, 12, 0 |
+
+The median gained, and the p99 is within the noise. **This does not reproduce the fleet's 150 to 570 ms**, so that probably lies in what this trial lacks: slow disks, or machines with no CPU to spare.
 
 ## What would reach 500 ms
 

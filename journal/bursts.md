@@ -1,0 +1,59 @@
+# The bursts on one machine
+
+**Problem.** At 4 × 30 and 200,000/s, most seconds had a p99 of 410 ms, but the run's was 580 to 600, against a target of 500. The load doubles for half a second in
+every five, and those rounds set it. We had called that a lack of cores, since the profile was flat and [shorter rounds did not help](baseline.md#would-a-shorter-round-reach-500-ms).
+
+**How we knew better.** Throwaway builds left one cost out at a time, under a load with a burst in every two seconds (228,000/s for 14 s, three runs each, on a 32-core Xeon).
+They are unsafe, and only bound what a change could gain.
+
+| Left out | p99 of each run, ms | The second of the first burst | Later bursts |
+|---|---|---|---|
+| Nothing | 454, 520, 770 | 496 to 770 | 422 to 795 |
+| Checking bundles' signatures (14% of the CPU) | 462, 493, 500 | 532 to 623 | 414 to 442 |
+| Checking certificates (24%) | 418, 433, 436 | 438 to 582 | 397 to 434 |
+| Shards | 515, 526, 528 | 598 to 647 | 418 to 475 |
+| The votes' fsync | 827, 1,097, 1,231 | 483 to 639 | 401 to 1,458 |
+
+The last row says nothing of the disk: that build still synced, 16 MiB at a time and everywhere at once. But the first burst stayed slow with a quarter of the work gone, so it was not
+that work. Each block's timeline, from all 120 validators, showed the rest. From a quorum's prepares to the seal took 17 ms as a rule, and 50 to 90 whenever the next round had begun meanwhile.
+
+## What was changed
+
+**Memory that nobody had touched** (7% of the machine, in the first seconds of a load). A validator touched 24 MiB when it started, and then needed over 100. It now touches as much as
+its balances take, up to 192 MiB and half of the room under its limit, and the collector leaves that much in use. The page cache kept 4 to 8 MiB of a log whose last blocks
+are in memory anyway, and now keeps half a MiB to one. The busiest client grew its lists a quarter at a time, and once held a block's answers for 130 ms; it now grows them in one step.
+Page faults fell from 4.0% of the machine to 0.2%, and appending to the journal from 4.1% to 2.2% (one profile each). A validator of this size takes 268 MiB, where it took 230.
+A network that has been under load for a minute would have gained little from this.
+
+**Staggering.** A leader lets a late seal finish before it sends the next batch. Both ways were tried at 260,000/s with frequent bursts, five runs each:
+
+| A leader waits | p99 of each run, ms | Mean p99 of a later burst's second |
+|---|---|---|
+| Never | 587, 626, 634, 673, 681 | 577 |
+| Once the header has come, until 60 ms after it | 618, 624, 648, 664, 677 | 527 |
+| **Until the seal, for 90 ms at most** | 558, 568, 572, 579, 654 | 523 |
+
+A bound of 175 ms in place of 100 gained nothing (median 508 ms against 492, in the runs below). [Holding rounds back](the-wait.md#holding-rounds-back) had failed on machines that
+were *always* too slow, where two rounds at once are what keeps them full. So a leader staggers only while seals are usually prompt. In the simulator, at 16 × 7 with round trips of 20 to 40 ms,
+no healthy proposal of 11,008 was staggered; with stalled leaders 2.5% to 12% were, and the mean wait moved by 3 ms or less (24 seeds each). The simulator has no cost of CPU, and real machines have not run it.
+
+**Whole batches on quick links.** [Shards](shards.md) cost 35 ms here. We had refused to cut only when sending is slow, since a burst looks just like that. The way round is to learn
+*between* bursts: a whole batch that is certified in half the grace earns the right to send twice as much. On 29 of the cores, which makes this machine about as slow as the one below:
+
+| p99 of six runs, taking turns, ms | | Median |
+|---|---|---|
+| Cut all over 256 KiB (PARENT) | 489, 516, 530, 532, 534, 609 | 531 |
+| **Whole if earned** (WHOLE) | 468, 490, 492, 492, 507, 508 | 492 |
+
+## Result
+
+RESULT
+
+## Wrong guesses
+
+- That the shorter round would now win. On the Xeon at its quietest, 175 ms gave 415 to 461 against 442 to 497 at 200. A quarter of an hour later it gave 503 to 545, and in the table above it loses.
+- That a third way of reading varints without branches would be faster: 20.3 ns an entry against 21.4. It was not kept.
+- That one leader's wait is harmless because it is half the grace. A [review](protocol-review.md#staggering-and-whole-batches) got an honest leader fenced that way.
+
+Not built: cutting bundles in step with the rounds, which would save at most half of the second row above, and needs a new message; and leaving a member's check of its own
+committee's certificate to the header, worth about 4% of the CPU, which would touch its timers, its blame of the seal's leader and its estimate of room.
