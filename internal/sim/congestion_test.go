@@ -28,8 +28,10 @@ type load struct {
 	due     [][]time.Duration // by sender and number: when each bundle was offered
 }
 
-func congestible(seed uint64) *load {
-	shape := Shape{Committees: 4, Size: 7, Window: 8, EpochRounds: 300, BatchBytes: 2 << 20}
+func congestible(seed uint64) *load { return congestibleOf(7, seed) }
+
+func congestibleOf(size int, seed uint64) *load {
+	shape := Shape{Committees: 4, Size: size, Window: 8, EpochRounds: 300, BatchBytes: 2 << 20}
 	w := newWorld(seed, shape, rand.New(rand.NewPCG(seed, 1)), Options{})
 	w.stormy, w.closing, w.clients = false, true, nil
 	copies := shape.Size - 1 + shape.Committees - 1 // for its row and its column
@@ -46,7 +48,8 @@ func (l *load) play(t *testing.T, test func()) {
 	}
 }
 
-func (l *load) start() {
+// connect starts the network, and waits until every processor can submit.
+func (l *load) connect() {
 	l.begin()
 	l.senders = []*sender{l.sender}
 	for p := range ledger.ProcessorID(processors - 1) {
@@ -61,6 +64,10 @@ func (l *load) start() {
 		return l.laggard(1)
 	})
 	l.due = make([][]time.Duration, len(l.senders))
+}
+
+func (l *load) start() {
+	l.connect()
 	gap := round * bundleBytes * processors / time.Duration(l.shape.Committees*slotBytes)
 	for i := range l.senders {
 		l.every(gap, func() bool { l.offer(i); return true })
