@@ -8,14 +8,14 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// rising is a load that grows on quick links, so that the leaders come to send large batches whole.
+// rising is a load that grows on quick links, which must not tempt leaders into sending large batches whole.
 type rising struct {
 	*load
 	perSlot int // bytes
 }
 
-func risen(t *testing.T, size int, seed uint64, test func(*rising)) {
-	l := &rising{congestibleOf(size, seed), 150 << 10}
+func risen(t *testing.T, seed uint64, test func(*rising)) {
+	l := &rising{congestible(seed), 150 << 10}
 	for _, m := range l.machines {
 		m.uplink.rate *= 50
 	}
@@ -58,7 +58,7 @@ func TestALeaderWhoseLinkSlowsTurnsToShardsInTime(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			risen(t, 7, seed, func(l *rising) {
+			risen(t, seed, func(l *rising) {
 				leader := l.slowLeader(400 << 10)
 				l.runFor(time.Second)
 				if l.drain(drainLimit); l.referee.head().Epoch.Views[1] > 0 {
@@ -74,7 +74,7 @@ func TestALeaderDoesNotTrustALinkThatItHasSeenSlow(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			risen(t, 7, seed, func(l *rising) {
+			risen(t, seed, func(l *rising) {
 				l.perSlot = 100 << 10
 				l.runFor(2 * round)
 				leader := l.slowLeader(400 << 10)

@@ -16,15 +16,12 @@ import (
 const (
 	// leastRoom is what every leader must be able to send whole. Only larger batches are cut into shards.
 	leastRoom = 256 << 10
-	// mostWhole bounds the harm of sending a batch whole on a link that has just become slow.
-	mostWhole = 4 * leastRoom
 	// relief is for how many rounds a fence excuses the least batches, and over how many more it wears off.
 	relief = 16
 )
 
 type room struct {
 	estimate int   // of what can be certified within the grace
-	whole    int   // the largest batch that this validator, as leader, sends without cutting it
 	strain   []int // by committee: the rounds until its last fence has worn off
 }
 
@@ -58,7 +55,6 @@ func (v *Validator) settleRoom(block *proof.Block) {
 		}
 		if v.grid.sits(v.Self, int(s.Committee)) {
 			v.estimateRoom(s)
-			v.estimateWhole(s)
 		}
 	}
 }
@@ -81,19 +77,5 @@ func (v *Validator) estimateRoom(s *proof.Filled) {
 		*estimate = max(*estimate, fits)
 	} else if size > leastRoom {
 		*estimate = min(*estimate, fits)
-	}
-}
-
-// estimateWhole learns from a batch that this validator, as leader, sent whole. Shards are of no use on a quick
-// link, so one batch that was certified in half the grace lets it send twice as much. A slow batch may have had
-// a slow link or a busy machine, and either way the leader must earn that again.
-func (v *Validator) estimateWhole(s *proof.Filled) {
-	slot, whole := &v.spread.round(s.Round).slots[s.Committee], &v.room.whole
-	switch took := slot.certifiedAt.Sub(slot.wholeAt); {
-	case slot.wholeAt.IsZero():
-	case s.Fenced() || slot.certificate == nil || took > v.Timing.Grace:
-		*whole = leastRoom
-	case took <= v.Timing.Grace/2:
-		*whole = min(max(*whole, 2*slot.wholeSize), mostWhole)
 	}
 }

@@ -35,16 +35,14 @@ func (v *Validator) deal(m *wire.Proposal) {
 	}
 }
 
-// cut returns the form in which each seat gets a proposal. Shards cost a hop and many messages, so a batch goes
-// whole if every leader must be able to send it so, or this one has shown that it can.
+// cut returns the form in which each seat gets a proposal. Shards cost a hop and many messages, so a batch that
+// every leader must be able to send goes whole.
 func (v *Validator) cut(m *wire.Proposal) []*wire.Proposal {
-	if m.Size() > v.room.whole {
+	if m.Size() > leastRoom {
 		if parts, err := m.Cut(len(v.lane.members)); err == nil { // no committee is too large for the erasure code
 			return parts
 		}
 	}
-	slot := v.spread.slot(&m.Statement)
-	slot.wholeAt, slot.wholeSize = v.now, m.Size()
 	return slices.Repeat([]*wire.Proposal{m}, len(v.lane.members))
 }
 

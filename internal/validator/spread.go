@@ -58,10 +58,6 @@ type slot struct {
 	certifiedAt time.Time
 	previewed   bool
 	passedTo    []ledger.ValidatorID // the seal leaders that have been sent the certificate
-
-	// When this validator, as leader, sent its batch whole, and how large that was.
-	wholeAt   time.Time
-	wholeSize int
 }
 
 // offer returns the proposal of a view that has been recorded, or nil.

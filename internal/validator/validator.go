@@ -74,7 +74,7 @@ func New(now time.Time, config Config, state *chain.State, recovered journal.Liv
 		random: rand.New(rand.NewChaCha8(canon.Sum("peers", config.Nonce[:]))),
 		peers:  newPeers(), pool: newPool(), voteKey: config.Voter.Key(), patience: patience{usual: config.Timing},
 	}
-	v.room = room{estimate: int(v.params.BatchBytes), whole: leastRoom, strain: make([]int, v.params.Committees)}
+	v.room = room{estimate: int(v.params.BatchBytes), strain: make([]int, v.params.Committees)}
 	v.startRejoin(recovered)
 	v.beginEpoch()
 	v.beginHeight()
