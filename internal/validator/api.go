@@ -20,6 +20,8 @@ type Config struct {
 	Voter    keys.Voter
 	Scheme   keys.Scheme
 	Timing   Timing
+	// WholeBytes, if over 256 KiB, is the largest batch that this validator sends whole when it leads.
+	WholeBytes int
 	// Nonce must be new and unguessable at every start. It also seeds the choice of peers.
 	Nonce ledger.Nonce
 	// TrustJournal is an operator's word that an empty or damaged journal hides no vote that matters.

@@ -36,9 +36,10 @@ func (v *Validator) deal(m *wire.Proposal) {
 }
 
 // cut returns the form in which each seat gets a proposal. Shards cost a hop and many messages, so a batch that
-// every leader must be able to send goes whole.
+// every leader must be able to send goes whole. Only an operator can vouch for more: a leader that went by
+// its own past batches would learn too late that its link had slowed.
 func (v *Validator) cut(m *wire.Proposal) []*wire.Proposal {
-	if m.Size() > leastRoom {
+	if m.Size() > max(leastRoom, v.WholeBytes) {
 		if parts, err := m.Cut(len(v.lane.members)); err == nil { // no committee is too large for the erasure code
 			return parts
 		}

@@ -250,3 +250,16 @@ func changed(part *wire.Proposal, change, by byte) *wire.Proposal {
 	}
 	return &m
 }
+
+func TestOnlyAnOperatorCanHaveLargerBatchesSentWhole(t *testing.T) {
+	s := member(t, 7, 4*leastRoom)
+	for _, c := range []struct {
+		setting, size int
+		cut           bool
+	}{{0, leastRoom + 1, true}, {1, leastRoom, false}, {2 * leastRoom, 2 * leastRoom, false}, {2 * leastRoom, 2*leastRoom + 1, true}} {
+		s.WholeBytes = c.setting
+		if _, m := s.proposal(s.batchOf(c.size), 0); (s.cut(m)[0].Shard != nil) != c.cut {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
