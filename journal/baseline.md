@@ -10,6 +10,8 @@ was audited, with no answer wrong, and none missing unless it says so. The runs 
 
     tidewater bench --committee-size 30 --processors 60 --gateways 0 --cost --audit
 
+The latest figure for 4 × 30, 506 ms, is in [bursts.md](bursts.md).
+
 ## 4 × 30 at 200,000 a second, for 30 s
 
     … --accounts 15000000 --rate 200000 --duration 30s --round 200ms --drain 20s

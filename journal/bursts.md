@@ -29,30 +29,47 @@ A network that has been under load for a minute would have gained little from th
 
 | A leader waits | p99 of each run, ms | Mean p99 of a later burst's second |
 |---|---|---|
-| Never | 587, 626, 634, 673, 681 | 577 |
+| Never | 587, 626, 634, 673, 681 | 579 |
 | Once the header has come, until 60 ms after it | 618, 624, 648, 664, 677 | 527 |
-| **Until the seal, for 90 ms at most** | 558, 568, 572, 579, 654 | 523 |
+| **Until the seal, for 90 ms at most** | 558, 568, 572, 579, 654 | 525 |
 
-A bound of 175 ms in place of 100 gained nothing (median 508 ms against 492, in the runs below). [Holding rounds back](the-wait.md#holding-rounds-back) had failed on machines that
+A bound of 175 ms in place of 100 gained nothing (median 508 ms against 492, beside the earned whole batches below). [Holding rounds back](the-wait.md#holding-rounds-back) had failed on machines that
 were *always* too slow, where two rounds at once are what keeps them full. So a leader staggers only while seals are usually prompt. In the simulator, at 16 × 7 with round trips of 20 to 40 ms,
 no healthy proposal of 11,008 was staggered; with stalled leaders 2.5% to 12% were, and the mean wait moved by 3 ms or less (24 seeds each). The simulator has no cost of CPU, and real machines have not run it.
 
-**Whole batches on quick links.** [Shards](shards.md) cost 35 ms here. We had refused to cut only when sending is slow, since a burst looks just like that. The way round is to learn
-*between* bursts: a whole batch that is certified in half the grace earns the right to send twice as much. On 29 of the cores, which makes this machine about as slow as the one below:
+**Whole batches, where no link can be slow.** [Shards](shards.md) cost 35 ms here. A leader cannot tell a burst from a slow link, so we let it learn *between* bursts: a whole batch that was
+certified in half the grace earned the right to send twice as much, up to 1 MiB. These runs took turns on 29 of the cores, which makes this machine about as slow as those below:
 
-| p99 of six runs, taking turns, ms | | Median |
-|---|---|---|
-| Cut all over 256 KiB (PARENT) | 489, 516, 530, 532, 534, 609 | 531 |
-| **Whole if earned** (WHOLE) | 468, 490, 492, 492, 507, 508 | 492 |
+| A leader | p99 of each run, ms | Median | When its link slows |
+|---|---|---|---|
+| Cuts all over 256 KiB (b44001c) | 489, 516, 530, 532, 534, 609 | 531 | Keeps its place in 12 simulated runs of 12 |
+| Earns more (b841c3c) | 468, 490, 492, 492, 507, 508 | 492 | Is replaced in all 12 |
+
+It passed every test that we had, and a [review](protocol-review.md#staggering-and-whole-batches) then found that last column. **It was taken out** (7557c3a). In its place is a setting, `whole_kib`,
+whose default is as before. Only a trial network that is all on one machine, with committees of over 16, gets 1 MiB. So the table below has both, and a real network runs as with 256.
 
 ## Result
 
-RESULT
+    tidewater bench --committee-size 30 --processors 60 --gateways 0 --cost --audit --accounts 15000000 --rate 200000 --duration 20s --round 200ms --drain 20s
+
+On two fresh 32-core AMD EPYC machines, with the commits taking turns. Warm-ups are in brackets. Every run was audited and right, and committed 198,000 to 200,000 a second.
+
+| Machine | Commit | p99 of each run, ms | Median | p50, ms |
+|---|---|---|---|---|
+| First | 7414c74, before | (763), 696, 590, 600, 599 | 600 | 325 to 361 |
+| | cdb8e56: memory and staggering | (558), 534, 514, 549, 512 | 524 | 314 to 322 |
+| | 7414c74, `--round 175ms` | (880), 825, 584, 567, 607 | 596 | 305 to 453 |
+| | cdb8e56, `--round 175ms` | (741), 609, 524, 550, 600 | 575 | 292 to 334 |
+| Second, on a busier host | 7414c74, before | (1,983), 774, 636, 662, 586, 634, 604 | 635 | 325 to 370 |
+| | 5b80667, `TIDEWATER_WHOLE_KIB=256` | (646), 602, 538, 524, 545, 578, 537 | 542 | 319 to 342 |
+| | **5b80667** | (647), 563, 519, 498, 504, 508, 478 | **506** | 311 to 335 |
+
+That is a fifth less, and **still a miss**: two runs of six were under 500 ms. On the Xeon, four unaudited runs of the last row on 29 cores gave 477 to 504.
 
 ## Wrong guesses
 
-- That the shorter round would now win. On the Xeon at its quietest, 175 ms gave 415 to 461 against 442 to 497 at 200. A quarter of an hour later it gave 503 to 545, and in the table above it loses.
-- That a third way of reading varints without branches would be faster: 20.3 ns an entry against 21.4. It was not kept.
+- That the shorter round would now win. On the Xeon at its quietest, 175 ms gave 415 to 461 against 442 to 497 at 200. A quarter of an hour later it gave 503 to 545, and on the first machine above it loses.
+- That a third way of reading varints without branches would be faster: 20.3 ns an entry against 21.4. It was not kept. Nor was hashing short inputs in one call: 40 ns against 38.
 - That one leader's wait is harmless because it is half the grace. A [review](protocol-review.md#staggering-and-whole-batches) got an honest leader fenced that way.
 
 Not built: cutting bundles in step with the rounds, which would save at most half of the second row above, and needs a new message; and leaving a member's check of its own

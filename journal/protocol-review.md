@@ -270,6 +270,21 @@ At d634520, another reader went over the tests that changed after this review. N
 It found two older gaps. Nothing tested that a writer signs its swap again after a rotation; `TestASwapThatARotationVoidsIsSignedAgain` now does. And the drain test
 passes without the rule that a fence excuses a suspicion, so it does not guard that rule. `TestOnlyAFenceJustBeforeExcusesASuspicion` now does.
 
+## Staggering and whole batches
+
+Two more readers took the [changes for bursts](bursts.md), and the first also read 451f2f5 and 2622ec0. Neither found a wrong answer.
+
+| Finding | Test | Fix |
+|---|---|---|
+| A liar shows its batch to one leader alone. Only that one staggers, and so loses half its grace and is fenced | `TestALiarCannotMakeOneLeaderStaggerIntoAFence` | Nobody waits once a third of the committees have sent the round (b44001c) |
+| Correcting the clock renewed the wait: 221 ms against a bound of 125 | `TestTheWaitIsNotRenewedWhenTheClockIsCorrected` | The same |
+| A start touched more memory than `memory_mib` allows | `TestAStartTouchesNoMoreMemoryThanIsConfigured` | It touches half of the room at most (b44001c) |
+| A leader that had earned large whole batches learnt only at the seal that its link had slowed, and was replaced | `TestALeaderWhoseLinkSlowsTurnsToShardsInTime` | The rule was taken out (7557c3a) |
+| It kept that right while its small batches grew slow, and lost a slot to the next backlog | `TestALeaderDoesNotTrustALinkThatItHasSeenSlow` | The same |
+| When all links slowed, at 4 × 30, three backlogs of six outlasted 20 s; without the rule, none did | In a070eac only, since it takes minutes and many gigabytes | The same |
+
+The reader tried two repairs of that rule, and neither passed all three of its tests.
+
 ## Still open
 
 No review has found a small and sure cure for these. Only the first three have been seen in a run.

@@ -28,7 +28,7 @@ member the hashes of all, and what they rebuild must have the digest that it sig
 
 So on quick links shards gain nothing, and on one machine, where a link costs nothing, they **lose about 35 ms**. On the real machines a validator used
 0.22 core with its share of the network, against 0.19. We pay that for the backlog that drains. Cutting only when sending has been slow was considered, but a leader cannot
-tell a slow link from a busy processor, and on one machine it would cut in just the bursts that set the p99. Later, leaders were let [earn the right to send up to 1 MiB whole](bursts.md), which won those 35 ms back.
+tell a slow link from a busy processor, and on one machine it would cut in just the bursts that set the p99. Letting a leader [earn the right to send more whole](bursts.md) was built later, and failed when a link slowed; there is now a setting instead.
 
 **Wrong guess: that the limit was the order of messages.** It was the bytes. A backlog still drains only while what a leader *really* sends takes about a
 third of its uplink; shards make that 4.5 copies in place of 9 with committees of 7, and 5 in place of 32 with committees of 30. The
