@@ -23,7 +23,7 @@ that work. Each block's timeline, from all 120 validators, showed the rest. From
 its balances take, up to 192 MiB and half of the room under its limit, and the collector leaves that much in use. The page cache kept 4 to 8 MiB of a log whose last blocks
 are in memory anyway, and now keeps half a MiB to one. The busiest client grew its lists a quarter at a time, and once held a block's answers for 130 ms; it now grows them in one step.
 Page faults fell from 4.0% of the machine to 0.2%, and appending to the journal from 4.1% to 2.2% (one profile each). A validator of this size takes 268 MiB, where it took 230.
-A network that has been under load for a minute would have gained little from this.
+A network that has been under load for a minute would probably have gained little from this.
 
 **Staggering.** A leader lets a late seal finish before it sends the next batch. Both ways were tried at 260,000/s with frequent bursts, five runs each:
 
@@ -33,9 +33,9 @@ A network that has been under load for a minute would have gained little from th
 | Once the header has come, until 60 ms after it | 618, 624, 648, 664, 677 | 527 |
 | **Until the seal, for 90 ms at most** | 558, 568, 572, 579, 654 | 525 |
 
-A bound of 175 ms in place of 100 gained nothing (median 508 ms against 492, beside the earned whole batches below). [Holding rounds back](the-wait.md#holding-rounds-back) had failed on machines that
+As built, the bound is half a round or half the grace: 100 ms here. One of 175 ms gained nothing (median 508 ms against 492, beside the earned whole batches below). [Holding rounds back](the-wait.md#holding-rounds-back) had failed on machines that
 were *always* too slow, where two rounds at once are what keeps them full. So a leader staggers only while seals are usually prompt. In the simulator, at 16 × 7 with round trips of 20 to 40 ms,
-no healthy proposal of 11,008 was staggered; with stalled leaders 2.5% to 12% were, and the mean wait moved by 3 ms or less (24 seeds each). The simulator has no cost of CPU, and real machines have not run it.
+no healthy proposal of 11,008 was staggered; with stalled leaders 2.5% to 12% were, and the mean wait moved by 3 ms or less (24 seeds each). The simulator has no cost of CPU, and no network of several machines has run it.
 
 **Whole batches, where no link can be slow.** [Shards](shards.md) cost 35 ms here. A leader cannot tell a burst from a slow link, so we let it learn *between* bursts: a whole batch that was
 certified in half the grace earned the right to send twice as much, up to 1 MiB. These runs took turns on 29 of the cores, which makes this machine about as slow as those below:
@@ -46,7 +46,7 @@ certified in half the grace earned the right to send twice as much, up to 1 MiB.
 | Earns more (b841c3c) | 468, 490, 492, 492, 507, 508 | 492 | Is replaced in all 12 |
 
 It passed every test that we had, and a [review](protocol-review.md#staggering-and-whole-batches) then found that last column. **It was taken out** (7557c3a). In its place is a setting, `whole_kib`,
-whose default is as before. Only a trial network that is all on one machine, with committees of over 16, gets 1 MiB. So the table below has both, and a real network runs as with 256.
+whose default is as before. Only a network that `dev` or `bench` founds, with committees of over 16, gets 1 MiB. So the table below has both, and a real network runs as with 256.
 
 ## Result
 
@@ -64,7 +64,7 @@ On two fresh 32-core AMD EPYC machines, with the commits taking turns. Warm-ups 
 | | 5b80667, `TIDEWATER_WHOLE_KIB=256` | (646), 602, 538, 524, 545, 578, 537 | 542 | 319 to 342 |
 | | **5b80667** | (647), 563, 519, 498, 504, 508, 478 | **506** | 311 to 335 |
 
-That is a fifth less, and **still a miss**: two runs of six were under 500 ms. On the Xeon, four unaudited runs of the last row on 29 cores gave 477 to 504.
+That is a fifth less, or 15% with a real network's shards, and **still a miss**: two runs of six were under 500 ms, and none with those shards. On the Xeon, four unaudited runs of the last row on 29 cores gave 477 to 504.
 
 ## Wrong guesses
 
@@ -72,5 +72,5 @@ That is a fifth less, and **still a miss**: two runs of six were under 500 ms. O
 - That a third way of reading varints without branches would be faster: 20.3 ns an entry against 21.4. It was not kept. Nor was hashing short inputs in one call: 40 ns against 38.
 - That one leader's wait is harmless because it is half the grace. A [review](protocol-review.md#staggering-and-whole-batches) got an honest leader fenced that way.
 
-Not built: cutting bundles in step with the rounds, which would save at most half of the second row above, and needs a new message; and leaving a member's check of its own
+Not built: cutting bundles in step with the rounds, which would save at most half of what checking their signatures costs, and needs a new message; and leaving a member's check of its own
 committee's certificate to the header, worth about 4% of the CPU, which would touch its timers, its blame of the seal's leader and its estimate of room.

@@ -108,6 +108,7 @@ some syncs near a second, the four were 273, 327, 276 and 129.
 Wrong guesses: that fresh pages for the cache were the cost (4% of the processors in the worst profile, and appends are
 usually a sixteenth of the time spent in the journal); that dropping old pages delays votes (0.6 ms, once in 22 syncs); and that a
 committee's vote should not wait for other committees' batches (the seal's vote then waits for them all at once).
+Fresh pages did [later](bursts.md#what-was-changed) prove to cost something in a load's first seconds. The cache now keeps an eighth as much of the log, and so drops pages more often.
 
 ## What the crash tests found
 

@@ -35,6 +35,6 @@ that strangers could starve such a validator, and what it took to stop them.
 - That the runs on our own machine could settle it. Other work ran beside them, and the same setting gave 385 ms and 840 ms.
 
 **The first seconds of a load** were slow on every fleet, by 300 ms or more for about four seconds. An idle validator has never touched the memory that
-its garbage will need, and on these virtual machines a first touch is slow. It now touches that memory when it starts. The first five
+its garbage will need, and on these virtual machines a first touch is slow. It now touches that memory when it starts (too little of it, [as it turned out](bursts.md#what-was-changed)). The first five
 seconds' worst p99 was 1,180 to 3,834 ms in the six runs before (18 to 21, 23, 24), under 1,000 ms in runs 25 to 27 and 29, and 1,163 ms in run 35.
 Those figures are the busiest processor's.
