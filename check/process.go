@@ -51,6 +51,7 @@ func (p *process) launch(command []string) error {
 	defer log.Close()
 	fmt.Fprintf(log, "--- %.1fs into the record: %s\n", p.rec.now().Seconds(), strings.Join(command, " "))
 	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Env = append(os.Environ(), "TIDEWATER_WHOLE_KIB=256") // shards as on a real network, which dev spares large committees
 	cmd.Stdout, cmd.Stderr = log, log
 	if p.group != 0 {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: p.group}}

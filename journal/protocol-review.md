@@ -279,11 +279,14 @@ Two more readers took the [changes for bursts](bursts.md), and the first also re
 | A liar shows its batch to one leader alone. Only that one staggers, and so loses half its grace and is fenced | `TestALiarCannotMakeOneLeaderStaggerIntoAFence` | Nobody waits once a third of the committees have sent the round (b44001c) |
 | Correcting the clock renewed the wait: 221 ms against a bound of 125 | `TestTheWaitIsNotRenewedWhenTheClockIsCorrected` | The same |
 | A start touched more memory than `memory_mib` allows | `TestAStartTouchesNoMoreMemoryThanIsConfigured` | It touches half of the room at most (b44001c) |
-| A leader that had earned large whole batches learnt only at the seal that its link had slowed, and was replaced | `TestALeaderWhoseLinkSlowsTurnsToShardsInTime` | The rule was taken out (7557c3a) |
+| A leader that had earned large whole batches learnt only at the seal that its link had slowed, and was replaced | `TestALeaderWhoseLinkSlowsKeepsItsPlace` | The rule was taken out (7557c3a) |
 | It kept that right while its small batches grew slow, and lost a slot to the next backlog | `TestALeaderDoesNotTrustALinkThatItHasSeenSlow` | The same |
-| When all links slowed, at 4 × 30, three backlogs of six outlasted 20 s; without the rule, none did | In a070eac only, since it takes minutes and many gigabytes | The same |
+| When all links slowed, at 4 × 30, three backlogs of six outlasted 20 s; without the rule, none did | `TestALoadFlowsAgainAfterEveryLinkSlows` (tag `huge`, not in CI) | The same |
 
 The reader tried two repairs of that rule, and neither passed all three of its tests.
+
+A third reader found that 7557c3a had deleted the last of those tests for its cost, although it guards shards too, and judged that **not as strict**. It is back unchanged, but for its tag.
+That reader also saw that 5b80667 took shards away from the independent check's committees of 30, which now sets `whole_kib` back to 256.
 
 ## Still open
 

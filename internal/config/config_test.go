@@ -91,6 +91,7 @@ func TestRefusals(t *testing.T) {
 		"timing.grace=soon":              "timing.grace",
 		"timing.garce=1s":                `no setting "timing.garce"`,
 		"threads":                        "not name=value",
+		"whole_kib=-1":                   "negative",
 		"threads=-1":                     "negative",
 		"retention.copies=1":             "needs archives",
 		"retention.archives=1,2":         "other validators",

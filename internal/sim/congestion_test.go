@@ -28,8 +28,10 @@ type load struct {
 	due     [][]time.Duration // by sender and number: when each bundle was offered
 }
 
-func congestible(seed uint64) *load {
-	shape := Shape{Committees: 4, Size: 7, Window: 8, EpochRounds: 300, BatchBytes: 2 << 20}
+func congestible(seed uint64) *load { return congestibleOf(7, seed) }
+
+func congestibleOf(size int, seed uint64) *load {
+	shape := Shape{Committees: 4, Size: size, Window: 8, EpochRounds: 300, BatchBytes: 2 << 20}
 	w := newWorld(seed, shape, rand.New(rand.NewPCG(seed, 1)), Options{})
 	w.stormy, w.closing, w.clients = false, true, nil
 	copies := shape.Size - 1 + shape.Committees - 1 // for its row and its column

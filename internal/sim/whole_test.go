@@ -14,8 +14,8 @@ type rising struct {
 	perSlot int // bytes
 }
 
-func risen(t *testing.T, seed uint64, test func(*rising)) {
-	l := &rising{congestible(seed), 150 << 10}
+func risen(t *testing.T, size int, seed uint64, test func(*rising)) {
+	l := &rising{congestibleOf(size, seed), 150 << 10}
 	for _, m := range l.machines {
 		m.uplink.rate *= 50
 	}
@@ -54,11 +54,11 @@ func (l *rising) slowLeader(bytes int) (leader ledger.ValidatorID) {
 }
 
 // Shards carry this load over the slower link. The leader may lose a slot in finding that out, but not its place.
-func TestALeaderWhoseLinkSlowsTurnsToShardsInTime(t *testing.T) {
+func TestALeaderWhoseLinkSlowsKeepsItsPlace(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			risen(t, seed, func(l *rising) {
+			risen(t, 7, seed, func(l *rising) {
 				leader := l.slowLeader(400 << 10)
 				l.runFor(time.Second)
 				if l.drain(drainLimit); l.referee.head().Epoch.Views[1] > 0 {
@@ -74,7 +74,7 @@ func TestALeaderDoesNotTrustALinkThatItHasSeenSlow(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			risen(t, seed, func(l *rising) {
+			risen(t, 7, seed, func(l *rising) {
 				l.perSlot = 100 << 10
 				l.runFor(2 * round)
 				leader := l.slowLeader(400 << 10)
