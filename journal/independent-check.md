@@ -208,3 +208,24 @@ that is merely slow to write again is not caught. The failed run's record was go
 544,537 transfers and the logs of 16 validators ([output](../results/checks/real-machines-2622ec0.txt)); no log shows a panic, and only wiped validators distrusted
 their journals. Nobody lied, and `censorship_suspected` was logged 4 times (50 before), never by a validator that did not yet vote (47 before): all four came from the
 region that had been cut off, within 2 s of its return, and `fence_unfair` came 9 times (once before), all for one height as the cut began.
+
+## Repeated after `whole_kib`
+
+An eighth reader listed the promises again, and ran the programs of 5b80667 with the check unchanged. Each run was made once, with a fresh seed, on 24 cores of one machine.
+**This commit was not run on real machines**, so nothing here shows true power loss or slow links.
+
+| `go run ./check …` ([output](../results/checks/one-machine-5b80667.txt)) | Seed | Transfers | Restores from a checkpoint | Result |
+|---|---|---|---|---|
+| `-rounds 1` | 278511773 | 1,811,197 | 25 | All 26 rules that it tries held. The flood drained in 32 s |
+| `-committee-size 30 -rounds 1 -rate 1000` | 54880675 | 1,555,912 | 136 | All 26 held; 34 s |
+| `-heavy -rounds 1` | 996805594 | 220,650 | 7 | All 26 held, with 418 large batches |
+| `-heavy` at 2 × 30, with five faults and `TIDEWATER_WHOLE_KIB=256` | 677722869 | 41,420 | 0 | All 26 held, with 111 large batches |
+
+The last was added because committees of 30 on one machine now send batches of up to 1 MiB whole. In each run all validators ended with the same two checkpoints, byte for byte, and no log shows a panic.
+
+**By hand**, 4 × 30 took 100,000 transfers a second for 20 s from `bench --audit`, with whole batches. All five leaders were killed at once, twice, and paused once for 3 s, and three validators
+were wiped, the seal's leader among them. All 2,000,000 were answered, none wrongly. The wiped restored a checkpoint, and nine of the hurt validators gave the same log.
+The p99 was 3.3 s and the longest gap 3.1 s: the seal changed its view 2.1 s after the first kill, and did not replace its paused leader before that woke. The cause was not sought; 120 validators shared the cores.
+
+**Not tried:** the memory taken at the start, mixed `whole_kib` in one committee, and whole batches on a slow link. No rule is aimed at staggering or its limits,
+and nothing shows whether it happened in these runs. The rest is under [not checked here](../check/PROMISES.md#not-checked-here).
