@@ -4,7 +4,8 @@
 every five, and those rounds set it. We had called that a lack of cores, since the profile was flat and [shorter rounds did not help](baseline.md#would-a-shorter-round-reach-500-ms).
 
 **How we knew better.** Throwaway builds left one cost out at a time, under a load with a burst in every two seconds (228,000/s for 14 s, three runs each, on a 32-core Xeon).
-They are unsafe, and only bound what a change could gain.
+They are unsafe, and only bound what a change could gain. They were edits of 7414c74 with the larger touch of memory below, and were not kept, so this table and the next cannot be
+repeated from the history. All runs in this file use the [result's](#result) command, unaudited and on that Xeon unless it says otherwise. Profiles are from `perf record -a -g`.
 
 | Left out | p99 of each run, ms | The second of the first burst | Later bursts |
 |---|---|---|---|
@@ -34,7 +35,7 @@ A network that has been under load for a minute would probably have gained littl
 | **Until the seal, for 90 ms at most** | 558, 568, 572, 579, 654 | 525 |
 
 As built, the bound is half a round or half the grace: 100 ms here. One of 175 ms gained nothing (median 508 ms against 492, beside the earned whole batches below). [Holding rounds back](the-wait.md#holding-rounds-back) had failed on machines that
-were *always* too slow, where two rounds at once are what keeps them full. So a leader staggers only while seals are usually prompt. In the simulator, at 16 × 7 with round trips of 20 to 40 ms,
+were *always* too slow, where two rounds at once are what keeps them full. So a leader staggers only while seals are usually prompt. In a reviewer's throwaway runs of the simulator at cdb8e56, at 16 × 7 with round trips of 20 to 40 ms,
 no healthy proposal of 11,008 was staggered; with stalled leaders 2.5% to 12% were, and the mean wait moved by 3 ms or less (24 seeds each). The simulator has no cost of CPU, and no network of several machines has run it.
 
 **Whole batches, where no link can be slow.** [Shards](shards.md) cost 35 ms here. A leader cannot tell a burst from a slow link, so we let it learn *between* bursts: a whole batch that was
@@ -45,7 +46,7 @@ certified in half the grace earned the right to send twice as much, up to 1 MiB.
 | Cuts all over 256 KiB (b44001c) | 489, 516, 530, 532, 534, 609 | 531 | Keeps its place in 12 simulated runs of 12 |
 | Earns more (b841c3c) | 468, 490, 492, 492, 507, 508 | 492 | Is replaced in all 12 |
 
-It passed every test that we had, and a [review](protocol-review.md#staggering-and-whole-batches) then found that last column. **It was taken out** (7557c3a). In its place is a setting, `whole_kib`,
+It passed every test that we had, and a [review](protocol-review.md#staggering-and-whole-batches) then found that last column, with the four seeds of `TestALeaderWhoseLinkSlowsKeepsItsPlace` and eight throwaway runs at 4 × 30. **It was taken out** (7557c3a). In its place is a setting, `whole_kib`,
 whose default is as before. Only a network that `dev` or `bench` founds, with committees of over 16, gets 1 MiB. So the table below has both, and a real network runs as with 256.
 
 ## Result
@@ -65,6 +66,9 @@ On two fresh 32-core AMD EPYC machines, with the commits taking turns. Warm-ups 
 | | **5b80667** | (647), 563, 519, 498, 504, 508, 478 | **506** | 311 to 335 |
 
 That is a fifth less, or 15% with a real network's shards, and **still a miss**: two runs of six were under 500 ms, and none with those shards. On the Xeon, four unaudited runs of the last row on 29 cores gave 477 to 504.
+
+With `--committees 32 --committee-size 4 --round 600ms`, where no batch is cut, three audited runs each on the Xeon gave 1,351, 1,358 and 1,500 ms at 7414c74, and 1,099, 1,102 and 1,128 at 5b80667.
+Those runs are short, so much of that is likely the memory.
 
 ## Wrong guesses
 

@@ -225,7 +225,11 @@ The last was added because committees of 30 on one machine now send batches of u
 
 **By hand**, 4 × 30 took 100,000 transfers a second for 20 s from `bench --audit`, with whole batches. All five leaders were killed at once, twice, and paused once for 3 s, and three validators
 were wiped, the seal's leader among them. All 2,000,000 were answered, none wrongly. The wiped restored a checkpoint, and nine of the hurt validators gave the same log.
-The p99 was 3.3 s and the longest gap 3.1 s: the seal changed its view 2.1 s after the first kill, and did not replace its paused leader before that woke. The cause was not sought; 120 validators shared the cores.
+The p99 was 3.3 s and the longest gap 3.1 s: the seal changed its view 2.1 s after the first kill, and did not replace its paused leader before that woke. 120 validators shared the cores.
+
+We followed that up on the same 24 cores and load, with 7414c74 and 5b80667 in turn, three times each. Pausing all five leaders cost a gap of 1.1 to 1.2 s in every run. Killing them twice then cost 1.1 to 1.2 s
+at the older commit, and 1.2, 1.2 and 2.1 s at the newer. A second pause after that cost 2.3, 2.3 and 2.5 s, against 1.3, 2.2 and 3.4 s. So both grow slower after many changes of view, as the
+stretching of timeouts would have them; three runs cannot say whether the newer is worse. The check has since been made to set `whole_kib` to 256 by itself.
 
 **Not tried:** the memory taken at the start, mixed `whole_kib` in one committee, and whole batches on a slow link. No rule is aimed at staggering or its limits,
 and nothing shows whether it happened in these runs. The rest is under [not checked here](../check/PROMISES.md#not-checked-here).

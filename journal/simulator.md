@@ -186,3 +186,5 @@ With shards, the drain test [runs at half of the uplink again](protocol-review.m
 
 At 451f2f5 and again at 2622ec0, with shards and fillers, `go run ./cmd/tidewater-sim --seeds 102000` was clean: 351 simulated hours and 2.7 million blocks, in four minutes
 ([the report](../results/checks/simulator-2622ec0.txt) lists the rare branches). Two seeds each of `full` and `full-dead` (32 × 30) were clean at d634520. There are now 32 planted bugs.
+
+At 5b80667, with staggering, the same 102,000 seeds were clean, and so were two seeds each of `full` and `full-dead` ([the report](../results/checks/simulator-5b80667.txt)).

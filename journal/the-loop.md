@@ -42,4 +42,5 @@ With `tidewater dev --committees 1 --committee-size 4 --processors 60 --accounts
 --checkpoint-epochs 3` and `tidewater bench --rate 200000 --duration 40s --cost`, the largest validator peaked at 1,474 MiB,
 checkpoint included; one that was sampled ran 47 cycles in all, and had 1,026 MiB in huge pages. The gain from huge pages has not
 been measured apart. A validator among 960 also holds more connections and certificates than these four did.
-That peak was measured before a large ledger got [up to 192 MiB of room from the start](bursts.md#what-was-changed).
+That peak was measured before a large ledger got [up to 192 MiB of room from the start](bursts.md#what-was-changed). In three runs of 60 s each,
+taking turns on a 32-core Xeon, that raised the peak from 1,382–1,387 MiB (7414c74) to 1,404–1,407 (5b80667).

@@ -169,7 +169,7 @@ A scan takes one epoch of every four. Spreading it over three is not built: the 
 a wiped validator would have three epochs' blocks to add, where the wipe already misses its target.
 
 A profile showed that the scan took 6 ms of the loop after each seal, before any receipt could leave, and that four fifths of that was hashing. Chunks are now only copied
-then, and hashed in free moments (cdb8e56); the store also stopped allocating a copy of each. Sixteen validators ran on five cores at the full pace of a scan, old and new in turn:
+then, and hashed in free moments (cdb8e56); the store also stopped allocating a copy of each. Sixteen validators ran on five cores of a Xeon at the full pace of a scan, with ce3266d and cdb8e56 in turn:
 
     taskset -c 0-4 tidewater dev --dir net --gateways 0 --committees 4 --committee-size 4 --processors 60 --accounts 75000000 --epoch 30s --checkpoint-epochs 1 --round 250ms
     taskset -c 16-31 tidewater bench --dir net --rate 200000 --duration 50s --cost --range 5s..25s,30s..50s
