@@ -287,6 +287,7 @@ The reader tried two repairs of that rule, and neither passed all three of its t
 
 A third reader found that 7557c3a had deleted the last of those tests for its cost, although it guards shards too, and judged that **not as strict**. It is back unchanged, but for its tag.
 That reader also saw that 5b80667 took shards away from the independent check's committees of 30, which now sets `whole_kib` back to 256.
+A fourth read both repairs, and found every fault test **as strict as before** in limits, timing, workload and seeds. The restored test passes, its slowest seed in 19.75 s of 20, but only a run by hand would catch a regression.
 
 ## Still open
 
