@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 )
 
 type sample struct {

@@ -34,10 +34,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/keyindex"
-	"github.com/tidewater-ledger/tidewater/internal/mesh"
-	"github.com/tidewater-ledger/tidewater/internal/wire"
-	"github.com/tidewater-ledger/tidewater/internal/writer"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/keyindex"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )

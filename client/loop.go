@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/keyindex"
-	"github.com/tidewater-ledger/tidewater/internal/wire"
-	"github.com/tidewater-ledger/tidewater/internal/writer"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/keyindex"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tidewater-ledger/tidewater/e2e"
-	"github.com/tidewater-ledger/tidewater/internal/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 // startNetwork runs real validators, for eight processors that have 100 accounts of 1000 each.

@@ -15,8 +15,8 @@ import (
 
 	"go.yaml.in/yaml/v2"
 
-	"github.com/tidewater-ledger/tidewater/e2e"
-	"github.com/tidewater-ledger/tidewater/internal/node"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 func read(t *testing.T, path string, decode func([]byte, any) error) (document any) {

@@ -5,7 +5,7 @@ The aim: with 32 validators each, on one machine, five times CometBFT's highest 
     go run -C bench/cometbft . --on disk --budget 3m20s        # the last lines are the table
 
 **On disk it is reached: 7.1 times, the median of three runs.** The machine was a 32-core AMD EPYC virtual machine that ran
-nothing else, on a host with other tenants. [Every try](../bench/cometbft/results/6-to-11-disk-quiet.txt) is kept.
+nothing else, on a host with other tenants. [Every try](../test/cometbft/results/6-to-11-disk-quiet.txt) is kept.
 
 | Run | Commit | CometBFT | Tidewater | Ratio |
 |---|---|---|---|---|
@@ -42,11 +42,11 @@ from one try to the next, so the rates are lower bounds and the ratios are rough
 
 | Run | Files on | Load average, 32 cores | CometBFT | Tidewater | Ratio |
 |---|---|---|---|---|---|
-| [1](../bench/cometbft/results/1-memory-busy.txt) | `/dev/shm` | 280–356 | 120,000 | none: time ran out, failing at 364,000 | – |
-| [2](../bench/cometbft/results/2-memory-busy.txt) | `/dev/shm` | 84–269 | 363,000, and still passing when time ran out | 1,070,000 (1 × 32, 100 ms) | at most 2.9 |
-| [3](../bench/cometbft/results/3-disk-busy.txt) | disk | 271–330 | 181,000 | 308,000 (1 × 32, 200 ms; no time for other shapes) | 1.7 |
-| [4](../bench/cometbft/results/4-memory-busy.txt) | `/dev/shm` | 248–453 | 326,000, and still passing when time ran out | 727,000 (1 × 32, 100 ms) | at most 2.2 |
-| [5](../bench/cometbft/results/5-both.txt) | disk | 12–52 | 170,000 | 974,000 (4 × 8, 200 ms) | 5.7 |
+| [1](../test/cometbft/results/1-memory-busy.txt) | `/dev/shm` | 280–356 | 120,000 | none: time ran out, failing at 364,000 | – |
+| [2](../test/cometbft/results/2-memory-busy.txt) | `/dev/shm` | 84–269 | 363,000, and still passing when time ran out | 1,070,000 (1 × 32, 100 ms) | at most 2.9 |
+| [3](../test/cometbft/results/3-disk-busy.txt) | disk | 271–330 | 181,000 | 308,000 (1 × 32, 200 ms; no time for other shapes) | 1.7 |
+| [4](../test/cometbft/results/4-memory-busy.txt) | `/dev/shm` | 248–453 | 326,000, and still passing when time ran out | 727,000 (1 × 32, 100 ms) | at most 2.2 |
+| [5](../test/cometbft/results/5-both.txt) | disk | 12–52 | 170,000 | 974,000 (4 × 8, 200 ms) | 5.7 |
 | 5 | `/dev/shm` | 29–52 | 570,000 | 1,030,000 (4 × 8, 100 ms) | 1.8 |
 
 `/dev/shm` makes fsync free, so those rows compare protocols and CPU, not systems that anyone could run. Each try is
@@ -72,7 +72,7 @@ processors, a million accounts, open loop, from the time that a transfer was due
 ## Tuning
 
 Single tries, on a machine whose load moved between 50 and 290, so only large differences mean anything.
-[All of them](../bench/cometbft/results/tuning.txt). Unless it says otherwise: six peers, gossip sleep 10 ms, flush
+[All of them](../test/cometbft/results/tuning.txt). Unless it says otherwise: six peers, gossip sleep 10 ms, flush
 2 ms, `timeout_commit` 0, recheck off, rate limits lifted, 64 KiB packets, 16 MiB blocks, Pebble, `GOGC=400`, `/dev/shm`.
 
 | Change | p99 at 200,000/s |

@@ -1,6 +1,6 @@
 # Checking real processes from outside
 
-**Problem.** Tests by the code's authors share their blind spots. [`check/`](../check/README.md) was written from the
+**Problem.** Tests by the code's authors share their blind spots. [`check/`](../test/check/README.md) was written from the
 documents and `--help` alone.
 
 **Choices.**
@@ -25,7 +25,7 @@ inflated a sparse checkpoint to 7.9 MB, which they then deleted. The fault now t
 same as before. The [review](protocol-review.md#tests-that-were-changed-after-they-had-failed) has a second opinion.
 
 **Repeated on the finished code**, at 971ab1c. A second reader listed the promises again from the README and the guides. Most
-that were missing are now under [not checked here](../check/PROMISES.md#not-checked-here). Two got checks: that a header's time
+that were missing are now under [not checked here](../test/check/PROMISES.md#not-checked-here). Two got checks: that a header's time
 grows, and that a receipt with an added or repeated field is refused. Each run was made once, on 24 cores that other work shared.
 
 | `go run ./check …` | Faults | Transfers | Result |
@@ -116,7 +116,7 @@ The first two are the commands that had failed, on the same cores.
 The limit is 120 s, so the margin is modest, and a slower core could miss it. With no reads at all, 4 × 7 had taken 68 s, with another seed.
 No rule requires that a read is answered, so a fix that dropped reads would have passed too. The records show that this one does not: from the
 start of the flood until it had drained, 87% and 92% of the balance reads in the first two runs got a balance, while gateways were being killed as usual.
-That gap and a few others are now under [not checked here](../check/PROMISES.md#not-checked-here).
+That gap and a few others are now under [not checked here](../test/check/PROMISES.md#not-checked-here).
 
 **A fourth run failed `overload`.** Catching up had changed, so `go run ./check -rounds 1` was run once more, at 517b857, and drew the seed
 930110056. 22 of 23 rules held, over 1,687,762 transfers, and no answer was wrong. But 7 requests had no answer 120 s after the flood. The seal did not stall this time: the log grew in every ten seconds, and a probe committed within 4 s of the limit. It slowed, though, from
@@ -232,4 +232,4 @@ at the older commit, and 1.2, 1.2 and 2.1 s at the newer. A second pause after t
 stretching of timeouts would have them; three runs cannot say whether the newer is worse. The check has since been made to set `whole_kib` to 256 by itself.
 
 **Not tried:** the memory taken at the start, mixed `whole_kib` in one committee, and whole batches on a slow link. No rule is aimed at staggering or its limits,
-and nothing shows whether it happened in these runs. The rest is under [not checked here](../check/PROMISES.md#not-checked-here).
+and nothing shows whether it happened in these runs. The rest is under [not checked here](../test/check/PROMISES.md#not-checked-here).

@@ -12,7 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tidewater-ledger/tidewater/internal/sim"
+	"github.com/tidewater-ledger/tidewater/internal/lab/sim"
 )
 
 type command struct {

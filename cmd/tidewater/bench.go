@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/bench"
-	"github.com/tidewater-ledger/tidewater/internal/bench/load"
-	"github.com/tidewater-ledger/tidewater/internal/bench/result"
-	"github.com/tidewater-ledger/tidewater/internal/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
+	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 )
 
 func init() {

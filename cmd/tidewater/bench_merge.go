@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/bench"
-	"github.com/tidewater-ledger/tidewater/internal/bench/report"
-	"github.com/tidewater-ledger/tidewater/internal/bench/result"
-	"github.com/tidewater-ledger/tidewater/internal/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/report"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
+	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 )
 
 // resultFlags say what becomes of a benchmark's result.

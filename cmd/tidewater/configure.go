@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tidewater-ledger/tidewater/internal/config"
-	"github.com/tidewater-ledger/tidewater/internal/founding"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 )
 
 func init() {

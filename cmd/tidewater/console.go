@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/config"
-	"github.com/tidewater-ledger/tidewater/internal/console"
-	"github.com/tidewater-ledger/tidewater/internal/visitors"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
+	"github.com/tidewater-ledger/tidewater/internal/service/console"
 )
 
 func init() { register("console", "Watch a network in a browser.", &consoleCommand{}) }
@@ -63,7 +63,7 @@ func (c *consoleCommand) Run(ctx context.Context, out *output) error {
 	const maxConnections = 1024
 	server := &http.Server{
 		Handler: handler, ReadTimeout: 30 * time.Second, WriteTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
-		ConnState: visitors.New(maxConnections).Note,
+		ConnState: connlimit.New(maxConnections).Note,
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -8,8 +8,8 @@ import (
 	"net"
 	"os"
 
-	"github.com/tidewater-ledger/tidewater/internal/config"
-	"github.com/tidewater-ledger/tidewater/internal/gateway"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/config"
-	"github.com/tidewater-ledger/tidewater/internal/founding"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )

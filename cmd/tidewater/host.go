@@ -9,10 +9,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/bench"
-	"github.com/tidewater-ledger/tidewater/internal/bench/result"
-	"github.com/tidewater-ledger/tidewater/internal/devnet"
-	"github.com/tidewater-ledger/tidewater/internal/validator"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
+	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 

@@ -3,7 +3,7 @@ package main
 import (
 	"cmp"
 
-	"github.com/tidewater-ledger/tidewater/internal/founding"
+	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/tidewater-ledger/tidewater/internal/config"
-	"github.com/tidewater-ledger/tidewater/internal/node"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 )
 
 func init() { register("node", "Run a validator.", &nodeCommand{}) }

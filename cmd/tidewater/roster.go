@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tidewater-ledger/tidewater/internal/config"
-	"github.com/tidewater-ledger/tidewater/internal/node"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )

@@ -1,0 +1,74 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/service/audit"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Audit replays the log from genesis, and counts as wrong each processor whose answers it does not give.
+//
+// With the positions that the run was given, the comparison is of exactly those. Without, it is of all
+// the processor's transfers from its first answer to its last, so nobody else may have sent any, and a
+// transfer that was logged but not answered is a difference too.
+func (t *Target) Audit(ctx context.Context, r *result.Result, given *Positions) error {
+	if r.Network != t.Genesis.Hash() {
+		return fmt.Errorf("the results are not of the network in %s", t.Dir)
+	}
+	key, err := config.LoadKey(t.Dir.AuditorKey(), config.Auditor)
+	if err != nil {
+		return err
+	}
+	c := newComparison(r, given)
+	if c.last == 0 {
+		return nil
+	}
+	network := audit.Dial(t.Genesis, key.Private(), nil)
+	defer network.Close()
+	if _, err := audit.Run(ctx, audit.Options{Genesis: t.Genesis, Sources: network.Sources(), Until: &c.last, Entry: c.see}); err != nil {
+		return fmt.Errorf("audit: %w", err)
+	}
+	c.conclude()
+	return nil
+}
+
+// comparison makes from the log the digests that a result should have.
+type comparison struct {
+	result  *result.Result
+	given   *Positions
+	digests map[ledger.ProcessorID]*digests
+	last    uint64
+}
+
+type digests struct{ answered, logged result.Digest }
+
+func newComparison(r *result.Result, given *Positions) *comparison {
+	c := &comparison{result: r, given: given, digests: map[ledger.ProcessorID]*digests{}}
+	for _, p := range r.Processors {
+		c.digests[p.ID], c.last = &digests{answered: p.Digest}, max(c.last, p.Digest.Last)
+	}
+	return c
+}
+
+func (c *comparison) see(l *ledger.Logged) {
+	d := c.digests[l.From.Processor]
+	if d != nil && l.Kind == ledger.Transfer && l.Position >= d.answered.First && l.Position <= d.answered.Last &&
+		(c.given == nil || c.given.Has(l.Position)) {
+		d.logged.Add(&l.Entry, l.Position, l.Outcome)
+	}
+}
+
+func (c *comparison) conclude() {
+	c.result.Audited = true
+	for _, p := range c.result.Processors {
+		if d := c.digests[p.ID]; d.logged != d.answered {
+			c.result.Wrong++
+			c.result.Complain("the %d answers of processor %d differ from its %d transfers in the log, at positions %d to %d",
+				d.answered.Count, p.ID, d.logged.Count, d.answered.First, d.answered.Last)
+		}
+	}
+}

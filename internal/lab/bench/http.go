@@ -1,0 +1,113 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	maxRequests    = 512                  // in flight to one gateway
+	requestSpacing = 5 * time.Millisecond // between requests that are not full
+	requestTimeout = 30 * time.Second     // a paused gateway never answers
+	retryPause     = 100 * time.Millisecond
+
+	unknownCommittee = math.MaxUint8 // a gateway does not say which one ordered a transfer
+)
+
+// gatewaySender is a Sender that calls a gateway, and repeats a request until every transfer in it has
+// an answer. The gateway verifies the receipts.
+type gatewaySender struct {
+	ctx      context.Context
+	caller   api.Caller
+	warnings io.Writer
+
+	lastSent time.Time
+	inFlight atomic.Int32
+	resting  atomic.Int32 // requests that wait to be repeated, and that new ones should not overtake
+	warned   atomic.Bool
+}
+
+func newGatewaySender(ctx context.Context, url, token string, warnings io.Writer) *gatewaySender {
+	transport := &http.Transport{MaxIdleConnsPerHost: maxRequests, DisableCompression: true}
+	context.AfterFunc(ctx, transport.CloseIdleConnections)
+	caller := api.Caller{URL: url, Token: token, HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}}
+	return &gatewaySender{ctx: ctx, caller: caller, warnings: warnings}
+}
+
+// Submit implements Sender. It is not safe for concurrent use.
+func (s *gatewaySender) Submit(entries []ledger.Entry, answer func(int, client.Result)) error {
+	early := len(entries) < maxSubmission && time.Since(s.lastSent) < requestSpacing
+	if early || s.inFlight.Load() >= maxRequests || s.resting.Load() > 0 {
+		return client.ErrOverloaded
+	}
+	transfers, indexes := make([]api.Transfer, len(entries)), make([]int, len(entries))
+	for i, e := range entries {
+		transfers[i], indexes[i] = api.Transfer{Key: e.Key, From: e.From, To: e.To, Amount: e.Amount}, i
+	}
+	s.lastSent = time.Now()
+	s.inFlight.Add(1)
+	go func() {
+		defer s.inFlight.Add(-1)
+		s.deliver(transfers, indexes, answer)
+	}()
+	return nil
+}
+
+func (s *gatewaySender) deliver(transfers []api.Transfer, indexes []int, answer func(int, client.Result)) {
+	for len(transfers) > 0 && s.ctx.Err() == nil {
+		results, err := s.caller.Transfer(s.ctx, transfers...)
+		if problem := new(api.Problem); errors.As(err, &problem) && problem.Status < 500 && !problem.Passing() {
+			s.refused(problem, transfers, indexes, answer)
+			return
+		} else if err != nil {
+			s.resting.Add(1)
+			time.Sleep(retryPause)
+			s.resting.Add(-1)
+			continue
+		}
+		pending := 0
+		for i, r := range results {
+			if r.Status == api.Pending {
+				transfers[pending], indexes[pending] = transfers[i], indexes[i]
+				pending++
+			} else {
+				answer(indexes[i], convert(r))
+			}
+		}
+		transfers, indexes = transfers[:pending], indexes[:pending]
+	}
+}
+
+// refused sends each half of a request again by itself, so that only the transfers at fault are lost.
+func (s *gatewaySender) refused(problem *api.Problem, transfers []api.Transfer, indexes []int, answer func(int, client.Result)) {
+	if half := len(transfers) / 2; half > 0 {
+		s.deliver(transfers[:half], indexes[:half], answer)
+		s.deliver(transfers[half:], indexes[half:], answer)
+		return
+	}
+	if !s.warned.Swap(true) {
+		fmt.Fprintf(s.warnings, "%s refused transfer %v: %v\n", s.caller.URL, transfers[0].Key, problem)
+	}
+	answer(indexes[0], client.Result{Key: transfers[0].Key, Status: client.Pending})
+}
+
+// convert leaves out the position of a result that makes no sense, so that it is counted as wrong.
+func convert(r api.Result) client.Result {
+	converted := client.Result{Key: r.Key, Status: client.Committed, Committee: unknownCommittee}
+	if r.Status == api.Conflict {
+		converted.Status = client.Conflict
+	} else if r.Status == api.Committed && converted.Outcome.UnmarshalText([]byte(r.Outcome)) == nil {
+		converted.Position = r.Position
+	}
+	return converted
+}

@@ -1,0 +1,77 @@
+package bench
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// maxSubmission is the most rows that go to a sender at once.
+const maxSubmission = 2048
+
+// lane is one processor's way from the schedule to the recorder.
+type lane struct {
+	id     ledger.ProcessorID
+	sender Sender
+	clock  func() time.Duration
+
+	// These belong to the scheduling goroutine.
+	offered []uint64   // by second
+	queue   []load.Row // due, and not yet taken by the sender
+	entries []ledger.Entry
+
+	mu    sync.Mutex
+	inbox []answer // at most one for each row that is in flight
+}
+
+// answer is what became of a row. If its status is Pending, the sender refused it or gave up.
+type answer struct {
+	row     *load.Row
+	at      time.Duration
+	refusal error
+	client.Result
+}
+
+// send offers the queue to the sender until that is overloaded, and returns how many rows left it.
+func (l *lane) send() (sent int) {
+	for size := maxSubmission; len(l.queue) > 0; {
+		rows := l.queue[:min(size, len(l.queue))]
+		l.entries = l.entries[:0]
+		for i := range rows {
+			l.entries = append(l.entries, rows[i].Entry())
+		}
+		err := l.sender.Submit(l.entries, func(i int, result client.Result) {
+			l.deliver(answer{row: &rows[i], at: l.clock(), Result: result})
+		})
+		switch {
+		case errors.Is(err, client.ErrOverloaded):
+			return sent
+		case err != nil && len(rows) > 1: // narrow down the row at fault, which must not take others with it
+			size = len(rows) / 2
+			continue
+		case err != nil:
+			l.deliver(answer{row: &rows[0], at: l.clock(), refusal: err})
+		}
+		l.queue, sent, size = l.queue[len(rows):], sent+len(rows), min(2*size, maxSubmission)
+	}
+	return sent
+}
+
+func (l *lane) deliver(a answer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.inbox = append(l.inbox, a)
+}
+
+// take returns the answers that have come, in exchange for a used slice.
+func (l *lane) take(used []answer) []answer {
+	clear(used)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	used, l.inbox = l.inbox, used[:0]
+	return used
+}

@@ -1,0 +1,106 @@
+package devnet
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func fullSpread(seed string) Spread {
+	s := Spread{PerHost: 4, Seed: seed, Shape: Shape{
+		Committees: new(int64(32)), CommitteeSize: new(int64(30)), Processors: new(int64(60)), Accounts: new(int64(150_000_001)),
+	}}
+	for host := range 240 {
+		s.Hosts += fmt.Sprintf("host%d region%d\n", host, host%4)
+	}
+	return s
+}
+
+func found(t *testing.T, s Spread, host string) (Dir, *ledger.Genesis) {
+	t.Helper()
+	d := Dir(t.TempDir())
+	if err := s.Found(d, host); err != nil {
+		t.Fatal(err)
+	}
+	g, err := d.ReadGenesis()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d, g
+}
+
+func TestHostsFoundOneNetworkApart(t *testing.T) {
+	d, g := found(t, fullSpread("a"), "host7")
+	if _, same := found(t, fullSpread("a"), ""); same.Hash() != g.Hash() {
+		t.Error("two hosts founded different networks")
+	}
+	if _, other := found(t, fullSpread("b"), ""); other.Validators[0].Identity == g.Validators[0].Identity {
+		t.Error("the seed makes no difference")
+	}
+	if group, err := d.Group(); err != nil || len(group) != 4 || group[0].ID != 28 || !exists(d.ValidatorKey(28)) || exists(d.ValidatorKey(27)) {
+		t.Errorf("the host has %+v, error %v", group, err)
+	}
+	counts := map[string]int{}
+	for _, v := range g.Validators {
+		counts[fmt.Sprint("operator ", v.Operator, " in ", v.Region)]++
+	}
+	for where, count := range counts {
+		if count != 4 {
+			t.Errorf("%s has %d validators", where, count)
+		}
+	}
+	if err := fullSpread("a").Shape.Matches(g); err != nil || g.Processors[0].Accounts != 2_500_001 || g.Processors[59].Accounts != 2_500_000 {
+		t.Errorf("the accounts are not split evenly, or: %v", err)
+	}
+	if err := (Shape{Epoch: new(3 * time.Second)}).Matches(g); !errors.Is(err, ErrShape) {
+		t.Errorf("another epoch gave %v", err)
+	}
+}
+
+func TestOnlyAnUnfinishedFoundingIsCleared(t *testing.T) {
+	small := Spread{Hosts: "a east", PerHost: 4, Shape: Shape{Committees: new(int64(1)), CommitteeSize: new(int64(4))}}
+	d, _ := found(t, small, "a")
+	if small.Found(d, "a") == nil {
+		t.Error("a network was founded over another")
+	}
+	if os.Remove(d.Genesis()); small.Found(d, "a") == nil || !exists(d.ValidatorData(0)) {
+		t.Error("a ledger that had lost its genesis was replaced")
+	}
+	if err := errors.Join(os.WriteFile(d.unfinished(), nil, 0o644), small.Found(d, "a")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPortsStayClaimedWhileIdle(t *testing.T) {
+	var all []string
+	for range 4 { // enough for random choices to collide
+		ports, err := ClaimPorts(Dir(t.TempDir()), 1000)
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, ports...)
+	}
+	if slices.Sort(all); len(slices.Compact(all)) != 4000 {
+		t.Error("a port was given out twice")
+	}
+}
+
+func TestPaceLeavesHalfTheMachine(t *testing.T) {
+	got := []time.Duration{paceFor(28, 4, 32), paceFor(120, 4, 32), paceFor(28, 4, 2), paceFor(960, 32, 32)}
+	if want := []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond, 1800 * time.Millisecond}; !slices.Equal(got, want) {
+		t.Errorf("rounds of %v, not %v", got, want)
+	}
+}
+
+func TestValidatorsOnSeveralHostsCutEveryLargeBatch(t *testing.T) {
+	d, _ := found(t, fullSpread("a"), "host7")
+	if settings, err := config.Load(d.ValidatorConfig(28)); err != nil || settings.WholeKiB != 0 {
+		t.Errorf("whole_kib is %d, error %v", settings.WholeKiB, err)
+	}
+}

@@ -1,0 +1,174 @@
+// Package liar makes a real validator misbehave, for tests of real networks. Its core stays honest: a
+// lie changes what the core hears, or what others get of what it says. Each liar acts alone. Liars that
+// conspire need to see the whole network, and so are in package sim.
+package liar
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Options say how to lie.
+type Options struct {
+	Lies []string // of Names
+	// Victims are the processors that a censor leaves out. None means all.
+	Victims []ledger.ProcessorID
+	// Lateness is the share of each timeout that a slow liar uses up.
+	Lateness float64
+}
+
+// A lie may set any of its functions. Those that return a message return the very same one to tell the
+// truth, and nil to drop it. Messages are shared, so they change only copies.
+type lie struct {
+	hear  func(*Liar, wire.Message) wire.Message
+	say   func(*Liar, wire.Peer, wire.Message) wire.Message
+	delay func(*Liar, wire.Message) time.Duration
+	// serve is like say, but is also used beside the loop, and so has no state.
+	serve func(wire.Message) wire.Message
+}
+
+var lies = map[string]lie{
+	"slow":          {hear: ignoreLateness, delay: justInTime},
+	"equivocate":    {say: equivocate},
+	"censor":        {hear: censor},
+	"withhold":      {say: withhold},
+	"fence":         {hear: overlookCertificates},
+	"false-answers": {serve: falsify},
+	"forge":         {say: forge},
+}
+
+// Names lists the ways to lie.
+func Names() []string { return slices.Sorted(maps.Keys(lies)) }
+
+// Liar stands between a node and its core.
+type Liar struct {
+	node.Core
+	options Options
+	config  validator.Config
+	network canon.Hash
+	log     *slog.Logger
+
+	plan *proof.Plan // nil until the first commit
+	late []delayed   // each leaves within a timeout, which bounds them
+
+	mu   sync.Mutex
+	told map[string]uint64 // by lie
+}
+
+type delayed struct {
+	wire.Envelope
+	until time.Time
+}
+
+// New returns a liar for the network with the given hash. Its Wrap and Answer go into node.Options.
+func New(network canon.Hash, options Options, log *slog.Logger) (*Liar, error) {
+	for _, name := range options.Lies {
+		if _, known := lies[name]; !known {
+			return nil, fmt.Errorf("there is no lie %q, only %v", name, Names())
+		}
+	}
+	return &Liar{options: options, network: network, log: log, told: map[string]uint64{}}, nil
+}
+
+// Wrap takes the place of the core.
+func (l *Liar) Wrap(core node.Core, config validator.Config) node.Core {
+	l.Core, l.config = core, config
+	return l
+}
+
+// Receive implements node.Core.
+func (l *Liar) Receive(now time.Time, from wire.Peer, m wire.Message) {
+	for _, name := range l.options.Lies {
+		if hear := lies[name].hear; hear != nil && m != nil {
+			m = l.count(name, m, hear(l, m))
+		}
+	}
+	if m != nil {
+		l.Core.Receive(now, from, m)
+	}
+}
+
+// Step implements node.Core.
+func (l *Liar) Step(now time.Time) (catchup.Effects, time.Time) {
+	effects, deadline := l.Core.Step(now)
+	if n := len(effects.Committed); n > 0 {
+		l.plan = effects.Committed[n-1].Epoch.Plan
+	}
+	effects.Send, effects.Cast = l.distort(now, effects.Send), l.distort(now, effects.Cast)
+	l.late = slices.DeleteFunc(l.late, func(d delayed) bool {
+		if !d.until.After(now) {
+			effects.Cast = append(effects.Cast, d.Envelope)
+			return true
+		}
+		if deadline.IsZero() || d.until.Before(deadline) {
+			deadline = d.until
+		}
+		return false
+	})
+	return effects, deadline
+}
+
+// distort returns what is to leave now in place of the core's messages.
+func (l *Liar) distort(now time.Time, honest []wire.Envelope) (out []wire.Envelope) {
+	dealer := l.newDealer(honest)
+	for _, e := range honest {
+		if e.To == wire.ToValidator(l.config.Self) {
+			out = append(out, e)
+			continue
+		}
+		var wait time.Duration
+		truth := e.Message
+		e.Message = l.Answer(e.To, dealer.whole(truth))
+		for _, name := range l.options.Lies {
+			if say := lies[name].say; say != nil && e.Message != nil {
+				e.Message = l.count(name, e.Message, say(l, e.To, e.Message))
+			}
+			if delay := lies[name].delay; delay != nil && e.Message != nil {
+				wait = delay(l, e.Message)
+			}
+		}
+		if e.Message = dealer.part(e.To, truth, e.Message); wait > 0 && e.Message != nil {
+			l.count("slow", e.Message, nil)
+			l.late = append(l.late, delayed{e, now.Add(wait)})
+		} else if e.Message != nil {
+			out = append(out, e)
+		}
+	}
+	return out
+}
+
+// Answer replaces a message that is served to a client, or to a validator that catches up.
+func (l *Liar) Answer(_ wire.Peer, m wire.Message) wire.Message {
+	for _, name := range l.options.Lies {
+		if serve := lies[name].serve; serve != nil && m != nil {
+			m = l.count(name, m, serve(m))
+		}
+	}
+	return m
+}
+
+// count returns what was told. If that was a lie it is counted, and logged at every power of two, so
+// that a test can be sure that its liars had the chance to lie.
+func (l *Liar) count(name string, truth, told wire.Message) wire.Message {
+	if told != truth {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.told[name]++; bits.OnesCount64(l.told[name]) == 1 {
+			l.log.Info("lied", "how", name, "times", l.told[name], "about", fmt.Sprintf("%T", truth))
+		}
+	}
+	return told
+}

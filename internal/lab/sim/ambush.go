@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// ambush forks a committee with f liars and one lost disk, unless commit votes bind. The leader of view 1
+// gets a report from one member, and keeps it. That member loses its disk, rejoins in view 0, and helps to
+// decide a slot there. The old report then completes a NewView that knows nothing of the decision.
+type ambush struct {
+	*world
+	leader, victim *machine // of view 0; and who forgets
+	liars          []*machine
+	blind          side // who must not see the decision, so that their reports leave it out
+	summons        *wire.Certified
+	reports        []pbft.Vote
+}
+
+// ambushable has the sizes at which two quorums may share just one honest member.
+func ambushable(random *rand.Rand) Shape {
+	return Shape{Committees: 1, Size: pick(random, 4, 6, 7), Window: pick[uint64](random, 4, 8), EpochRounds: 300, Storm: 20 * time.Second}
+}
+
+func staleReport(w *world) {
+	var members []*machine
+	for _, id := range w.referee.head().Epoch.Plan.Committees[0].Succession {
+		members = append(members, w.byID[id])
+	}
+	n, f := len(members), faults(len(members))
+	a := &ambush{world: w, leader: members[0], liars: members[1 : 1+f], victim: members[1+f], blind: side{}}
+	for _, m := range members[n-(quorum(n)-f-1):] {
+		a.blind[m.host] = true
+	}
+	w.corrupt(a.liars, liar{"ambusher", a.listen})
+	w.conspire()
+	w.after(w.between(5*round, 10*round), a.obtainReport)
+}
+
+// listen keeps the committee's view change from a liar's core, which goes on voting in view 0.
+func (a *ambush) listen(m *machine) {
+	m.ignore(func(message wire.Message) bool {
+		vote, ok := message.(*wire.Vote)
+		if !ok || vote.Instance != (proof.Instance{}) || vote.View != 1 || !a.stormy {
+			return false
+		}
+		switch {
+		case vote.Phase == proof.Complaint && a.summons == nil:
+			a.summons = &wire.Certified{Certificate: a.withLiars(vote.Statement, slices.Clone(vote.Signers))}
+		case vote.Phase == proof.Report:
+			a.report(vote.Vote)
+		}
+		return true
+	})
+}
+
+func (a *ambush) withLiars(s proof.Statement, signers proof.Signers) proof.Certificate {
+	c, group := proof.Certificate{Statement: s, Signers: signers}, a.referee.groupOf(s.Instance)
+	for _, m := range a.liars {
+		c.Signers.Add(group.Seat(m.id))
+	}
+	a.secrets.Sign(group, &c)
+	return c
+}
+
+// report adds a report to those that say the same.
+func (a *ambush) report(vote pbft.Vote) {
+	i := slices.IndexFunc(a.reports, func(r pbft.Vote) bool { return r.Statement == vote.Statement })
+	if i < 0 {
+		i, a.reports = len(a.reports), append(a.reports, vote)
+	}
+	signers := slices.Clone(a.reports[i].Signers)
+	for seat := range a.shape.Size {
+		if vote.Signers.Has(seat) {
+			signers.Add(seat)
+		}
+	}
+	a.reports[i].Certificate = a.withLiars(vote.Statement, signers)
+}
+
+func (a *ambush) obtainReport() {
+	mend := a.sever(func(from, to *host, _ wire.Message) bool { return from == a.leader.host && to == a.victim.host })
+	a.remedy = append(a.remedy, mend)
+	a.when(func() bool { return a.summons != nil }, func() { a.liars[0].tell(a.victim.id, a.summons) })
+	a.when(func() bool { return len(a.reports) > 0 }, func() {
+		mend()
+		a.victim.wipe()
+		a.after(round, a.victim.start)
+		a.when(func() bool { return a.victim.up() && a.victim.core.Status().Voting }, a.decideUnseen)
+	})
+}
+
+// decideUnseen holds the seal up, and waits until view 0 has cast the commit votes for a slot. The blind do not
+// see it prepared, and only the liars, who overhear those votes, could show it decided.
+func (a *ambush) decideUnseen() {
+	a.remedy = append(a.remedy, a.sever(func(from, to *host, m wire.Message) bool {
+		s := statementOf(m)
+		return s != nil && (s.Committee == proof.Fleet || s.Phase == proof.Commit && s.View == 0 || from == a.leader.host && a.blind[to])
+	}))
+	slot := place{sequence: a.referee.head().Epoch.Round + 2}
+	a.when(func() bool { return !a.referee.votes.decided[slot].IsZero() }, func() {
+		for _, m := range a.machines {
+			if a.blind[m.host] {
+				a.liars[0].tell(m.id, a.summons)
+			}
+		}
+		a.after(round/2, func() { a.proposeRival(slot.sequence) })
+	})
+}
+
+func (a *ambush) proposeRival(sequence uint64) {
+	liar, batch := a.liars[0], &ledger.Batch{Round: sequence, Nonces: []ledger.Nonce{{1}}}
+	rival := proof.Statement{Phase: proof.Prepare, View: 1, Sequence: sequence, Digest: batch.Digest()}
+	a.coalition.backed[rival.Digest] = true
+	a.note(liar.host, "stale report used", describeStatement(&rival))
+	newView := &wire.NewView{NewView: pbft.NewView{View: 1, Reports: slices.Clone(a.reports)}}
+	for _, m := range a.machines {
+		liar.tell(m.id, newView)
+		liar.tell(m.id, liar.propose(rival, batch))
+	}
+}
+
+// when acts as soon as something holds, unless the storm ends first.
+func (w *world) when(holds func() bool, action func()) {
+	w.every(2*ms, func() bool {
+		if w.stormy && holds() {
+			action()
+			return false
+		}
+		return w.stormy
+	})
+}

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// censors lead well, but keep the sender's bundles out. Each tries another way to avoid the blame.
+var censors = []liar{{"censor", censor}, {"teaser", teaser}, {"stuffer", stuffer}}
+
+// censor simply ignores the bundles of the sender or of all, and perhaps those who rejoin.
+func censor(m *machine) {
+	all, nonces := m.w.result.Seed%4 == 0, m.w.result.Seed%3 == 0
+	m.ignore(func(message wire.Message) bool {
+		switch message := message.(type) {
+		case *wire.Submit:
+			return all || slices.ContainsFunc(message.Bundles, func(b *ledger.Bundle) bool { return b.ID.Processor == 0 })
+		case *wire.Hello:
+			return nonces
+		}
+		return false
+	})
+}
+
+// teaser proposes the bundles every few rounds, and then never certifies that slot.
+func teaser(m *machine) {
+	period := pick[uint64](m.w.random, 3, 3, 4, 5)
+	m.reorder(func(p *wire.Proposal) (bundles []*ledger.Bundle, certified bool) {
+		if p.Sequence%period != 0 {
+			return nil, false
+		}
+		for _, a := range m.w.sender.pending {
+			bundles = append(bundles, a.bundle)
+		}
+		return bundles, false
+	})
+}
+
+// stuffer pleads that its batches are full. It fills them with bundles that are genuine but of no use: one
+// of a processor that it controls, over and over, and one of the sender's that is logged already.
+func stuffer(m *machine) {
+	m.reorder(func(p *wire.Proposal) (bundles []*ledger.Bundle, certified bool) {
+		owned := func(b *ledger.Bundle) bool { return m.w.owner(b.ID, p.Term) == int(p.Committee) }
+		if i := slices.IndexFunc(m.w.sender.logged, owned); i >= 0 {
+			bundles = append(bundles, m.w.sender.logged[i])
+		}
+		junk := m.w.coalition.junk(owned)
+		return append(bundles, slices.Repeat([]*ledger.Bundle{junk}, max(1, int(m.w.founding.Genesis.Params.BatchBytes)/junk.Size()-1))...), true
+	})
+}
+
+func (w *world) owner(id ledger.BundleID, epoch uint64) int {
+	return w.referee.opening(epoch).Epoch.Plan.Owner(id)
+}
+
+// junk returns a large bundle of a generation that never began.
+func (c *coalition) junk(wanted func(*ledger.Bundle) bool) *ledger.Bundle {
+	if i := slices.IndexFunc(c.junks, wanted); i >= 0 {
+		return c.junks[i]
+	}
+	writer := c.w.secrets.Writer(processors-1, 9)
+	entries := []ledger.Entry{{Kind: ledger.Amend, Body: make(canon.Hex, 40_000)}}
+	if c.w.shape.BatchBytes == 2*ledger.MaxPayload { // one bundle can fill such a batch
+		entries = slices.Repeat([]ledger.Entry{{Kind: ledger.Amend, Body: make(canon.Hex, ledger.MaxPayload/2-64)}}, 2)
+	}
+	for id := writer.Swap.ID; ; writer.Next++ {
+		if id.Number = writer.Next; wanted(&ledger.Bundle{Label: ledger.Label{ID: id}}) || writer.Next > 1000 {
+			c.junks = append(c.junks, writer.Bundle(entries...))
+			return c.junks[len(c.junks)-1]
+		}
+	}
+}
+
+// reorder makes a censor add bundles to some of its proposals. Its core knows nothing of those, so the
+// coalition certifies them if they are to be certified.
+func (m *machine) reorder(add func(*wire.Proposal) (bundles []*ledger.Bundle, certified bool)) {
+	censor(m)
+	w, c := m.w, m.w.conspire()
+	m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
+		p, ok := message.(*wire.Proposal)
+		if !ok || p.Batch == nil || !m.proposed(p) || w.referee.opening(p.Term).Epoch.Plan.Committees[p.Committee].Benched {
+			return message
+		}
+		return c.rival(p.Statement, func() wire.Message {
+			added, certified := add(p)
+			added = slices.DeleteFunc(added, func(b *ledger.Bundle) bool { return w.owner(b.ID, p.Term) != int(p.Committee) })
+			if len(added) == 0 {
+				return p
+			}
+			batch, statement := *p.Batch, p.Statement
+			batch.Bundles = slices.Concat(batch.Bundles, added)
+			statement.Digest = batch.Digest()
+			c.backed[statement.Digest] = certified
+			return m.propose(statement, &batch)
+		})
+	})
+}

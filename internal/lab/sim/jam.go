@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// jammable has committees to spare, and a window so long that a stuck one does not end the epoch before a
+// writer has run out of numbers.
+func jammable(random *rand.Rand) Shape {
+	return Shape{
+		Committees: pick(random, 2, 3, 4, 4), Size: 4, Window: pick[uint64](random, 8, 16, 16),
+		EpochRounds: pick[uint64](random, 30, 300, 300), Storm: 9 * time.Second,
+	}
+}
+
+// jamming has a writer cut a bundle about every millisecond while committees get stuck. Messages are lost, there
+// may be liars, and just as the writer runs out of numbers a rival may wake or the writer be restarted.
+func jamming(w *world) {
+	fast := w.clients[0]
+	fast.bundling = ms / 10
+	w.after(w.between(time.Second, 2*time.Second), func() {
+		w.every(ms, func() bool {
+			if fast.up() && !fast.process.paused && w.stormy {
+				fast.offer()
+			}
+			return w.stormy
+		})
+	})
+	w.every(3*time.Second, func() bool {
+		if w.stormy {
+			w.inflict(fault{"stuck committee", stuckCommittee}, w.between(time.Second, 5*time.Second))
+		}
+		return w.stormy
+	})
+	w.inflict(fault{"loss", func(w *world) func() {
+		w.weather = weather{loss: pick(w.random, 0.001, 0.01, 0.03), duplication: 0.01, delayed: 0.02, delay: round}
+		return func() { w.weather = weather{} }
+	}}, w.shape.Storm)
+	w.duel()
+	rival := fast.rival
+	rival.idleUntil = w.shape.Storm // in a duel, nobody holds a generation for long enough to jam
+	fast.onJam = func() {
+		switch w.random.IntN(4) {
+		case 0, 1: // the rival takes over, with keys that the old bundles may yet log
+			w.note(rival.host, "rival at a jam", "")
+			rival.idleUntil = w.now
+			w.after(w.between(round, 5*round), func() { rival.idleUntil = w.shape.Storm })
+			for _, r := range fast.requests {
+				if r.kind == submission && rival.up() {
+					rival.submit(r.entry)
+				}
+			}
+		case 2:
+			w.after(w.between(0, 2*round), func() {
+				w.note(fast.host, "restart at a jam", "")
+				w.end(fast.host)
+				fast.start()
+			})
+		}
+	}
+	if w.chance(0.3) {
+		w.corrupt(w.columns(), w.someWays(spoilers, censors[:1])...)
+	}
+}
+
+// stuckCommittee loses one committee's votes. Its members still seal.
+func stuckCommittee(w *world) func() {
+	stuck := uint16(w.random.IntN(w.shape.Committees))
+	return w.sever(func(_, _ *host, m wire.Message) bool {
+		vote, ok := m.(*wire.Vote)
+		return ok && vote.Committee == stuck && (vote.Phase == proof.Prepare || vote.Phase == proof.Commit)
+	})
+}

@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Scenarios lists every family of runs.
+var Scenarios = []Scenario{
+	{"healthy", 10, small, func(*world) {}},
+	{"crash", 100, small, func(w *world) { w.storm(processFaults) }},
+	{"network", 100, small, func(w *world) { w.storm(networkFaults) }},
+	{"disks", 100, small, unlucky},
+	{"mass-wipe", 20, small, massWipe},
+	{"catch-up", 40, shortEpochs, catchUp},
+	{"amendments", 40, small, func(w *world) { w.amendments(); w.storm(diskFaults, processFaults, networkFaults) }},
+	{"duel", 40, small, func(w *world) { w.duel(); w.storm(processFaults, networkFaults) }},
+	{"twins", 80, small, func(w *world) { w.twins(w.anywhere()); w.perhapsStorm() }},
+	{"forkers", 120, small, func(w *world) { w.corrupt(w.anywhere(), w.someWays(forkers)...); w.perhapsStorm() }},
+	{"split-brain", 60, small, splitBrain},
+	{"spoilers", 80, small, func(w *world) { w.corrupt(w.columns(), w.someWays(spoilers)...) }},
+	{"censors", 40, longEpochs, censoring},
+	{"captured", 40, capturable, captured},
+	{"everything", 100, small, everything},
+	{"many-committees", 5, wide, everything},
+	{"bls", 1, withBLS, everything},
+	{"thirty", 2, thirty, everything},
+	{"shards", 0, cuttable, sharded}, // see Mixed
+	{"thirty-shards", 0, thirtyCuttable, sharded},
+	{"jam", 0, jammable, jamming},
+	{"stale-report", 0, ambushable, staleReport},
+	{"counterfeit", 0, small, counterfeit},
+	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
+	{"quick", 0, quick(small), func(w *world) { pick(w.random, everything, everything, splitBrain, unlucky)(w) }},
+	{"quick-censors", 0, quick(longEpochs), censoring},
+	{"quick-healthy", 0, quick(small), func(*world) {}},
+	{"thirty-censors", 0, func(r *rand.Rand) Shape { return widened(longEpochs(r), r) }, censoring},
+	{"full", 0, full, everything},
+	{"full-healthy", 0, full, func(*world) {}},
+	{"full-dead", 0, full, func(w *world) { w.corrupt(w.columns(), liar{"dead", dead}) }},
+}
+
+func (w *world) perhapsStorm() {
+	if w.chance(0.8) {
+		w.storm(diskFaults, processFaults, networkFaults)
+	}
+}
+
+// unlucky has every kind of fault, and no liars.
+func unlucky(w *world) {
+	w.storm(diskFaults)
+	w.storm(processFaults, networkFaults)
+}
+
+// splitBrain aims straight at a fork: rival proposals while the steps of agreement go missing.
+func splitBrain(w *world) {
+	w.corrupt(w.anywhere(), liar{"equivocator", equivocator}, liar{"forgetful", forgetful})
+	w.storm([]fault{{"lost phase", lostPhase}})
+	w.storm(diskFaults, processFaults)
+}
+
+// catchUp keeps validators away for so long that they restore checkpoints, from sources that may lie, and
+// interrupts them while they do.
+func catchUp(w *world) {
+	if faults(len(w.byID)) > 1 {
+		w.corrupt(w.anywhere()[:1], liar{"false source", falseSource})
+	}
+	if w.chance(0.3) {
+		w.amendments()
+	}
+	w.every(20*round, func() bool {
+		if w.stormy {
+			w.inflict(pick(w.random, diskFaults...), w.between(round, 20*round))
+		}
+		return w.stormy
+	})
+	for _, m := range w.machines {
+		m.ignore(func(message wire.Message) bool {
+			if _, chunk := message.(*wire.Chunk); chunk && w.stormy && w.chance(0.05) {
+				w.after(w.between(0, 20*ms), func() { w.after(round, w.stopping([]*machine{m}, (*machine).losePower)) })
+				w.note(m.host, "fault: power loss while restoring", "")
+			}
+			return false
+		})
+	}
+	if w.chance(0.5) {
+		w.storm(networkFaults[:1])
+	}
+}
+
+// massWipe empties more disks than the fleet can do without. It may halt for good, but not go wrong.
+func massWipe(w *world) {
+	w.mayHalt = true
+	w.storm([]fault{{"wipe", wipe}, {"damaged journal", damage}})
+	w.storm(processFaults, networkFaults)
+}
+
+func censoring(w *world) { w.corrupt(w.columns(), pick(w.random, censors...)) }
+
+func captured(w *world) {
+	w.corrupt(w.wholeCommittee(), append(w.someWays(forkers, spoilers, censors[:1]), liar{"equivocator", equivocator})...)
+	w.perhapsStorm()
+}
+
+func everything(w *world) {
+	w.corrupt(pick(w.random, w.anywhere, w.columns)(), w.someWays(forkers, spoilers, censors[:1])...)
+	if w.chance(0.3) {
+		w.amendments()
+	}
+	if w.chance(0.3) {
+		w.duel()
+	}
+	w.storm(diskFaults, processFaults, networkFaults)
+}
+
+// Named returns the scenario with a name.
+func Named(name string) (Scenario, bool) {
+	for _, s := range Scenarios {
+		if s.Name == name {
+			return s, true
+		}
+	}
+	return Scenario{}, false
+}
+
+// Mixed returns the scenario that a seed gets when none is asked for. Every hundredth is set aside for
+// shards, since another weight would have given most seeds another scenario.
+func Mixed(seed uint64) Scenario {
+	if shards, ok := Named("shards"); ok && seed%100 == 0 {
+		return shards
+	}
+	total := 0
+	for _, s := range Scenarios {
+		total += s.Weight
+	}
+	draw := rand.New(rand.NewPCG(seed, 1)).IntN(total)
+	for _, s := range Scenarios {
+		if draw -= s.Weight; draw < 0 {
+			return s
+		}
+	}
+	panic("unreachable")
+}
+
+// duel gives the client's processor a second writer.
+func (w *world) duel() {
+	first, second := w.clients[0], w.addClient(w.clients[0].processor)
+	first.rival, second.rival = second, first
+}
+
+// small includes sizes that are not 3f+1, where a quorum of 2f+1 would be too few.
+func small(random *rand.Rand) Shape {
+	grid := pick(random, [][2]int{{1, 4}, {1, 4}, {1, 5}, {1, 6}, {1, 7}, {2, 4}, {2, 4}, {2, 4}, {2, 5}, {2, 6}, {3, 4}, {2, 7}, {4, 4}, {5, 4}}...)
+	return Shape{
+		Committees: grid[0], Size: grid[1], Reserves: pick(random, 0, 0, 0, 1, 2),
+		Window: pick[uint64](random, 4, 4, 8), EpochRounds: pick[uint64](random, 4, 15, 15, 30, 300),
+		Storm: time.Duration(pick(random, 4, 8, 14)) * time.Second, Encoded: random.IntN(20) == 0,
+	}
+}
+
+// quick has the rounds and window of a small network on one machine, and epochs that last as long as before.
+func quick(usual func(*rand.Rand) Shape) func(*rand.Rand) Shape {
+	return func(random *rand.Rand) Shape {
+		shape := usual(random)
+		shape.Round, shape.Window, shape.EpochRounds = round/2, 16, 2*shape.EpochRounds
+		return shape
+	}
+}
+
+func shortEpochs(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.EpochRounds, shape.Storm = pick[uint64](random, 4, 6), 12*time.Second
+	return shape
+}
+
+// longEpochs leaves a censor to its committee: rotating the buckets would soon end its power anyway.
+func longEpochs(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.EpochRounds, shape.Reserves, shape.Storm = pick(random, 300, 300, shape.EpochRounds), 0, time.Second
+	return shape
+}
+
+// smallBatches are filled by one bundle of junk. A stuffer that needs several gives itself away, since a
+// processor's second turn shows that there was room for everyone's first.
+func smallBatches(random *rand.Rand) Shape {
+	shape := longEpochs(random)
+	shape.BatchBytes = 2 * ledger.MaxPayload
+	return shape
+}
+
+// capturable has so many committees that the fleet can bear to lose a quorum of one.
+func capturable(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.Committees, shape.Size, shape.EpochRounds = pick(random, 3, 4, 5), 4, pick[uint64](random, 15, 30)
+	return shape
+}
+
+// wide has enough committees for complaints to be aggregated and certificates to be previewed.
+func wide(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.Committees, shape.Size, shape.Storm = 6+random.IntN(5), 4, 6*time.Second
+	return shape
+}
+
+func withBLS(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.Committees, shape.Size, shape.Storm = pick(random, 1, 2), 4, 3*time.Second
+	shape.BLS, shape.Encoded = true, true
+	return shape
+}
+
+func thirty(random *rand.Rand) Shape { return widened(small(random), random) }
+
+func widened(shape Shape, random *rand.Rand) Shape {
+	shape.Committees, shape.Size, shape.Window = pick(random, 1, 2, 2, 4), 30, 8
+	return shape
+}
+
+func full(*rand.Rand) Shape {
+	return Shape{Committees: 32, Size: 30, Window: 8, EpochRounds: 25, Storm: 8 * time.Second}
+}

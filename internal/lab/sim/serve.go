@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// follower is a client's stream of updates.
+type follower struct {
+	peer    wire.Peer
+	next    uint64
+	credits bool
+	routes  *wire.Routes // the last that it was sent
+}
+
+// serve answers the requests that a node serves from its disk, and reports whether message was one.
+func (m *machine) serve(from wire.Peer, message wire.Message) bool {
+	switch request := message.(type) {
+	case *wire.Follow:
+		m.unfollow(from)
+		if request.From > 0 {
+			m.followers = append(m.followers, &follower{peer: from, next: request.From, credits: request.Credits})
+			m.feed()
+		}
+	case *wire.GetReceipt:
+		m.send(wire.Envelope{To: from, Message: m.receipt(request)})
+	default:
+		if _, ok := catchup.Serves(message); !ok {
+			return false
+		}
+		m.send(wire.Envelope{To: from, Message: catchup.Serve(m.disk, message)})
+	}
+	return true
+}
+
+func (m *machine) unfollow(peer wire.Peer) {
+	m.followers = slices.DeleteFunc(m.followers, func(f *follower) bool { return f.peer == peer })
+}
+
+// feed brings every follower up to date.
+func (m *machine) feed() {
+	head := &m.w.referee.log[m.height]
+	routes := &wire.Routes{Height: m.height, Amendments: head.Books.Roster.Amendments, Plan: head.Epoch.Plan, Views: head.Epoch.Views}
+	for _, f := range slices.Clone(m.followers) {
+		if f.routes == nil || f.routes.Plan != routes.Plan || !slices.Equal(f.routes.Views, routes.Views) {
+			f.routes = routes
+			m.send(wire.Envelope{To: f.peer, Message: routes})
+		}
+		for ; f.next <= m.height; f.next++ {
+			block, err := m.disk.Block(f.next)
+			if err != nil {
+				m.send(wire.Envelope{To: f.peer, Message: &wire.Refusal{Reason: wire.Gone}})
+				m.unfollow(f.peer)
+				break
+			}
+			update := proof.NewProver(block).Update(ledger.ProcessorID(f.peer.ID), f.credits)
+			m.send(wire.Envelope{To: f.peer, Message: &wire.Update{Update: *update}})
+		}
+	}
+}
+
+func (m *machine) receipt(request *wire.GetReceipt) wire.Message {
+	height := m.w.referee.heightOf(request.Position)
+	if height > m.height {
+		return &wire.Refusal{Request: request.Request, Reason: wire.Lagging}
+	}
+	if block, err := m.disk.Block(height); err == nil {
+		history := m.w.referee.log[m.height].Books.Roster.Amendments
+		if receipt, err := proof.NewProver(block).Receipt(request.Position, history); err == nil {
+			return &wire.Receipt{Request: request.Request, Receipt: receipt}
+		}
+	}
+	return &wire.Refusal{Request: request.Request, Reason: wire.Gone}
+}
+
+// heightOf returns the first height at which the log reaches a position.
+func (r *referee) heightOf(position uint64) uint64 {
+	return uint64(sort.Search(len(r.log), func(i int) bool { return r.log[i].Books.Position >= position }))
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// TestTranscripts plays the scripts in testdata/transcripts, with the referee watching. After a change to
+// the protocol, run it with -rewrite and review the difference. The commands are:
+//
+//	network committees=N size=N   start a healthy network, and show its plan
+//	kill|wipe|start ID...         act on validators
+//	drop KIND [seal] [commit]     lose such messages
+//	mend                          stop losing them
+//	run blocks=N|for=D|voting=ID [show=ID lines=(WORD,...)]
+//	                              run, and show the blocks and its events and messages with those words
+//	status ID...
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
+		var s script
+		datadriven.RunTest(t, path, s.play)
+	})
+}
+
+type script struct {
+	*world
+	out     strings.Builder
+	digests []string
+}
+
+func (s *script) play(t *testing.T, d *datadriven.TestData) string {
+	s.out.Reset()
+	switch d.Cmd {
+	case "network":
+		s.found(t, d)
+	case "kill", "wipe", "start", "status":
+		for _, m := range s.listed(t, d) {
+			s.act(d.Cmd, m)
+		}
+	case "drop":
+		s.drop(d)
+	case "mend":
+		for _, remedy := range s.remedy {
+			remedy()
+		}
+	case "run":
+		s.run(t, d)
+	default:
+		d.Fatalf(t, "there is no command %q", d.Cmd)
+	}
+	return s.out.String()
+}
+
+func (s *script) found(t *testing.T, d *datadriven.TestData) {
+	shape := Shape{Window: 4, EpochRounds: 300}
+	d.ScanArgs(t, "committees", &shape.Committees)
+	d.ScanArgs(t, "size", &shape.Size)
+	s.world = newWorld(1, shape, rand.New(rand.NewPCG(1, 1)), Options{})
+	s.stormy, s.closing, s.clients = false, true, nil
+	s.begin()
+	// A steady trickle keeps the network from going idle.
+	s.every(round, func() bool {
+		if s.sender.ready() {
+			s.sender.await(s.sender.sign())
+		}
+		return true
+	})
+	s.await("starting", func() string { return s.laggard(5) })
+	for height := s.referee.height(); s.referee.height() == height; {
+		s.runFor(ms)
+	}
+	s.runFor(round / 4) // to a lull between two rounds
+	at := s.referee.head().Epoch
+	fmt.Fprintf(&s.out, "the seal is led by v%d, then v%d, then v%d\n", at.SealLeaderOf(0), at.SealLeaderOf(1), at.SealLeaderOf(2))
+	for c, committee := range at.Plan.Committees {
+		fmt.Fprintf(&s.out, "c%d is led by %v in turn\n", c, committee.Succession)
+	}
+}
+
+func (s *script) machine(t *testing.T, name string) *machine {
+	i := slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == name })
+	if i < 0 {
+		t.Fatalf("there is no validator %q", name)
+	}
+	return s.machines[i]
+}
+
+func (s *script) listed(t *testing.T, d *datadriven.TestData) (machines []*machine) {
+	for _, arg := range d.CmdArgs {
+		machines = append(machines, s.machine(t, arg.Key))
+	}
+	return machines
+}
+
+func (s *script) act(command string, m *machine) {
+	switch command {
+	case "kill":
+		m.kill()
+	case "wipe":
+		m.wipe()
+	case "start":
+		m.start()
+	case "status":
+		status := m.core.Status()
+		fmt.Fprintf(&s.out, "%s: voting=%t leads_committee=%t leads_seal=%t committee_view=%d\n",
+			m.name, status.Voting, status.LeadsCommittee, status.LeadsSeal, status.CommitteeView)
+	}
+}
+
+func (s *script) drop(d *datadriven.TestData) {
+	kind, seal, commit := d.CmdArgs[0].Key, d.HasArg("seal"), d.HasArg("commit")
+	s.remedy = append(s.remedy, s.sever(func(_, _ *host, m wire.Message) bool {
+		if m == nil || wire.Name(unwrapped(m)) != kind {
+			return false
+		}
+		statement := statementOf(m)
+		return statement == nil || (!seal || statement.Committee == proof.Fleet) && (!commit || statement.Phase == proof.Commit)
+	}))
+}
+
+func (s *script) run(t *testing.T, d *datadriven.TestData) {
+	var blocks uint64
+	var length time.Duration
+	var voter, shown string
+	var words []string
+	d.MaybeScanArgs(t, "blocks", &blocks)
+	d.MaybeScanArgs(t, "for", &length)
+	d.MaybeScanArgs(t, "voting", &voter)
+	d.MaybeScanArgs(t, "show", &shown)
+	d.MaybeScanArgs(t, "lines", &words)
+	var trace strings.Builder
+	s.trace, s.traceMessages = &trace, true
+	height, end := s.referee.height()+blocks, s.now+length
+	s.guard(func() {
+		for s.referee.height() < height || s.now < end || voter != "" && !s.machine(t, voter).core.Status().Voting {
+			if s.runFor(ms); s.now > end+time.Minute {
+				s.fail("it never happened")
+			}
+		}
+	})
+	s.trace = nil
+	if s.result.Failure != "" {
+		d.Fatalf(t, "%s", s.result.Failure)
+	}
+	for line := range strings.Lines(trace.String()) {
+		fields := strings.Fields(line)[1:] // without the time
+		wanted := func(field string) bool { return slices.Contains(words, strings.TrimSuffix(field, ":")) }
+		if fields[0] == "*" || fields[0] == shown && fields[1] != "lost" && slices.ContainsFunc(fields, wanted) {
+			s.show(strings.TrimPrefix(strings.Join(fields, " "), "* "))
+		}
+	}
+}
+
+var (
+	digest, batch = regexp.MustCompile(`\b[0-9a-f]{6}\b`), regexp.MustCompile(`\[\d+\]`)
+	source        = regexp.MustCompile(`( <-) v\d+| x\d+$| from validator \d+`)
+)
+
+// show leaves out what would change with any small shift in timing: repeats, senders, sizes and the
+// digests themselves, which get a letter each.
+func (s *script) show(line string) {
+	line = digest.ReplaceAllStringFunc(batch.ReplaceAllString(source.ReplaceAllString(line, "$1"), "[batch]"), func(digest string) string {
+		if !slices.Contains(s.digests, digest) {
+			s.digests = append(s.digests, digest)
+		}
+		return string(rune('A' + slices.Index(s.digests, digest)))
+	})
+	if !strings.Contains(s.out.String(), line+"\n") {
+		fmt.Fprintln(&s.out, line)
+	}
+}

@@ -1,0 +1,156 @@
+package catchup
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	pageWindow    = 12
+	blockWindow   = 2
+	backfillTries = 8  // then a piece waits for the next sweep
+	queuedSpans   = 32 // tasks made at a time; the holes may be years long
+	// maxLag is how many sealed blocks the validator may be behind before backfill waits for it.
+	maxLag = 2
+	// pageSweeps is how many heartbeats pass between looks at every page's hash.
+	pageSweeps = 10
+	// A block is checked on the protocol's goroutine, so it counts against the pace as its size times
+	// blockWeight, plus blockToll for its seal. By default that allows 16 MiB or 128 blocks a second.
+	blockWeight = 32
+	blockToll   = 4 << 20
+)
+
+// backfill fetches the profiles and blocks that a running validator lacks, whether it never had them or
+// found them damaged. It sweeps over all that should be held, again and again, so it needs no memory of
+// why something is missing, and a restart loses nothing.
+type backfill struct {
+	from          uint64   // the height at which the validator started
+	blocks, pages *fetcher // nil until needed
+	holes         []Span   // of this sweep, that have no task yet
+	missingBlocks uint64
+	missingPages  int
+
+	swept      bool
+	nextSweep  time.Time
+	untilPages int // sweeps
+
+	// Blocks cost computing and pages cost writing, so neither waits for the other.
+	blockMeter, pageMeter meter
+}
+
+func (b *backfill) step(r *Replica, now time.Time) {
+	if !b.swept && (!r.core.Status().Current || r.disk.Height() < b.from) {
+		return // reaching the present comes first
+	}
+	if !now.Before(b.nextSweep) {
+		b.swept, b.nextSweep = true, now.Add(r.config.Timing.Heartbeat)
+		b.sweepBlocks(r)
+		b.sweepPages(r)
+	}
+	r.wake(b.nextSweep)
+	if b.queueBlocks(r); idle(b.blocks) && idle(b.pages) {
+		return
+	}
+	status := r.core.Status()
+	lagging := status.KnownHeight > status.Height+maxLag
+	if !idle(b.pages) {
+		b.pages.step(now, b.pageMeter.holds(r, now, r.pace(now, 1)) || lagging)
+	}
+	if !idle(b.blocks) {
+		b.blocks.step(now, b.blockMeter.holds(r, now, r.pace(now, blockWeight/4)) || lagging)
+	}
+}
+
+func idle(f *fetcher) bool { return f == nil || f.open == 0 }
+
+func (b *backfill) sweepBlocks(r *Replica) {
+	var holes []Span
+	b.missingBlocks = 0
+	for _, hole := range r.disk.Holes() {
+		if hole = (Span{max(hole.First, r.keepFrom()), min(hole.Last, r.height())}); hole.First <= hole.Last {
+			holes, b.missingBlocks = append(holes, hole), b.missingBlocks+hole.Last-hole.First+1
+		}
+	}
+	if len(b.holes) > 0 || !idle(b.blocks) {
+		return
+	}
+	if b.holes = holes; len(holes) == 0 {
+		b.blocks = nil // the next will know the roster of its time
+	} else if b.blocks == nil {
+		b.blocks = newFetcher(r, blockWindow, backfillTries)
+		r.note("backfill", "%d blocks", b.missingBlocks)
+	}
+}
+
+// queueBlocks goes newest first, since those are the blocks that clients and peers ask for.
+func (b *backfill) queueBlocks(r *Replica) {
+	for len(b.holes) > 0 && b.blocks.open < queuedSpans {
+		hole := &b.holes[len(b.holes)-1]
+		span := Span{hole.Last - min(hole.Last-hole.First, taskBlocks-1), hole.Last}
+		if hole.Last = span.First - 1; hole.Last < hole.First {
+			b.holes = slices.Delete(b.holes, len(b.holes)-1, len(b.holes))
+		}
+		b.blocks.add(blocksTask(span, func(block *proof.Block) error {
+			b.blockMeter.owed += blockWeight*BlockSize(block) + blockToll
+			if err := r.verify(block); err != nil {
+				return err
+			}
+			r.effects.Keep.Blocks = append(r.effects.Keep.Blocks, block)
+			return nil
+		}))
+	}
+}
+
+// sweepPages compares every page with the books. The disk may be a block behind them, which at worst
+// fetches a book's last page needlessly.
+func (b *backfill) sweepPages(r *Replica) {
+	if !idle(b.pages) {
+		return
+	} else if b.untilPages > 0 {
+		b.untilPages--
+		return
+	}
+	b.untilPages, b.missingPages = pageSweeps, 0
+	for i := range r.books.Books {
+		book := &r.books.Books[i]
+		for number, hash := range book.Profiles {
+			id := wire.PageID{Book: uint16(i), Number: uint32(number)}
+			if hash.IsZero() || r.disk.PageHash(id) == hash {
+				continue
+			}
+			if b.pages == nil {
+				b.pages = newFetcher(r, pageWindow, backfillTries)
+			}
+			b.pages.add(b.pageTask(r, id, min(book.Accounts-id.First(), ledger.ProfilePage), hash))
+			b.missingPages++
+		}
+	}
+	if b.missingPages == 0 {
+		b.pages = nil
+	} else {
+		r.note("backfill", "%d pages of profiles", b.missingPages)
+	}
+}
+
+// pageTask asks for a page as it is now. Profiles never change, so any later page begins with it.
+func (b *backfill) pageTask(r *Replica, id wire.PageID, count uint32, hash canon.Hash) *task {
+	return &task{
+		request: func(number uint64) wire.Message { return &wire.GetPage{Request: number, ID: id, Count: uint16(count)} },
+		accept: func(m wire.Message) (bool, error) {
+			page, ok := m.(*wire.Page)
+			if !ok || page.ID != id || len(page.Profiles) != int(count) || page.Hash() != hash {
+				return false, errors.New("not the sealed profiles")
+			}
+			r.effects.Keep.Pages = append(r.effects.Keep.Pages, page)
+			b.pageMeter.owed += int(count) * ledger.MaxProfile
+			b.missingPages--
+			return true, nil
+		},
+	}
+}

@@ -1,0 +1,76 @@
+package catchup
+
+import (
+	"errors"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// What a Disk says of something that it cannot give.
+var (
+	ErrGone   = errors.New("not held here") // never fetched, pruned or damaged
+	ErrFuture = errors.New("not sealed here yet")
+)
+
+// Span is the heights from First to Last, both included.
+type Span struct{ First, Last uint64 }
+
+// Disk is a read-only view of what a validator has stored. It gives what it was given, or an error.
+type Disk interface {
+	// These answer from memory, and a Replica calls them at any time.
+
+	// Height returns the height of the highest block.
+	Height() uint64
+	// Holes returns the heights from 1 to Height whose blocks are not held, in ascending order.
+	Holes() []Span
+	// Checkpoints returns the From and Height of each complete checkpoint, oldest first.
+	Checkpoints() []Span
+	// PageHash returns the running hash of the profiles held for a page; zero if there are none.
+	PageHash(id wire.PageID) canon.Hash
+	// Backlog returns how many bytes of Keep still wait to be written.
+	Backlog() int
+
+	// These may wait for the disk. A Replica calls them only while no validator runs, to resume a
+	// download.
+
+	// Block returns the block at a height.
+	Block(height uint64) (*proof.Block, error)
+	// Chunk returns a chunk of the checkpoint, complete or not, whose scan began at from.
+	Chunk(from uint64, index int) ([]byte, error)
+
+	// These are for Serve alone.
+
+	// Manifest returns the manifest of the complete checkpoint at a height.
+	Manifest(height uint64) (*chain.Manifest, error)
+	// Page returns the profiles of a page's first count accounts, unless some may be missing.
+	Page(id wire.PageID, count int) ([][]byte, error)
+	// Profile returns the profile of an account, which may be empty.
+	Profile(account ledger.Account) ([]byte, error)
+}
+
+// Keep is what goes to disk apart from the journal. No vote depends on it, so it is written in the
+// background, in the order of its fields, and a crash may lose any of it.
+type Keep struct {
+	// Committed is Effects.Committed, for its checkpoints and the profiles that it opens.
+	Committed []chain.Committed
+
+	// These have been fetched from peers, and verified.
+	Blocks []*proof.Block
+	Pages  []*wire.Page
+	Chunks []chain.Chunk
+	// Restored, if not nil, is the last block of a checkpoint that has been restored, with the Books
+	// and Epoch after it and the Manifest that completes the chunks. The next Committed follows it.
+	Restored *chain.Committed
+
+	// PruneBelow, if not zero, allows blocks below that height to be deleted.
+	PruneBelow uint64
+}
+
+// Empty reports whether there is nothing to do.
+func (k *Keep) Empty() bool {
+	return len(k.Committed)+len(k.Blocks)+len(k.Pages)+len(k.Chunks) == 0 && k.Restored == nil && k.PruneBelow == 0
+}

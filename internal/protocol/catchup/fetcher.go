@@ -1,0 +1,232 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// maxBacklog stops requests while the disk has this much to write. With a fetcher's window, it is
+	// what bounds memory.
+	maxBacklog = 32 << 20
+	// maxOverdue is how many late answers a fetcher still waits for, beside its window.
+	maxOverdue = 32
+	// shunning is for how many seal timeouts a source that has lied is left out.
+	shunning = 600
+	// futility is how many failures in a row suggest that nobody has what is wanted, and slow the asking.
+	futility = 32
+)
+
+var (
+	// errUseless marks an honest answer that does not help. Any other error of a task's is a lie.
+	errUseless   = errors.New("it does not have it")
+	errWrongKind = errors.New("an answer of the wrong kind")
+)
+
+// task is something to fetch.
+type task struct {
+	request func(number uint64) wire.Message
+	// accept checks and uses an answer. If it is not done, the task is asked for again.
+	accept func(m wire.Message) (done bool, err error)
+
+	done     bool
+	failures int
+}
+
+// attempt is a request that has no answer yet.
+type attempt struct {
+	task    *task
+	number  uint64
+	source  *source
+	sent    time.Time
+	overdue bool // the task has gone back to the queue, but the first good answer still counts
+}
+
+// fetcher gets tasks done by many sources at once.
+type fetcher struct {
+	replica *Replica
+	sources *sources
+	window  int // requests at a time, overdue ones apart
+	tries   int // failures after which a task is dropped; zero for never
+
+	queue    []*task
+	attempts []*attempt // oldest first
+	open     int        // tasks neither done nor dropped
+	failures int        // since the last useful answer
+	late     int        // of those, the overdue ones
+	lastSent time.Time
+}
+
+func newFetcher(r *Replica, window, tries int) *fetcher {
+	return &fetcher{replica: r, sources: newSources(r), window: window, tries: tries}
+}
+
+func (f *fetcher) add(t *task) { f.queue, f.open = append(f.queue, t), f.open+1 }
+
+// patience follows the typical answer, and doubles while nothing comes at all: the slow link may be ours.
+func (f *fetcher) patience() time.Duration {
+	return max(f.replica.config.Timing.Seal, 8*f.sources.typical) << min(f.late/(2*f.window+2), 5)
+}
+
+// step gives overdue tasks to others, and sends what it can unless held is set.
+func (f *fetcher) step(now time.Time, held bool) {
+	r, waiting := f.replica, f.expire(now)
+	for !held && waiting < f.window && f.hasWork() {
+		if next := f.lastSent.Add(time.Duration(min(f.failures-futility, 25)) * r.config.Timing.Fetch); f.failures > futility && now.Before(next) {
+			r.wake(next)
+			return
+		}
+		if r.disk.Backlog() > maxBacklog {
+			r.wake(now.Add(r.config.Timing.Fetch / 4))
+			return
+		}
+		t := f.queue[0]
+		peer := f.sources.pick(now, t.failures > 0, r.config.Timing.Seal)
+		if peer == nil {
+			if at, ok := f.sources.nextRested(now); ok {
+				r.wake(at)
+			}
+			return
+		}
+		f.attempts = append(f.attempts, &attempt{task: t, number: r.ask(peer.id, t.request), source: peer, sent: now})
+		f.queue, f.lastSent, waiting = f.queue[1:], now, waiting+1
+		r.wake(now.Add(f.patience()))
+	}
+}
+
+func (f *fetcher) hasWork() bool {
+	for len(f.queue) > 0 && f.queue[0].done {
+		f.queue = f.queue[1:]
+	}
+	return len(f.queue) > 0
+}
+
+// expire returns how many attempts are not overdue.
+func (f *fetcher) expire(now time.Time) (waiting int) {
+	patience, surplus := f.patience(), len(f.attempts)-f.window-maxOverdue
+	f.attempts = slices.DeleteFunc(f.attempts, func(a *attempt) bool {
+		if !a.overdue && now.Sub(a.sent) >= patience {
+			if f.fail(now, a); len(f.queue) == 1 && !a.task.done {
+				f.queue = append(f.queue, a.task) // nothing else needs the window, so ask two
+			}
+			a.overdue, f.late = true, f.late+1
+		}
+		switch {
+		case !a.overdue:
+			waiting++
+			f.replica.wake(a.sent.Add(patience))
+		case surplus > 0 || now.Sub(a.sent) >= 4*patience:
+			a.source.busy, surplus = a.source.busy-1, surplus-1
+			return true
+		default:
+			f.replica.wake(a.sent.Add(4 * patience))
+		}
+		return false
+	})
+	return waiting
+}
+
+func (f *fetcher) fail(now time.Time, a *attempt) {
+	if a.overdue {
+		return
+	}
+	f.sources.failed(a.source, now, f.replica.config.Timing.Fetch)
+	if a.task.done {
+		return
+	}
+	f.failures++
+	if a.task.failures++; a.task.failures == f.tries {
+		f.close(a.task)
+	} else {
+		f.queue = append(f.queue, a.task) // at the back, so that what nobody has holds nothing up
+	}
+}
+
+func (f *fetcher) close(t *task) { t.done, f.open = true, f.open-1 }
+
+func (f *fetcher) receive(now time.Time, from ledger.ValidatorID, request uint64, m wire.Message) {
+	i := slices.IndexFunc(f.attempts, func(a *attempt) bool { return a.number == request && a.source.id == from })
+	if i < 0 {
+		return
+	}
+	a := f.attempts[i]
+	f.attempts = slices.Delete(f.attempts, i, i+1)
+	if a.source.busy--; a.task.done {
+		return
+	}
+	done, err := false, errUseless
+	if _, refused := m.(*wire.Refusal); !refused {
+		done, err = a.task.accept(m)
+	}
+	if err != nil {
+		if f.fail(now, a); !errors.Is(err, errUseless) {
+			a.source.resting = now.Add(shunning * f.replica.config.Timing.Seal)
+			f.replica.note("false_source", "validator %d: %v", from, err)
+		}
+		return
+	}
+	f.sources.served(a.source, now.Sub(a.sent))
+	f.failures, f.late = 0, 0
+	if done {
+		f.close(a.task)
+	} else if !a.overdue {
+		f.queue = append(f.queue, a.task)
+	}
+}
+
+// unreachable gives up on a source's requests at once.
+func (f *fetcher) unreachable(now time.Time, peer ledger.ValidatorID) {
+	f.attempts = slices.DeleteFunc(f.attempts, func(a *attempt) bool {
+		if a.source.id != peer {
+			return false
+		}
+		a.source.busy--
+		f.fail(now, a)
+		return true
+	})
+}
+
+// taskBlocks is the most blocks in one task. Checking them holds up the protocol for a millisecond or two
+// each.
+const taskBlocks = 8
+
+// blocksTask fetches a span of blocks, in order, for take to verify and use.
+func blocksTask(span Span, take func(*proof.Block) error) *task {
+	return &task{
+		request: func(number uint64) wire.Message {
+			return &wire.GetBlocks{Request: number, From: span.First, Count: uint32(span.Last - span.First + 1)}
+		},
+		accept: func(m wire.Message) (bool, error) {
+			answer, ok := m.(*wire.Blocks)
+			if !ok {
+				return false, errWrongKind
+			} else if len(answer.Blocks) == 0 {
+				return false, errUseless
+			}
+			first := span.First
+			for _, b := range answer.Blocks {
+				if height := b.Header.Height; height > span.First {
+					return false, fmt.Errorf("block %d in place of block %d", height, span.First)
+				} else if height < span.First {
+					continue // a late answer, to an earlier form of the request
+				}
+				if err := take(b); err != nil {
+					return false, err
+				}
+				if span.First++; span.First > span.Last {
+					return true, nil
+				}
+			}
+			if span.First == first {
+				return false, errUseless
+			}
+			return false, nil
+		},
+	}
+}

@@ -1,0 +1,233 @@
+package catchup
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	restoreWindow = 16
+	// readsPerStep bounds how long a step spends on pieces that the disk has already.
+	readsPerStep = 32
+)
+
+// restoration fetches one checkpoint. The validator runs on until the manifest is in hand, so nothing is
+// given up for a checkpoint that nobody can even describe.
+type restoration struct {
+	replica *Replica
+	target  proof.Checkpoint
+	pieces  *fetcher
+	meter   meter
+
+	manifest      *chain.Manifest
+	building      *chain.Restoration // nil while the validator runs
+	nextChunk     int                // the first not looked for on disk yet
+	nextBlock     uint64
+	missingChunks int
+	progressed    time.Time
+
+	// Peers keep only two checkpoints, so it watches for later ones.
+	heads    *fetcher
+	nextPoll time.Time
+	newest   proof.Checkpoint
+	newer    int // how many it has seen
+}
+
+func newRestoration(r *Replica, now time.Time, target proof.Checkpoint) *restoration {
+	s := &restoration{
+		replica: r, target: target, newest: target, progressed: now, nextPoll: now.Add(r.config.Timing.Seal),
+		pieces: newFetcher(r, restoreWindow, 0), heads: newFetcher(r, 1, 0),
+	}
+	s.pieces.add(&task{
+		request: func(number uint64) wire.Message { return &wire.GetManifest{Request: number, Height: target.Height} },
+		accept:  s.acceptManifest,
+	})
+	return s
+}
+
+func (s *restoration) acceptManifest(m wire.Message) (bool, error) {
+	answer, ok := m.(*wire.Manifest)
+	if !ok || answer.Manifest.Checkpoint() != s.target {
+		return false, errors.New("not the sealed manifest")
+	}
+	s.manifest = answer.Manifest
+	return true, nil
+}
+
+func (s *restoration) step(now time.Time) {
+	r := s.replica
+	switch {
+	case s.building != nil && s.building.State() != nil:
+		s.finish(now)
+		return
+	case s.discarded(now):
+		r.note("restore_abandoned", "checkpoint %d, for %d", s.target.Height, s.newest.Height)
+		r.restoration = newRestoration(r, now, s.newest)
+		r.wake(now)
+		return
+	case s.manifest != nil && r.core != nil:
+		s.stopValidator()
+		r.wake(now) // by then the caller has let go of the validator's last effects
+		return
+	case s.manifest != nil && s.building == nil:
+		if err := s.begin(); err != nil {
+			r.effects.Fatal = err
+			return
+		}
+	}
+	if s.building != nil && s.plan() {
+		r.wake(now)
+	}
+	if s.pieces.failures == 0 {
+		s.progressed = now
+	}
+	// The meter is charged only when an answer comes, so a whole window may be asked for at once. That is little
+	// in chunks. But they are followed by blocks, and a window of a busy log's blocks would be over 100 MB.
+	if s.pieces.window = restoreWindow; s.missingChunks < restoreWindow && r.traffic.rate > presumedRate/2 {
+		s.pieces.window = blockWindow
+	}
+	s.pieces.step(now, s.meter.holds(r, now, r.pace(now, 1)))
+	s.watch(now)
+}
+
+// discarded reports whether a later checkpoint is the better hope. Refusals alone do not show it, since
+// they may be lies; nor does progress show the opposite, since liars may dribble out what others dropped.
+func (s *restoration) discarded(now time.Time) bool {
+	stalled := s.pieces.failures > restoreWindow && now.Sub(s.progressed) >= s.replica.config.Timing.Resume
+	return s.newer >= 2 && s.pieces.failures > 0 || s.newer > 0 && (stalled || s.manifest == nil && s.pieces.failures > 0)
+}
+
+func (s *restoration) stopValidator() {
+	r := s.replica
+	last := r.core.Status()
+	r.core, r.last = nil, validator.Status{
+		Position: last.Position, Height: last.Height, Round: last.Round, Epoch: last.Epoch, Committee: -1,
+		KnownHeight: max(last.KnownHeight, s.target.Height),
+	}
+	r.unadopted, r.effects.Neighbours = nil, []ledger.ValidatorID{}
+}
+
+func (s *restoration) begin() (err error) {
+	r := s.replica
+	r.note("restore_begun", "checkpoint %d: %d chunks and %d blocks", s.target.Height, len(s.manifest.Chunks), len(s.manifest.Headers))
+	if r.config.Collect != nil {
+		r.config.Collect()
+	}
+	s.building, err = chain.Restore(ledger.NewRoster(r.books.Roster.Genesis), r.config.Scheme, s.manifest)
+	s.nextBlock, s.missingChunks = s.manifest.From, len(s.manifest.Chunks)
+	return err
+}
+
+// plan takes what an earlier attempt left on disk, and makes tasks of the rest. It reports whether it
+// should be called again.
+func (s *restoration) plan() (more bool) {
+	disk, m, reads := s.replica.disk, s.manifest, 0
+	for ; s.nextChunk < len(m.Chunks) && reads < readsPerStep; s.nextChunk++ {
+		if data, err := disk.Chunk(m.From, s.nextChunk); err == nil && s.building.AddChunk(s.nextChunk, data) == nil {
+			reads, s.missingChunks = reads+1, s.missingChunks-1
+		} else {
+			s.pieces.add(s.chunkTask(s.nextChunk))
+		}
+	}
+	for s.nextBlock <= m.Height && reads < readsPerStep {
+		first, held := s.nextBlock, false
+		for ; !held && s.nextBlock <= min(m.Height, first+taskBlocks-1); s.nextBlock++ {
+			b, err := disk.Block(s.nextBlock)
+			held = err == nil && s.building.AddBlock(b) == nil
+		}
+		missing := Span{first, s.nextBlock - 1}
+		if held {
+			reads, missing.Last = reads+1, missing.Last-1
+		}
+		if missing.First <= missing.Last {
+			s.pieces.add(blocksTask(missing, s.takeBlock))
+		}
+	}
+	return reads > 0
+}
+
+func (s *restoration) chunkTask(index int) *task {
+	from := s.manifest.From
+	return &task{
+		request: func(number uint64) wire.Message {
+			return &wire.GetChunk{Request: number, From: from, Index: uint32(index)}
+		},
+		accept: func(m wire.Message) (bool, error) {
+			answer, ok := m.(*wire.Chunk)
+			if !ok {
+				return false, errWrongKind
+			}
+			if err := s.building.AddChunk(index, answer.Data); err != nil {
+				return false, err
+			}
+			keep := &s.replica.effects.Keep
+			keep.Chunks = append(keep.Chunks, chain.Chunk{From: from, Index: index, Data: answer.Data})
+			s.missingChunks--
+			s.meter.owed += len(answer.Data)
+			return true, nil
+		},
+	}
+}
+
+func (s *restoration) takeBlock(b *proof.Block) error {
+	if err := s.building.AddBlock(b); err != nil {
+		return err
+	}
+	s.meter.owed += BlockSize(b)
+	keep := &s.replica.effects.Keep
+	keep.Blocks = append(keep.Blocks, b)
+	return nil
+}
+
+// watch asks a peer for its head from time to time.
+func (s *restoration) watch(now time.Time) {
+	r := s.replica
+	if !now.Before(s.nextPoll) {
+		if s.nextPoll = now.Add(r.config.Timing.Seal); s.heads.open == 0 {
+			s.heads.add(&task{request: getHoldings, accept: s.acceptHead})
+		}
+	}
+	r.wake(s.nextPoll)
+	s.heads.step(now, false)
+}
+
+func (s *restoration) acceptHead(m wire.Message) (bool, error) {
+	answer, ok := m.(*wire.Holdings)
+	if !ok {
+		return false, errWrongKind
+	} else if answer.Head == nil || answer.Head.Header.Checkpoint.Height <= s.newest.Height {
+		return true, nil
+	}
+	scheme := s.replica.config.Scheme
+	roster, err := s.replica.books.Roster.Follow(scheme, answer.Amendments)
+	if err != nil {
+		return false, err
+	}
+	if err := chain.VerifySeal(scheme, roster, answer.Head); err != nil {
+		return false, err
+	}
+	s.newest, s.newer = answer.Head.Header.Checkpoint, s.newer+1
+	return true, nil
+}
+
+// finish starts the next validator. The journal gets the checkpoint's last block first, so that it never
+// has a vote without the block before it.
+func (s *restoration) finish(now time.Time) {
+	r, state := s.replica, s.building.State()
+	last := state.Recent()[len(state.Recent())-1]
+	sealed := &wal.Sealed{Block: last}
+	r.live.Apply(sealed)
+	r.effects.Save = append(r.effects.Save, sealed)
+	r.effects.Keep.Restored = &chain.Committed{Block: last, Books: state.Books(), Epoch: state.Epoch(), Manifest: s.manifest}
+	r.note("restore_done", "checkpoint %d", s.target.Height)
+	r.restoration = nil
+	r.run(now, state)
+	r.wake(now)
+}

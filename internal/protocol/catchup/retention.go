@@ -1,0 +1,129 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// samples is how many blocks an archive must produce to be believed. That catches one that has lost much
+// of what it claims. Against one that lies with care, the defence is that there are several.
+const samples = 2
+
+// pruner decides what may be deleted. About once for each checkpoint it asks every archive what it holds,
+// and then for a few of those blocks, chosen at random. Nothing is believed from an earlier inquiry: the
+// archive may have lost its disk since.
+type pruner struct {
+	next    time.Time
+	settled uint64 // the oldest checkpoint's From, when an inquiry last allowed all that it could
+	below   uint64 // what has been allowed so far
+
+	oldest, target uint64 // of the inquiry under way
+	inquiries      []*inquiry
+}
+
+// inquiry is the questioning of one archive.
+type inquiry struct {
+	archive ledger.ValidatorID
+	request uint64 // zero once it is over
+	through uint64 // its claim, cut down to the target
+	sample  uint64 // the height asked for; zero until it has claimed
+	shown   int
+}
+
+// keepFrom returns the lowest height that this validator means to hold.
+func (r *Replica) keepFrom() uint64 {
+	if !r.config.Retention.prunes() {
+		return 1
+	}
+	recent := uint64(r.config.Retention.Keep / r.books.Roster.Genesis.Params.Round) // no block is shorter than a round
+	from := r.height() - min(recent, r.height())
+	if held := r.disk.Checkpoints(); len(held) > 0 {
+		from = min(from, held[0].First)
+	}
+	return max(from, 1)
+}
+
+func getHoldings(request uint64) wire.Message { return &wire.GetHoldings{Request: request} }
+
+// holdings claims nothing above the newest checkpoint, before which the disk is known to be synced.
+func (r *Replica) holdings(request uint64) *wire.Holdings {
+	answer := &wire.Holdings{Request: request, Head: r.head, Amendments: r.books.Roster.Amendments}
+	if held := r.disk.Checkpoints(); len(held) > 0 && !r.config.Retention.prunes() {
+		answer.Archived = held[len(held)-1].Last
+		if holes := r.disk.Holes(); len(holes) > 0 {
+			answer.Archived = min(answer.Archived, holes[0].First-1)
+		}
+	}
+	return answer
+}
+
+func (p *pruner) step(r *Replica, now time.Time) {
+	if !r.config.Retention.prunes() {
+		return
+	}
+	if !now.Before(p.next) {
+		params := r.books.Roster.Genesis.Params
+		epoch := max(time.Duration(params.EpochRounds)*params.Round, r.config.Timing.Resume)
+		p.next = now.Add(epoch/2 + time.Duration(r.random.Int64N(int64(epoch)))) // so that the fleet does not ask at once
+		p.begin(r)
+	}
+	r.wake(p.next)
+}
+
+func (p *pruner) begin(r *Replica) {
+	held := r.disk.Checkpoints()
+	if p.inquiries, p.below = nil, max(p.below, 1); len(held) == 0 || held[0].First == p.settled || r.keepFrom() <= p.below {
+		return
+	}
+	p.oldest, p.target = held[0].First, r.keepFrom()
+	for _, archive := range r.config.Retention.Archives {
+		p.inquiries = append(p.inquiries, &inquiry{archive: archive, request: r.ask(archive, getHoldings)})
+	}
+}
+
+func (p *pruner) receive(r *Replica, from ledger.ValidatorID, request uint64, m wire.Message) {
+	i := slices.IndexFunc(p.inquiries, func(q *inquiry) bool { return q.archive == from && q.request == request })
+	if i < 0 {
+		return
+	}
+	q := p.inquiries[i]
+	q.request = 0
+	if holdings, ok := m.(*wire.Holdings); ok && q.sample == 0 {
+		q.through = min(holdings.Archived, p.target-1)
+	} else if blocks, ok := m.(*wire.Blocks); ok && len(blocks.Blocks) == 1 &&
+		blocks.Blocks[0].Header.Height == q.sample && r.verify(blocks.Blocks[0]) == nil {
+		q.shown++
+	} else {
+		r.note("archive_failed", "validator %d did not show what it was asked for", from)
+		return
+	}
+	switch {
+	case q.through < p.below:
+	case q.shown < samples:
+		q.sample = p.below + r.random.Uint64N(q.through-p.below+1)
+		q.request = r.ask(from, func(n uint64) wire.Message { return &wire.GetBlocks{Request: n, From: q.sample, Count: 1} })
+	default:
+		p.conclude(r)
+	}
+}
+
+func (p *pruner) conclude(r *Replica) {
+	var shown []uint64
+	for _, q := range p.inquiries {
+		if q.shown == samples && r.books.Roster.Has(q.archive) {
+			shown = append(shown, q.through)
+		}
+	}
+	copies := r.config.Retention.copies()
+	if slices.Sort(shown); len(shown) < copies || shown[len(shown)-copies] < p.below {
+		return
+	}
+	if p.below = shown[len(shown)-copies] + 1; p.below == p.target {
+		p.settled = p.oldest
+	}
+	r.effects.Keep.PruneBelow = p.below
+	r.note("prune", "below block %d, which %d archives hold", p.below, copies)
+}

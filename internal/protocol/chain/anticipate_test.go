@@ -1,0 +1,91 @@
+package chain_test
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+func TestAFencedEmptyBatchDoesNotUndoTheWorkAhead(t *testing.T) {
+	network := testnet.New(testnet.Shape{})
+	s, replica := network.Sealer(), chain.New(network.Roster, network.Scheme)
+	swap := network.Writer(0, 1).Swap
+	owner := s.State.Epoch().Plan.Owner(swap.ID)
+	block := s.Commit(testnet.Content{Bundles: []*ledger.Bundle{swap}, Fenced: []int{1 - owner}}).Block
+
+	batches := make([]*ledger.Batch, 2)
+	batches[owner] = block.Slots[owner].Batch
+	for c, batch := range batches {
+		replica.Anticipate(cmp.Or(batch, &ledger.Batch{Round: 1, Committee: uint16(c)}))
+	}
+	applied := replica.Applied()
+	ahead := &applied[slices.IndexFunc(applied, func(f proof.Filled) bool { return f.Batch == batches[owner] })].Results[0]
+	open, err := replica.Execute(block.Header, block.Certificates(), batches)
+	must(t, err)
+	if open.Header != block.Header || &open.Slots[owner].Results[0] != ahead {
+		t.Error("the header differs, or the batch was executed again")
+	}
+}
+
+// One state never guesses. The other guesses rightly or wrongly, and may first execute a header that loses.
+// Slots are fenced, nil, empty or have only nonces, and epochs end.
+func TestGuessesNeverChangeABlock(t *testing.T) {
+	const committees = 4
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		s := testnet.New(testnet.Shape{Seed: seed, Committees: committees, Size: 4, EpochRounds: 7}).Sealer()
+		traffic, guesser := s.Traffic(seed), chain.New(s.Network.Roster, s.Network.Scheme)
+		_, err := guesser.Replay(s.Blocks[0])
+		must(t, err)
+		some := func() []int { return random.Perm(committees)[:random.IntN(2)*random.IntN(committees+1)] }
+		for range 60 {
+			content := testnet.Content{
+				Bundles: traffic.Mixed(random.IntN(6), 10), Nonces: make([]ledger.Nonce, random.IntN(2)), Rounds: random.Uint64N(3),
+			}
+			content.Fenced = some()
+			loser := s.Execute(content)
+			content.Fenced, content.Nil = some(), some()
+			want := s.Commit(content).Block
+
+			guesses, lost := batchesOf(want), batchesOf(loser)
+			for i, batch := range lost {
+				if guesses[i] != nil && batch != nil {
+					lost[i] = guesses[i] // a validator holds each batch once
+				} else if guesses[i] == nil && random.IntN(2) == 0 {
+					guesses[i] = batch // a fence is not foreseen
+				}
+			}
+			for _, batch := range guesses[:random.IntN(len(guesses)+1)] {
+				if batch != nil && random.IntN(5) > 0 { // or else one is expected that does not come
+					guesser.Anticipate(batch)
+				}
+			}
+			if random.IntN(4) == 0 {
+				_, err = guesser.Execute(loser.Header, loser.Certificates(), lost)
+				must(t, err)
+			}
+			_, err = guesser.Execute(want.Header, want.Certificates(), batchesOf(want))
+			must(t, err)
+			got := guesser.Commit(want.Seal).Block
+			if must(t, got.Check()); !bytes.Equal(canon.Encode(got), canon.Encode(want)) {
+				t.Fatalf("seed %d: block %d differs", seed, want.Header.Height)
+			}
+			sameState(t, guesser, s.State)
+		}
+	}
+}
+
+func batchesOf(b *proof.Block) (batches []*ledger.Batch) {
+	for i := range b.Slots {
+		batches = append(batches, b.Slots[i].Batch)
+	}
+	return batches
+}

@@ -1,0 +1,283 @@
+package chain
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// A checkpoint is never a still picture. After each block a few more chunks of balances are copied,
+// each as it stands at that height, until the scan has passed over all accounts. Whoever restores it
+// adds to each chunk the changes of the blocks that came after that chunk's height. So taking one
+// costs no memory, no work for each transfer and no pause, and it ends at the same height everywhere.
+
+// ChunkAccounts is the most accounts in one chunk.
+const ChunkAccounts = 1 << 15
+
+const (
+	maxChunks = 1 << 20
+	// chunkTime is the least time between chunks, on average, which holds a scan to 20 MiB a second.
+	chunkTime = time.Second / 80
+)
+
+// Chunk is a piece of a checkpoint.
+type Chunk struct {
+	From  uint64 // the Manifest.From of its checkpoint
+	Index int    // in Manifest.Chunks
+	Data  []byte // big-endian balances
+}
+
+// ChunkInfo places a chunk: it holds balances of one book, from account Start on, as of a height.
+type ChunkInfo struct {
+	Book   uint16
+	Start  uint32
+	Height uint64
+	Hash   canon.Hash
+}
+
+// Manifest describes the whole state after the block at Height. Headers commit to its Root.
+type Manifest struct {
+	From, Height uint64       // the heights after which the scan began and ended
+	Headers      []canon.Hash // of the blocks From to Height, both included
+	Chunks       []ChunkInfo
+	Position     uint64
+	Books        []ledger.Book
+	Amendments   []*ledger.Amendment // the first InForce of them made the roster; the rest are pending
+	InForce      uint32
+	Epoch        *epoch.State
+}
+
+// Code implements canon.Value.
+func (m *Manifest) Code(c *canon.Codec) {
+	m.codeScan(c)
+	canon.U64(c, &m.Position)
+	canon.Values(c, &m.Books, ledger.MaxProcessors+1)
+	ledger.CodeAmendments(c, &m.Amendments)
+	canon.U32(c, &m.InForce)
+	canon.Required(c, &m.Epoch)
+}
+
+func (m *Manifest) codeScan(c *canon.Codec) {
+	canon.Version(c, 1)
+	canon.U64(c, &m.From)
+	canon.U64(c, &m.Height)
+	canon.Values(c, &m.Headers, maxChunks)
+	canon.List(c, &m.Chunks, maxChunks, func(c *canon.Codec, info *ChunkInfo) {
+		canon.U16(c, &info.Book)
+		canon.U32(c, &info.Start)
+		canon.U64(c, &info.Height)
+		info.Hash.Code(c)
+	})
+}
+
+// Checkpoint returns what headers say of this manifest.
+func (m *Manifest) Checkpoint() proof.Checkpoint {
+	return proof.Checkpoint{Height: m.Height, Root: canon.SumOf("manifest", m)}
+}
+
+// Holds reports whether data is the chunk at an index.
+func (m *Manifest) Holds(index int, data []byte) bool {
+	return index >= 0 && index < len(m.Chunks) && m.Chunks[index].Hash == canon.Sum("chunk", data)
+}
+
+type scan struct {
+	manifest Manifest
+	book     int
+	start    int
+	unhashed [][]byte // the data of the manifest's last chunks; no more than one block's
+}
+
+// HashChunk hashes one chunk that the scan has copied, and reports whether there was one. Hashing costs
+// several times what copying does, and no receipt depends on it, so Commit leaves it for a free moment.
+// Whatever is left by the next Commit is done then.
+func (s *State) HashChunk() bool {
+	at := s.scan
+	if at == nil || len(at.unhashed) == 0 {
+		return false
+	}
+	chunks := at.manifest.Chunks
+	chunks[len(chunks)-len(at.unhashed)].Hash = canon.Sum("chunk", at.unhashed[0])
+	at.unhashed = slices.Delete(at.unhashed, 0, 1)
+	return true
+}
+
+func (s *State) hashChunks() {
+	for s.HashChunk() {
+	}
+}
+
+// advanceScan runs after each commit, at a pace that covers all accounts in about one epoch, unless
+// epochs are so short that this would crowd out the log.
+func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest) {
+	params, number := s.Params(), s.epoch.Plan.Epoch
+	if s.scan == nil {
+		if number == before.Plan.Epoch || number%params.CheckpointEpochs != 0 {
+			return nil, nil
+		}
+		s.scan = &scan{manifest: Manifest{From: s.Height()}}
+	}
+	s.hashChunks()
+	m, balances := &s.scan.manifest, s.accounts.Balances
+	m.Headers = append(m.Headers, s.headHash)
+	total := 0
+	for _, book := range balances {
+		total += (len(book) + ChunkAccounts - 1) / ChunkAccounts
+	}
+	quota := min(total/int(params.EpochRounds)+1, max(int(params.Round/chunkTime), 1))
+	for at := s.scan; at.book < len(balances); {
+		if at.start >= len(balances[at.book]) {
+			at.book, at.start = at.book+1, 0
+			continue
+		}
+		if len(chunks) == quota {
+			return chunks, nil
+		}
+		data := encodeBalances(balances[at.book][at.start:min(at.start+ChunkAccounts, len(balances[at.book]))])
+		chunks = append(chunks, Chunk{From: m.From, Index: len(m.Chunks), Data: data})
+		m.Chunks = append(m.Chunks, ChunkInfo{Book: uint16(at.book), Start: uint32(at.start), Height: s.Height()})
+		at.start, at.unhashed = at.start+ChunkAccounts, append(at.unhashed, data)
+	}
+	s.hashChunks()
+	s.describe(m)
+	s.checkpoint, s.scan = m.Checkpoint(), nil
+	return chunks, m
+}
+
+// describe sets what a manifest says of the state apart from balances.
+func (s *State) describe(m *Manifest) {
+	books := s.Books()
+	m.Height, m.Position, m.Books, m.Epoch = s.Height(), books.Position, books.Books, s.epoch
+	m.Amendments, m.InForce = books.Pending.Amendments, uint32(len(books.Roster.Amendments))
+}
+
+// books is the inverse of describe.
+func (m *Manifest) books(founding *ledger.Roster, scheme keys.Scheme) (_ *ledger.Books, err error) {
+	if int(m.InForce) > len(m.Amendments) {
+		return nil, rejected("the manifest of checkpoint %d lacks amendments", m.Height)
+	}
+	books := &ledger.Books{Position: m.Position, Books: m.Books}
+	if books.Roster, err = founding.Follow(scheme, m.Amendments[:m.InForce]); err != nil {
+		return nil, err
+	}
+	books.Pending, err = books.Roster.Follow(scheme, m.Amendments)
+	return books, err
+}
+
+func encodeBalances(balances []int64) []byte {
+	data := make([]byte, 8*len(balances))
+	for i, balance := range balances {
+		binary.BigEndian.PutUint64(data[8*i:], uint64(balance))
+	}
+	return data
+}
+
+// Restoration rebuilds a State from a checkpoint's chunks and the blocks of its scan. They may come in
+// any order and more than once; each is verified against the manifest, and none is kept.
+type Restoration struct {
+	manifest *Manifest
+	state    *State
+	heights  [][]uint64 // of each book's chunks
+	chunks   []bool     // which have been added
+	blocks   []bool
+	missing  int
+}
+
+// Restore starts from a manifest that the caller has checked against a sealed header, or has written
+// itself. It allocates all balances.
+func Restore(founding *ledger.Roster, scheme keys.Scheme, m *Manifest) (*Restoration, error) {
+	if m.Height < m.From || uint64(len(m.Headers)) != m.Height-m.From+1 {
+		return nil, rejected("the manifest of checkpoint %d contradicts itself", m.Height)
+	}
+	books, err := m.books(founding, scheme)
+	if err != nil {
+		return nil, err
+	}
+	r := &Restoration{
+		manifest: m, heights: make([][]uint64, len(m.Books)), missing: len(m.Chunks) + len(m.Headers),
+		chunks: make([]bool, len(m.Chunks)), blocks: make([]bool, len(m.Headers)),
+		state: &State{
+			scheme: scheme, accounts: ledger.EmptyState(books, scheme), epoch: m.Epoch,
+			headHash: m.Headers[len(m.Headers)-1], checkpoint: m.Checkpoint(),
+		},
+	}
+	for _, info := range m.Chunks {
+		r.heights[info.Book] = append(r.heights[info.Book], info.Height)
+	}
+	return r, nil
+}
+
+// AddChunk adds the chunk at an index of the manifest.
+func (r *Restoration) AddChunk(index int, data []byte) error {
+	if !r.manifest.Holds(index, data) {
+		return rejected("chunk %d of checkpoint %d is wrong", index, r.manifest.Height)
+	}
+	if r.chunks[index] {
+		return nil
+	}
+	info := r.manifest.Chunks[index]
+	balances := r.state.accounts.Balances[info.Book][info.Start:]
+	for i := range len(data) / 8 {
+		balances[i] += int64(binary.BigEndian.Uint64(data[8*i:]))
+	}
+	r.chunks[index], r.missing = true, r.missing-1
+	return nil
+}
+
+// AddBlock adds one of the blocks From to Height. It verifies the seal too, since the block will be
+// stored and served with it.
+func (r *Restoration) AddBlock(b *proof.Block) error {
+	m, height := r.manifest, b.Header.Height
+	if height < m.From || height > m.Height || m.Headers[height-m.From] != b.Header.Hash() {
+		return rejected("block %d is not one of checkpoint %d", height, m.Height)
+	}
+	if r.blocks[height-m.From] {
+		return nil
+	}
+	if err := b.Check(); err != nil {
+		return err
+	}
+	if err := VerifySeal(r.state.scheme, r.state.Roster(), &b.Sealed); err != nil {
+		return err
+	}
+	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+		l.Changes(func(a ledger.Account, amount int64) {
+			heights, chunk := r.heights[a.Processor.Book()], int(a.Index/ChunkAccounts)
+			if chunk >= len(heights) || height > heights[chunk] {
+				r.state.accounts.Balances[a.Processor.Book()][a.Index] += amount
+			}
+		})
+	})
+	if height == m.Height {
+		head := b.Sealed
+		r.state.head, r.state.recent = &head, []*proof.Block{b}
+	}
+	r.blocks[height-m.From], r.missing = true, r.missing-1
+	return nil
+}
+
+// State returns the restored state, or nil while a chunk or block is missing.
+func (r *Restoration) State() *State {
+	if r.missing > 0 {
+		return nil
+	}
+	return r.state
+}
+
+// VerifySeal checks the seal of a header that belongs to latest or to any roster before it.
+func VerifySeal(scheme keys.Scheme, latest *ledger.Roster, sealed *proof.Sealed) error {
+	roster := latest
+	i := slices.IndexFunc(latest.Amendments, func(a *ledger.Amendment) bool { return a.Previous == sealed.Header.Roster })
+	if i >= 0 {
+		var err error
+		if roster, err = ledger.NewRoster(latest.Genesis).Follow(scheme, latest.Amendments[:i]); err != nil {
+			return err
+		}
+	}
+	return sealed.Verify(scheme, roster)
+}

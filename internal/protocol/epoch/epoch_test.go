@@ -1,0 +1,273 @@
+package epoch_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// fleet runs epochs without signing anything.
+type fleet struct {
+	*epoch.State
+	t      *testing.T
+	roster *ledger.Roster
+	absent func(ledger.ValidatorID) bool
+	fenced func(committee int) bool
+	view   uint32 // of committee 0's certificates
+}
+
+func newFleet(t *testing.T, roster *ledger.Roster) *fleet {
+	return &fleet{
+		State: epoch.New(roster), t: t, roster: roster,
+		absent: func(ledger.ValidatorID) bool { return false }, fenced: func(int) bool { return false },
+	}
+}
+
+// turn plays out the epoch, puts a roster in force, and returns how many rounds that took.
+func (f *fleet) turn(next *ledger.Roster) (rounds uint64) {
+	for over := false; !over; rounds++ {
+		h := &proof.Header{Height: f.Round + 1, Round: f.Round + 1, Time: int64(f.Round + 1), Proposer: f.SealLeader}
+		if rounds == 0 {
+			h.Reveal = keys.VoteSignature{1}
+		}
+		slots := make([]proof.Filled, len(f.Plan.Committees))
+		for c := range slots {
+			slots[c].Slot = f.slot(c)
+		}
+		f.State, over = f.Observe(f.roster, h, slots)
+	}
+	f.State, f.roster = f.Turn(next, int64(f.Round)), next
+	f.checkPlan()
+	return rounds
+}
+
+func (f *fleet) slot(c int) proof.Slot {
+	slot := proof.Slot{Round: f.Round + 1, Committee: uint16(c), Members: f.Plan.Committees[c].Members}
+	if f.fenced(c) {
+		return slot
+	}
+	slot.Certificate = &proof.Certificate{Signers: proof.NewSigners(len(slot.Members))}
+	if c == 0 {
+		slot.Certificate.View = f.view
+	}
+	for seat, id := range slot.Members {
+		if !f.absent(id) {
+			slot.Certificate.Signers.Add(seat)
+		}
+	}
+	return slot
+}
+
+func sorted(ids []ledger.ValidatorID) []ledger.ValidatorID { return slices.Sorted(slices.Values(ids)) }
+
+// checkPlan checks what holds in every epoch of every network.
+func (f *fleet) checkPlan() {
+	placed, working := slices.Clone(f.Plan.Reserves), false
+	for _, c := range f.Plan.Committees {
+		if len(c.Members) != int(f.roster.Genesis.Params.CommitteeSize) || !slices.Equal(sorted(c.Succession), sorted(c.Members)) {
+			f.t.Fatalf("epoch %d has the committee %+v", f.Plan.Epoch, c)
+		}
+		placed, working = append(placed, c.Members...), working || !c.Benched
+	}
+	if !slices.Equal(sorted(placed), f.roster.Fleet) || !slices.Equal(sorted(f.Plan.Succession), f.roster.Fleet) || !working {
+		f.t.Fatalf("epoch %d leaves out a validator, seats one twice, or benches every committee: %+v", f.Plan.Epoch, f.Plan)
+	}
+}
+
+// most returns the greatest number of members of one committee that have a trait in common.
+func most[K comparable](f *fleet, trait func(*ledger.Validator) K) (most int) {
+	for _, c := range f.Plan.Committees {
+		counts := map[K]int{}
+		for _, id := range c.Members {
+			k := trait(&f.roster.Validators[id])
+			counts[k]++
+			most = max(most, counts[k])
+		}
+	}
+	return most
+}
+
+func operator(v *ledger.Validator) uint16 { return v.Operator }
+func region(v *ledger.Validator) string   { return v.Region }
+
+func count(ids []ledger.ValidatorID, match func(ledger.ValidatorID) bool) (n int) {
+	for _, id := range ids {
+		if match(id) {
+			n++
+		}
+	}
+	return n
+}
+
+func (f *fleet) newcomers(c int, before *proof.Plan) int {
+	return count(f.Plan.Committees[c].Members, func(id ledger.ValidatorID) bool { return !slices.Contains(before.Committees[c].Members, id) })
+}
+
+var full = testnet.Shape{Committees: 32, Size: 30, Operators: 60, Regions: 4, EpochRounds: 4}
+
+func TestAThousandEpochsAtFullSize(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, testnet.New(full).Roster)
+	f.absent = func(id ledger.ValidatorID) bool { return canon.Sum("absent", []byte{byte(id), byte(id >> 8)})[0] < 64 }
+	dead := count(f.roster.Fleet, f.absent)
+	worst := map[int]int{}
+	for range 1000 {
+		before, drawn := f.Plan, f.Next
+		if most(f, operator) != 1 || most(f, region) > 8 {
+			t.Fatalf("in epoch %d an operator has %d seats, and a region %d", before.Epoch, most(f, operator), most(f, region))
+		}
+		f.turn(f.roster)
+		absent := 0
+		for c, committee := range f.Plan.Committees {
+			if n := f.newcomers(c, before); n != 7 && n != 8 || !slices.Equal(committee.Members, drawn.Committees[c]) {
+				t.Fatalf("%d joined committee %d in epoch %d, or not those drawn an epoch ahead", n, c, f.Plan.Epoch)
+			}
+			if absent = max(absent, count(committee.Members, f.absent)); f.absent(committee.Leader(0)) {
+				t.Fatalf("an absent validator leads committee %d in epoch %d", c, f.Plan.Epoch)
+			}
+		}
+		if worst[absent]++; f.Plan.Epoch > 6 && absent > ledger.Faults(30) {
+			t.Errorf("%d of the %d absent validators sit together in epoch %d", absent, dead, f.Plan.Epoch)
+		}
+	}
+	t.Logf("with %d absent, epochs by the most in one committee: %v", dead, worst)
+}
+
+// Operators that keep to one region each leave the draw far less room.
+func TestOperatorsInOneRegionEach(t *testing.T) {
+	t.Parallel()
+	shape := full
+	shape.Edit = func(g *ledger.Genesis) {
+		for i := range g.Validators {
+			g.Validators[i].Region = fmt.Sprint(g.Validators[i].Operator % 4)
+		}
+	}
+	f := newFleet(t, testnet.New(shape).Roster)
+	for range 100 {
+		before := f.Plan
+		if f.turn(f.roster); most(f, operator) != 1 || most(f, region) > 8 {
+			t.Fatalf("in epoch %d an operator has %d seats, and a region %d", f.Plan.Epoch, most(f, operator), most(f, region))
+		}
+		for c := range f.Plan.Committees {
+			if n := f.newcomers(c, before); n != 7 && n != 8 {
+				t.Fatalf("%d joined committee %d in epoch %d", n, c, f.Plan.Epoch)
+			}
+		}
+	}
+}
+
+// Where operators straddle regions with no slack, as with 2 x 7, 7 operators and 3 regions, no change to a
+// single column brings every operator down to its share.
+func TestSmallShapes(t *testing.T) {
+	t.Parallel()
+	for _, committees := range []int{1, 2, 3, 4, 7} {
+		for _, size := range []int{4, 5, 7, 30} {
+			for _, operators := range []int{1, 3, size, 2 * size} {
+				share := ((committees*size+operators-1)/operators + committees - 1) / committees
+				for _, regions := range []int{1, 2, 3, 4} {
+					shape := testnet.Shape{Committees: committees, Size: size, Operators: operators, Regions: regions, EpochRounds: 4}
+					for f := newFleet(t, testnet.New(shape).Roster); f.Plan.Epoch <= 12; f.turn(f.roster) {
+						if most(f, operator) > share {
+							t.Fatalf("%+v: an operator has %d seats in epoch %d", shape, most(f, operator), f.Plan.Epoch)
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestReservesAndRemovals(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 3, Size: 7, Operators: 12, Reserves: 3})
+	f, seated := newFleet(t, n.Roster), map[ledger.ValidatorID]bool{}
+	for range 20 {
+		f.turn(f.roster)
+		for _, c := range f.Plan.Committees {
+			for _, id := range c.Members {
+				seated[id] = true
+			}
+		}
+	}
+	if len(seated) != 24 {
+		t.Errorf("only %d of 24 ever had a seat", len(seated))
+	}
+	for i := range 30 { // leaders leave, until no founder is left and there is no reserve
+		a := &ledger.Amendment{Validators: []ledger.Change{{ID: f.Plan.Committees[i%3].Leader(0), Validator: ledger.Validator{Removed: true}}}}
+		if i%10 != 0 {
+			joiner, _, _ := n.Validator(len(f.roster.Validators))
+			a.Validators = append(a.Validators, ledger.Change{ID: ledger.ValidatorID(len(f.roster.Validators)), Validator: joiner})
+		}
+		n.Approve(f.roster, ledger.Key{}, a)
+		next, err := f.roster.Amend(n.Scheme, a)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if f.turn(next); !next.Has(f.SealLeader) {
+			t.Fatalf("validator %d leads the seal after its removal", f.SealLeader)
+		}
+	}
+}
+
+func TestBenching(t *testing.T) {
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 3, EpochRounds: 40}).Roster)
+	f.fenced = func(c int) bool { return c == 1 }
+	benched := ""
+	for range 12 {
+		resting := f.Plan.Committees[1].Benched
+		if rounds := f.turn(f.roster); resting != (rounds == 40) || !resting && rounds != 16 {
+			t.Fatalf("an epoch of %d rounds (benched: %t)", rounds, resting)
+		}
+		benched += map[bool]string{true: "B", false: "-"}[f.Plan.Committees[1].Benched]
+	}
+	if benched != "B-BB-BBBB-BB" {
+		t.Errorf("a dead committee's epochs went %s", benched)
+	}
+	f.fenced = func(int) bool { return false }
+	if f.turn(f.roster); f.Plan.Committees[1].Benched {
+		t.Error("it works again, but is still benched")
+	}
+	for pattern := range 200 { // checkPlan wants a working committee whoever fails
+		f.fenced = func(c int) bool { return pattern%8 == 0 || pattern/3>>c&1 == 1 }
+		f.turn(f.roster)
+	}
+}
+
+func TestAFailedLeadersOperatorGoesToTheBack(t *testing.T) {
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, Size: 8, Operators: 4}).Roster)
+	failed, successor := f.Plan.Committees[0].Leader(0), f.Plan.Committees[0].Leader(1)
+	f.view = 1
+	f.turn(f.roster)
+	order := f.Plan.Committees[0].Succession
+	for _, id := range order[6:] {
+		if order[0] != successor || f.roster.Validators[id].Operator != f.roster.Validators[failed].Operator {
+			t.Errorf("validator %d failed and %d took over, but the order is %v", failed, successor, order)
+		}
+	}
+}
+
+func FuzzState(f *testing.F) {
+	f.Add(canon.Encode(epoch.New(testnet.New(testnet.Shape{Reserves: 1}).Roster)))
+	f.Fuzz(func(t *testing.T, data []byte) { testnet.CheckDecoding(t, data, new(epoch.State)) })
+}
+
+// A leader of the seal can censor by fencing each slot that holds some bundle: it sends its header before
+// anyone else knows that the slot is certified, so nobody can call that unfair.
+func TestASealLeaderThatKeepsFencingDoesNotStay(t *testing.T) {
+	for every, stays := range map[uint64]bool{3: false, 12: false, 40: true} {
+		f := newFleet(t, testnet.New(testnet.Shape{Committees: 3, EpochRounds: 300}).Roster)
+		f.fenced = func(c int) bool { return c == 1 && f.Round%every == 0 }
+		for range 10 {
+			before := f.SealLeader
+			if f.turn(f.roster); (f.SealLeader == before) != stays {
+				t.Fatalf("after fencing one slot in %d, the leader stayed: %t", every, !stays)
+			}
+		}
+	}
+}

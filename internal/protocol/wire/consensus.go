@@ -1,0 +1,176 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Proposal is a committee leader's batch for a slot: PBFT's pre-prepare. Members pass it on unchanged
+// to the rest of the fleet.
+type Proposal struct {
+	proof.Statement                // in the Prepare phase
+	Signature       keys.Signature // the leader's, of Statement.ProposalMessage
+	Batch           *ledger.Batch  // nil for a nil slot, or if there is a shard
+	Shard           *Shard         // in place of a large batch, within its committee
+}
+
+// Code implements canon.Value.
+func (m *Proposal) Code(c *canon.Codec) {
+	m.Statement.Code(c)
+	c.Fixed(m.Signature[:])
+	canon.Optional(c, &m.Batch)
+	canon.Optional(c, &m.Shard)
+}
+
+// Size is how many bytes of its batch the proposal carries.
+func (m *Proposal) Size() (size int) {
+	if m.Batch != nil {
+		size += m.Batch.Size()
+	}
+	if m.Shard != nil {
+		size += len(m.Shard.Data) + len(m.Shard.Hashes)*len(canon.Hash{})
+	}
+	return size
+}
+
+// Candidate is a header that is not sealed yet, with what it takes to check it.
+type Candidate struct {
+	Header       proof.Header
+	Certificates proof.Certificates
+}
+
+// Code implements canon.Value.
+func (m *Candidate) Code(c *canon.Codec) {
+	m.Header.Code(c)
+	m.Certificates.Code(c)
+}
+
+// Draft is the seal leader's proposal of a header.
+type Draft struct {
+	Candidate
+	View      uint32
+	Signature keys.Signature     // the leader's, of the ProposalMessage of the header's Prepare statement
+	Previous  *proof.Certificate // the seal before, for a voter that missed it; nil at height 1
+	// Lateness is a hint, not signed: how much later than the median each committee's certificate for
+	// the header's last round reached the leader.
+	Lateness []time.Duration
+}
+
+// Code implements canon.Value.
+func (m *Draft) Code(c *canon.Codec) {
+	m.Candidate.Code(c)
+	canon.U32(c, &m.View)
+	c.Fixed(m.Signature[:])
+	canon.Optional(c, &m.Previous)
+	canon.List(c, &m.Lateness, ledger.MaxCommittees, canon.U64)
+}
+
+// Preview shows certificates of one round ahead of the header that will hold them.
+type Preview struct {
+	Certificates proof.Certificates // no fences
+	Relay        bool               // to an aggregator, for its row
+}
+
+// Code implements canon.Value.
+func (m *Preview) Code(c *canon.Codec) {
+	canon.List(c, &m.Certificates, ledger.MaxCommittees, canon.Required[proof.Certificate])
+	canon.Bool(c, &m.Relay)
+}
+
+// Hail asks the seal's leader to put a rejoining validator's nonce in a header.
+type Hail struct{ Nonce ledger.Nonce }
+
+// Code implements canon.Value.
+func (m *Hail) Code(c *canon.Codec) { m.Nonce.Code(c) }
+
+// Vote carries votes to a leader or an aggregator.
+type Vote struct{ pbft.Vote }
+
+// Certified carries enough votes to act on: a quorum's prepares or commits, or f+1 complaints.
+type Certified struct{ proof.Certificate }
+
+// NewView starts a view.
+type NewView struct{ pbft.NewView }
+
+// Relay asks an aggregator to pass a message of the seal to its row, and to add up the answers.
+type Relay struct{ Inner Message }
+
+// Code implements canon.Value. Only a Draft, Certified or NewView may be inside, so relays cannot nest.
+func (m *Relay) Code(c *canon.Codec) {
+	var kind uint8
+	switch m.Inner.(type) {
+	case *Certified:
+		kind = 1
+	case *NewView:
+		kind = 2
+	}
+	if canon.U8(c, &kind); c.Reading() {
+		if kind > 2 {
+			c.Fail("there is no relayed message of kind %d", kind)
+			return
+		}
+		m.Inner = [...]Message{new(Draft), new(Certified), new(NewView)}[kind]
+	}
+	m.Inner.Code(c)
+}
+
+// Want asks for the unsealed batch or header with a digest.
+type Want struct{ Digest canon.Hash }
+
+// Code implements canon.Value.
+func (m *Want) Code(c *canon.Codec) { m.Digest.Code(c) }
+
+// Found answers Want with one of its fields.
+type Found struct {
+	Batch     *ledger.Batch
+	Candidate *Candidate
+}
+
+// Code implements canon.Value.
+func (m *Found) Code(c *canon.Codec) {
+	canon.Optional(c, &m.Batch)
+	canon.Optional(c, &m.Candidate)
+}
+
+// Behind asks for the NewView of the view that an instance is in.
+type Behind struct{ proof.Instance }
+
+// Code implements canon.Value.
+func (m *Behind) Code(c *canon.Codec) {
+	canon.U16(c, &m.Committee)
+	canon.U64(c, &m.Term)
+}
+
+// Subscribe asks a committee member to start or stop passing on its committee's batches in an epoch.
+type Subscribe struct {
+	Epoch uint64
+	On    bool
+}
+
+// Code implements canon.Value.
+func (m *Subscribe) Code(c *canon.Codec) {
+	canon.U64(c, &m.Epoch)
+	canon.Bool(c, &m.On)
+}
+
+// Status says how far a validator is. It answers a validator's Hello, and any message that shows its
+// sender to be behind.
+type Status struct {
+	Nonce      ledger.Nonce        // from the Hello, if any
+	Head       *proof.Sealed       // nil at genesis
+	Amendments []*ledger.Amendment // those that made the roster of Head
+	Prepared   *proof.Certificate  // the highest prepare certificate for the height after Head, if any
+}
+
+// Code implements canon.Value.
+func (m *Status) Code(c *canon.Codec) {
+	m.Nonce.Code(c)
+	canon.Optional(c, &m.Head)
+	ledger.CodeAmendments(c, &m.Amendments)
+	canon.Optional(c, &m.Prepared)
+}

@@ -1,0 +1,196 @@
+package writer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Defaults for the zero fields of a Config.
+const (
+	DefaultBundling   = 50 * time.Millisecond // or a quarter of a round, if that is less
+	DefaultMaxPending = 1 << 20
+)
+
+// Errors that a caller can act on.
+var (
+	// ErrInvalid refuses a request that no network could serve. Nothing was submitted.
+	ErrInvalid = errors.New("invalid request")
+	// ErrOverloaded refuses a request because too many are unanswered. Nothing was submitted.
+	ErrOverloaded = errors.New("too much work is pending")
+	// ErrNotFound says that a seal younger than the question holds no such key or position.
+	ErrNotFound = errors.New("not in the log")
+	// ErrWrongKey says that the log gives the processor a long-term key that the Writer does not hold.
+	ErrWrongKey = errors.New("the processor's long-term key is another")
+	// ErrUnavailable says that many validators were asked for a receipt, and none still held its block.
+	ErrUnavailable = errors.New("no validator that was asked holds that part of the log")
+)
+
+// Config says whom a Writer acts for.
+type Config struct {
+	Founding  *ledger.Roster // as genesis gives it
+	Processor ledger.ProcessorID
+	Key       *keys.Private // the processor's long-term key; see also Writer.AddKey
+	Scheme    keys.Scheme
+	Index     Index
+	// Seed must be secret, and new at every start. Generation keys, nonces and choices derive from it.
+	Seed [32]byte
+	// Bundling is the least time between two bundles that are not full.
+	Bundling time.Duration
+	// MaxPending bounds the entries that are submitted and unanswered.
+	MaxPending int
+	// Trusted, if not nil, is a validator whose word alone settles a balance.
+	Trusted *ledger.ValidatorID
+	// Feed, if not nil, asks for News of every block after that cursor, with the payments made to the
+	// processor. The zero cursor stands for genesis.
+	Feed *Cursor
+}
+
+// Cursor is a place in the log from which following can resume. The zero value stands for genesis.
+type Cursor struct {
+	proof.Cursor
+	Position uint64      // the last in the whole log, at that height
+	Roster   canon.Hash  // whose fleet seals the next block
+	Rotated  keys.Public // the processor's long-term key; zero until its first rotation
+}
+
+// Code implements canon.Value.
+func (at *Cursor) Code(c *canon.Codec) {
+	at.Cursor.Code(c)
+	canon.U64(c, &at.Position)
+	at.Roster.Code(c)
+	c.Fixed(at.Rotated[:])
+}
+
+// State is what a Writer can do at present.
+type State uint8
+
+// The states.
+const (
+	Learning State = iota // it has not reached the present, so it may not know all logged keys
+	Standby               // it follows the log, and takes the generation when it has work
+	Writing               // it holds the generation
+)
+
+func (s State) String() string { return [...]string{"learning", "standby", "writing"}[s] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// Progress is a Writer's view of itself.
+type Progress struct {
+	State      State  `json:"state"`
+	Height     uint64 `json:"height"`   // of the last verified header
+	Position   uint64 `json:"position"` // the last under that header
+	Epoch      uint64 `json:"epoch"`
+	Generation uint64 `json:"generation"` // the processor's, whoever holds it
+	Accounts   uint32 `json:"accounts"`   // that the processor has
+	Processors int    `json:"processors"` // on the roster, apart from the authority
+	Pending    int    `json:"pending"`    // entries submitted and unanswered
+}
+
+// Status says how far an entry has come.
+type Status uint8
+
+// The statuses.
+const (
+	Pending   Status = iota // it is not known to be logged, and may yet be
+	Committed               // it holds a final position
+	Conflict                // its key is logged with other contents, so it never will be
+)
+
+func (s Status) String() string { return [...]string{"pending", "committed", "conflict"}[s] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// Result is the answer for one key. For a conflict, it describes the entry that holds the key.
+type Result struct {
+	Key       ledger.Key
+	Position  uint64
+	Opened    uint32 // the new account's index, if the entry is a posted Open
+	Status    Status
+	Outcome   ledger.Outcome
+	Committee uint8 // that ordered the entry
+}
+
+// Answer is the final result of one submitted entry: Committed or Conflict.
+type Answer struct {
+	Request uint64 // as given to Submit
+	Index   int    // among that request's entries
+	Result
+}
+
+// Balances are accounts as they stood at one position.
+type Balances struct {
+	Position uint64
+	Amounts  []int64 // in the order asked; -1 for an account that had not been opened
+}
+
+// Reply ends a read. Unless Err is set, it has the field that the read asked for.
+type Reply struct {
+	Request  uint64
+	Err      error
+	Result   Result
+	Balances Balances
+	Receipt  *proof.Receipt
+	Profile  []byte
+}
+
+// News is one block's verified news for the processor. The header and all under it are sealed, but in old
+// blocks Update.Seal itself may be unchecked, because a later seal vouches for them.
+type News struct {
+	Update *proof.Update
+	Cursor Cursor // after the block
+}
+
+// Each calls visit, in order of position, for each of the processor's own entries, whatever its kind and
+// outcome, and for each payment that another made to it. The value is reused.
+func (n *News) Each(visit func(*ledger.Logged)) {
+	var credit ledger.Logged
+	var size int
+	rest := n.Update.Credits
+	credit.Position, size = ledger.ReadCredit(rest, &credit.Entry)
+	creditsBefore := func(position uint64) {
+		for size > 0 && credit.Position < position {
+			const prefix = 8 + 2 // the position and the payer
+			credit.Bytes, rest = rest[prefix:size], rest[size:]
+			visit(&credit)
+			credit.Position, size = ledger.ReadCredit(rest, &credit.Entry)
+		}
+	}
+	n.Update.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+		creditsBefore(l.Position)
+		visit(l)
+	})
+	creditsBefore(n.Cursor.Position + 1)
+}
+
+// Effects is the work that inputs have left for the caller. Its slices are valid until the next Step.
+type Effects struct {
+	Send    []wire.Envelope
+	Answers []Answer
+	Replies []Reply
+	// News continues the feed, by ascending height and without gaps. If the feed's cursor turns out to
+	// be of another log, the feed starts again at height 1.
+	News []News
+	// Roster, if not nil, has come into force. It gives the validators' addresses.
+	Roster *ledger.Roster
+	// Neighbours, if not nil, replaces the set of validators to stay connected to.
+	Neighbours []ledger.ValidatorID
+	// Events are for logs and metrics.
+	Events []Event
+	// Fatal, if not nil, ends the Writer: its key is wrong, or its index could not even be emptied.
+	Fatal error
+}
+
+// Event is something that a Writer did or noticed. Kind is a short fixed name.
+type Event struct {
+	Kind   string
+	Detail string
+}

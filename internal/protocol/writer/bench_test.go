@@ -1,0 +1,31 @@
+package writer
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+)
+
+// BenchmarkRound carries 150,000 transfers a second. It reports how long the Step that yields a round's
+// answers takes, signatures included: that is the Writer's part of the wait once a seal has come.
+func BenchmarkRound(b *testing.B) {
+	w := newWorld(b, testnet.Shape{Committees: 4, Size: 30, EpochRounds: 10_000, OpeningBalance: 1 << 40, BLS: true})
+	u := w.start()
+	u.reach(Writing)
+	entries := payments(0, int(150_000*tick/time.Second))
+	for b.Loop() {
+		for range round / tick {
+			for i := range entries {
+				binary.BigEndian.PutUint64(entries[i].Key[:], rand.Uint64())
+				entries[i].From.Index, entries[i].To.Index = rand.Uint32N(100), rand.Uint32N(100)
+			}
+			u.submit(entries...)
+			w.tick()
+		}
+		u.sent = nil
+	}
+	b.ReportMetric(u.answering.Seconds()*1000/float64(b.N), "answering-ms")
+}

@@ -1,0 +1,192 @@
+package writer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func (u *user) balances(minPosition uint64, accounts ...string) uint64 {
+	var parsed []ledger.Account
+	for _, account := range accounts {
+		parsed = append(parsed, testnet.Account(account))
+	}
+	u.Balances(u.request(), parsed, minPosition)
+	return u.requests
+}
+
+// freeze makes every validator hide the blocks that are not sealed yet.
+func (w *world) freeze() {
+	height := w.State.Height()
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if update, ok := m.(*wire.Update); ok && update.Header.Height > height {
+			return nil
+		}
+		return m
+	}
+}
+
+func TestLookup(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	u.reach(Writing)
+	results := u.submit(pay(1, 1))
+	if r := u.lookup(1); r.Err != nil || r.Result.Status != Pending {
+		t.Errorf("in flight: %+v", r)
+	}
+	if w.await(results); u.lookup(1).Result != results[0] {
+		t.Errorf("logged: %+v", u.lookup(1))
+	}
+	if r := u.lookup(2); !errors.Is(r.Err, ErrNotFound) {
+		t.Errorf("never sent: %+v", r)
+	}
+}
+
+func TestWriterThatMissedItsDeposalDoesNotSayNotFound(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	u.reach(Writing)
+	w.freeze()
+	w.Seal(w.Writer(0).Bundle(pay(1, 1)))
+	u.Lookup(u.request(), ledger.KeyOf(1))
+	if w.run(10 * time.Second); len(u.replies) > 0 {
+		t.Fatalf("it said %+v from old seals", u.replies)
+	}
+	if w.tamper = nil; u.reply(u.requests).Result.Status != Committed {
+		t.Errorf("it said %+v", u.replies)
+	}
+}
+
+func TestLookupsShareNonces(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	u.reach(Standby)
+	before := u.fresh.made
+	for key := range uint64(200) {
+		u.Lookup(u.request(), ledger.KeyOf(key))
+		w.tick()
+	}
+	if u.reply(u.requests); len(u.replies) != 200 || u.fresh.made-before > 11 {
+		t.Errorf("%d replies took %d nonces in five rounds", len(u.replies), u.fresh.made-before)
+	}
+}
+
+func TestBalancesOutvoteLiars(t *testing.T) {
+	for _, answer := range []string{"false", "short", "refused", "none"} {
+		w := newWorld(t, testnet.Shape{Committees: 1, Size: 7})
+		u := w.start()
+		position := u.commit(pay(1, 10))[0].Position
+		for first := range ledger.ValidatorID(6) { // two of seven, wherever they stand in the panel
+			w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+				b, ok := m.(*wire.Balances)
+				switch {
+				case !ok || from != first && from != first+1:
+				case answer == "false":
+					b.Amounts[0] = 1
+					w.mail = append(w.mail, letter{w.now, from, u, m}) // and says so twice
+				case answer == "short":
+					b.Amounts = nil
+				case answer == "refused":
+					return &wire.Refusal{Request: b.Request}
+				default:
+					return nil
+				}
+				return m
+			}
+			got := u.reply(u.balances(0, "0:1", "1:2", "1:100")).Balances
+			if got.Position != position || !slices.Equal(got.Amounts, []int64{990, 1010, -1}) {
+				t.Fatalf("with %s answers, got %+v", answer, got)
+			}
+		}
+	}
+}
+
+func TestTrustedValidatorIsAskedAlone(t *testing.T) {
+	w, trusted := newWorld(t, testnet.Shape{}), ledger.ValidatorID(5)
+	u := w.start(func(c *Config) { c.Trusted = &trusted })
+	u.reply(u.balances(0, "0:1"))
+	for _, e := range u.sent {
+		if _, ok := e.Message.(*wire.GetBalances); ok && e.To != wire.ToValidator(trusted) {
+			t.Errorf("%v was asked", e.To)
+		}
+	}
+}
+
+func TestBalancesWaitForThePresentAndForMinPosition(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	old := w.start()
+	old.commit(pay(1, 10))
+	w.freeze()
+	w.stop(old)
+	w.Seal(w.Writer(0).Bundle(pay(2, 10)))
+
+	u := w.start()
+	read := u.balances(0, "0:1")
+	if w.run(2 * time.Second); len(u.replies) > 0 {
+		t.Fatalf("a restarted reader said %+v from old seals", u.replies)
+	}
+	if w.tamper = nil; u.reply(read).Balances.Amounts[0] != 980 {
+		t.Errorf("got %+v", u.replies)
+	}
+	read = u.balances(w.State.Books().Position+2, "0:1")
+	w.run(time.Second)
+	if u.commit(pay(3, 10)); u.reply(read).Balances.Amounts[0] != 970 {
+		t.Errorf("got %+v", u.replies)
+	}
+}
+
+func TestReceiptIsVerifiedAndIsTheOneAskedFor(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	position := u.commit(pay(1, 10), pay(2, 10))[0].Position
+	lies := []func(*wire.Receipt){
+		func(m *wire.Receipt) { m.Receipt = w.receipt(position + 1) },
+		func(m *wire.Receipt) { m.Receipt.Proof.Header.Time++ },
+	}
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if receipt, ok := m.(*wire.Receipt); ok && len(lies) > 0 {
+			lies[0](receipt)
+			lies = lies[1:]
+		}
+		return m
+	}
+	u.Receipt(u.request(), position)
+	if r := u.reply(u.requests).Receipt; r.Position != position || r.Verify(w.Network.Scheme, w.Network.Roster) != nil {
+		t.Errorf("got %+v", r)
+	}
+	u.Receipt(u.request(), position+2)
+	if err := u.reply(u.requests).Err; !errors.Is(err, ErrNotFound) {
+		t.Errorf("beyond the log: %v", err)
+	}
+
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if receipt, ok := m.(*wire.Receipt); ok {
+			return &wire.Refusal{Request: receipt.Request, Reason: wire.Gone}
+		}
+		return m
+	}
+	u.Receipt(u.request(), position)
+	if err := u.reply(u.requests).Err; !errors.Is(err, ErrUnavailable) {
+		t.Errorf("pruned everywhere: %v", err)
+	}
+}
+
+func TestReadsAreBounded(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	for range MaxReads + 1 {
+		u.balances(1<<60, "0:1")
+	}
+	if err := u.reply(u.requests).Err; !errors.Is(err, ErrOverloaded) {
+		t.Fatal(err)
+	}
+	u.Cancel(1)
+	if r := u.reply(u.balances(0, "0:1")); r.Err != nil {
+		t.Error(r.Err)
+	}
+}

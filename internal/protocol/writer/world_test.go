@@ -1,0 +1,349 @@
+package writer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	tick  = 5 * time.Millisecond
+	round = 200 * time.Millisecond
+)
+
+// world is a fleet without consensus: a sealer that seals once a round whatever has reached a leader, and
+// validators that serve its blocks. Every message takes a tick, and goes through its encoding.
+type world struct {
+	testing.TB
+	*testnet.Sealer
+	now   time.Time
+	users []*user
+	mail  []letter
+
+	pool   []*ledger.Bundle
+	nonces []ledger.Nonce
+
+	stalled bool  // nothing is sealed
+	fenced  []int // committees whose slots are
+	// censors means that leaders ignore bundles, which then count only if they reach another member.
+	censors bool
+	// tamper, if not nil, may change or (by returning nil) drop what a validator sends.
+	tamper func(from ledger.ValidatorID, m wire.Message) wire.Message
+	delay  map[ledger.ValidatorID]time.Duration
+}
+
+type letter struct {
+	at      time.Time
+	from    ledger.ValidatorID
+	to      *user
+	message wire.Message
+}
+
+// user is a Writer with all that it has said.
+type user struct {
+	*Writer
+	world     *world
+	streams   map[ledger.ValidatorID]*stream
+	wakeAt    time.Time
+	requests  uint64
+	verifies  int
+	answering time.Duration // real time, in the Steps that gave answers
+
+	results map[uint64][]Result
+	replies map[uint64]Reply
+	news    []News
+	sent    []wire.Envelope
+	events  map[string]int
+	fatal   error
+}
+
+type stream struct {
+	wire.Follow
+	plan *proof.Plan
+}
+
+func newWorld(t testing.TB, shape testnet.Shape) *world {
+	return &world{TB: t, Sealer: testnet.New(shape).Sealer(), now: testnet.Start, delay: map[ledger.ValidatorID]time.Duration{}}
+}
+
+type countingScheme struct {
+	keys.Scheme
+	calls *int
+}
+
+func (s countingScheme) Verify(claims ...keys.Claim) bool {
+	*s.calls++
+	return s.Scheme.Verify(claims...)
+}
+
+// start adds a Writer for processor 0 with an empty index, unless an edit says otherwise.
+func (w *world) start(edits ...func(*Config)) *user {
+	u := &user{
+		world: w, streams: map[ledger.ValidatorID]*stream{},
+		results: map[uint64][]Result{}, replies: map[uint64]Reply{}, events: map[string]int{},
+	}
+	config := Config{
+		Founding: w.Network.Roster, Key: w.Network.Processors[0], Scheme: countingScheme{w.Network.Scheme, &u.verifies},
+		Index: NewMemoryIndex(1), Seed: [32]byte{byte(len(w.users)), byte(w.State.Height())},
+	}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	u.Writer = New(w.now, config)
+	w.users = append(w.users, u)
+	return u
+}
+
+func (w *world) stop(u *user) {
+	w.users = slices.DeleteFunc(w.users, func(other *user) bool { return other == u })
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.now.Add(d); w.now.Before(end); {
+		w.tick()
+	}
+}
+
+// until runs until a condition holds, and returns how long that took.
+func (w *world) until(what string, done func() bool) time.Duration {
+	w.Helper()
+	began := w.now
+	for ; !done(); w.tick() {
+		if w.now.Sub(began) > 2*time.Minute {
+			w.Fatalf("gave up waiting until %s", what)
+		}
+	}
+	return w.now.Sub(began)
+}
+
+func (w *world) tick() {
+	if w.now = w.now.Add(tick); w.now.Sub(testnet.Start)%round == 0 && !w.stalled {
+		w.Commit(testnet.Content{Bundles: w.takePool(), Nonces: w.nonces, Fenced: w.fenced})
+		w.nonces = nil
+	}
+	w.mail = slices.DeleteFunc(w.mail, func(l letter) bool {
+		if l.at.After(w.now) {
+			return false
+		}
+		l.to.Receive(w.now, l.from, l.message)
+		l.to.wakeAt = w.now
+		return true
+	})
+	for _, u := range w.users {
+		if !u.wakeAt.After(w.now) && u.fatal == nil { // only when asked, so that a forgotten deadline shows
+			u.step()
+		}
+		for id := range ledger.ValidatorID(len(w.State.Roster().Validators)) {
+			w.feed(u, id)
+		}
+	}
+}
+
+// takePool empties the pool. Bundles do not outlive an epoch or a fence there, so the Writer must resend.
+func (w *world) takePool() []*ledger.Bundle {
+	pool := w.pool
+	w.pool = nil
+	return pool
+}
+
+func (u *user) step() {
+	var effects Effects
+	began := time.Now()
+	if effects, u.wakeAt = u.Step(u.world.now); len(effects.Answers) > 0 {
+		u.answering += time.Since(began)
+	}
+	for _, a := range effects.Answers {
+		if u.results[a.Request][a.Index].Status != Pending {
+			u.world.Fatalf("entry %d of request %d was answered twice", a.Index, a.Request)
+		}
+		u.results[a.Request][a.Index] = a.Result
+	}
+	for _, r := range effects.Replies {
+		u.replies[r.Request] = r
+	}
+	for _, e := range effects.Events {
+		u.events[e.Kind]++
+	}
+	for _, e := range effects.Send {
+		u.world.serve(u, ledger.ValidatorID(e.To.ID), u.world.copyOf(e.Message))
+	}
+	u.news, u.sent, u.fatal = append(u.news, effects.News...), append(u.sent, effects.Send...), effects.Fatal
+}
+
+func (w *world) copyOf(m wire.Message) wire.Message {
+	decoded, err := wire.Decode(wire.Append(nil, m))
+	if err != nil {
+		w.Fatal(err)
+	}
+	return decoded
+}
+
+func (w *world) post(from ledger.ValidatorID, to *user, m wire.Message) {
+	if m = w.copyOf(m); w.tamper != nil {
+		m = w.tamper(from, m)
+	}
+	if m != nil {
+		w.mail = append(w.mail, letter{w.now.Add(tick + w.delay[from]), from, to, m})
+	}
+}
+
+func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Follow:
+		if u.streams[id] = (&stream{Follow: *m}); m.From == 0 {
+			delete(u.streams, id)
+		}
+	case *wire.Hello:
+		if !slices.Contains(w.nonces, m.Nonce) && len(w.nonces) < ledger.MaxNonces {
+			w.nonces = append(w.nonces, m.Nonce)
+		}
+	case *wire.Submit:
+		w.order(id, m.Bundles[0])
+	case *wire.GetBalances:
+		if amounts, ok := w.State.Balances(m.Height, m.Accounts); ok {
+			w.post(id, u, &wire.Balances{Request: m.Request, Amounts: amounts})
+		} else {
+			w.post(id, u, &wire.Refusal{Request: m.Request, Reason: wire.Gone})
+		}
+	case *wire.GetProfile:
+		w.post(id, u, &wire.Profile{Request: m.Request, Data: []byte("of " + m.Account.String())})
+	case *wire.GetReceipt:
+		w.post(id, u, &wire.Receipt{Request: m.Request, Receipt: w.receipt(m.Position)})
+	}
+}
+
+func (w *world) order(id ledger.ValidatorID, b *ledger.Bundle) {
+	plan := w.State.Epoch().Plan
+	committee := &plan.Committees[plan.Owner(b.ID)]
+	pooled := slices.ContainsFunc(w.pool, func(other *ledger.Bundle) bool { return other.Label == b.Label })
+	if slices.Contains(committee.Members, id) && (id != committee.Leader(0) || !w.censors) && !pooled {
+		w.pool = append(w.pool, b)
+	}
+}
+
+func (w *world) receipt(position uint64) *proof.Receipt {
+	i := slices.IndexFunc(w.Blocks, func(b *proof.Block) bool { return b.Header.Position >= position })
+	receipt, err := proof.NewProver(w.Blocks[i]).Receipt(position, w.State.Roster().Amendments)
+	if err != nil {
+		w.Fatal(err)
+	}
+	return receipt
+}
+
+func (w *world) feed(u *user, id ledger.ValidatorID) {
+	s, epoch := u.streams[id], w.State.Epoch()
+	if s == nil {
+		return
+	}
+	if s.plan != epoch.Plan {
+		s.plan = epoch.Plan
+		w.post(id, u, &wire.Routes{Height: w.State.Height(), Amendments: w.State.Roster().Amendments, Plan: epoch.Plan, Views: epoch.Views})
+	}
+	for end := min(w.State.Height(), s.From+20); s.From <= end; s.From++ {
+		w.post(id, u, &wire.Update{Update: *proof.NewProver(w.Blocks[s.From-1]).Update(u.config.Processor, s.Credits)})
+	}
+}
+
+// request numbers a call, and wakes the Writer for it.
+func (u *user) request() uint64 {
+	u.requests, u.wakeAt = u.requests+1, u.world.now
+	return u.requests
+}
+
+// submit returns results that fill in as they come.
+func (u *user) submit(entries ...ledger.Entry) []Result {
+	u.world.Helper()
+	request := u.request()
+	u.results[request] = make([]Result, len(entries))
+	if err := u.Submit(request, entries); err != nil {
+		u.world.Fatal(err)
+	}
+	return u.results[request]
+}
+
+// await runs until every result has come, and checks each against the log.
+func (w *world) await(results ...[]Result) time.Duration {
+	w.Helper()
+	took := w.until("every entry is answered", func() bool {
+		return !slices.ContainsFunc(results, func(some []Result) bool {
+			return slices.ContainsFunc(some, func(r Result) bool { return r.Status == Pending })
+		})
+	})
+	logged := w.logged()
+	for _, r := range slices.Concat(results...) {
+		if l, ok := logged[r.Key]; !ok || l.Position != r.Position || l.Outcome != r.Outcome || l.Opened != r.Opened {
+			w.Fatalf("the answer is %+v, but the log has %+v", r, l)
+		}
+	}
+	return took
+}
+
+func (u *user) commit(entries ...ledger.Entry) []Result {
+	u.world.Helper()
+	results := u.submit(entries...)
+	u.world.await(results)
+	return results
+}
+
+func (u *user) reply(request uint64) Reply {
+	u.world.Helper()
+	u.world.until("the read ends", func() bool { _, ok := u.replies[request]; return ok })
+	return u.replies[request]
+}
+
+func (u *user) lookup(key uint64) Reply {
+	u.Lookup(u.request(), ledger.KeyOf(key))
+	return u.reply(u.requests)
+}
+
+func (u *user) reach(state State) {
+	u.world.Helper()
+	if u.request(); state == Writing {
+		u.Acquire()
+	}
+	u.world.until("it is "+state.String(), func() bool { return u.Progress().State == state })
+}
+
+// logged returns processor 0's entries, and fails the test if a key is there twice.
+func (w *world) logged() map[ledger.Key]ledger.Logged {
+	w.Helper()
+	all := map[ledger.Key]ledger.Logged{}
+	for _, block := range w.Blocks {
+		block.Each(func(b *ledger.Bundle, l *ledger.Logged) {
+			if b.ID.Processor != 0 || l.Kind == ledger.Generation {
+				return
+			}
+			if first, ok := all[l.Key]; ok {
+				w.Fatalf("key %v is logged at %d and at %d", l.Key, first.Position, l.Position)
+			}
+			all[l.Key] = *l
+		})
+	}
+	return all
+}
+
+// submitted returns the bundles that the user has sent, once for each recipient, and forgets them.
+func (u *user) submitted() (bundles []*ledger.Bundle) {
+	for _, e := range u.sent {
+		bundles = append(bundles, wire.Bundles(e.Message)...)
+	}
+	u.sent = nil
+	return bundles
+}
+
+func pay(key uint64, amount int64) ledger.Entry { return testnet.Transfer(key, "0:1", "1:2", amount) }
+
+func payments(firstKey uint64, count int) (entries []ledger.Entry) {
+	for i := range uint64(count) {
+		entries = append(entries, pay(firstKey+i, 1))
+	}
+	return entries
+}
+
+func withIndex(index Index) func(*Config) { return func(c *Config) { c.Index = index } }

@@ -1,0 +1,147 @@
+package config
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Role says whose key a file holds, so that one cannot be used in place of another by mistake.
+type Role string
+
+// The roles. The clearing authority's key is a processor's.
+const (
+	Validator Role = "validator"
+	Processor Role = "processor"
+	Auditor   Role = "auditor"
+	Operator  Role = "operator"
+)
+
+const (
+	keyVersion  = 1
+	maxKeyBytes = 4096
+)
+
+// Key is the contents of a key file.
+type Key struct {
+	Version  int       `json:"version"`
+	Role     Role      `json:"role"`
+	Seed     canon.Hex `json:"seed"`
+	VoteSeed canon.Hex `json:"vote_seed,omitempty"` // a validator's only
+}
+
+// NewKey returns fresh secrets for a role.
+func NewKey(role Role) *Key {
+	k := &Key{Version: keyVersion, Role: role, Seed: newSeed()}
+	if role == Validator {
+		k.VoteSeed = newSeed()
+	}
+	return k
+}
+
+func newSeed() canon.Hex {
+	seed := make([]byte, 32)
+	rand.Read(seed)
+	return seed
+}
+
+// Private returns the Ed25519 key: a validator's identity, or anyone else's long-term key.
+func (k *Key) Private() *keys.Private { return keys.FromSeed([32]byte(k.Seed)) }
+
+// Public returns the public half of Private.
+func (k *Key) Public() keys.Public { return k.Private().Public() }
+
+// Voter returns a validator's vote key.
+func (k *Key) Voter() keys.Voter { return keys.NewVoter([32]byte(k.VoteSeed)) }
+
+// Describe returns a validator's public description, for genesis or an amendment.
+func (k *Key) Describe(operator uint16, region, address string) ledger.Validator {
+	voter := k.Voter()
+	return ledger.Validator{
+		Operator: operator, Region: region, Address: address,
+		Identity: k.Public(), VoteKey: voter.Key(), Possession: voter.Possession(),
+	}
+}
+
+// Write creates a durable key file that only its owner can read. It never replaces one.
+func (k *Key) Write(path string) error {
+	data, err := json.MarshalIndent(k, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("writing a key: %w", err)
+	}
+	_, err = f.Write(append(data, '\n'))
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return durable.SyncDir(filepath.Dir(path))
+}
+
+// LoadKey reads a key file of one of the given roles, or of any if none is given. It refuses a file
+// that anyone but its owner can use.
+func LoadKey(path string, roles ...Role) (*Key, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading a key: %w", err)
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("key file %s is open to other users (mode %04o): run chmod 600 on it", path, mode)
+	}
+	var k Key
+	// The decoder's error is left out, since it may quote a secret.
+	if json.NewDecoder(io.LimitReader(f, maxKeyBytes)).Decode(&k) != nil {
+		return nil, fmt.Errorf("%s is not a key file", path)
+	}
+	switch {
+	case k.Version != keyVersion:
+		return nil, fmt.Errorf("key file %s has version %d, but this program reads version %d", path, k.Version, keyVersion)
+	case len(k.Seed) != 32 || k.Role == Validator && len(k.VoteSeed) != 32:
+		return nil, fmt.Errorf("key file %s lacks a 32-byte seed", path)
+	case len(roles) > 0 && !slices.Contains(roles, k.Role):
+		return nil, fmt.Errorf("key file %s has the role %q, but one of %q is needed", path, k.Role, roles)
+	}
+	return &k, nil
+}
+
+// LoadGenesis reads and checks a genesis file.
+func LoadGenesis(path string) (*ledger.Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading genesis: %w", err)
+	}
+	g, err := ledger.ParseGenesis(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return g, nil
+}
+
+// WriteGenesis writes a genesis file.
+func WriteGenesis(path string, g *ledger.Genesis) error {
+	data, err := json.MarshalIndent(g, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}

@@ -1,0 +1,216 @@
+package keyindex
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const perBlock = 1000
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t testing.TB, dir string) *Index {
+	t.Helper()
+	x, err := Open(dir, canon.Hash{1}, 0, slog.New(slog.DiscardHandler))
+	must(t, err)
+	return x
+}
+
+func recordOf(n uint64) writer.Record {
+	r := writer.Record{Position: n, Opened: uint32(n), Outcome: ledger.Outcome(n % 5), Committee: 3, Contents: writer.Contents{18: byte(n)}}
+	binary.BigEndian.PutUint64(r.Key[:], n*0x9e3779b97f4a7c15)
+	return r
+}
+
+// grow puts blocks of perBlock records each.
+func grow(t testing.TB, x *Index, blocks int) {
+	t.Helper()
+	for range blocks {
+		at := x.Cursor()
+		var records []writer.Record
+		for i := range uint64(perBlock) {
+			records = append(records, recordOf(at.Height*perBlock+i))
+		}
+		at.Height++
+		must(t, x.Put(records, at))
+	}
+}
+
+// check fails the test unless the index has exactly the records up to its cursor, or returns an error.
+func check(t *testing.T, x *Index) error {
+	t.Helper()
+	count := x.Cursor().Height * perBlock
+	var every3rd []ledger.Entry
+	for n := uint64(0); n < count+perBlock; n += 3 {
+		every3rd = append(every3rd, ledger.Entry{Key: recordOf(n).Key})
+	}
+	x.Prefetch(every3rd)
+	for n := range count + perBlock {
+		got, found, err := x.Get(recordOf(n).Key)
+		if err != nil {
+			return err
+		}
+		if found != (n < count) || found && got != recordOf(n) {
+			t.Fatalf("record %d of %d: found %v, %+v", n, count, found, got)
+		}
+	}
+	return nil
+}
+
+func TestRecordsAreFoundAtOnceAndAfterARestart(t *testing.T) {
+	dir := t.TempDir()
+	for life := range uint64(3) {
+		x := open(t, dir)
+		if x.Cursor().Height != 8*life {
+			t.Fatalf("it resumes at %d", x.Cursor().Height)
+		}
+		for i := range 8 {
+			if i%3 == 0 {
+				x.savedAt = time.Time{} // lookups then meet records on their way to disk
+			}
+			grow(t, x, 1)
+			x.endSave(i%3 == 2)
+			must(t, check(t, x))
+		}
+		must(t, x.Close())
+	}
+}
+
+func TestPrefetchedAbsenceDoesNotOutliveASave(t *testing.T) {
+	x := open(t, t.TempDir())
+	defer x.Close()
+	must(t, check(t, x)) // which prefetches keys of the next block
+	grow(t, x, 100)      // a batch too large for a memtable
+	x.beginSave(x.mark)
+	x.endSave(true)
+	if _, found, err := x.Get(recordOf(0).Key); !found || len(x.recent)+len(x.saving) > 0 {
+		t.Errorf("found %v, %v", found, err)
+	}
+}
+
+func TestCrashLosesWholeBlocksFromTheEnd(t *testing.T) {
+	dir, crashed := t.TempDir(), t.TempDir()
+	x := open(t, dir)
+	grow(t, x, 5)
+	must(t, x.Close())
+	x = open(t, dir)
+	defer x.Close()
+	grow(t, x, 5)
+	must(t, os.CopyFS(crashed, os.DirFS(dir)))
+
+	after := open(t, crashed)
+	defer after.Close()
+	if must(t, check(t, after)); after.Cursor().Height < 5 {
+		t.Errorf("it resumes at %d", after.Cursor().Height)
+	}
+}
+
+func TestAnothersIndexIsEmptied(t *testing.T) {
+	for _, other := range []mark{{network: canon.Hash{2}}, {network: canon.Hash{1}, processor: 1}} {
+		dir := t.TempDir()
+		x, err := Open(dir, other.network, other.processor, slog.New(slog.DiscardHandler))
+		must(t, err)
+		grow(t, x, 1)
+		must(t, x.Close())
+		if x = open(t, dir); x.Cursor().Height != 0 {
+			t.Errorf("it kept the index of %+v", other)
+		}
+		must(t, check(t, x))
+		must(t, x.Close())
+	}
+}
+
+func TestIndexInUseIsLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	x := open(t, dir)
+	grow(t, x, 1)
+	if _, err := Open(dir, canon.Hash{2}, 0, slog.New(slog.DiscardHandler)); err == nil {
+		t.Fatal("it was opened twice")
+	}
+	must(t, check(t, x))
+	must(t, x.Close())
+}
+
+// Whatever is done to one file, the index is right up to its cursor, or says that it is damaged.
+func TestDamageNeverGivesAWrongAnswer(t *testing.T) {
+	intact := t.TempDir()
+	for range 3 {
+		x := open(t, intact)
+		grow(t, x, 2)
+		must(t, x.Close())
+	}
+	harms := []func(path string, data []byte) error{
+		func(path string, _ []byte) error { return os.Remove(path) },
+		func(path string, data []byte) error { return os.WriteFile(path, data[:len(data)/2], 0o600) },
+	}
+	for _, percent := range []int{1, 30, 60, 90, 96, 99} {
+		harms = append(harms, func(path string, data []byte) error {
+			if len(data) > 0 {
+				data[len(data)*percent/100] ^= 0x10
+			}
+			return os.WriteFile(path, data, 0o600)
+		})
+	}
+	files, err := os.ReadDir(filepath.Join(intact, "keys"))
+	must(t, err)
+	for _, file := range files {
+		for _, harm := range harms {
+			dir := t.TempDir()
+			must(t, os.CopyFS(dir, os.DirFS(intact)))
+			path := filepath.Join(dir, "keys", file.Name())
+			data, err := os.ReadFile(path)
+			must(t, err)
+			must(t, harm(path, data))
+
+			x := open(t, dir)
+			if check(t, x) != nil {
+				must(t, x.Reset())
+				grow(t, x, 1)
+				must(t, check(t, x))
+			}
+			_ = x.Close() // it may report damage that no lookup met
+		}
+	}
+}
+
+// BenchmarkNewKeys looks new keys up and then puts them, a bundle's worth at a time. Run it with
+// -benchtime 10000000x.
+func BenchmarkNewKeys(b *testing.B) {
+	x := open(b, b.TempDir())
+	defer x.Close()
+	var getting, longest time.Duration
+	records, entries := make([]writer.Record, 2000), make([]ledger.Entry, 2000)
+	for done := 0; done < b.N; done += len(records) {
+		began := time.Now()
+		for i := range records {
+			binary.BigEndian.PutUint64(records[i].Key[:], rand.Uint64())
+			entries[i].Key = records[i].Key
+		}
+		x.Prefetch(entries)
+		for i := range records {
+			if _, found, err := x.Get(records[i].Key); found || err != nil {
+				b.Fatal(found, err)
+			}
+		}
+		getting += time.Since(began)
+		began = time.Now()
+		must(b, x.Put(records, writer.Cursor{}))
+		longest = max(longest, time.Since(began))
+	}
+	b.ReportMetric(float64(getting.Nanoseconds())/float64(b.N), "ns/get")
+	b.ReportMetric(longest.Seconds()*1000, "longest-put-ms")
+}

@@ -1,0 +1,103 @@
+package mesh
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+const (
+	// maxPerKey bounds one client's connections. One more closes the oldest, which may well be dead.
+	maxPerKey = 16
+	// clientPatience lets a follower stop reading for a while without losing its connection.
+	clientPatience = time.Minute
+)
+
+// Serve accepts connections until Close.
+func (m *Mesh) Serve() {
+	for {
+		tcp, err := m.listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // out of descriptors, most likely
+			m.complaints.Do(func() { m.log.Warn("cannot accept a connection", "error", err) })
+			time.Sleep(firstBackOff)
+			continue
+		}
+		if err := m.lobby.enter(tcp); err != nil {
+			m.refuse(tcp, err)
+			continue
+		}
+		go func() {
+			if err := m.admit(tcp); err != nil {
+				m.refuse(tcp, err)
+			}
+		}()
+	}
+}
+
+func (m *Mesh) refuse(tcp *net.TCPConn, why error) {
+	m.meter.refused.Add(1)
+	m.log.Debug("refused a connection", "from", tcp.RemoteAddr(), "error", why)
+	_ = tcp.Close()
+}
+
+func (m *Mesh) admit(tcp *net.TCPConn) error {
+	defer m.lobby.leave(tcp)
+	s, err := newSocket(tcp, validatorPatience)
+	if err != nil {
+		return err
+	}
+	var peer wire.Peer
+	config := m.tls.Clone()
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, m.lobby.charge(tcp) }
+	c, err := handshake(s, config, false, func(key keys.Public) error {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		var known bool
+		if peer, known = m.members[key]; !known {
+			return errStranger
+		}
+		return m.checkShunned(key)
+	})
+	if err != nil {
+		return err
+	}
+	m.lobby.recognize(c.key, hostOf(tcp))
+	if err := c.greet(); err != nil {
+		return err
+	}
+	if peer.Role == wire.Validator {
+		if l := m.linkTo(peer); l != nil {
+			m.attach(l, c)
+			return nil
+		}
+		return errStranger
+	}
+	_ = s.raw.Control(func(fd uintptr) { tune(int(fd), clientPatience) })
+	peer.Connection = m.clients.Add(1)
+	m.attach(&link{hub: &m.hub, peer: peer}, c)
+	m.trim(c.key)
+	return nil
+}
+
+// trim closes a key's oldest connections beyond maxPerKey.
+func (m *Mesh) trim(key keys.Public) {
+	var same []*conn
+	m.mu.Lock()
+	for c := range m.conns {
+		if c.key == key {
+			same = append(same, c)
+		}
+	}
+	m.mu.Unlock()
+	slices.SortFunc(same, func(a, b *conn) int { return a.since.Compare(b.since) })
+	for _, c := range same[:max(0, len(same)-maxPerKey)] {
+		c.close()
+	}
+}

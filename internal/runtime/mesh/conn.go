@@ -1,0 +1,213 @@
+package mesh
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+// A connection carries two lanes. In the prompt lane, a frame follows its 32-bit length. In the bulk
+// lane, the same bytes are cut into pieces, each behind its own length with the top bit set, so that
+// prompt frames can pass between them. A length of zero is a goodbye: nothing is wrong, and nothing follows.
+const (
+	lengthBytes = 4
+	bulkBit     = 1 << 31
+	pieceBytes  = 192 << 10
+	// firstAllocation is the most that is set aside on the strength of a length alone.
+	firstAllocation = 512 << 10
+)
+
+var (
+	errGoodbye = errors.New("the peer said goodbye")
+	errAbuse   = errors.New("the peer broke the rules")
+)
+
+// conn is one authenticated connection. One goroutine reads it and, at any time, at most one writes.
+type conn struct {
+	socket  *socket
+	tls     *tls.Conn
+	key     keys.Public
+	dialled bool // by this side
+	since   time.Time
+	// owed counts the bulk answers that this side has asked for.
+	owed atomic.Int32
+}
+
+func (c *conn) close() { _ = c.socket.Close() }
+
+// encode returns a message's frame, behind its length.
+func encode(m wire.Message) []byte {
+	size := 256
+	for _, bundle := range wire.Bundles(m) {
+		size += bundle.Size() + 16
+	}
+	return encodeInto(make([]byte, 0, size), m)
+}
+
+func encodeInto(room []byte, m wire.Message) []byte {
+	frame := wire.Append(binary.BigEndian.AppendUint32(room[:0], 0), m)
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
+	return frame
+}
+
+// write sends whole frames and then a piece of a bulk one, in as few system calls as their size allows.
+func (c *conn) write(frames []queued, piece []byte) (err error) {
+	put := func(p []byte) {
+		if err == nil {
+			_, err = c.tls.Write(p)
+		}
+	}
+	c.socket.cork()
+	for i := range frames {
+		put(frames[i].frame)
+	}
+	if len(piece) > 0 {
+		put(binary.BigEndian.AppendUint32(nil, bulkBit|uint32(len(piece))))
+		put(piece)
+	}
+	if err != nil {
+		c.close() // or uncork might wait on the peer again
+	}
+	return errors.Join(err, c.socket.uncork())
+}
+
+// goodbye ends this side's writing. Reading goes on until the peer's own goodbye, so nothing is lost.
+func (c *conn) goodbye() {
+	_ = c.socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	_, _ = c.tls.Write(make([]byte, lengthBytes))
+}
+
+// limits says what a peer may send.
+type limits struct {
+	prompt, bulk int  // bytes in a frame
+	onlyAsked    bool // bulk frames that nobody asked for are skipped
+}
+
+// reader cuts a connection's bytes into frames.
+type reader struct {
+	conn   *conn
+	in     io.Reader
+	limits limits
+	budget *budget
+	asked  *budget // takes its place for bulk frames that this side has asked for
+	length [lengthBytes]byte
+	prompt arriving
+	bulk   arriving
+}
+
+// arriving is a frame that is not whole yet.
+type arriving struct {
+	data    []byte
+	missing int
+	skipped bool
+	asked   bool
+	claim   claim
+}
+
+func (r *reader) budgetOf(a *arriving) *budget {
+	if a.asked {
+		return r.asked
+	}
+	return r.budget
+}
+
+func (r *reader) release(a *arriving) { r.budgetOf(a).release(&a.claim) }
+
+// run hands each frame to deliver until there is an error.
+func (r *reader) run(deliver func(frame []byte) error) error {
+	defer r.release(&r.prompt)
+	defer r.release(&r.bulk)
+	for {
+		a, err := r.next()
+		if err != nil {
+			return err
+		}
+		if a.missing > 0 {
+			continue
+		}
+		if !a.skipped {
+			err = deliver(a.data)
+		}
+		r.release(a)
+		if *a = (arriving{}); err != nil {
+			return err
+		}
+	}
+}
+
+// next reads a prompt frame or a piece of a bulk one.
+func (r *reader) next() (*arriving, error) {
+	n, err := r.readLength()
+	switch {
+	case err != nil:
+		return nil, err
+	case n == 0:
+		return nil, errGoodbye
+	case n&bulkBit != 0:
+		return &r.bulk, r.readPiece(int(n &^ bulkBit))
+	case int(n) > r.limits.prompt:
+		return nil, fmt.Errorf("%w: a frame of %d bytes is over the limit of %d", errAbuse, n, r.limits.prompt)
+	}
+	r.prompt.missing = int(n)
+	return &r.prompt, r.fill(&r.prompt, int(n))
+}
+
+func (r *reader) readLength() (uint32, error) {
+	_, err := io.ReadFull(r.in, r.length[:])
+	return binary.BigEndian.Uint32(r.length[:]), err
+}
+
+func (r *reader) readPiece(n int) error {
+	a := &r.bulk
+	if a.missing == 0 {
+		total, err := r.readLength()
+		if err != nil {
+			return err
+		}
+		if total > uint32(r.limits.bulk) {
+			return fmt.Errorf("%w: a bulk frame of %d bytes is over the limit of %d", errAbuse, total, r.limits.bulk)
+		}
+		a.missing, n = int(total), n-lengthBytes
+		if r.limits.onlyAsked {
+			if a.asked = r.conn.owed.Load() > 0; a.asked {
+				r.conn.owed.Add(-1)
+			}
+			a.skipped = !a.asked
+		}
+	}
+	if n <= 0 || n > a.missing {
+		return fmt.Errorf("%w: a piece does not fit its frame", errAbuse)
+	}
+	if a.skipped {
+		a.missing -= n
+		_, err := io.CopyN(io.Discard, r.in, int64(n))
+		return err
+	}
+	return r.fill(a, n)
+}
+
+// fill reads n more bytes of a frame. Memory grows with what has arrived, not with what was announced.
+func (r *reader) fill(a *arriving, n int) error {
+	for n > 0 {
+		have := len(a.data)
+		if have == cap(a.data) {
+			size := min(have+a.missing, max(firstAllocation, 4*have))
+			r.budgetOf(a).take(&a.claim, r.conn, size)
+			a.data = append(make([]byte, 0, size), a.data...)
+		}
+		a.data = a.data[:min(have+n, cap(a.data))]
+		got, err := io.ReadFull(r.in, a.data[have:])
+		if err != nil {
+			return err
+		}
+		n, a.missing = n-got, a.missing-got
+	}
+	return nil
+}

@@ -1,0 +1,307 @@
+// Package mesh carries wire messages over mutual TLS 1.3, between parties whose keys are in the sealed
+// state. A Mesh is a validator's end, and a Pool is a client's.
+//
+// Delivery is best effort and sending never blocks: each peer has a bounded queue that drops its oldest
+// messages. Two validators share one connection. Large answers travel in a second lane of it, in pieces,
+// so that votes do not wait behind them.
+//
+// A connection costs one goroutine and no buffer while it is quiet. A message for many peers is encoded
+// once, and all that one call sends to a peer leaves in one system call.
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// dialTimeout is short, since TCP's own back-off would be slow to notice that a partition has healed.
+	dialTimeout = 2500 * time.Millisecond
+	// validatorPatience is how long a validator may acknowledge nothing before its connection is dropped.
+	validatorPatience = 5 * time.Second
+	defaultIdle       = time.Minute
+	// shunning is how long a key that broke the rules is kept out.
+	shunning = 2 * time.Second
+)
+
+// hub is what a Mesh and a Pool have in common: the links, and dialling validators. Its lock comes
+// before any link's.
+type hub struct {
+	tls        *tls.Config
+	addresses  map[ledger.ValidatorID]string
+	log        *slog.Logger
+	queueBytes int
+	limits     func(wire.Role) limits
+	below      func(wire.Peer) bool // whether this end's ID is lower than the peer's
+	receive    func(from wire.Peer, m wire.Message, size int)
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	news       news
+	meter      meter
+	budget     budget   // of large frames that nobody asked for
+	asked      budget   // of answers
+	shunned    sync.Map // keys.Public, for as long as it is kept out
+	complaints rate.Sometimes
+
+	mu     sync.Mutex
+	roster *ledger.Roster
+	// identities are what this end may dial as, with the one last accepted first.
+	identities []*tls.Config
+	members    map[keys.Public]wire.Peer
+	links      map[wire.Peer]*link
+	conns      map[*conn]*link
+}
+
+func (h *hub) start(roster *ledger.Roster, key *keys.Private, idle time.Duration) {
+	h.tls, h.log = newTLS(roster.Network, key), cmp.Or(h.log, slog.New(slog.DiscardHandler))
+	h.identities = []*tls.Config{h.tls}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.links, h.conns, h.meter.traffic = map[wire.Peer]*link{}, map[*conn]*link{}, map[Flow]Traffic{}
+	h.budget.evicted, h.asked.evicted, h.complaints.Interval = h.shun, h.shun, 5*time.Second
+	go h.sweep(cmp.Or(idle, defaultIdle))
+}
+
+// bulkLimit is the size of the largest answer: a block at its limit, as an Update with its credits.
+func bulkLimit(p ledger.Params) int {
+	return 4 * max(proof.MaxBlockBytes, int(p.Committees)*int(p.BatchBytes))
+}
+
+func validatorsOf(roster *ledger.Roster) map[keys.Public]wire.Peer {
+	members := map[keys.Public]wire.Peer{}
+	for _, id := range roster.Fleet {
+		members[roster.Validators[id].Identity] = wire.ToValidator(id)
+	}
+	return members
+}
+
+// setMembers says whose each key is, and closes the connections of those that it leaves out.
+func (h *hub) setMembers(roster *ledger.Roster, members map[keys.Public]wire.Peer) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.roster, h.members = roster, members
+	for c, l := range h.conns {
+		if !h.owns(l.peer, c.key) {
+			go c.close()
+		}
+	}
+}
+
+func (h *hub) owns(peer wire.Peer, key keys.Public) bool {
+	owner, ok := h.members[key]
+	// An auditor's number is only its place in a list, which moves when another is removed.
+	return ok && owner.Role == peer.Role && (owner.ID == peer.ID || peer.Role == wire.Auditor)
+}
+
+// linkTo returns a peer's link, or nil for a client that has gone or a validator outside the fleet.
+func (h *hub) linkTo(peer wire.Peer) *link {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	l := h.links[peer]
+	if l == nil && peer.Role == wire.Validator && h.roster.Has(ledger.ValidatorID(peer.ID)) {
+		l = &link{hub: h, peer: peer}
+		h.links[peer] = l
+	}
+	return l
+}
+
+func (h *hub) allLinks() []*link {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Values(h.links))
+}
+
+func (h *hub) send(envelopes []wire.Envelope) {
+	if len(envelopes) == 0 {
+		return
+	}
+	now, frames := time.Now(), map[wire.Message][]byte{}
+	links := make([]*link, 0, len(envelopes))
+	for _, e := range envelopes {
+		l := h.linkTo(e.To)
+		if l == nil {
+			continue
+		}
+		frame, ok := frames[e.Message]
+		if !ok {
+			frame = encode(e.Message)
+			frames[e.Message] = frame
+		}
+		l.post(queued{frame: frame, at: now, fetches: wire.Fetches(e.Message)})
+		h.meter.count(e.Message, Out, len(frame)-lengthBytes)
+		links = append(links, l)
+	}
+	for _, l := range links {
+		l.flush()
+	}
+}
+
+// keep dials new neighbours within spread, or at once if they are few: a new leader needs its few within the round.
+func (h *hub) keep(ids []ledger.ValidatorID, spread time.Duration) {
+	const few = 4
+	kept, added := map[*link]bool{}, 0
+	for _, id := range ids {
+		l := h.linkTo(wire.ToValidator(id))
+		if kept[l] = true; !l.isKept() {
+			added++
+		}
+	}
+	if added <= few {
+		spread = 0
+	}
+	for _, l := range h.allLinks() {
+		l.keep(kept[l], spread)
+	}
+}
+
+// dial connects to a validator as the first of this end's identities that it accepts.
+func (h *hub) dial(peer wire.Peer) (c *conn, err error) {
+	h.mu.Lock()
+	identities := slices.Clone(h.identities)
+	h.mu.Unlock()
+	for _, identity := range identities {
+		if c, err = h.dialAs(peer, identity); errors.Is(err, errUnwelcome) {
+			continue
+		}
+		if err == nil {
+			h.mu.Lock()
+			i := slices.Index(h.identities, identity)
+			h.identities[0], h.identities[i] = identity, h.identities[0]
+			h.mu.Unlock()
+		}
+		break
+	}
+	return c, err
+}
+
+func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
+	h.mu.Lock()
+	roster, id := h.roster, ledger.ValidatorID(peer.ID)
+	h.mu.Unlock()
+	if !roster.Has(id) {
+		return nil, errors.New("it has left the fleet")
+	}
+	v := &roster.Validators[id]
+	if err := h.checkShunned(v.Identity); err != nil {
+		return nil, err
+	}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: reuseAddress}
+	tcp, err := dialer.DialContext(h.ctx, "tcp", cmp.Or(h.addresses[id], v.Address))
+	if err != nil {
+		return nil, err
+	}
+	s, err := newSocket(tcp.(*net.TCPConn), validatorPatience)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(h.ctx, func() { _ = s.Close() })()
+	c, err := handshake(s, identity, true, func(key keys.Public) error {
+		if key != v.Identity {
+			return fmt.Errorf("%s does not hold the key of %v", tcp.RemoteAddr(), peer)
+		}
+		return nil
+	})
+	if err == nil {
+		err = c.greet()
+	}
+	if err != nil {
+		_ = s.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// attach gives a connection to its link, unless its key was removed or the hub closed during the handshake.
+func (h *hub) attach(l *link, c *conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ctx.Err() != nil || !h.owns(l.peer, c.key) {
+		c.close()
+		return
+	}
+	h.links[l.peer], h.conns[c] = l, l
+	l.adopt(c)
+}
+
+// forget is a reader's last act.
+func (h *hub) forget(l *link, c *conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.conns, c)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.peer.Role != wire.Validator {
+		delete(h.links, l.peer)
+		l.gone = true
+		l.queue.expire(h, time.Now().Add(2*stale))
+	}
+}
+
+func (h *hub) shun(key keys.Public) {
+	h.meter.shunned.Add(1)
+	if _, already := h.shunned.LoadOrStore(key, true); !already {
+		time.AfterFunc(shunning, func() { h.shunned.Delete(key) })
+	}
+}
+
+func (h *hub) checkShunned(key keys.Public) error {
+	if _, shunned := h.shunned.Load(key); shunned {
+		return errAbuse
+	}
+	return nil
+}
+
+func (h *hub) complain(peer wire.Peer, err error) {
+	h.complaints.Do(func() { h.log.Warn("dropped a connection", "peer", peer, "error", err) })
+}
+
+func (h *hub) sweep(idle time.Duration) {
+	ticker := time.NewTicker(min(stale, idle))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case now := <-ticker.C:
+			for _, l := range h.allLinks() {
+				l.sweep(now, idle)
+			}
+		}
+	}
+}
+
+func (h *hub) close() {
+	h.cancel()
+	h.mu.Lock()
+	conns := slices.Collect(maps.Keys(h.conns))
+	h.mu.Unlock()
+	for _, c := range conns {
+		c.close()
+	}
+}
+
+func (h *hub) drop(peer wire.Peer) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for c, l := range h.conns {
+		if l.peer == peer {
+			go c.close()
+		}
+	}
+}

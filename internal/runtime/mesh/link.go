@@ -1,0 +1,303 @@
+package mesh
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+)
+
+const (
+	// crossing is how close in time two validators' connections to each other must be to count as dialled at once.
+	crossing = 2 * time.Second
+	// Between failed dials. A validator that returns also dials its neighbours, so they notice it at once.
+	firstBackOff = 50 * time.Millisecond
+	maxBackOff   = 2 * time.Second
+	// maxOwed bounds the bulk answers that a peer may save up.
+	maxOwed = 32
+)
+
+// ErrUnreachable means that a bulk message had no connection to finish on.
+var ErrUnreachable = errors.New("the peer is not connected")
+
+// link is all that concerns one peer. A validator's link outlives its connections, and so does its
+// queue of prompt messages; a client's link ends with its one connection.
+type link struct {
+	hub  *hub
+	peer wire.Peer
+
+	mu       sync.Mutex
+	conn     *conn   // the one written to, or nil
+	retiring []*conn // read until the peer's goodbye
+	queue    queue
+	bulk     []*parcel
+	writing  bool // a goroutine is draining the queues into conn
+	dialling bool // a goroutine is dialling, or waiting to
+	kept     bool // to be connected even with nothing to send
+	down     bool // the last news given of it
+	gone     bool // it was a client's, whose connection has ended
+	backOff  time.Duration
+	used     time.Time
+}
+
+// parcel is a bulk frame on its way out.
+type parcel struct {
+	rest []byte
+	done chan error
+}
+
+// post queues a prompt frame. Call flush afterwards.
+func (l *link) post(q queued) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.gone {
+		l.used = q.at
+		l.queue.push(l.hub, q, l.writing || l.conn == nil)
+	}
+}
+
+// ship queues a bulk frame, and returns the connection that will carry it, or nil if there is none.
+func (l *link) ship(p *parcel) *conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn != nil {
+		l.bulk = append(l.bulk, p)
+		l.proceed(0)
+	}
+	return l.conn
+}
+
+func (l *link) flush() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.proceed(0)
+}
+
+// proceed starts whichever goroutine has work: the writer or, after a delay, the dialler.
+func (l *link) proceed(delay time.Duration) {
+	switch {
+	case l.conn != nil && !l.writing && (len(l.queue.items) > 0 || len(l.bulk) > 0):
+		l.writing = true
+		go l.drain(l.conn)
+	case !l.dialling && l.wantsDial():
+		l.dialling = true
+		go l.dial(delay)
+	}
+}
+
+func (l *link) wantsDial() bool {
+	return l.conn == nil && l.peer.Role == wire.Validator && l.hub.ctx.Err() == nil && (l.kept || len(l.queue.items) > 0)
+}
+
+// drain writes until the queues are empty or c is no longer the link's connection.
+func (l *link) drain(c *conn) {
+	var frames []queued
+	l.mu.Lock()
+	for l.conn == c && (len(l.queue.items) > 0 || len(l.bulk) > 0) {
+		frames = l.queue.take(l.hub, frames[:0])
+		first, piece := l.nextPiece()
+		l.mu.Unlock()
+		for i := range frames {
+			if frames[i].fetches && c.owed.Load() < maxOwed {
+				c.owed.Add(1)
+			}
+		}
+		err := c.write(frames, piece)
+		l.mu.Lock()
+		if err != nil {
+			c.close()
+			l.lose(c, err)
+		} else if l.conn == c && first != nil && len(first.rest) == 0 {
+			l.bulk = slices.Delete(l.bulk, 0, 1)
+			first.done <- nil
+		}
+	}
+	replaced := l.conn != c
+	if !replaced {
+		l.writing = false
+	}
+	l.mu.Unlock()
+	if replaced {
+		c.goodbye()
+	}
+}
+
+func (l *link) nextPiece() (*parcel, []byte) {
+	if len(l.bulk) == 0 {
+		return nil, nil
+	}
+	p := l.bulk[0]
+	piece := p.rest[:min(len(p.rest), pieceBytes)]
+	p.rest = p.rest[len(piece):]
+	return p, piece
+}
+
+// detach stops writing to the connection, and has a goodbye said on it.
+func (l *link) detach() {
+	c := l.conn
+	if !l.writing {
+		go c.goodbye()
+	}
+	for _, p := range l.bulk {
+		p.done <- ErrUnreachable
+	}
+	l.conn, l.bulk, l.writing = nil, nil, false
+	l.retire(c)
+}
+
+func (l *link) retire(c *conn) {
+	_ = c.socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	if l.retiring = append(l.retiring, c); len(l.retiring) > 2 {
+		go l.retiring[0].close()
+		l.retiring = slices.Delete(l.retiring, 0, 1)
+	}
+}
+
+// adopt takes on a new connection, and starts to read it. When two validators dial each other at once,
+// both keep the connection that the lower one made. Otherwise the newer wins: the peer would not have
+// dialled if it still had the older.
+func (l *link) adopt(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	go l.read(c)
+	if old := l.conn; old != nil {
+		if old.dialled != c.dialled && c.since.Sub(old.since) < crossing && old.dialled == l.hub.below(l.peer) {
+			l.retire(c)
+			go c.goodbye()
+			return
+		}
+		l.detach()
+	}
+	l.conn, l.down, l.used = c, false, c.since
+	l.queue.expire(l.hub, c.since)
+	l.hub.news.tell(l.peer, true)
+	l.proceed(0)
+}
+
+func (l *link) read(c *conn) {
+	h := l.hub
+	r := reader{conn: c, in: c.tls, limits: h.limits(l.peer.Role), budget: &h.budget, asked: &h.asked}
+	err := r.run(func(frame []byte) error {
+		m, err := wire.Decode(frame)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errAbuse, err)
+		}
+		h.meter.count(m, In, len(frame))
+		l.touch()
+		h.receive(l.peer, m, len(frame))
+		return nil
+	})
+	if errors.Is(err, errAbuse) {
+		h.shun(c.key)
+		h.complain(l.peer, err)
+	}
+	l.mu.Lock()
+	l.lose(c, err)
+	l.mu.Unlock()
+	if errors.Is(err, errGoodbye) {
+		// Closing now could cut off the writer's last frames, so give them a moment.
+		time.AfterFunc(crossing, c.close)
+	} else {
+		c.close()
+	}
+	h.forget(l, c)
+}
+
+func (l *link) touch() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.used = time.Now()
+}
+
+// lose notes that a connection has ended, unless it had been replaced already.
+func (l *link) lose(c *conn, err error) {
+	if l.conn != c {
+		return
+	}
+	l.detach()
+	if time.Since(c.since) > maxBackOff {
+		l.backOff = 0
+	}
+	if !errors.Is(err, errGoodbye) || l.peer.Role != wire.Validator {
+		l.report(err)
+	}
+	l.proceed(l.nextBackOff())
+}
+
+func (l *link) report(err error) {
+	if !l.down {
+		l.down = true
+		l.hub.log.Debug("link down", "peer", l.peer, "error", err)
+		l.hub.news.tell(l.peer, false)
+	}
+}
+
+func (l *link) nextBackOff() time.Duration {
+	l.backOff = min(max(2*l.backOff, firstBackOff), maxBackOff)
+	return l.backOff/2 + rand.N(l.backOff/2)
+}
+
+// dial tries until there is a connection, or no more need of one.
+func (l *link) dial(delay time.Duration) {
+	for l.stillDialling(delay) {
+		c, err := l.hub.dial(l.peer)
+		if err == nil {
+			l.hub.attach(l, c)
+		}
+		l.mu.Lock()
+		if delay = 0; l.conn == nil {
+			l.report(err)
+			delay = l.nextBackOff()
+		}
+		l.mu.Unlock()
+	}
+}
+
+// stillDialling waits out a delay, and reports whether a connection is still wanted.
+func (l *link) stillDialling(delay time.Duration) bool {
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-l.hub.ctx.Done():
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue.expire(l.hub, time.Now())
+	l.dialling = l.wantsDial()
+	return l.dialling
+}
+
+func (l *link) isKept() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.kept
+}
+
+// keep says whether the link is to stay connected. A new connection is made within spread.
+func (l *link) keep(kept bool, spread time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if kept == l.kept {
+		return
+	}
+	if l.kept = kept; kept {
+		// A timer rather than a waiting dialler, which would hold up a message sent meanwhile.
+		time.AfterFunc(rand.N(spread+1), l.flush)
+	}
+}
+
+// sweep drops stale messages, and closes a connection that this side made and no longer uses. If the
+// other side wants it, it dials, and the connection is then its own.
+func (l *link) sweep(now time.Time, idle time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue.expire(l.hub, now)
+	if l.conn != nil && l.conn.dialled && !l.kept && !l.writing && now.Sub(l.used) > idle {
+		l.detach()
+	}
+}

@@ -1,0 +1,149 @@
+package mesh
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	// warmUp is the time over which new neighbours are dialled, so that handshakes do not come in a burst
+	// and two validators seldom dial each other at once.
+	warmUp = time.Second
+	// slack is room for all of a message between validators that is not a batch.
+	slack = 1 << 20
+	// arrivingBytes is the budget for large frames that nobody asked for.
+	arrivingBytes = 128 << 20
+	// arrivingAnswers is the budget for answers, in those of the largest size. Honest ones are far smaller.
+	arrivingAnswers = 4
+)
+
+// Options describe a validator.
+type Options struct {
+	Self     ledger.ValidatorID
+	Key      *keys.Private
+	Books    *ledger.Books // who may connect, until SetBooks
+	Listener *net.TCPListener
+	// Addresses, if any, are dialled in place of the roster's.
+	Addresses map[ledger.ValidatorID]string
+	// Receive runs on the goroutine that reads the sender's connection, so blocking holds up only that peer.
+	Receive func(from wire.Peer, m wire.Message, size int)
+	// Link hears of every new connection, and of a peer becoming unreachable. A client never comes back
+	// as the same wire.Peer.
+	Link func(peer wire.Peer, up bool)
+	Idle time.Duration // after which an unused connection closes; optional
+	Log  *slog.Logger  // optional
+}
+
+// Mesh is a validator's connections. It is safe for concurrent use.
+type Mesh struct {
+	hub
+	self     ledger.ValidatorID
+	listener *net.TCPListener
+	lobby    *lobby
+	books    atomic.Pointer[ledger.Books]
+	clients  atomic.Uint32 // connections so far
+	warm     atomic.Bool   // it has had neighbours before
+}
+
+// New returns a mesh that can send. Call Serve to let others in.
+func New(o Options) *Mesh {
+	params := o.Books.Roster.Genesis.Params
+	byRole := [...]limits{
+		wire.Validator: {prompt: max(int(params.BatchBytes), submitBytes) + slack, bulk: bulkLimit(params), onlyAsked: true},
+		wire.Processor: {prompt: submitBytes},
+		wire.Auditor:   {prompt: freeBytes},
+	}
+	m := &Mesh{self: o.Self, listener: o.Listener, lobby: newLobby(), hub: hub{
+		addresses: o.Addresses, log: o.Log, receive: o.Receive, news: news{listener: o.Link},
+		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
+		asked:  budget{limit: arrivingAnswers * bulkLimit(params)},
+		limits: func(role wire.Role) limits { return byRole[role] },
+		below:  func(peer wire.Peer) bool { return uint16(o.Self) < peer.ID },
+	}}
+	m.start(o.Books.Roster, o.Key, o.Idle)
+	m.SetBooks(o.Books)
+	return m
+}
+
+// submitBytes is the size of the largest Submit.
+const submitBytes = wire.MaxSubmitted * (ledger.MaxPayload + 256)
+
+// SetBooks says who may be connected: the fleet, the auditors, and each processor by its current key.
+// Anyone else is dropped. It is cheap when no key has changed.
+func (m *Mesh) SetBooks(books *ledger.Books) {
+	sameKey := func(a, b ledger.Book) bool { return a.Key == b.Key }
+	if old := m.books.Swap(books); old != nil && old.Roster.Hash == books.Roster.Hash && slices.EqualFunc(old.Books, books.Books, sameKey) {
+		return
+	}
+	members := validatorsOf(books.Roster)
+	for i := range books.Books {
+		members[books.Books[i].Key] = wire.Peer{Role: wire.Processor, ID: uint16(ledger.BookOwner(i))}
+	}
+	for i, auditor := range books.Roster.Auditors {
+		members[auditor.Key] = wire.Peer{Role: wire.Auditor, ID: uint16(i)}
+	}
+	if books.Roster.Has(m.self) {
+		delete(members, books.Roster.Validators[m.self].Identity)
+	}
+	m.setMembers(books.Roster, members)
+	m.lobby.expect(books.Roster)
+}
+
+// Send queues messages, none of them for this validator itself, and dials validators that are not
+// connected. It never blocks.
+func (m *Mesh) Send(envelopes ...wire.Envelope) { m.send(envelopes) }
+
+// SetNeighbours replaces the set of validators to stay connected to.
+func (m *Mesh) SetNeighbours(ids []ledger.ValidatorID) {
+	spread := time.Duration(0)
+	if m.warm.Swap(true) {
+		spread = warmUp
+	}
+	m.keep(slices.DeleteFunc(slices.Clone(ids), func(id ledger.ValidatorID) bool { return id == m.self }), spread)
+}
+
+// wrappings are the buffers of bulk frames. Unlike prompt frames, those have one reader and a known end.
+var wrappings = sync.Pool{New: func() any { return new([]byte) }}
+
+// Stream sends a message in the bulk lane, and waits until the last of it has been written. If ctx ends
+// first, the connection is broken, since the peer is not reading. A validator accepts such a message
+// only in answer to one for which wire.Fetches holds.
+func (m *Mesh) Stream(ctx context.Context, to wire.Peer, message wire.Message) error {
+	l := m.linkTo(to)
+	if l == nil {
+		return ErrUnreachable
+	}
+	frame := wrappings.Get().(*[]byte)
+	*frame = encodeInto(*frame, message)
+	p := &parcel{rest: *frame, done: make(chan error, 1)}
+	m.meter.count(message, Out, len(p.rest)-lengthBytes)
+	c := l.ship(p)
+	if c == nil {
+		return ErrUnreachable
+	}
+	select {
+	case err := <-p.done:
+		if err == nil { // otherwise a writer may still be reading it
+			wrappings.Put(frame)
+		}
+		return err
+	case <-ctx.Done():
+		c.close()
+		return ctx.Err()
+	}
+}
+
+// Close stops listening and breaks every connection.
+func (m *Mesh) Close() {
+	m.close()
+	_ = m.listener.Close()
+}

@@ -1,0 +1,77 @@
+package mesh
+
+import (
+	"log/slog"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// PoolOptions describe a client.
+type PoolOptions struct {
+	Roster *ledger.Roster
+	// Key is a processor's current long-term key, or an auditor's.
+	Key *keys.Private
+	// Addresses, if any, are dialled in place of the roster's.
+	Addresses map[ledger.ValidatorID]string
+	// Receive runs on the goroutine that reads the sender's connection, so blocking holds up only that
+	// validator. A call may still be under way when Close returns.
+	Receive func(from ledger.ValidatorID, m wire.Message)
+	// Link, if not nil, hears of every new connection, which knows of no earlier Follow, and of a
+	// validator becoming unreachable. It may call Send.
+	Link func(id ledger.ValidatorID, up bool)
+	Log  *slog.Logger // optional
+}
+
+// Pool is a client's connections to validators. It is safe for concurrent use.
+type Pool struct{ hub }
+
+// NewPool returns a pool that has dialled nobody yet.
+func NewPool(o PoolOptions) *Pool {
+	limit := bulkLimit(o.Roster.Genesis.Params)
+	p := &Pool{hub{
+		addresses: o.Addresses, log: o.Log, queueBytes: 16 << 20, budget: budget{limit: 4 * limit},
+		limits:  func(wire.Role) limits { return limits{prompt: limit, bulk: limit} },
+		below:   func(wire.Peer) bool { return true },
+		receive: func(from wire.Peer, m wire.Message, _ int) { o.Receive(ledger.ValidatorID(from.ID), m) },
+	}}
+	p.news.listener = func(peer wire.Peer, up bool) {
+		if o.Link != nil && p.ctx.Err() == nil {
+			o.Link(ledger.ValidatorID(peer.ID), up)
+		}
+	}
+	p.start(o.Roster, o.Key, 0)
+	p.SetRoster(o.Roster)
+	return p
+}
+
+// Send queues a message for each validator, and dials those that are not connected. It never blocks. A
+// message that cannot leave within a few seconds is dropped.
+func (p *Pool) Send(m wire.Message, to ...ledger.ValidatorID) {
+	envelopes := make([]wire.Envelope, len(to))
+	for i, id := range to {
+		envelopes[i] = wire.Envelope{To: wire.ToValidator(id), Message: m}
+	}
+	p.send(envelopes)
+}
+
+// Keep replaces the set of validators to stay connected to. Other connections close after a quiet minute.
+func (p *Pool) Keep(ids []ledger.ValidatorID) { p.keep(ids, 0) }
+
+// SetRoster changes whom the pool dials, and drops validators that were removed or given new keys.
+func (p *Pool) SetRoster(roster *ledger.Roster) { p.setMembers(roster, validatorsOf(roster)) }
+
+// AddKey gives the pool another key to try where a validator refuses those that it has. A validator cuts
+// a processor's old key off as soon as a rotation is sealed, which may be before the processor hears of it.
+func (p *Pool) AddKey(key *keys.Private) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.identities = append(p.identities, newTLS(p.roster.Network, key))
+}
+
+// Drop breaks the connection to a validator, if there is one.
+func (p *Pool) Drop(id ledger.ValidatorID) { p.drop(wire.ToValidator(id)) }
+
+// Close breaks every connection.
+func (p *Pool) Close() { p.close() }

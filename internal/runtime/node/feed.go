@@ -1,0 +1,151 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// Recent blocks stay in memory within these bounds. The core holds most of the same ones.
+	recentBlocks = 16
+	recentBytes  = 24 << 20
+	maxSummaries = 256
+	// currentWait is how long a client's request waits for a validator that has just started.
+	currentWait = 2 * time.Second
+)
+
+// feed shows the sealed log's head to goroutines other than the loop.
+type feed struct {
+	mu        sync.Mutex
+	head      *head
+	summaries []Block
+}
+
+// head never changes once it is published.
+type head struct {
+	height  uint64
+	books   *ledger.Books
+	epoch   *epoch.State
+	recent  []recent // consecutive, and ending at height unless empty
+	current bool
+	at      time.Time     // when the last block came
+	stale   chan struct{} // closed when there is a newer head
+}
+
+type recent struct {
+	block  *proof.Block
+	size   int
+	prover func() *proof.Prover // built by the first follower to need it, and shared
+}
+
+func newFeed(state *chain.State) *feed {
+	return &feed{head: &head{
+		height: state.Height(), books: state.Books(), epoch: state.Epoch(), at: time.Now(), stale: make(chan struct{}),
+	}}
+}
+
+func (f *feed) latest() *head {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.head
+}
+
+func (f *feed) change(edit func(*head)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	old, next := f.head, *f.head
+	next.stale = make(chan struct{})
+	edit(&next)
+	f.head = &next
+	close(old.stale)
+}
+
+func (f *feed) setCurrent(current bool) { f.change(func(h *head) { h.current = current }) }
+
+func (f *feed) publish(c *chain.Committed, summary Block) {
+	block := c.Block
+	last := recent{block, catchup.BlockSize(block), sync.OnceValue(func() *proof.Prover { return proof.NewProver(block) })}
+	f.change(func(h *head) {
+		first, size := len(h.recent), last.size
+		for block.Header.Height == h.height+1 && first > 0 && len(h.recent)-first+1 < recentBlocks && size < recentBytes {
+			first--
+			size += h.recent[first].size
+		}
+		h.recent = slices.Concat(h.recent[first:], []recent{last})
+		h.height, h.books, h.epoch, h.at = block.Header.Height, c.Books, c.Epoch, summary.Committed
+		if f.summaries = append(f.summaries, summary); len(f.summaries) > maxSummaries {
+			shift(&f.summaries)
+		}
+	})
+}
+
+// awaitCurrent returns the head once the validator has reached the present, or nil if that takes too long.
+func (f *feed) awaitCurrent(ctx context.Context) *head {
+	h := f.latest()
+	if h.current {
+		return h
+	}
+	ctx, cancel := context.WithTimeout(ctx, currentWait)
+	defer cancel()
+	for ; !h.current; h = f.latest() {
+		select {
+		case <-h.stale:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return h
+}
+
+// after returns the summaries of blocks above a height: the newest, if there are more than limit.
+func (f *feed) after(height uint64, limit int) []Block {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	first := len(f.summaries)
+	for first > 0 && len(f.summaries)-first < limit && f.summaries[first-1].Height > height {
+		first--
+	}
+	return append([]Block{}, f.summaries[first:]...)
+}
+
+// find returns the block at a height if it is still in memory.
+func (h *head) find(height uint64) *recent {
+	if height > h.height || h.height-height >= uint64(len(h.recent)) {
+		return nil
+	}
+	return &h.recent[len(h.recent)-1-int(h.height-height)]
+}
+
+func (h *head) routes() *wire.Routes {
+	return &wire.Routes{Height: h.height, Amendments: h.books.Roster.Amendments, Plan: h.epoch.Plan, Views: h.epoch.Views}
+}
+
+// reroutes reports whether a client that knows old would send to the wrong place.
+func (h *head) reroutes(old *wire.Routes) bool {
+	return old == nil || old.Plan.Epoch != h.epoch.Plan.Epoch || !slices.Equal(old.Views, h.epoch.Views) ||
+		len(old.Amendments) != len(h.books.Roster.Amendments)
+}
+
+// overlay is the disk with the recent blocks on top, some of which the scribe may not have written yet.
+type overlay struct {
+	catchup.Disk
+	head *head
+}
+
+func (o overlay) Height() uint64 { return o.head.height }
+
+func (o overlay) Block(height uint64) (*proof.Block, error) {
+	if r := o.head.find(height); r != nil {
+		return r.block, nil
+	}
+	return o.Disk.Block(height)
+}

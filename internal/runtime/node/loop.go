@@ -1,0 +1,171 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	// maxTurn is how long inputs may keep the core from its next step.
+	maxTurn = 20 * time.Millisecond
+	// eventPause is the least time between two log lines about one kind of event.
+	eventPause = 5 * time.Second
+)
+
+// loop is the one goroutine that touches the core.
+type loop struct {
+	*node
+	core Core
+
+	round  uint64 // the last sealed
+	seen   [2 * ledger.MaxWindow]sighting
+	events map[string]*eventLog
+}
+
+// sighting is when a round's first batch came.
+type sighting struct {
+	round uint64
+	at    time.Time
+}
+
+type eventLog struct {
+	last    time.Time
+	skipped int
+}
+
+func (l *loop) run() {
+	l.events = map[string]*eventLog{}
+	timer, armed := time.NewTimer(0), time.Time{}
+	defer timer.Stop()
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-l.inbox.ready:
+		case <-timer.C:
+			armed = time.Time{}
+		}
+		if deadline := l.turn(); !deadline.IsZero() && !deadline.Equal(armed) {
+			timer.Reset(time.Until(deadline))
+			armed = deadline
+		}
+	}
+}
+
+// turn feeds the core all that is waiting, and then steps once.
+func (l *loop) turn() (deadline time.Time) {
+	began := time.Now()
+	l.busySince.Store(began.UnixNano())
+	defer l.busySince.Store(0)
+	now := began
+	for in, ok := l.inbox.take(); ok; in, ok = l.inbox.take() {
+		before := now
+		l.deliver(now, in)
+		now = time.Now()
+		l.inbox.charge(in.cost + now.Sub(before))
+		if now.Sub(began) > maxTurn {
+			l.inbox.signal()
+			break
+		}
+	}
+	effects, deadline := l.core.Step(now)
+	l.metrics.turn.Observe(time.Since(began).Seconds())
+	if effects.Fatal != nil {
+		l.stop(fmt.Errorf("stopping, since this validator's state contradicts the sealed log: %w", effects.Fatal))
+		return deadline
+	}
+	l.carryOut(&effects)
+	if !deadline.After(now) {
+		runtime.Gosched() // the core has put off heavy work so that its messages can leave first
+	}
+	return deadline
+}
+
+func (l *loop) deliver(now time.Time, in input) {
+	if in.message == nil {
+		l.core.Link(now, ledger.ValidatorID(in.from.ID), in.up)
+		return
+	}
+	if p, ok := in.message.(*wire.Proposal); ok && p.Sequence-l.round-1 < uint64(len(l.seen)) {
+		if s := &l.seen[p.Sequence%uint64(len(l.seen))]; s.round != p.Sequence {
+			*s = sighting{p.Sequence, now}
+		}
+	}
+	l.core.Receive(now, in.from, in.message)
+}
+
+func (l *loop) carryOut(e *catchup.Effects) {
+	l.scribe.queue(e) // first, since votes wait for it
+	now := time.Now()
+	if e.Keep.Restored != nil {
+		l.publish(now, e.Keep.Restored, validator.Timeline{})
+	}
+	for i := range e.Committed {
+		l.publish(now, &e.Committed[i], e.Timelines[i])
+	}
+	if e.Neighbours != nil {
+		l.mesh.SetNeighbours(e.Neighbours)
+	}
+	l.send(e.Send)
+	for _, event := range e.Events {
+		l.note(now, event)
+	}
+	status := &Status{ID: l.setup.ID, Status: l.core.Status()}
+	if old := l.status.Swap(status); old == nil || old.Current != status.Current {
+		l.feed.setCurrent(status.Current)
+	}
+	l.round = status.Round
+	l.scribe.keepPace()
+}
+
+func (l *loop) publish(now time.Time, c *chain.Committed, timeline validator.Timeline) {
+	l.mesh.SetBooks(c.Books)
+	summary := summarize(now, c.Block)
+	summary.Timeline = timeline
+	l.feed.publish(c, summary)
+	l.metrics.countBlock(summary)
+	if s := l.seen[summary.Round%uint64(len(l.seen))]; s.round == summary.Round {
+		l.metrics.wait.Observe(now.Sub(s.at).Seconds())
+	}
+}
+
+func (l *loop) note(now time.Time, event validator.Event) {
+	l.metrics.events.WithLabelValues(event.Kind).Inc()
+	e := l.events[event.Kind]
+	if e == nil {
+		e = new(eventLog)
+		l.events[event.Kind] = e
+	}
+	if now.Sub(e.last) < eventPause {
+		e.skipped++
+		l.log.Debug(event.Kind, "detail", event.Detail)
+		return
+	}
+	attributes := []any{"detail", event.Detail}
+	if e.skipped > 0 {
+		attributes = append(attributes, "others_since", e.skipped)
+	}
+	l.log.Log(l.ctx, levelOf(event.Kind), event.Kind, attributes...)
+	*e = eventLog{last: now}
+}
+
+// levelOf keeps the log quiet about the small repairs that a healthy network makes all the time.
+func levelOf(event string) slog.Level {
+	switch event {
+	case "aggregator_replaced", "batch_early", "batch_fetched", "batch_locked", "batch_rebuilt", "block_fetched",
+		"header_fetched", "source_changed", "votes_chased":
+		return slog.LevelDebug
+	case "batch_refused", "censorship_suspected", "equivocation", "false_source", "fence_unfair", "header_refused",
+		"journal_old", "peer_shunned", "pool_full":
+		return slog.LevelWarn
+	}
+	return slog.LevelInfo
+}

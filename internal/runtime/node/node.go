@@ -1,0 +1,250 @@
+// Package node runs a validator as a process: it gives the pure core its sockets, disk and clock.
+//
+// Connections' readers decode messages and check signatures, and leave them in the inbox. One goroutine,
+// the loop, feeds them to the core. A second, the scribe, writes what the core wants saved, and sends
+// each vote once it is durable. Clients and lagging validators are answered beside the loop, from recent
+// blocks and from disk. On a single thread that work takes turns with the loop, and so it is rationed.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// breather is how long a connection goes unread after a message that no queue holds back, so that a
+// flood of those cannot keep a thread busy.
+const breather = 5 * time.Millisecond
+
+// Core is the protocol that a node drives; catchup.Replica describes each method.
+type Core interface {
+	Receive(now time.Time, from wire.Peer, m wire.Message)
+	Link(now time.Time, peer ledger.ValidatorID, up bool)
+	Step(now time.Time) (catchup.Effects, time.Time)
+	Status() catchup.Status
+}
+
+// Options are what a node needs besides its configuration. The zero value is a good default.
+type Options struct {
+	Log *slog.Logger
+	// TrustJournal is as in validator.Config.
+	TrustJournal bool
+	// OwnsProcess lets the node set the number of threads and the pace of garbage collection.
+	OwnsProcess bool
+
+	// The rest are seams for tests, which may make a node misbehave with code of their own.
+
+	// Store is how the data directory is opened.
+	Store store.Options
+	// Wrap replaces the core.
+	Wrap func(Core, validator.Config) Core
+	// Answer replaces each message that is served beside the loop. Nil withholds it.
+	Answer func(to wire.Peer, m wire.Message) wire.Message
+}
+
+type node struct {
+	setup   *config.Setup
+	options Options
+	log     *slog.Logger
+	self    wire.Peer
+	// ctx ends when the node must stop. Its cause says why.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+
+	store     *store.Store
+	mesh      *mesh.Mesh
+	checkers  *semaphore.Weighted
+	inbox     *inbox
+	scribe    *scribe
+	feed      *feed
+	followers followers
+	counter   counter
+	evidence  evidence
+	metrics   *metrics
+
+	status    atomic.Pointer[Status] // nil until the first step; the fields above are set by then
+	busySince atomic.Int64           // Unix nanoseconds at which the loop's turn began; zero while it waits
+}
+
+// Create writes a new validator's first journal, which says that it has never voted. It must not be used
+// on a disk that replaces a lost one: a node that starts on an empty disk catches up by itself.
+func Create(setup *config.Setup) error { return store.Create(setup.DataDir, store.Options{}) }
+
+// Run runs a validator until ctx ends, and then returns nil, or until it cannot safely go on.
+func Run(ctx context.Context, setup *config.Setup, options Options) (err error) {
+	n := &node{setup: setup, options: options, log: options.Log, self: wire.ToValidator(setup.ID), inbox: newInbox()}
+	if n.log == nil {
+		n.log = slog.New(slog.DiscardHandler)
+	}
+	n.ctx, n.stop = context.WithCancelCause(ctx)
+	defer n.stop(nil)
+	n.metrics, n.evidence = newMetrics(n), evidence{dir: filepath.Join(setup.DataDir, "evidence"), log: n.log, damaged: new(sync.Map)}
+	if options.OwnsProcess {
+		setThreads(setup.Threads)
+	}
+	if err := n.serveHTTP(); err != nil {
+		return err
+	}
+	options.Store.Log, options.Store.SegmentBytes = n.log, int64(setup.SegmentKiB)<<10
+	if n.store, err = store.Open(setup.DataDir, options.Store); err != nil {
+		return err
+	}
+	defer func() {
+		if closing := n.store.Close(); err == nil {
+			err = closing
+		}
+	}()
+	core, err := n.start()
+	if err != nil {
+		return err
+	}
+	n.run(core)
+	if cause := context.Cause(n.ctx); !errors.Is(cause, context.Cause(ctx)) {
+		return cause
+	}
+	n.log.Info("stopped", "reason", context.Cause(ctx))
+	return nil
+}
+
+// start loads the state, and builds the core and the mesh on it. Only the core keeps the state.
+func (n *node) start() (Core, error) {
+	began := time.Now()
+	state, live, err := n.store.Load(n.setup.Founding, keys.BLS)
+	if err != nil {
+		return nil, fmt.Errorf("loading %s: %w", n.setup.DataDir, err)
+	}
+	// Listening waits until now so that peers find a loading validator down, not slow.
+	listener, err := net.Listen("tcp", n.setup.Listen)
+	if err != nil {
+		return nil, err
+	}
+	n.log.Info("started", "listen", n.setup.Listen, "height", state.Height(), "position", state.Books().Position,
+		"journal_intact", live.Floor != nil, "loading", time.Since(began).Round(time.Millisecond))
+	n.feed, n.scribe = newFeed(state), newScribe(n)
+	n.checkers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1))
+	n.counter.start(n)
+	n.mesh = mesh.New(mesh.Options{
+		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
+		Addresses: n.setup.Addresses, Receive: n.receive, Link: n.link, Log: n.log,
+	})
+	c := validator.Config{
+		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
+		Timing: n.setup.Timing, WholeBytes: n.setup.WholeKiB << 10, TrustJournal: n.options.TrustJournal,
+	}
+	rand.Read(c.Nonce[:])
+	var core Core = catchup.New(time.Now(),
+		catchup.Config{Config: c, Retention: n.setup.Retention, Collect: runtime.GC, Adopt: useHugePages}, n.store, state, live)
+	if n.options.Wrap != nil {
+		core = n.options.Wrap(core, c)
+	}
+	return core, nil
+}
+
+// run returns once the node has stopped and nothing more will be written.
+func (n *node) run(core Core) {
+	var workers sync.WaitGroup
+	workers.Go(n.mesh.Serve)
+	workers.Go(n.scribe.run)
+	if n.options.OwnsProcess {
+		workers.Go(n.paceCollector)
+	}
+	workers.Go(func() {
+		select {
+		case <-n.store.Failed():
+			n.stop(diskFailure(n.store.Err()))
+		case <-n.ctx.Done():
+		}
+		n.mesh.Close()
+		n.inbox.close()
+		n.scribe.close()
+	})
+	(&loop{node: n, core: core}).run()
+	workers.Wait()
+}
+
+func diskFailure(err error) error {
+	return fmt.Errorf("stopping, since the disk failed and no further vote could be kept: %w", err)
+}
+
+// receive runs on the goroutine that reads the sender's connection.
+func (n *node) receive(from wire.Peer, m wire.Message, size int) {
+	if follow, ok := m.(*wire.Follow); ok {
+		n.followers.follow(n, from, follow)
+		time.Sleep(breather)
+	} else if request, ok := served(m); ok {
+		n.counter.queue(from, request, m)
+	} else {
+		n.inbox.put(input{from: from, message: m, size: size, cost: n.precheck(m)})
+	}
+}
+
+// precheck checks the signatures of a message's bundles if a thread is spare, and says how long that took.
+// One thread is always left to the loop, or a flood of signatures would starve it. What is not checked
+// here the core checks if it needs to, at the expense of the sender's place in the inbox.
+func (n *node) precheck(m wire.Message) time.Duration {
+	bundles := wire.Bundles(m)
+	// A round's proposals come all at once. The core checks them together, and after its urgent messages.
+	if _, proposal := m.(*wire.Proposal); proposal || catchup.Fetched(m) || len(bundles) == 0 || !n.checkers.TryAcquire(1) {
+		return 0
+	}
+	defer n.checkers.Release(1)
+	began := time.Now()
+	ledger.CheckSignatures(n.setup.Founding.Network, bundles)
+	return time.Since(began)
+}
+
+func (n *node) link(peer wire.Peer, up bool) {
+	if peer.Role == wire.Validator {
+		n.inbox.putLink(input{from: peer, up: up})
+	} else if !up {
+		n.followers.end(peer)
+	}
+}
+
+// send hands messages to the mesh or, if they are for this validator, to the inbox.
+func (n *node) send(envelopes []wire.Envelope) {
+	others := make([]wire.Envelope, 0, len(envelopes))
+	for _, e := range envelopes {
+		if e.To == n.self {
+			n.inbox.putOwn(input{from: n.self, message: e.Message})
+		} else {
+			others = append(others, e)
+		}
+	}
+	n.mesh.Send(others...)
+}
+
+// answer sends what was served beside the loop, and waits until it has left.
+func (n *node) answer(ctx context.Context, to wire.Peer, m wire.Message) error {
+	if n.options.Answer != nil {
+		if m = n.options.Answer(to, m); m == nil {
+			return nil
+		}
+	}
+	return n.mesh.Stream(ctx, to, m)
+}
+
+// refuse runs on the goroutine that reads the peer's connection.
+func (n *node) refuse(to wire.Peer, request uint64, reason wire.Reason, detail string) {
+	n.mesh.Send(wire.Envelope{To: to, Message: &wire.Refusal{Request: request, Reason: reason, Detail: detail}})
+	time.Sleep(breather)
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// These are what the HTTP port shows. None tells anything of accounts, amounts or keys.
+
+// Status is the answer of /status.
+type Status struct {
+	ID ledger.ValidatorID `json:"id"`
+	catchup.Status
+}
+
+// Block sums up a sealed block. /blocks?after=H answers with a list of the recent ones, oldest first.
+type Block struct {
+	Height    uint64             `json:"height"`
+	Epoch     uint64             `json:"epoch"`
+	Round     uint64             `json:"round"`
+	Position  uint64             `json:"position"`
+	Proposer  ledger.ValidatorID `json:"proposer"`
+	SealView  uint32             `json:"seal_view"`
+	Time      time.Time          `json:"time"`      // the header's
+	Committed time.Time          `json:"committed"` // when this validator learned of the seal
+	Slots     []Slot             `json:"slots"`
+	Timeline  validator.Timeline `json:"timeline"`
+}
+
+// Slot sums up how one committee's turn was closed.
+type Slot struct {
+	Round     uint64 `json:"round"`
+	Committee uint16 `json:"committee"`
+	Kind      string `json:"kind"` // "batch", "nil" or "fence"
+	Entries   int    `json:"entries"`
+	View      uint32 `json:"view"`
+}
+
+// Plan is the answer of /plan: who does what in the current epoch.
+type Plan struct {
+	Epoch      uint64               `json:"epoch"`
+	FirstRound uint64               `json:"first_round"`
+	Committees []Committee          `json:"committees"`
+	Reserves   []ledger.ValidatorID `json:"reserves"`
+	SealLeader ledger.ValidatorID   `json:"seal_leader"`
+	Amendments []*ledger.Amendment  `json:"amendments"` // in force, from genesis on
+	Pending    []*ledger.Amendment  `json:"pending"`    // logged, and in force from the next epoch
+}
+
+// Committee is one committee's part of a Plan.
+type Committee struct {
+	Members []ledger.ValidatorID `json:"members"`
+	Leader  ledger.ValidatorID   `json:"leader"` // as of its last sealed certificate
+	Benched bool                 `json:"benched"`
+}
+
+func summarize(now time.Time, b *proof.Block) Block {
+	h := &b.Header
+	summary := Block{
+		Height: h.Height, Epoch: h.Epoch, Round: h.Round, Position: h.Position, Proposer: h.Proposer, SealView: b.Seal.View,
+		Time: time.Unix(0, h.Time), Committed: now, Slots: make([]Slot, len(b.Slots)),
+	}
+	for i := range b.Slots {
+		filled, slot := &b.Slots[i], &summary.Slots[i]
+		*slot = Slot{Round: filled.Round, Committee: filled.Committee, Kind: "fence"}
+		if filled.Fenced() {
+			continue
+		}
+		if slot.Kind, slot.View = "nil", filled.Certificate.View; filled.HasBatch() {
+			slot.Kind = "batch"
+		}
+		for j, bundle := range filled.Bundles() {
+			if filled.Results[j].Skip == ledger.NotSkipped {
+				slot.Entries += int(bundle.Count)
+			}
+		}
+	}
+	return summary
+}
+
+func (h *head) plan() Plan {
+	e, amendments := h.epoch, h.books.Roster.Amendments
+	plan := Plan{
+		Epoch: e.Plan.Epoch, FirstRound: e.Plan.FirstRound, Reserves: e.Plan.Reserves, SealLeader: e.SealLeader,
+		Amendments: amendments, Pending: h.books.Pending.Amendments[len(amendments):],
+	}
+	for i, c := range e.Plan.Committees {
+		plan.Committees = append(plan.Committees, Committee{c.Members, c.Leader(e.Views[i]), c.Benched})
+	}
+	return plan
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Reading blocks, by way of the catalog.
+
+// block turns a block that it finds damaged into a hole.
+func (c *catalog) block(height uint64) (*proof.Block, error) {
+	c.mu.Lock()
+	g, recent, top := c.holder(height), c.recent[height%cachedBlocks], c.height
+	c.mu.Unlock()
+	switch {
+	case height > top:
+		return nil, fmt.Errorf("block %d: %w", height, catchup.ErrFuture)
+	case g == nil:
+		return nil, fmt.Errorf("block %d: %w", height, catchup.ErrGone)
+	case recent != nil && recent.Header.Height == height:
+		return recent, nil
+	}
+	b, err := c.read(g, height)
+	if !errors.Is(err, errDamaged) {
+		return b, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.holder(height) == g {
+		c.log.Warn("a block is damaged, and will be fetched again", "height", height, "segment", g.name(), "error", err)
+		c.place(catchup.Span{First: height, Last: height}, nil)
+	}
+	return nil, fmt.Errorf("block %d: %w", height, catchup.ErrGone)
+}
+
+func (c *catalog) read(g *segment, height uint64) (*proof.Block, error) {
+	entries, err := c.index(g)
+	if err != nil {
+		return nil, err
+	}
+	file, err := c.dir.open(g.name())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errDamaged
+	} else if err != nil {
+		return nil, err // out of descriptors, perhaps, which says nothing of the block
+	}
+	defer file.Close()
+	for _, e := range slices.Backward(entries) {
+		if e.height == height {
+			b, err := readBlock(file, g.salt, e.at)
+			if err != nil || b.Header.Height != height {
+				return nil, errors.Join(errDamaged, err)
+			}
+			return b, nil
+		}
+	}
+	return nil, errDamaged
+}
+
+// Height returns the height of the highest block that has been stored.
+func (s *Store) Height() uint64 {
+	s.blocks.mu.Lock()
+	defer s.blocks.mu.Unlock()
+	return s.blocks.height
+}
+
+// Holes implements catchup.Disk.
+func (s *Store) Holes() (holes []catchup.Span) {
+	c := s.blocks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next := uint64(1)
+	for _, r := range c.runs {
+		if r.First > next {
+			holes = append(holes, catchup.Span{First: next, Last: r.First - 1})
+		}
+		next = r.Last + 1
+	}
+	if next <= c.height {
+		holes = append(holes, catchup.Span{First: next, Last: c.height})
+	}
+	return holes
+}
+
+// Block returns the block at a height, which the caller must not change. It can be read as soon as it
+// has been appended.
+func (s *Store) Block(height uint64) (*proof.Block, error) {
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	return s.blocks.block(height)
+}
+
+// HeightOf returns the height of the block that holds a position.
+func (s *Store) HeightOf(position uint64) (uint64, error) {
+	var candidates []*segment
+	absent := catchup.ErrFuture
+	s.blocks.mu.Lock()
+	for _, g := range s.blocks.segments {
+		if position <= g.summary.after {
+			if absent = catchup.ErrGone; position > g.summary.before {
+				candidates = append(candidates, g)
+			}
+		}
+	}
+	s.blocks.mu.Unlock()
+	for _, g := range candidates {
+		entries, err := s.blocks.index(g)
+		if err != nil {
+			return 0, err
+		}
+		if i := slices.IndexFunc(entries, func(e entry) bool { return e.before < position && position <= e.after }); i >= 0 {
+			return entries[i].height, nil
+		}
+	}
+	return 0, cmp.Or(s.Err(), fmt.Errorf("position %d: %w", position, absent))
+}

@@ -1,0 +1,239 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	cachedIndexes = 16 // of finished segments
+	cachedBlocks  = 4  // the newest, which most readers want
+)
+
+// catalog finds blocks. It keeps about 200 bytes for each segment, and reads the rest when asked.
+type catalog struct {
+	dir folder
+	log *slog.Logger
+
+	// Set when it opens.
+	newest *segment // of the journal; nil if there is none
+	behind bool     // there once was a newer one
+
+	mu       sync.Mutex // never held while waiting for the disk
+	last     uint64     // the highest segment number
+	height   uint64
+	segments []*segment
+	runs     []run // ascending and disjoint
+	cached   []*segment
+	recent   [cachedBlocks]*proof.Block
+}
+
+// run is consecutive blocks of one segment.
+type run struct {
+	catchup.Span
+	segment *segment
+}
+
+// openCatalog learns every segment but the journal's newest.
+func openCatalog(root folder, log *slog.Logger) (*catalog, error) {
+	dir, names, err := root.sub("log")
+	if err != nil {
+		return nil, err
+	}
+	c := &catalog{dir: dir, log: log}
+	for _, name := range names {
+		name, isIndex := strings.CutSuffix(name, indexSuffix)
+		g, ok := parseSegment(name)
+		if !ok {
+			continue
+		}
+		if c.last = max(c.last, g.number); g.series == journalSeries {
+			c.behind = isIndex // an index is written only after the next segment, and sorts after its own
+		}
+		if !isIndex {
+			c.segments = append(c.segments, g)
+			if g.series == journalSeries {
+				c.newest = g
+			}
+		}
+	}
+	for _, g := range slices.Clone(c.segments) {
+		if g != c.newest {
+			if err := c.learn(g); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return c, nil
+}
+
+func (c *catalog) learn(g *segment) error {
+	if g.indexed = c.dir.load(g.name()+indexSuffix, &g.summary) == nil; g.indexed {
+		for _, span := range g.summary.heights {
+			c.place(span, g)
+		}
+		return nil
+	}
+	g.summary = summary{}
+	found, err := scan(c.dir, g)
+	if err != nil {
+		return err
+	}
+	c.add(g, found.entries...)
+	return c.finish(g)
+}
+
+// place records that a segment has the blocks of a span, or with nil that none has.
+func (c *catalog) place(span catchup.Span, g *segment) {
+	from := sort.Search(len(c.runs), func(i int) bool { return c.runs[i].Last >= span.First })
+	to := sort.Search(len(c.runs), func(i int) bool { return c.runs[i].First > span.Last })
+	var pieces []run
+	if from < to && c.runs[from].First < span.First {
+		pieces = append(pieces, run{catchup.Span{First: c.runs[from].First, Last: span.First - 1}, c.runs[from].segment})
+	} else if from > 0 && c.runs[from-1].segment == g && c.runs[from-1].Last+1 == span.First {
+		from--
+		span.First = c.runs[from].First
+	}
+	if next := max(from, to); next < len(c.runs) && c.runs[next].segment == g && c.runs[next].First == span.Last+1 {
+		span.Last, to = c.runs[next].Last, next+1
+	}
+	if g != nil {
+		pieces, c.height = append(pieces, run{span, g}), max(c.height, span.Last)
+	}
+	if from < to && c.runs[to-1].Last > span.Last {
+		pieces = append(pieces, run{catchup.Span{First: span.Last + 1, Last: c.runs[to-1].Last}, c.runs[to-1].segment})
+	}
+	c.runs = slices.Replace(c.runs, from, max(from, to), pieces...)
+}
+
+// holder returns the segment that has a block, or nil.
+func (c *catalog) holder(height uint64) *segment {
+	i := sort.Search(len(c.runs), func(i int) bool { return c.runs[i].Last >= height })
+	if i == len(c.runs) || c.runs[i].First > height {
+		return nil
+	}
+	return c.runs[i].segment
+}
+
+func (c *catalog) holds(height uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.holder(height) != nil
+}
+
+func (c *catalog) nextNumber() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.last++
+	return c.last
+}
+
+func (c *catalog) begin(g *segment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.segments = append(c.segments, g)
+}
+
+// add makes blocks that have been written to a segment readable.
+func (c *catalog) add(g *segment, entries ...entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range entries {
+		g.entries = append(g.entries, e)
+		g.summary.add(e)
+		c.place(catchup.Span{First: e.height, Last: e.height}, g)
+	}
+}
+
+func (c *catalog) remember(b *proof.Block) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recent[b.Header.Height%cachedBlocks] = b
+}
+
+func codeEntries(entries *[]entry) canon.Value {
+	return canon.Func(func(c *canon.Codec) { canon.Values(c, entries, maxSegmentBlocks) })
+}
+
+// finish indexes a segment that is durable and will not grow, or deletes it if it has no blocks.
+func (c *catalog) finish(g *segment) error {
+	if len(g.entries) == 0 {
+		return c.delete(g)
+	}
+	if err := c.dir.save(g.name()+indexSuffix, &g.summary, codeEntries(&g.entries)); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g.indexed = true
+	c.cache(g, g.entries)
+	return nil
+}
+
+func (c *catalog) cache(g *segment, entries []entry) {
+	if g.entries = entries; !slices.Contains(c.cached, g) {
+		c.cached = append(c.cached, g)
+	}
+	if len(c.cached) > cachedIndexes {
+		c.cached[0].entries, c.cached = nil, c.cached[1:]
+	}
+}
+
+func (c *catalog) delete(g *segment) error {
+	c.mu.Lock()
+	c.segments = slices.DeleteFunc(c.segments, func(other *segment) bool { return other == g })
+	c.runs = slices.DeleteFunc(c.runs, func(r run) bool { return r.segment == g })
+	c.mu.Unlock()
+	return errors.Join(c.dir.remove(g.name()+indexSuffix), c.dir.remove(g.name()))
+}
+
+// prune deletes the finished segments that have no block from a height on.
+func (c *catalog) prune(height uint64) error {
+	c.mu.Lock()
+	old := slices.DeleteFunc(slices.Clone(c.segments), func(g *segment) bool { return !g.indexed || !g.summary.below(height) })
+	c.mu.Unlock()
+	for _, g := range old {
+		if err := c.delete(g); err != nil {
+			return err
+		}
+		c.log.Info("pruned a segment", "segment", g.name())
+	}
+	return nil
+}
+
+// index returns a segment's entries, from the segment itself if its index is damaged.
+func (c *catalog) index(g *segment) ([]entry, error) {
+	c.mu.Lock()
+	entries, indexed := g.entries, g.indexed
+	c.mu.Unlock()
+	if entries != nil || !indexed {
+		return entries, nil
+	}
+	if c.dir.load(g.name()+indexSuffix, new(summary), codeEntries(&entries)) != nil {
+		return c.reindex(g)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cache(g, entries)
+	return entries, nil
+}
+
+// reindex keeps the entries in memory for good, so that no reader can make it scan twice.
+func (c *catalog) reindex(g *segment) ([]entry, error) {
+	found, err := scan(c.dir, g)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g.entries = append([]entry{}, found.entries...)
+	return g.entries, nil
+}

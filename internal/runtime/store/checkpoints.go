@@ -1,0 +1,251 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+)
+
+// A checkpoint's chunks share one file, each at the place that its index gives it, behind its length, a
+// checksum and its name. So they can come in any order, and a download that a crash cut short is found
+// again by reading. The checkpoint is complete once its manifest has a file.
+const (
+	chunkHeaderBytes = 4 + 4 + 8 + 4
+	chunkStride      = chunkHeaderBytes + 8*chain.ChunkAccounts
+	maxChunkIndex    = 1 << 20
+	keptCheckpoints  = 2 // so that one outlives a download of it, and damage to the other
+
+	chunksName   = "%020d.chunks"
+	manifestName = "%020d-%020d.manifest"
+)
+
+type checkpoints struct {
+	dir folder
+
+	// For the background writer.
+	files    []uint64 // the From of each file of chunks
+	file     vfs.File // the last written to
+	from     uint64
+	unsynced int
+	scratch  []byte // for the chunk being written
+
+	mu   sync.Mutex
+	held []catchup.Span // complete, oldest first; replaced, never changed
+}
+
+func openCheckpoints(root folder) (*checkpoints, error) {
+	dir, names, err := root.sub("checkpoints")
+	c := &checkpoints{dir: dir}
+	for _, name := range names {
+		var span catchup.Span
+		if _, err := fmt.Sscanf(name, manifestName, &span.First, &span.Last); err == nil {
+			c.held = append(c.held, span)
+		} else if _, err := fmt.Sscanf(name, chunksName, &span.First); err == nil {
+			c.files = append(c.files, span.First)
+		}
+	}
+	return c, err
+}
+
+func (c *checkpoints) list() []catchup.Span {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.held
+}
+
+func (c *checkpoints) setList(held []catchup.Span) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = held
+}
+
+func (c *checkpoints) isComplete(from uint64) bool {
+	return slices.ContainsFunc(c.list(), func(span catchup.Span) bool { return span.First == from })
+}
+
+// outdated reports whether a checkpoint would be deleted as soon as it was complete.
+func (c *checkpoints) outdated(from uint64) bool {
+	held := c.list()
+	return len(held) >= keptCheckpoints && from < held[0].First
+}
+
+func (c *checkpoints) put(chunks []chain.Chunk) error {
+	for _, chunk := range chunks {
+		if c.outdated(chunk.From) {
+			continue
+		}
+		if err := c.use(chunk.From); err != nil {
+			return err
+		}
+		if old, err := readChunk(c.file, chunk.From, chunk.Index); err == nil && slices.Equal(old, chunk.Data) {
+			continue // a start has replayed it
+		}
+		data := binary.BigEndian.AppendUint32(append(c.scratch[:0], 0, 0, 0, 0), uint32(len(chunk.Data)))
+		data = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data, chunk.From), uint32(chunk.Index)), chunk.Data...)
+		binary.BigEndian.PutUint32(data, checksum(data[4:]))
+		c.scratch = data
+		if _, err := c.file.WriteAt(data, int64(chunk.Index)*chunkStride); err != nil {
+			return err
+		}
+		if c.unsynced += len(data); c.unsynced >= syncBytes {
+			if err := c.sync(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// use turns to a checkpoint's file, and deletes the incomplete ones before it.
+func (c *checkpoints) use(from uint64) (err error) {
+	if c.file != nil && c.from == from {
+		return nil
+	}
+	if err := c.sync(); err != nil {
+		return err
+	}
+	c.close()
+	if err := c.sweep(from); err != nil {
+		return err
+	}
+	if !slices.Contains(c.files, from) {
+		c.files = append(c.files, from)
+	}
+	c.from = from
+	c.file, err = c.dir.edit(fmt.Sprintf(chunksName, from))
+	return err
+}
+
+func (c *checkpoints) sweep(below uint64) (err error) {
+	c.files = slices.DeleteFunc(c.files, func(from uint64) bool {
+		stale := from < below && !c.isComplete(from)
+		if stale {
+			err = errors.Join(err, c.dir.remove(fmt.Sprintf(chunksName, from)))
+		}
+		return stale
+	})
+	return err
+}
+
+func (c *checkpoints) sync() error {
+	if c.unsynced == 0 {
+		return nil
+	}
+	c.unsynced = 0
+	defer uncache(c.file, 0)
+	return c.file.SyncData()
+}
+
+func (c *checkpoints) close() {
+	if c.file != nil {
+		_ = c.file.Close()
+	}
+	c.file, c.unsynced = nil, 0
+}
+
+// complete saves a manifest, unless one of its chunks never came.
+func (c *checkpoints) complete(m *chain.Manifest) error {
+	if c.outdated(m.From) || c.isComplete(m.From) {
+		return nil
+	}
+	if err := c.use(m.From); err != nil {
+		return err
+	}
+	for index := range m.Chunks {
+		if _, err := readChunkHeader(c.file, m.From, index); err != nil {
+			return nil
+		}
+	}
+	// The chunks, some of which a killed process may have written, and their file's name.
+	if err := errors.Join(c.file.SyncData(), c.dir.sync()); err != nil {
+		return err
+	}
+	if err := c.dir.save(fmt.Sprintf(manifestName, m.From, m.Height), m); err != nil {
+		return err
+	}
+	held := append(slices.Clone(c.list()), catchup.Span{First: m.From, Last: m.Height})
+	slices.SortFunc(held, func(a, b catchup.Span) int { return cmp.Compare(a.First, b.First) })
+	c.setList(held)
+	for _, old := range held[:max(0, len(held)-keptCheckpoints)] {
+		if err := c.demote(old); err != nil {
+			return err
+		}
+	}
+	return c.sweep(m.From)
+}
+
+// demote makes a checkpoint incomplete. Its sound chunks can still spare a download.
+func (c *checkpoints) demote(span catchup.Span) error {
+	c.setList(slices.DeleteFunc(slices.Clone(c.list()), func(other catchup.Span) bool { return other == span }))
+	return errors.Join(c.dir.remove(fmt.Sprintf(manifestName, span.First, span.Last)), c.dir.sync())
+}
+
+func readChunkHeader(file io.ReaderAt, from uint64, index int) (length int, err error) {
+	if index < 0 || index >= maxChunkIndex {
+		return 0, errDamaged
+	}
+	header, err := readAt(file, int64(index)*chunkStride, chunkHeaderBytes)
+	if err != nil {
+		return 0, err
+	}
+	length = int(binary.BigEndian.Uint32(header[4:]))
+	if length == 0 || length > 8*chain.ChunkAccounts ||
+		binary.BigEndian.Uint64(header[8:]) != from || binary.BigEndian.Uint32(header[16:]) != uint32(index) {
+		return 0, errDamaged
+	}
+	return length, nil
+}
+
+func readChunk(file io.ReaderAt, from uint64, index int) ([]byte, error) {
+	length, err := readChunkHeader(file, from, index)
+	if err != nil {
+		return nil, err
+	}
+	data, err := readAt(file, int64(index)*chunkStride, chunkHeaderBytes+length)
+	if err != nil || binary.BigEndian.Uint32(data) != checksum(data[4:]) {
+		return nil, cmp.Or(err, errDamaged)
+	}
+	return data[chunkHeaderBytes:], nil
+}
+
+// Checkpoints implements catchup.Disk.
+func (s *Store) Checkpoints() []catchup.Span { return s.checkpoints.list() }
+
+// Chunk implements catchup.Disk.
+func (s *Store) Chunk(from uint64, index int) (data []byte, err error) {
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	file, err := s.checkpoints.dir.open(fmt.Sprintf(chunksName, from))
+	if err == nil {
+		defer file.Close()
+		data, err = readChunk(file, from, index)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("chunk %d of the checkpoint from %d: %w: %w", index, from, catchup.ErrGone, err)
+	}
+	return data, nil
+}
+
+// Manifest implements catchup.Disk.
+func (s *Store) Manifest(height uint64) (*chain.Manifest, error) {
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	for _, span := range s.Checkpoints() {
+		var m chain.Manifest
+		if span.Last == height && s.checkpoints.dir.load(fmt.Sprintf(manifestName, span.First, height), &m) == nil && m.Height == height {
+			return &m, nil
+		}
+	}
+	return nil, fmt.Errorf("checkpoint %d: %w", height, catchup.ErrGone)
+}

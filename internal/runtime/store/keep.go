@@ -1,0 +1,184 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+)
+
+const (
+	// syncBytes is the most that the background leaves unsynced. The journal's sync shares the device
+	// with it, and so waits for no more than this.
+	syncBytes = 4 << 20
+	// Above shedBytes of backlog the validator's own checkpoint is given up; another will come. Above
+	// maxBacklog, Keep waits.
+	shedBytes  = 128 << 20
+	maxBacklog = 256 << 20
+)
+
+// queue holds what waits for the background writer.
+type queue struct {
+	mu      sync.Mutex
+	changed sync.Cond
+	waiting []catchup.Keep
+	bytes   int
+	added   uint64
+	done    uint64
+}
+
+func (q *queue) wake() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.changed.Broadcast()
+}
+
+func sizeOf(k *catchup.Keep) (size int) {
+	chunks := len(k.Chunks)
+	for _, committed := range k.Committed {
+		size, chunks = size+catchup.BlockSize(committed.Block), chunks+len(committed.Chunks)
+	}
+	for _, b := range k.Blocks {
+		size += catchup.BlockSize(b)
+	}
+	return 1024 + size + chunks*8*chain.ChunkAccounts + len(k.Pages)*pageBytes
+}
+
+// Keep queues work for the background. Call it after Append has had the records of the same effects.
+// It waits only if the disk is hundreds of megabytes behind.
+func (s *Store) Keep(k catchup.Keep) error {
+	if k.Empty() {
+		return s.Err()
+	}
+	q := &s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.bytes > maxBacklog && s.Err() == nil {
+		q.changed.Wait()
+	}
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if k.Committed = slices.Clone(k.Committed); q.bytes > shedBytes {
+		for i := range k.Committed {
+			k.Committed[i].Chunks = nil
+		}
+	}
+	q.waiting, q.bytes, q.added = append(q.waiting, k), q.bytes+sizeOf(&k), q.added+1
+	q.changed.Broadcast()
+	return nil
+}
+
+// Backlog implements catchup.Disk.
+func (s *Store) Backlog() int {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	return s.queue.bytes
+}
+
+// Flush makes all that has been appended or kept so far durable.
+func (s *Store) Flush() error {
+	q := &s.queue
+	q.mu.Lock()
+	for added := q.added; q.done < added && s.Err() == nil; {
+		q.changed.Wait()
+	}
+	q.mu.Unlock()
+	s.keeping.Lock()
+	defer s.keeping.Unlock()
+	return s.fail(s.settle())
+}
+
+func (s *Store) settle() error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	if err := s.checkpoints.sync(); err != nil {
+		return err
+	}
+	return s.profiles.settle()
+}
+
+func (s *Store) drain() {
+	q := &s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for s.Err() == nil {
+		if len(q.waiting) == 0 {
+			q.changed.Wait()
+			continue
+		}
+		k := q.waiting[0]
+		q.waiting = slices.Delete(q.waiting, 0, 1)
+		q.mu.Unlock()
+		_ = s.write(&k) // Failed reports it
+		q.mu.Lock()
+		q.bytes, q.done = q.bytes-sizeOf(&k), q.done+1
+		q.changed.Broadcast()
+	}
+}
+
+func (s *Store) write(k *catchup.Keep) error {
+	s.keeping.Lock()
+	defer s.keeping.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.fail(s.writeHeld(k))
+}
+
+func (s *Store) writeHeld(k *catchup.Keep) error {
+	for i := range k.Committed {
+		if err := s.keepCommitted(&k.Committed[i]); err != nil {
+			return err
+		}
+	}
+	if err := s.keepBlocks(k.Blocks); err != nil {
+		return err
+	}
+	for _, page := range k.Pages {
+		if err := s.profiles.putPage(page); err != nil {
+			return err
+		}
+	}
+	if err := s.checkpoints.put(k.Chunks); err != nil {
+		return err
+	}
+	if k.Restored != nil {
+		if err := s.keepCommitted(k.Restored); err != nil {
+			return err
+		}
+	}
+	return s.prune(k.PruneBelow)
+}
+
+// keepCommitted names a checkpoint complete only when the blocks and profiles up to it are durable,
+// since a start replays nothing before it.
+func (s *Store) keepCommitted(c *chain.Committed) error {
+	if err := s.profiles.commit(c.Block, c.Books); err != nil {
+		return err
+	}
+	if err := s.checkpoints.put(c.Chunks); err != nil || c.Manifest == nil {
+		return err
+	}
+	if err := s.settle(); err != nil {
+		return err
+	}
+	return s.checkpoints.complete(c.Manifest)
+}
+
+// prune spares the blocks that any checkpoint needs, whatever it is told.
+func (s *Store) prune(height uint64) error {
+	held := s.Checkpoints()
+	if height == 0 || len(held) == 0 {
+		return nil
+	}
+	height = min(height, held[0].First)
+	if s.history != nil && s.history.summary.below(height) {
+		if err := s.endHistory(); err != nil {
+			return err
+		}
+	}
+	return s.blocks.prune(height)
+}

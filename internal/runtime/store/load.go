@@ -1,0 +1,154 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// scrubPace is how fast a start reads the old log back to find damage, in bytes a second.
+const scrubPace = 4 << 20
+
+// Load returns the latest state that the disk can give, and the journal. It starts from the newest
+// checkpoint that is sound, or from genesis, and replays up to the first hole, so after damage the state
+// may be below Live.Height. Call it once, before Append or Keep.
+func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State, wal.Live, error) {
+	var state *chain.State
+	for _, span := range slices.Backward(s.Checkpoints()) {
+		var err error
+		if state, err = s.restore(founding, scheme, span); err == nil {
+			break
+		}
+		s.log.Warn("a checkpoint cannot be used", "height", span.Last, "error", err)
+		debug.FreeOSMemory() // before the next state is allocated
+	}
+	if state == nil {
+		state = chain.New(founding, scheme)
+	}
+	s.profiles.setBooks(state.Books())
+	if err := s.replay(state); err != nil {
+		return nil, wal.Live{}, err
+	}
+	if recent := state.Recent(); state.Height() > s.Live().Height { // fetched blocks had outrun the journal
+		if err := s.Append(&wal.Sealed{Block: recent[len(recent)-1]}); err != nil {
+			return nil, wal.Live{}, err
+		}
+	}
+	height, books := s.Height(), state.Books()
+	s.background.Go(func() { s.scrub(height, books) })
+	return state, s.Live(), s.Err()
+}
+
+func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchup.Span) (*chain.State, error) {
+	unsound := func(err error) error {
+		s.keeping.Lock()
+		defer s.keeping.Unlock()
+		return errors.Join(err, s.fail(s.checkpoints.demote(span)))
+	}
+	m, err := s.Manifest(span.Last)
+	if err != nil {
+		return nil, unsound(err)
+	}
+	restoration, err := chain.Restore(founding, scheme, m)
+	if err != nil {
+		return nil, err
+	}
+	for index := range m.Chunks {
+		data, err := s.Chunk(m.From, index)
+		if err == nil {
+			err = restoration.AddChunk(index, data)
+		}
+		if err != nil {
+			return nil, unsound(err)
+		}
+	}
+	for b := range s.ahead(span, canon.Hash{}) {
+		if err := restoration.AddBlock(b); err != nil {
+			return nil, err
+		}
+	}
+	if restoration.State() == nil {
+		return nil, errors.New("a block of its scan is missing")
+	}
+	return restoration.State(), nil
+}
+
+// replay also writes again the chunks and profiles that a crash, or damage, has cost.
+func (s *Store) replay(state *chain.State) error {
+	for b := range s.ahead(catchup.Span{First: state.Height() + 1, Last: s.Height()}, state.Roster().Network) {
+		committed, err := state.Replay(b)
+		if err != nil {
+			return fmt.Errorf("the stored log is not this network's: %w", err)
+		}
+		if err := s.write(&catchup.Keep{Committed: []chain.Committed{committed}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ahead yields a span's blocks up to the first hole. It reads the next few on other cores, and there
+// checks their signatures too unless network is zero.
+func (s *Store) ahead(span catchup.Span, network canon.Hash) iter.Seq[*proof.Block] {
+	return func(yield func(*proof.Block) bool) {
+		var reading []chan *proof.Block
+		for next := span.First; next <= span.Last || len(reading) > 0; reading = reading[1:] {
+			for ; next <= span.Last && len(reading) < min(8, 2*runtime.GOMAXPROCS(0)); next++ {
+				read := make(chan *proof.Block, 1)
+				reading = append(reading, read)
+				height := next
+				s.background.Go(func() {
+					b, err := s.Block(height)
+					if err == nil && !network.IsZero() {
+						ledger.CheckSignatures(network, wire.Bundles(&wire.Blocks{Blocks: []*proof.Block{b}}))
+					}
+					read <- b
+				})
+			}
+			if b := <-reading[0]; b == nil || !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+// scrub slowly reads what was on disk at the start, newest first. Reading is what turns damage into a
+// hole, which the replica then repairs, so it need not wait for a reader to come by.
+func (s *Store) scrub(height uint64, books *ledger.Books) {
+	owed := 0
+	rest := func(read int) bool {
+		if owed += read; owed >= scrubPace/4 {
+			select {
+			case <-s.stopped:
+			case <-time.After(time.Duration(owed) * time.Second / scrubPace):
+			}
+			owed = 0
+		}
+		return s.Err() == nil
+	}
+	for ; height > 0 && rest(0); height-- {
+		if b, err := s.Block(height); err == nil {
+			rest(catchup.BlockSize(b))
+		}
+	}
+	for book := range books.Books {
+		for number := range books.Books[book].Profiles {
+			if _, err := s.Page(wire.PageID{Book: uint16(book), Number: uint32(number)}, 0); err == nil && !rest(pageBytes) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Reading profiles, a page at a time.
+
+// page returns the profiles of a whole page's first accounts, and forgets a page that it finds damaged.
+func (p *profiles) page(id wire.PageID, count int) ([][]byte, error) {
+	p.cells.RLock()
+	defer p.cells.RUnlock()
+	sum, books := p.sum(id)
+	if int(id.Book) >= len(books.Books) || uint64(id.Number)*ledger.ProfilePage+uint64(count) > uint64(books.Books[id.Book].Accounts) {
+		return nil, catchup.ErrFuture
+	}
+	hashes := books.Books[id.Book].Profiles
+	if int(id.Number) >= len(hashes) || hashes[id.Number].IsZero() {
+		return make([][]byte, count), nil
+	}
+	// After a crash the cells may be ahead of the books, having outlived the block that opened them.
+	opened := int(books.Books[id.Book].Accounts - id.First())
+	ahead := int(sum.cells) > opened
+	if !ahead && sum.hash != hashes[id.Number] {
+		return nil, catchup.ErrGone
+	}
+	data, err := p.read(id, sum.cells)
+	if errors.Is(err, errDamaged) || err == nil && checksum(data) != sum.checksum {
+		p.log.Warn("a page of profiles is damaged, and will be fetched again", "book", id.Book, "page", id.Number)
+		p.setSum(id, pageSum{})
+		return nil, catchup.ErrGone
+	} else if err != nil {
+		return nil, err
+	}
+	cells, list := parseCells(data), make([][]byte, count)
+	if ahead && (&wire.Page{ID: id, Profiles: cells[:opened]}).Hash() != hashes[id.Number] {
+		return nil, catchup.ErrGone
+	}
+	copy(list, cells)
+	return list, nil
+}
+
+// PageHash implements catchup.Disk.
+func (s *Store) PageHash(id wire.PageID) canon.Hash {
+	sum, _ := s.profiles.sum(id)
+	return sum.hash
+}
+
+// Page implements catchup.Disk.
+func (s *Store) Page(id wire.PageID, count int) ([][]byte, error) {
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	return s.profiles.page(id, count)
+}
+
+// Profile implements catchup.Disk.
+func (s *Store) Profile(a ledger.Account) ([]byte, error) {
+	cell := int(a.Index % ledger.ProfilePage)
+	list, err := s.Page(wire.PageID{Book: uint16(a.Processor.Book()), Number: a.Index / ledger.ProfilePage}, cell+1)
+	if err != nil {
+		return nil, fmt.Errorf("the profile of %s: %w", a, err)
+	}
+	return bytes.Clone(list[cell]), nil
+}

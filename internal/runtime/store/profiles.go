@@ -1,0 +1,325 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Each account has a cell in its book's file: a length, and room for the largest profile. Cells that
+// were never written read as empty, and take no space.
+//
+// An index has the running hash of each page's cells, whatever they hold. A page is whole exactly if
+// that equals the hash in the sealed books, so there is nothing else to track: a gap, a torn write and
+// rot all show as a page to fetch again.
+const (
+	cellBytes = 2 + ledger.MaxProfile
+	pageBytes = ledger.ProfilePage * cellBytes
+	// indexEvery is how much of a backfill a crash can lose.
+	indexEvery = 256 << 20
+	pagesName  = "index"
+)
+
+// pageSum describes the first cells of a page. The rest count as empty.
+type pageSum struct {
+	cells    uint16
+	hash     canon.Hash
+	checksum uint32
+}
+
+type profiles struct {
+	dir folder
+	log *slog.Logger
+
+	// For the background writer.
+	files     map[uint16]vfs.File
+	dirty     map[uint16]bool
+	unsynced  int
+	unindexed int
+	buffer    []byte
+
+	cells sync.RWMutex // held to keep the files in step with pages and books
+
+	mu    sync.Mutex // never held while waiting for the disk
+	pages map[wire.PageID]pageSum
+	books *ledger.Books // after the last block whose profiles are written
+}
+
+type pageLine struct {
+	id wire.PageID
+	pageSum
+}
+
+func codePages(lines *[]pageLine) canon.Value {
+	return canon.Func(func(c *canon.Codec) {
+		canon.Version(c, formatVersion)
+		canon.List(c, lines, 1<<30, func(c *canon.Codec, line *pageLine) {
+			line.id.Code(c)
+			canon.U16(c, &line.cells)
+			line.hash.Code(c)
+			canon.U32(c, &line.checksum)
+		})
+	})
+}
+
+func openProfiles(root folder, log *slog.Logger) (*profiles, error) {
+	dir, names, err := root.sub("profiles")
+	if err != nil {
+		return nil, err
+	}
+	p := &profiles{
+		dir: dir, log: log, files: map[uint16]vfs.File{}, dirty: map[uint16]bool{},
+		pages: map[wire.PageID]pageSum{}, books: new(ledger.Books),
+	}
+	var lines []pageLine
+	if dir.load(pagesName, codePages(&lines)) != nil {
+		return p, p.reindex(names)
+	}
+	for _, line := range lines {
+		p.pages[line.id] = line.pageSum
+	}
+	return p, nil
+}
+
+// reindex reads every page. That is slow, but imported profiles may exist nowhere else.
+func (p *profiles) reindex(names []string) error {
+	for _, name := range names {
+		book, err := strconv.ParseUint(name, 10, 16)
+		if err != nil {
+			continue
+		}
+		info, err := p.dir.fs.Stat(p.dir.join(name))
+		if err != nil {
+			return err
+		}
+		for number := int64(0); number*pageBytes < info.Size(); number++ {
+			id := wire.PageID{Book: uint16(book), Number: uint32(number)}
+			if _, err := p.edit(id.Book); err != nil {
+				return err
+			}
+			p.resum(id, ledger.ProfilePage)
+		}
+	}
+	return nil
+}
+
+func (p *profiles) sum(id wire.PageID) (pageSum, *ledger.Books) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pages[id], p.books
+}
+
+func (p *profiles) setSum(id wire.PageID, sum pageSum) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pages[id] = sum
+}
+
+func (p *profiles) setBooks(books *ledger.Books) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.books = books
+}
+
+// read returns a page's first cells.
+func (p *profiles) read(id wire.PageID, cells uint16) ([]byte, error) {
+	data := make([]byte, int(cells)*cellBytes)
+	file, err := p.dir.open(strconv.Itoa(int(id.Book)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return data, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if _, err := file.ReadAt(data, int64(id.Number)*pageBytes); err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.Join(errDamaged, err)
+	}
+	return data, nil
+}
+
+func parseCells(data []byte) (list [][]byte) {
+	for cell := range slices.Chunk(data, cellBytes) {
+		list = append(list, cell[2:][:min(binary.BigEndian.Uint16(cell), ledger.MaxProfile)])
+	}
+	return list
+}
+
+func appendCell(data, profile []byte) []byte {
+	data = append(binary.BigEndian.AppendUint16(data, uint16(len(profile))), profile...)
+	return append(data, make([]byte, ledger.MaxProfile-len(profile))...)
+}
+
+// resum sums a page's first cells up from the disk.
+func (p *profiles) resum(id wire.PageID, cells uint16) {
+	data, _ := p.read(id, cells) // what cannot be read is not held
+	page := wire.Page{ID: id, Profiles: parseCells(data)}
+	for len(page.Profiles) > 0 && len(page.Profiles[len(page.Profiles)-1]) == 0 {
+		page.Profiles = page.Profiles[:len(page.Profiles)-1]
+	}
+	p.setSum(id, pageSum{uint16(len(page.Profiles)), page.Hash(), checksum(data[:len(page.Profiles)*cellBytes])})
+	p.unindexed++
+}
+
+// edit returns a book's file, which the next sync will cover.
+func (p *profiles) edit(book uint16) (vfs.File, error) {
+	if p.files[book] == nil {
+		file, err := p.dir.edit(strconv.Itoa(int(book)))
+		if err != nil {
+			return nil, err
+		}
+		p.files[book] = file
+	}
+	p.dirty[book] = true
+	return p.files[book], nil
+}
+
+func (p *profiles) write(id wire.PageID, cell uint16, data []byte) error {
+	file, err := p.edit(id.Book)
+	if err == nil {
+		_, err = file.WriteAt(data, int64(id.Number)*pageBytes+int64(cell)*cellBytes)
+	}
+	p.unsynced, p.unindexed = p.unsynced+len(data), p.unindexed+len(data)
+	return err
+}
+
+// putPage stores a fetched page. Accounts may have been opened in it since it was asked for.
+func (p *profiles) putPage(page *wire.Page) error {
+	p.buffer = p.buffer[:0]
+	for _, profile := range page.Profiles {
+		p.buffer = appendCell(p.buffer, profile)
+	}
+	fetched := pageSum{uint16(len(page.Profiles)), page.Hash(), checksum(p.buffer)}
+	p.cells.Lock()
+	err := p.write(page.ID, 0, p.buffer)
+	if old, _ := p.sum(page.ID); old.cells > fetched.cells {
+		p.resum(page.ID, old.cells)
+	} else {
+		p.setSum(page.ID, fetched)
+	}
+	p.cells.Unlock()
+	return cmp.Or(err, p.pace())
+}
+
+// opened is the profiles that one block adds to a page, from one cell on.
+type opened struct {
+	first    uint16
+	profiles [][]byte
+}
+
+// commit stores the profiles that a block opens.
+func (p *profiles) commit(b *proof.Block, books *ledger.Books) error {
+	var order []wire.PageID
+	added := map[wire.PageID]*opened{}
+	for s := range b.Slots {
+		for i, bundle := range b.Slots[s].Bundles() {
+			result := &b.Slots[s].Results[i]
+			if result.Skip != ledger.NotSkipped || result.Accounts == books.Of(bundle.ID.Processor).Accounts {
+				continue // nearly always: its processor opens nothing from here to the block's end
+			}
+			result.Each(bundle, func(l *ledger.Logged) {
+				if l.Kind != ledger.Open || l.Outcome != ledger.Posted || len(l.Body) == 0 {
+					return
+				}
+				id := wire.PageID{Book: uint16(bundle.ID.Processor.Book()), Number: l.Opened / ledger.ProfilePage}
+				cell := uint16(l.Opened % ledger.ProfilePage)
+				if added[id] == nil {
+					added[id], order = &opened{first: cell}, append(order, id)
+				}
+				o := added[id]
+				o.profiles = append(append(o.profiles, make([][]byte, int(cell-o.first)-len(o.profiles))...), l.Body)
+			})
+		}
+	}
+	var err error
+	p.cells.Lock()
+	for _, id := range order {
+		err = cmp.Or(err, p.extend(id, added[id]))
+	}
+	p.setBooks(books)
+	p.cells.Unlock()
+	return cmp.Or(err, p.pace())
+}
+
+func (p *profiles) extend(id wire.PageID, o *opened) error {
+	sum, _ := p.sum(id)
+	from, end := min(sum.cells, o.first), o.first+uint16(len(o.profiles))
+	data := make([]byte, int(o.first-from)*cellBytes)
+	for _, profile := range o.profiles {
+		data = appendCell(data, profile)
+	}
+	if from < sum.cells { // a replay, or a block that had been a hole
+		if old, err := p.read(id, end); err == nil && end <= sum.cells && bytes.HasSuffix(old, data) {
+			return nil
+		}
+		defer p.resum(id, max(sum.cells, end))
+		return p.write(id, from, data)
+	}
+	for i, profile := range o.profiles {
+		if len(profile) > 0 {
+			sum.hash = ledger.ExtendProfiles(sum.hash, id.First()+uint32(o.first)+uint32(i), profile)
+		}
+	}
+	p.setSum(id, pageSum{end, sum.hash, crc32.Update(sum.checksum, castagnoli, data)})
+	return p.write(id, from, data)
+}
+
+func (p *profiles) pace() error {
+	switch {
+	case p.unindexed >= indexEvery:
+		return p.settle()
+	case p.unsynced >= syncBytes:
+		return p.sync()
+	}
+	return nil
+}
+
+func (p *profiles) sync() error {
+	for _, book := range slices.Sorted(maps.Keys(p.dirty)) {
+		if err := p.files[book].SyncData(); err != nil {
+			return err
+		}
+	}
+	clear(p.dirty)
+	p.unsynced = 0
+	return nil
+}
+
+// settle makes the cells durable, and then the index that describes them.
+func (p *profiles) settle() error {
+	if p.unindexed == 0 {
+		return nil
+	}
+	if err := cmp.Or(p.sync(), p.dir.sync()); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	lines := make([]pageLine, 0, len(p.pages))
+	for id, sum := range p.pages {
+		lines = append(lines, pageLine{id, sum})
+	}
+	p.mu.Unlock()
+	p.unindexed = 0
+	return p.dir.save(pagesName, codePages(&lines))
+}
+
+func (p *profiles) close() {
+	for _, file := range p.files {
+		_ = file.Close()
+	}
+}

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+)
+
+// errVersion marks a sound segment that this program must not interpret.
+var errVersion = errors.New("written in another format")
+
+// scanned is what reading a segment from end to end finds.
+type scanned struct {
+	live    wal.Live
+	entries []entry
+	damaged int  // frames that had been synced, and are bad
+	suspect bool // a vote may be missing from live
+
+	sound map[extent]bool // batches
+}
+
+// scan reads a segment up to its torn tail, if any, and syncs it: after a process is killed, what can be
+// read need not be durable yet.
+func scan(dir folder, g *segment) (*scanned, error) {
+	file, err := dir.open(g.name())
+	if errors.Is(err, fs.ErrNotExist) {
+		return &scanned{suspect: true}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	frames, err := walk(file, info.Size(), g.salt)
+	begun := slices.ContainsFunc(frames, func(f frame) bool { return f.kind == kindMark })
+	found := &scanned{suspect: err != nil || !begun, sound: map[extent]bool{}}
+	var durable uint32
+	for _, f := range frames {
+		durable = max(durable, f.durable)
+	}
+	for _, f := range frames {
+		body, err := newBody(f.kind), errDamaged
+		if body != nil {
+			err = readFrame(file, g.salt, f.extent, body)
+		}
+		if first, ok := body.(*start); ok && err == nil && first.version != formatVersion {
+			return nil, fmt.Errorf("%s is %w: version %d, but this program reads version %d; use the program that wrote it",
+				g.name(), errVersion, first.version, formatVersion)
+		}
+		if err == nil {
+			found.add(f, body)
+		} else if f.offset >= durable && errors.Is(err, errDamaged) {
+			break // nobody was told that this, or anything after it, was durable
+		} else {
+			found.damaged++
+			found.suspect = found.suspect || f.kind != kindBatch && f.kind != kindFilling && f.kind != kindBlock
+		}
+	}
+	return found, file.SyncData()
+}
+
+func (s *scanned) add(f frame, body canon.Value) {
+	switch f.kind {
+	case kindMark:
+	case kindStart:
+		s.live.Height = body.(*start).height
+	case kindBlock:
+		o := body.(*outline)
+		s.live.Apply(&wal.Sealed{Block: &o.block})
+		if !slices.ContainsFunc(o.batches, func(at extent) bool { return at != extent{} && !s.sound[at] }) {
+			s.entries = append(s.entries, entryOf(&o.block, f.extent))
+		}
+	case kindFilling:
+		s.sound[f.extent] = true
+	case kindBatch:
+		s.sound[f.extent] = true
+		s.live.Apply(body)
+	default:
+		s.live.Apply(body)
+	}
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+)
+
+func TestOnlyCreateVouches(t *testing.T) {
+	path := t.TempDir()
+	store, err := Open(path, Options{})
+	if must(t, err); store.Live().Floor != nil {
+		t.Fatal("an empty disk has a Floor")
+	}
+	if _, err := Open(path, Options{}); err == nil {
+		t.Fatal("a directory was opened twice")
+	}
+	if must(t, store.Close()); Create(path, Options{}) == nil {
+		t.Fatal("a lost disk that had been started could be created afresh")
+	}
+	path = t.TempDir() + "/new/data"
+	must(t, Create(path, Options{}))
+	store, err = Open(path, Options{})
+	if must(t, err); store.Live().Floor == nil {
+		t.Fatal("a new validator has no Floor")
+	}
+	must(t, store.Close())
+}
+
+func TestBatchIsWrittenOnce(t *testing.T) {
+	sealer, fs := testnet.New(testnet.Shape{}).Sealer(), created(t)
+	block := sealer.Seal(sealer.Traffic(1).Transfers(8, 2000)...)
+	store, err := Open(dir, Options{FS: fs})
+	must(t, err)
+	defer store.Close()
+	must(t, store.Append(&wal.Batch{Digest: block.Slots[0].Certificate.Digest, Batch: block.Slots[0].Batch}, &wal.Sealed{Block: block}))
+	if got, size := len(readFile(t, fs, newestSegment(t, fs))), len(canon.Encode(block)); got < size || got > size+1024 {
+		t.Fatalf("a block of %d bytes took %d", size, got)
+	}
+}
+
+func TestStartReadsLittleOfThePast(t *testing.T) {
+	s := told()
+	fs := s.written(t)
+	newest := newestSegment(t, fs)
+	var opened atomic.Int32
+	store, err := Open(dir, options(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, journalSeries) && op.Path != newest {
+			opened.Add(1)
+		}
+		return nil
+	}))))
+	must(t, err)
+	defer store.Close()
+	if opened.Load() > 0 || len(store.blocks.segments) < 4 || store.Height() != s.height() {
+		t.Fatalf("it opened %d of %d old segments", opened.Load(), len(store.blocks.segments))
+	}
+}
+
+func TestBlocksInAnyOrder(t *testing.T) {
+	s := told()
+	for seed := range uint64(20) {
+		fs, random := created(t), rand.New(rand.NewPCG(seed, 0))
+		store, held := s.start(t, fs), map[uint64]bool{}
+		for _, i := range random.Perm(int(s.height())) {
+			b := s.blocks[i+1]
+			if held[b.Header.Height] = true; random.IntN(2) == 0 {
+				must(t, store.Append(&wal.Sealed{Block: b}))
+			} else {
+				must(t, errors.Join(store.Keep(catchup.Keep{Blocks: s.blocks[i+1 : i+2]}), store.Flush()))
+			}
+			holes := store.Holes()
+			for h := uint64(1); h <= store.Height(); h++ {
+				if held[h] == slices.ContainsFunc(holes, func(s catchup.Span) bool { return s.First <= h && h <= s.Last }) {
+					t.Fatalf("block %d is held: %v; but the holes are %v", h, held[h], holes)
+				}
+			}
+		}
+		must(t, store.Close())
+		store = s.start(t, fs)
+		if holes, profiles := s.checkTruth(t, store); holes+profiles > 0 || store.live.Height != s.height() {
+			t.Fatalf("%d holes and %d profiles missing at height %d", holes, profiles, store.live.Height)
+		}
+		must(t, store.Close())
+	}
+}
+
+func TestPruningSparesWhatCheckpointsNeed(t *testing.T) {
+	s := told()
+	fs := s.written(t)
+	store := s.start(t, fs)
+	must(t, errors.Join(store.Keep(catchup.Keep{PruneBelow: s.height()}), store.Close()))
+	store = s.start(t, fs)
+	defer store.Close()
+	s.checkTruth(t, store)
+	holes, oldest := store.Holes(), store.Checkpoints()[0]
+	if len(holes) != 1 || holes[0].First != 1 || holes[0].Last >= oldest.First || store.state.Height() != s.height() {
+		t.Fatalf("holes %v, checkpoint %v, height %d", holes, oldest, store.state.Height())
+	}
+	if _, err := store.HeightOf(1); !errors.Is(err, catchup.ErrGone) {
+		t.Fatalf("a pruned position: %v", err)
+	}
+	if _, err := store.HeightOf(1 << 40); !errors.Is(err, catchup.ErrFuture) {
+		t.Fatalf("a future position: %v", err)
+	}
+}
+
+func TestAnotherNetworksDiskIsRefused(t *testing.T) {
+	store, err := Open(dir, options(told().written(t)))
+	must(t, err)
+	defer store.Close()
+	other := testnet.New(testnet.Shape{Seed: 7})
+	if _, _, err := store.Load(other.Roster, other.Scheme); err == nil {
+		t.Fatal("it loaded")
+	}
+}
+
+func TestReadersAndSyncsOverlapWrites(t *testing.T) {
+	s := told()
+	store := s.start(t, vfs.NewMem())
+	var readers sync.WaitGroup
+	for range 3 {
+		readers.Go(func() {
+			for height := uint64(0); height < s.height() && store.Err() == nil; {
+				height = store.Height()
+				if _, err := store.Block(1 + rand.Uint64N(max(height, 1))); height > 0 && err != nil {
+					t.Error(err)
+				}
+				for account, want := range s.profiles {
+					if got, err := store.Profile(account); !errors.Is(err, catchup.ErrFuture) && (err != nil || !slices.Equal(got, want)) {
+						t.Errorf("the profile of %s is %x, not %x: %v", account, got, want, err)
+					}
+					break
+				}
+				if err := store.Sync(); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	err := s.play(store.Store, new(progress))
+	readers.Wait()
+	must(t, errors.Join(err, store.Close()))
+}

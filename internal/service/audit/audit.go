@@ -1,0 +1,202 @@
+// Package audit replays the log, trusting nothing but genesis.
+//
+// One goroutine reads blocks from the sources, many check their signatures, and one executes them in
+// order with the validators' own code (package chain). On top of what a validator checks, an audit
+// checks that no processor used a key twice, that no balance is negative, and that the balances add up
+// to the money outstanding.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// DefaultPatience is how long an audit waits for a block that should exist.
+const DefaultPatience = time.Minute
+
+// Options describe an audit. Only Genesis and Sources are required.
+type Options struct {
+	Genesis *ledger.Genesis
+	Scheme  keys.Scheme // keys.BLS if nil
+	// Sources are copies of the log, which must all agree.
+	Sources []Source
+	// Until, if not nil, is the position to stop at. Otherwise the audit stops at the height that the
+	// sources had when it began or, with Follow, when its context ends.
+	Until  *uint64
+	Follow bool
+	// Patience is how long to wait for Until, once at the end of the log. Zero means DefaultPatience.
+	Patience time.Duration
+	// State is a folder in which to save progress, and from which to resume.
+	State string
+	Files Files
+	// Net, if not nil, asks for the net positions between processors over a range.
+	Net *Range
+
+	// Entry is called for each entry in order of position. The value is reused.
+	Entry func(*ledger.Logged)
+	// Progress is called after each block.
+	Progress func(Progress)
+}
+
+// Progress is how far an audit has come.
+type Progress struct {
+	Height, Position uint64
+	Goal             uint64 // the height to reach, or 0 if it is not known
+}
+
+// Totals describe the log up to a position.
+type Totals struct {
+	Position  uint64 `json:"position"`
+	Transfers uint64 `json:"transfers"` // of any outcome
+	Posted    uint64 `json:"posted"`    // transfers that moved money
+	// LogHash names the log up to Position, whoever served it and whatever came later.
+	LogHash  canon.Hash `json:"log_hash"`
+	Issued   Money      `json:"issued"`
+	Redeemed Money      `json:"redeemed"`
+}
+
+// Report is the result of an audit.
+type Report struct {
+	Network canon.Hash `json:"network"`
+	Totals
+	Height uint64 `json:"height"` // the last block checked
+	Epoch  uint64 `json:"epoch"`  // of that block
+	// Outstanding is the opening balances plus Issued minus Redeemed. The balances add up to it.
+	Outstanding Money       `json:"outstanding"`
+	Net         *Settlement `json:"net,omitempty"`
+	ResumedAt   uint64      `json:"resumed_at,omitempty"` // the position that an earlier run had reached
+	Sources     []string    `json:"sources"`
+	// Warnings tell of sources that were behind, or that were dropped for serving bad blocks.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// LogHash returns the name of the log up to a position, given the hash of the header of the block that
+// holds it (for position 0, of genesis). A receipt has both.
+func LogHash(header canon.Hash, position uint64) canon.Hash {
+	return canon.SumOf("log", canon.Func(func(c *canon.Codec) {
+		header.Code(c)
+		canon.U64(c, &position)
+	}))
+}
+
+// auditor is a running audit.
+type auditor struct {
+	Options
+	founding *ledger.Roster
+	state    *chain.State
+	report   Report
+	keys     *keyLog
+	exports  *exports
+	net      *netting
+	debits   []debit // of the last block
+	// beyond is the last block if it runs past Until: the state has executed more than the report covers.
+	beyond    *proof.Block
+	settleDue time.Time
+	// authorityNamed is whether an entry has named an account of the authority, which is listed only then.
+	authorityNamed bool
+}
+
+// Run audits the log. If the log is wrong, the error is a *Fault.
+func Run(ctx context.Context, o Options) (_ *Report, err error) {
+	a, err := open(o)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, a.close()) }()
+	stopped := a.replay(ctx)
+	if fault := new(Fault); errors.As(stopped, &fault) {
+		return nil, a.firstFault(fault)
+	}
+	if errors.Is(stopped, errOutput) {
+		return nil, stopped // a block is half recorded, so nothing may be saved
+	}
+	if err := a.settle(); err != nil {
+		return nil, err
+	}
+	if stopped != nil && !(o.Follow && o.Until == nil && ctx.Err() != nil) {
+		return nil, fmt.Errorf("the audit stopped after position %d: %w", a.report.Position, stopped)
+	}
+	return a.finish()
+}
+
+func open(o Options) (*auditor, error) {
+	if o.Scheme == nil {
+		o.Scheme = keys.BLS
+	}
+	if o.Patience == 0 {
+		o.Patience = DefaultPatience
+	}
+	if len(o.Sources) == 0 {
+		return nil, errors.New("there is no log to audit")
+	}
+	if err := checkGenesis(o.Genesis, o.Scheme); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	a := &auditor{Options: o, founding: ledger.NewRoster(o.Genesis), settleDue: time.Now().Add(settleEvery)}
+	saved, err := a.load()
+	if err != nil {
+		return nil, err
+	}
+	a.report = Report{Network: a.founding.Network, Totals: saved.Totals, ResumedAt: saved.Totals.Position}
+	a.net, a.authorityNamed = saved.Net, saved.AuthorityNamed
+	if a.keys, err = openKeyLog(o.State, saved.Keys); err != nil {
+		return nil, err
+	}
+	if a.exports, err = openExports(o.Files, saved.Lengths); err != nil {
+		return nil, errors.Join(err, a.keys.close())
+	}
+	return a, nil
+}
+
+// checkGenesis is Genesis.Check and CheckPossession, on all cores.
+func checkGenesis(g *ledger.Genesis, scheme keys.Scheme) error {
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	checks.Go(g.Check)
+	for id, v := range g.Validators {
+		checks.Go(func() error {
+			if !scheme.Possessed(v.VoteKey, v.Possession) {
+				return fmt.Errorf("validator %d has no valid proof of possession of its vote key", id)
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
+}
+
+func (a *auditor) close() error { return errors.Join(a.keys.close(), a.exports.close()) }
+
+// done reports whether the audit has reached Until.
+func (a *auditor) done() bool { return a.Until != nil && a.report.Position >= *a.Until }
+
+// replay takes in the log. A source that serves a bad block gets the chance to find another copy.
+func (a *auditor) replay(ctx context.Context) error {
+	for !a.done() {
+		err := a.pipeline(ctx)
+		fault := new(Fault)
+		if !errors.As(err, &fault) || fault.source == nil || !fault.source.Reject(fault.Origin) {
+			return err
+		}
+		a.report.Warnings = append(a.report.Warnings, fault.Error())
+	}
+	return nil
+}
+
+// firstFault looks for a repeated key, which is noticed late, before a fault that was noticed at once.
+func (a *auditor) firstFault(fault *Fault) error {
+	if repeat := new(Fault); errors.As(a.keys.check(), &repeat) && repeat.Position < fault.Position {
+		return repeat
+	}
+	return fault
+}

@@ -1,0 +1,195 @@
+package audit
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// The shape of the key log, which bounds its memory: 16 MiB of buffers, and about 100 MiB for each checker.
+const (
+	keyShards   = 256
+	keyBuffer   = 64 << 10
+	keyTable    = 1 << 20 // keys in a checker's table
+	keyCheckers = 8
+)
+
+// scopedKey is a processor followed by one of its keys. On disk, a position follows that.
+type scopedKey [2 + len(ledger.Key{})]byte
+
+const keyRecord = len(scopedKey{}) + 8
+
+// keyLog finds repeated keys exactly, in memory that does not grow with the log. It deals keys to files
+// by a hash, so that equal keys meet in one file. A check loads a file's new keys into a table, a
+// tableful at a time, and reads the file's earlier keys past it.
+type keyLog struct {
+	dir       string
+	temporary bool
+	table     int64
+	shards    [keyShards]keyShard
+	err       error // the first failure to write
+}
+
+// keyShard is a file of records in order of position, followed by those in the buffer.
+type keyShard struct {
+	path    string
+	written int64 // records in the file
+	checked int64 // records that hold no repeat
+	buffer  []byte
+}
+
+// openKeyLog resumes from the counts that sync returned, or starts afresh if there are none. Without a
+// state folder it uses a temporary one.
+func openKeyLog(state string, counts []int64) (k *keyLog, err error) {
+	k = &keyLog{dir: filepath.Join(state, "keys"), temporary: state == "", table: keyTable}
+	if k.temporary {
+		k.dir, err = os.MkdirTemp("", "tidewater-audit-")
+	} else {
+		err = os.MkdirAll(k.dir, 0o700)
+	}
+	for i := range k.shards {
+		k.shards[i].path = filepath.Join(k.dir, fmt.Sprintf("%02x", i))
+		if i < len(counts) {
+			k.shards[i].written, k.shards[i].checked = counts[i], counts[i]
+		}
+	}
+	return k, err
+}
+
+func (k *keyLog) add(p ledger.ProcessorID, key ledger.Key, position uint64) {
+	const odd = 0x9e3779b97f4a7c15 // keys chosen to share a shard cost a check time, and nothing else
+	mixed := (binary.BigEndian.Uint64(key[:])*odd + binary.BigEndian.Uint64(key[8:]) + uint64(p)<<32) * odd
+	s := &k.shards[mixed>>56]
+	s.buffer = append(binary.BigEndian.AppendUint16(s.buffer, uint16(p)), key[:]...)
+	if s.buffer = binary.BigEndian.AppendUint64(s.buffer, position); len(s.buffer) >= keyBuffer && k.err == nil {
+		k.err = s.flush(false)
+	}
+}
+
+// flush writes at the shard's own offset, over whatever a run that crashed had left there.
+func (s *keyShard) flush(durable bool) error {
+	f, err := os.OpenFile(s.path, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(s.buffer, s.written*int64(keyRecord)); err == nil {
+		s.written, s.buffer = s.count(), s.buffer[:0]
+	}
+	if err == nil && durable {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
+
+func (s *keyShard) count() int64 { return s.written + int64(len(s.buffer)/keyRecord) }
+
+// sync makes all keys durable, and returns how many each shard has.
+func (k *keyLog) sync() ([]int64, error) {
+	counts := make([]int64, keyShards)
+	var syncing errgroup.Group // together, so that the file system can commit them at once
+	for i := range k.shards {
+		if counts[i] = k.shards[i].count(); counts[i] > 0 {
+			syncing.Go(func() error { return k.shards[i].flush(true) })
+		}
+	}
+	return counts, errors.Join(syncing.Wait(), durable.SyncDir(k.dir))
+}
+
+// check returns a *Fault for the first position whose key its processor had used before.
+func (k *keyLog) check() error {
+	var repeats [keyShards]*Fault
+	var checkers errgroup.Group
+	n := min(keyCheckers, runtime.GOMAXPROCS(0))
+	for checker := range n {
+		checkers.Go(func() (err error) {
+			table := map[scopedKey]uint64{}
+			for i := checker; i < keyShards && err == nil; i += n {
+				repeats[i], err = k.shards[i].check(table, k.table)
+			}
+			return err
+		})
+	}
+	if err := errors.Join(k.err, checkers.Wait()); err != nil {
+		return fmt.Errorf("the record of keys: %w", err)
+	}
+	var first *Fault
+	for _, repeat := range repeats {
+		if repeat != nil && (first == nil || repeat.Position < first.Position) {
+			first = repeat
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	return first
+}
+
+func (s *keyShard) check(table map[scopedKey]uint64, size int64) (first *Fault, err error) {
+	found := func(key scopedKey, earlier, later uint64) {
+		if first == nil || later < first.Position {
+			first = &Fault{Position: later, Problem: fmt.Sprintf("processor %d used key %s before, at position %d",
+				binary.BigEndian.Uint16(key[:]), ledger.Key(key[2:]), earlier)}
+		}
+	}
+	for s.checked < s.count() {
+		end := min(s.checked+size, s.count())
+		clear(table)
+		fresh := s.scan(s.checked, end, func(key scopedKey, position uint64) {
+			if earlier, repeated := table[key]; repeated {
+				found(key, earlier, position)
+			} else {
+				table[key] = position
+			}
+		})
+		old := s.scan(0, s.checked, func(key scopedKey, position uint64) {
+			if later, repeated := table[key]; repeated {
+				found(key, position, later)
+			}
+		})
+		if err := errors.Join(fresh, old); err != nil || first != nil {
+			return first, err
+		}
+		s.checked = end
+	}
+	return nil, nil
+}
+
+// scan visits the records from one index up to another.
+func (s *keyShard) scan(from, to int64, visit func(key scopedKey, position uint64)) error {
+	const size = int64(keyRecord)
+	var records io.Reader = bytes.NewReader(s.buffer[max(0, from-s.written)*size:])
+	if from < s.written {
+		f, err := os.Open(s.path)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		records = bufio.NewReaderSize(io.MultiReader(io.NewSectionReader(f, from*size, (s.written-from)*size), records), keyBuffer)
+	}
+	var record [keyRecord]byte
+	for range to - from {
+		if _, err := io.ReadFull(records, record[:]); err != nil {
+			return fmt.Errorf("%s is too short: %w", s.path, err)
+		}
+		visit(scopedKey(record[:]), binary.BigEndian.Uint64(record[len(scopedKey{}):]))
+	}
+	return nil
+}
+
+func (k *keyLog) close() error {
+	if k.temporary {
+		return os.RemoveAll(k.dir)
+	}
+	return nil
+}

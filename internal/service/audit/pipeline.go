@@ -1,0 +1,289 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Source is a copy of the log. Nothing that it says is trusted. One goroutine uses it at a time.
+type Source interface {
+	// Height returns the height at which the log is said to end now, or Unknown.
+	Height(ctx context.Context) (uint64, error)
+	// Block returns the block at a height, and is quickest when asked in order. The error is io.EOF if
+	// the log ends before it. If the bytes are no block, the error wraps canon.ErrMalformed, and
+	// whatever could be read comes with it.
+	Block(ctx context.Context, height uint64) (*proof.Block, error)
+	// Origin names where the last block came from.
+	Origin() string
+	// Reject says that a block was bad, and reports whether the source can turn to another copy.
+	Reject(origin string) bool
+	fmt.Stringer
+}
+
+// follower is a Source that wants each new roster. It may be told while it is in use.
+type follower interface{ follow(*ledger.Roster) }
+
+// Unknown is the height of a source that must be read to its end.
+const Unknown = math.MaxUint64
+
+// maxAhead bounds the blocks that are held between reading and execution.
+const maxAhead = 32
+
+// served is one source's version of a block.
+type served struct {
+	source Source
+	origin string
+	block  *proof.Block
+	err    error // what is wrong with it
+	cut    bool  // decoding stopped early
+}
+
+// job is every source's version of one height.
+type job struct {
+	copies  []served
+	roster  *ledger.Roster // under which the copies were verified; nil if they have not been
+	checked chan struct{}
+}
+
+// pipeline takes in blocks from the state's height on, until the end or the first error.
+func (a *auditor) pipeline(ctx context.Context) error {
+	a.announceRoster()
+	goal, err := a.goal(ctx)
+	if err != nil {
+		return err
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var roster atomic.Pointer[ledger.Roster]
+	roster.Store(a.state.Roster())
+	jobs, from := make(chan *job, min(maxAhead, 2*runtime.GOMAXPROCS(0))), a.state.Height()+1
+	var ended error
+	running.Go(func() {
+		defer close(jobs)
+		ended = a.read(ctx, from, goal, func(j *job) {
+			running.Go(func() {
+				defer close(j.checked)
+				j.verifyAhead(a.Scheme, roster.Load())
+			})
+			select {
+			case jobs <- j:
+			case <-ctx.Done():
+			}
+		})
+	})
+	for j := range jobs {
+		if <-j.checked; ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err := a.execute(j); err != nil {
+			return err
+		}
+		if roster.Swap(a.state.Roster()) != a.state.Roster() {
+			a.announceRoster()
+		}
+		if a.Progress != nil {
+			a.Progress(Progress{Height: a.state.Height(), Position: a.report.Position, Goal: goal % Unknown})
+		}
+	}
+	return a.explain(ended, goal)
+}
+
+func (a *auditor) announceRoster() {
+	for _, source := range a.Sources {
+		if f, ok := source.(follower); ok {
+			f.follow(a.state.Roster())
+		}
+	}
+}
+
+// goal returns the highest height that a source claims.
+func (a *auditor) goal(ctx context.Context) (goal uint64, err error) {
+	for _, source := range a.Sources {
+		height, err := source.Height(ctx)
+		if err != nil {
+			return 0, err
+		}
+		goal = max(goal, height)
+	}
+	return goal, nil
+}
+
+// shortLog marks a source that has no next block.
+type shortLog struct{ Source }
+
+func (s shortLog) Error() string { return fmt.Sprintf("the log of %s ends there", s.Source) }
+
+// explain says whether the way in which reading ended is an error.
+func (a *auditor) explain(ended error, goal uint64) error {
+	var short shortLog
+	switch {
+	case a.done():
+		return nil
+	case !errors.As(ended, &short):
+		return ended
+	case a.Until != nil:
+		problem := fmt.Sprintf("it is missing: the log ends before position %d", *a.Until)
+		return &Fault{Position: a.report.Position + 1, Origin: short.String(), Problem: problem}
+	case goal != Unknown:
+		warning := fmt.Sprintf("%s ends at height %d, though others claim height %d", short.Source, a.state.Height(), goal)
+		a.report.Warnings = append(a.report.Warnings, warning)
+	}
+	return nil
+}
+
+// read hands over each height's copies in order.
+func (a *auditor) read(ctx context.Context, from, goal uint64, handle func(*job)) error {
+	var giveUp time.Time
+	for height := from; ctx.Err() == nil; height++ {
+		if height > goal && !a.Follow {
+			if a.Until == nil {
+				return nil
+			}
+			// An idle network seals empty blocks for ever, so the wait for Until needs its own limit.
+			if giveUp.IsZero() {
+				giveUp = time.Now().Add(a.Patience)
+			} else if time.Now().After(giveUp) {
+				return shortLog{a.Sources[0]}
+			}
+		}
+		j, last := &job{checked: make(chan struct{})}, false
+		for _, source := range a.Sources {
+			block, err := a.await(ctx, source, height)
+			if errors.Is(err, io.EOF) {
+				return shortLog{source}
+			} else if err != nil && !errors.Is(err, canon.ErrMalformed) {
+				return err
+			}
+			j.copies = append(j.copies, served{source: source, origin: source.Origin(), block: block, err: err, cut: err != nil})
+			last = last || err != nil || a.Until != nil && block.Header.Position >= *a.Until
+		}
+		if handle(j); last {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// await gets a block. A follower outlasts any outage of the network.
+func (a *auditor) await(ctx context.Context, source Source, height uint64) (*proof.Block, error) {
+	for {
+		block, err := source.Block(ctx, height)
+		if !a.Follow || !errors.Is(err, io.EOF) && !errors.Is(err, ErrUnavailable) {
+			return block, err
+		}
+		if err := sleep(ctx, pollEvery); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// verifyAhead does the work of verify early, unless the roster is about to change.
+func (j *job) verifyAhead(scheme keys.Scheme, roster *ledger.Roster) {
+	first := &j.copies[0]
+	if first.err != nil {
+		return
+	}
+	var bundles []*ledger.Bundle
+	for i := range first.block.Slots {
+		bundles = append(bundles, first.block.Slots[i].Bundles()...)
+	}
+	if ledger.CheckSignatures(roster.Network, bundles); first.block.Header.Roster == roster.Hash {
+		j.verify(scheme, roster)
+	}
+}
+
+// verify checks each copy's votes, and that its contents are those of its header. Copies with equal
+// headers are then equal byte for byte, so the certificates of one stand for all.
+func (j *job) verify(scheme keys.Scheme, roster *ledger.Roster) {
+	j.roster = roster
+	for i := range j.copies {
+		c := &j.copies[i]
+		if c.cut {
+			continue
+		}
+		if c.err = c.block.Check(); c.err == nil && i > 0 {
+			c.err = c.block.Verify(scheme, roster)
+		} else if c.err == nil {
+			c.err = verifyVotes(scheme, roster, c.block)
+		}
+	}
+}
+
+// verifyVotes checks the seal, the certificates and the reveal. It takes the block's word for who sat
+// in each committee and whether a reveal was due, which execution then confirms.
+func verifyVotes(scheme keys.Scheme, roster *ledger.Roster, b *proof.Block) error {
+	h := &b.Header
+	seal, err := b.Claim(roster)
+	if err != nil {
+		return err
+	}
+	claims := []keys.Claim{seal}
+	for i := range b.Slots {
+		if b.Slots[i].Fenced() {
+			continue
+		}
+		claim, err := b.Slots[i].Claim(roster, h.Epoch)
+		if err != nil {
+			return err
+		}
+		claims = append(claims, claim)
+	}
+	if h.Reveal != (keys.VoteSignature{}) && roster.Has(h.Proposer) {
+		claims = append(claims, epoch.RevealClaim(roster, h))
+	}
+	return proof.VerifyClaims(scheme, claims...)
+}
+
+// execute replays one height, if all its copies are good and the same.
+func (a *auditor) execute(j *job) error {
+	if j.roster == nil || j.roster.Hash != a.state.Roster().Hash {
+		j.verify(a.Scheme, a.state.Roster())
+	}
+	first := &j.copies[0]
+	for i := range j.copies {
+		if c := &j.copies[i]; c.err == nil && c.block.Header.Height != a.state.Height()+1 {
+			c.err = fmt.Errorf("block %d stands in its place", c.block.Header.Height)
+		}
+		if c := &j.copies[i]; c.err != nil {
+			return a.locate(c)
+		} else if c.block.Header != first.block.Header {
+			return a.fork(first, c)
+		}
+	}
+	if a.Until != nil && first.block.Header.Position > *a.Until && a.State != "" || time.Now().After(a.settleDue) {
+		if err := a.settle(); err != nil {
+			return err
+		}
+	}
+	if _, first.err = a.state.Replay(first.block); first.err != nil {
+		fault := a.locate(first)
+		fault.source = nil // the fleet sealed this block, so another copy would excuse nothing
+		return fault
+	}
+	return a.record(first.block)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

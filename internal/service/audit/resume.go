@@ -1,0 +1,135 @@
+package audit
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+)
+
+// progress is what an audit needs in order to go on, beside the balances.
+//
+// It is saved as one file: its length, its JSON, the balances, and a SHA-256 of all that. The file is
+// replaced atomically, after the keys and exports that it measures are durable. Whatever a crash leaves
+// in those beyond its measures is written over.
+type progress struct {
+	Settings       string
+	Totals         Totals
+	AuthorityNamed bool
+	Net            *netting
+	Keys           []int64
+	Lengths        lengths
+	Snapshot       []byte
+}
+
+func (a *auditor) progressPath() string { return filepath.Join(a.State, "progress") }
+
+// settings describes the options that must not change between runs.
+func (a *auditor) settings() string {
+	net, _ := json.Marshal(a.Net) // a Range always encodes
+	return fmt.Sprintf("network %s, history %t, raw %t, net %s", a.founding.Network, a.Files.History != "", a.Files.Raw != "", net)
+}
+
+func (a *auditor) save() error {
+	if a.State == "" {
+		return nil
+	}
+	counts, err := a.keys.sync()
+	if err := errors.Join(err, a.exports.sync()); err != nil {
+		return err
+	}
+	head, err := json.Marshal(progress{
+		Settings: a.settings(), Totals: a.report.Totals, AuthorityNamed: a.authorityNamed, Net: a.net,
+		Keys: counts, Lengths: a.exports.lengths(), Snapshot: canon.Encode(a.state.Snapshot()),
+	})
+	if err != nil {
+		return err
+	}
+	o, err := openOutput(a.progressPath()+".new", 0)
+	if err != nil {
+		return err
+	}
+	sum := sha256.New()
+	w := io.MultiWriter(o.buffer, sum)
+	_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(head))), head...))
+	err = errors.Join(err, a.state.WriteBalances(w))
+	o.write(sum.Sum(nil))
+	if err := errors.Join(err, o.sync(), o.close()); err != nil {
+		return err
+	}
+	return durable.Rename(o.file.Name(), a.progressPath())
+}
+
+// load sets the state to the saved one, or to genesis if there is none.
+func (a *auditor) load() (*progress, error) {
+	var file *os.File
+	err := fs.ErrNotExist
+	if a.State != "" {
+		file, err = os.Open(a.progressPath())
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		a.state = chain.New(a.founding, a.Scheme)
+		p := &progress{Totals: Totals{LogHash: LogHash(a.founding.Network, 0)}}
+		if a.Net != nil {
+			p.Net = &netting{Settlement: Settlement{Range: *a.Net}}
+		}
+		return p, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	p, err := a.restore(file)
+	if err != nil {
+		return nil, fmt.Errorf("cannot resume from %s (use another folder to start from genesis): %w", a.State, err)
+	}
+	return p, nil
+}
+
+func (a *auditor) restore(file *os.File) (*progress, error) {
+	body, err := checkedBody(file)
+	if err != nil {
+		return nil, err
+	}
+	r := bufio.NewReaderSize(body, 1<<20)
+	var p progress
+	var snapshot chain.Snapshot
+	head, err := readRecord(r)
+	if err := errors.Join(err, json.Unmarshal(head, &p), canon.Decode(p.Snapshot, &snapshot)); err != nil {
+		return nil, err
+	}
+	if p.Settings != a.settings() {
+		return nil, fmt.Errorf("it was begun with %s, and not with %s", p.Settings, a.settings())
+	}
+	if a.Until != nil && *a.Until < p.Totals.Position {
+		return nil, fmt.Errorf("it is at position %d already, which is past %d", p.Totals.Position, *a.Until)
+	}
+	a.state, err = snapshot.State(a.founding, a.Scheme, r)
+	return &p, err
+}
+
+// checkedBody returns the part of a file before its checksum, if that is right.
+func checkedBody(file *os.File) (io.Reader, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size, sum := max(0, info.Size()-sha256.Size), sha256.New()
+	if _, err := io.CopyN(sum, file, size); err != nil {
+		return nil, err
+	}
+	if want, err := io.ReadAll(file); err != nil || !bytes.Equal(want, sum.Sum(nil)) {
+		return nil, errors.Join(err, errors.New("the saved progress is damaged"))
+	}
+	return io.NewSectionReader(file, 0, size), nil
+}

@@ -1,0 +1,241 @@
+package console
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// How much of the past a picture holds.
+const (
+	keptRounds  = 100
+	keptSamples = 301 // one a second
+)
+
+// picture is all that the console has heard. It does no I/O, and is told the time.
+type picture struct {
+	roster  *ledger.Roster
+	plan    node.Plan
+	moved   []move
+	targets []target
+
+	// From the validator whose blocks are followed.
+	followed string // its URL
+	source   node.Status
+	heard    time.Time // when it last answered
+	advanced time.Time // when the height last grew
+	height   uint64
+	position uint64
+	sealedAt time.Time // by the last header's clock
+	proposer ledger.ValidatorID
+	rounds   []round
+	views    []uint32 // by committee: of its last certificate in this epoch
+	replan   bool     // a leader or the epoch has changed since the plan was read
+
+	samples []sample
+	// Since the last sample.
+	fences     int
+	sampledAt  time.Time // sealedAt, as it was then
+	sampledPos uint64
+}
+
+// target is one status port.
+type target struct {
+	url    string
+	id     int // -1 until it has answered, unless it was given
+	health health
+	behind uint64 // seals, when it was last asked
+}
+
+// health is how a validator is doing.
+type health string
+
+const (
+	unknown   health = "unknown" // it is not watched, or has not been asked yet
+	inStep    health = "ok"
+	lagging   health = "lagging"   // it votes, but is more than a window behind
+	rejoining health = "rejoining" // it runs, but does not vote
+	down      health = "down"
+)
+
+// round is a column of the grid.
+type round struct {
+	Round uint64 `json:"round"`
+	Epoch uint64 `json:"epoch"`
+	First uint64 `json:"first"` // the position of its first entry
+	Slots []int  `json:"slots"` // by committee: the batch's entries, or one of the constants below
+}
+
+const (
+	nilSlot    = -1
+	fencedSlot = -2
+)
+
+type sample struct {
+	Entries float64 `json:"entries"`
+	Fences  int     `json:"fences,omitzero"`
+	Median  float64 `json:"p50_ms,omitzero"`
+	P99     float64 `json:"p99_ms,omitzero"`
+	Sealing float64 `json:"sealing_ms,omitzero"` // the median time from a round's first batch to its seal
+}
+
+// move is a change of committee, where -1 is no seat.
+type move struct {
+	ID   ledger.ValidatorID `json:"id"`
+	From int                `json:"from"`
+	To   int                `json:"to"`
+}
+
+func newPicture(roster *ledger.Roster, urls []string) *picture {
+	p := &picture{roster: roster, views: make([]uint32, roster.Genesis.Params.Committees), replan: true}
+	for _, url := range urls {
+		t := target{url: url, id: -1, health: unknown}
+		name, rest, _ := strings.Cut(url, "=")
+		if id, err := strconv.ParseUint(name, 10, 16); err == nil {
+			t.url, t.id = rest, int(id)
+		}
+		p.targets = append(p.targets, t)
+	}
+	return p
+}
+
+// report takes a target's status, which is nil if it did not answer. head is the height that the
+// picture had when it was asked, so that a slow answer does not look like a slow validator.
+func (p *picture) report(i int, status *node.Status, head uint64) {
+	t := &p.targets[i]
+	if t.health, t.behind = down, 0; status == nil {
+		return
+	}
+	if t.health = inStep; t.id < 0 { // once named, a port cannot speak for another
+		t.id = int(status.ID)
+	}
+	if status.Height+p.roster.Genesis.Params.Window < head {
+		t.health, t.behind = lagging, head-status.Height
+	}
+	if !status.Voting {
+		t.health = rejoining
+	}
+	if t.health == lagging && head == p.height && p.misled() {
+		p.forget()
+	}
+}
+
+// misled reports whether more of the voters lag than a seal could do without, so that the blocks which
+// the picture was given cannot have been real.
+func (p *picture) misled() bool {
+	count := map[health]int{}
+	for _, t := range p.targets {
+		count[t.health]++
+	}
+	return count[lagging] > 2*max(1, count[inStep])
+}
+
+// forget starts the picture afresh, but for its charts.
+func (p *picture) forget() {
+	fresh := newPicture(p.roster, nil)
+	fresh.targets, fresh.samples, fresh.heard = p.targets, p.samples, p.heard
+	for i := range fresh.targets {
+		fresh.targets[i].health, fresh.targets[i].behind = unknown, 0
+	}
+	*p = *fresh
+}
+
+// choose returns a target to follow: one in step if any is, else one that may be up.
+func (p *picture) choose() int {
+	order := rand.Perm(len(p.targets))
+	rank := map[health]int{inStep: 0, unknown: 1, lagging: 2, rejoining: 3, down: 4}
+	return slices.MinFunc(order, func(a, b int) int { return cmp.Compare(rank[p.targets[a].health], rank[p.targets[b].health]) })
+}
+
+// addBlock takes the summary of a later block than any so far.
+func (p *picture) addBlock(b *node.Block, now time.Time) {
+	committees := int(p.roster.Genesis.Params.Committees)
+	if b.Height <= p.height || len(b.Slots)%committees != 0 {
+		return
+	}
+	if len(p.rounds) > 0 && p.rounds[len(p.rounds)-1].Epoch != b.Epoch {
+		clear(p.views)
+	}
+	next := b.Position + 1
+	for _, slot := range b.Slots {
+		next -= uint64(slot.Entries)
+	}
+	for slots := range slices.Chunk(b.Slots, committees) {
+		r := round{Round: slots[0].Round, Epoch: b.Epoch, First: next, Slots: make([]int, committees)}
+		for c, slot := range slots {
+			switch next += uint64(slot.Entries); slot.Kind {
+			case "fence":
+				r.Slots[c] = fencedSlot
+				p.fences++
+			case "nil":
+				r.Slots[c] = nilSlot
+			default:
+				r.Slots[c] = slot.Entries
+			}
+			if slot.View > p.views[c] {
+				p.views[c], p.replan = slot.View, true
+			}
+		}
+		p.rounds = append(p.rounds, r)
+	}
+	p.rounds = p.rounds[max(0, len(p.rounds)-keptRounds):]
+	p.height, p.position, p.proposer, p.sealedAt, p.advanced = b.Height, b.Position, b.Proposer, b.Time, now
+}
+
+// setPlan takes the plan of this or a later epoch, and notes who has moved since the one before.
+func (p *picture) setPlan(plan node.Plan, roster *ledger.Roster) {
+	if plan.Epoch < p.plan.Epoch || len(plan.Committees) != int(roster.Genesis.Params.Committees) {
+		return
+	}
+	if plan.Epoch > p.plan.Epoch {
+		p.moved = nil
+	}
+	if plan.Epoch == p.plan.Epoch+1 && p.plan.Committees != nil {
+		from, to := seats(p.plan), seats(plan)
+		for id := range ledger.ValidatorID(len(roster.Validators)) {
+			if from[id] != to[id] {
+				p.moved = append(p.moved, move{id, from[id] - 1, to[id] - 1})
+			}
+		}
+	}
+	p.plan, p.roster, p.replan = plan, roster, false
+}
+
+// seats gives each validator's committee, plus one.
+func seats(plan node.Plan) map[ledger.ValidatorID]int {
+	seats := map[ledger.ValidatorID]int{}
+	for c, committee := range plan.Committees {
+		for _, id := range committee.Members {
+			seats[id] = c + 1
+		}
+	}
+	return seats
+}
+
+// millis converts a wait. Nonsense becomes zero, since JSON has no word for some of it.
+func millis(seconds float64) float64 {
+	if seconds > 0 && seconds < 1e6 {
+		return 1000 * seconds
+	}
+	return 0
+}
+
+// addSample closes a second.
+func (p *picture) addSample(waits, sealing histogram) {
+	s := sample{Fences: p.fences, Median: millis(waits.quantile(0.5)), P99: millis(waits.quantile(0.99)), Sealing: millis(sealing.quantile(0.5))}
+	// The headers' own clock says how long these entries took to come. By the console's, a steady rate
+	// would jump with every seal that fell just outside its second.
+	if took := p.sealedAt.Sub(p.sampledAt); took > 0 {
+		s.Entries = float64(p.position-p.sampledPos) / took.Seconds()
+	}
+	if !p.sampledAt.IsZero() {
+		p.samples = append(p.samples[max(0, len(p.samples)+1-keptSamples):], s)
+	}
+	p.fences, p.sampledAt, p.sampledPos = 0, p.sealedAt, p.position
+}

@@ -1,0 +1,142 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+const (
+	askTimeout = 2 * time.Second
+	// attention is how long after a browser's last request the console still works at full pace. Without
+	// a browser it follows one validator, once a second, and asks the others only who they are.
+	attention = 15 * time.Second
+	// followPace is the time between requests for blocks.
+	followPace = 200 * time.Millisecond
+	// pollPace is the least time between requests for status, over all validators: a fleet of 960 is
+	// asked in turn over five seconds. No validator is asked more than once a second.
+	pollPace = 5 * time.Millisecond
+)
+
+func (c *Console) watched() bool { return time.Since(time.Unix(0, c.viewed.Load())) < attention }
+
+// pause sleeps, and reports whether to go on.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// poll asks one validator how far it is, again and again.
+func (c *Console) poll(ctx context.Context, i int) {
+	n := time.Duration(len(c.urls))
+	period := max(time.Second, n*pollPace)
+	for wait := period * time.Duration(i) / n; pause(ctx, wait); wait = period {
+		var nameless bool // once it is down, it is too late to ask who it is
+		c.with(func(p *picture) { nameless = p.targets[i].id < 0 })
+		if nameless || c.watched() {
+			_, _ = c.ask(ctx, i) // the picture has the outcome
+		}
+	}
+}
+
+func (c *Console) ask(ctx context.Context, i int) (*node.Status, error) {
+	var head uint64
+	c.with(func(p *picture) { head = p.height })
+	status := new(node.Status)
+	err := c.getJSON(ctx, i, "/status", status)
+	if err != nil {
+		status = nil
+	}
+	c.with(func(p *picture) { p.report(i, status, head) })
+	return status, err
+}
+
+// follow reads the log's progress from one validator. It turns to another when that one fails, stops
+// voting or has nothing new, so that one validator's trouble is not taken for the network's.
+func (c *Console) follow(ctx context.Context) {
+	source := 0
+	for wait := time.Duration(0); pause(ctx, wait); {
+		if wait = time.Second; c.watched() {
+			wait = followPace
+		}
+		err := c.read(ctx, source)
+		if err != nil {
+			c.config.Logger.Debug("cannot follow a validator", "error", err)
+			wait = followPace
+		}
+		c.with(func(p *picture) {
+			quiet := time.Since(p.advanced) > p.patience()/2
+			if err != nil || quiet || !p.source.Voting || p.source.KnownHeight > p.source.Height+p.roster.Genesis.Params.Window {
+				source = p.choose()
+			}
+		})
+	}
+}
+
+func (c *Console) read(ctx context.Context, source int) error {
+	status, err := c.ask(ctx, source)
+	if err != nil {
+		return err
+	}
+	var blocks []node.Block
+	var known picture
+	c.with(func(p *picture) {
+		p.followed, p.source, p.heard = c.urls[source], *status, time.Now()
+		known = *p
+	})
+	if status.Height > known.height {
+		if err := c.getJSON(ctx, source, fmt.Sprint("/blocks?after=", known.height), &blocks); err != nil {
+			return err
+		}
+	}
+	c.with(func(p *picture) {
+		for i := range blocks {
+			p.addBlock(&blocks[i], time.Now())
+		}
+	})
+	if status.Height < known.height || !known.replan && status.Epoch == known.plan.Epoch {
+		return nil
+	}
+	var plan node.Plan
+	if err := c.getJSON(ctx, source, "/plan", &plan); err != nil {
+		return err
+	}
+	roster, err := known.roster.Follow(keys.BLS, plan.Amendments)
+	if err != nil {
+		return err
+	}
+	c.with(func(p *picture) { p.setPlan(plan, roster) })
+	return nil
+}
+
+// sample adds a point to the charts every second.
+func (c *Console) sample(ctx context.Context) {
+	receipts, seals := &meter{metric: "tidewater_gateway_wait_seconds"}, &meter{metric: "tidewater_seal_wait_seconds"}
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		var followed string
+		c.with(func(p *picture) { followed = p.followed })
+		waits, sealing := receipts.read(ctx, c.client, c.config.Gateways...), seals.read(ctx, c.client, followed)
+		c.with(func(p *picture) { p.addSample(waits, sealing) })
+	}
+}
+
+func (c *Console) getJSON(ctx context.Context, target int, path string, value any) error {
+	decode := func(body io.Reader) error { return json.NewDecoder(body).Decode(value) }
+	return node.Read(ctx, c.client, c.urls[target], path, decode)
+}

@@ -1,0 +1,124 @@
+package founding
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Folder is where one party keeps its keys, and by default their descriptor.
+type Folder string
+
+// KeyFile returns the path of a member's secret key. A folder has at most one operator, whose file is
+// not named after it.
+func (f Folder) KeyFile(role Role, name string) string {
+	if role == Operator {
+		return filepath.Join(string(f), "operator.key")
+	}
+	return filepath.Join(string(f), string(role)+"-"+name+".key")
+}
+
+// Descriptor returns the usual path of the folder's descriptor.
+func (f Folder) Descriptor() string { return filepath.Join(string(f), "descriptor.json") }
+
+// OperatorKey reads the key that endorses validators and approves amendments.
+func (f Folder) OperatorKey() (*keys.Private, error) {
+	key, err := config.LoadKey(f.KeyFile(Operator, ""), config.Operator)
+	if err != nil {
+		return nil, err
+	}
+	return key.Private(), nil
+}
+
+// Generate makes the key of a member whose role, name and details are given, and adds the completed
+// member to a descriptor file. The secret is on disk before anything describes it.
+func (f Folder) Generate(m Member, descriptorFile string) (Member, error) {
+	if err := m.checkForm(); err != nil {
+		return m, err
+	}
+	descriptor, err := Read[Descriptor](descriptorFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		descriptor = &Descriptor{Version: DescriptorVersion}
+	} else if err != nil {
+		return m, err
+	}
+	role := config.Role(m.Role)
+	if m.Role == Authority {
+		role = config.Processor
+	}
+	key := config.NewKey(role)
+	m.Key = key.Public()
+	if m.Role == Validator {
+		operator, err := f.OperatorKey()
+		if err != nil {
+			return m, fmt.Errorf("a validator needs its operator's key in the same folder: %w", err)
+		}
+		voter := key.Voter()
+		m.Operator, m.VoteKey, m.Possession = operator.Public(), voter.Key(), voter.Possession()
+		m.Endorsement = operator.Sign(m.hash())
+	}
+	m.Signature = key.Private().Sign(m.hash())
+	if err := key.Write(f.KeyFile(m.Role, m.Name)); err != nil {
+		return m, err
+	}
+	descriptor.Members = append(descriptor.Members, m)
+	return m, Write(descriptorFile, descriptor)
+}
+
+// Configure completes a validator's configuration from a roster that has its key.
+func Configure(node config.Node, roster *ledger.Roster) (config.Node, error) {
+	key, err := config.LoadKey(node.Key, config.Validator)
+	if err != nil {
+		return node, err
+	}
+	identity := key.Public()
+	id := slices.IndexFunc(roster.Validators, func(v ledger.Validator) bool { return v.Identity == identity && !v.Removed })
+	if id < 0 {
+		return node, fmt.Errorf("no validator of the roster has the key in %s", node.Key)
+	}
+	node.ID, node.Listen = ledger.ValidatorID(id), cmp.Or(node.Listen, roster.Validators[id].Address)
+	_, err = node.Resolve()
+	return node, err
+}
+
+// Read reads a JSON file that came from someone else. It refuses unknown fields, which a reader might
+// take to mean something.
+func Read[T any](path string) (*T, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	value := new(T)
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+// ReadAll reads several files of one kind.
+func ReadAll[T any](paths []string) ([]*T, error) {
+	values := make([]*T, len(paths))
+	for i, path := range paths {
+		var err error
+		if values[i], err = Read[T](path); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// Write replaces a public JSON file in one step.
+func Write(path string, value any) error { return durable.WriteJSON(path, value, 0o644) }

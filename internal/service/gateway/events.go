@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/go-json-experiment/json"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	eventsAtOnce = 1024
+	keepAlive    = 15 * time.Second // the longest silence on a stream, so that proxies leave it open
+)
+
+type eventsInput struct {
+	After       int64  `query:"after" minimum:"0" doc:"Start after this position. The default is the start of the log."`
+	LastEventID string `header:"Last-Event-ID" doc:"Overrides after, because a reconnecting EventSource sends both."`
+}
+
+func (g *gateway) events(_ context.Context, in *eventsInput) (*huma.StreamResponse, error) {
+	after, err := strconv.ParseUint(cmp.Or(in.LastEventID, strconv.FormatInt(in.After, 10)), 10, 63)
+	if err != nil {
+		return nil, api.Problemf(api.InvalidParameter, "give the id of the last event that you handled, which is its position").At("Last-Event-ID")
+	}
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		r, w := humago.Unwrap(ctx)
+		if !g.streams.TryAcquire(1) {
+			refuse(w, api.Problemf(api.Overloaded, "%d streams are open; close one", maxStreams))
+			return
+		}
+		defer g.streams.Release(1)
+		w.Header().Set("Content-Type", "text/event-stream")
+		w.Header().Set("Cache-Control", "no-store")
+		g.stream(r.Context(), w, after)
+	}}, nil
+}
+
+// stream sends events until the consumer leaves. Each stream reads the history at its own pace, and there
+// is no queue to overflow: a slow consumer loses nothing, and nobody waits for it.
+func (g *gateway) stream(ctx context.Context, w http.ResponseWriter, after uint64) {
+	control, sent := http.NewResponseController(w), time.Time{}
+	var text bytes.Buffer
+	for ctx.Err() == nil {
+		events, through, err := g.history.Events(after, eventsAtOnce)
+		text.Reset()
+		for i := 0; i < len(events) && err == nil; i++ {
+			err = writeEvent(&text, &events[i])
+		}
+		if err != nil {
+			g.Logger.Error("ending a stream of events", "after", after, "error", err)
+			return
+		}
+		if text.Len() == 0 && time.Since(sent) >= keepAlive {
+			text.WriteString(": waiting\n\n")
+		}
+		if text.Len() > 0 {
+			sent = time.Now()
+			_ = control.SetWriteDeadline(sent.Add(writeTimeout)) // a failure shows in the write
+			if _, err := w.Write(text.Bytes()); err != nil || control.Flush() != nil {
+				return
+			}
+		}
+		after = through
+		wait, cancel := context.WithDeadline(ctx, sent.Add(keepAlive))
+		_ = g.history.Await(wait, after+1) // either way, look again
+		cancel()
+	}
+}
+
+func writeEvent(text *bytes.Buffer, e *history.Event) error {
+	text.Write(strconv.AppendUint(append(text.AvailableBuffer(), "id: "...), e.Position, 10))
+	text.WriteString("\ndata: ")
+	event := eventOf(e)
+	err := json.MarshalWrite(text, &event)
+	text.WriteString("\n\n")
+	return err
+}
+
+func eventOf(e *history.Event) api.Event {
+	return api.Event{Position: e.Position, Kind: e.Kind, Key: e.Key, From: e.From, To: e.To, Amount: e.Amount, Outcome: ledger.Posted}
+}
+
+type statementInput struct {
+	Account string `path:"account" doc:"One of your accounts, as processor:index."`
+	After   int64  `query:"after" minimum:"0" doc:"Start after this position."`
+	Limit   int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	Floor
+	Deadline
+}
+
+func (g *gateway) statement(ctx context.Context, in *statementInput) (*answer[api.Statement], error) {
+	account, p := parseAccount(in.Account)
+	switch {
+	case p != nil:
+		return nil, p.At("account")
+	case account.Processor != g.Processor:
+		return nil, api.Problemf(api.ForeignAccount, "this gateway has statements only for the accounts of processor %d", g.Processor).At("account")
+	case g.client.Progress().State == client.Learning:
+		return nil, learning()
+	}
+	// The history trails the answers a little, and a statement must show all that the gateway has confirmed.
+	if err := g.history.Await(ctx, max(g.client.Progress().Position, uint64(in.MinPosition))); err != nil {
+		return nil, err
+	}
+	if progress := g.client.Progress(); account.Index >= progress.Accounts {
+		return nil, unopened(account, progress.Position).At("account")
+	}
+	page, err := g.history.Statement(account.Index, uint64(in.After), in.Limit)
+	if err != nil {
+		return nil, err
+	}
+	statement := api.Statement{Account: account, NextAfter: page.Through, More: page.More}
+	for _, line := range page.Lines {
+		statement.Lines = append(statement.Lines, api.Line{Event: eventOf(&line.Event), Change: line.Change, Balance: line.Balance})
+	}
+	return &answer[api.Statement]{statement}, nil
+}

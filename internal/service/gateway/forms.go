@@ -1,0 +1,276 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// form describes a body that lists entries of one kind. Bodies are read token by token, straight into
+// entries: that is fast, holds no more than the entries, and knows the field at fault. It is also strict,
+// as money needs: a field that is unknown, repeated or in another case is refused.
+type form struct {
+	list   string
+	kind   ledger.Kind
+	fields []field
+}
+
+type field struct {
+	name     string
+	optional bool
+	read     func(*ledger.Entry, jsontext.Token) *api.Problem
+}
+
+var (
+	keyField    = field{name: "key", read: readKey}
+	amountField = field{name: "amount", read: readAmount}
+	fromField   = field{name: "from", read: func(e *ledger.Entry, t jsontext.Token) *api.Problem { return readAccount(&e.From, t) }}
+	toField     = field{name: "to", read: func(e *ledger.Entry, t jsontext.Token) *api.Problem { return readAccount(&e.To, t) }}
+
+	transferForm   = &form{"transfers", ledger.Transfer, []field{keyField, fromField, toField, amountField}}
+	issueForm      = &form{"issues", ledger.Issue, []field{keyField, toField, amountField}}
+	redemptionForm = &form{"redemptions", ledger.Redeem, []field{keyField, amountField}}
+	amendmentForm  = &form{"amendments", ledger.Amend, []field{keyField, {name: "amendment", read: readAmendment}}}
+	openingForm    = &form{"accounts", ledger.Open, []field{keyField, {"profile", true, readProfile}, {"profile_hex", true, readHexProfile}}}
+)
+
+// readKey takes a JSON number digit for digit, never through a float.
+func readKey(e *ledger.Entry, t jsontext.Token) (p *api.Problem) {
+	e.Key, p = parseKey(t.String())
+	return p
+}
+
+func parseKey(text string) (ledger.Key, *api.Problem) {
+	key, err := ledger.ParseKey(text)
+	if err != nil {
+		return key, api.Problemf(api.InvalidKey, "%v", err)
+	}
+	return key, nil
+}
+
+func readAccount(account *ledger.Account, t jsontext.Token) (p *api.Problem) {
+	*account, p = parseAccount(t.String())
+	return p
+}
+
+func parseAccount(text string) (ledger.Account, *api.Problem) {
+	account, err := ledger.ParseAccount(text)
+	if err != nil {
+		return account, api.Problemf(api.InvalidAccount, "%v", err)
+	}
+	return account, nil
+}
+
+// readAmount refuses a JSON number, which the sender's own library may have rounded already.
+func readAmount(e *ledger.Entry, t jsontext.Token) *api.Problem {
+	if t.Kind() != '"' {
+		return api.Problemf(api.InvalidAmount, `an amount is a string of minor units; put it in quotes, as in "1250"`)
+	}
+	text := t.String()
+	amount, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || amount == 0 {
+		return api.Problemf(api.InvalidAmount, "%.40q is not a whole number of minor units from 1 to 9223372036854775807", text)
+	}
+	e.Amount = int64(amount)
+	return nil
+}
+
+func readProfile(e *ledger.Entry, t jsontext.Token) *api.Problem {
+	return setProfile(e, []byte(t.String()), t.Kind() == '"')
+}
+
+func readHexProfile(e *ledger.Entry, t jsontext.Token) *api.Problem {
+	profile, err := hex.DecodeString(t.String())
+	return setProfile(e, profile, t.Kind() == '"' && err == nil)
+}
+
+func setProfile(e *ledger.Entry, profile []byte, wellFormed bool) *api.Problem {
+	if !wellFormed || len(profile) > ledger.MaxProfile || len(e.Body) > 0 {
+		return api.Problemf(api.InvalidProfile, "give up to %d bytes in one string: text in profile, or hexadecimal in profile_hex", ledger.MaxProfile)
+	}
+	e.Body = profile
+	return nil
+}
+
+func readAmendment(e *ledger.Entry, t jsontext.Token) *api.Problem {
+	var err error
+	e.Body, err = hex.DecodeString(t.String())
+	if err = cmp.Or(err, canon.Decode(e.Body, new(ledger.Amendment)), e.Check(0)); err != nil {
+		return api.Problemf(api.InvalidAmendment, "give an amendment's canonical bytes in hexadecimal, as tidewater amend does: %v", err)
+	}
+	return nil
+}
+
+// at names a field of the i-th entry.
+func (f *form) at(i int, name string) string {
+	return strings.TrimSuffix(fmt.Sprintf("%s[%d].%s", f.list, i, name), ".")
+}
+
+// read returns the entries of a body.
+func (f *form) read(body io.Reader) (entries []ledger.Entry, p *api.Problem) {
+	r := newReader(body)
+	if p := r.expect('{', `an object, such as {"`+f.list+`": [...]}`); p != nil {
+		return nil, p
+	}
+	for r.more() {
+		if name, p := r.next(); p != nil {
+			return nil, p
+		} else if name.String() != f.list {
+			return nil, unknownField(name.String(), f.list)
+		}
+		if entries, p = f.readList(r); p != nil {
+			return nil, p
+		}
+	}
+	if p := r.finish(); p != nil {
+		return nil, p
+	}
+	if len(entries) == 0 {
+		return nil, api.Problemf(api.MissingField, "list at least one, as in {%q: [{...}]}", f.list).At(f.list)
+	}
+	return entries, nil
+}
+
+func (f *form) readList(r reader) (entries []ledger.Entry, p *api.Problem) {
+	if p := r.expect('[', "a list"); p != nil {
+		return nil, p.At(f.list)
+	}
+	for i := 0; r.more(); i++ {
+		if i == api.MaxEntries {
+			return nil, api.Problemf(api.TooLarge, "a request holds at most %d entries; split it", api.MaxEntries).At(f.list)
+		}
+		entries = append(entries, ledger.Entry{Kind: f.kind})
+		if p := r.entry(&entries[i], f.fields); p != nil {
+			return nil, p.At(f.at(i, p.Field))
+		}
+		if _, p := r.next(); p != nil {
+			return nil, p.At(f.at(i, ""))
+		}
+	}
+	_, p = r.next()
+	return entries, p
+}
+
+// readOnlyKey returns the key of a body that has nothing else.
+func readOnlyKey(body io.Reader) (ledger.Key, *api.Problem) {
+	var e ledger.Entry
+	r := newReader(body)
+	if p := r.entry(&e, []field{keyField}); p != nil {
+		return e.Key, p
+	}
+	return e.Key, r.finish()
+}
+
+// reader is a JSON decoder whose errors are problems.
+type reader struct{ decoder *jsontext.Decoder }
+
+func newReader(body io.Reader) reader { return reader{jsontext.NewDecoder(body)} }
+
+// more reports whether the open object or list goes on. After a fault it does, so that next reports it.
+func (r reader) more() bool {
+	kind := r.decoder.PeekKind()
+	return kind != '}' && kind != ']'
+}
+
+func (r reader) next() (jsontext.Token, *api.Problem) {
+	token, err := r.decoder.ReadToken()
+	if err != nil {
+		return token, unreadable(err)
+	}
+	return token, nil
+}
+
+func (r reader) expect(kind jsontext.Kind, what string) *api.Problem {
+	token, p := r.next()
+	if p == nil && token.Kind() != kind {
+		return api.Problemf(api.InvalidJSON, "this must be %s", what)
+	}
+	return p
+}
+
+// entry reads an object into e, up to its closing brace.
+func (r reader) entry(e *ledger.Entry, fields []field) *api.Problem {
+	if p := r.expect('{', "an object"); p != nil {
+		return p
+	}
+	var seen uint
+	for r.more() {
+		token, p := r.next()
+		if p != nil {
+			return p
+		}
+		name := token.String()
+		i := slices.IndexFunc(fields, func(f field) bool { return f.name == name })
+		if i < 0 {
+			return unknownField(strings.Clone(name), namesOf(fields))
+		}
+		if token, p = r.next(); p == nil {
+			p = fields[i].read(e, token)
+		}
+		if p != nil {
+			return p.At(fields[i].name)
+		}
+		seen |= 1 << i
+	}
+	for i, f := range fields {
+		if seen&(1<<i) == 0 && !f.optional {
+			return api.Problemf(api.MissingField, "this field is required; the fields are %s", namesOf(fields)).At(f.name)
+		}
+	}
+	return nil
+}
+
+// finish reads the last closing brace, and makes sure that nothing follows it.
+func (r reader) finish() *api.Problem {
+	if _, p := r.next(); p != nil {
+		return p
+	}
+	if _, err := r.decoder.ReadToken(); err == nil {
+		return api.Problemf(api.InvalidJSON, "the body goes on after its object; send one object")
+	} else if !errors.Is(err, io.EOF) {
+		return unreadable(err)
+	}
+	return nil
+}
+
+func namesOf(fields []field) string {
+	names := make([]string, len(fields))
+	for i := range fields {
+		names[i] = fields[i].name
+	}
+	return strings.Join(names, ", ")
+}
+
+func unknownField(name, known string) *api.Problem {
+	return api.Problemf(api.UnknownField, "there is no such field; use only %s", known).At(fmt.Sprintf("%.40s", name))
+}
+
+func unreadable(err error) *api.Problem {
+	var syntax *jsontext.SyntacticError
+	switch {
+	case errors.As(err, new(*http.MaxBytesError)):
+		return tooLarge()
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return api.Problemf(api.BodyTimeout, "the body did not arrive within %v; send it faster, or in parts", readTimeout)
+	case errors.As(err, &syntax):
+		return api.Problemf(api.InvalidJSON, "the body is not valid JSON at byte %d: %.100v", syntax.ByteOffset, syntax.Err)
+	}
+	return api.Problemf(api.InvalidJSON, "the body ends too soon; send one whole JSON object")
+}
+
+func tooLarge() *api.Problem {
+	return api.Problemf(api.TooLarge, "a body has at most %d bytes; split the request", api.MaxBody)
+}

@@ -1,0 +1,175 @@
+// Package gateway serves one processor's view of the ledger as JSON over HTTP.
+//
+// All that makes a payment safe is in the client library: the index of keys, the one writer, verified
+// answers. A gateway adds manners (tokens, checks of input, deadlines, clear errors) and a history of events.
+// Its disk is only a cache of the log, so a gateway may start with an empty or an old one, and several may
+// run at once.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Bounds on what callers can make a gateway hold. Beyond them, the answer is 429.
+const (
+	DefaultMaxPending = 1 << 19         // entries accepted and not yet committed
+	maxRequests       = 1 << 15         // being served
+	maxConnections    = 2 * maxRequests // beyond this one, callers wait to be accepted
+	maxStrangers      = 4096            // connections that have shown no token; beyond this one, the quietest is closed
+	maxUploads        = 128             // bodies being read
+	maxStreams        = 256             // of events
+)
+
+const (
+	readTimeout  = 30 * time.Second
+	writeTimeout = 3 * time.Minute // longer than readTimeout and the longest wait together
+	silentRounds = 50              // without a block, after which a gateway is not ready
+	stopTimeout  = 2 * time.Second
+)
+
+// Config says whom a gateway serves.
+type Config struct {
+	Genesis   *ledger.Genesis
+	Processor ledger.ProcessorID // or ledger.Authority
+	// KeyFile holds the processor's long-term key. A rotation replaces it, so it needs a writable folder.
+	KeyFile string
+	Tokens  Tokens
+	DataDir string
+	// Certificate, if not nil, turns TLS on.
+	Certificate *tls.Certificate
+	// Standby leaves the generation with whoever has it until this gateway is given work.
+	Standby bool
+	// Trusted, if not nil, is a validator whose word alone settles a balance.
+	Trusted    *ledger.ValidatorID
+	MaxPending int
+	Logger     *slog.Logger
+}
+
+type gateway struct {
+	Config
+	network   canon.Hash
+	client    *client.Client
+	history   *history.Store
+	rotations *rotations
+	metrics   *metrics
+	strangers *connlimit.List
+	heard     atomic.Pointer[time.Time] // when the last block came
+
+	requests, uploads, streams *semaphore.Weighted
+}
+
+// Run serves on the listener until ctx ends or the gateway's disk fails.
+func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	g := &gateway{
+		Config: c, network: c.Genesis.Hash(), requests: semaphore.NewWeighted(maxRequests),
+		uploads: semaphore.NewWeighted(maxUploads), streams: semaphore.NewWeighted(maxStreams), strangers: connlimit.New(maxStrangers),
+	}
+	g.heard.Store(new(time.Now()))
+	key, err := config.LoadKey(c.KeyFile, config.Processor)
+	if err != nil {
+		return err
+	}
+	g.rotations = &rotations{file: c.KeyFile, log: c.Logger}
+	rotation, next, err := g.rotations.unfinished()
+	if err != nil {
+		return err
+	}
+	if g.history, err = history.Open(filepath.Join(c.DataDir, "history"), c.Genesis, c.Processor, c.Logger); err != nil {
+		return fmt.Errorf("opening the history of events: %w", err)
+	}
+	defer func() { err = errors.Join(err, g.history.Close()) }()
+	g.client, err = client.Open(client.Options{
+		Genesis: c.Genesis, Processor: c.Processor, Key: key.Private(), NextKey: next,
+		IndexDir: filepath.Join(c.DataDir, "keys"), MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Trusted: c.Trusted,
+		Feed: g.hear, FeedFrom: g.history.Cursor(), Logger: c.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, g.client.Close()) }()
+
+	g.metrics = newMetrics(g)
+	g.rotations.client = g.client
+	if next != nil {
+		g.rotations.run(rotation, next)
+	}
+	if !c.Standby {
+		go g.client.Acquire(ctx) //nolint:errcheck // it only saves the first transfer from doing so
+	}
+	return g.serve(ctx, netutil.LimitListener(listener, maxConnections))
+}
+
+// hear takes each block's news, after its transfers have been answered.
+func (g *gateway) hear(news *client.News) error {
+	g.heard.Store(new(time.Now()))
+	return g.history.Append(news)
+}
+
+// silence returns how long ago the last block came. Even an idle network seals one every few rounds.
+func (g *gateway) silence() time.Duration { return time.Since(*g.heard.Load()) }
+
+// connKey finds a request's connection in its context.
+type connKey struct{}
+
+// admit checks a request's token. A connection that has shown one is no longer a stranger's.
+func (g *gateway) admit(r *http.Request) bool {
+	if !g.Tokens.admit(r.Header.Get("Authorization")) {
+		return false
+	}
+	g.strangers.Excuse(r.Context().Value(connKey{}).(net.Conn))
+	return true
+}
+
+// serve returns only once no handler runs, since they use the stores.
+func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	server := &http.Server{
+		Handler: g.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
+		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn), ConnState: g.strangers.Note,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+	}
+	failed := make(chan error, 1)
+	go func() {
+		if g.Certificate == nil {
+			failed <- server.Serve(listener)
+			return
+		}
+		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{*g.Certificate}, MinVersion: tls.VersionTLS12}
+		failed <- server.ServeTLS(listener, "", "")
+	}()
+	select {
+	case err = <-failed:
+	case <-g.client.Done():
+	case <-ctx.Done():
+	}
+	cancel() // whoever waits is told "pending", and streams end
+	grace, stop := context.WithTimeout(context.Background(), stopTimeout)
+	defer stop()
+	if server.Shutdown(grace) != nil {
+		err = errors.Join(err, server.Close())
+	}
+	return errors.Join(err, g.requests.Acquire(context.Background(), maxRequests))
+}

@@ -1,0 +1,179 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Names beside the key file. Each is followed by the key of the rotation's entry.
+const (
+	nextSuffix   = ".next-"
+	unusedSuffix = ".unused-"
+)
+
+// rotations replaces the processor's key file. A private key cannot be recomputed, so whichever the log
+// may name is on disk at every moment:
+//
+//  1. The next key is synced to FILE.next-KEY, where KEY names the entry.
+//  2. The entry is submitted.
+//  3. Once it is posted, that file is renamed to FILE.
+//
+// A start that finds the file of step 1 goes on from step 2. It makes the same entry, and so learns its
+// first result. No key is ever deleted but by step 3.
+type rotations struct {
+	file   string
+	client *client.Client
+	log    *slog.Logger
+
+	mu      sync.Mutex
+	running *rotation // the last to begin, even if it is done
+}
+
+// rotation is steps 2 and 3. It outlives the request that began it.
+type rotation struct {
+	key  ledger.Key
+	next keys.Public
+	done chan struct{}
+	// Set before done is closed.
+	result client.Result
+	err    error
+}
+
+func (r *rotations) path(suffix string, key ledger.Key) string { return r.file + suffix + key.String() }
+
+// unfinished returns the rotation that is between steps 1 and 3. If there is none, next is nil.
+func (r *rotations) unfinished() (key ledger.Key, next *keys.Private, err error) {
+	files, err := os.ReadDir(filepath.Dir(r.file))
+	for _, file := range files {
+		if name, ok := strings.CutPrefix(file.Name(), filepath.Base(r.file)+nextSuffix); ok && key.UnmarshalText([]byte(name)) == nil {
+			saved, err := config.LoadKey(r.path(nextSuffix, key), config.Processor)
+			if err != nil {
+				return key, nil, err
+			}
+			return key, saved.Private(), nil
+		}
+	}
+	return key, nil, err
+}
+
+// join returns the rotation with this key if it is unfinished, and otherwise, if fresh is set, begins it.
+func (r *rotations) join(key ledger.Key, fresh bool) (*rotation, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.running != nil && r.running.key == key {
+		return r.running, nil
+	}
+	saved, next, err := r.unfinished()
+	switch {
+	case err != nil:
+		return nil, err
+	case next != nil && saved == key:
+		return r.run(key, next), nil
+	case !fresh:
+		return nil, nil
+	case next != nil:
+		return nil, api.Problemf(api.RotationUnderWay, "the rotation with key %s is not finished; send that again first", saved)
+	}
+	if next, err = r.generate(key); err != nil {
+		return nil, fmt.Errorf("saving the next key: %w", err)
+	}
+	return r.run(key, next), nil
+}
+
+// run starts step 2. The caller holds mu, or is alone.
+func (r *rotations) run(key ledger.Key, next *keys.Private) *rotation {
+	begun := &rotation{key: key, next: next.Public(), done: make(chan struct{})}
+	r.running = begun
+	go func() {
+		defer close(begun.done)
+		begun.result, begun.err = r.client.Rotate(context.Background(), key, next) // closing the client ends it
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if begun.err == nil {
+			begun.err = r.finish(begun)
+		}
+		if begun.err != nil {
+			r.running = nil // so that a retry takes it up again
+		}
+		r.log.Info("rotation of the long-term key", "key", key, "status", begun.result.Status, "outcome", begun.result.Outcome, "error", begun.err)
+	}()
+	return begun
+}
+
+// finish does step 3, or puts aside a key that the log will never name.
+func (r *rotations) finish(done *rotation) error {
+	target := r.path(unusedSuffix, done.key)
+	if done.result.Status == client.Committed && done.result.Outcome == ledger.Posted {
+		target = r.file
+	}
+	return durable.Rename(r.path(nextSuffix, done.key), target)
+}
+
+// generate does step 1, so that the file appears whole or not at all.
+func (r *rotations) generate(key ledger.Key) (*keys.Private, error) {
+	next, draft := config.NewKey(config.Processor), r.file+".draft-"+rand.Text()
+	if err := next.Write(draft); err != nil {
+		return nil, err
+	}
+	return next.Private(), durable.Rename(draft, r.path(nextSuffix, key))
+}
+
+func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], error) {
+	key, p := receive(g, in, readOnlyKey)
+	if p != nil {
+		return nil, p
+	}
+	r, err := g.rotations.join(key, false)
+	if err != nil {
+		return nil, err
+	}
+	if r == nil {
+		// A repeat of an earlier rotation must not make a fresh key, which would be other contents.
+		logged, err := g.client.Receipt(ctx, key)
+		switch {
+		case err == nil:
+			return &answer[api.Result]{pastRotation(key, logged.Entry, logged.Position, logged.Outcome)}, nil
+		case !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrPending):
+			return nil, err
+		}
+		if r, err = g.rotations.join(key, true); err != nil {
+			return nil, err
+		}
+	}
+	select {
+	case <-ctx.Done():
+		return &answer[api.Result]{api.Result{Key: key, Status: api.Pending}}, nil
+	case <-r.done:
+		result := g.resultOf(ledger.Rotate, r.result)
+		if result.Posted() {
+			result.PublicKey = &r.next
+		}
+		return &answer[api.Result]{result}, r.err
+	}
+}
+
+// pastRotation answers a rotation whose key is logged already.
+func pastRotation(key ledger.Key, logged ledger.Entry, position uint64, outcome ledger.Outcome) api.Result {
+	if logged.Kind != ledger.Rotate {
+		return api.Result{Key: key, Status: api.Conflict}
+	}
+	result := api.Result{Key: key, Status: api.Committed, Position: position, Outcome: outcome.String()}
+	if result.Posted() {
+		result.PublicKey = (*keys.Public)(logged.Body)
+	}
+	return result
+}

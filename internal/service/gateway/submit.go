@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// maxDiscarded is how much of a refused body is read anyway. Many clients report a broken connection,
+// and never the answer, if it comes while they are still sending.
+const maxDiscarded = 256 << 20
+
+// upload is the input of a call with a body.
+type upload struct {
+	Deadline
+	request *http.Request
+}
+
+// Resolve implements huma.Resolver.
+func (u *upload) Resolve(ctx huma.Context) []error {
+	u.request, _ = humago.Unwrap(ctx)
+	return nil
+}
+
+// receive has parse read the body.
+func receive[T any](g *gateway, in *upload, parse func(io.Reader) (T, *api.Problem)) (value T, p *api.Problem) {
+	r := in.request
+	defer func() {
+		if p != nil && r.Header.Get("Expect") == "" {
+			_, _ = io.CopyN(io.Discard, r.Body, maxDiscarded) // only a courtesy
+		}
+	}()
+	if r.ContentLength > api.MaxBody {
+		return value, tooLarge()
+	}
+	turn, cancel := context.WithTimeout(r.Context(), readTimeout/2)
+	defer cancel()
+	if g.uploads.Acquire(turn, 1) != nil {
+		return value, api.Problemf(api.Overloaded, "%d other bodies are still arriving; send this again shortly", maxUploads)
+	}
+	defer g.uploads.Release(1)
+	return parse(http.MaxBytesReader(nil, r.Body, api.MaxBody))
+}
+
+// submitter returns the handler that takes a form. It submits all of a request's entries or none.
+func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[api.Results], error) {
+	return func(ctx context.Context, in *upload) (*answer[api.Results], error) {
+		entries, p := receive(g, in, f.read)
+		if p == nil {
+			p = g.complete(f, entries)
+		}
+		if p != nil {
+			return nil, p
+		}
+		start := time.Now()
+		results, err := g.client.Commit(ctx, entries...)
+		if len(results) != len(entries) { // otherwise the error only says why some are pending
+			g.metrics.refused.Add(float64(len(entries)))
+			return nil, err
+		}
+		g.metrics.answered(results, time.Since(start))
+		out := &answer[api.Results]{api.Results{Results: make([]api.Result, len(results))}}
+		for i, result := range results {
+			out.Body.Results[i] = g.resultOf(f.kind, result)
+		}
+		return out, nil
+	}
+}
+
+// complete fills in the accounts that a form implies, and refuses what could never be posted. An unknown
+// account of a known processor passes: only the log can say whether it is opened first.
+func (g *gateway) complete(f *form, entries []ledger.Entry) *api.Problem {
+	if !f.kind.Moves() {
+		return nil
+	}
+	if f.kind != ledger.Transfer && g.Processor != ledger.Authority {
+		return api.Problemf(api.NotAuthority, "only the clearing authority may %s money; use its gateway", f.kind)
+	}
+	progress, own := g.client.Progress(), ledger.Account{Processor: ledger.Authority}
+	for i := range entries {
+		e := &entries[i]
+		switch f.kind {
+		case ledger.Issue:
+			e.From = own
+		case ledger.Redeem:
+			e.From, e.To = own, own
+		}
+		if e.From.Processor != g.Processor {
+			return api.Problemf(api.ForeignAccount, "this gateway debits only the accounts of processor %d, and %s is not one", g.Processor, e.From).At(f.at(i, "from"))
+		}
+		if f.kind == ledger.Transfer && e.From == e.To {
+			return api.Problemf(api.SameAccount, "from and to are both %s; pay another account", e.To).At(f.at(i, "to"))
+		}
+		if p := g.checkProcessor(e.To.Processor, &progress); p != nil {
+			return p.At(f.at(i, "to"))
+		}
+	}
+	return nil
+}
+
+func (g *gateway) checkProcessor(p ledger.ProcessorID, progress *client.Progress) *api.Problem {
+	known := max(progress.Processors, len(g.Genesis.Processors))
+	switch {
+	case p == ledger.Authority || int(p) < known:
+		return nil
+	case progress.State == client.Learning && int(p) < ledger.MaxProcessors:
+		return learning() // it may have joined in the part of the log that is still to be read
+	}
+	return api.Problemf(api.UnknownProcessor, "there is no processor %d; they are numbered from 0 to %d", p, known-1)
+}
+
+func learning() *api.Problem {
+	return api.Problemf(api.Learning, "the gateway is still reading the log, and cannot tell yet; ask again shortly")
+}
+
+var statuses = [...]api.Status{client.Pending: api.Pending, client.Committed: api.Committed, client.Conflict: api.Conflict}
+
+// resultOf gives a conflict no position or outcome: those are the other entry's, and a careless reader
+// would take them for this one's.
+func (g *gateway) resultOf(kind ledger.Kind, r client.Result) api.Result {
+	result := api.Result{Key: r.Key, Status: statuses[r.Status]}
+	if r.Status == client.Committed {
+		result.Position, result.Outcome = r.Position, r.Outcome.String()
+		if kind == ledger.Open && r.Outcome == ledger.Posted {
+			result.Account = &ledger.Account{Processor: g.Processor, Index: r.Opened}
+		}
+	}
+	return result
+}

@@ -1,0 +1,157 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+)
+
+var frequentCheckpoints = []string{"--epoch", "3s", "--checkpoint-epochs", "1", "--gateways", "0", "--processors", "2"}
+
+func awaitEpochs(n *Network, v *devnet.Validator, epochs uint64) {
+	n.t.Helper()
+	awaitWhole(n, v)
+	until := replicaStatus(v).Epoch + epochs
+	Eventually(n.t, fmt.Sprint("epoch ", until), func() bool { return replicaStatus(v).Epoch >= until })
+}
+
+// awaitWhole waits until validators vote, and hold all that they mean to.
+func awaitWhole(n *Network, validators ...*devnet.Validator) {
+	n.t.Helper()
+	for _, v := range validators {
+		Eventually(n.t, fmt.Sprint("validator ", v.ID, " to vote and be complete"), func() bool {
+			status := replicaStatus(v)
+			return status.Voting && status.Complete
+		})
+	}
+}
+
+// logged counts a text in a validator's output.
+func logged(v *devnet.Validator, text string) int {
+	log, _ := os.ReadFile(v.Log)
+	return bytes.Count(log, []byte(text))
+}
+
+// checkServesTheLog audits one validator from genesis, against another.
+func checkServesTheLog(n *Network, v *devnet.Validator) {
+	n.t.Helper()
+	n.Run("audit", "--validator", fmt.Sprint(v.ID, ",0"), "--until", fmt.Sprint(replicaStatus(v).Position)).Must(n.t)
+}
+
+// spoil inverts a stretch in each of a validator's files that match a pattern.
+func spoil(t *testing.T, v *devnet.Validator, pattern string, at func(size int) (from, to int)) {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(v.DataDir, pattern))
+	if len(paths) == 0 {
+		t.Fatalf("no file matches %s", pattern)
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		noError(t, err)
+		from, to := at(len(data))
+		for i := from; i < min(to, len(data)); i++ {
+			data[i] ^= 0xff
+		}
+		noError(t, os.WriteFile(path, data, 0o600))
+	}
+}
+
+func TestBadDisksUnderLoad(t *testing.T) {
+	t.Parallel()
+	n := Start(t, append([]string{"--committees", "1", "--committee-size", "7"}, frequentCheckpoints...)...)
+	tr := startTraffic(n, viaLibrary, nil)
+	a, b := &n.Validators[5], &n.Validators[6]
+
+	n.Kill(&a.Process)
+	old := filepath.Join(t.TempDir(), "old")
+	noError(t, os.CopyFS(old, os.DirFS(a.DataDir)))
+	n.Restart(&a.Process)
+	awaitEpochs(n, a, 4)
+
+	t.Log("as many as may fail come back at once: one with an old disk, and one with none")
+	n.Wipe(&a.Process, &b.Process)
+	noError(t, os.CopyFS(a.DataDir, os.DirFS(old)))
+	n.Restart(&a.Process, &b.Process)
+	tr.awaitAny()
+	awaitWhole(n, a, b)
+	if logged(b, "restore_done") == 0 || logged(b, "journal_intact=false") != 1 {
+		t.Error("the wiped validator trusted its journal, or did not restore a checkpoint")
+	}
+	checkServesTheLog(n, a)
+	checkServesTheLog(n, b)
+
+	t.Log("one has every file of its log damaged, and the other its checkpoints too")
+	n.Kill(&a.Process, &b.Process)
+	middle := func(size int) (int, int) { return size / 2, size/2 + size/8 }
+	spoil(t, a, "log/*", middle)
+	spoil(t, b, "log/*", middle)
+	spoil(t, b, "checkpoints/*.chunks", func(int) (int, int) { return 0, 64 })
+	n.Restart(&a.Process, &b.Process)
+	tr.awaitAny()
+	awaitEpochs(n, a, 1)
+	awaitWhole(n, a, b)
+	if logged(a, "journal_intact=false") != 1 || logged(b, "a checkpoint cannot be used") == 0 {
+		t.Error("the damage went unnoticed")
+	}
+	checkServesTheLog(n, a)
+	checkServesTheLog(n, b)
+
+	t.Log("a disk fills up")
+	command := a.Command
+	a.Command = slices.Concat([]string{"sh", "-c", `ulimit -f 200 && "$@" 2>&1 | tail -n 5 >"$0"`, a.Log + ".full"}, command)
+	n.Restart(&a.Process)
+	Eventually(t, "the validator to stop", func() bool { return !devnet.Alive(a.PID) })
+	if last, _ := os.ReadFile(a.Log + ".full"); !bytes.Contains(last, []byte("the disk failed or is full")) || bytes.Contains(last, []byte("goroutine")) {
+		t.Errorf("it ended with:\n%s", last)
+	}
+	a.Command = command
+	n.Restart(&a.Process)
+	if awaitWhole(n, a); logged(a, "journal_intact=false") != 1 {
+		t.Error("a full disk cost the journal")
+	}
+	checkServesTheLog(n, a)
+
+	t.Log("their votes count: the network needs both once two others are gone")
+	n.Kill(&n.Validators[1].Process, &n.Validators[2].Process)
+	tr.awaitAny()
+	checkAgainstAudit(n, tr.finish())
+}
+
+func TestPrunedLogIsAuditedFromArchives(t *testing.T) {
+	t.Parallel()
+	n := Start(t, append([]string{"--committees", "1", "--committee-size", "4"}, frequentCheckpoints...)...)
+	tr := startTraffic(n, viaLibrary, nil)
+	archive, pruners := &n.Validators[1], []*devnet.Validator{&n.Validators[2], &n.Validators[3]}
+	for _, v := range pruners {
+		v.Command = append(v.Command, "--set", "retention.archives=0,1", "--set", "segment_kib=32")
+		n.Restart(&v.Process)
+		awaitWhole(n, v)
+	}
+
+	t.Log("with one archive down, nothing more is pruned")
+	n.Kill(&archive.Process)
+	awaitEpochs(n, pruners[0], 1)
+	before := logged(pruners[0], "pruned a segment")
+	if awaitEpochs(n, pruners[0], 4); logged(pruners[0], "pruned a segment") != before {
+		t.Fatal("it pruned what only one archive holds")
+	}
+
+	t.Log("that archive comes back empty, and pruning goes on once it has the log again")
+	n.Wipe(&archive.Process)
+	n.Restart(&archive.Process)
+	for _, v := range pruners {
+		Eventually(t, "pruning", func() bool { return logged(v, "pruned a segment") > before })
+	}
+	n.Restart(&pruners[0].Process)
+	awaitWhole(n, pruners[0], archive)
+	if result := n.Run("audit", "--validator", "2", "--patience", "1s"); result.Code != 1 {
+		t.Fatalf("a pruned validator served the whole log: %+v", result)
+	}
+	n.Kill(&n.Validators[0].Process) // which leaves the refilled archive as the only one
+	checkAgainstAudit(n, tr.finish())
+}
