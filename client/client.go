@@ -36,7 +36,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/keyindex"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -55,7 +54,7 @@ type Client struct {
 	pool    *mesh.Pool
 	inputs  chan func(*loop)
 	inbox   inbox
-	feed    chan News
+	feed    chan delivery
 
 	requests atomic.Uint64 // numbers reads
 	roster   atomic.Pointer[ledger.Roster]
@@ -83,12 +82,12 @@ func Open(options Options) (*Client, error) {
 	if options.Feed != nil {
 		config.Feed = &options.FeedFrom
 	}
-	var err error
-	if config.Index, err = openIndex(&options, config.Founding); err != nil {
-		return nil, err
+	config.Index = options.Index
+	if config.Index == nil {
+		config.Index = newMemoryIndex()
 	}
 
-	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan News, feedBacklog), done: make(chan struct{})}
+	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan delivery, feedBacklog), done: make(chan struct{})}
 	c.inbox.room, c.inbox.filled = options.MaxPending, make(chan struct{}, 1)
 	c.running, c.stop = context.WithCancelCause(context.Background())
 	c.roster.Store(config.Founding)
@@ -111,13 +110,10 @@ func (o *Options) check() error {
 	return o.Genesis.Check()
 }
 
-func openIndex(o *Options, founding *ledger.Roster) (writer.Index, error) {
-	if o.IndexDir != "" {
-		return keyindex.Open(o.IndexDir, founding.Network, o.Processor, o.Logger)
-	}
+func newMemoryIndex() Index {
 	var salt [8]byte
 	rand.Read(salt[:])
-	return writer.NewMemoryIndex(binary.LittleEndian.Uint64(salt[:])), nil
+	return writer.NewMemoryIndex(binary.LittleEndian.Uint64(salt[:]))
 }
 
 // run is the client's life.
@@ -137,18 +133,6 @@ func (c *Client) run(l *loop) {
 		c.failure = errors.Join(c.failure, closer.Close())
 	}
 	close(c.done)
-}
-
-func (c *Client) runFeed() {
-	for c.running.Err() == nil {
-		select {
-		case news := <-c.feed:
-			if err := c.options.Feed(&news); err != nil {
-				c.stop(fmt.Errorf("the feed failed at height %d: %w", news.Cursor.Height, err))
-			}
-		case <-c.running.Done():
-		}
-	}
 }
 
 // Close stops the client, and returns what made it fail if it had stopped already. Entries that are still

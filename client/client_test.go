@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -113,7 +114,9 @@ func testAnyDisk(p *processor) {
 	var first []client.Result
 	// Each life retries all that went before, and adds some.
 	life := func(dir string) {
-		c := p.open(client.Options{IndexDir: dir})
+		index, err := diskindex.Open(dir, diskindex.Options{Network: p.network.Genesis.Hash(), Processor: p.id})
+		p.must(err)
+		c := p.open(client.Options{Index: index})
 		results := p.commit(c, p.payments(0, uint64(len(first))+3000)...)
 		if !slices.Equal(results[:len(first)], first) {
 			p.Fatalf("after %d entries, retries got other answers", len(first))
@@ -127,7 +130,7 @@ func testAnyDisk(p *processor) {
 	life(old)
 	life(p.TempDir())
 
-	tables, err := filepath.Glob(filepath.Join(dir, "keys", "*.sst"))
+	tables, err := filepath.Glob(filepath.Join(dir, "*.part"))
 	if p.must(err); len(tables) == 0 {
 		p.Fatal("there is no table to damage")
 	}

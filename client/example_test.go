@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -96,10 +97,14 @@ func Example_feed() {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(dir)
+	index, err := diskindex.Open(dir, diskindex.Options{Network: genesis.Hash(), Processor: 2})
+	if err != nil {
+		log.Fatal(err)
+	}
 
 	fed := make(chan ledger.Entry, 1)
 	c, err := client.Open(client.Options{
-		Genesis: genesis, Processor: 2, Key: key, IndexDir: dir,
+		Genesis: genesis, Processor: 2, Key: key, Index: index,
 		Feed: func(news *client.News) error {
 			news.Each(func(l *ledger.Logged) {
 				if l.Kind.Moves() && l.Outcome == ledger.Posted {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/keyindex"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -21,6 +20,7 @@ type loop struct {
 	index  writer.Index
 	keys   []keys.Public
 
+	rewinds   int // how often the feed has gone back
 	mail      mail
 	submitted uint64 // numbers submissions
 	open      map[uint64]*submission
@@ -64,10 +64,13 @@ func (l *loop) run() {
 	}
 }
 
+// prefetcher is an index that is quicker if it is told which keys it will be asked for.
+type prefetcher interface{ Prefetch([]ledger.Entry) }
+
 func (l *loop) takeMail() {
 	l.mail = l.inbox.swap(l.mail)
 	entries := l.mail.entries
-	if index, onDisk := l.index.(*keyindex.Index); onDisk {
+	if index, onDisk := l.index.(prefetcher); onDisk {
 		index.Prefetch(entries)
 	}
 	for _, s := range l.mail.submissions {
@@ -98,7 +101,7 @@ func (l *loop) apply(effects *writer.Effects) {
 	}
 	for _, news := range effects.News {
 		select {
-		case l.feed <- news:
+		case l.feed <- delivery{news, l.rewinds}:
 		case <-l.running.Done():
 			return
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -18,9 +19,10 @@ type Options struct {
 	// NextKey, if not nil, is the key of a rotation that may or may not have been logged. The client uses
 	// whichever of the two the log says.
 	NextKey *keys.Private
-	// IndexDir, a directory of the client's own, holds the index of logged keys. Without one the index is
-	// in memory, and is learnt from the log at every start.
-	IndexDir string
+	// Index holds the processor's logged keys; package diskindex has one that keeps them on disk. Once Open has
+	// succeeded, the client owns the index and closes it. The default is in memory, takes about 70 bytes a key,
+	// and is learnt from the log at every start.
+	Index Index
 	// Bundling is the least time between two bundles that are not full. The default is 50 ms, or a
 	// quarter of a round if that is less.
 	Bundling time.Duration
@@ -31,14 +33,22 @@ type Options struct {
 	// Feed, if not nil, gets the News of every block after FeedFrom, empty ones included, in order and on
 	// one goroutine. Store each News.Cursor together with what you make of it, and pass the last as
 	// FeedFrom at the next start. If that cursor is of another log, the feed starts again at height 1.
-	// A feed that falls far behind holds the client up; one that returns an error stops it.
+	// A feed that falls far behind holds the client up; one that returns an error other than a *Rewind stops it.
 	Feed     func(*News) error
 	FeedFrom Cursor
 	// Logger hears of changes of state and of validators that misbehave. The default discards.
 	Logger *slog.Logger
 }
 
+// Rewind is an error with which a feed that has lost data asks for the blocks after an earlier cursor again.
+// The client is Learning until it is back in the present.
+type Rewind struct{ To Cursor }
+
+func (r *Rewind) Error() string { return fmt.Sprint("the feed must go back to height ", r.To.Height) }
+
 type (
+	// Index remembers the logged keys. It is only a cache, which the client compares with the log before using it.
+	Index = writer.Index
 	// Result is the answer for one key: its Key and Status and, unless that is Pending, the Position,
 	// Outcome and ordering Committee of the entry that holds the key. Opened is a new account's index.
 	Result = writer.Result
@@ -79,7 +89,7 @@ var (
 	ErrNotFound = writer.ErrNotFound
 	// ErrPending says that a key has no receipt yet.
 	ErrPending = errors.New("the entry is still pending")
-	// ErrUnavailable says that many validators were asked for a receipt, and none still held its block.
+	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
 	ErrUnavailable = writer.ErrUnavailable
 	// ErrUnknownAccount says that an account has not been opened.
 	ErrUnknownAccount = errors.New("the account has not been opened")

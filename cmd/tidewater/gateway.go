@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
+	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -27,12 +29,15 @@ type gatewayCommand struct {
 	Standby    bool                `help:"Follow the log, but become the processor's writer only when given work."`
 	Trust      *ledger.ValidatorID `placeholder:"VALIDATOR" help:"Take balances from this validator alone, such as your own, and not from a third of a committee."`
 	MaxPending int                 `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
+
+	SaveEvery   time.Duration `placeholder:"15s" help:"How often to save to the data folder. A crash has the time since read from the log again."`
+	SaveRecords int           `placeholder:"N" help:"Also save when this many keys or statement lines have gathered in memory (default: about a million)."`
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	outliveShell()
-	if c.MaxPending < 0 {
-		return usagef("--max-pending must be positive")
+	if c.MaxPending < 0 || c.SaveEvery < 0 || c.SaveRecords < 0 {
+		return usagef("--max-pending, --save-every and --save-records must be positive")
 	}
 	setup, err := c.setup()
 	if err != nil {
@@ -53,6 +58,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 func (c *gatewayCommand) setup() (gateway.Config, error) {
 	setup := gateway.Config{
 		Processor: c.Processor, KeyFile: c.KeyFile, DataDir: c.DataDir, Standby: c.Standby, Trusted: c.Trust,
+		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
 		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	var err error

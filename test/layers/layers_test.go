@@ -24,8 +24,8 @@ var layers = [][]string{
 	{"internal/lab/devnet"},
 	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/lab/sim", "internal/lab/liar"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
-	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/keyindex", "internal/lab/testnet"},
-	{"internal/runtime/durable", "internal/runtime/connlimit"},
+	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
+	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/lab/harm"},
 	// From here down, all but keys is pure.
 	{"internal/protocol/catchup", "internal/protocol/writer"},
 	{"internal/protocol/validator"},
@@ -40,7 +40,7 @@ var layers = [][]string{
 }
 
 // forTests must not be part of the program that handles money.
-var forTests = []string{"internal/lab/sim", "internal/lab/liar", "internal/lab/testnet", "test/e2e"}
+var forTests = []string{"internal/lab/sim", "internal/lab/liar", "internal/lab/testnet", "internal/lab/harm", "test/e2e"}
 
 // testPrograms are the only other packages that may import those.
 var testPrograms = []string{"cmd/tidewater-sim", "cmd/tidewater-liar"}

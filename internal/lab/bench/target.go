@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -68,7 +69,12 @@ func (t *Target) UseLibrary(ctx context.Context, share Share, indexDir string, w
 		}
 		options := client.Options{Genesis: t.Genesis, Processor: p, Key: key.Private(), Logger: logger.With("processor", p)}
 		if indexDir != "" {
-			options.IndexDir = filepath.Join(indexDir, fmt.Sprint("processor-", p))
+			dir := filepath.Join(indexDir, fmt.Sprint("processor-", p))
+			index, err := diskindex.Open(dir, diskindex.Options{Network: t.Genesis.Hash(), Processor: p, Logger: options.Logger})
+			if err != nil {
+				return err
+			}
+			options.Index = index
 		}
 		c, err := client.Open(options)
 		if err != nil {

@@ -27,7 +27,7 @@ var (
 	ErrNotFound = errors.New("not in the log")
 	// ErrWrongKey says that the log gives the processor a long-term key that the Writer does not hold.
 	ErrWrongKey = errors.New("the processor's long-term key is another")
-	// ErrUnavailable says that many validators were asked for a receipt, and none still held its block.
+	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
 	ErrUnavailable = errors.New("no validator that was asked holds that part of the log")
 )
 

@@ -8,7 +8,7 @@ import (
 )
 
 // Index remembers the processor's logged keys. It is a cache of the log: after any error the Writer
-// empties it and learns the keys again.
+// resets it and learns the keys again.
 type Index interface {
 	// Cursor returns the cursor of the last Put, or zero if the index is empty.
 	Cursor() Cursor
@@ -17,7 +17,7 @@ type Index interface {
 	// Put adds the keys logged since the last Put, up to a cursor. It does not keep the slice. A crash
 	// may lose the latest calls, but only whole and from the end.
 	Put(records []Record, at Cursor) error
-	// Reset empties the index.
+	// Reset empties the index or, if it knows where its last error lay, goes back to an earlier Put.
 	Reset() error
 }
 
@@ -32,6 +32,7 @@ type Record struct {
 }
 
 // Code implements canon.Value. The key is left out, since an index stores the rest under it.
+// Every record must take the same number of bytes.
 func (r *Record) Code(c *canon.Codec) {
 	canon.U64(c, &r.Position)
 	canon.U32(c, &r.Opened)

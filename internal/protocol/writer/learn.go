@@ -37,6 +37,23 @@ type learnt struct {
 	unfiled bool
 }
 
+// resume starts following afresh, from the lower of the index's and the feed's cursors.
+func (w *Writer) resume() {
+	if w.config.Feed != nil && w.log.fed.Height < w.log.indexed.Height {
+		w.learnFrom(w.log.fed)
+	} else {
+		w.learnFrom(w.log.indexed)
+	}
+}
+
+// RewindFeed makes the feed go on from an earlier cursor. News that Step has not returned yet is dropped.
+func (w *Writer) RewindFeed(to Cursor) {
+	w.file()
+	w.log.fed, w.out.News = to, nil
+	w.event("feed_rewound", "to height %d", to.Height)
+	w.resume()
+}
+
 // learnFrom starts following afresh.
 func (w *Writer) learnFrom(at Cursor) {
 	l, network := &w.log, w.config.Founding.Network
@@ -221,8 +238,8 @@ func (w *Writer) discardIndex(reason error) {
 	if err := w.config.Index.Reset(); err != nil {
 		w.out.Fatal = fmt.Errorf("emptying the index of keys: %w (because: %w)", err, reason)
 	}
-	w.log.indexed = Cursor{}
-	w.learnFrom(Cursor{})
+	w.log.indexed = w.config.Index.Cursor()
+	w.resume()
 }
 
 // longTermKey returns the key that the log gives the processor; ok is false if it has not joined yet.

@@ -14,6 +14,8 @@ const MaxReads = 4096
 type reads struct {
 	open   []*read
 	serial uint64 // of the last request to validators
+	// archives have lately given receipts from blocks that others had pruned.
+	archives []ledger.ValidatorID
 	// panel is the committee that is asked for balances, with its quickest members first.
 	panel      []ledger.ValidatorID
 	panelEpoch uint64

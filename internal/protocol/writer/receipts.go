@@ -1,28 +1,41 @@
 package writer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// maxGone is how many validators in a row must lack a block before its receipt is unavailable.
-const maxGone = 32
+const (
+	// maxPasses is how often a validator is asked for one receipt, unless it says that the block is gone.
+	maxPasses = 3
+	// maxAskedAtOnce bounds how wide the search for an old block grows.
+	maxAskedAtOnce = 16
+	// maxArchives is how many validators that have had old blocks are remembered.
+	maxArchives = 4
+)
 
-// receiptRead asks one validator after another until one gives a receipt that verifies.
+// receiptRead asks validators until one gives a receipt that verifies. An old block may be left at only two
+// archives in the whole fleet, and nothing sealed says which. So the search goes through every validator, and
+// remembers who had what others lacked.
 type receiptRead struct {
 	*Writer
 	position uint64
 	ticket   uint64
-	asked    int
-	askedAt  time.Time
-	gone     int
+
+	unasked []ledger.ValidatorID // in this pass
+	passes  int
+	gone    map[ledger.ValidatorID]bool // who has said that it lacks the block
+	asked   int
+	askedAt time.Time
 }
 
 // Receipt asks for the verified receipt of a position, whoever's entry holds it.
 func (w *Writer) Receipt(request, position uint64) {
-	w.begin(request, (&receiptRead{Writer: w, position: position}).step)
+	w.begin(request, (&receiptRead{Writer: w, position: position, gone: map[ledger.ValidatorID]bool{}}).step)
 }
 
 func (q *receiptRead) step(r *read) (Reply, bool) {
@@ -35,36 +48,62 @@ func (q *receiptRead) step(r *read) (Reply, bool) {
 		}
 		return Reply{Err: ErrNotFound}, q.log.current && q.fresh.reached(q.ticket)
 	}
+	more := 0
 	for _, h := range r.heard {
+		goneBefore := len(q.gone)
 		if receipt := q.check(h); receipt != nil {
+			q.noteArchive(h.from)
 			return Reply{Receipt: receipt}, true
 		}
+		if len(q.gone) > goneBefore { // each such refusal widens the search
+			more += 2
+		}
 	}
-	if q.gone >= maxGone {
-		return Reply{Err: ErrUnavailable}, true
-	}
-	wait := q.unit / 8 // after a refusal
+	more = min(more, maxAskedAtOnce-len(r.awaited), len(q.unasked))
+	wait := q.unit / 8 // after any other refusal
 	if len(r.awaited) > 0 {
-		wait = q.unit << min(q.asked/4, 3)
+		wait = q.unit << min((q.asked-len(q.gone))/4, 3)
 	}
-	if q.due(q.askedAt.Add(wait)) {
-		q.askNext(r)
+	if more <= 0 && q.due(q.askedAt.Add(wait)) {
+		if len(q.unasked) == 0 && !q.beginPass(r) {
+			return Reply{Err: ErrUnavailable}, true
+		}
+		more = 1
+	}
+	for range more {
+		q.ask(r, q.unasked[0], &wire.GetReceipt{Request: r.serial, Position: q.position})
+		q.unasked, q.asked, q.askedAt = q.unasked[1:], q.asked+1, q.now
+		q.after(q.unit)
 	}
 	return Reply{}, false
 }
 
-// askNext turns first to the sources, which are connected and have the block, and then to anyone.
-func (q *receiptRead) askNext(r *read) {
-	if q.asked == 0 {
+// beginPass lists whom to ask: a source, which is connected and has any recent block, then the known archives,
+// and then everyone else at random. It reports whether there is anyone left.
+func (q *receiptRead) beginPass(r *read) bool {
+	if q.passes == 0 {
 		q.renew(r)
 	}
-	to := q.pick(r.awaited...)
-	if sources := q.following.sources; q.asked < len(sources) {
-		to = sources[q.asked].id
+	sources := q.sourceIDs()
+	split := min(1, len(sources))
+	fleet := slices.Clone(q.log.newest.Fleet)
+	q.random.Shuffle(len(fleet), func(i, j int) { fleet[i], fleet[j] = fleet[j], fleet[i] })
+	listed := map[ledger.ValidatorID]bool{}
+	for _, id := range slices.Concat(sources[:split], q.reads.archives, sources[split:], fleet) {
+		if !listed[id] && !q.gone[id] && q.log.newest.Has(id) {
+			listed[id], q.unasked = true, append(q.unasked, id)
+		}
 	}
-	q.ask(r, to, &wire.GetReceipt{Request: r.serial, Position: q.position})
-	q.asked, q.askedAt = q.asked+1, q.now
-	q.after(q.unit)
+	q.passes++
+	return len(q.unasked) > 0 && q.passes <= maxPasses
+}
+
+// noteArchive remembers a validator that has given the receipt, if another no longer could.
+func (q *receiptRead) noteArchive(id ledger.ValidatorID) {
+	archives := q.reads.archives
+	if len(q.gone) > 0 && !slices.Contains(archives, id) {
+		q.reads.archives = append([]ledger.ValidatorID{id}, archives[:min(len(archives), maxArchives-1)]...)
+	}
 }
 
 func (q *receiptRead) check(h heard) *proof.Receipt {
@@ -75,8 +114,8 @@ func (q *receiptRead) check(h heard) *proof.Receipt {
 		}
 		q.event("false_receipt", "from validator %d, for position %d", h.from, q.position)
 	case *wire.Refusal:
-		if q.gone++; m.Reason != wire.Gone {
-			q.gone = 0
+		if m.Reason == wire.Gone {
+			q.gone[h.from] = true
 		}
 	}
 	return nil

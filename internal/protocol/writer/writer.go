@@ -77,13 +77,10 @@ func New(now time.Time, config Config) *Writer {
 	w.routes.down = map[ledger.ValidatorID]bool{}
 	w.following.shunned = map[ledger.ValidatorID]time.Time{}
 	w.log.indexed, w.log.newest = config.Index.Cursor(), config.Founding
-	from := w.log.indexed
 	if config.Feed != nil {
-		if w.log.fed = *config.Feed; w.log.fed.Height < from.Height {
-			from = w.log.fed
-		}
+		w.log.fed = *config.Feed
 	}
-	w.learnFrom(from)
+	w.resume()
 	return w
 }
 

@@ -104,6 +104,8 @@ func testBadCalls(t *testing.T, c *api.Caller) {
 		{"/v1/accounts/0:9999/statement?wait=2m", api.UnknownAccount, "account"},
 		{"/v1/accounts/0:1?%ff=1", api.InvalidParameter, "\ufffd"},
 		{"/v1/balances", api.InvalidParameter, "accounts"},
+		{"/v1/accounts/0:1?min_position=0&min_position=999999", api.InvalidParameter, "min_position"},
+		{"/v1/accounts/0:1?min_position=%zz", api.InvalidParameter, ""},
 		{"/v1/events?after=x", api.InvalidParameter, "after"},
 	} {
 		refused(t, c, "GET", bad.path, nil, bad.code, bad.field)
@@ -148,6 +150,9 @@ func testKeys(t *testing.T, n network, c *api.Caller) {
 	b := read[api.Balances](t, c, "/v1/balances?accounts=0:10,1:10,0:11")
 	if b.Balances[0].Balance != opening+489 || b.Balances[1].Balance != opening+11 || b.Balances[2].Balance != opening || b.Position <= first[6].Position {
 		t.Errorf("balances are %+v", b)
+	}
+	if b = read[api.Balances](t, c, "/v1/balances?accounts=0:3&accounts=0:4,0:5"); len(b.Balances) != 3 {
+		t.Errorf("a repeated parameter gave %+v", b)
 	}
 }
 

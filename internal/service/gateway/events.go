@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/go-json-experiment/json"
 
-	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -54,6 +54,10 @@ func (g *gateway) stream(ctx context.Context, w http.ResponseWriter, after uint6
 	for ctx.Err() == nil {
 		events, through, err := g.history.Events(after, eventsAtOnce)
 		text.Reset()
+		idle := ": waiting\n\n"
+		if errors.Is(err, history.ErrRebuilding) { // the stream stays open, and goes on once the history is back
+			idle, err = ": rebuilding\n\n", nil
+		}
 		for i := 0; i < len(events) && err == nil; i++ {
 			err = writeEvent(&text, &events[i])
 		}
@@ -62,7 +66,7 @@ func (g *gateway) stream(ctx context.Context, w http.ResponseWriter, after uint6
 			return
 		}
 		if text.Len() == 0 && time.Since(sent) >= keepAlive {
-			text.WriteString(": waiting\n\n")
+			text.WriteString(idle)
 		}
 		if text.Len() > 0 {
 			sent = time.Now()
@@ -106,7 +110,7 @@ func (g *gateway) statement(ctx context.Context, in *statementInput) (*answer[ap
 		return nil, p.At("account")
 	case account.Processor != g.Processor:
 		return nil, api.Problemf(api.ForeignAccount, "this gateway has statements only for the accounts of processor %d", g.Processor).At("account")
-	case g.client.Progress().State == client.Learning:
+	case g.isLearning():
 		return nil, learning()
 	}
 	// The history trails the answers a little, and a statement must show all that the gateway has confirmed.

@@ -24,6 +24,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
@@ -55,6 +56,8 @@ type Config struct {
 	KeyFile string
 	Tokens  Tokens
 	DataDir string
+	// Pace says how much may gather in memory before it is saved in DataDir. The defaults suit any load.
+	Pace diskindex.Pace
 	// Certificate, if not nil, turns TLS on.
 	Certificate *tls.Certificate
 	// Standby leaves the generation with whoever has it until this gateway is given work.
@@ -95,17 +98,24 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
-	if g.history, err = history.Open(filepath.Join(c.DataDir, "history"), c.Genesis, c.Processor, c.Logger); err != nil {
+	g.history, err = history.Open(filepath.Join(c.DataDir, "history"),
+		history.Options{Genesis: c.Genesis, Processor: c.Processor, Pace: c.Pace, Logger: c.Logger})
+	if err != nil {
 		return fmt.Errorf("opening the history of events: %w", err)
 	}
 	defer func() { err = errors.Join(err, g.history.Close()) }()
+	index, err := diskindex.Open(filepath.Join(c.DataDir, "keys"),
+		diskindex.Options{Network: g.network, Processor: c.Processor, Pace: c.Pace, Logger: c.Logger})
+	if err != nil {
+		return err
+	}
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: key.Private(), NextKey: next,
-		IndexDir: filepath.Join(c.DataDir, "keys"), MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Trusted: c.Trusted,
+		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Trusted: c.Trusted,
 		Feed: g.hear, FeedFrom: g.history.Cursor(), Logger: c.Logger,
 	})
 	if err != nil {
-		return err
+		return errors.Join(err, index.Close())
 	}
 	defer func() { err = errors.Join(err, g.client.Close()) }()
 

@@ -113,7 +113,7 @@ func (g *gateway) profile(ctx context.Context, in *balanceInput) (*answer[api.Pr
 }
 
 type balancesInput struct {
-	Accounts []string `query:"accounts" required:"true" minItems:"1" maxItems:"1024" doc:"Accounts, with commas between them."`
+	Accounts []string `query:"accounts" required:"true" minItems:"1" maxItems:"1024" doc:"Accounts, with commas between them. The parameter may also be repeated."`
 	Floor
 	Deadline
 }
@@ -161,8 +161,13 @@ func (g *gateway) alive(context.Context, *struct{}) (*answer[string], error) {
 	return &answer[string]{"alive"}, nil
 }
 
+// isLearning reports whether the gateway is still comparing its folder with the log, or rebuilding it from there.
+func (g *gateway) isLearning() bool {
+	return g.client.Progress().State == client.Learning || g.history.Rebuilding()
+}
+
 func (g *gateway) ready(context.Context, *struct{}) (*answer[string], error) {
-	if g.client.Progress().State == client.Learning {
+	if g.isLearning() {
 		return nil, learning()
 	}
 	if silence := g.silence(); silence > silentRounds*g.Genesis.Params.Round {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 )
 
 const overview = `One processor's way to the ledger. Give every transfer a key of your own, and send it until the answer is
@@ -70,6 +71,10 @@ func (g *gateway) handler() http.Handler {
 			refuse(w, api.Problemf(api.Overloaded, "%d requests are being served; put more transfers in fewer requests", maxRequests))
 		default:
 			defer g.requests.Release(1)
+			if p := normalizeQuery(r); p != nil {
+				refuse(w, p)
+				return
+			}
 			mux.ServeHTTP(w, r)
 		}
 	})
@@ -108,6 +113,8 @@ func problemOf(err error) *api.Problem {
 	switch {
 	case errors.As(err, &p):
 		return p
+	case errors.Is(err, history.ErrRebuilding):
+		return api.Problemf(api.Learning, "part of the gateway's folder is damaged, and is being rebuilt from the log; ask again shortly")
 	case errors.Is(err, client.ErrOverloaded):
 		return api.Problemf(api.Overloaded, "too much is pending, and none of this request was submitted; send it again shortly")
 	case errors.Is(err, client.ErrInvalid):

@@ -1,13 +1,11 @@
 package history
 
-import (
-	"encoding/binary"
-	"errors"
+import "encoding/binary"
 
-	"github.com/cockroachdb/pebble/v2"
+const (
+	pageAccounts = 4096
+	encodedPage  = 4 + 8*pageAccounts
 )
-
-const pageAccounts = 4096
 
 // balances are the running balances of the processor's accounts. A page exists once an event touches it.
 type balances struct {
@@ -41,37 +39,25 @@ func (b *balances) page(number uint32) *[pageAccounts]int64 {
 // size returns the number of balances in a copy.
 func (b *balances) size() int { return len(b.pages) * pageAccounts }
 
-// copy saves the balances as of a position, and has the batch delete older copies. The pages are too many
-// for one batch, but Pebble keeps writes in order, so a crash that spares the batch spares them too.
-func (b *balances) copy(db *pebble.DB, batch *pebble.Batch, position uint64) error {
-	data := make([]byte, 0, 8*pageAccounts)
+// encode returns a copy of the balances: each page's number, and then its balances.
+func (b *balances) encode() []byte {
+	data := make([]byte, 0, len(b.pages)*encodedPage)
 	for number, page := range b.pages {
-		data = data[:0]
+		data = binary.BigEndian.AppendUint32(data, number)
 		for _, balance := range page {
 			data = binary.BigEndian.AppendUint64(data, uint64(balance))
 		}
-		if err := db.Set(binary.BigEndian.AppendUint32(key(balancesTable, position), number), data, pebble.NoSync); err != nil {
-			return err
-		}
 	}
-	return batch.DeleteRange(key(balancesTable, 0), key(balancesTable, position), nil)
+	return data
 }
 
-// load reads the copy that was made at a position.
-func (b *balances) load(db *pebble.DB, position uint64) error {
-	pages, err := db.NewIter(&pebble.IterOptions{LowerBound: key(balancesTable, position), UpperBound: key(balancesTable, position+1)})
-	if err != nil {
-		return err
-	}
-	for pages.First(); pages.Valid(); pages.Next() {
-		data := pages.Value()
-		if len(data) != 8*pageAccounts {
-			return errors.Join(errors.New("a page of balances has the wrong size"), pages.Close())
-		}
-		page := b.page(binary.BigEndian.Uint32(pages.Key()[9:]))
+// restore replaces the balances with a copy. An empty one stands for genesis.
+func (b *balances) restore(data []byte) {
+	b.pages = nil
+	for ; len(data) >= encodedPage; data = data[encodedPage:] {
+		page := b.page(binary.BigEndian.Uint32(data))
 		for i := range page {
-			page[i] = int64(binary.BigEndian.Uint64(data[8*i:]))
+			page[i] = int64(binary.BigEndian.Uint64(data[4+8*i:]))
 		}
 	}
-	return pages.Close()
 }

@@ -1,307 +1,265 @@
 // Package history keeps a processor's events, which are the posted entries that debit or credit it, and
 // makes each account's statement from them.
 //
-// It is a cache of the log, so nothing is synced: after a crash it holds an earlier state, whose cursor
-// says where to go on. Three kinds of record are kept in Pebble, each written in ascending order of key,
-// which keeps compaction cheap:
+// It is a cache of the log, kept as a chain of files in the manner of package logcache. Recent events and their
+// postings are in memory, in the tail. When a million postings have gathered, the tail is written as a segment, with
+// an index by account, so a statement costs one search for each segment that it spans. Some segments also have a
+// copy of the running balances. In between, the tail's events are saved in small pieces, so that a crash loses
+// only seconds. Memory is about one segment, and eight bytes for each account in use.
 //
-//   - events, in chunks, by position;
-//   - the account index, in segments. Postings gather in memory, and are sorted and written a million at a
-//     time. A statement costs one seek for each segment that it spans;
-//   - a copy of the running balances, made once there have been as many postings as there are balances.
-//
-// Open rebuilds what was in memory from the events since the last copy. Memory is one segment and eight
-// bytes for each account in use, however long the history.
+// Nothing is served until it is proved. After Open, and after a read has met damage, the history is rebuilding:
+// reads fail with ErrRebuilding until the client has delivered a block that follows on from what was kept.
 package history
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
+	"sort"
 	"sync"
-	"sync/atomic"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// The first byte of each key, and what follows it.
-const (
-	balancesTable = 'b' // the copy's position, the page's number
-	indexTable    = 'c' // the segment's last position, then the account and position of the page's last posting
-	eventsTable   = 'e' // the chunk's last position
-	markTable     = 'm'
-)
+const segmentPostings = 1 << 20
 
-const (
-	chunkBytes      = 8 << 10
-	segmentPostings = 1 << 20
-	damagedFile     = "DAMAGED" // tells the next Open to start again
-)
+// ErrRebuilding says that the history cannot answer until it has been compared with the log, or read from it again.
+var ErrRebuilding = errors.New("the history of events is being rebuilt from the log")
 
-// ErrForeign means that the folder holds the history of another processor or network.
-var ErrForeign = errors.New("the folder belongs to another processor or network")
-
-// Event is a posted entry that moved money from or to the processor.
-type Event struct {
-	ledger.Entry
-	Position uint64
-}
-
-// mark says how far each table reaches. It is written in the same batch as what it describes.
-type mark struct {
-	Network       canon.Hash
-	Processor     ledger.ProcessorID
-	client.Cursor        // events are complete up to its Position
-	Indexed       uint64 // the last position of the last segment
-	Copied        uint64 // the position of the copy of the balances; never above Indexed
-}
-
-func (m *mark) Code(c *canon.Codec) {
-	canon.Version(c, 1)
-	m.Network.Code(c)
-	canon.U16(c, &m.Processor)
-	m.Cursor.Code(c)
-	canon.U64(c, &m.Indexed)
-	canon.U64(c, &m.Copied)
+// Options say whose history a folder holds.
+type Options struct {
+	Genesis   *ledger.Genesis
+	Processor ledger.ProcessorID
+	Pace      logcache.Pace
+	Logger    *slog.Logger
 }
 
 // Store is one processor's history. One goroutine may call Append while any number read.
 type Store struct {
-	db          *pebble.DB
-	damaged     *atomic.Bool
-	processor   ledger.ProcessorID
-	segmentSize int
-	balances    balances // only Append uses these two
-	sinceCopy   int
+	processor ledger.ProcessorID
+	pace      logcache.Pace
+	log       *slog.Logger
+	folder    *logcache.Folder
 
-	mu       sync.Mutex
-	mark     mark
-	postings []posting     // after mark.Indexed, by position; only ever appended to or replaced
-	advanced chan struct{} // closed and replaced when mark.Position grows
+	// Only Append uses these.
+	next      view // what will be published
+	balances  balances
+	sinceCopy int        // postings since the last copy of the balances
+	pieces    []*segment // hold the start of the tail
+	saving    *save      // nil unless one is under way
+	savedAt   time.Time
+
+	mu        sync.Mutex
+	published view
+	damaged   map[*logcache.Part]bool // met by reads, and not yet dropped
+	advanced  chan struct{}           // closed and replaced when Position may have grown
 }
 
-// Open opens or creates the history in dir. One that is damaged is discarded, to be read from the log again.
-func Open(dir string, genesis *ledger.Genesis, processor ledger.ProcessorID, log *slog.Logger) (*Store, error) {
-	if _, err := os.Stat(filepath.Join(dir, damagedFile)); err != nil {
-		s, err := open(dir, genesis, processor, log)
-		if !errors.Is(err, errUnreadable) {
-			return s, err
-		}
+// view is the history at one moment. Its slices are only ever appended to or replaced, so readers can share them.
+type view struct {
+	client.Cursor      // events are complete up to its Position
+	proved        bool // the sealed log has been seen to go on from the cursor
+	segments      []*segment
+	chunks        []page    // the tail's events
+	postings      []posting // the tail's postings, by position
+}
+
+// tailStart returns the cursor after which the tail begins.
+func (v *view) tailStart() client.Cursor {
+	if len(v.segments) == 0 {
+		return client.Cursor{}
 	}
-	log.Warn("the history of events is damaged, and will be read from the log again", "dir", dir)
-	if err := os.RemoveAll(dir); err != nil {
+	return v.segments[len(v.segments)-1].To
+}
+
+// segmentsAfter returns the segments that reach beyond a position.
+func (v *view) segmentsAfter(position uint64) []*segment {
+	return v.segments[sort.Search(len(v.segments), func(i int) bool { return v.segments[i].To.Position > position }):]
+}
+
+// Open opens or creates the history in dir. It keeps as much as is intact, and Cursor says how much that is.
+func Open(dir string, o Options) (*Store, error) {
+	owner := logcache.Owner{Network: o.Genesis.Hash(), Processor: o.Processor, Format: format}
+	folder, chain, err := logcache.Open(dir, owner, o.Logger)
+	if err != nil {
 		return nil, err
 	}
-	return open(dir, genesis, processor, log)
-}
-
-var errUnreadable = errors.New("the history is unreadable")
-
-func open(dir string, genesis *ledger.Genesis, processor ledger.ProcessorID, log *slog.Logger) (*Store, error) {
-	damaged := new(atomic.Bool)
-	db, err := pebble.Open(dir, &pebble.Options{
-		CacheSize: 16 << 20, MemTableSize: 16 << 20, MaxOpenFiles: 256, Logger: pebbleLogger{log},
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			damaged.Store(true)
-			log.Error("the history of events is damaged", "file", info.Path,
-				"error", errors.Join(info.Details, os.WriteFile(filepath.Join(dir, damagedFile), nil, 0o600)))
-		}},
-	})
-	if err != nil {
-		// A folder that is locked, or not ours to write, must not be taken for a damaged one.
-		if errors.Is(err, os.ErrPermission) || isLocked(err) {
-			return nil, fmt.Errorf("%s is in use or not writable: %w", dir, err)
-		}
-		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
+	s := &Store{
+		processor: o.Processor, pace: o.Pace.Or(segmentPostings), log: o.Logger, folder: folder,
+		savedAt: time.Now(), damaged: map[*logcache.Part]bool{}, advanced: make(chan struct{}),
 	}
-	s := &Store{db: db, damaged: damaged, processor: processor, segmentSize: segmentPostings, advanced: make(chan struct{})}
-	if int(processor) < len(genesis.Processors) {
-		founder := &genesis.Processors[processor]
+	if int(o.Processor) < len(o.Genesis.Processors) {
+		founder := &o.Genesis.Processors[o.Processor]
 		s.balances.founded, s.balances.opening = founder.Accounts, founder.OpeningBalance
 	}
-	if err := s.recover(genesis.Hash()); errors.Is(err, ErrForeign) {
-		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), db.Close())
-	} else if err != nil {
-		return nil, errors.Join(errUnreadable, err, db.Close())
+	err = s.restore(chain, nil)
+	if err != nil {
+		return nil, errors.Join(err, folder.Close())
 	}
 	return s, nil
 }
 
-func (s *Store) recover(network canon.Hash) error {
-	s.mark = mark{Network: network, Processor: s.processor}
-	data, closer, err := s.db.Get([]byte{markTable})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
+// Close saves the tail and releases the folder. No other call may be running.
+func (s *Store) Close() error {
+	err := s.endSave(true)
+	if err == nil {
+		s.beginSave()
+		err = s.endSave(true)
 	}
-	if err := errors.Join(canon.Decode(data, &s.mark), closer.Close()); err != nil {
-		return err
+	if err == nil {
+		_, err = s.dropDamaged() // or the next start would trust those files until it had read them too
 	}
-	if s.mark.Network != network || s.mark.Processor != s.processor {
-		return ErrForeign
-	}
-	if err := s.balances.load(s.db, s.mark.Copied); err != nil {
-		return err
-	}
-	return s.scan(s.mark.Copied, func(e *Event) bool {
-		if s.postings = s.post(s.postings, e); e.Position <= s.mark.Indexed {
-			s.postings = s.postings[:0]
-		}
-		return true
-	})
+	return errors.Join(err, s.folder.Close())
 }
-
-// Close releases the folder. No other call may be running.
-func (s *Store) Close() error { return s.db.Close() }
 
 // Cursor returns where the feed must go on. It is zero for an empty history.
 func (s *Store) Cursor() client.Cursor { return s.view().Cursor }
 
-// Position returns how far the history is complete.
-func (s *Store) Position() uint64 { return s.view().Position }
+// Rebuilding reports whether reads fail with ErrRebuilding.
+func (s *Store) Rebuilding() bool { return !s.view().proved }
 
-// view is the store at one moment.
-type view struct {
-	mark
-	postings []posting
-	advanced <-chan struct{}
+// Position returns how far the history is complete and proved.
+func (s *Store) Position() uint64 {
+	v := s.view()
+	if !v.proved {
+		return 0
+	}
+	return v.Position
 }
 
 func (s *Store) view() view {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return view{s.mark, s.postings, s.advanced}
+	v := s.published
+	v.proved = v.proved && len(s.damaged) == 0
+	return v
 }
 
-// Await returns once the history is complete up to a position.
+func (s *Store) publish() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next.Position != s.published.Position || s.next.proved != s.published.proved {
+		s.wake()
+	}
+	s.published = s.next
+}
+
+// wake makes every Await look again. The caller holds mu.
+func (s *Store) wake() {
+	close(s.advanced)
+	s.advanced = make(chan struct{})
+}
+
+// Await returns once the history is complete and proved up to a position.
 func (s *Store) Await(ctx context.Context, position uint64) error {
-	for v := s.view(); v.Position < position; v = s.view() {
+	for {
+		s.mu.Lock()
+		advanced := s.advanced
+		s.mu.Unlock()
+		v := s.view()
+		if v.proved && v.Position >= position {
+			return nil
+		}
 		select {
-		case <-v.advanced:
+		case <-advanced:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return nil
 }
 
-// Append adds the news of the block after Cursor, or starts again with that of the first block. After an
-// error the store may still be read, but must be opened again before the next Append.
+// Append adds the news of the block after Cursor, or starts again with that of the first block. It has the form of
+// client.Options.Feed: if it has had to drop damaged files, it returns a client.Rewind to what is left.
 func (s *Store) Append(news *client.News) error {
-	if s.damaged.Load() {
-		return fmt.Errorf("%w: start again, and it will be rebuilt from the log", errUnreadable)
-	}
-	v := s.view()
-	batch := s.db.NewBatch()
-	defer batch.Close()
-	if height := news.Cursor.Height; height == 1 && v.Height > 0 {
-		if err := batch.DeleteRange([]byte{balancesTable}, []byte{markTable}, nil); err != nil {
-			return err
-		}
-		v.Indexed, v.Copied, v.postings, s.balances.pages = 0, 0, nil, nil
-	} else if height != v.Height+1 {
-		return fmt.Errorf("the history ends at height %d, and cannot take height %d", v.Height, height)
-	}
-	v.Cursor, v.postings = news.Cursor, s.writeEvents(batch, news, v.postings)
-	if len(v.postings) >= s.segmentSize {
-		writeSegment(batch, v.Position, v.postings)
-		v.Indexed, v.postings = v.Position, make([]posting, 0, cap(v.postings))
-		if s.sinceCopy >= s.balances.size() {
-			if err := s.balances.copy(s.db, batch, v.Position); err != nil {
-				return err
-			}
-			v.Copied, s.sinceCopy = v.Position, 0
-		}
-	}
-	set(batch, []byte{markTable}, canon.Encode(&v.mark))
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	dropped, err := s.dropDamaged()
+	if err != nil {
 		return err
 	}
+	if dropped {
+		return &client.Rewind{To: s.next.Cursor}
+	}
+	height := news.Cursor.Height
+	if height == 1 && s.next.Height > 0 { // what was kept is of another log
+		err = s.dropAll()
+	} else if height != s.next.Height+1 {
+		err = fmt.Errorf("the history ends at height %d, and cannot take height %d", s.next.Height, height)
+	}
+	if err != nil {
+		return err
+	}
+	for _, chunk := range chunksOf(news) {
+		s.addToTail(chunk)
+	}
+	s.next.Cursor, s.next.proved = news.Cursor, true
+	s.publish()
+	return s.saveIfDue()
+}
 
+// addToTail applies a chunk's events to the running balances, and keeps them with their postings.
+func (s *Store) addToTail(chunk page) {
+	s.next.chunks = append(s.next.chunks, chunk)
+	readChunk(chunk.data, func(e *Event) bool {
+		s.next.postings = s.post(s.next.postings, e)
+		return true
+	})
+}
+
+// failed notes damage that a read has met, for the next Append to deal with, and returns the reader's error.
+func (s *Store) failed(err error) error {
+	var damage *logcache.Damage
+	if !errors.As(err, &damage) {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if v.Position > s.mark.Position {
-		close(s.advanced)
-		s.advanced = make(chan struct{})
-	}
-	s.mark, s.postings = v.mark, v.postings
-	return nil
-}
-
-// writeEvents adds a block's events to the batch, and appends their postings.
-func (s *Store) writeEvents(batch *pebble.Batch, news *client.News, postings []posting) []posting {
-	var chunk []byte
-	var last uint64
-	news.Each(func(l *ledger.Logged) {
-		if l.Outcome != ledger.Posted || !l.Kind.Moves() {
-			return
-		}
-		if len(chunk) >= chunkBytes {
-			set(batch, key(eventsTable, last), chunk)
-			chunk = chunk[:0]
-		}
-		chunk, last = ledger.AppendCredit(chunk, l.Position, l.From.Processor, l.Bytes), l.Position
-		postings = s.post(postings, &Event{l.Entry, l.Position})
-	})
-	if len(chunk) > 0 {
-		set(batch, key(eventsTable, last), chunk)
-	}
-	return postings
-}
-
-// readChunk visits events in the encoding of credits, and reports whether visit wants more.
-func readChunk(chunk []byte, visit func(*Event) bool) bool {
-	var e Event
-	for {
-		var n int
-		if e.Position, n = ledger.ReadCredit(chunk, &e.Entry); n == 0 {
-			return true
-		}
-		if chunk = chunk[n:]; !visit(&e) {
-			return false
-		}
-	}
+	s.damaged[damage.Part] = true
+	return fmt.Errorf("%w: %w", ErrRebuilding, err)
 }
 
 // Events returns up to limit events after a position, and the position up to which none is left out.
 func (s *Store) Events(after uint64, limit int) (events []Event, through uint64, err error) {
-	if through = s.Position(); through <= after {
-		return nil, after, nil
+	v := s.view()
+	if !v.proved {
+		return nil, after, ErrRebuilding
 	}
-	err = s.scan(after, func(e *Event) bool {
-		if e.Position > through {
-			return false
-		}
-		if events = append(events, *e); len(events) == limit {
+	through = max(v.Position, after)
+	err = v.scan(after, func(e *Event) bool {
+		events = append(events, *e)
+		if len(events) == limit {
 			through = e.Position
 		}
-		return true
+		return len(events) < limit
 	})
-	return events, through, err
+	if err != nil {
+		return nil, after, s.failed(err)
+	}
+	return events, through, nil
 }
 
 // scan visits the events after a position, for as long as visit returns true. The value is reused.
-func (s *Store) scan(after uint64, visit func(*Event) bool) error {
-	chunks, err := table(s.db, eventsTable)
-	if err != nil {
-		return err
+func (v *view) scan(after uint64, visit func(*Event) bool) error {
+	visitChunk := func(chunk page) bool {
+		return readChunk(chunk.data, func(e *Event) bool { return e.Position <= after || visit(e) })
 	}
-	later := func(e *Event) bool { return e.Position <= after || visit(e) }
-	for ok := chunks.SeekGE(key(eventsTable, after+1)); ok && readChunk(chunks.Value(), later); {
-		ok = chunks.Next()
+	for _, segment := range v.segmentsAfter(after) {
+		more, err := segment.scan(segment.events, pageKey{position: after + 1}, visitChunk)
+		if !more {
+			return err
+		}
 	}
-	return chunks.Close()
+	for _, chunk := range v.chunks[v.chunksUpTo(after):] {
+		if !visitChunk(chunk) {
+			break
+		}
+	}
+	return nil
 }
 
-func key(table byte, position uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), table), position)
+// chunksUpTo returns how many of the tail's chunks end at or before a position.
+func (v *view) chunksUpTo(position uint64) int {
+	return sort.Search(len(v.chunks), func(i int) bool { return v.chunks[i].last.position > position })
 }

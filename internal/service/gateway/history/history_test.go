@@ -9,9 +9,12 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/harm"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -55,15 +58,27 @@ func (f *fixture) seal(accounts uint32, count int) {
 	f.sealer.Seal(bundles...)
 }
 
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func newsOf(block *proof.Block) *client.News {
 	news := &client.News{Update: proof.NewProver(block).Update(0, true)}
 	news.Cursor.Height, news.Cursor.Position = block.Header.Height, block.Header.Position
+	news.Cursor.Header = block.Header.Hash()
 	return news
+}
+
+func (f *fixture) options(p ledger.ProcessorID) Options {
+	return Options{Genesis: f.Genesis, Processor: p, Logger: quiet}
 }
 
 func (f *fixture) open(t testing.TB, dir string) *Store {
 	t.Helper()
-	s, err := Open(dir, f.Genesis, 0, quiet)
+	s, err := Open(dir, f.options(0))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,6 +96,12 @@ func (f *fixture) feed(t testing.TB, s *Store) {
 
 // check compares every event and statement, read in pages of odd sizes, with a plain replay of the blocks.
 func (f *fixture) check(t *testing.T, s *Store) {
+	t.Helper()
+	must(t, f.compare(t, s))
+}
+
+// compare is check, but returns the error of a read. A wrong answer still fails the test.
+func (f *fixture) compare(t *testing.T, s *Store) error {
 	t.Helper()
 	var events []Event
 	lines, balances := map[uint32][]Line{}, f.sealer.State.Books().Of(0).Accounts
@@ -109,7 +130,7 @@ func (f *fixture) check(t *testing.T, s *Store) {
 	for after := uint64(0); after < s.Position(); {
 		page, through, err := s.Events(after, 1+f.random.IntN(700))
 		if err != nil {
-			t.Fatal(err)
+			return err
 		}
 		streamed, after = append(streamed, page...), through
 	}
@@ -121,30 +142,29 @@ func (f *fixture) check(t *testing.T, s *Store) {
 		for page := (Statement{More: true}); page.More; got = append(got, page.Lines...) {
 			var err error
 			if page, err = s.Statement(account, page.Through, 1+f.random.IntN(400)); err != nil {
-				t.Fatal(err)
+				return err
 			}
 		}
 		if !reflect.DeepEqual(got, lines[account]) {
 			t.Fatalf("account %d: got %d lines, which differ from the %d of the log", account, len(got), len(lines[account]))
 		}
 	}
+	return nil
 }
 
 func TestHistoryMatchesTheLogAcrossRestartsAndCrashes(t *testing.T) {
 	f, dir := newFixture(40, 1), t.TempDir()
 	for restart := range 8 {
 		s := f.open(t, dir)
-		s.segmentSize = 1500
+		s.pace = logcache.Pace{Records: 1500, Interval: time.Nanosecond}
 		for range 1 + 2*restart {
 			f.seal(50, 500)
 		}
 		f.feed(t, s)
 		f.check(t, s)
-		if restart == 7 && (s.mark.Copied == 0 || s.mark.Indexed == 0) {
-			t.Errorf("the test never reached a segment and a copy of the balances: %+v", s.mark)
-		}
-		if err := s.Close(); err != nil {
-			t.Fatal(err)
+		must(t, s.Close())
+		if restart == 7 && !slices.ContainsFunc(s.next.segments, func(s *segment) bool { return s.balances > 0 }) {
+			t.Error("the test never reached a segment and a copy of the balances")
 		}
 		if restart%2 == 1 {
 			tear(t, dir, f.random)
@@ -152,9 +172,9 @@ func TestHistoryMatchesTheLogAcrossRestartsAndCrashes(t *testing.T) {
 	}
 }
 
-// tear cuts Pebble's newest log short, as a loss of power may.
+// tear cuts the newest file short, as a loss of power may.
 func tear(t *testing.T, dir string, random *rand.Rand) {
-	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
+	logs, _ := filepath.Glob(filepath.Join(dir, "*.part"))
 	info, err := os.Stat(slices.Max(logs))
 	if err == nil {
 		err = os.Truncate(slices.Max(logs), random.Int64N(info.Size()))
@@ -168,7 +188,7 @@ func TestAnotherLogReplacesTheHistory(t *testing.T) {
 	first, second := newFixture(40, 1), newFixture(40, 2)
 	s := first.open(t, t.TempDir())
 	defer s.Close()
-	s.segmentSize = 1000
+	s.pace.Records = 1000
 	for range 20 {
 		first.seal(40, 400)
 		second.seal(40, 200)
@@ -184,63 +204,113 @@ func TestAnotherLogReplacesTheHistory(t *testing.T) {
 	second.check(t, s)
 }
 
-func TestOpenRefusesAForeignFolderAndDiscardsADamagedOne(t *testing.T) {
+func TestAFolderInUseOrOfAnotherProcessorIsLeftAlone(t *testing.T) {
 	f, dir := newFixture(40, 1), t.TempDir()
 	f.seal(40, 100)
 	s := f.open(t, dir)
 	f.feed(t, s)
-	if _, err := Open(dir, f.Genesis, 0, quiet); err == nil {
+	if _, err := Open(dir, f.options(0)); err == nil {
 		t.Fatal("a folder in use was opened")
 	}
-	s.Close()
-	if _, err := Open(dir, f.Genesis, 1, quiet); !errors.Is(err, ErrForeign) {
-		t.Fatalf("opening another processor's folder: %v", err)
+	must(t, s.Close())
+	other, err := Open(dir, f.options(1))
+	must(t, err)
+	if other.Cursor().Height != 0 {
+		t.Fatal("another processor's history was taken")
 	}
-	files, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
-	if len(files) == 0 {
-		t.Fatal("there is no table to damage")
-	}
-	for _, file := range files {
-		if err := os.WriteFile(file, []byte("rot"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
+	must(t, other.Close())
 	s = f.open(t, dir)
 	defer s.Close()
-	if s.Position() != 0 {
-		t.Fatal("a damaged history was kept")
+	if s.Cursor().Height != f.sealer.State.Height() {
+		t.Fatal("the history was lost")
+	}
+}
+
+// What was kept may be of another log with the same genesis, until the client says otherwise.
+func TestNothingIsServedBeforeTheLogHasConfirmedIt(t *testing.T) {
+	f, dir := newFixture(40, 1), t.TempDir()
+	f.seal(40, 100)
+	s := f.open(t, dir)
+	f.feed(t, s)
+	must(t, s.Close())
+	s = f.open(t, dir)
+	defer s.Close()
+	_, _, eventsErr := s.Events(0, 10)
+	_, statementErr := s.Statement(0, 0, 10)
+	if !errors.Is(eventsErr, ErrRebuilding) || !errors.Is(statementErr, ErrRebuilding) || s.Position() != 0 {
+		t.Fatalf("at position %d, reads gave %v and %v", s.Position(), eventsErr, statementErr)
+	}
+	f.seal(40, 100)
+	f.feed(t, s)
+	f.check(t, s)
+}
+
+func TestRotInAnOpenHistoryIsNeverServedAndCostsOnlyWhatFollowsIt(t *testing.T) {
+	f, dir := newFixture(40, 1), t.TempDir()
+	s := f.open(t, dir)
+	defer s.Close()
+	s.pace.Records = 1000
+	for range 20 {
+		f.seal(40, 500)
+	}
+	f.feed(t, s)
+	files, _ := filepath.Glob(filepath.Join(dir, "*.part"))
+	file, err := os.OpenFile(files[2], os.O_WRONLY, 0)
+	must(t, err)
+	_, err = file.WriteAt([]byte("rot"), 2000)
+	must(t, errors.Join(err, file.Close()))
+	if _, _, err := s.Events(0, 1<<20); !errors.Is(err, ErrRebuilding) || !s.Rebuilding() {
+		t.Fatalf("the store carried on with a damaged file: %v", err)
+	}
+	intact := s.next.segments[1].To
+	var rewind *client.Rewind
+	if err := s.Append(newsOf(f.sealer.Seal())); !errors.As(err, &rewind) || rewind.To != intact {
+		t.Fatalf("the feed was told %v, and height %d is intact", err, intact.Height)
 	}
 	f.feed(t, s)
 	f.check(t, s)
 }
 
-func TestRotInAnOpenHistoryIsNeverServed(t *testing.T) {
-	f, dir := newFixture(40, 1), t.TempDir()
-	s := f.open(t, dir)
-	for range 20 {
-		f.seal(40, 500)
+func TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt(t *testing.T) {
+	f := newFixture(40, 1)
+	for range 30 {
+		f.seal(40, 200)
 	}
-	f.feed(t, s)
-	if err := s.db.Flush(); err != nil {
-		t.Fatal(err)
+	var backups []string
+	for life := range 4 {
+		dir := t.TempDir()
+		if life%2 == 1 {
+			must(t, harm.Copy(f.random, dir, backups[f.random.IntN(len(backups))], 1, 0))
+		}
+		s := f.open(t, dir)
+		s.pace = logcache.Pace{Records: 700 + 200*life, Interval: time.Nanosecond}
+		for _, block := range f.sealer.Blocks[s.Cursor().Height:] {
+			must(t, s.Append(newsOf(block)))
+			if f.random.IntN(4) == 0 {
+				backups = append(backups, t.TempDir())
+				must(t, harm.Copy(f.random, backups[len(backups)-1], dir, 1, 0))
+			}
+			must(t, s.endSave(true))
+		}
+		must(t, s.Close())
 	}
-	files, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
-	file, err := os.OpenFile(files[0], os.O_WRONLY, 0)
-	if err == nil {
-		_, err = file.WriteAt([]byte("rot"), 20_000)
+	f.sealer.Seal() // so that every backup has a block to prove it
+	for range 25 {
+		dir := t.TempDir()
+		_, err := harm.Restore(f.random, dir, backups)
+		must(t, err)
+		for range 2 {
+			_, err = harm.File(f.random, dir)
+			must(t, err)
+		}
+		s := f.open(t, dir)
+		for f.feed(t, s); f.compare(t, s) != nil; f.feed(t, s) {
+			if dropped, err := s.dropDamaged(); !dropped {
+				t.Fatalf("a read failed, but nothing was dropped: %v", err)
+			}
+		}
+		must(t, s.Close())
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		t.Fatal(err)
-	}
-	f.seal(40, 10)
-	if _, _, err := s.Events(0, 1<<20); err == nil || s.Append(newsOf(f.sealer.Blocks[s.Cursor().Height])) == nil {
-		t.Fatal("the store carried on with a damaged table")
-	}
-	s.Close()
-	s = f.open(t, dir)
-	defer s.Close()
-	f.feed(t, s)
-	f.check(t, s)
 }
 
 // BenchmarkAppend stores blocks of 20,000 transfers within one processor of 2.5 million accounts.
@@ -270,8 +340,10 @@ func BenchmarkAppend(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-	events, written := float64(b.N*bundles*each), s.db.Metrics().Total()
-	b.ReportMetric(events/b.Elapsed().Seconds(), "events/s")
-	b.ReportMetric(float64(written.TableBytesFlushed+written.TableBytesCompacted)/events, "written-B/event")
-	b.ReportMetric(float64(written.TablesSize)/events, "kept-B/event")
+	var kept int64
+	for _, segment := range s.next.segments {
+		kept += segment.Size
+	}
+	b.ReportMetric(float64(b.N*bundles*each)/b.Elapsed().Seconds(), "events/s")
+	b.ReportMetric(float64(kept)/float64(1+s.next.tailStart().Position), "kept-B/event")
 }

@@ -1,12 +1,9 @@
 package history
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -36,33 +33,26 @@ func (s *Store) post(postings []posting, e *Event) []posting {
 	return postings
 }
 
-func (e *Event) changes(change func(account ledger.Account, amount int64)) {
-	(&ledger.Logged{Entry: e.Entry, Outcome: ledger.Posted}).Changes(change)
-}
-
-// writeSegment adds the postings up to the position end to the index, by account and then position.
-func writeSegment(batch *pebble.Batch, end uint64, postings []posting) {
+// pagesOf makes an index of postings, by account and then position.
+func pagesOf(postings []posting) []page {
 	order := make([]uint64, len(postings)) // readers share postings, and plain numbers sort fastest
 	for i, p := range postings {
 		order[i] = uint64(p.account)<<32 | uint64(i)
 	}
 	slices.Sort(order)
-	var data []byte
-	for page := range slices.Chunk(order, pagePostings) {
+	var pages []page
+	for some := range slices.Chunk(order, pagePostings) {
 		var p posting
-		data = data[:0]
-		for _, i := range page {
+		data := make([]byte, 0, len(some)*postingBytes)
+		for _, i := range some {
 			p = postings[uint32(i)]
 			data = binary.BigEndian.AppendUint32(data, p.account)
 			data = binary.BigEndian.AppendUint64(data, p.position)
 			data = binary.BigEndian.AppendUint64(data, uint64(p.balance))
 		}
-		set(batch, indexKey(end, p.account, p.position), data)
+		pages = append(pages, page{pageKey{p.account, p.position}, data})
 	}
-}
-
-func indexKey(end uint64, account uint32, position uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(key(indexTable, end), account), position)
+	return pages
 }
 
 // Line is an event as it affected one account.
@@ -82,18 +72,25 @@ type Statement struct {
 // Statement returns up to limit lines of one of the processor's accounts, after a position.
 func (s *Store) Statement(account uint32, after uint64, limit int) (Statement, error) {
 	v := s.view()
-	q := query{account: account, limit: limit, through: after}
-	if err := q.searchIndex(s.db, v.Indexed); err != nil {
-		return Statement{}, err
+	if !v.proved {
+		return Statement{}, ErrRebuilding
 	}
-	if q.through >= v.Indexed && q.through < v.Position && !q.full() {
+	q := query{account: account, limit: limit, through: after}
+	err := q.searchSegments(&v)
+	if err != nil {
+		return Statement{}, s.failed(err)
+	}
+	if q.through >= v.tailStart().Position && q.through < v.Position && !q.full() {
 		for i := 0; i < len(v.postings) && !q.full(); i++ {
 			q.offer(v.postings[i])
 		}
 		q.searched(v.Position)
 	}
-	lines, err := s.lines(q.found)
-	return Statement{lines, q.through, q.through < v.Position}, err
+	lines, err := s.lines(&v, q.found)
+	if err != nil {
+		return Statement{}, s.failed(err)
+	}
+	return Statement{lines, q.through, q.through < v.Position}, nil
 }
 
 // query gathers one account's postings in order of position.
@@ -119,52 +116,44 @@ func (q *query) searched(position uint64) {
 	}
 }
 
-func (q *query) searchIndex(db *pebble.DB, indexed uint64) error {
-	pages, err := table(db, indexTable)
-	if err != nil {
-		return err
-	}
-	segment := func() uint64 { return binary.BigEndian.Uint64(pages.Key()[1:]) }
-	for n := 0; n < maxSegments && q.through < indexed && !q.full() && pages.SeekGE(key(indexTable, q.through+1)); n++ {
-		end := segment()
-		for ok := pages.SeekGE(indexKey(end, q.account, q.through+1)); ok && segment() == end && q.searchPage(pages.Value()); {
-			ok = pages.Next()
+func (q *query) searchSegments(v *view) error {
+	segments := v.segmentsAfter(q.through)
+	for i := 0; i < min(len(segments), maxSegments) && !q.full(); i++ {
+		_, err := segments[i].scan(segments[i].postings, pageKey{q.account, q.through + 1}, q.searchPage)
+		if err != nil {
+			return err
 		}
-		if pages.Error() != nil {
-			break
-		}
-		q.searched(end)
+		q.searched(segments[i].To.Position)
 	}
-	return pages.Close()
+	return nil
 }
 
 // searchPage reports whether the next page may hold more of what is wanted.
-func (q *query) searchPage(data []byte) bool {
-	var p posting
-	for ; len(data) >= postingBytes; data = data[postingBytes:] {
-		p = posting{binary.BigEndian.Uint64(data[4:]), int64(binary.BigEndian.Uint64(data[12:])), binary.BigEndian.Uint32(data)}
-		q.offer(p)
+func (q *query) searchPage(postings page) bool {
+	for data := postings.data; len(data) >= postingBytes; data = data[postingBytes:] {
+		q.offer(posting{
+			account:  binary.BigEndian.Uint32(data),
+			position: binary.BigEndian.Uint64(data[4:]),
+			balance:  int64(binary.BigEndian.Uint64(data[12:])),
+		})
 	}
-	return p.account == q.account && !q.full()
+	return postings.last.account == q.account && !q.full()
 }
 
 // lines fetches the event of each posting.
-func (s *Store) lines(postings []posting) ([]Line, error) {
-	chunks, err := table(s.db, eventsTable)
-	if err != nil {
-		return nil, err
-	}
+func (s *Store) lines(v *view, postings []posting) ([]Line, error) {
 	lines := make([]Line, len(postings))
 	for i, p := range postings {
 		line := &lines[i]
-		if chunks.SeekGE(key(eventsTable, p.position)) {
-			readChunk(chunks.Value(), func(e *Event) bool {
-				line.Event = *e
-				return e.Position < p.position
-			})
+		err := v.scan(p.position-1, func(e *Event) bool {
+			line.Event = *e
+			return false
+		})
+		if err != nil {
+			return nil, err
 		}
 		if line.Position != p.position {
-			return nil, cmp.Or(chunks.Close(), fmt.Errorf("the event at position %d is missing", p.position))
+			return nil, fmt.Errorf("the event at position %d is missing", p.position)
 		}
 		line.Balance = p.balance
 		line.changes(func(account ledger.Account, amount int64) {
@@ -173,5 +162,5 @@ func (s *Store) lines(postings []posting) ([]Line, error) {
 			}
 		})
 	}
-	return lines, chunks.Close()
+	return lines, nil
 }

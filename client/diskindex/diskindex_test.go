@@ -1,8 +1,7 @@
-package keyindex
+package diskindex
 
 import (
 	"encoding/binary"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/harm"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -25,7 +25,7 @@ func must(t testing.TB, err error) {
 
 func open(t testing.TB, dir string) *Index {
 	t.Helper()
-	x, err := Open(dir, canon.Hash{1}, 0, slog.New(slog.DiscardHandler))
+	x, err := Open(dir, Options{Network: canon.Hash{1}})
 	must(t, err)
 	return x
 }
@@ -83,7 +83,9 @@ func TestRecordsAreFoundAtOnceAndAfterARestart(t *testing.T) {
 				x.savedAt = time.Time{} // lookups then meet records on their way to disk
 			}
 			grow(t, x, 1)
-			x.endSave(i%3 == 2)
+			if i%3 == 2 {
+				x.awaitSave()
+			}
 			must(t, check(t, x))
 		}
 		must(t, x.Close())
@@ -93,11 +95,14 @@ func TestRecordsAreFoundAtOnceAndAfterARestart(t *testing.T) {
 func TestPrefetchedAbsenceDoesNotOutliveASave(t *testing.T) {
 	x := open(t, t.TempDir())
 	defer x.Close()
+	grow(t, x, 1)
+	x.beginSave()
+	x.awaitSave()
 	must(t, check(t, x)) // which prefetches keys of the next block
-	grow(t, x, 100)      // a batch too large for a memtable
-	x.beginSave(x.mark)
-	x.endSave(true)
-	if _, found, err := x.Get(recordOf(0).Key); !found || len(x.recent)+len(x.saving) > 0 {
+	grow(t, x, 100)
+	x.beginSave()
+	x.awaitSave()
+	if _, found, err := x.Get(recordOf(perBlock + 2).Key); !found || len(x.recent)+len(x.saving) > 0 {
 		t.Errorf("found %v, %v", found, err)
 	}
 }
@@ -119,10 +124,10 @@ func TestCrashLosesWholeBlocksFromTheEnd(t *testing.T) {
 	}
 }
 
-func TestAnothersIndexIsEmptied(t *testing.T) {
-	for _, other := range []mark{{network: canon.Hash{2}}, {network: canon.Hash{1}, processor: 1}} {
+func TestAnothersIndexIsIgnored(t *testing.T) {
+	for _, other := range []Options{{Network: canon.Hash{2}}, {Network: canon.Hash{1}, Processor: 1}} {
 		dir := t.TempDir()
-		x, err := Open(dir, other.network, other.processor, slog.New(slog.DiscardHandler))
+		x, err := Open(dir, other)
 		must(t, err)
 		grow(t, x, 1)
 		must(t, x.Close())
@@ -138,7 +143,7 @@ func TestIndexInUseIsLeftAlone(t *testing.T) {
 	dir := t.TempDir()
 	x := open(t, dir)
 	grow(t, x, 1)
-	if _, err := Open(dir, canon.Hash{2}, 0, slog.New(slog.DiscardHandler)); err == nil {
+	if _, err := Open(dir, Options{Network: canon.Hash{2}}); err == nil {
 		t.Fatal("it was opened twice")
 	}
 	must(t, check(t, x))
@@ -153,28 +158,28 @@ func TestDamageNeverGivesAWrongAnswer(t *testing.T) {
 		grow(t, x, 2)
 		must(t, x.Close())
 	}
-	harms := []func(path string, data []byte) error{
+	damages := []func(path string, data []byte) error{
 		func(path string, _ []byte) error { return os.Remove(path) },
 		func(path string, data []byte) error { return os.WriteFile(path, data[:len(data)/2], 0o600) },
 	}
 	for _, percent := range []int{1, 30, 60, 90, 96, 99} {
-		harms = append(harms, func(path string, data []byte) error {
+		damages = append(damages, func(path string, data []byte) error {
 			if len(data) > 0 {
 				data[len(data)*percent/100] ^= 0x10
 			}
 			return os.WriteFile(path, data, 0o600)
 		})
 	}
-	files, err := os.ReadDir(filepath.Join(intact, "keys"))
+	files, err := os.ReadDir(intact)
 	must(t, err)
 	for _, file := range files {
-		for _, harm := range harms {
+		for _, damage := range damages {
 			dir := t.TempDir()
 			must(t, os.CopyFS(dir, os.DirFS(intact)))
-			path := filepath.Join(dir, "keys", file.Name())
+			path := filepath.Join(dir, file.Name())
 			data, err := os.ReadFile(path)
 			must(t, err)
-			must(t, harm(path, data))
+			must(t, damage(path, data))
 
 			x := open(t, dir)
 			if check(t, x) != nil {
@@ -184,6 +189,89 @@ func TestDamageNeverGivesAWrongAnswer(t *testing.T) {
 			}
 			_ = x.Close() // it may report damage that no lookup met
 		}
+	}
+}
+
+// A flipped bit in a filter could hide a key, and must be found once, not by every lookup.
+func TestADamagedFilterIsFoundAtOnce(t *testing.T) {
+	dir := t.TempDir()
+	x := open(t, dir)
+	grow(t, x, 20)
+	must(t, x.Close())
+	paths, err := filepath.Glob(filepath.Join(dir, "*.part"))
+	must(t, err)
+	data, err := os.ReadFile(paths[0])
+	must(t, err)
+	data[len(data)-4*4096] ^= 1
+	must(t, os.WriteFile(paths[0], data, 0o600))
+	x = open(t, dir)
+	defer x.Close()
+	if x.Cursor().Height != 0 {
+		t.Fatal("the table was kept")
+	}
+}
+
+func TestAfterDamageNothingIsAnsweredAndOlderTablesAreKept(t *testing.T) {
+	dir := t.TempDir()
+	for _, blocks := range []int{4, 2} {
+		x := open(t, dir)
+		grow(t, x, blocks)
+		must(t, x.Close())
+	}
+	x := open(t, dir)
+	defer x.Close()
+	paths, err := filepath.Glob(filepath.Join(dir, "*.part"))
+	must(t, err)
+	must(t, os.Truncate(paths[1], 0))
+	if check(t, x) == nil {
+		t.Fatal("the damage went unnoticed")
+	}
+	if _, _, err := x.Get(ledger.KeyOf(1 << 60)); err == nil || x.Put(nil, writer.Cursor{}) == nil {
+		t.Error("the index carried on")
+	}
+	must(t, x.Reset())
+	if x.Cursor().Height != 4 {
+		t.Errorf("it went back to height %d", x.Cursor().Height)
+	}
+	must(t, check(t, x))
+}
+
+func TestTablesAreMergedAndAnyMixtureOfThemIsRightUpToItsCursor(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var backups []string
+	for life := range 4 {
+		dir := t.TempDir()
+		if life%2 == 1 {
+			must(t, harm.Copy(random, dir, backups[random.IntN(len(backups))], 1, 0))
+		}
+		x := open(t, dir)
+		for range 12 {
+			grow(t, x, 1)
+			x.beginSave()
+			x.beginMerge()
+			backups = append(backups, t.TempDir())
+			must(t, harm.Copy(random, backups[len(backups)-1], dir, 1, 0))
+			for _, j := range x.jobs {
+				<-j.done
+			}
+		}
+		must(t, check(t, x))
+		must(t, x.Close())
+		if len(x.tables) > 8 {
+			t.Errorf("there are %d tables", len(x.tables))
+		}
+	}
+	for range 60 {
+		dir := t.TempDir()
+		_, err := harm.Restore(random, dir, backups)
+		must(t, err)
+		_, err = harm.File(random, dir)
+		must(t, err)
+		x := open(t, dir)
+		for check(t, x) != nil {
+			must(t, x.Reset())
+		}
+		must(t, x.Close())
 	}
 }
 
@@ -208,7 +296,9 @@ func BenchmarkNewKeys(b *testing.B) {
 		}
 		getting += time.Since(began)
 		began = time.Now()
-		must(b, x.Put(records, writer.Cursor{}))
+		at := x.Cursor()
+		at.Height++
+		must(b, x.Put(records, at))
 		longest = max(longest, time.Since(began))
 	}
 	b.ReportMetric(float64(getting.Nanoseconds())/float64(b.N), "ns/get")

@@ -1,0 +1,251 @@
+// Package diskindex keeps a client's index of logged idempotency keys on disk, so that the client's memory does not
+// grow with them and a restart need not learn them again. Pass an Index as client.Options.Index.
+//
+// The folder is only a cache of the log. It may be copied while in use, restored from any backups, damaged or lost:
+// the index finds out which of it can be proved, and the client learns the rest again.
+//
+// Recent records are in a map. From time to time they are written in the background as a table, a file that never
+// changes, and neighbouring tables are merged so that there are few. Nearly every question is about a key that is
+// new, which Bloom filters answer without reading the disk. There is no write-ahead log, since the ledger is one.
+package diskindex
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	defaultSaveRecords = 1 << 19
+	// maxReaders look keys up at once. There are more than cores need, to keep a disk's queue filled.
+	maxReaders = 16
+	// minShare is the fewest keys that are worth a goroutine.
+	minShare = 128
+	// maxPrefetched bounds the memory that one prefetch takes. Further keys are read when they are asked for.
+	maxPrefetched = 1 << 17
+)
+
+// Options say whose keys a folder holds. Network is required.
+type Options struct {
+	Network   canon.Hash // the hash of genesis
+	Processor ledger.ProcessorID
+	// Pace says how many recent records may gather in memory, and for how long. The defaults suit any load.
+	Pace Pace
+	// Logger hears of damage. The default discards.
+	Logger *slog.Logger
+}
+
+// Pace is a number of Records and an Interval.
+type Pace = logcache.Pace
+
+// Index is a client.Index on disk. It is not safe for concurrent use.
+type Index struct {
+	folder *logcache.Folder
+	pace   Pace
+	log    *slog.Logger
+	salt   uint64
+	cursor writer.Cursor // as of the last Put
+
+	// Every record is in recent, or in saving, or in one of the tables.
+	recent  map[ledger.Key]writer.Record
+	saving  map[ledger.Key]writer.Record // read by the background too, so unchanged until that job has ended
+	tables  []*table                     // a chain, from the oldest
+	jobs    []*job                       // from the oldest
+	savedAt time.Time
+	removal sync.WaitGroup
+
+	// failure is the first error since the last Reset. While it is set, every call returns it and reads nothing.
+	failure    error
+	prefetched map[ledger.Key]*writer.Record // what the tables hold for some keys, or nil
+	buffers    [maxReaders][]byte
+}
+
+// Open opens the index in a directory, or creates it. It keeps as much as is intact.
+func Open(dir string, o Options) (*Index, error) {
+	log := cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	// The format has the size of a slot in it, so that it changes by itself when a record gains a field.
+	owner := logcache.Owner{Network: o.Network, Processor: o.Processor, Format: fmt.Sprint("keys 2, slots of ", slotBytes)}
+	folder, chain, err := logcache.Open(dir, owner, log)
+	if err != nil {
+		return nil, fmt.Errorf("opening the index of keys: %w", err)
+	}
+	var salt [8]byte
+	rand.Read(salt[:])
+	x := &Index{
+		folder: folder, pace: o.Pace.Or(defaultSaveRecords), log: log, salt: binary.BigEndian.Uint64(salt[:]),
+		recent: map[ledger.Key]writer.Record{}, saving: map[ledger.Key]writer.Record{},
+		savedAt: time.Now(), prefetched: map[ledger.Key]*writer.Record{},
+	}
+	for i, part := range chain {
+		err = x.load(part)
+		if isDamage(err) {
+			log.Warn("the index of keys is damaged, and will be learnt from the log again", "error", err)
+			folder.Remove(chain[i:]...)
+			break
+		}
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("opening the index of keys: %w", err), x.Close())
+		}
+	}
+	return x, nil
+}
+
+func isDamage(err error) bool {
+	var damage *logcache.Damage
+	return errors.As(err, &damage)
+}
+
+// load adds the next file of the chain.
+func (x *Index) load(part *logcache.Part) error {
+	t, err := openTable(part)
+	if err != nil {
+		return err
+	}
+	if len(x.tables) > 0 && t.salt != x.salt {
+		_ = t.reader.Close()
+		return &logcache.Damage{Part: part, Err: errors.New("it is of another index than the files before it")}
+	}
+	x.tables, x.salt, x.cursor = append(x.tables, t), t.salt, t.To
+	return nil
+}
+
+// saved returns the cursor up to which the tables reach.
+func (x *Index) saved() writer.Cursor {
+	if len(x.tables) == 0 {
+		return writer.Cursor{}
+	}
+	return x.tables[len(x.tables)-1].To
+}
+
+// Cursor implements client.Index.
+func (x *Index) Cursor() writer.Cursor { return x.cursor }
+
+// Get implements client.Index.
+func (x *Index) Get(key ledger.Key) (writer.Record, bool, error) {
+	if x.failure != nil {
+		return writer.Record{}, false, x.failure
+	}
+	record, found := x.recent[key]
+	if !found {
+		record, found = x.saving[key]
+	}
+	if found {
+		return record, true, nil
+	}
+	stored, known := x.prefetched[key]
+	if !known {
+		stored, x.failure = x.search(0, &key)
+	}
+	if stored == nil {
+		return writer.Record{}, false, x.failure
+	}
+	return *stored, true, nil
+}
+
+// search returns what the tables hold for a key, or nil. Different readers may call it at once.
+func (x *Index) search(reader int, key *ledger.Key) (*writer.Record, error) {
+	hash := hashOf(key[:], x.salt)
+	for _, t := range slices.Backward(x.tables) {
+		record, err := t.get(&x.buffers[reader], key, hash)
+		if record != nil || err != nil {
+			return record, err
+		}
+	}
+	return nil, nil
+}
+
+// Prefetch makes the next calls of Get for the entries' keys cheap, by reading the disk for many at once.
+// It changes no answer.
+func (x *Index) Prefetch(entries []ledger.Entry) {
+	entries = entries[:min(len(entries), maxPrefetched)]
+	readers := min(maxReaders, len(entries)/minShare)
+	if readers < 2 || x.failure != nil || len(x.tables) == 0 {
+		return
+	}
+	records, failures := make([]*writer.Record, len(entries)), make([]error, readers)
+	var reading sync.WaitGroup
+	for reader := range readers {
+		reading.Go(func() {
+			end := len(entries) * (reader + 1) / readers
+			for i := len(entries) * reader / readers; i < end && failures[reader] == nil; i++ {
+				records[i], failures[reader] = x.search(reader, &entries[i].Key)
+			}
+		})
+	}
+	reading.Wait()
+	clear(x.prefetched)
+	x.failure = cmp.Or(failures...)
+	for i := range entries {
+		x.prefetched[entries[i].Key] = records[i]
+	}
+}
+
+// Put implements client.Index. It waits for the disk only if twice the usual number of records gather in memory.
+func (x *Index) Put(records []writer.Record, at writer.Cursor) error {
+	if x.failure != nil {
+		return x.failure
+	}
+	x.cursor = at
+	for i := range records {
+		x.recent[records[i].Key] = records[i]
+	}
+	if len(x.recent) >= 2*x.pace.Records {
+		x.awaitSave()
+	}
+	x.collect()
+	if len(x.recent) >= x.pace.Records || time.Since(x.savedAt) >= x.pace.Interval {
+		x.beginSave()
+	}
+	x.beginMerge()
+	return x.failure
+}
+
+// Reset implements client.Index. After damage it keeps the tables before the damaged one. If the trouble is the
+// machine's, such as a full disk, it keeps everything and returns that trouble, since learning again would not help.
+func (x *Index) Reset() error {
+	x.stopJobs()
+	keep := 0
+	var damage *logcache.Damage
+	if errors.As(x.failure, &damage) {
+		x.log.Warn("the index of keys is damaged, and will be learnt from the log again", "error", damage)
+		for keep < len(x.tables) && x.tables[keep].To.Height <= damage.Part.From.Height {
+			keep++
+		}
+	} else if x.failure != nil {
+		return x.failure
+	}
+	x.discard(x.tables[keep:])
+	x.tables = x.tables[:keep]
+	x.cursor, x.failure = x.saved(), nil
+	clear(x.recent)
+	clear(x.saving)
+	clear(x.prefetched)
+	return nil
+}
+
+// Close saves what has been put, and releases the directory.
+func (x *Index) Close() error {
+	x.awaitSave()
+	x.beginSave()
+	x.awaitSave()
+	x.stopJobs()
+	if isDamage(x.failure) {
+		x.failure = x.Reset()
+	}
+	for _, t := range x.tables {
+		_ = t.reader.Close() // it was only read
+	}
+	x.removal.Wait()
+	return errors.Join(x.failure, x.folder.Close())
+}

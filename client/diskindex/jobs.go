@@ -1,0 +1,164 @@
+package diskindex
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// job writes a table in the background: a save, from the records in Index.saving, or a merge of some tables.
+type job struct {
+	inputs []*table // neighbours in the chain; nil for a save
+	cancel context.CancelFunc
+	done   chan struct{}
+	// Set before done is closed.
+	output *table
+	err    error
+}
+
+func (x *Index) begin(inputs []*table, write func(context.Context) (*table, error)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	j := &job{inputs: inputs, cancel: cancel, done: make(chan struct{})}
+	x.jobs = append(x.jobs, j)
+	go func() {
+		defer close(j.done)
+		defer cancel()
+		j.output, j.err = write(ctx)
+	}()
+}
+
+// save returns the save that is under way, or nil.
+func (x *Index) save() *job {
+	for _, j := range x.jobs {
+		if j.inputs == nil {
+			return j
+		}
+	}
+	return nil
+}
+
+// beginSave hands the recent records to the background, unless that is busy with others.
+func (x *Index) beginSave() {
+	from, to := x.saved(), x.cursor
+	if x.failure != nil || x.save() != nil || to.Height <= from.Height {
+		return
+	}
+	x.recent, x.saving, x.savedAt = x.saving, x.recent, time.Now()
+	records, l := x.saving, layout{salt: x.salt, records: int64(len(x.saving))}
+	x.begin(nil, func(context.Context) (*table, error) {
+		return writeTable(x.folder, from, to, l, []source{sorted(records, l.salt)})
+	})
+}
+
+// sorted returns a source of the records in a map.
+func sorted(records map[ledger.Key]writer.Record, salt uint64) source {
+	type place struct {
+		hash   uint64
+		offset int64
+	}
+	order, slots := make([]place, 0, len(records)), make([]byte, 0, int64(len(records))*slotBytes)
+	var record writer.Record
+	for _, record = range records {
+		order = append(order, place{hashOf(record.Key[:], salt), int64(len(slots))})
+		slots = canon.Append(append(append(slots, 1), record.Key[:]...), &record)
+	}
+	slices.SortFunc(order, func(a, b place) int { return cmp.Compare(a.hash, b.hash) })
+	return func() ([]byte, uint64, error) {
+		if len(order) == 0 {
+			return nil, 0, nil
+		}
+		next := order[0]
+		order = order[1:]
+		return slots[next.offset:][:slotBytes], next.hash, nil
+	}
+}
+
+// beginMerge restores the rule that each table has more records than all the newer ones together. So the number
+// of tables, and of the times that a record is written, is the logarithm of the index's size. A long merge does
+// not hold up those of newer tables.
+func (x *Index) beginMerge() {
+	first, records, newer := -1, int64(0), int64(0)
+	for i := len(x.tables) - 1; i >= 0 && !x.isMerging(x.tables[i]); i-- {
+		if i < len(x.tables)-1 && x.tables[i].records <= newer {
+			first, records = i, newer+x.tables[i].records
+		}
+		newer += x.tables[i].records
+	}
+	if first < 0 || x.failure != nil {
+		return
+	}
+	inputs, to, l := slices.Clone(x.tables[first:]), x.saved(), layout{salt: x.salt, records: records}
+	x.begin(inputs, func(ctx context.Context) (*table, error) {
+		var sources []source
+		for _, t := range inputs {
+			sources = append(sources, t.all(ctx))
+		}
+		return writeTable(x.folder, inputs[0].From, to, l, sources)
+	})
+}
+
+func (x *Index) isMerging(t *table) bool {
+	return slices.ContainsFunc(x.jobs, func(j *job) bool { return slices.Contains(j.inputs, t) })
+}
+
+// collect takes in the tables of the jobs that have ended.
+func (x *Index) collect() {
+	x.jobs = slices.DeleteFunc(x.jobs, func(j *job) bool {
+		select {
+		case <-j.done:
+			x.takeIn(j)
+			return true
+		default:
+			return false
+		}
+	})
+}
+
+func (x *Index) takeIn(j *job) {
+	switch {
+	case errors.Is(j.err, context.Canceled):
+	case j.err != nil:
+		x.failure = cmp.Or(x.failure, j.err)
+	case j.inputs == nil:
+		x.tables = append(x.tables, j.output)
+		clear(x.saving)
+		clear(x.prefetched) // which may say that the tables lack a key that they now have
+	default:
+		first := slices.Index(x.tables, j.inputs[0])
+		x.tables = slices.Replace(x.tables, first, first+len(j.inputs), j.output)
+		x.discard(j.inputs)
+	}
+}
+
+func (x *Index) awaitSave() {
+	j := x.save()
+	if j != nil {
+		<-j.done
+		x.collect()
+	}
+}
+
+// stopJobs abandons the merges, and waits for every job to end.
+func (x *Index) stopJobs() {
+	for _, j := range x.jobs {
+		j.cancel()
+		<-j.done
+	}
+	x.collect()
+}
+
+// discard deletes tables in the background, since freeing a large file can take a file system a second.
+func (x *Index) discard(tables []*table) {
+	for _, t := range tables {
+		x.removal.Go(func() {
+			_ = t.reader.Close() // it was only read
+			x.folder.Remove(t.Part)
+		})
+	}
+}

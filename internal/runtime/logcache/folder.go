@@ -1,0 +1,174 @@
+// Package logcache keeps what a processor has derived from the sealed log, in such a way that no state of the
+// folder can pass for something that it is not.
+//
+// A folder holds parts. A part is a file that never changes, and that covers the blocks after one cursor up to
+// another. There is no manifest: each part names its own two cursors, and Open follows those names from part to
+// part, to find the chain that reaches furthest. Three facts then prove everything that is read from the chain:
+//
+//  1. Every page of a part carries a checksum that depends on the part's random name and on the page's number, and
+//     is checked whenever the page is read. So a read gives the bytes that were written there, or an error.
+//  2. A part was written from verified blocks, and a cursor holds a header's hash. So a part is right for every log
+//     that contains its last header, and if that is so, the same holds for the parts before it.
+//  3. The client compares the chain's last cursor with the sealed log before anything is served from the chain.
+//
+// A folder that was copied while in use, mixed from several backups or cut short therefore gives a shorter chain at
+// worst, and the rest is read from the log again. The checksums guard against accidents. They do not guard against
+// someone who can write to the folder, who could as well replace the program.
+package logcache
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	partSuffix  = ".part"
+	draftSuffix = ".draft" // a part that is still being written
+)
+
+// Owner says whose data a folder holds, and in which format.
+type Owner struct {
+	Network   canon.Hash
+	Processor ledger.ProcessorID
+	// Format names the layout of a part's contents. Parts of any other format are deleted.
+	Format string
+}
+
+// Pace says how much may gather in memory, which is what a crash makes the owner read from the log again.
+type Pace struct {
+	Records  int           // the default is the owner's
+	Interval time.Duration // the default is 15 s
+}
+
+// Or fills in the defaults.
+func (p Pace) Or(records int) Pace {
+	return Pace{Records: cmp.Or(p.Records, records), Interval: cmp.Or(p.Interval, 15*time.Second)}
+}
+
+// Folder is a directory of parts, which one process at a time may use. It is safe for concurrent use.
+type Folder struct {
+	dir   string
+	owner Owner
+	log   *slog.Logger
+	lock  *flock.Flock
+}
+
+// Open opens or creates a folder, and returns the chain of parts that reaches furthest from genesis. It deletes
+// the owner's other parts. It reads one page of each file, so damage to the others shows only when they are read.
+func Open(dir string, owner Owner, log *slog.Logger) (*Folder, []*Part, error) {
+	err := os.MkdirAll(dir, 0o700)
+	if err != nil {
+		return nil, nil, err
+	}
+	f := &Folder{dir: dir, owner: owner, log: log, lock: flock.New(filepath.Join(dir, "lock"))}
+	locked, err := f.lock.TryLock()
+	if err != nil {
+		return nil, nil, fmt.Errorf("locking %s: %w", dir, err)
+	}
+	if !locked {
+		return nil, nil, fmt.Errorf("%s is in use by another process", dir)
+	}
+	parts, err := f.list()
+	if err != nil {
+		return nil, nil, errors.Join(err, f.Close())
+	}
+	chain := longestChain(parts)
+	chained := map[*Part]bool{}
+	for _, part := range chain {
+		chained[part] = true
+	}
+	f.Remove(slices.DeleteFunc(parts, func(part *Part) bool { return chained[part] })...)
+	return f, chain, nil
+}
+
+// Close releases the folder.
+func (f *Folder) Close() error { return f.lock.Close() }
+
+// list returns the owner's parts, and deletes the files that can never be of use.
+func (f *Folder) list() ([]*Part, error) {
+	files, err := os.ReadDir(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	var parts []*Part
+	foreign := 0
+	for _, file := range files {
+		path := filepath.Join(f.dir, file.Name())
+		if strings.HasSuffix(path, draftSuffix) {
+			f.remove(path)
+		}
+		if !strings.HasSuffix(path, partSuffix) || !file.Type().IsRegular() {
+			continue
+		}
+		part, err := readPart(path)
+		var damage *Damage
+		switch {
+		case errors.As(err, &damage):
+			f.log.Warn("deleting a damaged file; its blocks will be read from the log again", "error", err)
+			f.remove(path)
+		case err != nil:
+			return nil, err
+		case part.owner.Network != f.owner.Network || part.owner.Processor != f.owner.Processor:
+			foreign++ // a mistake in a flag must not cost somebody else's cache
+		case part.owner.Format != f.owner.Format:
+			f.remove(path)
+		default:
+			parts = append(parts, part)
+		}
+	}
+	if foreign > 0 {
+		f.log.Warn("ignoring files of another processor or network", "dir", f.dir, "files", foreign)
+	}
+	return parts, nil
+}
+
+// longestChain links parts from genesis to the greatest height. Of two ways there, it takes the longer part first.
+func longestChain(parts []*Part) []*Part {
+	type way struct {
+		first *Part
+		reach uint64
+	}
+	// Every part ends higher than it begins, so in this order the ways onward from a part are known before it is met.
+	slices.SortFunc(parts, func(a, b *Part) int {
+		return cmp.Or(cmp.Compare(b.From.Height, a.From.Height), cmp.Compare(b.To.Height, a.To.Height))
+	})
+	best := map[writer.Cursor]way{}
+	for _, part := range parts {
+		reach := max(part.To.Height, best[part.To].reach)
+		if reach > best[part.From].reach {
+			best[part.From] = way{part, reach}
+		}
+	}
+	var chain []*Part
+	for part := best[writer.Cursor{}].first; part != nil; part = best[part.To].first {
+		chain = append(chain, part)
+	}
+	return chain
+}
+
+// Remove deletes parts. One that survives, through a crash or an error, does no harm: it is still true.
+func (f *Folder) Remove(parts ...*Part) {
+	for _, part := range parts {
+		f.remove(part.path)
+	}
+}
+
+func (f *Folder) remove(path string) {
+	err := os.Remove(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		f.log.Warn("a file that is no longer needed could not be deleted", "error", err)
+	}
+}

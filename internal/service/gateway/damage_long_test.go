@@ -1,0 +1,7 @@
+//go:build long
+
+package gateway_test
+
+import "testing"
+
+func TestHundredsOfDamagedFolders(t *testing.T) { testDamagedFolders(t, 8, 300) }

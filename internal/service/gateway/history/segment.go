@@ -1,0 +1,113 @@
+package history
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
+)
+
+// page is a run of sorted records, with the key of the last.
+type page struct {
+	last pageKey
+	data []byte
+}
+
+// pageKey orders postings by account and then position. For events the account is zero.
+type pageKey struct {
+	account  uint32
+	position uint64
+}
+
+func (k pageKey) before(other pageKey) bool {
+	return k.account < other.account || k.account == other.account && k.position < other.position
+}
+
+// list locates some pages in a part. They are followed by a directory, which has each page's key, offset and length.
+type list struct {
+	directory, pages int64
+}
+
+const directoryEntry = 4 + 8 + 8 + 4
+
+func writeList(d *logcache.Draft, pages []page) list {
+	directory := make([]byte, 0, len(pages)*directoryEntry)
+	for _, p := range pages {
+		directory = binary.BigEndian.AppendUint32(directory, p.last.account)
+		directory = binary.BigEndian.AppendUint64(directory, p.last.position)
+		directory = binary.BigEndian.AppendUint64(directory, uint64(d.Size()))
+		directory = binary.BigEndian.AppendUint32(directory, uint32(len(p.data)))
+		d.Append(p.data)
+	}
+	l := list{directory: d.Size(), pages: int64(len(pages))}
+	d.Append(directory)
+	return l
+}
+
+// segment is one part of the folder: events, then their index by account, then a copy of the balances.
+type segment struct {
+	*logcache.Part
+	layout
+}
+
+type layout struct {
+	events   list
+	indexed  bool // otherwise the segment has only events
+	postings list
+	balances int64 // the length of the copy, which most segments lack
+}
+
+// Code implements canon.Value.
+func (l *layout) Code(c *canon.Codec) {
+	canon.Bool(c, &l.indexed)
+	for _, number := range []*int64{&l.events.directory, &l.events.pages, &l.postings.directory, &l.postings.pages} {
+		canon.U64(c, number)
+	}
+	canon.U64(c, &l.balances)
+}
+
+// scan visits the pages of one of the segment's lists, from the first that may hold a key, for as long as visit
+// returns true. It reports whether visit wants more. A page's data is valid only during its visit.
+func (s *segment) scan(l list, from pageKey, visit func(page) bool) (more bool, err error) {
+	r, err := s.Open()
+	if err != nil {
+		return false, err
+	}
+	defer r.Close()
+	var buffer []byte
+	entry := func(i int) (last pageKey, offset, length int64) {
+		data, failure := r.Read(&buffer, l.directory+int64(i)*directoryEntry, directoryEntry)
+		if failure != nil {
+			err = failure
+			return pageKey{}, 0, 0
+		}
+		last = pageKey{binary.BigEndian.Uint32(data), binary.BigEndian.Uint64(data[4:])}
+		return last, int64(binary.BigEndian.Uint64(data[12:])), int64(binary.BigEndian.Uint32(data[20:]))
+	}
+	first := sort.Search(int(l.pages), func(i int) bool {
+		last, _, _ := entry(i)
+		return !last.before(from)
+	})
+	for i := first; i < int(l.pages); i++ {
+		last, offset, length := entry(i)
+		if err != nil {
+			return false, err
+		}
+		data, err := r.Read(&buffer, offset, length)
+		if err != nil || !visit(page{last, data}) {
+			return false, err
+		}
+	}
+	return err == nil, err
+}
+
+// readBalances returns the segment's copy of the balances.
+func (s *segment) readBalances() ([]byte, error) {
+	r, err := s.Open()
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return r.Read(new([]byte), s.Size-s.balances, s.balances)
+}
