@@ -23,6 +23,7 @@ type Value interface{ Code(c *Codec) }
 type Codec struct {
 	buf     []byte
 	reading bool
+	trusted bool
 	err     error
 }
 
@@ -43,9 +44,16 @@ func Append(buf []byte, v Value) []byte {
 }
 
 // Decode fills the zero value v from all of data. Byte strings in v alias data.
-func Decode(data []byte, v Value) error {
-	c := Codec{buf: data, reading: true}
-	v.Code(&c)
+func Decode(data []byte, v Value) error { return decode(&Codec{buf: data, reading: true}, v) }
+
+// DecodeTrusted is Decode for bytes that this program encoded, and has kept under a checksum since.
+// Values may skip the checks that they passed before they were encoded.
+func DecodeTrusted(data []byte, v Value) error {
+	return decode(&Codec{buf: data, reading: true, trusted: true}, v)
+}
+
+func decode(c *Codec, v Value) error {
+	v.Code(c)
 	if len(c.buf) > 0 {
 		c.Fail("%d bytes left over", len(c.buf))
 	}
@@ -54,6 +62,9 @@ func Decode(data []byte, v Value) error {
 
 // Reading reports whether the pass is decoding.
 func (c *Codec) Reading() bool { return c.reading }
+
+// Trusted reports whether the pass is one of DecodeTrusted.
+func (c *Codec) Trusted() bool { return c.trusted }
 
 // Decoded reports whether the pass is decoding and has met no error, so that derived fields can be set.
 func (c *Codec) Decoded() bool { return c.reading && c.err == nil }

@@ -91,7 +91,7 @@ type Bundle struct {
 func (b *Bundle) Code(c *canon.Codec) {
 	b.Label.Code(c)
 	canon.Bytes(c, &b.Payload, MaxPayload)
-	if !c.Decoded() || b.Payload == nil {
+	if !c.Decoded() || c.Trusted() || b.Payload == nil {
 		return
 	}
 	runs, count, err := SplitRuns(b.ID, b.Payload)

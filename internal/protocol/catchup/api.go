@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// DefaultPace is what a good disk writes while it still syncs the journal promptly.
+// DefaultPace is what a good disk writes while it still syncs the write-ahead log promptly.
 const DefaultPace = 512 << 20
 
 // Config is a validator's, and what it does about the past. The zero value of each added field is a
@@ -23,6 +23,8 @@ type Config struct {
 	// Collect, if not nil, is called once a state has been dropped and before the next is allocated. A
 	// process passes runtime.GC, so that the next takes the same memory: fresh pages are slow to touch.
 	Collect func()
+	// Prepare, if not nil, is shown the balances of the next state before they are touched, and must not keep them.
+	Prepare func(balances [][]int64)
 	// Adopt, if not nil, is shown the balances of each state, so that a process can ask for huge pages.
 	// It must not change them. That waits until the validator is current: before, the state may yet be
 	// dropped, and whoever still held it would keep it in memory beside the next.

@@ -28,7 +28,7 @@ func TestRestoreThenBackfill(t *testing.T) {
 		t.Errorf("the nonce went from %x to %x, with %d collections", first.config.Nonce, next.config.Nonce, collected)
 	}
 	if live := next.live; live.Floor.Height != 5 || live.Height != height || !slices.Contains(live.Records, wal.Record(vote)) {
-		t.Errorf("the next validator got the journal %+v", live)
+		t.Errorf("the next validator got the write-ahead log %+v", live)
 	}
 	if count[*wire.GetPage](w.asked) > 0 {
 		t.Error("profiles came before voting")

@@ -52,7 +52,7 @@ type Disk interface {
 	Profile(account ledger.Account) ([]byte, error)
 }
 
-// Keep is what goes to disk apart from the journal. No vote depends on it, so it is written in the
+// Keep is what goes to disk apart from the write-ahead log. No vote depends on it, so it is written in the
 // background, in the order of its fields, and a crash may lose any of it.
 type Keep struct {
 	// Committed is Effects.Committed, for its checkpoints and the profiles that it opens.

@@ -121,6 +121,9 @@ func (s *restoration) begin() (err error) {
 		r.config.Collect()
 	}
 	s.building, err = chain.Restore(ledger.NewRoster(r.books.Roster.Genesis), r.config.Scheme, s.manifest)
+	if err == nil && r.config.Prepare != nil {
+		r.config.Prepare(s.building.Balances())
+	}
 	s.nextBlock, s.missingChunks = s.manifest.From, len(s.manifest.Chunks)
 	return err
 }
@@ -217,7 +220,7 @@ func (s *restoration) acceptHead(m wire.Message) (bool, error) {
 	return true, nil
 }
 
-// finish starts the next validator. The journal gets the checkpoint's last block first, so that it never
+// finish starts the next validator. The write-ahead log gets the checkpoint's last block first, so that it never
 // has a vote without the block before it.
 func (s *restoration) finish(now time.Time) {
 	r, state := s.replica, s.building.State()

@@ -260,6 +260,8 @@ type Committed struct {
 	// that fails to store them still computes the same root.
 	Chunks   []Chunk
 	Manifest *Manifest
+	// Bookmark, if not nil, lets a start skip the execution of the blocks up to this one.
+	Bookmark *Bookmark
 }
 
 // Commit seals the open block. The caller has verified the seal.
@@ -267,12 +269,14 @@ func (s *State) Commit(seal proof.Certificate) Committed {
 	block, previous := *s.open, s.epoch
 	block.Seal = seal
 	head := block.Sealed // a copy, so that the head does not keep the batches alive
+	positionBefore := s.Books().Position
 	s.accounts.Commit()
 	s.epoch, s.head, s.headHash, s.open = s.openEpoch, &head, block.Header.Hash(), nil
 	s.applied = nil
 	s.remember(&block)
 	done := Committed{Block: &block, Books: s.Books(), Epoch: s.epoch}
 	done.Chunks, done.Manifest = s.advanceScan(previous)
+	done.Bookmark = s.bookmark(positionBefore)
 	return done
 }
 

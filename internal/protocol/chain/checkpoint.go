@@ -212,6 +212,9 @@ func Restore(founding *ledger.Roster, scheme keys.Scheme, m *Manifest) (*Restora
 	return r, nil
 }
 
+// Balances returns the arrays that are being filled.
+func (r *Restoration) Balances() [][]int64 { return r.state.accounts.Balances }
+
 // AddChunk adds the chunk at an index of the manifest.
 func (r *Restoration) AddChunk(index int, data []byte) error {
 	if !r.manifest.Holds(index, data) {

@@ -61,6 +61,22 @@ func (s *State) WriteBalances(w io.Writer) error {
 
 // State returns the pictured state. The caller vouches for the snapshot and for the balances.
 func (p *Snapshot) State(founding *ledger.Roster, scheme keys.Scheme, balances io.Reader) (*State, error) {
+	s, err := p.emptyState(founding, scheme)
+	if err != nil {
+		return nil, err
+	}
+	for _, book := range s.accounts.Balances {
+		for chunk := range slices.Chunk(book, ChunkAccounts) {
+			if err := binary.Read(balances, binary.BigEndian, chunk); err != nil {
+				return nil, fmt.Errorf("balances: %w", err)
+			}
+		}
+	}
+	return s, nil
+}
+
+// emptyState returns the pictured state with all balances zero.
+func (p *Snapshot) emptyState(founding *ledger.Roster, scheme keys.Scheme) (*State, error) {
 	books, err := p.whole.books(founding, scheme)
 	if err != nil {
 		return nil, err
@@ -71,13 +87,6 @@ func (p *Snapshot) State(founding *ledger.Roster, scheme keys.Scheme, balances i
 	}
 	if p.head != nil {
 		s.headHash = p.head.Header.Hash()
-	}
-	for _, book := range s.accounts.Balances {
-		for chunk := range slices.Chunk(book, ChunkAccounts) {
-			if err := binary.Read(balances, binary.BigEndian, chunk); err != nil {
-				return nil, fmt.Errorf("balances: %w", err)
-			}
-		}
 	}
 	return s, nil
 }

@@ -19,7 +19,7 @@ import (
 // maxEvidence is how many proofs are kept against one signer. One convicts; a liar can make any number.
 const maxEvidence = 8
 
-// evidence is a folder with one JSON file for each equivocation. Only the scribe writes to it.
+// evidence is a folder with one JSON file for each equivocation. Only the WAL writer writes to it.
 type evidence struct {
 	dir     string
 	log     *slog.Logger

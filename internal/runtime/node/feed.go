@@ -135,7 +135,7 @@ func (h *head) reroutes(old *wire.Routes) bool {
 		len(old.Amendments) != len(h.books.Roster.Amendments)
 }
 
-// overlay is the disk with the recent blocks on top, some of which the scribe may not have written yet.
+// overlay is the disk with the recent blocks on top, some of which the WAL writer may not have written yet.
 type overlay struct {
 	catchup.Disk
 	head *head

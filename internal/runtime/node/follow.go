@@ -122,10 +122,10 @@ func (n *node) update(ctx context.Context, h *head, height uint64, p ledger.Proc
 	if r := h.find(height); r != nil {
 		return r.prover().Update(p, credits), nil
 	}
-	if err := n.counter.beginWork(ctx); err != nil {
+	if err := n.history.beginWork(ctx); err != nil {
 		return nil, err
 	}
-	defer n.counter.endWork()
+	defer n.history.endWork()
 	block, err := n.store.Block(height)
 	if err != nil {
 		return nil, err

@@ -103,7 +103,7 @@ func (l *loop) deliver(now time.Time, in input) {
 }
 
 func (l *loop) carryOut(e *catchup.Effects) {
-	l.scribe.queue(e) // first, since votes wait for it
+	l.wal.queue(e) // first, since votes wait for it
 	now := time.Now()
 	if e.Keep.Restored != nil {
 		l.publish(now, e.Keep.Restored, validator.Timeline{})
@@ -123,7 +123,7 @@ func (l *loop) carryOut(e *catchup.Effects) {
 		l.feed.setCurrent(status.Current)
 	}
 	l.round = status.Round
-	l.scribe.keepPace()
+	l.wal.keepPace()
 }
 
 func (l *loop) publish(now time.Time, c *chain.Committed, timeline validator.Timeline) {

@@ -33,7 +33,7 @@ func newMetrics(n *node) *metrics {
 		slots:    counters("slots_total", "Sealed slots, by committee and kind: batch, nil or fence.", "committee", "kind"),
 		events:   counters("events_total", "Things that the protocol did or noticed, by kind.", "kind"),
 		turn:     histogram("step_seconds", "Time that the core took over its waiting inputs and one step.", 20e-6, 5),
-		fsync:    histogram("fsync_seconds", "Time to make the journal durable.", 100e-6, 10),
+		fsync:    histogram("fsync_seconds", "Time to make the write-ahead log durable.", 100e-6, 10),
 		wait:     histogram("seal_wait_seconds", "Time from the first batch of a block's last round until its seal.", 10e-3, 20),
 	}
 	// A series that appeared only with its first fence would hide that fence from rate().
@@ -109,7 +109,7 @@ func (r readings) collectStatus(s *Status, gauge sample) {
 func (r readings) collectQueues(gauge, total sample) {
 	stats := r.mesh.Stats()
 	gauge("inbox_messages", "Inputs that wait for the core.", float64(r.inbox.size()))
-	gauge("journal_backlog_bytes", "Records that wait to be written.", float64(r.scribe.size()))
+	gauge("journal_backlog_bytes", "Records that wait to be written.", float64(r.wal.size()))
 	gauge("keep_backlog_bytes", "Checkpoints, profiles and old blocks that wait to be written.", float64(r.store.Backlog()))
 	gauge("send_queue_bytes", "Messages that wait to be sent.", float64(stats.QueuedBytes))
 	gauge("followers", "Open streams of updates.", float64(r.followers.count()))

@@ -1,7 +1,7 @@
 // Package node runs a validator as a process: it gives the pure core its sockets, disk and clock.
 //
 // Connections' readers decode messages and check signatures, and leave them in the inbox. One goroutine,
-// the loop, feeds them to the core. A second, the scribe, writes what the core wants saved, and sends
+// the loop, feeds them to the core. A second, the WAL writer, writes what the core wants saved, and sends
 // each vote once it is durable. Clients and lagging validators are answered beside the loop, from recent
 // blocks and from disk. On a single thread that work takes turns with the loop, and so it is rationed.
 package node
@@ -74,18 +74,19 @@ type node struct {
 	mesh      *mesh.Mesh
 	checkers  *semaphore.Weighted
 	inbox     *inbox
-	scribe    *scribe
+	wal       *walWriter
 	feed      *feed
 	followers followers
-	counter   counter
+	history   historyServer
 	evidence  evidence
 	metrics   *metrics
+	pacer     gcPacer
 
 	status    atomic.Pointer[Status] // nil until the first step; the fields above are set by then
 	busySince atomic.Int64           // Unix nanoseconds at which the loop's turn began; zero while it waits
 }
 
-// Create writes a new validator's first journal, which says that it has never voted. It must not be used
+// Create writes a new validator's first write-ahead log, which says that it has never voted. It must not be used
 // on a disk that replaces a lost one: a node that starts on an empty disk catches up by itself.
 func Create(setup *config.Setup) error { return store.Create(setup.DataDir, store.Options{}) }
 
@@ -98,13 +99,11 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)
 	n.metrics, n.evidence = newMetrics(n), evidence{dir: filepath.Join(setup.DataDir, "evidence"), log: n.log, damaged: new(sync.Map)}
-	if options.OwnsProcess {
-		setThreads(setup.Threads)
-	}
 	if err := n.serveHTTP(); err != nil {
 		return err
 	}
 	options.Store.Log, options.Store.SegmentBytes = n.log, int64(setup.SegmentKiB)<<10
+	options.Store.Prepare = n.prepareBalances
 	if n.store, err = store.Open(setup.DataDir, options.Store); err != nil {
 		return err
 	}
@@ -132,6 +131,9 @@ func (n *node) start() (Core, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading %s: %w", n.setup.DataDir, err)
 	}
+	if n.options.OwnsProcess {
+		setThreads(n.setup.Threads) // only now, since loading has no wake-ups to spare and much to wait for
+	}
 	// Listening waits until now so that peers find a loading validator down, not slow.
 	listener, err := net.Listen("tcp", n.setup.Listen)
 	if err != nil {
@@ -139,9 +141,9 @@ func (n *node) start() (Core, error) {
 	}
 	n.log.Info("started", "listen", n.setup.Listen, "height", state.Height(), "position", state.Books().Position,
 		"journal_intact", live.Floor != nil, "loading", time.Since(began).Round(time.Millisecond))
-	n.feed, n.scribe = newFeed(state), newScribe(n)
+	n.feed, n.wal = newFeed(state), newWALWriter(n)
 	n.checkers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1))
-	n.counter.start(n)
+	n.history.start(n)
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
 		Addresses: n.setup.Addresses, Receive: n.receive, Link: n.link, Log: n.log,
@@ -151,8 +153,10 @@ func (n *node) start() (Core, error) {
 		Timing: n.setup.Timing, WholeBytes: n.setup.WholeKiB << 10, TrustJournal: n.options.TrustJournal,
 	}
 	rand.Read(c.Nonce[:])
-	var core Core = catchup.New(time.Now(),
-		catchup.Config{Config: c, Retention: n.setup.Retention, Collect: runtime.GC, Adopt: useHugePages}, n.store, state, live)
+	replica := catchup.Config{
+		Config: c, Retention: n.setup.Retention, Collect: runtime.GC, Prepare: n.prepareBalances, Adopt: useHugePages,
+	}
+	var core Core = catchup.New(time.Now(), replica, n.store, state, live)
 	if n.options.Wrap != nil {
 		core = n.options.Wrap(core, c)
 	}
@@ -163,7 +167,7 @@ func (n *node) start() (Core, error) {
 func (n *node) run(core Core) {
 	var workers sync.WaitGroup
 	workers.Go(n.mesh.Serve)
-	workers.Go(n.scribe.run)
+	workers.Go(n.wal.run)
 	if n.options.OwnsProcess {
 		workers.Go(n.paceCollector)
 	}
@@ -175,7 +179,7 @@ func (n *node) run(core Core) {
 		}
 		n.mesh.Close()
 		n.inbox.close()
-		n.scribe.close()
+		n.wal.close()
 	})
 	(&loop{node: n, core: core}).run()
 	workers.Wait()
@@ -191,7 +195,7 @@ func (n *node) receive(from wire.Peer, m wire.Message, size int) {
 		n.followers.follow(n, from, follow)
 		time.Sleep(breather)
 	} else if request, ok := served(m); ok {
-		n.counter.queue(from, request, m)
+		n.history.queue(from, request, m)
 	} else {
 		n.inbox.put(input{from: from, message: m, size: size, cost: n.precheck(m)})
 	}

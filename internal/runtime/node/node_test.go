@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -83,12 +84,12 @@ func TestContradictionStopsTheNode(t *testing.T) {
 	}
 }
 
-func TestCreateNeverReplacesAJournal(t *testing.T) {
+func TestCreateNeverReplacesAWriteAheadLog(t *testing.T) {
 	f := start(t, Options{})
 	f.do(validator.Effects{Fatal: errors.New("stop")})
 	await(t, f.stopped)
 	if Create(f.setup) == nil {
-		t.Error("the journal was created twice")
+		t.Error("the write-ahead log was created twice")
 	}
 }
 
@@ -247,5 +248,17 @@ func TestOperatorsPort(t *testing.T) {
 				t.Errorf("%s lacks %s", path, want)
 			}
 		}
+	}
+}
+
+func TestAValidatorThatCastsNoVotesStillSyncs(t *testing.T) {
+	f := start(t, Options{})
+	f.commit(testnet.Content{})
+	eventually(t, "a small block is synced", func() bool {
+		f.commit(testnet.Content{})
+		return !f.shows("tidewater_fsync_seconds_count 0")
+	})
+	if size := len(f.sealer.Blocks) * catchup.BlockSize(f.sealer.Blocks[0]); size > maxUnsynced {
+		t.Errorf("nothing was synced until %d bytes had been written", size)
 	}
 }

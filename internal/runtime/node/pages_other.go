@@ -3,3 +3,5 @@
 package node
 
 func useHugePages([][]int64) {}
+
+func wantHugePages([][]int64) {}

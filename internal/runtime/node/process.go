@@ -6,11 +6,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"sync"
 	"time"
 )
 
 const (
-	// defaultThreads is enough for the loop, the scribe and two readers. More only wake each other up.
+	// defaultThreads is enough for the loop, the WAL writer and two readers. More only wake each other up.
 	defaultThreads = 4
 	// These bound the garbage that may gather between collections.
 	minGarbage = 24 << 20
@@ -27,41 +28,77 @@ func setThreads(threads int) {
 	}
 }
 
-// paceCollector keeps garbage in proportion to the traffic. By default the collector would let the heap
-// double, although nearly all of a large one is balances, which are never garbage and cost nothing to
-// scan; and it would run many times a second on a small one.
-func (n *node) paceCollector() {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+// gcPacer keeps garbage in proportion to the traffic, and the heap within its limit. By default the collector
+// would let the heap double, although nearly all of a large one is balances, which are never garbage and cost
+// nothing to scan; and it would run many times a second on a small one.
+type gcPacer struct {
+	mu             sync.Mutex
+	percent, limit int64 // as last set
+}
+
+// pacesCollector reports whether the operator has left the collector's settings to the node.
+func pacesCollector() bool { return os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" }
+
+// adjust sets the collector for a heap with so many bytes of balances.
+func (p *gcPacer) adjust(balances, limit int64) {
+	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	runtimemetrics.Read(live)
+	percent := percentFor(balances, int64(live[0].Value.Uint64()))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// Each change stops the world, so small ones are not worth making.
+	if percent > p.percent*5/4 || percent < p.percent*4/5 {
+		p.percent = percent
+		debug.SetGCPercent(int(percent))
+	}
+	if limit > p.limit+16<<20 {
+		p.limit = limit
+		debug.SetMemoryLimit(limit)
+	}
+}
+
+func (n *node) memoryLimit(balances int64) int64 {
+	return cmp.Or(int64(n.setup.MemoryMiB)<<20, balances+margin)
+}
+
+// prepareBalances is told of each state as soon as it is allocated, so that the limit holds while the state is
+// loaded or restored, and not only once it runs.
+func (n *node) prepareBalances(books [][]int64) {
+	wantHugePages(books)
+	if !n.options.OwnsProcess || !pacesCollector() {
 		return
 	}
-	var percent, limit int64
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var balances int64
+	for _, book := range books {
+		balances += 8 * int64(len(book))
+	}
+	n.pacer.adjust(balances, n.memoryLimit(balances))
+}
+
+// paceCollector follows the number of accounts and the traffic until the node stops.
+func (n *node) paceCollector() {
+	if !pacesCollector() {
+		return
+	}
+	// What is touched is all live at once, so the limit could not hold it back.
+	balances := n.feed.latest().balanceBytes()
+	touchHeap(min(garbageFor(balances, balances), max(n.memoryLimit(balances)-balances, 0)/2))
 	for ticks := time.Tick(time.Second); ; {
-		var balances int64
-		for books, i := n.feed.latest().books.Books, 0; i < len(books); i++ {
-			balances += 8 * int64(books[i].Accounts)
-		}
-		wantLimit := cmp.Or(int64(n.setup.MemoryMiB)<<20, balances+margin)
-		if percent == 0 { // what is touched is all live at once, so the limit could not hold it back
-			touchHeap(min(garbageFor(balances, balances), max(wantLimit-balances, 0)/2))
-		}
-		runtimemetrics.Read(live)
-		wantPercent := percentFor(balances, int64(live[0].Value.Uint64()))
-		// Each change stops the world, so small ones are not worth making.
-		if wantPercent > percent*5/4 || wantPercent < percent*4/5 {
-			percent = wantPercent
-			debug.SetGCPercent(int(percent))
-		}
-		if wantLimit > limit+16<<20 {
-			limit = wantLimit
-			debug.SetMemoryLimit(limit)
-		}
+		balances = n.feed.latest().balanceBytes()
+		n.pacer.adjust(balances, n.memoryLimit(balances))
 		select {
 		case <-ticks:
 		case <-n.ctx.Done():
 			return
 		}
 	}
+}
+
+func (h *head) balanceBytes() (size int64) {
+	for i := range h.books.Books {
+		size += 8 * int64(h.books.Books[i].Accounts)
+	}
+	return size
 }
 
 // percentFor returns the collector's setting for a live heap that includes the balances.

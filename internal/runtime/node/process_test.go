@@ -2,10 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
+	"math"
+	"net"
 	"runtime"
 	"runtime/debug"
+	"syscall"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -29,5 +35,33 @@ func TestAStartTouchesNoMoreMemoryThanIsConfigured(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if touched := (after.TotalAlloc - before.TotalAlloc) >> 20; balancesMiB+touched > memoryMiB {
 		t.Errorf("it touched %d MiB beside %d MiB of balances, with a limit of %d MiB", touched, balancesMiB, memoryMiB)
+	}
+}
+
+// Loading makes gigabytes of garbage beside the balances, so the limit must be in force before it does.
+func TestTheMemoryLimitHoldsWhileTheStateIsLoaded(t *testing.T) {
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	f := start(t, Options{})
+	f.pay(2, 1)
+	f.do(validator.Effects{Cast: []wire.Envelope{note(0, 0)}}) // comes back once the blocks are on disk
+	await(t, f.received)
+	f.do(validator.Effects{Fatal: errors.New("stop")})
+	await(t, f.stopped)
+
+	// The node gets no further than the end of loading, since its port is taken.
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer taken.Close()
+	setup := *f.setup
+	setup.Listen, setup.HTTP, setup.MemoryMiB = taken.Addr().String(), "", 900
+	if err := Run(t.Context(), &setup, Options{OwnsProcess: true}); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Fatalf("the node stopped with %v", err)
+	}
+	if limit := debug.SetMemoryLimit(-1); limit != 900<<20 {
+		t.Errorf("the state was loaded with a limit of %d MiB", limit>>20)
 	}
 }

@@ -24,7 +24,7 @@ type catalog struct {
 	log *slog.Logger
 
 	// Set when it opens.
-	newest *segment // of the journal; nil if there is none
+	newest *segment // of the write-ahead log; nil if there is none
 	behind bool     // there once was a newer one
 
 	mu       sync.Mutex // never held while waiting for the disk
@@ -42,7 +42,7 @@ type run struct {
 	segment *segment
 }
 
-// openCatalog learns every segment but the journal's newest.
+// openCatalog learns every segment but the write-ahead log's newest.
 func openCatalog(root folder, log *slog.Logger) (*catalog, error) {
 	dir, names, err := root.sub("log")
 	if err != nil {
@@ -55,12 +55,12 @@ func openCatalog(root folder, log *slog.Logger) (*catalog, error) {
 		if !ok {
 			continue
 		}
-		if c.last = max(c.last, g.number); g.series == journalSeries {
+		if c.last = max(c.last, g.number); g.series == walSeries {
 			c.behind = isIndex // an index is written only after the next segment, and sorts after its own
 		}
 		if !isIndex {
 			c.segments = append(c.segments, g)
-			if g.series == journalSeries {
+			if g.series == walSeries {
 				c.newest = g
 			}
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 )
@@ -26,6 +27,7 @@ const (
 
 	chunksName   = "%020d.chunks"
 	manifestName = "%020d-%020d.manifest"
+	bookmarkName = "bookmark"
 )
 
 type checkpoints struct {
@@ -35,6 +37,7 @@ type checkpoints struct {
 	files    []uint64 // the From of each file of chunks
 	file     vfs.File // the last written to
 	from     uint64
+	unnamed  bool // the name of file may not be durable yet
 	unsynced int
 	scratch  []byte // for the chunk being written
 
@@ -86,8 +89,9 @@ func (c *checkpoints) put(chunks []chain.Chunk) error {
 		if err := c.use(chunk.From); err != nil {
 			return err
 		}
-		if old, err := readChunk(c.file, chunk.From, chunk.Index); err == nil && slices.Equal(old, chunk.Data) {
-			continue // a start has replayed it
+		if old, err := readChunk(c.file, chunk.From, chunk.Index, nil); err == nil && slices.Equal(old, chunk.Data) {
+			c.unsynced += len(old) // a start has replayed it, but a killed process may not have synced it
+			continue
 		}
 		data := binary.BigEndian.AppendUint32(append(c.scratch[:0], 0, 0, 0, 0), uint32(len(chunk.Data)))
 		data = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data, chunk.From), uint32(chunk.Index)), chunk.Data...)
@@ -120,7 +124,7 @@ func (c *checkpoints) use(from uint64) (err error) {
 	if !slices.Contains(c.files, from) {
 		c.files = append(c.files, from)
 	}
-	c.from = from
+	c.from, c.unnamed = from, true
 	c.file, err = c.dir.edit(fmt.Sprintf(chunksName, from))
 	return err
 }
@@ -183,6 +187,33 @@ func (c *checkpoints) complete(m *chain.Manifest) error {
 	return c.sweep(m.From)
 }
 
+// saveBookmark replaces the bookmark. The caller has synced the chunks that it counts on.
+func (c *checkpoints) saveBookmark(b *chain.Bookmark) error {
+	if c.unnamed {
+		if err := c.dir.sync(); err != nil {
+			return err
+		}
+		c.unnamed = false
+	}
+	return c.dir.save(bookmarkName, versioned(b))
+}
+
+// bookmark returns the latest bookmark, or nil if there is no sound one.
+func (c *checkpoints) bookmark() *chain.Bookmark {
+	b := new(chain.Bookmark)
+	if c.dir.load(bookmarkName, versioned(b)) != nil {
+		return nil
+	}
+	return b
+}
+
+func versioned(v canon.Value) canon.Value {
+	return canon.Func(func(c *canon.Codec) {
+		canon.Version(c, formatVersion)
+		v.Code(c)
+	})
+}
+
 // demote makes a checkpoint incomplete. Its sound chunks can still spare a download.
 func (c *checkpoints) demote(span catchup.Span) error {
 	c.setList(slices.DeleteFunc(slices.Clone(c.list()), func(other catchup.Span) bool { return other == span }))
@@ -205,12 +236,14 @@ func readChunkHeader(file io.ReaderAt, from uint64, index int) (length int, err 
 	return length, nil
 }
 
-func readChunk(file io.ReaderAt, from uint64, index int) ([]byte, error) {
+// readChunk reads into room, unless that is too small.
+func readChunk(file io.ReaderAt, from uint64, index int, room []byte) ([]byte, error) {
 	length, err := readChunkHeader(file, from, index)
 	if err != nil {
 		return nil, err
 	}
-	data, err := readAt(file, int64(index)*chunkStride, chunkHeaderBytes+length)
+	data := slices.Grow(room[:0], chunkHeaderBytes+length)[:chunkHeaderBytes+length]
+	err = readFull(file, int64(index)*chunkStride, data)
 	if err != nil || binary.BigEndian.Uint32(data) != checksum(data[4:]) {
 		return nil, cmp.Or(err, errDamaged)
 	}
@@ -228,7 +261,7 @@ func (s *Store) Chunk(from uint64, index int) (data []byte, err error) {
 	file, err := s.checkpoints.dir.open(fmt.Sprintf(chunksName, from))
 	if err == nil {
 		defer file.Close()
-		data, err = readChunk(file, from, index)
+		data, err = readChunk(file, from, index, nil)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("chunk %d of the checkpoint from %d: %w: %w", index, from, catchup.ErrGone, err)

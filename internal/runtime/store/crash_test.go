@@ -98,7 +98,7 @@ func TestUnsyncedTailMayBeAnything(t *testing.T) {
 	must(t, err)
 	const synced, appended = 20, 60
 	must(t, errors.Join(store.Append(s.records[:synced]...), store.Sync()))
-	path, durable := newestSegment(t, fs), int(store.journal.active.durable)
+	path, durable := newestSegment(t, fs), int(store.wal.active.durable)
 	must(t, store.Append(s.records[synced:appended]...))
 	random := rand.New(rand.NewPCG(2, 0))
 	for range 200 {

@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// checkVotes fails if the journal has its Floor but lacks a vote that can still matter.
+// checkVotes fails if the write-ahead log has its Floor but lacks a vote that can still matter.
 func (s *story) checkVotes(t testing.TB, live wal.Live) {
 	t.Helper()
 	for _, want := range s.live(len(s.records)).Records {
@@ -23,7 +23,7 @@ func (s *story) checkVotes(t testing.TB, live wal.Live) {
 			return describe(wal.Live{Records: []wal.Record{got}}) == describe(wal.Live{Records: []wal.Record{want}})
 		}
 		if _, batch := want.(*wal.Batch); live.Floor != nil && !batch && !slices.ContainsFunc(live.Records, same) {
-			t.Fatalf("the journal is trusted, but lacks %+v", want)
+			t.Fatalf("the write-ahead log is trusted, but lacks %+v", want)
 		}
 	}
 }
@@ -69,7 +69,7 @@ func (s *story) survive(t testing.TB, fs vfs.FS, healthy *Store) (lost bool) {
 		t.Fatalf("after repair: %d holes, %d profiles missing, height %d", holes, profiles, again.state.Height())
 	}
 	if (again.live.Floor == nil) != (store.live.Floor == nil) {
-		t.Fatal("a restart changed whether the journal is trusted")
+		t.Fatal("a restart changed whether the write-ahead log is trusted")
 	}
 	return store.live.Floor == nil
 }

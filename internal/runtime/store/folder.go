@@ -158,15 +158,23 @@ func (f folder) load(name string, values ...canon.Value) error {
 	return nil
 }
 
-// readAt reads exactly n bytes. A file that ends early is damaged.
+// readAt reads exactly n bytes.
 func readAt(file io.ReaderAt, offset int64, n int) ([]byte, error) {
 	data := make([]byte, n)
-	switch got, err := file.ReadAt(data, offset); {
-	case got == n:
-		return data, nil
-	case err == nil || errors.Is(err, io.EOF):
-		return nil, errDamaged
-	default:
+	if err := readFull(file, offset, data); err != nil {
 		return nil, err
+	}
+	return data, nil
+}
+
+// readFull fills data. A file that ends early is damaged.
+func readFull(file io.ReaderAt, offset int64, data []byte) error {
+	switch got, err := file.ReadAt(data, offset); {
+	case got == len(data):
+		return nil
+	case err == nil || errors.Is(err, io.EOF):
+		return errDamaged
+	default:
+		return err
 	}
 }

@@ -93,7 +93,7 @@ func readFrame(file io.ReaderAt, s salt, at extent, body canon.Value) error {
 		return err
 	}
 	f, ok := parseHeader(data, at.offset, s)
-	if !ok || f.extent != at || f.sum != checksum(data[headerBytes:]) || canon.Decode(data[headerBytes:], body) != nil {
+	if !ok || f.extent != at || f.sum != checksum(data[headerBytes:]) || canon.DecodeTrusted(data[headerBytes:], body) != nil {
 		return errDamaged
 	}
 	return nil

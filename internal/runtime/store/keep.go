@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// syncBytes is the most that the background leaves unsynced. The journal's sync shares the device
+	// syncBytes is the most that the background leaves unsynced. The write-ahead log's sync shares the device
 	// with it, and so waits for no more than this.
 	syncBytes = 4 << 20
 	// Above shedBytes of backlog the validator's own checkpoint is given up; another will come. Above
@@ -153,19 +153,27 @@ func (s *Store) writeHeld(k *catchup.Keep) error {
 	return s.prune(k.PruneBelow)
 }
 
-// keepCommitted names a checkpoint complete only when the blocks and profiles up to it are durable,
-// since a start replays nothing before it.
+// keepCommitted saves a manifest or a bookmark only when the blocks, chunks and profiles up to it are
+// durable, since a start executes nothing before it.
 func (s *Store) keepCommitted(c *chain.Committed) error {
 	if err := s.profiles.commit(c.Block, c.Books); err != nil {
 		return err
 	}
-	if err := s.checkpoints.put(c.Chunks); err != nil || c.Manifest == nil {
+	if err := s.checkpoints.put(c.Chunks); err != nil || c.Manifest == nil && c.Bookmark == nil {
 		return err
 	}
 	if err := s.settle(); err != nil {
 		return err
 	}
-	return s.checkpoints.complete(c.Manifest)
+	if c.Manifest != nil {
+		if err := s.checkpoints.complete(c.Manifest); err != nil {
+			return err
+		}
+	}
+	if c.Bookmark == nil {
+		return nil
+	}
+	return s.checkpoints.saveBookmark(c.Bookmark)
 }
 
 // prune spares the blocks that any checkpoint needs, whatever it is told.

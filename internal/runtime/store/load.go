@@ -22,27 +22,16 @@ import (
 // scrubPace is how fast a start reads the old log back to find damage, in bytes a second.
 const scrubPace = 4 << 20
 
-// Load returns the latest state that the disk can give, and the journal. It starts from the newest
-// checkpoint that is sound, or from genesis, and replays up to the first hole, so after damage the state
-// may be below Live.Height. Call it once, before Append or Keep.
+// Load returns the latest state that the disk can give, and the write-ahead log. It starts from the bookmark, or
+// else from the newest checkpoint that is sound, or from genesis. It replays up to the first hole, so after
+// damage the state may be below Live.Height. Call it once, before Append or Keep.
 func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State, wal.Live, error) {
-	var state *chain.State
-	for _, span := range slices.Backward(s.Checkpoints()) {
-		var err error
-		if state, err = s.restore(founding, scheme, span); err == nil {
-			break
-		}
-		s.log.Warn("a checkpoint cannot be used", "height", span.Last, "error", err)
-		debug.FreeOSMemory() // before the next state is allocated
-	}
-	if state == nil {
-		state = chain.New(founding, scheme)
-	}
+	state := s.firstState(founding, scheme)
 	s.profiles.setBooks(state.Books())
 	if err := s.replay(state); err != nil {
 		return nil, wal.Live{}, err
 	}
-	if recent := state.Recent(); state.Height() > s.Live().Height { // fetched blocks had outrun the journal
+	if recent := state.Recent(); state.Height() > s.Live().Height { // fetched blocks had outrun the write-ahead log
 		if err := s.Append(&wal.Sealed{Block: recent[len(recent)-1]}); err != nil {
 			return nil, wal.Live{}, err
 		}
@@ -50,6 +39,29 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 	height, books := s.Height(), state.Books()
 	s.background.Go(func() { s.scrub(height, books) })
 	return state, s.Live(), s.Err()
+}
+
+// firstState returns the state from which Load replays.
+func (s *Store) firstState(founding *ledger.Roster, scheme keys.Scheme) *chain.State {
+	if bookmark := s.usefulBookmark(); bookmark != nil {
+		state, err := s.recoverAt(founding, scheme, bookmark)
+		if err == nil {
+			return state
+		}
+		s.log.Warn("the bookmark cannot be used, so this start will be slower", "height", bookmark.Height(), "error", err)
+		debug.FreeOSMemory() // before the next state is allocated
+	}
+	for _, span := range slices.Backward(s.Checkpoints()) {
+		state, err := s.restore(founding, scheme, span)
+		if err == nil {
+			return state
+		}
+		s.log.Warn("a checkpoint cannot be used", "height", span.Last, "error", err)
+		debug.FreeOSMemory()
+	}
+	state := chain.New(founding, scheme)
+	s.prepare(state.AllBalances())
+	return state
 }
 
 func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchup.Span) (*chain.State, error) {
@@ -66,6 +78,7 @@ func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchu
 	if err != nil {
 		return nil, err
 	}
+	s.prepare(restoration.Balances())
 	for index := range m.Chunks {
 		data, err := s.Chunk(m.From, index)
 		if err == nil {
@@ -105,11 +118,14 @@ func (s *Store) replay(state *chain.State) error {
 func (s *Store) ahead(span catchup.Span, network canon.Hash) iter.Seq[*proof.Block] {
 	return func(yield func(*proof.Block) bool) {
 		var reading []chan *proof.Block
+		stream := logStream{catalog: s.blocks}
+		defer stream.close()
 		for next := span.First; next <= span.Last || len(reading) > 0; reading = reading[1:] {
-			for ; next <= span.Last && len(reading) < min(8, 2*runtime.GOMAXPROCS(0)); next++ {
+			for ; next <= span.Last && len(reading) < min(4, runtime.GOMAXPROCS(0)); next++ {
 				read := make(chan *proof.Block, 1)
 				reading = append(reading, read)
 				height := next
+				stream.reach(height)
 				s.background.Go(func() {
 					b, err := s.Block(height)
 					if err == nil && !network.IsZero() {

@@ -18,7 +18,7 @@ import (
 
 // The two series of segments. They share their format and numbering.
 const (
-	journalSeries = "journal"
+	walSeries     = "journal" // the write-ahead log, under the name that its files have always had
 	historySeries = "history" // fetched blocks, kept apart so that no vote waits for them
 	indexSuffix   = ".index"
 )
@@ -50,7 +50,7 @@ func parseSegment(name string) (*segment, bool) {
 	number, err := strconv.ParseUint(digits, 10, 62)
 	g := &segment{number: number, series: series}
 	ok := err == nil && canon.ParseHex(g.salt[:], []byte(hex)) == nil
-	return g, ok && g.name() == name && (series == journalSeries || series == historySeries)
+	return g, ok && g.name() == name && (series == walSeries || series == historySeries)
 }
 
 // summary is all of a segment's index that stays in memory.

@@ -1,14 +1,14 @@
 // Package store is a validator's disk.
 //
-//	log/          segments: the journal, and blocks fetched later; an index beside each finished one
-//	checkpoints/  chunks and manifests
+//	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one
+//	checkpoints/  chunks and manifests, and the latest bookmark
 //	profiles/     one file for each book
 //
-// The journal is written by the caller's goroutine, and is the only thing that a vote waits for. All
+// The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
 //
 // Everything carries a checksum. Damage is never an error of the store as a whole: what is damaged is
-// simply not held, and if it may have been a vote the journal loses its Floor. A failed write is the
+// simply not held, and if it may have been a vote the write-ahead log loses its Floor. A failed write is the
 // opposite: nobody knows what the disk then holds, so the store refuses all further work.
 package store
 
@@ -26,7 +26,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 )
 
-// DefaultSegmentBytes bounds what a start must read of the journal, and is the unit of pruning.
+// DefaultSegmentBytes bounds what a start must read of the write-ahead log, and is the unit of pruning.
 const DefaultSegmentBytes = 256 << 20
 
 const maxSegmentBytes = 1 << 30 // offsets have 32 bits, and a segment ends only after a block
@@ -39,21 +39,25 @@ type Options struct {
 	FS           vfs.FS
 	SegmentBytes int64
 	Log          *slog.Logger
+	// Prepare is shown the balances of a state that Load has allocated, before they are touched if it can.
+	// It must not keep them, since Load may drop that state for another.
+	Prepare func(balances [][]int64)
 }
 
 // Store is safe for concurrent use.
 type Store struct {
 	log          *slog.Logger
 	segmentBytes int64
+	prepare      func(balances [][]int64)
 	lock         io.Closer
 
 	blocks      *catalog
-	journal     journalWriter
+	wal         walHead
 	history     *writer // for fetched blocks; nil until there are some
 	checkpoints *checkpoints
 	profiles    *profiles
 	queue       queue
-	keeping     sync.Mutex // held while writing anything but the journal
+	keeping     sync.Mutex // held while writing anything but the write-ahead log
 
 	background sync.WaitGroup
 	stopOnce   sync.Once
@@ -63,7 +67,7 @@ type Store struct {
 
 var _ catchup.Disk = (*Store)(nil)
 
-// Create gives a new validator its first journal, which vouches that it has never voted. Never run it
+// Create gives a new validator its first write-ahead log, which vouches that it has never voted. Never run it
 // for a validator that has lost its disk.
 func Create(dir string, options Options) error {
 	s, err := open(dir, options, true)
@@ -84,6 +88,10 @@ func open(path string, options Options, create bool) (*Store, error) {
 	s := &Store{
 		log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)), stopped: make(chan struct{}),
 		segmentBytes: min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes),
+	}
+	s.prepare = options.Prepare
+	if s.prepare == nil {
+		s.prepare = func([][]int64) {}
 	}
 	s.queue.changed.L = &s.queue.mu
 	if s.lock, err = root.fs.Lock(root.join("lock")); err != nil {
@@ -109,11 +117,11 @@ func (s *Store) recover(root folder, create bool) (err error) {
 	}
 	if create {
 		if s.blocks.last > 0 {
-			return errors.New("it has a journal already")
+			return errors.New("it has a write-ahead log already")
 		}
-		s.journal.live.Floor = new(wal.Floor)
+		s.wal.live.Floor = new(wal.Floor)
 	}
-	return s.recoverJournal()
+	return s.recoverWAL()
 }
 
 // Failed is closed once a write has failed, and after Close. The process should then stop.
@@ -160,12 +168,12 @@ func (s *Store) Close() error {
 func (s *Store) release() {
 	s.keeping.Lock()
 	defer s.keeping.Unlock()
-	s.journal.mu.Lock()
-	defer s.journal.mu.Unlock()
+	s.wal.mu.Lock()
+	defer s.wal.mu.Unlock()
 	if s.lock == nil {
 		return
 	}
-	s.journal.active.close()
+	s.wal.active.close()
 	s.history.close()
 	if s.checkpoints != nil {
 		s.checkpoints.close()

@@ -57,7 +57,7 @@ func TestStartReadsLittleOfThePast(t *testing.T) {
 	newest := newestSegment(t, fs)
 	var opened atomic.Int32
 	store, err := Open(dir, options(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, journalSeries) && op.Path != newest {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, walSeries) && op.Path != newest {
 			opened.Add(1)
 		}
 		return nil

@@ -284,7 +284,7 @@ func list(t testing.TB, fs vfs.FS, folders ...string) (paths []string) {
 }
 
 func newestSegment(t testing.TB, fs vfs.FS) string {
-	return slices.Max(slices.DeleteFunc(list(t, fs, "log"), func(path string) bool { return !bytes.HasSuffix([]byte(path), []byte(journalSeries)) }))
+	return slices.Max(slices.DeleteFunc(list(t, fs, "log"), func(path string) bool { return !bytes.HasSuffix([]byte(path), []byte(walSeries)) }))
 }
 
 func readFile(t testing.TB, fs vfs.FS, path string) []byte {

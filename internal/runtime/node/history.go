@@ -26,9 +26,9 @@ const (
 	restFactor, maxCounted = 2, 25 * time.Millisecond
 )
 
-// counter answers requests for the past. It serves each connection's requests one at a time, and the
+// historyServer answers requests for the past. It serves each connection's requests one at a time, and the
 // connections in turn.
-type counter struct {
+type historyServer struct {
 	*node
 	work    chan struct{} // a token for each goroutine that is reading the disk or building proofs
 	answers chan struct{} // a token for each answer in memory
@@ -52,7 +52,7 @@ type departure struct {
 	abandon context.CancelFunc
 }
 
-// served reports whether the counter answers m, and if so its request number.
+// served reports whether the history server answers m, and if so its request number.
 func served(m wire.Message) (uint64, bool) {
 	if m, ok := m.(*wire.GetReceipt); ok {
 		return m.Request, true
@@ -70,150 +70,150 @@ func allowed(role wire.Role, m wire.Message) bool {
 	return role != wire.Processor
 }
 
-func (c *counter) start(n *node) {
-	c.node, c.queues, c.oneThread = n, map[wire.Peer][]request{}, runtime.GOMAXPROCS(0) == 1
-	c.work, c.answers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), make(chan struct{}, maxAnswers)
+func (s *historyServer) start(n *node) {
+	s.node, s.queues, s.oneThread = n, map[wire.Peer][]request{}, runtime.GOMAXPROCS(0) == 1
+	s.work, s.answers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), make(chan struct{}, maxAnswers)
 }
 
-func (c *counter) queue(from wire.Peer, number uint64, m wire.Message) {
+func (s *historyServer) queue(from wire.Peer, number uint64, m wire.Message) {
 	if !allowed(from.Role, m) {
-		c.refuse(from, number, wire.Forbidden, "only validators and auditors may ask for "+wire.Name(m))
-	} else if !c.add(from, request{number, m}) {
-		c.refuse(from, number, wire.Busy, "too many requests at once")
+		s.refuse(from, number, wire.Forbidden, "only validators and auditors may ask for "+wire.Name(m))
+	} else if !s.add(from, request{number, m}) {
+		s.refuse(from, number, wire.Busy, "too many requests at once")
 	}
 }
 
-func (c *counter) add(from wire.Peer, r request) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	waiting, active := c.queues[from]
+func (s *historyServer) add(from wire.Peer, r request) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	waiting, active := s.queues[from]
 	if len(waiting) >= maxRequests {
 		return false
 	}
-	c.queues[from] = append(waiting, r)
+	s.queues[from] = append(waiting, r)
 	if !active {
-		go c.attend(from)
+		go s.attend(from)
 	}
 	return true
 }
 
-func (c *counter) attend(peer wire.Peer) {
+func (s *historyServer) attend(peer wire.Peer) {
 	var err error
 	for {
-		c.mu.Lock()
-		waiting := c.queues[peer]
+		s.mu.Lock()
+		waiting := s.queues[peer]
 		if len(waiting) == 0 || err != nil { // after an error, the connection that asked is gone
-			delete(c.queues, peer)
-			c.mu.Unlock()
+			delete(s.queues, peer)
+			s.mu.Unlock()
 			return
 		}
 		r := shift(&waiting)
-		c.queues[peer] = waiting
-		c.mu.Unlock()
-		err = c.serve(peer, r)
+		s.queues[peer] = waiting
+		s.mu.Unlock()
+		err = s.serve(peer, r)
 	}
 }
 
-func (c *counter) serve(to wire.Peer, r request) error {
+func (s *historyServer) serve(to wire.Peer, r request) error {
 	// Validators are answered even so: after a blackout nobody is current, and they check all they get.
-	if to.Role != wire.Validator && c.feed.awaitCurrent(c.ctx) == nil {
-		return c.answer(c.ctx, to, refusal(r.number, errNotCurrent))
+	if to.Role != wire.Validator && s.feed.awaitCurrent(s.ctx) == nil {
+		return s.answer(s.ctx, to, refusal(r.number, errNotCurrent))
 	}
-	if err := c.beginAnswer(); err != nil {
+	if err := s.beginAnswer(); err != nil {
 		return err
 	}
-	defer func() { <-c.answers }()
-	if err := c.beginWork(c.ctx); err != nil {
+	defer func() { <-s.answers }()
+	if err := s.beginWork(s.ctx); err != nil {
 		return err
 	}
-	answer := c.read(r)
-	c.endWork()
+	answer := s.read(r)
+	s.endWork()
 
-	ctx, cancel := context.WithTimeout(c.ctx, answerTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, answerTimeout)
 	d := &departure{time.Now(), cancel}
-	c.mu.Lock()
-	c.leaving = append(c.leaving, d)
-	c.mu.Unlock()
-	defer c.depart(d)
-	return c.answer(ctx, to, answer)
+	s.mu.Lock()
+	s.leaving = append(s.leaving, d)
+	s.mu.Unlock()
+	defer s.depart(d)
+	return s.answer(ctx, to, answer)
 }
 
-func (c *counter) depart(d *departure) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (s *historyServer) depart(d *departure) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	d.abandon()
-	c.leaving = slices.DeleteFunc(c.leaving, func(other *departure) bool { return other == d })
+	s.leaving = slices.DeleteFunc(s.leaving, func(other *departure) bool { return other == d })
 }
 
 // beginAnswer waits for room. Peers that ask and do not read cannot keep it from others for long.
-func (c *counter) beginAnswer() error {
+func (s *historyServer) beginAnswer() error {
 	select {
-	case c.answers <- struct{}{}:
+	case s.answers <- struct{}{}:
 		return nil
 	default:
 	}
-	waiting, cancel := context.WithCancel(c.ctx)
+	waiting, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	go func() { // apart from the wait below, which would otherwise lose its place in line
 		for ticks := time.Tick(answerPatience / 4); waiting.Err() == nil; <-ticks {
-			c.mu.Lock()
-			if len(c.leaving) > 0 && time.Since(c.leaving[0].since) > answerPatience {
-				shift(&c.leaving).abandon()
+			s.mu.Lock()
+			if len(s.leaving) > 0 && time.Since(s.leaving[0].since) > answerPatience {
+				shift(&s.leaving).abandon()
 			}
-			c.mu.Unlock()
+			s.mu.Unlock()
 		}
 	}()
 	select {
-	case c.answers <- struct{}{}:
+	case s.answers <- struct{}{}:
 		return nil
-	case <-c.ctx.Done():
-		return c.ctx.Err()
+	case <-s.ctx.Done():
+		return s.ctx.Err()
 	}
 }
 
 // beginWork takes one of the few places for heavy work, and then gives way for a moment if the loop or
-// the scribe is behind, or has to share its thread with that work.
-func (c *counter) beginWork(ctx context.Context) error {
+// the WAL writer is behind, or has to share its thread with that work.
+func (s *historyServer) beginWork(ctx context.Context) error {
 	select {
-	case c.work <- struct{}{}:
+	case s.work <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if c.inbox.size() > senderMessages || c.scribe.size() > maxBacklog/4 {
+	if s.inbox.size() > senderMessages || s.wal.size() > maxBacklog/4 {
 		time.Sleep(maxTurn)
 	}
-	if c.oneThread {
-		if owed := time.Until(c.rested); owed > breather { // short rests add up until one is worth a timer
+	if s.oneThread {
+		if owed := time.Until(s.rested); owed > breather { // short rests add up until one is worth a timer
 			time.Sleep(owed)
 		}
-		if c.began = time.Now(); c.rested.Before(c.began) {
-			c.rested = c.began
+		if s.began = time.Now(); s.rested.Before(s.began) {
+			s.rested = s.began
 		}
 	}
 	return nil
 }
 
-func (c *counter) endWork() {
-	if c.oneThread {
-		c.rested = c.rested.Add((1 + restFactor) * min(time.Since(c.began), maxCounted))
+func (s *historyServer) endWork() {
+	if s.oneThread {
+		s.rested = s.rested.Add((1 + restFactor) * min(time.Since(s.began), maxCounted))
 	}
-	<-c.work
+	<-s.work
 }
 
-func (c *counter) read(r request) wire.Message {
-	h := c.feed.latest()
+func (s *historyServer) read(r request) wire.Message {
+	h := s.feed.latest()
 	m, ok := r.message.(*wire.GetReceipt)
 	if !ok {
-		return catchup.Serve(overlay{c.store, h}, r.message)
+		return catchup.Serve(overlay{s.store, h}, r.message)
 	}
-	receipt, err := c.receipt(h, m.Position)
+	receipt, err := s.receipt(h, m.Position)
 	if err != nil {
 		return refusal(r.number, err)
 	}
 	return &wire.Receipt{Request: r.number, Receipt: receipt}
 }
 
-func (c *counter) receipt(h *head, position uint64) (*proof.Receipt, error) {
+func (s *historyServer) receipt(h *head, position uint64) (*proof.Receipt, error) {
 	if position > h.books.Position {
 		return nil, catchup.ErrFuture
 	}
@@ -224,11 +224,11 @@ func (c *counter) receipt(h *head, position uint64) (*proof.Receipt, error) {
 			return receipt, nil
 		}
 	}
-	height, err := c.store.HeightOf(position)
+	height, err := s.store.HeightOf(position)
 	if err != nil {
 		return nil, err
 	}
-	block, err := c.store.Block(height)
+	block, err := s.store.Block(height)
 	if err != nil {
 		return nil, err
 	}

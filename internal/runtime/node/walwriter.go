@@ -13,15 +13,18 @@ import (
 const (
 	// maxBacklog is how far the loop may run ahead of the disk before it waits.
 	maxBacklog = 64 << 20
-	// maxUnsynced bounds what a validator that casts no votes could lose, and the first fsync after that.
-	maxUnsynced = 16 << 20
+	// A validator that casts no votes syncs at the first write beyond either of these. That bounds the blocks
+	// that a loss of power takes from it, and the first fsync that a vote of its own must wait for.
+	maxUnsynced    = 4 << 20
+	maxUnsyncedAge = 250 * time.Millisecond
 )
 
-// scribe is the goroutine that writes the journal. All that the loop has queued while one fsync ran shares
+// walWriter is the goroutine that writes the write-ahead log. All that the loop has queued while one fsync ran shares
 // the next.
-type scribe struct {
+type walWriter struct {
 	*node
-	unsynced int // bytes appended since the last fsync
+	unsynced int       // bytes appended since the last fsync
+	oldest   time.Time // when the first of them was
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -39,30 +42,30 @@ type job struct {
 	size     int
 }
 
-func newScribe(n *node) *scribe {
-	s := &scribe{node: n}
-	s.changed.L = &s.mu
-	return s
+func newWALWriter(n *node) *walWriter {
+	w := &walWriter{node: n}
+	w.changed.L = &w.mu
+	return w
 }
 
 // queue takes a step's effects.
-func (s *scribe) queue(e *catchup.Effects) {
+func (w *walWriter) queue(e *catchup.Effects) {
 	if len(e.Save)+len(e.Cast)+len(e.Evidence) == 0 && e.Keep.Empty() {
 		return
 	}
 	j := job{save: e.Save, keep: e.Keep, cast: e.Cast, evidence: e.Evidence, size: weigh(e)}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.jobs, s.backlog = append(s.jobs, j), s.backlog+j.size
-	s.changed.Broadcast()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.jobs, w.backlog = append(w.jobs, j), w.backlog+j.size
+	w.changed.Broadcast()
 }
 
 // keepPace waits while the disk is too far behind.
-func (s *scribe) keepPace() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for s.backlog > maxBacklog && !s.closed {
-		s.changed.Wait()
+func (w *walWriter) keepPace() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for w.backlog > maxBacklog && !w.closed {
+		w.changed.Wait()
 	}
 }
 
@@ -89,14 +92,14 @@ func weigh(e *catchup.Effects) int {
 	return size
 }
 
-func (s *scribe) run() {
+func (w *walWriter) run() {
 	for done := 0; ; {
-		jobs := s.next(done)
+		jobs := w.next(done)
 		if jobs == nil {
 			return
 		}
-		if err := s.write(jobs); err != nil {
-			s.stop(diskFailure(err))
+		if err := w.write(jobs); err != nil {
+			w.stop(diskFailure(err))
 			return
 		}
 		done = 0
@@ -107,62 +110,66 @@ func (s *scribe) run() {
 }
 
 // next takes finished work off the backlog, and waits for more. It returns nil once there will be none.
-func (s *scribe) next(done int) (jobs []job) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.backlog -= done
-	s.changed.Broadcast()
-	for len(s.jobs) == 0 && !s.closed {
-		s.changed.Wait()
+func (w *walWriter) next(done int) (jobs []job) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.backlog -= done
+	w.changed.Broadcast()
+	for len(w.jobs) == 0 && !w.closed {
+		w.changed.Wait()
 	}
-	jobs, s.jobs = s.jobs, nil
+	jobs, w.jobs = w.jobs, nil
 	return jobs
 }
 
 // write keeps the one rule that safety asks of a node: no vote leaves until all before it is durable.
-func (s *scribe) write(jobs []job) error {
+func (w *walWriter) write(jobs []job) error {
 	var cast []wire.Envelope
 	for i := range jobs {
 		j := &jobs[i]
 		if len(j.save) > 0 {
-			if err := s.store.Append(j.save...); err != nil {
+			if err := w.store.Append(j.save...); err != nil {
 				return err
 			}
-			s.unsynced += j.size
+			if w.unsynced == 0 {
+				w.oldest = time.Now()
+			}
+			w.unsynced += j.size
 		}
 		if !j.keep.Empty() {
-			if err := s.store.Keep(j.keep); err != nil {
+			if err := w.store.Keep(j.keep); err != nil {
 				return err
 			}
 		}
 		for _, e := range j.evidence {
-			if err := s.evidence.keep(e); err != nil {
+			if err := w.evidence.keep(e); err != nil {
 				return err
 			}
 		}
 		cast = append(cast, j.cast...)
 	}
-	if len(cast) > 0 && s.unsynced > 0 || s.unsynced > maxUnsynced {
+	overdue := w.unsynced > maxUnsynced || time.Since(w.oldest) > maxUnsyncedAge
+	if w.unsynced > 0 && (len(cast) > 0 || overdue) {
 		began := time.Now()
-		if err := s.store.Sync(); err != nil {
+		if err := w.store.Sync(); err != nil {
 			return err
 		}
-		s.metrics.fsync.Observe(time.Since(began).Seconds())
-		s.unsynced = 0
+		w.metrics.fsync.Observe(time.Since(began).Seconds())
+		w.unsynced = 0
 	}
-	s.send(cast)
+	w.send(cast)
 	return nil
 }
 
-func (s *scribe) size() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.backlog
+func (w *walWriter) size() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.backlog
 }
 
-func (s *scribe) close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.closed = true
-	s.changed.Broadcast()
+func (w *walWriter) close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.closed = true
+	w.changed.Broadcast()
 }

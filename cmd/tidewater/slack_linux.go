@@ -1,4 +1,4 @@
-package node
+package main
 
 // Go's monitor thread wakes every 20 µs for a while whenever a process has been idle, which a validator is
 // many times in each round. On a shared machine those wake-ups were most of all context switches. With half

@@ -1,0 +1,225 @@
+package chain
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Executing a block again costs about ten times as much as adding up the changes that it recorded: its
+// signatures, Merkle trees and running hashes are the rest. A validator has done all that once for its
+// own log. So every few seconds it saves a bookmark, which is the state without the balances. A start
+// takes the newest copy of each chunk, adds the recorded changes up to the bookmark, and executes only
+// the blocks after it.
+
+const (
+	// bookmarkEntries is about the most entries that a start must execute.
+	bookmarkEntries = 1 << 20
+	// sampledAccounts is how many balances of each book a bookmark vouches for.
+	sampledAccounts = 512
+	// pendingChanges is how many changes are added together, so that their cache misses overlap.
+	pendingChanges = 256
+)
+
+// Bookmark is the sealed state after a block, apart from the balances. It never changes. It proves
+// nothing, so only the validator that made it may use it.
+type Bookmark struct {
+	snapshot Snapshot
+	sample   canon.Hash // of some balances, to check those that are rebuilt
+}
+
+// Code implements canon.Value.
+func (b *Bookmark) Code(c *canon.Codec) {
+	b.snapshot.Code(c)
+	b.sample.Code(c)
+}
+
+// Height returns the height of the bookmark's block.
+func (b *Bookmark) Height() uint64 { return b.snapshot.whole.Height }
+
+// Checkpoint returns the last checkpoint that was complete at the bookmark; zero if there was none.
+func (b *Bookmark) Checkpoint() proof.Checkpoint { return b.snapshot.checkpoint }
+
+// bookmark returns a bookmark if one is due after the block that has just been committed, or else nil.
+func (s *State) bookmark(positionBefore uint64) *Bookmark {
+	busy := s.Books().Position/bookmarkEntries != positionBefore/bookmarkEntries
+	if !busy && !s.OpensEpoch() && s.checkpoint.Height != s.Height() {
+		return nil
+	}
+	b := &Bookmark{snapshot: *s.Snapshot(), sample: s.sample()}
+	if s.scan != nil {
+		// The scan goes on, but it only appends to what it has hashed.
+		b.snapshot.scan = &scan{manifest: s.scan.manifest, book: s.scan.book, start: s.scan.start}
+	}
+	return b
+}
+
+// sample hashes evenly spaced balances of every book.
+func (s *State) sample() canon.Hash {
+	var data []byte
+	for _, book := range s.accounts.Balances {
+		for i := 0; i < len(book); i += 1 + len(book)/sampledAccounts {
+			data = binary.BigEndian.AppendUint64(data, uint64(book[i]))
+		}
+	}
+	return canon.Sum("sample", data)
+}
+
+// Recovery rebuilds the state at a bookmark from a validator's own disk. Call SetChunk for each of Chunks,
+// then AddBlock for each height from First to the bookmark's, and then State. Unlike a Restoration it
+// trusts the disk's checksums, and hashes neither chunks nor entries.
+type Recovery struct {
+	// Chunks names the copies of the balances to start from, in the order in which they were written.
+	Chunks []Chunk
+	// First is the height of the first block to add.
+	First uint64
+
+	bookmark *Bookmark
+	state    *State
+	places   []ChunkInfo // of Chunks
+	heights  [][]uint64  // of each book's chunks; zero for one that has no copy
+	last     *proof.Block
+}
+
+// Recover starts from a bookmark and the manifest of its Checkpoint, which is nil if there is none. It
+// allocates all balances, and shows them to prepare before it touches them.
+func Recover(
+	founding *ledger.Roster, scheme keys.Scheme, b *Bookmark, base *Manifest, prepare func([][]int64),
+) (*Recovery, error) {
+	var checkpoint proof.Checkpoint
+	if base != nil {
+		checkpoint = base.Checkpoint()
+	}
+	if checkpoint != b.Checkpoint() {
+		return nil, rejected("the bookmark at height %d needs another checkpoint", b.Height())
+	}
+	state, err := b.snapshot.emptyState(founding, scheme)
+	if err != nil {
+		return nil, err
+	}
+	if state.head == nil || state.head.Header.NextRoster != state.Roster().Hash {
+		return nil, rejected("the bookmark at height %d is not this network's", b.Height())
+	}
+	prepare(state.accounts.Balances)
+
+	r := &Recovery{bookmark: b, state: state}
+	for _, book := range state.accounts.Balances {
+		r.heights = append(r.heights, make([]uint64, (len(book)+ChunkAccounts-1)/ChunkAccounts))
+	}
+	if state.scan != nil {
+		r.choose(&state.scan.manifest)
+	}
+	earliest := uint64(0) // an account without a copy has its opening balance at this height
+	if base != nil {
+		r.choose(base)
+		earliest = base.From
+	} else {
+		fillOpeningBalances(founding.Genesis, state.accounts.Balances)
+	}
+	oldest := slices.Min(slices.Concat(r.heights...))
+	r.First = min(max(oldest, earliest)+1, b.Height()) // the state remembers its last block
+	return r, nil
+}
+
+func fillOpeningBalances(genesis *ledger.Genesis, balances [][]int64) {
+	for id, p := range genesis.Processors {
+		founded := balances[ledger.ProcessorID(id).Book()][:p.Accounts]
+		for i := range founded {
+			founded[i] = p.OpeningBalance
+		}
+	}
+}
+
+// choose takes those of a scan's chunks of which no newer copy has been chosen.
+func (r *Recovery) choose(m *Manifest) {
+	for index, info := range m.Chunks {
+		height := &r.heights[info.Book][info.Start/ChunkAccounts]
+		if *height == 0 {
+			*height = info.Height
+			r.Chunks = append(r.Chunks, Chunk{From: m.From, Index: index})
+			r.places = append(r.places, info)
+		}
+	}
+}
+
+// SetChunk takes the data of Chunks[i], and does not keep it.
+func (r *Recovery) SetChunk(i int, data []byte) error {
+	place := r.places[i]
+	balances := r.state.accounts.Balances[place.Book][place.Start:]
+	if len(data)/8 > len(balances) {
+		return rejected("chunk %d of the checkpoint from %d is too long", r.Chunks[i].Index, r.Chunks[i].From)
+	}
+	for j := range balances[:len(data)/8] {
+		balances[j] = int64(binary.BigEndian.Uint64(data[8*j:]))
+	}
+	return nil
+}
+
+// AddBlock adds the next block's changes to the chunks that were copied before it.
+func (r *Recovery) AddBlock(b *proof.Block) error {
+	height := b.Header.Height
+	if r.last == nil && height != r.First || r.last != nil && b.Header.Previous != r.last.Header.Hash() {
+		return rejected("block %d does not follow the one before", height)
+	}
+	r.last = b
+
+	var changes changeBuffer
+	balances, known := r.state.accounts.Balances, true
+	change := func(a ledger.Account, amount int64) {
+		book := a.Processor.Book()
+		if book >= len(balances) || int(a.Index) >= len(balances[book]) {
+			known = false
+		} else if height > r.heights[book][a.Index/ChunkAccounts] {
+			changes.add(&balances[book][a.Index], amount)
+		}
+	}
+	for s := range b.Slots {
+		slot := &b.Slots[s]
+		for i, bundle := range slot.Bundles() {
+			slot.Results[i].Each(bundle, func(l *ledger.Logged) { l.Changes(change) })
+		}
+	}
+	changes.flush()
+	if !known {
+		return rejected("block %d changes an account that the bookmark lacks", height)
+	}
+	return nil
+}
+
+// changeBuffer holds changes back until there are enough for a loop that does nothing but miss the cache.
+type changeBuffer struct {
+	count    int
+	balances [pendingChanges]*int64
+	amounts  [pendingChanges]int64
+}
+
+func (c *changeBuffer) add(balance *int64, amount int64) {
+	c.balances[c.count], c.amounts[c.count] = balance, amount
+	c.count++
+	if c.count == pendingChanges {
+		c.flush()
+	}
+}
+
+func (c *changeBuffer) flush() {
+	for i, balance := range c.balances[:c.count] {
+		*balance += c.amounts[i]
+	}
+	c.count = 0
+}
+
+// State checks that the blocks led to the bookmark, and returns the state there.
+func (r *Recovery) State() (*State, error) {
+	if r.last == nil || r.last.Header.Hash() != r.state.headHash {
+		return nil, rejected("the blocks do not lead to the bookmark at height %d", r.bookmark.Height())
+	}
+	if r.state.sample() != r.bookmark.sample {
+		return nil, rejected("the balances differ from those at the bookmark at height %d", r.bookmark.Height())
+	}
+	r.state.recent = []*proof.Block{r.last}
+	return r.state, nil
+}
