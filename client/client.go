@@ -17,8 +17,9 @@
 //
 // # Trust
 //
-// Results, receipts and the feed rest on the fleet's seals. A balance rests on more members of one
-// committee agreeing than can be faulty in it, or on Options.Trusted.
+// Every answer rests on the fleet's seals, and none on any validator's word. For balances and profiles the
+// client keeps a mirror of its processor's own accounts, which it builds from the latest sealed checkpoint
+// and the verified entries after it. It cannot read another processor's accounts.
 package client
 
 import (
@@ -76,7 +77,7 @@ func Open(options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, writer.DefaultMaxPending)
 	config := writer.Config{
 		Founding: ledger.NewRoster(options.Genesis), Processor: options.Processor, Key: options.Key, Scheme: keys.BLS,
-		Bundling: options.Bundling, MaxPending: options.MaxPending, Trusted: options.Trusted,
+		Bundling: options.Bundling, MaxPending: options.MaxPending, Accounts: options.Accounts,
 	}
 	rand.Read(config.Seed[:])
 	if options.Feed != nil {

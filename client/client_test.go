@@ -184,7 +184,7 @@ func testReads(p *processor) {
 	from, to := ledger.Account{Processor: p.id, Index: 1}, ledger.Account{Processor: p.id, Index: 2}
 	paid, err := p.open(client.Options{}).Transfer(p.ctx, ledger.KeyOf(1), from, to, 30)
 	p.must(err)
-	for _, options := range []client.Options{{}, {Trusted: new(ledger.ValidatorID(3))}} {
+	for _, options := range []client.Options{{}, {Accounts: true}} {
 		c := p.open(options)
 		got, err := c.Balances(p.ctx, 0, from, to)
 		if p.must(err); got.Position < paid.Position || !slices.Equal(got.Amounts, []int64{970, 1030}) {

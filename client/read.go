@@ -43,9 +43,9 @@ func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt
 	return reply.Receipt, err
 }
 
-// Balances reads up to 1024 accounts at one position. That is no lower than any position that the client
-// had reported before the call, nor than any committed before it was opened, nor than minPosition, for
-// which it waits.
+// Balances reads up to 1024 of the processor's own accounts at one position. That is no lower than any
+// position that the client had reported before the call, nor than any committed before it was opened, nor
+// than minPosition, for which it waits. The first read waits for the mirror: see Options.Accounts.
 func (c *Client) Balances(ctx context.Context, minPosition uint64, accounts ...ledger.Account) (Balances, error) {
 	accounts = slices.Clone(accounts)
 	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Balances(request, accounts, minPosition) })
@@ -64,11 +64,8 @@ func (c *Client) Balance(ctx context.Context, account ledger.Account) (amount in
 	return balances.Amounts[0], balances.Position, nil
 }
 
-// Profile returns what an account was opened with, which may be nothing. It is believed as a balance is.
+// Profile returns what one of the processor's own accounts was opened with, which may be nothing.
 func (c *Client) Profile(ctx context.Context, account ledger.Account) ([]byte, error) {
-	if _, _, err := c.Balance(ctx, account); err != nil {
-		return nil, err
-	}
 	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Profile(request, account) })
 	return reply.Profile, err
 }

@@ -28,8 +28,9 @@ type Options struct {
 	Bundling time.Duration
 	// MaxPending bounds the entries that are submitted and unanswered. The default is 2^20.
 	MaxPending int
-	// Trusted, if not nil, is a validator whose word alone settles a balance.
-	Trusted *ledger.ValidatorID
+	// Accounts starts the mirror of the processor's accounts at once, so that the first read of a balance
+	// or a profile need not wait for it. The mirror takes eight bytes of memory for each account.
+	Accounts bool
 	// Feed, if not nil, gets the News of every block after FeedFrom, empty ones included, in order and on
 	// one goroutine. Store each News.Cursor together with what you make of it, and pass the last as
 	// FeedFrom at the next start. If that cursor is of another log, the feed starts again at height 1.
@@ -92,7 +93,9 @@ var (
 	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
 	ErrUnavailable = writer.ErrUnavailable
 	// ErrUnknownAccount says that an account has not been opened.
-	ErrUnknownAccount = errors.New("the account has not been opened")
+	ErrUnknownAccount = writer.ErrUnknownAccount
+	// ErrForeignAccount refuses a read of another processor's account.
+	ErrForeignAccount = writer.ErrForeignAccount
 	// ErrWrongKey stops a client that needs the processor's long-term key and finds that it has another.
 	ErrWrongKey = writer.ErrWrongKey
 	// ErrClosed says that the client has stopped. If it failed, the error also wraps the cause.

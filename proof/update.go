@@ -71,14 +71,9 @@ func (u *Update) Check(at Cursor, processor ledger.ProcessorID, credits bool) (C
 	if h.Height != at.Height+1 || h.Previous != at.Header {
 		return at, invalid("header %d does not follow header %d", h.Height, at.Height)
 	}
-	if noncesHash(u.Nonces) != h.Nonces || !u.TipPath.Proves(tipLeaf(&u.Tip), h.Tips) {
-		return at, invalid("the nonces or the tip are not under header %d", h.Height)
-	}
-	next := Cursor{Height: h.Height, Header: h.Hash(), Tip: u.Tip}
-	if book := uint32(processor.Book()); book >= u.TipPath.Leaves {
-		next.Tip = ledger.Tip{} // the processor had not joined yet
-	} else if book != u.TipPath.Index {
-		return at, invalid("the tip is another processor's")
+	next, err := u.Cursor(processor)
+	if err != nil {
+		return at, err
 	}
 	tip := at.Tip
 	for i := range u.Slots {
@@ -89,6 +84,22 @@ func (u *Update) Check(at Cursor, processor ledger.ProcessorID, credits bool) (C
 	tip.AddCredits(u.Credits)
 	if tip.Bundles != next.Tip.Bundles || (credits || len(u.Credits) > 0) && tip.Credits != next.Tip.Credits {
 		return at, invalid("the update for header %d leaves out or adds entries", h.Height)
+	}
+	return next, nil
+}
+
+// Cursor returns the cursor after u. It checks that the nonces and the processor's tip are under the header,
+// and nothing else.
+func (u *Update) Cursor(processor ledger.ProcessorID) (Cursor, error) {
+	h := &u.Header
+	if noncesHash(u.Nonces) != h.Nonces || !u.TipPath.Proves(tipLeaf(&u.Tip), h.Tips) {
+		return Cursor{}, invalid("the nonces or the tip are not under header %d", h.Height)
+	}
+	next := Cursor{Height: h.Height, Header: h.Hash(), Tip: u.Tip}
+	if book := uint32(processor.Book()); book >= u.TipPath.Leaves {
+		next.Tip = ledger.Tip{} // the processor had not joined yet
+	} else if book != u.TipPath.Index {
+		return Cursor{}, invalid("the tip is another processor's")
 	}
 	return next, nil
 }
@@ -134,4 +145,38 @@ func (u *Update) Each(visit func(*ledger.Bundle, *ledger.Logged)) {
 			p.Result.Each(p.Bundle, func(l *ledger.Logged) { visit(p.Bundle, l) })
 		}
 	}
+}
+
+// EachWithCredits calls visit, in order of position, for each of the processor's own entries and for each
+// payment that another made to it. The value is reused.
+func (u *Update) EachWithCredits(visit func(*ledger.Logged)) {
+	var credit ledger.Logged
+	var size int
+	rest := u.Credits
+	credit.Position, size = ledger.ReadCredit(rest, &credit.Entry)
+	creditsBefore := func(position uint64) {
+		for size > 0 && credit.Position < position {
+			const prefix = 8 + 2 // the position and the payer
+			credit.Bytes, rest = rest[prefix:size], rest[size:]
+			visit(&credit)
+			credit.Position, size = ledger.ReadCredit(rest, &credit.Entry)
+		}
+	}
+	u.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+		creditsBefore(l.Position)
+		visit(l)
+	})
+	creditsBefore(u.Header.Position + 1)
+}
+
+// Size estimates the memory that the update keeps alive.
+func (u *Update) Size() int {
+	size := len(u.Credits) + len(u.Nonces)*len(ledger.Nonce{})
+	for i := range u.Slots {
+		size += 1 << 10
+		for _, p := range u.Slots[i].Bundles {
+			size += p.Bundle.Size() + 4*len(p.Result.Rejections) + 1<<10
+		}
+	}
+	return size
 }

@@ -18,17 +18,16 @@ import (
 func init() { register("gateway", "Serve one processor's HTTP API.", &gatewayCommand{}) }
 
 type gatewayCommand struct {
-	Genesis    string              `required:"" placeholder:"FILE" help:"The network's genesis."`
-	Processor  ledger.ProcessorID  `required:"" placeholder:"N" help:"The processor's number; 65535 for the clearing authority."`
-	KeyFile    string              `required:"" placeholder:"FILE" help:"The processor's long-term key. A rotation replaces this file."`
-	TokenFile  string              `required:"" placeholder:"FILE" help:"The bearer tokens to accept, one on each line."`
-	DataDir    string              `required:"" placeholder:"DIR" help:"Where to keep keys and events. It is a cache of the log, and may be lost."`
-	Listen     string              `default:"127.0.0.1:8700" placeholder:"HOST:PORT" help:"Where to serve."`
-	TLSCert    string              `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate chain."`
-	TLSKey     string              `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
-	Standby    bool                `help:"Follow the log, but become the processor's writer only when given work."`
-	Trust      *ledger.ValidatorID `placeholder:"VALIDATOR" help:"Take balances from this validator alone, such as your own, and not from a third of a committee."`
-	MaxPending int                 `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
+	Genesis    string             `required:"" placeholder:"FILE" help:"The network's genesis."`
+	Processor  ledger.ProcessorID `required:"" placeholder:"N" help:"The processor's number; 65535 for the clearing authority."`
+	KeyFile    string             `required:"" placeholder:"FILE" help:"The processor's long-term key. A rotation replaces this file."`
+	TokenFile  string             `required:"" placeholder:"FILE" help:"The bearer tokens to accept, one on each line."`
+	DataDir    string             `required:"" placeholder:"DIR" help:"Where to keep keys and events. It is a cache of the log, and may be lost."`
+	Listen     string             `default:"127.0.0.1:8700" placeholder:"HOST:PORT" help:"Where to serve."`
+	TLSCert    string             `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate chain."`
+	TLSKey     string             `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
+	Standby    bool               `help:"Follow the log, but become the processor's writer only when given work."`
+	MaxPending int                `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
 
 	SaveEvery   time.Duration `placeholder:"15s" help:"How often to save to the data folder. A crash has the time since read from the log again."`
 	SaveRecords int           `placeholder:"N" help:"Also save when this many keys or statement lines have gathered in memory (default: about a million)."`
@@ -57,7 +56,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 
 func (c *gatewayCommand) setup() (gateway.Config, error) {
 	setup := gateway.Config{
-		Processor: c.Processor, KeyFile: c.KeyFile, DataDir: c.DataDir, Standby: c.Standby, Trusted: c.Trust,
+		Processor: c.Processor, KeyFile: c.KeyFile, DataDir: c.DataDir, Standby: c.Standby,
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
 		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}

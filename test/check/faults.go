@@ -293,11 +293,10 @@ func (f *fleet) corruptOperators(ctx context.Context) error {
 	return f.lie(ctx, ids, f.lies, true)
 }
 
-// captureCommittee has a whole committee lie. It is documented that one could forge a balance, so it does not try.
+// captureCommittee has a whole committee lie.
 func (f *fleet) captureCommittee(ctx context.Context) error {
 	c := f.rng.IntN(f.committees)
-	lies := slices.DeleteFunc(slices.Clone(f.lies), func(lie string) bool { return lie == forgeBalances })
-	return f.lie(ctx, f.those(ctx, func(s status) bool { return s.Committee == c }), lies, false)
+	return f.lie(ctx, f.those(ctx, func(s status) bool { return s.Committee == c }), f.lies, false)
 }
 
 func (f *fleet) startLiar(v *process, lies []string) error {

@@ -31,9 +31,8 @@ const usage = `Usage: check [run|record|judge] [flags]
 `
 
 const (
-	module        = "github.com/tidewater-ledger/tidewater"
-	allLies       = "censor,equivocate,false-answers,fence,forge,slow,withhold"
-	forgeBalances = "false-answers"
+	module  = "github.com/tidewater-ledger/tidewater"
+	allLies = "censor,equivocate,false-answers,fence,forge,slow,withhold"
 )
 
 var shortFaults = []string{"wipe", "blackout", "cut", "liars"}

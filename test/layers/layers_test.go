@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/lab/harm"},
 	// From here down, all but keys is pure.
 	{"internal/protocol/catchup", "internal/protocol/writer"},
-	{"internal/protocol/validator"},
+	{"internal/protocol/validator", "internal/protocol/accounts"},
 	{"internal/protocol/wal"},
 	{"internal/protocol/wire"},
 	{"internal/protocol/chain"},

@@ -11,9 +11,6 @@ import (
 
 // The lies in this file aim for two histories or a wrong answer.
 
-// FalseBalance is what every liar says that every account holds, so that their answers agree.
-const FalseBalance = 424242
-
 // equivocate gives the validators with odd IDs a valid rival to each of its batches and headers.
 func equivocate(l *Liar, to wire.Peer, m wire.Message) wire.Message {
 	if to.ID%2 == 0 {
@@ -74,31 +71,35 @@ func forge(l *Liar, _ wire.Peer, m wire.Message) wire.Message {
 	return m
 }
 
-// falsify gives wrong balances and profiles, updates with entries left out or outcomes changed, and
+// falsify gives wrong profiles, updates with entries left out or outcomes changed, and
 // altered receipts, blocks and checkpoints.
 func falsify(m wire.Message) wire.Message {
 	switch m := m.(type) {
-	case *wire.Balances:
-		return &wire.Balances{Request: m.Request, Amounts: slices.Repeat([]int64{FalseBalance}, len(m.Amounts))}
-	case *wire.Profile:
-		return &wire.Profile{Request: m.Request, Data: []byte("a false profile")}
+	case *wire.Page:
+		return &wire.Page{Request: m.Request, ID: m.ID, Profiles: slices.Repeat([][]byte{[]byte("a false profile")}, len(m.Profiles))}
 	case *wire.Update:
-		if len(m.Slots) > 0 {
-			return falseUpdate(*m)
+		if len(m.Slots) > 0 || len(m.Credits) > 0 {
+			return &wire.Update{Update: *falseUpdate(m.Update)}
 		}
+	case *wire.Updates:
+		forged := &wire.Updates{Request: m.Request}
+		for _, u := range m.Updates {
+			forged.Updates = append(forged.Updates, falseUpdate(*u))
+		}
+		return forged
 	case *wire.Holdings:
 		return &wire.Holdings{Request: m.Request, Head: m.Head, Amendments: m.Amendments, Archived: 1 << 50}
 	case *wire.Status:
 		return &wire.Status{Nonce: m.Nonce}
-	case *wire.Receipt, *wire.Blocks, *wire.Manifest, *wire.Chunk, *wire.Page:
+	case *wire.Receipt, *wire.Blocks, *wire.Manifest, *wire.Chunk:
 		return garble(m)
 	}
 	return m
 }
 
-func falseUpdate(u wire.Update) wire.Message {
-	if rand.IntN(2) == 0 {
-		u.Slots = nil
+func falseUpdate(u proof.Update) *proof.Update {
+	if len(u.Slots) == 0 || rand.IntN(2) == 0 {
+		u.Slots, u.Credits = nil, nil
 		return &u
 	}
 	u.Slots = slices.Clone(u.Slots)

@@ -45,6 +45,7 @@ const (
 	submission requestKind = "submission"
 	lookup     requestKind = "lookup"
 	balances   requestKind = "balances"
+	profile    requestKind = "profile"
 	receipt    requestKind = "receipt"
 )
 
@@ -73,7 +74,7 @@ func (c *client) start() {
 	w := c.w
 	config := writer.Config{
 		Founding: w.founding, Processor: c.processor, Key: w.secrets.Processors[c.processor], Scheme: w.scheme,
-		Index: pick(w.random, c.indexes...), Bundling: c.bundling,
+		Index: pick(w.random, c.indexes...), Bundling: c.bundling, Accounts: w.result.Seed%3 == 0,
 	}
 	w.fill(config.Seed[:])
 	if w.result.Seed%2 == 0 {
@@ -128,7 +129,7 @@ func (c *client) work() {
 			c.writer.Receipt(r.number, r.floor)
 		}
 	default:
-		c.writer.Balances(c.ask(balances, old, c.seen).number, []ledger.Account{old.From, old.To}, 0)
+		c.askForBalances(old.From, ledger.Account{Processor: c.processor, Index: old.To.Index})
 	}
 }
 
@@ -205,6 +206,7 @@ func (c *client) checkResult(r *request, got writer.Result) {
 	logged, ok := c.w.referee.model.logged[ownKey{c.processor, r.entry.Key}]
 	want := writer.Result{
 		Key: r.entry.Key, Status: writer.Committed, Position: logged.position, Outcome: logged.outcome, Committee: uint8(logged.committee),
+		Opened: logged.opened,
 	}
 	if r.kind == submission && !logged.entry.Equal(&r.entry) {
 		want.Status = writer.Conflict
@@ -218,6 +220,8 @@ func (c *client) checkResult(r *request, got writer.Result) {
 func (c *client) checkReply(r *request, reply *writer.Reply) {
 	w, model := c.w, c.w.referee.model
 	switch {
+	case r.kind == profile:
+		c.checkProfile(r, reply)
 	case r.kind == lookup && errors.Is(reply.Err, writer.ErrNotFound):
 		if logged, ok := model.logged[ownKey{c.processor, r.entry.Key}]; ok && logged.position <= r.floor {
 			w.fail("wrong answer: %s was told that the key at position %d is not in the log", c.name, logged.position)
@@ -260,18 +264,4 @@ func (c *client) checkNews(news *writer.News) {
 		c.w.fail("wrong answer: after block %d, %s was fed block %d with %v of %v", c.fed.Height, c.name, news.Cursor.Height, got, want)
 	}
 	c.fed = news.Cursor
-}
-
-func (c *client) checkBalances(r *request, got writer.Balances) {
-	referee := c.w.referee
-	height := referee.heightOf(got.Position)
-	if got.Position < r.floor || height > referee.height() || referee.log[height].Books.Position != got.Position {
-		c.w.fail("wrong answer: %s read at position %d, having seen %d of %d", c.name, got.Position, r.floor, referee.model.position)
-	}
-	c.seen = max(c.seen, got.Position)
-	want := []int64{referee.model.balanceAt(r.entry.From, height), referee.model.balanceAt(r.entry.To, height)}
-	// A balance is the word of f+1 members of one committee, so a captured one can forge it.
-	if !slices.Equal(got.Amounts, want) && !c.w.overfilled(0, referee.height()) {
-		c.w.fail("wrong answer: %s read balances %v at position %d, but replay gives %v", c.name, got.Amounts, got.Position, want)
-	}
 }

@@ -4,18 +4,15 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// disk stands in for package store: it is what outlives a validator's process. No account in a run has
-// a profile.
+// disk stands in for package store: it is what outlives a validator's process.
 type disk struct {
 	records []wal.Record // nil where one is corrupt
 	synced  int          // records that are durable
@@ -26,6 +23,7 @@ type disk struct {
 	blocks    map[uint64]*proof.Block
 	chunks    map[chunkID][]byte
 	manifests map[uint64]*chain.Manifest // by height
+	profiles  map[ledger.Account][]byte
 }
 
 // kept is a background write, made when the journal had so many records.
@@ -44,6 +42,7 @@ const checkpointsKept = 2
 
 func newDisk(records ...wal.Record) *disk {
 	d := &disk{blocks: map[uint64]*proof.Block{}, chunks: map[chunkID][]byte{}, manifests: map[uint64]*chain.Manifest{}}
+	d.profiles = map[ledger.Account][]byte{}
 	d.write(records)
 	d.sync(len(records))
 	return d
@@ -60,6 +59,7 @@ func (d *disk) write(records []wal.Record) {
 
 func (d *disk) put(block *proof.Block) {
 	d.blocks[block.Header.Height], d.height = block, max(d.height, block.Header.Height)
+	d.putProfiles(block)
 }
 
 func (d *disk) sync(upTo int) {
@@ -80,6 +80,9 @@ func (d *disk) keep(k catchup.Keep) {
 	}
 	for _, block := range k.Blocks {
 		d.put(block)
+	}
+	for _, page := range k.Pages {
+		d.putPage(page)
 	}
 	d.putCheckpoint(k.Chunks, nil)
 	if k.Restored != nil {
@@ -193,9 +196,6 @@ func (d *disk) Chunk(from uint64, index int) ([]byte, error) {
 }
 func (d *disk) Manifest(height uint64) (*chain.Manifest, error) { return held(d.manifests, height) }
 func (d *disk) Backlog() int                                    { return 0 }
-func (d *disk) PageHash(wire.PageID) canon.Hash                 { return canon.Hash{} }
-func (d *disk) Page(_ wire.PageID, count int) ([][]byte, error) { return make([][]byte, count), nil }
-func (d *disk) Profile(ledger.Account) ([]byte, error)          { return nil, nil }
 
 func held[K comparable, V any](all map[K]V, key K) (V, error) {
 	value, ok := all[key]

@@ -58,9 +58,6 @@ func TestFloodsHoldNoMoreMemoryForLastingLonger(t *testing.T) {
 			a.fill(hello.Nonce[:])
 			return &hello
 		},
-		"reads": func(a attack) wire.Message {
-			return &wire.GetBalances{Request: a.n, Height: 2, Accounts: make([]ledger.Account, 10)}
-		},
 	}
 	flood := func(t *testing.T, processor bool, next func(attack) wire.Message) {
 		w := newWorld(1, Shape{Committees: 1, Size: 4, Window: 4, EpochRounds: 300}, rand.New(rand.NewPCG(1, 1)), Options{})

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -123,35 +121,4 @@ func (m *machine) understate(message wire.Message) wire.Message {
 		return &wire.Holdings{Request: message.Request, Head: old, Archived: 1 << 50}
 	}
 	return nil
-}
-
-// falseReader gives clients the same wrong balances as the other liars, updates with entries left out or
-// outcomes changed, and false routes and receipts.
-func falseReader(m *machine) {
-	m.rewrite(func(to wire.Peer, message wire.Message) wire.Message {
-		switch message := message.(type) {
-		case *wire.Balances:
-			return &wire.Balances{Request: message.Request, Amounts: slices.Repeat([]int64{424242}, len(message.Amounts))}
-		case *wire.Update:
-			if len(message.Slots) > 0 {
-				return m.w.falsify(message)
-			}
-		}
-		if to.Role == wire.Processor && m.w.chance(0.3) {
-			return m.w.garble(message)
-		}
-		return message
-	})
-}
-
-func (w *world) falsify(honest *wire.Update) wire.Message {
-	u := *honest
-	if w.chance(0.5) {
-		u.Slots = nil
-		return &u
-	}
-	u.Slots = slices.Clone(u.Slots)
-	u.Slots[0].Bundles = slices.Clone(u.Slots[0].Bundles)
-	u.Slots[0].Bundles[0].Result.Rejections = []ledger.Rejection{{Outcome: ledger.Overflow}}
-	return &u
 }

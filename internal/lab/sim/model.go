@@ -15,6 +15,7 @@ type model struct {
 	entries  []placed
 	accounts []ledger.Account // all that the log has touched
 	history  map[ledger.Account][]balance
+	profiles map[ledger.Account][]byte // of every account that the log has opened
 	offered  map[ownKey][]ledger.Entry // what applications have asked for
 	logged   map[ownKey]placed
 	bundles  map[ledger.BundleID]uint64 // the height of each that is logged
@@ -31,6 +32,7 @@ type placed struct {
 	entry     ledger.Entry
 	committee uint16
 	processor ledger.ProcessorID
+	opened    uint32
 }
 
 func (p *placed) matches(e *ledger.Entry, outcome ledger.Outcome) bool {
@@ -46,7 +48,7 @@ type balance struct {
 func newModel(w *world) *model {
 	return &model{
 		w: w, history: map[ledger.Account][]balance{}, offered: map[ownKey][]ledger.Entry{},
-		logged: map[ownKey]placed{}, bundles: map[ledger.BundleID]uint64{},
+		logged: map[ownKey]placed{}, bundles: map[ledger.BundleID]uint64{}, profiles: map[ledger.Account][]byte{},
 	}
 }
 
@@ -94,7 +96,7 @@ func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, committee uint16
 	if m.position++; l.Position != m.position {
 		m.w.fail("entry %d of the log has position %d", m.position, l.Position)
 	}
-	here := placed{l.Position, l.Outcome, l.Entry, committee, p}
+	here := placed{l.Position, l.Outcome, l.Entry, committee, p, l.Opened}
 	m.entries = append(m.entries, here)
 	if l.Kind == ledger.Generation {
 		return
@@ -107,6 +109,9 @@ func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, committee uint16
 		m.w.fail("key %s of processor %d is in the log twice, at %d and %d", l.Key, p, first.position, l.Position)
 	}
 	m.logged[key] = here
+	if l.Kind == ledger.Open {
+		m.open(p, l, height)
+	}
 	if l.Kind != ledger.Transfer {
 		return
 	}

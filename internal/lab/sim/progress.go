@@ -119,10 +119,13 @@ func (w *world) checkDisk(m *machine) {
 		w.fail("%s cannot replay its own log: %v", m.name, err)
 	}
 	model := w.referee.model
-	amounts, _ := state.Balances(state.Height(), model.accounts)
-	for i, account := range model.accounts {
-		if want := model.balanceAt(account, state.Height()); amounts[i] != want {
-			w.fail("at height %d, %s has %d in account %s, but replay gives %d", state.Height(), m.name, amounts[i], account, want)
+	for _, account := range model.accounts {
+		amount := int64(-1)
+		if state.Books().Exists(account) {
+			amount = state.AllBalances()[account.Processor.Book()][account.Index]
+		}
+		if want := model.balanceAt(account, state.Height()); amount != want {
+			w.fail("at height %d, %s has %d in account %s, but replay gives %d", state.Height(), m.name, amount, account, want)
 		}
 	}
 }

@@ -30,6 +30,7 @@ var Scenarios = []Scenario{
 	{"thirty", 2, thirty, everything},
 	{"shards", 0, cuttable, sharded}, // see Mixed
 	{"thirty-shards", 0, thirtyCuttable, sharded},
+	{"forged-reads", 0, readable, forgedReads},
 	{"jam", 0, jammable, jamming},
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},

@@ -33,7 +33,7 @@ func (m *machine) serve(from wire.Peer, message wire.Message) bool {
 		if _, ok := catchup.Serves(message); !ok {
 			return false
 		}
-		m.send(wire.Envelope{To: from, Message: catchup.Serve(m.disk, message)})
+		m.send(wire.Envelope{To: from, Message: catchup.Serve(m.disk, from, message)})
 	}
 	return true
 }

@@ -43,7 +43,7 @@ func TestRestoreThenBackfill(t *testing.T) {
 		t.Errorf("%d sources; %d of %d requests stayed in the region", len(sources), local, len(w.asked))
 	}
 	w.complete(10 * time.Second)
-	if _, ok := catchup.Serve(w.disk, &wire.GetManifest{Height: height}).(*wire.Manifest); !ok {
+	if _, ok := catchup.Serve(w.disk, wire.Peer{}, &wire.GetManifest{Height: height}).(*wire.Manifest); !ok {
 		t.Error("it does not serve the checkpoint that it fetched")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -48,8 +47,6 @@ type Disk interface {
 	Manifest(height uint64) (*chain.Manifest, error)
 	// Page returns the profiles of a page's first count accounts, unless some may be missing.
 	Page(id wire.PageID, count int) ([][]byte, error)
-	// Profile returns the profile of an account, which may be empty.
-	Profile(account ledger.Account) ([]byte, error)
 }
 
 // Keep is what goes to disk apart from the write-ahead log. No vote depends on it, so it is written in the

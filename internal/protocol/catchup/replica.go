@@ -123,9 +123,6 @@ func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
 		r.effects.Send = append(r.effects.Send, wire.Envelope{To: from, Message: r.holdings(ask.Request)})
 	} else if r.core != nil {
 		r.core.Receive(now, from, m)
-	} else if ask, ok := m.(*wire.GetBalances); ok {
-		refusal := &wire.Refusal{Request: ask.Request, Reason: wire.Lagging, Detail: "restoring a checkpoint"}
-		r.effects.Send = append(r.effects.Send, wire.Envelope{To: from, Message: refusal})
 	}
 }
 

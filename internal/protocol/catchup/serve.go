@@ -3,13 +3,18 @@ package catchup
 import (
 	"errors"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// answerBytes ends a Blocks once its batches come to this much.
-const answerBytes = 4 << 20
+const (
+	// answerBytes ends a Blocks or an Updates once its contents come to this much.
+	answerBytes = 4 << 20
+	// readBytes ends an Updates once the blocks that it was cut from come to this much.
+	readBytes = 16 << 20
+)
 
 // Serves reports whether m is for Serve rather than for a Replica, and if so its request number, which
 // a caller that has too much to do needs for a Refusal.
@@ -23,7 +28,7 @@ func Serves(m wire.Message) (request uint64, ok bool) {
 		return m.Request, true
 	case *wire.GetPage:
 		return m.Request, true
-	case *wire.GetProfile:
+	case *wire.GetUpdates:
 		return m.Request, true
 	}
 	return 0, false
@@ -31,20 +36,64 @@ func Serves(m wire.Message) (request uint64, ok bool) {
 
 // Serve answers a request from disk, or returns nil if Serves is false. It may wait for the disk, and is
 // as safe for concurrent use as the disk is.
-func Serve(disk Disk, m wire.Message) wire.Message {
+func Serve(disk Disk, from wire.Peer, m wire.Message) wire.Message {
 	request, ok := Serves(m)
 	if !ok {
 		return nil
 	}
-	answer, err := read(disk, m)
+	var answer wire.Message
+	err := authorize(disk, from, m)
+	if err == nil {
+		answer, err = read(disk, m)
+	}
 	switch {
 	case err == nil:
 		return answer
+	case errors.Is(err, errForbidden):
+		return &wire.Refusal{Request: request, Reason: wire.Forbidden, Detail: errForbidden.Error()}
 	case errors.Is(err, ErrFuture):
 		return &wire.Refusal{Request: request, Reason: wire.Lagging, Detail: ErrFuture.Error()}
 	default:
 		return &wire.Refusal{Request: request, Reason: wire.Gone, Detail: ErrGone.Error()}
 	}
+}
+
+var errForbidden = errors.New("a processor may read only its own accounts")
+
+// authorize lets validators and auditors copy the log and the state, and a processor only its own part.
+func authorize(disk Disk, from wire.Peer, m wire.Message) error {
+	if from.Role != wire.Processor {
+		return nil
+	}
+	processor, own := ledger.ProcessorID(from.ID), false
+	switch m := m.(type) {
+	case *wire.GetManifest:
+		own = true // it has every book's hashes and public keys, but no balance, profile or entry
+	case *wire.GetUpdates:
+		own = m.Processor == processor
+	case *wire.GetPage:
+		own = int(m.ID.Book) == processor.Book()
+	case *wire.GetChunk:
+		manifest, err := manifestFrom(disk, m.From)
+		if err != nil {
+			return err
+		}
+		own = int(m.Index) < len(manifest.Chunks) && int(manifest.Chunks[m.Index].Book) == processor.Book()
+	}
+	if !own {
+		return errForbidden
+	}
+	return nil
+}
+
+// manifestFrom returns the manifest of the complete checkpoint whose scan began at a height.
+func manifestFrom(disk Disk, from uint64) (*chain.Manifest, error) {
+	for _, span := range disk.Checkpoints() {
+		if span.First == from {
+			return disk.Manifest(span.Last)
+		}
+	}
+	return nil, ErrGone
 }
 
 func read(disk Disk, m wire.Message) (wire.Message, error) {
@@ -60,9 +109,8 @@ func read(disk Disk, m wire.Message) (wire.Message, error) {
 	case *wire.GetPage:
 		profiles, err := disk.Page(m.ID, min(int(m.Count), ledger.ProfilePage))
 		return &wire.Page{Request: m.Request, ID: m.ID, Profiles: profiles}, err
-	case *wire.GetProfile:
-		data, err := disk.Profile(m.Account)
-		return &wire.Profile{Request: m.Request, Data: data}, err
+	case *wire.GetUpdates:
+		return readUpdates(disk, m)
 	}
 	return nil, ErrGone
 }
@@ -78,6 +126,28 @@ func readBlocks(disk Disk, m *wire.GetBlocks) (*wire.Blocks, error) {
 			break
 		}
 		answer.Blocks, size = append(answer.Blocks, block), size+BlockSize(block)
+	}
+	return answer, nil
+}
+
+func readUpdates(disk Disk, m *wire.GetUpdates) (*wire.Updates, error) {
+	answer := &wire.Updates{Request: m.Request}
+	read, size := 0, 0
+	for i := range uint64(min(m.Count, wire.MaxBlocks)) {
+		// The first update only gives the asker a tip to check the second against, so it is no use alone.
+		needed := i < 2
+		if !needed && (read >= readBytes || size >= answerBytes) {
+			break
+		}
+		block, err := disk.Block(m.From + i)
+		if err != nil && needed {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		update := proof.NewProver(block).Update(m.Processor, true)
+		answer.Updates = append(answer.Updates, update)
+		read, size = read+BlockSize(block), size+update.Size()
 	}
 	return answer, nil
 }

@@ -212,7 +212,7 @@ func (w *world) step() {
 
 func (w *world) ask(e wire.Envelope) {
 	w.asked = append(w.asked, e)
-	answer := catchup.Serve(w.peers, e.Message)
+	answer := catchup.Serve(w.peers, wire.Peer{}, e.Message)
 	if m, ok := e.Message.(*wire.GetHoldings); ok {
 		answer = &wire.Holdings{Request: m.Request, Head: w.head(w.peers.Height()), Archived: w.peers.Height()}
 	}
@@ -273,7 +273,7 @@ func (w *world) complete(limit time.Duration) {
 		requests = append(requests, &wire.GetPage{ID: wire.PageID{Book: uint16(i)}, Count: uint16(book.Accounts)})
 	}
 	for _, request := range requests {
-		got, want := catchup.Serve(w.disk, request), catchup.Serve(w.peers, request)
+		got, want := catchup.Serve(w.disk, wire.Peer{}, request), catchup.Serve(w.peers, wire.Peer{}, request)
 		if blocks, ok := want.(*wire.Blocks); ok {
 			blocks.Height = state.Height()
 		}

@@ -120,33 +120,6 @@ func TestASnapshotRestoresAtEveryHeight(t *testing.T) {
 	}
 }
 
-func TestRecentBalancesShowSealedStateOnly(t *testing.T) {
-	s := testnet.New(testnet.Shape{Accounts: 3}).Sealer()
-	traffic := s.Traffic(1)
-	var accounts []ledger.Account
-	for i := range 60 {
-		accounts = append(accounts, ledger.Account{Processor: ledger.BookOwner(i % 4), Index: uint32(i / 4 % 12)})
-	}
-	past := map[uint64][]int64{}
-	for range 30 {
-		s.Seal(traffic.Mixed(3, 10)...)
-		for _, a := range accounts {
-			amount := int64(-1)
-			if s.State.Books().Exists(a) {
-				amount = s.State.AllBalances()[a.Processor.Book()][a.Index]
-			}
-			past[s.State.Height()] = append(past[s.State.Height()], amount)
-		}
-		s.Execute(testnet.Content{Bundles: traffic.Mixed(3, 10)})
-		for height := uint64(2); height <= s.State.Height()+1; height++ {
-			got, ok := s.State.Balances(height, accounts)
-			if ok && !slices.Equal(got, past[height]) || !ok && height <= s.State.Height() && height+8 > s.State.Height() {
-				t.Fatalf("at height %d, as of %d: %v, want %v", s.State.Height(), height, got, past[height])
-			}
-		}
-	}
-}
-
 func TestReplayRefusesWhatDoesNotFollow(t *testing.T) {
 	s := testnet.New(testnet.Shape{}).Sealer()
 	first := s.Seal(s.Network.Writer(0, 1).Swap)

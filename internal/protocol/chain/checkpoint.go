@@ -83,8 +83,11 @@ func (m *Manifest) Checkpoint() proof.Checkpoint {
 
 // Holds reports whether data is the chunk at an index.
 func (m *Manifest) Holds(index int, data []byte) bool {
-	return index >= 0 && index < len(m.Chunks) && m.Chunks[index].Hash == canon.Sum("chunk", data)
+	return index >= 0 && index < len(m.Chunks) && m.Chunks[index].Hash == ChunkHash(data)
 }
+
+// ChunkHash returns what a manifest says of a chunk's data.
+func ChunkHash(data []byte) canon.Hash { return canon.Sum("chunk", data) }
 
 type scan struct {
 	manifest Manifest
@@ -102,7 +105,7 @@ func (s *State) HashChunk() bool {
 		return false
 	}
 	chunks := at.manifest.Chunks
-	chunks[len(chunks)-len(at.unhashed)].Hash = canon.Sum("chunk", at.unhashed[0])
+	chunks[len(chunks)-len(at.unhashed)].Hash = ChunkHash(at.unhashed[0])
 	at.unhashed = slices.Delete(at.unhashed, 0, 1)
 	return true
 }

@@ -13,7 +13,6 @@ import (
 // peer stays far below the allowance; over it, messages are dropped as a network might drop them.
 const (
 	allowance     = 1024
-	costOfRead    = 2
 	costOfMessage = 8
 	costOfHello   = 32
 	costOfWant    = 32

@@ -46,19 +46,17 @@ type Validator struct {
 	yielded  bool // the last Step put off its heavy work
 
 	// These last as long as the process.
-	peers     peers
-	early     early
-	pool      pool
-	room      room
-	clock     clock
-	stagger   stagger
-	sync      syncer
-	rejoin    rejoin
-	hails     []asked // as the seal's leader, oldest first
-	reads     []read
-	readsRest time.Time // before which only reads that cost nothing are answered
-	conduct   conduct
-	patience  patience
+	peers    peers
+	early    early
+	pool     pool
+	room     room
+	clock    clock
+	stagger  stagger
+	sync     syncer
+	rejoin   rejoin
+	hails    []asked // as the seal's leader, oldest first
+	conduct  conduct
+	patience patience
 	// These start afresh with each epoch.
 	grid   grid
 	spread spread
@@ -103,8 +101,6 @@ func (v *Validator) fromClient(from wire.Peer, m wire.Message) {
 		if v.afford(from, costOfHello) {
 			v.orderNonce(from, m)
 		}
-	case *wire.GetBalances:
-		v.onRead(from, m)
 	}
 }
 
@@ -174,7 +170,6 @@ func (v *Validator) Step(now time.Time) (effects Effects, deadline time.Time) {
 		v.stepSync()
 	}
 	v.stepFetch()
-	v.stepReads()
 	effects, v.out = v.out, Effects{Fatal: v.out.Fatal}
 	return effects, v.deadline
 }

@@ -139,28 +139,3 @@ func (m *Holdings) Code(c *canon.Codec) {
 	ledger.CodeAmendments(c, &m.Amendments)
 	canon.U64(c, &m.Archived)
 }
-
-// GetProfile asks for one account's profile. Profile answers it, or a Refusal: Lagging if the validator
-// knows of no such account.
-type GetProfile struct {
-	Request uint64
-	Account ledger.Account
-}
-
-// Code implements canon.Value.
-func (m *GetProfile) Code(c *canon.Codec) {
-	canon.U64(c, &m.Request)
-	m.Account.Code(c)
-}
-
-// Profile answers GetProfile. Like a balance it carries no proof, so a reader asks several validators.
-type Profile struct {
-	Request uint64
-	Data    []byte
-}
-
-// Code implements canon.Value.
-func (m *Profile) Code(c *canon.Codec) {
-	canon.U64(c, &m.Request)
-	canon.Bytes(c, &m.Data, ledger.MaxProfile)
-}

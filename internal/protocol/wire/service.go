@@ -10,9 +10,8 @@ import (
 
 // Limits on messages.
 const (
-	MaxSubmitted = 64   // bundles in a Submit
-	MaxBlocks    = 256  // blocks in a Blocks
-	MaxAccounts  = 1024 // accounts in a GetBalances
+	MaxSubmitted = 64  // bundles in a Submit
+	MaxBlocks    = 256 // blocks in a Blocks, or updates in an Updates
 )
 
 // Submit offers bundles for ordering. It has no answer but an Update. A validator that does not lead
@@ -125,31 +124,33 @@ func (m *Routes) Code(c *canon.Codec) {
 // Update is one block's news for a follower.
 type Update struct{ proof.Update }
 
-// GetBalances asks for balances as they were after the block at Height, which must be recent. A
-// validator that is slightly behind waits. Balances or a Refusal answers it.
-type GetBalances struct {
-	Request  uint64
-	Height   uint64
-	Accounts []ledger.Account
+// GetUpdates asks for a processor's updates, with credits, for up to Count blocks from a height on. Updates
+// or a Refusal answers it.
+type GetUpdates struct {
+	Request   uint64
+	Processor ledger.ProcessorID
+	From      uint64
+	Count     uint32
 }
 
 // Code implements canon.Value.
-func (m *GetBalances) Code(c *canon.Codec) {
+func (m *GetUpdates) Code(c *canon.Codec) {
 	canon.U64(c, &m.Request)
-	canon.U64(c, &m.Height)
-	canon.Values(c, &m.Accounts, MaxAccounts)
+	canon.U16(c, &m.Processor)
+	canon.U64(c, &m.From)
+	canon.U32(c, &m.Count)
 }
 
-// Balances has one amount for each account asked about, or -1 for one that had not been opened.
-type Balances struct {
+// Updates holds consecutive updates: as many as one turn's work gives, and at least two if two were asked for.
+type Updates struct {
 	Request uint64
-	Amounts []int64
+	Updates []*proof.Update
 }
 
 // Code implements canon.Value.
-func (m *Balances) Code(c *canon.Codec) {
+func (m *Updates) Code(c *canon.Codec) {
 	canon.U64(c, &m.Request)
-	canon.List(c, &m.Amounts, MaxAccounts, canon.U64)
+	canon.List(c, &m.Updates, MaxBlocks, canon.Required[proof.Update])
 }
 
 // GetReceipt asks for the receipt of a position. Receipt or a Refusal answers it.

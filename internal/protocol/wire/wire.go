@@ -28,11 +28,11 @@ var kinds = []Message{
 	// From clients, and between validators too.
 	20: (*Submit)(nil), 21: (*Hello)(nil), 22: (*GetBlocks)(nil), 23: (*Blocks)(nil), 24: (*Refusal)(nil),
 	// Between clients and validators.
-	30: (*Follow)(nil), 31: (*Routes)(nil), 32: (*Update)(nil), 33: (*GetBalances)(nil), 34: (*Balances)(nil),
-	35: (*GetReceipt)(nil), 36: (*Receipt)(nil),
-	// For catching up and for retention; GetProfile is from clients.
+	30: (*Follow)(nil), 31: (*Routes)(nil), 32: (*Update)(nil), 35: (*GetReceipt)(nil), 36: (*Receipt)(nil),
+	37: (*GetUpdates)(nil), 38: (*Updates)(nil),
+	// For catching up and for retention. Clients fetch their own chunks and pages too.
 	40: (*GetManifest)(nil), 41: (*Manifest)(nil), 42: (*GetChunk)(nil), 43: (*Chunk)(nil), 44: (*GetPage)(nil),
-	45: (*Page)(nil), 46: (*GetHoldings)(nil), 47: (*Holdings)(nil), 48: (*GetProfile)(nil), 49: (*Profile)(nil),
+	45: (*Page)(nil), 46: (*GetHoldings)(nil), 47: (*Holdings)(nil),
 }
 
 var kindOf = func() map[reflect.Type]uint8 {
@@ -136,7 +136,7 @@ type Envelope struct {
 // apart from votes; a validator accepts no such answer that it did not ask for.
 func Fetches(m Message) bool {
 	switch m.(type) {
-	case *GetBlocks, *GetManifest, *GetChunk, *GetPage, *GetProfile, *GetReceipt:
+	case *GetBlocks, *GetManifest, *GetChunk, *GetPage, *GetUpdates, *GetReceipt:
 		return true
 	}
 	return false

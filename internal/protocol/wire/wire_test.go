@@ -39,7 +39,7 @@ func nested(t testing.TB) []Message {
 		&Found{Batch: batch, Candidate: &candidate}, &Status{Head: &b.Sealed, Amendments: amendments, Prepared: &b.Seal},
 		&Submit{Bundles: batch.Bundles}, &Blocks{Blocks: []*proof.Block{b}}, &Refusal{Detail: "why"},
 		&Routes{Amendments: amendments, Plan: s.State.Epoch().Plan, Views: []uint32{1}}, &Update{*proof.NewProver(b).Update(batch.Bundles[0].ID.Processor, true)},
-		&GetBalances{Accounts: make([]ledger.Account, 2)}, &Receipt{Receipt: receipt}, &Manifest{Manifest: manifest},
+		&Receipt{Receipt: receipt}, &Manifest{Manifest: manifest},
 		&Page{Profiles: [][]byte{nil, {1}}}, &Holdings{Head: &b.Sealed, Amendments: amendments},
 	}
 }

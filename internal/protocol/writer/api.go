@@ -25,6 +25,10 @@ var (
 	ErrOverloaded = errors.New("too much work is pending")
 	// ErrNotFound says that a seal younger than the question holds no such key or position.
 	ErrNotFound = errors.New("not in the log")
+	// ErrForeignAccount refuses a read of another processor's account.
+	ErrForeignAccount = errors.New("the account is another processor's")
+	// ErrUnknownAccount says that an account has not been opened.
+	ErrUnknownAccount = errors.New("the account has not been opened")
 	// ErrWrongKey says that the log gives the processor a long-term key that the Writer does not hold.
 	ErrWrongKey = errors.New("the processor's long-term key is another")
 	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
@@ -44,8 +48,8 @@ type Config struct {
 	Bundling time.Duration
 	// MaxPending bounds the entries that are submitted and unanswered.
 	MaxPending int
-	// Trusted, if not nil, is a validator whose word alone settles a balance.
-	Trusted *ledger.ValidatorID
+	// Accounts starts the mirror of the processor's accounts at once. Otherwise the first read of one does.
+	Accounts bool
 	// Feed, if not nil, asks for News of every block after that cursor, with the payments made to the
 	// processor. The zero cursor stands for genesis.
 	Feed *Cursor
@@ -151,25 +155,7 @@ type News struct {
 
 // Each calls visit, in order of position, for each of the processor's own entries, whatever its kind and
 // outcome, and for each payment that another made to it. The value is reused.
-func (n *News) Each(visit func(*ledger.Logged)) {
-	var credit ledger.Logged
-	var size int
-	rest := n.Update.Credits
-	credit.Position, size = ledger.ReadCredit(rest, &credit.Entry)
-	creditsBefore := func(position uint64) {
-		for size > 0 && credit.Position < position {
-			const prefix = 8 + 2 // the position and the payer
-			credit.Bytes, rest = rest[prefix:size], rest[size:]
-			visit(&credit)
-			credit.Position, size = ledger.ReadCredit(rest, &credit.Entry)
-		}
-	}
-	n.Update.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
-		creditsBefore(l.Position)
-		visit(l)
-	})
-	creditsBefore(n.Cursor.Position + 1)
-}
+func (n *News) Each(visit func(*ledger.Logged)) { n.Update.EachWithCredits(visit) }
 
 // Effects is the work that inputs have left for the caller. Its slices are valid until the next Step.
 type Effects struct {

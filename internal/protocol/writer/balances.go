@@ -3,127 +3,98 @@ package writer
 import (
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// balanceRead asks the members of one committee for balances at a verified header, until more of them
-// agree than can be liars. Balances carry no proof, so that many liars in one committee could forge them.
-type balanceRead struct {
-	*Writer
-	accounts    []ledger.Account
-	minPosition uint64
+// MaxAccounts is the most accounts in one read of balances.
+const MaxAccounts = 1024
 
-	// The present attempt, if question is not nil.
-	question *wire.GetBalances
-	position uint64
-	began    time.Time
-	needed   int
-	unasked  []ledger.ValidatorID
-	versions []version
-}
-
-// version is one answer, with all who gave it.
-type version struct {
-	amounts []int64
-	from    []ledger.ValidatorID
-}
-
-// Balances asks for balances at one position. That is no lower than minPosition, nor than any position
-// that was reported before this call, nor than any that was committed before the Writer started.
-func (w *Writer) Balances(request uint64, accounts []ledger.Account, minPosition uint64) {
-	if len(accounts) == 0 || len(accounts) > wire.MaxAccounts {
-		err := fmt.Errorf("%w: a read takes 1 to %d accounts, not %d", ErrInvalid, wire.MaxAccounts, len(accounts))
+// Balances asks for balances of the processor's own accounts, at one position. That is no lower than
+// minPosition, nor than any position that was reported before this call, nor than any that was committed
+// before the Writer started. The answer comes from the mirror, so no validator is asked.
+func (w *Writer) Balances(request uint64, asked []ledger.Account, minPosition uint64) {
+	if err := w.checkAccounts(asked); err != nil {
 		w.out.Replies = append(w.out.Replies, Reply{Request: request, Err: err})
 		return
 	}
-	w.begin(request, (&balanceRead{Writer: w, accounts: slices.Clone(accounts), minPosition: minPosition}).step)
-}
-
-func (q *balanceRead) step(r *read) (Reply, bool) {
-	for _, h := range r.heard {
-		if v := q.count(h); v != nil && len(v.from) >= q.needed {
-			q.prefer(v.from)
-			return Reply{Balances: Balances{Position: q.position, Amounts: v.amounts}}, true
-		}
-	}
-	if q.question != nil {
-		q.widen(r)
-		patience := 5 * q.unit
-		if len(r.awaited) == 0 {
-			patience = q.unit / 2 // all have answered, to no avail
-		}
-		if !q.due(q.began.Add(patience)) {
+	asked = slices.Clone(asked)
+	w.wantMirror()
+	var ticket uint64
+	w.begin(request, func(*read) (Reply, bool) {
+		mirror := w.readableMirror(asked, &ticket)
+		if mirror == nil || w.log.cursor.Position < minPosition {
 			return Reply{}, false
 		}
-		q.question, q.reads.panel = nil, nil // try another committee, at a later height
-		q.renew(r)
-	}
-	if q.log.current && q.routes.plan != nil && q.log.cursor.Position >= q.minPosition {
-		q.attempt(r)
-	}
-	return Reply{}, false
+		balances := Balances{Position: w.log.cursor.Position, Amounts: make([]int64, len(asked))}
+		for i, account := range asked {
+			balances.Amounts[i] = -1
+			if mirror.Opened(account.Index) {
+				balances.Amounts[i] = mirror.Balance(account.Index)
+			}
+		}
+		return Reply{Balances: balances}, true
+	})
 }
 
-func (q *balanceRead) attempt(r *read) {
-	q.renew(r)
-	q.question = &wire.GetBalances{Request: r.serial, Height: q.log.cursor.Height, Accounts: q.accounts}
-	q.position, q.began, q.versions = q.log.cursor.Position, q.now, nil
-	if trusted := q.config.Trusted; trusted != nil {
-		q.needed, q.unasked = 1, []ledger.ValidatorID{*trusted}
-	} else {
-		q.unasked = slices.Clone(q.panel())
-		q.needed = ledger.Faults(len(q.unasked)) + 1
+func (w *Writer) checkAccounts(asked []ledger.Account) error {
+	if len(asked) == 0 || len(asked) > MaxAccounts {
+		return fmt.Errorf("%w: a read takes 1 to %d accounts, not %d", ErrInvalid, MaxAccounts, len(asked))
 	}
-	q.widen(r)
-	q.after(5 * q.unit)
-}
-
-// widen asks as many more members as could still make an agreement, or all of them after a delay.
-func (q *balanceRead) widen(r *read) {
-	agreed := 0
-	for _, v := range q.versions {
-		agreed = max(agreed, len(v.from))
-	}
-	for len(q.unasked) > 0 && (agreed+len(r.awaited) < q.needed || q.due(q.began.Add(q.unit/2))) {
-		q.ask(r, q.unasked[0], q.question)
-		q.unasked = q.unasked[1:]
-	}
-}
-
-// count adds an answer to the version that it agrees with, and returns that; or nil if it is no answer.
-func (q *balanceRead) count(h heard) *version {
-	m, ok := h.message.(*wire.Balances)
-	if !ok || len(m.Amounts) != len(q.accounts) {
-		return nil
-	}
-	i := slices.IndexFunc(q.versions, func(v version) bool { return slices.Equal(v.amounts, m.Amounts) })
-	if i < 0 {
-		i, q.versions = len(q.versions), append(q.versions, version{amounts: m.Amounts})
-	}
-	q.versions[i].from = append(q.versions[i].from, h.from)
-	return &q.versions[i]
-}
-
-// panel returns the members to ask. It keeps to one committee, so that connections are reused.
-func (w *Writer) panel() []ledger.ValidatorID {
-	r, plan := &w.reads, w.routes.plan
-	if r.panel == nil || r.panelEpoch != plan.Epoch {
-		r.panel, r.panelEpoch = slices.Clone(plan.Committees[w.random.IntN(len(plan.Committees))].Members), plan.Epoch
-		w.random.Shuffle(len(r.panel), func(i, j int) { r.panel[i], r.panel[j] = r.panel[j], r.panel[i] })
-	}
-	return r.panel
-}
-
-// prefer moves members that have given a good answer to the front of the panel.
-func (w *Writer) prefer(members []ledger.ValidatorID) {
-	panel, front := w.reads.panel, 0
-	for i, id := range panel {
-		if slices.Contains(members, id) {
-			panel[front], panel[i] = panel[i], panel[front]
-			front++
+	for _, account := range asked {
+		if account.Processor != w.config.Processor {
+			return fmt.Errorf("%w: %v", ErrForeignAccount, account)
 		}
 	}
+	return nil
+}
+
+// readableMirror returns the mirror once it can speak for the accounts, and otherwise nil.
+//
+// After a silence the Writer may have been paused or cut off, and the log may be far ahead. So a read then
+// waits for a nonce of its own, whose ticket it keeps, unless the log is seen to be standing still.
+func (w *Writer) readableMirror(asked []ledger.Account, ticket *uint64) *accounts.Mirror {
+	if !w.log.current {
+		return nil
+	}
+	if w.mayBeBehind() && !w.logStandsStill() {
+		if *ticket == 0 {
+			*ticket = w.fresh.ticket()
+		}
+		if !w.fresh.reached(*ticket) {
+			w.askSourcesForHeights()
+			return nil
+		}
+	}
+	mirror := w.mirror()
+	if mirror == nil || slices.ContainsFunc(asked, func(a ledger.Account) bool { return !mirror.Knows(a.Index) }) {
+		return nil
+	}
+	return mirror
+}
+
+// mayBeBehind reports whether there has been a silence since the last nonce that was sealed had been made.
+func (w *Writer) mayBeBehind() bool {
+	return w.now.Sub(w.log.learntAt) > w.longestSilence() || !w.fresh.reached(w.log.silenceTicket)
+}
+
+// logStandsStill reports whether a source has said, lately and in the midst of a silence, that it has no later
+// block. A liar can thus cause an old answer, which states its position, but no false one.
+func (w *Writer) logStandsStill() bool {
+	silence := w.longestSilence()
+	return slices.ContainsFunc(w.following.sources, func(s *source) bool {
+		lately := s.routesAt.Sub(w.log.learntAt) > silence && w.now.Sub(s.routesAt) <= silence
+		return lately && s.routes != nil && s.routes.Height == w.log.cursor.Height
+	})
+}
+
+// askSourcesForHeights opens the streams again, since each begins with the source's height.
+func (w *Writer) askSourcesForHeights() {
+	for _, s := range w.following.sources {
+		if s.heard {
+			w.followAgain(s)
+		}
+	}
+	w.after(w.unit)
 }

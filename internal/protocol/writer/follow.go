@@ -40,7 +40,11 @@ type source struct {
 	asked    time.Time // when it was last sent a Follow
 	heard    bool
 	routes   *wire.Routes // its latest; nil until it has sent some
+	routesAt time.Time
 	planHash canon.Hash
+
+	// Until creditsFrom, updates that were asked for without credits may still be on their way.
+	creditsFrom time.Time
 
 	height uint64 // of its latest update
 	// run has its updates above the cursor. They are linked by hash, and no signature is checked yet.
@@ -78,7 +82,7 @@ func (w *Writer) end(s *source) Cursor {
 
 func (w *Writer) follow(s *source) {
 	s.asked = w.now
-	w.send(s.id, &wire.Follow{From: w.end(s).Height + 1, Credits: w.config.Feed != nil})
+	w.send(s.id, &wire.Follow{From: w.end(s).Height + 1, Credits: w.wantsCredits()})
 }
 
 // followAgain repairs a stream from which a message was lost. What was already on its way may look like
@@ -105,6 +109,7 @@ func (w *Writer) onRoutes(from ledger.ValidatorID, m *wire.Routes) {
 		return
 	}
 	s.heard, s.routes, s.planHash, w.routes.changed = true, m, m.Plan.Hash(), true
+	s.routesAt = w.now
 	if at := w.log.cursor.Height; at > m.Height && at-m.Height > 2*w.params.Window {
 		w.drop(s, "it is far behind")
 		w.doubt(from)
@@ -132,11 +137,17 @@ func (w *Writer) onUpdate(from ledger.ValidatorID, u *proof.Update) {
 		w.doubt(from)
 		return
 	}
+	if w.wantsCredits() && lacksCredits(end, next, u) {
+		if !w.now.Before(s.creditsFrom) {
+			w.drop(s, "it leaves out the payments to the processor")
+		}
+		return
+	}
 	if len(s.run) == 0 {
 		s.runSince, s.runBytes = w.now, 0
 	}
 	s.height, s.samples = height, s.samples+1
-	s.run, s.runBytes = append(s.run, News{u, next}), s.runBytes+sizeOf(u)
+	s.run, s.runBytes = append(s.run, News{u, next}), s.runBytes+u.Size()
 	// A seal vouches for the headers before it only if its own roster is known to be right.
 	if len(s.run) >= maxRunUpdates || s.runBytes >= maxRunBytes || next.Roster != end.Roster {
 		w.verifyRun(s)
@@ -151,18 +162,6 @@ func (w *Writer) onDuplicate(s *source, height uint64) {
 		s.samples++
 	}
 	s.height = max(s.height, height)
-}
-
-// sizeOf estimates the memory that an update keeps alive.
-func sizeOf(u *proof.Update) int {
-	size := len(u.Credits) + len(u.Nonces)*len(ledger.Nonce{})
-	for i := range u.Slots {
-		size += 1 << 10
-		for _, p := range u.Slots[i].Bundles {
-			size += p.Bundle.Size() + 4*len(p.Result.Rejections) + 1<<10
-		}
-	}
-	return size
 }
 
 // stepRuns verifies what has arrived. History may wait a little, so that one seal covers more of it.
@@ -218,6 +217,6 @@ func (w *Writer) trimRun(s *source) {
 			w.drop(s, "it sent a header that was not sealed")
 			return
 		}
-		s.runBytes -= sizeOf(s.run[0].Update)
+		s.runBytes -= s.run[0].Update.Size()
 	}
 }

@@ -3,6 +3,7 @@ package writer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -29,7 +30,13 @@ type learnt struct {
 	roster *ledger.Roster // the one that the cursor names or, until it is adopted, an ancestor
 	newest *ledger.Roster // the latest ever adopted
 	epoch  uint64
-	plan   canon.Hash // in the header at the cursor
+	// These are in the header at the cursor.
+	plan       canon.Hash
+	checkpoint proof.Checkpoint
+
+	learntAt time.Time // when the cursor last moved
+	// silenceTicket is the first nonce that is younger than the end of the last long silence.
+	silenceTicket uint64
 
 	// records are those of the last block. If unfiled, the index is yet to be given them: that can wait
 	// until the answers have left, but not until it is next used.
@@ -63,6 +70,7 @@ func (w *Writer) learnFrom(at Cursor) {
 	*l = learnt{cursor: at, indexed: l.indexed, fed: l.fed, resumed: at.Height == 0, roster: w.config.Founding, newest: l.newest}
 	w.resign()
 	w.fresh.restart()
+	w.mirroring = mirroring{wanted: w.mirroring.wanted}
 	w.following.quietSince = w.now
 	for _, s := range w.following.sources {
 		*s = source{id: s.id}
@@ -132,7 +140,12 @@ func (w *Writer) learn(n News) bool {
 	if n.Cursor.Rotated != l.cursor.Rotated && !w.generation.held {
 		w.resign() // a swap that the old key granted can no longer win
 	}
+	if l.current && w.now.Sub(l.learntAt) > w.longestSilence() {
+		l.silenceTicket = w.fresh.made + 1
+	}
+	w.mirrorUpdate(n)
 	l.cursor, l.resumed, l.epoch, l.plan = n.Cursor, true, h.Epoch, h.Plan
+	l.checkpoint, l.learntAt = h.Checkpoint, w.now
 	w.learnEntries(n.Update)
 	present := w.onNonces(n.Update.Nonces)
 

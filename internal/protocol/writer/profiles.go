@@ -1,62 +1,98 @@
 package writer
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
-	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// profileRead asks a committee for a profile, until more of its members agree than can be liars. A
-// profile never changes, so it needs no position.
-type profileRead struct {
-	*Writer
-	account ledger.Account
+// maxPages bounds the verified pages of profiles that are kept, each of a megabyte at most.
+const maxPages = 16
 
-	began   time.Time
-	needed  int
-	unasked []ledger.ValidatorID
-	answers map[string]int // nil between attempts
-	agreed  int
+// profilePages is the pages that were verified last. A profile never changes, so they never go stale.
+type profilePages struct {
+	recent []*wire.Page        // oldest first
+	giver  *ledger.ValidatorID // of the newest; it is asked first, because it is connected
 }
 
-// Profile asks for the profile of an account. It waits for as long as the account has not been opened.
+// Profile asks for the profile of one of the processor's own accounts. The mirror has the sealed hash of
+// the account's page, so any one validator can supply that page.
 func (w *Writer) Profile(request uint64, account ledger.Account) {
-	w.begin(request, (&profileRead{Writer: w, account: account}).step)
-}
-
-func (q *profileRead) step(r *read) (Reply, bool) {
-	for _, h := range r.heard {
-		if m, ok := h.message.(*wire.Profile); ok {
-			q.answers[string(m.Data)]++
-			if q.agreed = max(q.agreed, q.answers[string(m.Data)]); q.agreed >= q.needed {
-				return Reply{Profile: m.Data}, true
+	asked := []ledger.Account{account}
+	if err := w.checkAccounts(asked); err != nil {
+		w.out.Replies = append(w.out.Replies, Reply{Request: request, Err: err})
+		return
+	}
+	w.wantMirror()
+	var ticket uint64
+	var page *fetch
+	w.begin(request, func(r *read) (Reply, bool) {
+		if profile, found := w.pages.find(account); found {
+			return Reply{Profile: profile}, true
+		}
+		if page == nil {
+			mirror := w.readableMirror(asked, &ticket)
+			if mirror == nil {
+				return Reply{}, false
 			}
+			if !mirror.Opened(account.Index) {
+				return Reply{Err: fmt.Errorf("%w: %v, as of position %d", ErrUnknownAccount, account, w.log.cursor.Position)}, true
+			}
+			count, hash := mirror.Page(account.Index)
+			if hash.IsZero() {
+				return Reply{}, true
+			}
+			page = w.fetchPage(pageOf(account), count, hash)
 		}
-	}
-	if q.answers != nil && q.due(q.began.Add(5*q.unit)) {
-		q.answers, q.unasked, q.reads.panel = nil, nil, nil // try another committee
-	}
-	if q.answers == nil {
-		if q.renew(r); q.routes.plan != nil {
-			q.attempt()
+		giver, done := w.pursue(page, r)
+		if !done {
+			return Reply{}, false
 		}
-	}
-	for len(q.unasked) > 0 && (q.agreed+len(r.awaited) < q.needed || q.due(q.began.Add(q.unit/2))) {
-		q.ask(r, q.unasked[0], &wire.GetProfile{Request: r.serial, Account: q.account})
-		q.unasked = q.unasked[1:]
-	}
-	return Reply{}, false
+		w.pages.giver = &giver
+		profile, _ := w.pages.find(account)
+		return Reply{Profile: profile}, true
+	})
 }
 
-func (q *profileRead) attempt() {
-	q.began, q.answers, q.agreed = q.now, map[string]int{}, 0
-	if trusted := q.config.Trusted; trusted != nil {
-		q.needed, q.unasked = 1, []ledger.ValidatorID{*trusted}
-	} else {
-		q.unasked = slices.Clone(q.panel())
-		q.needed = ledger.Faults(len(q.unasked)) + 1
+func pageOf(account ledger.Account) wire.PageID {
+	return wire.PageID{Book: uint16(account.Processor.Book()), Number: account.Index / ledger.ProfilePage}
+}
+
+func (w *Writer) fetchPage(id wire.PageID, count int, hash canon.Hash) *fetch {
+	return &fetch{
+		patience: w.unit,
+		first:    w.pages.giver,
+		question: func(request uint64) wire.Message {
+			return &wire.GetPage{Request: request, ID: id, Count: uint16(count)}
+		},
+		accept: expect(func(page *wire.Page) error {
+			// The hash passes over empty profiles, so it does not vouch for the length.
+			if page.ID != id || len(page.Profiles) != count || page.Hash() != hash {
+				return errWrongAnswer
+			}
+			w.pages.keep(page)
+			return nil
+		}),
 	}
-	q.after(5 * q.unit)
+}
+
+func (p *profilePages) keep(page *wire.Page) {
+	if len(p.recent) == maxPages {
+		p.recent = slices.Delete(p.recent, 0, 1)
+	}
+	p.recent = append(p.recent, page)
+}
+
+func (p *profilePages) find(account ledger.Account) (profile []byte, found bool) {
+	id, offset := pageOf(account), int(account.Index%ledger.ProfilePage)
+	for _, page := range p.recent {
+		if page.ID == id && offset < len(page.Profiles) {
+			return bytes.Clone(page.Profiles[offset]), true
+		}
+	}
+	return nil, false
 }

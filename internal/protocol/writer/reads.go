@@ -16,9 +16,6 @@ type reads struct {
 	serial uint64 // of the last request to validators
 	// archives have lately given receipts from blocks that others had pruned.
 	archives []ledger.ValidatorID
-	// panel is the committee that is asked for balances, with its quickest members first.
-	panel      []ledger.ValidatorID
-	panelEpoch uint64
 }
 
 // read is one question. Its step is called at every Step, after what validators said has been noted.
@@ -82,13 +79,32 @@ func (r *read) hear(from ledger.ValidatorID, m wire.Message) {
 }
 
 func (w *Writer) onReadAnswer(from ledger.ValidatorID, serial uint64, m wire.Message) {
-	if i := slices.IndexFunc(w.reads.open, func(r *read) bool { return r.serial == serial }); i >= 0 {
-		w.reads.open[i].hear(from, m)
+	for r := range w.allReads {
+		if r.serial == serial {
+			r.hear(from, m)
+			return
+		}
+	}
+}
+
+// allReads yields the callers' reads and the Writer's own.
+func (w *Writer) allReads(yield func(*read) bool) {
+	for _, r := range w.reads.open {
+		if !yield(r) {
+			return
+		}
+	}
+	if l := w.mirroring.load; l != nil {
+		for _, e := range l.errands {
+			if !yield(&e.read) {
+				return
+			}
+		}
 	}
 }
 
 func (w *Writer) onReadsLinkDown(peer ledger.ValidatorID) {
-	for _, r := range w.reads.open {
+	for r := range w.allReads {
 		r.hear(peer, nil)
 	}
 }

@@ -2,7 +2,6 @@ package writer
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -73,47 +72,6 @@ func TestLookupsShareNonces(t *testing.T) {
 	}
 	if u.reply(u.requests); len(u.replies) != 200 || u.fresh.made-before > 11 {
 		t.Errorf("%d replies took %d nonces in five rounds", len(u.replies), u.fresh.made-before)
-	}
-}
-
-func TestBalancesOutvoteLiars(t *testing.T) {
-	for _, answer := range []string{"false", "short", "refused", "none"} {
-		w := newWorld(t, testnet.Shape{Committees: 1, Size: 7})
-		u := w.start()
-		position := u.commit(pay(1, 10))[0].Position
-		for first := range ledger.ValidatorID(6) { // two of seven, wherever they stand in the panel
-			w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
-				b, ok := m.(*wire.Balances)
-				switch {
-				case !ok || from != first && from != first+1:
-				case answer == "false":
-					b.Amounts[0] = 1
-					w.mail = append(w.mail, letter{w.now, from, u, m}) // and says so twice
-				case answer == "short":
-					b.Amounts = nil
-				case answer == "refused":
-					return &wire.Refusal{Request: b.Request}
-				default:
-					return nil
-				}
-				return m
-			}
-			got := u.reply(u.balances(0, "0:1", "1:2", "1:100")).Balances
-			if got.Position != position || !slices.Equal(got.Amounts, []int64{990, 1010, -1}) {
-				t.Fatalf("with %s answers, got %+v", answer, got)
-			}
-		}
-	}
-}
-
-func TestTrustedValidatorIsAskedAlone(t *testing.T) {
-	w, trusted := newWorld(t, testnet.Shape{}), ledger.ValidatorID(5)
-	u := w.start(func(c *Config) { c.Trusted = &trusted })
-	u.reply(u.balances(0, "0:1"))
-	for _, e := range u.sent {
-		if _, ok := e.Message.(*wire.GetBalances); ok && e.To != wire.ToValidator(trusted) {
-			t.Errorf("%v was asked", e.To)
-		}
 	}
 }
 

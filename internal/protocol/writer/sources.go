@@ -21,7 +21,7 @@ func (w *Writer) stepSources() {
 		f.quietSince = w.now
 	}
 	f.busy = busy
-	patience := 12 * w.unit // two heartbeats and more
+	patience := w.longestSilence()
 	if busy {
 		patience = 5 * w.unit << min(f.failures, 1)
 	}
@@ -37,6 +37,9 @@ func (w *Writer) stepSources() {
 	}
 	w.stepAudition()
 }
+
+// longestSilence is longer than even an idle network goes without a seal: two heartbeats and more.
+func (w *Writer) longestSilence() time.Duration { return 12 * w.unit }
 
 // stepAudition follows a third validator now and then while there is work, and sooner when a bundle has
 // been slow. Two sources that hold updates back in step would otherwise pass for a slow network.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -22,6 +23,7 @@ const (
 type world struct {
 	testing.TB
 	*testnet.Sealer
+	past  *past
 	now   time.Time
 	users []*user
 	mail  []letter
@@ -69,7 +71,9 @@ type stream struct {
 }
 
 func newWorld(t testing.TB, shape testnet.Shape) *world {
-	return &world{TB: t, Sealer: testnet.New(shape).Sealer(), now: testnet.Start, delay: map[ledger.ValidatorID]time.Duration{}}
+	w := &world{TB: t, Sealer: testnet.New(shape).Sealer(), now: testnet.Start, delay: map[ledger.ValidatorID]time.Duration{}}
+	w.past = &past{sealer: w.Sealer, chunks: map[[2]uint64][]byte{}}
+	return w
 }
 
 type countingScheme struct {
@@ -124,7 +128,7 @@ func (w *world) until(what string, done func() bool) time.Duration {
 
 func (w *world) tick() {
 	if w.now = w.now.Add(tick); w.now.Sub(testnet.Start)%round == 0 && !w.stalled {
-		w.Commit(testnet.Content{Bundles: w.takePool(), Nonces: w.nonces, Fenced: w.fenced})
+		w.past.keep(w.Commit(testnet.Content{Bundles: w.takePool(), Nonces: w.nonces, Fenced: w.fenced}))
 		w.nonces = nil
 	}
 	w.mail = slices.DeleteFunc(w.mail, func(l letter) bool {
@@ -205,14 +209,8 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 		}
 	case *wire.Submit:
 		w.order(id, m.Bundles[0])
-	case *wire.GetBalances:
-		if amounts, ok := w.State.Balances(m.Height, m.Accounts); ok {
-			w.post(id, u, &wire.Balances{Request: m.Request, Amounts: amounts})
-		} else {
-			w.post(id, u, &wire.Refusal{Request: m.Request, Reason: wire.Gone})
-		}
-	case *wire.GetProfile:
-		w.post(id, u, &wire.Profile{Request: m.Request, Data: []byte("of " + m.Account.String())})
+	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage:
+		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.config.Processor)}, m))
 	case *wire.GetReceipt:
 		w.post(id, u, &wire.Receipt{Request: m.Request, Receipt: w.receipt(m.Position)})
 	}

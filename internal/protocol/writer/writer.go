@@ -26,7 +26,8 @@
 // # Reads
 //
 // Lookups, balances and receipts (reads.go) are at or after the last verified header, which is at or
-// after everything that the Writer has reported.
+// after everything that the Writer has reported. None rests on a validator's word: balances come from a mirror
+// of the processor's own accounts (mirror.go), and profiles are checked against that mirror's hashes.
 package writer
 
 import (
@@ -63,6 +64,8 @@ type Writer struct {
 	outbox     outbox
 	routes     routes
 	reads      reads
+	mirroring  mirroring
+	pages      profilePages
 }
 
 // New starts a Writer, which begins by learning the log. Call Step next.
@@ -80,6 +83,7 @@ func New(now time.Time, config Config) *Writer {
 	if config.Feed != nil {
 		w.log.fed = *config.Feed
 	}
+	w.mirroring.wanted = config.Accounts
 	w.resume()
 	return w
 }
@@ -92,9 +96,13 @@ func (w *Writer) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 		w.onRoutes(from, m)
 	case *wire.Update:
 		w.onUpdate(from, &m.Update)
-	case *wire.Balances:
+	case *wire.Manifest:
 		w.onReadAnswer(from, m.Request, m)
-	case *wire.Profile:
+	case *wire.Chunk:
+		w.onReadAnswer(from, m.Request, m)
+	case *wire.Updates:
+		w.onReadAnswer(from, m.Request, m)
+	case *wire.Page:
 		w.onReadAnswer(from, m.Request, m)
 	case *wire.Receipt:
 		w.onReadAnswer(from, m.Request, m)
@@ -134,6 +142,7 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.file()
 	w.stepRuns()
 	w.sift()
+	w.stepMirror()
 	w.stepReads()
 	w.stepSources()
 	w.stepNonces()

@@ -60,25 +60,13 @@ func served(m wire.Message) (uint64, bool) {
 	return catchup.Serves(m)
 }
 
-// allowed reports whether a role may make a request. A processor proves one entry at a time; only
-// validators and auditors may copy the log or the state.
-func allowed(role wire.Role, m wire.Message) bool {
-	switch m.(type) {
-	case *wire.GetReceipt, *wire.GetProfile:
-		return true
-	}
-	return role != wire.Processor
-}
-
 func (s *historyServer) start(n *node) {
 	s.node, s.queues, s.oneThread = n, map[wire.Peer][]request{}, runtime.GOMAXPROCS(0) == 1
 	s.work, s.answers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), make(chan struct{}, maxAnswers)
 }
 
 func (s *historyServer) queue(from wire.Peer, number uint64, m wire.Message) {
-	if !allowed(from.Role, m) {
-		s.refuse(from, number, wire.Forbidden, "only validators and auditors may ask for "+wire.Name(m))
-	} else if !s.add(from, request{number, m}) {
+	if !s.add(from, request{number, m}) {
 		s.refuse(from, number, wire.Busy, "too many requests at once")
 	}
 }
@@ -126,7 +114,7 @@ func (s *historyServer) serve(to wire.Peer, r request) error {
 	if err := s.beginWork(s.ctx); err != nil {
 		return err
 	}
-	answer := s.read(r)
+	answer := s.read(to, r)
 	s.endWork()
 
 	ctx, cancel := context.WithTimeout(s.ctx, answerTimeout)
@@ -200,11 +188,11 @@ func (s *historyServer) endWork() {
 	<-s.work
 }
 
-func (s *historyServer) read(r request) wire.Message {
+func (s *historyServer) read(from wire.Peer, r request) wire.Message {
 	h := s.feed.latest()
 	m, ok := r.message.(*wire.GetReceipt)
 	if !ok {
-		return catchup.Serve(overlay{s.store, h}, r.message)
+		return catchup.Serve(overlay{s.store, h}, from, r.message)
 	}
 	receipt, err := s.receipt(h, m.Position)
 	if err != nil {

@@ -162,10 +162,11 @@ func TestReceiptsAndBlocksFromMemoryAndDisk(t *testing.T) {
 	}
 	ask[*wire.Routes](auditor, &wire.Follow{From: 1})
 	for request, want := range map[wire.Message]wire.Reason{
-		&wire.GetReceipt{Position: last + 1}: wire.Lagging,
-		&wire.GetReceipt{Position: 0}:        wire.Gone,
-		&wire.GetBlocks{From: 1, Count: 1}:   wire.Forbidden,
-		&wire.GetChunk{}:                     wire.Forbidden,
+		&wire.GetReceipt{Position: last + 1}:              wire.Lagging,
+		&wire.GetReceipt{Position: 0}:                     wire.Gone,
+		&wire.GetBlocks{From: 1, Count: 1}:                wire.Forbidden,
+		&wire.GetPage{ID: wire.PageID{Book: 0}}:           wire.Forbidden,
+		&wire.GetUpdates{Processor: 7, From: 1, Count: 1}: wire.Forbidden,
 	} {
 		if got := ask[*wire.Refusal](processor, request); got.Reason != want {
 			t.Errorf("%#v was refused with %#v", request, got)

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -59,14 +57,4 @@ func (s *Store) Page(id wire.PageID, count int) ([][]byte, error) {
 		return nil, err
 	}
 	return s.profiles.page(id, count)
-}
-
-// Profile implements catchup.Disk.
-func (s *Store) Profile(a ledger.Account) ([]byte, error) {
-	cell := int(a.Index % ledger.ProfilePage)
-	list, err := s.Page(wire.PageID{Book: uint16(a.Processor.Book()), Number: a.Index / ledger.ProfilePage}, cell+1)
-	if err != nil {
-		return nil, fmt.Errorf("the profile of %s: %w", a, err)
-	}
-	return bytes.Clone(list[cell]), nil
 }

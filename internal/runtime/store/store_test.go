@@ -16,6 +16,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 func TestOnlyCreateVouches(t *testing.T) {
@@ -139,8 +141,10 @@ func TestReadersAndSyncsOverlapWrites(t *testing.T) {
 					t.Error(err)
 				}
 				for account, want := range s.profiles {
-					if got, err := store.Profile(account); !errors.Is(err, catchup.ErrFuture) && (err != nil || !slices.Equal(got, want)) {
-						t.Errorf("the profile of %s is %x, not %x: %v", account, got, want, err)
+					id := wire.PageID{Book: uint16(account.Processor.Book()), Number: account.Index / ledger.ProfilePage}
+					got, err := store.Page(id, int(account.Index-id.First())+1)
+					if !errors.Is(err, catchup.ErrFuture) && (err != nil || !slices.Equal(got[len(got)-1], want)) {
+						t.Errorf("the page of %s is %x, which does not end with %x: %v", account, got, want, err)
 					}
 					break
 				}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -20,6 +21,10 @@ import (
 const (
 	// hedge is how long one validator has before the next is asked as well.
 	hedge = 150 * time.Millisecond
+	// longHedge is the same for updates, which a validator has to cut from many blocks.
+	longHedge = 4 * hedge
+	// catchUp is how long the look-up of a balance goes on towards the present, once it has an answer.
+	catchUp = 2 * time.Second
 	// maxAsked bounds the validators that one look-up troubles.
 	maxAsked = ledger.MaxCommitteeSize
 )
@@ -50,7 +55,11 @@ func (r *reader) receive(from ledger.ValidatorID, m wire.Message) {
 		request = m.Request
 	case *wire.Blocks:
 		request = m.Request
-	case *wire.Balances:
+	case *wire.Manifest:
+		request = m.Request
+	case *wire.Chunk:
+		request = m.Request
+	case *wire.Updates:
 		request = m.Request
 	case *wire.Refusal:
 		request = m.Request
@@ -65,7 +74,7 @@ func (r *reader) receive(from ledger.ValidatorID, m wire.Message) {
 
 // ask puts a question to some validators in random order, to more of them as time passes, until accept
 // is content. It hears at most one answer from each.
-func (r *reader) ask(ctx context.Context, ids []ledger.ValidatorID, atOnce int, question func(request uint64) wire.Message, accept func(wire.Message) bool) error {
+func (r *reader) ask(ctx context.Context, ids []ledger.ValidatorID, patience time.Duration, question func(request uint64) wire.Message, accept func(wire.Message) bool) error {
 	request, answers := r.requests.Add(1), make(chan answer, maxAsked)
 	r.waiting.Store(request, answers)
 	defer r.waiting.Delete(request)
@@ -75,15 +84,16 @@ func (r *reader) ask(ctx context.Context, ids []ledger.ValidatorID, atOnce int, 
 	ids = ids[:min(len(ids), maxAsked)]
 	m, owing := question(request), map[ledger.ValidatorID]bool{}
 	why := errors.New("too few answered; is the console's key that of an auditor?")
-	for ; len(ids) > 0 || len(owing) > 0; atOnce = 1 {
-		for ; atOnce > 0 && len(ids) > 0; atOnce, ids = atOnce-1, ids[1:] {
+	for len(ids) > 0 || len(owing) > 0 {
+		if len(ids) > 0 {
 			owing[ids[0]] = true
 			r.pool.Send(m, ids[0])
+			ids = ids[1:]
 		}
 		select {
 		case <-ctx.Done():
 			ids, owing = nil, nil
-		case <-time.After(hedge):
+		case <-time.After(patience):
 		case a := <-answers:
 			if refusal, refused := a.message.(*wire.Refusal); refused {
 				why = refusal
@@ -98,7 +108,7 @@ func (r *reader) ask(ctx context.Context, ids []ledger.ValidatorID, atOnce int, 
 
 func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position uint64) (receipt *proof.Receipt, err error) {
 	r.pool.SetRoster(roster)
-	err = r.ask(ctx, roster.Fleet, 1,
+	err = r.ask(ctx, roster.Fleet, hedge,
 		func(request uint64) wire.Message { return &wire.GetReceipt{Request: request, Position: position} },
 		func(m wire.Message) bool {
 			if a, ok := m.(*wire.Receipt); ok && a.Receipt.Position == position && a.Receipt.Verify(keys.BLS, r.founding) == nil {
@@ -109,39 +119,92 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 	return receipt, err
 }
 
-// balance returns the amount that f+1 members of a committee give for a recent height, or -1 for an
-// account that had not been opened. The sealed block says who they are, and what the position is.
+// balance rebuilds an account from the latest checkpoint, or from genesis, and its processor's updates. It
+// stops at the given height or, if the way there is long, wherever it has come to after catchUp. The amount
+// is -1 for an account that had not been opened.
 func (r *reader) balance(ctx context.Context, roster *ledger.Roster, height uint64, account ledger.Account) (amount int64, position uint64, err error) {
 	r.pool.SetRoster(roster)
 	block, err := r.block(ctx, roster, height)
 	if err != nil {
 		return 0, 0, err
 	}
-	members := block.Slots[0].Members
-	for i := range block.Slots { // prefer a committee that is known to work
-		if !block.Slots[i].Fenced() {
-			members = block.Slots[i].Members
+	mirror, err := r.mirror(ctx, roster, block.Header.Checkpoint, account)
+	if err != nil {
+		return 0, 0, err
+	}
+	for began := time.Now(); mirror.Height() < height; {
+		count := min(height-mirror.Height(), accounts.MaxSpan)
+		span := accounts.Span{Processor: account.Processor, After: mirror.Height(), Count: int(count)}
+		if err := r.advance(ctx, roster, mirror, span); err != nil {
+			return 0, 0, err
+		}
+		if time.Since(began) > catchUp && mirror.Knows(account.Index) {
+			break
 		}
 	}
-	enough, votes := ledger.Faults(len(members))+1, map[int64]int{}
-	err = r.ask(ctx, members, enough,
+	if mirror.Height() == height && mirror.Header() != block.Header.Hash() {
+		return 0, 0, accounts.ErrFork
+	}
+	if !mirror.Opened(account.Index) {
+		return -1, mirror.Position(), nil
+	}
+	return mirror.Balance(account.Index), mirror.Position(), nil
+}
+
+// mirror returns a mirror of an account's processor that has the one chunk which the account needs.
+func (r *reader) mirror(ctx context.Context, roster *ledger.Roster, checkpoint proof.Checkpoint, account ledger.Account) (*accounts.Mirror, error) {
+	if checkpoint.Height == 0 {
+		return accounts.FromGenesis(r.founding, account.Processor), nil
+	}
+	var mirror *accounts.Mirror
+	var from uint64
+	err := r.ask(ctx, roster.Fleet, hedge,
 		func(request uint64) wire.Message {
-			return &wire.GetBalances{Request: request, Height: height, Accounts: []ledger.Account{account}}
+			return &wire.GetManifest{Request: request, Height: checkpoint.Height}
 		},
 		func(m wire.Message) bool {
-			a, ok := m.(*wire.Balances)
-			if !ok || len(a.Amounts) != 1 {
-				return false
+			if a, ok := m.(*wire.Manifest); ok {
+				mirror, _ = accounts.FromCheckpoint(checkpoint, a.Manifest, account.Processor)
+				from = a.Manifest.From
 			}
-			amount = a.Amounts[0]
-			votes[amount]++
-			return votes[amount] >= enough
+			return mirror != nil
 		})
-	return amount, block.Header.Position, err
+	if err != nil {
+		return nil, err
+	}
+	index, missing := mirror.ChunkOf(account.Index)
+	if !missing {
+		return mirror, nil
+	}
+	return mirror, r.ask(ctx, roster.Fleet, hedge,
+		func(request uint64) wire.Message {
+			return &wire.GetChunk{Request: request, From: from, Index: uint32(index)}
+		},
+		func(m wire.Message) bool {
+			a, ok := m.(*wire.Chunk)
+			return ok && mirror.AddChunk(index, a.Data) == nil
+		})
+}
+
+// advance applies as much of a span as one validator gives.
+func (r *reader) advance(ctx context.Context, roster *ledger.Roster, mirror *accounts.Mirror, span accounts.Span) error {
+	var updates []*proof.Update
+	err := r.ask(ctx, roster.Fleet, longHedge,
+		func(request uint64) wire.Message { return span.Request(request) },
+		func(m wire.Message) bool {
+			if a, ok := m.(*wire.Updates); ok {
+				updates, _ = span.Verify(keys.BLS, roster, a.Updates)
+			}
+			return updates != nil
+		})
+	for i := 0; err == nil && i < len(updates); i++ {
+		err = mirror.Apply(updates[i])
+	}
+	return err
 }
 
 func (r *reader) block(ctx context.Context, roster *ledger.Roster, height uint64) (block *proof.Block, err error) {
-	err = r.ask(ctx, roster.Fleet, 1,
+	err = r.ask(ctx, roster.Fleet, hedge,
 		func(request uint64) wire.Message { return &wire.GetBlocks{Request: request, From: height, Count: 1} },
 		func(m wire.Message) bool {
 			if a, ok := m.(*wire.Blocks); ok && len(a.Blocks) > 0 {

@@ -59,8 +59,11 @@ func TestOneLiarCannotForgeALookUp(t *testing.T) {
 			if request == 1 {
 				return []wire.Message{&wire.Blocks{Request: request, Blocks: []*proof.Block{block}}}
 			}
-			amount := map[bool]int64{false: 1005, true: 1}[lie]
-			return []wire.Message{&wire.Balances{Request: request, Amounts: []int64{amount}}}
+			var updates []*proof.Update
+			for _, block := range sealer.Blocks {
+				updates = append(updates, proof.NewProver(block).Update(1, !lie))
+			}
+			return []wire.Message{&wire.Updates{Request: request, Updates: updates}}
 		})
 		amount, at, err := r.balance(t.Context(), n.Roster, block.Header.Height, testnet.Account("1:2"))
 		if err != nil || amount != 1005 || at != position {

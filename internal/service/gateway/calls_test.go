@@ -28,7 +28,7 @@ func TestCalls(t *testing.T) {
 	payer, payee := callerOf(&n.Gateways[0]), callerOf(&n.Gateways[1])
 	t.Run("bad bodies", func(t *testing.T) { testBadBodies(t, payer) })
 	t.Run("bad calls", func(t *testing.T) { testBadCalls(t, payer) })
-	t.Run("keys", func(t *testing.T) { testKeys(t, n, payer) })
+	t.Run("keys", func(t *testing.T) { testKeys(t, n, payer, payee) })
 	t.Run("incoming payment", func(t *testing.T) { testIncoming(t, n, payer, payee) })
 	t.Run("accounts and money", func(t *testing.T) { testAccountsAndMoney(t, n, payer) })
 	t.Run("commands", func(t *testing.T) { testCommands(t, n) })
@@ -96,7 +96,7 @@ func testBadCalls(t *testing.T, c *api.Caller) {
 		{"/v1/receipts/999999999?wait=2m", api.UnknownPosition, "position"},
 		{"/v1/accounts/7", api.InvalidAccount, "account"},
 		{"/v1/accounts/0:9999?wait=2m", api.UnknownAccount, "account"},
-		{"/v1/accounts/9:0?wait=2m", api.UnknownAccount, "account"},
+		{"/v1/accounts/9:0?wait=2m", api.ForeignAccount, "account"},
 		{"/v1/accounts/0:1?min_position=-1", api.InvalidParameter, "min_position"},
 		{"/v1/accounts/0:1?minposition=1", api.InvalidParameter, "minposition"},
 		{"/v1/accounts/0:1?min_position=999999999&wait=300ms", api.Unavailable, ""},
@@ -117,7 +117,7 @@ func testBadCalls(t *testing.T, c *api.Caller) {
 	refused(t, c, "POST", "/v1/accounts", strings.NewReader(`{"accounts":[{"key":1,"profile":"`+strings.Repeat("x", 257)+`"}]}`), api.InvalidProfile, "accounts[0].profile")
 }
 
-func testKeys(t *testing.T, n network, c *api.Caller) {
+func testKeys(t *testing.T, n network, c, payee *api.Caller) {
 	const body = `{"transfers": [
 		{"key": 0, "from": "0:10", "to": "1:10", "amount": "1"},
 		{"key": 18446744073709551615, "from": "0:10", "to": "1:10", "amount": "10"},
@@ -147,13 +147,17 @@ func testKeys(t *testing.T, n network, c *api.Caller) {
 	if r := n.verify(t, c, "/v1/transfers/200/receipt"); r.Position != first[5].Position || r.Outcome != "insufficient_funds" || r.Transfer != transfer(200, "0:10", "0:11", 100001) {
 		t.Errorf("the receipt says %+v", r)
 	}
-	b := read[api.Balances](t, c, "/v1/balances?accounts=0:10,1:10,0:11")
-	if b.Balances[0].Balance != opening+489 || b.Balances[1].Balance != opening+11 || b.Balances[2].Balance != opening || b.Position <= first[6].Position {
+	b := read[api.Balances](t, c, "/v1/balances?accounts=0:10,0:11")
+	if b.Balances[0].Balance != opening+489 || b.Balances[1].Balance != opening || b.Position <= first[6].Position {
 		t.Errorf("balances are %+v", b)
 	}
 	if b = read[api.Balances](t, c, "/v1/balances?accounts=0:3&accounts=0:4,0:5"); len(b.Balances) != 3 {
 		t.Errorf("a repeated parameter gave %+v", b)
 	}
+	if paid := read[api.Balance](t, payee, "/v1/accounts/1:10?min_position=%d", b.Position); paid.Balance != opening+11 {
+		t.Errorf("the payee's balance is %+v", paid)
+	}
+	refused(t, c, "GET", "/v1/balances?accounts=0:10,1:10", nil, api.ForeignAccount, "account")
 }
 
 func testIncoming(t *testing.T, n network, payer, payee *api.Caller) {

@@ -61,9 +61,7 @@ type Config struct {
 	// Certificate, if not nil, turns TLS on.
 	Certificate *tls.Certificate
 	// Standby leaves the generation with whoever has it until this gateway is given work.
-	Standby bool
-	// Trusted, if not nil, is a validator whose word alone settles a balance.
-	Trusted    *ledger.ValidatorID
+	Standby    bool
 	MaxPending int
 	Logger     *slog.Logger
 }
@@ -111,7 +109,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	}
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: key.Private(), NextKey: next,
-		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Trusted: c.Trusted,
+		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Accounts: true,
 		Feed: g.hear, FeedFrom: g.history.Cursor(), Logger: c.Logger,
 	})
 	if err != nil {

@@ -117,6 +117,8 @@ func problemOf(err error) *api.Problem {
 		return api.Problemf(api.Learning, "part of the gateway's folder is damaged, and is being rebuilt from the log; ask again shortly")
 	case errors.Is(err, client.ErrOverloaded):
 		return api.Problemf(api.Overloaded, "too much is pending, and none of this request was submitted; send it again shortly")
+	case errors.Is(err, client.ErrForeignAccount):
+		return api.Problemf(api.ForeignAccount, "%v", err).At("account")
 	case errors.Is(err, client.ErrInvalid):
 		return api.Problemf(api.InvalidParameter, "%v", err)
 	case errors.Is(err, context.DeadlineExceeded):
