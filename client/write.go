@@ -133,7 +133,7 @@ func (c *Client) Rotate(ctx context.Context, key ledger.Key, next *keys.Private)
 	if old == nil {
 		return Result{Key: key}, fmt.Errorf("%w: the next key is the present one", ErrInvalid)
 	}
-	return c.commitOne(ctx, ledger.Rotation(c.Roster().Network, c.options.Processor, key, old, next.Public()))
+	return c.commitOne(ctx, ledger.Rotation(c.Roster().Network, c.options.Processor, key, old, next))
 }
 
 // call runs a function on the loop and waits for it.

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -60,19 +61,26 @@ var layouts = map[string]string{
 	"Validator": "operator:2 region:text address:text identity:hex vote_key:hex possession:hex removed:bool",
 	"Processor": ":Party accounts:4 opening_balance:8 profiles:*hex",
 	"Params":    "committees:2 committee_size:2 round_ns:8 window:8 epoch_rounds:8 checkpoint_epochs:8 batch_bytes:4",
-	"Genesis": "version:1 name:text params:Params threshold:2 operators:*Party validators:*Validator processors:*Processor " +
+	"Genesis": "version:1 name:text params:Params quota:Quota threshold:2 operators:*Party validators:*Validator processors:*Processor " +
 		"authority:Party auditors:*Party",
-	"Change": "id:2 :Validator", "Terms": "previous:hex validators:*Change processors:*Party auditors:*Party",
+	"Change": "id:2 :Validator", "QuotaChange": "processor:2 :Quota", "OperatorKey": "id:2 key:hex",
+	"Quota":    "new_accounts:4 profile_bytes:8 open_holds:4 frozen_accounts:4 costly_entries:4 batch_work:4",
+	"Terms":    "previous:hex validators:*Change processors:*Party auditors:*Party quotas:*QuotaChange operators:*OperatorKey threshold:2",
 	"Approval": "operator:2 signature:hex", "Amendment": ":Terms approvals:*Approval",
 	"BundleID": "processor:2 generation:8 number:8", "Label": "id:BundleID writer:hex grant:hex count:2 root:hex signature:hex",
-	"Rejection": "index:2 outcome:outcome", "Result": "skip:bool first:8 accounts:4 rejections:*Rejection",
+	"Rejection": "index:2 outcome:outcome", "Resolution": "index:2 hold:Hold", "Attestation": "index:2 balance:Balance",
+	"Hold": "position:8 from:account to:account amount:8 until_ns:8", "Balance": "available:8 held:8 frozen:bool",
+	"Result":    "skip:bool first:8 accounts:4 rejections:?Rejection resolutions:?Resolution attestations:?Attestation",
 	"Statement": "committee:2 term:8 phase:1 view:4 sequence:8 digest:hex", "Certificate": ":Statement signers:bytes signature:hex",
 	"Slot": "round:8 committee:2 members:*2 certificate:bool certificate:Certificate", "Checkpoint": "height:8 root:hex",
 	"Header": "height:8 previous:hex epoch:8 round:8 time_ns:8 proposer:2 reveal:hex position:8 certificates:hex slots:hex " +
-		"tips:hex nonces:hex roster:hex next_roster:hex plan:hex checkpoint:Checkpoint hailed:bytes",
+		"tips:hex nonces:hex lapses:hex roster:hex next_roster:hex plan:hex checkpoint:Checkpoint hailed:bytes",
 }
 
-var outcomes = []string{"posted", "insufficient_funds", "unknown_account", "overflow", "same_account", "unauthorized", "invalid"}
+var outcomes = []string{
+	"posted", "insufficient_funds", "unknown_account", "overflow", "same_account", "unauthorized", "invalid",
+	"held", "released", "lapsed", "expired", "linked_failed", "account_frozen", "unknown_hold", "over_quota",
+}
 
 // encode gives the canonical bytes of a JSON value.
 func encode(kind string, v any) (data []byte) {
@@ -80,7 +88,10 @@ func encode(kind string, v any) (data []byte) {
 	case "1", "2", "4", "8":
 		return integer(int(number(kind)), number(v))
 	case "bool":
-		return map[bool][]byte{true: {1}, false: {0}}[v != nil]
+		return map[bool][]byte{true: {1}, false: {0}}[v != nil && v != false]
+	case "account":
+		processor, index, _ := strings.Cut(v.(string), ":")
+		return append(encode("2", processor), encode("4", index)...)
 	case "hex":
 		return must(hex.DecodeString(v.(string)))
 	case "bytes":
@@ -90,6 +101,11 @@ func encode(kind string, v any) (data []byte) {
 		return append(integer(4, uint64(len(v.(string)))), v.(string)...)
 	case "outcome":
 		return []byte{byte(slices.Index(outcomes, v.(string)))}
+	}
+	if kind[0] == '?' && v == nil {
+		return []byte{0}
+	} else if kind[0] == '?' {
+		return append([]byte{1}, encode("*"+kind[1:], v)...)
 	}
 	if list, _ := v.([]any); kind[0] == '*' {
 		data = integer(4, uint64(len(list)))
@@ -128,17 +144,60 @@ func (in *input) varint() uint64 {
 	return n
 }
 
-// entry returns the kind and, if it moves money, its key, accounts and amount as text.
-func (in *input) entry(processor uint64) (kind uint64, text string) {
-	kind, key := in.uint(1), in.take(16)
-	if kind > 2 {
-		in.take(in.varint())
-		return kind, ""
+// sparse returns the elements of a sparse list, each of which has the given size.
+func (in *input) sparse(size uint64) (elements []input) {
+	if in.uint(1) == 1 {
+		for range in.uint(4) {
+			elements = append(elements, in.take(size))
+		}
 	}
-	if text = fmt.Sprint(binary.BigEndian.Uint64(key[8:])); binary.BigEndian.Uint64(key) != 0 {
-		text = fmt.Sprintf("%x-%x-%x-%x-%x", key[:4], key[4:6], key[6:8], key[8:10], key[10:])
+	return elements
+}
+
+var kinds = strings.Fields("transfer issue redeem open rotate amend generation accept refuse lapse freeze unfreeze attest")
+
+func timeText(ns uint64) string { return time.Unix(0, int64(ns)).UTC().Format(time.RFC3339Nano) }
+
+// entry returns an entry's fields as a receipt shows them.
+func (in *input) entry(processor uint64) object {
+	first, key := in.uint(1), in.take(16)
+	kind, e := first&127, object{"key": binary.BigEndian.Uint64(key[8:])}
+	if binary.BigEndian.Uint64(key) != 0 {
+		e["key"] = fmt.Sprintf("%x-%x-%x-%x-%x", key[:4], key[4:6], key[6:8], key[8:10], key[10:])
 	}
-	return kind, fmt.Sprintf("%s,%d:%d,%d:%d,%d", text, processor, in.varint(), in.varint(), in.varint(), in.varint())
+	if kind != 0 {
+		e["kind"] = kinds[kind]
+	}
+	switch {
+	case kind <= 2:
+		e["from"] = fmt.Sprintf("%d:%d", processor, in.varint())
+		e["to"], e["amount"] = fmt.Sprintf("%d:%d", in.varint(), in.varint()), in.varint()
+	case kind <= 6:
+		e["body"] = hex.EncodeToString(in.take(in.varint()))
+	case kind <= 9:
+		e["hold"] = in.varint()
+	default:
+		e["from"] = fmt.Sprintf("%d:%d", processor, in.varint())
+	}
+	if first < 128 {
+		return e
+	}
+	set := in.uint(1)
+	for bit, option := range []struct {
+		name string
+		read func() any
+	}{
+		{"linked", func() any { return true }},
+		{"deadline", func() any { return timeText(in.varint()) }},
+		{"hold_until", func() any { return timeText(in.varint()) }},
+		{"returns", func() any { return in.varint() }},
+		{"reference", func() any { return string(in.take(in.varint())) }},
+	} {
+		if set>>bit&1 == 1 {
+			e[option.name] = option.read()
+		}
+	}
+	return e
 }
 
 func climb(path object, node []byte) []byte {
@@ -175,18 +234,26 @@ func same(t *testing.T, what string, got, want any) {
 func TestASecondReaderVerifiesTheReceipts(t *testing.T) {
 	genesis := parse("genesis.json")
 	network := hash("genesis", encode("Genesis", map[string]any(genesis)))
-	for name, field := range map[string]string{"receipt-transfer.json": "transfer", "receipt-amended.json": "entry"} {
+	for name, field := range map[string]string{
+		"receipt-transfer.json": "transfer", "receipt-return.json": "transfer",
+		"receipt-amended.json": "entry", "receipt-accept.json": "entry", "receipt-balance.json": "entry",
+	} {
 		receipt := parse(name)
 		proof, stated := receipt.at("proof"), receipt.at(field)
-		run, text := input(proof.hex("run")), ""
+		run, entry := input(proof.hex("run")), object{}
 		for range (number(receipt["position"])-number(proof.at("result")["first"]))%16 + 1 {
-			_, text = run.entry(number(proof.at("bundle").at("id")["processor"]))
+			entry = run.entry(number(proof.at("bundle").at("id")["processor"]))
 		}
-		same(t, "the entry", text, fmt.Sprintf("%s,%s,%s,%s", stated["key"], stated["from"], stated["to"], stated["amount"]))
+		same(t, "the entry", entry, stated)
+		same(t, "the time", timeText(number(proof.at("header")["time_ns"])), receipt["time"])
+		if stated["kind"] == "attest" {
+			balance := object(proof.at("result").list("attestations")[0].(map[string]any)).at("balance")
+			same(t, "the balance", balance, object{"available": receipt["balance"], "held": receipt["held"], "frozen": receipt["frozen"]})
+		}
 		same(t, "the bundle's root", climb(proof.at("run_path"), hash("run", proof.hex("run"))), proof.at("bundle").hex("root"))
 		results := climb(proof.at("bundle_path"), hash("result", hash("bundle", encode("Label", proof["bundle"])), encode("Result", proof["result"])))
 		same(t, "the slots' root", climb(proof.at("slot_path"), hash("slot", results, encode("Slot", proof["slot"]))), proof.at("header").hex("slots"))
-		same(t, "the sealed digest", hash("header", []byte{2}, encode("Header", proof["header"])), proof.at("seal").hex("digest"))
+		same(t, "the sealed digest", hash("header", []byte{3}, encode("Header", proof["header"])), proof.at("seal").hex("digest"))
 
 		roster, fleet := network, genesis.list("validators")
 		for _, a := range proof.list("amendments") {
@@ -222,14 +289,19 @@ func (r *logReader) bundle(in *input, result input) (label, leaf []byte) {
 		return label, leaf
 	}
 	first, _, rejected := result.uint(8), result.uint(4), map[uint64]uint64{}
-	for range result.uint(4) {
-		index := result.uint(2)
-		rejected[index] = result.uint(1)
+	for _, rejection := range result.sparse(3) {
+		index := rejection.uint(2)
+		rejected[index] = rejection.uint(1)
 	}
 	var runs [][]byte
 	for i, start := uint64(0), payload; len(payload) > 0; i++ {
-		if kind, text := payload.entry(processor); kind == 0 {
-			r.history += fmt.Sprintf("%d,%s,%s\n", first+i, text, outcomes[rejected[i]])
+		e := payload.entry(processor)
+		outcome := outcomes[rejected[i]]
+		if outcome == "posted" && e["hold_until"] != nil {
+			outcome = "held"
+		}
+		if e["kind"] == nil {
+			r.history += fmt.Sprintf("%d,%v,%s,%s,%d,%s\n", first+i, e["key"], e["from"], e["to"], e["amount"], outcome)
 		}
 		if i%16 == 15 || len(payload) == 0 {
 			runs, start = append(runs, hash("run", payload.since(start))), payload
@@ -251,7 +323,7 @@ func (r *logReader) slot(in *input) (leaf []byte) {
 		start = *in
 		if in.uint(1) == 0 {
 			in.take(12)
-			in.take(3 * in.uint(4))
+			_, _, _ = in.sparse(3), in.sparse(2+36), in.sparse(2+17)
 		}
 		results[i] = in.since(start)
 	}
@@ -276,19 +348,23 @@ func TestASecondReaderReadsTheLog(t *testing.T) {
 	for raw, seals := input(vector("log.raw")), input(vector("log.raw.seals")); len(raw) > 0; {
 		block := input(raw.bytes())
 		start := block
-		block.take(387)
+		block.take(419)
 		block.bytes() // the hailed nonces
 		header := block.since(start)
 		same(t, "the previous header", header[9:41], previous)
 		previous = hash("header", header)
 		same(t, "the sealed digest", seals.bytes()[23:55], previous)
-		var slots, tips [][]byte
+		var slots, tips, lapses [][]byte
 		for range block.uint(4) {
 			slots = append(slots, r.slot(&block))
 		}
 		for range block.uint(4) {
 			tips = append(tips, hash("tip", block.take(76)))
 		}
+		for range block.uint(4) {
+			lapses = append(lapses, hash("lapse", block.take(36)))
+		}
+		same(t, "the lapses", merkleRoot(lapses), header[251:283])
 		same(t, "the roots, and what is left", slices.Concat(merkleRoot(slots), merkleRoot(tips), block), header[155:219])
 	}
 	same(t, "the history", r.history, string(vector("history.csv")))

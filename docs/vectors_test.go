@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -26,8 +27,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// story seals the history that the vectors tell, and returns the blocks of the two receipts.
-func story() (s *testnet.Sealer, busy, amended *proof.Block) {
+// story seals the history that the vectors tell, and returns the blocks of the receipts.
+func story() (s *testnet.Sealer, busy, amended, answers *proof.Block) {
 	s = testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true}).Sealer()
 	n := s.Network
 	zero, one, authority := n.Writer(0, 1), n.Writer(1, 1), n.Writer(ledger.Authority, 1)
@@ -38,21 +39,60 @@ func story() (s *testnet.Sealer, busy, amended *proof.Block) {
 		payments = append(payments, testnet.Transfer(i, "0:1", "1:2", 60))
 	}
 	payments[16].Key = must(ledger.ParseKey("123e4567-e89b-12d3-a456-426614174000"))
-	next, _ := n.Party("next key")
+	_, next := n.Party("next key")
 	joiner, _, _ := n.Validator(8)
+	operator, _ := n.Party("next operator key")
+	raised := ledger.DefaultQuota()
+	raised.NewAccounts *= 2
 	paying := zero.Bundle(payments...)
 	busy = s.Commit(testnet.Content{Nonces: []ledger.Nonce{{1, 2, 3}}, Bundles: []*ledger.Bundle{paying, paying, one.Bundle(
 		ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(1), Body: []byte("a profile")},
 		testnet.Transfer(2, "1:0", "1:3", 300), testnet.Transfer(3, "1:0", "0:9", 1), testnet.Transfer(4, "1:0", "65535:0", 40),
-		ledger.Rotation(n.Roster.Network, 1, ledger.KeyOf(5), n.Processors[1], next.Key),
-		n.Approve(n.Roster, ledger.KeyOf(6), &ledger.Amendment{Validators: []ledger.Change{{ID: 8, Validator: joiner}}}),
+		ledger.Rotation(n.Roster.Network, 1, ledger.KeyOf(5), n.Processors[1], next),
+		n.Approve(n.Roster, ledger.KeyOf(6), &ledger.Amendment{
+			Validators: []ledger.Change{{ID: 8, Validator: joiner}},
+			Quotas:     []ledger.QuotaChange{{Processor: 1, Quota: raised}},
+			Operators:  []ledger.OperatorKey{{ID: 3, Key: operator.Key}}, Threshold: 4,
+		}),
 	)}}).Block
 	s.Commit(testnet.Content{Rounds: 2, Fenced: []int{0}, Nil: []int{1}})
 
 	own := testnet.Account("65535:0")
-	return s, busy, s.Seal(authority.Bundle(
+	amended = s.Seal(authority.Bundle(
 		ledger.Entry{Kind: ledger.Redeem, Key: ledger.KeyOf(1), From: own, To: own, Amount: 40},
 		ledger.Entry{Kind: ledger.Issue, Key: ledger.KeyOf(2), From: own, To: testnet.Account("0:0"), Amount: 1 << 40},
+	))
+	return s, busy, amended, holdsAndAnswers(s, zero, one)
+}
+
+// holdsAndAnswers seals a block with every optional field, and returns the next, in which its holds end.
+func holdsAndAnswers(s *testnet.Sealer, zero, one *testnet.Writer) *proof.Block {
+	now, first := s.State.Time(), s.State.Books().Position+1
+	payment := func(key uint64, edit func(*ledger.Entry)) ledger.Entry {
+		e := testnet.Transfer(key, "0:0", "1:0", int64(key))
+		edit(&e)
+		return e
+	}
+	holdFor := func(d time.Duration) func(*ledger.Entry) {
+		return func(e *ledger.Entry) { e.HoldUntil = now + int64(d) }
+	}
+	s.Seal(zero.Bundle(
+		payment(21, holdFor(time.Minute)), payment(22, holdFor(time.Minute)), payment(23, holdFor(300*time.Millisecond)),
+		payment(24, holdFor(time.Hour)),
+		payment(25, func(e *ledger.Entry) { e.Deadline = now }),
+		payment(26, func(e *ledger.Entry) { e.Linked = true }), payment(27, func(e *ledger.Entry) { e.Amount = 1 << 50 }),
+		payment(28, func(e *ledger.Entry) {
+			e.Deadline, e.Returns, e.Reference = now+int64(time.Minute), 4, `Invoice "7", café`
+		}),
+	))
+	account := testnet.Account("1:0")
+	return s.Seal(one.Bundle(
+		ledger.Entry{Kind: ledger.Accept, Key: ledger.KeyOf(21), Resolves: first, Reference: "thanks"},
+		ledger.Entry{Kind: ledger.Refuse, Key: ledger.KeyOf(22), Resolves: first + 1},
+		ledger.Entry{Kind: ledger.Accept, Key: ledger.KeyOf(23), Resolves: first + 2},
+		ledger.Entry{Kind: ledger.Freeze, Key: ledger.KeyOf(24), From: account}, testnet.Transfer(25, "1:0", "0:0", 1),
+		ledger.Entry{Kind: ledger.Attest, Key: ledger.KeyOf(26), From: account},
+		ledger.Entry{Kind: ledger.Unfreeze, Key: ledger.KeyOf(27), From: account},
 	))
 }
 
@@ -84,8 +124,9 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 	if *update {
 		dir = "vectors"
 	}
-	s, busy, amended := story()
+	s, busy, amended, answers := story()
 	files := audit.Files{History: filepath.Join(dir, "history.csv"), Balances: filepath.Join(dir, "balances.csv"), Raw: filepath.Join(dir, "log.raw")}
+	files.Entries = filepath.Join(dir, "entries.csv")
 	report := must(audit.Run(t.Context(), audit.Options{Genesis: s.Network.Genesis, Sources: []audit.Source{sealed{s}}, Files: files}))
 	var rejected uint64
 	busy.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
@@ -93,11 +134,14 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 			rejected = l.Position
 		}
 	})
-	history := s.State.Roster().Amendments
+	history, answer := s.State.Roster().Amendments, s.Blocks[len(s.Blocks)-2].Header.Position+1
 	transfer := must(proof.NewProver(busy).Receipt(rejected, history))
 	for name, value := range map[string]any{
 		"genesis.json": s.Network.Genesis, "receipt-transfer.json": transfer, "steps.json": steps(transfer, report),
-		"receipt-amended.json": must(proof.NewProver(amended).Receipt(report.Position, history)),
+		"receipt-amended.json": must(proof.NewProver(amended).Receipt(amended.Header.Position, history)),
+		"receipt-return.json":  must(proof.NewProver(s.Blocks[len(s.Blocks)-2]).Receipt(answer-1, history)),
+		"receipt-accept.json":  must(proof.NewProver(answers).Receipt(answer, history)),
+		"receipt-balance.json": must(proof.NewProver(answers).Receipt(answer+5, history)),
 	} {
 		if err := os.WriteFile(filepath.Join(dir, name), append(must(json.MarshalIndent(value, "", "  ")), '\n'), 0o600); err != nil {
 			t.Fatal(err)

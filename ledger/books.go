@@ -26,7 +26,7 @@ type Tip struct {
 	Generation uint64
 	Accounts   uint32
 	Bundles    canon.Hash // running hash over its logged bundles, with their positions and outcomes
-	Credits    canon.Hash // running hash over the payments that others made to it
+	Credits    canon.Hash // running hash over the entries of others, and the lapses, that concern its money
 }
 
 // Code implements canon.Value.
@@ -40,7 +40,7 @@ func (t *Tip) Code(c *canon.Codec) {
 // AddBundle extends the tip by a logged bundle's Result.Leaf.
 func (t *Tip) AddBundle(leaf canon.Hash) { t.Bundles = canon.Sum("bundles", t.Bundles[:], leaf[:]) }
 
-// AddCredits extends the tip by one block's credits, as made by AppendCredit.
+// AddCredits extends the tip by one block's credits, as made by Logged.AppendCredit.
 func (t *Tip) AddCredits(credits []byte) {
 	stream := creditStream{pending: credits}
 	stream.finish(t)
@@ -73,29 +73,10 @@ func (s *creditStream) finish(t *Tip) {
 	}
 }
 
-// AppendCredit appends a posted entry that pays another processor: its position, its payer's processor
-// and its own bytes.
-func AppendCredit(credits []byte, position uint64, payer ProcessorID, entry []byte) []byte {
-	credits = binary.BigEndian.AppendUint64(credits, position)
-	return append(binary.BigEndian.AppendUint16(credits, uint16(payer)), entry...)
-}
-
-// ReadCredit is the inverse of AppendCredit. It returns the credit's length, or 0 if there is none.
-func ReadCredit(credits []byte, e *Entry) (position uint64, n int) {
-	const prefix = 8 + 2
-	if len(credits) < prefix {
-		return 0, 0
-	}
-	if n = e.Read(ProcessorID(binary.BigEndian.Uint16(credits[8:])), credits[prefix:]); n == 0 {
-		return 0, 0
-	}
-	return binary.BigEndian.Uint64(credits), prefix + n
-}
-
 // MaxRotations bounds how often one processor may replace its long-term key.
 const MaxRotations = 4096
 
-// Book is the replicated state of one processor, apart from its balances. Its size does not depend on
+// Book is the replicated state of one processor, apart from its balances and holds. Its size does not depend on
 // how much the processor has sent.
 type Book struct {
 	Tip
@@ -109,6 +90,14 @@ type Book struct {
 	Logged    [BundleWindow / 8]byte
 	// Profiles has the running hash of each page up to the last that has a profile.
 	Profiles []canon.Hash
+	// Frozen has the indexes of its frozen accounts, ascending.
+	Frozen []uint32
+
+	// How much of its Quota it has used.
+	NewAccounts   uint32
+	ProfileBytes  uint64
+	OpenHolds     uint32
+	CostlyEntries uint32 // in this epoch
 }
 
 // Code implements canon.Value.
@@ -120,6 +109,19 @@ func (b *Book) Code(c *canon.Codec) {
 	canon.U64(c, &b.Watermark)
 	c.Fixed(b.Logged[:])
 	canon.Values(c, &b.Profiles, MaxAccounts/ProfilePage)
+	canon.List(c, &b.Frozen, MaxFrozenAccounts, canon.U32)
+	canon.U32(c, &b.NewAccounts)
+	canon.U64(c, &b.ProfileBytes)
+	canon.U32(c, &b.OpenHolds)
+	canon.U32(c, &b.CostlyEntries)
+}
+
+// IsFrozen reports whether the account with an index may not be debited.
+func (b *Book) IsFrozen(index uint32) bool { return len(b.Frozen) > 0 && isListed(b.Frozen, index) }
+
+func isListed(ascending []uint32, index uint32) bool {
+	_, found := slices.BinarySearch(ascending, index)
+	return found
 }
 
 func (b *Book) bit(number uint64) (at *byte, mask byte) {
@@ -172,6 +174,9 @@ func (b *Books) Of(p ProcessorID) *Book {
 	}
 	return &b.Books[p.Book()]
 }
+
+// Quota returns a processor's quota in this epoch.
+func (b *Books) Quota(p ProcessorID) Quota { return b.Roster.Quota(p) }
 
 // Exists reports whether an account has been opened.
 func (b *Books) Exists(a Account) bool {

@@ -85,6 +85,7 @@ type Bundle struct {
 	Payload []byte
 
 	checked, authentic bool
+	entriesWork        int
 }
 
 // Code implements canon.Value. Decoding checks that the payload is the one that the label names.
@@ -94,12 +95,13 @@ func (b *Bundle) Code(c *canon.Codec) {
 	if !c.Decoded() || c.Trusted() || b.Payload == nil {
 		return
 	}
-	runs, count, err := SplitRuns(b.ID, b.Payload)
+	form, err := survey(b.ID, b.Payload)
 	if err != nil {
 		c.Fail("bundle %v: %v", b.ID, err)
-	} else if count != int(b.Count) || RunTree(runs).Root() != b.Root {
+	} else if form.count != int(b.Count) || RunTree(form.runs).Root() != b.Root {
 		c.Fail("bundle %v: the payload does not match the label", b.ID)
 	}
+	b.entriesWork = form.work
 }
 
 // Size is the length of the bundle's encoding.
@@ -133,26 +135,37 @@ func CheckSignatures(network canon.Hash, bundles []*Bundle) {
 
 // SplitRuns checks a payload's form and cuts it into runs of RunLength entries.
 func SplitRuns(id BundleID, payload []byte) (runs [][]byte, count int, err error) {
-	const shortest = RunLength * (1 + len(Key{}) + 1) // of a whole run
-	runs = make([][]byte, 0, min(len(payload), MaxPayload)/shortest+1)
+	form, err := survey(id, payload)
+	return form.runs, form.count, err
+}
+
+// form is what one pass over a payload finds.
+type form struct {
+	runs        [][]byte
+	count, work int
+}
+
+func survey(id BundleID, payload []byte) (form, error) {
+	const shortest = RunLength * (entryStart + 1) // of a whole run
+	f := form{runs: make([][]byte, 0, min(len(payload), MaxPayload)/shortest+1)}
 	var e Entry
 	for start, at := 0, 0; at < len(payload); {
-		n := e.Read(id.Processor, payload[at:])
-		if n == 0 {
-			return nil, 0, fmt.Errorf("entry %d is malformed", count)
+		n, _ := e.read(id.Processor, payload[at:])
+		if n == 0 || e.Kind == Lapse {
+			return form{}, fmt.Errorf("entry %d is malformed", f.count)
 		}
 		if (e.Kind == Generation) != (id.Number == 0) {
-			return nil, 0, errors.New("a generation entry is bundle 0, and nothing else is")
+			return form{}, errors.New("a generation entry is bundle 0, and nothing else is")
 		}
-		at, count = at+n, count+1
-		if count%RunLength == 0 || at == len(payload) {
-			runs, start = append(runs, payload[start:at]), at
+		at, f.count, f.work = at+n, f.count+1, f.work+e.work(n)
+		if f.count%RunLength == 0 || at == len(payload) {
+			f.runs, start = append(f.runs, payload[start:at]), at
 		}
 	}
-	if count == 0 || count > MaxEntries || len(payload) > MaxPayload || id.Number == 0 && count > 1 {
-		return nil, 0, fmt.Errorf("%d entries in %d bytes are too few or too many", count, len(payload))
+	if f.count == 0 || f.count > MaxEntries || len(payload) > MaxPayload || id.Number == 0 && f.count > 1 {
+		return form{}, fmt.Errorf("%d entries in %d bytes are too few or too many", f.count, len(payload))
 	}
-	return runs, count, nil
+	return f, nil
 }
 
 // RunLeaf hashes one run of entries.
@@ -180,26 +193,22 @@ func NewGeneration(network canon.Hash, p ProcessorID, generation uint64, longTer
 	label := Label{ID: BundleID{Processor: p, Generation: generation}, Writer: writer.Public()}
 	label.Grant = longTerm.Sign(grantHash(network, label.ID, label.Writer))
 	pen := &Pen{network: network, key: writer, label: label}
-	payload := (&Entry{Kind: Generation}).Append(nil)
-	return pen, pen.sign(0, payload, [][]byte{payload}, 1)
+	swap, _ := pen.Sign(0, (&Entry{Kind: Generation}).Append(nil)) // that payload is well formed
+	return pen, swap
 }
 
 // Sign makes the bundle with the given number, from 1 up, out of entries encoded by Entry.Append.
 func (p *Pen) Sign(number uint64, payload []byte) (*Bundle, error) {
 	id := p.label.ID
 	id.Number = number
-	runs, count, err := SplitRuns(id, payload)
+	form, err := survey(id, payload)
 	if err != nil {
 		return nil, err
 	}
-	return p.sign(number, payload, runs, count), nil
-}
-
-func (p *Pen) sign(number uint64, payload []byte, runs [][]byte, count int) *Bundle {
-	b := &Bundle{Label: p.label, Payload: payload}
-	b.ID.Number, b.Count, b.Root = number, uint16(count), RunTree(runs).Root()
+	b := &Bundle{Label: p.label, Payload: payload, entriesWork: form.work}
+	b.ID, b.Count, b.Root = id, uint16(form.count), RunTree(form.runs).Root()
 	b.Signature = p.key.Sign(b.signed(p.network).Message)
-	return b
+	return b, nil
 }
 
 // Buckets is the number of classes into which identities fall. It is a multiple of most committee counts.

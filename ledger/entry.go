@@ -2,40 +2,58 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/binary"
+	"errors"
 	"fmt"
-	"iter"
-	"math"
+	"unicode/utf8"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/keys"
 )
 
-// Kind is the first byte of an entry, and fixes the layout of the rest. Holds, atomic groups and
-// currencies have room here as further kinds; until they are defined, no bundle may carry them.
+// Kind says what an entry does, and fixes its layout.
 type Kind uint8
 
 // The kinds of entry. Their numbers are part of the log's format.
 const (
-	Transfer   Kind = iota // moves Amount from From to To
+	Transfer   Kind = iota // moves Amount from From to To, or sets it aside if HoldUntil is given
 	Issue                  // creates Amount in To; From is the authority's account
 	Redeem                 // destroys Amount in From; From and To are the authority's account
 	Open                   // opens the processor's next account, with Body as its profile
 	Rotate                 // replaces the processor's long-term key; see Rotation
 	Amend                  // changes the roster at the next epoch; Body is an Amendment
 	Generation             // makes the bundle's key the processor's one writer; see NewGeneration
+	Accept                 // pays out the hold at position Resolves; only its payee's processor may
+	Refuse                 // gives the hold at position Resolves back to its payer; likewise
+	Lapse                  // gives back a hold whose time has come; the log makes it, and no bundle may carry it
+	Freeze                 // stops all debits of From
+	Unfreeze               // allows them again
+	Attest                 // changes nothing, but its receipt proves the balance of From at its position
 )
 
-var kindNames = []string{"transfer", "issue", "redeem", "open", "rotate", "amend", "generation"}
+var kindNames = []string{
+	"transfer", "issue", "redeem", "open", "rotate", "amend", "generation",
+	"accept", "refuse", "lapse", "freeze", "unfreeze", "attest",
+}
 
-// MaxProfile is the largest profile of an account, in bytes.
-const MaxProfile = 256
+// Limits on an entry, in bytes.
+const (
+	MaxProfile   = 256
+	MaxReference = 64
+)
 
-// maxBody gives the longest body of each kind that has one.
-var maxBody = [...]uint64{Open: MaxProfile, Rotate: 96, Amend: 60_000, Generation: 0}
+// MaxChain is the most linked transfers that CheckEntries allows in one chain. So many always fit in a bundle.
+const MaxChain = 256
 
-// Moves reports whether the kind moves money, and so has accounts and an amount instead of a body.
+// maxBody gives the longest body of each kind.
+var maxBody = [Attest + 1]uint64{Open: MaxProfile, Rotate: rotationSize, Amend: 60_000}
+
+// Moves reports whether entries of the kind have a payer, a payee and an amount.
 func (k Kind) Moves() bool { return k <= Redeem }
+
+// Resolves reports whether entries of the kind end a hold, which they name by its position.
+func (k Kind) Resolves() bool { return k >= Accept && k <= Lapse }
+
+// NamesAccount reports whether entries of the kind concern From alone.
+func (k Kind) NamesAccount() bool { return k >= Freeze && k <= Attest }
 
 func (k Kind) String() string { return nameOf(kindNames, uint8(k)) }
 
@@ -51,6 +69,9 @@ func (k *Kind) UnmarshalText(text []byte) error {
 //
 // From.Processor is not encoded: it is always the processor that signed the bundle, so no bytes exist
 // that would debit another processor's account.
+//
+// Times are Unix nanoseconds by the log's clock: an entry is executed at the time in its block's header.
+// The fields from Linked on are optional, and take no byte of the log while they are zero.
 type Entry struct {
 	Kind   Kind      `json:"kind"`
 	Key    Key       `json:"key"`
@@ -58,110 +79,104 @@ type Entry struct {
 	To     Account   `json:"to"`
 	Amount int64     `json:"amount,string"`
 	Body   canon.Hex `json:"body,omitempty"`
+	// Resolves is the position of the hold that an Accept, Refuse or Lapse ends.
+	Resolves uint64 `json:"resolves,omitzero"`
+
+	// Linked chains a transfer to the next one in its bundle: they succeed together or not at all.
+	Linked bool `json:"linked,omitzero"`
+	// Deadline is the last time at which the entry may take effect. After it, its outcome is Expired.
+	Deadline int64 `json:"deadline_ns,string,omitzero"`
+	// HoldUntil makes a transfer a hold, which lapses at this time unless it has been accepted or refused.
+	HoldUntil int64 `json:"hold_until_ns,string,omitzero"`
+	// Returns is the position of the payment that a transfer undoes. Validators keep no old payments, so
+	// they check only that it is an earlier position. Both processors have that payment's receipt.
+	Returns uint64 `json:"returns,omitzero"`
+	// Reference is the processor's own text, in UTF-8.
+	Reference string `json:"reference,omitzero"`
 }
 
 // Check reports why processor p could not put e in a bundle exactly as it is.
 func (e *Entry) Check(p ProcessorID) error {
+	hasAccount := e.Kind.Moves() || e.Kind.NamesAccount()
 	switch {
-	case e.Kind > Generation:
+	case e.Kind > Attest:
 		return fmt.Errorf("entry has kind %d, which does not exist", e.Kind)
-	case !e.Kind.Moves() && (e.From != Account{} || e.To != Account{} || e.Amount != 0):
-		return fmt.Errorf("an entry of kind %s has no accounts or amount", e.Kind)
+	case e.Kind == Lapse:
+		return errors.New("only the log itself makes a hold lapse")
+	case !e.Kind.Moves() && (e.To != Account{} || e.Amount != 0), !hasAccount && e.From != Account{}:
+		return fmt.Errorf("an entry of kind %s has no such accounts or amount", e.Kind)
 	case uint64(len(e.Body)) > maxBody[e.Kind]:
 		return fmt.Errorf("an entry of kind %s has a body of at most %d bytes", e.Kind, maxBody[e.Kind])
 	case e.Kind.Moves() && e.From.Processor != p:
 		return fmt.Errorf("processor %d cannot debit account %s", p, e.From)
+	case hasAccount && e.From.Processor != p:
+		return fmt.Errorf("processor %d cannot %s account %s", p, e.Kind, e.From)
 	case e.Amount < 0:
 		return fmt.Errorf("amount %d is negative", e.Amount)
+	case e.Resolves > maxVarint, e.Resolves != 0 && !e.Kind.Resolves():
+		return fmt.Errorf("an entry of kind %s cannot resolve a hold at position %d", e.Kind, e.Resolves)
+	case e.Plain():
+		return nil
+	}
+	return e.checkOptions()
+}
+
+func (e *Entry) checkOptions() error {
+	switch {
+	case e.options()&^e.Kind.allowedOptions() != 0:
+		return fmt.Errorf("an entry of kind %s cannot have these fields: only a transfer can be linked, held or a return",
+			e.Kind)
+	case e.Deadline < 0 || e.HoldUntil < 0:
+		return errors.New("a deadline or the end of a hold is before 1970")
+	case e.Returns > maxVarint:
+		return fmt.Errorf("there is no position %d to return", e.Returns)
+	case len(e.Reference) > MaxReference || !utf8.ValidString(e.Reference):
+		return fmt.Errorf("a reference must be at most %d bytes of UTF-8", MaxReference)
 	}
 	return nil
+}
+
+// CheckChains reports a chain of linked transfers that is too long, or does not end with a transfer.
+func CheckChains(entries []Entry) error {
+	length := 1
+	for i := range entries {
+		if !entries[i].Linked {
+			length = 1
+			continue
+		}
+		length++
+		if i+1 == len(entries) || entries[i+1].Kind != Transfer {
+			return fmt.Errorf("entry %d is linked, but no transfer follows it", i)
+		}
+		if length > MaxChain {
+			return fmt.Errorf("entry %d makes a chain of more than %d transfers", i, MaxChain)
+		}
+	}
+	return nil
+}
+
+// Plain reports whether the entry has none of the optional fields.
+func (e *Entry) Plain() bool {
+	return !e.Linked && uint64(e.Deadline|e.HoldUntil)|e.Returns|uint64(len(e.Reference)) == 0
 }
 
 // Equal reports whether two entries have the same key and contents.
 func (e *Entry) Equal(other *Entry) bool {
 	return e.Kind == other.Kind && e.Key == other.Key && e.From == other.From && e.To == other.To &&
-		e.Amount == other.Amount && bytes.Equal(e.Body, other.Body)
+		e.Amount == other.Amount && bytes.Equal(e.Body, other.Body) && e.Resolves == other.Resolves &&
+		e.Linked == other.Linked && e.Deadline == other.Deadline && e.HoldUntil == other.HoldUntil &&
+		e.Returns == other.Returns && e.Reference == other.Reference
 }
 
-// Append appends the bytes of an entry that passes Check: kind, key, and then either the payer's index,
-// the payee's processor and index and the amount, or the body's length and the body. Numbers are
-// shortest-form varints, because every validator stores and relays each of these bytes.
-func (e *Entry) Append(buf []byte) []byte {
-	buf = append(append(buf, byte(e.Kind)), e.Key[:]...)
-	if !e.Kind.Moves() {
-		return append(binary.AppendUvarint(buf, uint64(len(e.Body))), e.Body...)
+// Success returns the outcome that the entry has unless it is rejected.
+func (e *Entry) Success() Outcome {
+	switch {
+	case e.HoldUntil != 0:
+		return Held
+	case e.Kind == Refuse:
+		return Released
+	case e.Kind == Lapse:
+		return Lapsed
 	}
-	buf = binary.AppendUvarint(buf, uint64(e.From.Index))
-	buf = binary.AppendUvarint(buf, uint64(e.To.Processor))
-	buf = binary.AppendUvarint(buf, uint64(e.To.Index))
-	return binary.AppendUvarint(buf, uint64(e.Amount))
-}
-
-// Read fills e from the start of data, as an entry of processor p. It returns the number of bytes that
-// the entry takes, or 0 if data does not start with one. Body aliases data.
-func (e *Entry) Read(p ProcessorID, data []byte) int {
-	const fixed = 1 + len(Key{})
-	if len(data) <= fixed || Kind(data[0]) > Generation {
-		return 0
-	}
-	e.Kind, e.Key = Kind(data[0]), Key(data[1:fixed])
-	first, at := varint(data, fixed)
-	if !e.Kind.Moves() {
-		if at > len(data) || first > maxBody[e.Kind] || first > uint64(len(data)-at) {
-			return 0
-		}
-		end := at + int(first)
-		*e = Entry{Kind: e.Kind, Key: e.Key, Body: data[at:end:end]}
-		return end
-	}
-	processor, at := varint(data, at)
-	index, at := varint(data, at)
-	amount, at := varint(data, at)
-	if at > len(data) || first|index > math.MaxUint32 || processor > math.MaxUint16 {
-		return 0
-	}
-	e.From, e.To = Account{p, uint32(first)}, Account{ProcessorID(processor), uint32(index)}
-	e.Amount, e.Body = int64(amount), nil
-	return at
-}
-
-// varint reads a shortest-form number below 2^63 at data[at]. On failure, next is past the end.
-func varint(data []byte, at int) (value uint64, next int) {
-	for shift := uint(0); shift < 63 && at < len(data); shift += 7 {
-		b := data[at]
-		at++
-		value |= uint64(b&0x7f) << (shift & 63)
-		if b < 0x80 {
-			if b == 0 && shift > 0 {
-				break
-			}
-			return value, at
-		}
-	}
-	return 0, len(data) + 1
-}
-
-// Entries yields the index and value of each entry in payload. The value is reused between steps.
-func Entries(p ProcessorID, payload []byte) iter.Seq2[int, *Entry] {
-	return func(yield func(int, *Entry) bool) {
-		var e Entry
-		for i := 0; ; i++ {
-			n := e.Read(p, payload)
-			if n == 0 || !yield(i, &e) {
-				return
-			}
-			payload = payload[n:]
-		}
-	}
-}
-
-// Rotation returns the entry that replaces processor p's long-term key. The old key signs it, so that a
-// stolen generation key cannot take the processor over.
-func Rotation(network canon.Hash, p ProcessorID, key Key, old *keys.Private, next keys.Public) Entry {
-	signature := old.Sign(rotationHash(network, p, key, next))
-	return Entry{Kind: Rotate, Key: key, Body: append(next[:], signature[:]...)}
-}
-
-func rotationHash(network canon.Hash, p ProcessorID, key Key, next keys.Public) canon.Hash {
-	return canon.Sum("rotation", network[:], binary.BigEndian.AppendUint16(nil, uint16(p)), key[:], next[:])
+	return Posted
 }

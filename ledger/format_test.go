@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -41,14 +42,25 @@ func TestMalformedEntries(t *testing.T) {
 		return slices.Concat([]byte{byte(kind)}, make([]byte, 16), rest)
 	}
 	for name, data := range map[string][]byte{
-		"a padded number":     entry(ledger.Transfer, 0x81, 0, 1, 1, 1),
-		"an amount of 2^63":   entry(ledger.Transfer, 1, 1, 1, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 1),
-		"an index of 2^32":    entry(ledger.Transfer, 0x80, 0x80, 0x80, 0x80, 0x10, 1, 1, 1),
-		"a processor of 2^16": entry(ledger.Transfer, 1, 0x80, 0x80, 4, 1, 1),
-		"no amount":           entry(ledger.Transfer, 1, 1, 1),
-		"an unknown kind":     entry(ledger.Generation+1, 0),
-		"a short body":        entry(ledger.Open, 2, 0),
-		"a long profile":      entry(ledger.Open, append([]byte{0x81, 2}, make([]byte, 257)...)...),
+		"a padded number":              entry(ledger.Transfer, 0x81, 0, 1, 1, 1),
+		"an amount of 2^63":            entry(ledger.Transfer, 1, 1, 1, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 1),
+		"an index of 2^32":             entry(ledger.Transfer, 0x80, 0x80, 0x80, 0x80, 0x10, 1, 1, 1),
+		"a processor of 2^16":          entry(ledger.Transfer, 1, 0x80, 0x80, 4, 1, 1),
+		"no amount":                    entry(ledger.Transfer, 1, 1, 1),
+		"an unknown kind":              entry(ledger.Attest+1, 0),
+		"no options":                   entry(0x80, 1, 1, 1, 1),
+		"an empty set of options":      entry(0x80, 1, 1, 1, 1, 0),
+		"an unknown option":            entry(0x80, 1, 1, 1, 1, 32, 1),
+		"a deadline of zero":           entry(0x80, 1, 1, 1, 1, 2, 0),
+		"an empty reference":           entry(0x80, 1, 1, 1, 1, 16, 0),
+		"a short reference":            entry(0x80, 1, 1, 1, 1, 16, 2, 'a'),
+		"a long reference":             entry(0x80, append([]byte{1, 1, 1, 1, 16, 65}, make([]byte, 65)...)...),
+		"a reference that is no text":  entry(0x80, 1, 1, 1, 1, 16, 1, 0xff),
+		"a linked issue":               entry(0x80|ledger.Issue, 1, 1, 1, 1, 1),
+		"a generation with a deadline": entry(0x80|ledger.Generation, 0, 2, 1),
+		"a freeze of index 2^32":       entry(ledger.Freeze, 0x80, 0x80, 0x80, 0x80, 0x10),
+		"a short body":                 entry(ledger.Open, 2, 0),
+		"a long profile":               entry(ledger.Open, append([]byte{0x81, 2}, make([]byte, 257)...)...),
 	} {
 		if n := new(ledger.Entry).Read(0, data); n != 0 {
 			t.Errorf("read %s", name)
@@ -60,6 +72,7 @@ func TestWhatAPenWillNotSign(t *testing.T) {
 	pen, one := testnet.New(testnet.Shape{}).Writer(0, 1).Pen, payment.Append(nil)
 	for name, payload := range map[string][]byte{
 		"nothing": nil, "half an entry": one[:20], "a swap": (&ledger.Entry{Kind: ledger.Generation}).Append(nil),
+		"a lapse":          (&ledger.Entry{Kind: ledger.Lapse, Resolves: 1}).Append(nil),
 		"too many entries": bytes.Repeat(one, ledger.MaxEntries+1),
 		"too many bytes":   bytes.Repeat((&ledger.Entry{Kind: ledger.Amend, Body: make([]byte, 50_000)}).Append(nil), 2),
 	} {
@@ -97,6 +110,7 @@ func TestBadGenesis(t *testing.T) {
 		"a negative balance":   func(g *ledger.Genesis) { g.Processors[0].OpeningBalance = -1 },
 		"too many accounts":    func(g *ledger.Genesis) { g.Processors[0].Accounts = math.MaxUint32 },
 		"a long name":          func(g *ledger.Genesis) { g.Name = strings.Repeat("x", 256) },
+		"no quota":             func(g *ledger.Genesis) { g.Quota = ledger.Quota{} },
 		"a committee of three": func(g *ledger.Genesis) { g.Params.CommitteeSize = 3 },
 	} {
 		g := testnet.New(testnet.Shape{}).Genesis
@@ -110,10 +124,13 @@ func FuzzEntry(f *testing.F) {
 	f.Add(payment.Append(nil))
 	f.Add((&ledger.Entry{Amount: math.MaxInt64, To: ledger.Account{Processor: ledger.Authority, Index: math.MaxUint32}}).Append(nil))
 	f.Add((&ledger.Entry{Kind: ledger.Open, Body: []byte("profile")}).Append(nil))
+	f.Add((&ledger.Entry{Linked: true, Deadline: 1, HoldUntil: 2, Returns: 3, Reference: "é"}).Append(nil))
+	f.Add((&ledger.Entry{Kind: ledger.Accept, Resolves: 5, Deadline: 1}).Append(nil))
+	f.Add((&ledger.Entry{Kind: ledger.Freeze, Reference: "court order"}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		e := payment // whatever it held must not show through
-		ledger.ReadCredit(data, new(ledger.Entry))
-		if n := e.Read(7, data); n > 0 && (e.Check(7) != nil || !bytes.Equal(e.Append(nil), data[:n])) {
+		new(ledger.Logged).ReadCredit(data)
+		if n := e.Read(7, data); n > 0 && (e.Check(7) != nil && e.Kind != ledger.Lapse || !bytes.Equal(e.Append(nil), data[:n])) {
 			t.Fatalf("%x reads as %+v", data[:n], e)
 		}
 	})
@@ -124,9 +141,11 @@ func FuzzExecution(f *testing.F) {
 	n := testnet.New(testnet.Shape{Accounts: 3})
 	joiner, _, _ := n.Validator(8)
 	amendment := n.Approve(n.Roster, ledger.Key{}, &ledger.Amendment{Validators: []ledger.Change{{ID: 8, Validator: joiner}}})
-	rotation := ledger.Rotation(n.Roster.Network, 0, ledger.Key{}, n.Processors[0], joiner.Identity)
+	rotation := ledger.Rotation(n.Roster.Network, 0, ledger.Key{}, n.Processors[0], keys.FromSeed([32]byte{}))
 	f.Add(amendment.Append(payment.Append(nil)))
 	f.Add(rotation.Append((&ledger.Entry{Kind: ledger.Open}).Append(nil)))
+	hold := ledger.Entry{To: ledger.Account{Index: 1}, Amount: 5, HoldUntil: 9, Linked: true}
+	f.Add((&ledger.Entry{Kind: ledger.Accept, Resolves: 2}).Append(payment.Append(hold.Append(nil))))
 	w := n.Writer(0, 1)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		bundle, err := w.Pen.Sign(1, payload)
@@ -139,7 +158,10 @@ func FuzzExecution(f *testing.F) {
 		for _, balance := range all {
 			sum += balance
 		}
-		if s.Undo(); sum != 6000 || slices.Min(all) < 0 || !slices.EqualFunc(s.Balances, ledger.NewState(n.Roster, n.Scheme).Balances, slices.Equal) {
+		for _, hold := range s.Holds() {
+			sum += hold.Amount
+		}
+		if s.Undo(); sum != 6000 || len(s.Holds()) > 0 || slices.Min(all) < 0 || !slices.EqualFunc(s.Balances, ledger.NewState(n.Roster, n.Scheme).Balances, slices.Equal) {
 			t.Fatalf("the balances were %v, and after undoing are %v", all, s.Balances)
 		}
 	})

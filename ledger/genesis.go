@@ -152,6 +152,7 @@ type Genesis struct {
 	Version    uint8       `json:"version"`
 	Name       string      `json:"name"`
 	Params     Params      `json:"params"`
+	Quota      Quota       `json:"quota"`     // of each processor, until an amendment gives it another
 	Threshold  uint16      `json:"threshold"` // operators who must approve an amendment
 	Operators  []Party     `json:"operators"`
 	Validators []Validator `json:"validators"`
@@ -161,13 +162,14 @@ type Genesis struct {
 }
 
 // GenesisVersion is the only version of genesis that this program reads.
-const GenesisVersion = 1
+const GenesisVersion = 2
 
 // Code implements canon.Value.
 func (g *Genesis) Code(c *canon.Codec) {
 	canon.U8(c, &g.Version)
 	canon.String(c, &g.Name, maxName)
 	g.Params.Code(c)
+	g.Quota.Code(c)
 	canon.U16(c, &g.Threshold)
 	canon.Values(c, &g.Operators, MaxValidators)
 	canon.Values(c, &g.Validators, MaxValidators)
@@ -204,8 +206,8 @@ func (g *Genesis) Check() error {
 	if err := canon.Decode(canon.Encode(g), new(Genesis)); err != nil {
 		return fmt.Errorf("a name or list is too long: %w", err)
 	}
-	if n := len(g.Operators); 2*int(g.Threshold) <= n || int(g.Threshold) > n {
-		return fmt.Errorf("the threshold must be a majority of the %d operators, not %d", n, g.Threshold)
+	if err := g.Quota.Check(); err != nil {
+		return err
 	}
 	if len(g.Processors) == 0 {
 		return errors.New("there is no processor")

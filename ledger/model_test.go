@@ -148,11 +148,11 @@ func hashOf(books *ledger.Books) canon.Hash {
 }
 
 func (m *machine) commit(t *rapid.T) {
-	books := m.state.Finish(rapid.Bool().Draw(t, "ends epoch"))
+	books, _ := m.state.Finish(rapid.Bool().Draw(t, "ends epoch"))
 	m.check(t)
 	m.state.Commit()
 	m.sealed, m.published, m.publishedHash = m.draft.clone(), books, hashOf(books)
-	if m.state.Begin(); books.Position != m.draft.position {
+	if m.state.Begin(0); books.Position != m.draft.position {
 		t.Fatalf("at position %d, want %d", books.Position, m.draft.position)
 	}
 }
@@ -161,7 +161,7 @@ func (m *machine) undo(t *rapid.T) {
 	if rapid.Bool().Draw(t, "finished") {
 		m.state.Finish(true)
 	}
-	m.state.Begin()
+	m.state.Begin(0)
 	m.draft = m.sealed.clone()
 }
 
@@ -192,7 +192,7 @@ func TestStateAgainstAModel(t *testing.T) {
 		for _, account := range []string{"0:0", "0:1", "1:0", "1:1"} {
 			m.draft.balances[testnet.Account(account)] = big.NewInt(1 << 62)
 		}
-		m.state.Begin()
+		m.state.Begin(0)
 		for _, p := range processors {
 			m.apply(t, n.Writer(p, 1).Swap)
 		}
@@ -236,7 +236,7 @@ func TestAnUndoneDraftLeavesNoTrace(t *testing.T) {
 
 // execute applies bundles in a new draft, which it leaves open.
 func execute(t interface{ Fatal(...any) }, s *ledger.State, endsEpoch bool, bundles ...*ledger.Bundle) (results []ledger.Result) {
-	s.Begin()
+	s.Begin(0)
 	for _, b := range bundles {
 		result, err := s.Apply(b)
 		if err != nil {

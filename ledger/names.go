@@ -124,7 +124,7 @@ func (k *Key) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// Outcome is what executing an entry did. Anything but Posted changed nothing, and is just as final.
+// Outcome is what executing an entry did. An entry that has not Succeeded changed nothing, and that is just as final.
 type Outcome uint8
 
 // The outcomes. Their numbers are part of the log's format.
@@ -135,12 +135,24 @@ const (
 	Overflow                  // the payee's balance would pass 2^63-1, or no account can be added
 	SameAccount               // the payer is the payee
 	Unauthorized              // a signature, an approval or the authority's role is missing
-	Invalid                   // the amount is zero, or the body cannot be applied
+	Invalid                   // the amount is zero, the body cannot be applied, or a chain has no last transfer
+	Held                      // the amount is set aside
+	Released                  // the hold was refused, and its payer has the amount again
+	Lapsed                    // the hold's time came, and its payer has the amount again
+	Expired                   // the deadline had passed, or the hold's time had already come
+	LinkedFailed              // another transfer of its chain was rejected
+	AccountFrozen             // the payer is frozen
+	UnknownHold               // no hold at that position is still open and payable to the processor
+	OverQuota                 // it would take the processor beyond its Quota
 )
 
 var outcomeNames = []string{
 	"posted", "insufficient_funds", "unknown_account", "overflow", "same_account", "unauthorized", "invalid",
+	"held", "released", "lapsed", "expired", "linked_failed", "account_frozen", "unknown_hold", "over_quota",
 }
+
+// Succeeded reports whether the entry took effect.
+func (o Outcome) Succeeded() bool { return o == Posted || o >= Held && o <= Lapsed }
 
 func (o Outcome) String() string { return nameOf(outcomeNames, uint8(o)) }
 

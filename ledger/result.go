@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/tidewater-ledger/tidewater/canon"
+import (
+	"encoding/binary"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+)
 
 // Skip says why an ordered bundle got no positions.
 type Skip uint8
@@ -18,21 +22,50 @@ func (s Skip) String() string {
 	return nameOf([]string{"logged", "forged", "stale", "repeated", "early"}, uint8(s))
 }
 
-// Result is what became of one ordered bundle. If it was skipped, the other fields are zero.
+// Result is what became of one ordered bundle. If it was skipped, the other fields are zero. With the bundle,
+// it says all that each entry did, so nobody needs any state to redo or undo it.
 type Result struct {
 	Skip  Skip   `json:"-"`
 	First uint64 `json:"first"` // the position of its first entry
 	// Accounts is how many accounts the processor had before it. The accounts that the bundle opens
 	// take the indexes from there on.
 	Accounts uint32 `json:"accounts"`
-	// Rejections lists the entries whose outcome is not Posted, by ascending index.
-	Rejections []Rejection `json:"rejections,omitempty"`
+	// Each of these lists is by ascending index. An entry that is not rejected has the outcome Entry.Success.
+	Rejections   []Rejection   `json:"rejections,omitempty"`
+	Resolutions  []Resolution  `json:"resolutions,omitempty"`
+	Attestations []Attestation `json:"attestations,omitempty"`
 }
 
 // Rejection is the outcome of an entry that changed nothing.
 type Rejection struct {
 	Index   uint16  `json:"index"`
 	Outcome Outcome `json:"outcome"`
+}
+
+// Resolution is the hold that an Accept or a Refuse ended.
+type Resolution struct {
+	Index uint16 `json:"index"`
+	Hold  Hold   `json:"hold"`
+}
+
+// Attestation is what an Attest found.
+type Attestation struct {
+	Index   uint16  `json:"index"`
+	Balance Balance `json:"balance"`
+}
+
+// Balance is the state of one account.
+type Balance struct {
+	Available int64 `json:"available,string"` // what can be spent
+	Held      int64 `json:"held,string"`      // what its open holds have set aside
+	Frozen    bool  `json:"frozen"`
+}
+
+// Code implements canon.Value.
+func (b *Balance) Code(c *canon.Codec) {
+	canon.U64(c, &b.Available)
+	canon.U64(c, &b.Held)
+	canon.Bool(c, &b.Frozen)
 }
 
 // Code implements canon.Value.
@@ -42,10 +75,36 @@ func (r *Result) Code(c *canon.Codec) {
 	}
 	canon.U64(c, &r.First)
 	canon.U32(c, &r.Accounts)
-	canon.List(c, &r.Rejections, MaxEntries, func(c *canon.Codec, rejection *Rejection) {
+	rareList(c, &r.Rejections, func(c *canon.Codec, rejection *Rejection) {
 		canon.U16(c, &rejection.Index)
 		canon.U8(c, &rejection.Outcome)
 	})
+	rareList(c, &r.Resolutions, func(c *canon.Codec, resolution *Resolution) {
+		canon.U16(c, &resolution.Index)
+		resolution.Hold.Code(c)
+	})
+	rareList(c, &r.Attestations, func(c *canon.Codec, attestation *Attestation) {
+		canon.U16(c, &attestation.Index)
+		attestation.Balance.Code(c)
+	})
+}
+
+// Size is about how much memory the result takes.
+func (r *Result) Size() int {
+	return 96 + 4*len(r.Rejections) + 48*len(r.Resolutions) + 32*len(r.Attestations)
+}
+
+// rareList codes a list that is usually empty, and then takes one byte.
+func rareList[T any](c *canon.Codec, list *[]T, element func(*canon.Codec, *T)) {
+	present := len(*list) > 0
+	canon.Bool(c, &present)
+	if !present {
+		return
+	}
+	canon.List(c, list, MaxEntries, element)
+	if len(*list) == 0 {
+		c.Fail("an empty list is marked as present")
+	}
 }
 
 // Leaf commits to a bundle's keys, contents, positions and outcomes.
@@ -54,53 +113,173 @@ func (r *Result) Leaf(label *Label) canon.Hash {
 	return canon.Sum("result", digest[:], canon.Encode(r))
 }
 
-// Logged is an entry with its place in history.
+// Logged is an entry with its place in history, and with all that it did.
 type Logged struct {
 	Entry
-	Position uint64
-	Outcome  Outcome
-	Opened   uint32 // the new account's index, if the entry is a posted Open
-	Bytes    []byte // the entry's encoding
+	Processor ProcessorID // whose bundle had it; for a Lapse, the payer's
+	Position  uint64
+	Time      int64 // of its block's header, in Unix nanoseconds
+	Outcome   Outcome
+	Opened    uint32  // the new account's index, if the entry is a posted Open
+	Hold      Hold    // the hold that the entry began or ended, if it did
+	Balance   Balance // of From, if the entry is a posted Attest
+	Bytes     []byte  // the entry's encoding
 }
 
-// Each calls visit for every entry of a bundle that was logged with result r. The value is reused.
-func (r *Result) Each(b *Bundle, visit func(*Logged)) {
+// Each calls visit for every entry of a bundle that was logged with result r. The value is reused. Its Time is
+// zero, since only the header knows it: see EachAt.
+func (r *Result) Each(b *Bundle, visit func(*Logged)) { r.EachAt(0, b, visit) }
+
+// EachAt is Each for a bundle under a header with the given time.
+func (r *Result) EachAt(time int64, b *Bundle, visit func(*Logged)) {
+	r.EachFrom(0, time, b.ID.Processor, b.Payload, visit)
+}
+
+// EachFrom is EachAt for a part of a payload that begins with the entry at index start. It cannot tell Opened
+// unless start is 0.
+func (r *Result) EachFrom(start uint16, time int64, p ProcessorID, payload []byte, visit func(*Logged)) {
 	if r.Skip != NotSkipped {
 		return
 	}
-	var l Logged
-	rejections, opened := r.Rejections, r.Accounts
-	for i, rest := uint16(0), b.Payload; ; i++ {
-		n := l.Read(b.ID.Processor, rest)
+	l := Logged{Processor: p, Time: time}
+	unread, opened := *r, r.Accounts
+	for i := start; ; i++ {
+		n := l.Read(p, payload)
 		if n == 0 {
 			return
 		}
-		l.Position, l.Outcome, l.Opened = r.First+uint64(i), Posted, 0
-		l.Bytes, rest = rest[:n], rest[n:]
-		if len(rejections) > 0 && rejections[0].Index == i {
-			l.Outcome, rejections = rejections[0].Outcome, rejections[1:]
-		} else if l.Kind == Open {
+		l.Position, l.Outcome, l.Opened, l.Hold, l.Balance = r.First+uint64(i), l.Success(), 0, Hold{}, Balance{}
+		l.Bytes, payload = payload[:n], payload[n:]
+		for len(unread.Rejections) > 0 && unread.Rejections[0].Index < i {
+			unread.Rejections = unread.Rejections[1:]
+		}
+		switch {
+		case len(unread.Rejections) > 0 && unread.Rejections[0].Index == i:
+			l.Outcome = unread.Rejections[0].Outcome
+		case l.Outcome == Held:
+			l.Hold = l.holdAt(l.Position)
+		case l.Kind == Open && start == 0:
 			l.Opened, opened = opened, opened+1
+		case l.Kind.Resolves():
+			for ; len(unread.Resolutions) > 0 && unread.Resolutions[0].Index <= i; unread.Resolutions = unread.Resolutions[1:] {
+				l.Hold = unread.Resolutions[0].Hold
+			}
+		case l.Kind == Attest:
+			for ; len(unread.Attestations) > 0 && unread.Attestations[0].Index <= i; unread.Attestations = unread.Attestations[1:] {
+				l.Balance = unread.Attestations[0].Balance
+			}
 		}
 		visit(&l)
 	}
 }
 
-// Changes calls change for each balance that the entry changed. Adding the amounts redoes the entry,
-// and subtracting them undoes it, in any order.
-func (l *Logged) Changes(change func(account Account, amount int64)) {
-	if l.Outcome != Posted || !l.Kind.Moves() {
+func (e *Entry) holdAt(position uint64) Hold {
+	return Hold{Position: position, From: e.From, To: e.To, Amount: e.Amount, Until: e.HoldUntil}
+}
+
+// EachLapse calls visit for the lapses of a block, which take its last positions, up to and including last.
+// The value is reused.
+func EachLapse(lapsed []Hold, last uint64, time int64, visit func(*Logged)) {
+	if len(lapsed) == 0 {
 		return
 	}
-	if l.Kind != Issue {
-		change(l.From, -l.Amount)
-	}
-	if l.Kind != Redeem {
-		change(l.To, l.Amount)
+	l := Logged{Entry: Entry{Kind: Lapse}, Time: time, Outcome: Lapsed}
+	for i, h := range lapsed {
+		l.Processor, l.Position = h.From.Processor, last-uint64(len(lapsed)-1-i)
+		l.Resolves, l.Hold = h.Position, h
+		l.Bytes = l.Entry.Append(nil)
+		visit(&l)
 	}
 }
 
-// Credits reports whether the entry belongs in its payee's Tip.Credits.
-func (l *Logged) Credits() bool {
-	return l.Outcome == Posted && l.Kind.Moves() && l.To.Processor != l.From.Processor
+// Changes calls change for each available balance that the entry changed. Adding the amounts redoes the
+// entry, and subtracting them undoes it, in any order.
+func (l *Logged) Changes(change func(account Account, amount int64)) {
+	switch {
+	case l.Outcome == Posted && l.Kind.Moves():
+		if l.Kind != Issue {
+			change(l.From, -l.Amount)
+		}
+		if l.Kind != Redeem {
+			change(l.To, l.Amount)
+		}
+	case l.Outcome == Held:
+		change(l.From, -l.Amount)
+	case l.Outcome == Posted && l.Kind == Accept:
+		change(l.Hold.To, l.Hold.Amount)
+	case l.Outcome == Released || l.Outcome == Lapsed:
+		change(l.Hold.From, l.Hold.Amount)
+	}
+}
+
+// HeldChanges is Changes for the money that holds have set aside, which counts as their payers'.
+func (l *Logged) HeldChanges(change func(account Account, amount int64)) {
+	if l.Outcome == Held {
+		change(l.From, l.Amount)
+	} else if l.EndsHold() {
+		change(l.Hold.From, -l.Hold.Amount)
+	}
+}
+
+// EndsHold reports whether the entry accepted or refused l.Hold, or is its lapse.
+func (l *Logged) EndsHold() bool { return l.Kind.Resolves() && l.Outcome.Succeeded() }
+
+// Notifies calls notify for each processor whose Tip.Credits takes in the entry: each that is party to its
+// money and does not have it in a bundle of its own.
+func (l *Logged) Notifies(notify func(ProcessorID)) {
+	switch {
+	case !l.Outcome.Succeeded():
+	case l.Kind.Moves() && l.To.Processor != l.Processor:
+		notify(l.To.Processor)
+	case l.Kind == Lapse:
+		notify(l.Hold.From.Processor)
+		if l.Hold.To.Processor != l.Hold.From.Processor {
+			notify(l.Hold.To.Processor)
+		}
+	case l.Kind.Resolves() && l.Hold.From.Processor != l.Processor:
+		notify(l.Hold.From.Processor)
+	}
+}
+
+const creditStart = 8 + 2
+
+// AppendCredit appends an entry that succeeded, in the form in which Tip.Credits takes it: its position, its
+// processor, its Bytes and, if it ended a hold, that hold.
+func (l *Logged) AppendCredit(credits []byte) []byte {
+	credits = appendCredit(credits, l.Position, l.Processor, l.Bytes)
+	if l.Kind.Resolves() {
+		return canon.Append(credits, &l.Hold)
+	}
+	return credits
+}
+
+func appendCredit(credits []byte, position uint64, p ProcessorID, entry []byte) []byte {
+	credits = binary.BigEndian.AppendUint64(credits, position)
+	return append(binary.BigEndian.AppendUint16(credits, uint16(p)), entry...)
+}
+
+// ReadCredit is the inverse of AppendCredit. It leaves Time as it is, and returns the credit's length, or 0 if
+// there is none.
+func (l *Logged) ReadCredit(credits []byte) int {
+	if len(credits) < creditStart {
+		return 0
+	}
+	l.Position, l.Processor = binary.BigEndian.Uint64(credits), ProcessorID(binary.BigEndian.Uint16(credits[8:]))
+	end := creditStart + l.Read(l.Processor, credits[creditStart:])
+	if end == creditStart {
+		return 0
+	}
+	l.Outcome, l.Opened, l.Hold, l.Balance, l.Bytes = l.Success(), 0, Hold{}, Balance{}, credits[creditStart:end]
+	if l.Outcome == Held {
+		l.Hold = l.holdAt(l.Position)
+	}
+	if !l.Kind.Resolves() {
+		return end
+	}
+	var h Hold
+	if len(credits) < end+HoldSize || canon.Decode(credits[end:end+HoldSize], &h) != nil {
+		return 0
+	}
+	l.Hold = h
+	return end + HoldSize
 }

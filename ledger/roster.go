@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -25,12 +27,16 @@ type Roster struct {
 	Fleet      []ValidatorID // those not removed, ascending; they vote on seals
 	Processors []Party       // by ID, with the keys that they joined with
 	Auditors   []Party
+	Operators  []Party // by ID, with their present keys
+	Threshold  uint16  // operators who must approve the next amendment
+
+	quotas map[ProcessorID]Quota // those that amendments have set
 }
 
 // NewRoster returns the founding roster.
 func NewRoster(g *Genesis) *Roster {
 	r := &Roster{Genesis: g, Network: g.Hash(), Validators: g.Validators, Auditors: g.Auditors}
-	r.Hash = r.Network
+	r.Hash, r.Operators, r.Threshold = r.Network, g.Operators, g.Threshold
 	for _, p := range g.Processors {
 		r.Processors = append(r.Processors, p.Party)
 	}
@@ -52,15 +58,34 @@ func (r *Roster) Has(id ValidatorID) bool {
 	return int(id) < len(r.Validators) && !r.Validators[id].Removed
 }
 
+// Quota returns a processor's quota.
+func (r *Roster) Quota(p ProcessorID) Quota {
+	quota, amended := r.quotas[p]
+	if amended {
+		return quota
+	}
+	return r.Genesis.Quota
+}
+
 func (r *Roster) check() error {
 	g := r.Genesis
+	if 2*int(r.Threshold) <= len(r.Operators) || int(r.Threshold) > len(r.Operators) {
+		return fmt.Errorf("the threshold must be a majority of the %d operators, not %d", len(r.Operators), r.Threshold)
+	}
+	frozen := 0
+	for p := range r.Processors {
+		frozen += int(r.Quota(ProcessorID(p)).FrozenAccounts)
+	}
+	if frozen > maxFrozenInAll {
+		return fmt.Errorf("the quotas allow %d frozen accounts in all, and the most is %d", frozen, maxFrozenInAll)
+	}
 	if len(r.Fleet) < g.Params.Seats() {
 		return fmt.Errorf("%d validators cannot fill %d seats", len(r.Fleet), g.Params.Seats())
 	}
 	if len(r.Validators) > MaxValidators || max(len(r.Processors), len(r.Auditors)) > MaxProcessors {
 		return errors.New("too many validators, processors or auditors")
 	}
-	parties := slices.Concat(g.Operators, r.Processors, r.Auditors, []Party{g.Authority})
+	parties := slices.Concat(r.Operators, r.Processors, r.Auditors, []Party{g.Authority})
 	voteKeys := map[keys.VoteKey]bool{}
 	for _, id := range r.Fleet {
 		v := &r.Validators[id]
@@ -88,8 +113,26 @@ type Amendment struct {
 	// Processors are added, with the next IDs and no accounts.
 	Processors []Party `json:"processors,omitempty"`
 	// Auditors are added; one that is on the roster already, with the same name and key, is removed.
-	Auditors  []Party    `json:"auditors,omitempty"`
-	Approvals []Approval `json:"approvals"`
+	Auditors []Party `json:"auditors,omitempty"`
+	// Quotas replace those of processors, which may be joining by this same amendment.
+	Quotas []QuotaChange `json:"quotas,omitempty"`
+	// Operators get new keys, and Threshold, unless it is zero, replaces the number of them who must approve.
+	// Both govern the next amendment. This one is approved under the roster that it changes.
+	Operators []OperatorKey `json:"operators,omitempty"`
+	Threshold uint16        `json:"threshold,omitzero"`
+	Approvals []Approval    `json:"approvals"`
+}
+
+// QuotaChange gives a processor's new quota.
+type QuotaChange struct {
+	Processor ProcessorID `json:"processor"`
+	Quota
+}
+
+// OperatorKey gives an operator's new key.
+type OperatorKey struct {
+	ID  uint16      `json:"id"`
+	Key keys.Public `json:"key"`
 }
 
 // Change gives a validator's new description.
@@ -121,6 +164,15 @@ func (a *Amendment) codeTerms(c *canon.Codec) {
 	})
 	canon.Values(c, &a.Processors, MaxProcessors)
 	canon.Values(c, &a.Auditors, MaxProcessors)
+	canon.List(c, &a.Quotas, MaxProcessors+1, func(c *canon.Codec, change *QuotaChange) {
+		canon.U16(c, &change.Processor)
+		change.Code(c)
+	})
+	canon.List(c, &a.Operators, MaxValidators, func(c *canon.Codec, operator *OperatorKey) {
+		canon.U16(c, &operator.ID)
+		c.Fixed(operator.Key[:])
+	})
+	canon.U16(c, &a.Threshold)
 }
 
 // Terms is the hash that operators sign.
@@ -165,10 +217,36 @@ func (r *Roster) Preview(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 		}
 	}
 	next.listFleet()
+	if err := next.amendRules(a); err != nil {
+		return nil, err
+	}
 	if err := next.check(); err != nil {
 		return nil, err
 	}
 	return &next, nil
+}
+
+// amendRules applies an amendment's quotas, operators' keys and threshold to a roster that is being made.
+func (r *Roster) amendRules(a *Amendment) error {
+	quotas := map[ProcessorID]Quota{}
+	maps.Copy(quotas, r.quotas)
+	r.quotas, r.Operators, r.Threshold = quotas, slices.Clone(r.Operators), cmp.Or(a.Threshold, r.Threshold)
+	for _, change := range a.Quotas {
+		if change.Processor.Book() > len(r.Processors) {
+			return fmt.Errorf("there is no processor %d to give a quota", change.Processor)
+		}
+		if err := change.Check(); err != nil {
+			return fmt.Errorf("processor %d: %w", change.Processor, err)
+		}
+		r.quotas[change.Processor] = change.Quota
+	}
+	for _, operator := range a.Operators {
+		if int(operator.ID) >= len(r.Operators) {
+			return fmt.Errorf("there is no operator %d to give a key", operator.ID)
+		}
+		r.Operators[operator.ID].Key = operator.Key
+	}
+	return nil
 }
 
 // Follow applies those amendments of a history from genesis that r does not have yet.
@@ -191,9 +269,9 @@ func CodeAmendments(c *canon.Codec, history *[]*Amendment) {
 }
 
 func (r *Roster) checkApprovals(a *Amendment) error {
-	terms, operators := a.Terms(), r.Genesis.Operators
-	if len(a.Approvals) < int(r.Genesis.Threshold) {
-		return fmt.Errorf("%w: %d of %d", ErrUnapproved, len(a.Approvals), r.Genesis.Threshold)
+	terms, operators := a.Terms(), r.Operators
+	if len(a.Approvals) < int(r.Threshold) {
+		return fmt.Errorf("%w: %d of %d", ErrUnapproved, len(a.Approvals), r.Threshold)
 	}
 	seen := map[uint16]bool{}
 	for _, approval := range a.Approvals {

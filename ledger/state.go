@@ -3,9 +3,7 @@ package ledger
 import (
 	"errors"
 	"math"
-	"slices"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
 )
 
@@ -16,21 +14,43 @@ var ErrNoPayload = errors.New("a bundle that is not skipped has no payload")
 type State struct {
 	// Sealed is the books as of the last Commit.
 	Sealed *Books
-	// Balances has one flat array for each book. It includes the draft's changes.
+	// Balances has one flat array of available balances for each book. It includes the draft's changes.
 	Balances [][]int64
 
-	scheme  keys.Scheme
+	scheme keys.Scheme
+	holds  holdTable // includes the draft's changes
+
 	draft   *Books
+	clock   clock
 	applied []applied
+	lapsed  []Hold
 	credits []creditStream // by book: the draft's credits
-	ownPage []bool         // by book: whether the draft has its own copy of Profiles
-	entries [stride]parsed // scratch space
-	touched int64          // keeps the compiler from dropping the loads in warm
+	owned   []owned        // by book
+
+	// Scratch space.
+	entries [stride]parsed
+	chain   []parsed // linked transfers that wait for their last
+	ending  Logged
+	touched int64 // keeps the compiler from dropping the loads in warm
 }
 
-// stride is how many entries are read, warmed and executed together: enough for their cache misses to
-// overlap, and so few that their balances are still at hand when their turn comes.
-const stride = 64
+// owned says of which lists in a book the draft has its own copy. It shares the others with the sealed book.
+type owned struct{ profiles, frozen bool }
+
+// clock is a draft's time. It remembers what it has been asked, and so between which times every answer, and
+// with them the whole draft, would have been the same.
+type clock struct{ now, earliest, latest int64 }
+
+func (c *clock) after(t int64) bool {
+	if c.now > t {
+		c.earliest = max(c.earliest, t+1)
+		return true
+	}
+	c.latest = min(c.latest, t)
+	return false
+}
+
+func (c *clock) reached(t int64) bool { return c.after(t - 1) }
 
 // A book has room for one more account in every headroom. Beyond that its balances move to a larger array,
 // which holds up execution for as long as the copy takes.
@@ -39,11 +59,6 @@ const headroom = 64
 type applied struct {
 	bundle *Bundle
 	result Result
-}
-
-type parsed struct {
-	Entry
-	bytes []byte
 }
 
 // NewState returns the state at genesis.
@@ -68,16 +83,26 @@ func EmptyState(books *Books, scheme keys.Scheme) *State {
 	return s
 }
 
-// Begin starts a draft, undoing any that is open.
-func (s *State) Begin() {
+// Begin starts a draft whose entries are executed at the given time, undoing any that is open.
+func (s *State) Begin(time int64) {
 	s.Undo()
-	s.draft = s.Sealed.clone()
+	s.draft, s.clock = s.Sealed.clone(), clock{now: time, earliest: math.MinInt64, latest: math.MaxInt64}
 	for len(s.credits) < len(s.draft.Books) {
-		s.credits, s.ownPage = append(s.credits, creditStream{}), append(s.ownPage, false)
+		s.credits, s.owned = append(s.credits, creditStream{}), append(s.owned, owned{})
 	}
 	for i := range s.credits {
-		s.credits[i], s.ownPage[i] = creditStream{pending: s.credits[i].pending[:0]}, false
+		s.credits[i], s.owned[i] = creditStream{pending: s.credits[i].pending[:0]}, owned{}
 	}
+}
+
+// Retime moves an unfinished draft to another time, if everything in it would have gone the same way then.
+// Otherwise it returns false, and the draft must begin again.
+func (s *State) Retime(time int64) bool {
+	if time < s.clock.earliest || time > s.clock.latest {
+		return false
+	}
+	s.clock.now = time
+	return true
 }
 
 // Apply executes the next bundle of the merged order, or skips it.
@@ -96,7 +121,7 @@ func (s *State) Apply(b *Bundle) (Result, error) {
 	book.mark(b.ID.Number)
 
 	result := Result{First: s.draft.Position + 1, Accounts: book.Accounts}
-	result.Rejections = s.executeAll(b)
+	s.executeAll(b, &result)
 	book.AddBundle(result.Leaf(&b.Label))
 	s.applied = append(s.applied, applied{b, result})
 	return result, nil
@@ -124,192 +149,32 @@ func (s *State) admit(b *Bundle) Skip {
 	return NotSkipped
 }
 
-func (s *State) executeAll(b *Bundle) (rejections []Rejection) {
-	rest := b.Payload
-	for first := 0; first < int(b.Count); first += stride {
-		entries := s.entries[:min(stride, int(b.Count)-first)]
-		for i := range entries {
-			n := entries[i].Read(b.ID.Processor, rest)
-			entries[i].bytes, rest = rest[:n], rest[n:]
-		}
-		s.warm(entries)
-		for i := range entries {
-			s.draft.Position++
-			if outcome := s.execute(b.ID.Processor, &entries[i]); outcome != Posted {
-				rejections = append(rejections, Rejection{uint16(first + i), outcome})
-			}
-		}
-	}
-	return rejections
-}
-
-// warm loads the entries' balances, so that the CPU overlaps the cache misses that execution would take
-// one by one. It overlaps only those within a few hundred instructions, so the last loop does nothing else.
-func (s *State) warm(entries []parsed) {
-	balances := make([]*int64, 0, 2*stride)
-	for i := range entries {
-		if from, to := s.balance(entries[i].From), s.balance(entries[i].To); from != nil && to != nil {
-			balances = append(balances, from, to)
-		}
-	}
-	var sum int64
-	for _, balance := range balances {
-		sum += *balance
-	}
-	s.touched = sum
-}
-
-// balance returns where an account's balance is, or nil if it has not been opened.
-func (s *State) balance(a Account) *int64 {
-	if book := a.Processor.Book(); book < len(s.Balances) && int(a.Index) < len(s.Balances[book]) {
-		return &s.Balances[book][a.Index]
-	}
-	return nil
-}
-
-func (s *State) execute(p ProcessorID, e *parsed) Outcome {
-	switch e.Kind {
-	case Transfer, Issue, Redeem:
-		return s.move(e)
-	case Open:
-		return s.open(p, e.Body)
-	case Rotate:
-		return s.rotate(p, &e.Entry)
-	case Amend:
-		return s.amend(e.Body)
-	default: // Generation, which Apply has done
-		return Posted
-	}
-}
-
-func (s *State) move(e *parsed) Outcome {
-	from, to := s.balance(e.From), s.balance(e.To)
-	switch {
-	case e.Kind != Transfer && e.From.Processor != Authority:
-		return Unauthorized
-	case from == nil || to == nil:
-		return UnknownAccount
-	case e.Amount == 0 || e.Kind == Redeem && from != to:
-		return Invalid
-	case e.Kind == Transfer && from == to:
-		return SameAccount
-	case e.Kind != Issue && *from < e.Amount:
-		return InsufficientFunds
-	case e.Kind != Redeem && *to > math.MaxInt64-e.Amount:
-		return Overflow
-	}
-	if e.Kind != Issue {
-		*from -= e.Amount
-	}
-	if e.Kind != Redeem {
-		*to += e.Amount
-	}
-	if e.To.Processor != e.From.Processor {
-		payee := e.To.Processor.Book()
-		credits := &s.credits[payee]
-		credits.pending = AppendCredit(credits.pending, s.draft.Position, e.From.Processor, e.bytes)
-		if len(credits.pending) >= creditInstalment {
-			credits.flush(&s.draft.Books[payee].Tip)
-		}
-	}
-	return Posted
-}
-
-func (s *State) open(p ProcessorID, profile []byte) Outcome {
-	book := s.draft.Of(p)
-	if book.Accounts >= MaxAccounts {
-		return Overflow
-	}
-	if len(profile) > 0 {
-		if !s.ownPage[p.Book()] {
-			book.Profiles, s.ownPage[p.Book()] = slices.Clone(book.Profiles), true
-		}
-		page := int(book.Accounts / ProfilePage)
-		for len(book.Profiles) <= page {
-			book.Profiles = append(book.Profiles, canon.Hash{})
-		}
-		book.Profiles[page] = ExtendProfiles(book.Profiles[page], book.Accounts, profile)
-	}
-	book.Accounts++
-	s.Balances[p.Book()] = append(s.Balances[p.Book()], 0)
-	return Posted
-}
-
-func (s *State) rotate(p ProcessorID, e *Entry) Outcome {
-	const keySize = len(keys.Public{})
-	if len(e.Body) != keySize+len(keys.Signature{}) {
-		return Invalid
-	}
-	book, next := s.draft.Of(p), keys.Public(e.Body)
-	if !book.Key.Verify(rotationHash(s.draft.Roster.Network, p, e.Key, next), keys.Signature(e.Body[keySize:])) {
-		return Unauthorized
-	}
-	if !next.Sound() || s.draft.holds(next) || slices.Contains(book.Retired, next) || len(book.Retired) == MaxRotations {
-		return Invalid
-	}
-	book.Retired = append(slices.Clip(book.Retired), book.Key) // the sealed book shares the array
-	book.Key = next
-	return Posted
-}
-
-// holds reports whether a key already names someone. Peers are told apart by key, so a processor
-// that could take another's would lock that other out.
-func (b *Books) holds(key keys.Public) bool {
-	isParty := func(p Party) bool { return p.Key == key }
-	return slices.ContainsFunc(b.Books, func(book Book) bool { return book.Key == key }) ||
-		slices.ContainsFunc(b.Pending.Validators, func(v Validator) bool { return v.Identity == key }) ||
-		slices.ContainsFunc(b.Pending.Processors, isParty) || slices.ContainsFunc(b.Pending.Auditors, isParty) ||
-		slices.ContainsFunc(b.Pending.Genesis.Operators, isParty)
-}
-
-// clashes reports whether a roster gives someone a key that a processor has rotated to. The roster
-// cannot tell, since it knows only the keys that processors joined with.
-func (b *Books) clashes(r *Roster) bool {
-	rotated := map[keys.Public]bool{}
-	for i := range b.Books {
-		if book := &b.Books[i]; len(book.Retired) > 0 {
-			rotated[book.Key] = true
-		}
-	}
-	isRotated := func(p Party) bool { return rotated[p.Key] }
-	return slices.ContainsFunc(r.Processors, isRotated) || slices.ContainsFunc(r.Auditors, isRotated) ||
-		slices.ContainsFunc(r.Validators, func(v Validator) bool { return !v.Removed && rotated[v.Identity] })
-}
-
-func (s *State) amend(body []byte) Outcome {
-	var a Amendment
-	if canon.Decode(body, &a) != nil {
-		return Invalid
-	}
-	next, err := s.draft.Pending.Amend(s.scheme, &a)
-	if errors.Is(err, ErrUnapproved) {
-		return Unauthorized
-	} else if err != nil || s.draft.clashes(next) {
-		return Invalid
-	}
-	s.draft.Pending = next
-	return Posted
-}
-
-// Finish ends the draft's bundles and returns its books. If the draft ends an epoch, the amendments
-// logged during it come into force.
-func (s *State) Finish(endsEpoch bool) *Books {
+// Finish ends the draft's bundles, and lets the holds lapse whose time has come. It returns the books, and those
+// holds, which take the last positions. If the draft ends an epoch, the amendments logged during it come into force.
+func (s *State) Finish(endsEpoch bool) (books *Books, lapsed []Hold) {
 	d := s.draft
+	s.lapsed = s.holds.endDue(s.clock.now)
+	d.Position += uint64(len(s.lapsed))
+	EachLapse(s.lapsed, d.Position, s.clock.now, s.settle)
 	for i := range d.Books {
 		s.credits[i].finish(&d.Books[i].Tip)
 	}
 	if endsEpoch {
+		for i := range d.Books {
+			d.Books[i].CostlyEntries = 0
+		}
 		for _, p := range d.Pending.Processors[len(d.Roster.Processors):] {
 			d.Books, s.Balances = append(d.Books, newBook(p, 0)), append(s.Balances, nil)
 		}
 		d.Roster = d.Pending
 	}
-	return d
+	return d, s.lapsed
 }
 
 // Commit makes the finished draft the sealed state.
 func (s *State) Commit() {
 	s.Sealed, s.draft = s.draft, nil
+	s.holds.compact()
 	s.forget()
 }
 
@@ -318,11 +183,17 @@ func (s *State) Undo() {
 	if s.draft == nil {
 		return
 	}
-	for _, a := range s.applied {
-		a.result.Each(a.bundle, func(l *Logged) {
-			l.Changes(func(account Account, amount int64) { *s.balance(account) -= amount })
-		})
+	undo := func(l *Logged) {
+		l.Changes(func(account Account, amount int64) { *s.balance(account) -= amount })
+		if l.EndsHold() {
+			s.holds.reopen(l.Hold.Position)
+		}
 	}
+	for _, a := range s.applied {
+		a.result.Each(a.bundle, undo)
+	}
+	EachLapse(s.lapsed, s.draft.Position, s.clock.now, undo)
+	s.holds.dropAfter(s.Sealed.Position)
 	s.Balances = s.Balances[:len(s.Sealed.Books)]
 	for i := range s.Balances {
 		s.Balances[i] = s.Balances[i][:s.Sealed.Books[i].Accounts]
@@ -333,5 +204,5 @@ func (s *State) Undo() {
 
 func (s *State) forget() {
 	clear(s.applied)
-	s.applied = s.applied[:0]
+	s.applied, s.lapsed = s.applied[:0], nil
 }

@@ -129,30 +129,36 @@ func TestOnlyTheProcessorsOneWriterIsHeard(t *testing.T) {
 
 func TestALogCannotDropALoggedPayload(t *testing.T) {
 	b := newBank(t)
-	b.Begin()
+	b.Begin(0)
 	if _, err := b.Apply(&ledger.Bundle{Label: b.w.Bundle(payment).Label}); !errors.Is(err, ledger.ErrNoPayload) {
 		t.Error(err)
 	}
 }
 
+// claim is processor 0's rotation to a key that it does not hold.
+func claim(network canon.Hash, old *keys.Private, next keys.Public) ledger.Entry {
+	consent := old.Sign(canon.Sum("rotation", network[:], make([]byte, 2+16), next[:]))
+	return ledger.Entry{Kind: ledger.Rotate, Body: slices.Concat(next[:], consent[:], consent[:])}
+}
+
 func TestRotation(t *testing.T) {
 	b := newBank(t)
 	old, key := b.Processors[0], ledger.KeyOf(1)
-	party, next := b.Party("next")
-	rotation := func(by *keys.Private, to keys.Public) ledger.Entry {
-		return ledger.Rotation(b.Roster.Network, 0, key, by, to)
-	}
-	rekeyed, short := rotation(old, party.Key), rotation(old, party.Key)
-	rekeyed.Key, short.Body = ledger.KeyOf(2), short.Body[:95]
-	b.log("a rotation signed by the new key", rotation(next, party.Key), ledger.Unauthorized)
+	_, next := b.Party("next")
+	rotation := func(by, to *keys.Private) ledger.Entry { return ledger.Rotation(b.Roster.Network, 0, key, by, to) }
+	rekeyed, short := rotation(old, next), rotation(old, next)
+	rekeyed.Key, short.Body = ledger.KeyOf(2), short.Body[:159]
+	b.log("a rotation signed by the new key", rotation(next, next), ledger.Unauthorized)
 	b.log("a rotation under another entry's key", rekeyed, ledger.Unauthorized)
 	b.log("a short rotation", short, ledger.Invalid)
 	for _, taken := range []*keys.Private{old, b.Processors[1], b.Authority, b.Auditor, b.Identities[3], b.Operators[0]} {
-		b.log("a rotation to a key in use", rotation(old, taken.Public()), ledger.Invalid)
+		b.log("a rotation to a key in use", rotation(old, taken), ledger.Invalid)
 	}
-	b.log("a rotation to a weak key", rotation(old, keys.Public{1}), ledger.Invalid)
-	b.log("a rotation", rotation(old, party.Key), ledger.Posted)
-	b.log("a rotation by the old key", rotation(old, keys.FromSeed([32]byte{}).Public()), ledger.Unauthorized)
+	weak := claim(b.Roster.Network, old, keys.Public{1})
+	copy(weak.Body[96:], append([]byte{1}, make([]byte, 63)...)) // anyone can sign for the neutral point
+	b.log("a rotation to a weak key", weak, ledger.Invalid)
+	b.log("a rotation", rotation(old, next), ledger.Posted)
+	b.log("a rotation by the old key", rotation(old, keys.FromSeed([32]byte{})), ledger.Unauthorized)
 	b.expect("a swap by the old key", b.Writer(0, 2).Swap, ledger.Forged)
 	b.expect("a swap by the new key", b.WriterWith(0, 2, next).Swap, ledger.NotSkipped)
 }
@@ -160,8 +166,8 @@ func TestRotation(t *testing.T) {
 // Peers are told apart by key, so no amendment may hand out one that a processor has rotated to.
 func TestAnAmendmentCannotTakeARotatedKey(t *testing.T) {
 	b := newBank(t)
-	party, _ := b.Party("next")
-	b.log("a rotation", ledger.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), b.Processors[0], party.Key), ledger.Posted)
+	party, next := b.Party("next")
+	b.log("a rotation", ledger.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), b.Processors[0], next), ledger.Posted)
 	joiner, _, _ := b.Validator(9)
 	joiner.Identity = party.Key
 	for _, a := range []ledger.Amendment{
@@ -244,7 +250,7 @@ func TestAKeyNeverComesBack(t *testing.T) {
 	b := newBank(t)
 	first, second, third := b.Processors[0], keys.FromSeed([32]byte{2}), keys.FromSeed([32]byte{3})
 	rotation := func(by, to *keys.Private) ledger.Entry {
-		return ledger.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), by, to.Public())
+		return ledger.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), by, to)
 	}
 	b.log("a rotation", rotation(first, second), ledger.Posted)
 	b.log("another", rotation(second, third), ledger.Posted)

@@ -115,6 +115,8 @@ type Block struct {
 	Sealed
 	Slots []Filled     // by round, then by committee: the merged order
 	Tips  []ledger.Tip // after the block, by ProcessorID.Book
+	// Lapses are the holds that lapsed after the slots were executed. They take the block's last positions.
+	Lapses []ledger.Hold
 }
 
 // Code implements canon.Value: the canonical bytes, and then the seal.
@@ -128,15 +130,17 @@ func (b *Block) CodeCanonical(c *canon.Codec) {
 	b.Header.Code(c)
 	canon.Values(c, &b.Slots, MaxSlots)
 	canon.Values(c, &b.Tips, ledger.MaxProcessors+1)
+	canon.Values(c, &b.Lapses, ledger.MaxLapses)
 }
 
-// Each calls visit for every entry in order of position. The value is reused.
+// Each calls visit for every entry in order of position. The value is reused. A lapse has a nil bundle.
 func (b *Block) Each(visit func(*ledger.Bundle, *ledger.Logged)) {
 	for s := range b.Slots {
 		for i, bundle := range b.Slots[s].Bundles() {
-			b.Slots[s].Results[i].Each(bundle, func(l *ledger.Logged) { visit(bundle, l) })
+			b.Slots[s].Results[i].EachAt(b.Header.Time, bundle, func(l *ledger.Logged) { visit(bundle, l) })
 		}
 	}
+	ledger.EachLapse(b.Lapses, b.Header.Position, b.Header.Time, func(l *ledger.Logged) { visit(nil, l) })
 }
 
 // Certificates has the certificate of each slot under a header, or nil for a fence.

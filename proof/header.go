@@ -7,7 +7,7 @@ import (
 )
 
 // FormatVersion is the version of headers, and so of the log and of receipts.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // Header sums up the next few rounds. Once it is sealed, they are committed.
 //
@@ -31,6 +31,7 @@ type Header struct {
 	Slots  canon.Hash `json:"slots"`  // Merkle root over each slot's certificate and results
 	Tips   canon.Hash `json:"tips"`   // Merkle root over each processor's tip
 	Nonces canon.Hash `json:"nonces"` // of the batches' nonces
+	Lapses canon.Hash `json:"lapses"` // Merkle root over the holds that lapse in this block
 
 	Roster     canon.Hash `json:"roster"`      // whose fleet seals this header
 	NextRoster canon.Hash `json:"next_roster"` // and whose seals the next
@@ -101,6 +102,7 @@ func (h *Header) Code(c *canon.Codec) {
 	h.Slots.Code(c)
 	h.Tips.Code(c)
 	h.Nonces.Code(c)
+	h.Lapses.Code(c)
 	h.Roster.Code(c)
 	h.NextRoster.Code(c)
 	h.Plan.Code(c)

@@ -37,16 +37,29 @@ func (p *Prover) summary() Header {
 	h := p.Block.Header
 	h.Certificates = p.Block.Certificates().Hash()
 	h.Slots, h.Tips, h.Nonces = p.slots.Root(), p.tips.Root(), noncesHash(p.Block.Nonces())
+	h.Lapses = lapseTree(p.Block.Lapses).Root()
 	return h
+}
+
+func lapseLeaf(hold *ledger.Hold) canon.Hash { return canon.SumOf("lapse", hold) }
+
+func lapseTree(lapses []ledger.Hold) canon.Tree {
+	leaves := make([]canon.Hash, len(lapses))
+	for i := range lapses {
+		leaves[i] = lapseLeaf(&lapses[i])
+	}
+	return canon.NewTree(leaves)
 }
 
 // credits returns what the block added to each book's Tip.Credits.
 func (b *Block) credits() [][]byte {
 	credits := make([][]byte, len(b.Tips))
 	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
-		if payee := l.To.Processor.Book(); l.Credits() && payee < len(credits) {
-			credits[payee] = ledger.AppendCredit(credits[payee], l.Position, l.From.Processor, l.Bytes)
-		}
+		l.Notifies(func(p ledger.ProcessorID) {
+			if p.Book() < len(credits) {
+				credits[p.Book()] = l.AppendCredit(credits[p.Book()])
+			}
+		})
 	})
 	return credits
 }
@@ -115,6 +128,5 @@ func (r *Receipt) quote(bundle *ledger.Bundle) error {
 	}
 	run := int(r.Position-r.Proof.Result.First) / ledger.RunLength
 	r.Proof.Run, r.Proof.RunPath = runs[run], ledger.RunTree(runs).Path(run)
-	r.Entry, r.Outcome, err = r.Proof.entry(r.Position)
-	return err
+	return r.derive()
 }

@@ -1,6 +1,8 @@
 package proof
 
 import (
+	"math"
+
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -14,8 +16,12 @@ type Update struct {
 	Tip     ledger.Tip
 	TipPath canon.Path
 	Slots   []SlotUpdate
-	Credits []byte // read with ledger.ReadCredit; empty unless asked for
+	Credits []byte // read with Logged.ReadCredit; empty unless asked for
 }
+
+// maxCredits bounds one block's credits to a processor. A payment's is at most half as long again as its entry. The end
+// of a hold makes a longer one, but the hold was either open before the block or is an entry of it.
+const maxCredits = 3 * MaxBlockBytes
 
 // SlotUpdate is a processor's logged bundles in one slot.
 type SlotUpdate struct {
@@ -46,7 +52,7 @@ func (u *Update) Code(c *canon.Codec) {
 			p.Path.Code(c)
 		})
 	})
-	canon.Bytes(c, &u.Credits, 2*MaxBlockBytes)
+	canon.Bytes(c, &u.Credits, maxCredits)
 }
 
 // Cursor is how far a processor has followed the log.
@@ -142,31 +148,28 @@ func (u *Update) Verify(scheme keys.Scheme, roster *ledger.Roster) error {
 func (u *Update) Each(visit func(*ledger.Bundle, *ledger.Logged)) {
 	for s := range u.Slots {
 		for _, p := range u.Slots[s].Bundles {
-			p.Result.Each(p.Bundle, func(l *ledger.Logged) { visit(p.Bundle, l) })
+			p.Result.EachAt(u.Header.Time, p.Bundle, func(l *ledger.Logged) { visit(p.Bundle, l) })
 		}
 	}
 }
 
-// EachWithCredits calls visit, in order of position, for each of the processor's own entries and for each
-// payment that another made to it. The value is reused.
+// EachWithCredits calls visit for the processor's own entries and for its credits, in order of position. Together
+// they are all that changes its accounts, and all that begins or ends a hold to which it is party. The value is reused.
 func (u *Update) EachWithCredits(visit func(*ledger.Logged)) {
-	var credit ledger.Logged
-	var size int
-	rest := u.Credits
-	credit.Position, size = ledger.ReadCredit(rest, &credit.Entry)
+	credit, rest := ledger.Logged{Time: u.Header.Time}, u.Credits
+	size := credit.ReadCredit(rest)
 	creditsBefore := func(position uint64) {
 		for size > 0 && credit.Position < position {
-			const prefix = 8 + 2 // the position and the payer
-			credit.Bytes, rest = rest[prefix:size], rest[size:]
 			visit(&credit)
-			credit.Position, size = ledger.ReadCredit(rest, &credit.Entry)
+			rest = rest[size:]
+			size = credit.ReadCredit(rest)
 		}
 	}
 	u.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 		creditsBefore(l.Position)
 		visit(l)
 	})
-	creditsBefore(u.Header.Position + 1)
+	creditsBefore(math.MaxUint64)
 }
 
 // Size estimates the memory that the update keeps alive.
@@ -175,7 +178,7 @@ func (u *Update) Size() int {
 	for i := range u.Slots {
 		size += 1 << 10
 		for _, p := range u.Slots[i].Bundles {
-			size += p.Bundle.Size() + 4*len(p.Result.Rejections) + 1<<10
+			size += p.Bundle.Size() + p.Result.Size() + 1<<10
 		}
 	}
 	return size

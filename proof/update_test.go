@@ -28,7 +28,9 @@ func cursorAfter(t testing.TB, s *testnet.Sealer, blocks []*proof.Block, p ledge
 		var got, want []uint64
 		u.Each(func(_ *ledger.Bundle, l *ledger.Logged) { got = append(got, l.Position) })
 		for rest := u.Credits; len(rest) > 0; {
-			position, n := ledger.ReadCredit(rest, new(ledger.Entry))
+			var credit ledger.Logged
+			n := credit.ReadCredit(rest)
+			position := credit.Position
 			got, rest = append(got, position), rest[n:]
 		}
 		b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {

@@ -35,6 +35,7 @@ type auditCommand struct {
 	Patience time.Duration `group:"How far" default:"1m" help:"How long to wait for a validator that is down or restoring, or for --until."`
 
 	History  string `group:"Exports" placeholder:"FILE" help:"Write every transfer as CSV."`
+	Entries  string `group:"Exports" placeholder:"FILE" help:"Write every entry as CSV, with its time and reference: answers to holds and lapses too."`
 	Balances string `group:"Exports" placeholder:"FILE" help:"Write every balance as CSV."`
 	Raw      string `group:"Exports" placeholder:"FILE" help:"Write the log's canonical bytes, and their seals to FILE.seals."`
 
@@ -58,7 +59,7 @@ func (c *auditCommand) check() error {
 	case c.Patience <= 0:
 		return usagef("--patience must be positive")
 	}
-	for _, written := range []string{c.History, c.Balances, c.Raw} {
+	for _, written := range []string{c.History, c.Entries, c.Balances, c.Raw} {
 		if slices.ContainsFunc(c.File, func(read string) bool { return sameFile(read, written) }) {
 			return usagef("%s cannot be both read and written", written)
 		}
@@ -85,7 +86,8 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	}
 	o := audit.Options{
 		Genesis: genesis, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
-		Files: audit.Files{History: c.History, Balances: c.Balances, Raw: c.Raw}, Progress: auditProgress(),
+		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Raw: c.Raw},
+		Progress: auditProgress(),
 	}
 	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince, Before: c.NetBefore}); c.Net || r != (audit.Range{}) {
 		o.Net = &r

@@ -50,7 +50,7 @@ var testPrograms = []string{"cmd/tidewater-sim", "cmd/tidewater-liar"}
 var pureImports = map[string][]string{
 	"bytes": nil, "cmp": nil, "container/heap": nil, "container/list": nil, "crypto/sha256": nil, "encoding/binary": nil,
 	"encoding/hex": nil, "encoding/json": nil, "errors": nil, "hash": nil, "io": nil, "iter": nil, "maps": nil, "math": nil,
-	"math/bits": nil, "reflect": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil,
+	"math/bits": nil, "reflect": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode/utf8": nil,
 
 	"fmt":                    {"Errorf", "Sprint", "Sprintf", "Append", "Appendf", "Fprint", "Fprintf", "Stringer"},
 	"math/rand/v2":           {"New", "NewChaCha8", "NewPCG", "ChaCha8", "PCG", "Rand"},

@@ -62,7 +62,7 @@ func New(shape Shape) *Network {
 	epoch := time.Duration(cmp.Or(shape.EpochRounds, 8)) * round
 	g := &ledger.Genesis{
 		Version: ledger.GenesisVersion, Name: "testnet", Threshold: uint16(shape.Operators/2 + 1),
-		Params: ledger.DefaultParams(shape.Committees, shape.Size, round, epoch),
+		Params: ledger.DefaultParams(shape.Committees, shape.Size, round, epoch), Quota: ledger.DefaultQuota(),
 	}
 	for i := range shape.Operators {
 		party, key := n.Party(fmt.Sprint("operator ", i))

@@ -73,7 +73,7 @@ func FromCheckpoint(sealed proof.Checkpoint, manifest *chain.Manifest, processor
 	m := &Mirror{processor: processor, height: manifest.From, booksHeight: manifest.Height}
 	m.takeBook(manifest.Books)
 	for index, info := range manifest.Chunks {
-		if int(info.Book) == processor.Book() {
+		if int(info.Book) == processor.Book() && !info.Holds {
 			m.chunks = append(m.chunks, chunk{index: index, hash: info.Hash, height: info.Height, missing: true})
 		}
 	}

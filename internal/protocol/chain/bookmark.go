@@ -53,7 +53,7 @@ func (s *State) bookmark(positionBefore uint64) *Bookmark {
 	b := &Bookmark{snapshot: *s.Snapshot(), sample: s.sample()}
 	if s.scan != nil {
 		// The scan goes on, but it only appends to what it has hashed.
-		b.snapshot.scan = &scan{manifest: s.scan.manifest, book: s.scan.book, start: s.scan.start}
+		b.snapshot.scan = &scan{manifest: s.scan.manifest, holds: s.scan.holds, book: s.scan.book, start: s.scan.start}
 	}
 	return b
 }
@@ -137,6 +137,9 @@ func fillOpeningBalances(genesis *ledger.Genesis, balances [][]int64) {
 // choose takes those of a scan's chunks of which no newer copy has been chosen.
 func (r *Recovery) choose(m *Manifest) {
 	for index, info := range m.Chunks {
+		if info.Holds { // the bookmark has its own
+			continue
+		}
 		height := &r.heights[info.Book][info.Start/ChunkAccounts]
 		if *height == 0 {
 			*height = info.Height
@@ -177,12 +180,7 @@ func (r *Recovery) AddBlock(b *proof.Block) error {
 			changes.add(&balances[book][a.Index], amount)
 		}
 	}
-	for s := range b.Slots {
-		slot := &b.Slots[s]
-		for i, bundle := range slot.Bundles() {
-			slot.Results[i].Each(bundle, func(l *ledger.Logged) { l.Changes(change) })
-		}
-	}
+	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) { l.Changes(change) })
 	changes.flush()
 	if !known {
 		return rejected("block %d changes an account that the bookmark lacks", height)

@@ -151,11 +151,11 @@ func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches
 	if err := s.fill(h.Epoch, slots, batches); err != nil {
 		return nil, err
 	}
-	if err := s.apply(slots); err != nil {
+	if err := s.apply(slots, h.Time); err != nil {
 		return nil, err
 	}
 	next, over := s.epoch.Observe(s.Roster(), &h, slots)
-	books := s.accounts.Finish(over)
+	books, lapses := s.accounts.Finish(over)
 	if over {
 		next = next.Turn(books.Roster, h.Time)
 	}
@@ -163,7 +163,7 @@ func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches
 	if h.Plan = s.planHash(); over {
 		h.Plan = next.Plan.Hash()
 	}
-	s.open, s.openEpoch = &proof.Block{Sealed: proof.Sealed{Header: h}, Slots: slots, Tips: books.Tips()}, next
+	s.open, s.openEpoch = &proof.Block{Sealed: proof.Sealed{Header: h}, Slots: slots, Tips: books.Tips(), Lapses: lapses}, next
 	s.open.Summarize()
 	return s.open, nil
 }
@@ -171,14 +171,17 @@ func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches
 // Anticipate executes a whole batch in the hope that it is the next of the next block. Execute keeps
 // this work if the guesses were right, and undoes it otherwise. A batch without bundles changes no
 // account, so both ignore it: a benched committee may propose one in every round, and have it fenced.
+//
+// The header's time is not known yet, so the batch is executed at the earliest that it can be. That guess is
+// wrong only if a deadline or a hold's end that the batch depends on falls between the two.
 func (s *State) Anticipate(batch *ledger.Batch) {
 	if s.open == nil && len(batch.Bundles) > 0 {
-		_ = s.applyBatch(batch) // only a missing payload is an error, and Execute would report it
+		_ = s.applyBatch(batch, s.Time()+1) // only a missing payload is an error, and Execute would report it
 	}
 }
 
 // apply gives each slot its results. It keeps what was anticipated only if the block begins with exactly that.
-func (s *State) apply(slots []proof.Filled) error {
+func (s *State) apply(slots []proof.Filled, time int64) error {
 	var batches []*ledger.Batch
 	for i := range slots {
 		if len(slots[i].Bundles()) > 0 {
@@ -189,11 +192,14 @@ func (s *State) apply(slots []proof.Filled) error {
 	if s.open != nil || len(s.applied) > len(batches) || !slices.EqualFunc(s.applied, batches[:len(s.applied)], guessed) {
 		s.undo()
 	}
+	if len(s.applied) > 0 && !s.accounts.Retime(time) {
+		s.undo()
+	}
 	if len(batches) == 0 {
-		s.accounts.Begin()
+		s.accounts.Begin(time)
 	}
 	for _, batch := range batches[len(s.applied):] {
-		if err := s.applyBatch(batch); err != nil {
+		if err := s.applyBatch(batch, time); err != nil {
 			return err
 		}
 	}
@@ -205,9 +211,9 @@ func (s *State) apply(slots []proof.Filled) error {
 	return nil
 }
 
-func (s *State) applyBatch(batch *ledger.Batch) (err error) {
+func (s *State) applyBatch(batch *ledger.Batch, time int64) (err error) {
 	if len(s.applied) == 0 {
-		s.accounts.Begin()
+		s.accounts.Begin(time)
 	}
 	ledger.CheckSignatures(s.Roster().Network, batch.Bundles)
 	results := make([]ledger.Result, len(batch.Bundles))

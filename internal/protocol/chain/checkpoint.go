@@ -16,6 +16,8 @@ import (
 // each as it stands at that height, until the scan has passed over all accounts. Whoever restores it
 // adds to each chunk the changes of the blocks that came after that chunk's height. So taking one
 // costs no memory, no work for each transfer and no pause, and it ends at the same height everywhere.
+//
+// The open holds are few enough to copy at once, when the scan begins. They make its first chunks.
 
 // ChunkAccounts is the most accounts in one chunk.
 const ChunkAccounts = 1 << 15
@@ -30,12 +32,14 @@ const (
 type Chunk struct {
 	From  uint64 // the Manifest.From of its checkpoint
 	Index int    // in Manifest.Chunks
-	Data  []byte // big-endian balances
+	Data  []byte // big-endian balances, or a list of holds
 }
 
 // ChunkInfo places a chunk: it holds balances of one book, from account Start on, as of a height.
+// If Holds is set, it has instead some of the holds on that book that were open at that height.
 type ChunkInfo struct {
 	Book   uint16
+	Holds  bool
 	Start  uint32
 	Height uint64
 	Hash   canon.Hash
@@ -64,12 +68,13 @@ func (m *Manifest) Code(c *canon.Codec) {
 }
 
 func (m *Manifest) codeScan(c *canon.Codec) {
-	canon.Version(c, 1)
+	canon.Version(c, 2)
 	canon.U64(c, &m.From)
 	canon.U64(c, &m.Height)
 	canon.Values(c, &m.Headers, maxChunks)
 	canon.List(c, &m.Chunks, maxChunks, func(c *canon.Codec, info *ChunkInfo) {
 		canon.U16(c, &info.Book)
+		canon.Bool(c, &info.Holds)
 		canon.U32(c, &info.Start)
 		canon.U64(c, &info.Height)
 		info.Hash.Code(c)
@@ -91,6 +96,7 @@ func ChunkHash(data []byte) canon.Hash { return canon.Sum("chunk", data) }
 
 type scan struct {
 	manifest Manifest
+	holds    [][]ledger.Hold // the contents of the chunks of holds that are still to come
 	book     int
 	start    int
 	unhashed [][]byte // the data of the manifest's last chunks; no more than one block's
@@ -123,7 +129,7 @@ func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest
 		if number == before.Plan.Epoch || number%params.CheckpointEpochs != 0 {
 			return nil, nil
 		}
-		s.scan = &scan{manifest: Manifest{From: s.Height()}}
+		s.scan = &scan{manifest: Manifest{From: s.Height()}, holds: holdChunks(s.accounts.Holds(), len(s.Books().Books))}
 	}
 	s.hashChunks()
 	m, balances := &s.scan.manifest, s.accounts.Balances
@@ -133,6 +139,12 @@ func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest
 		total += (len(book) + ChunkAccounts - 1) / ChunkAccounts
 	}
 	quota := min(total/int(params.EpochRounds)+1, max(int(params.Round/chunkTime), 1))
+	for len(s.scan.holds) > 0 {
+		if len(chunks) == quota {
+			return chunks, nil
+		}
+		chunks = append(chunks, s.scan.nextHolds())
+	}
 	for at := s.scan; at.book < len(balances); {
 		if at.start >= len(balances[at.book]) {
 			at.book, at.start = at.book+1, 0
@@ -189,6 +201,7 @@ type Restoration struct {
 	chunks   []bool     // which have been added
 	blocks   []bool
 	missing  int
+	holds    holdSum
 }
 
 // Restore starts from a manifest that the caller has checked against a sealed header, or has written
@@ -203,14 +216,16 @@ func Restore(founding *ledger.Roster, scheme keys.Scheme, m *Manifest) (*Restora
 	}
 	r := &Restoration{
 		manifest: m, heights: make([][]uint64, len(m.Books)), missing: len(m.Chunks) + len(m.Headers),
-		chunks: make([]bool, len(m.Chunks)), blocks: make([]bool, len(m.Headers)),
+		chunks: make([]bool, len(m.Chunks)), blocks: make([]bool, len(m.Headers)), holds: holdSum{},
 		state: &State{
 			scheme: scheme, accounts: ledger.EmptyState(books, scheme), epoch: m.Epoch,
 			headHash: m.Headers[len(m.Headers)-1], checkpoint: m.Checkpoint(),
 		},
 	}
 	for _, info := range m.Chunks {
-		r.heights[info.Book] = append(r.heights[info.Book], info.Height)
+		if !info.Holds {
+			r.heights[info.Book] = append(r.heights[info.Book], info.Height)
+		}
 	}
 	return r, nil
 }
@@ -227,9 +242,15 @@ func (r *Restoration) AddChunk(index int, data []byte) error {
 		return nil
 	}
 	info := r.manifest.Chunks[index]
-	balances := r.state.accounts.Balances[info.Book][info.Start:]
-	for i := range len(data) / 8 {
-		balances[i] += int64(binary.BigEndian.Uint64(data[8*i:]))
+	if info.Holds {
+		if err := r.holds.addChunk(data); err != nil {
+			return rejected("chunk %d of checkpoint %d: %v", index, r.manifest.Height, err)
+		}
+	} else {
+		balances := r.state.accounts.Balances[info.Book][info.Start:]
+		for i := range len(data) / 8 {
+			balances[i] += int64(binary.BigEndian.Uint64(data[8*i:]))
+		}
 	}
 	r.chunks[index], r.missing = true, r.missing-1
 	return nil
@@ -252,6 +273,9 @@ func (r *Restoration) AddBlock(b *proof.Block) error {
 		return err
 	}
 	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+		if height > m.From {
+			r.holds.addEntry(l)
+		}
 		l.Changes(func(a ledger.Account, amount int64) {
 			heights, chunk := r.heights[a.Processor.Book()], int(a.Index/ChunkAccounts)
 			if chunk >= len(heights) || height > heights[chunk] {
@@ -271,6 +295,10 @@ func (r *Restoration) AddBlock(b *proof.Block) error {
 func (r *Restoration) State() *State {
 	if r.missing > 0 {
 		return nil
+	}
+	if r.holds != nil {
+		r.state.accounts.RestoreHolds(r.holds.open())
+		r.holds = nil
 	}
 	return r.state
 }

@@ -19,6 +19,7 @@ type Snapshot struct {
 	head       *proof.Sealed
 	checkpoint proof.Checkpoint
 	scan       *scan
+	holds      []ledger.Hold
 }
 
 // Code implements canon.Value.
@@ -27,12 +28,14 @@ func (p *Snapshot) Code(c *canon.Codec) {
 	canon.Optional(c, &p.head)
 	p.checkpoint.Code(c)
 	canon.Optional(c, &p.scan)
+	canon.Values(c, &p.holds, maxHolds)
 }
 
 // Code implements canon.Value, for the part of the manifest that a scan has filled in so far.
 func (s *scan) Code(c *canon.Codec) {
 	book, start := uint32(s.book), uint32(s.start)
 	s.manifest.codeScan(c)
+	canon.List(c, &s.holds, maxChunks, func(c *canon.Codec, holds *[]ledger.Hold) { holdList(holds).Code(c) })
 	canon.U32(c, &book)
 	if canon.U32(c, &start); c.Reading() {
 		s.book, s.start = int(book), int(start)
@@ -42,7 +45,7 @@ func (s *scan) Code(c *canon.Codec) {
 // Snapshot returns a picture that is valid until the next Commit.
 func (s *State) Snapshot() *Snapshot {
 	s.hashChunks()
-	p := &Snapshot{head: s.head, checkpoint: s.checkpoint, scan: s.scan}
+	p := &Snapshot{head: s.head, checkpoint: s.checkpoint, scan: s.scan, holds: s.OpenHolds()}
 	s.describe(&p.whole)
 	return p
 }
@@ -85,6 +88,7 @@ func (p *Snapshot) emptyState(founding *ledger.Roster, scheme keys.Scheme) (*Sta
 		scheme: scheme, accounts: ledger.EmptyState(books, scheme), epoch: p.whole.Epoch,
 		head: p.head, headHash: founding.Network, checkpoint: p.checkpoint, scan: p.scan,
 	}
+	s.accounts.RestoreHolds(p.holds)
 	if p.head != nil {
 		s.headHash = p.head.Header.Hash()
 	}

@@ -26,8 +26,8 @@ func bulky(plan *proof.Plan, w *testnet.Writer, committee int) *ledger.Bundle {
 func rotations(n *testnet.Network, w *testnet.Writer) *ledger.Bundle {
 	second, third := keys.FromSeed([32]byte{2}), keys.FromSeed([32]byte{3})
 	return w.Bundle(
-		ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(1), n.Processors[0], second.Public()),
-		ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(2), second, third.Public()),
+		ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(1), n.Processors[0], second),
+		ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(2), second, third),
 	)
 }
 
@@ -135,7 +135,7 @@ func TestAProcessorThatFloodsTheLeaderCannotComplainOfIt(t *testing.T) {
 func TestARetiredKeyGetsNothingPooled(t *testing.T) {
 	fleet := newFleet(1, 4)
 	n, w, next := fleet.Network, fleet.Writer(0), keys.FromSeed([32]byte{2})
-	fleet.Seal(w.Bundle(ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(1), n.Processors[0], next.Public())))
+	fleet.Seal(w.Bundle(ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(1), n.Processors[0], next)))
 	s := voting(t, fleet, follower(fleet, 0))
 	inFlight, swap := w.Bundle(testnet.Transfer(2, "0:1", "1:1", 1)), n.WriterWith(0, 2, next).Swap
 	s.submit(n.Writer(0, 2).Swap, swap, inFlight)

@@ -154,7 +154,8 @@ type News struct {
 }
 
 // Each calls visit, in order of position, for each of the processor's own entries, whatever its kind and
-// outcome, and for each payment that another made to it. The value is reused.
+// outcome, and for each of its credits: the payments and holds that others made to it, their answers to its
+// holds, and the lapses of holds on either side. The value is reused.
 func (n *News) Each(visit func(*ledger.Logged)) { n.Update.EachWithCredits(visit) }
 
 // Effects is the work that inputs have left for the caller. Its slices are valid until the next Step.

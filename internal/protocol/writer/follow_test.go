@@ -263,7 +263,7 @@ func TestFeedIsGaplessFromAnyCursor(t *testing.T) {
 			var got, want []uint64
 			n.Each(func(l *ledger.Logged) { got = append(got, l.Position) })
 			w.Blocks[start.first.Height+uint64(i)].Each(func(b *ledger.Bundle, l *ledger.Logged) {
-				if b.ID.Processor == 0 || l.Credits() && l.To.Processor == 0 {
+				if b.ID.Processor == 0 || l.Outcome == ledger.Posted && l.Kind.Moves() && l.To.Processor == 0 {
 					want = append(want, l.Position)
 				}
 			})

@@ -138,7 +138,7 @@ func TestASwapThatARotationVoidsIsSignedAgain(t *testing.T) {
 	results := u.submit(pay(1, 1))
 	w.until("the swap is sent", func() bool { return len(w.pool) > 0 })
 	w.takePool()
-	w.Seal(rival.Bundle(ledger.Rotation(w.Network.Roster.Network, 0, ledger.KeyOf(2), w.Network.Processors[0], next.Public())))
+	w.Seal(rival.Bundle(ledger.Rotation(w.Network.Roster.Network, 0, ledger.KeyOf(2), w.Network.Processors[0], next)))
 	w.stalled = false
 	w.await(results)
 }

@@ -2,8 +2,8 @@
 //
 // One goroutine reads blocks from the sources, many check their signatures, and one executes them in
 // order with the validators' own code (package chain). On top of what a validator checks, an audit
-// checks that no processor used a key twice, that no balance is negative, and that the balances add up
-// to the money outstanding.
+// checks that no processor used a key twice, that no balance is negative, and that the balances and the open
+// holds add up to the money outstanding.
 package audit
 
 import (
@@ -59,11 +59,12 @@ type Progress struct {
 type Totals struct {
 	Position  uint64 `json:"position"`
 	Transfers uint64 `json:"transfers"` // of any outcome
-	Posted    uint64 `json:"posted"`    // transfers that moved money
+	Posted    uint64 `json:"posted"`    // transfers that moved money, at once or by being accepted
 	// LogHash names the log up to Position, whoever served it and whatever came later.
 	LogHash  canon.Hash `json:"log_hash"`
 	Issued   Money      `json:"issued"`
 	Redeemed Money      `json:"redeemed"`
+	Held     Money      `json:"held"` // by the holds that are open at Position
 }
 
 // Report is the result of an audit.
@@ -72,7 +73,7 @@ type Report struct {
 	Totals
 	Height uint64 `json:"height"` // the last block checked
 	Epoch  uint64 `json:"epoch"`  // of that block
-	// Outstanding is the opening balances plus Issued minus Redeemed. The balances add up to it.
+	// Outstanding is the opening balances plus Issued minus Redeemed. The balances and Held add up to it.
 	Outstanding Money       `json:"outstanding"`
 	Net         *Settlement `json:"net,omitempty"`
 	ResumedAt   uint64      `json:"resumed_at,omitempty"` // the position that an earlier run had reached

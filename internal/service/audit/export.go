@@ -17,6 +17,7 @@ import (
 // Files names what an audit writes. An empty name leaves that file out.
 type Files struct {
 	History  string // CSV: every transfer
+	Entries  string // CSV: every entry of any kind, with its time and all its fields
 	Balances string // CSV: every account
 	// Raw gets the canonical bytes of the blocks up to the one that holds the last position. Their
 	// seals, which differ between validators, go to SealsOf(Raw).
@@ -27,23 +28,27 @@ type Files struct {
 func SealsOf(raw string) string { return raw + ".seals" }
 
 // lengths says how long the growing files are.
-type lengths struct{ History, Raw, Seals int64 }
+type lengths struct{ History, Entries, Raw, Seals int64 }
 
 // exports writes the Files.
 type exports struct {
-	history, raw, seals *output
-	balances            string
-	position            uint64  // the last one recorded
-	atPosition          lengths // after the block that holds it
-	scratch             []byte
+	history, entries, raw, seals *output
+	balances                     string
+	position                     uint64  // the last one recorded
+	atPosition                   lengths // after the block that holds it
+	scratch                      []byte
 }
 
 // openExports starts the files, or continues them from the given lengths.
 func openExports(files Files, at lengths) (*exports, error) {
 	e := &exports{balances: files.Balances}
-	var errs [3]error
+	var errs [4]error
 	if e.history, errs[0] = openOutput(files.History, at.History); at.History == 0 {
 		e.history.write([]byte("position,key,from,to,amount,outcome\n"))
+	}
+	e.entries, errs[3] = openOutput(files.Entries, at.Entries)
+	if at.Entries == 0 {
+		e.entries.write([]byte(entriesHeading))
 	}
 	if files.Raw != "" {
 		e.raw, errs[1] = openOutput(files.Raw, at.Raw)
@@ -55,10 +60,17 @@ func openExports(files Files, at lengths) (*exports, error) {
 	return e, nil
 }
 
-func (e *exports) transfer(l *ledger.Logged) {
-	if e.history == nil {
-		return
+func (e *exports) entry(l *ledger.Logged) {
+	if e.history != nil && l.Kind == ledger.Transfer {
+		e.transfer(l)
 	}
+	if e.entries != nil {
+		e.scratch = appendEntry(e.scratch[:0], l)
+		e.entries.write(e.scratch)
+	}
+}
+
+func (e *exports) transfer(l *ledger.Logged) {
 	row := append(strconv.AppendUint(e.scratch[:0], l.Position, 10), ',')
 	row = append(append(row, l.Key.String()...), ',')
 	row = appendAccount(appendAccount(row, l.From), l.To)
@@ -82,7 +94,7 @@ func (e *exports) block(b *proof.Block, position uint64) error {
 	if position > e.position {
 		e.position, e.atPosition = position, e.lengths()
 	}
-	return errors.Join(e.history.flush(), e.raw.flush(), e.seals.flush())
+	return errors.Join(e.history.flush(), e.entries.flush(), e.raw.flush(), e.seals.flush())
 }
 
 // record writes a value after its length.
@@ -92,9 +104,13 @@ func (e *exports) record(o *output, v canon.Value) {
 	o.write(e.scratch)
 }
 
-func (e *exports) lengths() lengths { return lengths{e.history.size(), e.raw.size(), e.seals.size()} }
+func (e *exports) lengths() lengths {
+	return lengths{e.history.size(), e.entries.size(), e.raw.size(), e.seals.size()}
+}
 
-func (e *exports) sync() error { return errors.Join(e.history.sync(), e.raw.sync(), e.seals.sync()) }
+func (e *exports) sync() error {
+	return errors.Join(e.history.sync(), e.entries.sync(), e.raw.sync(), e.seals.sync())
+}
 
 // finish writes the balances, with or without the authority's.
 // If trim is set it drops the empty blocks after the last position, so that
@@ -124,7 +140,7 @@ func (e *exports) finish(balances [][]int64, withAuthority, trim bool) error {
 }
 
 func (e *exports) close() error {
-	return errors.Join(e.history.close(), e.raw.close(), e.seals.close())
+	return errors.Join(e.history.close(), e.entries.close(), e.raw.close(), e.seals.close())
 }
 
 // output is a file that grows. A nil one takes everything and keeps nothing. A failed write shows at

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -125,22 +124,33 @@ func firstDifference(got, want *proof.Filled, position uint64) (at uint64, diffe
 		if g.Skip != w.Skip || g.First != w.First || g.Accounts != w.Accounts {
 			return position, true
 		}
-		if !slices.Equal(g.Rejections, w.Rejections) {
-			same := 0
-			for same < min(len(g.Rejections), len(w.Rejections)) && g.Rejections[same] == w.Rejections[same] {
-				same++
-			}
-			index := bundle.Count - 1
-			for _, rest := range [][]ledger.Rejection{g.Rejections[same:], w.Rejections[same:]} {
-				if len(rest) > 0 {
-					index = min(index, rest[0].Index)
-				}
-			}
-			return position + uint64(index), true
+		index := min(
+			firstOther(g.Rejections, w.Rejections, func(r ledger.Rejection) uint16 { return r.Index }),
+			firstOther(g.Resolutions, w.Resolutions, func(r ledger.Resolution) uint16 { return r.Index }),
+			firstOther(g.Attestations, w.Attestations, func(a ledger.Attestation) uint16 { return a.Index }),
+		)
+		if index != noIndex {
+			return position + uint64(min(index, int(bundle.Count)-1)), true
 		}
 		if g.Skip == ledger.NotSkipped {
 			position += uint64(bundle.Count)
 		}
 	}
 	return 0, false
+}
+
+const noIndex = 1 << 16
+
+// firstOther returns the index of the first entry of which two lists of a result say different things, or noIndex.
+func firstOther[T comparable](got, want []T, indexOf func(T) uint16) int {
+	for len(got) > 0 && len(want) > 0 && got[0] == want[0] {
+		got, want = got[1:], want[1:]
+	}
+	index := noIndex
+	for _, rest := range [][]T{got, want} {
+		if len(rest) > 0 {
+			index = min(index, int(indexOf(rest[0])))
+		}
+	}
+	return index
 }

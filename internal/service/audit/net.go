@@ -16,7 +16,7 @@ type Range struct {
 	Before time.Time `json:"before,omitzero"` // the first time that is left out
 }
 
-// Settlement is what processors owe one another for the posted transfers in a range.
+// Settlement is what processors owe one another for the posted transfers and accepted holds in a range.
 type Settlement struct {
 	Range Range  `json:"range"`
 	First uint64 `json:"first"` // the first and last positions in the range; 0 if it has none
@@ -71,10 +71,10 @@ func (n *netting) observe(h *proof.Header, previous, last uint64) bool {
 	return true
 }
 
-// add takes a posted transfer of the block last observed.
-func (n *netting) add(l *ledger.Logged) {
-	payer, payee := l.From.Processor.Book(), l.To.Processor.Book()
-	if payer == payee || l.Position < n.First || l.Position > n.Last {
+// add takes a payment at a position of the block last observed. A hold is one where it is accepted.
+func (n *netting) add(position uint64, from, to ledger.ProcessorID, amount int64) {
+	payer, payee := from.Book(), to.Book()
+	if payer == payee || position < n.First || position > n.Last {
 		return
 	}
 	for len(n.Sent) <= max(payer, payee) {
@@ -83,7 +83,7 @@ func (n *netting) add(l *ledger.Logged) {
 	for len(n.Sent[payer]) <= payee {
 		n.Sent[payer] = append(n.Sent[payer], Money{})
 	}
-	n.Sent[payer][payee].add(l.Amount)
+	n.Sent[payer][payee].add(amount)
 }
 
 func (n *netting) sent(payer, payee int) Money {

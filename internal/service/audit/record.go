@@ -17,9 +17,9 @@ func (a *auditor) record(b *proof.Block) error {
 	}
 	netted := a.net.observe(&b.Header, a.report.Position, last)
 	a.debits = a.debits[:0]
-	b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {
+	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 		if l.Position <= last {
-			a.count(bundle.ID.Processor, l, netted)
+			a.count(l, netted)
 		}
 	})
 	if err := a.checkDebits(); err != nil {
@@ -36,33 +36,52 @@ func (a *auditor) record(b *proof.Block) error {
 
 var errOutput = errors.New("cannot write")
 
-func (a *auditor) count(p ledger.ProcessorID, l *ledger.Logged, netted bool) {
-	if l.Kind != ledger.Generation {
-		a.keys.add(p, l.Key, l.Position)
+func (a *auditor) count(l *ledger.Logged, netted bool) {
+	if l.Kind != ledger.Generation && l.Kind != ledger.Lapse {
+		a.keys.add(l.Processor, l.Key, l.Position)
 	}
 	if l.From.Processor == ledger.Authority || l.To.Processor == ledger.Authority {
 		a.authorityNamed = true
 	}
 	if l.Kind == ledger.Transfer {
 		a.report.Transfers++
-		a.exports.transfer(l)
 	}
-	if l.Outcome == ledger.Posted && l.Kind.Moves() {
-		a.debits = append(a.debits, debit{l.From, l.Position})
-		switch l.Kind {
-		case ledger.Transfer:
-			if a.report.Posted++; netted {
-				a.net.add(l)
-			}
-		case ledger.Issue:
-			a.report.Issued.add(l.Amount)
-		case ledger.Redeem:
-			a.report.Redeemed.add(l.Amount)
-		default:
-		}
+	a.exports.entry(l)
+	if l.Outcome.Succeeded() {
+		a.countMoney(l, netted)
 	}
 	if a.Entry != nil {
 		a.Entry(l)
+	}
+}
+
+// countMoney adds up an entry that succeeded. The money that is held is summed from the log here, and not taken
+// from the state, so that checkSum sets the one against the other.
+func (a *auditor) countMoney(l *ledger.Logged, netted bool) {
+	if l.Kind.Moves() {
+		a.debits = append(a.debits, debit{l.From, l.Position})
+	}
+	if l.EndsHold() {
+		a.report.Held = a.report.Held.minus(Money{lo: uint64(l.Hold.Amount)})
+	}
+	switch {
+	case l.Outcome == ledger.Held:
+		a.report.Held.add(l.Amount)
+	case l.Kind == ledger.Transfer:
+		a.countPayment(l.Position, l.From, l.To, l.Amount, netted)
+	case l.Kind == ledger.Accept:
+		a.countPayment(l.Position, l.Hold.From, l.Hold.To, l.Hold.Amount, netted)
+	case l.Kind == ledger.Issue:
+		a.report.Issued.add(l.Amount)
+	case l.Kind == ledger.Redeem:
+		a.report.Redeemed.add(l.Amount)
+	}
+}
+
+func (a *auditor) countPayment(position uint64, from, to ledger.Account, amount int64, netted bool) {
+	a.report.Posted++
+	if netted {
+		a.net.add(position, from.Processor, to.Processor, amount)
 	}
 }
 
@@ -100,15 +119,31 @@ func (a *auditor) settle() error {
 	if err := a.checkSum(a.state.AllBalances()); err != nil {
 		return err
 	}
+	if err := a.checkHolds(); err != nil {
+		return err
+	}
 	if err := a.save(); err != nil {
 		return fmt.Errorf("%w: %w", errOutput, err)
 	}
 	return nil
 }
 
-// checkSum checks balances as of the report's position against what is outstanding.
-func (a *auditor) checkSum(balances [][]int64) error {
+// checkHolds checks the open holds against what the log's entries have set aside and not handed over.
+func (a *auditor) checkHolds() error {
 	var sum Money
+	for _, h := range a.state.OpenHolds() {
+		sum.add(h.Amount)
+	}
+	if sum != a.report.Held {
+		problem := fmt.Sprintf("the open holds add up to %s, but the log leaves %s held", sum, a.report.Held)
+		return &Fault{Position: a.report.Position, Problem: problem}
+	}
+	return nil
+}
+
+// checkSum checks balances as of the report's position, with what is held then, against what is outstanding.
+func (a *auditor) checkSum(balances [][]int64) error {
+	sum := a.report.Held
 	for book, accounts := range balances {
 		for index, balance := range accounts {
 			if balance < 0 {
@@ -152,13 +187,13 @@ func (a *auditor) finish() (*Report, error) {
 // rewind takes balances back to a position inside the last block. It spoils the state that they came from.
 func rewind(balances [][]int64, b *proof.Block, position uint64) [][]int64 {
 	opened := make([]int, len(balances))
-	b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {
+	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 		if l.Position <= position {
 			return
 		}
 		l.Changes(func(a ledger.Account, amount int64) { balances[a.Processor.Book()][a.Index] -= amount })
 		if l.Kind == ledger.Open && l.Outcome == ledger.Posted {
-			opened[bundle.ID.Processor.Book()]++
+			opened[l.Processor.Book()]++
 		}
 	})
 	for book := range balances {

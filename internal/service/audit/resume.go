@@ -38,7 +38,8 @@ func (a *auditor) progressPath() string { return filepath.Join(a.State, "progres
 // settings describes the options that must not change between runs.
 func (a *auditor) settings() string {
 	net, _ := json.Marshal(a.Net) // a Range always encodes
-	return fmt.Sprintf("network %s, history %t, raw %t, net %s", a.founding.Network, a.Files.History != "", a.Files.Raw != "", net)
+	return fmt.Sprintf("network %s, history %t, entries %t, raw %t, net %s",
+		a.founding.Network, a.Files.History != "", a.Files.Entries != "", a.Files.Raw != "", net)
 }
 
 func (a *auditor) save() error {

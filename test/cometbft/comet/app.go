@@ -79,7 +79,7 @@ func (a *app) FinalizeBlock(_ context.Context, block *abci.FinalizeBlockRequest)
 	}
 	ledger.CheckSignatures(a.network, bundles)
 
-	a.state.Begin()
+	a.state.Begin(block.Time.UnixNano())
 	results, response := make([]ledger.Result, len(bundles)), new(abci.FinalizeBlockResponse)
 	for i, bundle := range bundles {
 		var err error
@@ -89,7 +89,8 @@ func (a *app) FinalizeBlock(_ context.Context, block *abci.FinalizeBlockRequest)
 		response.TxResults = append(response.TxResults, &abci.ExecTxResult{Data: canon.Encode(&results[i])})
 	}
 	var leaves []canon.Hash
-	for _, tip := range a.state.Finish(false).Tips() {
+	books, _ := a.state.Finish(false)
+	for _, tip := range books.Tips() {
 		leaves = append(leaves, canon.SumOf("tip", &tip))
 	}
 	root := canon.NewTree(leaves).Root()

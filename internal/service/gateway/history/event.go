@@ -35,7 +35,7 @@ func chunksOf(news *client.News) []page {
 		if l.Outcome != ledger.Posted || !l.Kind.Moves() {
 			return
 		}
-		data, last = ledger.AppendCredit(data, l.Position, l.From.Processor, l.Bytes), l.Position
+		data, last = l.AppendCredit(data), l.Position
 		if len(data) >= chunkBytes {
 			endChunk()
 		}
@@ -49,13 +49,13 @@ func chunksOf(news *client.News) []page {
 // readChunk visits a chunk's events, and reports whether visit wants more. The value is reused.
 func readChunk(chunk []byte, visit func(*Event) bool) bool {
 	var e Event
+	var l ledger.Logged
 	for {
-		var n int
-		e.Position, n = ledger.ReadCredit(chunk, &e.Entry)
+		n := l.ReadCredit(chunk)
 		if n == 0 {
 			return true
 		}
-		chunk = chunk[n:]
+		chunk, e = chunk[n:], Event{l.Entry, l.Position}
 		if !visit(&e) {
 			return false
 		}

@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+	"unicode/utf8"
+)
+
+// An entry's bytes are its kind, its key, the fields of that kind, and then its optional fields. Numbers are
+// shortest-form varints, because every validator stores and relays each of these bytes.
+
+const (
+	// hasOptions, in the byte of the kind, says that the entry ends with a set of options and their values.
+	hasOptions = 0x80
+	entryStart = 1 + 16 // the kind and the key
+	maxVarint  = math.MaxInt64
+)
+
+// options is a set of optional fields. Their values follow it in this order.
+type options uint8
+
+const (
+	withLinked options = 1 << iota
+	withDeadline
+	withHoldUntil
+	withReturns
+	withReference
+)
+
+func (k Kind) allowedOptions() options {
+	switch k {
+	case Transfer:
+		return withLinked | withDeadline | withHoldUntil | withReturns | withReference
+	case Generation, Lapse:
+		return 0
+	}
+	return withDeadline | withReference
+}
+
+func (e *Entry) options() (set options) {
+	for i, present := range [...]bool{e.Linked, e.Deadline != 0, e.HoldUntil != 0, e.Returns != 0, e.Reference != ""} {
+		if present {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
+// Append appends the bytes of an entry that passes Check.
+func (e *Entry) Append(buf []byte) []byte {
+	start := len(buf)
+	buf = append(append(buf, byte(e.Kind)), e.Key[:]...)
+	switch {
+	case e.Kind.Moves():
+		buf = binary.AppendUvarint(buf, uint64(e.From.Index))
+		buf = binary.AppendUvarint(buf, uint64(e.To.Processor))
+		buf = binary.AppendUvarint(buf, uint64(e.To.Index))
+		buf = binary.AppendUvarint(buf, uint64(e.Amount))
+	case e.Kind.Resolves():
+		buf = binary.AppendUvarint(buf, e.Resolves)
+	case e.Kind.NamesAccount():
+		buf = binary.AppendUvarint(buf, uint64(e.From.Index))
+	default:
+		buf = append(binary.AppendUvarint(buf, uint64(len(e.Body))), e.Body...)
+	}
+	if e.Plain() {
+		return buf
+	}
+	buf[start] |= hasOptions
+	buf = append(buf, byte(e.options()))
+	for _, value := range [...]uint64{uint64(e.Deadline), uint64(e.HoldUntil), e.Returns, uint64(len(e.Reference))} {
+		if value != 0 {
+			buf = binary.AppendUvarint(buf, value)
+		}
+	}
+	return append(buf, e.Reference...)
+}
+
+// Read fills e from the start of data, as an entry of processor p. It returns the number of bytes that
+// the entry takes, or 0 if data does not start with one. Body aliases data.
+func (e *Entry) Read(p ProcessorID, data []byte) int {
+	n, reference := e.read(p, data)
+	if len(reference) > 0 {
+		e.Reference = string(reference)
+	}
+	return n
+}
+
+// read is Read for validators, which have no use for the reference, and so need not copy it into e.
+func (e *Entry) read(p ProcessorID, data []byte) (n int, reference []byte) {
+	if len(data) <= entryStart {
+		return 0, nil
+	}
+	*e = Entry{}
+	e.Kind, e.Key = Kind(data[0]&^hasOptions), Key(data[1:entryStart])
+	first, at := varint(data, entryStart)
+	switch {
+	case e.Kind.Moves():
+		var processor, index, amount uint64
+		processor, at = varint(data, at)
+		index, at = varint(data, at)
+		amount, at = varint(data, at)
+		if first|index > math.MaxUint32 || processor > math.MaxUint16 {
+			return 0, nil
+		}
+		e.From, e.To, e.Amount = Account{p, uint32(first)}, Account{ProcessorID(processor), uint32(index)}, int64(amount)
+	case e.Kind.Resolves():
+		e.Resolves = first
+	case e.Kind.NamesAccount() && first <= math.MaxUint32:
+		e.From = Account{p, uint32(first)}
+	case e.Kind <= Generation && first <= maxBody[e.Kind] && at+int(first) <= len(data):
+		end := at + int(first)
+		e.Body, at = data[at:end:end], end
+	default:
+		return 0, nil
+	}
+	if at > len(data) {
+		return 0, nil
+	}
+	if data[0]&hasOptions != 0 {
+		return e.readOptions(data, at)
+	}
+	return at, nil
+}
+
+// readOptions refuses an empty set and a value of zero, since either would give an entry a second encoding.
+func (e *Entry) readOptions(data []byte, at int) (n int, reference []byte) {
+	if at == len(data) {
+		return 0, nil
+	}
+	set := options(data[at])
+	at++
+	if set == 0 || set&^e.Kind.allowedOptions() != 0 {
+		return 0, nil
+	}
+	var values [4]uint64
+	for i := range values {
+		if set&(withDeadline<<i) == 0 {
+			continue
+		}
+		values[i], at = varint(data, at)
+		if values[i] == 0 {
+			return 0, nil
+		}
+	}
+	e.Linked, e.Deadline, e.HoldUntil, e.Returns = set&withLinked != 0, int64(values[0]), int64(values[1]), values[2]
+	length := values[3]
+	if length > MaxReference || at+int(length) > len(data) {
+		return 0, nil
+	}
+	end := at + int(length)
+	if !utf8.Valid(data[at:end]) {
+		return 0, nil
+	}
+	return end, data[at:end]
+}
+
+// varint reads a shortest-form number below 2^63 at data[at]. On failure, value is 0 and next is past the end.
+func varint(data []byte, at int) (value uint64, next int) {
+	for shift := uint(0); shift < 63 && at < len(data); shift += 7 {
+		b := data[at]
+		at++
+		value |= uint64(b&0x7f) << (shift & 63)
+		if b < 0x80 {
+			if b == 0 && shift > 0 {
+				break
+			}
+			return value, at
+		}
+	}
+	return 0, len(data) + 1
+}
+
+// Entries yields the index and value of each entry in payload. The value is reused between steps.
+func Entries(p ProcessorID, payload []byte) iter.Seq2[int, *Entry] {
+	return func(yield func(int, *Entry) bool) {
+		var e Entry
+		for i := 0; ; i++ {
+			n := e.Read(p, payload)
+			if n == 0 || !yield(i, &e) {
+				return
+			}
+			payload = payload[n:]
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+// Rotations and amendments are the costly entries: executing one checks signatures, and takes as long as
+// thousands of transfers do. Quota.CostlyEntries bounds how many a processor may try in an epoch.
+
+const (
+	keySize       = 32
+	signatureSize = 64
+	rotationSize  = keySize + 2*signatureSize
+)
+
+// Rotation returns the entry that replaces processor p's long-term key. The old key signs it, so that a
+// stolen generation key cannot take the processor over. The next key signs it too, so that nobody can
+// claim a key that is another's, and thereby keep that other off the roster.
+func Rotation(network canon.Hash, p ProcessorID, key Key, old, next *keys.Private) Entry {
+	public := next.Public()
+	message := rotationHash(network, p, key, public)
+	consent, possession := old.Sign(message), next.Sign(message)
+	return Entry{Kind: Rotate, Key: key, Body: slices.Concat(public[:], consent[:], possession[:])}
+}
+
+func rotationHash(network canon.Hash, p ProcessorID, key Key, next keys.Public) canon.Hash {
+	return canon.Sum("rotation", network[:], binary.BigEndian.AppendUint16(nil, uint16(p)), key[:], next[:])
+}
+
+// chargeCostly counts one costly entry against a processor, unless it has had its quota for this epoch.
+func (b *Books) chargeCostly(p ProcessorID) bool {
+	book := b.Of(p)
+	if book.CostlyEntries >= b.Quota(p).CostlyEntries {
+		return false
+	}
+	book.CostlyEntries++
+	return true
+}
+
+func (b *Books) rotate(p ProcessorID, e *Entry) Outcome {
+	if len(e.Body) != rotationSize {
+		return Invalid
+	}
+	if !b.chargeCostly(p) {
+		return OverQuota
+	}
+	book, next := b.Of(p), keys.Public(e.Body)
+	consent, possession := keys.Signature(e.Body[keySize:]), keys.Signature(e.Body[keySize+signatureSize:])
+	message := rotationHash(b.Roster.Network, p, e.Key, next)
+	switch {
+	case !book.Key.Verify(message, consent) || !next.Verify(message, possession):
+		return Unauthorized
+	case !next.Sound() || b.usesKey(next) || slices.Contains(book.Retired, next) || len(book.Retired) == MaxRotations:
+		return Invalid
+	}
+	book.Retired = append(slices.Clip(book.Retired), book.Key) // the sealed book shares the array
+	book.Key = next
+	return Posted
+}
+
+// usesKey reports whether a key already names someone. Peers are told apart by key, so a processor
+// that could take another's would lock that other out.
+func (b *Books) usesKey(key keys.Public) bool {
+	isParty := func(p Party) bool { return p.Key == key }
+	return slices.ContainsFunc(b.Books, func(book Book) bool { return book.Key == key }) ||
+		slices.ContainsFunc(b.Pending.Validators, func(v Validator) bool { return v.Identity == key }) ||
+		slices.ContainsFunc(b.Pending.Processors, isParty) || slices.ContainsFunc(b.Pending.Auditors, isParty) ||
+		slices.ContainsFunc(b.Pending.Operators, isParty)
+}
+
+// clashes reports whether an amendment gives someone a key that a processor has rotated to. The roster
+// cannot tell, since it knows only the keys that processors joined with.
+func (b *Books) clashes(a *Amendment) bool {
+	rotated := map[keys.Public]bool{}
+	for i := range b.Books {
+		if len(b.Books[i].Retired) > 0 {
+			rotated[b.Books[i].Key] = true
+		}
+	}
+	isRotated := func(p Party) bool { return rotated[p.Key] }
+	return slices.ContainsFunc(a.Processors, isRotated) || slices.ContainsFunc(a.Auditors, isRotated) ||
+		slices.ContainsFunc(a.Operators, func(o OperatorKey) bool { return rotated[o.Key] }) ||
+		slices.ContainsFunc(a.Validators, func(v Change) bool { return !v.Removed && rotated[v.Identity] })
+}
+
+// amend makes the cheap checks first, so that replaying an amendment that has failed costs little.
+func (b *Books) amend(scheme keys.Scheme, p ProcessorID, body []byte) Outcome {
+	if !b.chargeCostly(p) {
+		return OverQuota
+	}
+	var a Amendment
+	if canon.Decode(body, &a) != nil || b.clashes(&a) {
+		return Invalid
+	}
+	next, err := b.Pending.Amend(scheme, &a)
+	switch {
+	case errors.Is(err, ErrUnapproved):
+		return Unauthorized
+	case err != nil:
+		return Invalid
+	}
+	b.Pending = next
+	return Posted
+}

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+)
+
+// Quota bounds what one processor can cost each validator. Genesis gives every processor the same, and an
+// amendment can give one another. An entry that would exceed it has the outcome OverQuota.
+type Quota struct {
+	// NewAccounts is how many accounts it may open beyond those in genesis. Each takes 8 bytes of memory.
+	NewAccounts uint32 `json:"new_accounts"`
+	// ProfileBytes bounds the profiles of those accounts together, which validators keep on disk.
+	ProfileBytes uint64 `json:"profile_bytes"`
+	// OpenHolds bounds the holds on its accounts at any one time.
+	OpenHolds uint32 `json:"open_holds"`
+	// FrozenAccounts bounds its accounts that are frozen at any one time.
+	FrozenAccounts uint32 `json:"frozen_accounts"`
+	// CostlyEntries bounds the rotations and amendments that it may try in an epoch, whatever their outcome.
+	CostlyEntries uint32 `json:"costly_entries"`
+	// BatchWork bounds the sum of Bundle.Work over its bundles in one batch. Committees enforce it, and what
+	// is over it waits for a later batch.
+	BatchWork uint32 `json:"batch_work"`
+}
+
+// DefaultQuota returns the usual quota. Its BatchWork admits three full bundles of plain transfers, which
+// at 80 batches a second is 490,000 transfers a second.
+func DefaultQuota() Quota {
+	return Quota{
+		NewAccounts: 1 << 18, ProfileBytes: 64 << 20, OpenHolds: 1 << 16, FrozenAccounts: 1 << 14,
+		CostlyEntries: 16, BatchWork: 208 << 10,
+	}
+}
+
+// Limits on quotas, which keep every block, update and checkpoint within the size that peers accept.
+const (
+	MaxOpenHolds      = 1 << 18
+	MaxFrozenAccounts = 1 << 18
+	// maxFrozenInAll bounds the sum over all processors, since a checkpoint's manifest lists them.
+	maxFrozenInAll = 1 << 22
+)
+
+// Check reports the first bound that is out of range.
+func (q Quota) Check() error {
+	switch {
+	case q.NewAccounts > MaxAccounts:
+		return fmt.Errorf("a quota allows at most %d new accounts, not %d", MaxAccounts, q.NewAccounts)
+	case q.OpenHolds > MaxOpenHolds:
+		return fmt.Errorf("a quota allows at most %d open holds, not %d", MaxOpenHolds, q.OpenHolds)
+	case q.FrozenAccounts > MaxFrozenAccounts:
+		return fmt.Errorf("a quota allows at most %d frozen accounts, not %d", MaxFrozenAccounts, q.FrozenAccounts)
+	case q.CostlyEntries == 0:
+		return errors.New("a quota must allow a costly entry, or no amendment could raise it")
+	case q.BatchWork < MaxBundleWork:
+		return fmt.Errorf("a quota must allow the work of any one bundle, %d, not %d", MaxBundleWork, q.BatchWork)
+	}
+	return nil
+}
+
+// Code implements canon.Value.
+func (q *Quota) Code(c *canon.Codec) {
+	canon.U32(c, &q.NewAccounts)
+	canon.U64(c, &q.ProfileBytes)
+	canon.U32(c, &q.OpenHolds)
+	canon.U32(c, &q.FrozenAccounts)
+	canon.U32(c, &q.CostlyEntries)
+	canon.U32(c, &q.BatchWork)
+}
+
+// Work is counted in bytes of plain transfers: whatever costs a validator as much to check and execute.
+const (
+	signatureWork = 4 << 10 // of a bundle's label; a generation's first bundle also has a grant to check
+	entryWork     = 32      // the least for an entry, however short
+	tableWork     = 32      // more for an entry that touches holds, frozen accounts or profiles, or is linked
+
+	// MaxBundleWork is at least the Work of any bundle.
+	MaxBundleWork = signatureWork + MaxPayload + MaxEntries*(entryWork-entryStart-1+tableWork)
+)
+
+// work returns the work of an entry whose encoding has the given length. Costly entries count no more than
+// others, because their own quota makes all but a few of them cheap.
+func (e *Entry) work(length int) int {
+	if e.Kind.Moves() && e.HoldUntil == 0 && !e.Linked {
+		return max(length, entryWork)
+	}
+	return max(length, entryWork) + tableWork
+}
+
+// Work returns what it costs to check and execute the bundle, signature included. It needs no state.
+func (b *Bundle) Work() int {
+	work := b.entriesWork
+	if work == 0 { // neither decoded nor signed here
+		form, _ := survey(b.ID, b.Payload)
+		work = form.work
+	}
+	if b.ID.Number == 0 {
+		work += signatureWork
+	}
+	return signatureWork + work
+}
