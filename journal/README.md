@@ -9,4 +9,4 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 | Protocol | [Rows and columns](the-grid.md) · [Rejoining](rejoining.md) · [Checkpoints](fuzzy-checkpoints.md) · [The draw and the dead](spreading-the-dead.md) · [Founding and amending](founding-and-amending.md) |
 | Validator | [Connections](connections.md) · [The loop](the-loop.md) · [The disk](disk.md) · [Catching up](catching-up.md) |
 | Users | [Following the log](client-following.md) · [The index of keys](key-index.md) · [The gateway](gateway.md) · [The audit](audit.md) · [The console](console.md) |
-| Trust | [The simulator](simulator.md) · [Review of the protocol](protocol-review.md) · [Review of the entrances](entrance-review.md) · [Independent check](independent-check.md) · [Liars on real processes](liars-on-real-processes.md) · [Test networks](test-networks.md) |
+| Trust | [The simulator](simulator.md) · [Models of the rules](models.md) · [Review of the protocol](protocol-review.md) · [Review of the entrances](entrance-review.md) · [Independent check](independent-check.md) · [Liars on real processes](liars-on-real-processes.md) · [Test networks](test-networks.md) |
