@@ -359,7 +359,7 @@ func TestASecondReaderReadsTheLog(t *testing.T) {
 			slots = append(slots, r.slot(&block))
 		}
 		for range block.uint(4) {
-			tips = append(tips, hash("tip", block.take(76)))
+			tips = append(tips, hash("tip", block.take(108)))
 		}
 		for range block.uint(4) {
 			lapses = append(lapses, hash("lapse", block.take(36)))

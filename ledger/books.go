@@ -25,8 +25,9 @@ func ExtendProfiles(page canon.Hash, index uint32, profile []byte) canon.Hash {
 type Tip struct {
 	Generation uint64
 	Accounts   uint32
-	Bundles    canon.Hash // running hash over its logged bundles, with their positions and outcomes
-	Credits    canon.Hash // running hash over the entries of others, and the lapses, that concern its money
+	Bundles    canon.Hash  // running hash over its logged bundles, with their positions and outcomes
+	Credits    canon.Hash  // running hash over the entries of others, and the lapses, that concern its money
+	Key        keys.Public // its long-term key, which a client that starts in the middle of the log must be told
 }
 
 // Code implements canon.Value.
@@ -35,6 +36,7 @@ func (t *Tip) Code(c *canon.Codec) {
 	canon.U32(c, &t.Accounts)
 	t.Bundles.Code(c)
 	t.Credits.Code(c)
+	c.Fixed(t.Key[:])
 }
 
 // AddBundle extends the tip by a logged bundle's Result.Leaf.
@@ -80,7 +82,6 @@ const MaxRotations = 4096
 // how much the processor has sent.
 type Book struct {
 	Tip
-	Key    keys.Public // the long-term key
 	Writer keys.Public // the current generation's key
 	// Retired has the long-term keys before Key. None may come back, so no rotation can be logged twice.
 	Retired []keys.Public
@@ -103,7 +104,6 @@ type Book struct {
 // Code implements canon.Value.
 func (b *Book) Code(c *canon.Codec) {
 	b.Tip.Code(c)
-	c.Fixed(b.Key[:])
 	c.Fixed(b.Writer[:])
 	canon.List(c, &b.Retired, MaxRotations, func(c *canon.Codec, key *keys.Public) { c.Fixed(key[:]) })
 	canon.U64(c, &b.Watermark)
@@ -164,7 +164,7 @@ func NewBooks(roster *Roster) *Books {
 }
 
 func newBook(p Party, accounts uint32) Book {
-	return Book{Tip: Tip{Accounts: accounts}, Key: p.Key}
+	return Book{Tip: Tip{Accounts: accounts, Key: p.Key}}
 }
 
 // Of returns a processor's book, or nil if there is no such processor.

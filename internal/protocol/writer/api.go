@@ -58,9 +58,9 @@ type Config struct {
 // Cursor is a place in the log from which following can resume. The zero value stands for genesis.
 type Cursor struct {
 	proof.Cursor
-	Position uint64      // the last in the whole log, at that height
-	Roster   canon.Hash  // whose fleet seals the next block
-	Rotated  keys.Public // the processor's long-term key; zero until its first rotation
+	Position uint64     // the last in the whole log, at that height
+	Roster   canon.Hash // whose fleet seals the next block
+	Time     int64      // the header's, in Unix nanoseconds
 }
 
 // Code implements canon.Value.
@@ -68,7 +68,7 @@ func (at *Cursor) Code(c *canon.Codec) {
 	at.Cursor.Code(c)
 	canon.U64(c, &at.Position)
 	at.Roster.Code(c)
-	c.Fixed(at.Rotated[:])
+	canon.U64(c, &at.Time)
 }
 
 // State is what a Writer can do at present.

@@ -101,13 +101,11 @@ func (w *Writer) advance(at Cursor, u *proof.Update) (Cursor, error) {
 	if u.Header.Roster != at.Roster {
 		return at, fmt.Errorf("%w: header %d is of another roster than the one before names", proof.ErrInvalid, u.Header.Height)
 	}
-	next := Cursor{Cursor: inner, Position: u.Header.Position, Roster: u.Header.NextRoster, Rotated: at.Rotated}
-	u.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
-		if l.Kind == ledger.Rotate && l.Outcome == ledger.Posted {
-			copy(next.Rotated[:], l.Body)
-		}
-	})
-	return next, nil
+	return cursorAt(inner, &u.Header), nil
+}
+
+func cursorAt(inner proof.Cursor, h *proof.Header) Cursor {
+	return Cursor{Cursor: inner, Position: h.Position, Roster: h.NextRoster, Time: h.Time}
 }
 
 // adoptRoster finds the roster that the cursor names among a source's amendments. Approved amendments
@@ -137,7 +135,7 @@ func (w *Writer) learn(n News) bool {
 	if !w.file() {
 		return false
 	}
-	if n.Cursor.Rotated != l.cursor.Rotated && !w.generation.held {
+	if n.Cursor.Tip.Key != l.cursor.Tip.Key && !w.generation.held {
 		w.resign() // a swap that the old key granted can no longer win
 	}
 	if l.current && w.now.Sub(l.learntAt) > w.longestSilence() {
@@ -259,8 +257,8 @@ func (w *Writer) discardIndex(reason error) {
 func (w *Writer) longTermKey() (key keys.Public, ok bool) {
 	roster, p := w.log.newest, w.config.Processor
 	switch {
-	case w.log.cursor.Rotated != keys.Public{}:
-		return w.log.cursor.Rotated, true
+	case w.log.cursor.Tip.Key != keys.Public{}:
+		return w.log.cursor.Tip.Key, true
 	case p == ledger.Authority:
 		return roster.Genesis.Authority.Key, true
 	case int(p) < len(roster.Processors):

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"sort"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 )
@@ -24,7 +26,7 @@ func (k pageKey) before(other pageKey) bool {
 	return k.account < other.account || k.account == other.account && k.position < other.position
 }
 
-// list locates some pages in a part. They are followed by a directory, which has each page's key, offset and length.
+// list locates some pages in a part. Each is compressed, and a directory after them has their keys, offsets and lengths.
 type list struct {
 	directory, pages int64
 }
@@ -33,12 +35,14 @@ const directoryEntry = 4 + 8 + 8 + 4
 
 func writeList(d *logcache.Draft, pages []page) list {
 	directory := make([]byte, 0, len(pages)*directoryEntry)
+	var packed []byte
 	for _, p := range pages {
+		packed = s2.Encode(packed[:cap(packed)], p.data)
 		directory = binary.BigEndian.AppendUint32(directory, p.last.account)
 		directory = binary.BigEndian.AppendUint64(directory, p.last.position)
 		directory = binary.BigEndian.AppendUint64(directory, uint64(d.Size()))
-		directory = binary.BigEndian.AppendUint32(directory, uint32(len(p.data)))
-		d.Append(p.data)
+		directory = binary.BigEndian.AppendUint32(directory, uint32(len(packed)))
+		d.Append(packed)
 	}
 	l := list{directory: d.Size(), pages: int64(len(pages))}
 	d.Append(directory)
@@ -75,7 +79,7 @@ func (s *segment) scan(l list, from pageKey, visit func(page) bool) (more bool, 
 		return false, err
 	}
 	defer r.Close()
-	var buffer []byte
+	var buffer, data []byte
 	entry := func(i int) (last pageKey, offset, length int64) {
 		data, failure := r.Read(&buffer, l.directory+int64(i)*directoryEntry, directoryEntry)
 		if failure != nil {
@@ -94,9 +98,16 @@ func (s *segment) scan(l list, from pageKey, visit func(page) bool) (more bool, 
 		if err != nil {
 			return false, err
 		}
-		data, err := r.Read(&buffer, offset, length)
-		if err != nil || !visit(page{last, data}) {
+		packed, err := r.Read(&buffer, offset, length)
+		if err != nil {
 			return false, err
+		}
+		data, err = s2.Decode(data, packed)
+		if err != nil {
+			return false, &logcache.Damage{Part: s.Part, Err: err}
+		}
+		if !visit(page{last, data}) {
+			return false, nil
 		}
 	}
 	return err == nil, err
