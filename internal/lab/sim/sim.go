@@ -6,6 +6,8 @@
 // liars is healed, and every honest validator must vote again. Last, in the calm, each new bundle must
 // be sealed within the censorship bound, and every transfer ever offered must have its answer.
 // Throughout, a referee checks the promises against its own model of the ledger.
+//
+// A Trial is another kind of run, which asks how long things take. Its files are those named cost_*.
 package sim
 
 import (
