@@ -161,6 +161,23 @@ func (c *Client) Progress() Progress {
 	return c.progress
 }
 
+// KeyError returns ErrWrongKey, with the reason, while some validators refuse the client's key or take it for
+// another's, and none accepts it. That is only their word, so the client goes on trying.
+func (c *Client) KeyError() error {
+	takenFor, refusals := c.pool.Standing()
+	self := wire.Peer{Role: wire.Processor, ID: uint16(c.options.Processor)}
+	if takenFor[self] > 0 {
+		return nil
+	}
+	for holder := range takenFor {
+		return fmt.Errorf("%w: validators say that this key belongs to %v", ErrWrongKey, holder)
+	}
+	if refusals > 0 {
+		return fmt.Errorf("%w: validators refuse this key, so it has been rotated away or is not on the roster yet", ErrWrongKey)
+	}
+	return nil
+}
+
 // Roster returns the latest roster that the client has seen come into force.
 func (c *Client) Roster() *ledger.Roster { return c.roster.Load() }
 

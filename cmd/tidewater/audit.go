@@ -24,7 +24,7 @@ func init() {
 type auditCommand struct {
 	Dir       devnet.Dir                    `group:"What to audit" placeholder:"D" help:"A network made by dev; it gives --genesis and --key-file (default: .tidewater)."`
 	Genesis   string                        `group:"What to audit" placeholder:"FILE" help:"The network's genesis.json, the only thing that is trusted."`
-	KeyFile   string                        `group:"What to audit" placeholder:"FILE" help:"An auditor's or a processor's key."`
+	KeyFile   string                        `group:"What to audit" placeholder:"FILE" help:"An auditor's key. Validators do not give the whole log to a processor's."`
 	Validator []ledger.ValidatorID          `group:"What to audit" placeholder:"ID" help:"Read this validator's log only; with several, compare them (default: whoever has the blocks)."`
 	Address   map[ledger.ValidatorID]string `group:"What to audit" placeholder:"ID=HOST:PORT" mapsep:"," help:"Reach a validator at another address than the roster's."`
 	File      []string                      `group:"What to audit" placeholder:"RAW" sep:"none" help:"Read an exported --raw file, offline; with --validator, compare the two."`
@@ -101,9 +101,9 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		o.Sources = append(o.Sources, file)
 	}
 	if c.online() {
-		key, err := config.LoadKey(cmp.Or(c.KeyFile, dir.AuditorKey()), config.Auditor, config.Processor)
+		key, err := config.LoadKey(cmp.Or(c.KeyFile, dir.AuditorKey()), config.Auditor)
 		if err != nil {
-			return err
+			return fmt.Errorf("an audit needs an auditor's key, or an exported --file: %w", err)
 		}
 		network := audit.Dial(genesis, key.Private(), c.Address)
 		defer network.Close()

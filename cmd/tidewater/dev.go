@@ -81,6 +81,11 @@ func welcome(network *devnet.Local) string {
 	if len(network.Gateways) == 0 {
 		return text.String()
 	}
+	fmt.Fprintf(&text, "\nFor the processors' guide, paste this into another terminal:\n\nexport URL=%s TOKEN=%s\n",
+		network.Gateways[0].URL, network.Gateways[0].Token)
+	if len(network.Gateways) > 1 {
+		fmt.Fprintf(&text, "export PAYEE_URL=%s PAYEE_TOKEN=%s\n", network.Gateways[1].URL, network.Gateways[1].Token)
+	}
 	var key ledger.Key
 	rand.Read(key[:])
 	payee := "1:0"

@@ -21,7 +21,7 @@ type gatewayCommand struct {
 	Genesis    string             `required:"" placeholder:"FILE" help:"The network's genesis."`
 	Processor  ledger.ProcessorID `required:"" placeholder:"N" help:"The processor's number; 65535 for the clearing authority."`
 	KeyFile    string             `required:"" placeholder:"FILE" help:"The processor's long-term key. A rotation replaces this file."`
-	TokenFile  string             `required:"" placeholder:"FILE" help:"The bearer tokens to accept, one on each line."`
+	TokenFile  string             `required:"" placeholder:"FILE" help:"Who may call, as tidewater token writes it. Changes need no restart."`
 	DataDir    string             `required:"" placeholder:"DIR" help:"Where to keep keys and events. It is a cache of the log, and may be lost."`
 	Listen     string             `default:"127.0.0.1:8700" placeholder:"HOST:PORT" help:"Where to serve."`
 	TLSCert    string             `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate chain."`
@@ -56,20 +56,13 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 
 func (c *gatewayCommand) setup() (gateway.Config, error) {
 	setup := gateway.Config{
-		Processor: c.Processor, KeyFile: c.KeyFile, DataDir: c.DataDir, Standby: c.Standby,
+		Processor: c.Processor, KeyFile: c.KeyFile, TokenFile: c.TokenFile, DataDir: c.DataDir, Standby: c.Standby,
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
 		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	var err error
 	if setup.Genesis, err = config.LoadGenesis(c.Genesis); err != nil {
 		return setup, err
-	}
-	data, err := os.ReadFile(c.TokenFile)
-	if err == nil {
-		setup.Tokens, err = gateway.ParseTokens(string(data))
-	}
-	if err != nil {
-		return setup, fmt.Errorf("--token-file: %w", err)
 	}
 	if c.TLSCert != "" {
 		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)

@@ -7,7 +7,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -22,7 +24,7 @@ import (
 // These commands are for people. Each makes one call to a gateway.
 func init() {
 	register("transfer", "Pay from one account to another.", &transferCommand{})
-	register("balance", "Show balances, all at one position.", &balanceCommand{})
+	register("balance", "Show balances.", &balanceCommand{})
 	register("status", "Show how a gateway is doing.", &statusCommand{})
 	register("open", "Open an account.", &openCommand{})
 	register("issue", "Create money, as the clearing authority.", &issueCommand{})
@@ -54,7 +56,9 @@ func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, er
 		if f.Token == "" {
 			return nil, usagef("--url needs --token or TIDEWATER_TOKEN")
 		}
-		return caller, nil
+		var err error
+		caller.URL, err = gatewayURL(f.URL)
+		return caller, err
 	}
 	manifest, err := cmp.Or(f.Dir, devnet.DefaultDir).ReadManifest()
 	if err != nil {
@@ -74,6 +78,20 @@ func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, er
 		return nil, fmt.Errorf("the local network has no gateway for processor %d", p)
 	}
 	return caller, nil
+}
+
+// gatewayURL completes an address on this machine. It guesses no scheme for any other, since a wrong guess could
+// send the token in the clear.
+func gatewayURL(text string) (string, error) {
+	host, _, _ := net.SplitHostPort(text)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		text = "http://" + text
+	}
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return "", usagef("--url needs a scheme and a host, such as https://gateway.example:8700, and %q is not that", text)
+	}
+	return text, nil
 }
 
 // submitFlags are shared by the commands that write to the log.
@@ -192,25 +210,41 @@ type balanceCommand struct {
 	gatewayFlags
 }
 
+// Run asks each account's own gateway, if the network is a local one. A gateway shows no other processor's.
 func (c *balanceCommand) Run(ctx context.Context, out *output) error {
-	caller, err := c.caller(c.Accounts[0].Processor, true)
-	if err != nil {
-		return err
+	var all api.Balances
+	var table strings.Builder
+	for rest := c.Accounts; len(rest) > 0; {
+		count := 1
+		for count < len(rest) && rest[count].Processor == rest[0].Processor {
+			count++
+		}
+		read, err := c.read(ctx, rest[:count])
+		if err != nil {
+			return err
+		}
+		for _, b := range read.Balances {
+			fmt.Fprintf(&table, "%-14s %19d\n", b.Account, b.Balance)
+		}
+		fmt.Fprintf(&table, "as of position %d\n", read.Position)
+		all.Position, all.Balances = read.Position, append(all.Balances, read.Balances...)
+		c.MinPosition, rest = read.Position, rest[count:]
 	}
-	names := make([]string, len(c.Accounts))
-	for i, account := range c.Accounts {
+	return out.print(all, "%s", &table)
+}
+
+func (c *balanceCommand) read(ctx context.Context, accounts []ledger.Account) (read api.Balances, err error) {
+	caller, err := c.caller(accounts[0].Processor, false)
+	if err != nil {
+		return read, err
+	}
+	names := make([]string, len(accounts))
+	for i, account := range accounts {
 		names[i] = account.String()
 	}
-	var read api.Balances
 	path := fmt.Sprintf("/v1/balances?accounts=%s&min_position=%d&wait=%s", strings.Join(names, ","), c.MinPosition, c.Wait)
-	if err := caller.Get(ctx, path, &read); err != nil {
-		return err
-	}
-	var table strings.Builder
-	for _, b := range read.Balances {
-		fmt.Fprintf(&table, "%-14s %19d\n", b.Account, b.Balance)
-	}
-	return out.print(read, "%sas of position %d", &table, read.Position)
+	err = caller.Get(ctx, path, &read)
+	return read, err
 }
 
 type statusCommand struct {

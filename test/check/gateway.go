@@ -48,7 +48,7 @@ func newGateway(n *network, rec *recorder, out string, processor int, suffix str
 	p.command = append([]string{
 		n.binary, "gateway", "--genesis", n.genesisPath(), "--processor", strconv.Itoa(processor),
 		"--key-file", filepath.Join(n.dir, "keys", fmt.Sprintf("processor-%d.key", processor)),
-		"--token-file", tokenPath, "--data-dir", p.dataDir, "--listen", address,
+		"--token-file", strings.TrimSuffix(tokenPath, ".token") + ".grants", "--data-dir", p.dataDir, "--listen", address,
 	}, flags...)
 	return &gateway{p, processor, address, strings.TrimSpace(string(token))}, nil
 }

@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/lab/liar"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
-	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/lab/harm"},
+	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/release", "internal/lab/harm"},
 	// From here down, all but keys is pure.
 	{"internal/protocol/catchup", "internal/protocol/writer"},
 	{"internal/protocol/validator", "internal/protocol/accounts"},

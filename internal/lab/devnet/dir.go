@@ -54,7 +54,12 @@ func (d Dir) OperatorKey(operator int) string { return d.path("keys", "operator-
 // AuditorKey returns the path of the auditor's key.
 func (d Dir) AuditorKey() string { return d.path("keys", "auditor.key") }
 
-// GatewayToken returns the path of the token that a processor's gateway accepts.
+// GatewayGrants returns the path of the token file of a processor's gateway, which holds only hashes.
+func (d Dir) GatewayGrants(p ledger.ProcessorID) string {
+	return d.path("keys", "gateway-%d.grants", p)
+}
+
+// GatewayToken returns the path of a caller's copy of a token that has every scope at that gateway.
 func (d Dir) GatewayToken(p ledger.ProcessorID) string { return d.path("keys", "gateway-%d.token", p) }
 
 // ConsoleToken returns the path of the token that opens the ledger's contents in the console.
@@ -132,11 +137,11 @@ func (p *Plan) Fleet() []Validator {
 
 // Manifest lists the processes of a running local network.
 type Manifest struct {
-	Validators   []Validator `json:"validators"`
 	Gateways     []Gateway   `json:"gateways"`
 	Authority    *Gateway    `json:"authority,omitempty"` // the clearing authority's gateway
 	ConsoleURL   string      `json:"console_url"`
 	ConsoleToken string      `json:"console_token"`
+	Validators   []Validator `json:"validators"` // last, because it is long
 }
 
 // Process is a running program, and how to run it again.
@@ -160,9 +165,9 @@ type Validator struct {
 // Gateway is a gateway's process.
 type Gateway struct {
 	Processor ledger.ProcessorID `json:"processor"`
+	URL       string             `json:"url"`
+	Token     string             `json:"token"`
 	Process
-	URL   string `json:"url"`
-	Token string `json:"token"`
 }
 
 func readJSON[T any](path string) (*T, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -171,7 +172,9 @@ func (d Dir) sync() error {
 }
 
 func (f *founding) writeProcessor(d Dir, p ledger.ProcessorID) error {
-	return errors.Join(f.key(config.Processor, int(p)).Write(d.ProcessorKey(p)), writeToken(d.GatewayToken(p)))
+	token, grant, err := tokens.New("dev", tokens.AllScopes...)
+	return errors.Join(err, f.key(config.Processor, int(p)).Write(d.ProcessorKey(p)),
+		os.WriteFile(d.GatewayGrants(p), []byte(grant.Line()), 0o600), os.WriteFile(d.GatewayToken(p), []byte(token+"\n"), 0o600))
 }
 
 func writeToken(path string) error { return os.WriteFile(path, []byte(rand.Text()+"\n"), 0o600) }

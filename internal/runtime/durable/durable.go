@@ -14,11 +14,16 @@ func WriteJSON(path string, value any, mode os.FileMode) error {
 	if err != nil {
 		return err
 	}
+	return WriteFile(path, append(data, '\n'), mode)
+}
+
+// WriteFile replaces a file in one step.
+func WriteFile(path string, data []byte, mode os.FileMode) error {
 	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
-	_, err = draft.Write(append(data, '\n'))
+	_, err = draft.Write(data)
 	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 		return err
 	}
 	m.lobby.recognize(c.key, hostOf(tcp))
-	if err := c.greet(); err != nil {
+	if err := c.welcome(peer); err != nil {
 		return err
 	}
 	if peer.Role == wire.Validator {

@@ -67,11 +67,12 @@ type hub struct {
 	members    map[keys.Public]wire.Peer
 	links      map[wire.Peer]*link
 	conns      map[*conn]*link
+	refusers   map[wire.Peer]bool // who refused every identity when last dialled
 }
 
 func (h *hub) start(roster *ledger.Roster, key *keys.Private, idle time.Duration) {
 	h.tls, h.log = newTLS(roster.Network, key), cmp.Or(h.log, slog.New(slog.DiscardHandler))
-	h.identities = []*tls.Config{h.tls}
+	h.identities, h.refusers = []*tls.Config{h.tls}, map[wire.Peer]bool{}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.links, h.conns, h.meter.traffic = map[wire.Peer]*link{}, map[*conn]*link{}, map[Flow]Traffic{}
 	h.budget.evicted, h.asked.evicted, h.complaints.Interval = h.shun, h.shun, 5*time.Second
@@ -187,7 +188,18 @@ func (h *hub) dial(peer wire.Peer) (c *conn, err error) {
 		}
 		break
 	}
+	h.noteRefusal(peer, isRefusal(err))
 	return c, err
+}
+
+func (h *hub) noteRefusal(by wire.Peer, refused bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if refused {
+		h.refusers[by] = true
+	} else {
+		delete(h.refusers, by)
+	}
 }
 
 func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
@@ -218,7 +230,7 @@ func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
 		return nil
 	})
 	if err == nil {
-		err = c.greet()
+		c.takenFor, err = c.awaitWelcome()
 	}
 	if err != nil {
 		_ = s.Close()

@@ -70,6 +70,18 @@ func (p *Pool) AddKey(key *keys.Private) {
 	p.identities = append(p.identities, newTLS(p.roster.Network, key))
 }
 
+// Standing returns whose key the connected validators take this one for, with how many say so, and how many
+// validators refused the key when they were last dialled. Any of them may be lying.
+func (p *Pool) Standing() (takenFor map[wire.Peer]int, refusals int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	takenFor = map[wire.Peer]int{}
+	for c := range p.conns {
+		takenFor[c.takenFor]++
+	}
+	return takenFor, len(p.refusers)
+}
+
 // Drop breaks the connection to a validator, if there is one.
 func (p *Pool) Drop(id ledger.ValidatorID) { p.drop(wire.ToValidator(id)) }
 

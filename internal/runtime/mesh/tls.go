@@ -5,13 +5,16 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math/big"
+	"net"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 )
 
@@ -19,9 +22,9 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// handshakeBytes is all that is read from a peer until it has proved its key.
 	handshakeBytes = 16 << 10
-	// welcome is the first byte from the accepting side. Without it a TLS 1.3 dialler could not tell
-	// that its own key had been accepted.
-	welcome = 1
+	// The welcome is the first bytes from the accepting side: the role and number of the key's holder. Without
+	// it, a TLS 1.3 dialler could not tell that its own key had been accepted.
+	welcomeBytes = 3
 )
 
 var (
@@ -76,17 +79,33 @@ func handshake(s *socket, base *tls.Config, dialled bool, check func(keys.Public
 	return c, nil
 }
 
-// greet sends or awaits the welcome.
-func (c *conn) greet() (err error) {
-	greeting := []byte{welcome}
-	if c.dialled {
-		_, err = io.ReadFull(c.tls, greeting)
-	} else {
-		_, err = c.tls.Write(greeting)
+// welcome tells the dialler whose key it has shown.
+func (c *conn) welcome(holder wire.Peer) error {
+	if _, err := c.tls.Write(binary.BigEndian.AppendUint16([]byte{byte(holder.Role)}, holder.ID)); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errUnwelcome, err)
+	return c.begin()
+}
+
+// awaitWelcome returns whom the other side takes this one for.
+func (c *conn) awaitWelcome() (wire.Peer, error) {
+	var welcome [welcomeBytes]byte
+	if _, err := io.ReadFull(c.tls, welcome[:]); err != nil {
+		return wire.Peer{}, fmt.Errorf("%w: %w", errUnwelcome, err)
 	}
+	if wire.Role(welcome[0]) > wire.Auditor {
+		return wire.Peer{}, errors.New("the welcome names no role")
+	}
+	return wire.Peer{Role: wire.Role(welcome[0]), ID: binary.BigEndian.Uint16(welcome[1:])}, c.begin()
+}
+
+func (c *conn) begin() error {
 	c.since = time.Now()
 	return c.socket.SetDeadline(time.Time{})
+}
+
+// isRefusal reports whether a dial failed because the other side said no to the key, and not because it went away.
+func isRefusal(err error) bool {
+	var alert *net.OpError
+	return errors.Is(err, errUnwelcome) && errors.As(err, &alert) && alert.Op == "remote error"
 }

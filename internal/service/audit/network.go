@@ -44,7 +44,7 @@ type call struct {
 	answer chan wire.Message // gets one message, or nil if the connection breaks
 }
 
-// Dial prepares connections under an auditor's or a processor's key. Addresses, if any, are used in
+// Dial prepares connections under an auditor's key. Addresses, if any, are used in
 // place of those in the roster.
 func Dial(genesis *ledger.Genesis, key *keys.Private, addresses map[ledger.ValidatorID]string) *Network {
 	n := &Network{

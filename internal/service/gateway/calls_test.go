@@ -31,6 +31,9 @@ func TestCalls(t *testing.T) {
 	t.Run("keys", func(t *testing.T) { testKeys(t, n, payer, payee) })
 	t.Run("incoming payment", func(t *testing.T) { testIncoming(t, n, payer, payee) })
 	t.Run("accounts and money", func(t *testing.T) { testAccountsAndMoney(t, n, payer) })
+	t.Run("spelling", func(t *testing.T) { testSpelling(t, payer) })
+	t.Run("others' business", func(t *testing.T) { testOthersBusiness(t, n, payer, payee) })
+	t.Run("scopes", func(t *testing.T) { testScopes(t, n) })
 	t.Run("commands", func(t *testing.T) { testCommands(t, n) })
 	t.Run("document", func(t *testing.T) { testDocument(t, payer) })
 	t.Run("TLS", func(t *testing.T) { testTLS(t, n) })
@@ -157,7 +160,20 @@ func testKeys(t *testing.T, n network, c, payee *api.Caller) {
 	if paid := read[api.Balance](t, payee, "/v1/accounts/1:10?min_position=%d", b.Position); paid.Balance != opening+11 {
 		t.Errorf("the payee's balance is %+v", paid)
 	}
-	refused(t, c, "GET", "/v1/balances?accounts=0:10,1:10", nil, api.ForeignAccount, "account")
+	refused(t, c, "GET", "/v1/balances?accounts=0:10,1:10", nil, api.ForeignAccount, "accounts")
+}
+
+func testSpelling(t *testing.T, c *api.Caller) {
+	for _, key := range []string{"007", "18446744073709551617", "00000000-0000-0000-0000-0000000000AB"} {
+		body := fmt.Sprintf(`{"transfers": [{"key": %q, "from": "0:50", "to": "0:51", "amount": "1"}]}`, key)
+		_, paid := send(t, c, "POST", "/v1/transfers?wait=2m", strings.NewReader(body))
+		_, found := send(t, c, "GET", "/v1/transfers/"+key, nil)
+		for _, answer := range []string{string(paid), string(found)} {
+			if !strings.Contains(answer, fmt.Sprintf(`{"key":%q,"status":"committed"`, key)) {
+				t.Errorf("key %s came back in %s", key, answer)
+			}
+		}
+	}
 }
 
 func testIncoming(t *testing.T, n network, payer, payee *api.Caller) {
@@ -235,6 +251,13 @@ func testCommands(t *testing.T, n network) {
 	var paid, again, opened api.Result
 	n.Run("transfer", "1:30", "0:30", "25", "--json").Must(t).JSON(t, &paid)
 	e2e.Run(t, "transfer", "1:30", "0:30", "25", "--json", "--key", paid.Key.String(), "--url", n.Gateways[1].URL, "--token", n.Gateways[1].Token).Must(t).JSON(t, &again)
+	e2e.Run(t, "status", "--url", strings.TrimPrefix(n.Gateways[1].URL, "http://"), "--token", n.Gateways[1].Token).Must(t)
+	if r := e2e.Run(t, "status", "--url", "gateway.example:8700", "--token", "x"); r.Code != 2 || !strings.Contains(r.Stderr, "needs a scheme") {
+		t.Errorf("an address without a scheme gave %+v", r)
+	}
+	if text := e2e.Run(t, "version").Must(t).Stdout; !strings.HasPrefix(text, "tidewater ") {
+		t.Errorf("version printed %q", text)
+	}
 	if !paid.Posted() || again != paid {
 		t.Errorf("transfer gave %+v, and then %+v", paid, again)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -42,16 +43,17 @@ func (g *gateway) events(_ context.Context, in *eventsInput) (*huma.StreamRespon
 		defer g.streams.Release(1)
 		w.Header().Set("Content-Type", "text/event-stream")
 		w.Header().Set("Cache-Control", "no-store")
-		g.stream(r.Context(), w, after)
+		g.stream(r, w, after)
 	}}, nil
 }
 
-// stream sends events until the consumer leaves. Each stream reads the history at its own pace, and there
-// is no queue to overflow: a slow consumer loses nothing, and nobody waits for it.
-func (g *gateway) stream(ctx context.Context, w http.ResponseWriter, after uint64) {
+// stream sends events until the consumer leaves or its token is revoked. Each stream reads the history at its
+// own pace, and there is no queue to overflow: a slow consumer loses nothing, and nobody waits for it.
+func (g *gateway) stream(r *http.Request, w http.ResponseWriter, after uint64) {
+	ctx := r.Context()
 	control, sent := http.NewResponseController(w), time.Time{}
 	var text bytes.Buffer
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && g.authorize(r, tokens.Read) == nil {
 		events, through, err := g.history.Events(after, eventsAtOnce)
 		text.Reset()
 		idle := ": waiting\n\n"
@@ -104,12 +106,10 @@ type statementInput struct {
 }
 
 func (g *gateway) statement(ctx context.Context, in *statementInput) (*answer[api.Statement], error) {
-	account, p := parseAccount(in.Account)
+	account, p := g.ownAccount(in.Account)
 	switch {
 	case p != nil:
 		return nil, p.At("account")
-	case account.Processor != g.Processor:
-		return nil, api.Problemf(api.ForeignAccount, "this gateway has statements only for the accounts of processor %d", g.Processor).At("account")
 	case g.isLearning():
 		return nil, learning()
 	}

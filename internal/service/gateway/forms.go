@@ -28,17 +28,23 @@ type form struct {
 	fields []field
 }
 
+// draft is an entry as a request gave it.
+type draft struct {
+	ledger.Entry
+	spelling string // of its key
+}
+
 type field struct {
 	name     string
 	optional bool
-	read     func(*ledger.Entry, jsontext.Token) *api.Problem
+	read     func(*draft, jsontext.Token) *api.Problem
 }
 
 var (
 	keyField    = field{name: "key", read: readKey}
 	amountField = field{name: "amount", read: readAmount}
-	fromField   = field{name: "from", read: func(e *ledger.Entry, t jsontext.Token) *api.Problem { return readAccount(&e.From, t) }}
-	toField     = field{name: "to", read: func(e *ledger.Entry, t jsontext.Token) *api.Problem { return readAccount(&e.To, t) }}
+	fromField   = field{name: "from", read: func(e *draft, t jsontext.Token) *api.Problem { return readAccount(&e.From, t) }}
+	toField     = field{name: "to", read: func(e *draft, t jsontext.Token) *api.Problem { return readAccount(&e.To, t) }}
 
 	transferForm   = &form{"transfers", ledger.Transfer, []field{keyField, fromField, toField, amountField}}
 	issueForm      = &form{"issues", ledger.Issue, []field{keyField, toField, amountField}}
@@ -48,8 +54,9 @@ var (
 )
 
 // readKey takes a JSON number digit for digit, never through a float.
-func readKey(e *ledger.Entry, t jsontext.Token) (p *api.Problem) {
-	e.Key, p = parseKey(t.String())
+func readKey(e *draft, t jsontext.Token) (p *api.Problem) {
+	e.spelling = t.String()
+	e.Key, p = parseKey(e.spelling)
 	return p
 }
 
@@ -75,7 +82,7 @@ func parseAccount(text string) (ledger.Account, *api.Problem) {
 }
 
 // readAmount refuses a JSON number, which the sender's own library may have rounded already.
-func readAmount(e *ledger.Entry, t jsontext.Token) *api.Problem {
+func readAmount(e *draft, t jsontext.Token) *api.Problem {
 	if t.Kind() != '"' {
 		return api.Problemf(api.InvalidAmount, `an amount is a string of minor units; put it in quotes, as in "1250"`)
 	}
@@ -88,16 +95,16 @@ func readAmount(e *ledger.Entry, t jsontext.Token) *api.Problem {
 	return nil
 }
 
-func readProfile(e *ledger.Entry, t jsontext.Token) *api.Problem {
+func readProfile(e *draft, t jsontext.Token) *api.Problem {
 	return setProfile(e, []byte(t.String()), t.Kind() == '"')
 }
 
-func readHexProfile(e *ledger.Entry, t jsontext.Token) *api.Problem {
+func readHexProfile(e *draft, t jsontext.Token) *api.Problem {
 	profile, err := hex.DecodeString(t.String())
 	return setProfile(e, profile, t.Kind() == '"' && err == nil)
 }
 
-func setProfile(e *ledger.Entry, profile []byte, wellFormed bool) *api.Problem {
+func setProfile(e *draft, profile []byte, wellFormed bool) *api.Problem {
 	if !wellFormed || len(profile) > ledger.MaxProfile || len(e.Body) > 0 {
 		return api.Problemf(api.InvalidProfile, "give up to %d bytes in one string: text in profile, or hexadecimal in profile_hex", ledger.MaxProfile)
 	}
@@ -105,7 +112,7 @@ func setProfile(e *ledger.Entry, profile []byte, wellFormed bool) *api.Problem {
 	return nil
 }
 
-func readAmendment(e *ledger.Entry, t jsontext.Token) *api.Problem {
+func readAmendment(e *draft, t jsontext.Token) *api.Problem {
 	var err error
 	e.Body, err = hex.DecodeString(t.String())
 	if err = cmp.Or(err, canon.Decode(e.Body, new(ledger.Amendment)), e.Check(0)); err != nil {
@@ -120,7 +127,7 @@ func (f *form) at(i int, name string) string {
 }
 
 // read returns the entries of a body.
-func (f *form) read(body io.Reader) (entries []ledger.Entry, p *api.Problem) {
+func (f *form) read(body io.Reader) (entries []draft, p *api.Problem) {
 	r := newReader(body)
 	if p := r.expect('{', `an object, such as {"`+f.list+`": [...]}`); p != nil {
 		return nil, p
@@ -144,7 +151,7 @@ func (f *form) read(body io.Reader) (entries []ledger.Entry, p *api.Problem) {
 	return entries, nil
 }
 
-func (f *form) readList(r reader) (entries []ledger.Entry, p *api.Problem) {
+func (f *form) readList(r reader) (entries []draft, p *api.Problem) {
 	if p := r.expect('[', "a list"); p != nil {
 		return nil, p.At(f.list)
 	}
@@ -152,7 +159,7 @@ func (f *form) readList(r reader) (entries []ledger.Entry, p *api.Problem) {
 		if i == api.MaxEntries {
 			return nil, api.Problemf(api.TooLarge, "a request holds at most %d entries; split it", api.MaxEntries).At(f.list)
 		}
-		entries = append(entries, ledger.Entry{Kind: f.kind})
+		entries = append(entries, draft{Entry: ledger.Entry{Kind: f.kind}})
 		if p := r.entry(&entries[i], f.fields); p != nil {
 			return nil, p.At(f.at(i, p.Field))
 		}
@@ -164,14 +171,14 @@ func (f *form) readList(r reader) (entries []ledger.Entry, p *api.Problem) {
 	return entries, p
 }
 
-// readOnlyKey returns the key of a body that has nothing else.
-func readOnlyKey(body io.Reader) (ledger.Key, *api.Problem) {
-	var e ledger.Entry
+// readOnlyKey reads a body that has a key and nothing else.
+func readOnlyKey(body io.Reader) (draft, *api.Problem) {
+	var e draft
 	r := newReader(body)
 	if p := r.entry(&e, []field{keyField}); p != nil {
-		return e.Key, p
+		return e, p
 	}
-	return e.Key, r.finish()
+	return e, r.finish()
 }
 
 // reader is a JSON decoder whose errors are problems.
@@ -202,7 +209,7 @@ func (r reader) expect(kind jsontext.Kind, what string) *api.Problem {
 }
 
 // entry reads an object into e, up to its closing brace.
-func (r reader) entry(e *ledger.Entry, fields []field) *api.Problem {
+func (r reader) entry(e *draft, fields []field) *api.Problem {
 	if p := r.expect('{', "an object"); p != nil {
 		return p
 	}

@@ -45,26 +45,6 @@ func FuzzTransferForm(f *testing.F) {
 	})
 }
 
-func TestTokens(t *testing.T) {
-	tokens, err := ParseTokens("# two\n0123456789abcdef\r\n\nfedcba9876543210\n")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for header, want := range map[string]bool{
-		"Bearer 0123456789abcdef": true, "bearer fedcba9876543210": true,
-		"": false, "Bearer ": false, "Bearer # two": false, "Bearer 0123456789abcde": false, "Basic 0123456789abcdef": false,
-	} {
-		if tokens.admit(header) != want {
-			t.Errorf("admit(%q) is not %v", header, want)
-		}
-	}
-	for _, text := range []string{"", "# none\n", "short\n"} {
-		if _, err := ParseTokens(text); err == nil {
-			t.Errorf("%q was taken for tokens", text)
-		}
-	}
-}
-
 func BenchmarkReadTransfers(b *testing.B) {
 	request := api.Transfers{Transfers: make([]api.Transfer, 1000)}
 	for i := range request.Transfers {

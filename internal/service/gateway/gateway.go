@@ -28,6 +28,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -54,8 +55,9 @@ type Config struct {
 	Processor ledger.ProcessorID // or ledger.Authority
 	// KeyFile holds the processor's long-term key. A rotation replaces it, so it needs a writable folder.
 	KeyFile string
-	Tokens  Tokens
-	DataDir string
+	// TokenFile says who may call. The gateway takes up changes of it while it runs.
+	TokenFile string
+	DataDir   string
 	// Pace says how much may gather in memory before it is saved in DataDir. The defaults suit any load.
 	Pace diskindex.Pace
 	// Certificate, if not nil, turns TLS on.
@@ -73,7 +75,9 @@ type gateway struct {
 	history   *history.Store
 	rotations *rotations
 	metrics   *metrics
+	tokens    *tokens.Set
 	strangers *connlimit.List
+	keyError  atomic.Pointer[error]     // set while validators refuse the key
 	heard     atomic.Pointer[time.Time] // when the last block came
 
 	requests, uploads, streams *semaphore.Weighted
@@ -87,6 +91,10 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		uploads: semaphore.NewWeighted(maxUploads), streams: semaphore.NewWeighted(maxStreams), strangers: connlimit.New(maxStrangers),
 	}
 	g.heard.Store(new(time.Now()))
+	g.tokens, err = tokens.Open(c.TokenFile)
+	if err != nil {
+		return fmt.Errorf("the token file: %w", err)
+	}
 	key, err := config.LoadKey(c.KeyFile, config.Processor)
 	if err != nil {
 		return err
@@ -137,18 +145,6 @@ func (g *gateway) hear(news *client.News) error {
 // silence returns how long ago the last block came. Even an idle network seals one every few rounds.
 func (g *gateway) silence() time.Duration { return time.Since(*g.heard.Load()) }
 
-// connKey finds a request's connection in its context.
-type connKey struct{}
-
-// admit checks a request's token. A connection that has shown one is no longer a stranger's.
-func (g *gateway) admit(r *http.Request) bool {
-	if !g.Tokens.admit(r.Header.Get("Authorization")) {
-		return false
-	}
-	g.strangers.Excuse(r.Context().Value(connKey{}).(net.Conn))
-	return true
-}
-
 // serve returns only once no handler runs, since they use the stores.
 func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -159,6 +155,7 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) 
 		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn), ConnState: g.strangers.Note,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 	}
+	go g.watch(ctx)
 	failed := make(chan error, 1)
 	go func() {
 		if g.Certificate == nil {

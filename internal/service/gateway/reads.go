@@ -3,10 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
-	"time"
 	"unicode/utf8"
-
-	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -24,50 +21,38 @@ type keyInput struct {
 	Deadline
 }
 
-func (g *gateway) lookUp(ctx context.Context, in *keyInput) (*answer[api.Result], error) {
-	key, p := parseKey(in.Key)
+// find returns what became of one of the processor's keys.
+func (g *gateway) find(ctx context.Context, text string) (client.Result, error) {
+	key, p := parseKey(text)
 	if p != nil {
-		return nil, p.At("key")
+		return client.Result{}, p.At("key")
 	}
 	if g.client.Progress().State == client.Learning {
-		return nil, learning()
+		return client.Result{}, learning()
 	}
 	result, err := g.client.Lookup(ctx, key)
 	if errors.Is(err, client.ErrNotFound) {
-		return nil, api.Problemf(api.UnknownKey, "key %s is not in the log, nor pending at this gateway; if you sent it, send it again", key).At("key")
+		return result, api.Problemf(api.UnknownKey,
+			"key %s is not in the log, nor pending at this gateway; if you sent it, send it again", text).At("key")
 	}
-	return &answer[api.Result]{g.resultOf(ledger.Transfer, result)}, err
+	return result, err
 }
 
-// receipt is a proof.Receipt, which has a JSON form of its own, and so needs a schema by hand.
-type receipt struct{ *proof.Receipt }
-
-// Schema implements huma.SchemaProvider.
-func (receipt) Schema(huma.Registry) *huma.Schema {
-	return &huma.Schema{
-		Type: huma.TypeObject, Description: "Proves an entry, its position and its outcome to anyone who has genesis. Check it with tidewater verify.",
-		Required: []string{"version", "position", "outcome", "proof"},
-		Properties: map[string]*huma.Schema{
-			"version":  {Type: huma.TypeInteger},
-			"transfer": {Ref: "#/components/schemas/Transfer"},
-			"entry":    {Type: huma.TypeObject, Description: "In place of transfer, for any other kind of entry."},
-			"position": {Type: huma.TypeInteger},
-			"outcome":  {Type: huma.TypeString},
-			"proof":    {Type: huma.TypeObject},
-		},
-	}
+func (g *gateway) lookUp(ctx context.Context, in *keyInput) (*answer[echo], error) {
+	result, err := g.find(ctx, in.Key)
+	return &answer[echo]{echo{in.Key, g.resultOf(ledger.Transfer, result)}}, err
 }
 
-func (g *gateway) receiptOfKey(ctx context.Context, in *keyInput) (*answer[receipt], error) {
-	found, err := g.lookUp(ctx, in)
+func (g *gateway) receiptOfKey(ctx context.Context, in *keyInput) (*answer[*proof.Receipt], error) {
+	found, err := g.find(ctx, in.Key)
 	if err != nil {
 		return nil, err
 	}
-	if found.Body.Status != api.Committed {
-		return nil, api.Problemf(api.NotCommitted, "key %s is pending, and has no receipt yet; ask again shortly", found.Body.Key)
+	if found.Status != client.Committed {
+		return nil, api.Problemf(api.NotCommitted, "key %s is pending, and has no receipt yet; ask again shortly", in.Key)
 	}
-	r, err := g.client.ReceiptAt(ctx, found.Body.Position)
-	return &answer[receipt]{receipt{r}}, err
+	r, err := g.client.ReceiptAt(ctx, found.Position)
+	return &answer[*proof.Receipt]{r}, err
 }
 
 type positionInput struct {
@@ -75,16 +60,19 @@ type positionInput struct {
 	Deadline
 }
 
-func (g *gateway) receiptAt(ctx context.Context, in *positionInput) (*answer[receipt], error) {
+func (g *gateway) receiptAt(ctx context.Context, in *positionInput) (*answer[*proof.Receipt], error) {
 	r, err := g.client.ReceiptAt(ctx, uint64(in.Position))
 	if errors.Is(err, client.ErrNotFound) {
 		return nil, api.Problemf(api.UnknownPosition, "the log has not reached position %d", in.Position).At("position")
 	}
-	return &answer[receipt]{receipt{r}}, err
+	if err == nil && !g.isParty(r) {
+		return nil, api.Problemf(api.ForeignEntry, "processor %d is no party to position %d", g.Processor, in.Position).At("position")
+	}
+	return &answer[*proof.Receipt]{r}, err
 }
 
 type balanceInput struct {
-	Account string `path:"account" doc:"processor:index"`
+	Account string `path:"account" doc:"One of your accounts, as processor:index."`
 	Floor
 	Deadline
 }
@@ -127,7 +115,7 @@ func (g *gateway) read(ctx context.Context, floor Floor, field string, names ...
 	accounts := make([]ledger.Account, len(names))
 	for i, name := range names {
 		var p *api.Problem
-		if accounts[i], p = parseAccount(name); p != nil {
+		if accounts[i], p = g.ownAccount(name); p != nil {
 			return api.Balances{}, p.At(field)
 		}
 	}
@@ -167,11 +155,11 @@ func (g *gateway) isLearning() bool {
 }
 
 func (g *gateway) ready(context.Context, *struct{}) (*answer[string], error) {
+	if p := g.trouble(); p != nil {
+		return nil, p
+	}
 	if g.isLearning() {
 		return nil, learning()
-	}
-	if silence := g.silence(); silence > silentRounds*g.Genesis.Params.Round {
-		return nil, api.Problemf(api.Unavailable, "no block has come for %v: the log is stalled, or this gateway is cut off or has a replaced key", silence.Round(time.Second))
 	}
 	return &answer[string]{"ready"}, nil
 }

@@ -132,11 +132,13 @@ func (r *rotations) generate(key ledger.Key) (*keys.Private, error) {
 	return next.Private(), durable.Rename(draft, r.path(nextSuffix, key))
 }
 
-func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], error) {
-	key, p := receive(g, in, readOnlyKey)
+func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[echo], error) {
+	request, p := receive(g, in, readOnlyKey)
 	if p != nil {
 		return nil, p
 	}
+	key := request.Key
+	reply := func(result api.Result) *answer[echo] { return &answer[echo]{echo{request.spelling, result}} }
 	r, err := g.rotations.join(key, false)
 	if err != nil {
 		return nil, err
@@ -146,7 +148,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 		logged, err := g.client.Receipt(ctx, key)
 		switch {
 		case err == nil:
-			return &answer[api.Result]{pastRotation(key, logged.Entry, logged.Position, logged.Outcome)}, nil
+			return reply(pastRotation(key, logged.Entry, logged.Position, logged.Outcome)), nil
 		case !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrPending):
 			return nil, err
 		}
@@ -156,13 +158,13 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 	}
 	select {
 	case <-ctx.Done():
-		return &answer[api.Result]{api.Result{Key: key, Status: api.Pending}}, nil
+		return reply(api.Result{Key: key, Status: api.Pending}), nil
 	case <-r.done:
 		result := g.resultOf(ledger.Rotate, r.result)
 		if result.Posted() {
 			result.PublicKey = &r.next
 		}
-		return &answer[api.Result]{result}, r.err
+		return reply(result), r.err
 	}
 }
 

@@ -7,8 +7,6 @@ import (
 	"maps"
 	"net/http"
 	"net/http/pprof"
-	"reflect"
-	"slices"
 	"strings"
 	"time"
 
@@ -20,53 +18,61 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 )
 
-const overview = `One processor's way to the ledger. Give every transfer a key of your own, and send it until the answer is
-committed or conflict: a key is logged once, however often and through whichever gateway it is sent, and always
-gets its first outcome. Errors are RFC 9457 problems with a stable code. After 429 and 503, wait for Retry-After
-and send the same again.`
+// routes lists every call, by the scope that it needs.
+func (g *gateway) routes(r router) {
+	pay, read, administer, public := r.with(tokens.Pay), r.with(tokens.Read), r.with(tokens.Administer), r.with("")
 
-// routes lists every call. The OpenAPI document is made from this list and the handlers' types.
-func (g *gateway) routes(a huma.API) {
-	post[api.Transfers](a, "/v1/transfers", "transfer", "Submit transfers and wait for their results", g.submitter(transferForm))
-	get(a, "/v1/transfers/{key}", "lookUp", "Look up the result of a key", g.lookUp)
-	get(a, "/v1/transfers/{key}/receipt", "getReceipt", "Get the receipt of a key, which verifies offline", g.receiptOfKey)
-	get(a, "/v1/receipts/{position}", "getReceiptAt", "Get the receipt of a position, such as an incoming payment's", g.receiptAt)
-	post[api.Openings](a, "/v1/accounts", "openAccounts", "Open accounts", g.submitter(openingForm))
-	get(a, "/v1/accounts/{account}", "getBalance", "Read a balance", g.balance)
-	get(a, "/v1/accounts/{account}/profile", "getProfile", "Read what an account was opened with", g.profile)
-	get(a, "/v1/balances", "getBalances", "Read several balances at one position", g.balances)
-	get(a, "/v1/accounts/{account}/statement", "getStatement", "Read a page of a statement, with running balances", g.statement)
-	get(a, "/v1/events", "streamEvents", "Follow every debit and credit, in order and without gaps", g.events)
-	post[api.Rotation](a, "/v1/rotations", "rotateKey", "Replace the processor's long-term key with a fresh one", g.rotate)
-	post[api.Issues](a, "/v1/issues", "issue", "Create money (the clearing authority only)", g.submitter(issueForm))
-	post[api.Redemptions](a, "/v1/redemptions", "redeem", "Destroy money (the clearing authority only)", g.submitter(redemptionForm))
-	post[api.Amendments](a, "/v1/amendments", "amend", "Log changes of the roster that the operators have approved", g.submitter(amendmentForm))
-	get(a, "/v1/status", "getStatus", "Describe the gateway", g.status)
-	get(a, "/healthz", "isAlive", "Succeed if the gateway runs", g.alive)
-	get(a, "/readyz", "isReady", "Succeed if the gateway has learnt its keys, and still hears from the log", g.ready)
+	post[api.Transfers](pay, "/v1/transfers", "transfer", "Submit transfers and wait for their results", g.submitter(transferForm))
+
+	get(read, "/v1/transfers/{key}", "lookUp", "Look up the result of a key, and what it names", g.lookUp)
+	get(read, "/v1/transfers/{key}/receipt", "getReceipt", "Get the receipt of a key, which verifies offline", g.receiptOfKey)
+	get(read, "/v1/receipts/{position}", "getReceiptAt", "Get the receipt of a position, such as an incoming payment's", g.receiptAt)
+	get(read, "/v1/accounts/{account}", "getBalance", "Read a balance", g.balance)
+	get(read, "/v1/accounts/{account}/profile", "getProfile", "Read what an account was opened with", g.profile)
+	get(read, "/v1/balances", "getBalances", "Read several balances at one position", g.balances)
+	get(read, "/v1/accounts/{account}/statement", "getStatement", "Read a page of a statement, with running balances", g.statement)
+	get(read, "/v1/events", "streamEvents", "Follow every debit and credit, in order and without gaps", g.events)
+	get(read, "/v1/status", "getStatus", "Describe the gateway", g.status)
+
+	post[api.Openings](administer, "/v1/accounts", "openAccounts", "Open accounts", g.submitter(openingForm))
+	post[api.Rotation](administer, "/v1/rotations", "rotateKey", "Replace the processor's long-term key with a fresh one", g.rotate)
+	post[api.Issues](administer, "/v1/issues", "issue", "Create money (the clearing authority only)", g.submitter(issueForm))
+	post[api.Redemptions](administer, "/v1/redemptions", "redeem", "Destroy money (the clearing authority only)", g.submitter(redemptionForm))
+	post[api.Amendments](administer, "/v1/amendments", "amend", "Log changes of the roster that the operators have approved", g.submitter(amendmentForm))
+
+	get(public, "/healthz", "isAlive", "Succeed if the gateway runs", g.alive)
+	get(public, "/readyz", "isReady", "Succeed if the gateway has learnt its keys, and still hears from the log", g.ready)
 }
 
-// isPublic reports whether a path needs no token. Those say nothing of any payment.
-func isPublic(path string) bool {
-	return path == "/healthz" || path == "/readyz" || path == "/metrics" || strings.HasPrefix(path, "/openapi")
+// router registers a gateway's calls.
+type router struct {
+	huma.API
+	gateway *gateway
 }
+
+// group registers the calls that need one scope, or no token at all if the scope is empty.
+type group struct {
+	router
+	scope tokens.Scope
+}
+
+func (r router) with(scope tokens.Scope) group { return group{r, scope} }
 
 func (g *gateway) handler() http.Handler {
 	mux := http.NewServeMux()
-	a := humago.New(mux, apiConfig())
-	g.routes(a)
-	finishDocument(a.OpenAPI())
+	g.describe(mux)
 	mux.Handle("GET /metrics", g.metrics.handler)
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/", g.guarded(tokens.Administer, pprof.Index))
+	mux.HandleFunc("GET /debug/pprof/profile", g.guarded(tokens.Administer, pprof.Profile))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { unrouted(mux, w, r) })
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case !isPublic(r.URL.Path) && !g.admit(r):
-			refuse(w, api.Problemf(api.Unauthenticated, "send one of this gateway's tokens, as Authorization: Bearer TOKEN").At("Authorization"))
+			refuse(w, unauthenticated())
 		case !g.requests.TryAcquire(1):
 			refuse(w, api.Problemf(api.Overloaded, "%d requests are being served; put more transfers in fewer requests", maxRequests))
 		default:
@@ -144,23 +150,43 @@ const maxWait = 2 * time.Minute
 func (d *Deadline) limit() string { return d.Wait }
 
 // get registers a call without a body.
-func get[I, O any](a huma.API, path, id, summary string, handle func(context.Context, *I) (*O, error)) {
+func get[I, O any](a group, path, id, summary string, handle func(context.Context, *I) (*O, error)) {
 	register(a, huma.Operation{Method: http.MethodGet, Path: path, OperationID: id, Summary: summary}, handle)
 }
 
 // post registers a call whose handler reads its own body, which the document describes as a Body.
-func post[Body, O any](a huma.API, path, id, summary string, handle func(context.Context, *upload) (*O, error)) {
+func post[Body, O any](a group, path, id, summary string, handle func(context.Context, *upload) (*O, error)) {
 	op := huma.Operation{Method: http.MethodPost, Path: path, OperationID: id, Summary: summary}
 	register(a, op, handle)
 	a.OpenAPI().Paths[path].Post.RequestBody = &huma.RequestBody{Required: true, Content: content[Body](a.OpenAPI(), "application/json")}
 }
 
-// register applies the call's Deadline, if it has one, and makes sure that every error is a problem.
-func register[I, O any](a huma.API, op huma.Operation, handle func(context.Context, *I) (*O, error)) {
-	if !isPublic(op.Path) {
-		op.Security = []map[string][]string{{"token": {}}}
+// protect gives a call its check of the token, and its place in the document.
+func (a group) protect(op *huma.Operation) {
+	describeRefusals(a.OpenAPI(), op)
+	if a.scope == "" {
+		op.Tags, op.Security = []string{publicTag}, []map[string][]string{{}}
+		return
 	}
-	huma.Register(a, op, func(ctx context.Context, in *I) (*O, error) {
+	op.Tags, op.Security = []string{string(a.scope)}, []map[string][]string{{"token": {string(a.scope)}}}
+	op.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
+		r, w := humago.Unwrap(ctx)
+		p := a.gateway.authorize(r, a.scope)
+		if p == nil {
+			p = a.gateway.wrongKey()
+		}
+		if p != nil {
+			refuse(w, p)
+			return
+		}
+		next(ctx)
+	}}
+}
+
+// register applies the call's Deadline, if it has one, and makes sure that every error is a problem.
+func register[I, O any](a group, op huma.Operation, handle func(context.Context, *I) (*O, error)) {
+	a.protect(&op)
+	huma.Register(a.API, op, func(ctx context.Context, in *I) (*O, error) {
 		if d, ok := any(in).(interface{ limit() string }); ok {
 			wait, err := time.ParseDuration(d.limit())
 			if err != nil || wait < 0 || wait > maxWait {
@@ -193,36 +219,4 @@ func init() {
 		}
 		return api.Problemf(api.Internal, "%s", message)
 	}
-}
-
-func apiConfig() huma.Config {
-	c := huma.DefaultConfig("Tidewater gateway", "1")
-	c.Info.Description = overview
-	c.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	c.CreateHooks, c.DocsPath, c.SchemasPath = nil, "", "" // no links in answers, and no page that loads scripts from elsewhere
-	c.RejectUnknownQueryParameters = true                  // a misspelt min_position must not give a stale read
-	format := huma.Format{Marshal: writeJSON}
-	c.Formats = map[string]huma.Format{"application/json": format, "json": format}
-	return c
-}
-
-// finishDocument adds what types do not say.
-func finishDocument(document *huma.OpenAPI) {
-	document.Paths["/v1/events"].Get.Responses["200"].Content = content[api.Event](document, "text/event-stream")
-	schemas := document.Components.Schemas
-	for name, schema := range schemas.Map() { // the framework overlooks the option that quotes a number
-		for _, field := range reflect.VisibleFields(schemas.TypeFromRef("#/components/schemas/" + name)) {
-			if property, quoted := strings.CutSuffix(field.Tag.Get("json"), ",string"); quoted {
-				schema.Properties[property] = &huma.Schema{Type: huma.TypeString, Pattern: "^-?[0-9]+$", Description: field.Tag.Get("doc")}
-			}
-		}
-	}
-	code := schemas.Map()["Problem"].Properties["code"]
-	for _, name := range slices.Sorted(maps.Keys(api.Statuses)) {
-		code.Enum = append(code.Enum, name)
-	}
-}
-
-func content[T any](document *huma.OpenAPI, mediaType string) map[string]*huma.MediaType {
-	return map[string]*huma.MediaType{mediaType: {Schema: document.Components.Schemas.Schema(reflect.TypeFor[T](), true, "")}}
 }

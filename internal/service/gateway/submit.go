@@ -50,34 +50,58 @@ func receive[T any](g *gateway, in *upload, parse func(io.Reader) (T, *api.Probl
 	return parse(http.MaxBytesReader(nil, r.Body, api.MaxBody))
 }
 
-// submitter returns the handler that takes a form. It submits all of a request's entries or none.
-func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[api.Results], error) {
-	return func(ctx context.Context, in *upload) (*answer[api.Results], error) {
-		entries, p := receive(g, in, f.read)
+// echo is a result whose key is spelt as the request had it, so that a caller can match the two as text.
+type echo struct {
+	Spelling   string `json:"key"`
+	api.Result        // whose own key the field above hides
+}
+
+// echoes is api.Results with such keys.
+type echoes struct {
+	Results []echo `json:"results"`
+}
+
+// submitter returns the handler that takes a form.
+func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[echoes], error) {
+	return func(ctx context.Context, in *upload) (*answer[echoes], error) {
+		drafts, p := receive(g, in, f.read)
 		if p == nil {
-			p = g.complete(f, entries)
+			p = g.complete(f, drafts)
 		}
 		if p != nil {
 			return nil, p
 		}
-		start := time.Now()
-		results, err := g.client.Commit(ctx, entries...)
-		if len(results) != len(entries) { // otherwise the error only says why some are pending
-			g.metrics.refused.Add(float64(len(entries)))
+		entries := make([]ledger.Entry, len(drafts))
+		for i := range drafts {
+			entries[i] = drafts[i].Entry
+		}
+		results, err := g.commit(ctx, entries)
+		if err != nil {
 			return nil, err
 		}
-		g.metrics.answered(results, time.Since(start))
-		out := &answer[api.Results]{api.Results{Results: make([]api.Result, len(results))}}
+		out := make([]echo, len(results))
 		for i, result := range results {
-			out.Body.Results[i] = g.resultOf(f.kind, result)
+			out[i] = echo{drafts[i].spelling, g.resultOf(f.kind, result)}
 		}
-		return out, nil
+		return &answer[echoes]{echoes{out}}, nil
 	}
+}
+
+// commit submits all of the entries or none. Those that have no answer when ctx ends are pending.
+func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.Result, error) {
+	start := time.Now()
+	results, err := g.client.Commit(ctx, entries...)
+	if len(results) != len(entries) { // otherwise the error only says why some are pending
+		g.metrics.refused.Add(float64(len(entries)))
+		return nil, err
+	}
+	g.metrics.answered(results, time.Since(start))
+	return results, nil
 }
 
 // complete fills in the accounts that a form implies, and refuses what could never be posted. An unknown
 // account of a known processor passes: only the log can say whether it is opened first.
-func (g *gateway) complete(f *form, entries []ledger.Entry) *api.Problem {
+func (g *gateway) complete(f *form, entries []draft) *api.Problem {
 	if !f.kind.Moves() {
 		return nil
 	}
@@ -94,7 +118,7 @@ func (g *gateway) complete(f *form, entries []ledger.Entry) *api.Problem {
 			e.From, e.To = own, own
 		}
 		if e.From.Processor != g.Processor {
-			return api.Problemf(api.ForeignAccount, "this gateway debits only the accounts of processor %d, and %s is not one", g.Processor, e.From).At(f.at(i, "from"))
+			return g.foreign(e.From).At(f.at(i, "from"))
 		}
 		if f.kind == ledger.Transfer && e.From == e.To {
 			return api.Problemf(api.SameAccount, "from and to are both %s; pay another account", e.To).At(f.at(i, "to"))

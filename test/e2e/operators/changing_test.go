@@ -2,6 +2,7 @@ package operators
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -101,10 +102,18 @@ func (c *changer) keepReceipt(l *load) {
 	check(c.t, os.WriteFile(c.receipts[len(c.receipts)-1], text, 0o600))
 }
 
+// receipt asks each gateway in turn, since only those of an entry's parties give its receipt.
 func (c *changer) receipt(position uint64) []byte {
 	var receipt proof.Receipt
-	caller := api.Caller{URL: c.Gateways[0].URL, Token: c.Gateways[0].Token}
-	check(c.t, caller.Get(c.t.Context(), fmt.Sprintf("/v1/receipts/%d?wait=1m", position), &receipt))
+	var err error
+	for _, g := range append(c.Gateways, *c.Authority) {
+		caller := api.Caller{URL: g.URL, Token: g.Token}
+		err = caller.Get(c.t.Context(), fmt.Sprintf("/v1/receipts/%d?wait=1m", position), &receipt)
+		if p := new(api.Problem); !errors.As(err, &p) || p.Code != api.ForeignEntry {
+			break
+		}
+	}
+	check(c.t, err)
 	text, err := json.Marshal(&receipt)
 	check(c.t, err)
 	return text
@@ -210,8 +219,8 @@ func (c *changer) checkWhoCounts(paused []ledger.ValidatorID, removed ledger.Val
 
 // checkNewProcessor has it open an account, be paid by a founder, and pay some of that back.
 func (c *changer) checkNewProcessor(keyFile string) {
-	address, token := c.port(), "the-token-of-the-new-processor"
-	check(c.t, os.WriteFile(c.path("token"), []byte(token), 0o600))
+	added := e2e.Run(c.t, "token", "add", "all", "--scopes=read,pay,administer", "--token-file", c.path("token")).Must(c.t)
+	address, token := c.port(), strings.TrimSpace(added.Stdout)
 	background(c.t, exec.Command(e2e.Binary(c.t), "gateway", "--genesis", c.Dir.Genesis(), "--processor", "3", "--key-file", keyFile,
 		"--token-file", c.path("token"), "--data-dir", c.path("gateway"), "--listen", address))
 	awaitReady(c.t, address)

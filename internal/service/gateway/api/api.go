@@ -95,10 +95,10 @@ type Results struct {
 
 // Result is what became of one key.
 type Result struct {
-	Key       ledger.Key      `json:"key"`
+	Key       ledger.Key      `json:"key" doc:"As the request spelt it, in a string."`
 	Status    Status          `json:"status" enum:"committed,pending,conflict" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, and that these were not submitted."`
 	Position  uint64          `json:"position,omitzero" doc:"Its place in the log, if committed."`
-	Outcome   string          `json:"outcome,omitzero" enum:"posted,insufficient_funds,unknown_account,overflow,same_account,unauthorized,invalid" doc:"If committed. Only posted changed anything, but all are final."`
+	Outcome   string          `json:"outcome,omitzero" doc:"If committed. Only posted changed anything, but all are final."`
 	Account   *ledger.Account `json:"account,omitzero" doc:"The new account, for a posted opening."`
 	PublicKey *keys.Public    `json:"public_key,omitzero" doc:"The new long-term key, for a posted rotation."`
 }

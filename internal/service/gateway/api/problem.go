@@ -23,6 +23,8 @@ const (
 	UnknownProcessor Code = "unknown_processor"
 	Unauthenticated  Code = "unauthenticated"
 	ForeignAccount   Code = "foreign_account"
+	ForeignEntry     Code = "foreign_entry"
+	MissingScope     Code = "missing_scope"
 	NotAuthority     Code = "not_authority"
 	NoSuchCall       Code = "no_such_call"
 	UnknownKey       Code = "unknown_key"
@@ -36,6 +38,7 @@ const (
 	Overloaded       Code = "overloaded"
 	Internal         Code = "internal"
 	Learning         Code = "learning"
+	WrongKey         Code = "wrong_key"
 	Unavailable      Code = "unavailable"
 )
 
@@ -44,10 +47,10 @@ var Statuses = map[Code]int{
 	InvalidJSON: 400, InvalidParameter: 400, MissingField: 400, UnknownField: 400, InvalidKey: 400,
 	InvalidAccount: 400, InvalidAmount: 400, InvalidProfile: 400, InvalidAmendment: 400,
 	SameAccount: 400, UnknownProcessor: 400,
-	Unauthenticated: 401, ForeignAccount: 403, NotAuthority: 403,
+	Unauthenticated: 401, ForeignAccount: 403, ForeignEntry: 403, MissingScope: 403, NotAuthority: 403,
 	NoSuchCall: 404, UnknownKey: 404, UnknownAccount: 404, UnknownPosition: 404,
 	WrongMethod: 405, BodyTimeout: 408, NotCommitted: 409, RotationUnderWay: 409, TooLarge: 413, Overloaded: 429,
-	Internal: 500, Learning: 503, Unavailable: 503,
+	Internal: 500, Learning: 503, WrongKey: 503, Unavailable: 503,
 }
 
 // Problem is an error in the form of RFC 9457.

@@ -1,0 +1,79 @@
+package tokens
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAFileRecognisesTokensThatItDoesNotHold(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens")
+	must(t, os.WriteFile(path, []byte("# ours"), 0o600))
+	reader, err := Add(path, "reader", Read)
+	must(t, err)
+	payer, err := Add(path, "payer", Pay, Administer)
+	must(t, err)
+	text, err := os.ReadFile(path)
+	must(t, err)
+	if strings.Contains(string(text), reader) || !strings.HasPrefix(string(text), "# ours\n") {
+		t.Errorf("the file holds %q", text)
+	}
+	set, err := Open(path)
+	must(t, err)
+	if g := set.Find("bearer " + reader); g == nil || !g.Allows(Read) || g.Allows(Pay) {
+		t.Errorf("the reader's grant is %+v", g)
+	}
+	hash := strings.Fields(string(text))[4]
+	for _, header := range []string{"", "Bearer ", "Bearer # ours", "Bearer " + reader[1:], "Basic " + reader, "Bearer " + hash} {
+		if set.Find(header) != nil {
+			t.Errorf("%q was admitted", header)
+		}
+	}
+
+	must(t, Revoke(path, "reader"))
+	must(t, set.Reload())
+	must(t, os.WriteFile(path, []byte("a slip"), 0o600))
+	if set.Reload() == nil || set.Find("Bearer "+reader) != nil || set.Find("Bearer "+payer) == nil {
+		t.Error("after a revocation and a slip, the set is not as the last good file had it")
+	}
+}
+
+func TestBadFilesAreRefusedWithoutBeingQuoted(t *testing.T) {
+	hash := hashPrefix + strings.Repeat("ab", 32)
+	for _, text := range []string{
+		"", "# none\n", "SECRETSECRETSECRET\n", "a read SECRETSECRETSECRET", "a read sha256:abcd", "a write " + hash,
+		"a read, " + hash, "a read " + hash + "\nb pay " + hash,
+	} {
+		path := filepath.Join(t.TempDir(), "tokens")
+		must(t, os.WriteFile(path, []byte(text), 0o600))
+		if _, err := Open(path); err == nil || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("%q gave %v", text, err)
+		}
+	}
+}
+
+func TestEditsAtOnceAreAllKept(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens")
+	var editors sync.WaitGroup
+	for i := range 8 {
+		editors.Go(func() {
+			if _, err := Add(path, fmt.Sprint("t", i), Read); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	editors.Wait()
+	if grants, err := Load(path); len(grants) != 8 {
+		t.Errorf("the file has %d grants, %v", len(grants), err)
+	}
+}
