@@ -20,7 +20,7 @@ type Options struct {
 	// whichever of the two the log says.
 	NextKey *keys.Private
 	// Index holds the processor's logged keys; package diskindex has one that keeps them on disk. Once Open has
-	// succeeded, the client owns the index and closes it. The default is in memory, takes about 70 bytes a key,
+	// succeeded, the client owns the index and closes it. The default is in memory, takes about 80 bytes a key,
 	// and is learnt from the log at every start.
 	Index Index
 	// Bundling is the least time between two bundles that are not full. The default is 50 ms, or a

@@ -105,7 +105,7 @@ type Status uint8
 const (
 	Pending   Status = iota // it is not known to be logged, and may yet be
 	Committed               // it holds a final position
-	Conflict                // its key is logged with other contents, so it never will be
+	Conflict                // its key is logged with other contents, or its chain has a key that is logged
 )
 
 func (s Status) String() string { return [...]string{"pending", "committed", "conflict"}[s] }
@@ -113,10 +113,11 @@ func (s Status) String() string { return [...]string{"pending", "committed", "co
 // MarshalText implements encoding.TextMarshaler.
 func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
-// Result is the answer for one key. For a conflict, it describes the entry that holds the key.
+// Result is the answer for one key. For a conflict, it describes the entry that holds the key, if any does.
 type Result struct {
 	Key       ledger.Key
 	Position  uint64
+	Time      int64  // of the log when the entry was executed, in Unix nanoseconds
 	Opened    uint32 // the new account's index, if the entry is a posted Open
 	Status    Status
 	Outcome   ledger.Outcome

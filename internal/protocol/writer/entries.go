@@ -18,6 +18,9 @@ type entries struct {
 	askers int
 	// told has keys that are answered but still in first. Taking them out can wait until the answers have left.
 	told []ledger.Key
+	// parked waits for a pending key, and released has seen it answered. See chains.go.
+	parked   map[ledger.Key][]parked
+	released []parked
 
 	queue    parcel
 	unsifted bool // the queue may have entries whose keys are logged
@@ -41,6 +44,7 @@ type asker struct {
 	request  uint64
 	index    int32
 	contents Contents
+	chained  bool // its entry is part of a chain
 }
 
 // CheckEntries reports why a processor could not submit the entries.
@@ -53,7 +57,7 @@ func CheckEntries(processor ledger.ProcessorID, entries []ledger.Entry) error {
 			return fmt.Errorf("%w: entry %d: %w", ErrInvalid, i, err)
 		}
 	}
-	return nil
+	return checkChains(entries)
 }
 
 // Submit accepts all of the entries or none, and does not keep the slice. Each entry gets one Answer,
@@ -65,11 +69,23 @@ func (w *Writer) Submit(request uint64, entries []ledger.Entry) error {
 	if w.entries.askers+len(entries) > w.config.MaxPending {
 		return ErrOverloaded
 	}
-	for i := range entries {
-		if i%stride == 0 {
-			w.warm(entries[i:min(i+stride, len(entries))])
+	w.entries.askers += len(entries)
+	for i, warmed := 0, 0; i < len(entries); {
+		if i >= warmed {
+			warmed = min(i+stride, len(entries))
+			w.warm(entries[i:warmed])
 		}
-		w.submit(&entries[i], asker{request, int32(i), contentsOf(&entries[i])})
+		if !entries[i].Linked {
+			w.submit(&entries[i], asker{request: request, index: int32(i), contents: contentsOf(&entries[i])})
+			i++
+			continue
+		}
+		askers := make([]asker, chainLength(entries[i:]))
+		for j := range askers {
+			askers[j] = asker{request: request, index: int32(i + j), contents: contentsOf(&entries[i+j]), chained: true}
+		}
+		w.submitChain(entries[i:i+len(askers)], askers)
+		i += len(askers)
 	}
 	return nil
 }
@@ -85,17 +101,29 @@ func (w *Writer) warm(entries []ledger.Entry) {
 	}
 }
 
+// submit takes an entry that is in no chain.
 func (w *Writer) submit(entry *ledger.Entry, a asker) {
 	e := &w.entries
-	e.askers++
-	if w.pending(entry.Key) {
-		e.again[entry.Key] = append(e.again[entry.Key], a)
-	} else if record, logged := w.find(entry.Key); logged {
-		w.tell(a, &record)
-	} else {
-		e.first.add(entry.Key, a)
-		e.queue.add(entry, a)
+	first, pending := e.firstAsker(entry.Key)
+	if pending && first.chained {
+		e.park(entry.Key, []ledger.Entry{*entry}, []asker{a})
+		return
 	}
+	if pending {
+		e.again[entry.Key] = append(e.again[entry.Key], a)
+		return
+	}
+	record, logged := w.find(entry.Key)
+	if logged {
+		w.tell(a, &record)
+		return
+	}
+	e.enqueue(entry, a)
+}
+
+func (e *entries) enqueue(entry *ledger.Entry, a asker) {
+	e.first.add(entry.Key, a)
+	e.queue.add(entry, a)
 }
 
 func (w *Writer) pending(key ledger.Key) bool {
@@ -125,7 +153,7 @@ func (w *Writer) answer(record *Record) {
 // answerKnown is answer for a pending key whose first asker is at hand, which spares a miss of the cache.
 func (w *Writer) answerKnown(first asker, record *Record) {
 	e := &w.entries
-	e.told = append(e.told, record.Key)
+	e.settle(record.Key)
 	w.tell(first, record)
 	if again, ok := e.again[record.Key]; ok {
 		for _, a := range again {
@@ -149,7 +177,16 @@ func (w *Writer) sift() {
 	}
 	old := e.queue
 	e.queue, e.unsifted = parcel{}, false
+	var chain []ledger.Entry
 	for i, entry := range ledger.Entries(w.config.Processor, old.payload) {
+		if old.askers[i].chained {
+			chain = append(chain, *entry)
+			if !entry.Linked {
+				w.siftChain(chain, old.askers[i+1-len(chain):i+1])
+				chain = chain[:0]
+			}
+			continue
+		}
 		if !w.pending(entry.Key) {
 			continue
 		}
@@ -161,18 +198,21 @@ func (w *Writer) sift() {
 	}
 }
 
-// measure returns how much of the parcel fits in a bundle of the given size. One entry always does.
+// measure returns how much of the parcel fits in a bundle of the given size. It never ends inside a chain, and
+// one entry or one chain always fits.
 func (p *parcel) measure(limit int) (size, count int) {
 	if len(p.payload) <= limit && len(p.askers) <= ledger.MaxEntries {
 		return len(p.payload), len(p.askers)
 	}
 	var entry ledger.Entry
-	for count < min(len(p.askers), ledger.MaxEntries) {
-		n := entry.Read(0, p.payload[size:])
-		if count > 0 && size+n > limit {
+	for end, read := 0, 1; read <= min(len(p.askers), ledger.MaxEntries); read++ {
+		end += entry.Read(0, p.payload[end:])
+		if count > 0 && end > limit {
 			break
 		}
-		size, count = size+n, count+1
+		if !entry.Linked {
+			size, count = end, read
+		}
 	}
 	return size, count
 }
@@ -192,7 +232,7 @@ func (p *parcel) take(size, count int) (front parcel) {
 // Pending. The Writer must not be used again.
 func (w *Writer) Abandon() []Answer {
 	w.entries.forgetTold()
-	answers := w.out.Answers
+	answers := append(w.out.Answers, w.entries.abandonParked()...)
 	for key, first := range w.entries.first.all {
 		for _, a := range append(w.entries.again[key], first) {
 			answers = append(answers, Answer{a.request, int(a.index), Result{Key: key, Status: Pending}})

@@ -21,10 +21,11 @@ type Index interface {
 	Reset() error
 }
 
-// Record is what an Index holds for one key. It takes 56 bytes and has no pointers.
+// Record is what an Index holds for one key. It takes 64 bytes and has no pointers.
 type Record struct {
 	Key       ledger.Key
 	Position  uint64
+	Time      int64
 	Opened    uint32
 	Outcome   ledger.Outcome
 	Committee uint8
@@ -35,23 +36,29 @@ type Record struct {
 // Every record must take the same number of bytes.
 func (r *Record) Code(c *canon.Codec) {
 	canon.U64(c, &r.Position)
+	canon.U64(c, &r.Time)
 	canon.U32(c, &r.Opened)
 	canon.U8(c, &r.Outcome)
 	canon.U8(c, &r.Committee)
 	c.Fixed(r.Contents[:])
 }
 
-// Contents tells apart two entries with one key: the kind, and then either the accounts and the amount
-// themselves, or 144 bits of the body's hash.
+// Contents tells apart two entries with one key. For an entry that moves money and has no optional field, it is the
+// kind, the accounts and the amount themselves. For any other, it is 144 bits of the hash of its encoding.
 type Contents [19]byte
 
+// hashedContents stands where other Contents have their kind.
+const hashedContents = 0xff
+
 func contentsOf(e *ledger.Entry) (c Contents) {
-	c[0] = byte(e.Kind)
-	if !e.Kind.Moves() {
-		sum := canon.Sum("contents", e.Body)
+	if !e.Kind.Moves() || !e.Plain() {
+		var room [160]byte
+		sum := canon.Sum("contents", e.Append(room[:0]))
+		c[0] = hashedContents
 		copy(c[1:], sum[:])
 		return c
 	}
+	c[0] = byte(e.Kind)
 	binary.BigEndian.PutUint32(c[1:], e.From.Index)
 	binary.BigEndian.PutUint16(c[5:], uint16(e.To.Processor))
 	binary.BigEndian.PutUint32(c[7:], e.To.Index)
@@ -61,7 +68,10 @@ func contentsOf(e *ledger.Entry) (c Contents) {
 
 // result answers whoever asked to log the given contents under the record's key.
 func (r *Record) result(asked Contents) Result {
-	result := Result{Key: r.Key, Status: Committed, Position: r.Position, Outcome: r.Outcome, Opened: r.Opened, Committee: r.Committee}
+	result := Result{
+		Key: r.Key, Status: Committed, Position: r.Position, Time: r.Time, Outcome: r.Outcome, Opened: r.Opened,
+		Committee: r.Committee,
+	}
 	if asked != r.Contents {
 		result.Status = Conflict
 	}

@@ -195,7 +195,7 @@ func (w *Writer) learnEntries(u *proof.Update) {
 			}
 			p.Result.Each(p.Bundle, func(l *ledger.Logged) {
 				record := Record{
-					Key: l.Key, Contents: contentsOf(&l.Entry),
+					Key: l.Key, Contents: contentsOf(&l.Entry), Time: u.Header.Time,
 					Position: l.Position, Outcome: l.Outcome, Opened: l.Opened, Committee: uint8(u.Slots[i].Committee),
 				}
 				w.log.records = append(w.log.records, record)

@@ -12,7 +12,7 @@ const (
 	tableBits   = 8
 )
 
-// MemoryIndex is an Index that takes about 70 bytes a key, and gives the collector nothing to scan.
+// MemoryIndex is an Index that takes about 80 bytes a key, and gives the collector nothing to scan.
 // Records are appended to pages and never move. Many small hash tables point at them, so that growing
 // one is a short pause.
 type MemoryIndex struct {

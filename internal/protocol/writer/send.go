@@ -62,14 +62,14 @@ func (w *Writer) stepBundles() {
 			return
 		}
 		size, count := e.queue.measure(limit)
-		least, _ := e.queue.measure(0)
+		least, leastCount := e.queue.measure(0)
 		number, filler, ok := w.takeNumber(size, least)
 		if o.blocked = !ok; o.blocked {
 			w.noticeJam()
 			return
 		}
 		if filler {
-			size, count = least, 1
+			size, count = least, leastCount
 		} else {
 			o.nextCut = w.now.Add(w.config.Bundling)
 		}

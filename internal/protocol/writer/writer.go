@@ -76,7 +76,7 @@ func New(now time.Time, config Config) *Writer {
 	w.unit = max(w.params.Round, 200*time.Millisecond)
 	w.random = rand.New(rand.NewChaCha8(w.secret()))
 	w.generation.keys = []*keys.Private{config.Key}
-	w.entries = entries{first: newFirstAskers(config.Seed), again: map[ledger.Key][]asker{}}
+	w.entries = entries{first: newFirstAskers(config.Seed), again: map[ledger.Key][]asker{}, parked: map[ledger.Key][]parked{}}
 	w.routes.down = map[ledger.ValidatorID]bool{}
 	w.following.shunned = map[ledger.ValidatorID]time.Time{}
 	w.log.indexed, w.log.newest = config.Index.Cursor(), config.Founding
@@ -142,6 +142,7 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.file()
 	w.stepRuns()
 	w.sift()
+	w.stepReleased()
 	w.stepMirror()
 	w.stepReads()
 	w.stepSources()
