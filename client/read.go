@@ -52,7 +52,7 @@ func (c *Client) Balances(ctx context.Context, minPosition uint64, accounts ...l
 	return reply.Balances, err
 }
 
-// Balance reads one account, as Balances does.
+// Balance reads what one account can spend, as Balances does.
 func (c *Client) Balance(ctx context.Context, account ledger.Account) (amount int64, position uint64, err error) {
 	balances, err := c.Balances(ctx, 0, account)
 	if err != nil {

@@ -55,7 +55,8 @@ type (
 	Result = writer.Result
 	// Status is Pending, Committed or Conflict.
 	Status = writer.Status
-	// Balances are Amounts as they stood at one Position, with -1 for an account that had not been opened.
+	// Balances are accounts as they stood at one Position: the Amounts that can be spent, with -1 for an account
+	// that had not been opened, what is Held, and which are Frozen.
 	Balances = writer.Balances
 	// Progress is a client's State, the Height and Position that it has verified, and its Pending entries.
 	Progress = writer.Progress

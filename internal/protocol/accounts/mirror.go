@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -27,37 +28,52 @@ type Mirror struct {
 	processor ledger.ProcessorID
 
 	// The last block that has been applied.
-	height   uint64
-	header   canon.Hash
-	position uint64
+	height uint64
+	header canon.Hash
 
 	// A balance is the sum of its opening amount, its chunk's amount and the changes after that chunk. The
 	// opening amount counts only in a Mirror that began at genesis, and the chunk only in one that did not.
 	founded uint32
 	opening int64
 	chunks  []chunk
+	// held is the sum of the holds that were open when the checkpoint's scan began, and of the changes since.
+	held map[uint32]int64
+	// missing has the chunks that have yet to be added, by their index in the manifest.
+	missing map[int]chain.ChunkInfo
 
 	// These describe the accounts as of booksHeight, or of height if that is later.
 	booksHeight uint64
 	opened      uint32
+	frozen      map[uint32]bool
 	profiles    []canon.Hash // as in ledger.Book.Profiles
 }
 
 // chunk is chain.ChunkAccounts consecutive accounts.
 type chunk struct {
 	amounts []int64 // nil while all are zero
+	height  uint64  // the checkpoint's copy already includes the changes up to this height
+}
 
-	// These are zero unless the checkpoint has the chunk.
-	index   int // in the manifest
-	hash    canon.Hash
-	height  uint64 // the chunk already includes the changes up to this height
-	missing bool
+func newMirror(processor ledger.ProcessorID, books []ledger.Book) *Mirror {
+	m := &Mirror{
+		processor: processor,
+		held:      map[uint32]int64{}, missing: map[int]chain.ChunkInfo{}, frozen: map[uint32]bool{},
+	}
+	if processor.Book() >= len(books) { // it had not joined yet
+		return m
+	}
+	book := &books[processor.Book()]
+	m.opened, m.profiles = book.Accounts, slices.Clone(book.Profiles)
+	for _, account := range book.Frozen {
+		m.frozen[account] = true
+	}
+	return m
 }
 
 // FromGenesis returns a processor's accounts as they were before the first block.
 func FromGenesis(founding *ledger.Roster, processor ledger.ProcessorID) *Mirror {
-	m := &Mirror{processor: processor, header: founding.Network}
-	m.takeBook(ledger.NewBooks(founding).Books)
+	m := newMirror(processor, ledger.NewBooks(founding).Books)
+	m.header = founding.Network
 	if founders := founding.Genesis.Processors; int(processor) < len(founders) {
 		m.founded, m.opening = founders[processor].Accounts, founders[processor].OpeningBalance
 	}
@@ -70,24 +86,18 @@ func FromCheckpoint(sealed proof.Checkpoint, manifest *chain.Manifest, processor
 	if manifest.Checkpoint() != sealed {
 		return nil, fmt.Errorf("%w: the manifest is not that of checkpoint %d", proof.ErrInvalid, sealed.Height)
 	}
-	m := &Mirror{processor: processor, height: manifest.From, booksHeight: manifest.Height}
-	m.takeBook(manifest.Books)
+	m := newMirror(processor, manifest.Books)
+	m.height, m.header, m.booksHeight = manifest.From, manifest.Headers[0], manifest.Height
 	for index, info := range manifest.Chunks {
-		if int(info.Book) == processor.Book() && !info.Holds {
-			m.chunks = append(m.chunks, chunk{index: index, hash: info.Hash, height: info.Height, missing: true})
+		if int(info.Book) != processor.Book() {
+			continue
+		}
+		m.missing[index] = info
+		if !info.Holds {
+			m.chunks = append(m.chunks, chunk{height: info.Height})
 		}
 	}
-	if len(m.chunks) > 0 {
-		m.height = m.chunks[0].height // the scan copies chunks in order, so nothing earlier is needed
-	}
-	m.header = manifest.Headers[m.height-manifest.From]
 	return m, nil
-}
-
-func (m *Mirror) takeBook(books []ledger.Book) {
-	if index := m.processor.Book(); index < len(books) {
-		m.opened, m.profiles = books[index].Accounts, slices.Clone(books[index].Profiles)
-	}
 }
 
 // Height returns the height of the last block that has been applied.
@@ -96,39 +106,30 @@ func (m *Mirror) Height() uint64 { return m.height }
 // Header returns the hash of the header at Height.
 func (m *Mirror) Header() canon.Hash { return m.header }
 
-// Position returns the log's last position at Height. It is unknown, and zero, until a Mirror that began at
-// a checkpoint has applied an update.
-func (m *Mirror) Position() uint64 { return m.position }
-
-// MissingChunks returns the manifest's indexes of the chunks that have yet to be added.
-func (m *Mirror) MissingChunks() (indexes []int) {
-	for i := range m.chunks {
-		if m.chunks[i].missing {
-			indexes = append(indexes, m.chunks[i].index)
-		}
-	}
-	return indexes
-}
-
-// ChunkOf returns the manifest's index of the chunk that an account's balance still needs, if there is one.
-func (m *Mirror) ChunkOf(account uint32) (index int, missing bool) {
-	if number := int(account / chain.ChunkAccounts); number < len(m.chunks) {
-		return m.chunks[number].index, m.chunks[number].missing
-	}
-	return 0, false
-}
+// MissingChunks returns the manifest's indexes of the chunks that have yet to be added, ascending.
+func (m *Mirror) MissingChunks() []int { return slices.Sorted(maps.Keys(m.missing)) }
 
 // AddChunk adds the chunk at an index of the manifest. Chunks and updates may come in any order.
 func (m *Mirror) AddChunk(index int, data []byte) error {
-	number := slices.IndexFunc(m.chunks, func(c chunk) bool { return c.missing && c.index == index })
-	if number < 0 || m.chunks[number].hash != chain.ChunkHash(data) {
+	info, missing := m.missing[index]
+	if !missing || info.Hash != chain.ChunkHash(data) {
 		return fmt.Errorf("%w: chunk %d is not one that the mirror lacks", proof.ErrInvalid, index)
 	}
-	c := &m.chunks[number]
-	for i := range len(data) / 8 {
-		c.add(i, int64(binary.BigEndian.Uint64(data[8*i:])))
+	if info.Holds {
+		holds, err := chain.DecodeHolds(data)
+		if err != nil {
+			return err
+		}
+		for _, hold := range holds {
+			m.changeHeld(hold.From, hold.Amount)
+		}
+	} else {
+		c := &m.chunks[info.Start/chain.ChunkAccounts]
+		for i := range len(data) / 8 {
+			c.add(i, int64(binary.BigEndian.Uint64(data[8*i:])))
+		}
 	}
-	c.missing = false
+	delete(m.missing, index)
 	return nil
 }
 
@@ -144,15 +145,34 @@ func (m *Mirror) Apply(u *proof.Update) error {
 	if u.Header.Previous != m.header {
 		return fmt.Errorf("%w, at height %d", ErrFork, m.height)
 	}
-	m.height, m.header, m.position = u.Header.Height, u.Header.Hash(), u.Header.Position
-	change := m.change
+	m.height, m.header = u.Header.Height, u.Header.Hash()
+	change, changeHeld := m.change, m.changeHeld
 	u.EachWithCredits(func(l *ledger.Logged) {
 		l.Changes(change)
-		if l.Kind == ledger.Open && l.Outcome == ledger.Posted && m.height > m.booksHeight {
+		l.HeldChanges(changeHeld)
+		if l.Outcome != ledger.Posted || m.height <= m.booksHeight {
+			return
+		}
+		switch l.Kind {
+		case ledger.Open:
 			m.open(l.Opened, l.Body)
+		case ledger.Freeze:
+			m.frozen[l.From.Index] = true
+		case ledger.Unfreeze:
+			delete(m.frozen, l.From.Index)
 		}
 	})
 	return nil
+}
+
+func (m *Mirror) changeHeld(account ledger.Account, amount int64) {
+	if account.Processor != m.processor {
+		return
+	}
+	m.held[account.Index] += amount
+	if m.held[account.Index] == 0 {
+		delete(m.held, account.Index)
+	}
 }
 
 func (m *Mirror) change(account ledger.Account, amount int64) {
@@ -180,25 +200,23 @@ func (m *Mirror) open(account uint32, profile []byte) {
 	m.profiles[page] = ledger.ExtendProfiles(m.profiles[page], account, profile)
 }
 
-// Knows reports whether the Mirror has all that it needs to describe an account as of Height. The methods
-// below mean nothing until it does.
-func (m *Mirror) Knows(account uint32) bool {
-	_, missing := m.ChunkOf(account)
-	return !missing && m.height >= m.booksHeight
-}
+// Whole reports whether the Mirror describes the accounts as of Height: it has every chunk, and has passed the
+// end of the checkpoint's scan. The methods below mean nothing until then.
+func (m *Mirror) Whole() bool { return len(m.missing) == 0 && m.height >= m.booksHeight }
 
 // Opened reports whether an account exists.
 func (m *Mirror) Opened(account uint32) bool { return account < m.opened }
 
-// Balance returns what an account holds.
-func (m *Mirror) Balance(account uint32) (amount int64) {
+// Balance returns the state of an opened account.
+func (m *Mirror) Balance(account uint32) ledger.Balance {
+	balance := ledger.Balance{Held: m.held[account], Frozen: m.frozen[account]}
 	if account < m.founded {
-		amount = m.opening
+		balance.Available = m.opening
 	}
 	if number := int(account / chain.ChunkAccounts); number < len(m.chunks) && m.chunks[number].amounts != nil {
-		amount += m.chunks[number].amounts[account%chain.ChunkAccounts]
+		balance.Available += m.chunks[number].amounts[account%chain.ChunkAccounts]
 	}
-	return amount
+	return balance
 }
 
 // Page describes the page of profiles that holds an opened account: how many of its accounts have been

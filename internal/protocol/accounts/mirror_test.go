@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
@@ -25,16 +26,58 @@ func newStory() *story {
 	s := &story{Sealer: testnet.New(shape).Sealer()}
 	traffic := s.Traffic(1)
 	for s.manifest == nil {
-		done := s.Commit(testnet.Content{Bundles: traffic.Mixed(6, 20)})
+		done := s.Commit(testnet.Content{Bundles: s.next(traffic)})
 		for _, chunk := range done.Chunks {
 			s.chunks = append(s.chunks, chunk.Data)
 		}
 		s.manifest = done.Manifest
 	}
 	for range 3 {
-		s.Seal(traffic.Mixed(6, 20)...)
+		s.Seal(s.next(traffic)...)
 	}
 	return s
+}
+
+// next returns a block's traffic. Processor 0 adds a hold, which lapses after a few blocks unless it is accepted
+// or refused first, and freezes or unfreezes an account.
+func (s *story) next(traffic *testnet.Traffic) []*ledger.Bundle {
+	height := s.State.Height()
+	payer := ledger.Account{Index: uint32(height % 4)}
+	until := s.Start.Add(time.Duration(height+8) * s.State.Params().Round).UnixNano()
+	hold := ledger.Entry{Key: traffic.Key(), From: payer, To: testnet.Account("1:1"), Amount: int64(height), HoldUntil: until}
+	freeze := ledger.Entry{Kind: ledger.Freeze, Key: traffic.Key(), From: ledger.Account{Index: uint32(10 + height%7)}}
+	if height%2 == 0 {
+		freeze.Kind = ledger.Unfreeze
+	}
+	bundles := append(traffic.Mixed(6, 20), traffic.Writer(0).Bundle(hold, freeze))
+	if height%3 != 0 && height > 3 {
+		answer := ledger.Entry{Kind: ledger.Accept + ledger.Kind(height%2), Key: traffic.Key()}
+		s.Blocks[height-2].Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+			if l.Outcome == ledger.Held && l.From.Processor == 0 {
+				answer.Resolves = l.Position
+			}
+		})
+		bundles = append(bundles, traffic.Writer(1).Bundle(answer))
+	}
+	return bundles
+}
+
+// held returns what is held on each account, by a plain replay of the whole log.
+func (s *story) held() map[ledger.Account]int64 {
+	open, all := map[uint64]ledger.Hold{}, map[ledger.Account]int64{}
+	for _, block := range s.Blocks {
+		block.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+			if l.Outcome == ledger.Held {
+				open[l.Position] = l.Hold
+			} else if l.EndsHold() {
+				delete(open, l.Hold.Position)
+			}
+		})
+	}
+	for _, hold := range open {
+		all[hold.From] += hold.Amount
+	}
+	return all
 }
 
 func (s *story) answer(span accounts.Span) (updates []*proof.Update) {
@@ -57,11 +100,15 @@ func (s *story) catchUp(t *testing.T, m *accounts.Mirror, p ledger.ProcessorID) 
 }
 
 func (s *story) compare(t *testing.T, m *accounts.Mirror, p ledger.ProcessorID) {
-	book := s.State.Books().Of(p)
-	for i, want := range s.State.AllBalances()[p.Book()] {
-		account := uint32(i)
-		if !m.Knows(account) || !m.Opened(account) || m.Balance(account) != want {
-			t.Fatalf("account %d:%d has %d, not %d", p, i, m.Balance(account), want)
+	book, held := s.State.Books().Of(p), s.held()
+	if !m.Whole() || len(held) == 0 {
+		t.Fatalf("the mirror is not whole, or the story ends without holds: %v", held)
+	}
+	for i, available := range s.State.AllBalances()[p.Book()] {
+		account := ledger.Account{Processor: p, Index: uint32(i)}
+		want := ledger.Balance{Available: available, Held: held[account], Frozen: book.IsFrozen(account.Index)}
+		if got := m.Balance(account.Index); !m.Opened(account.Index) || got != want {
+			t.Fatalf("account %v has %+v, not %+v", account, got, want)
 		}
 	}
 	for page, want := range book.Profiles {
@@ -69,8 +116,8 @@ func (s *story) compare(t *testing.T, m *accounts.Mirror, p ledger.ProcessorID) 
 			t.Errorf("page %d of processor %d has another hash", page, p)
 		}
 	}
-	if m.Opened(book.Accounts) || m.Position() != s.State.Books().Position {
-		t.Errorf("processor %d has too many accounts, or the position is wrong: %d", p, m.Position())
+	if m.Opened(book.Accounts) {
+		t.Errorf("processor %d has too many accounts", p)
 	}
 }
 
@@ -85,8 +132,8 @@ func TestAMirrorEqualsTheValidatorsState(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if s.catchUp(t, m, p); m.Knows(0) {
-			t.Error("it knows a balance without its chunk")
+		if s.catchUp(t, m, p); m.Whole() {
+			t.Error("it is whole without its chunks")
 		}
 		for _, index := range m.MissingChunks() {
 			if m.AddChunk(index, s.chunks[index]) != nil || m.AddChunk(index, s.chunks[index]) == nil {
@@ -105,8 +152,8 @@ func TestAMirrorRefusesWhatWasNotSealed(t *testing.T) {
 		t.Error("it took a false manifest")
 	}
 	m, _ := accounts.FromCheckpoint(s.manifest.Checkpoint(), s.manifest, 0)
-	own := m.MissingChunks()
-	if m.AddChunk(own[0], s.chunks[own[1]]) == nil || m.AddChunk(0, s.chunks[0]) == nil {
+	own, last := m.MissingChunks(), len(s.chunks)-1
+	if m.AddChunk(own[0], s.chunks[own[1]]) == nil || m.AddChunk(last, s.chunks[last]) == nil {
 		t.Error("it took a chunk in another's place")
 	}
 	if err := m.Apply(proof.NewProver(s.Blocks[0]).Update(0, true)); !errors.Is(err, accounts.ErrFork) {

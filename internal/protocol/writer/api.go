@@ -134,7 +134,10 @@ type Answer struct {
 // Balances are accounts as they stood at one position.
 type Balances struct {
 	Position uint64
-	Amounts  []int64 // in the order asked; -1 for an account that had not been opened
+	// These are in the order asked.
+	Amounts []int64 // what can be spent; -1 for an account that had not been opened
+	Held    []int64 // what open holds have set aside
+	Frozen  []bool
 }
 
 // Reply ends a read. Unless Err is set, it has the field that the read asked for.

@@ -23,19 +23,25 @@ func (w *Writer) Balances(request uint64, asked []ledger.Account, minPosition ui
 	w.wantMirror()
 	var ticket uint64
 	w.begin(request, func(*read) (Reply, bool) {
-		mirror := w.readableMirror(asked, &ticket)
+		mirror := w.readableMirror(&ticket)
 		if mirror == nil || w.log.cursor.Position < minPosition {
 			return Reply{}, false
 		}
-		balances := Balances{Position: w.log.cursor.Position, Amounts: make([]int64, len(asked))}
-		for i, account := range asked {
-			balances.Amounts[i] = -1
-			if mirror.Opened(account.Index) {
-				balances.Amounts[i] = mirror.Balance(account.Index)
-			}
-		}
-		return Reply{Balances: balances}, true
+		return Reply{Balances: balancesOf(mirror, asked, w.log.cursor.Position)}, true
 	})
+}
+
+func balancesOf(mirror *accounts.Mirror, asked []ledger.Account, position uint64) Balances {
+	n := len(asked)
+	b := Balances{Position: position, Amounts: make([]int64, n), Held: make([]int64, n), Frozen: make([]bool, n)}
+	for i, account := range asked {
+		b.Amounts[i] = -1
+		if mirror.Opened(account.Index) {
+			balance := mirror.Balance(account.Index)
+			b.Amounts[i], b.Held[i], b.Frozen[i] = balance.Available, balance.Held, balance.Frozen
+		}
+	}
+	return b
 }
 
 func (w *Writer) checkAccounts(asked []ledger.Account) error {
@@ -50,11 +56,11 @@ func (w *Writer) checkAccounts(asked []ledger.Account) error {
 	return nil
 }
 
-// readableMirror returns the mirror once it can speak for the accounts, and otherwise nil.
+// readableMirror returns the mirror once it speaks for the present, and otherwise nil.
 //
 // After a silence the Writer may have been paused or cut off, and the log may be far ahead. So a read then
 // waits for a nonce of its own, whose ticket it keeps, unless the log is seen to be standing still.
-func (w *Writer) readableMirror(asked []ledger.Account, ticket *uint64) *accounts.Mirror {
+func (w *Writer) readableMirror(ticket *uint64) *accounts.Mirror {
 	if !w.log.current {
 		return nil
 	}
@@ -67,11 +73,7 @@ func (w *Writer) readableMirror(asked []ledger.Account, ticket *uint64) *account
 			return nil
 		}
 	}
-	mirror := w.mirror()
-	if mirror == nil || slices.ContainsFunc(asked, func(a ledger.Account) bool { return !mirror.Knows(a.Index) }) {
-		return nil
-	}
-	return mirror
+	return w.mirror()
 }
 
 // mayBeBehind reports whether there has been a silence since the last nonce that was sealed had been made.

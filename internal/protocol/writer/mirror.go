@@ -98,10 +98,10 @@ func lacksCredits(before, after Cursor, u *proof.Update) bool {
 	return len(u.Credits) == 0 && after.Tip.Credits != before.Tip.Credits
 }
 
-// mirror returns the mirror if it stands at the cursor, and otherwise nil.
+// mirror returns the mirror if it is whole and stands at the cursor, and otherwise nil.
 func (w *Writer) mirror() *accounts.Mirror {
 	l := w.mirroring.load
-	if l == nil || l.mirror == nil || l.mirror.Header() != w.log.cursor.Header {
+	if l == nil || l.mirror == nil || !l.mirror.Whole() || l.mirror.Header() != w.log.cursor.Header {
 		return nil
 	}
 	return l.mirror

@@ -35,7 +35,7 @@ func (w *Writer) Profile(request uint64, account ledger.Account) {
 			return Reply{Profile: profile}, true
 		}
 		if page == nil {
-			mirror := w.readableMirror(asked, &ticket)
+			mirror := w.readableMirror(&ticket)
 			if mirror == nil {
 				return Reply{}, false
 			}

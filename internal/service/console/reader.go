@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -21,10 +20,6 @@ import (
 const (
 	// hedge is how long one validator has before the next is asked as well.
 	hedge = 150 * time.Millisecond
-	// longHedge is the same for updates, which a validator has to cut from many blocks.
-	longHedge = 4 * hedge
-	// catchUp is how long the look-up of a balance goes on towards the present, once it has an answer.
-	catchUp = 2 * time.Second
 	// maxAsked bounds the validators that one look-up troubles.
 	maxAsked = ledger.MaxCommitteeSize
 )
@@ -117,90 +112,6 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 			return receipt != nil
 		})
 	return receipt, err
-}
-
-// balance rebuilds an account from the latest checkpoint, or from genesis, and its processor's updates. It
-// stops at the given height or, if the way there is long, wherever it has come to after catchUp. The amount
-// is -1 for an account that had not been opened.
-func (r *reader) balance(ctx context.Context, roster *ledger.Roster, height uint64, account ledger.Account) (amount int64, position uint64, err error) {
-	r.pool.SetRoster(roster)
-	block, err := r.block(ctx, roster, height)
-	if err != nil {
-		return 0, 0, err
-	}
-	mirror, err := r.mirror(ctx, roster, block.Header.Checkpoint, account)
-	if err != nil {
-		return 0, 0, err
-	}
-	for began := time.Now(); mirror.Height() < height; {
-		count := min(height-mirror.Height(), accounts.MaxSpan)
-		span := accounts.Span{Processor: account.Processor, After: mirror.Height(), Count: int(count)}
-		if err := r.advance(ctx, roster, mirror, span); err != nil {
-			return 0, 0, err
-		}
-		if time.Since(began) > catchUp && mirror.Knows(account.Index) {
-			break
-		}
-	}
-	if mirror.Height() == height && mirror.Header() != block.Header.Hash() {
-		return 0, 0, accounts.ErrFork
-	}
-	if !mirror.Opened(account.Index) {
-		return -1, mirror.Position(), nil
-	}
-	return mirror.Balance(account.Index), mirror.Position(), nil
-}
-
-// mirror returns a mirror of an account's processor that has the one chunk which the account needs.
-func (r *reader) mirror(ctx context.Context, roster *ledger.Roster, checkpoint proof.Checkpoint, account ledger.Account) (*accounts.Mirror, error) {
-	if checkpoint.Height == 0 {
-		return accounts.FromGenesis(r.founding, account.Processor), nil
-	}
-	var mirror *accounts.Mirror
-	var from uint64
-	err := r.ask(ctx, roster.Fleet, hedge,
-		func(request uint64) wire.Message {
-			return &wire.GetManifest{Request: request, Height: checkpoint.Height}
-		},
-		func(m wire.Message) bool {
-			if a, ok := m.(*wire.Manifest); ok {
-				mirror, _ = accounts.FromCheckpoint(checkpoint, a.Manifest, account.Processor)
-				from = a.Manifest.From
-			}
-			return mirror != nil
-		})
-	if err != nil {
-		return nil, err
-	}
-	index, missing := mirror.ChunkOf(account.Index)
-	if !missing {
-		return mirror, nil
-	}
-	return mirror, r.ask(ctx, roster.Fleet, hedge,
-		func(request uint64) wire.Message {
-			return &wire.GetChunk{Request: request, From: from, Index: uint32(index)}
-		},
-		func(m wire.Message) bool {
-			a, ok := m.(*wire.Chunk)
-			return ok && mirror.AddChunk(index, a.Data) == nil
-		})
-}
-
-// advance applies as much of a span as one validator gives.
-func (r *reader) advance(ctx context.Context, roster *ledger.Roster, mirror *accounts.Mirror, span accounts.Span) error {
-	var updates []*proof.Update
-	err := r.ask(ctx, roster.Fleet, longHedge,
-		func(request uint64) wire.Message { return span.Request(request) },
-		func(m wire.Message) bool {
-			if a, ok := m.(*wire.Updates); ok {
-				updates, _ = span.Verify(keys.BLS, roster, a.Updates)
-			}
-			return updates != nil
-		})
-	for i := 0; err == nil && i < len(updates); i++ {
-		err = mirror.Apply(updates[i])
-	}
-	return err
 }
 
 func (r *reader) block(ctx context.Context, roster *ledger.Roster, height uint64) (block *proof.Block, err error) {

@@ -128,7 +128,9 @@ func (g *gateway) read(ctx context.Context, floor Floor, field string, names ...
 		if amount < 0 {
 			return api.Balances{}, unopened(accounts[i], read.Position).At(field)
 		}
-		balances.Balances = append(balances.Balances, api.Balance{Account: accounts[i], Balance: amount, Position: read.Position})
+		balances.Balances = append(balances.Balances, api.Balance{
+			Account: accounts[i], Balance: amount, Held: read.Held[i], Frozen: read.Frozen[i], Position: read.Position,
+		})
 	}
 	return balances, nil
 }

@@ -109,7 +109,9 @@ func (r *Result) Posted() bool { return r.Status == Committed && r.Outcome == le
 // Balance is one account's balance.
 type Balance struct {
 	Account  ledger.Account `json:"account"`
-	Balance  int64          `json:"balance,string"`
+	Balance  int64          `json:"balance,string" doc:"What can be spent."`
+	Held     int64          `json:"held,string" doc:"What open holds have set aside, apart from the balance."`
+	Frozen   bool           `json:"frozen" doc:"True if the account cannot be debited."`
 	Position uint64         `json:"position" doc:"The balance includes every entry up to this position, and none after it."`
 }
 

@@ -1,0 +1,136 @@
+package console
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// updatesHedge is hedge for updates, which a validator has to cut from many blocks.
+	updatesHedge = 4 * hedge
+	// catchUp is how long the look-up of a balance goes on towards the present.
+	catchUp = time.Second
+)
+
+// tally is what one account can spend after one block. Unlike a whole accounts.Mirror, it is right from its
+// first block on, so a look-up may stop anywhere.
+type tally struct {
+	account  ledger.Account
+	amount   int64 // -1 until the account is opened
+	height   uint64
+	header   canon.Hash
+	position uint64
+}
+
+// balance starts from an account's sealed chunk in the latest checkpoint, or from genesis, and adds its
+// processor's updates. It stops at the given height or, on a busy log, wherever it has come to after catchUp.
+// The amount is -1 for an account that had not been opened at that position.
+func (r *reader) balance(ctx context.Context, roster *ledger.Roster, height uint64, account ledger.Account) (amount int64, position uint64, err error) {
+	r.pool.SetRoster(roster)
+	block, err := r.block(ctx, roster, height)
+	if err != nil {
+		return 0, 0, err
+	}
+	t := r.fromGenesis(account)
+	if checkpoint := block.Header.Checkpoint; checkpoint.Height > 0 {
+		t, err = r.fromCheckpoint(ctx, roster, checkpoint, account)
+	}
+	// A checkpoint is older than the header that names it, so there is at least one update, with a position.
+	for began := time.Now(); err == nil && t.height < height && time.Since(began) < catchUp; {
+		err = r.advance(ctx, roster, &t, int(min(height-t.height, accounts.MaxSpan)))
+	}
+	return t.amount, t.position, err
+}
+
+func (r *reader) fromGenesis(account ledger.Account) tally {
+	t := tally{account: account, amount: -1, header: r.founding.Network}
+	if ledger.NewBooks(r.founding).Exists(account) {
+		t.amount = accounts.FromGenesis(r.founding, account.Processor).Balance(account.Index).Available
+	}
+	return t
+}
+
+func (r *reader) fromCheckpoint(ctx context.Context, roster *ledger.Roster, sealed proof.Checkpoint, account ledger.Account) (tally, error) {
+	var manifest *chain.Manifest
+	err := r.ask(ctx, roster.Fleet, hedge,
+		func(request uint64) wire.Message { return &wire.GetManifest{Request: request, Height: sealed.Height} },
+		func(m wire.Message) bool {
+			if a, ok := m.(*wire.Manifest); ok && a.Manifest.Checkpoint() == sealed {
+				manifest = a.Manifest
+			}
+			return manifest != nil
+		})
+	if err != nil {
+		return tally{}, err
+	}
+	// The chunk to go by is the account's own or, if it was opened too late for one, its book's last.
+	t, index := tally{account: account, amount: -1, height: manifest.From}, -1
+	for i, info := range manifest.Chunks {
+		if int(info.Book) == account.Processor.Book() && !info.Holds && info.Start <= account.Index {
+			t.height, index = info.Height, i
+		}
+	}
+	t.header = manifest.Headers[t.height-manifest.From]
+	if index < 0 {
+		return t, nil
+	}
+	err = r.ask(ctx, roster.Fleet, hedge,
+		func(request uint64) wire.Message {
+			return &wire.GetChunk{Request: request, From: manifest.From, Index: uint32(index)}
+		},
+		func(m wire.Message) bool {
+			a, ok := m.(*wire.Chunk)
+			if !ok || !manifest.Holds(index, a.Data) {
+				return false
+			}
+			if offset := 8 * int(account.Index-manifest.Chunks[index].Start); offset < len(a.Data) {
+				t.amount = int64(binary.BigEndian.Uint64(a.Data[offset:]))
+			}
+			return true
+		})
+	return t, err
+}
+
+// advance adds as many of the next blocks as one validator gives.
+func (r *reader) advance(ctx context.Context, roster *ledger.Roster, t *tally, count int) error {
+	span := accounts.Span{Processor: t.account.Processor, After: t.height, Count: count}
+	return r.ask(ctx, roster.Fleet, updatesHedge,
+		func(request uint64) wire.Message { return span.Request(request) },
+		func(m wire.Message) bool {
+			a, ok := m.(*wire.Updates)
+			if !ok {
+				return false
+			}
+			updates, err := span.Verify(keys.BLS, roster, a.Updates)
+			if err != nil || updates[0].Header.Previous != t.header {
+				return false
+			}
+			for _, u := range updates {
+				t.add(u)
+			}
+			return true
+		})
+}
+
+func (t *tally) add(u *proof.Update) {
+	t.height, t.header, t.position = u.Header.Height, u.Header.Hash(), u.Header.Position
+	u.EachWithCredits(func(l *ledger.Logged) {
+		if l.Kind == ledger.Open && l.Outcome == ledger.Posted && l.Opened == t.account.Index {
+			t.amount = 0
+		}
+		l.Changes(func(account ledger.Account, amount int64) {
+			if account == t.account {
+				t.amount += amount
+			}
+		})
+	})
+}
