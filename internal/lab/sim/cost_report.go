@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Forever is the wait of a transfer that got no answer.
@@ -47,7 +49,9 @@ func (l *logbook) commit(c commit) error {
 	if first.Block.Header != c.Block.Header {
 		return fmt.Errorf("fork: it has another block %d than the first to commit it", height)
 	}
-	first.at = min(first.at, c.at)
+	if c.at < first.at {
+		*first = c
+	}
 	if !l.measures(c.at) || c.timeline.Due.IsZero() {
 		return nil
 	}
@@ -60,6 +64,16 @@ func (l *logbook) commit(c commit) error {
 	}
 	l.stages["Committed"] = append(l.stages["Committed"], dawn.Add(c.at).Sub(c.timeline.Due))
 	return nil
+}
+
+// shared returns the logbook's copy of a block, if that has the very same seal, and otherwise the block itself.
+func (l *logbook) shared(block *proof.Block) *proof.Block {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := block.Header.Height - 1; i < uint64(len(l.blocks)) && l.blocks[i].Block.Seal.Signature == block.Seal.Signature {
+		return l.blocks[i].Block
+	}
+	return block
 }
 
 // usage is the CPU time that has been used so far.
