@@ -93,6 +93,10 @@ func BenchmarkChecks(b *testing.B) {
 					groups[g] = append(groups[g], claim(canon.Hash{byte(g), byte(c)}, signers...))
 				}
 			}
+			for range shape.fleet / groupSize { // as in a validator's first seconds
+				scheme.keyring.sum(groups[0][0].Keys)
+				scheme.keyring.sum(groups[1][0].Keys)
+			}
 			for i := 0; b.Loop(); i++ {
 				if !scheme.Verify(groups[i%len(groups)]...) {
 					b.Fatal("refused")

@@ -1,71 +1,92 @@
 package keys
 
 import (
+	"math/bits"
 	"sync"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-// maxPoints bounds a keyring, which is emptied when it has more.
-const maxPoints = 16384
+const (
+	// maxPoints bounds a keyring, which is emptied when it has more. With all their tables, they take 32 MB.
+	maxPoints = 16384
+	// groupSize is how many keys share a table. Larger tables save little more, and take long to pay for themselves.
+	groupSize = 6
+)
 
-// keyring remembers decompressed vote keys, and their total. A seal names two thirds of the keys that a
-// validator knows, so it takes half the work to start from the total and subtract the others. What the
-// keyring holds changes the time that a sum takes, never its value.
+// keyring remembers decompressed vote keys, in groups by the order in which it first saw them. Each group has a
+// table with the sum of every subset of its keys. So the keys of a seal take one addition for each group, which is
+// a quarter as many. What the keyring holds changes the time that a sum takes, never its value.
 type keyring struct {
 	mu     sync.Mutex
 	places map[VoteKey]int // in points
 	points []*blst.P2Affine
-	total  blst.P2
+	tables []*subsetSums // by group; nil until it is built
 }
+
+// subsetSums is indexed by a set of a group's keys, with a bit for each.
+type subsetSums [1 << groupSize]blst.P2Affine
 
 // sum adds keys, or returns nil if one is not a point.
 func (r *keyring) sum(keys []*VoteKey) *blst.P2Affine {
-	terms, total, ok := r.terms(keys)
+	terms, ok := r.terms(keys)
 	if !ok {
 		return nil
 	}
-	sum := new(blst.P2)
-	if len(terms) > 0 {
-		sum = blst.P2AffinesAdd(terms)
+	if len(terms) == 0 {
+		return new(blst.P2Affine)
 	}
-	if total != nil {
-		sum = total.SubAssign(sum)
-	}
-	return sum.ToAffine()
+	return blst.P2AffinesAdd(terms).ToAffine()
 }
 
-// terms returns the keys' points, or else a total and the fewer points that must be taken from it.
-func (r *keyring) terms(keys []*VoteKey) (terms []*blst.P2Affine, total *blst.P2, ok bool) {
+// terms returns points that add up to the keys' sum.
+func (r *keyring) terms(keys []*VoteKey) (terms []*blst.P2Affine, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.places == nil || len(r.points) > maxPoints {
-		r.places, r.points, r.total = map[VoteKey]int{}, nil, blst.P2{}
+		r.places, r.points, r.tables = map[VoteKey]int{}, nil, nil
 	}
-	places, terms := make([]int, len(keys)), make([]*blst.P2Affine, len(keys))
-	for i, key := range keys {
-		if places[i], ok = r.place(key); !ok {
-			return nil, nil, false
+	terms = make([]*blst.P2Affine, 0, len(keys))
+	subsets := make([]uint8, (len(r.points)+len(keys))/groupSize+1)
+	for _, key := range keys {
+		place, ok := r.place(key)
+		if !ok {
+			return nil, false
 		}
-		terms[i] = r.points[places[i]]
-	}
-	if 2*len(keys) <= len(r.points) {
-		return terms, nil, true
-	}
-	named := make([]bool, len(r.points))
-	for _, place := range places {
-		if named[place] { // the total counts a key only once
-			return terms, nil, true
+		subset, bit := &subsets[place/groupSize], uint8(1)<<(place%groupSize)
+		if *subset&bit != 0 { // a table counts a key only once
+			terms = append(terms, r.points[place])
 		}
-		named[place] = true
+		*subset |= bit
 	}
-	others := terms[:0]
-	for place, point := range r.points {
-		if !named[place] {
-			others = append(others, point)
+	built := false // one table for each sum, so that none takes much longer than the others
+	for group, subset := range subsets {
+		if subset == 0 {
+			continue
+		}
+		points := r.points[group*groupSize:]
+		if !built && r.tables[group] == nil && len(points) >= groupSize && bits.OnesCount8(subset) > 2 {
+			r.tables[group], built = newSubsetSums(points[:groupSize]), true
+		}
+		if table := r.tables[group]; table != nil {
+			terms = append(terms, &table[subset])
+			continue
+		}
+		for ; subset != 0; subset &= subset - 1 {
+			terms = append(terms, points[bits.TrailingZeros8(subset)])
 		}
 	}
-	return others, new(r.total), true
+	return terms, true
+}
+
+func newSubsetSums(points []*blst.P2Affine) *subsetSums {
+	table := new(subsetSums)
+	for subset := uint(1); subset < uint(len(table)); subset++ {
+		var sum blst.P2
+		sum.FromAffine(&table[subset&(subset-1)])
+		table[subset] = *sum.AddAssign(points[bits.TrailingZeros(subset)]).ToAffine()
+	}
+	return table
 }
 
 // place finds a key's point, and adds it if it is new.
@@ -77,8 +98,10 @@ func (r *keyring) place(key *VoteKey) (place int, ok bool) {
 	if point == nil {
 		return 0, false
 	}
-	r.places[*key] = len(r.points)
-	r.points = append(r.points, point)
-	r.total.AddAssign(point)
-	return len(r.points) - 1, true
+	place = len(r.points)
+	r.places[*key], r.points = place, append(r.points, point)
+	if place%groupSize == 0 {
+		r.tables = append(r.tables, nil)
+	}
+	return place, true
 }

@@ -20,6 +20,11 @@ const (
 	lengthBytes = 4
 	bulkBit     = 1 << 31
 	pieceBytes  = 192 << 10
+	// gatherBytes leaves room in a socket's buffer for what TLS adds.
+	gatherBytes = bufferBytes - 4<<10
+	// offerBytes is the most that a sender writes to one peer itself. That is quicker than starting a goroutine
+	// for it, and puts every vote of a step on the wire before any of its batches is encrypted.
+	offerBytes = 16 << 10
 	// firstAllocation is the most that is set aside on the strength of a length alone.
 	firstAllocation = 512 << 10
 )
@@ -46,8 +51,12 @@ func (c *conn) close() { _ = c.socket.Close() }
 // encode returns a message's frame, behind its length.
 func encode(m wire.Message) []byte {
 	size := 256
-	for _, bundle := range wire.Bundles(m) {
-		size += bundle.Size() + 16
+	if p, ok := m.(*wire.Proposal); ok {
+		size += p.Size() + p.Size()/64 + 2<<10
+	} else {
+		for _, bundle := range wire.Bundles(m) {
+			size += bundle.Size() + 16
+		}
 	}
 	return encodeInto(make([]byte, 0, size), m)
 }
@@ -59,30 +68,64 @@ func encodeInto(room []byte, m wire.Message) []byte {
 }
 
 // write sends whole frames and then a piece of a bulk one, in as few system calls as their size allows.
-func (c *conn) write(frames []queued, piece []byte) (err error) {
-	put := func(p []byte) {
-		if err == nil {
-			_, err = c.tls.Write(p)
+func (c *conn) write(frames []queued, piece []byte) error {
+	for i := range frames {
+		c.expect(&frames[i])
+		if err := c.put(frames[i].frame); err != nil {
+			return err
 		}
 	}
-	c.socket.cork()
-	for i := range frames {
-		put(frames[i].frame)
-	}
 	if len(piece) > 0 {
-		put(binary.BigEndian.AppendUint32(nil, bulkBit|uint32(len(piece))))
-		put(piece)
+		length := binary.BigEndian.AppendUint32(nil, bulkBit|uint32(len(piece)))
+		if err := errors.Join(c.put(length), c.put(piece)); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		c.close() // or uncork might wait on the peer again
+	return c.socket.flush()
+}
+
+// put encrypts bytes into the socket's buffer, and sends that whenever it is full.
+func (c *conn) put(p []byte) error {
+	for len(p) > 0 {
+		room := gatherBytes - c.socket.gathered()
+		if room <= 0 {
+			if err := c.socket.flush(); err != nil {
+				return err
+			}
+			continue
+		}
+		n, err := c.tls.Write(p[:min(len(p), room)])
+		if err != nil {
+			return err
+		}
+		p = p[n:]
 	}
-	return errors.Join(err, c.socket.uncork())
+	return nil
+}
+
+// offer writes frames of no more than offerBytes without ever waiting. What the kernel does not take stays
+// in the socket's buffer.
+func (c *conn) offer(frames []queued) error {
+	for i := range frames {
+		c.expect(&frames[i])
+		if _, err := c.tls.Write(frames[i].frame); err != nil {
+			return err
+		}
+	}
+	return c.socket.offer()
+}
+
+// expect notes the answer that a frame asks for, before the frame leaves.
+func (c *conn) expect(q *queued) {
+	if q.fetches && c.owed.Load() < maxOwed {
+		c.owed.Add(1)
+	}
 }
 
 // goodbye ends this side's writing. Reading goes on until the peer's own goodbye, so nothing is lost.
 func (c *conn) goodbye() {
 	_ = c.socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	_, _ = c.tls.Write(make([]byte, lengthBytes))
+	_ = c.write([]queued{{frame: make([]byte, lengthBytes)}}, nil)
 }
 
 // limits says what a peer may send.

@@ -3,10 +3,10 @@
 //
 // Delivery is best effort and sending never blocks: each peer has a bounded queue that drops its oldest
 // messages. Two validators share one connection. Large answers travel in a second lane of it, in pieces,
-// so that votes do not wait behind them.
+// so that votes do not wait behind them. Votes also overtake the batches that are queued for a peer.
 //
 // A connection costs one goroutine and no buffer while it is quiet. A message for many peers is encoded
-// once, and all that one call sends to a peer leaves in one system call.
+// once, and the small messages that one call sends to a peer leave in one system call, before it returns.
 package mesh
 
 import (
@@ -132,20 +132,20 @@ func (h *hub) send(envelopes []wire.Envelope) {
 	if len(envelopes) == 0 {
 		return
 	}
-	now, frames := time.Now(), map[wire.Message][]byte{}
+	now, frames := time.Now(), map[wire.Message]queued{}
 	links := make([]*link, 0, len(envelopes))
 	for _, e := range envelopes {
 		l := h.linkTo(e.To)
 		if l == nil {
 			continue
 		}
-		frame, ok := frames[e.Message]
+		q, ok := frames[e.Message]
 		if !ok {
-			frame = encode(e.Message)
-			frames[e.Message] = frame
+			q = newQueued(e.Message, now)
+			frames[e.Message] = q
 		}
-		l.post(queued{frame: frame, at: now, fetches: wire.Fetches(e.Message)})
-		h.meter.count(e.Message, Out, len(frame)-lengthBytes)
+		l.post(q)
+		h.meter.count(e.Message, Out, len(q.frame)-lengthBytes)
 		links = append(links, l)
 	}
 	for _, l := range links {

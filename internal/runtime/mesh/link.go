@@ -71,16 +71,35 @@ func (l *link) ship(p *parcel) *conn {
 	return l.conn
 }
 
+// flush writes the first few small frames at once, and leaves the rest to a goroutine. It never waits for the peer.
 func (l *link) flush() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.conn != nil && !l.writing {
+		l.offer(l.conn)
+	}
 	l.proceed(0)
+}
+
+// offer holds the link's lock throughout, so no other writer can start meanwhile.
+func (l *link) offer(c *conn) {
+	var room [4]queued
+	frames := l.queue.takeWithin(l.hub, room[:0], offerBytes)
+	if len(frames) == 0 {
+		return
+	}
+	if err := c.offer(frames); err != nil {
+		go c.close() // its reader then reports the loss
+	} else if c.socket.gathered() > 0 {
+		l.writing = true
+		go l.drain(c)
+	}
 }
 
 // proceed starts whichever goroutine has work: the writer or, after a delay, the dialler.
 func (l *link) proceed(delay time.Duration) {
 	switch {
-	case l.conn != nil && !l.writing && (len(l.queue.items) > 0 || len(l.bulk) > 0):
+	case l.conn != nil && !l.writing && (l.queue.len() > 0 || len(l.bulk) > 0):
 		l.writing = true
 		go l.drain(l.conn)
 	case !l.dialling && l.wantsDial():
@@ -90,22 +109,17 @@ func (l *link) proceed(delay time.Duration) {
 }
 
 func (l *link) wantsDial() bool {
-	return l.conn == nil && l.peer.Role == wire.Validator && l.hub.ctx.Err() == nil && (l.kept || len(l.queue.items) > 0)
+	return l.conn == nil && l.peer.Role == wire.Validator && l.hub.ctx.Err() == nil && (l.kept || l.queue.len() > 0)
 }
 
 // drain writes until the queues are empty or c is no longer the link's connection.
 func (l *link) drain(c *conn) {
 	var frames []queued
 	l.mu.Lock()
-	for l.conn == c && (len(l.queue.items) > 0 || len(l.bulk) > 0) {
+	for l.conn == c && (l.queue.len() > 0 || len(l.bulk) > 0 || c.socket.gathered() > 0) {
 		frames = l.queue.take(l.hub, frames[:0])
 		first, piece := l.nextPiece()
 		l.mu.Unlock()
-		for i := range frames {
-			if frames[i].fetches && c.owed.Load() < maxOwed {
-				c.owed.Add(1)
-			}
-		}
 		err := c.write(frames, piece)
 		l.mu.Lock()
 		if err != nil {
@@ -163,6 +177,7 @@ func (l *link) retire(c *conn) {
 func (l *link) adopt(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	c.socket.gather()
 	go l.read(c)
 	if old := l.conn; old != nil {
 		if old.dialled != c.dialled && c.since.Sub(old.since) < crossing && old.dialled == l.hub.below(l.peer) {

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -224,4 +225,69 @@ func processorTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// batch returns a message with about a megabyte of payload.
+func batch(f *fixture) wire.Message {
+	return &wire.Submit{Bundles: f.Sealer().Traffic(1).Transfers(20, ledger.MaxEntries)}
+}
+
+func TestVotesOvertakeQueuedBatches(t *testing.T) {
+	f := newFixture(t)
+	sender, _ := f.start(0)
+	_, receiver := f.start(1)
+	sender.Send(to(1, note(1)))
+	receiver.expect(1)
+	sender.Send(to(1, batch(f)), to(1, note(2)), to(1, note(3)))
+	receiver.expect(2)
+	receiver.expect(3)
+	if _, ok := receiver.next().message.(*wire.Submit); !ok {
+		t.Error("the batch did not follow")
+	}
+}
+
+// With one thread, a goroutine that the sender starts cannot run before Send has returned.
+func TestVotesLeaveBeforeAnyBatchOfTheSameStep(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	f := newFixture(t)
+	sender, _ := f.start(0)
+	_, first := f.start(1)
+	_, second := f.start(2)
+	sender.Send(to(1, note(1)), to(2, note(1)))
+	first.expect(1)
+	second.expect(1)
+	voted := sender.linkTo(wire.ToValidator(2))
+	eventually(t, "the link is quiet", func() bool {
+		voted.mu.Lock()
+		defer voted.mu.Unlock()
+		return !voted.writing
+	})
+	sender.Send(to(1, batch(f)), to(2, note(2)))
+	voted.mu.Lock()
+	waiting := voted.queue.len()
+	voted.mu.Unlock()
+	if waiting > 0 {
+		t.Error("the vote was left for a goroutine")
+	}
+	second.expect(2)
+}
+
+// Small frames fill the socket until one is cut off in the middle. Its rest must come before the next.
+func TestSmallFramesForASlowReaderNeverBlockOrBreak(t *testing.T) {
+	f := newFixture(t)
+	sender, _ := f.start(0)
+	_, receiver := f.start(1)
+	sender.Send(to(1, note(1)))
+	receiver.expect(1)
+	receiver.gate.Lock()
+	sent := uint64(0)
+	for ; sender.Stats().QueuedBytes < 1<<20; sent++ {
+		sender.Send(to(1, &wire.Chunk{Request: sent, Data: make([]byte, offerBytes/2)}))
+	}
+	receiver.gate.Unlock()
+	for want := range sent {
+		if got := receiver.next().message.(*wire.Chunk).Request; got != want {
+			t.Fatalf("got frame %d, want %d", got, want)
+		}
+	}
 }

@@ -1,6 +1,10 @@
 package mesh
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+)
 
 const (
 	// stale is the age at which a prompt message is dropped unsent. The protocol has moved on by then.
@@ -16,47 +20,97 @@ type queued struct {
 	frame   []byte
 	at      time.Time
 	fetches bool // it asks for a bulk answer
+	payload bool // it is of a kind that carries bundles
 }
 
-// queue holds a peer's prompt frames. When it is full the oldest go, so that sending never blocks.
-type queue struct {
-	items []queued
-	bytes int
+func newQueued(m wire.Message, now time.Time) queued {
+	q := queued{frame: encode(m), at: now, fetches: wire.Fetches(m)}
+	switch m.(type) {
+	case *wire.Proposal, *wire.Submit, *wire.Found:
+		q.payload = true
+	}
+	return q
 }
+
+func (q *queued) size() int { return len(q.frame) + overhead }
+
+// queue holds a peer's prompt frames. Votes and other control frames overtake those with a payload, and each
+// class keeps its own order. When it is full the oldest go, so that sending never blocks.
+type queue struct {
+	control, payloads []queued
+	bytes             int
+}
+
+func (q *queue) len() int { return len(q.control) + len(q.payloads) }
 
 func (q *queue) push(h *hub, item queued, waiting bool) {
-	q.items = append(q.items, item)
-	q.account(h, len(item.frame)+overhead)
+	if item.payload {
+		q.payloads = append(q.payloads, item)
+	} else {
+		q.control = append(q.control, item)
+	}
+	q.account(h, item.size())
 	limit := h.queueBytes
 	if waiting && h.meter.queued.Load() > crowded {
 		limit /= 16
 	}
-	for q.bytes > limit && len(q.items) > 1 {
-		q.pop(h)
+	for q.bytes > limit && q.len() > 1 {
+		q.pop(h, q.oldest())
 		h.meter.dropped.Add(1)
 	}
 }
 
 func (q *queue) expire(h *hub, now time.Time) {
-	for len(q.items) > 0 && now.Sub(q.items[0].at) > stale {
-		q.pop(h)
+	for q.len() > 0 && now.Sub((*q.oldest())[0].at) > stale {
+		q.pop(h, q.oldest())
 		h.meter.dropped.Add(1)
 	}
 }
 
+// oldest returns the class that has the oldest frame. The queue must not be empty.
+func (q *queue) oldest() *[]queued {
+	if len(q.payloads) == 0 || len(q.control) > 0 && q.control[0].at.Before(q.payloads[0].at) {
+		return &q.control
+	}
+	return &q.payloads
+}
+
+// next returns the class that has the next frame to send.
+func (q *queue) next() *[]queued {
+	if len(q.control) > 0 {
+		return &q.control
+	}
+	return &q.payloads
+}
+
 // take moves about one buffer's worth of frames to the end of taken.
 func (q *queue) take(h *hub, taken []queued) []queued {
-	for size := 0; len(q.items) > 0 && size < bufferBytes; {
-		size += len(q.items[0].frame)
-		taken = append(taken, q.pop(h))
+	for size := 0; q.len() > 0 && size < bufferBytes; {
+		taken = append(taken, q.pop(h, q.next()))
+		size += len(taken[len(taken)-1].frame)
 	}
 	return taken
 }
 
-func (q *queue) pop(h *hub) queued {
-	item := q.items[0]
-	q.items[0], q.items = queued{}, q.items[1:]
-	q.account(h, -len(item.frame)-overhead)
+// takeWithin moves the next frames to the end of taken for as long as they fit in a number of bytes.
+func (q *queue) takeWithin(h *hub, taken []queued, room int) []queued {
+	for q.len() > 0 && (*q.next())[0].size() <= room {
+		taken = append(taken, q.pop(h, q.next()))
+		room -= taken[len(taken)-1].size()
+	}
+	return taken
+}
+
+func (q *queue) pop(h *hub, class *[]queued) queued {
+	items := *class
+	item := items[0]
+	items[0] = queued{}
+	if len(items) == 1 {
+		*class = items[:0] // the usual case, in which the next frame needs no allocation
+	} else {
+		*class = items[1:]
+	}
+	q.account(h, -item.size())
 	return item
 }
 

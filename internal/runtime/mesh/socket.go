@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -11,7 +12,6 @@ import (
 
 const (
 	bufferBytes = 256 << 10
-	recordRoom  = 17 << 10 // more than one TLS record
 	unlimited   = -1
 )
 
@@ -30,8 +30,15 @@ type socket struct {
 	readErr   error
 	tryRead   func(fd uintptr) bool // made once, to spare an allocation for each read
 
-	mu  sync.Mutex // TLS may answer an alert from the reading goroutine
-	out []byte     // not nil between cork and uncork
+	// Once the connection is established, Write only gathers bytes for flush. So nobody waits for the peer
+	// while holding a lock of TLS, not even its reading goroutine, which writes alerts and key updates.
+	mu        sync.Mutex
+	gathering bool
+	out       *[bufferBytes]byte // nil if there is nothing to send
+	sent, end int                // of out
+	writeErr  error
+	tryWrite  func(fd uintptr) bool
+	tryOnce   func(fd uintptr) bool
 }
 
 // newSocket takes over a connection, which breaks once its peer has acknowledged nothing for patience.
@@ -44,7 +51,11 @@ func newSocket(c *net.TCPConn, patience time.Duration) (*socket, error) {
 	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 2 * time.Second, Count: 3})
 	_ = raw.Control(func(fd uintptr) { tune(int(fd), patience) })
 	s := &socket{TCPConn: c, raw: raw, allowance: unlimited}
-	s.tryRead = s.fill
+	s.tryRead, s.tryWrite = s.fill, s.empty
+	s.tryOnce = func(fd uintptr) bool {
+		s.empty(fd)
+		return true
+	}
 	return s, nil
 }
 
@@ -75,9 +86,9 @@ func (s *socket) Read(p []byte) (int, error) {
 // fill reads all that has arrived, and reports whether there was anything to learn.
 func (s *socket) fill(fd uintptr) bool {
 	in := buffers.Get().(*[bufferBytes]byte)
-	n, err := syscall.Read(int(fd), in[:])
+	n, err := readNow(fd, in[:])
 	for errors.Is(err, syscall.EINTR) {
-		n, err = syscall.Read(int(fd), in[:])
+		n, err = readNow(fd, in[:])
 	}
 	if err == nil && n > 0 {
 		s.in, s.unread = in, in[:n]
@@ -93,51 +104,71 @@ func (s *socket) fill(fd uintptr) bool {
 	return true
 }
 
+// gather ends the handshake, during which writes went straight to the peer.
+func (s *socket) gather() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gathering = true
+}
+
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.out == nil {
+	if !s.gathering {
 		return s.TCPConn.Write(p)
 	}
-	if s.out = append(s.out, p...); len(s.out) > bufferBytes-recordRoom {
-		return len(p), s.flush()
+	if s.end+len(p) > bufferBytes {
+		return 0, fmt.Errorf("%w: it asks TLS for more answers than it reads", errAbuse)
 	}
+	if s.out == nil {
+		s.out = buffers.Get().(*[bufferBytes]byte)
+	}
+	s.end += copy(s.out[s.end:], p)
 	return len(p), nil
 }
 
-// cork holds writes back until uncork, or until the buffer is full.
-func (s *socket) cork() {
+// gathered returns how much of the buffer is in use.
+func (s *socket) gathered() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.out = buffers.Get().(*[bufferBytes]byte)[:0]
+	return s.end
 }
 
-func (s *socket) uncork() error {
+// flush sends all that has been gathered, and waits for the peer if it must.
+func (s *socket) flush() error { return s.send(s.tryWrite) }
+
+// offer sends as much of it as the kernel takes at once.
+func (s *socket) offer() error { return s.send(s.tryOnce) }
+
+func (s *socket) send(try func(fd uintptr) bool) error {
+	if err := s.raw.Write(try); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := s.flush()
-	buffers.Put((*[bufferBytes]byte)(s.out[:bufferBytes]))
-	s.out = nil
-	return err
+	return s.writeErr
 }
 
-func (s *socket) flush() (err error) {
-	rest := s.out
-	s.out = s.out[:0]
-	waitErr := s.raw.Write(func(fd uintptr) bool {
-		for len(rest) > 0 && err == nil {
-			switch n, failure := syscall.Write(int(fd), rest); {
-			case failure == nil:
-				rest = rest[n:]
-			case errors.Is(failure, syscall.EAGAIN):
-				return false
-			case !errors.Is(failure, syscall.EINTR):
-				err = failure
-			}
+// empty writes until the buffer is empty or there is an error, or reports that the kernel has no room.
+func (s *socket) empty(fd uintptr) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.sent < s.end && s.writeErr == nil {
+		n, err := writeNow(fd, s.out[s.sent:s.end])
+		switch {
+		case err == nil:
+			s.sent += n
+		case errors.Is(err, syscall.EAGAIN):
+			return false
+		case !errors.Is(err, syscall.EINTR):
+			s.writeErr = err
 		}
-		return true
-	})
-	return errors.Join(err, waitErr)
+	}
+	if s.out != nil {
+		buffers.Put(s.out)
+	}
+	s.out, s.sent, s.end = nil, 0, 0
+	return true
 }
 
 // reuseAddress keeps an outgoing connection's port, which the system picks, from standing in the way of

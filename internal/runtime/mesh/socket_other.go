@@ -2,6 +2,12 @@
 
 package mesh
 
-import "time"
+import (
+	"syscall"
+	"time"
+)
 
 func tune(int, time.Duration) {}
+
+func readNow(fd uintptr, p []byte) (int, error)  { return syscall.Read(int(fd), p) }
+func writeNow(fd uintptr, p []byte) (int, error) { return syscall.Write(int(fd), p) }

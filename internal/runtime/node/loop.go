@@ -23,7 +23,8 @@ const (
 // loop is the one goroutine that touches the core.
 type loop struct {
 	*node
-	core Core
+	core    Core
+	yielder *yielder
 
 	round  uint64 // the last sealed
 	seen   [2 * ledger.MaxWindow]sighting
@@ -83,8 +84,11 @@ func (l *loop) turn() (deadline time.Time) {
 		return deadline
 	}
 	l.carryOut(&effects)
-	if !deadline.After(now) {
-		runtime.Gosched() // the core has put off heavy work so that its messages can leave first
+	// On a single thread, batches and records would otherwise wait for as long as the loop has work.
+	if !deadline.IsZero() && !deadline.After(now) && runtime.GOMAXPROCS(0) == 1 {
+		l.yielder.yield() // the core has put off heavy work, so that messages can come and go first
+	} else {
+		runtime.Gosched()
 	}
 	return deadline
 }

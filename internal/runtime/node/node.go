@@ -112,11 +112,16 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 			err = closing
 		}
 	}()
+	yielder, err := newYielder()
+	if err != nil {
+		return err
+	}
+	defer yielder.close()
 	core, err := n.start()
 	if err != nil {
 		return err
 	}
-	n.run(core)
+	n.run(&loop{node: n, core: core, yielder: yielder})
 	if cause := context.Cause(n.ctx); !errors.Is(cause, context.Cause(ctx)) {
 		return cause
 	}
@@ -164,7 +169,7 @@ func (n *node) start() (Core, error) {
 }
 
 // run returns once the node has stopped and nothing more will be written.
-func (n *node) run(core Core) {
+func (n *node) run(l *loop) {
 	var workers sync.WaitGroup
 	workers.Go(n.mesh.Serve)
 	workers.Go(n.wal.run)
@@ -181,7 +186,7 @@ func (n *node) run(core Core) {
 		n.inbox.close()
 		n.wal.close()
 	})
-	(&loop{node: n, core: core}).run()
+	l.run()
 	workers.Wait()
 }
 

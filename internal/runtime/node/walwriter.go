@@ -158,6 +158,7 @@ func (w *walWriter) write(jobs []job) error {
 		w.unsynced = 0
 	}
 	w.send(cast)
+	w.store.Uncache()
 	return nil
 }
 

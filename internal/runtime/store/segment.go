@@ -177,11 +177,6 @@ func (w *writer) flush() error {
 // only be there by the time that the disk has had a chance to rot.
 func (w *writer) mark(end uint32) error {
 	w.durable = max(w.durable, end)
-	// Old log is seldom read. Left in the page cache, it would have every write wait for a fresh page.
-	if w.durable > w.uncached+2*cachedBytes {
-		w.uncached = w.durable - cachedBytes
-		uncache(w.file, int64(w.uncached))
-	}
 	w.frame(kindMark, nothing)
 	return w.flush()
 }

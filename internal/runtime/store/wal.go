@@ -133,6 +133,17 @@ func (s *Store) Sync() error {
 	return s.fail(w.mark(end))
 }
 
+// Uncache drops old log from the page cache. It is seldom read, and would have every write wait for a fresh page.
+// That can take a millisecond, so the caller does it after the votes that waited for Sync have left.
+func (s *Store) Uncache() {
+	s.wal.mu.Lock()
+	defer s.wal.mu.Unlock()
+	if w := s.wal.active; s.Err() == nil && w.durable > w.uncached+2*cachedBytes {
+		w.uncached = w.durable - cachedBytes
+		uncache(w.file, int64(w.uncached))
+	}
+}
+
 func (s *Store) syncHeld() error {
 	w := s.wal.active
 	if err := s.syncFile(w); err != nil {
