@@ -235,8 +235,12 @@ func TestAnUndoneDraftLeavesNoTrace(t *testing.T) {
 }
 
 // execute applies bundles in a new draft, which it leaves open.
-func execute(t interface{ Fatal(...any) }, s *ledger.State, endsEpoch bool, bundles ...*ledger.Bundle) (results []ledger.Result) {
-	s.Begin(0)
+func execute(t interface{ Fatal(...any) }, s *ledger.State, endsEpoch bool, bundles ...*ledger.Bundle) []ledger.Result {
+	return executeAt(t, s, 0, endsEpoch, bundles...)
+}
+
+func executeAt(t interface{ Fatal(...any) }, s *ledger.State, time int64, endsEpoch bool, bundles ...*ledger.Bundle) (results []ledger.Result) {
+	s.Begin(time)
 	for _, b := range bundles {
 		result, err := s.Apply(b)
 		if err != nil {

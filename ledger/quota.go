@@ -29,7 +29,7 @@ type Quota struct {
 // at 80 batches a second is 490,000 transfers a second.
 func DefaultQuota() Quota {
 	return Quota{
-		NewAccounts: 1 << 18, ProfileBytes: 64 << 20, OpenHolds: 1 << 16, FrozenAccounts: 1 << 14,
+		NewAccounts: 1 << 18, ProfileBytes: 64 << 20, OpenHolds: 1 << 16, FrozenAccounts: 1 << 12,
 		CostlyEntries: 16, BatchWork: 208 << 10,
 	}
 }

@@ -12,24 +12,28 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// bank is a state in which processor 0 has a writer.
+// bank is a state in which processor 0 has the writer w, and processor 1 the other.
 type bank struct {
 	*testnet.Network
 	*ledger.State
-	t *testing.T
-	w *testnet.Writer
+	t        *testing.T
+	w, other *testnet.Writer
+	now      int64 // the time of the next block
 }
 
-func newBank(t *testing.T) *bank {
-	n := testnet.New(testnet.Shape{Reserves: 1})
-	b := &bank{n, ledger.NewState(n.Roster, n.Scheme), t, n.Writer(0, 1)}
+func newBank(t *testing.T) *bank { return bankOf(t, testnet.Shape{Reserves: 1}) }
+
+func bankOf(t *testing.T, shape testnet.Shape) *bank {
+	n := testnet.New(shape)
+	b := &bank{Network: n, State: ledger.NewState(n.Roster, n.Scheme), t: t, w: n.Writer(0, 1), other: n.Writer(1, 1)}
 	b.expect("the first swap", b.w.Swap, ledger.NotSkipped)
+	b.expect("the other's first swap", b.other.Swap, ledger.NotSkipped)
 	return b
 }
 
 func (b *bank) expect(what string, bundle *ledger.Bundle, want ledger.Skip) ledger.Result {
 	b.t.Helper()
-	result := execute(b.t, b.State, false, bundle)[0]
+	result := executeAt(b.t, b.State, b.now, false, bundle)[0]
 	if b.Commit(); result.Skip != want {
 		b.t.Fatalf("%s is %v, want %v", what, result.Skip, want)
 	}

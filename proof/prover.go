@@ -41,16 +41,6 @@ func (p *Prover) summary() Header {
 	return h
 }
 
-func lapseLeaf(hold *ledger.Hold) canon.Hash { return canon.SumOf("lapse", hold) }
-
-func lapseTree(lapses []ledger.Hold) canon.Tree {
-	leaves := make([]canon.Hash, len(lapses))
-	for i := range lapses {
-		leaves[i] = lapseLeaf(&lapses[i])
-	}
-	return canon.NewTree(leaves)
-}
-
 // credits returns what the block added to each book's Tip.Credits.
 func (b *Block) credits() [][]byte {
 	credits := make([][]byte, len(b.Tips))
@@ -94,6 +84,10 @@ func (p *Prover) Update(processor ledger.ProcessorID, credits bool) *Update {
 // Receipt returns the receipt of the entry at a position. History is the network's amendments, up to
 // those that made the block's roster or beyond.
 func (p *Prover) Receipt(position uint64, history []*ledger.Amendment) (*Receipt, error) {
+	lapse := p.Block.lapseReceipt(position, history)
+	if lapse != nil {
+		return lapse, lapse.derive()
+	}
 	for s := range p.Block.Slots {
 		slot := &p.Block.Slots[s]
 		for i, bundle := range slot.Bundles() {

@@ -12,21 +12,30 @@ type Receipt struct {
 	Position uint64
 	Outcome  ledger.Outcome
 	Time     int64          // at which the entry was executed, in Unix nanoseconds
-	Hold     ledger.Hold    // that the entry accepted or refused, if it did
+	Hold     ledger.Hold    // that the entry ended, if it did
 	Balance  ledger.Balance // of Entry.From at the position, if the entry is a posted Attest
 	Proof    Evidence
+}
+
+// Processor returns the processor whose bundle had the entry or, for a lapse, the payer's.
+func (r *Receipt) Processor() ledger.ProcessorID {
+	if r.Proof.Lapse != nil {
+		return r.Hold.From.Processor
+	}
+	return r.Proof.Bundle.ID.Processor
 }
 
 // Evidence leads from an entry up to genesis: run, bundle, slot, header, seal, roster.
 type Evidence struct {
 	// Run holds the entry among up to fifteen of its neighbours in the bundle, which it discloses.
-	Run        canon.Hex           `json:"run"`
-	RunPath    canon.Path          `json:"run_path"`
-	Bundle     ledger.Label        `json:"bundle"`
-	Result     ledger.Result       `json:"result"`
-	BundlePath canon.Path          `json:"bundle_path"`
-	Slot       Slot                `json:"slot"`
-	SlotPath   canon.Path          `json:"slot_path"`
+	Run        canon.Hex           `json:"run,omitzero"`
+	RunPath    canon.Path          `json:"run_path,omitzero"`
+	Bundle     ledger.Label        `json:"bundle,omitzero"`
+	Result     ledger.Result       `json:"result,omitzero"`
+	BundlePath canon.Path          `json:"bundle_path,omitzero"`
+	Slot       Slot                `json:"slot,omitzero"`
+	SlotPath   canon.Path          `json:"slot_path,omitzero"`
+	Lapse      *Lapse              `json:"lapse,omitempty"` // in place of all the above, if the entry is one
 	Sealed                         // the header and its seal
 	Amendments []*ledger.Amendment `json:"amendments,omitempty"`
 }
@@ -35,13 +44,16 @@ type Evidence struct {
 func (r *Receipt) Code(c *canon.Codec) {
 	e := &r.Proof
 	canon.U64(c, &r.Position)
-	canon.Bytes(c, &e.Run, ledger.MaxPayload)
-	e.RunPath.Code(c)
-	e.Bundle.Code(c)
-	e.Result.Code(c)
-	e.BundlePath.Code(c)
-	e.Slot.Code(c)
-	e.SlotPath.Code(c)
+	canon.Optional(c, &e.Lapse)
+	if e.Lapse == nil {
+		canon.Bytes(c, &e.Run, ledger.MaxPayload)
+		e.RunPath.Code(c)
+		e.Bundle.Code(c)
+		e.Result.Code(c)
+		e.BundlePath.Code(c)
+		e.Slot.Code(c)
+		e.SlotPath.Code(c)
+	}
 	e.Sealed.Code(c)
 	ledger.CodeAmendments(c, &e.Amendments)
 	if c.Decoded() {
@@ -54,6 +66,9 @@ func (r *Receipt) Code(c *canon.Codec) {
 // derive sets what the receipt states from its position and its evidence.
 func (r *Receipt) derive() error {
 	e := &r.Proof
+	if e.Lapse != nil {
+		return r.deriveLapse()
+	}
 	index := r.Position - e.Result.First
 	if e.Result.Skip != ledger.NotSkipped || r.Position < e.Result.First || index >= uint64(e.Bundle.Count) ||
 		index/ledger.RunLength != uint64(e.RunPath.Index) {
@@ -95,6 +110,9 @@ func (r *Receipt) Verify(scheme keys.Scheme, founding *ledger.Roster) error {
 	e := &r.Proof
 	if err := r.checkStatement(); err != nil {
 		return err
+	}
+	if e.Lapse != nil {
+		return e.verifyLapse(scheme, founding)
 	}
 	results, ok := e.BundlePath.Root(e.Result.Leaf(&e.Bundle))
 	if !ok || !e.RunPath.Proves(ledger.RunLeaf(e.Run), e.Bundle.Root) || !e.SlotPath.Proves(e.Slot.leaf(results), e.Header.Slots) {

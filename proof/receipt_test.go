@@ -26,7 +26,8 @@ func amended(shape testnet.Shape) (*testnet.Sealer, *proof.Block) {
 		Validators: []ledger.Change{{ID: ledger.ValidatorID(len(n.Voters)), Validator: joiner}}, Processors: []ledger.Party{party},
 	})))
 	s.EndEpoch()
-	return s, s.Commit(testnet.Content{Bundles: traffic.Mixed(12, 40), Nonces: []ledger.Nonce{{1}}, Rounds: 2}).Block
+	s.Seal(traffic.Payments(12, 40)...) // has holds for the last block to end
+	return s, s.Commit(testnet.Content{Bundles: traffic.Payments(12, 40), Nonces: []ledger.Nonce{{1}}, Rounds: 2}).Block
 }
 
 func receiptAt(t testing.TB, s *testnet.Sealer, b *proof.Block, position uint64) (*proof.Receipt, []byte) {
@@ -57,7 +58,8 @@ func TestEveryPositionHasAReceipt(t *testing.T) {
 			r, text := receiptAt(t, s, b, l.Position)
 			var decoded proof.Receipt
 			err := errors.Join(verifyJSON(s.Network, text), canon.Decode(canon.Encode(r), &decoded))
-			if err != nil || !decoded.Entry.Equal(&l.Entry) || decoded.Outcome != l.Outcome {
+			if err != nil || !decoded.Entry.Equal(&l.Entry) || decoded.Outcome != l.Outcome || decoded.Time != b.Header.Time ||
+				decoded.Balance != l.Balance || l.EndsHold() && decoded.Hold != l.Hold || decoded.Processor() != l.Processor {
 				t.Fatalf("position %d: %+v, %v", l.Position, decoded.Entry, err)
 			}
 		})
@@ -88,6 +90,8 @@ func variants(path string, value any, yield func(path string, changed any)) {
 			yield(path+" longer", slices.Insert(slices.Clone(v), i, v[i]))
 			variants(fmt.Sprint(path, ".", i), v[i], func(path string, changed any) { yield(path, slices.Replace(slices.Clone(v), i, i+1, changed)) })
 		}
+	case bool:
+		yield(path, !v)
 	case json.Number:
 		n, _ := v.Int64()
 		for _, changed := range []any{n + 1, n - 1, n + 1<<16, n + 1<<32, v + ".0", v.String()} {
@@ -110,6 +114,29 @@ func variants(path string, value any, yield func(path string, changed any)) {
 	}
 }
 
+// paymentReceipts seals a transfer with every optional field, an acceptance, an attestation and a lapse.
+func paymentReceipts(t *testing.T, s *testnet.Sealer) map[string][]byte {
+	w, now := s.Writer(0), s.State.Time()
+	kept := testnet.Transfer(1, "0:100", "0:1", 1)
+	for kept.From.Index--; s.State.AllBalances()[1][kept.From.Index] < 9 || s.State.Books().Of(0).IsFrozen(kept.From.Index); {
+		kept.From.Index--
+	}
+	kept.Linked, kept.Deadline, kept.HoldUntil, kept.Returns, kept.Reference = true, now+1e10, now+2e10, 3, "rent"
+	brief := ledger.Entry{From: kept.From, To: kept.To, Amount: 2, HoldUntil: now + int64(s.State.Params().Round) + 1}
+	first, samples := s.State.Books().Position+1, map[string][]byte{}
+	_, samples["a hold"] = receiptAt(t, s, s.Seal(w.Bundle(kept, brief)), first)
+	b := s.Seal(w.Bundle(ledger.Entry{Kind: ledger.Attest, From: kept.From}, ledger.Entry{Kind: ledger.Accept, Resolves: first}))
+	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+		if l.Outcome.Succeeded() {
+			_, samples[l.Kind.String()] = receiptAt(t, s, b, l.Position)
+		}
+	})
+	if len(samples) != 4 {
+		t.Fatalf("the samples are %v", slices.Collect(maps.Keys(samples)))
+	}
+	return samples
+}
+
 func TestAReceiptWithAnyFieldChangedIsRefused(t *testing.T) {
 	s, last := amended(testnet.Shape{BLS: true})
 	samples := map[string][]byte{}
@@ -119,6 +146,7 @@ func TestAReceiptWithAnyFieldChangedIsRefused(t *testing.T) {
 			_, samples[l.Kind.String()] = receiptAt(t, s, last, l.Position)
 		}
 	})
+	maps.Copy(samples, paymentReceipts(t, s))
 	for name, text := range samples {
 		var value any
 		decoder := json.NewDecoder(bytes.NewReader(text))
@@ -139,7 +167,7 @@ func TestAReceiptWithAnyFieldChangedIsRefused(t *testing.T) {
 		if twice := bytes.Replace(text, []byte(`"outcome":`), []byte(`"outcome":"overflow","outcome":`), 1); verifyJSON(s.Network, twice) == nil {
 			t.Errorf("%s: accepted a repeated field", name)
 		}
-		if len(samples) != 3 || tried < 500 {
+		if len(samples) != 7 || tried < 500 {
 			t.Errorf("tried only %d changes to each of %d receipts", tried, len(samples))
 		}
 	}

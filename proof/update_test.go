@@ -2,6 +2,7 @@ package proof_test
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 
@@ -33,8 +34,10 @@ func cursorAfter(t testing.TB, s *testnet.Sealer, blocks []*proof.Block, p ledge
 			position := credit.Position
 			got, rest = append(got, position), rest[n:]
 		}
-		b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {
-			if bundle.ID.Processor == p || l.Outcome == ledger.Posted && l.Kind.Moves() && l.To.Processor == p {
+		b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+			paid := l.Outcome.Succeeded() && l.Kind.Moves() && l.To.Processor == p
+			party := l.Hold.Position != 0 && (l.Hold.From.Processor == p || l.Hold.To.Processor == p)
+			if l.Processor == p || paid || party {
 				want = append(want, l.Position)
 			}
 		})
@@ -129,4 +132,58 @@ func FuzzBlock(f *testing.F) {
 			_ = u.Verify(s.Network.Scheme, s.State.Roster())
 		}
 	})
+}
+
+// A processor that reads nothing but its own updates knows its balances, and every hold to which it is party.
+func TestAProcessorsUpdatesGiveItsBalancesAndHolds(t *testing.T) {
+	s := testnet.New(testnet.Shape{Processors: 3, Accounts: 10}).Sealer()
+	traffic, outcomes := s.Traffic(1), map[ledger.Outcome]int{}
+	type view struct {
+		available, held map[ledger.Account]int64
+		holds           map[uint64]ledger.Hold
+	}
+	views := make([]view, 3)
+	for p := range views {
+		views[p] = view{map[ledger.Account]int64{}, map[ledger.Account]int64{}, map[uint64]ledger.Hold{}}
+	}
+	for range 60 {
+		b := s.Seal(traffic.Payments(4, 20)...)
+		for p, v := range views {
+			updateOf(t, b, ledger.ProcessorID(p)).EachWithCredits(func(l *ledger.Logged) {
+				outcomes[l.Outcome]++
+				l.Changes(func(a ledger.Account, amount int64) { v.available[a] += amount })
+				l.HeldChanges(func(a ledger.Account, amount int64) { v.held[a] += amount })
+				if l.Outcome == ledger.Held {
+					v.holds[l.Position] = l.Hold
+				} else if l.EndsHold() && v.holds[l.Resolves] == l.Hold {
+					delete(v.holds, l.Resolves)
+				}
+			})
+			held, holds := map[ledger.Account]int64{}, map[uint64]ledger.Hold{}
+			for _, h := range s.State.OpenHolds() {
+				held[h.From] += h.Amount
+				if int(h.From.Processor) == p || int(h.To.Processor) == p {
+					holds[h.Position] = h
+				}
+			}
+			if !maps.Equal(v.holds, holds) {
+				t.Fatalf("at height %d, processor %d knows of holds %v, want %v", b.Header.Height, p, v.holds, holds)
+			}
+			for index, want := range s.State.AllBalances()[p+1] {
+				a := ledger.Account{Processor: ledger.ProcessorID(p), Index: uint32(index)}
+				if index < 10 {
+					want -= s.Network.Genesis.Processors[p].OpeningBalance
+				}
+				if v.available[a] != want || v.held[a] != held[a] {
+					t.Fatalf("at height %d, %s changed by %d and holds %d, want %d and %d", b.Header.Height, a, v.available[a], v.held[a], want, held[a])
+				}
+			}
+		}
+	}
+	for p := range views {
+		cursorAfter(t, s, s.Blocks, ledger.ProcessorID(p))
+	}
+	if min(outcomes[ledger.Released], outcomes[ledger.Lapsed], outcomes[ledger.LinkedFailed], outcomes[ledger.Expired]) == 0 {
+		t.Errorf("the outcomes were only %v", outcomes)
+	}
 }

@@ -31,12 +31,15 @@ type amendProposeCommand struct {
 	Move          map[ledger.ValidatorID]string `placeholder:"ID=[REGION@]HOST:PORT" help:"A validator's new place."`
 	Rekey         map[ledger.ValidatorID]string `placeholder:"ID=FILE" help:"A descriptor with just the validator's new keys and place."`
 	RemoveAuditor []string                      `placeholder:"NAME" help:"An auditor to remove."`
+	Quota         map[ledger.ProcessorID]string `placeholder:"PROCESSOR=NAME:N,..." help:"New bounds for a processor: new_accounts, profile_bytes, open_holds, frozen_accounts, costly_entries or batch_work."`
+	RekeyOperator []string                      `placeholder:"FILE" help:"A descriptor with just an operator's name and its new key."`
+	Threshold     uint16                        `help:"Operators who must approve the amendments after this one."`
 	Out           string                        `default:"proposal.json" placeholder:"FILE" help:"Where to write the proposal."`
 }
 
-func (c *amendProposeCommand) changes() (changes founding.Changes, err error) {
+func (c *amendProposeCommand) changes(roster *ledger.Roster) (changes founding.Changes, err error) {
 	changes = founding.Changes{
-		Remove: c.Remove, RemoveAuditors: c.RemoveAuditor,
+		Remove: c.Remove, RemoveAuditors: c.RemoveAuditor, Threshold: c.Threshold, Quotas: map[ledger.ProcessorID]ledger.Quota{},
 		Move: map[ledger.ValidatorID]founding.Place{}, Rekey: map[ledger.ValidatorID]founding.Member{},
 	}
 	for id, place := range c.Move {
@@ -52,6 +55,19 @@ func (c *amendProposeCommand) changes() (changes founding.Changes, err error) {
 		}
 		changes.Rekey[id] = d.Members[0]
 	}
+	for p, bounds := range c.Quota {
+		changes.Quotas[p], err = founding.ParseQuota(roster.Quota(p), bounds)
+		if err != nil {
+			return changes, usagef("--quota: %w", err)
+		}
+	}
+	operators, err := founding.ReadAll[founding.Descriptor](c.RekeyOperator)
+	if err != nil {
+		return changes, err
+	}
+	for _, d := range operators {
+		changes.RekeyOperators = slices.Concat(changes.RekeyOperators, d.Members)
+	}
 	added, err := founding.ReadAll[founding.Descriptor](c.Add)
 	for _, d := range added {
 		changes.Add = slices.Concat(changes.Add, d.Members)
@@ -60,11 +76,11 @@ func (c *amendProposeCommand) changes() (changes founding.Changes, err error) {
 }
 
 func (c *amendProposeCommand) Run(ctx context.Context, out *output) error {
-	changes, err := c.changes()
+	roster, err := rosterFlags{Genesis: c.Genesis, Status: c.Status}.latest(ctx)
 	if err != nil {
 		return err
 	}
-	roster, err := rosterFlags{Genesis: c.Genesis, Status: c.Status}.latest(ctx)
+	changes, err := c.changes(roster)
 	if err != nil {
 		return err
 	}
@@ -106,7 +122,7 @@ func printReview(out *output, r *founding.Review, last string) error {
 	return out.print(r, "Amendment %d of %q will:\n  %s\nA seal needs %d of %d validators now, and will need %d of %d.\n"+
 		"%d of %d operators must approve the terms %s\n%s",
 		len(r.After.Amendments), g.Name, strings.Join(r.Effects, "\n  "), ledger.Quorum(before), before, ledger.Quorum(after), after,
-		g.Threshold, len(g.Operators), r.Terms, last)
+		r.Before.Threshold, len(r.Before.Operators), r.Terms, last)
 }
 
 type amendShowCommand struct{ proposalFlags }
@@ -177,6 +193,8 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 		return errors.New("the amendment may yet commit; repeat the command to find out")
 	case answer.Results[0].Outcome == ledger.Invalid.String():
 		return errors.New("the log refused the amendment: the roster has changed since it was proposed")
+	case answer.Results[0].Outcome == ledger.OverQuota.String():
+		return errors.New("this processor has had its quota of costly entries: submit through another processor's gateway")
 	}
 	return reportResult(out, answer.Results[0])
 }

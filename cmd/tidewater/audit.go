@@ -148,6 +148,9 @@ func auditText(r *audit.Report) string {
 	}
 	fmt.Fprintf(w, "transfers\t%d, of which %d posted\n", r.Transfers, r.Posted)
 	fmt.Fprintf(w, "outstanding\t%s (issued %s, redeemed %s)\n", r.Outstanding, r.Issued, r.Redeemed)
+	if r.Held != (audit.Money{}) {
+		fmt.Fprintf(w, "of which held\t%s\n", r.Held)
+	}
 	fmt.Fprintf(w, "log hash\t%s\nnetwork\t%s\n", r.LogHash, r.Network)
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(w, "warning\t%s\n", warning)

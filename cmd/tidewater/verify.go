@@ -56,7 +56,7 @@ func (c *verifyCommand) Run(out *output) error {
 		return fmt.Errorf("genesis: %w", err)
 	}
 	v := verified{
-		Valid: true, Kind: r.Entry.Kind, Key: r.Entry.Key, Processor: r.Proof.Bundle.ID.Processor, Position: r.Position, Outcome: r.Outcome,
+		Valid: true, Kind: r.Entry.Kind, Key: r.Entry.Key, Processor: r.Processor(), Position: r.Position, Outcome: r.Outcome,
 		Network: founding.Network, LogHash: audit.LogHash(r.Proof.Header.Hash(), r.Position),
 	}
 	what := fmt.Sprintf("%s by processor %d", v.Kind, v.Processor)

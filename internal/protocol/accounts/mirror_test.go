@@ -49,7 +49,7 @@ func (s *story) next(traffic *testnet.Traffic) []*ledger.Bundle {
 	if height%2 == 0 {
 		freeze.Kind = ledger.Unfreeze
 	}
-	bundles := append(traffic.Mixed(6, 20), traffic.Writer(0).Bundle(hold, freeze))
+	bundles := append(traffic.Payments(6, 20), traffic.Writer(0).Bundle(hold, freeze))
 	if height%3 != 0 && height > 3 {
 		answer := ledger.Entry{Kind: ledger.Accept + ledger.Kind(height%2), Key: traffic.Key()}
 		s.Blocks[height-2].Each(func(_ *ledger.Bundle, l *ledger.Logged) {

@@ -154,7 +154,7 @@ func readUpdates(disk Disk, m *wire.GetUpdates) (*wire.Updates, error) {
 
 // BlockSize estimates the length of a block's encoding.
 func BlockSize(b *proof.Block) int {
-	size := 1024 + 256*len(b.Slots) + 76*len(b.Tips)
+	size := 1024 + 256*len(b.Slots) + 76*len(b.Tips) + ledger.HoldSize*len(b.Lapses)
 	for i := range b.Slots {
 		if batch := b.Slots[i].Batch; batch != nil {
 			size += batch.Size()

@@ -48,7 +48,7 @@ func TestGuessesNeverChangeABlock(t *testing.T) {
 		some := func() []int { return random.Perm(committees)[:random.IntN(2)*random.IntN(committees+1)] }
 		for range 60 {
 			content := testnet.Content{
-				Bundles: traffic.Mixed(random.IntN(6), 10), Nonces: make([]ledger.Nonce, random.IntN(2)), Rounds: random.Uint64N(3),
+				Bundles: traffic.Payments(random.IntN(6), 10), Nonces: make([]ledger.Nonce, random.IntN(2)), Rounds: random.Uint64N(3),
 			}
 			content.Fenced = some()
 			loser := s.Execute(content)
@@ -88,4 +88,30 @@ func batchesOf(b *proof.Block) (batches []*ledger.Batch) {
 		batches = append(batches, b.Slots[i].Batch)
 	}
 	return batches
+}
+
+func TestWorkAheadIsKeptUnlessADeadlineFallsBeforeTheHeader(t *testing.T) {
+	network := testnet.New(testnet.Shape{})
+	round := int64(network.Genesis.Params.Round)
+	for after, want := range map[int64]struct {
+		outcome ledger.Outcome
+		kept    bool
+	}{0: {ledger.Expired, true}, 1: {ledger.Expired, false}, round - 1: {ledger.Expired, false}, round: {ledger.Posted, true}} {
+		s, replica := network.Sealer(), chain.New(network.Roster, network.Scheme)
+		w, payment := s.Writer(0), testnet.Transfer(1, "0:1", "1:1", 1)
+		payment.Deadline = s.State.Time() + after
+		_, err := replica.Replay(s.Blocks[0])
+		must(t, err)
+		block := s.Seal(w.Bundle(payment))
+		slot := slices.IndexFunc(block.Slots, func(f proof.Filled) bool { return len(f.Results) > 0 })
+		replica.Anticipate(block.Slots[slot].Batch)
+		ahead := &replica.Applied()[0].Results[0]
+		done, err := replica.Replay(block)
+		must(t, err)
+		done.Block.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+			if kept := &done.Block.Slots[slot].Results[0] == ahead; l.Outcome != want.outcome || kept != want.kept {
+				t.Errorf("a deadline %d ns after the last header: %v, and kept is %t", after, l.Outcome, kept)
+			}
+		})
+	}
 }

@@ -78,13 +78,13 @@ func TestAFuzzyCheckpointRestoresExactly(t *testing.T) {
 		var chunks []chain.Chunk
 		var restored *chain.State
 		for checkpoints := 0; checkpoints < 4; {
-			bundles := append(traffic.Mixed(4, 30), newAccounts(s, traffic, ledger.ProcessorID(random.IntN(3)), 1+random.Uint32N(200)))
+			bundles := append(traffic.Payments(4, 30), newAccounts(s, traffic, ledger.ProcessorID(random.IntN(3)), 1+random.Uint32N(200)))
 			if random.IntN(5) == 0 {
 				joiner, _ := s.Network.Party(traffic.Key().String())
 				amendment := s.Network.Approve(s.State.Books().Pending, traffic.Key(), &ledger.Amendment{Processors: []ledger.Party{joiner}})
 				bundles = append(bundles, traffic.Writer(0).Bundle(amendment))
 			}
-			s.Execute(testnet.Content{Bundles: traffic.Mixed(2, 30)}) // a header that loses
+			s.Execute(testnet.Content{Bundles: traffic.Payments(2, 30)}) // a header that loses
 			done := s.Commit(testnet.Content{Bundles: bundles, Rounds: random.Uint64N(3)})
 			if restored != nil { // it must go on to the same headers, later checkpoints included
 				_, err := restored.Replay(done.Block)
@@ -103,7 +103,7 @@ func TestASnapshotRestoresAtEveryHeight(t *testing.T) {
 	s := testnet.New(testnet.Shape{EpochRounds: 4}).Sealer()
 	state, traffic := chain.New(s.Network.Roster, s.Network.Scheme), s.Traffic(1)
 	for range 25 {
-		s.Seal(traffic.Mixed(3, 10)...)
+		s.Seal(traffic.Payments(3, 10)...)
 	}
 	for _, b := range s.Blocks {
 		var snapshot chain.Snapshot

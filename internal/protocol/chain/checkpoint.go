@@ -134,7 +134,7 @@ func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest
 	s.hashChunks()
 	m, balances := &s.scan.manifest, s.accounts.Balances
 	m.Headers = append(m.Headers, s.headHash)
-	total := 0
+	total := s.scan.chunksOfHolds()
 	for _, book := range balances {
 		total += (len(book) + ChunkAccounts - 1) / ChunkAccounts
 	}

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -93,4 +94,10 @@ func (sum holdSum) open() []ledger.Hold {
 func (s *State) OpenHolds() []ledger.Hold {
 	s.undo()
 	return s.accounts.Holds()
+}
+
+// chunksOfHolds returns how many chunks of holds the scan has in all. They come before any other.
+func (s *scan) chunksOfHolds() int {
+	made := sort.Search(len(s.manifest.Chunks), func(i int) bool { return !s.manifest.Chunks[i].Holds })
+	return made + len(s.holds)
 }

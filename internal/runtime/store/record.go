@@ -87,6 +87,7 @@ func (o *outline) Code(c *canon.Codec) {
 		canon.Values(c, &slot.Results, ledger.MaxBundles)
 	})
 	canon.Values(c, &o.block.Tips, ledger.MaxProcessors+1)
+	canon.Values(c, &o.block.Lapses, ledger.MaxLapses)
 	if canon.Values(c, &o.batches, proof.MaxSlots); len(o.batches) != len(o.block.Slots) {
 		c.Fail("%d slots have %d batches", len(o.block.Slots), len(o.batches))
 	}
@@ -129,7 +130,7 @@ func (e *entry) Code(c *canon.Codec) {
 
 // entryOf needs no batches.
 func entryOf(b *proof.Block, at extent) entry {
-	e := entry{height: b.Header.Height, before: b.Header.Position, after: b.Header.Position, at: at}
+	e := entry{height: b.Header.Height, before: b.Header.Position - uint64(len(b.Lapses)), after: b.Header.Position, at: at}
 	for i := range b.Slots {
 		for _, result := range b.Slots[i].Results {
 			if result.Skip == ledger.NotSkipped {

@@ -42,6 +42,17 @@ func TestEveryBookmarkGivesTheStateThatExecutionDid(t *testing.T) {
 	}
 }
 
+// firstBalances returns a checkpoint's first chunk after those of holds.
+func firstBalances(t *testing.T, store *Store, from uint64) chain.Chunk {
+	for index := 0; ; index++ {
+		data, err := store.Chunk(from, index)
+		must(t, err)
+		if _, err := chain.DecodeHolds(data); err != nil {
+			return chain.Chunk{From: from, Index: index, Data: data}
+		}
+	}
+}
+
 // A chunk with a good checksum and a wrong balance stands for any fault in adding up the changes.
 func TestBalancesThatDifferFromTheBookmarksAreNotUsed(t *testing.T) {
 	s := told()
@@ -49,10 +60,9 @@ func TestBalancesThatDifferFromTheBookmarksAreNotUsed(t *testing.T) {
 	store, err := Open(dir, options(fs))
 	must(t, err)
 	for _, from := range slices.Clone(store.checkpoints.files) {
-		data, err := store.Chunk(from, 0)
-		must(t, err)
-		data[len(data)-1]++
-		must(t, store.checkpoints.put([]chain.Chunk{{From: from, Data: data}}))
+		chunk := firstBalances(t, store, from)
+		chunk.Data[len(chunk.Data)-1]++
+		must(t, store.checkpoints.put([]chain.Chunk{chunk}))
 	}
 	_, err = store.recoverAt(s.network.Roster, s.network.Scheme, store.usefulBookmark())
 	if err == nil || !strings.Contains(err.Error(), "balances differ") {

@@ -52,7 +52,7 @@ var told = sync.OnceValue(func() *story {
 	sealer, follower := network.Sealer(), chain.New(network.Roster, network.Scheme)
 	traffic := sealer.Traffic(1)
 	for i := range 29 {
-		content := testnet.Content{Bundles: traffic.Mixed(3, 12)}
+		content := testnet.Content{Bundles: traffic.Payments(3, 12)}
 		content.Bundles = append(content.Bundles,
 			traffic.Writer(0).Bundle(ledger.Entry{Kind: ledger.Open, Key: traffic.Key(), Body: bytes.Repeat([]byte{byte(i + 1)}, 9*i%257)}))
 		if i%7 == 6 {

@@ -21,6 +21,12 @@ type Changes struct {
 	// Rekey gives a validator the keys, region and address of a new description by the same operator.
 	Rekey          map[ledger.ValidatorID]Member
 	RemoveAuditors []string
+	// Quotas replace those of processors.
+	Quotas map[ledger.ProcessorID]ledger.Quota
+	// RekeyOperators has new descriptions of operators, each of which is known by its name.
+	RekeyOperators []Member
+	// Threshold, unless it is zero, is how many operators must approve the amendments after this one.
+	Threshold uint16
 }
 
 // Place is where a validator runs.
@@ -57,6 +63,9 @@ func Propose(roster *ledger.Roster, changes Changes) (*Proposal, error) {
 			return nil, fmt.Errorf("there is no auditor %q", name)
 		}
 		a.Auditors = append(a.Auditors, roster.Auditors[i])
+	}
+	if err := changes.changeRules(&a, roster); err != nil {
+		return nil, err
 	}
 	p := &Proposal{Version: DescriptorVersion, History: roster.Amendments, Amendment: a}
 	if _, err := p.Review(roster.Genesis); err != nil {
@@ -97,10 +106,10 @@ func (c *Changes) changed(roster *ledger.Roster, id ledger.ValidatorID) (ledger.
 	if err := m.Check(); err != nil {
 		return v, err
 	}
-	if m.Role != Validator || m.Operator != roster.Genesis.Operators[v.Operator].Key {
+	if m.Role != Validator || m.Operator != roster.Operators[v.Operator].Key {
 		return v, fmt.Errorf("%s %q is not a validator of the operator of validator %d", m.Role, m.Name, id)
 	}
-	return m.validator(roster.Genesis.Operators)
+	return m.validator(roster.Operators)
 }
 
 func (c *Changes) addTo(a *ledger.Amendment, roster *ledger.Roster) error {
@@ -111,7 +120,7 @@ func (c *Changes) addTo(a *ledger.Amendment, roster *ledger.Roster) error {
 		}
 		switch {
 		case m.Role == Validator:
-			v, err := m.validator(roster.Genesis.Operators)
+			v, err := m.validator(roster.Operators)
 			if err != nil {
 				return err
 			}
@@ -126,7 +135,7 @@ func (c *Changes) addTo(a *ledger.Amendment, roster *ledger.Roster) error {
 		case m.Role == Auditor:
 			return fmt.Errorf("%q is an auditor already", m.Name)
 		default:
-			return fmt.Errorf("%s %q cannot be added: operators and the authority are fixed at founding", m.Role, m.Name)
+			return fmt.Errorf("%s %q cannot be added: who the operators and the authority are is fixed at founding", m.Role, m.Name)
 		}
 	}
 	return nil
@@ -155,7 +164,7 @@ func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 	if p.Amendment.Previous != before.Hash {
 		return nil, errors.New("the proposal is for another network or roster")
 	}
-	if err := p.checkSize(genesis); err != nil {
+	if err := p.checkSize(before); err != nil {
 		return nil, err
 	}
 	after, err := before.Preview(keys.BLS, &p.Amendment)
@@ -176,9 +185,9 @@ func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 }
 
 // checkSize makes sure, before anyone signs, that the amendment will fit in an entry with its approvals.
-func (p *Proposal) checkSize(genesis *ledger.Genesis) error {
+func (p *Proposal) checkSize(before *ledger.Roster) error {
 	full := p.Amendment
-	full.Approvals = make([]ledger.Approval, genesis.Threshold)
+	full.Approvals = make([]ledger.Approval, before.Threshold)
 	entry := ledger.Entry{Kind: ledger.Amend, Body: canon.Encode(&full)}
 	if err := cmp.Or(entry.Check(0), canon.Decode(entry.Body, new(ledger.Amendment))); err != nil {
 		return fmt.Errorf("the amendment is too large, so split it: %w", err)
@@ -205,11 +214,12 @@ func (r *Review) describe(a *ledger.Amendment) error {
 			r.say("remove auditor %q", p.Name)
 		}
 	}
+	r.describeRules()
 	return nil
 }
 
 func (r *Review) describeValidator(id ledger.ValidatorID, v *ledger.Validator) {
-	operators := r.Before.Genesis.Operators
+	operators := r.Before.Operators
 	if !r.Before.Has(id) {
 		if v.Removed {
 			r.say("use up the ID %d", id)
@@ -241,7 +251,7 @@ func (r *Review) say(format string, args ...any) {
 
 // Approve signs the reviewed terms with an operator's key.
 func (r *Review) Approve(key *keys.Private) (*Approval, error) {
-	operator := operatorOf(r.Before.Genesis.Operators, key.Public())
+	operator := operatorOf(r.Before.Operators, key.Public())
 	if operator < 0 {
 		return nil, errors.New("the key is not that of one of this network's operators")
 	}
@@ -265,7 +275,7 @@ func (p *Proposal) Entry(genesis *ledger.Genesis, approvals []*Approval) (ledger
 	a := p.Amendment
 	a.Approvals = nil
 	operators := slices.Sorted(maps.Keys(byOperator))
-	for _, operator := range operators[:min(len(operators), int(genesis.Threshold))] { // every receipt will carry them
+	for _, operator := range operators[:min(len(operators), int(review.Before.Threshold))] { // every receipt will carry them
 		a.Approvals = append(a.Approvals, byOperator[operator])
 	}
 	next, err := review.Before.Amend(keys.BLS, &a)

@@ -186,6 +186,46 @@ func TestAmendment(t *testing.T) {
 	wantError(t, err, "approved another proposal")
 }
 
+func TestAmendmentOfTheRules(t *testing.T) {
+	folders, descriptors := founders(t)
+	g := must(Assemble(charter, descriptors))
+	enact := func(roster *ledger.Roster, changes Changes, approvers []Folder) (*Review, *ledger.Roster) {
+		proposal := must(Propose(roster, changes))
+		review := must(proposal.Review(g))
+		var approvals []*Approval
+		for _, f := range approvers {
+			approvals = append(approvals, must(review.Approve(must(f.OperatorKey()))))
+		}
+		var logged ledger.Amendment
+		if err := canon.Decode(must(proposal.Entry(g, approvals)).Body, &logged); err != nil {
+			t.Fatal(err)
+		}
+		return review, must(roster.Amend(keys.BLS, &logged))
+	}
+	fresh := Folder(t.TempDir())
+	review, roster := enact(ledger.NewRoster(g), Changes{
+		Quotas:         map[ledger.ProcessorID]ledger.Quota{0: must(ParseQuota(g.Quota, "open_holds:100000,profile_bytes:7"))},
+		RekeyOperators: []Member{generate(fresh, Operator, "birch", "")}, Threshold: 2,
+	}, folders)
+	effects := []string{
+		"change the quota of processor 0 for profile_bytes from 67108864 to 7",
+		"change the quota of processor 0 for open_holds from 65536 to 100000", `re-key operator "birch"`, "require 2 approvals",
+	}
+	if !slices.EqualFunc(review.Effects, effects, strings.HasPrefix) {
+		t.Errorf("effects: %q", review.Effects)
+	}
+	review, _ = enact(roster, Changes{Add: []Member{generate(fresh, Validator, "three", "birch:3")}}, []Folder{folders[0], fresh})
+	_, err := review.Approve(must(folders[1].OperatorKey()))
+	wantError(t, err, "not that of one")
+
+	for want, bounds := range map[string]string{
+		"not a name and a number": "open_holds", "no bound": "holds:1", "cannot be": "open_holds:4294967296", "any one bundle": "batch_work:1",
+	} {
+		_, err := ParseQuota(g.Quota, bounds)
+		wantError(t, err, want)
+	}
+}
+
 func TestProposeRefuses(t *testing.T) {
 	folders, descriptors := founders(t)
 	roster := ledger.NewRoster(must(Assemble(charter, descriptors)))

@@ -1,0 +1,86 @@
+package founding
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// ParseQuota returns a quota with some bounds replaced, as in "open_holds:100000,new_accounts:5000000".
+func ParseQuota(quota ledger.Quota, bounds string) (ledger.Quota, error) {
+	narrow := map[string]*uint32{
+		"new_accounts": &quota.NewAccounts, "open_holds": &quota.OpenHolds, "frozen_accounts": &quota.FrozenAccounts,
+		"costly_entries": &quota.CostlyEntries, "batch_work": &quota.BatchWork,
+	}
+	for bound := range strings.SplitSeq(bounds, ",") {
+		name, text, _ := strings.Cut(bound, ":")
+		value, err := strconv.ParseUint(text, 10, 64)
+		switch {
+		case err != nil:
+			return quota, fmt.Errorf("%q is not a name and a number, such as open_holds:100000", bound)
+		case name == "profile_bytes":
+			quota.ProfileBytes = value
+		case narrow[name] == nil:
+			return quota, fmt.Errorf("a quota has no bound %q", name)
+		case value != uint64(uint32(value)):
+			return quota, fmt.Errorf("%s cannot be %d", name, value)
+		default:
+			*narrow[name] = uint32(value)
+		}
+	}
+	return quota, quota.Check()
+}
+
+// changeRules adds the changes of quotas, of operators' keys and of the threshold to an amendment.
+func (c *Changes) changeRules(a *ledger.Amendment, roster *ledger.Roster) error {
+	a.Threshold = c.Threshold
+	for _, p := range slices.Sorted(maps.Keys(c.Quotas)) {
+		a.Quotas = append(a.Quotas, ledger.QuotaChange{Processor: p, Quota: c.Quotas[p]})
+	}
+	for _, m := range c.RekeyOperators {
+		if err := m.Check(); err != nil {
+			return err
+		}
+		id := slices.IndexFunc(roster.Operators, func(p ledger.Party) bool { return p.Name == m.Name })
+		if m.Role != Operator || id < 0 {
+			return fmt.Errorf("%s %q is not one of this network's operators", m.Role, m.Name)
+		}
+		a.Operators = append(a.Operators, ledger.OperatorKey{ID: uint16(id), Key: m.Key})
+	}
+	return nil
+}
+
+// describeRules compares the two rosters, so it tells the outcome even of an amendment that names someone twice.
+func (r *Review) describeRules() {
+	for book := range len(r.After.Processors) + 1 {
+		p := ledger.BookOwner(book)
+		before, after := r.Before.Quota(p), r.After.Quota(p)
+		for _, bound := range []struct {
+			name          string
+			before, after uint64
+		}{
+			{"new_accounts", uint64(before.NewAccounts), uint64(after.NewAccounts)},
+			{"profile_bytes", before.ProfileBytes, after.ProfileBytes},
+			{"open_holds", uint64(before.OpenHolds), uint64(after.OpenHolds)},
+			{"frozen_accounts", uint64(before.FrozenAccounts), uint64(after.FrozenAccounts)},
+			{"costly_entries", uint64(before.CostlyEntries), uint64(after.CostlyEntries)},
+			{"batch_work", uint64(before.BatchWork), uint64(after.BatchWork)},
+		} {
+			if bound.before != bound.after {
+				r.say("change the quota of processor %d for %s from %d to %d", p, bound.name, bound.before, bound.after)
+			}
+		}
+	}
+	for id, operator := range r.After.Operators {
+		if operator.Key != r.Before.Operators[id].Key {
+			r.say("re-key operator %q, to key %x", operator.Name, operator.Key)
+		}
+	}
+	if r.After.Threshold != r.Before.Threshold {
+		r.say("require %d approvals of later amendments, in place of %d", r.After.Threshold, r.Before.Threshold)
+	}
+}

@@ -1,0 +1,243 @@
+package ledger_test
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func withQuota(edit func(*ledger.Quota)) testnet.Shape {
+	return testnet.Shape{Reserves: 1, Edit: func(g *ledger.Genesis) { edit(&g.Quota) }}
+}
+
+func TestOpeningAccountsStopsAtTheQuota(t *testing.T) {
+	b := newBank(t)
+	quota, opens := b.Sealed.Quota(0), slices.Repeat([]ledger.Entry{{Kind: ledger.Open}}, ledger.MaxEntries)
+	for range quota.NewAccounts/ledger.MaxEntries + 2 {
+		b.expect("new accounts", b.w.Bundle(opens...), ledger.NotSkipped)
+	}
+	if size := 8 * cap(b.Balances[1]); b.Sealed.Of(0).Accounts != 100+quota.NewAccounts || size > 3<<20 {
+		t.Errorf("the processor has %d accounts, in %d bytes", b.Sealed.Of(0).Accounts, size)
+	}
+	b.log("one more", opens[0], ledger.OverQuota)
+}
+
+func TestAnAmendmentRaisesOneProcessorsQuota(t *testing.T) {
+	b := bankOf(t, withQuota(func(q *ledger.Quota) { q.NewAccounts, q.ProfileBytes, q.OpenHolds, q.FrozenAccounts = 2, 5, 1, 1 }))
+	limited := []ledger.Entry{
+		{Kind: ledger.Open, Body: []byte("abc")}, hold("0:1", "1:1", 1, 100), {Kind: ledger.Freeze, From: testnet.Account("0:2")},
+	}
+	b.want(b.w, limited, ledger.Posted, ledger.Held, ledger.Posted)
+	limited[2].From.Index++
+	b.want(b.w, limited, ledger.OverQuota, ledger.OverQuota, ledger.OverQuota)
+	b.want(b.w, []ledger.Entry{{Kind: ledger.Open}, {Kind: ledger.Open}}, ledger.Posted, ledger.OverQuota)
+
+	raise := &ledger.Amendment{Quotas: []ledger.QuotaChange{{Processor: 0, Quota: ledger.DefaultQuota()}}}
+	b.log("the amendment", b.Approve(b.Roster, ledger.Key{}, raise), ledger.Posted)
+	b.want(b.w, limited, ledger.OverQuota, ledger.OverQuota, ledger.OverQuota)
+	b.endEpoch()
+	b.want(b.w, limited, ledger.Posted, ledger.Held, ledger.Posted)
+	if b.Sealed.Quota(1) != b.Genesis.Quota || b.Roster.Quota(0) != b.Genesis.Quota {
+		t.Error("another processor's quota changed, or the old roster's")
+	}
+}
+
+func TestFalseRotationsStopCostingAtTheQuota(t *testing.T) {
+	b := newBank(t)
+	stranger := keys.FromSeed([32]byte{})
+	forged := ledger.Rotation(b.Roster.Network, 0, ledger.Key{}, stranger, stranger)
+	allowed := int(b.Sealed.Quota(0).CostlyEntries)
+	want := slices.Concat(slices.Repeat([]ledger.Outcome{ledger.Unauthorized}, allowed), slices.Repeat([]ledger.Outcome{ledger.OverQuota}, 9))
+	b.want(b.w, slices.Repeat([]ledger.Entry{forged}, allowed+9), want...)
+	b.log("an amendment", b.Approve(b.Roster, ledger.Key{}, &ledger.Amendment{Threshold: 4}), ledger.OverQuota)
+	b.want(b.other, []ledger.Entry{b.Approve(b.Roster, ledger.Key{}, &ledger.Amendment{Threshold: 4})}, ledger.Posted)
+	b.endEpoch()
+	b.log("a true rotation in the next epoch", ledger.Rotation(b.Roster.Network, 0, ledger.Key{}, b.Processors[0], stranger), ledger.Posted)
+}
+
+func TestAProcessorCannotVetoAnAmendmentByClaimingItsKey(t *testing.T) {
+	b := newBank(t)
+	replacement, _, _ := b.Validator(2000)
+	amendment := b.Approve(b.Roster, ledger.Key{}, &ledger.Amendment{Validators: []ledger.Change{{ID: 5, Validator: replacement}}})
+	b.log("a rotation to another's key", claim(b.Roster.Network, b.Processors[0], replacement.Identity), ledger.Unauthorized)
+	b.want(b.other, []ledger.Entry{amendment}, ledger.Posted)
+}
+
+// countingScheme counts the proofs of possession that it checks, which are most of what an amendment costs.
+type countingScheme struct {
+	keys.Scheme
+	checks *int
+}
+
+func (s countingScheme) Possessed(key keys.VoteKey, proof keys.VoteSignature) bool {
+	*s.checks++
+	return s.Scheme.Possessed(key, proof)
+}
+
+func TestReplaysOfAFailedAmendmentAreBounded(t *testing.T) {
+	n, checks := testnet.New(testnet.Shape{}), 0
+	joiner, _, _ := n.Validator(8)
+	failing := n.Approve(n.Roster, ledger.Key{}, &ledger.Amendment{Validators: []ledger.Change{{ID: 9, Validator: joiner}}})
+	w := n.Writer(0, 1)
+	execute(t, ledger.NewState(n.Roster, countingScheme{n.Scheme, &checks}), false, w.Swap, w.Bundle(slices.Repeat([]ledger.Entry{failing}, 100)...))
+	if checks != int(n.Genesis.Quota.CostlyEntries) {
+		t.Errorf("100 replays were checked %d times", checks)
+	}
+}
+
+func TestOperatorsKeysAndTheThresholdCanBeAmended(t *testing.T) {
+	b := newBank(t)
+	fresh, key := b.Party("fresh")
+	for what, a := range map[string]ledger.Amendment{
+		"a minority threshold":   {Threshold: 2},
+		"an impossible one":      {Threshold: 5},
+		"an unknown operator":    {Operators: []ledger.OperatorKey{{ID: 4, Key: fresh.Key}}},
+		"another operator's key": {Operators: []ledger.OperatorKey{{ID: 0, Key: b.Operators[1].Public()}}},
+		"a stranger's quota":     {Quotas: []ledger.QuotaChange{{Processor: 2, Quota: ledger.DefaultQuota()}}},
+		"an empty quota":         {Quotas: []ledger.QuotaChange{{Processor: 1}}},
+	} {
+		b.log(what, b.Approve(b.Roster, ledger.Key{}, &a), ledger.Invalid)
+	}
+	change := &ledger.Amendment{Operators: []ledger.OperatorKey{{ID: 0, Key: fresh.Key}}, Threshold: 4}
+	b.log("the amendment", b.Approve(b.Roster, ledger.Key{}, change), ledger.Posted)
+
+	approvedBy := func(signers ...*keys.Private) ledger.Entry {
+		a := ledger.Amendment{Previous: b.Sealed.Pending.Hash, Threshold: 3}
+		for id, signer := range signers {
+			a.Approvals = append(a.Approvals, ledger.Approval{Operator: uint16(id), Signature: signer.Sign(a.Terms())})
+		}
+		return ledger.Entry{Kind: ledger.Amend, Body: canon.Encode(&a)}
+	}
+	old := b.Operators
+	b.log("approval by the old key", approvedBy(old...), ledger.Unauthorized)
+	b.log("approval by the old threshold", approvedBy(key, old[1], old[2]), ledger.Unauthorized)
+	b.log("approval under the new rules", approvedBy(key, old[1], old[2], old[3]), ledger.Posted)
+	if b.Genesis.Operators[0].Key != old[0].Public() {
+		t.Error("genesis changed")
+	}
+}
+
+// flood is one way to fill bundles. Its entries are given the index of each in the flood.
+type flood struct {
+	name   string
+	length int // of a bundle, at most
+	entry  func(i int) ledger.Entry
+}
+
+func floods(n *testnet.Network) []flood {
+	const full = ledger.MaxEntries
+	random, accounts := rand.New(rand.NewPCG(1, 1)), n.Genesis.Processors[0].Accounts
+	transfer := func(int) ledger.Entry {
+		from, to := ledger.Account{Index: random.Uint32N(accounts)}, ledger.Account{Processor: 1, Index: random.Uint32N(accounts)}
+		return ledger.Entry{From: from, To: to, Amount: 1}
+	}
+	with := func(edit func(*ledger.Entry, int)) func(int) ledger.Entry {
+		return func(i int) ledger.Entry {
+			e := transfer(i)
+			edit(&e, i)
+			return e
+		}
+	}
+	stranger := keys.FromSeed([32]byte{})
+	rotation := ledger.Rotation(n.Roster.Network, 0, ledger.Key{}, stranger, stranger)
+	return []flood{
+		{"transfers", full, transfer},
+		{"bundles-of-one", 1, transfer},
+		{"references", full, with(func(e *ledger.Entry, _ int) { e.Deadline, e.Reference = math.MaxInt64, strings.Repeat("é", 32) })},
+		{"chains-that-fail", full, with(func(e *ledger.Entry, i int) { e.Linked, e.Amount = i%64 != 63, int64(63-i%64) })},
+		{"holds-that-lapse", full, with(func(e *ledger.Entry, i int) { e.HoldUntil = int64(i/full + 2) })},
+		{"holds-accepted", full, with(func(e *ledger.Entry, i int) {
+			e.To.Processor, e.HoldUntil = 0, math.MaxInt64
+			if i/full%32 >= 16 { // position 1 is the generation's
+				*e = ledger.Entry{Kind: ledger.Accept, Resolves: uint64(2 + i/(32*full)*32*full + i*7919%(16*full))}
+			}
+		})},
+		{"freezes", full, func(i int) ledger.Entry {
+			return ledger.Entry{Kind: ledger.Freeze + ledger.Kind(i/4096%2), From: ledger.Account{Index: uint32(i * 7919 % 4096)}}
+		}},
+		{"attestations", full, func(i int) ledger.Entry { return ledger.Entry{Kind: ledger.Attest, From: transfer(i).From} }},
+		{"new-accounts", full, func(int) ledger.Entry { return ledger.Entry{Kind: ledger.Open, Body: []byte{1}} }},
+		{"false-rotations", full, func(int) ledger.Entry { return rotation }},
+	}
+}
+
+// bundle signs the flood's next entries, from the one with index first.
+func (f *flood) bundle(w *testnet.Writer, first int) *ledger.Bundle {
+	var entries []ledger.Entry
+	for size := 0; len(entries) < f.length; {
+		e := f.entry(first + len(entries))
+		size += len(e.Append(nil))
+		if size > ledger.MaxPayload {
+			break
+		}
+		entries = append(entries, e)
+	}
+	return w.Bundle(entries...)
+}
+
+func TestAnyBundleFitsInABatch(t *testing.T) {
+	n := testnet.New(testnet.Shape{})
+	w := n.Writer(0, 1)
+	all := append(floods(n), flood{"short and long", ledger.MaxEntries, func(i int) ledger.Entry {
+		if i == 0 {
+			return ledger.Entry{Kind: ledger.Amend, Body: bytes.Repeat([]byte{1}, 60_000)}
+		}
+		return ledger.Entry{Kind: ledger.Open}
+	}})
+	for _, f := range all {
+		signed, decoded := f.bundle(w, 0), new(ledger.Bundle)
+		if err := canon.Decode(canon.Encode(signed), decoded); err != nil {
+			t.Fatal(err)
+		}
+		made, work := ledger.Bundle{Label: signed.Label, Payload: signed.Payload}, signed.Work()
+		if work > ledger.MaxBundleWork || work < signed.Size() || decoded.Work() != work || made.Work() != work {
+			t.Errorf("%s: %d bytes are work of %d, %d or %d", f.name, signed.Size(), work, decoded.Work(), made.Work())
+		}
+	}
+}
+
+func TestTheDefaultQuotaAdmits450000TransfersASecond(t *testing.T) {
+	const batchesASecond = 80
+	transfer := testnet.Transfer(1, "0:60000000", "59:60000000", 1<<40)
+	bundle := testnet.New(testnet.Shape{}).Writer(0, 1).Bundle(slices.Repeat([]ledger.Entry{transfer}, ledger.MaxEntries)...)
+	if rate := int(ledger.DefaultQuota().BatchWork) / bundle.Work() * ledger.MaxEntries * batchesASecond; rate < 450_000 {
+		t.Errorf("it admits %d", rate)
+	}
+}
+
+// BenchmarkWork gives the time to decode, check and execute one unit of Bundle.Work, for each way to flood. The
+// weights are right if none is much above that of plain transfers.
+func BenchmarkWork(b *testing.B) {
+	n := testnet.New(testnet.Shape{Accounts: 20_000_000, OpeningBalance: 1 << 30})
+	for _, f := range floods(n) {
+		b.Run(f.name, func(b *testing.B) {
+			s, w := ledger.NewState(n.Roster, n.Scheme), n.Writer(0, 1)
+			execute(b, s, false, w.Swap)
+			s.Commit()
+			work, entries := 0, 0
+			for time := int64(1); b.Loop(); time++ {
+				b.StopTimer()
+				sent := f.bundle(w, entries)
+				data := canon.Encode(sent)
+				b.StartTimer()
+				var bundle ledger.Bundle
+				if err := canon.Decode(data, &bundle); err != nil {
+					b.Fatal(err)
+				}
+				executeAt(b, s, time, false, &bundle)
+				s.Commit()
+				work, entries = work+bundle.Work(), entries+int(bundle.Count)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(work), "ns/work")
+			b.ReportMetric(float64(b.Elapsed())/float64(entries), "ns/entry")
+		})
+	}
+}

@@ -1,0 +1,69 @@
+package proof
+
+import (
+	"reflect"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Lapse leads from a hold that lapsed up to its header. No processor sent a lapse and no committee ordered it,
+// so in a receipt this takes the place of the run, the bundle and the slot.
+type Lapse struct {
+	Hold ledger.Hold `json:"hold"`
+	Path canon.Path  `json:"path"`
+}
+
+// Code implements canon.Value.
+func (l *Lapse) Code(c *canon.Codec) {
+	l.Hold.Code(c)
+	l.Path.Code(c)
+}
+
+func lapseLeaf(hold *ledger.Hold) canon.Hash { return canon.SumOf("lapse", hold) }
+
+func lapseTree(lapses []ledger.Hold) canon.Tree {
+	leaves := make([]canon.Hash, len(lapses))
+	for i := range lapses {
+		leaves[i] = lapseLeaf(&lapses[i])
+	}
+	return canon.NewTree(leaves)
+}
+
+// lapseReceipt returns the receipt of the lapse at a position, or nil if the block has none there.
+func (b *Block) lapseReceipt(position uint64, history []*ledger.Amendment) *Receipt {
+	after := b.Header.Position - position
+	if position > b.Header.Position || after >= uint64(len(b.Lapses)) {
+		return nil
+	}
+	i := len(b.Lapses) - 1 - int(after)
+	return &Receipt{Position: position, Proof: Evidence{
+		Amendments: historyOf(b.Header.Roster, history), Sealed: b.Sealed,
+		Lapse: &Lapse{Hold: b.Lapses[i], Path: lapseTree(b.Lapses).Path(i)},
+	}}
+}
+
+func (r *Receipt) deriveLapse() error {
+	lapse, h := r.Proof.Lapse, &r.Proof.Header
+	if r.Position != h.Position-uint64(lapse.Path.Leaves)+uint64(lapse.Path.Index)+1 {
+		return invalid("the lapse is not at position %d", r.Position)
+	}
+	r.Entry, r.Outcome = ledger.Entry{Kind: ledger.Lapse, Resolves: lapse.Hold.Position}, ledger.Lapsed
+	r.Time, r.Hold, r.Balance = h.Time, lapse.Hold, ledger.Balance{}
+	return nil
+}
+
+func (e *Evidence) verifyLapse(scheme keys.Scheme, founding *ledger.Roster) error {
+	if !reflect.DeepEqual(*e, Evidence{Lapse: e.Lapse, Sealed: e.Sealed, Amendments: e.Amendments}) {
+		return invalid("a lapse has no bundle and no slot")
+	}
+	if !e.Lapse.Path.Proves(lapseLeaf(&e.Lapse.Hold), e.Header.Lapses) {
+		return invalid("the lapse is not under the header")
+	}
+	roster, err := founding.Follow(scheme, e.Amendments)
+	if err != nil {
+		return invalid("%v", err)
+	}
+	return e.Sealed.Verify(scheme, roster)
+}
