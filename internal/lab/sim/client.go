@@ -37,6 +37,9 @@ type request struct {
 	asked  time.Duration
 	// floor is the least position that the answer must reflect or, for a receipt, the one asked about.
 	floor uint64
+	// chain, if not nil, was submitted as a whole, and has the entry at index.
+	chain []ledger.Entry
+	index int
 }
 
 type requestKind string
@@ -88,7 +91,9 @@ func (c *client) start() {
 	unanswered := c.requests
 	c.requests = nil
 	for _, r := range unanswered {
-		if r.kind == submission {
+		if r.chain != nil && r.index == len(r.chain)-1 { // a chain's answers come together
+			c.submitChain(r.chain)
+		} else if r.kind == submission && r.chain == nil {
 			c.submit(r.entry).asked = r.asked
 		}
 	}
@@ -135,7 +140,7 @@ func (c *client) work() {
 
 func (c *client) ask(kind requestKind, entry ledger.Entry, floor uint64) *request {
 	c.w.numbers++
-	r := &request{uint64(c.w.numbers), kind, entry, c.w.now, floor}
+	r := &request{number: uint64(c.w.numbers), kind: kind, entry: entry, asked: c.w.now, floor: floor}
 	c.requests = append(c.requests, r)
 	c.w.tracef(c.host, "asks for %s %d", kind, r.number)
 	c.process.stir()
@@ -173,7 +178,7 @@ func (c *client) step() time.Time {
 		c.w.send(c.host, e)
 	}
 	for _, answer := range effects.Answers {
-		r := c.take(answer.Request)
+		r := c.take(answer.Request, answer.Index)
 		c.checkResult(r, answer.Result)
 		if c.serving == 0 {
 			c.serving = c.w.now
@@ -182,7 +187,7 @@ func (c *client) step() time.Time {
 		}
 	}
 	for _, reply := range effects.Replies {
-		c.checkReply(c.take(reply.Request), &reply)
+		c.checkReply(c.take(reply.Request, 0), &reply)
 	}
 	for i := range effects.News {
 		c.checkNews(&effects.News[i])
@@ -191,8 +196,8 @@ func (c *client) step() time.Time {
 	return deadline
 }
 
-func (c *client) take(number uint64) *request {
-	i := slices.IndexFunc(c.requests, func(r *request) bool { return r.number == number })
+func (c *client) take(number uint64, index int) *request {
+	i := slices.IndexFunc(c.requests, func(r *request) bool { return r.number == number && r.index == index })
 	if i < 0 {
 		c.w.fail("%s answered request %d twice", c.name, number)
 	}
@@ -206,7 +211,7 @@ func (c *client) checkResult(r *request, got writer.Result) {
 	logged, ok := c.w.referee.model.logged[ownKey{c.processor, r.entry.Key}]
 	want := writer.Result{
 		Key: r.entry.Key, Status: writer.Committed, Position: logged.position, Outcome: logged.outcome, Committee: uint8(logged.committee),
-		Opened: logged.opened,
+		Opened: logged.opened, Time: logged.time,
 	}
 	if r.kind == submission && !logged.entry.Equal(&r.entry) {
 		want.Status = writer.Conflict
@@ -243,20 +248,22 @@ func (c *client) checkReply(r *request, reply *writer.Reply) {
 	}
 }
 
-// checkNews requires every entry of the processor's own, and every payment to it, once and in order.
+// checkNews requires every entry of the processor's own, and every other that concerns its money, once and in order.
 func (c *client) checkNews(news *writer.News) {
 	var got, want []uint64
 	entries := c.w.referee.model.entries
 	news.Each(func(l *ledger.Logged) {
 		if l.Position <= uint64(len(entries)) && entries[l.Position-1].matches(&l.Entry, l.Outcome) {
 			got = append(got, l.Position)
+			if p := &entries[l.Position-1]; l.Time != p.time || l.EndsHold() && l.Hold != p.ended {
+				c.w.fail("wrong answer: %s was fed a false time or hold at position %d", c.name, l.Position)
+			}
 		} else {
 			c.w.fail("wrong answer: %s was fed a false entry at position %d", c.name, l.Position)
 		}
 	})
 	for _, p := range entries[c.fed.Position:news.Cursor.Position] {
-		paid := p.entry.Kind == ledger.Transfer && p.outcome == ledger.Posted && p.entry.To.Processor == c.processor
-		if paid || p.processor == c.processor {
+		if p.concerns(c.processor) {
 			want = append(want, p.position)
 		}
 	}

@@ -19,6 +19,11 @@ type model struct {
 	offered  map[ownKey][]ledger.Entry // what applications have asked for
 	logged   map[ownKey]placed
 	bundles  map[ledger.BundleID]uint64 // the height of each that is logged
+
+	now       int64 // the time of the last header
+	holds     map[uint64]ledger.Hold
+	standings map[ledger.Account][]standing
+	chain     []ledger.Logged // transfers that wait for the last of their chain
 }
 
 type ownKey struct {
@@ -33,6 +38,8 @@ type placed struct {
 	committee uint16
 	processor ledger.ProcessorID
 	opened    uint32
+	time      int64
+	ended     ledger.Hold // that the entry accepted or refused, or that lapsed
 }
 
 func (p *placed) matches(e *ledger.Entry, outcome ledger.Outcome) bool {
@@ -49,6 +56,7 @@ func newModel(w *world) *model {
 	return &model{
 		w: w, history: map[ledger.Account][]balance{}, offered: map[ownKey][]ledger.Entry{},
 		logged: map[ownKey]placed{}, bundles: map[ledger.BundleID]uint64{}, profiles: map[ledger.Account][]byte{},
+		holds: map[uint64]ledger.Hold{}, standings: map[ledger.Account][]standing{},
 	}
 }
 
@@ -73,6 +81,7 @@ func (m *model) set(account ledger.Account, height uint64, amount int64) {
 
 func (m *model) apply(block *proof.Block) {
 	height := block.Header.Height
+	m.now = block.Header.Time
 	for _, slot := range block.Slots {
 		for i, bundle := range slot.Bundles() {
 			result := &slot.Results[i]
@@ -87,6 +96,7 @@ func (m *model) apply(block *proof.Block) {
 			result.Each(bundle, func(l *ledger.Logged) { m.execute(bundle.ID.Processor, l, slot.Committee, height) })
 		}
 	}
+	m.lapse(block)
 	if block.Header.Position != m.position {
 		m.w.fail("header %d says position %d, but the log has %d entries", height, block.Header.Position, m.position)
 	}
@@ -96,7 +106,7 @@ func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, committee uint16
 	if m.position++; l.Position != m.position {
 		m.w.fail("entry %d of the log has position %d", m.position, l.Position)
 	}
-	here := placed{l.Position, l.Outcome, l.Entry, committee, p, l.Opened}
+	here := placed{l.Position, l.Outcome, l.Entry, committee, p, l.Opened, m.now, ledger.Hold{}}
 	m.entries = append(m.entries, here)
 	if l.Kind == ledger.Generation {
 		return
@@ -112,24 +122,7 @@ func (m *model) execute(p ledger.ProcessorID, l *ledger.Logged, committee uint16
 	if l.Kind == ledger.Open {
 		m.open(p, l, height)
 	}
-	if l.Kind != ledger.Transfer {
-		return
-	}
-	from, to, want := m.balanceAt(l.From, height), m.balanceAt(l.To, height), ledger.Posted
-	switch {
-	case from < 0 || to < 0:
-		want = ledger.UnknownAccount
-	case l.From == l.To:
-		want = ledger.SameAccount
-	case from < l.Amount:
-		want = ledger.InsufficientFunds
-	default:
-		m.set(l.From, height, from-l.Amount)
-		m.set(l.To, height, to+l.Amount)
-	}
-	if l.Outcome != want {
-		m.w.fail("position %d has outcome %s, but replay gives %s", l.Position, l.Outcome, want)
-	}
+	m.judge(l, height)
 }
 
 // offer records that an application wants an entry logged.
@@ -137,17 +130,22 @@ func (m *model) offer(p ledger.ProcessorID, e ledger.Entry) {
 	m.offered[ownKey{p, e.Key}] = append(m.offered[ownKey{p, e.Key}], e)
 }
 
-// transfer makes up and offers a transfer. Accounts are few and amounts large, so that order matters.
+// transfer makes up and offers a transfer.
 func (w *world) transfer(p ledger.ProcessorID) ledger.Entry {
+	e := w.randomTransfer(p)
+	w.referee.model.offer(p, e)
+	return e
+}
+
+// randomTransfer keeps accounts few and amounts large, so that order matters.
+func (w *world) randomTransfer(p ledger.ProcessorID) ledger.Entry {
 	processors := w.founding.Genesis.Processors
 	index := func() uint32 { // a few at each end, and one that does not exist
 		return [...]uint32{0, 1, 2, processors[p].Accounts - 1, processors[p].Accounts / 2, processors[p].Accounts}[w.random.IntN(26)/5]
 	}
-	e := ledger.Entry{
+	return ledger.Entry{
 		Key: ledger.KeyOf(w.random.Uint64()), From: ledger.Account{Processor: p, Index: index()},
 		To:     ledger.Account{Processor: ledger.ProcessorID(w.random.IntN(len(processors))), Index: index()},
 		Amount: 1 + w.random.Int64N(processors[p].OpeningBalance),
 	}
-	w.referee.model.offer(p, e)
-	return e
 }

@@ -80,6 +80,12 @@ func (c *client) checkBalances(r *request, got writer.Balances) {
 	if !slices.Equal(got.Amounts, want) {
 		c.w.fail("wrong answer: %s read balances %v at position %d, but replay gives %v", c.name, got.Amounts, got.Position, want)
 	}
+	for i, account := range []ledger.Account{r.entry.From, r.entry.To} {
+		want := referee.model.standingAt(account, height)
+		if got.Held[i] != want.held || got.Frozen[i] != want.frozen {
+			c.w.fail("wrong answer: %s read %+v of %s, but replay gives %+v", c.name, got, account, want)
+		}
+	}
 }
 
 func (c *client) checkProfile(r *request, reply *writer.Reply) {

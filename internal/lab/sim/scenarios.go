@@ -31,6 +31,7 @@ var Scenarios = []Scenario{
 	{"shards", 0, cuttable, sharded}, // see Mixed
 	{"thirty-shards", 0, thirtyCuttable, sharded},
 	{"forged-reads", 0, readable, forgedReads},
+	{"payments", 0, payable, payments},
 	{"jam", 0, jammable, jamming},
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},

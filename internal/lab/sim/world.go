@@ -18,6 +18,7 @@ import (
 type Shape struct {
 	Committees, Size, Reserves int
 	Window, EpochRounds        uint64
+	OpenHolds                  uint32        // each processor's quota; the usual one if zero
 	BatchBytes                 uint32        // 256 KiB if zero
 	Round                      time.Duration // the usual one if zero; faults and clients keep their pace whatever it is
 	Storm                      time.Duration
@@ -85,6 +86,7 @@ func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *wor
 		Seed: seed, Committees: shape.Committees, Size: shape.Size, Reserves: shape.Reserves, Regions: len(oneWay),
 		Processors: processors, EpochRounds: shape.EpochRounds, BLS: shape.BLS,
 		Edit: func(g *ledger.Genesis) {
+			g.Quota.OpenHolds = cmp.Or(shape.OpenHolds, g.Quota.OpenHolds)
 			g.Params.Window, g.Params.CheckpointEpochs, g.Params.BatchBytes = shape.Window, 1+seed%2, cmp.Or(shape.BatchBytes, 256<<10)
 			g.Params.Round = cmp.Or(shape.Round, round)
 		},

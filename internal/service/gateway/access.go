@@ -75,7 +75,10 @@ func (g *gateway) foreign(account ledger.Account) *api.Problem {
 		g.Processor, account)
 }
 
-// isParty reports whether the processor wrote a receipt's entry, or is its payee.
+// isParty reports whether the processor wrote a receipt's entry, is its payee, or is party to the hold that it ended.
 func (g *gateway) isParty(r *proof.Receipt) bool {
-	return r.Proof.Bundle.ID.Processor == g.Processor || r.Entry.Kind.Moves() && r.Entry.To.Processor == g.Processor
+	if r.Hold.Position != 0 {
+		return r.Hold.From.Processor == g.Processor || r.Hold.To.Processor == g.Processor
+	}
+	return r.Processor() == g.Processor || r.Entry.Kind.Moves() && r.Entry.To.Processor == g.Processor
 }

@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// standing is what an account has beside its available balance, from a height on.
+type standing struct {
+	height uint64
+	held   int64
+	frozen bool
+}
+
+func (m *model) standingAt(account ledger.Account, height uint64) standing {
+	for _, s := range slices.Backward(m.standings[account]) {
+		if s.height <= height {
+			return s
+		}
+	}
+	return standing{}
+}
+
+func (m *model) add(account ledger.Account, height uint64, available, held int64) {
+	m.set(account, height, m.balanceAt(account, height)+available)
+	if held != 0 {
+		was := m.standingAt(account, height)
+		m.standings[account] = append(m.standings[account], standing{height, was.held + held, was.frozen})
+	}
+}
+
+// judge checks the outcome of an entry that concerns money. It waits for the last transfer of a chain.
+func (m *model) judge(l *ledger.Logged, height uint64) {
+	if l.Kind == ledger.Transfer {
+		m.chain = append(m.chain, *l)
+		if !l.Linked {
+			m.judgeChain(height)
+		}
+		return
+	}
+	switch {
+	case len(m.chain) > 0:
+		m.w.fail("position %d breaks a chain", l.Position)
+	case l.Kind == ledger.Accept || l.Kind == ledger.Refuse:
+		m.expect(l, m.resolve(l, height))
+	case l.Kind == ledger.Freeze || l.Kind == ledger.Unfreeze || l.Kind == ledger.Attest:
+		m.expect(l, m.touch(l, height))
+	}
+}
+
+func (m *model) expect(l *ledger.Logged, want ledger.Outcome) {
+	if l.Outcome != want {
+		m.w.fail("position %d has outcome %s, but replay gives %s", l.Position, l.Outcome, want)
+	}
+	if l.Kind != ledger.Transfer || !l.Plain() {
+		m.w.result.Events[l.Kind.String()+" "+want.String()]++
+	}
+}
+
+// judgeChain takes a single transfer for a chain of one.
+func (m *model) judgeChain(height uint64) {
+	chain := m.chain
+	m.chain = m.chain[:0]
+	for i := range chain {
+		outcome := m.outcomeOf(&chain[i], height)
+		if outcome == ledger.Posted || outcome == ledger.Held {
+			m.pay(&chain[i], height, 1)
+			continue
+		}
+		m.expect(&chain[i], outcome)
+		for j := range chain {
+			if j < i {
+				m.pay(&chain[j], height, -1)
+			}
+			if j != i {
+				m.expect(&chain[j], ledger.LinkedFailed)
+			}
+		}
+		return
+	}
+	for i := range chain {
+		if chain[i].HoldUntil == 0 {
+			m.expect(&chain[i], ledger.Posted)
+		} else {
+			m.expect(&chain[i], ledger.Held)
+		}
+	}
+}
+
+func (m *model) outcomeOf(l *ledger.Logged, height uint64) ledger.Outcome {
+	from, to := m.balanceAt(l.From, height), m.balanceAt(l.To, height)
+	switch {
+	case l.Deadline != 0 && m.now > l.Deadline:
+		return ledger.Expired
+	case from < 0 || to < 0:
+		return ledger.UnknownAccount
+	case l.Returns >= l.Position:
+		return ledger.Invalid
+	case l.From == l.To:
+		return ledger.SameAccount
+	case l.HoldUntil != 0 && m.now >= l.HoldUntil:
+		return ledger.Expired
+	case m.standingAt(l.From, height).frozen:
+		return ledger.AccountFrozen
+	case from < l.Amount:
+		return ledger.InsufficientFunds
+	case l.HoldUntil == 0:
+		return ledger.Posted
+	}
+	open := uint32(0)
+	for _, h := range m.holds {
+		if h.From.Processor == l.From.Processor {
+			open++
+		}
+	}
+	if open >= m.w.founding.Genesis.Quota.OpenHolds {
+		return ledger.OverQuota
+	}
+	return ledger.Held
+}
+
+// pay carries out a transfer if sign is 1, and takes it back if sign is -1.
+func (m *model) pay(l *ledger.Logged, height uint64, sign int64) {
+	if l.HoldUntil == 0 {
+		m.add(l.From, height, -sign*l.Amount, 0)
+		m.add(l.To, height, sign*l.Amount, 0)
+		return
+	}
+	m.add(l.From, height, -sign*l.Amount, sign*l.Amount)
+	m.holds[l.Position] = ledger.Hold{Position: l.Position, From: l.From, To: l.To, Amount: l.Amount, Until: l.HoldUntil}
+	if sign < 0 {
+		delete(m.holds, l.Position)
+	}
+}
+
+func (m *model) resolve(l *ledger.Logged, height uint64) ledger.Outcome {
+	h, open := m.holds[l.Resolves]
+	switch {
+	case !open || h.To.Processor != l.Processor || m.now >= h.Until:
+		return ledger.UnknownHold
+	case l.Kind == ledger.Accept:
+		m.end(h, h.To, height)
+		return ledger.Posted
+	}
+	m.end(h, h.From, height)
+	return ledger.Released
+}
+
+// end hands a hold's money over, as the doing of the last entry.
+func (m *model) end(h ledger.Hold, to ledger.Account, height uint64) {
+	delete(m.holds, h.Position)
+	m.add(h.From, height, 0, -h.Amount)
+	m.add(to, height, h.Amount, 0)
+	m.entries[len(m.entries)-1].ended = h
+}
+
+func (m *model) touch(l *ledger.Logged, height uint64) ledger.Outcome {
+	available, now := m.balanceAt(l.From, height), m.standingAt(l.From, height)
+	switch {
+	case available < 0:
+		return ledger.UnknownAccount
+	case l.Kind != ledger.Attest:
+		m.standings[l.From] = append(m.standings[l.From], standing{height, now.held, l.Kind == ledger.Freeze})
+	case l.Balance != ledger.Balance{Available: available, Held: now.held, Frozen: now.frozen}:
+		m.w.fail("position %d attests %+v, but replay gives %d and %+v", l.Position, l.Balance, available, now)
+	}
+	return ledger.Posted
+}
+
+// lapse ends a block. No run has as many holds as would have to wait for the next.
+func (m *model) lapse(block *proof.Block) {
+	if len(m.chain) > 0 {
+		m.w.fail("block %d ends in the middle of a chain", block.Header.Height)
+	}
+	var due []ledger.Hold
+	for _, position := range slices.Sorted(maps.Keys(m.holds)) {
+		if m.holds[position].Until <= m.now {
+			due = append(due, m.holds[position])
+		}
+	}
+	if !slices.Equal(block.Lapses, due) {
+		m.w.fail("in block %d the holds %v lapse, but replay gives %v", block.Header.Height, block.Lapses, due)
+	}
+	for _, h := range due {
+		m.position++
+		m.entries = append(m.entries, placed{
+			position: m.position, time: m.now, outcome: ledger.Lapsed, processor: h.From.Processor,
+			entry: ledger.Entry{Kind: ledger.Lapse, Resolves: h.Position},
+		})
+		m.end(h, h.From, block.Header.Height)
+		m.w.result.Events["hold lapsed"]++
+	}
+}
+
+// concerns reports whether a processor must be told of the entry.
+func (p *placed) concerns(processor ledger.ProcessorID) bool {
+	paid := p.entry.Kind == ledger.Transfer && (p.outcome == ledger.Posted || p.outcome == ledger.Held)
+	party := p.ended.Position != 0 && (p.ended.From.Processor == processor || p.ended.To.Processor == processor)
+	return p.processor == processor || paid && p.entry.To.Processor == processor || party
+}
