@@ -8,6 +8,9 @@
 // logged, the answer is the first one, rejections included. An entry cannot be called back. When a
 // context ends, only the waiting does.
 //
+// Remembering every key for ever takes space, and time to learn. With Options.Horizon a client remembers only
+// recent keys, and refuses the older ones, which it knows by the date in them. No key is logged twice either way.
+//
 // # One writer
 //
 // Any number of clients may act for one processor, but one writes at a time. A client first learns the
@@ -47,6 +50,8 @@ const (
 	inputBacklog = 32
 	// feedBacklog bounds the blocks that wait for Options.Feed. Beyond it, the loop waits.
 	feedBacklog = 128
+	// maxHorizon keeps sums of times far from overflowing.
+	maxHorizon = 10 * 365 * 24 * time.Hour
 )
 
 // Client acts for one processor. It is safe for concurrent use.
@@ -79,6 +84,7 @@ func Open(options Options) (*Client, error) {
 		Founding: ledger.NewRoster(options.Genesis), Processor: options.Processor, Key: options.Key, Scheme: keys.BLS,
 		Bundling: options.Bundling, MaxPending: options.MaxPending, Accounts: options.Accounts,
 	}
+	config.Horizon, config.FeedMaySkip = options.Horizon, options.FeedMaySkip && options.Feed != nil
 	rand.Read(config.Seed[:])
 	if options.Feed != nil {
 		config.Feed = &options.FeedFrom
@@ -107,6 +113,8 @@ func (o *Options) check() error {
 		return errors.New("a client needs genesis and the processor's key")
 	case o.Bundling < 0 || o.MaxPending < 0:
 		return errors.New("the bundling time and the bound on pending entries cannot be negative")
+	case o.Horizon != 0 && (o.Horizon < writer.MinHorizon || o.Horizon > maxHorizon):
+		return fmt.Errorf("a horizon must be from %v to %v", writer.MinHorizon, maxHorizon)
 	}
 	return o.Genesis.Check()
 }

@@ -37,6 +37,12 @@ type Options struct {
 	// A feed that falls far behind holds the client up; one that returns an error other than a *Rewind stops it.
 	Feed     func(*News) error
 	FeedFrom Cursor
+	// Horizon, if not zero, lets the client forget keys that are older, which bounds its index and the time to
+	// learn it. Keys must then be dated, as those of NewKey are, and one that is too old gets the status Forgotten.
+	// Give every entry a deadline well within the horizon, so that its result is final while you can still ask.
+	Horizon time.Duration
+	// FeedMaySkip lets a feed that is further behind than the Horizon go on from there. News.Start then says so.
+	FeedMaySkip bool
 	// Logger hears of changes of state and of validators that misbehave. The default discards.
 	Logger *slog.Logger
 }
@@ -53,7 +59,7 @@ type (
 	// Result is the answer for one key: its Key and Status and, unless that is Pending, the Position,
 	// Outcome and ordering Committee of the entry that holds the key. Opened is a new account's index.
 	Result = writer.Result
-	// Status is Pending, Committed or Conflict.
+	// Status is Pending, Committed, Conflict or, with a horizon, Forgotten.
 	Status = writer.Status
 	// Balances are accounts as they stood at one Position: the Amounts that can be spent, with -1 for an account
 	// that had not been opened, what is Held, and which are Frozen.
@@ -73,6 +79,7 @@ const (
 	Pending   = writer.Pending   // it is not known to be logged, and may yet be
 	Committed = writer.Committed // it holds a final position; its Outcome says whether it was posted
 	Conflict  = writer.Conflict  // its key is logged with other contents, so it never will be
+	Forgotten = writer.Forgotten // its key is older than the horizon: it may have been logged, and is not submitted
 )
 
 // The states of a client.
@@ -89,6 +96,12 @@ var (
 	ErrOverloaded = writer.ErrOverloaded
 	// ErrNotFound says that a seal younger than the question holds no such key or position.
 	ErrNotFound = writer.ErrNotFound
+	// ErrForgotten says that a key is older than the horizon, so that it is not known whether it was logged.
+	ErrForgotten = writer.ErrForgotten
+	// ErrUndatedKey comes with ErrInvalid from a client with a horizon, for a key that is not a version 7 UUID.
+	ErrUndatedKey = writer.ErrUndatedKey
+	// ErrFutureKey comes with ErrInvalid from a client with a horizon, for a key that is dated over 10 s ahead.
+	ErrFutureKey = writer.ErrFutureKey
 	// ErrPending says that a key has no receipt yet.
 	ErrPending = errors.New("the entry is still pending")
 	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.

@@ -2,15 +2,24 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
+
+// NewKey returns a fresh idempotency key that is dated now: a version 7 UUID. It suits a client with any horizon.
+func NewKey() ledger.Key {
+	var random [16]byte
+	rand.Read(random[:])
+	return ledger.DatedKey(time.Now(), random)
+}
 
 // Acquire makes the client the processor's writer without waiting for work, and returns once it is.
 func (c *Client) Acquire(ctx context.Context) error {
@@ -43,6 +52,11 @@ func (c *Client) Acquire(ctx context.Context) error {
 func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Result)) error {
 	if err := writer.CheckEntries(c.options.Processor, entries); err != nil || len(entries) == 0 {
 		return err
+	}
+	if c.options.Horizon > 0 {
+		if err := writer.CheckDates(entries, time.Now()); err != nil {
+			return err
+		}
 	}
 	if c.running.Err() != nil {
 		return c.closed()

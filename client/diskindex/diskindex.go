@@ -28,6 +28,7 @@ import (
 
 const (
 	defaultSaveRecords = 1 << 19
+	maxFilterBytes     = 256 << 20
 	// maxReaders look keys up at once. There are more than cores need, to keep a disk's queue filled.
 	maxReaders = 16
 	// minShare is the fewest keys that are worth a goroutine.
@@ -40,6 +41,8 @@ const (
 type Options struct {
 	Network   canon.Hash // the hash of genesis
 	Processor ledger.ProcessorID
+	// Horizon should be the client's. An index that has forgotten keys is of use only with one.
+	Horizon time.Duration
 	// Pace says how many recent records may gather in memory, and for how long. The defaults suit any load.
 	Pace Pace
 	// Logger hears of damage. The default discards.
@@ -56,6 +59,9 @@ type Index struct {
 	log    *slog.Logger
 	salt   uint64
 	cursor writer.Cursor // as of the last Put
+	floor  writer.Cursor // where the tables begin
+	// retention is that of the last Forget, or zero.
+	retention time.Duration
 
 	// Every record is in recent, or in saving, or in one of the tables.
 	recent  map[ledger.Key]writer.Record
@@ -76,7 +82,7 @@ func Open(dir string, o Options) (*Index, error) {
 	log := cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	// The format has the size of a slot in it, so that it changes by itself when a record gains a field.
 	owner := logcache.Owner{Network: o.Network, Processor: o.Processor, Format: fmt.Sprint("keys 2, slots of ", slotBytes)}
-	folder, chain, err := logcache.Open(dir, owner, log)
+	folder, chain, err := logcache.Open(dir, owner, writer.Retention(o.Horizon), log)
 	if err != nil {
 		return nil, fmt.Errorf("opening the index of keys: %w", err)
 	}
@@ -117,19 +123,56 @@ func (x *Index) load(part *logcache.Part) error {
 		return &logcache.Damage{Part: part, Err: errors.New("it is of another index than the files before it")}
 	}
 	x.tables, x.salt, x.cursor = append(x.tables, t), t.salt, t.To
+	x.floor = x.tables[0].From
+	x.limitFilters()
 	return nil
 }
 
 // saved returns the cursor up to which the tables reach.
 func (x *Index) saved() writer.Cursor {
 	if len(x.tables) == 0 {
-		return writer.Cursor{}
+		return x.floor
 	}
 	return x.tables[len(x.tables)-1].To
 }
 
 // Cursor implements client.Index.
 func (x *Index) Cursor() writer.Cursor { return x.cursor }
+
+// Floor implements client.Index.
+func (x *Index) Floor() writer.Cursor { return x.floor }
+
+// Forget implements client.Index. It deletes whole tables, none of which grows to span more than half the retention.
+func (x *Index) Forget(retention time.Duration) {
+	x.retention = retention
+	for len(x.tables) > 0 && x.tables[0].To.Time <= x.cursor.Time-int64(retention) && !x.isMerging(x.tables[0]) {
+		x.floor = x.tables[0].To
+		x.discard(x.tables[:1])
+		x.tables = slices.Delete(x.tables, 0, 1)
+	}
+}
+
+// StartAt implements client.Index.
+func (x *Index) StartAt(at writer.Cursor) error {
+	x.stopJobs()
+	if x.failure != nil && !isDamage(x.failure) {
+		return x.failure
+	}
+	x.floor = at
+	x.truncate(0)
+	return nil
+}
+
+// limitFilters keeps the filters of the newest tables only. A search reads a page of each table that has none.
+func (x *Index) limitFilters() {
+	room := maxFilterBytes
+	for _, t := range slices.Backward(x.tables) {
+		room -= len(t.filter)
+		if room < 0 {
+			t.filter = nil
+		}
+	}
+}
 
 // Get implements client.Index.
 func (x *Index) Get(key ledger.Key) (writer.Record, bool, error) {
@@ -225,13 +268,21 @@ func (x *Index) Reset() error {
 	} else if x.failure != nil {
 		return x.failure
 	}
+	if keep == 0 {
+		x.floor = writer.Cursor{}
+	}
+	x.truncate(keep)
+	return nil
+}
+
+// truncate drops all but the oldest tables, and all that is in memory. No job may be running.
+func (x *Index) truncate(keep int) {
 	x.discard(x.tables[keep:])
 	x.tables = x.tables[:keep]
 	x.cursor, x.failure = x.saved(), nil
 	clear(x.recent)
 	clear(x.saving)
 	clear(x.prefetched)
-	return nil
 }
 
 // Close saves what has been put, and releases the directory.

@@ -275,6 +275,41 @@ func TestTablesAreMergedAndAnyMixtureOfThemIsRightUpToItsCursor(t *testing.T) {
 	}
 }
 
+func TestOldTablesAreDeletedAndTheFloorSurvivesARestart(t *testing.T) {
+	const horizon, blocks = 20 * time.Second, 100
+	dir, began := t.TempDir(), time.Now().Add(-blocks*time.Second)
+	options := Options{Network: canon.Hash{1}, Horizon: horizon, Pace: Pace{Records: 1}}
+	x, err := Open(dir, options)
+	must(t, err)
+	for n := range uint64(blocks) {
+		at := writer.Cursor{Time: began.Add(time.Duration(n) * time.Second).UnixNano()}
+		at.Height = n + 1
+		must(t, x.Put([]writer.Record{recordOf(n)}, at))
+		for _, j := range x.jobs {
+			<-j.done
+		}
+		x.Forget(writer.Retention(horizon))
+	}
+	must(t, x.Close())
+	x, err = Open(dir, options)
+	must(t, err)
+	floor := x.Floor().Height
+	if x.Cursor().Height != blocks || floor > blocks-30 || floor < blocks-47 {
+		t.Errorf("it has the keys of heights %d to %d", floor+1, x.Cursor().Height)
+	}
+	for n := range uint64(blocks) {
+		if _, found, err := x.Get(recordOf(n).Key); found != (n >= floor) || err != nil {
+			t.Errorf("the key of height %d: found %v, %v", n+1, found, err)
+		}
+	}
+	must(t, x.Close())
+	x = open(t, dir)
+	defer x.Close()
+	if x.Cursor().Height != 0 {
+		t.Error("an index that has forgotten keys was opened without a horizon")
+	}
+}
+
 // BenchmarkNewKeys looks new keys up and then puts them, a bundle's worth at a time. Run it with
 // -benchtime 10000000x.
 func BenchmarkNewKeys(b *testing.B) {

@@ -84,7 +84,7 @@ func sorted(records map[ledger.Key]writer.Record, salt uint64) source {
 // not hold up those of newer tables.
 func (x *Index) beginMerge() {
 	first, records, newer := -1, int64(0), int64(0)
-	for i := len(x.tables) - 1; i >= 0 && !x.isMerging(x.tables[i]); i-- {
+	for i := len(x.tables) - 1; i >= 0 && x.mayMerge(x.tables[i]); i-- {
 		if i < len(x.tables)-1 && x.tables[i].records <= newer {
 			first, records = i, newer+x.tables[i].records
 		}
@@ -101,6 +101,11 @@ func (x *Index) beginMerge() {
 		}
 		return writeTable(x.folder, inputs[0].From, to, l, sources)
 	})
+}
+
+// mayMerge reports whether a table may be merged with all the newer ones.
+func (x *Index) mayMerge(t *table) bool {
+	return !x.isMerging(t) && (x.retention == 0 || x.saved().Time-t.From.Time <= int64(x.retention/2))
 }
 
 func (x *Index) isMerging(t *table) bool {
@@ -134,6 +139,7 @@ func (x *Index) takeIn(j *job) {
 		x.tables = slices.Replace(x.tables, first, first+len(j.inputs), j.output)
 		x.discard(j.inputs)
 	}
+	x.limitFilters()
 }
 
 func (x *Index) awaitSave() {

@@ -23,8 +23,7 @@ const (
 	keyEnd = 1 + len(ledger.Key{})
 	// probeSlots are read at once. At six records in seven slots, few searches need more.
 	probeSlots = 24
-	// maxFiltered bounds the memory of the filters, which take two bytes a key. Each table is larger than all the
-	// newer ones together, so no more than twice this many keys have one.
+	// maxFiltered is the most keys that a table may have and get a filter, which takes two bytes of memory for each.
 	maxFiltered = 1 << 26
 )
 

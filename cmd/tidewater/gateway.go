@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client/diskindex"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -29,6 +30,7 @@ type gatewayCommand struct {
 	Standby    bool               `help:"Follow the log, but become the processor's writer only when given work."`
 	MaxPending int                `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
 
+	Horizon     time.Duration `placeholder:"24h" help:"Keep keys and events only for this long, which bounds the data folder and the time to rebuild it. Keys must then be version 7 UUIDs (default: for ever)."`
 	SaveEvery   time.Duration `placeholder:"15s" help:"How often to save to the data folder. A crash has the time since read from the log again."`
 	SaveRecords int           `placeholder:"N" help:"Also save when this many keys or statement lines have gathered in memory (default: about a million)."`
 }
@@ -37,6 +39,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	outliveShell()
 	if c.MaxPending < 0 || c.SaveEvery < 0 || c.SaveRecords < 0 {
 		return usagef("--max-pending, --save-every and --save-records must be positive")
+	}
+	if c.Horizon != 0 && c.Horizon < writer.MinHorizon {
+		return usagef("--horizon must be at least %v", writer.MinHorizon)
 	}
 	setup, err := c.setup()
 	if err != nil {
@@ -57,6 +62,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 func (c *gatewayCommand) setup() (gateway.Config, error) {
 	setup := gateway.Config{
 		Processor: c.Processor, KeyFile: c.KeyFile, TokenFile: c.TokenFile, DataDir: c.DataDir, Standby: c.Standby,
+		Horizon:    c.Horizon,
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
 		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}

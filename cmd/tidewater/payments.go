@@ -14,8 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/uuid"
-
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -102,7 +101,7 @@ type submitFlags struct {
 
 func (f *submitFlags) key() ledger.Key {
 	if f.Key == nil {
-		f.Key = new(ledger.Key(uuid.New()))
+		f.Key = new(client.NewKey())
 	}
 	return *f.Key
 }
@@ -140,6 +139,9 @@ func reportResult(out *output, r api.Result) error {
 		text, failure = fmt.Sprintf("pending (key %s)", r.Key), fmt.Errorf("it may yet commit; repeat the command with --key %s", r.Key)
 	case r.Status == api.Conflict:
 		text, failure = fmt.Sprintf("conflict (key %s)", r.Key), errors.New("that key has other contents; use a new one")
+	case r.Status == api.Forgotten:
+		text = fmt.Sprintf("forgotten (key %s)", r.Key)
+		failure = errors.New("that key is older than the gateway's horizon, and may have been logged; find out before you use a new one")
 	case !r.Posted():
 		failure = errors.New("nothing changed, and the outcome is final; a new attempt needs a new key")
 	case r.Account != nil:

@@ -29,6 +29,11 @@ var (
 	ErrForeignAccount = errors.New("the account is another processor's")
 	// ErrUnknownAccount says that an account has not been opened.
 	ErrUnknownAccount = errors.New("the account has not been opened")
+	// ErrForgotten says that a key is older than the horizon, so that it is not known whether it was logged.
+	ErrForgotten = errors.New("the key is older than the horizon")
+	// ErrUndatedKey and ErrFutureKey say why a client with a horizon has refused a request as ErrInvalid.
+	ErrUndatedKey = errors.New("with a horizon, a key must be a version 7 UUID")
+	ErrFutureKey  = errors.New("the key is dated in the future, so some clock is wrong")
 	// ErrWrongKey says that the log gives the processor a long-term key that the Writer does not hold.
 	ErrWrongKey = errors.New("the processor's long-term key is another")
 	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
@@ -53,6 +58,10 @@ type Config struct {
 	// Feed, if not nil, asks for News of every block after that cursor, with the payments made to the
 	// processor. The zero cursor stands for genesis.
 	Feed *Cursor
+	// Horizon, if not zero, is how long after its date a key is still answered for. See horizon.go.
+	Horizon time.Duration
+	// FeedMaySkip lets a feed that is further behind than the horizon skip blocks. See News.Start.
+	FeedMaySkip bool
 }
 
 // Cursor is a place in the log from which following can resume. The zero value stands for genesis.
@@ -88,14 +97,15 @@ func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // Progress is a Writer's view of itself.
 type Progress struct {
-	State      State  `json:"state"`
-	Height     uint64 `json:"height"`   // of the last verified header
-	Position   uint64 `json:"position"` // the last under that header
-	Epoch      uint64 `json:"epoch"`
-	Generation uint64 `json:"generation"` // the processor's, whoever holds it
-	Accounts   uint32 `json:"accounts"`   // that the processor has
-	Processors int    `json:"processors"` // on the roster, apart from the authority
-	Pending    int    `json:"pending"`    // entries submitted and unanswered
+	State      State       `json:"state"`
+	Height     uint64      `json:"height"`   // of the last verified header
+	Position   uint64      `json:"position"` // the last under that header
+	Epoch      uint64      `json:"epoch"`
+	Generation uint64      `json:"generation"` // the processor's, whoever holds it
+	Accounts   uint32      `json:"accounts"`   // that the processor has
+	Processors int         `json:"processors"` // on the roster, apart from the authority
+	Pending    int         `json:"pending"`    // entries submitted and unanswered
+	Key        keys.Public `json:"key"`        // the processor's long-term key, at that height
 }
 
 // Status says how far an entry has come.
@@ -106,9 +116,12 @@ const (
 	Pending   Status = iota // it is not known to be logged, and may yet be
 	Committed               // it holds a final position
 	Conflict                // its key is logged with other contents, or its chain has a key that is logged
+	Forgotten               // its key is older than the horizon: it may have been logged, and is not submitted
 )
 
-func (s Status) String() string { return [...]string{"pending", "committed", "conflict"}[s] }
+func (s Status) String() string {
+	return [...]string{"pending", "committed", "conflict", "forgotten"}[s]
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
@@ -124,7 +137,7 @@ type Result struct {
 	Committee uint8 // that ordered the entry
 }
 
-// Answer is the final result of one submitted entry: Committed or Conflict.
+// Answer is the final result of one submitted entry: Committed, Conflict or Forgotten.
 type Answer struct {
 	Request uint64 // as given to Submit
 	Index   int    // among that request's entries
@@ -155,6 +168,8 @@ type Reply struct {
 type News struct {
 	Update *proof.Update
 	Cursor Cursor // after the block
+	// Start, if not nil, says that the feed has skipped the blocks up to that cursor, which this one follows.
+	Start *Cursor
 }
 
 // Each calls visit, in order of position, for each of the processor's own entries, whatever its kind and

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -66,9 +67,17 @@ func (w *Writer) Submit(request uint64, entries []ledger.Entry) error {
 	if err := CheckEntries(w.config.Processor, entries); err != nil {
 		return err
 	}
-	if w.entries.askers+len(entries) > w.config.MaxPending {
+	if w.entries.askers+w.horizon.waiting+len(entries) > w.config.MaxPending {
 		return ErrOverloaded
 	}
+	if !w.horizon.holdBack(request, entries, &w.log) {
+		w.accept(request, entries)
+	}
+	return nil
+}
+
+// accept answers the entries whose keys are logged, and queues the others.
+func (w *Writer) accept(request uint64, entries []ledger.Entry) {
 	w.entries.askers += len(entries)
 	for i, warmed := 0, 0; i < len(entries); {
 		if i >= warmed {
@@ -87,7 +96,6 @@ func (w *Writer) Submit(request uint64, entries []ledger.Entry) error {
 		w.submitChain(entries[i:i+len(askers)], askers)
 		i += len(askers)
 	}
-	return nil
 }
 
 func (w *Writer) warm(entries []ledger.Entry) {
@@ -232,7 +240,7 @@ func (p *parcel) take(size, count int) (front parcel) {
 // Pending. The Writer must not be used again.
 func (w *Writer) Abandon() []Answer {
 	w.entries.forgetTold()
-	answers := append(w.out.Answers, w.entries.abandonParked()...)
+	answers := slices.Concat(w.out.Answers, w.entries.abandonParked(), w.horizon.abandon())
 	for key, first := range w.entries.first.all {
 		for _, a := range append(w.entries.again[key], first) {
 			answers = append(answers, Answer{a.request, int(a.index), Result{Key: key, Status: Pending}})

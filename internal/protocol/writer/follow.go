@@ -82,7 +82,11 @@ func (w *Writer) end(s *source) Cursor {
 
 func (w *Writer) follow(s *source) {
 	s.asked = w.now
-	w.send(s.id, &wire.Follow{From: w.end(s).Height + 1, Credits: w.wantsCredits()})
+	from := w.end(s).Height + 1
+	if w.log.seek != nil {
+		from = noHeight
+	}
+	w.send(s.id, &wire.Follow{From: from, Credits: w.wantsCredits()})
 }
 
 // followAgain repairs a stream from which a message was lost. What was already on its way may look like
@@ -118,7 +122,7 @@ func (w *Writer) onRoutes(from ledger.ValidatorID, m *wire.Routes) {
 
 func (w *Writer) onUpdate(from ledger.ValidatorID, u *proof.Update) {
 	s := w.source(from)
-	if s == nil {
+	if s == nil || w.log.seek != nil {
 		return
 	}
 	s.heard = true
@@ -147,7 +151,7 @@ func (w *Writer) onUpdate(from ledger.ValidatorID, u *proof.Update) {
 		s.runSince, s.runBytes = w.now, 0
 	}
 	s.height, s.samples = height, s.samples+1
-	s.run, s.runBytes = append(s.run, News{u, next}), s.runBytes+u.Size()
+	s.run, s.runBytes = append(s.run, News{Update: u, Cursor: next}), s.runBytes+u.Size()
 	// A seal vouches for the headers before it only if its own roster is known to be right.
 	if len(s.run) >= maxRunUpdates || s.runBytes >= maxRunBytes || next.Roster != end.Roster {
 		w.verifyRun(s)

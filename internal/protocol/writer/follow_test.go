@@ -238,7 +238,6 @@ func TestLiarsCannotHaveAGoodIndexDiscarded(t *testing.T) {
 func TestFeedIsGaplessFromAnyCursor(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	payer := w.Writer(1)
-	feedFrom := func(at Cursor) func(*Config) { return func(c *Config) { c.Feed = &at } }
 	u := w.start(feedFrom(Cursor{}))
 	u.reach(Writing)
 	for i := range uint64(12) {
@@ -293,3 +292,5 @@ func TestSourcesThatDragTogetherAreFoundOut(t *testing.T) {
 		t.Errorf("the tenth transfer still took %v", took)
 	}
 }
+
+func feedFrom(at Cursor) func(*Config) { return func(c *Config) { c.Feed = &at } }

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -19,6 +20,13 @@ type Index interface {
 	Put(records []Record, at Cursor) error
 	// Reset empties the index or, if it knows where its last error lay, goes back to an earlier Put.
 	Reset() error
+
+	// Floor returns the cursor after which the index has every key. It is zero unless the two calls below are used.
+	Floor() Cursor
+	// StartAt empties the index, and makes a cursor both its Floor and its Cursor.
+	StartAt(at Cursor) error
+	// Forget lets the index raise its Floor, so long as that stays at least this much older than its Cursor.
+	Forget(retention time.Duration)
 }
 
 // Record is what an Index holds for one key. It takes 64 bytes and has no pointers.
@@ -68,6 +76,9 @@ func contentsOf(e *ledger.Entry) (c Contents) {
 
 // result answers whoever asked to log the given contents under the record's key.
 func (r *Record) result(asked Contents) Result {
+	if r.Position == forgottenPosition {
+		return Result{Key: r.Key, Status: Forgotten}
+	}
 	result := Result{
 		Key: r.Key, Status: Committed, Position: r.Position, Time: r.Time, Outcome: r.Outcome, Opened: r.Opened,
 		Committee: r.Committee,

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ type learnt struct {
 	// doubters have contradicted the cursor that following began from, which is proved once resumed.
 	doubters []ledger.ValidatorID
 	resumed  bool
+	seek     *seek // nil unless following is yet to begin
 
 	roster *ledger.Roster // the one that the cursor names or, until it is adopted, an ancestor
 	newest *ledger.Roster // the latest ever adopted
@@ -44,30 +46,47 @@ type learnt struct {
 	unfiled bool
 }
 
-// resume starts following afresh, from the lower of the index's and the feed's cursors.
+// resume starts following afresh, from what the index and the feed have kept. If that is much further back than a
+// horizon needs, it first looks for a later place to start.
 func (w *Writer) resume() {
-	if w.config.Feed != nil && w.log.fed.Height < w.log.indexed.Height {
-		w.learnFrom(w.log.fed)
-	} else {
-		w.learnFrom(w.log.indexed)
+	from := w.lowerCursor()
+	retention := int64(Retention(w.config.Horizon))
+	target := min(w.now.UnixNano(), w.latestTime) - retention
+	stale := func(at Cursor) bool { return at.Time < target-retention/4 }
+	if retention == 0 || !stale(w.log.indexed) && !(w.config.FeedMaySkip && stale(from)) {
+		w.learnFrom(from)
+		return
 	}
+	w.restart(Cursor{}, &seek{Writer: w, target: target})
+}
+
+// lowerCursor returns the lower of the index's and the feed's cursors.
+func (w *Writer) lowerCursor() Cursor {
+	if w.config.Feed != nil && w.log.fed.Height < w.log.indexed.Height {
+		return w.log.fed
+	}
+	return w.log.indexed
 }
 
 // RewindFeed makes the feed go on from an earlier cursor. News that Step has not returned yet is dropped.
 func (w *Writer) RewindFeed(to Cursor) {
 	w.file()
-	w.log.fed, w.out.News = to, nil
+	w.log.fed, w.out.News, w.feedSkipped = to, nil, false
 	w.event("feed_rewound", "to height %d", to.Height)
 	w.resume()
 }
 
 // learnFrom starts following afresh.
-func (w *Writer) learnFrom(at Cursor) {
+func (w *Writer) learnFrom(at Cursor) { w.restart(at, nil) }
+
+// restart is learnFrom, but if it is given a seek, no block is asked for until that has ended.
+func (w *Writer) restart(at Cursor, seek *seek) {
 	l, network := &w.log, w.config.Founding.Network
 	if at.Height == 0 {
 		at = Cursor{Cursor: proof.Cursor{Header: network}, Roster: network}
 	}
 	*l = learnt{cursor: at, indexed: l.indexed, fed: l.fed, resumed: at.Height == 0, roster: w.config.Founding, newest: l.newest}
+	l.seek = seek
 	w.resign()
 	w.fresh.restart()
 	w.mirroring = mirroring{wanted: w.mirroring.wanted}
@@ -158,13 +177,23 @@ func (w *Writer) learn(n News) bool {
 	if isFalse(l.fed) {
 		w.event("feed_restarted", "its header %d is of another log", l.fed.Height)
 		l.fed = Cursor{}
-		w.learnFrom(Cursor{})
+		w.resume()
+		return false
+	}
+	if present || l.current {
+		w.latestTime = h.Time
+	}
+	if present && !l.current && !w.horizon.covers(w.config.Index.Floor(), n.Cursor) {
+		w.discardIndex(errors.New("it does not reach back as far as it must"))
 		return false
 	}
 	if h.Height > l.indexed.Height {
 		l.indexed, l.unfiled = n.Cursor, true
 	}
 	if w.config.Feed != nil && h.Height > l.fed.Height {
+		if w.feedSkipped {
+			n.Start, w.feedSkipped = new(l.fed), false
+		}
 		l.fed, w.out.News = n.Cursor, append(w.out.News, n)
 	}
 	if present && !l.current {
@@ -227,11 +256,16 @@ func (w *Writer) file() bool {
 	err := w.config.Index.Put(w.log.records, w.log.indexed)
 	if err != nil {
 		w.discardIndex(err)
+		return false
 	}
-	return err == nil
+	if w.config.Horizon > 0 {
+		w.config.Index.Forget(Retention(w.config.Horizon))
+	}
+	return true
 }
 
-// find looks a key up in the index. If that fails the Writer is no longer current.
+// find looks a key up in the index. If that fails the Writer is no longer current. A key that is beyond the
+// horizon is found too, at forgottenPosition, since it must be treated like one that is logged.
 func (w *Writer) find(key ledger.Key) (Record, bool) {
 	if !w.log.current || !w.file() {
 		return Record{}, false
@@ -240,6 +274,9 @@ func (w *Writer) find(key ledger.Key) (Record, bool) {
 	if err != nil {
 		w.discardIndex(err)
 		return Record{}, false
+	}
+	if !found && w.horizon.length > 0 && w.horizon.forgotten(key, w.config.Index.Floor(), w.log.cursor) {
+		return Record{Key: key, Position: forgottenPosition}, true
 	}
 	return record, found
 }

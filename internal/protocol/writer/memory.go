@@ -3,6 +3,7 @@ package writer
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -17,6 +18,8 @@ const (
 // one is a short pause.
 type MemoryIndex struct {
 	cursor Cursor
+	start  Cursor       // the records below are of the blocks after it
+	older  *MemoryIndex // if not nil, has those of some blocks before
 	salt   uint64
 	count  uint32
 	pages  []*[pageRecords]Record
@@ -31,19 +34,30 @@ func (m *MemoryIndex) Cursor() Cursor { return m.cursor }
 
 // Get implements Index.
 func (m *MemoryIndex) Get(key ledger.Key) (Record, bool, error) {
+	record := m.find(key)
+	if record == nil && m.older != nil {
+		record = m.older.find(key)
+	}
+	if record == nil {
+		return Record{}, false, nil
+	}
+	return *record, true, nil
+}
+
+func (m *MemoryIndex) find(key ledger.Key) *Record {
 	t, tag := m.place(key)
 	if t.used == 0 {
-		return Record{}, false, nil
+		return nil
 	}
 	for i := t.home(tag); t.cells[i] != 0; i = t.next(i) {
 		if cell := t.cells[i]; uint32(cell>>32) == tag {
 			n := uint32(cell) - 1
 			if record := &m.pages[n/pageRecords][n%pageRecords]; record.Key == key {
-				return *record, true, nil
+				return record
 			}
 		}
 	}
-	return Record{}, false, nil
+	return nil
 }
 
 // Put implements Index.
@@ -73,9 +87,30 @@ func (m *MemoryIndex) Put(records []Record, at Cursor) error {
 }
 
 // Reset implements Index.
-func (m *MemoryIndex) Reset() error {
-	*m = MemoryIndex{salt: m.salt}
+func (m *MemoryIndex) Reset() error { return m.StartAt(Cursor{}) }
+
+// StartAt implements Index.
+func (m *MemoryIndex) StartAt(at Cursor) error {
+	*m = MemoryIndex{salt: m.salt, start: at, cursor: at}
 	return nil
+}
+
+// Floor implements Index.
+func (m *MemoryIndex) Floor() Cursor {
+	if m.older != nil {
+		return m.older.start
+	}
+	return m.start
+}
+
+// Forget implements Index. Once the newer records span the retention they take the place of the older ones, so the
+// index holds up to twice what it must.
+func (m *MemoryIndex) Forget(retention time.Duration) {
+	if m.cursor.Time-m.start.Time >= int64(retention) {
+		older := *m
+		older.older = nil
+		*m = MemoryIndex{salt: m.salt, start: m.cursor, cursor: m.cursor, older: &older}
+	}
 }
 
 // warm readies the cache for a Get or a Put of the key.

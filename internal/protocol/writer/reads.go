@@ -94,6 +94,9 @@ func (w *Writer) allReads(yield func(*read) bool) {
 			return
 		}
 	}
+	if s := w.log.seek; s != nil && s.probe != nil && !yield(&s.probe.read) {
+		return
+	}
 	if l := w.mirroring.load; l != nil {
 		for _, e := range l.errands {
 			if !yield(&e.read) {
@@ -109,8 +112,8 @@ func (w *Writer) onReadsLinkDown(peer ledger.ValidatorID) {
 	}
 }
 
-// Lookup asks what became of a key: it is Committed, or Pending here, or ErrNotFound. Like every read, it
-// ends with one Reply unless it is cancelled.
+// Lookup asks what became of a key: it is Committed, or Pending here, or ErrNotFound, or
+// ErrForgotten. Like every read, it ends with one Reply unless it is cancelled.
 func (w *Writer) Lookup(request uint64, key ledger.Key) {
 	var ticket, searched uint64
 	w.begin(request, func(*read) (Reply, bool) {
@@ -118,12 +121,15 @@ func (w *Writer) Lookup(request uint64, key ledger.Key) {
 			return Reply{}, false
 		}
 		record, logged := w.find(key)
+		pending := w.pending(key) || w.horizon.earlyKeys[key] > 0
 		switch {
-		case logged:
+		case logged && record.Position == forgottenPosition && !pending:
+			return Reply{Err: ErrForgotten}, true
+		case logged && record.Position != forgottenPosition:
 			return Reply{Result: record.result(record.Contents)}, true
 		case !w.log.current: // the index has just failed
 			return Reply{}, false
-		case w.pending(key):
+		case pending:
 			return Reply{Result: Result{Key: key, Status: Pending}}, true
 		case ticket == 0: // even the holder of the generation may have been deposed
 			ticket = w.fresh.ticket()

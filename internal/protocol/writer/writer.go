@@ -18,6 +18,9 @@
 // bundle only, and a retry is the same bytes again (send.go). An entry that has been bundled cannot be
 // called back, so a submission cannot be cancelled.
 //
+// With a horizon, the index forgets old keys, and the Writer refuses any key that it might have forgotten
+// (horizon.go). It then need not learn the log from genesis (seek.go).
+//
 // # Steering
 //
 // A bundle's number decides its committee. The Writer passes over the numbers of committees that are full
@@ -33,6 +36,7 @@ package writer
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -66,6 +70,11 @@ type Writer struct {
 	reads      reads
 	mirroring  mirroring
 	pages      profilePages
+	horizon    horizon
+
+	// These outlast a restart of following.
+	latestTime  int64 // the log's, when the Writer was last in the present; for a seek, it overrules the clock
+	feedSkipped bool  // the next News must say so
 }
 
 // New starts a Writer, which begins by learning the log. Call Step next.
@@ -84,6 +93,7 @@ func New(now time.Time, config Config) *Writer {
 		w.log.fed = *config.Feed
 	}
 	w.mirroring.wanted = config.Accounts
+	w.horizon.length, w.latestTime = config.Horizon, math.MaxInt64
 	w.resume()
 	return w
 }
@@ -140,7 +150,13 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.now, w.deadline = now, now.Add(5*w.unit)
 	w.entries.forgetTold()
 	w.file()
+	if w.log.seek != nil {
+		w.log.seek.step()
+	}
 	w.stepRuns()
+	for _, early := range w.horizon.release(&w.log) {
+		w.accept(early.request, early.entries)
+	}
 	w.sift()
 	w.stepReleased()
 	w.stepMirror()
@@ -165,7 +181,8 @@ func (w *Writer) Progress() Progress {
 	at := &w.log.cursor
 	p := Progress{
 		Height: at.Height, Position: at.Position, Epoch: w.log.epoch, Generation: at.Tip.Generation,
-		Accounts: at.Tip.Accounts, Processors: len(w.log.newest.Processors), Pending: w.entries.askers,
+		Accounts: at.Tip.Accounts, Processors: len(w.log.newest.Processors), Pending: w.entries.askers + w.horizon.waiting,
+		Key: at.Tip.Key,
 	}
 	if w.generation.held {
 		p.State = Writing

@@ -66,9 +66,11 @@ type Folder struct {
 	lock  *flock.Flock
 }
 
-// Open opens or creates a folder, and returns the chain of parts that reaches furthest from genesis. It deletes
-// the owner's other parts. It reads one page of each file, so damage to the others shows only when they are read.
-func Open(dir string, owner Owner, log *slog.Logger) (*Folder, []*Part, error) {
+// Open opens or creates a folder, and returns the chain of parts that reaches furthest. It deletes the owner's
+// other parts. It reads one page of each file, so damage to the others shows only when they are read.
+//
+// The chain starts at genesis or, if retention is not zero, anywhere that is at least that far in the past.
+func Open(dir string, owner Owner, retention time.Duration, log *slog.Logger) (*Folder, []*Part, error) {
 	err := os.MkdirAll(dir, 0o700)
 	if err != nil {
 		return nil, nil, err
@@ -85,7 +87,8 @@ func Open(dir string, owner Owner, log *slog.Logger) (*Folder, []*Part, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, f.Close())
 	}
-	chain := longestChain(parts)
+	startBy := time.Now().Add(-retention).UnixNano()
+	chain := longestChain(parts, func(at writer.Cursor) bool { return at.Height == 0 || retention > 0 && at.Time <= startBy })
 	chained := map[*Part]bool{}
 	for _, part := range chain {
 		chained[part] = true
@@ -135,8 +138,9 @@ func (f *Folder) list() ([]*Part, error) {
 	return parts, nil
 }
 
-// longestChain links parts from genesis to the greatest height. Of two ways there, it takes the longer part first.
-func longestChain(parts []*Part) []*Part {
+// longestChain links parts from a possible start to the greatest height. Of two ways there, it takes the one that
+// starts earlier, and the longer part first.
+func longestChain(parts []*Part, mayStart func(writer.Cursor) bool) []*Part {
 	type way struct {
 		first *Part
 		reach uint64
@@ -146,14 +150,18 @@ func longestChain(parts []*Part) []*Part {
 		return cmp.Or(cmp.Compare(b.From.Height, a.From.Height), cmp.Compare(b.To.Height, a.To.Height))
 	})
 	best := map[writer.Cursor]way{}
+	var start writer.Cursor
 	for _, part := range parts {
 		reach := max(part.To.Height, best[part.To].reach)
 		if reach > best[part.From].reach {
 			best[part.From] = way{part, reach}
 		}
+		if mayStart(part.From) && reach >= best[start].reach {
+			start = part.From
+		}
 	}
 	var chain []*Part
-	for part := best[writer.Cursor{}].first; part != nil; part = best[part.To].first {
+	for part := best[start].first; part != nil; part = best[part.To].first {
 		chain = append(chain, part)
 	}
 	return chain

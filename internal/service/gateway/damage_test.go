@@ -92,10 +92,24 @@ func (b *backups) payAtRandom(t *testing.T, p ledger.ProcessorID, round int) {
 
 func (b *backups) learnFromAudit(t *testing.T) {
 	last := pay(t, callerOf(&b.Gateways[0]), transfer(0, "0:100", "0:101", 1))[0].Position
+	audited := b.audit(t, last)
+	b.deriveFrom(audited)
 	logged := map[ledger.Key]api.Event{}
-	var moved [busyAccounts]int64
-	for _, e := range b.audit(t, last) {
+	for _, e := range audited {
 		logged[e.Key] = e
+	}
+	for _, r := range b.results {
+		if e := logged[r.Key]; e.Position != r.Position || e.Outcome.String() != r.Outcome {
+			t.Fatalf("the answer was %+v, but the audit has %+v", r, e)
+		}
+	}
+}
+
+// deriveFrom works out processor 0's events and statements from all the transfers of the log.
+func (b *backups) deriveFrom(audited []api.Event) {
+	b.events, b.lines = nil, [busyAccounts][]api.Line{}
+	var moved [busyAccounts]int64
+	for _, e := range audited {
 		if e.Outcome != ledger.Posted || e.From.Processor != 0 && e.To.Processor != 0 {
 			continue
 		}
@@ -105,11 +119,6 @@ func (b *backups) learnFromAudit(t *testing.T) {
 				moved[i] += change
 				b.lines[i] = append(b.lines[i], api.Line{Event: e, Change: change, Balance: opening + moved[i]})
 			}
-		}
-	}
-	for _, r := range b.results {
-		if e := logged[r.Key]; e.Position != r.Position || e.Outcome.String() != r.Outcome {
-			t.Fatalf("the answer was %+v, but the audit has %+v", r, e)
 		}
 	}
 }

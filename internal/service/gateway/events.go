@@ -34,6 +34,9 @@ func (g *gateway) events(_ context.Context, in *eventsInput) (*huma.StreamRespon
 	if err != nil {
 		return nil, api.Problemf(api.InvalidParameter, "give the id of the last event that you handled, which is its position").At("Last-Event-ID")
 	}
+	if floor := g.history.Floor(); after < floor && !g.history.Rebuilding() {
+		return nil, &history.BeyondHorizon{Floor: floor}
+	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		r, w := humago.Unwrap(ctx)
 		if !g.streams.TryAcquire(1) {
@@ -120,7 +123,7 @@ func (g *gateway) statement(ctx context.Context, in *statementInput) (*answer[ap
 	if progress := g.client.Progress(); account.Index >= progress.Accounts {
 		return nil, unopened(account, progress.Position).At("account")
 	}
-	page, err := g.history.Statement(account.Index, uint64(in.After), in.Limit)
+	page, err := g.readStatement(ctx, account, uint64(in.After), in.Limit)
 	if err != nil {
 		return nil, err
 	}

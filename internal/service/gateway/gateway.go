@@ -58,6 +58,8 @@ type Config struct {
 	// TokenFile says who may call. The gateway takes up changes of it while it runs.
 	TokenFile string
 	DataDir   string
+	// Horizon, if not zero, bounds DataDir: keys and events are kept only for so long. See client.Options.
+	Horizon time.Duration
 	// Pace says how much may gather in memory before it is saved in DataDir. The defaults suit any load.
 	Pace diskindex.Pace
 	// Certificate, if not nil, turns TLS on.
@@ -105,20 +107,20 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		return err
 	}
 	g.history, err = history.Open(filepath.Join(c.DataDir, "history"),
-		history.Options{Genesis: c.Genesis, Processor: c.Processor, Pace: c.Pace, Logger: c.Logger})
+		history.Options{Genesis: c.Genesis, Processor: c.Processor, Horizon: c.Horizon, Pace: c.Pace, Logger: c.Logger})
 	if err != nil {
 		return fmt.Errorf("opening the history of events: %w", err)
 	}
 	defer func() { err = errors.Join(err, g.history.Close()) }()
 	index, err := diskindex.Open(filepath.Join(c.DataDir, "keys"),
-		diskindex.Options{Network: g.network, Processor: c.Processor, Pace: c.Pace, Logger: c.Logger})
+		diskindex.Options{Network: g.network, Processor: c.Processor, Horizon: c.Horizon, Pace: c.Pace, Logger: c.Logger})
 	if err != nil {
 		return err
 	}
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: key.Private(), NextKey: next,
 		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Accounts: true,
-		Feed: g.hear, FeedFrom: g.history.Cursor(), Logger: c.Logger,
+		Feed: g.hear, FeedFrom: g.history.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, Logger: c.Logger,
 	})
 	if err != nil {
 		return errors.Join(err, index.Close())

@@ -144,6 +144,7 @@ func (g *gateway) status(context.Context, *struct{}) (*answer[api.Health], error
 	return &answer[api.Health]{api.Health{
 		Processor: g.Processor, Network: g.network, State: p.State.String(), Position: p.Position, EventPosition: events,
 		Generation: p.Generation, Accounts: p.Accounts, Pending: p.Pending, SilenceMS: g.silence().Milliseconds(),
+		HorizonPosition: g.history.Floor(),
 	}}, nil
 }
 

@@ -101,6 +101,10 @@ func (r *rotations) run(key ledger.Key, next *keys.Private) *rotation {
 	go func() {
 		defer close(begun.done)
 		begun.result, begun.err = r.client.Rotate(context.Background(), key, next) // closing the client ends it
+		if begun.result.Status == client.Forgotten {
+			// An earlier life may have sent the entry. Once the client is the writer, that is logged or void.
+			begun.err = r.client.Acquire(context.Background())
+		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if begun.err == nil {
@@ -117,7 +121,8 @@ func (r *rotations) run(key ledger.Key, next *keys.Private) *rotation {
 // finish does step 3, or puts aside a key that the log will never name.
 func (r *rotations) finish(done *rotation) error {
 	target := r.path(unusedSuffix, done.key)
-	if done.result.Status == client.Committed && done.result.Outcome == ledger.Posted {
+	posted := done.result.Status == client.Committed && done.result.Outcome == ledger.Posted
+	if posted || done.result.Status == client.Forgotten && r.client.Progress().Key == done.next {
 		target = r.file
 	}
 	return durable.Rename(r.path(nextSuffix, done.key), target)
@@ -139,6 +144,9 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[echo], error)
 	}
 	key := request.Key
 	reply := func(result api.Result) *answer[echo] { return &answer[echo]{echo{request.spelling, result}} }
+	if err := g.checkDate(key); err != nil { // before a file is made for it
+		return nil, err
+	}
 	r, err := g.rotations.join(key, false)
 	if err != nil {
 		return nil, err

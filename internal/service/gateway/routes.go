@@ -115,9 +115,9 @@ func writeJSON(w io.Writer, value any) error {
 
 // problemOf turns any error of a handler into a problem.
 func problemOf(err error) *api.Problem {
-	var p *api.Problem
+	p := horizonProblem(err)
 	switch {
-	case errors.As(err, &p):
+	case p != nil, errors.As(err, &p):
 		return p
 	case errors.Is(err, history.ErrRebuilding):
 		return api.Problemf(api.Learning, "part of the gateway's folder is damaged, and is being rebuilt from the log; ask again shortly")

@@ -145,7 +145,9 @@ func learning() *api.Problem {
 	return api.Problemf(api.Learning, "the gateway is still reading the log, and cannot tell yet; ask again shortly")
 }
 
-var statuses = [...]api.Status{client.Pending: api.Pending, client.Committed: api.Committed, client.Conflict: api.Conflict}
+var statuses = [...]api.Status{
+	client.Pending: api.Pending, client.Committed: api.Committed, client.Conflict: api.Conflict, client.Forgotten: api.Forgotten,
+}
 
 // resultOf gives a conflict no position or outcome: those are the other entry's, and a careless reader
 // would take them for this one's.

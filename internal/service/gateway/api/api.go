@@ -86,6 +86,7 @@ const (
 	Committed Status = "committed" // it has a position and an outcome, for ever
 	Pending   Status = "pending"   // the wait ran out: it may yet commit
 	Conflict  Status = "conflict"  // the key names other contents, and these were not submitted
+	Forgotten Status = "forgotten" // the key is older than the horizon: it may have been logged, and was not submitted
 )
 
 // Results answers a submission, in the order of the request.
@@ -96,7 +97,7 @@ type Results struct {
 // Result is what became of one key.
 type Result struct {
 	Key       ledger.Key      `json:"key" doc:"As the request spelt it, in a string."`
-	Status    Status          `json:"status" enum:"committed,pending,conflict" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, and that these were not submitted."`
+	Status    Status          `json:"status" enum:"committed,pending,conflict,forgotten" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, and that these were not submitted. forgotten comes only from a gateway with a horizon: the key is too old to tell, and was not submitted."`
 	Position  uint64          `json:"position,omitzero" doc:"Its place in the log, if committed."`
 	Outcome   string          `json:"outcome,omitzero" doc:"If committed. Only posted changed anything, but all are final."`
 	Account   *ledger.Account `json:"account,omitzero" doc:"The new account, for a posted opening."`
@@ -156,13 +157,14 @@ type Line struct {
 
 // Health describes a gateway.
 type Health struct {
-	Processor     ledger.ProcessorID `json:"processor"`
-	Network       canon.Hash         `json:"network" doc:"The hash of genesis."`
-	State         string             `json:"state" enum:"learning,standby,writing" doc:"learning: it is reading its keys from the log. standby: it becomes the processor's writer when it has work. writing: it is the writer."`
-	Position      uint64             `json:"position" doc:"The highest position that it has verified."`
-	EventPosition uint64             `json:"event_position" doc:"How far events and statements reach."`
-	Generation    uint64             `json:"generation" doc:"How many writers the processor has had."`
-	Accounts      uint32             `json:"accounts" doc:"How many accounts the processor has."`
-	Pending       int                `json:"pending" doc:"Entries accepted and not yet committed."`
-	SilenceMS     int64              `json:"silence_ms" doc:"Milliseconds since it verified a block. Even an idle network seals one every few rounds."`
+	Processor       ledger.ProcessorID `json:"processor"`
+	Network         canon.Hash         `json:"network" doc:"The hash of genesis."`
+	State           string             `json:"state" enum:"learning,standby,writing" doc:"learning: it is reading its keys from the log. standby: it becomes the processor's writer when it has work. writing: it is the writer."`
+	Position        uint64             `json:"position" doc:"The highest position that it has verified."`
+	EventPosition   uint64             `json:"event_position" doc:"How far events and statements reach."`
+	HorizonPosition uint64             `json:"horizon_position" doc:"Events and statements are kept after this position. It is 0 unless the gateway has a horizon."`
+	Generation      uint64             `json:"generation" doc:"How many writers the processor has had."`
+	Accounts        uint32             `json:"accounts" doc:"How many accounts the processor has."`
+	Pending         int                `json:"pending" doc:"Entries accepted and not yet committed."`
+	SilenceMS       int64              `json:"silence_ms" doc:"Milliseconds since it verified a block. Even an idle network seals one every few rounds."`
 }

@@ -15,6 +15,8 @@ const (
 	MissingField     Code = "missing_field"
 	UnknownField     Code = "unknown_field"
 	InvalidKey       Code = "invalid_key"
+	UndatedKey       Code = "undated_key"
+	FutureKey        Code = "future_key"
 	InvalidAccount   Code = "invalid_account"
 	InvalidAmount    Code = "invalid_amount"
 	InvalidProfile   Code = "invalid_profile"
@@ -34,6 +36,7 @@ const (
 	BodyTimeout      Code = "body_timeout"
 	NotCommitted     Code = "not_committed"
 	RotationUnderWay Code = "rotation_under_way"
+	BeyondHorizon    Code = "beyond_horizon"
 	TooLarge         Code = "too_large"
 	Overloaded       Code = "overloaded"
 	Internal         Code = "internal"
@@ -46,7 +49,7 @@ const (
 var Statuses = map[Code]int{
 	InvalidJSON: 400, InvalidParameter: 400, MissingField: 400, UnknownField: 400, InvalidKey: 400,
 	InvalidAccount: 400, InvalidAmount: 400, InvalidProfile: 400, InvalidAmendment: 400,
-	SameAccount: 400, UnknownProcessor: 400,
+	SameAccount: 400, UnknownProcessor: 400, UndatedKey: 400, FutureKey: 400, BeyondHorizon: 410,
 	Unauthenticated: 401, ForeignAccount: 403, ForeignEntry: 403, MissingScope: 403, NotAuthority: 403,
 	NoSuchCall: 404, UnknownKey: 404, UnknownAccount: 404, UnknownPosition: 404,
 	WrongMethod: 405, BodyTimeout: 408, NotCommitted: 409, RotationUnderWay: 409, TooLarge: 413, Overloaded: 429,

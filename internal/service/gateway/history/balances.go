@@ -21,6 +21,18 @@ func (b *balances) add(account uint32, amount int64) int64 {
 	return *balance
 }
 
+// get returns an account's balance.
+func (b *balances) get(account uint32) int64 {
+	page := b.pages[account/pageAccounts]
+	switch {
+	case page != nil:
+		return page[account%pageAccounts]
+	case account < b.founded:
+		return b.opening
+	}
+	return 0
+}
+
 func (b *balances) page(number uint32) *[pageAccounts]int64 {
 	page := b.pages[number]
 	if page == nil {

@@ -7,7 +7,7 @@ import (
 
 // format names the encoding of events, postings and balances. Change it with any of them: a history in another
 // format is deleted, and read from the log again.
-const format = "history 3"
+const format = "history 4"
 
 // chunkBytes is about how much is read to find one event.
 const chunkBytes = 8 << 10

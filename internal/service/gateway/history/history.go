@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -34,20 +35,26 @@ var ErrRebuilding = errors.New("the history of events is being rebuilt from the 
 type Options struct {
 	Genesis   *ledger.Genesis
 	Processor ledger.ProcessorID
-	Pace      logcache.Pace
-	Logger    *slog.Logger
+	// Horizon, if not zero, is how long events must be kept. The feed may then skip older blocks.
+	Horizon time.Duration
+	Pace    logcache.Pace
+	Logger  *slog.Logger
 }
 
 // Store is one processor's history. One goroutine may call Append while any number read.
 type Store struct {
 	processor ledger.ProcessorID
+	retention time.Duration // zero for ever
 	pace      logcache.Pace
 	log       *slog.Logger
 	folder    *logcache.Folder
 
+	// applying is held by Append, so that whoever holds it finds the balances at the published position.
+	applying sync.RWMutex
+	balances balances
+
 	// Only Append uses these.
-	next      view // what will be published
-	balances  balances
+	next      view       // what will be published
 	sinceCopy int        // postings since the last copy of the balances
 	pieces    []*segment // hold the start of the tail
 	saving    *save      // nil unless one is under way
@@ -61,17 +68,21 @@ type Store struct {
 
 // view is the history at one moment. Its slices are only ever appended to or replaced, so readers can share them.
 type view struct {
-	client.Cursor      // events are complete up to its Position
-	proved        bool // the sealed log has been seen to go on from the cursor
-	segments      []*segment
-	chunks        []page    // the tail's events
-	postings      []posting // the tail's postings, by position
+	client.Cursor               // events are complete up to its Position
+	proved        bool          // the sealed log has been seen to go on from the cursor
+	floor         client.Cursor // events are complete after it
+	// origin is the height from which the running balances were added up. Unless it is zero, each of them is out by
+	// a constant: see AnchoredStatement.
+	origin   uint64
+	segments []*segment
+	chunks   []page    // the tail's events
+	postings []posting // the tail's postings, by position
 }
 
 // tailStart returns the cursor after which the tail begins.
 func (v *view) tailStart() client.Cursor {
 	if len(v.segments) == 0 {
-		return client.Cursor{}
+		return v.floor
 	}
 	return v.segments[len(v.segments)-1].To
 }
@@ -84,13 +95,13 @@ func (v *view) segmentsAfter(position uint64) []*segment {
 // Open opens or creates the history in dir. It keeps as much as is intact, and Cursor says how much that is.
 func Open(dir string, o Options) (*Store, error) {
 	owner := logcache.Owner{Network: o.Genesis.Hash(), Processor: o.Processor, Format: format}
-	folder, chain, err := logcache.Open(dir, owner, o.Logger)
+	folder, chain, err := logcache.Open(dir, owner, writer.Retention(o.Horizon), o.Logger)
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{
 		processor: o.Processor, pace: o.Pace.Or(segmentPostings), log: o.Logger, folder: folder,
-		savedAt: time.Now(), damaged: map[*logcache.Part]bool{}, advanced: make(chan struct{}),
+		retention: writer.Retention(o.Horizon), savedAt: time.Now(), damaged: map[*logcache.Part]bool{}, advanced: make(chan struct{}),
 	}
 	if int(o.Processor) < len(o.Genesis.Processors) {
 		founder := &o.Genesis.Processors[o.Processor]
@@ -172,9 +183,11 @@ func (s *Store) Await(ctx context.Context, position uint64) error {
 	}
 }
 
-// Append adds the news of the block after Cursor, or starts again with that of the first block. It has the form of
+// Append adds the news of the block after Cursor, or starts again if the feed does. It has the form of
 // client.Options.Feed: if it has had to drop damaged files, it returns a client.Rewind to what is left.
 func (s *Store) Append(news *client.News) error {
+	s.applying.Lock()
+	defer s.applying.Unlock()
 	dropped, err := s.dropDamaged()
 	if err != nil {
 		return err
@@ -183,8 +196,10 @@ func (s *Store) Append(news *client.News) error {
 		return &client.Rewind{To: s.next.Cursor}
 	}
 	height := news.Cursor.Height
-	if height == 1 && s.next.Height > 0 { // what was kept is of another log
-		err = s.dropAll()
+	if news.Start != nil {
+		err = s.startAt(*news.Start)
+	} else if height == 1 && s.next.Height > 0 { // what was kept is of another log
+		err = s.startAt(client.Cursor{})
 	} else if height != s.next.Height+1 {
 		err = fmt.Errorf("the history ends at height %d, and cannot take height %d", s.next.Height, height)
 	}
@@ -196,6 +211,9 @@ func (s *Store) Append(news *client.News) error {
 	}
 	s.next.Cursor, s.next.proved = news.Cursor, true
 	s.publish()
+	if s.retention > 0 {
+		s.forget()
+	}
 	return s.saveIfDue()
 }
 
@@ -216,6 +234,9 @@ func (s *Store) failed(err error) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if damage.Part.To.Height <= s.published.floor.Height { // it was deleted under the read
+		return &BeyondHorizon{s.published.floor.Position}
+	}
 	s.damaged[damage.Part] = true
 	return fmt.Errorf("%w: %w", ErrRebuilding, err)
 }
@@ -223,8 +244,9 @@ func (s *Store) failed(err error) error {
 // Events returns up to limit events after a position, and the position up to which none is left out.
 func (s *Store) Events(after uint64, limit int) (events []Event, through uint64, err error) {
 	v := s.view()
-	if !v.proved {
-		return nil, after, ErrRebuilding
+	err = v.readable(after)
+	if err != nil {
+		return nil, after, err
 	}
 	through = max(v.Position, after)
 	err = v.scan(after, func(e *Event) bool {

@@ -54,7 +54,7 @@ func (s *Store) beginSave() {
 		defer close(job.done)
 		l := &job.segment.layout
 		job.segment.Part, job.err = s.folder.Write(from, v.Cursor, l, func(d *logcache.Draft) error {
-			l.events = writeList(d, v.chunks[v.chunksUpTo(from.Position):])
+			l.origin, l.events = v.origin, writeList(d, v.chunks[v.chunksUpTo(from.Position):])
 			if indexed {
 				l.indexed, l.postings, l.balances = true, writeList(d, pagesOf(v.postings)), int64(len(balances))
 				d.Append(balances)
@@ -138,16 +138,6 @@ func (s *Store) dropDamaged() (bool, error) {
 	return dropped, nil
 }
 
-// dropAll empties the history.
-func (s *Store) dropAll() error {
-	err := s.endSave(true)
-	if err != nil {
-		return err
-	}
-	s.folder.Remove(s.chain()...)
-	return s.restore(nil, nil)
-}
-
 // restore makes the history that of a chain of files, up to the first that is known or found to be damaged, and
 // deletes the rest. The result is not proved.
 func (s *Store) restore(chain, damaged []*logcache.Part) error {
@@ -173,11 +163,14 @@ func (s *Store) restore(chain, damaged []*logcache.Part) error {
 func (s *Store) load(chain []*logcache.Part) error {
 	s.next, s.pieces = view{}, nil
 	var copied *segment
-	for _, part := range chain {
+	for i, part := range chain {
 		next := &segment{Part: part}
 		err := canon.Decode(part.Layout, &next.layout)
-		if err == nil && next.indexed && len(s.pieces) > 0 { // only files of different lives can meet so
-			err = errors.New("it follows a piece that has no index")
+		if i == 0 {
+			s.next.floor, s.next.origin = part.From, next.origin
+		}
+		if err == nil && (next.origin != s.next.origin || next.indexed && len(s.pieces) > 0) {
+			err = errors.New("it is from another life of the gateway, and does not fit the files before it")
 		}
 		if err != nil {
 			return &logcache.Damage{Part: part, Err: err}
@@ -192,6 +185,9 @@ func (s *Store) load(chain []*logcache.Part) error {
 		}
 		s.next.Cursor = part.To
 	}
+	if copied == nil && s.next.floor.Height != s.next.origin {
+		return &logcache.Damage{Part: chain[0], Err: errors.New("no file has the balances that its events start from")}
+	}
 	err := s.loadBalances(copied)
 	for _, piece := range s.pieces {
 		if err != nil {
@@ -205,7 +201,7 @@ func (s *Store) load(chain []*logcache.Part) error {
 	return err
 }
 
-// loadBalances brings the balances to the end of the segments, from a segment's copy or, if that is nil, genesis.
+// loadBalances brings the balances to the end of the segments, from a segment's copy or, if that is nil, the origin.
 func (s *Store) loadBalances(copied *segment) (err error) {
 	var data []byte
 	var after uint64

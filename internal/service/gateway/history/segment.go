@@ -56,6 +56,7 @@ type segment struct {
 }
 
 type layout struct {
+	origin   uint64 // as in a view
 	events   list
 	indexed  bool // otherwise the segment has only events
 	postings list
@@ -64,6 +65,7 @@ type layout struct {
 
 // Code implements canon.Value.
 func (l *layout) Code(c *canon.Codec) {
+	canon.U64(c, &l.origin)
 	canon.Bool(c, &l.indexed)
 	for _, number := range []*int64{&l.events.directory, &l.events.pages, &l.postings.directory, &l.postings.pages} {
 		canon.U64(c, number)

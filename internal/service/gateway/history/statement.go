@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -72,11 +73,19 @@ type Statement struct {
 // Statement returns up to limit lines of one of the processor's accounts, after a position.
 func (s *Store) Statement(account uint32, after uint64, limit int) (Statement, error) {
 	v := s.view()
-	if !v.proved {
-		return Statement{}, ErrRebuilding
+	if v.proved && v.origin != 0 {
+		return Statement{}, errors.New("a history that did not start at genesis has no balances of its own")
+	}
+	return s.statement(&v, account, after, limit)
+}
+
+func (s *Store) statement(v *view, account uint32, after uint64, limit int) (Statement, error) {
+	err := v.readable(after)
+	if err != nil {
+		return Statement{}, err
 	}
 	q := query{account: account, limit: limit, through: after}
-	err := q.searchSegments(&v)
+	err = q.searchSegments(v)
 	if err != nil {
 		return Statement{}, s.failed(err)
 	}
@@ -86,7 +95,7 @@ func (s *Store) Statement(account uint32, after uint64, limit int) (Statement, e
 		}
 		q.searched(v.Position)
 	}
-	lines, err := s.lines(&v, q.found)
+	lines, err := s.lines(v, q.found)
 	if err != nil {
 		return Statement{}, s.failed(err)
 	}

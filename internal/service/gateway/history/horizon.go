@@ -1,0 +1,90 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/client"
+)
+
+// BeyondHorizon is the error that a read starts before the oldest event that is kept.
+type BeyondHorizon struct {
+	Floor uint64 // the history has every event after this position
+}
+
+func (e *BeyondHorizon) Error() string {
+	return fmt.Sprint("this gateway keeps only the events after position ", e.Floor)
+}
+
+// Floor returns the position after which the history has every event. It is zero unless there is a horizon.
+func (s *Store) Floor() uint64 { return s.view().floor.Position }
+
+// readable reports why the view cannot serve the events after a position.
+func (v *view) readable(after uint64) error {
+	if !v.proved {
+		return ErrRebuilding
+	}
+	if after < v.floor.Position {
+		return &BeyondHorizon{v.floor.Position}
+	}
+	return nil
+}
+
+// startAt empties the history, and makes it begin after a cursor.
+func (s *Store) startAt(at client.Cursor) error {
+	err := s.endSave(true)
+	if err != nil {
+		return err
+	}
+	s.folder.Remove(s.chain()...)
+	err = s.restore(nil, nil)
+	s.next.Cursor, s.next.floor, s.next.origin = at, at, at.Height
+	return err
+}
+
+// forget deletes the segments that are older than the retention. The oldest that stays must have a copy of the
+// balances, since they could not be added up again without the events that go.
+func (s *Store) forget() {
+	v, first := &s.next, 0
+	for i := 1; i < len(v.segments) && v.segments[i].From.Time <= v.Time-int64(s.retention); i++ {
+		if v.segments[i].balances > 0 {
+			first = i
+		}
+	}
+	if first == 0 {
+		return
+	}
+	old := v.segments[:first]
+	v.floor, v.segments = v.segments[first].From, slices.Clone(v.segments[first:])
+	s.publish()
+	s.folder.Remove(partsOf(old)...)
+}
+
+// Anchor is an account's verified balance at a recent position.
+type Anchor struct {
+	Position uint64
+	Balance  int64
+}
+
+// AnchoredStatement is Statement for a history that may not have started at genesis. Such a history knows only by how
+// much each balance has changed since it began, so one true balance is needed to give the lines theirs.
+func (s *Store) AnchoredStatement(account uint32, after uint64, limit int, anchor Anchor) (Statement, error) {
+	s.applying.RLock()
+	v, running := s.view(), s.balances.get(account)
+	s.applying.RUnlock()
+	if v.Position < anchor.Position {
+		return Statement{}, ErrRebuilding
+	}
+	since, err := s.statement(&v, account, anchor.Position, 1)
+	if err != nil {
+		return Statement{}, err
+	}
+	if len(since.Lines) > 0 {
+		running = since.Lines[0].Balance - since.Lines[0].Change
+	}
+	page, err := s.statement(&v, account, after, limit)
+	for i := range page.Lines {
+		page.Lines[i].Balance += anchor.Balance - running
+	}
+	return page, err
+}
