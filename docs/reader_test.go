@@ -274,6 +274,15 @@ func TestASecondReaderVerifiesTheReceipts(t *testing.T) {
 	}
 }
 
+func TestASecondReaderFindsALapseUnderItsHeader(t *testing.T) {
+	receipt := parse("receipt-lapse.json")
+	lapse, header := receipt.at("proof").at("lapse"), receipt.at("proof").at("header")
+	path := lapse.at("path")
+	same(t, "the lapses' root", climb(path, hash("lapse", encode("Hold", lapse["hold"]))), header.hex("lapses"))
+	same(t, "the position", number(header["position"])-number(path["leaves"])+number(path["index"])+1, receipt["position"])
+	same(t, "the hold's end", timeText(number(lapse.at("hold")["until_ns"])), receipt.at("resolved")["hold_until"])
+}
+
 // logReader reads a raw log into a history.
 type logReader struct {
 	t       *testing.T

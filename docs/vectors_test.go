@@ -140,6 +140,7 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 		"genesis.json": s.Network.Genesis, "receipt-transfer.json": transfer, "steps.json": steps(transfer, report),
 		"receipt-amended.json": must(proof.NewProver(amended).Receipt(amended.Header.Position, history)),
 		"receipt-return.json":  must(proof.NewProver(s.Blocks[len(s.Blocks)-2]).Receipt(answer-1, history)),
+		"receipt-lapse.json":   must(proof.NewProver(answers).Receipt(report.Position, history)),
 		"receipt-accept.json":  must(proof.NewProver(answers).Receipt(answer, history)),
 		"receipt-balance.json": must(proof.NewProver(answers).Receipt(answer+5, history)),
 	} {

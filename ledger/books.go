@@ -117,10 +117,8 @@ func (b *Book) Code(c *canon.Codec) {
 }
 
 // IsFrozen reports whether the account with an index may not be debited.
-func (b *Book) IsFrozen(index uint32) bool { return len(b.Frozen) > 0 && isListed(b.Frozen, index) }
-
-func isListed(ascending []uint32, index uint32) bool {
-	_, found := slices.BinarySearch(ascending, index)
+func (b *Book) IsFrozen(index uint32) bool {
+	_, found := slices.BinarySearch(b.Frozen, index)
 	return found
 }
 

@@ -148,16 +148,15 @@ type form struct {
 func survey(id BundleID, payload []byte) (form, error) {
 	const shortest = RunLength * (entryStart + 1) // of a whole run
 	f := form{runs: make([][]byte, 0, min(len(payload), MaxPayload)/shortest+1)}
-	var e Entry
 	for start, at := 0, 0; at < len(payload); {
-		n, _ := e.read(id.Processor, payload[at:])
-		if n == 0 || e.Kind == Lapse {
+		kind, n, work := measure(payload[at:])
+		if n == 0 || kind == Lapse {
 			return form{}, fmt.Errorf("entry %d is malformed", f.count)
 		}
-		if (e.Kind == Generation) != (id.Number == 0) {
+		if (kind == Generation) != (id.Number == 0) {
 			return form{}, errors.New("a generation entry is bundle 0, and nothing else is")
 		}
-		at, f.count, f.work = at+n, f.count+1, f.work+e.work(n)
+		at, f.count, f.work = at+n, f.count+1, f.work+work
 		if f.count%RunLength == 0 || at == len(payload) {
 			f.runs, start = append(f.runs, payload[start:at]), at
 		}

@@ -94,26 +94,12 @@ func (e *Entry) read(p ProcessorID, data []byte) (n int, reference []byte) {
 	}
 	*e = Entry{}
 	e.Kind, e.Key = Kind(data[0]&^hasOptions), Key(data[1:entryStart])
-	first, at := varint(data, entryStart)
-	switch {
-	case e.Kind.Moves():
-		var processor, index, amount uint64
-		processor, at = varint(data, at)
-		index, at = varint(data, at)
-		amount, at = varint(data, at)
-		if first|index > math.MaxUint32 || processor > math.MaxUint16 {
-			return 0, nil
-		}
-		e.From, e.To, e.Amount = Account{p, uint32(first)}, Account{ProcessorID(processor), uint32(index)}, int64(amount)
-	case e.Kind.Resolves():
-		e.Resolves = first
-	case e.Kind.NamesAccount() && first <= math.MaxUint32:
-		e.From = Account{p, uint32(first)}
-	case e.Kind <= Generation && first <= maxBody[e.Kind] && at+int(first) <= len(data):
-		end := at + int(first)
-		e.Body, at = data[at:end:end], end
-	default:
-		return 0, nil
+	var at int
+	if e.Kind.Moves() {
+		e.From.Index, e.To, e.Amount, at = readMove(data)
+		e.From.Processor = p
+	} else {
+		at = e.readOther(p, data)
 	}
 	if at > len(data) {
 		return 0, nil
@@ -122,6 +108,51 @@ func (e *Entry) read(p ProcessorID, data []byte) (n int, reference []byte) {
 		return e.readOptions(data, at)
 	}
 	return at, nil
+}
+
+// readMove reads the accounts and the amount of an entry that moves money. On failure, next is past the end.
+func readMove(data []byte) (from uint32, to Account, amount int64, next int) {
+	payer, at := varint(data, entryStart)
+	processor, at := varint(data, at)
+	payee, at := varint(data, at)
+	units, at := varint(data, at)
+	if payer|payee > math.MaxUint32 || processor > math.MaxUint16 {
+		at = len(data) + 1
+	}
+	return uint32(payer), Account{ProcessorID(processor), uint32(payee)}, int64(units), at
+}
+
+// readOther is readMove for the other kinds.
+func (e *Entry) readOther(p ProcessorID, data []byte) (next int) {
+	value, at := varint(data, entryStart)
+	switch {
+	case e.Kind.Resolves():
+		e.Resolves = value
+		return at
+	case e.Kind.NamesAccount() && value <= math.MaxUint32:
+		e.From = Account{p, uint32(value)}
+		return at
+	case e.Kind <= Generation && value <= maxBody[e.Kind] && at+int(value) <= len(data):
+		end := at + int(value)
+		e.Body = data[at:end:end]
+		return end
+	}
+	return len(data) + 1
+}
+
+// measure returns the kind, length and work of the entry at the start of data, or a length of 0 if there is none.
+// Every validator does this to every entry on arrival, so a plain transfer is spared the filling of an Entry.
+func measure(data []byte) (kind Kind, length, work int) {
+	if data[0] == byte(Transfer) {
+		_, _, _, length = readMove(data)
+		if length > len(data) {
+			return Transfer, 0, 0
+		}
+		return Transfer, length, max(length, entryWork)
+	}
+	var e Entry
+	length, _ = e.read(0, data)
+	return e.Kind, length, e.work(length)
 }
 
 // readOptions refuses an empty set and a value of zero, since either would give an entry a second encoding.

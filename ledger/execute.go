@@ -96,7 +96,7 @@ func (s *State) execute(p ProcessorID, e *parsed, result *Result) Outcome {
 }
 
 func (s *State) move(e *parsed, position uint64) Outcome {
-	from, to := s.balance(e.From), s.balance(e.To)
+	from, to, book := s.balance(e.From), s.balance(e.To), &s.draft.Books[e.From.Processor.Book()]
 	switch {
 	case e.Kind != Transfer && e.From.Processor != Authority:
 		return Unauthorized
@@ -108,7 +108,7 @@ func (s *State) move(e *parsed, position uint64) Outcome {
 		return SameAccount
 	case e.HoldUntil != 0 && s.clock.reached(e.HoldUntil):
 		return Expired
-	case e.Kind != Issue && s.draft.Books[e.From.Processor.Book()].IsFrozen(e.From.Index):
+	case len(book.Frozen) > 0 && e.Kind != Issue && book.IsFrozen(e.From.Index):
 		return AccountFrozen
 	case e.Kind != Issue && *from < e.Amount:
 		return InsufficientFunds

@@ -110,7 +110,10 @@ func rareList[T any](c *canon.Codec, list *[]T, element func(*canon.Codec, *T)) 
 // Leaf commits to a bundle's keys, contents, positions and outcomes.
 func (r *Result) Leaf(label *Label) canon.Hash {
 	digest := label.Digest()
-	return canon.Sum("result", digest[:], canon.Encode(r))
+	return canon.SumOf("result", canon.Func(func(c *canon.Codec) {
+		digest.Code(c)
+		r.Code(c)
+	}))
 }
 
 // Logged is an entry with its place in history, and with all that it did.
@@ -276,10 +279,8 @@ func (l *Logged) ReadCredit(credits []byte) int {
 	if !l.Kind.Resolves() {
 		return end
 	}
-	var h Hold
-	if len(credits) < end+HoldSize || canon.Decode(credits[end:end+HoldSize], &h) != nil {
+	if len(credits) < end+HoldSize || canon.Decode(credits[end:end+HoldSize], &l.Hold) != nil {
 		return 0
 	}
-	l.Hold = h
 	return end + HoldSize
 }

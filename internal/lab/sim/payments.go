@@ -10,9 +10,10 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// payments has clients send every kind of payment while validators lie, crash, lose their disks and restore
+// payments has two processors send each other every kind of payment while validators lie, crash, lose their disks and restore
 // checkpoints. Deadlines and the ends of holds are a few rounds away, so answers race with lapses and each other.
 func payments(w *world) {
+	w.addClient(2)
 	pick(w.random, everything, catchUp, unlucky, func(w *world) { w.duel(); w.storm(processFaults) })(w)
 	for _, c := range w.clients {
 		w.every(round/2, func() bool {
