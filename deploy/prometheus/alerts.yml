@@ -89,6 +89,16 @@ groups:
           summary: "{{ $labels.instance }} takes over 100 ms to sync, and every vote waits for that."
           action: Give it a disk of its own, or a faster one.
 
+      - alert: DiskFilling
+        expr: >-
+          tidewater_disk_free_bytes < tidewater_disk_size_bytes / 10
+          or predict_linear(tidewater_disk_free_bytes[1h], 12 * 3600) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has under a tenth of its disk left, or will fill it within 12 hours."
+          action: Enlarge the disk, or set retention to prune old blocks. Never delete files by hand. It stops when a write fails.
+
   - name: tidewater-gateway
     rules:
       - alert: GatewayDown

@@ -33,3 +33,17 @@ tests:
       - {expr: 'ALERTS{alertname="Equivocation"}', eval_time: 5m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="Equivocation"})', eval_time: 12m, exp_samples: [{value: 1}]}
       - {expr: 'ALERTS{alertname="Equivocation"}', eval_time: 90m, exp_samples: []}
+
+  - name: a disk that is nearly full or fills quickly is named, and one that fills slowly is not
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_disk_size_bytes{instance="full"}', values: 10000x60}
+      - {series: 'tidewater_disk_free_bytes{instance="full"}', values: 900x60}
+      - {series: 'tidewater_disk_size_bytes{instance="quick"}', values: 10000x60}
+      - {series: 'tidewater_disk_free_bytes{instance="quick"}', values: 9000-20x60}
+      - {series: 'tidewater_disk_size_bytes{instance="slow"}', values: 10000x60}
+      - {series: 'tidewater_disk_free_bytes{instance="slow"}', values: 9000-5x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="DiskFilling", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{instance="full"}', value: 1}, {labels: '{instance="quick"}', value: 1}]

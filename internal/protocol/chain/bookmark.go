@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -19,6 +20,8 @@ import (
 const (
 	// bookmarkEntries is about the most entries that a start must execute.
 	bookmarkEntries = 1 << 20
+	// cheapHolds is how many open holds a bookmark can have for about a twentieth of what the log writes meanwhile.
+	cheapHolds = 1 << 16
 	// sampledAccounts is how many balances of each book a bookmark vouches for.
 	sampledAccounts = 512
 	// pendingChanges is how many changes are added together, so that their cache misses overlap.
@@ -46,8 +49,15 @@ func (b *Bookmark) Checkpoint() proof.Checkpoint { return b.snapshot.checkpoint 
 
 // bookmark returns a bookmark if one is due after the block that has just been committed, or else nil.
 func (s *State) bookmark(positionBefore uint64) *Bookmark {
-	busy := s.Books().Position/bookmarkEntries != positionBefore/bookmarkEntries
-	if !busy && !s.OpensEpoch() && s.checkpoint.Height != s.Height() {
+	// A bookmark copies every open hold, so when there are many, bookmarks come less often.
+	var holds uint64
+	for i := range s.Books().Books {
+		holds += uint64(s.Books().Books[i].OpenHolds)
+	}
+	spacing := uint64(bookmarkEntries) << bits.Len64(holds/cheapHolds)
+	busy := s.Books().Position/spacing != positionBefore/spacing
+	milestone := s.OpensEpoch() || s.checkpoint.Height == s.Height()
+	if !busy && (!milestone || holds >= cheapHolds) {
 		return nil
 	}
 	b := &Bookmark{snapshot: *s.Snapshot(), sample: s.sample()}

@@ -35,6 +35,7 @@ func (n *Node) settings() []setting {
 		{"http", &n.HTTP, "The address for status, health, metrics and profiles. It asks for no credential and shows\nno ledger contents; keep it on a private network. Default: none."},
 		{"peers", &n.Peers, "Addresses to dial in place of those in the roster, each as \"id=host:port\"."},
 		{"threads", &n.Threads, "How many cores to use at once. Default: up to 4. On a machine with fewer cores than validators, 1 is best."},
+		{"history_mib", &n.HistoryMiB, "MiB of old blocks and state that one key may read in a second; less beside a busy log. Default: 128."},
 		{"memory_mib", &n.MemoryMiB, "The memory to stay within. Default: the balances and a margin for the traffic."},
 		{"whole_kib", &n.WholeKiB, "The largest batch to send whole as leader, not as shards. Default, and least: 256. More saves CPU, but a leader\nwhose link then slows loses slots and its place. Raise it only where links cannot be the limit."},
 		{"segment_kib", &n.SegmentKiB, "The size of the log's files, which are pruned whole. Only tests need less than the default."},

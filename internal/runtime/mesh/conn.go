@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,9 +45,15 @@ type conn struct {
 	since    time.Time
 	// owed counts the bulk answers that this side has asked for.
 	owed atomic.Int32
+
+	closing sync.Once
+	closed  chan struct{} // by this side
 }
 
-func (c *conn) close() { _ = c.socket.Close() }
+func (c *conn) close() {
+	c.closing.Do(func() { close(c.closed) })
+	_ = c.socket.Close()
+}
 
 // encode returns a message's frame, behind its length.
 func encode(m wire.Message) []byte {
@@ -140,7 +147,8 @@ type reader struct {
 	in     io.Reader
 	limits limits
 	budget *budget
-	asked  *budget // takes its place for bulk frames that this side has asked for
+	asked  *budget              // takes its place for bulk frames that this side has asked for
+	admit  func(size int) error // if not nil, it is asked before each prompt frame is read
 	length [lengthBytes]byte
 	prompt arriving
 	bulk   arriving
@@ -198,6 +206,11 @@ func (r *reader) next() (*arriving, error) {
 		return &r.bulk, r.readPiece(int(n &^ bulkBit))
 	case int(n) > r.limits.prompt:
 		return nil, fmt.Errorf("%w: a frame of %d bytes is over the limit of %d", errAbuse, n, r.limits.prompt)
+	}
+	if r.admit != nil {
+		if err := r.admit(int(n)); err != nil {
+			return nil, err
+		}
 	}
 	r.prompt.missing = int(n)
 	return &r.prompt, r.fill(&r.prompt, int(n))

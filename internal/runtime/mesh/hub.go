@@ -50,6 +50,7 @@ type hub struct {
 	limits     func(wire.Role) limits
 	below      func(wire.Peer) bool // whether this end's ID is lower than the peer's
 	receive    func(from wire.Peer, m wire.Message, size int)
+	admitFrame func(closed <-chan struct{}, from wire.Peer, size int) error
 
 	ctx        context.Context
 	cancel     context.CancelFunc

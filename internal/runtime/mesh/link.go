@@ -56,8 +56,18 @@ func (l *link) post(q queued) {
 	defer l.mu.Unlock()
 	if !l.gone {
 		l.used = q.at
-		l.queue.push(l.hub, q, l.writing || l.conn == nil)
+		l.queue.push(l.hub, q, l.queueLimit())
 	}
+}
+
+func (l *link) queueLimit() int {
+	switch waiting := l.writing || l.conn == nil; {
+	case l.peer.Role != wire.Validator:
+		return clientQueueBytes
+	case waiting && l.hub.meter.queued.Load() > crowded:
+		return l.hub.queueBytes / 16
+	}
+	return l.hub.queueBytes
 }
 
 // ship queues a bulk frame, and returns the connection that will carry it, or nil if there is none.
@@ -196,6 +206,9 @@ func (l *link) adopt(c *conn) {
 func (l *link) read(c *conn) {
 	h := l.hub
 	r := reader{conn: c, in: c.tls, limits: h.limits(l.peer.Role), budget: &h.budget, asked: &h.asked}
+	if h.admitFrame != nil && l.peer.Role != wire.Validator {
+		r.admit = func(size int) error { return h.admitFrame(c.closed, l.peer, size) }
+	}
 	err := r.run(func(frame []byte) error {
 		m, err := wire.Decode(frame)
 		if err != nil {

@@ -36,6 +36,9 @@ type Options struct {
 	Addresses map[ledger.ValidatorID]string
 	// Receive runs on the goroutine that reads the sender's connection, so blocking holds up only that peer.
 	Receive func(from wire.Peer, m wire.Message, size int)
+	// Admit, if not nil, is called before a client's frame is read, and may wait until closed is. An error ends
+	// the connection.
+	Admit func(closed <-chan struct{}, from wire.Peer, size int) error
 	// Link hears of every new connection, and of a peer becoming unreachable. A client never comes back
 	// as the same wire.Peer.
 	Link func(peer wire.Peer, up bool)
@@ -63,7 +66,7 @@ func New(o Options) *Mesh {
 		wire.Auditor:   {prompt: freeBytes},
 	}
 	m := &Mesh{self: o.Self, listener: o.Listener, lobby: newLobby(), hub: hub{
-		addresses: o.Addresses, log: o.Log, receive: o.Receive, news: news{listener: o.Link},
+		addresses: o.Addresses, log: o.Log, receive: o.Receive, admitFrame: o.Admit, news: news{listener: o.Link},
 		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
 		asked:  budget{limit: arrivingAnswers * bulkLimit(params)},
 		limits: func(role wire.Role) limits { return byRole[role] },

@@ -11,6 +11,8 @@ const (
 	stale = 5 * time.Second
 	// crowded is the sum of all queues beyond which those that are not moving get less room.
 	crowded = 96 << 20
+	// clientQueueBytes is the room for a client, whose prompt messages are only refusals and short answers.
+	clientQueueBytes = 256 << 10
 	// overhead is added to each frame's size, so that many tiny ones are bounded too.
 	overhead = 320
 )
@@ -43,17 +45,13 @@ type queue struct {
 
 func (q *queue) len() int { return len(q.control) + len(q.payloads) }
 
-func (q *queue) push(h *hub, item queued, waiting bool) {
+func (q *queue) push(h *hub, item queued, limit int) {
 	if item.payload {
 		q.payloads = append(q.payloads, item)
 	} else {
 		q.control = append(q.control, item)
 	}
 	q.account(h, item.size())
-	limit := h.queueBytes
-	if waiting && h.meter.queued.Load() > crowded {
-		limit /= 16
-	}
 	for q.bytes > limit && q.len() > 1 {
 		q.pop(h, q.oldest())
 		h.meter.dropped.Add(1)

@@ -56,7 +56,7 @@ func newTLS(network canon.Hash, key *keys.Private) *tls.Config {
 
 // handshake secures a socket, with a peer whose key passes check. It leaves a deadline set, for the welcome.
 func handshake(s *socket, base *tls.Config, dialled bool, check func(keys.Public) error) (*conn, error) {
-	c, config := &conn{socket: s, dialled: dialled}, base.Clone()
+	c, config := &conn{socket: s, dialled: dialled, closed: make(chan struct{})}, base.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if state.NegotiatedProtocol != base.NextProtos[0] || len(state.PeerCertificates) != 1 {
 			return errors.New("the peer is not of this network")

@@ -100,7 +100,9 @@ func freeAddresses(t *testing.T) (addresses [2]string) {
 	return addresses
 }
 
-func start(t *testing.T, options Options) *fixture {
+func start(t *testing.T, options Options) *fixture { return startWith(t, options, 0) }
+
+func startWith(t *testing.T, options Options, historyMiB int) *fixture {
 	key, addresses := config.NewKey(config.Validator), freeAddresses(t)
 	f := &fixture{
 		t: t, stopped: make(chan error, 1),
@@ -113,6 +115,7 @@ func start(t *testing.T, options Options) *fixture {
 	f.setup = &config.Setup{Founding: f.Roster, Secrets: key, Node: config.Node{
 		DataDir: t.TempDir(), Listen: addresses[0], HTTP: addresses[1], Timing: validator.DefaultTiming(time.Minute),
 	}}
+	f.setup.HistoryMiB = historyMiB
 	must(t, Create(f.setup))
 	options.Wrap = func(Core, validator.Config) Core { return f.puppet }
 	ctx, cancel := context.WithCancel(context.Background())

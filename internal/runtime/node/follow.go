@@ -103,7 +103,7 @@ func (n *node) stream(ctx context.Context, to wire.Peer, request *wire.Follow) e
 			}
 			continue
 		}
-		update, err := n.update(ctx, h, next, ledger.ProcessorID(to.ID), request.Credits)
+		update, err := n.update(ctx, h, next, to, request.Credits)
 		if errors.Is(err, catchup.ErrFuture) { // it has left memory, and is on its way to the disk
 			time.Sleep(10 * time.Millisecond)
 			continue
@@ -118,15 +118,22 @@ func (n *node) stream(ctx context.Context, to wire.Peer, request *wire.Follow) e
 	return ctx.Err()
 }
 
-func (n *node) update(ctx context.Context, h *head, height uint64, p ledger.ProcessorID, credits bool) (*proof.Update, error) {
+// update waits for the follower's quota if it must.
+func (n *node) update(ctx context.Context, h *head, height uint64, to wire.Peer, credits bool) (*proof.Update, error) {
+	p := ledger.ProcessorID(to.ID)
 	if r := h.find(height); r != nil {
-		return r.prover().Update(p, credits), nil
+		update, quota := r.prover().Update(p, credits), n.quotas.of(to)
+		if quota.updateIsFree(height) {
+			return update, nil
+		}
+		return update, quota.followed.await(ctx.Done(), followRate, update.Size()+requestWork)
 	}
-	if err := n.history.beginWork(ctx); err != nil {
+	disk, err := n.history.beginReading(ctx, to)
+	if err != nil {
 		return nil, err
 	}
-	defer n.history.endWork()
-	block, err := n.store.Block(height)
+	defer disk.end()
+	block, err := disk.Block(height)
 	if err != nil {
 		return nil, err
 	}

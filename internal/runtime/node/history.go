@@ -9,47 +9,40 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
-	// maxRequests is how many of a connection's requests may wait. More are refused as Busy.
-	maxRequests = 256
-	// maxAnswers is how many answers, of up to some megabytes each, may be in memory at once.
-	maxAnswers = 12
-	// An answer that has been leaving for this long gives way, with its connection, if others are waiting.
-	answerPatience = 2 * time.Second
-	// An answer is also given up, with its connection, after this long.
+	// So many requests may wait for one connection, and for all that hold one key. More are refused as Busy.
+	maxRequests, maxRequestsOfKey = 256, 1024
+	// So many answers, of up to some megabytes each, may be in memory at once: in all, and for one key.
+	maxAnswers, maxAnswersOfKey = 12, 2
+	// An answer is given up, with its connection, after this long.
 	answerTimeout = time.Minute
-	// On a single thread, reading rests for restFactor times as long as it has worked: encoding and sending the
-	// answer cost as much again. Only so much of one read counts, since a long one has waited for the disk.
-	restFactor, maxCounted = 2, 25 * time.Millisecond
+	// On a single thread, reading rests for restFactor times as long as it has worked, counting sendTime for each
+	// byte that must still be sent. Only so much of one read counts, since a long one has waited for the disk.
+	restFactor, sendTime, maxCounted = 2, time.Nanosecond, 25 * time.Millisecond
 )
 
 // historyServer answers requests for the past. It serves each connection's requests one at a time, and the
-// connections in turn.
+// keys in turn, each within its quota.
 type historyServer struct {
 	*node
 	work    chan struct{} // a token for each goroutine that is reading the disk or building proofs
-	answers chan struct{} // a token for each answer in memory
+	answers *places
 
 	// With one thread there is one token of work, whose holder alone uses these.
 	oneThread     bool
 	began, rested time.Time
 
-	mu      sync.Mutex
-	queues  map[wire.Peer][]request // present while a goroutine serves the peer
-	leaving []*departure            // oldest first
+	mu     sync.Mutex
+	queues map[wire.Peer][]request // present while a goroutine serves the peer
 }
 
 type request struct {
 	number  uint64
 	message wire.Message
-}
-
-type departure struct {
-	since   time.Time
-	abandon context.CancelFunc
 }
 
 // served reports whether the history server answers m, and if so its request number.
@@ -62,7 +55,7 @@ func served(m wire.Message) (uint64, bool) {
 
 func (s *historyServer) start(n *node) {
 	s.node, s.queues, s.oneThread = n, map[wire.Peer][]request{}, runtime.GOMAXPROCS(0) == 1
-	s.work, s.answers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), make(chan struct{}, maxAnswers)
+	s.work, s.answers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), newPlaces(maxAnswers)
 }
 
 func (s *historyServer) queue(from wire.Peer, number uint64, m wire.Message) {
@@ -75,7 +68,7 @@ func (s *historyServer) add(from wire.Peer, r request) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	waiting, active := s.queues[from]
-	if len(waiting) >= maxRequests {
+	if len(waiting) >= maxRequests || !s.quotas.of(from).reserve(1) {
 		return false
 	}
 	s.queues[from] = append(waiting, r)
@@ -87,11 +80,12 @@ func (s *historyServer) add(from wire.Peer, r request) bool {
 
 func (s *historyServer) attend(peer wire.Peer) {
 	var err error
-	for {
+	for quota := s.quotas.of(peer); ; quota.reserve(-1) {
 		s.mu.Lock()
 		waiting := s.queues[peer]
 		if len(waiting) == 0 || err != nil { // after an error, the connection that asked is gone
 			delete(s.queues, peer)
+			quota.reserve(-len(waiting))
 			s.mu.Unlock()
 			return
 		}
@@ -107,56 +101,28 @@ func (s *historyServer) serve(to wire.Peer, r request) error {
 	if to.Role != wire.Validator && s.feed.awaitCurrent(s.ctx) == nil {
 		return s.answer(s.ctx, to, refusal(r.number, errNotCurrent))
 	}
-	if err := s.beginAnswer(); err != nil {
+	// The key's own line comes first, so that it has only a few requests in the line that all keys share.
+	lines, d := []*places{s.quotas.of(to).answers, s.answers}, new(departure)
+	for _, line := range lines {
+		if err := line.take(s.ctx); err != nil {
+			return err
+		}
+		defer line.release(d)
+	}
+	disk, err := s.beginReading(s.ctx, to)
+	if err != nil {
 		return err
 	}
-	defer func() { <-s.answers }()
-	if err := s.beginWork(s.ctx); err != nil {
-		return err
-	}
-	answer := s.read(to, r)
-	s.endWork()
+	answer := s.read(disk, to, r)
+	disk.end()
 
 	ctx, cancel := context.WithTimeout(s.ctx, answerTimeout)
-	d := &departure{time.Now(), cancel}
-	s.mu.Lock()
-	s.leaving = append(s.leaving, d)
-	s.mu.Unlock()
-	defer s.depart(d)
-	return s.answer(ctx, to, answer)
-}
-
-func (s *historyServer) depart(d *departure) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	d.abandon()
-	s.leaving = slices.DeleteFunc(s.leaving, func(other *departure) bool { return other == d })
-}
-
-// beginAnswer waits for room. Peers that ask and do not read cannot keep it from others for long.
-func (s *historyServer) beginAnswer() error {
-	select {
-	case s.answers <- struct{}{}:
-		return nil
-	default:
-	}
-	waiting, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	go func() { // apart from the wait below, which would otherwise lose its place in line
-		for ticks := time.Tick(answerPatience / 4); waiting.Err() == nil; <-ticks {
-			s.mu.Lock()
-			if len(s.leaving) > 0 && time.Since(s.leaving[0].since) > answerPatience {
-				shift(&s.leaving).abandon()
-			}
-			s.mu.Unlock()
-		}
-	}()
-	select {
-	case s.answers <- struct{}{}:
-		return nil
-	case <-s.ctx.Done():
-		return s.ctx.Err()
+	*d = departure{time.Now(), cancel}
+	for _, line := range lines {
+		line.depart(d)
 	}
+	return s.answer(ctx, to, answer)
 }
 
 // beginWork takes one of the few places for heavy work, and then gives way for a moment if the loop or
@@ -181,27 +147,33 @@ func (s *historyServer) beginWork(ctx context.Context) error {
 	return nil
 }
 
-func (s *historyServer) endWork() {
+// endWork is told how many bytes the work has read.
+func (s *historyServer) endWork(bytes int) {
 	if s.oneThread {
-		s.rested = s.rested.Add((1 + restFactor) * min(time.Since(s.began), maxCounted))
+		worked := min(time.Since(s.began), maxCounted) + time.Duration(bytes)*sendTime
+		s.rested = s.rested.Add((1 + restFactor) * worked)
 	}
 	<-s.work
 }
 
-func (s *historyServer) read(from wire.Peer, r request) wire.Message {
+func (s *historyServer) read(disk *reading, from wire.Peer, r request) wire.Message {
 	h := s.feed.latest()
+	disk.Disk = overlay{s.store, h}
+	if _, ok := r.message.(*wire.GetManifest); ok {
+		disk.charge(manifestWork)
+	}
 	m, ok := r.message.(*wire.GetReceipt)
 	if !ok {
-		return catchup.Serve(overlay{s.store, h}, from, r.message)
+		return catchup.Serve(disk, from, r.message)
 	}
-	receipt, err := s.receipt(h, m.Position)
+	receipt, err := s.receipt(disk, h, m.Position)
 	if err != nil {
 		return refusal(r.number, err)
 	}
 	return &wire.Receipt{Request: r.number, Receipt: receipt}
 }
 
-func (s *historyServer) receipt(h *head, position uint64) (*proof.Receipt, error) {
+func (s *historyServer) receipt(disk *reading, h *head, position uint64) (*proof.Receipt, error) {
 	if position > h.books.Position {
 		return nil, catchup.ErrFuture
 	}
@@ -209,6 +181,7 @@ func (s *historyServer) receipt(h *head, position uint64) (*proof.Receipt, error
 	if i := slices.IndexFunc(h.recent, func(r recent) bool { return r.block.Header.Position >= position }); i >= 0 {
 		// The oldest block in memory may begin after the position, which the disk then has.
 		if receipt, err := h.recent[i].prover().Receipt(position, history); err == nil {
+			disk.charge(ledger.MaxPayload) // its bundle was hashed again
 			return receipt, nil
 		}
 	}
@@ -216,7 +189,7 @@ func (s *historyServer) receipt(h *head, position uint64) (*proof.Receipt, error
 	if err != nil {
 		return nil, err
 	}
-	block, err := s.store.Block(height)
+	block, err := disk.Block(height)
 	if err != nil {
 		return nil, err
 	}

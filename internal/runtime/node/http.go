@@ -159,7 +159,7 @@ func (n *node) ready() error {
 	if status == nil {
 		return errLoading
 	}
-	timing, silence := n.setup.Timing, time.Since(n.feed.latest().at)
+	silence := time.Since(n.feed.latest().at)
 	switch {
 	case !status.Current:
 		return errNotCurrent
@@ -167,8 +167,13 @@ func (n *node) ready() error {
 		return fmt.Errorf("%d blocks behind", status.KnownHeight-status.Height)
 	case !status.Voting:
 		return errors.New("not voting yet")
-	case silence > 3*(timing.Heartbeat+timing.Seal):
+	case silence > n.longestSilence():
 		return fmt.Errorf("no block for %v", silence.Round(time.Second))
 	}
 	return n.healthy()
+}
+
+// longestSilence is how long a healthy network may go without a block, though it is idle and changes its leader.
+func (n *node) longestSilence() time.Duration {
+	return 3 * (n.setup.Timing.Heartbeat + n.setup.Timing.Seal)
 }

@@ -135,6 +135,7 @@ func (l *loop) publish(now time.Time, c *chain.Committed, timeline validator.Tim
 	summary := summarize(now, c.Block)
 	summary.Timeline = timeline
 	l.feed.publish(c, summary)
+	l.quotas.sealed(now, c.Block)
 	l.metrics.countBlock(summary)
 	if s := l.seen[summary.Round%uint64(len(l.seen))]; s.round == summary.Round {
 		l.metrics.wait.Observe(now.Sub(s.at).Seconds())

@@ -114,7 +114,12 @@ func (r readings) collectQueues(gauge, total sample) {
 	gauge("inbox_messages", "Inputs that wait for the core.", float64(r.inbox.size()))
 	gauge("journal_backlog_bytes", "Records that wait to be written.", float64(r.wal.size()))
 	gauge("keep_backlog_bytes", "Checkpoints, profiles and old blocks that wait to be written.", float64(r.store.Backlog()))
+	if free, size, err := r.store.Space(); err == nil {
+		gauge("disk_free_bytes", "Room that is left on the data folder's disk.", float64(free))
+		gauge("disk_size_bytes", "The size of the data folder's disk.", float64(size))
+	}
 	gauge("send_queue_bytes", "Messages that wait to be sent.", float64(stats.QueuedBytes))
+	gauge("answers_in_memory", "Answers about the past that are being read or sent.", float64(len(r.history.answers.taken)))
 	gauge("followers", "Open streams of updates.", float64(r.followers.count()))
 	for role, name := range []string{"validator", "processor", "auditor"} {
 		gauge("connections", "Open connections, by the peer's role.", float64(stats.Connections[role]), "role", name)

@@ -78,6 +78,7 @@ type node struct {
 	feed      *feed
 	followers followers
 	history   historyServer
+	quotas    quotas
 	evidence  evidence
 	metrics   *metrics
 	pacer     gcPacer
@@ -148,10 +149,11 @@ func (n *node) start() (Core, error) {
 		"journal_intact", live.Floor != nil, "loading", time.Since(began).Round(time.Millisecond))
 	n.feed, n.wal = newFeed(state), newWALWriter(n)
 	n.checkers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1))
+	n.quotas.idleHistoryRate = n.setup.HistoryMiB << 20
 	n.history.start(n)
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
-		Addresses: n.setup.Addresses, Receive: n.receive, Link: n.link, Log: n.log,
+		Addresses: n.setup.Addresses, Receive: n.receive, Admit: n.quotas.admit, Link: n.link, Log: n.log,
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
@@ -173,6 +175,7 @@ func (n *node) run(l *loop) {
 	var workers sync.WaitGroup
 	workers.Go(n.mesh.Serve)
 	workers.Go(n.wal.run)
+	workers.Go(n.watch)
 	if n.options.OwnsProcess {
 		workers.Go(n.paceCollector)
 	}
@@ -196,6 +199,9 @@ func diskFailure(err error) error {
 
 // receive runs on the goroutine that reads the sender's connection.
 func (n *node) receive(from wire.Peer, m wire.Message, size int) {
+	if from.Role != wire.Validator {
+		n.quotas.received(from, m)
+	}
 	if follow, ok := m.(*wire.Follow); ok {
 		n.followers.follow(n, from, follow)
 		time.Sleep(breather)

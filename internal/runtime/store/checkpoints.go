@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,6 +41,8 @@ type checkpoints struct {
 	unnamed  bool // the name of file may not be durable yet
 	unsynced int
 	scratch  []byte // for the chunk being written
+
+	manifests [keptCheckpoints]atomic.Pointer[chain.Manifest] // as last read: the older and the newest
 
 	mu   sync.Mutex
 	held []catchup.Span // complete, oldest first; replaced, never changed
@@ -269,15 +272,35 @@ func (s *Store) Chunk(from uint64, index int) (data []byte, err error) {
 	return data, nil
 }
 
-// Manifest implements catchup.Disk.
+// manifest returns a complete checkpoint's manifest, or nil if it is damaged. It remembers the last few, since
+// each request of a processor for a chunk is checked against one.
+func (c *checkpoints) manifest(span catchup.Span) *chain.Manifest {
+	cached := &c.manifests[0]
+	if held := c.list(); len(held) > 0 && held[len(held)-1] == span {
+		cached = &c.manifests[1]
+	}
+	if m := cached.Load(); m != nil && m.Height == span.Last {
+		return m
+	}
+	m := new(chain.Manifest)
+	if c.dir.load(fmt.Sprintf(manifestName, span.First, span.Last), m) != nil || m.Height != span.Last {
+		return nil
+	}
+	cached.Store(m)
+	return m
+}
+
+// Manifest implements catchup.Disk. The caller must not change it.
 func (s *Store) Manifest(height uint64) (*chain.Manifest, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
 	for _, span := range s.Checkpoints() {
-		var m chain.Manifest
-		if span.Last == height && s.checkpoints.dir.load(fmt.Sprintf(manifestName, span.First, height), &m) == nil && m.Height == height {
-			return &m, nil
+		if span.Last != height {
+			continue
+		}
+		if m := s.checkpoints.manifest(span); m != nil {
+			return m, nil
 		}
 	}
 	return nil, fmt.Errorf("checkpoint %d: %w", height, catchup.ErrGone)

@@ -14,8 +14,8 @@ const (
 	syncBytes = 4 << 20
 	// Above shedBytes of backlog the validator's own checkpoint is given up; another will come. Above
 	// maxBacklog, Keep waits.
-	shedBytes  = 128 << 20
-	maxBacklog = 256 << 20
+	shedBytes  = 64 << 20
+	maxBacklog = 128 << 20
 )
 
 // queue holds what waits for the background writer.
@@ -46,7 +46,7 @@ func sizeOf(k *catchup.Keep) (size int) {
 }
 
 // Keep queues work for the background. Call it after Append has had the records of the same effects.
-// It waits only if the disk is hundreds of megabytes behind.
+// It waits only if the disk is over a hundred megabytes behind.
 func (s *Store) Keep(k catchup.Keep) error {
 	if k.Empty() {
 		return s.Err()

@@ -124,6 +124,12 @@ func (s *Store) recover(root folder, create bool) (err error) {
 	return s.recoverWAL()
 }
 
+// Space returns how many bytes of the disk the store may still use, and the disk's size.
+func (s *Store) Space() (free, total uint64, err error) {
+	usage, err := s.blocks.dir.fs.GetDiskUsage(s.blocks.dir.path)
+	return usage.AvailBytes, usage.TotalBytes, err
+}
+
 // Failed is closed once a write has failed, and after Close. The process should then stop.
 func (s *Store) Failed() <-chan struct{} { return s.stopped }
 

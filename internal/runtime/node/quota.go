@@ -1,0 +1,191 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Each key has three quotas, which all its connections share: for what it sends, for the updates that it
+// follows, and for what it has read from the past. They are apart so that copying old blocks never delays a
+// processor's own payments. Work is counted in bytes, as in ledger.Bundle.Work, and not in time, which on a
+// crowded machine is mostly other people's. Whoever is over a quota waits.
+const (
+	// quotaBurst is the most that a quota can save up.
+	quotaBurst = 16 << 20
+
+	// A client may send sendRate a second, and sendCredit times the work of each of its bundles that is logged.
+	// So a busy processor never meets this quota, and one that sends junk gets little for it.
+	sendRate, sendCredit = 4 << 20, 4
+	// messageWork is the least that a message counts for, and questionWork one that lists the amendments in answer.
+	messageWork, questionWork = 2 << 10, 64 << 10
+
+	// Each update is free for a gateway and its standby. Further copies share followRate.
+	freeUpdates, followRate = 2, 8 << 20
+
+	// defaultHistoryRate holds beside an idle log. It halves beside one of busyLog bytes a second, and so on,
+	// but a reader may always add historyCredit times the log's own rate, and so does catch up.
+	defaultHistoryRate, busyLog, historyCredit = 128 << 20, 1 << 20, 2
+	// requestWork is the least that a request for the past counts for.
+	requestWork = 32 << 10
+)
+
+// bucket is a token bucket that can be overdrawn, since the cost of a read is known only afterwards.
+type bucket struct {
+	mu    sync.Mutex
+	spent float64 // up to quotaBurst is not yet a debt
+	at    time.Time
+}
+
+// add charges work, or gives it back if it is negative.
+func (b *bucket) add(work int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.spent = max(0, b.spent+float64(work))
+}
+
+// take charges work unless the bucket is in debt. If it is, take says how long the debt will last.
+func (b *bucket) take(now time.Time, rate float64, work int) (wait time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if now.After(b.at) {
+		b.spent, b.at = max(0, b.spent-rate*now.Sub(b.at).Seconds()), now
+	}
+	if debt := b.spent - quotaBurst; debt > 0 {
+		return max(breather, time.Duration(debt/rate*float64(time.Second)))
+	}
+	b.spent += float64(work)
+	return 0
+}
+
+// await is take for a caller that waits its turn. It gives up once cancel is closed.
+func (b *bucket) await(cancel <-chan struct{}, rate float64, work int) error {
+	const poll = 50 * time.Millisecond // a block may end the debt early
+	for {
+		wait := b.take(time.Now(), rate, work)
+		if wait == 0 {
+			return nil
+		}
+		select {
+		case <-time.After(min(wait, poll)):
+		case <-cancel:
+			return context.Canceled
+		}
+	}
+}
+
+// quota is what one key has used.
+type quota struct {
+	sent, followed, history bucket
+	answers                 *places
+
+	mu      sync.Mutex
+	updates [2 * recentBlocks]updateCount // by height
+	waiting int                           // requests for the past
+}
+
+type updateCount struct {
+	height uint64
+	copies int
+}
+
+// updateIsFree counts one more copy of the update for a recent height.
+func (q *quota) updateIsFree(height uint64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	count := &q.updates[height%uint64(len(q.updates))]
+	if height > count.height {
+		*count = updateCount{height: height}
+	}
+	count.copies++
+	return count.height == height && count.copies <= freeUpdates
+}
+
+// reserve counts requests that begin to wait, or with a negative number, those that are done. It refuses too many.
+func (q *quota) reserve(requests int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting+requests > maxRequestsOfKey {
+		return false
+	}
+	q.waiting += requests
+	return true
+}
+
+// quotas has a quota for each member that has needed one. The roster bounds their number.
+type quotas struct {
+	idleHistoryRate int // zero for the default
+
+	mu     sync.Mutex
+	byPeer map[wire.Peer]*quota
+	// The log's bytes and the time over which they came, of which the older part fades.
+	logBytes float64
+	logAt    time.Time
+}
+
+// logMemory is roughly the time over which the log's rate is averaged.
+const logMemory = 2 * time.Second
+
+func (qs *quotas) of(peer wire.Peer) *quota {
+	peer.Connection = 0
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	if qs.byPeer == nil {
+		qs.byPeer = map[wire.Peer]*quota{}
+	}
+	if qs.byPeer[peer] == nil {
+		qs.byPeer[peer] = &quota{answers: newPlaces(maxAnswersOfKey)}
+	}
+	return qs.byPeer[peer]
+}
+
+// sealed credits processors with their logged bundles, and notes how busy the log is.
+func (qs *quotas) sealed(now time.Time, b *proof.Block) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	qs.logBytes, qs.logAt = qs.fadedLog(now)+float64(catchup.BlockSize(b)), now
+	for s := range b.Slots {
+		for i, bundle := range b.Slots[s].Bundles() {
+			q := qs.byPeer[wire.Peer{Role: wire.Processor, ID: uint16(bundle.ID.Processor)}]
+			if q != nil && b.Slots[s].Results[i].Skip == ledger.NotSkipped {
+				q.sent.add(-sendCredit * bundle.Work())
+			}
+		}
+	}
+}
+
+func (qs *quotas) fadedLog(now time.Time) float64 {
+	return qs.logBytes * min(1, max(0, 1-now.Sub(qs.logAt).Seconds()/logMemory.Seconds()))
+}
+
+// historyRate returns how many bytes of the past one key may have read in a second.
+func (qs *quotas) historyRate(now time.Time) float64 {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	logRate := qs.fadedLog(now) / logMemory.Seconds()
+	return float64(cmp.Or(qs.idleHistoryRate, defaultHistoryRate))/(1+logRate/busyLog) + historyCredit*logRate
+}
+
+// admit waits until a client's next frame may be read.
+func (qs *quotas) admit(closed <-chan struct{}, from wire.Peer, size int) error {
+	return qs.of(from).sent.await(closed, sendRate, max(size, messageWork))
+}
+
+// received charges a client for what a message costs beyond its size.
+func (qs *quotas) received(from wire.Peer, m wire.Message) {
+	work := 0
+	switch m.(type) {
+	case *wire.Follow, *wire.GetHoldings:
+		work = questionWork
+	}
+	for _, bundle := range wire.Bundles(m) {
+		work += max(0, bundle.Work()-bundle.Size())
+	}
+	qs.of(from).sent.add(work)
+}

@@ -1,0 +1,184 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const connectionsOfKey = 16
+
+// flood has all of a key's connections send a message again and again, and read whatever comes, until the test ends.
+func (f *fixture) flood(key *keys.Private, m wire.Message, receive func(wire.Message)) {
+	var senders sync.WaitGroup
+	f.t.Cleanup(senders.Wait)
+	for range connectionsOfKey {
+		pool := mesh.NewPool(mesh.PoolOptions{
+			Roster: f.Roster, Key: key, Receive: func(_ ledger.ValidatorID, m wire.Message) { receive(m) },
+		})
+		senders.Go(func() {
+			defer pool.Close()
+			for f.t.Context().Err() == nil {
+				pool.Send(m, 0)
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+	}
+}
+
+// checkRationed waits until a flood has got more than a quota's burst, and fails if it then has more than its rate
+// allows. A slow machine only gives the flood more time, so it cannot fail this.
+func checkRationed(t *testing.T, began time.Time, got *atomic.Int64, rate, overdraft int64) {
+	t.Helper()
+	eventually(t, "the flood uses up its burst", func() bool { return got.Load() > quotaBurst/2 })
+	time.Sleep(time.Second)
+	total := got.Load()
+	if allowed := quotaBurst + overdraft + int64(float64(rate)*time.Since(began).Seconds()); total > allowed {
+		t.Errorf("one key got %d MiB, and its quota allows %d", total>>20, allowed>>20)
+	}
+}
+
+func TestOneKeyCannotReadThePastFasterThanItsQuota(t *testing.T) {
+	const rate, blocks = 4 << 20, 48
+	for name, request := range map[string]wire.Message{
+		"blocks":   &wire.GetBlocks{From: 2, Count: 16},
+		"updates":  &wire.GetUpdates{From: 2, Count: 16},
+		"receipts": &wire.GetReceipt{Position: 2},
+		"stream":   &wire.Follow{From: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startWith(t, Options{}, rate>>20)
+			f.current.Store(true)
+			f.pay(blocks, ledger.MaxEntries)
+			size, key := int64(catchup.BlockSize(f.sealer.Blocks[1])), f.Processors[0]
+			if name == "blocks" {
+				key = f.Auditor
+			}
+			var read atomic.Int64
+			began := time.Now()
+			f.flood(key, request, func(m wire.Message) {
+				switch m := m.(type) {
+				case *wire.Blocks:
+					read.Add(size * int64(len(m.Blocks)))
+				case *wire.Updates:
+					read.Add(size * int64(len(m.Updates)))
+				case *wire.Receipt:
+					read.Add(size)
+				case *wire.Update:
+					if m.Header.Height <= blocks-recentBlocks {
+						read.Add(size)
+					}
+				}
+			})
+			logRate := blocks * size / int64(logMemory.Seconds())
+			checkRationed(t, began, &read, rate+historyCredit*logRate, connectionsOfKey*stintBytes)
+			ask[*wire.Receipt](f.connect(f.Processors[1]), &wire.GetReceipt{Position: 2})
+		})
+	}
+}
+
+func TestFollowingRecentBlocksOverAndOverIsRationed(t *testing.T) {
+	t.Parallel()
+	f := start(t, Options{})
+	f.current.Store(true)
+	f.pay(recentBlocks, ledger.MaxEntries)
+	var sent atomic.Int64
+	began := time.Now()
+	f.flood(f.Processors[0], &wire.Follow{From: 2}, func(m wire.Message) {
+		if update, ok := m.(*wire.Update); ok {
+			sent.Add(int64(update.Size()))
+		}
+	})
+	checkRationed(t, began, &sent, followRate, (freeUpdates*recentBlocks+1)*ledger.MaxPayload)
+}
+
+func TestBundlesThatAreNeverLoggedAreRationed(t *testing.T) {
+	t.Parallel()
+	f := start(t, Options{})
+	bundle := f.Writer(0, 1).Bundle(testnet.Transfer(1, "0:1", "1:1", 1))
+	var work atomic.Int64
+	go func() {
+		for {
+			select {
+			case <-f.received:
+				work.Add(int64(wire.MaxSubmitted * bundle.Work()))
+			case <-f.stopped:
+				return
+			}
+		}
+	}()
+	began := time.Now()
+	f.flood(f.Processors[0], &wire.Submit{Bundles: slices.Repeat([]*ledger.Bundle{bundle}, wire.MaxSubmitted)}, nil)
+	checkRationed(t, began, &work, sendRate, int64(connectionsOfKey*wire.MaxSubmitted*bundle.Work()))
+}
+
+// A million transfers a second, each sent twice, for longer than any burst lasts.
+func TestABusyProcessorNeverMeetsItsQuota(t *testing.T) {
+	sealer := testnet.New(testnet.Shape{Processors: 1}).Sealer()
+	bundles := sealer.Traffic(1).Transfers(4, ledger.MaxEntries)
+	block, submit := sealer.Seal(bundles...), &wire.Submit{Bundles: bundles}
+	size, from, now := len(wire.Append(nil, submit)), wire.Peer{Role: wire.Processor}, time.Now()
+	var qs quotas
+	const inFlight = 25 // blocks: a fifth of a second
+	for i := range 2000 {
+		now = now.Add(4 * ledger.MaxEntries * time.Microsecond)
+		for range 2 {
+			if wait := qs.of(from).sent.take(now, sendRate, size); wait > 0 {
+				t.Fatalf("after %d blocks it must wait for %v", i, wait)
+			}
+			qs.received(from, submit)
+		}
+		if i >= inFlight {
+			qs.sealed(now, block)
+		}
+		if !qs.of(from).updateIsFree(uint64(i)+1) || !qs.of(from).updateIsFree(uint64(i)+1) {
+			t.Fatalf("update %d was not free for a gateway and its standby", i+1)
+		}
+	}
+	logRate := float64(size) / (4 * ledger.MaxEntries * time.Microsecond).Seconds()
+	if rate := qs.historyRate(now); rate < 1.5*logRate || rate > 3*logRate {
+		t.Errorf("beside a log of %.0f bytes a second, the past is read at %.0f", logRate, rate)
+	}
+}
+
+func TestOneKeyCannotTakeEveryPlaceForAnswers(t *testing.T) {
+	t.Parallel()
+	f := start(t, Options{})
+	f.current.Store(true)
+	f.pay(64, ledger.MaxEntries)
+	for range connectionsOfKey {
+		hog := f.connect(f.Auditor)
+		for range 8 {
+			hog.Send(&wire.GetBlocks{From: 1, Count: wire.MaxBlocks}, 0)
+		}
+	}
+	eventually(t, "all hogs have asked", func() bool { return f.shows(`{direction="in",kind="GetBlocks"} 128`) })
+	eventually(t, "the key has its share", func() bool { return f.shows("tidewater_answers_in_memory 2\n") })
+	ask[*wire.Receipt](f.connect(f.Processors[0]), &wire.GetReceipt{Position: 1})
+}
+
+func TestAKeyThatReconnectsLeavesBoundedRequestsBehind(t *testing.T) {
+	var s historyServer
+	s.start(new(node))
+	accepted := 0
+	for connection := range uint32(4 * maxRequestsOfKey) {
+		peer := wire.Peer{Role: wire.Processor, Connection: connection}
+		s.queues[peer] = nil // as if a goroutine were serving it, and waiting for the quota
+		if s.add(peer, request{}) {
+			accepted++
+		}
+	}
+	if accepted != maxRequestsOfKey {
+		t.Errorf("%d requests of one key are waiting", accepted)
+	}
+}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// stintBytes is how much a reading may read before it lets others have a turn.
+	stintBytes = 512 << 10
+	// manifestWork is the size of a large manifest.
+	manifestWork = 2 << 20
+)
+
+// reading is the disk as one request sees it. It holds one of the history server's places for work, and
+// charges all that is read to the quota of whoever asked.
+type reading struct {
+	catchup.Disk
+	ctx     context.Context
+	server  *historyServer
+	quota   *quota
+	working bool
+	stint   int // bytes since it took its place
+}
+
+// beginReading waits for the peer's quota, and then for its turn. The caller must end the reading.
+func (s *historyServer) beginReading(ctx context.Context, from wire.Peer) (*reading, error) {
+	r := &reading{Disk: s.store, ctx: ctx, server: s, quota: s.quotas.of(from)}
+	return r, r.resume()
+}
+
+func (r *reading) resume() error {
+	err := r.quota.history.await(r.ctx.Done(), r.server.quotas.historyRate(time.Now()), requestWork)
+	if err == nil {
+		err = r.server.beginWork(r.ctx)
+	}
+	r.working, r.stint = err == nil, 0
+	return err
+}
+
+func (r *reading) end() {
+	if r.working {
+		r.server.endWork(r.stint)
+	}
+	r.working = false
+}
+
+func (r *reading) charge(bytes int) {
+	r.stint += bytes
+	r.quota.history.add(bytes)
+}
+
+// Block pauses between the blocks of a long answer, so that no request holds up the others, or the loop.
+func (r *reading) Block(height uint64) (*proof.Block, error) {
+	if r.stint >= stintBytes || !r.working {
+		r.end()
+		if err := r.resume(); err != nil {
+			return nil, err
+		}
+	}
+	block, err := r.Disk.Block(height)
+	if err == nil {
+		r.charge(catchup.BlockSize(block))
+	}
+	return block, err
+}
+
+func (r *reading) Chunk(from uint64, index int) ([]byte, error) {
+	data, err := r.Disk.Chunk(from, index)
+	r.charge(len(data))
+	return data, err
+}
+
+// Page counts a whole page however few profiles are asked for, since the disk checks it whole.
+func (r *reading) Page(id wire.PageID, count int) ([][]byte, error) {
+	if !r.PageHash(id).IsZero() {
+		r.charge(ledger.ProfilePage * ledger.MaxProfile)
+	}
+	return r.Disk.Page(id, count)
+}
