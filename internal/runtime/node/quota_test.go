@@ -29,7 +29,7 @@ func (f *fixture) flood(key *keys.Private, m wire.Message, receive func(wire.Mes
 			defer pool.Close()
 			for f.t.Context().Err() == nil {
 				pool.Send(m, 0)
-				time.Sleep(20 * time.Millisecond)
+				time.Sleep(5 * time.Millisecond)
 			}
 		})
 	}
