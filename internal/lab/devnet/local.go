@@ -131,7 +131,11 @@ func foundLocal(d Dir, shape Shape) error {
 	f := founding{name: "local test network", seed: rand.Text() + rand.Text(), shape: shape, params: params}
 	f.plan = Plan{Console: ports[0], Authority: ports[1], Gateways: ports[2+2*validators:]}
 	for id := range validators {
-		f.sites = append(f.sites, site{region: "local", address: ports[2+2*id]})
+		region := "local"
+		if os.Getenv("TW_DELAY_MS") != "" {
+			region = fmt.Sprint("r", id%4)
+		}
+		f.sites = append(f.sites, site{region: region, address: ports[2+2*id]})
 		f.plan.Validators = append(f.plan.Validators, Placement{Admin: ports[3+2*id]})
 	}
 	return f.write(d)

@@ -80,11 +80,14 @@ func New(roster *ledger.Roster) *State {
 
 // LastRound returns the round with which the epoch ends, unless it ends early.
 func (s *State) LastRound(params ledger.Params) uint64 {
+	if ledger.Awake {
+		return s.Plan.FirstRound + 10*params.EpochRounds - 1
+	}
 	return s.Plan.FirstRound + params.EpochRounds - 1
 }
 
 // Idle reports whether nothing has happened for a whole window.
-func (s *State) Idle(params ledger.Params) bool { return s.quiet >= params.Window }
+func (s *State) Idle(params ledger.Params) bool { return s.quiet >= params.Window && !ledger.Awake }
 
 // RevealMessage is what the proposer of an epoch's first header signs. A BLS signature is unique, so
 // the proposer can withhold it but not choose it.
@@ -121,6 +124,9 @@ func (s *State) Observe(roster *ledger.Roster, h *proof.Header, slots []proof.Fi
 }
 
 func (s *State) observeSlot(roster *ledger.Roster, slot *proof.Filled) {
+	if !ledger.OnTurn(int(slot.Committee), slot.Round) {
+		return
+	}
 	committee, r := &s.Plan.Committees[slot.Committee], &s.records[slot.Committee]
 	if slot.Fenced() && !committee.Benched || slot.Batch != nil && !slot.Batch.Empty() {
 		s.quiet = 0
@@ -174,12 +180,12 @@ func (s *State) Turn(roster *ledger.Roster, now int64) *State {
 		next.lastSeen, next.lastAsked = append(next.lastSeen, s.Round), append(next.lastAsked, s.Round)
 		next.tardiness = append(next.tardiness, 0)
 	}
-	length, sealer := s.Round+1-s.Plan.FirstRound, []ledger.ValidatorID{s.SealLeader}
+	length, sealer := max((s.Round+1-s.Plan.FirstRound)/ledger.Waves, 1), []ledger.ValidatorID{s.SealLeader}
 	for c := range next.records {
 		r := &next.records[c]
 		// The seal's leader can keep a bundle out by fencing one slot in each window, and nobody can tell
 		// that from a slow committee. So it does not stay after an epoch that would have allowed it.
-		if !s.Plan.Committees[c].Benched && (length-r.certified)*stuckAfter(roster.Genesis.Params) >= length {
+		if !s.Plan.Committees[c].Benched && (length-min(length, r.certified))*stuckAfter(roster.Genesis.Params) >= length {
 			sealer = nil
 		}
 		if !s.Plan.Committees[c].Benched && r.fenced >= min(stuckAfter(roster.Genesis.Params), length/2+1) {

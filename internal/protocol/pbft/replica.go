@@ -199,6 +199,15 @@ func (r *Replica) Accept(sequence uint64, digest canon.Hash) bool {
 	if s.accepted == nil || *s.accepted != statement {
 		s.accepted, r.out.Accepted = &statement, append(r.out.Accepted, statement)
 	}
+	if onePhase && r.Window > 1 || chained && r.Window == 1 {
+		commit := statement
+		commit.Phase = proof.Commit
+		if s.votes[1] == nil || s.votes[1].Statement != commit {
+			s.votes[1] = r.cast(&Vote{}, commit)
+			s.votes[0] = s.votes[1]
+		}
+		return true
+	}
 	// With the prepare certificate known already, the prepare vote would be of no use.
 	if !r.commit(s) && (s.votes[0] == nil || s.votes[0].Statement != statement) {
 		s.votes[0] = r.cast(&Vote{}, statement)
@@ -284,7 +293,8 @@ func (r *Replica) learn(c *proof.Certificate) {
 
 // Collect counts votes that were sent to this member as leader.
 func (r *Replica) Collect(from ledger.ValidatorID, vote *Vote) error {
-	if vote.Instance != r.Instance || !r.Group.Fits(vote.Signers) || r.Leader(vote.View) != r.Self {
+	collects := gathered && r.Window > 1 && vote.Phase == proof.Commit
+	if vote.Instance != r.Instance || !r.Group.Fits(vote.Signers) || r.Leader(vote.View) != r.Self && !collects {
 		return ErrMisplaced
 	}
 	threshold := r.Group.Quorum()
@@ -295,6 +305,10 @@ func (r *Replica) Collect(from ledger.ValidatorID, vote *Vote) error {
 		return r.collectReport(from, vote)
 	case vote.Phase == proof.Complaint:
 		if threshold = r.blocking(); !r.Heeds(vote) {
+			return nil
+		}
+	case collects:
+		if !r.open(vote.Sequence) || r.Decision(vote.Sequence) != nil {
 			return nil
 		}
 	case !r.awaits(vote.Statement):

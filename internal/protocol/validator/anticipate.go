@@ -25,7 +25,7 @@ func (v *Validator) workAhead() {
 		ledger.CheckSignatures(v.network, s.uncheckedBundles[:n])
 		s.uncheckedBundles = s.uncheckedBundles[n:]
 		v.wake(v.now)
-	} else if waiting == 0 && len(v.seal.candidates) == 0 {
+	} else if (waiting == 0 || short && s.round(v.sealedRound()+1).sent >= v.grid.working-1) && len(v.seal.candidates) == 0 {
 		v.anticipate()
 	}
 	if v.deadline.After(v.now) && v.state.HashChunk() {
@@ -42,6 +42,7 @@ func (v *Validator) anticipate() {
 	for size := 0; s.anticipated < len(slots); s.anticipated++ {
 		offers := slots[s.anticipated].offers
 		switch {
+		case !ledger.OnTurn(s.anticipated, v.sealedRound()+1):
 		case size >= bytesPerStep:
 			v.wake(v.now)
 			return
@@ -59,7 +60,8 @@ func (v *Validator) anticipate() {
 
 func (s *spread) countFences(block *proof.Block) {
 	for i := range block.Slots {
-		if slot := &block.Slots[i]; slot.Fenced() {
+		if slot := &block.Slots[i]; !ledger.OnTurn(int(slot.Committee), slot.Round) {
+		} else if slot.Fenced() {
 			s.fences[slot.Committee]++
 		} else {
 			s.fences[slot.Committee] = 0

@@ -75,7 +75,7 @@ func (v *Validator) settlePool(block *proof.Block) {
 			}
 		}
 		// A leader answers only for the rounds that fell due after it took over.
-		if int(slot.Committee) != v.grid.self.row || v.lane != nil && slot.Round <= v.lane.viewRound {
+		if int(slot.Committee) != v.grid.self.row || !ledger.OnTurn(int(slot.Committee), slot.Round) || v.lane != nil && slot.Round <= v.lane.viewRound {
 			continue
 		}
 		age += ageOfRound

@@ -36,7 +36,7 @@ func (v *Validator) onOwnCertificate(c *proof.Certificate) {
 			}
 		}
 	}
-	if loud && v.oneOfFew(c, len(l.members)) || l.leader() == v.Self {
+	if loud && v.oneOfFew(c, len(l.members)) || l.leader() == v.Self && (!xG || v.seal.view > 0) {
 		v.passToSealLeader(slot)
 	}
 }
@@ -88,7 +88,11 @@ func (v *Validator) checkCertificates() bool {
 		return false
 	}
 	complete := s.unchecked[0].previewed || v.certifiedIn(s.round(v.sealedRound()+1))+len(s.unchecked) >= v.grid.working
-	if !complete && len(s.unchecked) < claimsPerStep && !v.reached(s.unchecked[0].at.Add(v.Timing.Fetch/4)) {
+	if short && !s.unchecked[0].previewed {
+		number := s.unchecked[0].Sequence
+		complete = v.certifiedIn(s.round(number))+len(s.unchecked) >= v.grid.on(number)
+	}
+	if !xL && !complete && len(s.unchecked) < claimsPerStep && !v.reached(s.unchecked[0].at.Add(v.Timing.Fetch/4)) {
 		return false
 	}
 	var claims []keys.Claim
@@ -103,7 +107,7 @@ func (v *Validator) checkCertificates() bool {
 		}
 	}
 	s.unchecked = s.unchecked[n:]
-	allGood := v.Scheme.Verify(claims...)
+	allGood := xL || v.Scheme.Verify(claims...)
 	for i, o := range offers {
 		switch {
 		case !v.worthChecking(o):
@@ -143,7 +147,7 @@ func (v *Validator) refuseCertificate(o offered) {
 // and this way it is done while the slowest committee is still being waited for.
 func (v *Validator) preview() {
 	s := v.seal
-	if !s.replica.Leading() || len(v.grid.rows) < claimsPerStep {
+	if xO || xN || !s.replica.Leading() || len(v.grid.rows) < claimsPerStep {
 		return
 	}
 	for number := v.sealedRound() + 1; number <= min(v.clock.last+1, v.state.Horizon()); number++ {
@@ -190,6 +194,9 @@ func (v *Validator) onPreview(from ledger.ValidatorID, m *wire.Preview) {
 // excused reports whether this validator may vote for a header without checking a certificate's signature.
 // One for a round that is not due yet is always checked, since it would move the clock.
 func (v *Validator) excused(c *proof.Certificate) bool {
+	if xO {
+		return true
+	}
 	fleet := v.seal.replica.Group
 	seat := fleet.Seat(v.Self)
 	return seat >= 0 && c.Sequence <= v.clock.last && excused(seat, len(fleet.Members), int(c.Committee), len(v.grid.rows))

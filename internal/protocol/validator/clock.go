@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"slices"
 	"time"
 
@@ -26,7 +27,6 @@ type clock struct {
 // inFlight is how many rounds may be due and unsealed: one with the seal, and one with the committees. More
 // would only queue, and a round costs much the same however little it holds. So when the fleet is short of
 // CPU, rounds grow longer and fuller until it copes.
-const inFlight = 2
 
 // restartClock makes the epoch's first round due soon, leaving time for bundles to reach their new owners.
 func (v *Validator) restartClock() {
@@ -40,7 +40,7 @@ func (v *Validator) restartClock() {
 func (v *Validator) stepClock() {
 	c := &v.clock
 	for {
-		blocked := c.last >= min(v.state.Horizon(), v.sealedRound()+inFlight) || c.seen < c.last
+		blocked := c.last >= min(v.state.Horizon(), v.sealedRound()+inFlight) || c.seen+v.unseen() < c.last
 		resting := v.idle()
 		if c.blocked && !blocked || c.resting && !resting {
 			c.notBefore = v.now
@@ -76,17 +76,31 @@ func (v *Validator) fallDue(round uint64, at time.Time) {
 // sawRound takes in how many working committees, other than one that this validator leads, are known
 // to have sent their batch for a round.
 func (v *Validator) sawRound(round uint64, committees int) {
-	c, others := &v.clock, v.grid.working
-	if v.lane != nil && v.lane.leader() == v.Self && !v.lane.benched {
+	c, others := &v.clock, v.grid.on(round)
+	if v.lane != nil && v.lane.leader() == v.Self && !v.lane.benched && ledger.OnTurn(int(v.lane.committee), round) {
 		others--
 	}
 	if 2*committees > others && committees > 0 {
+		if l := v.lane; short && l != nil && round == c.last+1 && !c.blocked && !c.resting {
+			// A small jump should not move the moment at which writers aim.
+			if jump := c.lastAt.Add(v.params.Round).Sub(v.now); jump > 0 && l.lead > 0 {
+				l.lead = max(l.lead-jump, 0)
+			}
+		}
 		v.fallDue(round, v.now)
 	}
 	if 3*committees < others || round <= c.seen {
 		return
 	}
 	c.seen, v.spread.round(round).seen = round, v.now
+	if short {
+		if due := v.spread.round(round).due; due.IsZero() || v.now.Sub(due) <= 110*time.Millisecond {
+			c.ahead = 0
+		} else if c.ahead++; c.ahead >= 6 {
+			c.lastAt, c.ahead = c.lastAt.Add(20*time.Millisecond), 0
+		}
+		return
+	}
 	if round != c.last || v.now.Sub(c.lastAt) <= v.params.Round/2 {
 		c.ahead = 0
 	} else if c.ahead++; c.ahead >= 3 {
@@ -100,6 +114,9 @@ func (v *Validator) sawRound(round uint64, committees int) {
 
 // timeToPropose reports whether this committee's leader should fill its slot in a round now.
 func (v *Validator) timeToPropose(round uint64) bool {
+	if short {
+		return v.shortTimeToPropose(round)
+	}
 	c, lead := &v.clock, v.lane.lead
 	switch {
 	case round == c.last:
@@ -112,6 +129,9 @@ func (v *Validator) timeToPropose(round uint64) bool {
 
 // lateness returns, as the seal's leader, how each committee did in a round against the median.
 func (v *Validator) lateness(number uint64) []time.Duration {
+	if short {
+		return v.shortLateness(number)
+	}
 	slots := v.spread.round(number).slots
 	late := make([]time.Duration, len(slots))
 	for c := range slots {
@@ -129,6 +149,10 @@ func (v *Validator) lateness(number uint64) []time.Duration {
 // heedLateness moves the lead a quarter of the way. It also leaks, so that the committees cannot drift
 // together, and is bounded, so that a lying leader of the seal costs less than a round.
 func (v *Validator) heedLateness(m *wire.Draft) {
+	if short {
+		v.shortHeed(m)
+		return
+	}
 	if l := v.lane; l != nil && len(m.Lateness) == len(v.grid.rows) {
 		bound := v.params.Round / 2
 		late := min(max(m.Lateness[l.committee], -bound), bound)

@@ -71,7 +71,7 @@ func (v *Validator) closeRound(number uint64) (certificates proof.Certificates, 
 		}
 	}
 	present := v.present(certificates)
-	if v.sawRound(number, present); present == v.grid.working {
+	if v.sawRound(number, present); present == v.grid.on(number) {
 		return certificates, batches, true
 	}
 	// A certificate that came in time is not fenced because this leader is behind with its checking.

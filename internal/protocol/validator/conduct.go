@@ -126,6 +126,7 @@ func (v *Validator) judgeLane(block *proof.Block) {
 	}
 	for i := int(l.committee); i < len(block.Slots); i += len(v.grid.rows) {
 		switch s := &block.Slots[i]; {
+		case !ledger.OnTurn(int(s.Committee), s.Round):
 		case !s.Fenced():
 			l.progress(s.Round)
 			l.strikes.add(false)

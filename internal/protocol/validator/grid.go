@@ -17,6 +17,7 @@ type grid struct {
 	column []ledger.ValidatorID // this validator's, without itself
 	// working is the number of committees that are not benched.
 	working int
+	byWave  []int
 	// near is who to stay connected to, apart from the seal's leader.
 	near []ledger.ValidatorID
 	// upcoming is this validator's committee in the next epoch, and warming whether to connect to it yet.
@@ -32,6 +33,7 @@ type place struct {
 func newGrid(plan *proof.Plan, next [][]ledger.ValidatorID, validators int, self ledger.ValidatorID) grid {
 	g := grid{places: make([]place, max(validators, int(self)+1))}
 	size := len(plan.Committees[0].Members)
+	g.byWave = make([]int, ledger.Waves)
 	for c, committee := range plan.Committees {
 		g.rows = append(g.rows, slices.Clip(committee.Members))
 		for seat, id := range committee.Members {
@@ -39,8 +41,10 @@ func newGrid(plan *proof.Plan, next [][]ledger.ValidatorID, validators int, self
 		}
 		if !committee.Benched {
 			g.working++
+			g.byWave[uint64(c)%ledger.Waves]++
 		}
 	}
+	g.working /= int(ledger.Waves)
 	for i, id := range plan.Reserves {
 		row := i % len(g.rows)
 		g.places[id], g.rows[row] = place{row, i % size, false}, append(g.rows[row], id)
@@ -68,6 +72,8 @@ func newGrid(plan *proof.Plan, next [][]ledger.ValidatorID, validators int, self
 func (g *grid) sits(id ledger.ValidatorID, committee int) bool {
 	return int(id) < len(g.places) && g.places[id].seated && g.places[id].row == committee
 }
+
+func (g *grid) on(round uint64) int { return g.byWave[round%ledger.Waves] }
 
 // third is the least number of working committees that makes a third of them.
 func (g *grid) third() int { return (g.working + 2) / 3 }

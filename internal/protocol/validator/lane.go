@@ -24,6 +24,7 @@ type lane struct {
 	certified uint64    // the highest round known to be certified
 	stalled   time.Time // since when the round after it has been due, or zero
 	strikes   strikes
+	proposed  uint64
 	lead      time.Duration // how long before a round is due its leader proposes
 	loudUntil uint64        // the round up to which this member advertises its committee's certificates
 
@@ -112,6 +113,10 @@ func (v *Validator) flushLane() {
 	l := v.lane
 	out := v.drain(l.replica)
 	for _, vote := range out.Votes {
+		if xG && vote.Phase == proof.Commit {
+			v.cast(v.collector(), &wire.Vote{Vote: *vote})
+			continue
+		}
 		v.cast(l.replica.Leader(vote.View), &wire.Vote{Vote: *vote})
 	}
 	announce := func(m wire.Message) {
@@ -121,6 +126,9 @@ func (v *Validator) flushLane() {
 	}
 	for _, certificate := range out.Certified {
 		m := &wire.Certified{Certificate: *certificate}
+		if xG && m.Phase == proof.Commit && v.grid.places[v.seal.leader()].row != v.grid.self.row {
+			v.send(v.seal.leader(), m)
+		}
 		if announce(m); answerTo(m.Phase) != 0 {
 			v.ask(m, answerTo(m.Phase), m.Sequence)
 		}
@@ -136,7 +144,7 @@ func (v *Validator) flushLane() {
 // are fenced meanwhile. While the seal stalls, no further slot falls due, and so it does not run.
 func (v *Validator) fedUpWithLane() bool {
 	l := v.lane
-	if l.stalled.IsZero() && l.certified < v.clock.last {
+	if l.stalled.IsZero() && ledger.NextTurn(int(l.committee), l.certified) <= v.clock.last {
 		l.stalled = v.now
 	}
 	if !l.stalled.IsZero() || !l.active {

@@ -99,7 +99,8 @@ func (v *Validator) settleWatch(block *proof.Block) {
 	}
 	if l.leader() == v.Self || slices.Contains(block.Nonces(), l.watch.nonce) {
 		l.watch = watch{}
-	} else if l.watch.age += len(block.Slots) / len(v.grid.rows); l.watch.age >= nonceOverdue {
+	} else if turns := v.turnsIn(block); turns == 0 {
+	} else if l.watch.age += turns; l.watch.age >= nonceOverdue {
 		v.send(l.leader(), &wire.Hello{Nonce: l.watch.nonce, Forwarded: true})
 	}
 }

@@ -17,9 +17,11 @@ func (v *Validator) stepOrder() {
 	l.replica.Voting = v.mayOrder()
 	v.noticeLaneView()
 	for round := v.sealedRound() + 1; round <= v.state.Horizon(); round++ {
-		v.stepSlot(round)
+		if ledger.OnTurn(int(l.committee), round) {
+			v.stepSlot(round)
+		}
 	}
-	if _, last := l.replica.Accepted(v.state.Epoch().LastRound(v.params)); last && l.replica.Leading() {
+	if _, last := l.replica.Accepted(ledger.NextTurn(int(l.committee), v.state.Epoch().LastRound(v.params)-ledger.Waves)); last && l.replica.Leading() {
 		v.sendAhead()
 	}
 	v.reviewPool()
@@ -54,13 +56,14 @@ func (v *Validator) stepSlot(round uint64) {
 func (v *Validator) propose(round uint64) {
 	l := v.lane
 	m := &wire.Proposal{Statement: proof.Statement{Instance: l.replica.Instance, Phase: proof.Prepare, View: l.view, Sequence: round}}
-	if round >= v.clock.last {
+	if round+v.unseen() >= v.clock.last {
 		m.Batch = &ledger.Batch{Epoch: m.Term, Round: round, Committee: l.committee, Nonces: v.chooseNonces(), Bundles: v.take()}
 		m.Digest = m.Batch.Digest()
 	}
 	if !l.replica.Accept(round, m.Digest) {
 		return
 	}
+	l.proposed = max(l.proposed, round)
 	m.Signature = v.Identity.Sign(m.ProposalMessage(v.network))
 	v.record(v.Self, m)
 	if m.Batch != nil {
@@ -73,6 +76,10 @@ func (v *Validator) propose(round uint64) {
 	v.deal(m)
 	for _, id := range v.spread.subscribers {
 		v.cast(id, m)
+	}
+	if xP {
+		v.ask(m, proof.Commit, round)
+		return
 	}
 	v.ask(m, proof.Prepare, round)
 }
@@ -95,7 +102,7 @@ func (v *Validator) onOwnProposal(m *wire.Proposal) {
 	for _, id := range v.spread.subscribers {
 		v.send(id, m)
 	}
-	if m.Sequence > v.clock.last+2 { // its bundles would wait for rounds that are not due yet
+	if m.Sequence > v.clock.last+2+2*v.unseen() { // its bundles would wait for rounds that are not due yet
 		v.event("batch_early", "round %d in round %d", m.Sequence, v.clock.last)
 		l.strikes.add(true)
 	}
@@ -117,7 +124,7 @@ func (v *Validator) checkBundles(batch *ledger.Batch) error {
 		if !b.Authentic(v.network) || v.state.Books().Of(b.ID.Processor) == nil {
 			return errors.New("a bundle is forged")
 		}
-		if v.plan().Owner(b.ID) != int(batch.Committee) {
+		if !v.backs(int(batch.Committee), v.plan().Owner(b.ID)) {
 			return errors.New("a bundle is of another committee's bucket")
 		}
 	}

@@ -60,6 +60,9 @@ func (v *Validator) keep(b *ledger.Bundle, share int) *pooled {
 }
 
 func (v *Validator) onSubmit(from wire.Peer, m *wire.Submit) {
+	if v.aimed(from, m) {
+		return
+	}
 	books := v.state.Books()
 	for _, b := range m.Bundles {
 		if v.pool.byID[b.ID] != nil || books.Spent(b.ID) || !books.Genuine(b) {

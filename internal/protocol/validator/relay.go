@@ -38,7 +38,9 @@ func (v *Validator) onQuestion(from ledger.ValidatorID, m wire.Message, answer p
 		if m = v.checkedCopy(m); m == nil {
 			return
 		}
-		v.sendToRow(v.send, m)
+		if _, draft := m.(*wire.Draft); !draft || v.passedDraft < s.height || s.view > 0 || len(s.relayed) > 0 {
+			v.sendToRow(v.send, m)
+		}
 		if answer.Phase != 0 && answer.Phase <= proof.Commit && !slices.Contains(s.relayed, answer) {
 			s.relayed = append(s.relayed, answer)
 		}
@@ -141,7 +143,9 @@ func (v *Validator) scheduleSum(g *gathering) {
 	case named >= reachable:
 		wait = 0
 	case named >= ledger.Quorum(len(row)) && g.sent < ledger.Quorum(len(row)):
-		wait = v.Timing.Aggregator / 16
+		if wait = v.Timing.Aggregator / 16; xS {
+			wait = 2 * time.Millisecond
+		}
 	case g.sent == 0 && g.statement.Phase <= proof.Commit:
 		wait = v.Timing.Aggregator
 	}

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -48,6 +49,9 @@ func (v *Validator) batchRoom() int {
 func (v *Validator) settleRoom(block *proof.Block) {
 	for i := range block.Slots {
 		s := &block.Slots[i]
+		if !ledger.OnTurn(int(s.Committee), s.Round) {
+			continue
+		}
 		if strain := &v.room.strain[s.Committee]; s.Fenced() {
 			*strain = 2*relief + int(v.params.Window)
 		} else {

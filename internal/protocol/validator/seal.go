@@ -72,7 +72,7 @@ func (v *Validator) onSealMessage(from ledger.ValidatorID, m wire.Message, relay
 			v.postponeDraft(from, m, relay)
 			return nil
 		}
-		answer, err = m.Header.Statement(proof.Prepare, m.View), v.onDraft(m)
+		answer, err = m.Header.Statement(sealPhase(), m.View), v.onDraft(m)
 	case *wire.Certified:
 		answer, err = m.Statement, s.replica.Certified(&m.Certificate)
 		answer.Phase = answerTo(m.Phase)
@@ -154,6 +154,7 @@ func (v *Validator) stepSeal() {
 	if owed {
 		v.considerHeader()
 	}
+	v.releaseSeal()
 	if v.preview(); !busy && v.deadline.After(v.now) && len(v.out.Cast) == 0 {
 		v.workAhead()
 	} else if len(v.spread.uncheckedBundles) > 0 || len(s.candidates) == 0 {
@@ -207,6 +208,11 @@ func (v *Validator) fedUpWithSeal() bool {
 func (v *Validator) onFutureSeal(from ledger.ValidatorID, m wire.Message) {
 	if relay, ok := m.(*wire.Relay); ok {
 		m = relay.Inner
+		// The row need not wait until its aggregator has committed the block before.
+		if draft, ok := m.(*wire.Draft); ok && xC && from == v.seal.leader() && draft.View == 0 && draft.Header.Height > v.passedDraft {
+			v.passedDraft = draft.Header.Height
+			v.sendToRow(v.send, draft)
+		}
 	}
 	if draft, ok := m.(*wire.Draft); ok && draft.Previous != nil && draft.Previous.Instance == v.seal.replica.Instance {
 		// The sender may have passed it on unchecked, so for a bad one it only loses the right to send more.

@@ -25,7 +25,7 @@ type stagger struct{ credit int }
 // staggering returns how long this leader may put off a round's batch for the seal before it.
 func (v *Validator) staggering(round uint64) time.Duration {
 	switch {
-	case round != v.sealedRound()+2 || v.stagger.credit < fullCredit/2:
+	case short || round != v.sealedRound()+2 || v.stagger.credit < fullCredit/2:
 		return 0
 	case v.spread.round(round-1).sent < v.grid.working-1: // that seal waits for a fence, not for the machines
 		return 0

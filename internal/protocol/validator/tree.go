@@ -88,9 +88,9 @@ func (v *Validator) reviewAggregators() {
 		a.silent, a.late = a.silent+1, a.late+1
 		switch {
 		case row == v.grid.self.row:
-		case a.silent > 2:
+		case a.silent > 2 && !xC || a.silent > 24:
 			v.replaceAggregator(row)
-		case a.late > maxLate:
+		case a.late > maxLate && !xC || a.late > 3*maxLate:
 			// It may be the row that is slow, so this is not held against the aggregator.
 			if other := v.choose(v.grid.rows[row], a.id); v.serves(other) && v.nearby(other) {
 				*a = aggregator{id: other, chosen: true}
@@ -150,6 +150,9 @@ func (v *Validator) flushSeal() {
 	v.noticeSealView()
 	out := v.drain(s.replica)
 	for _, certificate := range out.Certified {
+		if v.holdSeal(certificate) {
+			continue
+		}
 		v.announce(&wire.Certified{Certificate: *certificate}, answerTo(certificate.Phase))
 	}
 	if out.NewView != nil {
@@ -193,7 +196,7 @@ func (v *Validator) onSealVote(from ledger.ValidatorID, vote *pbft.Vote) error {
 		return v.gather(from, vote)
 	}
 	v.heardAggregator(from)
-	inTime := vote.Phase == proof.Prepare && s.replica.Highest(s.height) == nil
+	inTime := vote.Phase == sealPhase() && s.replica.Highest(s.height) == nil
 	if a := &v.conduct.aggregators[row]; a.id == from && inTime && vote.Signers.Count() >= ledger.Quorum(len(v.grid.rows[row])) {
 		a.late = 0
 	}

@@ -55,7 +55,7 @@ func (v *Validator) considerHeader() {
 	if head := v.state.Head(); head != nil {
 		s.draft.Previous = &head.Seal
 	}
-	v.announce(s.draft, proof.Prepare)
+	v.announce(s.draft, sealPhase())
 }
 
 // currentHeader returns the header of this view, if it is known, and whether a quorum has prepared it.
@@ -148,7 +148,7 @@ func (v *Validator) timelyHeader(c *candidate) bool {
 		number, certified := v.sealedRound()+1+uint64(i/len(committees)), v.present(c.Certificates[i:i+len(committees)])
 		v.sawRound(number, certified)
 		// The leader's grace starts later than the round is due, so a voter with half of it rarely waits.
-		timely = timely && (certified == v.grid.working || v.graceOver(number, certified, time.Time{}, v.grace()/2))
+		timely = timely && (certified == v.grid.on(number) || v.graceOver(number, certified, time.Time{}, v.grace()/2))
 	}
 	ahead := time.Unix(0, c.Header.Time).Sub(v.now) - maxSkew
 	return timely && (ahead <= 0 || v.reached(v.now.Add(ahead)))

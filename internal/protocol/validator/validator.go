@@ -46,19 +46,22 @@ type Validator struct {
 	yielded  bool // the last Step put off its heavy work
 
 	// These last as long as the process.
-	peers     peers
-	early     early
-	pool      pool
-	room      room
-	clock     clock
-	stagger   stagger
-	sync      syncer
-	rejoin    rejoin
-	hails     []asked // as the seal's leader, oldest first
-	reads     []read
-	readsRest time.Time // before which only reads that cost nothing are answered
-	conduct   conduct
-	patience  patience
+	peers       peers
+	early       early
+	pool        pool
+	room        room
+	clock       clock
+	stagger     stagger
+	sync        syncer
+	rejoin      rejoin
+	hails       []asked // as the seal's leader, oldest first
+	reads       []read
+	readsRest   time.Time // before which only reads that cost nothing are answered
+	conduct     conduct
+	patience    patience
+	wavePhase   []time.Duration
+	heldSeal    *proof.Certificate
+	passedDraft uint64
 	// These start afresh with each epoch.
 	grid   grid
 	spread spread
@@ -288,7 +291,7 @@ func (v *Validator) Status() Status {
 	}
 	if next := v.sealedRound() + 1; v.clock.last >= next {
 		for c, slot := range v.spread.round(next).slots {
-			if len(slot.offers) == 0 && !v.plan().Committees[c].Benched {
+			if len(slot.offers) == 0 && ledger.OnTurn(c, next) && !v.plan().Committees[c].Benched {
 				s.Awaited = append(s.Awaited, c)
 			}
 		}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -18,11 +19,35 @@ const (
 // Submit offers bundles for ordering. It has no answer but an Update. A validator that does not lead
 // the committee that owns a bundle passes it to the one that does; a member of that committee also
 // keeps it, and complains if it is not sealed in good time.
-type Submit struct{ Bundles []*ledger.Bundle }
+type Submit struct {
+	Bundles []*ledger.Bundle
+	Round   uint64 // aimed at, or 0
+	Stamp   uint64 // the writer's clock, if it wants an Aim
+	Hops    uint8  // backup owners so far
+}
+
+// Aim tells a writer the leader's next round, and how long it was until then.
+type Aim struct {
+	Stamp, Aimed, Round uint64
+	Slack               time.Duration
+	Committee           uint16
+}
+
+// Code implements canon.Value.
+func (m *Aim) Code(c *canon.Codec) {
+	canon.U64(c, &m.Stamp)
+	canon.U64(c, &m.Aimed)
+	canon.U64(c, &m.Round)
+	canon.U64(c, &m.Slack)
+	canon.U16(c, &m.Committee)
+}
 
 // Code implements canon.Value.
 func (m *Submit) Code(c *canon.Codec) {
 	canon.List(c, &m.Bundles, MaxSubmitted, canon.Required[ledger.Bundle])
+	canon.U64(c, &m.Round)
+	canon.U64(c, &m.Stamp)
+	canon.U8(c, &m.Hops)
 }
 
 // Hello asks any validator to get a nonce into a batch of its committee.

@@ -29,7 +29,7 @@ var kinds = []Message{
 	20: (*Submit)(nil), 21: (*Hello)(nil), 22: (*GetBlocks)(nil), 23: (*Blocks)(nil), 24: (*Refusal)(nil),
 	// Between clients and validators.
 	30: (*Follow)(nil), 31: (*Routes)(nil), 32: (*Update)(nil), 33: (*GetBalances)(nil), 34: (*Balances)(nil),
-	35: (*GetReceipt)(nil), 36: (*Receipt)(nil),
+	35: (*GetReceipt)(nil), 36: (*Receipt)(nil), 37: (*Aim)(nil),
 	// For catching up and for retention; GetProfile is from clients.
 	40: (*GetManifest)(nil), 41: (*Manifest)(nil), 42: (*GetChunk)(nil), 43: (*Chunk)(nil), 44: (*GetPage)(nil),
 	45: (*Page)(nil), 46: (*GetHoldings)(nil), 47: (*Holdings)(nil), 48: (*GetProfile)(nil), 49: (*Profile)(nil),

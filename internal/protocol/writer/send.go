@@ -79,6 +79,7 @@ func (w *Writer) stepBundles() {
 			w.out.Fatal = fmt.Errorf("cutting bundle %d: %w", number, err)
 			return
 		}
+		nUnaimed.Add(1)
 		w.launch(bundle, taken.askers)
 	}
 }

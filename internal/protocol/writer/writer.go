@@ -63,6 +63,7 @@ type Writer struct {
 	outbox     outbox
 	routes     routes
 	reads      reads
+	aim        aim
 }
 
 // New starts a Writer, which begins by learning the log. Call Step next.
@@ -91,6 +92,8 @@ func New(now time.Time, config Config) *Writer {
 func (w *Writer) Receive(now time.Time, from ledger.ValidatorID, m wire.Message) {
 	w.now = now
 	switch m := m.(type) {
+	case *wire.Aim:
+		w.onAim(m)
 	case *wire.Routes:
 		w.onRoutes(from, m)
 	case *wire.Update:
@@ -142,7 +145,10 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.stepNonces()
 	w.stepResends()
 	w.stepGeneration()
-	w.stepBundles()
+	if !w.stepAimed() {
+		w.stepBundles()
+	}
+	w.stepProbe()
 	w.stepNeighbours()
 	if len(w.entries.told) > 0 { // the rest of a block's work, once its answers have left
 		w.after(time.Millisecond)

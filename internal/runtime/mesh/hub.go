@@ -43,6 +43,7 @@ const (
 // hub is what a Mesh and a Pool have in common: the links, and dialling validators. Its lock comes
 // before any link's.
 type hub struct {
+	place      int // 0 for a client
 	tls        *tls.Config
 	addresses  map[ledger.ValidatorID]string
 	log        *slog.Logger

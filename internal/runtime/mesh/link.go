@@ -181,6 +181,8 @@ func (l *link) adopt(c *conn) {
 func (l *link) read(c *conn) {
 	h := l.hub
 	r := reader{conn: c, in: c.tls, limits: h.limits(l.peer.Role), budget: &h.budget, asked: &h.asked}
+	receive, stop := h.delayed(l.peer)
+	defer stop()
 	err := r.run(func(frame []byte) error {
 		m, err := wire.Decode(frame)
 		if err != nil {
@@ -188,7 +190,7 @@ func (l *link) read(c *conn) {
 		}
 		h.meter.count(m, In, len(frame))
 		l.touch()
-		h.receive(l.peer, m, len(frame))
+		receive(l.peer, m, len(frame))
 		return nil
 	})
 	if errors.Is(err, errAbuse) {

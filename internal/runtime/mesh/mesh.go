@@ -69,6 +69,7 @@ func New(o Options) *Mesh {
 		limits: func(role wire.Role) limits { return byRole[role] },
 		below:  func(peer wire.Peer) bool { return uint16(o.Self) < peer.ID },
 	}}
+	m.place = 1 + int(o.Self)%4
 	m.start(o.Books.Roster, o.Key, o.Idle)
 	m.SetBooks(o.Books)
 	return m

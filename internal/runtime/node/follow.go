@@ -12,6 +12,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
+var chained = ledger.X("c")
+
 var errNotCurrent = errors.New("this validator has not reached the present yet")
 
 // followers are the processors' streams of updates. Each is a goroutine with its own place in the log and
@@ -96,7 +98,7 @@ func (n *node) stream(ctx context.Context, to wire.Peer, request *wire.Follow) e
 				return err
 			}
 		}
-		if next > h.height {
+		if next > h.height || chained && next == h.height {
 			select {
 			case <-h.stale:
 			case <-ctx.Done():

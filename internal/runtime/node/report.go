@@ -68,6 +68,9 @@ func summarize(now time.Time, b *proof.Block) Block {
 		filled, slot := &b.Slots[i], &summary.Slots[i]
 		*slot = Slot{Round: filled.Round, Committee: filled.Committee, Kind: "fence"}
 		if filled.Fenced() {
+			if !ledger.OnTurn(int(filled.Committee), filled.Round) {
+				slot.Kind = "off"
+			}
 			continue
 		}
 		if slot.Kind, slot.View = "nil", filled.Certificate.View; filled.HasBatch() {
