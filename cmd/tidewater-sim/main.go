@@ -30,14 +30,21 @@ func main() {
 	for _, s := range sim.Scenarios {
 		names = append(names, s.Name)
 	}
-	var c command
-	parsed := kong.Parse(&c, kong.Description("Runs whole networks through faults and liars, and checks every promise."),
+	var commands struct {
+		Check command     `cmd:"" default:"withargs" help:"Run networks through faults and liars, and check every promise."`
+		Cost  costCommand `cmd:"" help:"Predict the fleet's waits and CPU, with a model of what its work costs."`
+	}
+	parsed := kong.Parse(&commands, kong.Description("Runs whole networks in simulated time."),
 		kong.Vars{"scenarios": strings.Join(names, ", "), "cores": fmt.Sprint(runtime.GOMAXPROCS(0))})
+	parsed.FatalIfErrorf(parsed.Run())
+}
+
+func (c *command) Run() error {
 	scenario := sim.Mixed
 	if named, ok := sim.Named(c.Scenario); ok {
 		scenario = func(uint64) sim.Scenario { return named }
 	} else if c.Scenario != "" {
-		parsed.Fatalf("there is no scenario %q", c.Scenario)
+		return fmt.Errorf("there is no scenario %q", c.Scenario)
 	}
 	run := c.sweep
 	if c.Trace || c.Messages {
@@ -46,6 +53,7 @@ func main() {
 	if !run(scenario) {
 		os.Exit(1)
 	}
+	return nil
 }
 
 func (c *command) trace(scenario func(uint64) sim.Scenario) (passed bool) {

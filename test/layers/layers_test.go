@@ -20,9 +20,10 @@ const module = "github.com/tidewater-ledger/tidewater/"
 // its own subfolders, which share its line.
 var layers = [][]string{
 	{"test/check", "cmd", "test/e2e"},
+	{"internal/lab/sim"}, // its cost model sends the benchmark's load
 	{"internal/lab/bench"},
 	{"internal/lab/devnet"},
-	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/lab/sim", "internal/lab/liar"},
+	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/lab/liar"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/keyindex", "internal/lab/testnet"},
 	{"internal/runtime/durable", "internal/runtime/connlimit"},

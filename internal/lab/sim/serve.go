@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -42,12 +43,20 @@ func (m *machine) unfollow(peer wire.Peer) {
 	m.followers = slices.DeleteFunc(m.followers, func(f *follower) bool { return f.peer == peer })
 }
 
+func routesAfter(height uint64, head *chain.Committed) *wire.Routes {
+	return &wire.Routes{Height: height, Amendments: head.Books.Roster.Amendments, Plan: head.Epoch.Plan, Views: head.Epoch.Views}
+}
+
+// needs reports whether routes would tell the follower anything new.
+func (f *follower) needs(routes *wire.Routes) bool {
+	return f.routes == nil || f.routes.Plan != routes.Plan || !slices.Equal(f.routes.Views, routes.Views)
+}
+
 // feed brings every follower up to date.
 func (m *machine) feed() {
-	head := &m.w.referee.log[m.height]
-	routes := &wire.Routes{Height: m.height, Amendments: head.Books.Roster.Amendments, Plan: head.Epoch.Plan, Views: head.Epoch.Views}
+	routes := routesAfter(m.height, &m.w.referee.log[m.height].Committed)
 	for _, f := range slices.Clone(m.followers) {
-		if f.routes == nil || f.routes.Plan != routes.Plan || !slices.Equal(f.routes.Views, routes.Views) {
+		if f.needs(routes) {
 			f.routes = routes
 			m.send(wire.Envelope{To: f.peer, Message: routes})
 		}

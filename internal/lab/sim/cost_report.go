@@ -1,0 +1,248 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Forever is the wait of a transfer that got no answer.
+const Forever = never
+
+// logbook is what validators tell the trial. Computers add to it in parallel, and nothing in it depends on their order.
+type logbook struct {
+	from, to time.Duration // what is measured
+
+	mu     sync.Mutex
+	blocks []commit // by height, from 1; each with the time at which the first validator had it
+	stages map[string][]time.Duration
+	events map[string]int
+}
+
+func (l *logbook) measures(at time.Duration) bool { return at >= l.from && at < l.to }
+
+func (l *logbook) event(at time.Duration, kind string) {
+	if !l.measures(at) {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.events[kind]++
+}
+
+func (l *logbook) commit(c commit) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	height := c.Block.Header.Height
+	if height > uint64(len(l.blocks)) {
+		l.blocks = append(l.blocks, c)
+	}
+	first := &l.blocks[height-1]
+	if first.Block.Header != c.Block.Header {
+		return fmt.Errorf("fork: it has another block %d than the first to commit it", height)
+	}
+	first.at = min(first.at, c.at)
+	if !l.measures(c.at) || c.timeline.Due.IsZero() {
+		return nil
+	}
+	// The stages are whichever the core has.
+	for field, value := range reflect.ValueOf(c.timeline).Fields() {
+		at, ok := value.Interface().(time.Time)
+		if ok && !at.IsZero() && field.Name != "Due" {
+			l.stages[field.Name] = append(l.stages[field.Name], at.Sub(c.timeline.Due))
+		}
+	}
+	l.stages["Committed"] = append(l.stages["Committed"], dawn.Add(c.at).Sub(c.timeline.Due))
+	return nil
+}
+
+// usage is the CPU time that has been used so far.
+type usage struct {
+	validators time.Duration
+	machines   []time.Duration // each with its tunnel
+}
+
+func (f *Fleet) usage() (u usage) {
+	for _, v := range f.validators {
+		if int(v.id)%f.trial.PerMachine == 0 {
+			u.machines = append(u.machines, v.tunnel.used)
+		}
+		u.validators += v.thread.used
+		u.machines[len(u.machines)-1] += v.thread.used
+	}
+	return u
+}
+
+// Report is the result of a trial. Its times count from the start of the measurement.
+type Report struct {
+	Duration     time.Duration
+	BetweenSeals time.Duration // the mean
+	// ValidatorCores is what the mean validator used. The other two are of whole machines, with their tunnels.
+	ValidatorCores, MachineCores, BusiestMachineCores float64
+	Stages                                            []Stage // in the order of their medians
+	Fences, SealViewChanges, CommitteeViewChanges     int
+	Events                                            map[string]int // of all validators and writers together
+
+	groups [][]group // by processor
+}
+
+// Stage is how long after its first round was due a block passed some point, over all validators and blocks.
+type Stage struct {
+	Name          string
+	P50, P90, P99 time.Duration
+}
+
+func (f *Fleet) report(before, after usage) *Report {
+	length := f.trial.Duration
+	r := &Report{Duration: length, Events: f.logbook.events}
+	r.ValidatorCores = float64(after.validators-before.validators) / float64(length) / float64(len(f.validators))
+	for i := range after.machines {
+		cores := float64(after.machines[i]-before.machines[i]) / float64(length)
+		r.MachineCores += cores / float64(len(after.machines))
+		r.BusiestMachineCores = max(r.BusiestMachineCores, cores)
+	}
+	for _, name := range slices.Sorted(maps.Keys(f.logbook.stages)) {
+		times := f.logbook.stages[name]
+		slices.Sort(times)
+		n := len(times)
+		r.Stages = append(r.Stages, Stage{name, times[n/2], times[n*9/10], times[n*99/100]})
+	}
+	slices.SortStableFunc(r.Stages, func(a, b Stage) int { return cmp.Compare(a.P50, b.P50) })
+	r.countBlocks(&f.logbook)
+	for _, w := range f.writers {
+		groups := w.groups[1:]
+		for i := range groups {
+			g := &groups[i]
+			g.first -= f.logbook.from
+			g.last -= f.logbook.from
+			if g.answered != never {
+				g.answered -= f.logbook.from
+			}
+		}
+		r.groups = append(r.groups, groups)
+	}
+	return r
+}
+
+func (r *Report) countBlocks(logbook *logbook) {
+	var sealed []time.Duration
+	for i := 1; i < len(logbook.blocks); i++ {
+		before, c := &logbook.blocks[i-1], &logbook.blocks[i]
+		if !logbook.measures(c.at) {
+			continue
+		}
+		sealed = append(sealed, c.at)
+		for s := range c.Block.Slots {
+			if c.Block.Slots[s].Fenced() {
+				r.Fences++
+			}
+		}
+		if c.Block.Seal.View > 0 {
+			r.SealViewChanges++
+		}
+		for committee, view := range c.Epoch.Views {
+			if c.Epoch.Plan.Epoch == before.Epoch.Plan.Epoch && view > before.Epoch.Views[committee] {
+				r.CommitteeViewChanges++
+			}
+		}
+	}
+	if n := len(sealed); n > 1 {
+		r.BetweenSeals = (sealed[n-1] - sealed[0]) / time.Duration(n-1)
+	}
+}
+
+// Wait returns a quantile, from 0 to 1, of the waits of the transfers that fell due in a range of time.
+func (r *Report) Wait(quantile float64, from, to time.Duration) time.Duration {
+	return waitOf(slices.Concat(r.groups...), quantile, from, to)
+}
+
+// WorstWait is like Wait, for the processor that fared worst.
+func (r *Report) WorstWait(quantile float64, from, to time.Duration) (worst time.Duration) {
+	for _, groups := range r.groups {
+		worst = max(worst, waitOf(groups, quantile, from, to))
+	}
+	return worst
+}
+
+func waitOf(groups []group, quantile float64, from, to time.Duration) time.Duration {
+	var waits []time.Duration
+	for _, g := range groups {
+		for i := range g.count {
+			due := g.first + (g.last-g.first)*time.Duration(i)/time.Duration(max(g.count-1, 1))
+			switch {
+			case due < from || due >= to:
+			case g.answered == never:
+				waits = append(waits, Forever)
+			default:
+				waits = append(waits, g.answered-due)
+			}
+		}
+	}
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[min(int(quantile*float64(len(waits))), len(waits)-1)]
+}
+
+// LongestGap returns the longest time without a receipt for any processor while one was awaited, of the gaps
+// that overlap a range of time.
+func (r *Report) LongestGap(from, to time.Duration) (longest time.Duration) {
+	groups := slices.Concat(r.groups...)
+	slices.SortFunc(groups, func(a, b group) int { return cmp.Compare(a.answered, b.answered) })
+	oldest := never // when the first of the groups from i on fell due
+	for i, g := range slices.Backward(groups) {
+		oldest = min(oldest, g.first)
+		began := oldest
+		if i > 0 {
+			began = max(began, groups[i-1].answered)
+		}
+		if began >= to || g.answered <= from {
+			continue
+		}
+		if g.answered == never {
+			return Forever
+		}
+		longest = max(longest, g.answered-began)
+	}
+	return longest
+}
+
+// Print writes the report for a reader.
+func (r *Report) Print(out io.Writer) {
+	r.PrintRange(out, 0, r.Duration)
+	fmt.Fprintf(out, "between seals %s; fences %d; view changes: %d of the seal, %d in committees\n",
+		inMilliseconds(r.BetweenSeals), r.Fences, r.SealViewChanges, r.CommitteeViewChanges)
+	fmt.Fprintf(out, "cores: %.3f for a validator, %.2f for a machine with its tunnel, %.2f for the busiest\n",
+		r.ValidatorCores, r.MachineCores, r.BusiestMachineCores)
+	fmt.Fprintf(out, "%-14s%6s%6s%6s\n", "ms after due", "p50", "p90", "p99")
+	for _, s := range r.Stages {
+		fmt.Fprintf(out, "%-14s%6d%6d%6d\n", strings.ToLower(s.Name), s.P50/ms, s.P90/ms, s.P99/ms)
+	}
+	var events []string
+	for _, kind := range slices.Sorted(maps.Keys(r.Events)) {
+		events = append(events, fmt.Sprint(kind, " ", r.Events[kind]))
+	}
+	fmt.Fprintf(out, "events: %s\n", cmp.Or(strings.Join(events, ", "), "none"))
+}
+
+// PrintRange writes one line about the transfers that fell due in a range of time.
+func (r *Report) PrintRange(out io.Writer, from, to time.Duration) {
+	fmt.Fprintf(out, "%v..%v: p50 %s, p99 %s, worst processor's p99 %s, longest wait %s, longest gap %s\n", from, to,
+		inMilliseconds(r.Wait(0.5, from, to)), inMilliseconds(r.Wait(0.99, from, to)),
+		inMilliseconds(r.WorstWait(0.99, from, to)), inMilliseconds(r.Wait(1, from, to)),
+		inMilliseconds(r.LongestGap(from, to)))
+}
+
+func inMilliseconds(d time.Duration) string {
+	if d == Forever {
+		return "for ever"
+	}
+	return fmt.Sprintf("%d ms", d.Round(ms)/ms)
+}
