@@ -43,6 +43,12 @@ const (
 	priceOfKiBWritten  = 1000 * time.Nanosecond
 )
 
+// A validator's runtime takes 0.035 core on threads of its own, which no message waits for.
+const (
+	upkeepInterval = 20 * ms
+	priceOfUpkeep  = 700 * time.Microsecond
+)
+
 // packetBytes is the most that one packet of a tunnel holds.
 const packetBytes = 60_000
 
@@ -63,11 +69,11 @@ type Hardware struct {
 // Machines has the two sets of machines on which the full fleet was measured.
 var Machines = map[string]Hardware{
 	"quick": {
-		Cores: 2, Slowness: 0.74, Spread: 1.6, Packet: 80 * time.Microsecond, PacketKiB: 4 * time.Microsecond,
+		Cores: 2, Slowness: 0.66, Spread: 1.6, Packet: 80 * time.Microsecond, PacketKiB: 4 * time.Microsecond,
 		Sync: ms, SyncMiB: 2 * ms,
 	},
 	"slow": {
-		Cores: 2, Slowness: 1.1, Spread: 1.6, Packet: 80 * time.Microsecond, PacketKiB: 4 * time.Microsecond,
+		Cores: 2, Slowness: 0.95, Spread: 1.5, Packet: 80 * time.Microsecond, PacketKiB: 4 * time.Microsecond,
 		Sync: ms, SyncMiB: 2 * ms,
 	},
 }

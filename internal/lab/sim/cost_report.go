@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Forever is the wait of a transfer that got no answer.
@@ -73,8 +75,9 @@ func (f *Fleet) usage() (u usage) {
 		if int(v.id)%f.trial.PerMachine == 0 {
 			u.machines = append(u.machines, v.tunnel.used)
 		}
-		u.validators += v.thread.used
-		u.machines[len(u.machines)-1] += v.thread.used
+		used := v.thread.used + v.runtime.used
+		u.validators += used
+		u.machines[len(u.machines)-1] += used
 	}
 	return u
 }
@@ -139,7 +142,7 @@ func (r *Report) countBlocks(logbook *logbook) {
 		}
 		sealed = append(sealed, c.at)
 		for s := range c.Block.Slots {
-			if c.Block.Slots[s].Fenced() {
+			if slot := &c.Block.Slots[s]; slot.Fenced() && ledger.OnTurn(int(slot.Committee), slot.Round) {
 				r.Fences++
 			}
 		}

@@ -19,8 +19,9 @@ import (
 // it charges for signatures through the scheme, and for the log by the records that the core saves.
 type costedValidator struct {
 	*task
-	id   ledger.ValidatorID
-	disk *disk
+	id      ledger.ValidatorID
+	disk    *disk
+	runtime thread
 	costedMemory
 }
 
@@ -63,6 +64,12 @@ func (v *costedValidator) start() {
 	v.costedMemory = costedMemory{config: config, height: state.Height(), head: head}
 	v.core = catchup.New(v.time(), catchup.Config{Config: config}, v.disk, state, live)
 	v.launch(v)
+	v.after(time.Duration(v.random.Int64N(int64(upkeepInterval))), v.whileAlive(v.upkeep))
+}
+
+func (v *costedValidator) upkeep() {
+	v.spend(&v.runtime, priceOfUpkeep, func() {})
+	v.after(upkeepInterval, v.whileAlive(v.upkeep))
 }
 
 func (v *costedValidator) link(peer ledger.ValidatorID, up bool) { v.core.Link(v.time(), peer, up) }
@@ -165,6 +172,8 @@ func (v *costedValidator) flush() {
 	v.unsynced = 0
 }
 
+var chained = ledger.X("c")
+
 // feed brings every follower up to date.
 func (v *costedValidator) feed() {
 	routes := routesAfter(v.height, &v.head)
@@ -173,7 +182,7 @@ func (v *costedValidator) feed() {
 			f.routes = routes
 			v.send(wire.Envelope{To: f.peer, Message: routes})
 		}
-		for ; f.next <= v.height; f.next++ {
+		for ; f.next < v.height || f.next == v.height && !chained; f.next++ {
 			block, err := v.disk.Block(f.next)
 			if err != nil {
 				v.send(wire.Envelope{To: f.peer, Message: &wire.Refusal{Reason: wire.Gone}})

@@ -17,7 +17,7 @@ const ms = time.Millisecond
 var (
 	xA                  = ledger.X("a")
 	leastAim, mostAim   = time.Duration(ledger.XInt("TW_AIM_MS", 7)) * ms, time.Duration(ledger.XInt("TW_AIM_MAX_MS", 45)) * ms
-	origin              = time.Now().Add(-time.Second)
+	origin              = time.Date(2029, time.December, 31, 23, 59, 59, 0, time.UTC) // the simulator's dawn, less a second
 	reporting           sync.Once
 	nAimed, nMissed     atomic.Int64
 	nUnaimed, sumMargin atomic.Int64
@@ -50,7 +50,6 @@ func (a *aim) margin() time.Duration { return max(min(leastAim+5*a.dev+a.boost, 
 func (w *Writer) onAim(m *wire.Aim) {
 	a, c := &w.aim, int(m.Committee)%ledger.MaxCommittees
 	if m.Aimed != 0 {
-		reporting.Do(func() { go report() })
 		nAimed.Add(1)
 		sumMargin.Add(int64(a.margin()))
 		if m.Round > m.Aimed {
