@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Forever is the wait of a transfer that got no answer.
@@ -49,7 +50,9 @@ func (l *logbook) commit(c commit) error {
 	if first.Block.Header != c.Block.Header {
 		return fmt.Errorf("fork: it has another block %d than the first to commit it", height)
 	}
-	first.at = min(first.at, c.at)
+	if c.at < first.at {
+		*first = c
+	}
 	if !l.measures(c.at) || c.timeline.Due.IsZero() {
 		return nil
 	}
@@ -62,6 +65,16 @@ func (l *logbook) commit(c commit) error {
 	}
 	l.stages["Committed"] = append(l.stages["Committed"], dawn.Add(c.at).Sub(c.timeline.Due))
 	return nil
+}
+
+// shared returns the logbook's copy of a block, if that has the very same seal, and otherwise the block itself.
+func (l *logbook) shared(block *proof.Block) *proof.Block {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := block.Header.Height - 1; i < uint64(len(l.blocks)) && l.blocks[i].Block.Seal.Signature == block.Seal.Signature {
+		return l.blocks[i].Block
+	}
+	return block
 }
 
 // usage is the CPU time that has been used so far.

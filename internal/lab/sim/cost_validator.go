@@ -117,8 +117,13 @@ func (v *costedValidator) carryOut(effects *catchup.Effects) {
 	if effects.Fatal != nil {
 		v.fleet.fail(fmt.Errorf("validator %d stopped: %w", v.id, effects.Fatal))
 	}
-	v.disk.write(effects.Save)
-	v.disk.keep(effects.Keep)
+	for i, committed := range effects.Committed {
+		if err := v.fleet.logbook.commit(commit{committed, effects.Timelines[i], v.now}); err != nil {
+			v.fleet.fail(fmt.Errorf("validator %d: %w", v.id, err))
+			return
+		}
+	}
+	v.store(effects.Save, effects.Keep)
 	v.held = append(v.held, effects.Cast...)
 	v.flush()
 	for _, e := range effects.Send {
@@ -133,15 +138,29 @@ func (v *costedValidator) carryOut(effects *catchup.Effects) {
 	if restored := effects.Keep.Restored; restored != nil {
 		v.head, v.height = *restored, restored.Block.Header.Height
 	}
-	for i, committed := range effects.Committed {
-		v.head, v.height = committed, committed.Block.Header.Height
-		if err := v.fleet.logbook.commit(commit{committed, effects.Timelines[i], v.now}); err != nil {
-			v.fleet.fail(fmt.Errorf("validator %d: %w", v.id, err))
-		}
-	}
-	if len(effects.Committed) > 0 {
+	if n := len(effects.Committed); n > 0 {
+		v.head = effects.Committed[n-1]
+		v.height = v.head.Block.Header.Height
 		v.feed()
 	}
+}
+
+// store writes to the disk. All disks share one copy of each block, or long trials would run out of memory.
+func (v *costedValidator) store(records []wal.Record, keep catchup.Keep) {
+	for i, record := range records {
+		if sealed, ok := record.(*wal.Sealed); ok {
+			records[i] = &wal.Sealed{Block: v.fleet.logbook.shared(sealed.Block)}
+		}
+	}
+	v.disk.write(records)
+	committed := keep.Committed
+	keep.Committed = nil
+	for _, c := range committed { // the disk needs only their checkpoints
+		if len(c.Chunks) > 0 || c.Manifest != nil {
+			keep.Committed = append(keep.Committed, chain.Committed{Chunks: c.Chunks, Manifest: c.Manifest})
+		}
+	}
+	v.disk.keep(keep)
 }
 
 // flush lets held votes go once everything written before them is durable.
