@@ -98,7 +98,7 @@ func TestOnRealValidators(t *testing.T) {
 			run  func(*processor)
 		}{
 			{"any disk", 0, testAnyDisk}, {"duel", 1, testDuel}, {"rotation", 2, testRotation}, {"reads", 3, testReads},
-			{"feed", 4, testFeed}, {"authority", ledger.Authority, testAuthority},
+			{"feed", 4, testFeed}, {"payments", 7, testPayments}, {"authority", ledger.Authority, testAuthority},
 		} {
 			t.Run(test.name, func(t *testing.T) {
 				t.Parallel()

@@ -17,6 +17,23 @@ func (c *Client) Lookup(ctx context.Context, key ledger.Key) (Result, error) {
 	return reply.Result, err
 }
 
+// Entry returns what one of the processor's keys names, such as the other side of a conflict. Its errors are those
+// of Receipt, but for a plain transfer it asks no validator.
+func (c *Client) Entry(ctx context.Context, key ledger.Key) (ledger.Entry, error) {
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Lookup(request, key) })
+	if err != nil {
+		return ledger.Entry{}, err
+	}
+	if reply.Entry != nil {
+		return *reply.Entry, nil
+	}
+	receipt, err := c.Receipt(ctx, key)
+	if err != nil {
+		return ledger.Entry{}, err
+	}
+	return receipt.Entry, nil
+}
+
 // Receipt returns the receipt of one of the processor's keys, which anyone can verify against genesis.
 // The error is ErrPending or ErrNotFound if the key is not logged.
 func (c *Client) Receipt(ctx context.Context, key ledger.Key) (*proof.Receipt, error) {

@@ -57,7 +57,7 @@ type (
 	// Index remembers the logged keys. It is only a cache, which the client compares with the log before using it.
 	Index = writer.Index
 	// Result is the answer for one key: its Key and Status and, unless that is Pending, the Position,
-	// Outcome and ordering Committee of the entry that holds the key. Opened is a new account's index.
+	// Time, Outcome and ordering Committee of the entry that holds the key. Opened is a new account's index.
 	Result = writer.Result
 	// Status is Pending, Committed, Conflict or, with a horizon, Forgotten.
 	Status = writer.Status

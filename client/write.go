@@ -45,7 +45,9 @@ func (c *Client) Acquire(ctx context.Context) error {
 }
 
 // Submit accepts all of the entries or none, and returns at once without keeping the slice. Entries are
-// not logged in any particular order: to have one follow another, wait for the first one's result.
+// not logged in any particular order: to have one follow another, wait for the first one's result. Only
+// a chain, in which each transfer but the last is Linked, keeps its order. If any of a chain's keys is taken, the
+// chain is not submitted, and its free keys get a Conflict.
 //
 // It calls answer once for each entry, with a result that is Pending only if the client stops first. The
 // calls are made on the client's own goroutine, so answer must not block; it may call Submit.

@@ -196,5 +196,5 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 	case answer.Results[0].Outcome == ledger.OverQuota.String():
 		return errors.New("this processor has had its quota of costly entries: submit through another processor's gateway")
 	}
-	return reportResult(out, answer.Results[0])
+	return reportResult(out, answer.Results[0], "the same files")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -28,6 +29,7 @@ type gatewayCommand struct {
 	TLSCert    string             `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate chain."`
 	TLSKey     string             `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
 	Standby    bool               `help:"Follow the log, but become the processor's writer only when given work."`
+	Currency   iso20022.Currency  `placeholder:"EUR:2" help:"The ledger's currency and its decimal digits. It turns ISO 20022 on."`
 	MaxPending int                `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
 
 	Horizon     time.Duration `placeholder:"24h" help:"Keep keys and events only for this long, which bounds the data folder and the time to rebuild it. Keys must then be version 7 UUIDs (default: for ever)."`
@@ -62,7 +64,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 func (c *gatewayCommand) setup() (gateway.Config, error) {
 	setup := gateway.Config{
 		Processor: c.Processor, KeyFile: c.KeyFile, TokenFile: c.TokenFile, DataDir: c.DataDir, Standby: c.Standby,
-		Horizon:    c.Horizon,
+		Horizon: c.Horizon, Currency: c.Currency,
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
 		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}

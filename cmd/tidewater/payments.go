@@ -93,10 +93,26 @@ func gatewayURL(text string) (string, error) {
 	return text, nil
 }
 
-// submitFlags are shared by the commands that write to the log.
+// post sends a request. If its fate is unknown, the error gives the flags with which to try again without paying twice.
+func (f *gatewayFlags) post(ctx context.Context, p ledger.ProcessorID, path, retry string, request, answer any) error {
+	caller, err := f.caller(p, false)
+	if err != nil {
+		return err
+	}
+	err = caller.Post(ctx, path+"?wait="+f.Wait.String(), request, answer)
+	var problem *api.Problem
+	if err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError) {
+		return fmt.Errorf("%w; to find out or try again, repeat the command with %s", err, retry)
+	}
+	return err
+}
+
+// submitFlags are shared by the commands that write one entry to the log.
 type submitFlags struct {
 	gatewayFlags
 	Key *ledger.Key `help:"A UUID or decimal that names this for ever; the same key is never executed twice (default: a fresh UUID)."`
+
+	times string // the flags that a retry needs in place of durations
 }
 
 func (f *submitFlags) key() ledger.Key {
@@ -106,61 +122,62 @@ func (f *submitFlags) key() ledger.Key {
 	return *f.Key
 }
 
-// post sends a request. If its fate is unknown, the error says how to try again without paying twice.
-func (f *submitFlags) post(ctx context.Context, p ledger.ProcessorID, path string, request, answer any) error {
-	caller, err := f.caller(p, false)
-	if err != nil {
-		return err
-	}
-	err = caller.Post(ctx, path+"?wait="+f.Wait.String(), request, answer)
-	if problem := (*api.Problem)(nil); err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError) {
-		return fmt.Errorf("%w; to find out or try again, repeat the command with --key %s", err, f.key())
-	}
-	return err
-}
+func (f *submitFlags) retry() string { return "--key " + f.key().String() + f.times }
 
 // submit sends a request of one entry, and reports its result.
 func (f *submitFlags) submit(ctx context.Context, out *output, p ledger.ProcessorID, path string, request any) error {
 	var answer api.Results
-	if err := f.post(ctx, p, path, request, &answer); err != nil {
+	if err := f.post(ctx, p, path, f.retry(), request, &answer); err != nil {
 		return err
 	}
 	if len(answer.Results) != 1 {
 		return fmt.Errorf("the gateway gave %d results for one entry", len(answer.Results))
 	}
-	return reportResult(out, answer.Results[0])
+	return reportResult(out, answer.Results[0], f.retry())
 }
 
-// reportResult prints a result, and fails unless it is posted.
-func reportResult(out *output, r api.Result) error {
-	text, failure := fmt.Sprintf("%s at position %d (key %s)", r.Outcome, r.Position, r.Key), error(nil)
+// reportResult prints a result, and fails unless its entry took effect.
+func reportResult(out *output, r api.Result, retry string) error {
+	text, failure := describeResult(r, retry)
+	return cmp.Or(out.print(r, "%s", text), failure)
+}
+
+func describeResult(r api.Result, retry string) (text string, failure error) {
+	text = fmt.Sprintf("%s at position %d (key %s)", r.Outcome, r.Position, r.Key)
 	switch {
 	case r.Status == api.Pending:
-		text, failure = fmt.Sprintf("pending (key %s)", r.Key), fmt.Errorf("it may yet commit; repeat the command with --key %s", r.Key)
+		text, failure = fmt.Sprintf("pending (key %s)", r.Key), fmt.Errorf("it may yet commit; repeat the command with %s", retry)
 	case r.Status == api.Conflict:
-		text, failure = fmt.Sprintf("conflict (key %s)", r.Key), errors.New("that key has other contents; use a new one")
+		text = fmt.Sprintf("conflict (key %s)", r.Key)
+		failure = errors.New("that key has other contents, which tidewater receipt shows; for a new payment, use a new key")
 	case r.Status == api.Forgotten:
 		text = fmt.Sprintf("forgotten (key %s)", r.Key)
 		failure = errors.New("that key is older than the gateway's horizon, and may have been logged; find out before you use a new one")
-	case !r.Posted():
+	case !r.Succeeded():
 		failure = errors.New("nothing changed, and the outcome is final; a new attempt needs a new key")
 	case r.Account != nil:
 		text += fmt.Sprintf("\nthe new account is %s", r.Account)
 	case r.PublicKey != nil:
 		text += fmt.Sprintf("\nthe new public key is %x\ncopy the gateway's key file to your standbys and backups", r.PublicKey[:])
 	}
-	return cmp.Or(out.print(r, "%s", text), failure)
+	return text, failure
 }
 
 type transferCommand struct {
 	From   ledger.Account `arg:"" help:"The payer, as processor:index."`
 	To     ledger.Account `arg:"" help:"The payee."`
 	Amount int64          `arg:"" help:"Minor units."`
+	termsFlags
+	HoldUntil logTime `placeholder:"TIME" help:"Only set the amount aside, for the payee's processor to accept or refuse by then."`
 	submitFlags
 }
 
 func (c *transferCommand) Run(ctx context.Context, out *output) error {
-	transfer := api.Transfer{Key: c.key(), From: c.From, To: c.To, Amount: c.Amount}
+	c.times = c.Deadline.asFlag("deadline") + c.HoldUntil.asFlag("hold-until")
+	transfer := api.Transfer{
+		Key: c.key(), From: c.From, To: c.To, Amount: c.Amount,
+		Reference: c.Reference, Deadline: c.Deadline.Time, HoldUntil: c.HoldUntil.Time,
+	}
 	return c.submit(ctx, out, c.From.Processor, "/v1/transfers", api.Transfers{Transfers: []api.Transfer{transfer}})
 }
 
@@ -200,10 +217,10 @@ type rotateKeyCommand struct {
 
 func (c *rotateKeyCommand) Run(ctx context.Context, out *output) error {
 	var result api.Result
-	if err := c.post(ctx, c.Processor, "/v1/rotations", api.Rotation{Key: c.key()}, &result); err != nil {
+	if err := c.post(ctx, c.Processor, "/v1/rotations", c.retry(), api.Rotation{Key: c.key()}, &result); err != nil {
 		return err
 	}
-	return reportResult(out, result)
+	return reportResult(out, result, c.retry())
 }
 
 type balanceCommand struct {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -13,7 +14,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-func init() { register("verify", "Check a receipt offline.", &verifyCommand{}) }
+func init() {
+	register("verify", "Check a receipt or the proof of a balance offline.", &verifyCommand{})
+}
 
 type verifyCommand struct {
 	Genesis string `required:"" placeholder:"FILE" help:"The network's genesis.json."`
@@ -31,6 +34,13 @@ type verified struct {
 	Processor ledger.ProcessorID `json:"processor"`
 	Position  uint64             `json:"position"`
 	Outcome   ledger.Outcome     `json:"outcome"`
+	Time      time.Time          `json:"time"`
+	Reference string             `json:"reference,omitempty"`
+	Hold      uint64             `json:"hold,omitempty"`
+	Account   *ledger.Account    `json:"account,omitempty"`
+	Balance   *int64             `json:"balance,string,omitempty"`
+	Held      *int64             `json:"held,string,omitempty"`
+	Frozen    *bool              `json:"frozen,omitempty"`
 	Network   canon.Hash         `json:"network"`
 	LogHash   canon.Hash         `json:"log_hash"`
 }
@@ -59,10 +69,33 @@ func (c *verifyCommand) Run(out *output) error {
 		Valid: true, Kind: r.Entry.Kind, Key: r.Entry.Key, Processor: r.Processor(), Position: r.Position, Outcome: r.Outcome,
 		Network: founding.Network, LogHash: audit.LogHash(r.Proof.Header.Hash(), r.Position),
 	}
+	v.Time, v.Reference = time.Unix(0, r.Time).UTC(), r.Entry.Reference
+	when := v.Time.Format(time.RFC3339)
+	if v.Kind == ledger.Attest && v.Outcome == ledger.Posted {
+		v.Account, v.Balance, v.Held, v.Frozen = &r.Entry.From, &r.Balance.Available, &r.Balance.Held, &r.Balance.Frozen
+		state := fmt.Sprintf("%s had %d to spend and %d held", v.Account, *v.Balance, *v.Held)
+		if r.Balance.Frozen {
+			state += ", and was frozen"
+		}
+		return out.print(v, "valid: at position %d (%s), account %s", v.Position, when, state)
+	}
 	what := fmt.Sprintf("%s by processor %d", v.Kind, v.Processor)
-	if v.Kind.Moves() {
+	switch {
+	case v.Kind.Moves():
 		v.From, v.To, v.Amount = &r.Entry.From, &r.Entry.To, r.Entry.Amount
 		what = fmt.Sprintf("%s of %d from %s to %s", v.Kind, v.Amount, v.From, v.To)
+	case r.Hold.Position != 0:
+		v.From, v.To, v.Amount, v.Hold = &r.Hold.From, &r.Hold.To, r.Hold.Amount, r.Hold.Position
+		what = fmt.Sprintf("%s of the hold at %d, of %d from %s to %s", v.Kind, v.Hold, v.Amount, v.From, v.To)
+	case v.Kind.NamesAccount():
+		v.Account = &r.Entry.From
+		what = fmt.Sprintf("%s of %s", v.Kind, v.Account)
 	}
-	return out.print(v, "valid: position %d holds key %s, %s: %s", v.Position, v.Key, what, v.Outcome)
+	if v.Reference != "" {
+		what += fmt.Sprintf(", %q", v.Reference)
+	}
+	if v.Kind != ledger.Lapse {
+		what = fmt.Sprintf("key %s, %s", v.Key, what)
+	}
+	return out.print(v, "valid: position %d holds %s: %s\nexecuted at %s", v.Position, what, v.Outcome, when)
 }

@@ -158,6 +158,7 @@ type Reply struct {
 	Request  uint64
 	Err      error
 	Result   Result
+	Entry    *ledger.Entry // with a lookup's Result, if the index has all of it
 	Balances Balances
 	Receipt  *proof.Receipt
 	Profile  []byte

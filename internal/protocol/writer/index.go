@@ -74,6 +74,19 @@ func contentsOf(e *ledger.Entry) (c Contents) {
 	return c
 }
 
+// entry returns the record's entry, unless its Contents are only a hash.
+func (r *Record) entry(p ledger.ProcessorID) *ledger.Entry {
+	c := &r.Contents
+	if c[0] == hashedContents {
+		return nil
+	}
+	return &ledger.Entry{
+		Kind: ledger.Kind(c[0]), Key: r.Key, From: ledger.Account{Processor: p, Index: binary.BigEndian.Uint32(c[1:])},
+		To:     ledger.Account{Processor: ledger.ProcessorID(binary.BigEndian.Uint16(c[5:])), Index: binary.BigEndian.Uint32(c[7:])},
+		Amount: int64(binary.BigEndian.Uint64(c[11:])),
+	}
+}
+
 // result answers whoever asked to log the given contents under the record's key.
 func (r *Record) result(asked Contents) Result {
 	if r.Position == forgottenPosition {

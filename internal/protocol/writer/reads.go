@@ -126,7 +126,7 @@ func (w *Writer) Lookup(request uint64, key ledger.Key) {
 		case logged && record.Position == forgottenPosition && !pending:
 			return Reply{Err: ErrForgotten}, true
 		case logged && record.Position != forgottenPosition:
-			return Reply{Result: record.result(record.Contents)}, true
+			return Reply{Result: record.result(record.Contents), Entry: record.entry(w.config.Processor)}, true
 		case !w.log.current: // the index has just failed
 			return Reply{}, false
 		case pending:

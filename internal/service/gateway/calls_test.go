@@ -180,8 +180,8 @@ func testIncoming(t *testing.T, n network, payer, payee *api.Caller) {
 	paid := pay(t, payer, transfer(300, "0:20", "1:20", 70))[0]
 	back := pay(t, payee, transfer(300, "1:20", "0:20", 30))[0] // keys are each processor's own
 	want := []api.Event{
-		{Position: paid.Position, Key: paid.Key, From: testnet.Account("0:20"), To: testnet.Account("1:20"), Amount: 70},
-		{Position: back.Position, Key: back.Key, From: testnet.Account("1:20"), To: testnet.Account("0:20"), Amount: 30},
+		{Position: paid.Position, Time: paid.Time, Key: paid.Key, From: testnet.Account("0:20"), To: testnet.Account("1:20"), Amount: 70},
+		{Position: back.Position, Time: back.Time, Key: back.Key, From: testnet.Account("1:20"), To: testnet.Account("0:20"), Amount: 30},
 	}
 	var events []api.Event
 	must(t, payee.Events(t.Context(), paid.Position-1, func(e api.Event) bool {

@@ -38,6 +38,10 @@ func (g *gateway) describe(mux *http.ServeMux) *huma.OpenAPI {
 	g.routes(router{a, g})
 	document := a.OpenAPI()
 	document.Paths["/v1/events"].Get.Responses["200"].Content = content[api.Event](document, "text/event-stream")
+	xml := content[string](document, xmlType)
+	document.Paths[messagesPath].Post.RequestBody.Content = xml
+	document.Paths[messagesPath].Post.Responses["200"].Content = xml
+	document.Paths[statementsPath+"{account}"].Get.Responses["200"].Content = xml
 	schemas := document.Components.Schemas
 	for name, schema := range schemas.Map() {
 		describeFields(schema, schemas.TypeFromRef(schemaPrefix+name))
@@ -64,6 +68,7 @@ func apiConfig() huma.Config {
 	c.Components.Schemas = huma.NewMapRegistry(schemaPrefix, schemaName)
 	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[echoes](), reflect.TypeFor[api.Results]())
 	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[echo](), reflect.TypeFor[api.Result]())
+	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[lookupEcho](), reflect.TypeFor[api.Lookup]())
 	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[proof.Receipt](), reflect.TypeFor[api.Receipt]())
 	c.CreateHooks, c.DocsPath, c.SchemasPath = nil, "", "" // no links in answers, and no page that loads scripts from elsewhere
 	c.RejectUnknownQueryParameters = true                  // a misspelt min_position must not give a stale read

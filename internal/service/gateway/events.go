@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
@@ -97,39 +96,12 @@ func writeEvent(text *bytes.Buffer, e *history.Event) error {
 }
 
 func eventOf(e *history.Event) api.Event {
-	return api.Event{Position: e.Position, Kind: e.Kind, Key: e.Key, From: e.From, To: e.To, Amount: e.Amount, Outcome: ledger.Posted}
-}
-
-type statementInput struct {
-	Account string `path:"account" doc:"One of your accounts, as processor:index."`
-	After   int64  `query:"after" minimum:"0" doc:"Start after this position."`
-	Limit   int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
-	Floor
-	Deadline
-}
-
-func (g *gateway) statement(ctx context.Context, in *statementInput) (*answer[api.Statement], error) {
-	account, p := g.ownAccount(in.Account)
-	switch {
-	case p != nil:
-		return nil, p.At("account")
-	case g.isLearning():
-		return nil, learning()
+	event := api.Event{
+		Position: e.Position, Time: timeOf(e.Time), Kind: e.Kind, Key: e.Key, From: e.From, To: e.To, Amount: e.Amount,
+		Outcome: e.Outcome, Reference: e.Reference, HoldUntil: timeOf(e.HoldUntil), Returns: e.Returns,
 	}
-	// The history trails the answers a little, and a statement must show all that the gateway has confirmed.
-	if err := g.history.Await(ctx, max(g.client.Progress().Position, uint64(in.MinPosition))); err != nil {
-		return nil, err
+	if e.EndsHold() {
+		event.From, event.To, event.Amount, event.Hold = e.Hold.From, e.Hold.To, e.Hold.Amount, e.Hold.Position
 	}
-	if progress := g.client.Progress(); account.Index >= progress.Accounts {
-		return nil, unopened(account, progress.Position).At("account")
-	}
-	page, err := g.readStatement(ctx, account, uint64(in.After), in.Limit)
-	if err != nil {
-		return nil, err
-	}
-	statement := api.Statement{Account: account, NextAfter: page.Through, More: page.More}
-	for _, line := range page.Lines {
-		statement.Lines = append(statement.Lines, api.Line{Event: eventOf(&line.Event), Change: line.Change, Balance: line.Balance})
-	}
-	return &answer[api.Statement]{statement}, nil
+	return event
 }

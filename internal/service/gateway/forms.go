@@ -24,7 +24,7 @@ import (
 // as money needs: a field that is unknown, repeated or in another case is refused.
 type form struct {
 	list   string
-	kind   ledger.Kind
+	kind   ledger.Kind // unless a field chooses its counterpart
 	fields []field
 }
 
@@ -46,7 +46,11 @@ var (
 	fromField   = field{name: "from", read: func(e *draft, t jsontext.Token) *api.Problem { return readAccount(&e.From, t) }}
 	toField     = field{name: "to", read: func(e *draft, t jsontext.Token) *api.Problem { return readAccount(&e.To, t) }}
 
-	transferForm   = &form{"transfers", ledger.Transfer, []field{keyField, fromField, toField, amountField}}
+	transferForm = &form{"transfers", ledger.Transfer, []field{
+		keyField, fromField, toField, amountField, referenceField, deadlineField, holdUntilField, linkedField, returnsField,
+	}}
+	resolutionForm = &form{"resolutions", ledger.Accept, []field{keyField, holdField, actionField, referenceField, deadlineField}}
+	freezeForm     = &form{"freezes", ledger.Freeze, []field{keyField, accountField, frozenField, referenceField, deadlineField}}
 	issueForm      = &form{"issues", ledger.Issue, []field{keyField, toField, amountField}}
 	redemptionForm = &form{"redemptions", ledger.Redeem, []field{keyField, amountField}}
 	amendmentForm  = &form{"amendments", ledger.Amend, []field{keyField, {name: "amendment", read: readAmendment}}}
@@ -224,7 +228,8 @@ func (r reader) entry(e *draft, fields []field) *api.Problem {
 		if i < 0 {
 			return unknownField(strings.Clone(name), namesOf(fields))
 		}
-		if token, p = r.next(); p == nil {
+		token, p = r.next()
+		if p == nil && (token.Kind() != 'n' || !fields[i].optional) { // generated clients send null for what is not set
 			p = fields[i].read(e, token)
 		}
 		if p != nil {

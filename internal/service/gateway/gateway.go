@@ -28,6 +28,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -62,6 +63,8 @@ type Config struct {
 	Horizon time.Duration
 	// Pace says how much may gather in memory before it is saved in DataDir. The defaults suit any load.
 	Pace diskindex.Pace
+	// Currency says what the minor units are. Without one, the gateway does not speak ISO 20022.
+	Currency iso20022.Currency
 	// Certificate, if not nil, turns TLS on.
 	Certificate *tls.Certificate
 	// Standby leaves the generation with whoever has it until this gateway is given work.

@@ -11,12 +11,15 @@ import (
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
-// TestGuide runs each command of the processors' guide. Its output must be the text after it, but for
+// TestGuide runs each command of the processors' two guides. Its output must be the text after it, but for
 // white space, and with anything in place of an ellipsis.
 func TestGuide(t *testing.T) {
 	t.Parallel()
 	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "processors.md"))
 	must(t, err)
+	sequel, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "payments.md"))
+	must(t, err)
+	guide = append(guide, sequel...)
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the guide needs curl")
 	}
@@ -29,11 +32,12 @@ func TestGuide(t *testing.T) {
 	for _, step := range steps {
 		want := regexp.MustCompile("^(:waiting)?" + strings.ReplaceAll(regexp.QuoteMeta(squeeze(step[2])), "…", ".+") + "$")
 		shell := exec.CommandContext(t.Context(), "sh", "-c", step[1])
-		shell.Dir, shell.Env = dir, append(os.Environ(), "no_proxy=127.0.0.1",
+		shell.Dir, shell.Env = dir, append(os.Environ(), "no_proxy=127.0.0.1", "SOURCE="+e2e.Root(),
 			"URL="+n.Gateways[0].URL, "TOKEN="+n.Gateways[0].Token, "PAYEE_URL="+n.Gateways[1].URL, "PAYEE_TOKEN="+n.Gateways[1].Token)
 		if output, err := shell.CombinedOutput(); !want.MatchString(squeeze(string(output))) {
 			t.Fatalf("%s\ngave (%v)\n%s\nand not\n%s", step[1], err, output, step[2])
 		}
 	}
 	e2e.Run(t, "verify", "--genesis", n.Dir.Genesis(), filepath.Join(dir, "receipt.json")).Must(t)
+	e2e.Run(t, "verify", "--genesis", n.Dir.Genesis(), filepath.Join(dir, "proof.json")).Must(t)
 }

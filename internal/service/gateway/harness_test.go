@@ -147,17 +147,21 @@ func (n network) verify(t testing.TB, c *api.Caller, path string) (receipt struc
 // audit returns every transfer up to a position, as an auditor finds them.
 func (n network) audit(t testing.TB, until uint64) (logged []api.Event) {
 	t.Helper()
-	file := filepath.Join(t.TempDir(), "history.csv")
-	n.Run("audit", "--until", fmt.Sprint(until), "--history", file).Must(t)
+	file := filepath.Join(t.TempDir(), "entries.csv")
+	n.Run("audit", "--until", fmt.Sprint(until), "--entries", file).Must(t)
 	text, err := os.ReadFile(file)
 	must(t, err)
 	rows, err := csv.NewReader(strings.NewReader(string(text))).ReadAll()
 	must(t, err)
 	for _, row := range rows[1:] {
-		e := api.Event{From: testnet.Account(row[2]), To: testnet.Account(row[3])}
+		if row[3] != "transfer" {
+			continue
+		}
+		e := api.Event{From: testnet.Account(row[5]), To: testnet.Account(row[6])}
 		e.Position, _ = strconv.ParseUint(row[0], 10, 64)
-		e.Amount, _ = strconv.ParseInt(row[4], 10, 64)
-		must(t, errors.Join(e.Key.UnmarshalText([]byte(row[1])), e.Outcome.UnmarshalText([]byte(row[5]))))
+		e.Amount, _ = strconv.ParseInt(row[7], 10, 64)
+		must(t, errors.Join(
+			e.Time.UnmarshalText([]byte(row[1])), e.Key.UnmarshalText([]byte(row[4])), e.Outcome.UnmarshalText([]byte(row[8]))))
 		logged = append(logged, e)
 	}
 	return logged

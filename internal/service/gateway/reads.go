@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -38,9 +39,61 @@ func (g *gateway) find(ctx context.Context, text string) (client.Result, error) 
 	return result, err
 }
 
-func (g *gateway) lookUp(ctx context.Context, in *keyInput) (*answer[echo], error) {
+// lookupEcho is api.Lookup with its key spelt as the request had it.
+type lookupEcho struct {
+	Spelling string `json:"key"`
+	api.Lookup
+}
+
+func (g *gateway) lookUp(ctx context.Context, in *keyInput) (*answer[lookupEcho], error) {
 	result, err := g.find(ctx, in.Key)
-	return &answer[echo]{echo{in.Key, g.resultOf(ledger.Transfer, result)}}, err
+	if err != nil {
+		return nil, err
+	}
+	entry, known := g.contents(ctx, result)
+	found := api.Lookup{Result: g.resultOf(entry.Kind, result)}
+	if known {
+		found.Transfer, found.Entry = showEntry(&entry)
+	}
+	return &answer[lookupEcho]{lookupEcho{in.Key, found}}, nil
+}
+
+// contentsWait bounds how long a lookup waits for validators to say what a key names. Its result does not need them.
+const contentsWait = time.Second
+
+// contents returns the entry that a result belongs to.
+func (g *gateway) contents(ctx context.Context, result client.Result) (entry ledger.Entry, known bool) {
+	if result.Status != client.Committed {
+		return entry, false
+	}
+	event, found, _ := g.history.Event(result.Position)
+	if found {
+		return event.Entry, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, contentsWait)
+	defer cancel()
+	entry, err := g.client.Entry(ctx, result.Key)
+	return entry, err == nil
+}
+
+// showEntry returns an entry as a receipt shows it.
+func showEntry(e *ledger.Entry) (*api.Transfer, *api.Entry) {
+	if e.Kind == ledger.Transfer {
+		return &api.Transfer{
+			Key: e.Key, From: e.From, To: e.To, Amount: e.Amount, Reference: e.Reference,
+			Deadline: timeOf(e.Deadline), HoldUntil: timeOf(e.HoldUntil), Linked: e.Linked, Returns: e.Returns,
+		}, nil
+	}
+	shown := &api.Entry{
+		Kind: e.Kind, Key: e.Key, Amount: e.Amount, Body: e.Body, Hold: e.Resolves, Deadline: timeOf(e.Deadline),
+		Reference: e.Reference,
+	}
+	if e.Kind.Moves() {
+		shown.From, shown.To = &e.From, &e.To
+	} else if e.Kind.NamesAccount() {
+		shown.From = &e.From
+	}
+	return nil, shown
 }
 
 func (g *gateway) receiptOfKey(ctx context.Context, in *keyInput) (*answer[*proof.Receipt], error) {
@@ -83,6 +136,16 @@ func (g *gateway) balance(ctx context.Context, in *balanceInput) (*answer[api.Ba
 		return nil, err
 	}
 	return &answer[api.Balance]{read.Balances[0]}, nil
+}
+
+// balanceProof reads the balance first, so that it logs nothing for an account that cannot be proved.
+func (g *gateway) balanceProof(ctx context.Context, in *balanceInput) (*answer[*proof.Receipt], error) {
+	read, err := g.read(ctx, in.Floor, "account", in.Account)
+	if err != nil {
+		return nil, err
+	}
+	r, err := g.client.ProveBalance(ctx, read.Balances[0].Account)
+	return &answer[*proof.Receipt]{r}, err
 }
 
 func (g *gateway) profile(ctx context.Context, in *balanceInput) (*answer[api.Profile], error) {

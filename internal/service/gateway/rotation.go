@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Names beside the key file. Each is followed by the key of the rotation's entry.
@@ -156,7 +157,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[echo], error)
 		logged, err := g.client.Receipt(ctx, key)
 		switch {
 		case err == nil:
-			return reply(pastRotation(key, logged.Entry, logged.Position, logged.Outcome)), nil
+			return reply(pastRotation(key, logged)), nil
 		case !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrPending):
 			return nil, err
 		}
@@ -177,13 +178,15 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[echo], error)
 }
 
 // pastRotation answers a rotation whose key is logged already.
-func pastRotation(key ledger.Key, logged ledger.Entry, position uint64, outcome ledger.Outcome) api.Result {
-	if logged.Kind != ledger.Rotate {
+func pastRotation(key ledger.Key, logged *proof.Receipt) api.Result {
+	if logged.Entry.Kind != ledger.Rotate {
 		return api.Result{Key: key, Status: api.Conflict}
 	}
-	result := api.Result{Key: key, Status: api.Committed, Position: position, Outcome: outcome.String()}
+	result := api.Result{
+		Key: key, Status: api.Committed, Position: logged.Position, Outcome: logged.Outcome.String(), Time: timeOf(logged.Time),
+	}
 	if result.Posted() {
-		result.PublicKey = (*keys.Public)(logged.Body)
+		result.PublicKey = (*keys.Public)(logged.Entry.Body)
 	}
 	return result
 }

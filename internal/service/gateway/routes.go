@@ -26,18 +26,23 @@ func (g *gateway) routes(r router) {
 	pay, read, administer, public := r.with(tokens.Pay), r.with(tokens.Read), r.with(tokens.Administer), r.with("")
 
 	post[api.Transfers](pay, "/v1/transfers", "transfer", "Submit transfers and wait for their results", g.submitter(transferForm))
+	post[api.Resolutions](pay, "/v1/resolutions", "resolve", "Accept or refuse holds that are payable to you", g.submitter(resolutionForm))
+	post[string](pay, messagesPath, "submitMessage", "Submit a pacs.008 or a pacs.004, and get a pacs.002", g.submitMessage)
 
 	get(read, "/v1/transfers/{key}", "lookUp", "Look up the result of a key, and what it names", g.lookUp)
 	get(read, "/v1/transfers/{key}/receipt", "getReceipt", "Get the receipt of a key, which verifies offline", g.receiptOfKey)
 	get(read, "/v1/receipts/{position}", "getReceiptAt", "Get the receipt of a position, such as an incoming payment's", g.receiptAt)
 	get(read, "/v1/accounts/{account}", "getBalance", "Read a balance", g.balance)
+	get(read, "/v1/accounts/{account}/proof", "proveBalance", "Log a balance, and get a proof of it that verifies offline", g.balanceProof)
 	get(read, "/v1/accounts/{account}/profile", "getProfile", "Read what an account was opened with", g.profile)
 	get(read, "/v1/balances", "getBalances", "Read several balances at one position", g.balances)
 	get(read, "/v1/accounts/{account}/statement", "getStatement", "Read a page of a statement, with running balances", g.statement)
-	get(read, "/v1/events", "streamEvents", "Follow every debit and credit, in order and without gaps", g.events)
+	get(read, statementsPath+"{account}", "getStatementMessage", "Read a page of a statement as a camt.053", g.statementMessage)
+	get(read, "/v1/events", "streamEvents", "Follow every debit, credit and hold, in order and without gaps", g.events)
 	get(read, "/v1/status", "getStatus", "Describe the gateway", g.status)
 
 	post[api.Openings](administer, "/v1/accounts", "openAccounts", "Open accounts", g.submitter(openingForm))
+	post[api.Freezes](administer, "/v1/freezes", "freeze", "Stop or allow the debits of accounts", g.submitter(freezeForm))
 	post[api.Rotation](administer, "/v1/rotations", "rotateKey", "Replace the processor's long-term key with a fresh one", g.rotate)
 	post[api.Issues](administer, "/v1/issues", "issue", "Create money (the clearing authority only)", g.submitter(issueForm))
 	post[api.Redemptions](administer, "/v1/redemptions", "redeem", "Destroy money (the clearing authority only)", g.submitter(redemptionForm))
@@ -125,6 +130,8 @@ func problemOf(err error) *api.Problem {
 		return api.Problemf(api.Overloaded, "too much is pending, and none of this request was submitted; send it again shortly")
 	case errors.Is(err, client.ErrForeignAccount):
 		return api.Problemf(api.ForeignAccount, "%v", err).At("account")
+	case errors.Is(err, client.ErrNotReturnable):
+		return api.Problemf(api.NotReturnable, "%v", err)
 	case errors.Is(err, client.ErrInvalid):
 		return api.Problemf(api.InvalidParameter, "%v", err)
 	case errors.Is(err, context.DeadlineExceeded):

@@ -65,15 +65,15 @@ type echoes struct {
 func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[echoes], error) {
 	return func(ctx context.Context, in *upload) (*answer[echoes], error) {
 		drafts, p := receive(g, in, f.read)
-		if p == nil {
-			p = g.complete(f, drafts)
-		}
 		if p != nil {
 			return nil, p
 		}
 		entries := make([]ledger.Entry, len(drafts))
 		for i := range drafts {
 			entries[i] = drafts[i].Entry
+		}
+		if p := g.complete(ctx, f, entries); p != nil {
+			return nil, p
 		}
 		results, err := g.commit(ctx, entries)
 		if err != nil {
@@ -99,48 +99,6 @@ func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.
 	return results, nil
 }
 
-// complete fills in the accounts that a form implies, and refuses what could never be posted. An unknown
-// account of a known processor passes: only the log can say whether it is opened first.
-func (g *gateway) complete(f *form, entries []draft) *api.Problem {
-	if !f.kind.Moves() {
-		return nil
-	}
-	if f.kind != ledger.Transfer && g.Processor != ledger.Authority {
-		return api.Problemf(api.NotAuthority, "only the clearing authority may %s money; use its gateway", f.kind)
-	}
-	progress, own := g.client.Progress(), ledger.Account{Processor: ledger.Authority}
-	for i := range entries {
-		e := &entries[i]
-		switch f.kind {
-		case ledger.Issue:
-			e.From = own
-		case ledger.Redeem:
-			e.From, e.To = own, own
-		}
-		if e.From.Processor != g.Processor {
-			return g.foreign(e.From).At(f.at(i, "from"))
-		}
-		if f.kind == ledger.Transfer && e.From == e.To {
-			return api.Problemf(api.SameAccount, "from and to are both %s; pay another account", e.To).At(f.at(i, "to"))
-		}
-		if p := g.checkProcessor(e.To.Processor, &progress); p != nil {
-			return p.At(f.at(i, "to"))
-		}
-	}
-	return nil
-}
-
-func (g *gateway) checkProcessor(p ledger.ProcessorID, progress *client.Progress) *api.Problem {
-	known := max(progress.Processors, len(g.Genesis.Processors))
-	switch {
-	case p == ledger.Authority || int(p) < known:
-		return nil
-	case progress.State == client.Learning && int(p) < ledger.MaxProcessors:
-		return learning() // it may have joined in the part of the log that is still to be read
-	}
-	return api.Problemf(api.UnknownProcessor, "there is no processor %d; they are numbered from 0 to %d", p, known-1)
-}
-
 func learning() *api.Problem {
 	return api.Problemf(api.Learning, "the gateway is still reading the log, and cannot tell yet; ask again shortly")
 }
@@ -154,7 +112,7 @@ var statuses = [...]api.Status{
 func (g *gateway) resultOf(kind ledger.Kind, r client.Result) api.Result {
 	result := api.Result{Key: r.Key, Status: statuses[r.Status]}
 	if r.Status == client.Committed {
-		result.Position, result.Outcome = r.Position, r.Outcome.String()
+		result.Position, result.Outcome, result.Time = r.Position, r.Outcome.String(), timeOf(r.Time)
 		if kind == ledger.Open && r.Outcome == ledger.Posted {
 			result.Account = &ledger.Account{Processor: g.Processor, Index: r.Opened}
 		}

@@ -3,6 +3,8 @@
 package api
 
 import (
+	"time"
+
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -25,6 +27,49 @@ type Transfer struct {
 	From   ledger.Account `json:"from" doc:"One of your accounts, as processor:index."`
 	To     ledger.Account `json:"to" doc:"Any other account."`
 	Amount int64          `json:"amount,string" doc:"Minor units, from 1 to 2^63-1, as a decimal string."`
+
+	Reference string    `json:"reference,omitzero" maxLength:"64" doc:"Up to 64 bytes of text, shown in receipts, events and statements. Every validator holds it."`
+	Deadline  time.Time `json:"deadline,omitzero" doc:"If it is executed later than this by the log's clock, its outcome is expired."`
+	HoldUntil time.Time `json:"hold_until,omitzero" doc:"Sets the amount aside, with the outcome held, until the payee's processor answers or this time comes."`
+	Linked    bool      `json:"linked,omitzero" doc:"It posts together with the request's next transfer, or not at all. A chain has up to 256."`
+	Returns   uint64    `json:"returns,omitzero" doc:"The position of the payment that it gives back, in whole or in part."`
+}
+
+// Resolutions is the body of POST /v1/resolutions.
+type Resolutions struct {
+	Resolutions []Resolution `json:"resolutions" minItems:"1" maxItems:"16384"`
+}
+
+// Action is a payee's answer to a hold.
+type Action string
+
+// The answers.
+const (
+	Accept Action = "accept"
+	Refuse Action = "refuse"
+)
+
+// Resolution ends a hold that is payable to the processor.
+type Resolution struct {
+	Key       ledger.Key `json:"key" doc:"Your name for this answer. It shares one space with the keys of transfers."`
+	Hold      uint64     `json:"hold" minimum:"1" doc:"The hold's position."`
+	Action    Action     `json:"action" enum:"accept,refuse" doc:"accept has the outcome posted, and refuse the outcome released."`
+	Reference string     `json:"reference,omitzero" maxLength:"64"`
+	Deadline  time.Time  `json:"deadline,omitzero"`
+}
+
+// Freezes is the body of POST /v1/freezes.
+type Freezes struct {
+	Freezes []Freeze `json:"freezes" minItems:"1" maxItems:"16384"`
+}
+
+// Freeze stops or allows the debits of one of the processor's accounts.
+type Freeze struct {
+	Key       ledger.Key     `json:"key" doc:"Your name for this change. It shares one space with the keys of transfers."`
+	Account   ledger.Account `json:"account"`
+	Frozen    bool           `json:"frozen"`
+	Reference string         `json:"reference,omitzero" maxLength:"64"`
+	Deadline  time.Time      `json:"deadline,omitzero"`
 }
 
 // Openings is the body of POST /v1/accounts.
@@ -97,14 +142,29 @@ type Results struct {
 // Result is what became of one key.
 type Result struct {
 	Key       ledger.Key      `json:"key" doc:"As the request spelt it, in a string."`
-	Status    Status          `json:"status" enum:"committed,pending,conflict,forgotten" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, and that these were not submitted. forgotten comes only from a gateway with a horizon: the key is too old to tell, and was not submitted."`
+	Status    Status          `json:"status" enum:"committed,pending,conflict,forgotten" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, or that another key of its chain is taken, and that these were not submitted. forgotten comes only from a gateway with a horizon: the key is too old to tell, and was not submitted."`
 	Position  uint64          `json:"position,omitzero" doc:"Its place in the log, if committed."`
-	Outcome   string          `json:"outcome,omitzero" doc:"If committed. Only posted changed anything, but all are final."`
+	Outcome   string          `json:"outcome,omitzero" doc:"If committed. Only posted, held and released changed anything, but all are final."`
+	Time      time.Time       `json:"time,omitzero" doc:"If committed, when it was executed, by the log's clock."`
 	Account   *ledger.Account `json:"account,omitzero" doc:"The new account, for a posted opening."`
 	PublicKey *keys.Public    `json:"public_key,omitzero" doc:"The new long-term key, for a posted rotation."`
 }
 
-// Posted reports whether the entry took effect.
+// Lookup is a result with the entry that its key names. That is left out while the key is pending, and in the rare
+// case that only validators have it and none gives it in time.
+type Lookup struct {
+	Result
+	Transfer *Transfer `json:"transfer,omitzero" doc:"What the key names, if it is committed and a transfer."`
+	Entry    *Entry    `json:"entry,omitzero" doc:"In place of transfer, for any other kind of entry."`
+}
+
+// Succeeded reports whether the entry took effect.
+func (r *Result) Succeeded() bool {
+	var outcome ledger.Outcome
+	return r.Status == Committed && outcome.UnmarshalText([]byte(r.Outcome)) == nil && outcome.Succeeded()
+}
+
+// Posted reports whether the entry is committed with the outcome posted.
 func (r *Result) Posted() bool { return r.Status == Committed && r.Outcome == ledger.Posted.String() }
 
 // Balance is one account's balance.
@@ -129,15 +189,21 @@ type Balances struct {
 	Balances []Balance `json:"balances"`
 }
 
-// Event is a posted entry that debits or credits the processor.
+// Event is an entry that moves the processor's money, or that begins or ends a hold to which it is a party.
 type Event struct {
 	Position uint64         `json:"position" doc:"GET /v1/receipts/{position} proves the event."`
-	Kind     ledger.Kind    `json:"kind" enum:"transfer,issue,redeem"`
-	Key      ledger.Key     `json:"key" doc:"The payer's key."`
-	From     ledger.Account `json:"from"`
+	Time     time.Time      `json:"time" doc:"By the log's clock."`
+	Kind     ledger.Kind    `json:"kind" enum:"transfer,issue,redeem,accept,refuse,lapse"`
+	Key      ledger.Key     `json:"key" doc:"The key of whoever sent the entry: the payer or, for accept and refuse, the payee. A lapse has 0."`
+	From     ledger.Account `json:"from" doc:"The payer. For accept, refuse and lapse, from, to and amount are the hold's."`
 	To       ledger.Account `json:"to"`
 	Amount   int64          `json:"amount,string"`
-	Outcome  ledger.Outcome `json:"outcome" enum:"posted"`
+	Outcome  ledger.Outcome `json:"outcome" enum:"posted,held,released,lapsed" doc:"Only with posted has the payee been paid."`
+
+	Reference string    `json:"reference,omitzero" doc:"In a statement, the end of a hold has the hold's, unless it has its own."`
+	HoldUntil time.Time `json:"hold_until,omitzero" doc:"When the hold lapses, for the outcome held."`
+	Hold      uint64    `json:"hold,omitzero" doc:"The position of the hold that it ends."`
+	Returns   uint64    `json:"returns,omitzero" doc:"The position of the payment that its sender says it gives back."`
 }
 
 // Statement is one page of an account's history.
@@ -152,7 +218,7 @@ type Statement struct {
 type Line struct {
 	Event
 	Change  int64 `json:"change,string" doc:"Negative for a debit."`
-	Balance int64 `json:"balance,string" doc:"The account's balance after this line."`
+	Balance int64 `json:"balance,string" doc:"What the account could spend after this line."`
 }
 
 // Health describes a gateway.

@@ -35,6 +35,23 @@ func (c *Caller) Post(ctx context.Context, path string, request, answer any) err
 	return c.call(ctx, http.MethodPost, path, body, answer)
 }
 
+// Exchange sends XML to a path, or fetches the path if request is nil. It returns the answer as it is, and the
+// path of its next page if it has one.
+func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (answer []byte, next string, err error) {
+	method := http.MethodGet
+	if request != nil {
+		method = http.MethodPost
+	}
+	response, err := c.open(ctx, method, path, "application/xml", request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer response.Body.Close()
+	next, _, _ = strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
+	answer, err = io.ReadAll(response.Body)
+	return answer, next, err
+}
+
 // Transfer submits transfers, and waits for as long as the gateway does by default.
 func (c *Caller) Transfer(ctx context.Context, transfers ...Transfer) ([]Result, error) {
 	var answer Results
@@ -49,12 +66,12 @@ func (c *Caller) Transfer(ctx context.Context, transfers ...Transfer) ([]Result,
 
 // Events calls visit for each event after a position, until visit returns false or the stream breaks.
 func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) bool) error {
-	body, err := c.open(ctx, http.MethodGet, fmt.Sprintf("/v1/events?after=%d", after), nil)
+	response, err := c.open(ctx, http.MethodGet, fmt.Sprintf("/v1/events?after=%d", after), jsonType, nil)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	lines := bufio.NewScanner(body)
+	defer response.Body.Close()
+	lines := bufio.NewScanner(response.Body)
 	for lines.Scan() {
 		if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
 			var event Event
@@ -67,27 +84,29 @@ func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) boo
 }
 
 func (c *Caller) call(ctx context.Context, method, path string, request []byte, answer any) error {
-	body, err := c.open(ctx, method, path, request)
+	response, err := c.open(ctx, method, path, jsonType, request)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	return json.UnmarshalRead(body, answer)
+	defer response.Body.Close()
+	return json.UnmarshalRead(response.Body, answer)
 }
 
-func (c *Caller) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+const jsonType = "application/json"
+
+func (c *Caller) open(ctx context.Context, method, path, mediaType string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", mediaType)
 	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
 	if err != nil {
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	var problem Problem

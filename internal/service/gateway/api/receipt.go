@@ -10,10 +10,10 @@ import (
 
 // Receipt describes the JSON of a proof.Receipt, for the OpenAPI document.
 type Receipt struct {
-	Version  int    `json:"version" doc:"Of the log's format."`
-	Transfer *Entry `json:"transfer,omitzero"`
-	Entry    *Entry `json:"entry,omitzero" doc:"In place of transfer, for any other kind of entry."`
-	Resolved *Hold  `json:"resolved,omitzero" doc:"The hold that the entry accepted or refused."`
+	Version  int       `json:"version" doc:"Of the log's format."`
+	Transfer *Transfer `json:"transfer,omitzero"`
+	Entry    *Entry    `json:"entry,omitzero" doc:"In place of transfer, for any other kind of entry."`
+	Resolved *Hold     `json:"resolved,omitzero" doc:"The hold that the entry ended."`
 
 	Account *ledger.Account `json:"account,omitzero" doc:"In the proof of a balance, whose it is."`
 	Balance int64           `json:"balance,string,omitzero" doc:"What that account could spend at the position."`
@@ -26,19 +26,16 @@ type Receipt struct {
 	Proof    proof.Evidence `json:"proof" doc:"Leads from the entry up to genesis. Check it with tidewater verify."`
 }
 
-// Entry is an entry of any kind. It has the fields that its kind uses.
+// Entry is an entry of any kind but a transfer. It has the fields that its kind uses.
 type Entry struct {
-	Kind      ledger.Kind     `json:"kind,omitzero" doc:"Absent for a transfer."`
+	Kind      ledger.Kind     `json:"kind"`
 	Key       ledger.Key      `json:"key"`
 	From      *ledger.Account `json:"from,omitzero"`
 	To        *ledger.Account `json:"to,omitzero"`
 	Amount    int64           `json:"amount,string,omitzero"`
 	Body      canon.Hex       `json:"body,omitempty"`
 	Hold      uint64          `json:"hold,omitzero" doc:"The position of the hold that it resolves."`
-	Linked    bool            `json:"linked,omitzero"`
 	Deadline  time.Time       `json:"deadline,omitzero"`
-	HoldUntil time.Time       `json:"hold_until,omitzero"`
-	Returns   uint64          `json:"returns,omitzero"`
 	Reference string          `json:"reference,omitzero"`
 }
 

@@ -1,26 +1,25 @@
 package history
 
 import (
+	"encoding/binary"
+
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // format names the encoding of events, postings and balances. Change it with any of them: a history in another
 // format is deleted, and read from the log again.
-const format = "history 4"
+const format = "history 5"
 
 // chunkBytes is about how much is read to find one event.
 const chunkBytes = 8 << 10
 
-// Event is a posted entry that moved money from or to the processor.
-type Event struct {
-	ledger.Entry
-	Position uint64
-}
+// Event is an entry that moved money from or to the processor, or began or ended a hold to which it is a party.
+// Its Bytes are nil.
+type Event = ledger.Logged
 
-func (e *Event) changes(change func(account ledger.Account, amount int64)) {
-	(&ledger.Logged{Entry: e.Entry, Outcome: ledger.Posted}).Changes(change)
-}
+// timeBytes begin each chunk: its events are of one block, and so have one time.
+const timeBytes = 8
 
 // chunksOf encodes a block's events, as pages whose key is the position of their last event.
 func chunksOf(news *client.News) []page {
@@ -32,8 +31,11 @@ func chunksOf(news *client.News) []page {
 		data = data[:0]
 	}
 	news.Each(func(l *ledger.Logged) {
-		if l.Outcome != ledger.Posted || !l.Kind.Moves() {
+		if !l.Outcome.Succeeded() || !l.Kind.Moves() && !l.Kind.Resolves() {
 			return
+		}
+		if len(data) == 0 {
+			data = binary.BigEndian.AppendUint64(data, uint64(l.Time))
 		}
 		data, last = l.AppendCredit(data), l.Position
 		if len(data) >= chunkBytes {
@@ -48,14 +50,16 @@ func chunksOf(news *client.News) []page {
 
 // readChunk visits a chunk's events, and reports whether visit wants more. The value is reused.
 func readChunk(chunk []byte, visit func(*Event) bool) bool {
-	var e Event
-	var l ledger.Logged
-	for {
-		n := l.ReadCredit(chunk)
+	if len(chunk) < timeBytes {
+		return true
+	}
+	e := Event{Time: int64(binary.BigEndian.Uint64(chunk))}
+	for chunk = chunk[timeBytes:]; ; {
+		n := e.ReadCredit(chunk)
 		if n == 0 {
 			return true
 		}
-		chunk, e = chunk[n:], Event{l.Entry, l.Position}
+		chunk, e.Bytes, e.Body = chunk[n:], nil, nil
 		if !visit(&e) {
 			return false
 		}

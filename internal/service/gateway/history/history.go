@@ -1,4 +1,4 @@
-// Package history keeps a processor's events, which are the posted entries that debit or credit it, and
+// Package history keeps a processor's events, which are the entries that move its money or concern its holds, and
 // makes each account's statement from them.
 //
 // It is a cache of the log, kept as a chain of files in the manner of package logcache. Recent events and their

@@ -48,14 +48,31 @@ func (f *fixture) seal(accounts uint32, count int) {
 		for i := range entries {
 			f.keys++
 			entries[i] = ledger.Entry{Key: ledger.KeyOf(f.keys), From: pick(p), To: pick(f.random.IntN(2)), Amount: 1 + f.random.Int64N(600)}
+			f.vary(&entries[i])
 			if w.Processor == ledger.Authority {
-				entries[i].Kind, entries[i].From, entries = ledger.Issue, ledger.Account{Processor: ledger.Authority}, entries[:1]
+				entries[0] = ledger.Entry{Kind: ledger.Issue, From: ledger.Account{Processor: ledger.Authority}, To: pick(0), Amount: 300}
+				entries = entries[:1]
 				break
 			}
 		}
 		bundles = append(bundles, w.Bundle(append(entries, ledger.Entry{Kind: ledger.Open})...))
 	}
 	f.sealer.Seal(bundles...)
+}
+
+// vary turns some transfers into holds, of which some lapse, and others into answers to recent holds.
+func (f *fixture) vary(e *ledger.Entry) {
+	if len(f.sealer.Blocks) == 0 {
+		return
+	}
+	last := &f.sealer.Blocks[len(f.sealer.Blocks)-1].Header
+	switch f.random.IntN(16) {
+	case 0, 1, 2:
+		e.HoldUntil, e.Reference = last.Time+1+f.random.Int64N(int64(4*f.Genesis.Params.Round)), "held"
+	case 3, 4:
+		back := f.random.Uint64N(min(last.Position, 200))
+		*e = ledger.Entry{Kind: ledger.Accept + ledger.Kind(f.random.IntN(2)), Key: e.Key, Resolves: last.Position - back}
+	}
 }
 
 func must(t testing.TB, err error) {
@@ -107,13 +124,15 @@ func (f *fixture) compare(t *testing.T, s *Store) error {
 	lines, balances := map[uint32][]Line{}, f.sealer.State.Books().Of(0).Accounts
 	for _, block := range f.sealer.Blocks {
 		block.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
-			ours := false
+			event := *l
+			event.Bytes, event.Body = nil, nil
+			ours := l.Hold.Amount > 0 && (l.Hold.From.Processor == 0 || l.Hold.To.Processor == 0)
 			l.Changes(func(a ledger.Account, amount int64) {
 				if a.Processor != 0 {
 					return
 				}
 				ours = true
-				line := Line{Event{l.Entry, l.Position}, amount, amount}
+				line := Line{event, amount, amount}
 				if past := lines[a.Index]; past != nil {
 					line.Balance += past[len(past)-1].Balance
 				} else if a.Index < f.Genesis.Processors[0].Accounts {
@@ -122,7 +141,7 @@ func (f *fixture) compare(t *testing.T, s *Store) error {
 				lines[a.Index] = append(lines[a.Index], line)
 			})
 			if ours {
-				events = append(events, Event{l.Entry, l.Position})
+				events = append(events, event)
 			}
 		})
 	}
@@ -136,6 +155,18 @@ func (f *fixture) compare(t *testing.T, s *Store) error {
 	}
 	if !reflect.DeepEqual(streamed, events) {
 		t.Fatalf("got %d events, which differ from the %d of the log", len(streamed), len(events))
+	}
+	for range min(len(events), 8) {
+		e := events[f.random.IntN(len(events))]
+		for _, time := range []int64{e.Time, e.Time + 1} {
+			position, err := s.PositionBefore(time)
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(events, func(e Event) bool { return (e.Time < time) != (e.Position <= position) }) {
+				t.Fatalf("position %d does not divide the events at time %d", position, time)
+			}
+		}
 	}
 	for account := range balances {
 		var got []Line

@@ -25,7 +25,7 @@ type posting struct {
 
 // post applies an event to the running balances, and appends its postings.
 func (s *Store) post(postings []posting, e *Event) []posting {
-	e.changes(func(account ledger.Account, amount int64) {
+	e.Changes(func(account ledger.Account, amount int64) {
 		if account.Processor == s.processor {
 			postings = append(postings, posting{e.Position, s.balances.add(account.Index, amount), account.Index})
 			s.sinceCopy++
@@ -154,10 +154,8 @@ func (s *Store) lines(v *view, postings []posting) ([]Line, error) {
 	lines := make([]Line, len(postings))
 	for i, p := range postings {
 		line := &lines[i]
-		err := v.scan(p.position-1, func(e *Event) bool {
-			line.Event = *e
-			return false
-		})
+		var err error
+		line.Event, _, err = v.next(p.position - 1)
 		if err != nil {
 			return nil, err
 		}
@@ -165,7 +163,7 @@ func (s *Store) lines(v *view, postings []posting) ([]Line, error) {
 			return nil, fmt.Errorf("the event at position %d is missing", p.position)
 		}
 		line.Balance = p.balance
-		line.changes(func(account ledger.Account, amount int64) {
+		line.Changes(func(account ledger.Account, amount int64) {
 			if account == (ledger.Account{Processor: s.processor, Index: p.account}) {
 				line.Change = amount
 			}

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// This file has a call for each kind of payment. They are shorthands for Commit, which also takes an entry's
+// optional fields: a Reference, a Deadline, and Linked to make a chain.
+
+// Hold sets an amount aside for a payee, whose processor may accept or refuse it until a time. After that it
+// lapses. If the outcome is ledger.Held, the result's position names the hold.
+func (c *Client) Hold(ctx context.Context, key ledger.Key, from, to ledger.Account, amount int64, until time.Time) (Result, error) {
+	nanoseconds, err := LogTime(until)
+	if err != nil {
+		return Result{Key: key}, err
+	}
+	return c.commitOne(ctx, ledger.Entry{Key: key, From: from, To: to, Amount: amount, HoldUntil: nanoseconds})
+}
+
+// LogTime returns a time in the form of an entry's Deadline or HoldUntil.
+func LogTime(t time.Time) (int64, error) {
+	nanoseconds := t.UnixNano()
+	if nanoseconds <= 0 || !time.Unix(0, nanoseconds).Equal(t) {
+		return 0, fmt.Errorf("%w: the log's times are from 1970 to 2262", ErrInvalid)
+	}
+	return nanoseconds, nil
+}
+
+// Accept pays out the hold at a position, which must be payable to the processor.
+func (c *Client) Accept(ctx context.Context, key ledger.Key, hold uint64) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Accept, Key: key, Resolves: hold})
+}
+
+// Refuse gives the hold at a position back to its payer.
+func (c *Client) Refuse(ctx context.Context, key ledger.Key, hold uint64) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Refuse, Key: key, Resolves: hold})
+}
+
+// Freeze stops all debits of one of the processor's accounts. It can still be paid.
+func (c *Client) Freeze(ctx context.Context, key ledger.Key, account ledger.Account) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Freeze, Key: key, From: account})
+}
+
+// Unfreeze allows debits again.
+func (c *Client) Unfreeze(ctx context.Context, key ledger.Key, account ledger.Account) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Unfreeze, Key: key, From: account})
+}
+
+// ErrNotReturnable says that a position holds no payment to the processor, or a smaller one than is to be returned.
+var ErrNotReturnable = errors.New("that cannot be returned")
+
+// Payment is money that has reached its payee: a posted transfer, or the acceptance of a hold.
+type Payment struct {
+	Position uint64
+	From, To ledger.Account
+	Amount   int64
+}
+
+// PaymentOf returns the payment that a logged entry made, if it made one.
+func PaymentOf(l *ledger.Logged) (Payment, bool) {
+	if l.Outcome == ledger.Posted && l.Kind == ledger.Accept {
+		return Payment{l.Position, l.Hold.From, l.Hold.To, l.Hold.Amount}, true
+	}
+	return Payment{l.Position, l.From, l.To, l.Amount}, l.Outcome == ledger.Posted && l.Kind == ledger.Transfer
+}
+
+// Return makes the transfer that gives back all or part of the payment. Nothing keeps count of earlier returns.
+func (p Payment) Return(key ledger.Key, amount int64) (ledger.Entry, error) {
+	if amount > p.Amount {
+		return ledger.Entry{}, fmt.Errorf("%w: the payment at position %d was of only %d", ErrNotReturnable, p.Position, p.Amount)
+	}
+	return ledger.Entry{Key: key, From: p.To, To: p.From, Amount: amount, Returns: p.Position}, nil
+}
+
+// Payment returns the payment to the processor at a position, from its verified receipt.
+func (c *Client) Payment(ctx context.Context, position uint64) (Payment, error) {
+	r, err := c.ReceiptAt(ctx, position)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return Payment{}, err
+	}
+	if err == nil {
+		payment, paid := PaymentOf(&ledger.Logged{Entry: r.Entry, Position: position, Outcome: r.Outcome, Hold: r.Hold})
+		if paid && payment.To.Processor == c.options.Processor {
+			return payment, nil
+		}
+	}
+	return Payment{}, fmt.Errorf("%w: position %d is no payment to processor %d", ErrNotReturnable, position, c.options.Processor)
+}
+
+// Return gives back all or part of the payment to the processor at a position.
+func (c *Client) Return(ctx context.Context, key ledger.Key, position uint64, amount int64) (Result, error) {
+	payment, err := c.Payment(ctx, position)
+	if err != nil {
+		return Result{Key: key}, err
+	}
+	entry, err := payment.Return(key, amount)
+	if err != nil {
+		return Result{Key: key}, err
+	}
+	return c.commitOne(ctx, entry)
+}
+
+// ProveBalance returns a receipt whose Balance is that of one of the processor's accounts at the receipt's position.
+// It logs an entry that changes nothing, so it takes as long as a transfer, and makes this client the writer.
+func (c *Client) ProveBalance(ctx context.Context, account ledger.Account) (*proof.Receipt, error) {
+	if account.Processor != c.options.Processor {
+		return nil, fmt.Errorf("%w: %v", ErrForeignAccount, account)
+	}
+	result, err := c.commitOne(ctx, ledger.Entry{Kind: ledger.Attest, Key: NewKey(), From: account})
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Outcome == ledger.UnknownAccount:
+		return nil, fmt.Errorf("%w: %v", ErrUnknownAccount, account)
+	case result.Status != Committed || result.Outcome != ledger.Posted:
+		return nil, fmt.Errorf("the attestation is %v, with the outcome %v", result.Status, result.Outcome)
+	}
+	return c.ReceiptAt(ctx, result.Position)
+}

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// These commands make the payments that go beyond one transfer: answers to holds, chains, returns and freezes.
+func init() {
+	register("accept", "Accept a hold that is payable to you.", &resolveCommand{action: api.Accept})
+	register("refuse", "Refuse a hold, which gives its money back to the payer.", &resolveCommand{action: api.Refuse})
+	register("chain", "Make several transfers that post together or not at all.", &chainCommand{})
+	register("return", "Give back a payment that you received.", &returnCommand{})
+	register("freeze", "Stop all debits of an account.", &freezeCommand{frozen: true})
+	register("unfreeze", "Allow debits of an account again.", &freezeCommand{})
+}
+
+// logTime is a time on the command line: RFC 3339, or a duration from now.
+type logTime struct{ time.Time }
+
+func (t *logTime) UnmarshalText(text []byte) error {
+	wait, err := time.ParseDuration(string(text))
+	if err == nil {
+		t.Time = time.Now().Add(wait).UTC().Truncate(time.Millisecond)
+		return nil
+	}
+	t.Time, err = time.Parse(time.RFC3339, string(text))
+	if err != nil {
+		return fmt.Errorf("%q is neither a duration such as 20s nor a time such as 2030-01-31T17:00:00Z", text)
+	}
+	return nil
+}
+
+// asFlag returns the flag that gives the same time again, or nothing if there is no time. A retry must use it,
+// since a duration would by then mean another time, and so other contents.
+func (t logTime) asFlag(name string) string {
+	if t.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf(" --%s %s", name, t.Format(time.RFC3339Nano))
+}
+
+// termsFlags are the optional fields that every payment may have.
+type termsFlags struct {
+	Reference string  `help:"Up to 64 bytes of text for receipts, events and statements."`
+	Deadline  logTime `placeholder:"TIME" help:"Later than this it expires: a duration such as 20s, or an RFC 3339 time."`
+}
+
+type resolveCommand struct {
+	Hold      uint64             `arg:"" help:"The hold's position."`
+	Processor ledger.ProcessorID `help:"The payee's processor, in a local network."`
+	termsFlags
+	submitFlags
+
+	action api.Action
+}
+
+func (c *resolveCommand) Run(ctx context.Context, out *output) error {
+	c.times = c.Deadline.asFlag("deadline")
+	resolution := api.Resolution{Key: c.key(), Hold: c.Hold, Action: c.action, Reference: c.Reference, Deadline: c.Deadline.Time}
+	return c.submit(ctx, out, c.Processor, "/v1/resolutions", api.Resolutions{Resolutions: []api.Resolution{resolution}})
+}
+
+type freezeCommand struct {
+	Account ledger.Account `arg:"" help:"One of your accounts."`
+	termsFlags
+	submitFlags
+
+	frozen bool
+}
+
+func (c *freezeCommand) Run(ctx context.Context, out *output) error {
+	c.times = c.Deadline.asFlag("deadline")
+	freeze := api.Freeze{Key: c.key(), Account: c.Account, Frozen: c.frozen, Reference: c.Reference, Deadline: c.Deadline.Time}
+	return c.submit(ctx, out, c.Account.Processor, "/v1/freezes", api.Freezes{Freezes: []api.Freeze{freeze}})
+}
+
+type returnCommand struct {
+	Position  uint64             `arg:"" help:"The payment's position. For a hold, it is that of the acceptance."`
+	Amount    int64              `arg:"" optional:"" help:"Minor units (default: all of it)."`
+	Processor ledger.ProcessorID `help:"The processor that was paid, in a local network."`
+	termsFlags
+	submitFlags
+}
+
+func (c *returnCommand) Run(ctx context.Context, out *output) error {
+	caller, err := c.caller(c.Processor, false)
+	if err != nil {
+		return err
+	}
+	var r proof.Receipt
+	if err := caller.Get(ctx, fmt.Sprintf("/v1/receipts/%d?wait=%v", c.Position, c.Wait), &r); err != nil {
+		return err
+	}
+	payment, paid := client.PaymentOf(&ledger.Logged{Entry: r.Entry, Position: r.Position, Outcome: r.Outcome, Hold: r.Hold})
+	if !paid {
+		return fmt.Errorf("position %d paid nobody: it is a %s with the outcome %s", c.Position, r.Entry.Kind, r.Outcome)
+	}
+	c.times = c.Deadline.asFlag("deadline")
+	transfer := api.Transfer{
+		Key: c.key(), From: payment.To, To: payment.From, Amount: cmp.Or(c.Amount, payment.Amount), Returns: c.Position,
+		Reference: c.Reference, Deadline: c.Deadline.Time,
+	}
+	return c.submit(ctx, out, c.Processor, "/v1/transfers", api.Transfers{Transfers: []api.Transfer{transfer}})
+}
+
+type chainCommand struct {
+	Transfers []string     `arg:"" name:"from-to-amount" sep:"none" help:"The payer, the payee and the amount of each transfer in turn."`
+	Keys      []ledger.Key `help:"A key for each transfer, with commas between them (default: fresh UUIDs)."`
+	termsFlags
+	gatewayFlags
+}
+
+func (c *chainCommand) transfers() ([]api.Transfer, error) {
+	count := len(c.Transfers) / 3
+	if len(c.Transfers)%3 != 0 || len(c.Keys) != 0 && len(c.Keys) != count {
+		return nil, usagef("give a payer, a payee and an amount for each transfer, and either a key for each or none")
+	}
+	transfers := make([]api.Transfer, count)
+	for i := range transfers {
+		if len(c.Keys) == i {
+			c.Keys = append(c.Keys, client.NewKey())
+		}
+		from, err1 := ledger.ParseAccount(c.Transfers[3*i])
+		to, err2 := ledger.ParseAccount(c.Transfers[3*i+1])
+		amount, err3 := strconv.ParseInt(c.Transfers[3*i+2], 10, 64)
+		if err := errors.Join(err1, err2, err3); err != nil {
+			return nil, usagef("transfer %d: %w", i+1, err)
+		}
+		transfers[i] = api.Transfer{
+			Key: c.Keys[i], From: from, To: to, Amount: amount, Linked: i+1 < count,
+			Reference: c.Reference, Deadline: c.Deadline.Time,
+		}
+	}
+	return transfers, nil
+}
+
+func (c *chainCommand) Run(ctx context.Context, out *output) error {
+	transfers, err := c.transfers()
+	if err != nil {
+		return err
+	}
+	keys := make([]string, len(c.Keys))
+	for i, key := range c.Keys {
+		keys[i] = key.String()
+	}
+	retry := "--keys " + strings.Join(keys, ",") + c.Deadline.asFlag("deadline")
+	var answer api.Results
+	err = c.post(ctx, transfers[0].From.Processor, "/v1/transfers", retry, api.Transfers{Transfers: transfers}, &answer)
+	if err != nil {
+		return err
+	}
+	var lines []string
+	var failure error
+	for _, result := range answer.Results {
+		text, err := describeResult(result, retry)
+		lines, failure = append(lines, text), cmp.Or(failure, err)
+	}
+	return cmp.Or(out.print(answer, "%s", strings.Join(lines, "\n")), failure)
+}

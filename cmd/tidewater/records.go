@@ -1,0 +1,175 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// These commands fetch a processor's records from its gateway, and carry ISO 20022 messages to and from it.
+func init() {
+	register("statement", "Show an account's statement.", &statementCommand{})
+	register("events", "Follow a processor's debits, credits and holds until interrupted.", &eventsCommand{})
+	register("receipt", "Print the receipt of a key, for tidewater verify.", &receiptCommand{})
+	register("prove", "Print a proof of an account's balance, for tidewater verify.", &proveCommand{})
+	register("send", "Send an ISO 20022 pacs.008 or pacs.004, and print the pacs.002.", &sendCommand{})
+}
+
+type statementCommand struct {
+	Account ledger.Account `arg:"" help:"One of your accounts."`
+	Since   string         `placeholder:"TIME" help:"The first time to show: a date in UTC, or an RFC 3339 time."`
+	Before  string         `placeholder:"TIME" help:"The first time to leave out."`
+	Camt    bool           `help:"Print a camt.053 document for each thousand lines."`
+	gatewayFlags
+}
+
+func (c *statementCommand) Run(ctx context.Context, out *output) error {
+	caller, err := c.caller(c.Account.Processor, false)
+	if err != nil {
+		return err
+	}
+	query := url.Values{"since": {c.Since}, "before": {c.Before}, "limit": {"1000"}, "wait": {c.Wait.String()}}
+	if c.Camt {
+		return printXML(ctx, out, caller, fmt.Sprintf("/v1/iso20022/statements/%s?%s", c.Account, query.Encode()), nil)
+	}
+	whole := api.Statement{Account: c.Account, Lines: []api.Line{}, More: true}
+	for whole.More {
+		query.Set("after", strconv.FormatUint(whole.NextAfter, 10))
+		var page api.Statement
+		if err := caller.Get(ctx, fmt.Sprintf("/v1/accounts/%s/statement?%s", c.Account, query.Encode()), &page); err != nil {
+			return err
+		}
+		whole.Lines, whole.NextAfter, whole.More = append(whole.Lines, page.Lines...), page.NextAfter, page.More
+	}
+	var table strings.Builder
+	for _, line := range whole.Lines {
+		fmt.Fprintf(&table, "%+12d %12d  %s\n", line.Change, line.Balance, describeEvent(&line.Event))
+	}
+	return out.print(whole, "%scomplete up to position %d", &table, whole.NextAfter)
+}
+
+func describeEvent(e *api.Event) string {
+	text := fmt.Sprintf("%s position %d: %s of %d from %s to %s, %s",
+		e.Time.Format(time.RFC3339), e.Position, e.Kind, e.Amount, e.From, e.To, e.Outcome)
+	if !e.HoldUntil.IsZero() {
+		text += " until " + e.HoldUntil.Format(time.RFC3339)
+	}
+	if e.Hold != 0 {
+		text += fmt.Sprintf(", ending the hold at %d", e.Hold)
+	}
+	if e.Returns != 0 {
+		text += fmt.Sprintf(", returning %d", e.Returns)
+	}
+	if e.Reference != "" {
+		text += fmt.Sprintf(", %q", e.Reference) // quoted, since another processor may have written it
+	}
+	return text
+}
+
+type eventsCommand struct {
+	Processor ledger.ProcessorID `help:"Whose events, in a local network."`
+	After     uint64             `placeholder:"POSITION" help:"Start after this position."`
+	Count     int                `placeholder:"N" help:"Stop after this many. With --json, which prints them at the end, it is required."`
+	gatewayFlags
+}
+
+func (c *eventsCommand) Run(ctx context.Context, out *output) error {
+	if out.JSON && c.Count <= 0 {
+		return usagef("--json needs --count")
+	}
+	caller, err := c.caller(c.Processor, false)
+	if err != nil {
+		return err
+	}
+	caller.HTTP.Timeout = 0
+	var kept []api.Event
+	var printErr error
+	err = caller.Events(ctx, c.After, func(e api.Event) bool {
+		if out.JSON {
+			kept = append(kept, e)
+		} else {
+			printErr = out.print(nil, "%s", describeEvent(&e))
+		}
+		c.Count--
+		return c.Count != 0 && printErr == nil
+	})
+	if ctx.Err() != nil {
+		err = nil
+	}
+	if err == nil && out.JSON {
+		return out.print(map[string]any{"events": kept}, "")
+	}
+	return cmp.Or(err, printErr)
+}
+
+type receiptCommand struct {
+	Key       ledger.Key         `arg:"" help:"One of your keys."`
+	Processor ledger.ProcessorID `help:"Whose key, in a local network."`
+	gatewayFlags
+}
+
+func (c *receiptCommand) Run(ctx context.Context, out *output) error {
+	return c.printJSON(ctx, out, c.Processor, fmt.Sprintf("/v1/transfers/%s/receipt", c.Key))
+}
+
+type proveCommand struct {
+	Account ledger.Account `arg:"" help:"One of your accounts."`
+	gatewayFlags
+}
+
+func (c *proveCommand) Run(ctx context.Context, out *output) error {
+	return c.printJSON(ctx, out, c.Account.Processor, fmt.Sprintf("/v1/accounts/%s/proof", c.Account))
+}
+
+// printJSON prints a gateway's answer as it is.
+func (f *gatewayFlags) printJSON(ctx context.Context, out *output, p ledger.ProcessorID, path string) error {
+	caller, err := f.caller(p, false)
+	if err != nil {
+		return err
+	}
+	answer, _, err := caller.Exchange(ctx, path+"?wait="+f.Wait.String(), nil)
+	if err != nil {
+		return err
+	}
+	return out.print(json.RawMessage(answer), "%s", answer)
+}
+
+type sendCommand struct {
+	File      string             `arg:"" help:"The message. It is safe to send again."`
+	Processor ledger.ProcessorID `help:"The paying processor, in a local network."`
+	gatewayFlags
+}
+
+func (c *sendCommand) Run(ctx context.Context, out *output) error {
+	message, err := os.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	caller, err := c.caller(c.Processor, false)
+	if err != nil {
+		return err
+	}
+	return printXML(ctx, out, caller, "/v1/iso20022/messages?wait="+c.Wait.String(), message)
+}
+
+// printXML prints each page of a gateway's answer.
+func printXML(ctx context.Context, out *output, caller *api.Caller, path string, request []byte) error {
+	var documents []string
+	for path != "" {
+		document, next, err := caller.Exchange(ctx, path, request)
+		if err != nil {
+			return err
+		}
+		documents, path = append(documents, string(document)), next
+	}
+	return out.print(map[string]any{"documents": documents}, "%s", strings.Join(documents, ""))
+}

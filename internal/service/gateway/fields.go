@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// These are the fields of payments beyond a plain transfer's.
+var (
+	referenceField = field{"reference", true, readReference}
+	deadlineField  = field{"deadline", true, func(e *draft, t jsontext.Token) *api.Problem { return readTime(&e.Deadline, t) }}
+	holdUntilField = field{"hold_until", true, func(e *draft, t jsontext.Token) *api.Problem { return readTime(&e.HoldUntil, t) }}
+	linkedField    = field{"linked", true, func(e *draft, t jsontext.Token) *api.Problem { return readBool(&e.Linked, t) }}
+	returnsField   = field{"returns", true, func(e *draft, t jsontext.Token) *api.Problem { return readPosition(&e.Returns, t) }}
+	holdField      = field{"hold", false, func(e *draft, t jsontext.Token) *api.Problem { return readPosition(&e.Resolves, t) }}
+	actionField    = field{"action", false, readAction}
+	accountField   = field{"account", false, fromField.read}
+	frozenField    = field{"frozen", false, readFrozen}
+)
+
+func readReference(e *draft, t jsontext.Token) *api.Problem {
+	e.Reference = t.String()
+	if t.Kind() != '"' || len(e.Reference) > ledger.MaxReference {
+		return api.Problemf(api.InvalidReference, "a reference is a string of up to %d bytes in UTF-8", ledger.MaxReference)
+	}
+	return nil
+}
+
+func readTime(nanoseconds *int64, t jsontext.Token) (p *api.Problem) {
+	*nanoseconds, p = parseTime(t.String())
+	return p
+}
+
+func parseTime(text string) (nanoseconds int64, p *api.Problem) {
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err == nil {
+		nanoseconds, err = client.LogTime(parsed)
+	}
+	if err != nil {
+		return 0, api.Problemf(api.InvalidTime,
+			"%.40q is not an RFC 3339 time from 1970 to 2262, such as 2030-01-31T17:00:00Z", text)
+	}
+	return nanoseconds, nil
+}
+
+// timeOf is the inverse of parseTime. Zero stays the zero time, which JSON leaves out.
+func timeOf(nanoseconds int64) time.Time {
+	if nanoseconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, nanoseconds).UTC()
+}
+
+func readBool(value *bool, t jsontext.Token) *api.Problem {
+	if t.Kind() != 't' && t.Kind() != 'f' {
+		return api.Problemf(api.InvalidValue, "this must be true or false, without quotes")
+	}
+	*value = t.Bool()
+	return nil
+}
+
+func readPosition(position *uint64, t jsontext.Token) *api.Problem {
+	n, err := strconv.ParseUint(t.String(), 10, 63)
+	if err != nil || n == 0 {
+		return api.Problemf(api.InvalidValue, "%.40q is not a position in the log, which is a whole number from 1", t.String())
+	}
+	*position = n
+	return nil
+}
+
+func readAction(e *draft, t jsontext.Token) *api.Problem {
+	switch api.Action(t.String()) {
+	case api.Accept:
+		e.Kind = ledger.Accept
+	case api.Refuse:
+		e.Kind = ledger.Refuse
+	default:
+		return api.Problemf(api.InvalidValue, "the action is %q or %q", api.Accept, api.Refuse)
+	}
+	return nil
+}
+
+func readFrozen(e *draft, t jsontext.Token) *api.Problem {
+	var frozen bool
+	p := readBool(&frozen, t)
+	if !frozen {
+		e.Kind = ledger.Unfreeze
+	}
+	return p
+}

@@ -1,0 +1,54 @@
+package history
+
+// next returns the first event after a position.
+func (v *view) next(after uint64) (first Event, found bool, err error) {
+	err = v.scan(after, func(e *Event) bool {
+		first, found = *e, true
+		return false
+	})
+	return first, found, err
+}
+
+// Event returns the event at a position, if the history has one there.
+func (s *Store) Event(position uint64) (Event, bool, error) {
+	v := s.view()
+	if !v.proved {
+		return Event{}, false, ErrRebuilding
+	}
+	if position == 0 {
+		return Event{}, false, nil
+	}
+	e, found, err := v.next(position - 1)
+	if err != nil {
+		return Event{}, false, s.failed(err)
+	}
+	return e, found && e.Position == position, nil
+}
+
+// PositionBefore returns a position that divides the events so far: those up to it are earlier than a time, in Unix
+// nanoseconds, and those after it are not. The log's time only grows, so this is a binary search and needs no index.
+// For a time beyond the horizon it returns zero, from which no read can start.
+func (s *Store) PositionBefore(time int64) (uint64, error) {
+	v := s.view()
+	if !v.proved {
+		return 0, ErrRebuilding
+	}
+	if time <= v.floor.Time { // the events that would tell are forgotten
+		return 0, nil
+	}
+	// Every event up to low is earlier than the time, and none after high is.
+	low, high := v.floor.Position, v.Position
+	for low < high {
+		middle := low + (high-low)/2
+		e, found, err := v.next(middle)
+		if err != nil {
+			return 0, s.failed(err)
+		}
+		if found && e.Time < time {
+			low = e.Position
+		} else {
+			high = middle
+		}
+	}
+	return low, nil
+}

@@ -1,0 +1,169 @@
+package iso20022
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+)
+
+// Bounds on a message. Together they bound the memory and time that reading one can take.
+const (
+	MaxBytes        = 1 << 20
+	MaxTransactions = 1000
+	maxElements     = 1 << 16
+	maxDepth        = 32
+	maxAttributes   = 8
+)
+
+// Fault says what is wrong with a message.
+type Fault struct {
+	Path   string // of the element at fault, if there is one
+	Reason string
+}
+
+func (f *Fault) Error() string { return strings.TrimPrefix(f.Path+": "+f.Reason, ": ") }
+
+func faultf(format string, args ...any) *Fault { return &Fault{Reason: fmt.Sprintf(format, args...)} }
+
+// element is a part of a message. Messages are read into a tree, and not straight into structs, because the
+// standard library would take the last of two amounts without a word.
+type element struct {
+	name     xml.Name
+	currency string // its Ccy attribute
+	text     []byte
+	children []*element
+}
+
+// readTree returns the root of a well-formed document.
+func readTree(data []byte) (*element, *Fault) {
+	if len(data) > MaxBytes {
+		return nil, faultf("a message has at most %d bytes", MaxBytes)
+	}
+	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) { return nil, errors.New("only UTF-8 is read") }
+	top := new(element)
+	open, count := []*element{top}, 0
+	for {
+		token, err := decoder.Token()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return nil, faultf("the message is not well-formed XML: %.200v", err)
+		}
+		current := open[len(open)-1]
+		switch token := token.(type) {
+		case xml.Directive:
+			return nil, faultf("a message may have no DOCTYPE, and so declare no entities")
+		case xml.ProcInst:
+			if token.Target != "xml" || count > 0 {
+				return nil, faultf("a message may have no processing instructions")
+			}
+		case xml.CharData:
+			current.text = append(current.text, token...)
+		case xml.EndElement:
+			open = open[:len(open)-1]
+		case xml.StartElement:
+			count++
+			if count > maxElements || len(open) > maxDepth {
+				return nil, faultf("a message has at most %d elements, and at most %d levels", maxElements, maxDepth)
+			}
+			child, fault := newElement(token)
+			if fault != nil {
+				return nil, fault
+			}
+			current.children, open = append(current.children, child), append(open, child)
+		}
+	}
+	if len(top.children) != 1 || len(bytes.TrimSpace(top.text)) > 0 {
+		return nil, faultf("the body must be one XML document and nothing else")
+	}
+	return top.children[0], nil
+}
+
+func newElement(start xml.StartElement) (*element, *Fault) {
+	if len(start.Attr) > maxAttributes {
+		return nil, faultf("an element has at most %d attributes", maxAttributes)
+	}
+	e := &element{name: start.Name}
+	for i, attribute := range start.Attr {
+		for _, earlier := range start.Attr[:i] {
+			if earlier.Name == attribute.Name {
+				return nil, faultf("element %.40s repeats an attribute", start.Name.Local)
+			}
+		}
+		if attribute.Name == (xml.Name{Local: "Ccy"}) {
+			e.currency = attribute.Value
+		}
+	}
+	return e, nil
+}
+
+// node is a place in a tree, where there may be no element. The nodes of one tree share its first fault, so
+// that a reader can take all that it needs and then look once.
+type node struct {
+	*element
+	path  string
+	fault **Fault
+}
+
+func (n node) present() bool { return n.element != nil }
+
+func (n node) failf(format string, args ...any) {
+	if *n.fault == nil {
+		*n.fault = &Fault{n.path, fmt.Sprintf(format, args...)}
+	}
+}
+
+// all returns the children with a name.
+func (n node) all(name string) (found []node) {
+	if !n.present() {
+		return nil
+	}
+	for _, child := range n.children {
+		if child.name.Local != name {
+			continue
+		}
+		found = append(found, node{child, fmt.Sprintf("%s/%s[%d]", n.path, name, len(found)+1), n.fault})
+		if child.name.Space != n.name.Space {
+			found[len(found)-1].failf("this element is in another namespace than the message")
+		}
+	}
+	return found
+}
+
+// at follows a path on which no element may be repeated.
+func (n node) at(path string) node {
+	for name := range strings.SplitSeq(path, "/") {
+		found := n.all(name)
+		n = node{nil, n.path + "/" + name, n.fault}
+		if len(found) > 0 {
+			n.element = found[0].element
+		}
+		if len(found) > 1 {
+			n.failf("this element is repeated")
+		}
+	}
+	return n
+}
+
+// optional returns the text of an element, which is empty only if there is no such element.
+func (n node) optional() string {
+	if !n.present() {
+		return ""
+	}
+	if len(n.children) > 0 || len(n.text) == 0 {
+		n.failf("this element must hold text, and only text")
+	}
+	return string(n.text)
+}
+
+func (n node) required() string {
+	if !n.present() {
+		n.failf("this element is required")
+	}
+	return n.optional()
+}
