@@ -11,7 +11,7 @@ and from the design, not from the code.
 | Question | Options | Choice |
 |---|---|---|
 | The checker | TLC needs Java. Spin suits processes and channels, and has no reduction for symmetry. Rumur has guarded rules, symmetry and threads | Rumur. Our rules are already written as trigger and action, and validators are interchangeable |
-| One model or several | Two heights of the seal, with a committee and a restart, would multiply their states. One height alone has 2.1 million | Five models, each assuming what another shows |
+| One model or several | Two heights of the seal, with a committee and a restart, would multiply their states. One height alone has 2.2 million | Five models, each assuming what another shows |
 | The network | Queues of messages, or a count of the votes ever sent | Counts. Liars can keep any vote for later, so queues add only orders that change nothing |
 | Liars | Processes with moves of their own, or signers of everything | Signers of everything. Nobody has to think of the attack |
 | "No wedge" | A property of liveness, or a trial from every state | A trial. Liveness asks whether some way on exists, and would let the liars help. The trial lets them pick the lock and leave |
@@ -33,6 +33,12 @@ write the rules down exactly. The first came from the checker, on its first run.
 | How far a header may reach | One lying leader closes the rounds of years to come | Only rounds that are due by its time | `RoundsNotDue` |
 | A member that is in a later view than its committee | Shown the complaints by a lying successor, it refuses every header with its committee's slots | It passes on the proof of its view | None: this costs only time |
 
+`spec/check` makes 12 searches that must hold, of 16 million states in all, and 40 that must fail. It took 46 to 62 s on 32 busy
+cores, and about 11 minutes of CPU.
+
+Reading the code against the models showed one thing that they assume, and so cannot check: that a locked header's batches can be
+fetched from *any* honest voter. A validator that asks only its row, the committee and the seal's leader may find none of them.
+
 ## What I got wrong
 
 - **My first fleet could not test endorsements.** Its committee was three or all of the fleet of four, so the fleet's quorum was always
@@ -44,7 +50,9 @@ write the rules down exactly. The first came from the checker, on its first run.
   counted by the wrong seats.
 - The models first had every header close at least one round, and stop at its epoch's end. The code allows both none and
   more, so they now do too.
-- The rule that a validator *commits* only with the endorsement on disk turns out to overlap with the rule for preparing again.
-  It is still needed for a header that is sealed in the view that endorsed it, and for the validator's own receipts.
+- The design had a validator commit only with the endorsement on disk. The code lets it commit on a certificate that names no
+  committee without that. I weakened the model to match, and it holds: those who signed that certificate have the endorsement.
+- **Four views of the seal are out of reach.** That search, with the whole fleet as the committee, was stopped after 15 minutes
+  and 74 million states, with no fault found and more to go. It proves nothing.
 - Two flaws, `AgainNeedsCommittees` and `AgainNeedsTime`, are caught by little more than their definition, since the trial takes
   committees as dead and times as stale. They record the reason for a rule, and are no discovery.

@@ -14,7 +14,7 @@ type
     UnendorsedLocks,       -- A certificate that lacks a committee's quorum can be reported, and locks.
     AgainUnendorsed,       -- Voters cast the vote that names no committee without having seen an endorsement.
     AgainFromMemory,       -- They have seen the endorsement, but do not write it to disk before that vote.
-    CommitFromMemory,      -- They do not write it to disk before they commit.
+    CommitFromMemory,      -- They commit on an endorsement without writing it to disk.
     LockIsNoSource,        -- They look for a locked header's endorsement on disks only, and not in the NewView.
     AgainNeedsCommittees,  -- A locked header needs its committees' votes again.
     AgainNeedsTime         -- A locked header must still be near the voter's clock.
@@ -183,7 +183,10 @@ procedure Commit(v: Validator; h: Header);
 begin
   alias tally: votes[validators[v].view][h] do
     validators[v].prepared := validators[v].view;
-    if FLAW != CommitFromMemory & Endorsed(h) then validators[v].holds[h] := true; end;
+    -- It keeps the certificate that it commits on. Only one that names the header's committees is an endorsement.
+    if FLAW != CommitFromMemory & HasQuorums(validators[v].view, h, MEMBERS_NEEDED) then
+      validators[v].holds[h] := true;
+    end;
     Add(tally.commits);
   end;
 end;
@@ -219,9 +222,7 @@ ruleset v: Validator do
           & (MayLock(me.view, h) | (me.view > 0 & MayBeUnlocked(me.view)))
       ==> begin PrepareAgain(v, h); end;
 
-      rule "commit"
-        me.prepared < me.view & Certified(me.view, h) & (Endorsed(h) | FLAW = AgainUnendorsed)
-      ==> begin Commit(v, h); end;
+      rule "commit" me.prepared < me.view & Certified(me.view, h) ==> begin Commit(v, h); end;
     end;
   end;
 end;
