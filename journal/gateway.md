@@ -39,6 +39,8 @@ index now keeps recent keys in a map.
 
 ## Statements
 
+The segments have since left Pebble: see [A gateway's folder, proved against the log](proved-caches.md).
+
 A statement needs an account's events in order, and events arrive in order of position. Each option stored 10 million
 transfers among 2.5 million accounts, with `GOMAXPROCS=4` and the same Pebble settings:
 

@@ -1,5 +1,7 @@
 # The index of keys
 
+The index on disk has since left Pebble: see [A gateway's folder, proved against the log](proved-caches.md).
+
 **The problem.** A client looks up every new key among all that its processor has ever logged, and nearly always finds
 nothing. Keys are arbitrary, so there is no locality. The benchmark needs tens of millions of them in memory; a gateway
 needs 100,000 a second in memory that does not grow.
