@@ -33,6 +33,8 @@ type benchRunCommand struct {
 	Duration time.Duration `group:"Load" placeholder:"30s" xor:"duration" help:"How long to generate load."`
 	Burst    float64       `group:"Load" placeholder:"2" xor:"burst" help:"The rate's factor for half a second in every five. 1 is steady."`
 	Surge    time.Duration `group:"Load" placeholder:"AFTER" xor:"surge" help:"Double the load for 10s, this long after the start."`
+	Terms    bool          `group:"Load" help:"Give every transfer a deadline and a reference."`
+	Holds    bool          `group:"Load" help:"Make every transfer a hold, which its payee's processor accepts. The wait ends when the payer sees that."`
 	Via      string        `group:"Load" enum:"library,http" default:"library" help:"Through the client library, or the gateways (http)."`
 	IndexDir string        `group:"Load" help:"Keep the clients' indexes of keys in this folder, not in memory."`
 	Drain    time.Duration `group:"Load" default:"60s" help:"How long to wait for the last answers."`
@@ -65,12 +67,24 @@ func (c *benchRunCommand) profile() load.Profile {
 	}
 }
 
+// terms gives times so far off that no transfer expires or lapses, however it is held up.
+func (c *benchRunCommand) terms() (terms load.Terms) {
+	distant := time.Now().Add(c.Duration + 24*time.Hour).Truncate(time.Second).UnixNano()
+	if c.Terms {
+		terms.Deadline = distant
+	}
+	if c.Holds {
+		terms.HoldUntil = distant
+	}
+	return terms
+}
+
 func (c *benchRunCommand) Validate() error { return c.profile().Check() }
 
 func (c *benchRunCommand) Run(ctx context.Context, out *output) (err error) {
 	ctx, cancel := context.WithCancel(untilGoRunEnds(ctx))
 	defer cancel()
-	config := bench.Config{Start: c.StartAt.Time, Drain: c.Drain, Progress: os.Stderr}
+	config := bench.Config{Start: c.StartAt.Time, Drain: c.Drain, Progress: os.Stderr, Terms: c.terms()}
 	closeFiles, err := c.openFiles(&config)
 	if err != nil {
 		return err
@@ -88,6 +102,7 @@ func (c *benchRunCommand) Run(ctx context.Context, out *output) (err error) {
 		return err
 	}
 	defer target.Close()
+	target.Holds = c.Holds
 	if err := c.connect(ctx, target, &config); err != nil {
 		return err
 	}

@@ -44,6 +44,7 @@ type Sender interface {
 // Config describes a run.
 type Config struct {
 	Source load.Source
+	Terms  load.Terms
 	// Senders is indexed by processor. Rows of one that is nil are left to another load host.
 	Senders []Sender
 	// Start is the time from which rows are due. If it is zero, the run starts at once.
@@ -84,7 +85,7 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 	r := &run{Config: config, lanes: make([]*lane, len(config.Senders))}
 	for p, sender := range config.Senders {
 		if sender != nil {
-			r.lanes[p] = &lane{id: ledger.ProcessorID(p), sender: sender, clock: r.now}
+			r.lanes[p] = &lane{id: ledger.ProcessorID(p), sender: sender, terms: config.Terms, clock: r.now}
 		}
 	}
 	chunks := make(chan []load.Row, chunksAhead)

@@ -18,6 +18,8 @@ type Positions struct {
 
 const pageWords = 64
 
+func newPositions() Positions { return Positions{pages: map[uint64]*[pageWords]uint64{}} }
+
 // Has reports whether a position is in the set.
 func (s *Positions) Has(position uint64) bool {
 	page := s.pages[position/64/pageWords]
@@ -66,7 +68,7 @@ func (c *checker) unexplained() []load.Row {
 }
 
 func newChecker(repeats bool) *checker {
-	c := &checker{positions: Positions{pages: map[uint64]*[pageWords]uint64{}}, seed: maphash.MakeSeed()}
+	c := &checker{positions: newPositions(), seed: maphash.MakeSeed()}
 	if repeats {
 		c.answers = map[uint64]firstAnswer{}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +53,13 @@ func (s *gatewaySender) Submit(entries []ledger.Entry, answer func(int, client.R
 	}
 	transfers, indexes := make([]api.Transfer, len(entries)), make([]int, len(entries))
 	for i, e := range entries {
-		transfers[i], indexes[i] = api.Transfer{Key: e.Key, From: e.From, To: e.To, Amount: e.Amount}, i
+		transfers[i], indexes[i] = api.Transfer{Key: e.Key, From: e.From, To: e.To, Amount: e.Amount, Reference: e.Reference}, i
+		if e.Deadline != 0 {
+			transfers[i].Deadline = time.Unix(0, e.Deadline).UTC()
+		}
+		if e.HoldUntil != 0 {
+			transfers[i].HoldUntil = time.Unix(0, e.HoldUntil).UTC()
+		}
 	}
 	s.lastSent = time.Now()
 	s.inFlight.Add(1)
@@ -99,6 +106,32 @@ func (s *gatewaySender) refused(problem *api.Problem, transfers []api.Transfer, 
 		fmt.Fprintf(s.warnings, "%s refused transfer %v: %v\n", s.caller.URL, transfers[0].Key, problem)
 	}
 	answer(indexes[0], client.Result{Key: transfers[0].Key, Status: client.Pending})
+}
+
+// accept sends acceptances of holds, and reports whether all have their answers.
+func (s *gatewaySender) accept(ctx context.Context, entries []ledger.Entry) bool {
+	request := api.Resolutions{Resolutions: make([]api.Resolution, len(entries))}
+	for i, e := range entries {
+		request.Resolutions[i] = api.Resolution{Key: e.Key, Hold: e.Resolves, Action: api.Accept}
+	}
+	var answer api.Results
+	err := s.caller.Post(ctx, "/v1/resolutions", request, &answer)
+	return err == nil && !slices.ContainsFunc(answer.Results, func(r api.Result) bool { return r.Status == api.Pending })
+}
+
+// follow passes on the events after a position, and resumes whenever the stream breaks.
+func (s *gatewaySender) follow(after uint64, see func(*ledger.Logged)) {
+	caller := api.Caller{URL: s.caller.URL, Token: s.caller.Token} // without the requests' timeout
+	for ; s.ctx.Err() == nil; time.Sleep(retryPause) {
+		_ = caller.Events(s.ctx, after, func(e api.Event) bool {
+			after = e.Position
+			see(&ledger.Logged{
+				Entry: ledger.Entry{Kind: e.Kind, To: e.To}, Position: e.Position, Time: e.Time.UnixNano(), Outcome: e.Outcome,
+				Hold: ledger.Hold{Position: e.Hold, From: e.From},
+			})
+			return true
+		})
+	}
 }
 
 // convert leaves out the position of a result that makes no sense, so that it is counted as wrong.

@@ -17,6 +17,7 @@ const maxSubmission = 2048
 type lane struct {
 	id     ledger.ProcessorID
 	sender Sender
+	terms  load.Terms
 	clock  func() time.Duration
 
 	// These belong to the scheduling goroutine.
@@ -42,7 +43,7 @@ func (l *lane) send() (sent int) {
 		rows := l.queue[:min(size, len(l.queue))]
 		l.entries = l.entries[:0]
 		for i := range rows {
-			l.entries = append(l.entries, rows[i].Entry())
+			l.entries = append(l.entries, l.terms.Entry(&rows[i]))
 		}
 		err := l.sender.Submit(l.entries, func(i int, result client.Result) {
 			l.deliver(answer{row: &rows[i], at: l.clock(), Result: result})

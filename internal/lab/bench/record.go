@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 var errGivenUp = errors.New("it was refused, or its client stopped")
@@ -58,7 +59,7 @@ func (r *recorder) recordNews() {
 	}
 	for _, t := range r.tracks {
 		for i := range t.spare {
-			r.record(t.processor, &t.spare[i])
+			r.record(t, &t.spare[i])
 		}
 		r.settled += uint64(len(t.spare))
 	}
@@ -74,7 +75,8 @@ func (r *recorder) noteGap(end time.Duration) {
 	second.Gap, r.quietSince = max(second.Gap, end-r.quietSince), max(r.quietSince, end)
 }
 
-func (r *recorder) record(p *result.Processor, a *answer) {
+func (r *recorder) record(t track, a *answer) {
+	p := t.processor
 	if a.Status == client.Pending {
 		r.result.Complain("transfer %v from %v got no answer: %v", a.row.Key, a.row.From, cmp.Or(a.refusal, errGivenUp))
 		return
@@ -85,7 +87,7 @@ func (r *recorder) record(p *result.Processor, a *answer) {
 		r.result.Complain("transfer %v from %v %v", a.row.Key, a.row.From, err)
 	}
 	if first {
-		r.recordCommit(p, a)
+		r.recordCommit(p, t.terms.Entry(a.row), a)
 	}
 	wait := a.at - a.row.At
 	second := result.At(&p.Seconds, a.row.At)
@@ -100,8 +102,7 @@ func (r *recorder) record(p *result.Processor, a *answer) {
 	}
 }
 
-func (r *recorder) recordCommit(p *result.Processor, a *answer) {
-	entry := a.row.Entry()
+func (r *recorder) recordCommit(p *result.Processor, entry ledger.Entry, a *answer) {
 	p.Digest.Add(&entry, a.Position, a.Outcome)
 	if a.Committee != unknownCommittee {
 		r.result.CommitteeWaits(int(a.Committee), a.row.At).Add(a.at-a.row.At, result.Coarse)

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -27,6 +28,9 @@ type Target struct {
 	Genesis *ledger.Genesis
 	// Senders is filled by UseLibrary or UseGateways.
 	Senders []Sender
+	// Holds, if it is set before that, makes each sender accept the holds that are payable to its processor, and
+	// answer for a hold only once that has been accepted.
+	Holds bool
 
 	fleet   []devnet.Validator
 	clients []*client.Client
@@ -76,11 +80,26 @@ func (t *Target) UseLibrary(ctx context.Context, share Share, indexDir string, w
 			}
 			options.Index = index
 		}
+		holds := newHoldSender(p)
+		if t.Holds {
+			options.Feed = func(news *client.News) error {
+				news.Each(holds.see)
+				return nil
+			}
+		}
 		c, err := client.Open(options)
 		if err != nil {
 			return err
 		}
 		t.Senders[p], t.clients = c, append(t.clients, c)
+		if t.Holds {
+			holds.Sender, t.Senders[p] = c, holds
+			holds.accept = func(ctx context.Context, entries []ledger.Entry) bool {
+				_, err := c.Commit(ctx, entries...)
+				return err == nil || errors.Is(err, client.ErrClosed)
+			}
+			go holds.run(ctx)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -105,9 +124,24 @@ func (t *Target) UseGateways(ctx context.Context, share Share, warnings io.Write
 	if len(manifest.Gateways) == 0 {
 		return fmt.Errorf("the network in %s has no gateways", t.Dir)
 	}
+	if t.Holds && len(manifest.Gateways) < len(t.Genesis.Processors) {
+		return fmt.Errorf("every processor must accept holds, but only %d have a gateway", len(manifest.Gateways))
+	}
 	t.Senders = make([]Sender, len(manifest.Gateways))
 	for _, p := range load.Share(len(t.Senders), share.Host, share.Hosts) {
-		t.Senders[p] = newGatewaySender(ctx, manifest.Gateways[p].URL, manifest.Gateways[p].Token, warnings)
+		sender := newGatewaySender(ctx, manifest.Gateways[p].URL, manifest.Gateways[p].Token, warnings)
+		t.Senders[p] = sender
+		if !t.Holds {
+			continue
+		}
+		var status api.Health
+		if err := sender.caller.Get(ctx, "/v1/status", &status); err != nil {
+			return err
+		}
+		holds := newHoldSender(p)
+		holds.Sender, holds.accept, t.Senders[p] = sender, sender.accept, holds
+		go holds.run(ctx)
+		go sender.follow(status.EventPosition, holds.see)
 	}
 	return nil
 }

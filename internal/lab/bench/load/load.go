@@ -2,6 +2,7 @@
 package load
 
 import (
+	"encoding/hex"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -15,9 +16,20 @@ type Row struct {
 	Amount   int64
 }
 
-// Entry returns the row's transfer.
-func (r *Row) Entry() ledger.Entry {
-	return ledger.Entry{Key: r.Key, From: r.From, To: r.To, Amount: r.Amount}
+// Terms are the optional fields that every transfer of a run has. They depend on nothing but a row's key, so that a
+// repeated row is a retry.
+type Terms struct {
+	Deadline  int64 // with a reference of 32 bytes, unless it is zero
+	HoldUntil int64
+}
+
+// Entry returns a row's transfer.
+func (t Terms) Entry(r *Row) ledger.Entry {
+	e := ledger.Entry{Key: r.Key, From: r.From, To: r.To, Amount: r.Amount, Deadline: t.Deadline, HoldUntil: t.HoldUntil}
+	if t.Deadline != 0 {
+		e.Reference = hex.EncodeToString(r.Key[:])
+	}
+	return e
 }
 
 // Source yields rows in order of time.
