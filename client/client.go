@@ -82,7 +82,7 @@ func Open(options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, writer.DefaultMaxPending)
 	config := writer.Config{
 		Founding: ledger.NewRoster(options.Genesis), Processor: options.Processor, Key: options.Key, Scheme: keys.BLS,
-		Bundling: options.Bundling, MaxPending: options.MaxPending, Accounts: options.Accounts,
+		MaxPending: options.MaxPending, Accounts: options.Accounts,
 	}
 	config.Horizon, config.FeedMaySkip = options.Horizon, options.FeedMaySkip && options.Feed != nil
 	rand.Read(config.Seed[:])
@@ -111,7 +111,7 @@ func (o *Options) check() error {
 	switch {
 	case o.Genesis == nil || o.Key == nil:
 		return errors.New("a client needs genesis and the processor's key")
-	case o.Bundling < 0 || o.MaxPending < 0:
+	case o.MaxPending < 0:
 		return errors.New("the bundling time and the bound on pending entries cannot be negative")
 	case o.Horizon != 0 && (o.Horizon < writer.MinHorizon || o.Horizon > maxHorizon):
 		return fmt.Errorf("a horizon must be from %v to %v", writer.MinHorizon, maxHorizon)

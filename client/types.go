@@ -23,9 +23,6 @@ type Options struct {
 	// succeeded, the client owns the index and closes it. The default is in memory, takes about 80 bytes a key,
 	// and is learnt from the log at every start.
 	Index Index
-	// Bundling is the least time between two bundles that are not full. The default is 50 ms, or a
-	// quarter of a round if that is less.
-	Bundling time.Duration
 	// MaxPending bounds the entries that are submitted and unanswered. The default is 2^20.
 	MaxPending int
 	// Accounts starts the mirror of the processor's accounts at once, so that the first read of a balance

@@ -22,6 +22,15 @@ type Batch struct {
 	Committee uint16
 	Nonces    []Nonce
 	Bundles   []*Bundle
+	// Attendance is about the leader's batch before this one. It is zero if there was none.
+	Attendance Attendance
+}
+
+// Attendance is a leader's word on which members voted for a batch, with a bit for each seat. It helps to
+// choose quick leaders and to keep dead validators apart, and no answer depends on it.
+type Attendance struct {
+	Prompt uint64 // their votes made the certificate
+	Late   uint64 // theirs came after it
 }
 
 // Code implements canon.Value.
@@ -33,6 +42,8 @@ func (b *Batch) code(c *canon.Codec, bundle func(*canon.Codec, **Bundle)) {
 	canon.U16(c, &b.Committee)
 	canon.Values(c, &b.Nonces, MaxNonces)
 	canon.List(c, &b.Bundles, MaxBundles, bundle)
+	canon.U64(c, &b.Attendance.Prompt)
+	canon.U64(c, &b.Attendance.Late)
 }
 
 // Digest is what a committee votes on. It covers labels rather than payloads, so it can still be

@@ -146,7 +146,7 @@ type Books struct {
 	Position uint64
 	Books    []Book  // indexed by ProcessorID.Book
 	Roster   *Roster // in force
-	Pending  *Roster // Roster with the amendments logged in this epoch; in force from the next
+	Pending  *Roster // Roster with the amendments logged since; each is in force from the next epoch to be drawn
 }
 
 // NewBooks returns the books at genesis.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -210,11 +209,9 @@ func (p *Pen) Sign(number uint64, payload []byte) (*Bundle, error) {
 	return b, nil
 }
 
-// Buckets is the number of classes into which identities fall. It is a multiple of most committee counts.
+// Buckets is the number of classes into which identities fall. It is a multiple of most widths of a wave.
 const Buckets = 6720
 
-// Bucket returns the bundle's class. The contents play no part, so rival versions meet in one place.
-func (id BundleID) Bucket() int {
-	sum := canon.SumOf("bucket", &id)
-	return int(binary.BigEndian.Uint64(sum[:]) % Buckets)
-}
+// Bucket returns the bundle's class. The contents play no part, so rival versions meet in one place, and a
+// processor's consecutive bundles fall into consecutive buckets, so that they fill a round's batches evenly.
+func (id BundleID) Bucket() int { return int((uint64(id.Processor) + id.Number%Buckets) % Buckets) }

@@ -17,9 +17,9 @@ const (
 	MaxCommitteeSize = 64
 	MaxValidators    = 4096
 	MaxProcessors    = 1024
-	MaxWindow        = 32
+	MaxWindow        = 64
 	MaxBatchBytes    = 4 << 20
-	// MaxRoundBytes bounds all committees' batches in one round, and so a block, its frame and its updates.
+	// MaxRoundBytes bounds the batches of one round, and so a block, its frame and its updates.
 	MaxRoundBytes = 16 << 20
 	// MaxAccounts bounds one processor's accounts, and so the memory that it can make validators hold.
 	MaxAccounts = 1 << 28
@@ -37,6 +37,7 @@ func Quorum(n int) int { return (n+Faults(n))/2 + 1 }
 type Params struct {
 	Committees       uint16        `json:"committees"`
 	CommitteeSize    uint16        `json:"committee_size"`
+	Wave             uint16        `json:"wave"` // committees that have a slot in each round
 	Round            time.Duration `json:"round_ns"`
 	Window           uint64        `json:"window"` // rounds that committees may run ahead of the seal
 	EpochRounds      uint64        `json:"epoch_rounds"`
@@ -44,15 +45,59 @@ type Params struct {
 	BatchBytes       uint32        `json:"batch_bytes"`
 }
 
+// DefaultRound suits any network whose validators have about half a core each.
+const DefaultRound = 50 * time.Millisecond
+
 // DefaultParams returns the usual rules for a network of the given shape and pace.
 func DefaultParams(committees, size int, round, epoch time.Duration) Params {
-	const windowTime = 1600 * time.Millisecond // enough to replace a committee's leader, however short the rounds
+	const (
+		windowTime     = 2400 * time.Millisecond // a seal that takes longer leaves no slot open
+		bytesPerSecond = 48 << 20                // about 1.8 million transfers
+	)
+	round = max(round, 1)
+	wave := DefaultWave(committees)
 	return Params{
-		Committees: uint16(committees), CommitteeSize: uint16(size), Round: round,
-		Window:      uint64(min(max(8, windowTime/max(round, 1)), MaxWindow)),
-		EpochRounds: uint64(max(4, epoch/max(round, 1))), CheckpointEpochs: 4,
-		BatchBytes: uint32(min(MaxBatchBytes, max(256<<10, (8<<20)/max(committees, 1)))),
+		Committees: uint16(committees), CommitteeSize: uint16(size), Wave: uint16(wave), Round: round,
+		Window:      uint64(min(max(8, windowTime/round), MaxWindow)),
+		EpochRounds: uint64(max(4, epoch/round)), CheckpointEpochs: 4,
+		BatchBytes: uint32(min(max(256<<10, bytesPerSecond*round.Seconds()/float64(wave)), MaxBatchBytes)),
 	}
+}
+
+// DefaultWave returns the widest wave of at most four committees that leaves every bucket a stand-in.
+func DefaultWave(committees int) int {
+	wave := max(min(4, committees/2), 1)
+	for committees%wave != 0 {
+		wave--
+	}
+	return wave
+}
+
+// Cycle returns the number of rounds from one slot of a committee to its next.
+func (p Params) Cycle() uint64 { return uint64(p.Committees / p.Wave) }
+
+// Lane returns a committee's place in its wave. The committees of one lane stand in for one another.
+func (p Params) Lane(committee int) int { return committee % int(p.Wave) }
+
+// CommitteeAt returns the committee that has the slot of a lane in a round.
+func (p Params) CommitteeAt(round uint64, lane int) int {
+	return int(round%p.Cycle())*int(p.Wave) + lane
+}
+
+// NextSlot returns the first round after the given one in which a committee has a slot.
+func (p Params) NextSlot(committee int, after uint64) uint64 {
+	cycle, wave := p.Cycle(), uint64(committee/int(p.Wave))
+	return after + 1 + (wave+cycle-(after+1)%cycle)%cycle
+}
+
+// HasSlot reports whether a committee exists, and has a slot in a round.
+func (p Params) HasSlot(committee int, round uint64) bool {
+	return round > 0 && p.CommitteeAt(round, p.Lane(committee)) == committee
+}
+
+// LaneOf returns the lane that owns a bundle's bucket in an epoch. Buckets move on by one lane in each.
+func (p Params) LaneOf(id BundleID, epoch uint64) int {
+	return int((uint64(id.Bucket()) + epoch) % uint64(p.Wave))
 }
 
 // Seats returns the number of validators that sit in committees.
@@ -65,6 +110,8 @@ func (p Params) Check() error {
 		return fmt.Errorf("there must be 1 to %d committees, not %d", MaxCommittees, p.Committees)
 	case p.CommitteeSize < 4 || p.CommitteeSize > MaxCommitteeSize:
 		return fmt.Errorf("a committee must have 4 to %d members, not %d", MaxCommitteeSize, p.CommitteeSize)
+	case p.Wave < 1 || p.Committees%p.Wave != 0:
+		return fmt.Errorf("a wave must be a divisor of the %d committees, not %d", p.Committees, p.Wave)
 	case p.Round < 10*time.Millisecond || p.Round > time.Minute:
 		return fmt.Errorf("a round must last from 10ms to 1m, not %v", p.Round)
 	case p.Window < 4 || p.Window > MaxWindow:
@@ -75,20 +122,17 @@ func (p Params) Check() error {
 		return fmt.Errorf("checkpoints must be 1 to 2^20 epochs apart, not %d", p.CheckpointEpochs)
 	case p.BatchBytes < 2*MaxPayload || p.BatchBytes > MaxBatchBytes:
 		return fmt.Errorf("a batch must hold %d to %d bytes, not %d", 2*MaxPayload, MaxBatchBytes, p.BatchBytes)
-	case int(p.Committees)*int(p.BatchBytes) > MaxRoundBytes:
-		return fmt.Errorf("%d batches of %d bytes are more than the %d that a round may hold", p.Committees, p.BatchBytes, MaxRoundBytes)
+	case int(p.Wave)*int(p.BatchBytes) > MaxRoundBytes:
+		return fmt.Errorf("%d batches of %d bytes are more than the %d that a round may hold", p.Wave, p.BatchBytes, MaxRoundBytes)
 	}
 	return nil
 }
-
-// PoolShare is how many bytes of one processor's bundles a validator keeps for it: enough to fill the
-// batches of two unsealed rounds.
-func (p Params) PoolShare() int { return 2 * int(p.BatchBytes) }
 
 // Code implements canon.Value.
 func (p *Params) Code(c *canon.Codec) {
 	canon.U16(c, &p.Committees)
 	canon.U16(c, &p.CommitteeSize)
+	canon.U16(c, &p.Wave)
 	canon.U64(c, &p.Round)
 	canon.U64(c, &p.Window)
 	canon.U64(c, &p.EpochRounds)

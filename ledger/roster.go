@@ -31,6 +31,7 @@ type Roster struct {
 	Threshold  uint16  // operators who must approve the next amendment
 
 	quotas map[ProcessorID]Quota // those that amendments have set
+	parent *Roster               // before the last amendment
 }
 
 // NewRoster returns the founding roster.
@@ -51,6 +52,14 @@ func (r *Roster) listFleet() {
 			r.Fleet = append(r.Fleet, ValidatorID(id))
 		}
 	}
+}
+
+// After returns the roster as it was after its first few amendments.
+func (r *Roster) After(amendments int) *Roster {
+	for len(r.Amendments) > amendments {
+		r = r.parent
+	}
+	return r
 }
 
 // Has reports whether id is in the fleet.
@@ -193,6 +202,7 @@ func (r *Roster) Amend(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 // to approve, and proves nothing.
 func (r *Roster) Preview(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 	next := *r
+	next.parent = r
 	next.Hash = canon.SumOf("amendment", a)
 	next.Amendments = append(slices.Clip(r.Amendments), a)
 	next.Processors = slices.Concat(r.Processors, a.Processors)

@@ -150,8 +150,8 @@ func (s *State) admit(b *Bundle) Skip {
 }
 
 // Finish ends the draft's bundles, and lets the holds lapse whose time has come. It returns the books, and those
-// holds, which take the last positions. If the draft ends an epoch, the amendments logged during it come into force.
-func (s *State) Finish(endsEpoch bool) (books *Books, lapsed []Hold) {
+// holds, which take the last positions.
+func (s *State) Finish() (books *Books, lapsed []Hold) {
 	d := s.draft
 	s.lapsed = s.holds.endDue(s.clock.now)
 	d.Position += uint64(len(s.lapsed))
@@ -159,16 +159,19 @@ func (s *State) Finish(endsEpoch bool) (books *Books, lapsed []Hold) {
 	for i := range d.Books {
 		s.credits[i].finish(&d.Books[i].Tip)
 	}
-	if endsEpoch {
-		for i := range d.Books {
-			d.Books[i].CostlyEntries = 0
-		}
-		for _, p := range d.Pending.Processors[len(d.Roster.Processors):] {
-			d.Books, s.Balances = append(d.Books, newBook(p, 0)), append(s.Balances, nil)
-		}
-		d.Roster = d.Pending
-	}
 	return d, s.lapsed
+}
+
+// BeginEpoch has the finished draft end an epoch. The next one's roster is the present one, or one on the way to Pending.
+func (s *State) BeginEpoch(roster *Roster) {
+	d := s.draft
+	for i := range d.Books {
+		d.Books[i].CostlyEntries = 0
+	}
+	for _, p := range roster.Processors[len(d.Roster.Processors):] {
+		d.Books, s.Balances = append(d.Books, newBook(p, 0)), append(s.Balances, nil)
+	}
+	d.Roster = roster
 }
 
 // Commit makes the finished draft the sealed state.

@@ -14,37 +14,83 @@ const (
 	maxNonces     = MaxSlots * ledger.MaxNonces
 )
 
-// Slot is how one committee's turn in one round was closed.
+// SlotState is how a slot was closed. A slot that no block lists was passed: its leader had nothing to order,
+// or its time went by while the seal stood still.
+type SlotState uint8
+
+// The states. Their numbers are part of the log's format.
+const (
+	Ordered  SlotState = iota + 1 // it holds the batch that its committee prepared and committed
+	Fenced                        // its committee was late, so it is empty
+	Withheld                      // its committee prepared a batch and then did not commit it, so it is empty
+)
+
+// Closing is what a header says of one committee's slot in one round.
+type Closing struct {
+	Round     uint64    `json:"round"`
+	Committee uint16    `json:"committee"`
+	State     SlotState `json:"state"`
+	// View and Digest are zero unless the slot is ordered.
+	View   uint32     `json:"view"` // the committee's, in which it prepared the batch
+	Digest canon.Hash `json:"digest"`
+}
+
+// Code implements canon.Value.
+func (s *Closing) Code(c *canon.Codec) {
+	canon.U64(c, &s.Round)
+	canon.U16(c, &s.Committee)
+	canon.U8(c, &s.State)
+	canon.U32(c, &s.View)
+	s.Digest.Code(c)
+}
+
+// HasBatch reports whether the slot is ordered.
+func (s *Closing) HasBatch() bool { return s.State == Ordered }
+
+// Prepared returns what the committee's prepare votes for an ordered slot said.
+func (s *Closing) Prepared(epoch uint64) Statement {
+	return Statement{Instance: Instance{s.Committee, epoch}, Phase: Prepare, View: s.View, Sequence: s.Round, Digest: s.Digest}
+}
+
+// Closings lists the slots under a header that were not passed, in the merged order.
+type Closings []Closing
+
+// Code implements canon.Value.
+func (list *Closings) Code(c *canon.Codec) { canon.Values(c, (*[]Closing)(list), MaxSlots) }
+
+// Hash is what a header carries.
+func (list Closings) Hash() canon.Hash { return canon.SumOf("closings", &list) }
+
+// Endorsers returns the committees that have an ordered slot.
+func (list Closings) Endorsers() (set Committees) {
+	for i := range list {
+		if list[i].HasBatch() {
+			set = set.With(int(list[i].Committee))
+		}
+	}
+	return set
+}
+
+// Slot is a closed slot, with those who sat in its committee.
 type Slot struct {
-	Round     uint64               `json:"round"`
-	Committee uint16               `json:"committee"`
-	Members   []ledger.ValidatorID `json:"members"`
-	// Certificate is the committee's commit votes, or nil for a fence.
-	Certificate *Certificate `json:"certificate"`
+	Closing
+	Members []ledger.ValidatorID `json:"members"`
 }
 
 // Code implements canon.Value.
 func (s *Slot) Code(c *canon.Codec) {
-	canon.U64(c, &s.Round)
-	canon.U16(c, &s.Committee)
+	s.Closing.Code(c)
 	canon.List(c, &s.Members, ledger.MaxCommitteeSize, canon.U16)
-	canon.Optional(c, &s.Certificate)
 }
 
-// Fenced reports whether the seal closed the slot without its committee.
-func (s *Slot) Fenced() bool { return s.Certificate == nil }
-
-// HasBatch reports whether the slot is neither fenced nor nil.
-func (s *Slot) HasBatch() bool { return s.Certificate != nil && !s.Certificate.Digest.IsZero() }
-
-// Claim checks all of the slot's certificate but its signature.
-func (s *Slot) Claim(roster *ledger.Roster, epoch uint64) (keys.Claim, error) {
-	c := s.Certificate
-	if c == nil || c.Instance != (Instance{s.Committee, epoch}) || c.Phase != Commit || c.Sequence != s.Round {
-		return keys.Claim{}, invalid("no certificate for committee %d in round %d", s.Committee, s.Round)
+// Endorsed checks that the slot is ordered, and that a quorum of its committee is named in the endorsement of
+// its header. Sealed.Verify checks that they did sign.
+func (s *Slot) Endorsed(roster *ledger.Roster, sealed *Sealed) error {
+	e := sealed.Endorsement
+	if !s.HasBatch() || e == nil || !e.Endorsers.Has(int(s.Committee)) || !FleetOf(roster).IncludesQuorumOf(s.Members, e.Signers) {
+		return invalid("no quorum of committee %d has committed its slot in round %d", s.Committee, s.Round)
 	}
-	committee := Group{roster, s.Members}
-	return committee.Claim(c, committee.Quorum())
+	return nil
 }
 
 func (s *Slot) leaf(results canon.Hash) canon.Hash {
@@ -119,13 +165,13 @@ type Block struct {
 	Lapses []ledger.Hold
 }
 
-// Code implements canon.Value: the canonical bytes, and then the seal.
+// Code implements canon.Value: the canonical bytes, and then the votes.
 func (b *Block) Code(c *canon.Codec) {
 	b.CodeCanonical(c)
-	b.Seal.Code(c)
+	b.CodeVotes(c)
 }
 
-// CodeCanonical codes the block without its seal. These bytes are the same on every honest validator.
+// CodeCanonical codes the block without its votes. These bytes are the same on every honest validator.
 func (b *Block) CodeCanonical(c *canon.Codec) {
 	b.Header.Code(c)
 	canon.Values(c, &b.Slots, MaxSlots)
@@ -143,24 +189,35 @@ func (b *Block) Each(visit func(*ledger.Bundle, *ledger.Logged)) {
 	ledger.EachLapse(b.Lapses, b.Header.Position, b.Header.Time, func(l *ledger.Logged) { visit(nil, l) })
 }
 
-// Certificates has the certificate of each slot under a header, or nil for a fence.
-type Certificates []*Certificate
-
-// Code implements canon.Value.
-func (list *Certificates) Code(c *canon.Codec) {
-	canon.List(c, list, MaxSlots, canon.Optional[Certificate])
-}
-
-// Hash is what a header carries.
-func (list Certificates) Hash() canon.Hash { return canon.SumOf("certificates", &list) }
-
-// Certificates returns how each slot was closed.
-func (b *Block) Certificates() Certificates {
-	list := make(Certificates, len(b.Slots))
+// Closings returns how the block's slots were closed.
+func (b *Block) Closings() Closings {
+	list := make(Closings, len(b.Slots))
 	for i := range b.Slots {
-		list[i] = b.Slots[i].Certificate
+		list[i] = b.Slots[i].Closing
 	}
 	return list
+}
+
+// Claims is Sealed.Claims, and also checks that each ordered slot has its committee's quorum.
+func (b *Block) Claims(roster *ledger.Roster) ([]keys.Claim, error) {
+	for i := range b.Slots {
+		if !b.Slots[i].HasBatch() {
+			continue
+		}
+		if err := b.Slots[i].Endorsed(roster, &b.Sealed); err != nil {
+			return nil, err
+		}
+	}
+	return b.Sealed.Claims(roster)
+}
+
+// Verify checks all the votes that a block carries. With Check, it shows that every receipt cut from it holds.
+func (b *Block) Verify(scheme keys.Scheme, roster *ledger.Roster) error {
+	claims, err := b.Claims(roster)
+	if err != nil {
+		return err
+	}
+	return VerifyClaims(scheme, claims...)
 }
 
 // Nonces returns the nonces of all batches, in order.
@@ -188,7 +245,7 @@ func (b *Block) Check() error {
 	for i := range b.Slots {
 		s := &b.Slots[i]
 		if s.HasBatch() != (s.Batch != nil) || len(s.Bundles()) != len(s.Results) ||
-			s.Batch != nil && s.Batch.Digest() != s.Certificate.Digest {
+			s.Batch != nil && s.Batch.Digest() != s.Digest {
 			return invalid("the batch of committee %d in round %d is not the certified one", s.Committee, s.Round)
 		}
 	}

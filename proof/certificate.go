@@ -48,7 +48,30 @@ type Statement struct {
 	Phase    Phase      `json:"phase"`
 	View     uint32     `json:"view"`
 	Sequence uint64     `json:"sequence"` // the round, or the height
-	Digest   canon.Hash `json:"digest"`   // of a batch or header; zero for nil
+	Digest   canon.Hash `json:"digest"`   // of a batch or header
+	// Endorsers is empty, except in the fleet's prepare votes. A member of one of these committees says, with
+	// such a vote, that it commits its committee's slots under the header: this is that committee's second phase.
+	Endorsers Committees `json:"endorsers,string"`
+}
+
+// Committees is a set of committees: committee c is bit c.
+type Committees uint64
+
+// Has reports whether a committee is in the set.
+func (s Committees) Has(committee int) bool { return s>>committee&1 != 0 }
+
+// With returns the set with one more committee.
+func (s Committees) With(committee int) Committees { return s | 1<<committee }
+
+// Count returns the size of the set.
+func (s Committees) Count() int { return bits.OnesCount64(uint64(s)) }
+
+// All yields the set in ascending order.
+func (s Committees) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for rest := uint64(s); rest != 0 && yield(bits.TrailingZeros64(rest)); rest &= rest - 1 {
+		}
+	}
 }
 
 // Code implements canon.Value.
@@ -59,6 +82,7 @@ func (s *Statement) Code(c *canon.Codec) {
 	canon.U32(c, &s.View)
 	canon.U64(c, &s.Sequence)
 	s.Digest.Code(c)
+	canon.U64(c, &s.Endorsers)
 }
 
 // Message is the hash that voters sign.
@@ -148,6 +172,23 @@ func (g Group) Seat(id ledger.ValidatorID) int {
 func (g Group) Fits(s Signers) bool {
 	n := len(g.Members)
 	return len(s) == (n+7)/8 && (n%8 == 0 || s[len(s)-1]>>(n%8) == 0)
+}
+
+// SignedOnlyBy reports whether s is the set of just one validator's seat.
+func (g Group) SignedOnlyBy(s Signers, id ledger.ValidatorID) bool {
+	seat := g.Seat(id)
+	return seat >= 0 && g.Fits(s) && s.Count() == 1 && s.Has(seat)
+}
+
+// IncludesQuorumOf reports whether a set of this group's seats has a quorum of a committee's members.
+func (g Group) IncludesQuorumOf(members []ledger.ValidatorID, signers Signers) bool {
+	signed := 0
+	for _, id := range members {
+		if seat := g.Seat(id); seat >= 0 && signers.Has(seat) {
+			signed++
+		}
+	}
+	return len(members) > 0 && signed >= ledger.Quorum(len(members))
 }
 
 // Claim checks that at least threshold members are named as signers, and returns the signature check

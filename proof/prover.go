@@ -35,7 +35,8 @@ func NewProver(b *Block) *Prover {
 
 func (p *Prover) summary() Header {
 	h := p.Block.Header
-	h.Certificates = p.Block.Certificates().Hash()
+	closings := p.Block.Closings()
+	h.Closings, h.Endorsers = closings.Hash(), closings.Endorsers()
 	h.Slots, h.Tips, h.Nonces = p.slots.Root(), p.tips.Root(), noncesHash(p.Block.Nonces())
 	h.Lapses = lapseTree(p.Block.Lapses).Root()
 	return h

@@ -122,13 +122,8 @@ func (r *Receipt) Verify(scheme keys.Scheme, founding *ledger.Roster) error {
 	if err != nil {
 		return invalid("%v", err)
 	}
-	seal, err := e.Sealed.Claim(roster)
-	if err != nil {
+	if err := e.Slot.Endorsed(roster, &e.Sealed); err != nil {
 		return err
 	}
-	certificate, err := e.Slot.Claim(roster, e.Header.Epoch)
-	if err != nil {
-		return err
-	}
-	return VerifyClaims(scheme, seal, certificate)
+	return e.Sealed.Verify(scheme, roster)
 }

@@ -127,21 +127,14 @@ func (s *SlotUpdate) check(h *Header, tip *ledger.Tip) error {
 	return nil
 }
 
-// Verify checks the seal and the certificate of each slot, which makes every bundle's receipt complete.
+// Verify checks the seal, and each slot's quorum in the endorsement, which makes every bundle's receipt complete.
 func (u *Update) Verify(scheme keys.Scheme, roster *ledger.Roster) error {
-	seal, err := u.Claim(roster)
-	if err != nil {
-		return err
-	}
-	claims := []keys.Claim{seal}
 	for i := range u.Slots {
-		claim, err := u.Slots[i].Claim(roster, u.Header.Epoch)
-		if err != nil {
+		if err := u.Slots[i].Endorsed(roster, &u.Sealed); err != nil {
 			return err
 		}
-		claims = append(claims, claim)
 	}
-	return VerifyClaims(scheme, claims...)
+	return u.Sealed.Verify(scheme, roster)
 }
 
 // Each calls visit for each of the processor's own entries, in order of position. The value is reused.

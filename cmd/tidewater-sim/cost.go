@@ -18,7 +18,7 @@ type costCommand struct {
 	CommitteeSize int           `help:"Validators in each committee." default:"30"`
 	PerHost       int           `help:"Validators on each two-core machine." default:"4"`
 	Processors    int           `help:"Number of processors, each with a writer." default:"60"`
-	Round         time.Duration `help:"Length of a round." default:"250ms"`
+	Round         time.Duration `help:"Length of a round." default:"50ms"`
 	Epoch         time.Duration `help:"Length of an epoch." default:"60s"`
 	Rate          float64       `help:"Transfers a second." default:"200000"`
 	Duration      time.Duration `help:"How much simulated time to measure." default:"10s"`

@@ -185,10 +185,6 @@ func (f *founding) writeValidator(d Dir, id ledger.ValidatorID) error {
 		ID: id, Genesis: up.Genesis(), Key: up.ValidatorKey(id), DataDir: up.ValidatorData(id),
 		Listen: listenOn(f.sites[id].address), HTTP: listenOn(f.plan.Validators[id].Admin),
 	}
-	// Shards spare a leader's link, and a network without hosts has none. In a large committee they cost many messages.
-	if f.plan.Validators[id].Host == "" && f.params.CommitteeSize > 16 {
-		settings.WholeKiB = 1024
-	}
 	if err := errors.Join(f.key(config.Validator, int(id)).Write(d.ValidatorKey(id)), settings.Write(d.ValidatorConfig(id))); err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func (s Spread) Found(d Dir, host string) error {
 		return fmt.Errorf("%w: the hosts have room for %d validators, not %d", ErrShape, len(f.sites), s.Shape.validators())
 	}
 	var err error
-	if f.params, err = s.Shape.params(usualRound); err != nil {
+	if f.params, err = s.Shape.params(ledger.DefaultRound); err != nil {
 		return err
 	}
 	if founded, err := d.founded(); err != nil {

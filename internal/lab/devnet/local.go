@@ -119,7 +119,7 @@ func foundLocal(d Dir, shape Shape) error {
 	if err := shape.check(); err != nil {
 		return err
 	}
-	params, err := shape.params(paceFor(shape.validators(), shape.committees(), runtime.GOMAXPROCS(0)))
+	params, err := shape.params(paceFor(shape.validators(), runtime.GOMAXPROCS(0)))
 	if err != nil {
 		return err
 	}

@@ -22,20 +22,17 @@ type Shape struct {
 	Accounts         *int64         `placeholder:"100000" help:"Accounts in all, split evenly among processors."`
 	OpeningBalance   *int64         `placeholder:"100000" help:"What each account holds at first."`
 	Epoch            *time.Duration `placeholder:"60s" help:"Length of an epoch."`
-	Round            *time.Duration `placeholder:"200ms" help:"Length of a round. On one machine, the default goes by its cores: 100ms for a small network."`
+	Round            *time.Duration `placeholder:"50ms" help:"Length of a round. On one machine with few cores for its validators, the default is longer."`
+	Wave             *int64         `placeholder:"4" help:"Committees that have a slot in each round. The default is at most half of them."`
 	CheckpointEpochs *int64         `placeholder:"4" help:"Epochs from one checkpoint to the next."`
 }
 
-const usualRound = 200 * time.Millisecond
-
-// paceFor returns the round for validators that share a machine. Each spends a fixed time on a round, and
-// some more for each committee's certificate. That may take half of the machine at the usual round or a
-// longer one, but only a fifth at a shorter, which must leave room for any load.
-func paceFor(validators, committees int64, cores int) time.Duration {
-	const fixed, perCommittee, step = 8 * time.Millisecond, 700 * time.Microsecond, 50 * time.Millisecond
-	work := time.Duration(validators) * (fixed + time.Duration(committees)*perCommittee)
-	work /= time.Duration(cores)
-	return max((2 * work).Round(step), min((5*work).Round(step), usualRound), usualRound/2)
+// paceFor returns the round for validators that share a machine. A seal follows every round or two, and each
+// validator spends a fixed time on it. That may take half of the machine.
+func paceFor(validators int64, cores int) time.Duration {
+	const perValidator, step = 3 * time.Millisecond, 25 * time.Millisecond
+	work := time.Duration(validators) * perValidator / time.Duration(cores)
+	return max((2 * work).Round(step), ledger.DefaultRound)
 }
 
 func or[T any](value *T, otherwise T) T {
@@ -62,6 +59,7 @@ func (s Shape) check() error {
 		{"--processors", processors, 1, ledger.MaxProcessors},
 		{"--accounts", or(s.Accounts, 100_000), processors, processors * ledger.MaxAccounts},
 		{"--opening-balance", or(s.OpeningBalance, 0), 0, math.MaxInt64},
+		{"--wave", or(s.Wave, 1), 1, ledger.MaxCommittees},
 		{"--checkpoint-epochs", or(s.CheckpointEpochs, 1), 1, 1 << 20},
 	} {
 		if limit.value < limit.lo || limit.value > limit.hi {
@@ -78,6 +76,10 @@ func (s Shape) check() error {
 func (s Shape) params(defaultRound time.Duration) (ledger.Params, error) {
 	p := ledger.DefaultParams(int(s.committees()), int(or(s.CommitteeSize, 7)), or(s.Round, defaultRound), or(s.Epoch, time.Minute))
 	p.CheckpointEpochs = uint64(or(s.CheckpointEpochs, int64(p.CheckpointEpochs)))
+	if s.Wave != nil {
+		p.BatchBytes = uint32(min(max(int64(p.BatchBytes)*int64(p.Wave) / *s.Wave, 256<<10), ledger.MaxBatchBytes))
+		p.Wave = uint16(*s.Wave)
+	}
 	if err := p.Check(); err != nil {
 		return p, fmt.Errorf("%w: %w", ErrShape, err)
 	}
@@ -103,6 +105,7 @@ func (s Shape) Matches(g *ledger.Genesis) error {
 		same("accounts", s.Accounts, accounts),
 		same("opening-balance", s.OpeningBalance, g.Processors[0].OpeningBalance),
 		same("epoch", s.Epoch, epoch),
+		same("wave", s.Wave, int64(p.Wave)),
 		same("round", s.Round, p.Round),
 		same("checkpoint-epochs", s.CheckpointEpochs, int64(p.CheckpointEpochs)),
 	)

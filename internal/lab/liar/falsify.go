@@ -49,9 +49,7 @@ func forge(l *Liar, _ wire.Peer, m wire.Message) wire.Message {
 		if l.leads(&m.Statement) && m.Batch != nil && len(m.Batch.Bundles) > 0 && m.Batch.Bundles[0].ID.Number > 0 {
 			batch, genuine := *m.Batch, m.Batch.Bundles[0]
 			forged := &ledger.Bundle{Label: genuine.Label, Payload: genuine.Payload}
-			for forged.ID.Number++; l.plan.Owner(forged.ID) != int(m.Committee) && forged.ID.Number < genuine.ID.Number+ledger.BundleWindow; {
-				forged.ID.Number++
-			}
+			forged.ID.Number += ledger.Buckets // which keeps it in the same bucket
 			batch.Bundles = append(slices.Clip(batch.Bundles), forged)
 			return l.propose(m.Statement, &batch)
 		}

@@ -21,7 +21,7 @@ func justInTime(l *Liar, m wire.Message) time.Duration {
 		}
 	case *wire.Draft:
 		if limit = t.Aggregator / 2; l.Status().LeadsSeal {
-			limit = t.Committee
+			limit = t.Seal
 		}
 	case *wire.Vote:
 		if m.Committee == proof.Fleet && m.Signers.Count() > 1 {
@@ -38,7 +38,7 @@ func ignoreLateness(l *Liar, m wire.Message) wire.Message {
 		return m
 	}
 	bare := *draft
-	bare.Lateness = nil
+	bare.Prepared = nil
 	return rewrapped(m, &bare)
 }
 
@@ -54,7 +54,7 @@ func censor(l *Liar, m wire.Message) wire.Message {
 	if len(kept) == len(submit.Bundles) {
 		return m
 	}
-	return &wire.Submit{Bundles: kept}
+	return &wire.Submit{Round: submit.Round, Bundles: kept}
 }
 
 // withhold shows its own batches to a bare quorum of its committee and passes on nobody's, even when
@@ -84,7 +84,7 @@ func withhold(l *Liar, to wire.Peer, m wire.Message) wire.Message {
 // wrong.
 func overlookCertificates(l *Liar, m wire.Message) wire.Message {
 	c, ok := m.(*wire.Certified)
-	if !ok || c.Phase != proof.Commit || l.plan == nil {
+	if !ok || c.Phase != proof.Prepare || l.plan == nil {
 		return m
 	}
 	if s := l.Status(); s.LeadsSeal && int(c.Committee) == (s.Committee+1)%len(l.plan.Committees) {

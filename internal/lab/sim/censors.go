@@ -53,7 +53,7 @@ func stuffer(m *machine) {
 }
 
 func (w *world) owner(id ledger.BundleID, epoch uint64) int {
-	return w.referee.opening(epoch).Epoch.Plan.Owner(id)
+	return w.ownerOf(id, epoch)
 }
 
 // junk returns a large bundle of a generation that never began.
@@ -81,7 +81,7 @@ func (m *machine) reorder(add func(*wire.Proposal) (bundles []*ledger.Bundle, ce
 	w, c := m.w, m.w.conspire()
 	m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
 		p, ok := message.(*wire.Proposal)
-		if !ok || p.Batch == nil || !m.proposed(p) || w.referee.opening(p.Term).Epoch.Plan.Committees[p.Committee].Benched {
+		if !ok || p.Batch == nil || !m.proposed(p) {
 			return message
 		}
 		return c.rival(p.Statement, func() wire.Message {

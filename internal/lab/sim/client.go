@@ -77,7 +77,7 @@ func (c *client) start() {
 	w := c.w
 	config := writer.Config{
 		Founding: w.founding, Processor: c.processor, Key: w.secrets.Processors[c.processor], Scheme: w.scheme,
-		Index: pick(w.random, c.indexes...), Bundling: c.bundling, Accounts: w.result.Seed%3 == 0,
+		Index: pick(w.random, c.indexes...), Accounts: w.result.Seed%3 == 0,
 	}
 	w.fill(config.Seed[:])
 	if w.result.Seed%2 == 0 {

@@ -154,7 +154,7 @@ func (r *Report) countBlocks(logbook *logbook) {
 		}
 		sealed = append(sealed, c.at)
 		for s := range c.Block.Slots {
-			if c.Block.Slots[s].Fenced() {
+			if !c.Block.Slots[s].HasBatch() {
 				r.Fences++
 			}
 		}

@@ -155,7 +155,7 @@ func (m *machine) endorse(message wire.Message) wire.Message {
 			inner.Digest = inner.Batch.Digest()
 		}
 		signed := m.propose(inner.Statement, inner.Batch)
-		signed.Shard = inner.Shard
+		signed.Fragment = inner.Fragment
 		return signed
 	case *wire.Draft:
 		inner.Header.Certificates = inner.Certificates.Hash()

@@ -145,7 +145,7 @@ func dead(m *machine) {
 // justInTime leads as slowly as some timer allows.
 func justInTime(m *machine) {
 	t := m.config.Timing
-	by := pick(m.w.random, t.Aggregator, t.Grace, t.Committee, t.Seal/2, t.Seal) * time.Duration(60+m.w.random.IntN(40)) / 100
+	by := pick(m.w.random, t.Aggregator, t.Grace, t.Seal/2, t.Seal) * time.Duration(60+m.w.random.IntN(40)) / 100
 	m.delay(func(message wire.Message) time.Duration {
 		switch unwrapped(message).(type) {
 		case *wire.Proposal, *wire.Draft, *wire.NewView:

@@ -114,23 +114,14 @@ func (r *referee) extend(m *machine, c chain.Committed) {
 	r.certified(proof.FleetOf(roster), &c.Block.Seal, h.Statement(proof.Commit, c.Block.Seal.View))
 	for i := range c.Block.Slots {
 		slot := &c.Block.Slots[i]
-		if slot.Round != before.Epoch.Round+1+uint64(i/len(plan.Committees)) || int(slot.Committee) != i%len(plan.Committees) {
-			w.fail("block %d has a slot out of order", h.Height)
-		}
-		if slot.Fenced() {
+		if !slot.HasBatch() {
 			w.result.Events["slot fenced"]++
-			continue
+		} else if err := slot.Endorsed(roster, &c.Block.Sealed); err != nil || slot.Digest != slot.Batch.Digest() {
+			w.fail("the log has no quorum for a slot of block %d: %v", h.Height, err)
 		}
-		want := proof.Statement{
-			Instance: proof.Instance{Committee: slot.Committee, Term: plan.Epoch},
-			Phase:    proof.Commit, View: slot.Certificate.View, Sequence: slot.Round,
-		}
-		if slot.Batch != nil {
-			want.Digest = slot.Batch.Digest()
-		} else {
-			w.result.Events["slot nil"]++
-		}
-		r.certified(proof.Group{Roster: roster, Members: plan.Committees[slot.Committee].Members}, slot.Certificate, want)
+	}
+	if e := c.Block.Endorsement; e != nil {
+		r.certified(proof.FleetOf(roster), e, h.Statement(proof.Prepare, e.View))
 	}
 	r.log = append(r.log, sealed{Committed: c, canonical: bytes.Clone(r.scratch), at: w.now})
 	r.decide(c.Block.Seal.Statement)

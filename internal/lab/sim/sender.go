@@ -90,7 +90,7 @@ func (s *sender) submit(bundle *ledger.Bundle, to ...ledger.ValidatorID) {
 func (s *sender) await(bundle *ledger.Bundle) {
 	at := s.w.referee.head().Epoch
 	s.pending = append(s.pending, &awaited{bundle, s.w.now, at.Plan.Epoch, s.w.referee.height()})
-	owner := at.Plan.Owner(bundle.ID)
+	owner := s.w.ownerOf(bundle.ID, at.Plan.Epoch)
 	s.submit(bundle, at.Plan.Committees[owner].Leader(at.Views[owner]))
 }
 
@@ -108,9 +108,14 @@ func (s *sender) resend() bool {
 		}
 		if !logged && (a.epoch != plan.Epoch || s.w.now-a.sent > 3*round) {
 			a.epoch, a.sent = plan.Epoch, s.w.now
-			s.submit(a.bundle, plan.Committees[plan.Owner(a.bundle.ID)].Members...)
+			s.submit(a.bundle, plan.Committees[s.w.ownerOf(a.bundle.ID, plan.Epoch)].Members...)
 		}
 		return logged
 	})
 	return true
+}
+
+// ownerOf returns the first of the committees that own a bundle's bucket in an epoch.
+func (w *world) ownerOf(id ledger.BundleID, epoch uint64) int {
+	return w.founding.Genesis.Params.LaneOf(id, epoch)
 }

@@ -44,12 +44,12 @@ func (m *machine) unfollow(peer wire.Peer) {
 }
 
 func routesAfter(height uint64, head *chain.Committed) *wire.Routes {
-	return &wire.Routes{Height: height, Amendments: head.Books.Roster.Amendments, Plan: head.Epoch.Plan, Views: head.Epoch.Views}
+	return &wire.Routes{Height: height, Amendments: head.Books.Roster.Amendments, Schedule: head.Epoch.Schedule}
 }
 
 // needs reports whether routes would tell the follower anything new.
 func (f *follower) needs(routes *wire.Routes) bool {
-	return f.routes == nil || f.routes.Plan != routes.Plan || !slices.Equal(f.routes.Views, routes.Views)
+	return f.routes == nil || !f.routes.Schedule.Same(&routes.Schedule)
 }
 
 // feed brings every follower up to date.

@@ -41,7 +41,7 @@ func (w *world) tracePlan(plan *proof.Plan) {
 	w.tracef(nil, "EPOCH %d from round %d; the seal's leaders %v; reserves %v",
 		plan.Epoch, plan.FirstRound, plan.Succession[:min(12, len(plan.Succession))], plan.Reserves)
 	for c, committee := range plan.Committees {
-		w.tracef(nil, "  c%d seats %v leaders %v benched=%t", c, committee.Members, committee.Succession, committee.Benched)
+		w.tracef(nil, "  c%d seats %v leaders %v", c, committee.Members, committee.Succession)
 	}
 }
 
@@ -72,7 +72,7 @@ func describeBlock(b *proof.Block) string {
 
 func describeSlot(slot *proof.Filled) string {
 	switch {
-	case slot.Fenced():
+	case !slot.HasBatch():
 		return "[fence]"
 	case slot.Batch == nil:
 		return "[nil]"
@@ -107,8 +107,8 @@ func describe(message wire.Message) string {
 	switch m := message.(type) {
 	case *wire.Proposal:
 		detail = fmt.Sprintf("%s, %d bundles", describeStatement(&m.Statement), len(wire.Bundles(m)))
-		if m.Shard != nil {
-			detail = fmt.Sprintf("%s, a shard of %d bytes", describeStatement(&m.Statement), len(m.Shard.Data))
+		if m.Fragment != nil {
+			detail = fmt.Sprintf("%s, a shard of %d bytes", describeStatement(&m.Statement), len(m.Fragment.Data))
 		}
 	case *wire.Draft:
 		statement := m.Header.Statement(proof.Prepare, m.View)

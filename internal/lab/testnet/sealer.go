@@ -22,7 +22,8 @@ type Sealer struct {
 	Blocks  []*proof.Block // all so far; a long run may empty it
 }
 
-// Sealer returns a sealer at genesis.
+// Sealer returns a sealer at genesis. The first header sets the log's clock and can hold no batch, so it is sealed
+// along with the first that is asked for.
 func (n *Network) Sealer() *Sealer {
 	return &Sealer{Network: n, Start: Start, State: chain.New(n.Roster, n.Scheme)}
 }
@@ -32,10 +33,10 @@ type Content struct {
 	// Bundles go to the committees that own them, in the first round. So their order is kept only
 	// within a committee: seal a generation's Swap in an earlier block than its other bundles.
 	Bundles []*ledger.Bundle
-	Nonces  []ledger.Nonce // go to committee 0
-	Rounds  uint64         // 1 if zero; cut short at the horizon
+	Nonces  []ledger.Nonce // go to the first slot
+	Rounds  uint64         // 1 if zero; cut short at the horizon, or at the epoch's end
 	Fenced  []int          // committees whose slots are fenced; their bundles are dropped
-	Nil     []int          // committees whose slots are nil; likewise
+	Passed  []int          // committees whose slots are passed; likewise
 }
 
 // Seal logs bundles in a block of one round.
@@ -57,61 +58,75 @@ func (s *Sealer) EndEpoch() {
 	}
 }
 
-// Commit executes and seals the next block. Every member of a committee signs its certificates, and a
-// bare quorum signs the seal.
-func (s *Sealer) Commit(content Content) chain.Committed {
-	fleet := proof.FleetOf(s.State.Roster())
-	block := s.Execute(content)
-	done := s.State.Commit(*s.Network.Certify(fleet, block.Header.Statement(proof.Commit, 0), fleet.Quorum()))
+// Commit executes and seals the next block. The whole fleet endorses it, and a bare quorum signs the seal.
+func (s *Sealer) Commit(content Content) chain.Committed { return s.seal(s.Execute(content)) }
+
+// Begin seals the first header, unless that is done.
+func (s *Sealer) Begin() {
+	if s.State.Height() == 0 {
+		s.seal(s.execute(0, nil, nil))
+	}
+}
+
+func (s *Sealer) seal(block *proof.Block) chain.Committed {
+	fleet, h := proof.FleetOf(s.State.Roster()), &block.Header
+	var endorsement *proof.Certificate
+	if h.Endorsers != 0 {
+		endorsement = s.Network.Certify(fleet, h.Statement(proof.Prepare, 0), len(fleet.Members))
+	}
+	done := s.State.Commit(*s.Network.Certify(fleet, h.Statement(proof.Commit, 0), fleet.Quorum()), endorsement)
 	s.Blocks = append(s.Blocks, done.Block)
 	return done
 }
 
 // Execute runs the next block, and leaves it open.
 func (s *Sealer) Execute(content Content) *proof.Block {
-	state, roster := s.State.Epoch(), s.State.Roster()
-	h := proof.Header{
-		Height: s.State.Height() + 1, Previous: s.State.HeadHash(), Epoch: state.Plan.Epoch,
-		Round: min(state.Round+cmp.Or(content.Rounds, 1), s.State.Horizon()), Proposer: state.SealLeader,
+	s.Begin()
+	at, params := s.State.Epoch(), s.State.Params()
+	last := min(at.Round+cmp.Or(content.Rounds, 1), at.Horizon(params), at.Plan.LastRound)
+	var closings proof.Closings
+	var batches []*ledger.Batch
+	for round := at.Round + 1; round <= last; round++ {
+		for lane := range int(params.Wave) {
+			c := params.CommitteeAt(round, lane)
+			closing := proof.Closing{Round: round, Committee: uint16(c), State: proof.Fenced}
+			switch {
+			case slices.Contains(content.Passed, c):
+			case slices.Contains(content.Fenced, c):
+				closings, batches = append(closings, closing), append(batches, nil)
+			default:
+				batch := s.order(round, c, content)
+				closing.State, closing.Digest, content.Nonces = proof.Ordered, batch.Digest(), nil
+				closings, batches = append(closings, closing), append(batches, batch)
+			}
+		}
+		content.Bundles = nil
 	}
-	h.Time = s.Start.Add(time.Duration(h.Round) * s.State.Params().Round).UnixNano()
+	return s.execute(last, closings, batches)
+}
+
+func (s *Sealer) execute(round uint64, closings proof.Closings, batches []*ledger.Batch) *proof.Block {
+	at, roster := s.State.Epoch(), s.State.Roster()
+	h := proof.Header{
+		Height: s.State.Height() + 1, Previous: s.State.HeadHash(), Epoch: at.Plan.Epoch, Round: round, Proposer: at.SealLeader,
+		Time: s.Start.Add(time.Duration(round) * s.State.Params().Round).UnixNano(),
+	}
 	if s.State.OpensEpoch() {
 		h.Reveal = s.Network.Voter(roster.Validators[h.Proposer].VoteKey).Sign(epoch.RevealMessage(roster.Network, h.Epoch))
 	}
-	var certificates proof.Certificates
-	var batches []*ledger.Batch
-	for round := state.Round + 1; round <= h.Round; round++ {
-		for c := range state.Plan.Committees {
-			certificate, batch := s.order(round, c, content)
-			certificates, batches = append(certificates, certificate), append(batches, batch)
-		}
-		content.Bundles, content.Nonces = nil, nil
-	}
-	block, err := s.State.Execute(h, certificates, batches)
+	block, err := s.State.Execute(h, closings, batches)
 	must(err)
 	return block
 }
 
 // order plays committee c in one round.
-func (s *Sealer) order(round uint64, c int, content Content) (*proof.Certificate, *ledger.Batch) {
-	if slices.Contains(content.Fenced, c) {
-		return nil, nil
-	}
-	plan := s.State.Epoch().Plan
-	statement := proof.Statement{Instance: proof.Instance{Committee: uint16(c), Term: plan.Epoch}, Phase: proof.Commit, Sequence: round}
-	var batch *ledger.Batch
-	if !slices.Contains(content.Nil, c) {
-		batch = &ledger.Batch{Epoch: plan.Epoch, Round: round, Committee: uint16(c)}
-		if c == 0 {
-			batch.Nonces = content.Nonces
+func (s *Sealer) order(round uint64, c int, content Content) *ledger.Batch {
+	number, params := s.State.Epoch().Plan.Epoch, s.State.Params()
+	batch := &ledger.Batch{Epoch: number, Round: round, Committee: uint16(c), Nonces: content.Nonces}
+	for _, bundle := range content.Bundles {
+		if params.LaneOf(bundle.ID, number) == params.Lane(c) {
+			batch.Bundles = append(batch.Bundles, bundle)
 		}
-		for _, bundle := range content.Bundles {
-			if plan.Owner(bundle.ID) == c {
-				batch.Bundles = append(batch.Bundles, bundle)
-			}
-		}
-		statement.Digest = batch.Digest()
 	}
-	group := proof.Group{Roster: s.State.Roster(), Members: plan.Committees[c].Members}
-	return s.Network.Certify(group, statement, len(group.Members)), batch
+	return batch
 }

@@ -54,7 +54,8 @@ func (s Span) Verify(scheme keys.Scheme, roster *ledger.Roster, updates []*proof
 		}
 	}
 	// Each header names the one before, so the last seal vouches for them all.
-	if err := chain.VerifySeal(scheme, roster, &updates[len(updates)-1].Sealed); err != nil {
+	last := &updates[len(updates)-1].Sealed
+	if err := last.Verify(scheme, chain.RosterOf(roster, &last.Header)); err != nil {
 		return nil, err
 	}
 	return updates, nil

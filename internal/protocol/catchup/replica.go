@@ -260,5 +260,5 @@ func (r *Replica) verify(b *proof.Block) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
-	return chain.VerifySeal(r.config.Scheme, r.books.Roster, &b.Sealed)
+	return b.Verify(r.config.Scheme, chain.RosterOf(r.books.Roster, &b.Header))
 }

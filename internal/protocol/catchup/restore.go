@@ -213,7 +213,7 @@ func (s *restoration) acceptHead(m wire.Message) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if err := chain.VerifySeal(scheme, roster, answer.Head); err != nil {
+	if err := answer.Head.Verify(scheme, chain.RosterOf(roster, &answer.Head.Header)); err != nil {
 		return false, err
 	}
 	s.newest, s.newer = answer.Head.Header.Checkpoint, s.newer+1

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
@@ -79,74 +80,59 @@ func (s *State) Time() int64 {
 	return s.head.Header.Time
 }
 
-// Horizon returns the last round that a committee may order, and the next header may cover.
-func (s *State) Horizon() uint64 {
-	return min(s.epoch.Round+s.Params().Window, s.epoch.LastRound(s.Params()))
-}
-
 // OpensEpoch reports whether the next header is its epoch's first, and so must carry a Reveal.
-func (s *State) OpensEpoch() bool { return s.epoch.Round < s.epoch.Plan.FirstRound }
+func (s *State) OpensEpoch() bool { return s.head == nil || s.head.Header.Epoch != s.epoch.Plan.Epoch }
 
-// slots checks a proposer's choices, and returns the slots that they close.
-func (s *State) slots(h *proof.Header, certificates proof.Certificates) ([]proof.Filled, error) {
-	plan := s.epoch.Plan
+// CheckChoices reports what is wrong with the choices that a proposer has made, if anything. It executes nothing.
+func (s *State) CheckChoices(h *proof.Header, closings proof.Closings) error {
+	params, at := s.Params(), s.epoch
 	switch {
-	case h.Height != s.Height()+1 || h.Previous != s.headHash || h.Epoch != plan.Epoch:
-		return nil, rejected("header %d does not follow header %d", h.Height, s.Height())
-	case h.Round <= s.epoch.Round || h.Round > s.Horizon():
-		return nil, rejected("header %d cannot end at round %d", h.Height, h.Round)
-	case len(certificates) != int(h.Round-s.epoch.Round)*len(plan.Committees):
-		return nil, rejected("header %d has %d slots", h.Height, len(certificates))
+	case h.Height != s.Height()+1 || h.Previous != s.headHash || h.Epoch != at.Plan.Epoch:
+		return rejected("header %d does not follow header %d", h.Height, s.Height())
+	case h.Round < at.Round || h.Round > at.RoundAt(params, time.Unix(0, h.Time)):
+		return rejected("header %d cannot end at round %d", h.Height, h.Round)
 	case h.Time <= s.Time() || !s.Roster().Has(h.Proposer) || s.OpensEpoch() == (h.Reveal == keys.VoteSignature{}):
-		return nil, rejected("header %d has a wrong time, proposer or reveal", h.Height)
+		return rejected("header %d has a wrong time, proposer or reveal", h.Height)
 	}
-	slots := make([]proof.Filled, len(certificates))
-	for i, certificate := range certificates {
-		c := i % len(plan.Committees)
-		slots[i].Slot = proof.Slot{
-			Round: s.epoch.Round + 1 + uint64(i/len(plan.Committees)), Committee: uint16(c),
-			Members: plan.Committees[c].Members, Certificate: certificate,
+	last, withheld := min(h.Round, at.Horizon(params), at.Plan.LastRound), 0
+	previous := proof.Closing{Round: at.Round, Committee: ledger.MaxCommittees}
+	for _, slot := range closings {
+		if slot.State == proof.Withheld {
+			withheld++
 		}
-		if certificate != nil && !(proof.Group{Members: slots[i].Members}).Fits(certificate.Signers) {
-			return nil, rejected("a certificate under header %d names seats that do not exist", h.Height)
+		follows := slot.Round > previous.Round || slot.Round == previous.Round && slot.Committee > previous.Committee
+		empty := (slot.State == proof.Fenced || slot.State == proof.Withheld) && slot.View == 0 && slot.Digest.IsZero()
+		switch {
+		case !follows || slot.Round > last || !params.HasSlot(int(slot.Committee), slot.Round):
+			return rejected("header %d cannot close a slot of committee %d in round %d", h.Height, slot.Committee, slot.Round)
+		case !empty && !slot.HasBatch():
+			return rejected("header %d closes a slot in a way that does not exist", h.Height)
+		case withheld > 1: // so that a lying leader can bench few committees before it is replaced
+			return rejected("header %d blames more than one slot for a second try", h.Height)
 		}
+		previous = slot
 	}
-	return slots, nil
+	return nil
 }
 
-// Claims checks a header's form, and returns the signature checks that its certificates and reveal
-// need. It leaves out those for which known, if not nil, returns true.
-func (s *State) Claims(h *proof.Header, certificates proof.Certificates, known func(*proof.Certificate) bool) ([]keys.Claim, error) {
-	slots, err := s.slots(h, certificates)
-	if err != nil {
-		return nil, err
+// Claims returns the signature check that a header's reveal needs, if it has one. CheckChoices must have passed.
+func (s *State) Claims(h *proof.Header) []keys.Claim {
+	if !s.OpensEpoch() {
+		return nil
 	}
-	var claims []keys.Claim
-	for i := range slots {
-		if slots[i].Fenced() {
-			continue
-		}
-		claim, err := slots[i].Claim(s.Roster(), h.Epoch)
-		if err != nil {
-			return nil, err
-		}
-		if known == nil || !known(slots[i].Certificate) {
-			claims = append(claims, claim)
-		}
-	}
-	if s.OpensEpoch() {
-		claims = append(claims, epoch.RevealClaim(s.Roster(), h))
-	}
-	return claims, nil
+	return []keys.Claim{epoch.RevealClaim(s.Roster(), h)}
 }
 
 // Execute merges and executes batches on top of the sealed state, in place of any block executed
 // before. Of h it reads the proposer's choices; the returned block's header has the rest. There is one
-// batch for each certificate, with that certificate's digest, or nil where the slot has none.
-func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches []*ledger.Batch) (*proof.Block, error) {
-	slots, err := s.slots(&h, certificates)
-	if err != nil {
+// batch for each closing, with that closing's digest, or nil where the slot has none.
+func (s *State) Execute(h proof.Header, closings proof.Closings, batches []*ledger.Batch) (*proof.Block, error) {
+	if err := s.CheckChoices(&h, closings); err != nil {
 		return nil, err
+	}
+	slots := make([]proof.Filled, len(closings))
+	for i, closing := range closings {
+		slots[i].Slot = proof.Slot{Closing: closing, Members: s.epoch.Plan.Committees[closing.Committee].Members}
 	}
 	if err := s.fill(h.Epoch, slots, batches); err != nil {
 		return nil, err
@@ -154,14 +140,17 @@ func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches
 	if err := s.apply(slots, h.Time); err != nil {
 		return nil, err
 	}
-	next, over := s.epoch.Observe(s.Roster(), &h, slots)
-	books, lapses := s.accounts.Finish(over)
-	if over {
-		next = next.Turn(books.Roster, h.Time)
+	books, lapses := s.accounts.Finish()
+	next := s.epoch.After(books.Pending, &h, slots)
+	if next.Plan != s.epoch.Plan {
+		s.accounts.BeginEpoch(books.Pending.After(int(next.Plan.Amendments)))
 	}
 	h.Position, h.Roster, h.NextRoster, h.Checkpoint = books.Position, s.Roster().Hash, books.Roster.Hash, s.checkpoint
-	if h.Plan = s.planHash(); over {
-		h.Plan = next.Plan.Hash()
+	h.Stalled = next.Stalled()
+	if s.head != nil && next.Same(&s.epoch.Schedule) {
+		h.Schedule = s.head.Header.Schedule
+	} else {
+		h.Schedule = next.Schedule.Hash()
 	}
 	s.open, s.openEpoch = &proof.Block{Sealed: proof.Sealed{Header: h}, Slots: slots, Tips: books.Tips(), Lapses: lapses}, next
 	s.open.Summarize()
@@ -170,7 +159,7 @@ func (s *State) Execute(h proof.Header, certificates proof.Certificates, batches
 
 // Anticipate executes a whole batch in the hope that it is the next of the next block. Execute keeps
 // this work if the guesses were right, and undoes it otherwise. A batch without bundles changes no
-// account, so both ignore it: a benched committee may propose one in every round, and have it fenced.
+// account, so both ignore it: a stalled committee proposes one at every turn, and may have it fenced.
 //
 // The header's time is not known yet, so the batch is executed at the earliest that it can be. That guess is
 // wrong only if a deadline or a hold's end that the batch depends on falls between the two.
@@ -232,13 +221,6 @@ func (s *State) undo() {
 	s.applied, s.open = nil, nil
 }
 
-func (s *State) planHash() canon.Hash {
-	if s.head == nil {
-		return s.epoch.Plan.Hash()
-	}
-	return s.head.Header.Plan
-}
-
 func (s *State) fill(epoch uint64, slots []proof.Filled, batches []*ledger.Batch) error {
 	var bundles []*ledger.Bundle
 	for i, batch := range batches {
@@ -270,10 +252,10 @@ type Committed struct {
 	Bookmark *Bookmark
 }
 
-// Commit seals the open block. The caller has verified the seal.
-func (s *State) Commit(seal proof.Certificate) Committed {
+// Commit seals the open block. The caller has verified the seal and the endorsement.
+func (s *State) Commit(seal proof.Certificate, endorsement *proof.Certificate) Committed {
 	block, previous := *s.open, s.epoch
-	block.Seal = seal
+	block.Seal, block.Endorsement = seal, endorsement
 	head := block.Sealed // a copy, so that the head does not keep the batches alive
 	positionBefore := s.Books().Position
 	s.accounts.Commit()
@@ -287,7 +269,7 @@ func (s *State) Commit(seal proof.Certificate) Committed {
 }
 
 // Replay executes a block and commits it, or changes nothing sealed. It proves that the block follows
-// and is exactly what execution gives. Its seal and certificates are the caller's to verify first.
+// and is exactly what execution gives. Its votes and its reveal are the caller's to verify first.
 func (s *State) Replay(b *proof.Block) (Committed, error) {
 	if err := b.Check(); err != nil {
 		return Committed{}, fmt.Errorf("%w: %w", ErrRejected, err)
@@ -297,7 +279,7 @@ func (s *State) Replay(b *proof.Block) (Committed, error) {
 		for i := range b.Slots {
 			batches[i] = b.Slots[i].Batch
 		}
-		executed, err := s.Execute(b.Header, b.Certificates(), batches)
+		executed, err := s.Execute(b.Header, b.Closings(), batches)
 		if err != nil {
 			return Committed{}, err
 		}
@@ -305,5 +287,5 @@ func (s *State) Replay(b *proof.Block) (Committed, error) {
 			return Committed{}, rejected("executing block %d gives another header", b.Header.Height)
 		}
 	}
-	return s.Commit(b.Seal), nil
+	return s.Commit(b.Seal, b.Endorsement), nil
 }

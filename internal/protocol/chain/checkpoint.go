@@ -26,6 +26,8 @@ const (
 	maxChunks = 1 << 20
 	// chunkTime is the least time between chunks, on average, which holds a scan to 20 MiB a second.
 	chunkTime = time.Second / 80
+	// maxScanRounds bounds how many rounds' chunks one block copies, so that a late block is not made later.
+	maxScanRounds = 4
 )
 
 // Chunk is a piece of a checkpoint.
@@ -138,7 +140,8 @@ func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest
 	for _, book := range balances {
 		total += (len(book) + ChunkAccounts - 1) / ChunkAccounts
 	}
-	quota := min(total/int(params.EpochRounds)+1, max(int(params.Round/chunkTime), 1))
+	rounds := int(min(max(s.epoch.Round-before.Round, 1), maxScanRounds))
+	quota := min(rounds*total/int(params.EpochRounds)+1, max(rounds*int(params.Round)/int(chunkTime), 1))
 	for len(s.scan.holds) > 0 {
 		if len(chunks) == quota {
 			return chunks, nil
@@ -269,7 +272,7 @@ func (r *Restoration) AddBlock(b *proof.Block) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
-	if err := VerifySeal(r.state.scheme, r.state.Roster(), &b.Sealed); err != nil {
+	if err := b.Verify(r.state.scheme, RosterOf(r.state.Roster(), &b.Header)); err != nil {
 		return err
 	}
 	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
@@ -303,15 +306,11 @@ func (r *Restoration) State() *State {
 	return r.state
 }
 
-// VerifySeal checks the seal of a header that belongs to latest or to any roster before it.
-func VerifySeal(scheme keys.Scheme, latest *ledger.Roster, sealed *proof.Sealed) error {
-	roster := latest
-	i := slices.IndexFunc(latest.Amendments, func(a *ledger.Amendment) bool { return a.Previous == sealed.Header.Roster })
-	if i >= 0 {
-		var err error
-		if roster, err = ledger.NewRoster(latest.Genesis).Follow(scheme, latest.Amendments[:i]); err != nil {
-			return err
-		}
+// RosterOf returns the roster that a header names, if that is one before latest, and otherwise latest.
+func RosterOf(latest *ledger.Roster, h *proof.Header) *ledger.Roster {
+	i := slices.IndexFunc(latest.Amendments, func(a *ledger.Amendment) bool { return a.Previous == h.Roster })
+	if i < 0 {
+		return latest
 	}
-	return sealed.Verify(scheme, roster)
+	return latest.After(i)
 }

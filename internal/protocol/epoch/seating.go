@@ -22,7 +22,8 @@ type Seating struct {
 // What a draw tries to avoid, worst first. Each weight outweighs any sum of the ones below it.
 const (
 	costOperator = 1 << 50 // for each seat over an operator's share of a committee
-	costRegion   = 1 << 38 // likewise for a region
+	costDead     = 1 << 44 // for each missing member beyond those that a committee can do without
+	costRegion   = 1 << 37 // for each seat over a region's share
 	costStaying  = 1 << 30
 	costAbsent   = 1 << 13 // for each pair of validators in a committee, times both their absences
 	costLuck     = 1 << 7
@@ -33,11 +34,8 @@ type absence int64
 
 const (
 	present absence = iota
-	unheard         // it has had no certificate to sign: its committee was fenced, or it had no seat
-	missing         // its committee went on without it
-	// It weighs one more for each epoch that it stays missing, up to this. A certificate stops at a quorum,
-	// so the slowest of the living are missing too, but seldom for as long as the dead.
-	longMissing = missing + 2
+	unheard         // its committee is stalled, so nobody reports on it
+	missing         // its committee's leader has not heard from it for several batches
 )
 
 func allPresent(ledger.ValidatorID) absence { return present }
@@ -142,17 +140,6 @@ func (s Seating) fitted(roster *ledger.Roster) Seating {
 	return s
 }
 
-// stalled counts the committees that have too many missing members for a quorum.
-func (s Seating) stalled(absent func(ledger.ValidatorID) absence) (committees int) {
-	for _, members := range s.Committees {
-		left := slices.DeleteFunc(slices.Clone(members), func(id ledger.ValidatorID) bool { return absent(id) >= missing })
-		if len(left) < ledger.Quorum(len(members)) {
-			committees++
-		}
-	}
-	return committees
-}
-
 func (s Seating) clone() Seating {
 	clone := Seating{Reserves: slices.Clone(s.Reserves)}
 	for _, members := range s.Committees {
@@ -199,16 +186,19 @@ func newDraw(roster *ledger.Roster, random *rand.ChaCha8, absent func(ledger.Val
 // costs returns a function that says how bad it would be for a validator to take a seat among members.
 func (d *draw) costs(members []ledger.ValidatorID, seat int) func(ledger.ValidatorID) int64 {
 	operators, regions, absent := make([]int, len(d.operatorShare)), make([]int, len(d.regionShare)), present
+	dead := 0
 	for i, id := range members {
 		if t := d.traits[id]; i != seat && d.roster.Has(id) {
 			operators[t.operator]++
 			regions[t.region]++
 			absent += t.absent
+			dead += int(t.absent / missing)
 		}
 	}
 	return func(id ledger.ValidatorID) int64 {
 		t := d.traits[id]
 		return costOperator*int64(max(0, operators[t.operator]+1-d.operatorShare[t.operator])) +
+			costDead*int64(t.absent/missing)*int64(max(0, dead+1-ledger.Faults(len(members)))) +
 			costRegion*int64(max(0, regions[t.region]+1-d.regionShare[t.region])) + costAbsent*int64(t.absent*absent)
 	}
 }

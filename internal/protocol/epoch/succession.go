@@ -20,46 +20,72 @@ func newRandom(seed canon.Hash, purpose string, epoch uint64) *rand.ChaCha8 {
 	})))
 }
 
-// A certificate holds the first votes to arrive, so whoever is in nearly all of them is on a quick
-// machine. Tardiness forgets over about tardyRounds, and grows by tardyStep for each certificate missed.
-const (
-	tardyRounds = 64
-	tardyStep   = 512
-)
-
-// succession orders members for leadership. An incumbent stays first. Then come those seen lately
-// before the absent, and among each the operators in good standing before those whose leaders failed.
-// The quick come before the tardy, since one slow leader delays every round. Operators take turns,
-// so that one operator's outage costs one view.
-func (s *State) succession(roster *ledger.Roster, members, incumbent []ledger.ValidatorID, epoch uint64, random *rand.ChaCha8) []ledger.ValidatorID {
-	type candidate struct {
-		id                             ledger.ValidatorID
-		rank, until, tardy, turn, luck uint64
+// sealOrder returns the order in which the fleet leads the seal in an epoch. It depends on nothing but the
+// roster and the epoch's number, so no leader has any say in who follows it. Operators take turns, so that one
+// operator's outage costs one view, and each epoch starts one place further on.
+func sealOrder(roster *ledger.Roster, epoch uint64) []ledger.ValidatorID {
+	random := newRandom(roster.Network, "seal", 0)
+	operatorLuck := make([]uint64, len(roster.Genesis.Operators))
+	for i := range operatorLuck {
+		operatorLuck[i] = random.Uint64()
 	}
+	candidates := make([]candidate, len(roster.Fleet))
+	for i, id := range roster.Fleet {
+		candidates[i] = candidate{id: id, luck: random.Uint64()}
+	}
+	dealTurns(roster, candidates)
+	for i := range candidates {
+		candidates[i].luck = operatorLuck[roster.Validators[candidates[i].id].Operator]
+	}
+	order := ranked(candidates)
+	first := epoch % uint64(len(order))
+	return slices.Concat(order[first:], order[:first])
+}
+
+// succession orders a committee's members for leadership. An incumbent stays first. Then come those that are
+// present, and among them the quick before the tardy, since one slow leader delays every slot after its own.
+func (s *State) succession(roster *ledger.Roster, members, incumbent []ledger.ValidatorID, random *rand.ChaCha8) []ledger.ValidatorID {
 	candidates := make([]candidate, len(members))
 	for i, id := range members {
-		c := candidate{id: id, rank: 1, luck: random.Uint64()}
-		if slices.Contains(incumbent, id) {
-			c.rank = 0
-		} else if s.absent(roster, id) {
+		a := s.attendanceOf(id)
+		c := candidate{id: id, rank: 1, tardy: uint64(bits.Len16(a.tardiness / tardyStep)), luck: random.Uint64()}
+		if a.missed >= missingAfter {
 			c.rank = 2
+		} else if slices.Contains(incumbent, id) {
+			c.rank = 0
 		}
-		c.until = max(epoch, s.operators[roster.Validators[id].Operator].until)
-		c.tardy = uint64(bits.Len16(s.tardiness[id] / tardyStep))
 		candidates[i] = c
 	}
-	order := func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.until, b.until), cmp.Compare(a.tardy, b.tardy),
-			cmp.Compare(a.turn, b.turn), cmp.Compare(a.luck, b.luck), cmp.Compare(a.id, b.id))
-	}
-	slices.SortFunc(candidates, order)
-	turns := make([]uint64, len(s.operators))
+	dealTurns(roster, candidates)
+	return ranked(candidates)
+}
+
+// candidate is a validator with the keys by which it is ranked, most significant first.
+type candidate struct {
+	id                      ledger.ValidatorID
+	rank, tardy, turn, luck uint64
+}
+
+func sortCandidates(candidates []candidate) {
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.tardy, b.tardy), cmp.Compare(a.turn, b.turn),
+			cmp.Compare(a.luck, b.luck), cmp.Compare(a.id, b.id))
+	})
+}
+
+// dealTurns numbers each operator's candidates, best first.
+func dealTurns(roster *ledger.Roster, candidates []candidate) {
+	sortCandidates(candidates)
+	turns := make([]uint64, len(roster.Genesis.Operators))
 	for i := range candidates {
 		operator := roster.Validators[candidates[i].id].Operator
 		candidates[i].turn = turns[operator]
 		turns[operator]++
 	}
-	slices.SortFunc(candidates, order)
+}
+
+func ranked(candidates []candidate) []ledger.ValidatorID {
+	sortCandidates(candidates)
 	ids := make([]ledger.ValidatorID, len(candidates))
 	for i, c := range candidates {
 		ids[i] = c.id

@@ -1,4 +1,4 @@
-// Package erasure cuts bytes into shards, any half of which give them back. It is pure.
+// Package erasure cuts bytes into fragments, any half of which give them back. It is pure.
 package erasure
 
 import (
@@ -8,43 +8,43 @@ import (
 	"github.com/klauspost/reedsolomon"
 )
 
-// Needed returns how many of n shards rebuild the whole.
+// Needed returns how many of n fragments rebuild the whole.
 func Needed(n int) int { return (n + 1) / 2 }
 
-// ShardSize returns the length of each of the n shards of so many bytes.
-func ShardSize(size, n int) int { return (size + Needed(n) - 1) / Needed(n) }
+// FragmentSize returns the length of each of the n fragments of so many bytes.
+func FragmentSize(size, n int) int { return (size + Needed(n) - 1) / Needed(n) }
 
 func coder(n int) (reedsolomon.Encoder, error) {
 	return reedsolomon.New(Needed(n), n-Needed(n), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 }
 
-// Cut returns n shards, which may share memory with whole.
-func Cut(whole []byte, n int) ([][]byte, error) {
+// cut returns n fragments, which may share memory with whole.
+func cut(whole []byte, n int) ([][]byte, error) {
 	c, err := coder(n)
 	if err != nil {
 		return nil, err
 	}
-	shards, err := c.Split(slices.Clip(whole))
+	fragments, err := c.Split(slices.Clip(whole))
 	if err != nil {
 		return nil, err
 	}
-	return shards, c.Encode(shards)
+	return fragments, c.Encode(fragments)
 }
 
-// Rebuild returns the size bytes that were cut into shards. Those that are missing are nil. It cannot tell
+// rebuild returns the size bytes that were cut into fragments. Those that are missing are nil. It cannot tell
 // whether the others are true, and does not change them.
-func Rebuild(shards [][]byte, size int) ([]byte, error) {
-	n := len(shards)
+func rebuild(fragments [][]byte, size int) ([]byte, error) {
+	n := len(fragments)
 	c, err := coder(n)
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(shards, func(s []byte) bool { return s != nil && (len(s) == 0 || len(s) != ShardSize(size, n)) }) {
-		return nil, errors.New("a shard has the wrong length")
+	if slices.ContainsFunc(fragments, func(s []byte) bool { return s != nil && (len(s) == 0 || len(s) != FragmentSize(size, n)) }) {
+		return nil, errors.New("a fragment has the wrong length")
 	}
-	shards = slices.Clone(shards)
-	if err := c.ReconstructData(shards); err != nil {
+	fragments = slices.Clone(fragments)
+	if err := c.ReconstructData(fragments); err != nil {
 		return nil, err
 	}
-	return slices.Concat(shards[:Needed(n)]...)[:size], nil
+	return slices.Concat(fragments[:Needed(n)]...)[:size], nil
 }

@@ -25,13 +25,19 @@
 //     that has committed a digest prepares no other, unless the lock is from that view or a later one.
 //
 // There, the quorum that decided shares an honest member with every later quorum of prepares, which is enough.
+//
+// The two uses differ in two ways. A committee's commit votes are not messages of their own: the caller asks to
+// Commit, and the member's prepare vote on a header then carries it. And the seal's leader has two views in a row:
+//
+//   - Retry. The leader of an even view may call the next one by itself, in place of f+1 complaints. Reports and
+//     a NewView follow as for any other, so nothing is assumed of it.
 package pbft
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -45,10 +51,37 @@ type Config struct {
 	Group    proof.Group
 	Self     ledger.ValidatorID
 	Leader   func(view uint32) ledger.ValidatorID
-	Window   uint64        // how many sequence numbers may be open
-	Skip     time.Duration // how long a successor has to answer complaints
+	Window   uint64 // how many sequence numbers may be open
 	Scheme   keys.Scheme
 	Voter    keys.Voter
+	// Plan, for the seal only, has the committees whose quorums a prepare certificate may have to include.
+	Plan *proof.Plan
+}
+
+// SealViews is how many views in a row each leader of the seal has.
+const SealViews = 2
+
+func (c *Config) seals() bool { return c.Instance.Committee == proof.Fleet }
+
+// stride returns the distance from one leader's first view to the next leader's.
+func (c *Config) stride() uint32 {
+	if c.seals() {
+		return SealViews
+	}
+	return 1
+}
+
+// complete reports whether votes include a quorum of each committee that their statement names.
+func (c *Config) complete(statement proof.Statement, signers proof.Signers) bool {
+	return statement.Endorsers == 0 || c.seals() && c.Plan.Lacking(c.Group, statement.Endorsers, signers) == 0
+}
+
+// VerifyQuorum checks a prepare or commit certificate.
+func (c *Config) VerifyQuorum(certificate *proof.Certificate) error {
+	if !c.complete(certificate.Statement, certificate.Signers) {
+		return ErrMisplaced
+	}
+	return c.Group.Verify(c.Scheme, certificate, c.Group.Quorum())
 }
 
 // Output is the work that a Replica has left for its caller.
@@ -188,45 +221,89 @@ func (r *Replica) Permits(sequence uint64, digest canon.Hash) bool {
 	return lock == nil || lock.Digest == digest
 }
 
-// Accept prepares a digest, if that is permitted. The caller has found its contents valid, and has
-// put them in the journal.
-func (r *Replica) Accept(sequence uint64, digest canon.Hash) bool {
+// Accept prepares a digest, if that is permitted. The caller has found its contents valid, and has put them in
+// the write-ahead log. Endorsers is for the seal; see proof.Statement.
+func (r *Replica) Accept(sequence uint64, digest canon.Hash, endorsers proof.Committees) bool {
 	if !r.Permits(sequence, digest) {
 		return false
 	}
 	s := r.slot(sequence)
-	statement := proof.Statement{Instance: r.Instance, Phase: proof.Prepare, View: r.view, Sequence: sequence, Digest: digest}
-	if s.accepted == nil || *s.accepted != statement {
-		s.accepted, r.out.Accepted = &statement, append(r.out.Accepted, statement)
+	if s.accepted == nil || s.accepted.View != r.view {
+		s.accepted = &proof.Statement{
+			Instance: r.Instance, Phase: proof.Prepare, View: r.view, Sequence: sequence, Digest: digest, Endorsers: endorsers,
+		}
+		r.out.Accepted = append(r.out.Accepted, *s.accepted)
 	}
 	// With the prepare certificate known already, the prepare vote would be of no use.
-	if !r.commit(s) && (s.votes[0] == nil || s.votes[0].Statement != statement) {
-		s.votes[0] = r.cast(&Vote{}, statement)
+	if !r.voteToCommit(s) && (s.votes[0] == nil || s.votes[0].Statement != *s.accepted) {
+		s.votes[0] = r.cast(&Vote{}, *s.accepted)
 	}
 	return true
 }
 
-// commit votes to commit what was accepted, if a quorum has prepared it in this view.
-func (r *Replica) commit(s *slot) bool {
-	if !r.Voting || s.seen == nil || s.accepted == nil || s.seen.Statement != *s.accepted || s.seen.View != r.view {
+// voteToCommit casts the seal's commit vote for what was accepted, if a quorum has prepared it in this view.
+func (r *Replica) voteToCommit(s *slot) bool {
+	if !r.seals() || !r.Voting || s.seen == nil || s.accepted == nil {
 		return false
 	}
-	statement := s.seen.Statement
-	statement.Phase = proof.Commit
-	if s.prepared != s.seen {
-		s.prepared, r.out.Prepared = s.seen, append(r.out.Prepared, s.seen)
+	if s.seen.View != r.view || s.accepted.View != r.view || s.seen.Digest != s.accepted.Digest {
+		return false
 	}
+	r.keep(s)
+	statement := committing(s.seen.Statement)
 	if s.votes[1] == nil || s.votes[1].Statement != statement {
 		s.votes[1] = r.cast(&Vote{}, statement)
 	}
 	return true
 }
 
+// committing returns the commit vote that follows from a prepare certificate.
+func committing(prepared proof.Statement) proof.Statement {
+	prepared.Phase, prepared.Endorsers = proof.Commit, 0
+	return prepared
+}
+
+// keep makes the highest prepare certificate the one that the member will report.
+func (r *Replica) keep(s *slot) {
+	if s.prepared != s.seen {
+		s.prepared, r.out.Prepared = s.seen, append(r.out.Prepared, s.seen)
+	}
+}
+
+// MayCommit reports whether a committee's member holds a certificate for exactly this prepare statement, and
+// has not left its view.
+func (r *Replica) MayCommit(prepared proof.Statement) bool {
+	seen := r.peek(prepared.Sequence).seen
+	return r.Voting && seen != nil && seen.Statement == prepared && prepared.View >= r.view
+}
+
+// Commit binds a committee's member to what MayCommit has allowed. The certificate proves that its view has
+// begun, so a member that is behind enters it.
+func (r *Replica) Commit(prepared proof.Statement) {
+	if !r.MayCommit(prepared) {
+		panic("pbft: a commit that MayCommit does not allow")
+	}
+	if prepared.View > r.view {
+		r.enter(prepared.View)
+	}
+	r.keep(r.slot(prepared.Sequence))
+}
+
+// Succeeded tells a committee's member that one of its slots has been sealed, which ends any back-off.
+func (r *Replica) Succeeded() { r.failures = 0 }
+
+// Failures returns how many views the member has entered since the last decision.
+func (r *Replica) Failures() int { return r.failures }
+
 func (r *Replica) cast(vote *Vote, statement proof.Statement) *Vote {
+	r.out.Votes = append(r.out.Votes, r.sign(vote, statement))
+	return vote
+}
+
+func (r *Replica) sign(vote *Vote, statement proof.Statement) *Vote {
 	vote.Statement, vote.Signers = statement, proof.NewSigners(len(r.Group.Members))
 	vote.Signers.Add(r.seat)
 	vote.Signature = r.Voter.Sign(statement.Message(r.Group.Roster.Network))
-	r.out.Votes = append(r.out.Votes, vote)
 	return vote
 }
 
@@ -248,22 +325,29 @@ var ErrMisplaced = errors.New("the message has no place in this instance")
 
 // Certified takes in a certificate from anyone. One that says nothing new costs no signature check.
 func (r *Replica) Certified(c *proof.Certificate) error {
-	threshold := r.Group.Quorum()
+	var err error
 	switch s := r.peek(c.Sequence); {
 	case c.Instance != r.Instance || c.Phase < proof.Prepare || c.Phase > proof.Complaint:
 		return ErrMisplaced
+	case c.Phase == proof.Commit && !r.seals():
+		return ErrMisplaced
+	case c.Phase == proof.Complaint && c.View <= r.view:
+		return nil
+	case c.Phase == proof.Complaint && c.View%r.stride() == 0:
+		err = r.Group.Verify(r.Scheme, c, r.blocking())
+	case c.Phase == proof.Complaint && c.View != r.view+1:
+		return nil // or any validator could call a far view of its own
 	case c.Phase == proof.Complaint:
-		if threshold = r.blocking(); c.View <= r.view {
-			return nil
-		}
+		err = r.verifyRetry(c)
 	case !r.open(c.Sequence) || s.decided != nil || c.Phase == proof.Prepare && s.seen != nil && s.seen.View >= c.View:
 		return nil
+	default:
+		err = r.VerifyQuorum(c)
 	}
-	if err := r.Group.Verify(r.Scheme, c, threshold); err != nil {
-		return err
+	if err == nil {
+		r.learn(c)
 	}
-	r.learn(c)
-	return nil
+	return err
 }
 
 func (r *Replica) learn(c *proof.Certificate) {
@@ -273,7 +357,7 @@ func (r *Replica) learn(c *proof.Certificate) {
 		if s.seen == nil || s.seen.View < c.View {
 			s.seen = c
 		}
-		r.commit(s)
+		r.voteToCommit(s)
 	case proof.Commit:
 		r.slot(c.Sequence).decided, r.failures = c, 0
 	default:
@@ -301,7 +385,7 @@ func (r *Replica) Collect(from ledger.ValidatorID, vote *Vote) error {
 		return nil
 	}
 	r.tally.Add(from, vote)
-	if sum := r.tally.Sum(vote.Statement, threshold); sum != nil {
+	if sum := r.tally.Sum(vote.Statement, threshold, r.complete); sum != nil {
 		r.tally.Drop(func(s proof.Statement) bool { return s == sum.Statement })
 		r.out.Certified = append(r.out.Certified, &sum.Certificate)
 		r.learn(&sum.Certificate)
@@ -311,12 +395,14 @@ func (r *Replica) Collect(from ledger.ValidatorID, vote *Vote) error {
 
 // awaits reports whether a prepare or commit is for this leader's own proposal, and is still needed.
 func (r *Replica) awaits(statement proof.Statement) bool {
-	s, phase := r.peek(statement.Sequence), statement.Phase
-	statement.Phase = proof.Prepare
-	if s.accepted == nil || *s.accepted != statement || statement.View != r.view || s.decided != nil {
+	s := r.peek(statement.Sequence)
+	if s.accepted == nil || s.accepted.View != r.view || s.decided != nil {
 		return false
 	}
-	return phase == proof.Commit || phase == proof.Prepare && (s.seen == nil || s.seen.View < r.view)
+	if statement == *s.accepted {
+		return s.seen == nil || s.seen.View < r.view
+	}
+	return r.seals() && statement == committing(*s.accepted)
 }
 
 // Heard returns the members whose votes the leader has, in a phase of its view.
@@ -334,4 +420,22 @@ func (r *Replica) prepared() (list []*proof.Certificate) {
 		}
 	}
 	return list
+}
+
+// CheckInvariants reports state that the rules should never reach.
+func (r *Replica) CheckInvariants() error {
+	for sequence, s := range r.slots {
+		switch {
+		case sequence <= r.base:
+			return fmt.Errorf("sequence number %d is sealed, and not forgotten", sequence)
+		case s.accepted != nil && s.accepted.View > r.view, s.prepared != nil && s.prepared.View > r.view:
+			return fmt.Errorf("sequence number %d has a vote from beyond view %d", sequence, r.view)
+		case s.prepared != nil && s.seen.View < s.prepared.View:
+			return fmt.Errorf("sequence number %d is committed on a certificate that was never seen", sequence)
+		case s.accepted != nil && s.accepted.View == r.view && r.locks[sequence] != nil && r.newView != nil &&
+			s.votes[0] != nil && s.votes[0].View == r.view && r.locks[sequence].Digest != s.accepted.Digest:
+			return fmt.Errorf("sequence number %d is prepared against its lock", sequence)
+		}
+	}
+	return nil
 }

@@ -92,12 +92,13 @@ func (t *Tally) Named(statement proof.Statement) int {
 	return 0
 }
 
-// Sum returns the verified sum of the votes for a statement, or nil if fewer than threshold are good.
-func (t *Tally) Sum(statement proof.Statement, threshold int) *Vote {
+// Sum returns the verified sum of the votes for a statement, or nil if fewer than threshold are good, or
+// if enough is not nil and refuses them.
+func (t *Tally) Sum(statement proof.Statement, threshold int, enough func(proof.Statement, proof.Signers) bool) *Vote {
 	for t.Named(statement) >= threshold {
 		c := t.index[statement]
 		chosen, signers := c.disjoint()
-		if signers.Count() < threshold {
+		if signers.Count() < threshold || enough != nil && !enough(statement, signers) {
 			return nil
 		}
 		if c.sum != nil && slices.Equal(c.sum.Signers, signers) { // a vote that is repeated costs no check

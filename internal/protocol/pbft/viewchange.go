@@ -14,7 +14,7 @@ const (
 	pass = 8
 	// maxBackoff caps the doubling of timeouts, so that a long partition is not followed by a long wait.
 	maxBackoff = 4
-	// complaintLife, in units of Skip, is how long a leader keeps complaints that led to nothing.
+	// complaintLife, in units of Tick's skip, is how long a leader keeps complaints that led to nothing.
 	complaintLife = 32
 )
 
@@ -33,9 +33,9 @@ func (r *Replica) Patience(timeout time.Duration) time.Duration {
 	return timeout << min(max(r.failures-1, 0), maxBackoff)
 }
 
-// Tick complains for as long as fedUp is true, passing over successors that gone says cannot answer.
-// It returns when to call it again, or the zero time.
-func (r *Replica) Tick(now time.Time, fedUp bool, gone func(ledger.ValidatorID) bool) time.Time {
+// Tick complains for as long as fedUp is true. It gives each successor the time skip to answer, and passes
+// over those that gone says cannot. It returns when to call it again, or the zero time.
+func (r *Replica) Tick(now time.Time, fedUp bool, skip time.Duration, gone func(ledger.ValidatorID) bool) time.Time {
 	c := &r.complaints
 	if r.Voting && !r.active && r.report == nil && !r.committedInView() {
 		r.sendReport()
@@ -44,37 +44,67 @@ func (r *Replica) Tick(now time.Time, fedUp bool, gone func(ledger.ValidatorID) 
 		if c.tries = 0; now.After(c.sweep) {
 			// Stray complaints must not add up, over a whole epoch, to depose a good leader.
 			r.tally.Age(func(s proof.Statement) bool { return s.Phase == proof.Complaint })
-			c.sweep = now.Add(complaintLife * r.Skip)
+			c.sweep = now.Add(complaintLife * skip)
 		}
 		return time.Time{}
 	}
 	if c.tries > 0 && now.Before(c.next) {
 		return c.next
 	}
-	for skipped := 0; skipped < pass-1 && gone(r.Leader(r.successor(c.tries))); skipped++ {
-		c.tries++
-	}
-	r.cast(&Vote{}, proof.Statement{Instance: r.Instance, Phase: proof.Complaint, View: r.successor(c.tries)})
+	r.cast(&Vote{}, proof.Statement{Instance: r.Instance, Phase: proof.Complaint, View: r.successor(c.tries, gone)})
 	c.tries++
-	c.next = now.Add(r.Patience(r.Skip) << min(c.tries/pass, 1))
+	c.next = now.Add(r.Patience(skip) << min(c.tries/pass, 1))
 	return c.next
 }
 
-// successor returns the view to ask for at a given try. Every other pass covers the nearest successors,
-// where members that began to complain at different times meet soonest. The passes between reach
-// further each time, and so come to everyone.
-func (r *Replica) successor(try int) uint32 {
-	offset := try % pass
+// successor returns the view to ask for at a given try. Every other pass covers the nearest successors that
+// are not gone, where members that began to complain at different times meet soonest. The passes between
+// reach further each time, whatever gone says, and so come to everyone.
+func (r *Replica) successor(try int, gone func(ledger.ValidatorID) bool) uint32 {
 	if passes := try / pass; passes%2 == 1 {
-		offset += pass * (passes + 1) / 2
+		return r.Successor(try%pass + pass*(passes-1)/2)
 	}
-	return r.view + 1 + uint32(offset%len(r.Group.Members))
+	// News of who is gone may have come since the first try, so the second starts from the nearest again.
+	wanted := max(try%pass-1, 0)
+	for n, found := 0, 0; n < len(r.Group.Members); n++ {
+		if gone(r.Leader(r.Successor(n))) {
+			continue
+		}
+		if found == wanted {
+			return r.Successor(n)
+		}
+		found++
+	}
+	return r.Successor(try % pass)
+}
+
+// Successor returns the first view of the n-th leader after the present one, counting from 0.
+func (r *Replica) Successor(n int) uint32 {
+	return (r.view/r.stride() + 1 + uint32(n%len(r.Group.Members))) * r.stride()
+}
+
+// MayRetry reports whether this member leads the seal, and has not used its second view.
+func (r *Replica) MayRetry() bool { return r.Leading() && (r.view+1)%r.stride() != 0 }
+
+// Retry gives up the leader's proposal, and calls its second view. MayRetry must hold.
+func (r *Replica) Retry() {
+	call := r.sign(&Vote{}, proof.Statement{Instance: r.Instance, Phase: proof.Complaint, View: r.view + 1})
+	r.out.Certified = append(r.out.Certified, &call.Certificate)
+	r.learn(&call.Certificate)
+}
+
+func (r *Replica) verifyRetry(c *proof.Certificate) error {
+	seat := r.Group.Seat(r.Leader(c.View))
+	if seat < 0 || !c.Signers.Has(seat) {
+		return ErrMisplaced
+	}
+	return r.Group.Verify(r.Scheme, c, 1)
 }
 
 // Heeds reports whether a complaint is well formed and asks for a view that is worth counting.
 func (r *Replica) Heeds(vote *Vote) bool {
 	return vote.Statement == proof.Statement{Instance: r.Instance, Phase: proof.Complaint, View: vote.View} &&
-		vote.View > r.view && vote.View-r.view <= 2*uint32(len(r.Group.Members))
+		vote.View > r.view && vote.View%r.stride() == 0 && vote.View-r.view <= 2*r.stride()*uint32(len(r.Group.Members))
 }
 
 // enter leaves all views below the given one for good.
@@ -130,7 +160,7 @@ func (r *Replica) CheckReport(report *Vote) (*Vote, error) {
 	checked.Prepared = nil
 	for _, c := range report.Prepared {
 		if r.proven[c.Statement] == nil {
-			if err := r.Group.Verify(r.Scheme, c, r.Group.Quorum()); err != nil {
+			if err := r.VerifyQuorum(c); err != nil {
 				return nil, err
 			}
 			r.proven[c.Statement] = c
@@ -159,7 +189,7 @@ func (r *Replica) collectReport(from ledger.ValidatorID, vote *Vote) error {
 		if statement.Phase != proof.Report || statement.View != r.view || covers(taken, r.tally.index[statement].named) {
 			continue
 		}
-		if sum := r.tally.Sum(statement, 1); sum != nil && !covers(taken, sum.Signers) {
+		if sum := r.tally.Sum(statement, 1, nil); sum != nil && !covers(taken, sum.Signers) {
 			n.Reports = append(n.Reports, *sum)
 			unite(taken, sum.Signers)
 		}
@@ -224,7 +254,7 @@ func (r *Replica) verify(n *NewView) error {
 		}
 		for _, c := range report.Prepared {
 			if c.Sequence > floor && !seen[c.Statement] {
-				if err := r.Group.Verify(r.Scheme, c, r.Group.Quorum()); err != nil {
+				if err := r.VerifyQuorum(c); err != nil {
 					return err
 				}
 				seen[c.Statement] = true

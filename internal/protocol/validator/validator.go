@@ -1,292 +1,190 @@
-// Package validator is the protocol of one validator: it orders batches in its committee, spreads and
-// merges everyone's, seals them with the fleet, and catches up. ARCHITECTURE.md gives the rules.
+// Package validator is the protocol of one validator. ARCHITECTURE.md gives the rules.
 //
-// It is pure: messages and the time come in, Effects go out, and it owns no socket, disk, goroutine or
-// clock. Receive only records what has arrived. Step then looks at the whole state and does whatever
-// has become possible, so the order in which things arrive needs no cases of its own.
+// It is pure: messages and the time come in, Effects go out, and it owns no socket, disk, goroutine or clock.
 //
-// A transfer passes through the files in this order: pool, order, spread, certificates, compose,
-// validate, seal and commit. The rest stand beside that path:
+// This package only routes messages (route.go) and steps the parts in turn. Each part is a package under internal,
+// owns its state, and cannot reach the Validator. A transfer passes through them in this order:
 //
-//   - in the committee: lane (its messages and views), questions, room, shards, forward, censorship and nonces;
-//   - in the fleet: tree and relay carry the seal's votes, anticipate works ahead of a header, and fetch
-//     gets what did not come;
-//   - in both: grid and peers say who is where, clock and stagger when a round begins, and conduct and
-//     patience which leader must go;
-//   - sync and rejoin, for a validator that is behind or has just started; and reads.
+//   - mempool holds its bundle until the committee's slot is due;
+//   - committee proposes the batch, and prepares it;
+//   - spread brings the batch to every validator, where slots holds it;
+//   - seal executes it under a header and makes that final, with votetree carrying the votes.
+//
+// Beside that path, pacemaker keeps time, grid and peers say who is where and who serves well, early keeps messages
+// that came too soon, and blocksync and rejoin bring back a validator that has been away. All share env.
+//
+// Feedback takes one road: when a block is committed, each part is given the same Summary.
 package validator
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/blocksync"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/committee"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/early"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/grid"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/mempool"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/pacemaker"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/peers"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/rejoin"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/seal"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/slots"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/spread"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Validator is one validator's protocol. It is not safe for concurrent use.
 type Validator struct {
-	Config
-	state   *chain.State
-	params  ledger.Params
-	network canon.Hash
-	voteKey keys.VoteKey
-	random  *rand.Rand
+	env   *env.Env
+	state *chain.State
 
-	now      time.Time
-	deadline time.Time
-	out      Effects
-	yielded  bool // the last Step put off its heavy work
+	peers    *peers.Peers
+	grids    *grid.Set
+	pace     *pacemaker.Pacemaker
+	pool     *mempool.Pool
+	seats    *seats
+	slots    *slots.Store
+	spreader *spread.Spreader
+	sealer   *seal.Sealer
+	syncer   *blocksync.Syncer
+	rejoiner *rejoin.Rejoiner
 
-	// These last as long as the process.
-	peers    peers
-	early    early
-	pool     pool
-	room     room
-	clock    clock
-	stagger  stagger
-	sync     syncer
-	rejoin   rejoin
-	hails    []asked // as the seal's leader, oldest first
-	conduct  conduct
-	patience patience
-	// These start afresh with each epoch.
-	grid   grid
-	spread spread
-	lane   *lane // nil without a seat
-	// This starts afresh with each height.
-	seal *sealer
+	early      early.Queue
+	triedAt    present // when the early messages were last tried
+	neighbours neighbours
+	ahead      *proof.Sealed // for the next Effects
+	yielded    bool          // the last Step put off its heavy work
 }
 
-// New starts a validator on a state, which it takes over, and on what its journal held.
+// New starts a validator on a state, which it takes over, and on what its write-ahead log held.
 func New(now time.Time, config Config, state *chain.State, recovered wal.Live) *Validator {
-	v := &Validator{
-		Config: config, state: state, params: state.Params(), network: state.Roster().Network, now: now,
-		random: rand.New(rand.NewChaCha8(canon.Sum("peers", config.Nonce[:]))),
-		peers:  newPeers(), pool: newPool(), voteKey: config.Voter.Key(), patience: patience{usual: config.Timing},
+	e := &env.Env{
+		Self: config.Self, Identity: config.Identity, Voter: config.Voter, Scheme: config.Scheme,
+		Network: state.Roster().Network, Params: state.Params(), Log: state, Now: now, Timing: config.Timing,
+		Random: rand.New(rand.NewChaCha8(canon.Sum("peers", config.Nonce[:]))),
 	}
-	v.room = room{estimate: int(v.params.BatchBytes), strain: make([]int, v.params.Committees)}
-	v.startRejoin(recovered)
-	v.beginEpoch()
-	v.beginHeight()
+	v := &Validator{env: e, state: state, peers: peers.New(e), grids: new(grid.Set), slots: slots.New(e)}
+	v.grids.Update(e)
+	v.pace = pacemaker.New(e, config.Timing)
+	v.pool = mempool.New(e, v.pace)
+	v.spreader = spread.New(e, v.peers, v.grids, v.slots)
+	v.syncer = blocksync.New(e, v.peers, v.grids, state)
+	v.rejoiner = rejoin.New(e, v.peers, v.grids, config.Nonce, config.TrustJournal, recovered)
+	v.seats = &seats{grids: v.grids, parts: committee.Parts{
+		Env: e, Peers: v.peers, Pace: v.pace, Slots: v.slots, Pool: v.pool, Subscribers: v.spreader.Subscribers,
+	}}
+	v.seats.update(v.rejoiner.Recovered())
+	v.sealer = seal.New(seal.Parts{
+		Env: e, Peers: v.peers, Grids: v.grids, Pace: v.pace, Slots: v.slots, Fetcher: v.spreader, Committee: v.seats, State: state,
+	}, v.rejoiner.Recovered())
+	for _, record := range recovered.Records {
+		if r, isBatch := record.(*wal.Batch); isBatch && r.Batch.Round > e.Round() {
+			v.slots.Recover(r.Digest, r.Batch)
+		}
+	}
 	return v
-}
-
-// Receive handles a message from an authenticated peer. It ignores those that are served from disk:
-// GetBlocks, Follow, GetReceipt and the requests for checkpoints.
-func (v *Validator) Receive(now time.Time, from wire.Peer, m wire.Message) {
-	v.now = now
-	if v.out.Fatal != nil {
-		return
-	}
-	if from.Role != wire.Validator {
-		v.fromClient(from, m)
-	} else if id := ledger.ValidatorID(from.ID); v.admit(id, m) {
-		v.fromValidator(id, m)
-	}
-}
-
-func (v *Validator) fromClient(from wire.Peer, m wire.Message) {
-	switch m := m.(type) {
-	case *wire.Submit:
-		v.onSubmit(from, m)
-	case *wire.Hello:
-		if v.afford(from, costOfHello) {
-			v.orderNonce(from, m)
-		}
-	}
-}
-
-func (v *Validator) fromValidator(from ledger.ValidatorID, m wire.Message) {
-	if instance, round, ok := subject(m); ok && !v.timely(from, m, instance, round) {
-		return
-	}
-	var err error
-	switch m := m.(type) {
-	case *wire.Proposal:
-		err = v.onProposal(from, m)
-	case *wire.Relay:
-		err = v.onSealMessage(from, m.Inner, true)
-	case *wire.Draft, *wire.Certified, *wire.NewView, *wire.Vote, *wire.Behind:
-		if instance, _, _ := subject(m); instance.Committee == proof.Fleet {
-			err = v.onSealMessage(from, m, false)
-		} else {
-			err = v.onCommitteeMessage(from, instance, m)
-		}
-	case *wire.Preview:
-		v.onPreview(from, m)
-	case *wire.Want:
-		v.onWant(from, m)
-	case *wire.Found:
-		v.onFound(from, m)
-	case *wire.Subscribe:
-		v.onSubscribe(from, m)
-	case *wire.Submit:
-		v.onSubmit(wire.ToValidator(from), m)
-	case *wire.Hello:
-		v.onHello(from, m)
-	case *wire.Hail:
-		v.onHail(from, m)
-	case *wire.Status:
-		err = v.onStatus(from, m)
-	case *wire.Blocks:
-		v.onBlocks(from, m)
-	case *wire.Refusal:
-		v.onRefusal(from, m)
-	}
-	if err != nil {
-		v.shun(from, fmt.Errorf("%s: %w", wire.Name(m), err))
-	}
 }
 
 // Link is a hint that the connection to a validator has just been made, or has broken or been refused.
 func (v *Validator) Link(now time.Time, peer ledger.ValidatorID, up bool) {
-	v.now = now
-	v.setDown(peer, !up)
+	v.env.Now = now
+	v.peers.Link(peer, up)
 }
 
 // Step acts on the inputs so far and on the time. Call it after one or more inputs, and at the deadline
 // that it last returned, which may be now.
 func (v *Validator) Step(now time.Time) (effects Effects, deadline time.Time) {
-	v.noticeLag(now)
-	v.now, v.deadline = now, now.Add(v.Timing.Heartbeat)
-	if v.out.Fatal != nil {
-		return Effects{Fatal: v.out.Fatal}, v.deadline
+	e := v.env
+	e.Now = now
+	e.Timing = v.pace.BeginStep(e.Deadline())
+	e.BeginStep()
+	if e.Stopped() {
+		return Effects{Fatal: e.TakeEffects().Fatal}, e.Deadline()
 	}
 	v.stepRejoin()
-	v.stepClock()
-	v.stepOrder()
-	v.stepSpread()
-	v.stepTree()
-	if !v.yield() {
-		v.stepSeal()
-		v.stepSync()
+	v.retryEarly()
+
+	v.seats.step(v.sealer.Status().Leader)
+	v.sealer.Relay()
+	committed, timeline := v.stepHeavy()
+	if committed == nil {
+		v.spreader.Fetch(v.sealer.Status().Leader)
+		v.syncer.Ask(v.sealer.Status().Since, v.sealer.Overdue())
 	}
-	v.stepFetch()
-	effects, v.out = v.out, Effects{Fatal: v.out.Fatal}
-	return effects, v.deadline
+	if v.present() != v.triedAt {
+		e.Wake(now)
+	}
+	neighbours := v.reviewNeighbours()
+
+	effects = e.TakeEffects()
+	effects.Neighbours, effects.Ahead, v.ahead = neighbours, v.ahead, nil
+	if committed != nil {
+		effects.Committed, effects.Timelines = []chain.Committed{*committed}, []Timeline{timeline}
+	}
+	return effects, e.Deadline()
 }
 
-// yield lets waiting messages leave before this validator spends milliseconds on a block, since whole
-// rows wait for what it passes on. It never yields twice in a row.
-func (v *Validator) yield() bool {
-	if v.yielded = !v.yielded && len(v.out.Send)+len(v.out.Cast) > 0; v.yielded {
-		v.wake(v.now)
+func (v *Validator) stepRejoin() {
+	sealing := v.sealer.Status()
+	if sealing.Seal != nil {
+		v.syncer.SawSeal(sealing.Seal.Term)
 	}
-	return v.yielded
+	v.rejoiner.Step(rejoin.Situation{
+		Known: v.syncer.Known(), CatchingUp: v.syncer.CatchingUp(), QuietSince: sealing.Since, SealLeader: sealing.Leader,
+	})
+	v.updateVoting()
 }
 
-// wake asks for a Step at time t, unless t is zero.
-func (v *Validator) wake(t time.Time) {
-	if !t.IsZero() && t.Before(v.deadline) {
-		v.deadline = t
-	}
+func (v *Validator) updateVoting() {
+	v.sealer.SetVoting(v.rejoiner.MaySeal())
+	v.seats.setVoting(v.rejoiner.MayOrder())
 }
 
-// reached reports whether time t has come, and if not, asks for a Step when it does.
-func (v *Validator) reached(t time.Time) bool {
-	if v.now.Before(t) {
-		v.wake(t)
-		return false
+// stepHeavy does one piece of the work that takes milliseconds, the most urgent first, and returns the block that it
+// has committed, if any. Whole rows wait for what this validator passes on, so it first lets waiting messages leave,
+// though never twice in a row.
+func (v *Validator) stepHeavy() (*chain.Committed, Timeline) {
+	e := v.env
+	v.yielded = !v.yielded && e.Sending()
+	if v.yielded {
+		e.Wake(e.Now)
+		return nil, Timeline{}
 	}
-	return true
+	before := v.state.Epoch()
+	committed, timeline := v.sealer.Step()
+	if committed == nil && !e.Stopped() {
+		committed, timeline = v.syncer.Replay(), Timeline{}
+	}
+	if committed != nil {
+		v.commit(&env.Summary{Block: committed.Block, Before: before, LeftOut: v.slots.LeftOut(committed.Block, before)})
+		return committed, timeline
+	}
+	if e.Sending() || v.slots.CheckSignatures() || v.sealer.Anticipate() || v.state.HashChunk() {
+		e.Wake(e.Now) // there may be more to do ahead of the next header
+	}
+	return nil, Timeline{}
 }
 
-// after returns the time d from now, and asks for a Step then.
-func (v *Validator) after(d time.Duration) time.Time {
-	v.wake(v.now.Add(d))
-	return v.now.Add(d)
-}
+// commit tells the parts of a block that has entered the log, whether it was voted on here or fetched. The grids and
+// what is left of the recovered records come first, since the others build on them.
+func (v *Validator) commit(s *env.Summary) {
+	v.grids.Update(v.env)
+	v.rejoiner.Sealed(s, v.syncer.CatchingUp())
 
-func latest(t time.Time, others ...time.Time) time.Time {
-	for _, other := range others {
-		if other.After(t) {
-			t = other
-		}
-	}
-	return t
-}
+	v.pace.Sealed(s)
+	v.pool.Sealed(s)
+	v.seats.sealed(s, v.rejoiner.Recovered())
+	v.slots.Sealed(s)
+	v.spreader.Sealed(s)
+	v.sealer.Sealed(s, v.rejoiner.Recovered())
+	v.syncer.Sealed(s)
 
-func (v *Validator) send(to ledger.ValidatorID, m wire.Message) {
-	if to != v.Self {
-		v.reply(wire.ToValidator(to), m)
-	}
-}
-
-func (v *Validator) reply(to wire.Peer, m wire.Message) {
-	v.out.Send = append(v.out.Send, wire.Envelope{To: to, Message: m})
-}
-
-// cast sends a message once everything saved so far is on disk.
-func (v *Validator) cast(to ledger.ValidatorID, m wire.Message) {
-	v.out.Cast = append(v.out.Cast, wire.Envelope{To: wire.ToValidator(to), Message: m})
-}
-
-func (v *Validator) save(record wal.Record) { v.out.Save = append(v.out.Save, record) }
-
-func (v *Validator) event(kind, format string, args ...any) {
-	v.out.Events = append(v.out.Events, Event{kind, fmt.Sprintf(format, args...)})
-}
-
-// newReplica starts this validator's part in an instance, bound by any votes that its journal holds.
-func (v *Validator) newReplica(config pbft.Config, base uint64) *pbft.Replica {
-	config.Self, config.Skip, config.Scheme, config.Voter = v.Self, v.Timing.Skip, v.Scheme, v.Voter
-	return pbft.New(config, base, v.rejoin.recovered.Promises(config.Instance))
-}
-
-// drain journals a replica's promises and returns the rest of its output.
-func (v *Validator) drain(r *pbft.Replica) pbft.Output {
-	out := r.Drain()
-	for _, statement := range out.Accepted {
-		v.save(&wal.Accepted{Statement: statement})
-	}
-	for _, certificate := range out.Prepared {
-		v.save(&wal.Prepared{Certificate: *certificate})
-	}
-	for _, statement := range out.Entered {
-		v.save(&wal.Entered{Statement: statement})
-	}
-	v.shunForgers(out.Forgers)
-	return out
-}
-
-// tellView brings a member that is in an older view into this validator's.
-func (v *Validator) tellView(to ledger.ValidatorID, r *pbft.Replica) {
-	if newView, summons := r.ViewProof(); newView != nil {
-		v.send(to, &wire.NewView{NewView: *newView})
-	} else if summons != nil {
-		v.send(to, &wire.Certified{Certificate: *summons})
-	}
-}
-
-func (v *Validator) sealedRound() uint64 { return v.state.Epoch().Round }
-
-func (v *Validator) plan() *proof.Plan { return v.state.Epoch().Plan }
-
-// Status describes the validator.
-func (v *Validator) Status() Status {
-	s := Status{
-		Position: v.state.Books().Position, Height: v.state.Height(), Round: v.sealedRound(), Epoch: v.plan().Epoch,
-		Committee: -1, LeadsSeal: v.seal.replica.Leading(), Voting: v.seal.replica.Voting, Current: v.rejoin.current,
-		SealView: v.seal.view, KnownHeight: max(v.sync.known, v.state.Height()), PooledBytes: v.pool.size, Awaited: []int{},
-	}
-	if l := v.lane; l != nil {
-		s.Committee, s.CommitteeView = int(l.committee), l.view
-		s.LeadsCommittee, s.Voting = l.replica.Leading(), s.Voting && l.replica.Voting
-	}
-	if next := v.sealedRound() + 1; v.clock.last >= next {
-		for c, slot := range v.spread.round(next).slots {
-			if len(slot.offers) == 0 && !v.plan().Committees[c].Benched {
-				s.Awaited = append(s.Awaited, c)
-			}
-		}
-	}
-	return s
+	v.updateVoting()
+	v.env.Wake(v.env.Now)
 }

@@ -18,14 +18,13 @@ import (
 type Record interface{ canon.Value }
 
 // Floor vouches that the journal has every vote that can still matter, provided that the validator
-// casts none on seals up to Height, and none in its committee until Round is sealed or Epoch is over.
+// casts none on seals up to Height, and none in a committee until Round is sealed.
 // The zero Floor is the first record of a newly created validator.
-type Floor struct{ Height, Epoch, Round uint64 }
+type Floor struct{ Height, Round uint64 }
 
 // Code implements canon.Value.
 func (r *Floor) Code(c *canon.Codec) {
 	canon.U64(c, &r.Height)
-	canon.U64(c, &r.Epoch)
 	canon.U64(c, &r.Round)
 }
 

@@ -15,8 +15,8 @@ import (
 type Proposal struct {
 	proof.Statement                // in the Prepare phase
 	Signature       keys.Signature // the leader's, of Statement.ProposalMessage
-	Batch           *ledger.Batch  // nil for a nil slot, or if there is a shard
-	Shard           *Shard         // in place of a large batch, within its committee
+	Batch           *ledger.Batch  // nil if there is a fragment
+	Fragment        *Fragment      // in place of a large batch, within its committee
 }
 
 // Code implements canon.Value.
@@ -24,7 +24,7 @@ func (m *Proposal) Code(c *canon.Codec) {
 	m.Statement.Code(c)
 	c.Fixed(m.Signature[:])
 	canon.Optional(c, &m.Batch)
-	canon.Optional(c, &m.Shard)
+	canon.Optional(c, &m.Fragment)
 }
 
 // Size is how many bytes of its batch the proposal carries.
@@ -32,22 +32,38 @@ func (m *Proposal) Size() (size int) {
 	if m.Batch != nil {
 		size += m.Batch.Size()
 	}
-	if m.Shard != nil {
-		size += len(m.Shard.Data) + len(m.Shard.Hashes)*len(canon.Hash{})
+	if m.Fragment != nil {
+		size += len(m.Fragment.Data) + len(m.Fragment.Hashes)*len(canon.Hash{})
 	}
 	return size
 }
 
+// Pass tells the seal's leader that a committee's leader has nothing to order in a slot, so that it need not wait.
+type Pass struct {
+	proof.Instance
+	Round uint64
+}
+
+// Code implements canon.Value.
+func (m *Pass) Code(c *canon.Codec) {
+	canon.U16(c, &m.Committee)
+	canon.U64(c, &m.Term)
+	canon.U64(c, &m.Round)
+}
+
 // Candidate is a header that is not sealed yet, with what it takes to check it.
 type Candidate struct {
-	Header       proof.Header
-	Certificates proof.Certificates
+	Header   proof.Header
+	Closings proof.Closings
+	// Endorsement is nil until the sender has seen one.
+	Endorsement *proof.Certificate
 }
 
 // Code implements canon.Value.
 func (m *Candidate) Code(c *canon.Codec) {
 	m.Header.Code(c)
-	m.Certificates.Code(c)
+	m.Closings.Code(c)
+	canon.Optional(c, &m.Endorsement)
 }
 
 // Draft is the seal leader's proposal of a header.
@@ -56,9 +72,15 @@ type Draft struct {
 	View      uint32
 	Signature keys.Signature     // the leader's, of the ProposalMessage of the header's Prepare statement
 	Previous  *proof.Certificate // the seal before, for a voter that missed it; nil at height 1
-	// Lateness is a hint, not signed: how much later than the median each committee's certificate for
-	// the header's last round reached the leader.
-	Lateness []time.Duration
+	// Prepared is not signed. It has an element for each ordered slot, for the members of its committee.
+	Prepared []Prepared
+}
+
+// Prepared is a committee's prepare certificate, as it reached the seal's leader.
+type Prepared struct {
+	proof.Certificate
+	// Lateness is a hint: how much later than is usual it came.
+	Lateness time.Duration
 }
 
 // Code implements canon.Value.
@@ -67,31 +89,29 @@ func (m *Draft) Code(c *canon.Codec) {
 	canon.U32(c, &m.View)
 	c.Fixed(m.Signature[:])
 	canon.Optional(c, &m.Previous)
-	canon.List(c, &m.Lateness, ledger.MaxCommittees, canon.U64)
+	canon.List(c, &m.Prepared, proof.MaxSlots, func(c *canon.Codec, p *Prepared) {
+		p.Certificate.Code(c)
+		canon.U64(c, &p.Lateness)
+	})
 }
 
-// Preview shows certificates of one round ahead of the header that will hold them.
-type Preview struct {
-	Certificates proof.Certificates // no fences
-	Relay        bool               // to an aggregator, for its row
-}
+// Alive says that a successor to the seal's leader is ready to take over. It sends that down its column, and
+// each who gets it there passes it along its row.
+type Alive struct{ Successor ledger.ValidatorID }
 
 // Code implements canon.Value.
-func (m *Preview) Code(c *canon.Codec) {
-	canon.List(c, &m.Certificates, ledger.MaxCommittees, canon.Required[proof.Certificate])
-	canon.Bool(c, &m.Relay)
-}
+func (m *Alive) Code(c *canon.Codec) { canon.U16(c, &m.Successor) }
 
-// Hail asks the seal's leader to put a rejoining validator's nonce in a header.
-type Hail struct{ Nonce ledger.Nonce }
+// RejoinRequest asks the seal's leader to put a rejoining validator's nonce in a header.
+type RejoinRequest struct{ Nonce ledger.Nonce }
 
 // Code implements canon.Value.
-func (m *Hail) Code(c *canon.Codec) { m.Nonce.Code(c) }
+func (m *RejoinRequest) Code(c *canon.Codec) { m.Nonce.Code(c) }
 
 // Vote carries votes to a leader or an aggregator.
 type Vote struct{ pbft.Vote }
 
-// Certified carries enough votes to act on: a quorum's prepares or commits, or f+1 complaints.
+// Certified carries enough votes to act on: a quorum's prepares or commits, f+1 complaints, or a leader's retry.
 type Certified struct{ proof.Certificate }
 
 // NewView starts a view.
@@ -146,15 +166,16 @@ func (m *Behind) Code(c *canon.Codec) {
 	canon.U64(c, &m.Term)
 }
 
-// Subscribe asks a committee member to start or stop passing on its committee's batches in an epoch.
+// Subscribe asks a validator to start or stop passing on a committee's batches in an epoch.
 type Subscribe struct {
-	Epoch uint64
-	On    bool
+	proof.Instance
+	On bool
 }
 
 // Code implements canon.Value.
 func (m *Subscribe) Code(c *canon.Codec) {
-	canon.U64(c, &m.Epoch)
+	canon.U16(c, &m.Committee)
+	canon.U64(c, &m.Term)
 	canon.Bool(c, &m.On)
 }
 

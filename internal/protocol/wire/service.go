@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -14,14 +15,37 @@ const (
 	MaxBlocks    = 256 // blocks in a Blocks, or updates in an Updates
 )
 
-// Submit offers bundles for ordering. It has no answer but an Update. A validator that does not lead
-// the committee that owns a bundle passes it to the one that does; a member of that committee also
-// keeps it, and complains if it is not sealed in good time.
-type Submit struct{ Bundles []*ledger.Bundle }
+// Submit offers bundles for ordering.
+//
+// With a Round, they are for the receiver's slot in that round and no other, and Booking answers. Without one,
+// they are overdue, and go to every member of a committee. Each keeps them until they are sealed, makes sure
+// that its leader has them, and complains if that leader leaves them out.
+type Submit struct {
+	Round   uint64
+	Bundles []*ledger.Bundle
+}
 
 // Code implements canon.Value.
 func (m *Submit) Code(c *canon.Codec) {
+	canon.U64(c, &m.Round)
 	canon.List(c, &m.Bundles, MaxSubmitted, canon.Required[ledger.Bundle])
+}
+
+// Booking tells a writer whether a bundle is in time for the slot that it was submitted for. It is only a hint.
+type Booking struct {
+	Number, Round uint64
+	Booked        bool
+	// Slack is how long before the slot's batch the bundle came. It is negative if the bundle was late, and zero
+	// if the sender does not lead that slot.
+	Slack time.Duration
+}
+
+// Code implements canon.Value.
+func (m *Booking) Code(c *canon.Codec) {
+	canon.U64(c, &m.Number)
+	canon.U64(c, &m.Round)
+	canon.Bool(c, &m.Booked)
+	canon.U64(c, &m.Slack)
 }
 
 // Hello asks any validator to get a nonce into a batch of its committee.
@@ -105,20 +129,18 @@ func (m *Follow) Code(c *canon.Codec) {
 }
 
 // Routes tells a follower where to send. It opens a stream, and comes again before the first Update
-// that it changes. Amendments prove themselves and a sealed header proves Plan; the rest are hints.
+// that it changes. Amendments prove themselves and a sealed header proves Schedule; Height is a hint.
 type Routes struct {
 	Height     uint64 // the sender's
 	Amendments []*ledger.Amendment
-	Plan       *proof.Plan
-	Views      []uint32 // by committee
+	Schedule   proof.Schedule
 }
 
 // Code implements canon.Value.
 func (m *Routes) Code(c *canon.Codec) {
 	canon.U64(c, &m.Height)
 	ledger.CodeAmendments(c, &m.Amendments)
-	canon.Required(c, &m.Plan)
-	canon.List(c, &m.Views, ledger.MaxCommittees, canon.U32)
+	m.Schedule.Code(c)
 }
 
 // Update is one block's news for a follower.

@@ -14,7 +14,7 @@ import (
 )
 
 // version is that of the message formats.
-const version = 3
+const version = 4
 
 // Message is any of this package's pointer types that kinds lists.
 type Message interface{ canon.Value }
@@ -24,9 +24,10 @@ var kinds = []Message{
 	// Between validators.
 	1: (*Proposal)(nil), 2: (*Draft)(nil), 3: (*Vote)(nil), 4: (*Certified)(nil), 5: (*NewView)(nil),
 	6: (*Relay)(nil), 7: (*Want)(nil), 8: (*Found)(nil), 9: (*Behind)(nil), 10: (*Subscribe)(nil),
-	11: (*Status)(nil), 12: (*Preview)(nil), 13: (*Hail)(nil),
+	11: (*Status)(nil), 12: (*Pass)(nil), 13: (*RejoinRequest)(nil), 14: (*Alive)(nil),
 	// From clients, and between validators too.
 	20: (*Submit)(nil), 21: (*Hello)(nil), 22: (*GetBlocks)(nil), 23: (*Blocks)(nil), 24: (*Refusal)(nil),
+	25: (*Booking)(nil),
 	// Between clients and validators.
 	30: (*Follow)(nil), 31: (*Routes)(nil), 32: (*Update)(nil), 35: (*GetReceipt)(nil), 36: (*Receipt)(nil),
 	37: (*GetUpdates)(nil), 38: (*Updates)(nil),

@@ -11,11 +11,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Defaults for the zero fields of a Config.
-const (
-	DefaultBundling   = 50 * time.Millisecond // or a quarter of a round, if that is less
-	DefaultMaxPending = 1 << 20
-)
+// DefaultMaxPending stands for a zero Config.MaxPending.
+const DefaultMaxPending = 1 << 20
 
 // Errors that a caller can act on.
 var (
@@ -49,8 +46,6 @@ type Config struct {
 	Index     Index
 	// Seed must be secret, and new at every start. Generation keys, nonces and choices derive from it.
 	Seed [32]byte
-	// Bundling is the least time between two bundles that are not full.
-	Bundling time.Duration
 	// MaxPending bounds the entries that are submitted and unanswered.
 	MaxPending int
 	// Accounts starts the mirror of the processor's accounts at once. Otherwise the first read of one does.

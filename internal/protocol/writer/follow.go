@@ -36,12 +36,12 @@ type following struct {
 
 // source is a validator that is being followed.
 type source struct {
-	id       ledger.ValidatorID
-	asked    time.Time // when it was last sent a Follow
-	heard    bool
-	routes   *wire.Routes // its latest; nil until it has sent some
-	routesAt time.Time
-	planHash canon.Hash
+	id           ledger.ValidatorID
+	asked        time.Time // when it was last sent a Follow
+	heard        bool
+	routes       *wire.Routes // its latest; nil until it has sent some
+	routesAt     time.Time
+	scheduleHash canon.Hash
 
 	// Until creditsFrom, updates that were asked for without credits may still be on their way.
 	creditsFrom time.Time
@@ -112,7 +112,7 @@ func (w *Writer) onRoutes(from ledger.ValidatorID, m *wire.Routes) {
 	if s == nil {
 		return
 	}
-	s.heard, s.routes, s.planHash, w.routes.changed = true, m, m.Plan.Hash(), true
+	s.heard, s.routes, s.scheduleHash, w.routes.changed = true, m, m.Schedule.Hash(), true
 	s.routesAt = w.now
 	if at := w.log.cursor.Height; at > m.Height && at-m.Height > 2*w.params.Window {
 		w.drop(s, "it is far behind")

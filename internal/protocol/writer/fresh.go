@@ -70,8 +70,8 @@ func (w *Writer) stepNonces() {
 	w.after(4 * w.unit)
 
 	to := w.sourceIDs()
-	if plan := w.routes.plan; plan != nil { // a leader saves a hop, and is in some other committee
-		to = append(to, w.leaders(w.random.IntN(len(plan.Committees)))[0])
+	if next := w.aim(ledger.BundleID{Number: w.random.Uint64()}, 0, 0); next.round != 0 { // that saves the wait for a turn
+		to = append(to, next.leader)
 	}
 	if retry {
 		f.retries++

@@ -52,12 +52,12 @@ func (w *Writer) stepGeneration() {
 	g, at := &w.generation, &w.log.cursor
 	g.wanted = g.wanted && !g.held // not sooner, or a generation that is won and lost at once would go unseen
 	work := g.wanted || w.entries.askers > 0
-	if g.pen != nil || !work || !w.log.current || w.routes.plan == nil || at.Height < g.notBelow {
+	if g.pen != nil || !work || !w.log.current || w.routes.schedule == nil || at.Height < g.notBelow {
 		return
 	}
 	if g.notBelow != 0 {
 		if g.lost && at.Height <= g.notBelow+tenure { // or the duel is over
-			g.notBefore = w.now.Add(w.params.Round/2 + time.Duration(w.random.Int64N(int64(2*w.params.Round))))
+			g.notBefore = w.now.Add(w.unit/2 + time.Duration(w.random.Int64N(int64(2*w.unit))))
 		}
 		g.notBelow, g.lost = 0, false
 	}
@@ -104,7 +104,7 @@ func (w *Writer) resign() {
 		unlogged.extend(w.entries.queue)
 		w.entries.queue = unlogged
 	}
-	w.outbox = outbox{usual: w.outbox.usual}
+	w.outbox = outbox{}
 }
 
 // KeyBefore returns the long-term key that signs a rotation to next: the present one or, if that rotation

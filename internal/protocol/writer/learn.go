@@ -33,7 +33,7 @@ type learnt struct {
 	newest *ledger.Roster // the latest ever adopted
 	epoch  uint64
 	// These are in the header at the cursor.
-	plan       canon.Hash
+	schedule   canon.Hash
 	checkpoint proof.Checkpoint
 
 	learntAt time.Time // when the cursor last moved
@@ -161,9 +161,11 @@ func (w *Writer) learn(n News) bool {
 		l.silenceTicket = w.fresh.made + 1
 	}
 	w.mirrorUpdate(n)
-	l.cursor, l.resumed, l.epoch, l.plan = n.Cursor, true, h.Epoch, h.Plan
+	l.cursor, l.resumed, l.epoch, l.schedule = n.Cursor, true, h.Epoch, h.Schedule
 	l.checkpoint, l.learntAt = h.Checkpoint, w.now
+	w.routes.onHeader(w.now, h)
 	w.learnEntries(n.Update)
+	w.settleFlights(&n.Update.Sealed)
 	present := w.onNonces(n.Update.Nonces)
 
 	// A stored cursor is false if the log differs at its height, or reaches the present short of it.
@@ -211,11 +213,10 @@ func (w *Writer) learnEntries(u *proof.Update) {
 			count += int(p.Bundle.Count)
 		}
 	}
-	w.log.records, w.outbox.sealed = roomFor(w.log.records[:0], count), true
+	w.log.records = roomFor(w.log.records[:0], count)
 	answers := min(count, w.entries.askers)
 	w.out.Answers, w.entries.told = roomFor(w.out.Answers, answers), roomFor(w.entries.told, answers)
 	for i := range u.Slots {
-		w.onSlot(&u.Slots[i].Slot)
 		for _, p := range u.Slots[i].Bundles {
 			askers := w.land(p.Bundle)
 			if p.Bundle.ID.Number == 0 {

@@ -127,7 +127,7 @@ func (s *seek) verify(answer *wire.Updates, height uint64) (Cursor, error) {
 		if failure != nil {
 			continue
 		}
-		err = chain.VerifySeal(s.config.Scheme, roster, &u.Sealed)
+		err = u.Verify(s.config.Scheme, chain.RosterOf(roster, &u.Header))
 		if err == nil {
 			break
 		}

@@ -7,127 +7,152 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
-	// overdueSeals must pass before a bundle is overdue. When the seal stalls, resending would not help.
-	overdueSeals = 3
-	// alarmBytes bounds what one seal makes the Writer send to each member of a committee. Under
-	// overload everything is overdue, and sending it all thirty times over would make that worse.
-	alarmBytes = 32 << 10
+	// usualPayload is the size at which a bundle is cut without waiting for its slot. Small bundles make even batches.
+	usualPayload = 24 << 10
+	// alarmAfter is how many slots must be sealed without a bundle before a whole committee is told of it.
+	alarmAfter = 3
 )
 
 // outbox is the generation's bundles that are not logged yet.
 type outbox struct {
-	flights []*flight // oldest first
-	// free has the numbers up to last that no bundle has taken, ascending.
-	free []uint64
-	last uint64
+	flights []*flight // by ascending number
+	last    uint64    // the highest number taken
 
-	nextCut  time.Time
-	blocked  bool          // no number is usable until a seal comes or the routes change
-	sealed   bool          // a block has been learnt since the last Step
-	troubled bool          // a bundle has been slow since the last audition
-	usual    time.Duration // a moving average of how long a bundle takes to be logged
+	lastCut   uint64    // the round of the last bundle that was not full
+	nextCut   time.Time // for the entries in the queue, or zero
+	alarmedAt uint64    // the sealed round at the last alarm
+	troubled  bool      // a bundle has failed since the last audition
 }
 
-// flight is a bundle on its way.
+// flight is a bundle on its way. It is booked for one slot at a time, and moves on only when that slot's leader has
+// refused it or the slot is sealed. So it is not ordered twice, and no timer is needed.
 type flight struct {
 	bundle *ledger.Bundle
 	askers []asker // the first of each entry
-	epoch  uint64
-	owner  int
-	sentTo []ledger.ValidatorID // in this epoch
-	// When its wait began: at the first sending in this epoch, or at the last alarm.
-	since  time.Time
-	height uint64
-	alarms int
-	jams   bool // it has been reported for holding up the window
+
+	slot     slot // none while it waits for one
+	sentAt   time.Time
+	refused  uint64 // the last round whose leader did not take it
+	failures int    // slots that were sealed without it
 }
 
-// share is how many bytes may be in flight to one committee. A validator drops what would take a
-// processor beyond its share of the pool, and may hold some bundles of other committees too.
-func (w *Writer) share() int { return w.params.PoolShare() * 3 / 4 }
+// NextBundle returns a time before which a caller loses little by holding submissions back.
+func (w *Writer) NextBundle() time.Time {
+	if soon := w.now.Add(w.params.Round / 4); soon.Before(w.outbox.nextCut) {
+		return soon // so that a burst is bundled as it comes, and not all at the last moment
+	}
+	return w.outbox.nextCut
+}
 
-// NextBundle returns the time before which only a full bundle is cut. A caller loses little by holding
-// submissions back until then.
-func (w *Writer) NextBundle() time.Time { return w.outbox.nextCut }
+// aim returns the next slot after a round for a bundle with so much work.
+func (w *Writer) aim(id ledger.BundleID, after uint64, work int) slot {
+	quota := int(w.log.newest.Quota(id.Processor).BatchWork)
+	return w.routes.aim(w.now, id, after, func(s slot) bool {
+		booked := 0
+		for _, f := range w.outbox.flights {
+			if f.slot.round == s.round && f.slot.committee == s.committee {
+				booked += f.bundle.Work()
+			}
+		}
+		return booked+work <= quota
+	})
+}
 
-// stepBundles cuts bundles from the queue: full ones at once, and the rest once in each Bundling.
+// stepBundles cuts bundles from the queue: full ones at once, and the rest once in each round, just in time for its
+// slot. So a transfer waits for its bundle and for its round at the same time.
 func (w *Writer) stepBundles() {
 	e, o := &w.entries, &w.outbox
-	for w.generation.held && !e.unsifted && !o.blocked && len(e.queue.askers) > 0 {
-		limit := w.bundleLimit()
-		if full := len(e.queue.askers) >= ledger.MaxEntries || len(e.queue.payload) >= limit; !full && !w.due(o.nextCut) {
-			return
+	o.nextCut = time.Time{}
+	for w.generation.held && !e.unsifted && len(e.queue.askers) > 0 && o.mayCut() {
+		id, limit := w.generation.swap.ID, o.bundleLimit()
+		id.Number = o.last + 1
+		if len(e.queue.askers) < ledger.MaxEntries && len(e.queue.payload) < limit {
+			next := w.aim(id, o.lastCut, 0)
+			if next.round == 0 || !w.due(next.cutAt) {
+				o.nextCut = next.cutAt
+				return
+			}
+			o.lastCut = next.round
 		}
-		size, count := e.queue.measure(limit)
-		least, leastCount := e.queue.measure(0)
-		number, filler, ok := w.takeNumber(size, least)
-		if o.blocked = !ok; o.blocked {
-			w.noticeJam()
-			return
-		}
-		if filler {
-			size, count = least, leastCount
-		} else {
-			o.nextCut = w.now.Add(w.config.Bundling)
-		}
-		taken := e.queue.take(size, count)
-		bundle, err := w.generation.pen.Sign(number, taken.payload)
+		taken := e.queue.take(e.queue.measure(limit))
+		bundle, err := w.generation.pen.Sign(id.Number, taken.payload)
 		if err != nil { // Submit checked every entry
-			w.out.Fatal = fmt.Errorf("cutting bundle %d: %w", number, err)
+			w.out.Fatal = fmt.Errorf("cutting bundle %d: %w", id.Number, err)
 			return
 		}
+		o.last = id.Number
 		w.launch(bundle, taken.askers)
 	}
 }
 
-// bundleLimit returns the most payload for a bundle. Small bundles make even batches, but while an old
-// one holds the window back, the numbers that are left must last.
-func (w *Writer) bundleLimit() int {
-	limit := int(w.params.BatchBytes) / 8
-	if f := w.outbox.flights; len(f) > 0 && f[len(f)-1].bundle.ID.Number > f[0].bundle.ID.Number+ledger.BundleWindow/8 {
-		limit *= 2
+// mayCut reports whether the next number is within the window, and the last bundle has found a slot.
+func (o *outbox) mayCut() bool {
+	if len(o.flights) == 0 {
+		return true
 	}
-	return min(limit, ledger.MaxPayload)
+	return o.last+1 < o.flights[0].bundle.ID.Number+ledger.BundleWindow && o.flights[len(o.flights)-1].slot.round != 0
+}
+
+// bundleLimit returns the most payload for a bundle. When many are in flight, the numbers that are left must last.
+func (o *outbox) bundleLimit() int {
+	if len(o.flights) > 0 && o.last > o.flights[0].bundle.ID.Number+ledger.BundleWindow/16 {
+		return 2 * usualPayload
+	}
+	return usualPayload
 }
 
 func (w *Writer) launch(bundle *ledger.Bundle, askers []asker) {
 	f := &flight{bundle: bundle, askers: askers}
 	w.outbox.flights = append(w.outbox.flights, f)
-	w.assign(f)
-	w.offer(f, w.leaders(f.owner))
+	w.book(f)
 }
 
-// assign starts a flight to the committee that owns it in the present epoch.
-func (w *Writer) assign(f *flight) {
-	plan := w.routes.plan
-	f.epoch, f.owner = plan.Epoch, plan.Owner(f.bundle.ID)
-	f.sentTo, f.since, f.height, f.alarms = nil, w.now, w.log.cursor.Height, 0
-}
-
-// offer sends a bundle to those of the validators that have not had it.
-func (w *Writer) offer(f *flight, to []ledger.ValidatorID) {
-	var m *wire.Submit
-	for _, id := range to {
-		if slices.Contains(f.sentTo, id) {
-			continue
-		}
-		if m == nil {
-			m = &wire.Submit{Bundles: []*ledger.Bundle{f.bundle}}
-		}
-		f.sentTo = append(f.sentTo, id)
-		w.send(id, m)
+// book sends a bundle to the leader of the next slot that it can reach, and returns whether there is one.
+func (w *Writer) book(f *flight) bool {
+	f.slot, f.sentAt = w.aim(f.bundle.ID, f.refused, f.bundle.Work()), w.now
+	if f.slot.round != 0 {
+		w.send(f.slot.leader, &wire.Submit{Round: f.slot.round, Bundles: []*ledger.Bundle{f.bundle}})
 	}
+	return f.slot.round != 0
 }
 
-// forgetSent assumes that a validator whose link was down has nothing that was sent to it.
-func (w *Writer) forgetSent(peer ledger.ValidatorID) {
+// stepResends books again the bundles that have no slot, oldest first.
+func (w *Writer) stepResends() {
+	var full [ledger.MaxCommittees]bool // by lane
 	for _, f := range w.outbox.flights {
-		f.sentTo = slices.DeleteFunc(f.sentTo, func(id ledger.ValidatorID) bool { return id == peer })
+		lane := w.params.LaneOf(f.bundle.ID, 0)
+		if f.slot.round == 0 && !full[lane] {
+			full[lane] = !w.book(f) && f.refused == 0
+		}
 	}
-	w.routes.changed = true
+}
+
+// onBooking takes a leader's answer.
+func (w *Writer) onBooking(from ledger.ValidatorID, m *wire.Booking) {
+	i := slices.IndexFunc(w.outbox.flights, func(f *flight) bool { return f.bundle.ID.Number == m.Number })
+	if i < 0 {
+		return
+	}
+	f := w.outbox.flights[i]
+	if f.slot.round == 0 || f.slot.round != m.Round || f.slot.leader != from {
+		return
+	}
+	if m.Slack != 0 {
+		w.routes.timeLeader(f.slot, f.sentAt, m.Slack)
+	}
+	if m.Booked {
+		return
+	}
+	if m.Slack >= 0 { // it was in time
+		w.routes.avoid(from)
+		w.noteFailure(f)
+	}
+	w.event("bundle_refused", "bundle %d by committee %d in round %d, with %v to spare", m.Number, f.slot.committee, m.Round, m.Slack)
+	f.refused, f.slot = m.Round, slot{}
 }
 
 // land ends the flight of a logged bundle and returns its askers, or nil if it was not in flight.
@@ -137,45 +162,44 @@ func (w *Writer) land(bundle *ledger.Bundle) []asker {
 	if i < 0 {
 		return nil
 	}
-	f := o.flights[i]
-	o.troubled = o.troubled || w.now.Sub(f.since) > 3*w.unit
-	if o.flights = slices.Delete(o.flights, i, i+1); f.alarms == 0 {
-		o.usual += (w.now.Sub(f.since) - o.usual) / 16
-	}
-	return f.askers
+	askers := o.flights[i].askers
+	o.flights = slices.Delete(o.flights, i, i+1)
+	return askers
 }
 
-// stepResends sends bundles after their owners and leaders, and raises the alarm over the overdue.
-func (w *Writer) stepResends() {
+// settleFlights frees the bundles whose slots a block has closed without them. Those that it logged have landed.
+func (w *Writer) settleFlights(sealed *proof.Sealed) {
+	h := &sealed.Header
+	// If others' batches were ordered, and this committee was not fenced, its leader has chosen to leave the bundle out.
+	healthy := h.Endorsers != 0 && sealed.Seal.View == 0
+	for _, f := range w.outbox.flights {
+		f.refused = 0
+		if f.slot.round == 0 || f.slot.round > h.Round {
+			continue
+		}
+		if healthy && !h.Stalled.Has(f.slot.committee) {
+			w.routes.avoid(f.slot.leader)
+		}
+		w.event("bundle_moved", "bundle %d from committee %d in round %d", f.bundle.ID.Number, f.slot.committee, f.slot.round)
+		w.noteFailure(f)
+		f.slot = slot{}
+	}
+}
+
+// noteFailure counts a slot that a bundle was in time for, and did not get. If that keeps happening to the oldest,
+// every member of the committee is told. They pass it to their leader, and replace the leader if it still leaves the
+// bundle out. Under overload everything fails, so this is done for one bundle, a few times in a window.
+func (w *Writer) noteFailure(f *flight) {
 	o := &w.outbox
-	if !o.sealed && !w.routes.changed {
+	f.failures++
+	o.troubled = true
+	if f != o.flights[0] || f.failures < alarmAfter || o.alarmedAt != 0 && w.routes.sealed < o.alarmedAt+w.params.Window/4 {
 		return
 	}
-	var alarmed [ledger.MaxCommittees]int
-	for _, f := range o.flights {
-		if f.epoch != w.routes.plan.Epoch {
-			w.assign(f)
-		}
-		if o.sealed && alarmed[f.owner] < alarmBytes && w.overdue(f) {
-			alarmed[f.owner] += f.bundle.Size()
-			w.alarm(f)
-		}
-		w.offer(f, w.leaders(f.owner))
+	o.alarmedAt = w.routes.sealed
+	w.event("overdue", "bundle %d at committee %d", f.bundle.ID.Number, f.slot.committee)
+	m := &wire.Submit{Bundles: []*ledger.Bundle{f.bundle}}
+	for _, id := range f.slot.plan.Committees[f.slot.committee].Members {
+		w.send(id, m)
 	}
-	o.sealed, o.blocked = false, false
-}
-
-// overdue reports whether a bundle has waited four rounds, or two more than is usual on a slow network.
-func (w *Writer) overdue(f *flight) bool {
-	patience := min(max(4*w.unit, w.outbox.usual+2*w.unit)<<min(f.alarms, 2), 16*w.unit)
-	return w.log.cursor.Height >= f.height+overdueSeals && w.now.Sub(f.since) >= patience
-}
-
-// alarm sends a bundle to every member of its committee. They pass it to their leader, and replace the
-// leader if it still leaves the bundle out.
-func (w *Writer) alarm(f *flight) {
-	f.sentTo, f.since, f.height, f.alarms = nil, w.now, w.log.cursor.Height, f.alarms+1
-	w.offer(f, w.routes.plan.Committees[f.owner].Members)
-	w.outbox.troubled = true
-	w.event("overdue", "bundle %d at committee %d", f.bundle.ID.Number, f.owner)
 }

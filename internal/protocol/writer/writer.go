@@ -23,8 +23,8 @@
 //
 // # Steering
 //
-// A bundle's number decides its committee. The Writer passes over the numbers of committees that are full
-// or late, and spends them on fillers when the window needs them (numbers.go).
+// A bundle's number decides its bucket, which has one slot in every round. The Writer learns from leaders' answers when
+// a bundle must leave to make a slot, cuts it just then, and goes round committees that are stalled (routes.go).
 //
 // # Reads
 //
@@ -79,14 +79,13 @@ type Writer struct {
 
 // New starts a Writer, which begins by learning the log. Call Step next.
 func New(now time.Time, config Config) *Writer {
-	config.Bundling = cmp.Or(config.Bundling, min(DefaultBundling, config.Founding.Genesis.Params.Round/4))
 	config.MaxPending = cmp.Or(config.MaxPending, DefaultMaxPending)
 	w := &Writer{config: config, params: config.Founding.Genesis.Params, now: now, secrets: rand.NewChaCha8(config.Seed)}
 	w.unit = max(w.params.Round, 200*time.Millisecond)
 	w.random = rand.New(rand.NewChaCha8(w.secret()))
 	w.generation.keys = []*keys.Private{config.Key}
 	w.entries = entries{first: newFirstAskers(config.Seed), again: map[ledger.Key][]asker{}, parked: map[ledger.Key][]parked{}}
-	w.routes.down = map[ledger.ValidatorID]bool{}
+	w.routes = newRoutes(w.params)
 	w.following.shunned = map[ledger.ValidatorID]time.Time{}
 	w.log.indexed, w.log.newest = config.Index.Cursor(), config.Founding
 	if config.Feed != nil {
@@ -104,6 +103,8 @@ func (w *Writer) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 	switch m := m.(type) {
 	case *wire.Routes:
 		w.onRoutes(from, m)
+	case *wire.Booking:
+		w.onBooking(from, m)
 	case *wire.Update:
 		w.onUpdate(from, &m.Update)
 	case *wire.Manifest:
@@ -135,7 +136,6 @@ func (w *Writer) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 	}
 	if up && w.routes.down[peer] {
 		delete(w.routes.down, peer)
-		w.forgetSent(peer)
 	} else if !up && !w.routes.down[peer] {
 		w.routes.down[peer], w.routes.changed = true, true
 	}

@@ -31,7 +31,6 @@ type Node struct {
 	Threads    int
 	MemoryMiB  int
 	HistoryMiB int
-	WholeKiB   int
 	SegmentKiB int
 	Log        Log
 	Timing     validator.Timing
@@ -64,8 +63,8 @@ func (n Node) Resolve() (*Setup, error) {
 		return nil, err
 	}
 	err = errors.Join(s.checkIdentity(), s.checkPaths(), s.resolveAddresses(), s.resolveTiming(), s.Retention.Check(s.ID), s.resolveLog())
-	if n.Threads < 0 || n.MemoryMiB < 0 || n.HistoryMiB < 0 || n.WholeKiB < 0 || n.SegmentKiB < 0 {
-		err = errors.Join(err, errors.New("threads, memory_mib, history_mib, whole_kib and segment_kib cannot be negative"))
+	if n.Threads < 0 || n.MemoryMiB < 0 || n.HistoryMiB < 0 || n.SegmentKiB < 0 {
+		err = errors.Join(err, errors.New("threads, memory_mib, history_mib and segment_kib cannot be negative"))
 	}
 	if err != nil {
 		return nil, err

@@ -126,13 +126,12 @@ func (h *head) find(height uint64) *recent {
 }
 
 func (h *head) routes() *wire.Routes {
-	return &wire.Routes{Height: h.height, Amendments: h.books.Roster.Amendments, Plan: h.epoch.Plan, Views: h.epoch.Views}
+	return &wire.Routes{Height: h.height, Amendments: h.books.Roster.Amendments, Schedule: h.epoch.Schedule}
 }
 
 // reroutes reports whether a client that knows old would send to the wrong place.
 func (h *head) reroutes(old *wire.Routes) bool {
-	return old == nil || old.Plan.Epoch != h.epoch.Plan.Epoch || !slices.Equal(old.Views, h.epoch.Views) ||
-		len(old.Amendments) != len(h.books.Roster.Amendments)
+	return old == nil || !old.Schedule.Same(&h.epoch.Schedule) || len(old.Amendments) != len(h.books.Roster.Amendments)
 }
 
 // overlay is the disk with the recent blocks on top, some of which the WAL writer may not have written yet.

@@ -101,8 +101,8 @@ func (r readings) collectStatus(s *Status, gauge sample) {
 	gauge("missing_profile_pages", "Pages of profiles still to fetch.", float64(s.MissingPages))
 	h := r.feed.latest()
 	gauge("last_block_timestamp_seconds", "When the last block came.", float64(h.at.UnixMilli())/1e3)
-	for i, c := range h.epoch.Plan.Committees {
-		gauge("benched", "1 for a committee whose buckets are lent out.", oneIf(c.Benched), "committee", strconv.Itoa(i))
+	for i := range h.epoch.Plan.Committees {
+		gauge("stalled", "1 for a committee whose last slot failed, so that writers go round it.", oneIf(h.epoch.Stalled().Has(i)), "committee", strconv.Itoa(i))
 	}
 	if names, err := r.evidence.names(""); err == nil {
 		gauge("evidence", "Proofs of equivocation that this validator holds.", float64(len(names)))

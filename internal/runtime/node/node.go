@@ -157,7 +157,7 @@ func (n *node) start() (Core, error) {
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
-		Timing: n.setup.Timing, WholeBytes: n.setup.WholeKiB << 10, TrustJournal: n.options.TrustJournal,
+		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal,
 	}
 	rand.Read(c.Nonce[:])
 	replica := catchup.Config{

@@ -35,7 +35,7 @@ type Block struct {
 type Slot struct {
 	Round     uint64 `json:"round"`
 	Committee uint16 `json:"committee"`
-	Kind      string `json:"kind"` // "batch", "nil" or "fence"
+	Kind      string `json:"kind"` // "batch", "fence" or "withheld"; slots that were passed are not listed
 	Entries   int    `json:"entries"`
 	View      uint32 `json:"view"`
 }
@@ -48,15 +48,17 @@ type Plan struct {
 	Reserves   []ledger.ValidatorID `json:"reserves"`
 	SealLeader ledger.ValidatorID   `json:"seal_leader"`
 	Amendments []*ledger.Amendment  `json:"amendments"` // in force, from genesis on
-	Pending    []*ledger.Amendment  `json:"pending"`    // logged, and in force from the next epoch
+	Pending    []*ledger.Amendment  `json:"pending"`    // logged, and in force from the next epoch to be drawn
 }
 
 // Committee is one committee's part of a Plan.
 type Committee struct {
 	Members []ledger.ValidatorID `json:"members"`
-	Leader  ledger.ValidatorID   `json:"leader"` // as of its last sealed certificate
+	Leader  ledger.ValidatorID   `json:"leader"` // as of its last ordered slot
 	Benched bool                 `json:"benched"`
 }
+
+var slotKinds = map[proof.SlotState]string{proof.Ordered: "batch", proof.Fenced: "fence", proof.Withheld: "withheld"}
 
 func summarize(now time.Time, b *proof.Block) Block {
 	h := &b.Header
@@ -66,13 +68,7 @@ func summarize(now time.Time, b *proof.Block) Block {
 	}
 	for i := range b.Slots {
 		filled, slot := &b.Slots[i], &summary.Slots[i]
-		*slot = Slot{Round: filled.Round, Committee: filled.Committee, Kind: "fence"}
-		if filled.Fenced() {
-			continue
-		}
-		if slot.Kind, slot.View = "nil", filled.Certificate.View; filled.HasBatch() {
-			slot.Kind = "batch"
-		}
+		*slot = Slot{Round: filled.Round, Committee: filled.Committee, Kind: slotKinds[filled.State], View: filled.View}
 		for j, bundle := range filled.Bundles() {
 			if filled.Results[j].Skip == ledger.NotSkipped {
 				slot.Entries += int(bundle.Count)
@@ -89,7 +85,7 @@ func (h *head) plan() Plan {
 		Amendments: amendments, Pending: h.books.Pending.Amendments[len(amendments):],
 	}
 	for i, c := range e.Plan.Committees {
-		plan.Committees = append(plan.Committees, Committee{c.Members, c.Leader(e.Views[i]), c.Benched})
+		plan.Committees = append(plan.Committees, Committee{c.Members, c.Leader(e.Views[i]), e.Benched(i)})
 	}
 	return plan
 }

@@ -107,7 +107,7 @@ func readBlock(file io.ReaderAt, s salt, at extent) (*proof.Block, error) {
 		if err := readFrame(file, s, o.batches[i], &stored); err != nil {
 			return nil, err
 		}
-		if stored.Digest != slot.Certificate.Digest || len(stored.Batch.Bundles) != len(slot.Results) {
+		if stored.Digest != slot.Digest || len(stored.Batch.Bundles) != len(slot.Results) {
 			return nil, errDamaged
 		}
 		slot.Batch = stored.Batch

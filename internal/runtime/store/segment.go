@@ -152,7 +152,7 @@ func (w *writer) block(b *proof.Block) entry {
 	o := outline{block: *b, batches: make([]extent, len(b.Slots))}
 	for i := range b.Slots {
 		if slot := &b.Slots[i]; slot.HasBatch() {
-			digest, ok := slot.Certificate.Digest, false
+			digest, ok := slot.Digest, false
 			if o.batches[i], ok = w.batches[digest]; !ok {
 				o.batches[i] = w.frame(kindFilling, &wal.Batch{Digest: digest, Batch: slot.Batch})
 			}

@@ -89,7 +89,7 @@ func appendAccount(row []byte, a ledger.Account) []byte {
 func (e *exports) block(b *proof.Block, position uint64) error {
 	if e.raw != nil {
 		e.record(e.raw, canon.Func(b.CodeCanonical))
-		e.record(e.seals, &b.Seal)
+		e.record(e.seals, canon.Func(b.CodeVotes))
 	}
 	if position > e.position {
 		e.position, e.atPosition = position, e.lengths()

@@ -58,7 +58,7 @@ func (a *auditor) locate(c *served) *Fault {
 			fault.Position = end
 			return fault
 		}
-		if !a.certified(slot) {
+		if !certified(slot) {
 			fault.Position = position
 			return fault
 		}
@@ -100,21 +100,14 @@ func (a *auditor) rehearse(c *served) *proof.Block {
 	for i := range batches {
 		batches[i] = c.block.Slots[i].Batch
 	}
-	executed, _ := a.state.Execute(c.block.Header, c.block.Certificates(), batches) // nil on error
-	a.state.AllBalances()                                                           // undoes it
+	executed, _ := a.state.Execute(c.block.Header, c.block.Closings(), batches) // nil on error
+	a.state.AllBalances()                                                       // undoes it
 	return executed
 }
 
-// certified reports whether a slot has the batch that its committee voted for.
-func (a *auditor) certified(slot *proof.Filled) bool {
-	if slot.HasBatch() != (slot.Batch != nil) || slot.Batch != nil && slot.Batch.Digest() != slot.Certificate.Digest {
-		return false
-	}
-	if slot.Fenced() {
-		return true
-	}
-	claim, err := slot.Claim(a.state.Roster(), a.state.Epoch().Plan.Epoch)
-	return err == nil && a.Scheme.Verify(claim)
+// certified reports whether a slot has the batch that it names.
+func certified(slot *proof.Filled) bool {
+	return slot.HasBatch() == (slot.Batch != nil) && (slot.Batch == nil || slot.Batch.Digest() == slot.Digest)
 }
 
 // firstDifference returns the first position at which a slot's results are not those of execution.

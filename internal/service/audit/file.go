@@ -78,7 +78,7 @@ func (f *File) Block(ctx context.Context, height uint64) (*proof.Block, error) {
 		return nil, fmt.Errorf("%w: the block or its seal is missing", canon.ErrMalformed)
 	}
 	b := new(proof.Block)
-	if err := errors.Join(sealErr, canon.Decode(seal, &b.Seal)); err != nil {
+	if err := errors.Join(sealErr, canon.Decode(seal, canon.Func(b.CodeVotes))); err != nil {
 		return nil, fmt.Errorf("its seal: %w", err)
 	}
 	if err := canon.Decode(raw, canon.Func(b.CodeCanonical)); rawErr == nil {

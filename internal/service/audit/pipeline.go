@@ -225,24 +225,13 @@ func (j *job) verify(scheme keys.Scheme, roster *ledger.Roster) {
 	}
 }
 
-// verifyVotes checks the seal, the certificates and the reveal. It takes the block's word for who sat
+// verifyVotes checks the seal, the endorsement and the reveal. It takes the block's word for who sat
 // in each committee and whether a reveal was due, which execution then confirms.
 func verifyVotes(scheme keys.Scheme, roster *ledger.Roster, b *proof.Block) error {
 	h := &b.Header
-	seal, err := b.Claim(roster)
+	claims, err := b.Claims(roster)
 	if err != nil {
 		return err
-	}
-	claims := []keys.Claim{seal}
-	for i := range b.Slots {
-		if b.Slots[i].Fenced() {
-			continue
-		}
-		claim, err := b.Slots[i].Claim(roster, h.Epoch)
-		if err != nil {
-			return err
-		}
-		claims = append(claims, claim)
 	}
 	if h.Reveal != (keys.VoteSignature{}) && roster.Has(h.Proposer) {
 		claims = append(claims, epoch.RevealClaim(roster, h))

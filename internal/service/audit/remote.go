@@ -151,7 +151,7 @@ func (r *remote) believe(ctx context.Context, claims []claim) claim {
 		}
 		answer, err := r.network.wait(ctx, r.network.ask(c.by, c.height, 1), answerWait)
 		return err == nil && len(answer.Blocks) > 0 && answer.Blocks[0].Header.Height == c.height &&
-			chain.VerifySeal(r.network.Scheme, r.network.current(), &answer.Blocks[0].Sealed) == nil
+			answer.Blocks[0].Verify(r.network.Scheme, chain.RosterOf(r.network.current(), &answer.Blocks[0].Header)) == nil
 	})]
 }
 

@@ -110,7 +110,7 @@ func (p *picture) committees() []committee {
 			planned := &p.plan.Committees[c]
 			list[c] = committee{Members: planned.Members, Leader: planned.Leader, View: p.views[c], Benched: planned.Benched}
 		}
-		list[c].Awaited = slices.Contains(p.source.Awaited, c)
+		list[c].Awaited = slices.Contains(p.source.Stalled, c)
 		for _, r := range p.rounds[max(0, len(p.rounds)-lately):] {
 			if r.Slots[c] == fencedSlot {
 				list[c].Fences++

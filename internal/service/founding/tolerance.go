@@ -3,7 +3,6 @@ package founding
 import (
 	"cmp"
 	"encoding/binary"
-	"hash/crc32"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -155,7 +154,7 @@ func stalledLater(roster *ledger.Roster, faulty, epochs int, random *rand.Rand) 
 		state := first
 		for i := range settlingEpochs + trialEpochs {
 			state = nextEpoch(roster, state, down, random)
-			lacksQuorum := func(c proof.Committee) bool { return certify(roster, &c, down) == nil }
+			lacksQuorum := func(c proof.Committee) bool { return attend(&c, down) == ledger.Attendance{} }
 			if i >= settlingEpochs && slices.ContainsFunc(state.Plan.Committees, lacksQuorum) {
 				stalled++
 			}
@@ -164,43 +163,41 @@ func stalledLater(roster *ledger.Roster, faulty, epochs int, random *rand.Rand) 
 	return float64(stalled) / float64(trials*trialEpochs)
 }
 
-// nextEpoch shows the draw an epoch's last round, as it would be certified, and turns the epoch.
+// reportedBatches is how many batches of each committee a trial shows the draw. A real epoch has far more.
+const reportedBatches = 4
+
+// nextEpoch shows the draw some slots of each committee, as they would be closed, and ends the epoch.
 func nextEpoch(roster *ledger.Roster, state *epoch.State, down []bool, random *rand.Rand) *epoch.State {
-	header := proof.Header{Round: state.LastRound(roster.Genesis.Params), Proposer: state.SealLeader}
+	header := proof.Header{Round: state.Plan.LastRound, Proposer: state.SealLeader}
 	binary.BigEndian.PutUint64(header.Reveal[:], random.Uint64())
-	slots := make([]proof.Filled, len(state.Plan.Committees))
+	var slots []proof.Filled
 	for c, committee := range state.Plan.Committees {
-		slots[c].Slot = proof.Slot{Round: header.Round, Committee: uint16(c), Members: committee.Members}
-		slots[c].Certificate = certify(roster, &committee, down)
+		slot := proof.Filled{Slot: proof.Slot{Closing: proof.Closing{Committee: uint16(c), State: proof.Fenced}, Members: committee.Members}}
+		if attendance := attend(&committee, down); attendance != (ledger.Attendance{}) {
+			slot.State, slot.Batch = proof.Ordered, &ledger.Batch{Attendance: attendance}
+		}
+		slots = append(slots, slices.Repeat([]proof.Filled{slot}, reportedBatches)...)
 	}
-	state, _ = state.Observe(roster, &header, slots)
-	return state.Turn(roster, 0)
+	return state.After(roster, &header, slots)
 }
 
-// certify returns an unsigned certificate, or nil if too few members are up. Like a real one it has only
-// the first quorum to answer, which hides who else is alive. Regions are at made-up distances, and within
-// one the same validators are always the slowest.
-func certify(roster *ledger.Roster, committee *proof.Committee, down []bool) *proof.Certificate {
-	members, quorum := committee.Members, ledger.Quorum(len(committee.Members))
-	up := slices.DeleteFunc(slices.Clone(members), func(id ledger.ValidatorID) bool { return down[id] })
-	if len(up) < quorum {
-		return nil
+// attend returns what a committee's leader would report of a batch, or nothing if too few members are up to prepare one.
+func attend(committee *proof.Committee, down []bool) (attendance ledger.Attendance) {
+	missing := ledger.Quorum(len(committee.Members))
+	for seat, id := range committee.Members {
+		switch {
+		case down[id]:
+		case missing > 0:
+			attendance.Prompt |= 1 << seat
+			missing--
+		default:
+			attendance.Late |= 1 << seat
+		}
 	}
-	certificate := &proof.Certificate{Signers: proof.NewSigners(len(members))}
-	for down[committee.Leader(certificate.View)] {
-		certificate.View++
+	if missing > 0 {
+		return ledger.Attendance{}
 	}
-	home := roster.Validators[committee.Leader(certificate.View)].Region
-	distance := func(id ledger.ValidatorID) uint32 {
-		return crc32.ChecksumIEEE([]byte(home)) ^ crc32.ChecksumIEEE([]byte(roster.Validators[id].Region))
-	}
-	slices.SortFunc(up, func(a, b ledger.ValidatorID) int {
-		return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(a, b))
-	})
-	for _, id := range up[:quorum] {
-		certificate.Signers.Add(slices.Index(members, id))
-	}
-	return certificate
+	return attendance
 }
 
 // Imagine returns a roster without keys, for Assess: validators are dealt evenly to operators, and each

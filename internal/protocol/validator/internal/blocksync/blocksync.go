@@ -1,0 +1,230 @@
+// Package blocksync fetches and replays sealed blocks that a validator has missed. It believes no claim of a height:
+// a claim only decides whom to ask, and a block counts when its votes verify.
+package blocksync
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/grid"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/peers"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// maxQueued is how many fetched blocks may wait before no more are asked for.
+	maxQueued = 2
+	// maxRefusals is how many peers in a row must lack the next block before a checkpoint is restored instead.
+	maxRefusals = 3
+)
+
+// Syncer is one validator's catching up.
+type Syncer struct {
+	env   *env.Env
+	peers *peers.Peers
+	grids *grid.Set
+	state *chain.State
+
+	known uint64 // the highest height proved to be sealed
+
+	hint   ledger.ValidatorID // who seemed to be ahead
+	hintAt time.Time          // since when, or zero
+	eager  bool               // the last answer said that there is more
+
+	request  uint64
+	asked    []ledger.ValidatorID // the last few; only their answers are read
+	next     time.Time            // before which no further request is sent
+	failures int
+	refused  int // answers in a row that the blocks are gone
+
+	rested time.Time // before which no further block is replayed
+	queue  []fetched // consecutive, not yet verified
+}
+
+type fetched struct {
+	*proof.Block
+	from ledger.ValidatorID
+}
+
+// New returns a syncer for the state that is the Env's Log.
+func New(e *env.Env, p *peers.Peers, grids *grid.Set, state *chain.State) *Syncer {
+	return &Syncer{env: e, peers: p, grids: grids, state: state}
+}
+
+// Known returns the highest height that is proved to be sealed.
+func (s *Syncer) Known() uint64 { return max(s.known, s.state.Height()) }
+
+// CatchingUp reports whether more blocks are known to wait.
+func (s *Syncer) CatchingUp() bool { return s.eager }
+
+// SawSeal notes a verified seal.
+func (s *Syncer) SawSeal(height uint64) { s.known = max(s.known, height) }
+
+// SuspectLag notes that a peer has sent something for a later height.
+func (s *Syncer) SuspectLag(ahead ledger.ValidatorID) {
+	if s.hintAt.IsZero() {
+		s.hint, s.hintAt = ahead, s.env.Now
+	}
+}
+
+// Sealed forgets the suspicion, since the block may have been all that was missing.
+func (s *Syncer) Sealed(*env.Summary) {
+	s.hintAt = time.Time{}
+	s.queue = slices.DeleteFunc(s.queue, func(f fetched) bool { return f.Header.Height <= s.state.Height() })
+}
+
+// Replay commits the next fetched block and returns it, or returns nil.
+func (s *Syncer) Replay() *chain.Committed {
+	if len(s.queue) == 0 || !s.env.Await(s.rested) {
+		return nil
+	}
+	f, before := s.queue[0], s.env.Round()
+	s.env.Wake(s.env.Now)
+	err := f.Check()
+	if err == nil {
+		err = f.Verify(s.env.Scheme, s.state.Roster())
+	}
+	if err != nil {
+		s.queue = nil
+		s.peers.Shun(f.from, err)
+		return nil
+	}
+	done, err := s.state.Replay(f.Block)
+	if err != nil {
+		s.env.Stop(fmt.Errorf("sealed block %d contradicts this validator's state: %w", f.Header.Height, err))
+		return nil
+	}
+	s.env.Event("block_fetched", "height %d from validator %d", f.Header.Height, f.from)
+	if s.eager {
+		s.rested = s.env.Now.Add(s.pause(f.Block, f.Header.Round-before))
+	}
+	return &done
+}
+
+// pause keeps a long replay from taking a whole core away from whoever shares the machine, and from
+// draining its sources. It still allows three times the pace at which the blocks were made.
+func (s *Syncer) pause(block *proof.Block, rounds uint64) time.Duration {
+	const bytesPerSecond = 16 << 20
+	size := 0
+	for i := range block.Slots {
+		if batch := block.Slots[i].Batch; batch != nil {
+			size += batch.Size()
+		}
+	}
+	return min(time.Duration(rounds)*s.env.Params.Round/3, time.Duration(size)*time.Second/bytesPerSecond)
+}
+
+// Ask requests more blocks when there is reason to think that there are any. The last seal came at sealedAt, and
+// the next is overdue from the second time on.
+func (s *Syncer) Ask(sealedAt, overdue time.Time) {
+	if len(s.queue) > maxQueued || !s.awaitLag(sealedAt, overdue) || !s.env.Await(s.next) {
+		return
+	}
+	peer := s.hint
+	if s.failures%4 == 3 {
+		peer = s.peers.Any()
+	} else if s.hintAt.IsZero() || s.failures > 0 || s.eager {
+		// A different peer each time, so that one that crawls slows only its own share.
+		peer = s.peers.Choose(s.grids.Current.Near, s.asked...)
+	}
+	s.request++
+	s.asked = append(s.asked[max(0, len(s.asked)-3):], peer)
+	s.next, s.hintAt = s.env.After(s.env.Timing.Retry()<<min(1+s.failures, 4)), time.Time{}
+	s.failures++ // until it answers
+	s.env.Send(peer, &wire.GetBlocks{Request: s.request, From: s.nextHeight(), Count: wire.MaxBlocks})
+}
+
+func (s *Syncer) awaitLag(sealedAt, overdue time.Time) bool {
+	// Messages of the next height often overtake a seal by a moment.
+	if s.eager || !s.hintAt.IsZero() && s.env.Await(env.Latest(s.hintAt, sealedAt).Add(s.env.Timing.Aggregator)) {
+		return true
+	}
+	if s.known > s.state.Height() {
+		return s.env.Await(sealedAt.Add(s.env.Timing.Seal))
+	}
+	return s.env.Await(overdue.Add(-s.env.Timing.Retry())) // before it complains, it sees whether the others have gone on
+}
+
+func (s *Syncer) nextHeight() uint64 { return s.state.Height() + 1 + uint64(len(s.queue)) }
+
+func (s *Syncer) answers(from ledger.ValidatorID, request uint64) bool {
+	return request <= s.request && slices.Contains(s.asked, from)
+}
+
+// OnBlocks takes an answer.
+func (s *Syncer) OnBlocks(from ledger.ValidatorID, m *wire.Blocks) {
+	if !s.answers(from, m.Request) || len(s.queue) > maxQueued {
+		return
+	}
+	useful := false
+	for _, block := range m.Blocks {
+		if block.Header.Height == s.nextHeight() {
+			s.queue, useful = append(s.queue, fetched{block, from}), true
+		}
+	}
+	if m.Request != s.request {
+		return
+	}
+	s.eager = useful && m.Height >= s.nextHeight() || s.known >= s.nextHeight()
+	if useful {
+		s.next, s.failures, s.refused = s.env.Now, 0, 0
+	} else if s.eager {
+		s.next = s.env.Now.Add(s.env.Timing.Fetch)
+	} else {
+		s.next, s.failures = s.env.Now.Add(2*s.env.Timing.Retry()), s.failures%4
+	}
+	if m.Height > s.Known()+s.farBehind() {
+		s.env.Send(from, &wire.Hello{}) // its Status will have the proof
+	}
+}
+
+// OnRefusal takes word that a peer cannot answer.
+func (s *Syncer) OnRefusal(from ledger.ValidatorID, m *wire.Refusal) {
+	if !s.answers(from, m.Request) || m.Request != s.request {
+		return
+	}
+	s.next = s.env.Now.Add(s.env.Timing.Fetch << min(s.failures, 4))
+	if m.Reason == wire.Gone {
+		s.refused++
+		s.env.Send(from, &wire.Hello{})
+	}
+}
+
+// farBehind is the number of blocks beyond which restoring a checkpoint is cheaper than replaying them, taking a block
+// to be half a megabyte that costs four times as much to execute as to copy. A restoration replays up to two epochs.
+func (s *Syncer) farBehind() uint64 {
+	var accounts uint64
+	for _, book := range s.state.Books().Books {
+		accounts += uint64(book.Accounts)
+	}
+	return 8*accounts>>21 + s.env.Params.EpochRounds
+}
+
+// OnHead takes the head of a peer that claims to be ahead. It returns true if the validator should rather restore
+// that head's checkpoint.
+func (s *Syncer) OnHead(from ledger.ValidatorID, m *wire.Status) (restore bool, err error) {
+	height, own := m.Head.Header.Height, s.state.Height()
+	if height <= s.known && s.refused == 0 {
+		return false, nil
+	}
+	roster, err := s.state.Roster().Follow(s.env.Scheme, m.Amendments)
+	if err != nil {
+		return false, err
+	}
+	if err := m.Head.Verify(s.env.Scheme, chain.RosterOf(roster, &m.Head.Header)); err != nil {
+		return false, err
+	}
+	s.SawSeal(height)
+	if height == own+1 {
+		s.SuspectLag(from)
+		return false, nil
+	}
+	s.eager = true
+	checkpoint := m.Head.Header.Checkpoint.Height
+	return checkpoint > own+s.farBehind() || checkpoint > own && s.refused >= maxRefusals, nil
+}

@@ -1,0 +1,149 @@
+package committee
+
+import (
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/mempool"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// leadership is what a member knows from having led.
+type leadership struct {
+	handled uint64 // the last round that it has proposed or passed
+	// room is how many bytes it puts in a batch. A batch that takes too long to send is fenced, and its bundles
+	// then make another one larger, so without this limit a backlog could sustain itself for ever.
+	room int
+
+	last       proof.Statement // of its last proposal
+	lastSize   int
+	attendance ledger.Attendance // of that one, so far
+}
+
+func (l *leadership) noteVote(vote proof.Statement, seat int) {
+	if vote == l.last {
+		l.attendance.Late |= 1 << seat
+	}
+}
+
+func (l *leadership) noteCertificate(c *proof.Certificate) {
+	if c.Statement == l.last {
+		for seat := range c.Signers.Seats() {
+			l.attendance.Prompt |= 1 << seat
+		}
+	}
+}
+
+// report returns the attendance of the last proposal, or nothing if its votes are still coming in.
+func (l *leadership) report() ledger.Attendance {
+	if l.attendance.Prompt == 0 {
+		return ledger.Attendance{}
+	}
+	return ledger.Attendance{Prompt: l.attendance.Prompt, Late: l.attendance.Late &^ l.attendance.Prompt}
+}
+
+// settle halves the room when a large batch has been fenced, and lets it grow again with each that has not.
+func (l *leadership) settle(slot *proof.Filled, most int) {
+	if slot.HasBatch() {
+		l.room = min(l.room+l.room/4, most)
+	} else if l.lastSize > mempool.LeastRoom {
+		l.room = max(min(l.room, l.lastSize/2), mempool.LeastRoom)
+	}
+}
+
+// Book takes a processor's bundles for this member's slot in a round of its epoch, and says how that went.
+func (m *Member) Book(from wire.Peer, submit *wire.Submit) {
+	params, round := m.env.Params, submit.Round
+	leads := m.Leading() && params.HasSlot(m.number, round) && round <= m.env.Round()+2*params.Window
+	for _, b := range submit.Bundles {
+		answer := &wire.Booking{Number: b.ID.Number, Round: round}
+		if leads && params.LaneOf(b.ID, m.grid.Plan.Epoch) == params.Lane(m.number) {
+			answer.Slack = m.parts.Pace.ProposeAt(round).Sub(m.env.Now)
+			answer.Booked = round > max(m.lead.handled, m.env.Round()) && m.parts.Pool.Book(round, b)
+		}
+		m.env.Reply(from, answer)
+	}
+}
+
+// stepSlot does what can be done for one open slot. It returns false if later ones need not be looked at.
+func (m *Member) stepSlot(round uint64, sealLeader ledger.ValidatorID) bool {
+	if _, accepted := m.replica.Accepted(round); accepted {
+		m.lead.handled = max(m.lead.handled, round)
+		return true
+	}
+	if lock := m.replica.Lock(round); lock != nil {
+		// The NewView stands for the leader's proposal. A quorum found the batch valid before.
+		if m.replica.Accept(round, lock.Digest, 0) {
+			m.env.Event("batch_locked", "round %d", round)
+		}
+		return true
+	}
+	if !m.Leading() || round <= m.lead.handled {
+		return round <= m.parts.Pace.Round()
+	}
+	if !m.env.Await(m.parts.Pace.ProposeAt(round)) {
+		return false
+	}
+	m.lead.handled = round
+	if batch := m.fill(round); batch != nil {
+		m.propose(batch)
+	} else if sealLeader == m.env.Self {
+		m.parts.Slots.Pass(round, uint16(m.number))
+	} else {
+		m.env.Send(sealLeader, &wire.Pass{Instance: m.Instance(), Round: round})
+	}
+	return true
+}
+
+// fill returns the batch for a slot that is due, or nil if the slot is to be passed.
+func (m *Member) fill(round uint64) *ledger.Batch {
+	at, pace := m.env.Log.Epoch(), m.parts.Pace
+	if at.Benched(m.number) || m.env.Now.After(pace.Due(round).Add(pace.Grace())) {
+		return nil // everyone would pay for a batch that is left out
+	}
+	// A fleet that cannot keep up gets no more than one header can hold, and writers keep the rest.
+	room := min(m.lead.room, proof.MaxBlockBytes-m.parts.Slots.Bytes())
+	batch := &ledger.Batch{Epoch: m.grid.Plan.Epoch, Round: round, Committee: uint16(m.number), Attendance: m.lead.report()}
+	m.parts.Pool.Take(batch, room)
+	// Even an empty batch tells the log that this committee works, who leads it, and which members are alive.
+	news := at.Stalled().Has(m.number) || m.view != at.View(m.Instance()) || round >= m.lead.last.Sequence+2*m.env.Params.Window
+	if batch.Empty() && !news {
+		return nil
+	}
+	return batch
+}
+
+func (m *Member) propose(batch *ledger.Batch) {
+	p := &wire.Proposal{Batch: batch, Statement: proof.Statement{
+		Instance: m.Instance(), Phase: proof.Prepare, View: m.view, Sequence: batch.Round, Digest: batch.Digest(),
+	}}
+	if !m.replica.Accept(p.Sequence, p.Digest, 0) {
+		return
+	}
+	p.Signature = m.env.Identity.Sign(p.ProposalMessage(m.env.Network))
+	m.parts.Slots.Offer(p, true)
+	m.lead.last, m.lead.lastSize, m.lead.attendance = p.Statement, batch.Size(), ledger.Attendance{}
+	// Like a vote, a proposal waits for the disk, or a leader that crashed might sign two for one slot.
+	parts := m.cut(p)
+	for _, seat := range m.farthestFirst() {
+		m.env.SendDurably(m.members[seat], parts[seat])
+	}
+	for _, id := range m.parts.Subscribers(p.Instance) {
+		m.env.SendDurably(id, p)
+	}
+}
+
+// farthestFirst returns the other members' seats, with those of this region last. Sending a batch to all of them
+// takes some milliseconds, which the near ones can best spare.
+func (m *Member) farthestFirst() []int {
+	var far, near []int
+	for seat, id := range m.members {
+		switch {
+		case id == m.env.Self:
+		case m.parts.Peers.Nearby(id):
+			near = append(near, seat)
+		default:
+			far = append(far, seat)
+		}
+	}
+	return append(far, near...)
+}

@@ -1,0 +1,199 @@
+// Package env is what every part of a validator has in common: who it is, the sealed log, the time of the present
+// step, and the outbox. It holds no state of the protocol.
+package env
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// The ways in which a part can refuse a message. Any error but ErrEarly is one that no honest peer could cause.
+var (
+	// ErrEarly asks for the message to be kept, and handled again when a height or a view has changed.
+	ErrEarly     = errors.New("it is for the future")
+	ErrMalformed = errors.New("it is malformed")
+)
+
+// Log is the sealed state, for reading. It changes only when a block is committed.
+type Log interface {
+	Books() *ledger.Books
+	Roster() *ledger.Roster
+	Epoch() *epoch.State
+	Head() *proof.Sealed
+	Height() uint64
+	Recent() []*proof.Block
+}
+
+// Summary is all that the parts are told of a block that has just been committed. It never changes, so the order
+// in which they are told does not matter.
+type Summary struct {
+	Block *proof.Block
+	// Before is the state of the epoch before the block. The Log has the state after it.
+	Before *epoch.State
+	// LeftOut has the committees whose batch, with work in it, this validator held for a slot that the block left empty.
+	LeftOut proof.Committees
+}
+
+// Env is shared by all parts of one validator.
+type Env struct {
+	Self     ledger.ValidatorID
+	Identity *keys.Private
+	Voter    keys.Voter
+	Scheme   keys.Scheme
+	Network  canon.Hash
+	Params   ledger.Params
+	Log      Log
+	Random   *rand.Rand
+
+	// Now and Timing are set by the validator before it calls any part.
+	Now    time.Time
+	Timing Timing
+
+	deadline time.Time
+	out      Effects
+	accused  map[ledger.ValidatorID]uint64 // the epoch after that of each one's last accusation
+}
+
+// Round returns the last sealed round.
+func (e *Env) Round() uint64 { return e.Log.Epoch().Round }
+
+// Horizon returns the last round that may be ordered.
+func (e *Env) Horizon() uint64 { return e.Log.Epoch().Horizon(e.Params) }
+
+// BeginStep forgets the timers of the last step. Each part sets those that it still needs.
+func (e *Env) BeginStep() { e.deadline = e.Now.Add(e.Timing.Heartbeat) }
+
+// Deadline returns the earliest timer.
+func (e *Env) Deadline() time.Time { return e.deadline }
+
+// Wake sets a timer, unless t is zero.
+func (e *Env) Wake(t time.Time) {
+	if !t.IsZero() && t.Before(e.deadline) {
+		e.deadline = t
+	}
+}
+
+// Await sets a timer for t and returns false, or returns true if t has come.
+func (e *Env) Await(t time.Time) bool {
+	if e.Now.Before(t) {
+		e.Wake(t)
+		return false
+	}
+	return true
+}
+
+// After sets a timer for d from now, and returns that time.
+func (e *Env) After(d time.Duration) time.Time {
+	e.Wake(e.Now.Add(d))
+	return e.Now.Add(d)
+}
+
+// Latest returns the last of some times.
+func Latest(t time.Time, others ...time.Time) time.Time {
+	for _, other := range others {
+		if other.After(t) {
+			t = other
+		}
+	}
+	return t
+}
+
+// Send sends a message at once. One to this validator itself is dropped.
+func (e *Env) Send(to ledger.ValidatorID, m wire.Message) {
+	if to != e.Self {
+		e.Reply(wire.ToValidator(to), m)
+	}
+}
+
+// Reply sends a message to any peer.
+func (e *Env) Reply(to wire.Peer, m wire.Message) {
+	e.out.Send = append(e.out.Send, wire.Envelope{To: to, Message: m})
+}
+
+// SendDurably sends a message once everything saved so far is on disk, even to this validator itself.
+func (e *Env) SendDurably(to ledger.ValidatorID, m wire.Message) {
+	e.out.Cast = append(e.out.Cast, wire.Envelope{To: wire.ToValidator(to), Message: m})
+}
+
+// Sending reports whether any message waits to leave.
+func (e *Env) Sending() bool { return len(e.out.Send)+len(e.out.Cast) > 0 }
+
+// Save appends a record to the write-ahead log.
+func (e *Env) Save(record wal.Record) { e.out.Save = append(e.out.Save, record) }
+
+// SavePromises saves what must be on disk before any of a replica's votes leaves.
+func (e *Env) SavePromises(out *pbft.Output) {
+	for _, statement := range out.Accepted {
+		e.Save(&wal.Accepted{Statement: statement})
+	}
+	for _, certificate := range out.Prepared {
+		e.Save(&wal.Prepared{Certificate: *certificate})
+	}
+	for _, statement := range out.Entered {
+		e.Save(&wal.Entered{Statement: statement})
+	}
+}
+
+// Event notes something for logs and metrics.
+func (e *Env) Event(kind, format string, args ...any) {
+	e.out.Events = append(e.out.Events, Event{kind, fmt.Sprintf(format, args...)})
+}
+
+// Stop ends the validator, whose state contradicts the sealed log.
+func (e *Env) Stop(err error) { e.out.Fatal = err }
+
+// Stopped reports whether Stop has been called.
+func (e *Env) Stopped() bool { return e.out.Fatal != nil }
+
+// TakeEffects empties the outbox.
+func (e *Env) TakeEffects() Effects {
+	effects := e.out
+	e.out = Effects{Fatal: effects.Fatal}
+	return effects
+}
+
+// SignedBy reports whether a leader has proposed what a statement names.
+func (e *Env) SignedBy(leader ledger.ValidatorID, statement *proof.Statement, signature keys.Signature) bool {
+	return e.Log.Roster().Validators[leader].Identity.Verify(statement.ProposalMessage(e.Network), signature)
+}
+
+// Accuse hands the caller a proof of equivocation, once an epoch for each leader.
+func (e *Env) Accuse(evidence Equivocation) {
+	next := e.Log.Epoch().Plan.Epoch + 1
+	if e.accused[evidence.Signer] == next {
+		return
+	}
+	if e.accused == nil {
+		e.accused = map[ledger.ValidatorID]uint64{}
+	}
+	e.accused[evidence.Signer] = next
+	e.Event("equivocation", "validator %d", evidence.Signer)
+	e.out.Evidence = append(e.out.Evidence, evidence)
+}
+
+// NewReplica starts this validator's part in an instance of PBFT, bound by the votes that its disk holds.
+func (e *Env) NewReplica(config pbft.Config, base uint64, recovered *wal.Live) *pbft.Replica {
+	config.Self, config.Scheme, config.Voter = e.Self, e.Scheme, e.Voter
+	return pbft.New(config, base, recovered.Promises(config.Instance))
+}
+
+// TellView brings a member that is in an older view into a replica's.
+func (e *Env) TellView(to ledger.ValidatorID, r *pbft.Replica) {
+	newView, complaints := r.ViewProof()
+	if newView != nil {
+		e.Send(to, &wire.NewView{NewView: *newView})
+	} else if complaints != nil {
+		e.Send(to, &wire.Certified{Certificate: *complaints})
+	}
+}

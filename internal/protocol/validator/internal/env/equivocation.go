@@ -1,0 +1,66 @@
+package env
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Equivocation proves that a leader signed two proposals for one sequence number and view.
+type Equivocation struct {
+	Signer     ledger.ValidatorID `json:"signer"`
+	Statements [2]proof.Statement `json:"statements"`
+	Signatures [2]keys.Signature  `json:"signatures"` // of each statement's ProposalMessage
+}
+
+// Verify checks that one key signed two proposals for the same slot and view, and that the key is, or
+// once was, the signer's. It returns the signer as the roster described it then.
+func (e *Equivocation) Verify(roster *ledger.Roster) (*ledger.Validator, error) {
+	a, b := e.Statements[0], e.Statements[1]
+	if a.Digest == b.Digest {
+		return nil, errors.New("the two proposals do not differ")
+	}
+	b.Digest, b.Endorsers = a.Digest, a.Endorsers
+	if a != b {
+		return nil, errors.New("the two proposals are not for the same slot and view")
+	}
+	for _, v := range slices.Backward(descriptions(roster, e.Signer)) {
+		if e.signedBy(v.Identity, roster) {
+			return v, nil
+		}
+	}
+	return nil, errors.New("no key of that validator signed both proposals")
+}
+
+func (e *Equivocation) signedBy(key keys.Public, roster *ledger.Roster) bool {
+	return key.Verify(e.Statements[0].ProposalMessage(roster.Network), e.Signatures[0]) &&
+		key.Verify(e.Statements[1].ProposalMessage(roster.Network), e.Signatures[1])
+}
+
+// descriptions returns all that a roster's history has said of a validator while it served, oldest first.
+func descriptions(roster *ledger.Roster, id ledger.ValidatorID) (all []*ledger.Validator) {
+	if founders := roster.Genesis.Validators; int(id) < len(founders) && !founders[id].Removed {
+		all = append(all, &founders[id])
+	}
+	for _, amendment := range roster.Amendments {
+		for i := range amendment.Validators {
+			if change := &amendment.Validators[i]; change.ID == id && !change.Removed {
+				all = append(all, &change.Validator)
+			}
+		}
+	}
+	return all
+}
+
+// Rivals returns the proof that two proposals make, if they are for one slot and view and have other digests.
+func Rivals(leader ledger.ValidatorID, first, second *wire.Proposal) Equivocation {
+	return Equivocation{
+		Signer:     leader,
+		Statements: [2]proof.Statement{first.Statement, second.Statement},
+		Signatures: [2]keys.Signature{first.Signature, second.Signature},
+	}
+}

@@ -1,0 +1,166 @@
+// Package peers is what a validator has learnt about others, and what each may still cost it. All of it is hints
+// that only save time.
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// What each peer may spend of this validator's time in one period, and what its messages cost. An honest
+// peer stays far below the allowance; over it, messages are dropped as a network might drop them.
+const (
+	period        = 200 * time.Millisecond
+	allowance     = 1024
+	costOfMessage = 8
+	costOfRequest = 32
+)
+
+// shunFor is how long a peer that sent a forgery goes unheard.
+const shunFor = 30 * time.Second
+
+// Peers is one validator's opinion of the others.
+type Peers struct {
+	env     *env.Env
+	up      map[ledger.ValidatorID]bool      // whether the connection works; absent if nothing is known
+	poor    map[ledger.ValidatorID]time.Time // until when it is avoided as a source or aggregator
+	shunned map[ledger.ValidatorID]time.Time // until when
+	spent   map[wire.Peer]int
+	refill  time.Time
+	changes uint64
+}
+
+// New starts with no opinion.
+func New(e *env.Env) *Peers {
+	return &Peers{
+		env: e, up: map[ledger.ValidatorID]bool{}, poor: map[ledger.ValidatorID]time.Time{},
+		shunned: map[ledger.ValidatorID]time.Time{}, spent: map[wire.Peer]int{},
+	}
+}
+
+// Admit charges a peer for a message, and returns whether to look at it.
+func (p *Peers) Admit(from wire.Peer, m wire.Message) bool {
+	if from.Role == wire.Validator {
+		id := ledger.ValidatorID(from.ID)
+		if id == p.env.Self {
+			return true
+		}
+		p.Link(id, true)
+		if p.Shunned(id) {
+			return false
+		}
+	}
+	cost := costOfMessage
+	switch m.(type) {
+	case *wire.Submit, *wire.Found, *wire.Blocks: // cheap unless they are of use
+		return true
+	case *wire.Want, *wire.Status:
+		cost = costOfRequest
+	case *wire.Hello:
+		if from.Role != wire.Validator {
+			cost = costOfRequest
+		}
+	}
+	if !p.env.Now.Before(p.refill) {
+		clear(p.spent)
+		p.refill = p.env.Now.Add(min(period, 4*p.env.Params.Round))
+	}
+	from.Connection = 0
+	p.spent[from] += cost
+	return p.spent[from] <= allowance
+}
+
+// Link notes that a connection works, or has broken or been refused.
+func (p *Peers) Link(id ledger.ValidatorID, up bool) {
+	was, known := p.up[id]
+	if id == p.env.Self || known && was == up {
+		return
+	}
+	p.up[id] = up
+	if known || !up {
+		p.changes++
+	}
+}
+
+// Shun ignores, for a while, a validator that has sent what no honest one would.
+func (p *Peers) Shun(id ledger.ValidatorID, why error) {
+	if id != p.env.Self {
+		p.shunned[id] = p.env.Now.Add(shunFor)
+		p.changes++
+		p.env.Event("peer_shunned", "validator %d: %v", id, why)
+	}
+}
+
+// ShunForgers shuns those whose votes did not verify.
+func (p *Peers) ShunForgers(forgers []ledger.ValidatorID) {
+	for _, id := range forgers {
+		p.Shun(id, proof.ErrInvalid)
+	}
+}
+
+// Distrust avoids a validator as a source or aggregator for about an epoch.
+func (p *Peers) Distrust(id ledger.ValidatorID) {
+	p.poor[id] = p.env.Now.Add(time.Duration(p.env.Params.EpochRounds) * p.env.Params.Round)
+	p.changes++
+}
+
+// Changes counts the times that some peer has become more or less fit to serve.
+func (p *Peers) Changes() uint64 { return p.changes }
+
+// Shunned reports whether a validator's messages are being ignored.
+func (p *Peers) Shunned(id ledger.ValidatorID) bool { return p.env.Now.Before(p.shunned[id]) }
+
+// Connected reports whether a message to a validator would need no handshake.
+func (p *Peers) Connected(id ledger.ValidatorID) bool { return p.up[id] }
+
+// Gone reports whether nothing can be expected from a validator for now.
+func (p *Peers) Gone(id ledger.ValidatorID) bool {
+	up, known := p.up[id]
+	return known && !up || p.Shunned(id)
+}
+
+// Serves reports whether a validator is fit to be a source or aggregator.
+func (p *Peers) Serves(id ledger.ValidatorID) bool {
+	return !p.Gone(id) && !p.env.Now.Before(p.poor[id])
+}
+
+// Nearby reports whether a validator is in this one's region.
+func (p *Peers) Nearby(id ledger.ValidatorID) bool {
+	validators := p.env.Log.Roster().Validators
+	return int(p.env.Self) < len(validators) && validators[id].Region == validators[p.env.Self].Region
+}
+
+// Choose picks one of some other validators at random, preferring those that are not excepted, then those that are
+// reachable, that have served well, and that are in this region. With no other to pick, it returns this validator.
+func (p *Peers) Choose(among []ledger.ValidatorID, except ...ledger.ValidatorID) ledger.ValidatorID {
+	return p.ChooseBy(among, func(ledger.ValidatorID) bool { return true }, except...)
+}
+
+// ChooseBy is Choose with one more preference, which is the weakest.
+func (p *Peers) ChooseBy(among []ledger.ValidatorID, prefer func(ledger.ValidatorID) bool, except ...ledger.ValidatorID) ledger.ValidatorID {
+	best, bestScore := p.env.Self, uint32(0)
+	for _, id := range among {
+		score := 1 + p.env.Random.Uint32()>>8
+		merits := [...]bool{prefer(id), p.Nearby(id), !p.env.Now.Before(p.poor[id]), !p.Gone(id), !slices.Contains(except, id)}
+		for bit, good := range merits {
+			if good {
+				score |= 1 << (26 + bit)
+			}
+		}
+		if id != p.env.Self && score > bestScore {
+			best, bestScore = id, score
+		}
+	}
+	return best
+}
+
+// Any picks a member of the fleet at random.
+func (p *Peers) Any() ledger.ValidatorID {
+	fleet := p.env.Log.Roster().Fleet
+	return fleet[p.env.Random.IntN(len(fleet))]
+}

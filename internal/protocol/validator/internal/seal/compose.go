@@ -1,0 +1,264 @@
+package seal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/slots"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// This file is the leader's side: it hears how each slot went, and composes headers.
+
+// OnCertificate takes a committee's prepare certificate for a slot in the window, from one of its members. The leader
+// is the only one outside that committee to check it, and does so only to spare itself a second try.
+func (s *Sealer) OnCertificate(from ledger.ValidatorID, c *proof.Certificate) error {
+	g := s.parts.Grids.Of(c.Term)
+	if c.Phase != proof.Prepare || c.Endorsers != 0 || !g.Sits(from, int(c.Committee)) {
+		return nil
+	}
+	if !s.parts.Slots.Get(c.Sequence, int(c.Committee)).Wants(c.View) {
+		return nil
+	}
+	group := proof.Group{Roster: s.env.Log.Roster(), Members: g.Plan.Committees[c.Committee].Members}
+	if err := group.Verify(s.env.Scheme, c, group.Quorum()); err != nil {
+		return err
+	}
+	s.parts.Slots.Certify(c)
+	return nil
+}
+
+// OnPass takes word that a slot in the window is not worth waiting for. Only a leader that the log knows of may say so.
+func (s *Sealer) OnPass(from ledger.ValidatorID, m *wire.Pass) {
+	plan := &s.parts.Grids.Of(m.Term).Plan.Committees[m.Committee]
+	if from == plan.Leader(s.env.Log.Epoch().View(m.Instance)) {
+		s.parts.Slots.Pass(m.Round, m.Committee)
+	}
+}
+
+// The fleet may have a quorum while no committee has one, or none but those that liars lead. The members that would
+// restore one could then never rejoin. So a validator that sees seals go by without its nonce sends it to the seal's
+// leader, which puts it in a header.
+
+type rejoiner struct {
+	id    ledger.ValidatorID
+	nonce ledger.Nonce
+}
+
+// OnRejoinRequest keeps one nonce for each validator, and a new one goes to the back. So liars can delay the others
+// by only a few headers.
+func (s *Sealer) OnRejoinRequest(from ledger.ValidatorID, m *wire.RejoinRequest) {
+	asked := rejoiner{from, m.Nonce}
+	if s.leader() == s.env.Self && !slices.Contains(s.rejoiners, asked) {
+		s.rejoiners = slices.DeleteFunc(s.rejoiners, func(r rejoiner) bool { return r.id == from })
+		s.rejoiners = append(s.rejoiners, asked)
+	}
+}
+
+// composition is a header in the making.
+type composition struct {
+	round    uint64 // the last that is closed
+	closings proof.Closings
+	size     int
+	// urgent means that somebody waits for this header. Otherwise it waits for the heartbeat.
+	urgent bool
+}
+
+// compose executes and returns the next header, over as many rounds as can be closed, or nil if it is too soon.
+func (s *Sealer) compose() *candidate {
+	h, state, at := s.open, s.parts.State, s.env.Log.Epoch()
+	now := max(s.parts.Pace.Now().UnixNano(), state.Time()+1)
+	made := s.closeRounds(at.RoundAt(s.env.Params, time.Unix(0, now)))
+	closesAny := made.round > at.Round
+	heartbeat := s.env.Await(h.since.Add(s.env.Timing.Heartbeat)) || h.number == 1
+	if !made.urgent && !heartbeat && !(closesAny && h.view > 0) {
+		return nil
+	}
+	header := proof.Header{
+		Height: h.number, Previous: state.HeadHash(), Epoch: at.Plan.Epoch, Round: made.round, Time: now, Proposer: s.env.Self,
+	}
+	for _, r := range s.rejoiners {
+		header.Hailed = header.Hailed.With(r.nonce)
+	}
+	if state.OpensEpoch() {
+		header.Reveal = s.env.Voter.Sign(epoch.RevealMessage(s.env.Network, header.Epoch))
+	}
+	batches := make([]*ledger.Batch, len(made.closings))
+	for i := range made.closings {
+		batches[i] = s.parts.Slots.Batch(made.closings[i].Digest)
+	}
+	block, err := state.Execute(header, made.closings, batches)
+	if err != nil { // it was put together from checked parts
+		s.env.Stop(err)
+		return nil
+	}
+	s.parts.Pace.SawTime(s.env.Now) // the log's clock comes round to its leader's
+	c := h.add(&wire.Candidate{Header: block.Header, Closings: made.closings})
+	c.checked = true
+	return c
+}
+
+// closeRounds closes the rounds that are due, up to the first with a slot that must be waited for.
+func (s *Sealer) closeRounds(due uint64) composition {
+	h, at, params := s.open, s.env.Log.Epoch(), s.env.Params
+	if h.abandoned != nil {
+		return composition{round: h.abandoned.round, closings: h.abandoned.closings, urgent: true}
+	}
+	made, horizon := composition{round: at.Round}, s.env.Horizon()
+	limit := min(due, horizon, at.Plan.LastRound)
+	// A height that has failed under several leaders gets a header that needs nothing of any committee.
+	if h.replica.Failures() > pbft.SealViews {
+		made.round, made.urgent = limit, true
+	}
+	for made.round < limit {
+		if !s.closeRound(&made) {
+			break
+		}
+	}
+	if made.round == due && h.number > 1 {
+		s.env.Wake(s.parts.Pace.Due(due + 1))
+	}
+	// After a stall, the rounds that never came into the window are passed. The next epoch's go under its own header.
+	if made.round == limit && due > horizon && (limit == horizon || due > horizon+params.Window) {
+		made.round = due
+	}
+	made.urgent = made.urgent || made.round >= min(at.Plan.LastRound, at.Round+params.Window/2)
+	return made
+}
+
+// closeRound adds the next round to a composition, and returns false if it cannot be added yet.
+func (s *Sealer) closeRound(made *composition) bool {
+	round, at := made.round+1, s.env.Log.Epoch()
+	next, stalled := *made, at.Stalled()
+	next.round, next.closings = round, slices.Clip(made.closings)
+	for lane := range int(s.env.Params.Wave) {
+		c := s.env.Params.CommitteeAt(round, lane)
+		slot := s.parts.Slots.Get(round, c)
+		closing, closed := s.closeSlot(round, c, slot)
+		switch {
+		case !closed:
+			return false
+		case closing.HasBatch():
+			batch := s.parts.Slots.Batch(closing.Digest)
+			next.size += batch.Size()
+			next.urgent = next.urgent || !batch.Empty() || stalled.Has(c) || closing.View != at.Views[c]
+		case closing.State == proof.Fenced:
+			next.urgent = next.urgent || slot.HasWork() || !stalled.Has(c)
+		default:
+			continue
+		}
+		next.closings = append(next.closings, closing)
+	}
+	if next.size > proof.MaxBlockBytes {
+		return false
+	}
+	*made = next
+	return true
+}
+
+// closeSlot returns how a slot would be closed now, with no state if it is passed, or false if it must be waited for.
+func (s *Sealer) closeSlot(round uint64, committee int, slot slots.Slot) (closing proof.Closing, closed bool) {
+	at, pace := s.env.Log.Epoch(), s.parts.Pace
+	closing = proof.Closing{Round: round, Committee: uint16(committee)}
+	seen := slot.Proposed != nil || slot.Certificate != nil
+	if at.Benched(committee) || slot.Passed && !seen {
+		return closing, true
+	}
+	if certificate := slot.Certificate; certificate != nil {
+		batch := s.parts.Slots.Batch(certificate.Digest)
+		if batch == nil {
+			s.parts.Fetcher.NeedBatch(certificate.Statement)
+		} else if slots.Names(&certificate.Statement, batch) && s.parts.Committee.MayCommit(certificate.Statement) {
+			closing.State, closing.View, closing.Digest = proof.Ordered, certificate.View, certificate.Digest
+			return closing, true
+		}
+	}
+	due := pace.Due(round)
+	deadline := due.Add(pace.Grace())
+	switch stalled := at.Stalled().Has(committee); {
+	case stalled && !seen: // writers go round it, so it gets no more time than the others take anyway
+		deadline = due.Add(pace.Spread())
+	case stalled && !slot.HasWork():
+		deadline = deadline.Add(-s.env.Timing.Grace / 2)
+	case seen:
+		deadline = env.Latest(due, s.listeningSince).Add(pace.Grace())
+	}
+	if !s.env.Await(deadline) {
+		return closing, false
+	}
+	if seen || due.After(s.listeningSince.Add(s.env.Timing.Grace)) {
+		closing.State = proof.Fenced
+	}
+	return closing, true
+}
+
+// propose sends the header that this leader has just prepared.
+func (s *Sealer) propose(c *candidate, endorsers proof.Committees) {
+	h := s.open
+	statement := c.header.Statement(proof.Prepare, h.view)
+	draft := &wire.Draft{
+		Candidate: wire.Candidate{Header: c.header, Closings: c.closings}, View: h.view,
+		Signature: s.env.Identity.Sign(statement.ProposalMessage(s.env.Network)),
+	}
+	if head := s.env.Log.Head(); head != nil {
+		draft.Previous = &head.Seal
+	}
+	for _, closing := range c.closings {
+		slot := s.parts.Slots.Get(closing.Round, int(closing.Committee))
+		if closing.HasBatch() && endorsers != 0 && slot.Certificate != nil {
+			lateness := s.parts.Pace.SawCertificate(closing.Round, slot.CertifiedAt)
+			draft.Prepared = append(draft.Prepared, wire.Prepared{Certificate: *slot.Certificate, Lateness: lateness})
+		}
+	}
+	s.noteDraft(draft)
+	statement.Endorsers = endorsers
+	s.tree.Announce(draft, statement)
+}
+
+// abandoned is what a leader's second try says in place of the header that it gave up: the same rounds, without any
+// batch. It thus needs no committee, and cannot fail in the same way.
+type abandoned struct {
+	round    uint64
+	closings proof.Closings
+}
+
+// retryIfWithheld gives up this leader's header if all that it lacks is the commit of some committees. It does so
+// shortly before the voters would give up on the leader.
+func (s *Sealer) retryIfWithheld() {
+	h, plan := s.open, s.parts.Grids.Current.Plan
+	if !h.accepted || !h.replica.MayRetry() || h.replica.Highest(h.number) != nil || h.replica.Lock(h.number) != nil {
+		return
+	}
+	if !s.env.Await(h.draftAt.Add(s.patience() * 2 / 3)) {
+		return
+	}
+	fleet, heard := h.replica.Group, h.replica.Heard(proof.Prepare, h.number)
+	lacking, voters := plan.Lacking(fleet, h.draft.Header.Endorsers, heard), heard.Count()
+	for c := range lacking.All() {
+		for _, id := range plan.Committees[c].Members {
+			if !heard.Has(fleet.Seat(id)) {
+				voters++ // it may vote for a header without its committee's slot
+			}
+		}
+	}
+	if lacking == 0 || voters < fleet.Quorum() {
+		return
+	}
+	h.abandoned = &abandoned{round: h.draft.Header.Round}
+	state := proof.Withheld // a header may bench only one
+	for _, closing := range h.draft.Closings {
+		if closing.HasBatch() && lacking.Has(int(closing.Committee)) {
+			closing, state = proof.Closing{Round: closing.Round, Committee: closing.Committee, State: state}, proof.Fenced
+		}
+		if !closing.HasBatch() {
+			h.abandoned.closings = append(h.abandoned.closings, closing)
+		}
+	}
+	s.env.Event("second_try", "height %d: %d committees have not committed", h.number, lacking.Count())
+	h.replica.Retry()
+}

@@ -1,0 +1,276 @@
+package validator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/committee"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Receive hands a message from an authenticated peer to the part that it is for. It ignores those that are served
+// from disk. No part calls back here, so a message is never handled inside another.
+func (v *Validator) Receive(now time.Time, from wire.Peer, m wire.Message) {
+	v.env.Now = now
+	if v.env.Stopped() || !v.peers.Admit(from, m) {
+		return
+	}
+	if from.Role != wire.Validator {
+		v.fromClient(from, m)
+		return
+	}
+	v.timeBatch(ledger.ValidatorID(from.ID), m)
+	v.fromValidator(ledger.ValidatorID(from.ID), m)
+}
+
+func (v *Validator) fromClient(from wire.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Hello:
+		v.pool.OnHello(from, false, m)
+	case *wire.Submit:
+		// Nobody may spend another processor's share of a batch, even with its true bundles.
+		foreign := func(b *ledger.Bundle) bool { return from.Role != wire.Processor || uint16(b.ID.Processor) != from.ID }
+		if !slices.ContainsFunc(m.Bundles, foreign) {
+			v.onSubmit(from, m)
+		}
+	}
+}
+
+func (v *Validator) onSubmit(from wire.Peer, m *wire.Submit) {
+	var member *committee.Member
+	if plan := v.state.Epoch().PlanAt(m.Round); plan != nil {
+		member = v.seats.of(v.grids.Of(plan.Epoch))
+	}
+	if m.Round != 0 && member != nil {
+		member.Book(from, m)
+		return
+	}
+	for _, b := range m.Bundles {
+		if m.Round == 0 {
+			v.pool.Watch(b)
+		} else {
+			v.env.Reply(from, &wire.Booking{Number: b.ID.Number, Round: m.Round})
+		}
+	}
+}
+
+// timeBatch shows the pacemaker a batch that has come the usual way, even one that is too late to be of use.
+func (v *Validator) timeBatch(from ledger.ValidatorID, m wire.Message) {
+	p, isProposal := m.(*wire.Proposal)
+	if !isProposal || p.Batch == nil || v.grids.Of(p.Term) == nil || !v.env.Params.HasSlot(int(p.Committee), p.Sequence) {
+		return
+	}
+	member := v.seats.in(p.Instance)
+	if member != nil && from == member.Leader() || member == nil && v.spreader.IsSource(from, p.Instance) {
+		v.pace.SawBatch(int(p.Committee), p.Sequence)
+	}
+}
+
+func (v *Validator) fromValidator(from ledger.ValidatorID, m wire.Message) {
+	var err error
+	switch instance, round, ok := subject(m); {
+	case !ok:
+		err = v.onService(from, m)
+	case instance.Committee == proof.Fleet:
+		err = v.onSealMessage(from, m, instance.Term)
+	default:
+		err = v.onCommitteeMessage(from, m, instance, round)
+	}
+	if errors.Is(err, env.ErrEarly) {
+		v.early.Add(from, m)
+	} else if err != nil {
+		v.peers.Shun(from, fmt.Errorf("%s: %w", wire.Name(m), err))
+	}
+}
+
+// subject returns the instance that a message belongs to, and the round if it is about one slot.
+func subject(m wire.Message) (instance proof.Instance, round uint64, ok bool) {
+	switch m := m.(type) {
+	case *wire.Proposal:
+		return m.Instance, m.Sequence, true
+	case *wire.Pass:
+		return m.Instance, m.Round, true
+	case *wire.Vote:
+		return m.Instance, m.Sequence, true
+	case *wire.Certified:
+		return m.Instance, m.Sequence, true
+	case *wire.NewView:
+		return m.Instance, 0, true
+	case *wire.Behind:
+		return m.Instance, 0, true
+	case *wire.Subscribe:
+		return m.Instance, 0, true
+	case *wire.Draft:
+		return proof.Instance{Committee: proof.Fleet, Term: m.Header.Height}, 0, true
+	case *wire.Relay:
+		return subject(m.Inner)
+	}
+	return proof.Instance{}, 0, false
+}
+
+func (v *Validator) onSealMessage(from ledger.ValidatorID, m wire.Message, height uint64) error {
+	open := v.state.Height() + 1
+	vote, isVote := m.(*wire.Vote)
+	switch {
+	case height > open:
+		v.syncer.SuspectLag(from)
+	case height < open && isVote && vote.Phase >= proof.Complaint: // the sender has missed a seal
+		v.env.Send(from, v.status(ledger.Nonce{}))
+	case !v.state.Roster().Has(from):
+		return nil
+	}
+	return v.sealer.Receive(from, m, height)
+}
+
+func (v *Validator) onCommitteeMessage(from ledger.ValidatorID, m wire.Message, instance proof.Instance, round uint64) error {
+	g, params, c := v.grids.Of(instance.Term), v.env.Params, int(instance.Committee)
+	switch {
+	case c >= int(params.Committees) || round != 0 && !params.HasSlot(c, round):
+		return env.ErrMalformed
+	case instance.Term < v.grids.Current.Plan.Epoch || round != 0 && round <= v.env.Round():
+		return nil
+	case g == nil || round > v.env.Horizon():
+		return env.ErrEarly
+	case round != 0 && (round < g.Plan.FirstRound || round > g.Plan.LastRound):
+		return env.ErrMalformed
+	case !v.state.Roster().Has(from):
+		return nil
+	}
+	member := v.seats.in(instance)
+	switch m := m.(type) {
+	case *wire.Relay:
+		return env.ErrMalformed
+	case *wire.Subscribe:
+		v.spreader.OnSubscribe(from, m)
+		return nil
+	case *wire.Pass:
+		if round != 0 {
+			v.sealer.OnPass(from, m)
+		}
+		return nil
+	case *wire.Proposal:
+		if round == 0 || m.Phase != proof.Prepare || m.Endorsers != 0 {
+			return env.ErrMalformed
+		}
+		if member == nil {
+			return v.spreader.OnProposal(from, m)
+		}
+	case *wire.Certified:
+		if member == nil && round != 0 {
+			return v.sealer.OnCertificate(from, &m.Certificate)
+		}
+	}
+	if member == nil {
+		return nil
+	}
+	return member.Receive(from, m)
+}
+
+// onService handles the messages that belong to no instance of PBFT.
+func (v *Validator) onService(from ledger.ValidatorID, m wire.Message) error {
+	isMember := v.grids.Current.Sits(from, v.grids.Current.Self.Row)
+	switch m := m.(type) {
+	case *wire.Want:
+		if found := cmp.Or(v.sealer.Find(m.Digest), v.spreader.Find(m.Digest)); found != nil {
+			v.env.Send(from, found)
+		}
+	case *wire.Found:
+		if m.Batch != nil {
+			v.spreader.OnBatch(from, m.Batch)
+		} else if m.Candidate != nil {
+			return v.sealer.OnHeader(from, m.Candidate)
+		}
+	case *wire.Submit:
+		if isMember && m.Round == 0 {
+			v.onSubmit(wire.ToValidator(from), m)
+		}
+	case *wire.Hello:
+		if !m.Forwarded {
+			v.env.Send(from, v.status(m.Nonce))
+		}
+		v.pool.OnHello(wire.ToValidator(from), isMember, m)
+	case *wire.RejoinRequest:
+		if v.state.Roster().Has(from) {
+			v.sealer.OnRejoinRequest(from, m)
+		}
+	case *wire.Alive:
+		v.sealer.OnAlive(from, m)
+	case *wire.Status:
+		return v.onStatus(from, m)
+	case *wire.Blocks:
+		v.syncer.OnBlocks(from, m)
+	case *wire.Refusal:
+		v.syncer.OnRefusal(from, m)
+	}
+	return nil
+}
+
+func (v *Validator) status(nonce ledger.Nonce) *wire.Status {
+	return &wire.Status{
+		Nonce: nonce, Head: v.state.Head(), Amendments: v.state.Roster().Amendments, Prepared: v.sealer.Status().Prepared,
+	}
+}
+
+func (v *Validator) onStatus(from ledger.ValidatorID, m *wire.Status) error {
+	height := uint64(0)
+	if m.Head != nil {
+		height = m.Head.Header.Height
+	}
+	switch own := v.state.Height(); {
+	case height < own:
+		return nil
+	case height == own:
+		return v.rejoiner.OnLevelStatus(from, m)
+	}
+	restore, err := v.syncer.OnHead(from, m)
+	if restore {
+		v.ahead = m.Head
+	}
+	if err == nil && height == v.state.Height()+1 {
+		err = v.sealer.OnSeal(&m.Head.Seal)
+	}
+	return err
+}
+
+// present is all that can make an early message timely.
+type present struct {
+	height, epoch uint64
+	nextKnown     bool // the next epoch may order too
+	sealLeader    ledger.ValidatorID
+	views         [3]view // of the seal, and of this validator's committees
+}
+
+type view struct {
+	number uint32
+	active bool
+}
+
+func (v *Validator) present() present {
+	sealing := v.sealer.Status()
+	p := present{height: v.state.Height(), epoch: v.grids.Current.Plan.Epoch, sealLeader: sealing.Leader}
+	p.nextKnown = v.grids.Next != nil
+	p.views[0] = view{sealing.View, sealing.Active}
+	for i, m := range v.seats.members {
+		p.views[1+i].number, p.views[1+i].active = m.View()
+	}
+	return p
+}
+
+// retryEarly handles again the messages that came too soon, if the present has moved.
+func (v *Validator) retryEarly() {
+	if v.present() == v.triedAt {
+		return
+	}
+	v.triedAt = v.present()
+	for _, kept := range v.early.Take() {
+		if !v.peers.Shunned(kept.From) {
+			v.fromValidator(kept.From, kept.Message)
+		}
+	}
+}
