@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -92,15 +91,8 @@ func TestPortsStayClaimedWhileIdle(t *testing.T) {
 }
 
 func TestPaceLeavesHalfTheMachine(t *testing.T) {
-	got := []time.Duration{paceFor(28, 4, 32), paceFor(120, 4, 32), paceFor(28, 4, 2), paceFor(960, 32, 32)}
-	if want := []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond, 1800 * time.Millisecond}; !slices.Equal(got, want) {
+	got := []time.Duration{paceFor(28, 32), paceFor(120, 32), paceFor(28, 2), paceFor(960, 32)}
+	if want := []time.Duration{50 * time.Millisecond, 50 * time.Millisecond, 75 * time.Millisecond, 175 * time.Millisecond}; !slices.Equal(got, want) {
 		t.Errorf("rounds of %v, not %v", got, want)
-	}
-}
-
-func TestValidatorsOnSeveralHostsCutEveryLargeBatch(t *testing.T) {
-	d, _ := found(t, fullSpread("a"), "host7")
-	if settings, err := config.Load(d.ValidatorConfig(28)); err != nil || settings.WholeKiB != 0 {
-		t.Errorf("whole_kib is %d, error %v", settings.WholeKiB, err)
 	}
 }

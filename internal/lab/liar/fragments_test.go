@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/erasure"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -18,6 +19,7 @@ func TestLiesReachBatchesThatAreCut(t *testing.T) {
 	plan := n.Sealer().State.Epoch().Plan
 	members, self := plan.Committees[0].Members, plan.Committees[0].Leader(0)
 	batch := &ledger.Batch{Epoch: plan.Epoch, Round: 1, Bundles: []*ledger.Bundle{n.Writer(0, 1).Bundle(testnet.Transfer(1, "0:1", "0:2", 1))}}
+	slot := proof.Statement{Instance: proof.Instance{Term: plan.Epoch}, Phase: proof.Prepare, Sequence: 1}
 	for lie, want := range map[string]struct{ genuine, rival bool }{
 		"censor": {genuine: true}, "withhold": {genuine: true}, "equivocate": {true, true}, "forge": {rival: true},
 	} {
@@ -26,7 +28,7 @@ func TestLiesReachBatchesThatAreCut(t *testing.T) {
 			t.Fatal(err)
 		}
 		l.config, l.plan = validator.Config{Self: self, Identity: n.Identities[self]}, plan
-		parts, err := l.propose(proof.Statement{Instance: proof.Instance{Term: plan.Epoch}, Phase: proof.Prepare, Sequence: 1}, batch).Cut(len(members))
+		parts, err := erasure.Cut(l.propose(slot, batch), len(members))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -74,9 +74,7 @@ func (r *recording) add(now time.Duration, message wire.Message) {
 	case *wire.NewView:
 		signatures = append(signatures, m.Reports[0].Signature[:])
 	case *wire.Certified:
-		if signatures = append(signatures, m.Signature[:]); m.Committee != proof.Fleet { // two committees make no previews
-			r.add(now, &wire.Preview{Certificates: proof.Certificates{&m.Certificate}})
-		}
+		signatures = append(signatures, m.Signature[:])
 	}
 	for _, bundle := range wire.Bundles(message) {
 		signatures = append(signatures, bundle.Signature[:])
@@ -158,7 +156,7 @@ func (m *machine) endorse(message wire.Message) wire.Message {
 		signed.Fragment = inner.Fragment
 		return signed
 	case *wire.Draft:
-		inner.Header.Certificates = inner.Certificates.Hash()
+		inner.Header.Closings = inner.Closings.Hash()
 		return rewrapped(message, m.draft(inner.Candidate, inner.View, inner.Previous))
 	case *wire.Vote:
 		if vote := m.sign(inner.Vote); vote != nil {

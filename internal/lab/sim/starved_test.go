@@ -45,8 +45,8 @@ func (w *world) starve() time.Duration {
 		return ""
 	})
 	for _, m := range w.machines {
-		if floor := m.floor(); floor.Epoch > 0 {
-			w.fail("%s had no nonce sealed until epoch %d", m.name, floor.Epoch)
+		if floor := m.floor(); floor.Round > w.shape.EpochRounds {
+			w.fail("%s may not order until round %d, after the first epoch", m.name, floor.Round)
 		}
 	}
 	w.await("voting", func() string { return w.laggard(0) })

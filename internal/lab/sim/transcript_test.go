@@ -81,7 +81,7 @@ func (s *script) found(t *testing.T, d *datadriven.TestData) {
 	}
 	s.runFor(round / 4) // to a lull between two rounds
 	at := s.referee.head().Epoch
-	fmt.Fprintf(&s.out, "the seal is led by v%d, then v%d, then v%d\n", at.SealLeaderOf(0), at.SealLeaderOf(1), at.SealLeaderOf(2))
+	fmt.Fprintf(&s.out, "the seal is led by v%d, then v%d, then v%d\n", at.SealLeaderAfter(0), at.SealLeaderAfter(1), at.SealLeaderAfter(2))
 	for c, committee := range at.Plan.Committees {
 		fmt.Fprintf(&s.out, "c%d is led by %v in turn\n", c, committee.Succession)
 	}

@@ -28,11 +28,9 @@ func TestSealedBlocksVerifyAndReplay(t *testing.T) {
 		for _, sealed := range s.Blocks {
 			var b proof.Block
 			must(canon.Decode(canon.Encode(sealed), &b))
-			claims, err := state.Claims(&b.Header, b.Certificates(), nil)
-			must(err)
-			must(proof.VerifyClaims(n.Scheme, claims...))
+			must(proof.VerifyClaims(n.Scheme, state.Claims(&b.Header)...))
 			must(b.Verify(n.Scheme, state.Roster()))
-			_, err = state.Replay(&b)
+			_, err := state.Replay(&b)
 			must(err)
 		}
 		if got := state.AllBalances()[1][1]; got != 40 || state.Books().Position != 21 {
