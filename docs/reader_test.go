@@ -60,7 +60,7 @@ var layouts = map[string]string{
 	"Party":     "name:text key:hex",
 	"Validator": "operator:2 region:text address:text identity:hex vote_key:hex possession:hex removed:bool",
 	"Processor": ":Party accounts:4 opening_balance:8 profiles:*hex",
-	"Params":    "committees:2 committee_size:2 round_ns:8 window:8 epoch_rounds:8 checkpoint_epochs:8 batch_bytes:4",
+	"Params":    "committees:2 committee_size:2 wave:2 round_ns:8 window:8 epoch_rounds:8 checkpoint_epochs:8 batch_bytes:4",
 	"Genesis": "version:1 name:text params:Params quota:Quota threshold:2 operators:*Party validators:*Validator processors:*Processor " +
 		"authority:Party auditors:*Party",
 	"Change": "id:2 :Validator", "QuotaChange": "processor:2 :Quota", "OperatorKey": "id:2 key:hex",
@@ -71,10 +71,10 @@ var layouts = map[string]string{
 	"Rejection": "index:2 outcome:outcome", "Resolution": "index:2 hold:Hold", "Attestation": "index:2 balance:Balance",
 	"Hold": "position:8 from:account to:account amount:8 until_ns:8", "Balance": "available:8 held:8 frozen:bool",
 	"Result":    "skip:bool first:8 accounts:4 rejections:?Rejection resolutions:?Resolution attestations:?Attestation",
-	"Statement": "committee:2 term:8 phase:1 view:4 sequence:8 digest:hex", "Certificate": ":Statement signers:bytes signature:hex",
-	"Slot": "round:8 committee:2 members:*2 certificate:bool certificate:Certificate", "Checkpoint": "height:8 root:hex",
-	"Header": "height:8 previous:hex epoch:8 round:8 time_ns:8 proposer:2 reveal:hex position:8 certificates:hex slots:hex " +
-		"tips:hex nonces:hex lapses:hex roster:hex next_roster:hex plan:hex checkpoint:Checkpoint hailed:bytes",
+	"Statement": "committee:2 term:8 phase:1 view:4 sequence:8 digest:hex endorsers:8", "Certificate": ":Statement signers:bytes signature:hex",
+	"Slot": "round:8 committee:2 state:1 view:4 digest:hex members:*2", "Checkpoint": "height:8 root:hex",
+	"Header": "height:8 previous:hex epoch:8 round:8 time_ns:8 proposer:2 reveal:hex position:8 closings:hex endorsers:8 stalled:8 " +
+		"slots:hex tips:hex nonces:hex lapses:hex roster:hex next_roster:hex schedule:hex checkpoint:Checkpoint hailed:bytes",
 }
 
 var outcomes = []string{
@@ -220,7 +220,7 @@ func voted(network []byte, group []any, certificate object) bool {
 		}
 	}
 	message, n := hash("vote", network, encode("Statement", map[string]any(certificate))), len(group)
-	return len(keys) > (n+(n-1)/3)/2 && new(blst.P1Affine).Uncompress(certificate.hex("signature")).
+	return len(keys) >= quorum(n) && new(blst.P1Affine).Uncompress(certificate.hex("signature")).
 		FastAggregateVerify(true, keys, message, []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"))
 }
 
@@ -265,14 +265,32 @@ func TestASecondReaderVerifiesTheReceipts(t *testing.T) {
 			}
 			roster, fleet = hash("amendment", encode("Amendment", a)), append(fleet, amendment.list("validators")...)
 		}
-		var members []any
-		for _, id := range proof.at("slot").list("members") {
-			members = append(members, fleet[number(id)])
-		}
 		same(t, "the roster", roster, proof.at("header").hex("roster"))
-		same(t, "the votes", voted(network, fleet, proof.at("seal")) && voted(network, members, proof.at("slot").at("certificate")), true)
+		same(t, "the votes", voted(network, fleet, proof.at("seal")) && voted(network, fleet, proof.at("endorsement")), true)
+		checkEndorsed(t, proof)
 	}
 }
+
+// checkEndorsed checks what the two certificates say, and that a quorum of the slot's committee is in the endorsement.
+// No validator of the vectors is removed, so a validator's number is its place in the fleet.
+func checkEndorsed(t *testing.T, proof object) {
+	header, slot, endorsement := proof.at("header"), proof.at("slot"), proof.at("endorsement")
+	says := func(c object) []any {
+		return []any{c["committee"], c["term"], c["sequence"], c["digest"], c["phase"], c["endorsers"]}
+	}
+	height, digest := header["height"], proof.at("seal")["digest"]
+	same(t, "the seal", says(proof.at("seal")), []any{65535, height, height, digest, 2, 0})
+	same(t, "the endorsement", says(endorsement), []any{65535, height, height, digest, 1, header["endorsers"]})
+	same(t, "the slot's state", slot["state"], 1)
+	same(t, "the committee's bit", number(header["endorsers"])>>number(slot["committee"])&1, 1)
+	signed, members := 0, slot.list("members")
+	for _, id := range members {
+		signed += int(endorsement.hex("signers")[number(id)/8] >> (number(id) % 8) & 1)
+	}
+	same(t, "the committee's quorum", signed >= quorum(len(members)), true)
+}
+
+func quorum(n int) int { return (n+(n-1)/3)/2 + 1 }
 
 func TestASecondReaderFindsALapseUnderItsHeader(t *testing.T) {
 	receipt := parse("receipt-lapse.json")
@@ -320,13 +338,10 @@ func (r *logReader) bundle(in *input, result input) (label, leaf []byte) {
 	return label, leaf
 }
 
-func (r *logReader) slot(in *input) (leaf []byte) {
+func (r *logReader) slot(in *input) (closing, leaf []byte) {
 	start := *in
-	var digest []byte
-	in.take(10)
-	if in.take(2 * in.uint(4)); in.uint(1) == 1 {
-		digest, _, _ = in.take(55)[23:], in.bytes(), in.take(48)
-	}
+	closing = in.take(47)
+	in.take(2 * in.uint(4))
 	slot, results := in.since(start), make([][]byte, in.uint(4))
 	for i := range results {
 		start = *in
@@ -345,9 +360,9 @@ func (r *logReader) slot(in *input) (leaf []byte) {
 			label, leaf := r.bundle(in, result)
 			batch, results[i] = append(batch, label), leaf
 		}
-		same(r.t, "a batch's digest", hash("batch", batch...), digest)
+		same(r.t, "a batch's digest", hash("batch", append(batch, in.take(16))...), closing[15:])
 	}
-	return hash("slot", merkleRoot(results), slot)
+	return closing, hash("slot", merkleRoot(results), slot)
 }
 
 func TestASecondReaderReadsTheLog(t *testing.T) {
@@ -357,24 +372,26 @@ func TestASecondReaderReadsTheLog(t *testing.T) {
 	for raw, seals := input(vector("log.raw")), input(vector("log.raw.seals")); len(raw) > 0; {
 		block := input(raw.bytes())
 		start := block
-		block.take(419)
+		block.take(435)
 		block.bytes() // the hailed nonces
 		header := block.since(start)
 		same(t, "the previous header", header[9:41], previous)
 		previous = hash("header", header)
 		same(t, "the sealed digest", seals.bytes()[23:55], previous)
-		var slots, tips, lapses [][]byte
+		var closings, slots, tips, lapses [][]byte
 		for range block.uint(4) {
-			slots = append(slots, r.slot(&block))
+			closing, leaf := r.slot(&block)
+			closings, slots = append(closings, closing), append(slots, leaf)
 		}
+		same(t, "the closings", hash("closings", integer(4, uint64(len(closings))), slices.Concat(closings...)), header[123:155])
 		for range block.uint(4) {
 			tips = append(tips, hash("tip", block.take(108)))
 		}
 		for range block.uint(4) {
 			lapses = append(lapses, hash("lapse", block.take(36)))
 		}
-		same(t, "the lapses", merkleRoot(lapses), header[251:283])
-		same(t, "the roots, and what is left", slices.Concat(merkleRoot(slots), merkleRoot(tips), block), header[155:219])
+		same(t, "the lapses", merkleRoot(lapses), header[267:299])
+		same(t, "the roots, and what is left", slices.Concat(merkleRoot(slots), merkleRoot(tips), block), header[171:235])
 	}
 	same(t, "the history", r.history, string(vector("history.csv")))
 	same(t, "the log's hash", hash("log", previous, encode("8", steps["last_position"])), steps.hex("log_hash"))

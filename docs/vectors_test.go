@@ -55,7 +55,8 @@ func story() (s *testnet.Sealer, busy, amended, answers *proof.Block) {
 			Operators:  []ledger.OperatorKey{{ID: 3, Key: operator.Key}}, Threshold: 4,
 		}),
 	)}}).Block
-	s.Commit(testnet.Content{Rounds: 2, Fenced: []int{0}, Nil: []int{1}})
+	s.Commit(testnet.Content{Rounds: 2, Fenced: []int{0}, Passed: []int{1}})
+	s.EndEpoch() // the plan of this epoch was drawn before the amendment was logged
 
 	own := testnet.Account("65535:0")
 	amended = s.Seal(authority.Bundle(
@@ -114,7 +115,7 @@ func steps(r *proof.Receipt, report *audit.Report) map[string]any {
 		"network": report.Network, "last_position": report.Position, "log_hash": report.LogHash,
 		"entry": canon.Hex(r.Entry.Append(nil)), "run_leaf": ledger.RunLeaf(e.Run),
 		"label": encoding(&e.Bundle), "label_hash": e.Bundle.Digest(), "result": encoding(&e.Result), "result_leaf": e.Result.Leaf(&e.Bundle),
-		"slot": encoding(&e.Slot), "slot_vote_message": e.Slot.Certificate.Message(report.Network),
+		"slot": encoding(&e.Slot), "endorsement": encoding(e.Endorsement), "endorsement_vote_message": e.Endorsement.Message(report.Network),
 		"header": encoding(&e.Header), "header_hash": e.Header.Hash(), "seal": encoding(&e.Seal), "seal_vote_message": e.Seal.Message(report.Network),
 	}
 }

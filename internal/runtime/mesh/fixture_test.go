@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const patience = 30 * time.Second
@@ -67,7 +68,7 @@ func (e *ears) next() delivery {
 func (e *ears) expect(n uint64) wire.Peer {
 	e.t.Helper()
 	d := e.next()
-	if m, ok := d.message.(*wire.Subscribe); !ok || m.Epoch != n {
+	if m, ok := d.message.(*wire.Subscribe); !ok || m.Term != n {
 		e.t.Fatalf("got a %s from %v, want note %d", wire.Name(d.message), d.from, n)
 	}
 	return d.from
@@ -87,7 +88,7 @@ func (e *ears) awaitLink(peer wire.Peer, up bool) {
 	}
 }
 
-func note(n uint64) wire.Message { return &wire.Subscribe{Epoch: n} }
+func note(n uint64) wire.Message { return &wire.Subscribe{Instance: proof.Instance{Term: n}} }
 
 // large returns a message of about a megabyte.
 func large(n uint64) wire.Message {

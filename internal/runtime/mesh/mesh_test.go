@@ -56,7 +56,7 @@ func TestCrossedDialsLoseNothingAndLeaveOneConnection(t *testing.T) {
 		seen := map[[2]uint64]bool{}
 		for range (validators - 1) * notes {
 			d := e.next()
-			seen[[2]uint64{uint64(d.from.ID), d.message.(*wire.Subscribe).Epoch}] = true
+			seen[[2]uint64{uint64(d.from.ID), d.message.(*wire.Subscribe).Term}] = true
 		}
 		if len(seen) != (validators-1)*notes {
 			t.Errorf("validator %d heard some note twice", id)

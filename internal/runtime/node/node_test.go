@@ -24,7 +24,7 @@ import (
 )
 
 func note(to ledger.ValidatorID, n uint64) wire.Envelope {
-	return wire.Envelope{To: wire.ToValidator(to), Message: &wire.Subscribe{Epoch: n}}
+	return wire.Envelope{To: wire.ToValidator(to), Message: &wire.Subscribe{Instance: proof.Instance{Term: n}}}
 }
 
 // holdFsync starts a node that has a record to save and then votes to cast, for validator 1 and for itself.
@@ -47,7 +47,7 @@ func holdFsync(t *testing.T) (f *fixture, other *peer, finish chan<- error) {
 	f.do(validator.Effects{Cast: []wire.Envelope{note(1, 2), note(0, 3)}})
 	await(t, began)
 	f.do(validator.Effects{Send: []wire.Envelope{note(1, 1)}})
-	if next[*wire.Subscribe](other).Epoch != 1 || len(f.received) > 0 {
+	if next[*wire.Subscribe](other).Term != 1 || len(f.received) > 0 {
 		t.Fatal("a vote left before its record was durable")
 	}
 	return f, other, result
@@ -56,7 +56,7 @@ func holdFsync(t *testing.T) (f *fixture, other *peer, finish chan<- error) {
 func TestVotesWaitForFsync(t *testing.T) {
 	f, other, finish := holdFsync(t)
 	finish <- nil
-	if own := await(t, f.received); next[*wire.Subscribe](other).Epoch != 2 || own.from != wire.ToValidator(0) {
+	if own := await(t, f.received); next[*wire.Subscribe](other).Term != 2 || own.from != wire.ToValidator(0) {
 		t.Error("the votes went astray")
 	}
 }
@@ -129,15 +129,15 @@ func TestSlowFollowerMissesNothingAndSlowsNobody(t *testing.T) {
 	f.current.Store(true)
 	slow, quick, genesis := f.connect(f.Processors[0]), f.connect(f.Processors[0]), proof.Cursor{Header: f.Roster.Network}
 	for _, p := range []*peer{slow, quick} {
-		if routes := ask[*wire.Routes](p, &wire.Follow{From: 1, Credits: true}); routes.Plan.Epoch != 0 {
-			t.Fatalf("the stream opened with epoch %d", routes.Plan.Epoch)
+		if routes := ask[*wire.Routes](p, &wire.Follow{From: 1, Credits: true}); routes.Schedule.Plan.Epoch != 0 {
+			t.Fatalf("the stream opened with epoch %d", routes.Schedule.Plan.Epoch)
 		}
 	}
 	at := genesis
 	for range 40 { // an epoch each, and far more than memory and the slow one's socket hold
 		f.pay(8, ledger.MaxEntries)
 		var routes *wire.Routes
-		if at, routes = f.follow(quick, at, f.sealer.State.Height()); routes == nil || routes.Plan.Hash() != f.sealer.State.Head().Header.Plan {
+		if at, routes = f.follow(quick, at, f.sealer.State.Height()); routes == nil || routes.Schedule.Hash() != f.sealer.State.Head().Header.Schedule {
 			t.Fatalf("the new plan did not come before update %d", at.Height)
 		}
 	}
@@ -208,7 +208,7 @@ func TestPeersThatAskAndDoNotReadStarveNobody(t *testing.T) {
 func TestOperatorsPort(t *testing.T) {
 	f := start(t, Options{})
 	f.pay(2, 3)
-	f.commit(testnet.Content{Fenced: []int{0}, Nil: []int{1}})
+	f.commit(testnet.Content{Fenced: []int{0}, Passed: []int{1}})
 	if code, _ := f.get("/readyz", nil); code != http.StatusServiceUnavailable {
 		t.Errorf("/readyz gave %d before the node was current", code)
 	}

@@ -21,7 +21,7 @@ import (
 func BenchmarkVote(b *testing.B) {
 	sealer := testnet.New(testnet.Shape{Committees: 1}).Sealer()
 	slot := sealer.Seal(sealer.Traffic(1).Transfers(8, 220)...).Slots[0]
-	records := []wal.Record{&wal.Batch{Digest: slot.Certificate.Digest, Batch: slot.Batch}, new(wal.Accepted)}
+	records := []wal.Record{&wal.Batch{Digest: slot.Digest, Batch: slot.Batch}, new(wal.Accepted)}
 	for _, name := range []string{"alone", "backfill"} {
 		b.Run(name, func(b *testing.B) {
 			store, err := Open(b.TempDir(), Options{})

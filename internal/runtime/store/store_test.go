@@ -47,7 +47,7 @@ func TestBatchIsWrittenOnce(t *testing.T) {
 	store, err := Open(dir, Options{FS: fs})
 	must(t, err)
 	defer store.Close()
-	must(t, store.Append(&wal.Batch{Digest: block.Slots[0].Certificate.Digest, Batch: block.Slots[0].Batch}, &wal.Sealed{Block: block}))
+	must(t, store.Append(&wal.Batch{Digest: block.Slots[0].Digest, Batch: block.Slots[0].Batch}, &wal.Sealed{Block: block}))
 	if got, size := len(readFile(t, fs, newestSegment(t, fs))), len(canon.Encode(block)); got < size || got > size+1024 {
 		t.Fatalf("a block of %d bytes took %d", size, got)
 	}

@@ -90,14 +90,14 @@ func (s *story) add(c chain.Committed) {
 	b, h := c.Block, &c.Block.Header
 	for i, slot := range b.Slots {
 		if slot.Batch != nil && (int(h.Height)+i)%5 != 0 {
-			s.take(turn{save: []wal.Record{&wal.Batch{Digest: slot.Certificate.Digest, Batch: slot.Batch}}})
+			s.take(turn{save: []wal.Record{&wal.Batch{Digest: slot.Digest, Batch: slot.Batch}}})
 		}
 	}
 	// These outlive the block, and so must be carried into later segments.
 	lane := proof.Statement{Instance: proof.Instance{Term: h.Epoch + 1}, Phase: proof.Prepare, Sequence: h.Round + 3}
 	s.vote(lane, &wal.Entered{Statement: lane})
 	candidate := &wal.Candidate{}
-	candidate.Header, candidate.Certificates = *h, b.Certificates()
+	candidate.Header, candidate.Closings = *h, b.Closings()
 	s.vote(h.Statement(proof.Prepare, 0), candidate)
 	s.take(turn{save: []wal.Record{&wal.Prepared{Certificate: b.Seal}}, votes: true})
 	s.take(turn{save: []wal.Record{&wal.Sealed{Block: b}}, keep: catchup.Keep{Committed: []chain.Committed{c}}})

@@ -134,29 +134,33 @@ func TestBlocksOutOfPlaceAreLocated(t *testing.T) {
 // Even a fleet that seals them cannot pass off these blocks.
 func TestSealedLies(t *testing.T) {
 	for name, c := range map[string]struct {
-		lie      func(*testnet.Network, *proof.Filled, *proof.Header)
+		lie      func(*proof.Filled, *proof.Header)
+		absent   int // members of the committee who are not in the endorsement
 		position uint64
 	}{
-		"an overdraft": {func(_ *testnet.Network, slot *proof.Filled, _ *proof.Header) { slot.Results[0].Rejections = nil }, 3},
-		"too few votes": {func(n *testnet.Network, slot *proof.Filled, _ *proof.Header) {
-			slot.Certificate = n.Certify(proof.Group{Roster: n.Roster, Members: slot.Members}, slot.Certificate.Statement, 2)
-		}, 2},
-		"another committee": {func(n *testnet.Network, slot *proof.Filled, _ *proof.Header) {
-			slot.Members = []ledger.ValidatorID{0, 0, 0, 0}
-			n.Sign(proof.Group{Roster: n.Roster, Members: slot.Members}, slot.Certificate)
-		}, 2},
-		"a forged bundle": {func(n *testnet.Network, slot *proof.Filled, _ *proof.Header) {
+		"an overdraft":                   {lie: func(slot *proof.Filled, _ *proof.Header) { slot.Results[0].Rejections = nil }, position: 3},
+		"too few votes of the committee": {lie: func(*proof.Filled, *proof.Header) {}, absent: 2, position: 2},
+		"another committee":              {lie: func(slot *proof.Filled, _ *proof.Header) { slot.Members = []ledger.ValidatorID{0, 0, 0, 0} }, position: 2},
+		"a forged bundle": {lie: func(slot *proof.Filled, _ *proof.Header) {
 			slot.Batch.Bundles[0].Signature[0]++
-			slot.Certificate.Digest = slot.Batch.Digest()
-			n.Sign(proof.Group{Roster: n.Roster, Members: slot.Members}, slot.Certificate)
-		}, 2},
-		"a false position": {func(_ *testnet.Network, _ *proof.Filled, h *proof.Header) { h.Position++ }, 2},
+			slot.Digest = slot.Batch.Digest()
+		}, position: 2},
+		"a false position": {lie: func(_ *proof.Filled, h *proof.Header) { h.Position++ }, position: 2},
 	} {
-		s := testnet.New(testnet.Shape{Committees: 1}).Sealer()
+		s := testnet.New(testnet.Shape{Committees: 1, Reserves: 6}).Sealer()
 		b := s.Seal(s.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 600), testnet.Transfer(2, "0:1", "1:1", 600)))
-		c.lie(s.Network, &b.Slots[0], &b.Header)
+		fleet := proof.FleetOf(s.Network.Roster)
+		signers := proof.NewSigners(len(fleet.Members))
+		for seat, id := range fleet.Members {
+			if !slices.Contains(b.Slots[0].Members[:c.absent], id) {
+				signers.Add(seat)
+			}
+		}
+		c.lie(&b.Slots[0], &b.Header)
 		b.Summarize()
-		b.Seal = *s.Network.Certify(proof.FleetOf(s.Network.Roster), b.Header.Statement(proof.Commit, 0), 4)
+		b.Seal = *s.Network.Certify(fleet, b.Header.Statement(proof.Commit, 0), len(fleet.Members))
+		b.Endorsement = &proof.Certificate{Statement: b.Header.Statement(proof.Prepare, 0), Signers: signers}
+		s.Network.Sign(fleet, b.Endorsement)
 		if f := fault(t, options(s)); f.Position != c.position {
 			t.Errorf("%s: %v", name, f)
 		}
@@ -165,7 +169,8 @@ func TestSealedLies(t *testing.T) {
 
 func TestAFalseRevealIsRefused(t *testing.T) {
 	s := testnet.New(testnet.Shape{Committees: 1}).Sealer()
-	b := s.Seal()
+	s.Begin()
+	b := s.Blocks[0]
 	b.Header.Reveal[0]++
 	b.Seal = *s.Network.Certify(proof.FleetOf(s.Network.Roster), b.Header.Statement(proof.Commit, 0), 4)
 	if f := fault(t, options(s)); !strings.Contains(f.Problem, "signature") {

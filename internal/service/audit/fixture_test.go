@@ -18,14 +18,14 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// history seals mixed traffic, with fences, nil slots and long blocks, past the first checkpoint.
+// history seals mixed traffic, with fences, passed slots and long blocks, past the first checkpoint.
 func history(shape testnet.Shape, blocks int) *testnet.Sealer {
 	s := testnet.New(shape).Sealer()
 	traffic := s.Traffic(shape.Seed)
 	for i := range blocks {
 		switch i % 7 {
 		case 3:
-			s.Commit(testnet.Content{Fenced: []int{0}, Nil: []int{1}})
+			s.Commit(testnet.Content{Fenced: []int{0}, Passed: []int{1}})
 		default:
 			s.Commit(testnet.Content{Bundles: traffic.Mixed(3, 20), Rounds: uint64(i % 3)})
 		}

@@ -69,7 +69,7 @@ func TestVerdict(t *testing.T) {
 		"late: Committee 1 is holding up the log":                         func(p *picture) { seal(p, "fence"); seal(p, "batch") },
 		"2 of its 4 members are out of step, so it has no quorum":         func(p *picture) { seal(p, "fence"); lose(p, 4, 5) },
 		"bad: Nothing sealed for 9s: only 5 validators can vote":          func(p *picture) { stall(p); lose(p, 0, 1, 4) },
-		"bad: Nothing sealed for 9s: committee 1 is awaited":              func(p *picture) { stall(p); p.source.Awaited = []int{1} },
+		"bad: Nothing sealed for 9s: committee 1 is awaited":              func(p *picture) { stall(p); p.source.Stalled = []int{1} },
 		"bad: Nothing sealed for 9s: the seal is in view 0, after valida": stall,
 		"bad: No validator answers.":                                      func(p *picture) { p.heard = start.Add(-time.Minute) },
 	} {
@@ -112,7 +112,7 @@ func TestNonsenseFromAStatusPortIsHarmless(t *testing.T) {
 	p.addBlock(&node.Block{Height: 21, Slots: make([]node.Slot, 3)}, start)
 	p.setPlan(node.Plan{Epoch: 1}, small.Roster)
 	p.setPlan(node.Plan{Epoch: 1, Committees: []node.Committee{{}, {Members: []ledger.ValidatorID{9999}, Leader: 9999}}}, small.Roster)
-	p.source.Awaited = []int{-1, 77}
+	p.source.Stalled = []int{-1, 77}
 	seal(p, "fence")
 	if _, err := json.Marshal(p.view(start)); err != nil {
 		t.Error(err)

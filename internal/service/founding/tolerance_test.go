@@ -37,7 +37,7 @@ func TestNineDeadInEveryCommitteeNeverStallOne(t *testing.T) {
 		for range 30 {
 			state = nextEpoch(roster, state, down, random)
 			for c, committee := range state.Plan.Committees {
-				if certify(roster, &committee, down) == nil {
+				if attend(&committee, down) == (ledger.Attendance{}) {
 					t.Fatalf("seed %d: committee %d has no quorum in epoch %d", seed, c, state.Plan.Epoch)
 				}
 			}
