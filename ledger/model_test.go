@@ -148,7 +148,7 @@ func hashOf(books *ledger.Books) canon.Hash {
 }
 
 func (m *machine) commit(t *rapid.T) {
-	books, _ := m.state.Finish(rapid.Bool().Draw(t, "ends epoch"))
+	books := finish(m.state, rapid.Bool().Draw(t, "ends epoch"))
 	m.check(t)
 	m.state.Commit()
 	m.sealed, m.published, m.publishedHash = m.draft.clone(), books, hashOf(books)
@@ -159,7 +159,7 @@ func (m *machine) commit(t *rapid.T) {
 
 func (m *machine) undo(t *rapid.T) {
 	if rapid.Bool().Draw(t, "finished") {
-		m.state.Finish(true)
+		finish(m.state, true)
 	}
 	m.state.Begin(0)
 	m.draft = m.sealed.clone()
@@ -248,6 +248,15 @@ func executeAt(t interface{ Fatal(...any) }, s *ledger.State, time int64, endsEp
 		}
 		results = append(results, result)
 	}
-	s.Finish(endsEpoch)
+	finish(s, endsEpoch)
 	return results
+}
+
+// finish ends the draft. If it ends an epoch, every amendment so far comes into force.
+func finish(s *ledger.State, endsEpoch bool) *ledger.Books {
+	books, _ := s.Finish()
+	if endsEpoch {
+		s.BeginEpoch(books.Pending)
+	}
+	return books
 }

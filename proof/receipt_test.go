@@ -179,11 +179,10 @@ func TestNineteenOfThirtyAreNoQuorum(t *testing.T) {
 	b := s.Seal(n.Writer(0, 1).Swap)
 	committee, fleet := proof.Group{Roster: n.Roster, Members: b.Slots[0].Members}, proof.FleetOf(n.Roster)
 	for _, c := range []struct {
-		certificate, seal int
+		endorsement, seal int
 		valid             bool
 	}{{20, 20, true}, {19, 30, false}, {30, 19, false}} {
-		b.Slots[0].Certificate = n.Certify(committee, b.Slots[0].Certificate.Statement, c.certificate)
-		b.Summarize()
+		b.Endorsement = n.Certify(fleet, b.Endorsement.Statement, c.endorsement)
 		b.Seal = *n.Certify(fleet, b.Header.Statement(proof.Commit, 0), c.seal)
 		_, text := receiptAt(t, s, b, 1)
 		receipt, update := verifyJSON(n, text), proof.NewProver(b).Update(0, true).Verify(n.Scheme, n.Roster)

@@ -95,23 +95,6 @@ func TestAnUpdateCannotOmitOrAdd(t *testing.T) {
 	}
 }
 
-func TestEveryBucketHasOneWorkingOwner(t *testing.T) {
-	plan := &proof.Plan{Epoch: 3, Committees: []proof.Committee{{}, {Benched: true}, {}, {}}}
-	working := &proof.Plan{Epoch: 3, Committees: make([]proof.Committee, 4)}
-	next := &proof.Plan{Epoch: 4, Committees: working.Committees}
-	var load [4]int
-	for number := range uint64(9000) {
-		id := ledger.BundleID{Generation: 1, Number: number}
-		load[plan.Owner(id)]++
-		if usual := working.Owner(id); usual != 1 && plan.Owner(id) != usual || next.Owner(id) != (usual+1)%4 {
-			t.Fatalf("bundle %d: benching moved it, or a new epoch did not", number)
-		}
-	}
-	if load[1] != 0 || min(load[0], load[2], load[3]) < 2800 {
-		t.Errorf("the committees have %v bundles", load)
-	}
-}
-
 // FuzzBlock checks that a header fixes every byte under it.
 func FuzzBlock(f *testing.F) {
 	s, last := amended(testnet.Shape{})

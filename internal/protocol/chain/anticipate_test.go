@@ -18,7 +18,7 @@ func TestAFencedEmptyBatchDoesNotUndoTheWorkAhead(t *testing.T) {
 	network := testnet.New(testnet.Shape{})
 	s, replica := network.Sealer(), chain.New(network.Roster, network.Scheme)
 	swap := network.Writer(0, 1).Swap
-	owner := s.State.Epoch().Plan.Owner(swap.ID)
+	owner := s.State.Params().LaneOf(swap.ID, 0)
 	block := s.Commit(testnet.Content{Bundles: []*ledger.Bundle{swap}, Fenced: []int{1 - owner}}).Block
 
 	batches := make([]*ledger.Batch, 2)
@@ -28,7 +28,7 @@ func TestAFencedEmptyBatchDoesNotUndoTheWorkAhead(t *testing.T) {
 	}
 	applied := replica.Applied()
 	ahead := &applied[slices.IndexFunc(applied, func(f proof.Filled) bool { return f.Batch == batches[owner] })].Results[0]
-	open, err := replica.Execute(block.Header, block.Certificates(), batches)
+	open, err := replica.Execute(block.Header, block.Closings(), batches)
 	must(t, err)
 	if open.Header != block.Header || &open.Slots[owner].Results[0] != ahead {
 		t.Error("the header differs, or the batch was executed again")
@@ -52,7 +52,7 @@ func TestGuessesNeverChangeABlock(t *testing.T) {
 			}
 			content.Fenced = some()
 			loser := s.Execute(content)
-			content.Fenced, content.Nil = some(), some()
+			content.Fenced, content.Passed = some(), some()
 			want := s.Commit(content).Block
 
 			guesses, lost := batchesOf(want), batchesOf(loser)
@@ -69,12 +69,12 @@ func TestGuessesNeverChangeABlock(t *testing.T) {
 				}
 			}
 			if random.IntN(4) == 0 {
-				_, err = guesser.Execute(loser.Header, loser.Certificates(), lost)
+				_, err = guesser.Execute(loser.Header, loser.Closings(), lost)
 				must(t, err)
 			}
-			_, err = guesser.Execute(want.Header, want.Certificates(), batchesOf(want))
+			_, err = guesser.Execute(want.Header, want.Closings(), batchesOf(want))
 			must(t, err)
-			got := guesser.Commit(want.Seal).Block
+			got := guesser.Commit(want.Seal, want.Endorsement).Block
 			if must(t, got.Check()); !bytes.Equal(canon.Encode(got), canon.Encode(want)) {
 				t.Fatalf("seed %d: block %d differs", seed, want.Header.Height)
 			}

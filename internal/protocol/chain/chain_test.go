@@ -139,13 +139,14 @@ func TestReplayRefusesWhatDoesNotFollow(t *testing.T) {
 		"position":    func(_ *proof.Block, h *proof.Header) { h.Position++ },
 		"roster":      func(_ *proof.Block, h *proof.Header) { h.Roster[0]++ },
 		"next roster": func(_ *proof.Block, h *proof.Header) { h.NextRoster[0]++ },
-		"plan":        func(_ *proof.Block, h *proof.Header) { h.Plan[0]++ },
+		"schedule":    func(_ *proof.Block, h *proof.Header) { h.Schedule[0]++ },
+		"stalled":     func(_ *proof.Block, h *proof.Header) { h.Stalled++ },
 		"checkpoint":  func(_ *proof.Block, h *proof.Header) { h.Checkpoint.Height++ },
 		"tip":         func(b *proof.Block, _ *proof.Header) { b.Tips[1].Accounts++ },
 		"slot order":  func(b *proof.Block, _ *proof.Header) { slices.Reverse(b.Slots) },
 		"slot count":  func(b *proof.Block, _ *proof.Header) { b.Slots = b.Slots[:1] },
 		"members":     func(b *proof.Block, _ *proof.Header) { slices.Reverse(b.Slots[0].Members) },
-		"signers":     func(b *proof.Block, _ *proof.Header) { b.Slots[0].Certificate.Signers.Add(7) },
+		"view":        func(b *proof.Block, _ *proof.Header) { b.Slots[0].View++ },
 		"batch":       func(b *proof.Block, _ *proof.Header) { b.Slots[0].Batch.Nonces = []ledger.Nonce{{1}} },
 	} {
 		var b proof.Block

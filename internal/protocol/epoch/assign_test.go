@@ -35,17 +35,3 @@ func TestAssignAgainstBruteForce(t *testing.T) {
 		}
 	})
 }
-
-func TestPenaltiesDoubleAndAreForgiven(t *testing.T) {
-	var p penalty
-	for _, want := range []uint64{1, 2, 4, 8, 16, 32, 32} {
-		from := p.until + 1
-		p.impose(from, 1)
-		if p.impose(from, 1); p.until != from+want { // once for each offence
-			t.Fatalf("got %+v from epoch %d, want a length of %d", p, from, want)
-		}
-	}
-	if p.impose(p.until+100, 1); p.length != 1 {
-		t.Errorf("after long good conduct: %+v", p)
-	}
-}

@@ -19,47 +19,63 @@ type fleet struct {
 	t      *testing.T
 	roster *ledger.Roster
 	absent func(ledger.ValidatorID) bool
-	fenced func(committee int) bool
-	view   uint32 // of committee 0's certificates
+	tardy  func(ledger.ValidatorID) bool
+	closed func(committee int) proof.SlotState
+	view   uint32 // of committee 0's slots
+	luck   byte   // decides the reveals
 }
+
+func nobody(ledger.ValidatorID) bool { return false }
 
 func newFleet(t *testing.T, roster *ledger.Roster) *fleet {
 	return &fleet{
 		State: epoch.New(roster), t: t, roster: roster,
-		absent: func(ledger.ValidatorID) bool { return false }, fenced: func(int) bool { return false },
+		absent: nobody, tardy: nobody, closed: func(int) proof.SlotState { return proof.Ordered },
 	}
 }
 
-// turn plays out the epoch, puts a roster in force, and returns how many rounds that took.
-func (f *fleet) turn(next *ledger.Roster) (rounds uint64) {
-	for over := false; !over; rounds++ {
-		h := &proof.Header{Height: f.Round + 1, Round: f.Round + 1, Time: int64(f.Round + 1), Proposer: f.SealLeader}
-		if rounds == 0 {
-			h.Reveal = keys.VoteSignature{1}
-		}
-		slots := make([]proof.Filled, len(f.Plan.Committees))
-		for c := range slots {
-			slots[c].Slot = f.slot(c)
-		}
-		f.State, over = f.Observe(f.roster, h, slots)
+// step seals one round. Pending is the roster with every amendment so far.
+func (f *fleet) step(pending *ledger.Roster) {
+	params := f.roster.Genesis.Params
+	h := &proof.Header{Height: f.Round + 1, Round: f.Round + 1, Time: int64(f.Round + 1), Proposer: f.SealLeader}
+	if h.Round == f.Plan.FirstRound {
+		h.Reveal = keys.VoteSignature{f.luck, 1}
 	}
-	f.State, f.roster = f.Turn(next, int64(f.Round)), next
+	slots := make([]proof.Filled, params.Wave)
+	for lane := range slots {
+		slots[lane] = f.slot(params.CommitteeAt(h.Round, lane))
+	}
+	f.State = f.After(pending, h, slots)
+	f.roster = pending.After(int(f.Plan.Amendments))
+}
+
+// turn plays out the epoch.
+func (f *fleet) turn(pending *ledger.Roster) {
+	for number := f.Plan.Epoch; f.Plan.Epoch == number; {
+		f.step(pending)
+	}
 	f.checkPlan()
-	return rounds
 }
 
-func (f *fleet) slot(c int) proof.Slot {
-	slot := proof.Slot{Round: f.Round + 1, Committee: uint16(c), Members: f.Plan.Committees[c].Members}
-	if f.fenced(c) {
+// slot plays a committee. Without a quorum of members it is fenced, and nobody reports on them.
+func (f *fleet) slot(c int) proof.Filled {
+	closing := proof.Closing{Round: f.Round + 1, Committee: uint16(c), State: f.closed(c)}
+	slot := proof.Filled{Slot: proof.Slot{Closing: closing, Members: f.Plan.Committees[c].Members}}
+	if count(slot.Members, f.absent) > len(slot.Members)-ledger.Quorum(len(slot.Members)) {
+		slot.State = proof.Fenced
+	}
+	if !slot.HasBatch() {
 		return slot
 	}
-	slot.Certificate = &proof.Certificate{Signers: proof.NewSigners(len(slot.Members))}
+	slot.Batch = new(ledger.Batch)
 	if c == 0 {
-		slot.Certificate.View = f.view
+		slot.View = f.view
 	}
 	for seat, id := range slot.Members {
-		if !f.absent(id) {
-			slot.Certificate.Signers.Add(seat)
+		if f.tardy(id) {
+			slot.Batch.Attendance.Late |= 1 << seat
+		} else if !f.absent(id) {
+			slot.Batch.Attendance.Prompt |= 1 << seat
 		}
 	}
 	return slot
@@ -69,15 +85,15 @@ func sorted(ids []ledger.ValidatorID) []ledger.ValidatorID { return slices.Sorte
 
 // checkPlan checks what holds in every epoch of every network.
 func (f *fleet) checkPlan() {
-	placed, working := slices.Clone(f.Plan.Reserves), false
+	placed := slices.Clone(f.Plan.Reserves)
 	for _, c := range f.Plan.Committees {
 		if len(c.Members) != int(f.roster.Genesis.Params.CommitteeSize) || !slices.Equal(sorted(c.Succession), sorted(c.Members)) {
 			f.t.Fatalf("epoch %d has the committee %+v", f.Plan.Epoch, c)
 		}
-		placed, working = append(placed, c.Members...), working || !c.Benched
+		placed = append(placed, c.Members...)
 	}
-	if !slices.Equal(sorted(placed), f.roster.Fleet) || !slices.Equal(sorted(f.Plan.Succession), f.roster.Fleet) || !working {
-		f.t.Fatalf("epoch %d leaves out a validator, seats one twice, or benches every committee: %+v", f.Plan.Epoch, f.Plan)
+	if !slices.Equal(sorted(placed), f.roster.Fleet) || !slices.Equal(sorted(f.Plan.Succession), f.roster.Fleet) {
+		f.t.Fatalf("epoch %d leaves out a validator, or seats one twice: %+v", f.Plan.Epoch, f.Plan)
 	}
 }
 
@@ -119,15 +135,19 @@ func TestAThousandEpochsAtFullSize(t *testing.T) {
 	dead := count(f.roster.Fleet, f.absent)
 	worst := map[int]int{}
 	for range 1000 {
-		before, drawn := f.Plan, f.Next
+		before := f.Plan
+		for f.Next == nil {
+			f.step(f.roster)
+		}
+		drawn := f.Next
 		if most(f, operator) != 1 || most(f, region) > 8 {
 			t.Fatalf("in epoch %d an operator has %d seats, and a region %d", before.Epoch, most(f, operator), most(f, region))
 		}
 		f.turn(f.roster)
 		absent := 0
 		for c, committee := range f.Plan.Committees {
-			if n := f.newcomers(c, before); n != 7 && n != 8 || !slices.Equal(committee.Members, drawn.Committees[c]) {
-				t.Fatalf("%d joined committee %d in epoch %d, or not those drawn an epoch ahead", n, c, f.Plan.Epoch)
+			if n := f.newcomers(c, before); n != 7 && n != 8 || !slices.Equal(committee.Members, drawn.Committees[c].Members) {
+				t.Fatalf("%d joined committee %d in epoch %d, or not those drawn beforehand", n, c, f.Plan.Epoch)
 			}
 			if absent = max(absent, count(committee.Members, f.absent)); f.absent(committee.Leader(0)) {
 				t.Fatalf("an absent validator leads committee %d in epoch %d", c, f.Plan.Epoch)
@@ -215,59 +235,7 @@ func TestReservesAndRemovals(t *testing.T) {
 	}
 }
 
-func TestBenching(t *testing.T) {
-	f := newFleet(t, testnet.New(testnet.Shape{Committees: 3, EpochRounds: 40}).Roster)
-	f.fenced = func(c int) bool { return c == 1 }
-	benched := ""
-	for range 12 {
-		resting := f.Plan.Committees[1].Benched
-		if rounds := f.turn(f.roster); resting != (rounds == 40) || !resting && rounds != 16 {
-			t.Fatalf("an epoch of %d rounds (benched: %t)", rounds, resting)
-		}
-		benched += map[bool]string{true: "B", false: "-"}[f.Plan.Committees[1].Benched]
-	}
-	if benched != "B-BB-BBBB-BB" {
-		t.Errorf("a dead committee's epochs went %s", benched)
-	}
-	f.fenced = func(int) bool { return false }
-	if f.turn(f.roster); f.Plan.Committees[1].Benched {
-		t.Error("it works again, but is still benched")
-	}
-	for pattern := range 200 { // checkPlan wants a working committee whoever fails
-		f.fenced = func(c int) bool { return pattern%8 == 0 || pattern/3>>c&1 == 1 }
-		f.turn(f.roster)
-	}
-}
-
-func TestAFailedLeadersOperatorGoesToTheBack(t *testing.T) {
-	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, Size: 8, Operators: 4}).Roster)
-	failed, successor := f.Plan.Committees[0].Leader(0), f.Plan.Committees[0].Leader(1)
-	f.view = 1
-	f.turn(f.roster)
-	order := f.Plan.Committees[0].Succession
-	for _, id := range order[6:] {
-		if order[0] != successor || f.roster.Validators[id].Operator != f.roster.Validators[failed].Operator {
-			t.Errorf("validator %d failed and %d took over, but the order is %v", failed, successor, order)
-		}
-	}
-}
-
 func FuzzState(f *testing.F) {
 	f.Add(canon.Encode(epoch.New(testnet.New(testnet.Shape{Reserves: 1}).Roster)))
 	f.Fuzz(func(t *testing.T, data []byte) { testnet.CheckDecoding(t, data, new(epoch.State)) })
-}
-
-// A leader of the seal can censor by fencing each slot that holds some bundle: it sends its header before
-// anyone else knows that the slot is certified, so nobody can call that unfair.
-func TestASealLeaderThatKeepsFencingDoesNotStay(t *testing.T) {
-	for every, stays := range map[uint64]bool{3: false, 12: false, 40: true} {
-		f := newFleet(t, testnet.New(testnet.Shape{Committees: 3, EpochRounds: 300}).Roster)
-		f.fenced = func(c int) bool { return c == 1 && f.Round%every == 0 }
-		for range 10 {
-			before := f.SealLeader
-			if f.turn(f.roster); (f.SealLeader == before) != stays {
-				t.Fatalf("after fencing one slot in %d, the leader stayed: %t", every, !stays)
-			}
-		}
-	}
 }

@@ -37,7 +37,7 @@ func newGroup(t *testing.T, size int) *group {
 // restart leaves a member only what it has drained.
 func (g *group) restart(seat int) *Replica {
 	g.replicas[seat] = New(Config{
-		Group: g.Group, Self: ledger.ValidatorID(seat), Window: 4, Skip: time.Second,
+		Group: g.Group, Self: ledger.ValidatorID(seat), Window: 4,
 		Leader: func(view uint32) ledger.ValidatorID { return g.Members[int(view)%len(g.Members)] },
 		Scheme: g.secrets.Scheme, Voter: g.secrets.Voters[seat],
 	}, base, g.promises[seat])
@@ -99,7 +99,7 @@ func (g *group) settle(among []int) {
 	for busy := true; busy; {
 		busy = false
 		for _, from := range among {
-			g.replicas[from].Tick(time.Time{}, false, nil)
+			g.replicas[from].Tick(time.Time{}, false, time.Second, nil)
 			out := g.drain(from)
 			busy = busy || len(out.Votes)+len(out.Certified) > 0 || out.NewView != nil
 			for _, to := range among {
@@ -135,7 +135,7 @@ func (g *group) summon(view uint32, among []int) {
 func (g *group) decide(digest canon.Hash, among []int) {
 	g.Helper()
 	for _, seat := range among {
-		if !g.replicas[seat].Accept(next, digest) {
+		if !g.replicas[seat].Accept(next, digest, 0) {
 			g.Fatalf("member %d may not accept it", seat)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -15,7 +16,7 @@ func TestTwentyOfThirtyDecideAndNineteenDoNot(t *testing.T) {
 
 	g := newGroup(t, 30)
 	for seat := range 19 {
-		g.replicas[seat].Accept(next, digestA)
+		g.replicas[seat].Accept(next, digestA, 0)
 	}
 	if g.settle(seats(0, 19)); g.replicas[0].Highest(next) != nil {
 		t.Error("nineteen made a certificate")
@@ -26,7 +27,7 @@ func TestTwentyOfThirtyDecideAndNineteenDoNot(t *testing.T) {
 // and show the sum however short it is. It reports whether anyone on that side decided.
 func (g *group) deceive(liars, side []int, digest canon.Hash) bool {
 	for _, seat := range side {
-		g.replicas[seat].Accept(next, digest)
+		g.replicas[seat].Accept(next, digest, 0)
 	}
 	for _, phase := range []proof.Phase{proof.Prepare, proof.Commit} {
 		statement, voters := about(phase, 0, digest), slices.Clone(liars)
@@ -71,10 +72,10 @@ func TestTheNineteenOfThirtyFork(t *testing.T) {
 func TestOneDigestForEachViewAcrossARestart(t *testing.T) {
 	g := newGroup(t, 4)
 	r := g.replicas[1]
-	if r.Accept(base, digestA) || r.Accept(base+r.Window+1, digestA) {
+	if r.Accept(base, digestA, 0) || r.Accept(base+r.Window+1, digestA, 0) {
 		t.Error("it voted outside the window")
 	}
-	if !r.Accept(next, digestA) || r.Accept(next, digestB) {
+	if !r.Accept(next, digestA, 0) || r.Accept(next, digestB, 0) {
 		t.Error("it did not accept exactly the first digest")
 	}
 	if r.Vote(proof.Prepare, next) != nil {
@@ -83,7 +84,7 @@ func TestOneDigestForEachViewAcrossARestart(t *testing.T) {
 	if g.drain(1); r.Vote(proof.Prepare, next) == nil {
 		t.Error("a drained vote could not be repeated")
 	}
-	if r = g.restart(1); r.Accept(next, digestB) || !r.Accept(next, digestA) {
+	if r = g.restart(1); r.Accept(next, digestB, 0) || !r.Accept(next, digestA, 0) {
 		t.Error("a restart changed its mind")
 	}
 }
@@ -91,7 +92,7 @@ func TestOneDigestForEachViewAcrossARestart(t *testing.T) {
 func TestCommitsOnlyWhatItAccepted(t *testing.T) {
 	g := newGroup(t, 4)
 	r := g.replicas[3]
-	r.Accept(next, digestA)
+	r.Accept(next, digestA, 0)
 	g.drain(3)
 	g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestB))))
 	g.must(r.Certified(g.certify(about(proof.Prepare, 1, digestA))))
@@ -104,11 +105,11 @@ func TestAListenerCastsNothing(t *testing.T) {
 	g := newGroup(t, 4)
 	r := g.replicas[3]
 	r.Voting = false
-	r.Accept(next, digestA)
+	r.Accept(next, digestA, 0)
 	g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestA))))
 	g.must(r.Certified(g.certify(about(proof.Commit, 0, digestA))))
 	g.summon(1, []int{3})
-	r.Tick(dawn, true, nobody)
+	r.Tick(dawn, true, time.Second, nobody)
 	if out := g.drain(3); len(out.Votes) > 0 || r.Decision(next) == nil {
 		t.Errorf("it cast %d votes, and learnt the decision %v", len(out.Votes), r.Decision(next))
 	}
@@ -140,7 +141,7 @@ func TestBadCertificatesAreRefused(t *testing.T) {
 func TestAForgedVoteCostsOnlyItsSender(t *testing.T) {
 	g := newGroup(t, 7)
 	leader, prepare := g.replicas[0], about(proof.Prepare, 0, digestA)
-	leader.Accept(next, digestA)
+	leader.Accept(next, digestA, 0)
 	forged := g.sign(prepare, 0, 1, 2, 3)
 	forged.Signature[0]++
 	g.must(leader.Collect(6, &Vote{Certificate: *forged}))
@@ -159,7 +160,7 @@ func TestATallyIsBoundedForEachSender(t *testing.T) {
 	for view := range uint32(10 * maxStatements) {
 		tally.Add(3, &Vote{Certificate: *g.sign(complaint(view), 3)})
 	}
-	if held := len(tally.Statements()); held > maxStatements+1 || tally.Sum(honest, 1) == nil {
+	if held := len(tally.Statements()); held > maxStatements+1 || tally.Sum(honest, 1, nil) == nil {
 		t.Errorf("it holds %d statements, and %d votes for the honest one", held, tally.Named(honest))
 	}
 }

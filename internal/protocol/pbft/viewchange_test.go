@@ -19,7 +19,7 @@ func TestTenComplaintsChangeTheViewAndNineDoNot(t *testing.T) {
 		if view, _ := g.replicas[29].View(); view != 0 {
 			t.Fatalf("%d complaints opened view %d", seat, view)
 		}
-		g.replicas[seat].Tick(dawn, true, nobody)
+		g.replicas[seat].Tick(dawn, true, time.Second, nobody)
 		g.settle(seats(0, 30))
 	}
 	if view, active := g.replicas[29].View(); view != 1 || !active {
@@ -32,7 +32,7 @@ func TestTenComplaintsChangeTheViewAndNineDoNot(t *testing.T) {
 func TestOneReporterKeepsWhatMayBeDecided(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		g := newGroup(t, 30)
-		g.replicas[19].Accept(next, digestA)
+		g.replicas[19].Accept(next, digestA, 0)
 		g.must(g.replicas[19].Certified(g.certify(about(proof.Prepare, 0, digestA))))
 		if g.drain(19); restart {
 			g.restart(19)
@@ -52,13 +52,13 @@ func TestAReportEndsAllLowerViews(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		g := newGroup(t, 4)
 		r := g.replicas[3]
-		r.Accept(next, digestA)
+		r.Accept(next, digestA, 0)
 		g.summon(1, []int{3})
 		if g.settle([]int{3}); restart {
 			r = g.restart(3)
 		}
 		g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestA))))
-		if r.Accept(next+1, digestA) || len(g.drain(3).Votes) > 0 {
+		if r.Accept(next+1, digestA, 0) || len(g.drain(3).Votes) > 0 {
 			t.Errorf("it voted after reporting (restart: %t)", restart)
 		}
 	}
@@ -130,7 +130,7 @@ func TestComplaintsReachEveryMemberAndSkipTheGone(t *testing.T) {
 	g := newGroup(t, 30)
 	r, asked := g.replicas[0], map[ledger.ValidatorID]bool{}
 	for now, tries := dawn, 0; tries < 100; tries++ {
-		now = r.Tick(now, true, func(id ledger.ValidatorID) bool { return id == 1 })
+		now = r.Tick(now, true, time.Second, func(id ledger.ValidatorID) bool { return id == 1 })
 		asked[r.Leader(g.drain(0).Votes[0].View)] = true
 	}
 	if len(asked) != 29 || asked[1] {

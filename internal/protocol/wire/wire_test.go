@@ -29,16 +29,19 @@ func nested(t testing.TB) []Message {
 	if err != nil {
 		t.Fatal(err)
 	}
-	batch, candidate := b.Slots[0].Batch, Candidate{Header: b.Header, Certificates: append(b.Certificates(), nil)}
+	batch, candidate := b.Slots[0].Batch, Candidate{Header: b.Header, Closings: b.Closings(), Endorsement: b.Endorsement}
 	report := pbft.Vote{Certificate: b.Seal, Base: 3, Prepared: []*proof.Certificate{&b.Seal}}
 	report.Phase = proof.Report
 	draft, newView := &Draft{Candidate: candidate, Previous: &b.Seal}, &NewView{pbft.NewView{View: 2, Reports: []pbft.Vote{report}}}
+	draft.Prepared = []Prepared{{Certificate: b.Seal, Lateness: 1}}
+	schedule := s.State.Epoch().Schedule
+	schedule.Next = schedule.Plan
 	return []Message{
-		&Proposal{Shard: &Shard{Data: []byte{1, 2, 3}, Whole: 5, Hashes: make([]canon.Hash, 4)}},
+		&Proposal{Fragment: &Fragment{Data: []byte{1, 2, 3}, Whole: 5, Hashes: make([]canon.Hash, 4)}},
 		&Proposal{Batch: batch}, draft, &Vote{report}, newView, &Relay{Inner: draft}, &Relay{Inner: newView}, &Relay{Inner: &Certified{b.Seal}},
 		&Found{Batch: batch, Candidate: &candidate}, &Status{Head: &b.Sealed, Amendments: amendments, Prepared: &b.Seal},
 		&Submit{Bundles: batch.Bundles}, &Blocks{Blocks: []*proof.Block{b}}, &Refusal{Detail: "why"},
-		&Routes{Amendments: amendments, Plan: s.State.Epoch().Plan, Views: []uint32{1}}, &Update{*proof.NewProver(b).Update(batch.Bundles[0].ID.Processor, true)},
+		&Routes{Amendments: amendments, Schedule: schedule}, &Update{*proof.NewProver(b).Update(batch.Bundles[0].ID.Processor, true)},
 		&Receipt{Receipt: receipt}, &Manifest{Manifest: manifest},
 		&Page{Profiles: [][]byte{nil, {1}}}, &Holdings{Head: &b.Sealed, Amendments: amendments},
 	}

@@ -69,7 +69,7 @@ func TestFalsePlanIsNotUsed(t *testing.T) {
 			liars = append(liars, from)
 		}
 		if routes, ok := m.(*wire.Routes); ok && slices.Contains(liars, from) {
-			routes.Plan.Committees = nil // to use it is to divide by zero
+			routes.Schedule.Plan.Committees = nil // to use it is to divide by zero
 		}
 		return m
 	}
@@ -209,7 +209,7 @@ func TestIndexThatFailsUnderLoadRepeatsNoKey(t *testing.T) {
 	for i := range uint64(400) {
 		index.armed = index.armed || i%150 == 100
 		results = append(results, u.submit(pay(i, 1), pay(i/2, 1)))
-		w.run(DefaultBundling)
+		w.run(pause)
 	}
 	if w.await(results...); u.events["index_discarded"] != 2 {
 		t.Errorf("events: %v", u.events)

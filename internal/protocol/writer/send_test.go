@@ -21,19 +21,19 @@ func writing(t *testing.T, committees int) (*world, *user) {
 
 func TestFirstEntryLeavesAtOnceAndTheRestTogether(t *testing.T) {
 	w, u := writing(t, 2)
-	const later = uint16(DefaultBundling / tick)
+	const later = uint16(pause / tick)
 	for key := range uint64(1 + later) {
 		u.submit(pay(key, 1))
 		w.tick()
 	}
 	if sent := u.submitted(); len(sent) != 2 || sent[0].Count != 1 || sent[1].Count != later {
-		t.Errorf("an entry at every tick for %v made %d bundles", DefaultBundling, len(sent))
+		t.Errorf("an entry at every tick for %v made %d bundles", pause, len(sent))
 	}
 	u.submit(payments(1000, 2*ledger.MaxEntries+1)...)
 	if w.tick(); len(u.submitted()) != 2 {
 		t.Error("full bundles waited")
 	}
-	if w.run(DefaultBundling); len(u.submitted()) != 1 {
+	if w.run(pause); len(u.submitted()) != 1 {
 		t.Error("the last entry is still waiting")
 	}
 }
@@ -42,7 +42,7 @@ func TestBundleFollowsItsBucketIntoTheNextEpoch(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	u := w.start()
 	u.reach(Writing)
-	w.until("the last round", func() bool { return w.State.Epoch().Round+1 == w.State.Epoch().LastRound(w.State.Params()) })
+	w.until("the last round", func() bool { return w.State.Epoch().Round+1 == w.State.Epoch().Plan.LastRound })
 	results := u.submit(pay(1, 1))
 	w.run(round / 2)
 	w.takePool()
@@ -84,8 +84,8 @@ func TestStalledSealBoundsWhatIsSent(t *testing.T) {
 	for _, b := range u.submitted() {
 		size += b.Size()
 	}
-	if size == 0 || size > 2*u.share() {
-		t.Errorf("%d bytes were sent, and a committee's share is %d", size, u.share())
+	if size == 0 || size > 2*int(w.State.Roster().Quota(0).BatchWork) {
+		t.Errorf("%d bytes were sent, and a committee's share is %d", size, int(w.State.Roster().Quota(0).BatchWork))
 	}
 	w.stalled = false
 	w.await(results)
@@ -97,7 +97,7 @@ func TestNumbersStayWithinTheWindow(t *testing.T) {
 	var results [][]Result
 	for key := range uint64(2 * ledger.BundleWindow) {
 		results = append(results, u.submit(pay(key, 1)))
-		w.run(DefaultBundling)
+		w.run(pause)
 	}
 	if sent := len(u.submitted()); sent != ledger.BundleWindow {
 		t.Errorf("%d bundles were sent", sent)
@@ -111,7 +111,7 @@ func TestWorkIsSteeredAwayFromALateCommittee(t *testing.T) {
 	w.fenced = []int{1}
 	var results [][]Result
 	trickle := func(d time.Duration) {
-		for end := w.now.Add(d); w.now.Before(end); w.run(DefaultBundling) {
+		for end := w.now.Add(d); w.now.Before(end); w.run(pause) {
 			results = append(results, u.submit(pay(uint64(len(results)), 1)))
 		}
 	}
@@ -123,7 +123,7 @@ func TestWorkIsSteeredAwayFromALateCommittee(t *testing.T) {
 	}
 	w.fenced = nil
 	w.await(results...)
-	trickle(ledger.BundleWindow * DefaultBundling) // the numbers that were passed over must not block the window
+	trickle(ledger.BundleWindow * pause) // the numbers that were passed over must not block the window
 	w.await(results...)
 }
 

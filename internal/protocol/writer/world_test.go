@@ -16,6 +16,8 @@ import (
 const (
 	tick  = 5 * time.Millisecond
 	round = 200 * time.Millisecond
+	// pause is the time between the entries of a steady trickle.
+	pause = 50 * time.Millisecond
 )
 
 // world is a fleet without consensus: a sealer that seals once a round whatever has reached a leader, and
@@ -218,7 +220,7 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 
 func (w *world) order(id ledger.ValidatorID, b *ledger.Bundle) {
 	plan := w.State.Epoch().Plan
-	committee := &plan.Committees[plan.Owner(b.ID)]
+	committee := &plan.Committees[w.State.Params().CommitteeAt(w.State.Epoch().Round+1, w.State.Params().LaneOf(b.ID, plan.Epoch))]
 	pooled := slices.ContainsFunc(w.pool, func(other *ledger.Bundle) bool { return other.Label == b.Label })
 	if slices.Contains(committee.Members, id) && (id != committee.Leader(0) || !w.censors) && !pooled {
 		w.pool = append(w.pool, b)
@@ -241,7 +243,7 @@ func (w *world) feed(u *user, id ledger.ValidatorID) {
 	}
 	if s.plan != epoch.Plan {
 		s.plan = epoch.Plan
-		w.post(id, u, &wire.Routes{Height: w.State.Height(), Amendments: w.State.Roster().Amendments, Plan: epoch.Plan, Views: epoch.Views})
+		w.post(id, u, &wire.Routes{Height: w.State.Height(), Amendments: w.State.Roster().Amendments, Schedule: epoch.Schedule})
 	}
 	for end := min(w.State.Height(), s.From+20); s.From <= end; s.From++ {
 		w.post(id, u, &wire.Update{Update: *proof.NewProver(w.Blocks[s.From-1]).Update(u.config.Processor, s.Credits)})
