@@ -25,7 +25,7 @@ type outbox struct {
 	lastCut   uint64    // the round of the last bundle that was not full
 	nextCut   time.Time // for the entries in the queue, or zero
 	alarmedAt uint64    // the sealed round at the last alarm
-	troubled  bool      // a bundle has failed since the last audition
+	troubled  bool      // a bundle has failed or been slow since the last audition
 }
 
 // flight is a bundle on its way. It is booked for one slot at a time, and moves on only when that slot's leader has
@@ -163,6 +163,7 @@ func (w *Writer) land(bundle *ledger.Bundle) []asker {
 		return nil
 	}
 	askers := o.flights[i].askers
+	o.troubled = o.troubled || w.now.Sub(o.flights[i].sentAt) > 3*w.unit
 	o.flights = slices.Delete(o.flights, i, i+1)
 	return askers
 }
