@@ -30,6 +30,7 @@ func TestLyingSourcesAreReplaced(t *testing.T) {
 			u.Seal.Digest = u.Header.Hash()
 			return true
 		},
+		"no endorsement": func(_ *world, u *proof.Update) bool { u.Endorsement = nil; return true },
 		"a seal short of a quorum": func(w *world, u *proof.Update) bool {
 			u.Header.Position += 1000
 			fleet := proof.FleetOf(w.Network.Roster)
@@ -102,6 +103,11 @@ func TestSignaturesAreCheckedOnceAndHistoryInRuns(t *testing.T) {
 	}
 }
 
+// awaitRoster runs until a header is sealed under every amendment so far.
+func (w *world) awaitRoster() {
+	w.until("the roster is in force", func() bool { return w.State.Head().Header.Roster == w.State.Books().Pending.Hash })
+}
+
 func TestRosterChangesAreFollowed(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	u, index := w.start(), NewMemoryIndex(1)
@@ -118,7 +124,7 @@ func TestRosterChangesAreFollowed(t *testing.T) {
 		if r := u.commit(amend)[0]; r.Outcome != ledger.Posted {
 			t.Fatal(r.Outcome)
 		}
-		w.run(9 * round)
+		w.awaitRoster()
 	}
 	u.commit(pay(10, 1))
 	w.start().commit(pay(11, 1))
@@ -135,7 +141,7 @@ func TestFormerFleetCannotSeal(t *testing.T) {
 	u := w.start()
 	v, _, _ := w.Network.Validator(8)
 	u.commit(w.Network.Approve(w.State.Roster(), ledger.KeyOf(1), &ledger.Amendment{Validators: []ledger.Change{{ID: 8, Validator: v}}}))
-	w.run(9 * round)
+	w.awaitRoster()
 	w.stop(u)
 	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
 		if update, ok := m.(*wire.Update); ok && update.Header.Roster != w.Network.Roster.Hash {

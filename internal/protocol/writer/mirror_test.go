@@ -77,11 +77,11 @@ func open(key uint64, profile string) ledger.Entry {
 }
 
 // forgeReads has all validators but the last forge whatever they are asked for. That is far more liars than
-// the log could bear, but a read needs only one honest validator.
+// the log could bear, but a read needs only one honest validator. Even that one lies if it is the first to be asked.
 func (w *world) forgeReads() (forged map[string]int) {
 	forged = map[string]int{}
 	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
-		if int(from) == len(w.Network.Roster.Fleet)-1 {
+		if int(from) == len(w.Network.Roster.Fleet)-1 && forged[wire.Name(m)] > 0 {
 			return m
 		}
 		switch m := m.(type) {

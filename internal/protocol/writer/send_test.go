@@ -6,9 +6,14 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
+
+// promptly is the longest wait of an entry that misses no slot: it may come just too late for one, and the news of
+// the next takes a tick.
+const promptly = round + margin + unknownHop + 2*tick
 
 // writing returns a writer that holds the generation in a long epoch, and has nothing in flight.
 func writing(t *testing.T, committees int) (*world, *user) {
@@ -19,59 +24,189 @@ func writing(t *testing.T, committees int) (*world, *user) {
 	return w, u
 }
 
-func TestFirstEntryLeavesAtOnceAndTheRestTogether(t *testing.T) {
-	w, u := writing(t, 2)
-	const later = uint16(pause / tick)
-	for key := range uint64(1 + later) {
-		u.submit(pay(key, 1))
-		w.tick()
+func (w *world) leader(committee int) ledger.ValidatorID {
+	return w.State.Epoch().Plan.Committees[committee].Leader(0)
+}
+
+// trickle submits one entry after another for some time, and returns the longest that any waited.
+func (u *user) trickle(length time.Duration) (longest time.Duration) {
+	w := u.world
+	type waiting struct {
+		results []Result
+		since   time.Time
 	}
-	if sent := u.submitted(); len(sent) != 2 || sent[0].Count != 1 || sent[1].Count != later {
-		t.Errorf("an entry at every tick for %v made %d bundles", pause, len(sent))
+	var open []waiting
+	var all [][]Result
+	end := w.now.Add(length)
+	w.until("the trickle is answered", func() bool {
+		if w.now.Before(end) && end.Sub(w.now)%(3*tick) == 0 {
+			all = append(all, u.submit(pay(1<<32+u.requests, 1)))
+			open = append(open, waiting{all[len(all)-1], w.now})
+		}
+		open = slices.DeleteFunc(open, func(e waiting) bool {
+			longest = max(longest, w.now.Sub(e.since))
+			return e.results[0].Status != Pending
+		})
+		return len(open) == 0 && !w.now.Before(end)
+	})
+	w.await(all...)
+	return longest
+}
+
+// bookings returns the submissions to one validator since the last call of submitted.
+func (u *user) bookings(leader ledger.ValidatorID) (count int) {
+	for _, e := range u.sent {
+		if _, isSubmit := e.Message.(*wire.Submit); isSubmit && e.To == wire.ToValidator(leader) {
+			count++
+		}
 	}
-	u.submit(payments(1000, 2*ledger.MaxEntries+1)...)
-	if w.tick(); len(u.submitted()) != 2 {
-		t.Error("full bundles waited")
+	return count
+}
+
+func TestEntriesLeaveTogetherJustInTimeForEachRound(t *testing.T) {
+	const rounds = 10
+	_, u := writing(t, 2)
+	if longest := u.trickle(rounds * round); longest > promptly {
+		t.Errorf("an entry waited %v", longest)
 	}
-	if w.run(pause); len(u.submitted()) != 1 {
-		t.Error("the last entry is still waiting")
+	if sent := len(u.submitted()); sent < rounds || sent > rounds+1 {
+		t.Errorf("%d rounds of entries made %d bundles", rounds, sent)
 	}
 }
 
+func TestFullBundlesLeaveAtOnce(t *testing.T) {
+	w, u := writing(t, 2)
+	results := u.submit(payments(0, 2*ledger.MaxEntries+1)...)
+	w.tick()
+	left := len(results)
+	for _, b := range u.submitted() {
+		left -= int(b.Count)
+	}
+	if size := len(results[:left]) * len(payments(0, 1)[0].Append(nil)); left == 0 || size >= usualPayload {
+		t.Errorf("%d entries wait for the slot", left)
+	}
+	if took := w.await(results); took > round {
+		t.Errorf("it took %v", took)
+	}
+}
+
+// A leader may be far away, or have a clock that is fast.
+func TestEachLeadersLastMomentIsLearnt(t *testing.T) {
+	const sooner = 70 * time.Millisecond
+	w, u := writing(t, 2)
+	w.closes[w.leader(1)] = sooner
+	u.trickle(6 * round)
+	refused := u.events["bundle_refused"]
+	if longest := u.trickle(20 * round); refused == 0 || u.events["bundle_refused"] != refused || longest > promptly+sooner {
+		t.Errorf("%d bundles were late at first, and %d in all; an entry waited %v", refused, u.events["bundle_refused"], longest)
+	}
+}
+
+// The lie is believed within bounds, and says nothing about other leaders.
+func TestALeadersFalseSlackDelaysLittle(t *testing.T) {
+	for _, slack := range []time.Duration{-1 << 63, -time.Hour, time.Hour, 1<<63 - 1} {
+		w, u := writing(t, 3)
+		u.trickle(6 * round)
+		w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+			if booking, ok := m.(*wire.Booking); ok && from == w.leader(0) {
+				booking.Slack = slack
+			}
+			return m
+		}
+		if longest := u.trickle(30 * round); longest > promptly+round {
+			t.Errorf("after a slack of %v, an entry waited %v", slack, longest)
+		}
+	}
+}
+
+func TestOnlyTheSlotsLeaderCanRefuseABundle(t *testing.T) {
+	w, u := writing(t, 2)
+	results := u.submit(pay(1, 1))
+	w.until("it is booked", func() bool { return len(w.booked) > 0 })
+	b := w.booked[0]
+	leader := w.leader(w.State.Params().CommitteeAt(b.round, 0))
+	for id := range ledger.ValidatorID(len(w.Network.Voters)) {
+		refusal := &wire.Booking{Number: b.bundle.ID.Number, Round: b.round}
+		if id == leader {
+			refusal.Round++
+		}
+		u.Receive(w.now, id, refusal)
+	}
+	u.request()
+	if w.await(results); len(u.submitted()) != 1 {
+		t.Error("it was sent again")
+	}
+}
+
+func TestALeaderThatLosesBundlesIsGoneRound(t *testing.T) {
+	w, u := writing(t, 2)
+	w.refuses = append(w.refuses, w.leader(1))
+	if longest := u.trickle(4 * round); longest > promptly+round {
+		t.Errorf("a refused bundle waited for its slot to be sealed: %v", longest)
+	}
+	u.submitted()
+	if u.trickle(4 * round); u.bookings(w.leader(1)) > 0 {
+		t.Error("the leader was tried again at once")
+	}
+	w.refuses = nil
+	w.until("the leader is forgiven", func() bool { u.trickle(round); return u.bookings(w.leader(1)) > 0 })
+}
+
 func TestBundleFollowsItsBucketIntoTheNextEpoch(t *testing.T) {
-	w := newWorld(t, testnet.Shape{})
+	w := newWorld(t, testnet.Shape{Committees: 4})
 	u := w.start()
 	u.reach(Writing)
 	w.until("the last round", func() bool { return w.State.Epoch().Round+1 == w.State.Epoch().Plan.LastRound })
 	results := u.submit(pay(1, 1))
-	w.run(round / 2)
-	w.takePool()
+	w.until("it is booked", func() bool { return len(w.booked) > 0 })
+	w.booked = nil
 	if took := w.await(results); took > 2*round || u.events["overdue"] > 0 {
 		t.Errorf("it took %v", took)
+	}
+}
+
+func TestAChangeOfEpochCostsNoRound(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 4})
+	u := w.start()
+	u.reach(Writing)
+	if longest := u.trickle(40 * round); longest > promptly || w.State.Epoch().Plan.Epoch < 4 {
+		t.Errorf("an entry waited %v, in %d epochs", longest, w.State.Epoch().Plan.Epoch)
 	}
 }
 
 func TestCensoredBundleGoesToEveryMember(t *testing.T) {
 	w, u := writing(t, 2)
 	w.censors = true
-	if took := w.await(u.submit(pay(1, 1))); took < 4*round || took > 6*round {
+	if took := w.await(u.submit(pay(1, 1))); took < 4*round-2*tick || took > 6*round {
 		t.Errorf("it took %v", took)
 	}
+	told := map[wire.Peer]bool{}
+	for _, e := range u.sent {
+		if m, isSubmit := e.Message.(*wire.Submit); isSubmit && m.Round == 0 {
+			told[e.To] = true
+		}
+	}
 	sent := u.submitted()
-	if len(sent) != 1+7 || len(slices.Compact(sent)) != 1 {
-		t.Errorf("it was sent %d times, or not as the same bytes", len(sent))
+	if len(told) != 7 || len(sent) != alarmAfter+1+7 || len(slices.Compact(sent)) != 1 {
+		t.Errorf("it was sent %d times, to %d members, or not as the same bytes", len(sent), len(told))
 	}
 }
 
 func TestDeadLeaderIsGoneRoundAtOnce(t *testing.T) {
-	w, u := writing(t, 1)
-	w.censors = true
-	results := u.submit(pay(1, 1))
-	w.tick()
-	u.Link(w.now, w.State.Epoch().Plan.Committees[0].Leader(0), false)
-	u.request()
-	if took := w.await(results); took > round+2*tick {
-		t.Errorf("it took %v", took)
+	for _, booked := range []bool{false, true} {
+		w, u := writing(t, 2)
+		leader := w.leader(w.State.Params().CommitteeAt(w.State.Epoch().Round+1, 0))
+		w.dead = append(w.dead, leader)
+		results := u.submit(pay(1, 1))
+		if booked {
+			w.until("it is sent", func() bool { return u.bookings(leader) > 0 })
+			u.submitted()
+		}
+		u.Link(w.now, leader, false)
+		u.request()
+		if took := w.await(results); took > 2*round+2*tick || u.bookings(leader) > 0 {
+			t.Errorf("it took %v, or went to the dead leader (booked: %t)", took, booked)
+		}
 	}
 }
 
@@ -80,51 +215,66 @@ func TestStalledSealBoundsWhatIsSent(t *testing.T) {
 	w.stalled = true
 	results := u.submit(payments(0, 200_000)...)
 	w.run(20 * time.Second)
-	size := 0
-	for _, b := range u.submitted() {
-		size += b.Size()
+	work := map[uint64]int{} // by round, each of which has one slot
+	for _, b := range w.booked {
+		work[b.round] += b.bundle.Work()
 	}
-	if size == 0 || size > 2*int(w.State.Roster().Quota(0).BatchWork) {
-		t.Errorf("%d bytes were sent, and a committee's share is %d", size, int(w.State.Roster().Quota(0).BatchWork))
+	for round, booked := range work {
+		if booked > int(w.State.Books().Quota(0).BatchWork) || round > w.State.Epoch().Horizon(w.State.Params()) {
+			t.Errorf("round %d has %d of work", round, booked)
+		}
+	}
+	if sent := len(u.submitted()); sent == 0 || sent != len(w.booked) {
+		t.Errorf("%d bundles were sent, and %d booked", sent, len(w.booked))
 	}
 	w.stalled = false
 	w.await(results)
 }
 
 func TestNumbersStayWithinTheWindow(t *testing.T) {
-	w, u := writing(t, 2)
+	w := newWorld(t, testnet.Shape{EpochRounds: 1000, Edit: func(g *ledger.Genesis) { g.Quota.BatchWork = 1 << 30 }})
+	u := w.start(func(c *Config) { c.MaxPending = 1 << 20 })
+	u.reach(Writing)
+	u.submitted()
 	w.stalled = true
-	var results [][]Result
-	for key := range uint64(2 * ledger.BundleWindow) {
-		results = append(results, u.submit(pay(key, 1)))
-		w.run(pause)
+	var entries []ledger.Entry
+	for key := range uint64(ledger.BundleWindow * 2 * usualPayload / ledger.MaxProfile * 5 / 4) {
+		entries = append(entries, ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(key), Body: make([]byte, ledger.MaxProfile)})
 	}
+	results := u.submit(entries...)
+	w.run(round)
 	if sent := len(u.submitted()); sent != ledger.BundleWindow {
 		t.Errorf("%d bundles were sent", sent)
 	}
 	w.stalled = false
-	w.await(results...)
+	w.await(results)
 }
 
 func TestWorkIsSteeredAwayFromALateCommittee(t *testing.T) {
 	w, u := writing(t, 2)
 	w.fenced = []int{1}
-	var results [][]Result
-	trickle := func(d time.Duration) {
-		for end := w.now.Add(d); w.now.Before(end); w.run(pause) {
-			results = append(results, u.submit(pay(uint64(len(results)), 1)))
-		}
-	}
-	trickle(7 * round)
-	early := len(results)
-	trickle(3 * round)
-	if took := w.await(results[early:]...); took > round+2*tick {
-		t.Errorf("later entries took %v", took)
+	u.trickle(3 * round)
+	u.submitted()
+	if longest := u.trickle(10 * round); longest > promptly+round || u.bookings(w.leader(1)) > 0 {
+		t.Errorf("later entries took %v, or went to the late committee", longest)
 	}
 	w.fenced = nil
-	w.await(results...)
-	trickle(ledger.BundleWindow * pause) // the numbers that were passed over must not block the window
-	w.await(results...)
+	w.run(2 * round)
+	if longest := u.trickle(ledger.BundleWindow * round / 2); longest > promptly {
+		t.Errorf("with the committee back, an entry waited %v", longest)
+	}
+}
+
+func TestAStalledCommitteeIsUsedIfThereIsNoOther(t *testing.T) {
+	w, u := writing(t, 1)
+	w.fenced = []int{0}
+	w.run(2 * round)
+	results := u.submit(pay(1, 1))
+	w.run(round / 2)
+	w.fenced = nil
+	if took := w.await(results); took > round {
+		t.Errorf("it took %v", took)
+	}
 }
 
 func TestASwapThatARotationVoidsIsSignedAgain(t *testing.T) {
@@ -136,8 +286,8 @@ func TestASwapThatARotationVoidsIsSignedAgain(t *testing.T) {
 	w.run(2 * tenure * round) // the rival has its turn
 	w.stalled = true
 	results := u.submit(pay(1, 1))
-	w.until("the swap is sent", func() bool { return len(w.pool) > 0 })
-	w.takePool()
+	w.until("the swap is sent", func() bool { return len(w.booked) > 0 })
+	w.booked = nil
 	w.Seal(rival.Bundle(ledger.Rotation(w.Network.Roster.Network, 0, ledger.KeyOf(2), w.Network.Processors[0], next)))
 	w.stalled = false
 	w.await(results)

@@ -20,8 +20,8 @@ const (
 	pause = 50 * time.Millisecond
 )
 
-// world is a fleet without consensus: a sealer that seals once a round whatever has reached a leader, and
-// validators that serve its blocks. Every message takes a tick, and goes through its encoding.
+// world is a fleet without consensus: leaders that take bookings, a sealer that seals each round the moment that it
+// is due, and validators that serve its blocks. Every answer takes a tick, and every message goes through its encoding.
 type world struct {
 	testing.TB
 	*testnet.Sealer
@@ -30,16 +30,26 @@ type world struct {
 	users []*user
 	mail  []letter
 
-	pool   []*ledger.Bundle
+	booked []booking
+	pool   []*ledger.Bundle // for the next round, whoever owns it
 	nonces []ledger.Nonce
 
 	stalled bool  // nothing is sealed
 	fenced  []int // committees whose slots are
-	// censors means that leaders ignore bundles, which then count only if they reach another member.
+	// censors means that leaders drop what they have booked. Bundles then count only if they reach another member.
 	censors bool
+	// closes says how long before its round is due a validator fills its slot. Its clock or its distance may do that.
+	closes map[ledger.ValidatorID]time.Duration
+	// refuses has leaders that book nothing, and say so. Those that are dead say nothing.
+	refuses, dead []ledger.ValidatorID
 	// tamper, if not nil, may change or (by returning nil) drop what a validator sends.
 	tamper func(from ledger.ValidatorID, m wire.Message) wire.Message
 	delay  map[ledger.ValidatorID]time.Duration
+}
+
+type booking struct {
+	round  uint64
+	bundle *ledger.Bundle
 }
 
 type letter struct {
@@ -69,12 +79,14 @@ type user struct {
 
 type stream struct {
 	wire.Follow
-	plan *proof.Plan
+	schedule *proof.Schedule
 }
 
 func newWorld(t testing.TB, shape testnet.Shape) *world {
 	w := &world{TB: t, Sealer: testnet.New(shape).Sealer(), now: testnet.Start, delay: map[ledger.ValidatorID]time.Duration{}}
 	w.past = &past{sealer: w.Sealer, chunks: map[[2]uint64][]byte{}}
+	w.closes = map[ledger.ValidatorID]time.Duration{}
+	w.Begin()
 	return w
 }
 
@@ -129,9 +141,9 @@ func (w *world) until(what string, done func() bool) time.Duration {
 }
 
 func (w *world) tick() {
-	if w.now = w.now.Add(tick); w.now.Sub(testnet.Start)%round == 0 && !w.stalled {
-		w.past.keep(w.Commit(testnet.Content{Bundles: w.takePool(), Nonces: w.nonces, Fenced: w.fenced}))
-		w.nonces = nil
+	w.now = w.now.Add(tick)
+	for !w.stalled && w.State.Epoch().Round < w.dueRound() {
+		w.sealRound()
 	}
 	w.mail = slices.DeleteFunc(w.mail, func(l letter) bool {
 		if l.at.After(w.now) {
@@ -151,11 +163,24 @@ func (w *world) tick() {
 	}
 }
 
-// takePool empties the pool. Bundles do not outlive an epoch or a fence there, so the Writer must resend.
-func (w *world) takePool() []*ledger.Bundle {
-	pool := w.pool
-	w.pool = nil
-	return pool
+func (w *world) dueRound() uint64 { return uint64(w.now.Sub(testnet.Start) / round) }
+
+func (w *world) sealRound() {
+	next := w.State.Epoch().Round + 1
+	w.booked = slices.DeleteFunc(w.booked, func(b booking) bool {
+		if b.round == next {
+			w.pool = append(w.pool, b.bundle)
+		}
+		return b.round <= next
+	})
+	content := testnet.Content{Bundles: w.pool, Nonces: w.nonces, Fenced: slices.Clone(w.fenced)}
+	for c, committee := range w.State.Epoch().Plan.Committees {
+		if slices.Contains(w.dead, committee.Leader(0)) {
+			content.Fenced = append(content.Fenced, c)
+		}
+	}
+	w.pool, w.nonces = nil, nil
+	w.past.keep(w.Commit(content))
 }
 
 func (u *user) step() {
@@ -210,7 +235,7 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 			w.nonces = append(w.nonces, m.Nonce)
 		}
 	case *wire.Submit:
-		w.order(id, m.Bundles[0])
+		w.order(u, id, m)
 	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage:
 		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.config.Processor)}, m))
 	case *wire.GetReceipt:
@@ -218,13 +243,27 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 	}
 }
 
-func (w *world) order(id ledger.ValidatorID, b *ledger.Bundle) {
-	plan := w.State.Epoch().Plan
-	committee := &plan.Committees[w.State.Params().CommitteeAt(w.State.Epoch().Round+1, w.State.Params().LaneOf(b.ID, plan.Epoch))]
-	pooled := slices.ContainsFunc(w.pool, func(other *ledger.Bundle) bool { return other.Label == b.Label })
-	if slices.Contains(committee.Members, id) && (id != committee.Leader(0) || !w.censors) && !pooled {
-		w.pool = append(w.pool, b)
+// order plays a committee's member that is sent a bundle.
+func (w *world) order(u *user, id ledger.ValidatorID, m *wire.Submit) {
+	at, params, b := w.State.Epoch(), w.State.Params(), m.Bundles[0]
+	if slices.Contains(w.dead, id) {
+		return
 	}
+	if m.Round == 0 { // its members see to it that the leader gives way
+		if !slices.ContainsFunc(w.pool, func(other *ledger.Bundle) bool { return other.Label == b.Label }) {
+			w.pool = append(w.pool, b)
+		}
+		return
+	}
+	answer, plan := &wire.Booking{Number: b.ID.Number, Round: m.Round}, at.PlanAt(m.Round)
+	if plan != nil && id == at.Leader(plan, params.CommitteeAt(m.Round, params.LaneOf(b.ID, plan.Epoch))) {
+		answer.Slack = at.Due(params, m.Round).Add(-w.closes[id]).Sub(w.now)
+		answer.Booked = answer.Slack > 0 && m.Round > at.Round && !slices.Contains(w.refuses, id)
+	}
+	if answer.Booked && !w.censors {
+		w.booked = append(w.booked, booking{m.Round, b})
+	}
+	w.post(id, u, answer)
 }
 
 func (w *world) receipt(position uint64) *proof.Receipt {
@@ -241,8 +280,8 @@ func (w *world) feed(u *user, id ledger.ValidatorID) {
 	if s == nil {
 		return
 	}
-	if s.plan != epoch.Plan {
-		s.plan = epoch.Plan
+	if s.schedule == nil || !s.schedule.Same(&epoch.Schedule) {
+		s.schedule = &epoch.Schedule
 		w.post(id, u, &wire.Routes{Height: w.State.Height(), Amendments: w.State.Roster().Amendments, Schedule: epoch.Schedule})
 	}
 	for end := min(w.State.Height(), s.From+20); s.From <= end; s.From++ {
@@ -316,7 +355,7 @@ func (w *world) logged() map[ledger.Key]ledger.Logged {
 	all := map[ledger.Key]ledger.Logged{}
 	for _, block := range w.Blocks {
 		block.Each(func(b *ledger.Bundle, l *ledger.Logged) {
-			if b.ID.Processor != 0 || l.Kind == ledger.Generation {
+			if l.Processor != 0 || l.Kind == ledger.Generation || b == nil {
 				return
 			}
 			if first, ok := all[l.Key]; ok {
