@@ -112,7 +112,7 @@ func (o *Options) check() error {
 	case o.Genesis == nil || o.Key == nil:
 		return errors.New("a client needs genesis and the processor's key")
 	case o.MaxPending < 0:
-		return errors.New("the bundling time and the bound on pending entries cannot be negative")
+		return errors.New("the bound on pending entries cannot be negative")
 	case o.Horizon != 0 && (o.Horizon < writer.MinHorizon || o.Horizon > maxHorizon):
 		return fmt.Errorf("a horizon must be from %v to %v", writer.MinHorizon, maxHorizon)
 	}

@@ -109,9 +109,9 @@ func (l *loop) apply(effects *writer.Effects) {
 	for _, e := range effects.Events {
 		level := slog.LevelInfo
 		switch e.Kind {
-		case "overdue", "source_dropped": // many of these come while a network is in trouble
+		case "bundle_moved", "bundle_refused", "overdue", "source_dropped": // many of these come while a network is in trouble
 			level = slog.LevelDebug
-		case "jammed":
+		case "false_answer", "false_receipt":
 			level = slog.LevelWarn
 		}
 		l.options.Logger.Log(context.Background(), level, e.Kind, "processor", l.options.Processor, "detail", e.Detail)

@@ -1,5 +1,5 @@
 # "page" means that money is not moving, or that someone lies. "ticket" means that margin is being used up.
-# The thresholds suit rounds of 200 ms and epochs of a minute. docs/operators.md explains the remedies.
+# The thresholds suit the default round of 50 ms and epochs of a minute. docs/operators.md explains the remedies.
 groups:
   - name: tidewater-network
     rules:
@@ -15,21 +15,21 @@ groups:
       - alert: CommitteeFenced
         expr: >-
           max by (committee) (
-            sum by (instance, committee) (rate(tidewater_slots_total{kind="fence"}[2m]))
+            sum by (instance, committee) (rate(tidewater_slots_total{kind!="batch"}[2m]))
             / sum by (instance, committee) (rate(tidewater_slots_total[2m]))
           ) > 0.2
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: Committee {{ $labels.committee }} is holding up the log.
+          summary: Committee {{ $labels.committee }} misses over a fifth of its slots, so their transfers wait longer.
           action: The console shows its leader, and which of its members are down.
 
-      - alert: CommitteeBenched
-        expr: max by (committee) (tidewater_benched) == 1
+      - alert: CommitteeStalled
+        expr: min by (committee) (tidewater_stalled) == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: Committee {{ $labels.committee }} is benched, and others do its work.
+          summary: Committee {{ $labels.committee }} has ordered nothing for five minutes, and others do its work.
           action: It probably lacks a quorum. The console shows which of its members are down.
 
       - alert: SealsSlow
@@ -37,7 +37,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: One round in a hundred waits over a second for its seal.
+          summary: One block in a hundred waits over a second for its seal.
           action: Look for fences, changes of view and slow disks on the dashboard.
 
       - alert: Equivocation

@@ -25,6 +25,18 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: '{committee="3"}', value: 1}]
 
+  - name: a committee is stalled only if every validator says so
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_stalled{instance="a", committee="3"}', values: 1x10}
+      - {series: 'tidewater_stalled{instance="b", committee="3"}', values: 1x10}
+      - {series: 'tidewater_stalled{instance="a", committee="4"}', values: 0x10}
+      - {series: 'tidewater_stalled{instance="b", committee="4"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (committee) (ALERTS{alertname="CommitteeStalled", alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{committee="3"}', value: 1}]
+
   - name: kept evidence pages for an hour, and not for ever
     interval: 1m
     input_series:

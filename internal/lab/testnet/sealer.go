@@ -61,11 +61,12 @@ func (s *Sealer) EndEpoch() {
 // Commit executes and seals the next block. The whole fleet endorses it, and a bare quorum signs the seal.
 func (s *Sealer) Commit(content Content) chain.Committed { return s.seal(s.Execute(content)) }
 
-// Begin seals the first header, unless that is done.
-func (s *Sealer) Begin() {
-	if s.State.Height() == 0 {
-		s.seal(s.execute(0, nil, nil))
+// Begin seals the first header, unless that is done, in which case it returns the zero value.
+func (s *Sealer) Begin() chain.Committed {
+	if s.State.Height() > 0 {
+		return chain.Committed{}
 	}
+	return s.seal(s.execute(0, nil, nil))
 }
 
 func (s *Sealer) seal(block *proof.Block) chain.Committed {

@@ -142,7 +142,13 @@ func (f *fixture) do(e validator.Effects) {
 
 // commit seals a block, and returns once the node has published it.
 func (f *fixture) commit(content testnet.Content) {
-	c := f.sealer.Commit(content)
+	if f.sealer.State.Height() == 0 {
+		f.publish(f.sealer.Begin())
+	}
+	f.publish(f.sealer.Commit(content))
+}
+
+func (f *fixture) publish(c chain.Committed) {
 	f.do(validator.Effects{
 		Save:      []wal.Record{&wal.Sealed{Block: c.Block}},
 		Committed: []chain.Committed{c}, Timelines: make([]validator.Timeline, 1),

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -25,16 +24,7 @@ type loop struct {
 	*node
 	core    Core
 	yielder *yielder
-
-	round  uint64 // the last sealed
-	seen   [2 * ledger.MaxWindow]sighting
-	events map[string]*eventLog
-}
-
-// sighting is when a round's first batch came.
-type sighting struct {
-	round uint64
-	at    time.Time
+	events  map[string]*eventLog
 }
 
 type eventLog struct {
@@ -98,11 +88,6 @@ func (l *loop) deliver(now time.Time, in input) {
 		l.core.Link(now, ledger.ValidatorID(in.from.ID), in.up)
 		return
 	}
-	if p, ok := in.message.(*wire.Proposal); ok && p.Sequence-l.round-1 < uint64(len(l.seen)) {
-		if s := &l.seen[p.Sequence%uint64(len(l.seen))]; s.round != p.Sequence {
-			*s = sighting{p.Sequence, now}
-		}
-	}
 	l.core.Receive(now, in.from, in.message)
 }
 
@@ -126,7 +111,6 @@ func (l *loop) carryOut(e *catchup.Effects) {
 	if old := l.status.Swap(status); old == nil || old.Current != status.Current {
 		l.feed.setCurrent(status.Current)
 	}
-	l.round = status.Round
 	l.wal.keepPace()
 }
 
@@ -137,8 +121,8 @@ func (l *loop) publish(now time.Time, c *chain.Committed, timeline validator.Tim
 	l.feed.publish(c, summary)
 	l.quotas.sealed(now, c.Block)
 	l.metrics.countBlock(summary)
-	if s := l.seen[summary.Round%uint64(len(l.seen))]; s.round == summary.Round {
-		l.metrics.wait.Observe(now.Sub(s.at).Seconds())
+	if !timeline.Due.IsZero() {
+		l.metrics.wait.Observe(now.Sub(timeline.Due).Seconds())
 	}
 }
 
@@ -165,11 +149,11 @@ func (l *loop) note(now time.Time, event validator.Event) {
 // levelOf keeps the log quiet about the small repairs that a healthy network makes all the time.
 func levelOf(event string) slog.Level {
 	switch event {
-	case "aggregator_replaced", "batch_early", "batch_fetched", "batch_locked", "batch_rebuilt", "block_fetched",
-		"header_fetched", "source_changed", "votes_chased":
+	case "aggregator_replaced", "batch_fetched", "batch_left_out", "batch_locked", "batch_rebuilt", "batch_ungranted",
+		"block_fetched", "header_fetched", "source_changed", "votes_chased":
 		return slog.LevelDebug
-	case "batch_refused", "censorship_suspected", "equivocation", "false_source", "fence_unfair", "header_refused",
-		"journal_old", "peer_shunned", "pool_full":
+	case "archive_failed", "batch_refused", "censorship_suspected", "clock_skew", "equivocation", "false_source",
+		"header_refused", "journal_old", "peer_shunned":
 		return slog.LevelWarn
 	}
 	return slog.LevelInfo

@@ -33,15 +33,15 @@ func newMetrics(n *node) *metrics {
 	}
 	m := &metrics{
 		registry: registry,
-		slots:    counters("slots_total", "Sealed slots, by committee and kind: batch, nil or fence.", "committee", "kind"),
+		slots:    counters("slots_total", "Sealed slots, by committee and kind: batch, fence or withheld. Passed slots are not counted.", "committee", "kind"),
 		events:   counters("events_total", "Things that the protocol did or noticed, by kind.", "kind"),
 		turn:     histogram("step_seconds", "Time that the core took over its waiting inputs and one step.", 20e-6, 5),
 		fsync:    histogram("fsync_seconds", "Time to make the write-ahead log durable.", 100e-6, 10),
-		wait:     histogram("seal_wait_seconds", "Time from the first batch of a block's last round until its seal.", 10e-3, 20),
+		wait:     histogram("seal_wait_seconds", "Time from when a block's first batch was due until its seal.", 10e-3, 20),
 	}
 	// A series that appeared only with its first fence would hide that fence from rate().
 	for c := range int(n.setup.Founding.Genesis.Params.Committees) {
-		for _, kind := range []string{"batch", "nil", "fence"} {
+		for _, kind := range slotKinds {
 			m.slots.WithLabelValues(strconv.Itoa(c), kind)
 		}
 	}

@@ -208,7 +208,7 @@ func TestPeersThatAskAndDoNotReadStarveNobody(t *testing.T) {
 func TestOperatorsPort(t *testing.T) {
 	f := start(t, Options{})
 	f.pay(2, 3)
-	f.commit(testnet.Content{Fenced: []int{0}, Passed: []int{1}})
+	f.commit(testnet.Content{Rounds: 2, Fenced: []int{0}, Passed: []int{1}})
 	if code, _ := f.get("/readyz", nil); code != http.StatusServiceUnavailable {
 		t.Errorf("/readyz gave %d before the node was current", code)
 	}
@@ -223,9 +223,9 @@ func TestOperatorsPort(t *testing.T) {
 	f.do(validator.Effects{})
 
 	var blocks []Block
-	f.get("/blocks?after=1", &blocks)
-	if len(blocks) != 2 || blocks[0].Slots[0].Entries+blocks[0].Slots[1].Entries != 3 ||
-		blocks[1].Slots[0].Kind != "fence" || blocks[1].Slots[1].Kind != "nil" {
+	f.get("/blocks?after=2", &blocks)
+	if len(blocks) != 2 || !slices.Equal(blocks[0].Slots, []Slot{{Round: 2, Kind: "batch", Entries: 3}}) ||
+		!slices.Equal(blocks[1].Slots, []Slot{{Round: 4, Kind: "fence"}}) {
 		t.Errorf("got blocks %+v", blocks)
 	}
 	var kept []validator.Equivocation
@@ -240,6 +240,7 @@ func TestOperatorsPort(t *testing.T) {
 		"/status":         {`"position"`, `"round"`, `"epoch"`, `"committee"`, `"leads_committee"`, `"leads_seal"`, `"voting":true`},
 		"/metrics": {
 			`tidewater_slots_total{committee="0",kind="fence"} 1`, `tidewater_events_total{kind="seal_view"} 1`,
+			`tidewater_stalled{committee="0"} 1`, `tidewater_stalled{committee="1"} 0`,
 			"tidewater_evidence 8", "tidewater_ready 1", "tidewater_fsync_seconds_count 1",
 		},
 	} {

@@ -50,17 +50,17 @@ func checkRationed(t *testing.T, began time.Time, got *atomic.Int64, rate, overd
 func TestOneKeyCannotReadThePastFasterThanItsQuota(t *testing.T) {
 	const rate, blocks = 4 << 20, 48
 	for name, request := range map[string]wire.Message{
-		"blocks":   &wire.GetBlocks{From: 2, Count: 16},
-		"updates":  &wire.GetUpdates{From: 2, Count: 16},
+		"blocks":   &wire.GetBlocks{From: 3, Count: 16},
+		"updates":  &wire.GetUpdates{From: 3, Count: 16},
 		"receipts": &wire.GetReceipt{Position: 2},
-		"stream":   &wire.Follow{From: 2},
+		"stream":   &wire.Follow{From: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startWith(t, Options{}, rate>>20)
 			f.current.Store(true)
 			f.pay(blocks, ledger.MaxEntries)
-			size, key := int64(catchup.BlockSize(f.sealer.Blocks[1])), f.Processors[0]
+			size, key := int64(catchup.BlockSize(f.sealer.Blocks[2])), f.Processors[0]
 			if name == "blocks" {
 				key = f.Auditor
 			}
@@ -75,7 +75,7 @@ func TestOneKeyCannotReadThePastFasterThanItsQuota(t *testing.T) {
 				case *wire.Receipt:
 					read.Add(size)
 				case *wire.Update:
-					if m.Header.Height <= blocks-recentBlocks {
+					if m.Header.Height <= 1+blocks-recentBlocks {
 						read.Add(size)
 					}
 				}
@@ -94,7 +94,7 @@ func TestFollowingRecentBlocksOverAndOverIsRationed(t *testing.T) {
 	f.pay(recentBlocks, ledger.MaxEntries)
 	var sent atomic.Int64
 	began := time.Now()
-	f.flood(f.Processors[0], &wire.Follow{From: 2}, func(m wire.Message) {
+	f.flood(f.Processors[0], &wire.Follow{From: 3}, func(m wire.Message) {
 		if update, ok := m.(*wire.Update); ok {
 			sent.Add(int64(update.Size()))
 		}

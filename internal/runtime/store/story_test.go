@@ -69,7 +69,8 @@ var told = sync.OnceValue(func() *story {
 		s.add(committed)
 		s.balances = append(s.balances, copyBalances(follower))
 	}
-	s.vote(proof.Statement{Instance: proof.Instance{Committee: proof.Fleet, Term: 31}, Phase: proof.Prepare, Sequence: 31})
+	next := s.height() + 1
+	s.vote(proof.Statement{Instance: proof.Instance{Committee: proof.Fleet, Term: next}, Phase: proof.Prepare, Sequence: next})
 	return s
 })
 
@@ -232,7 +233,7 @@ func (s *story) checkTruth(t testing.TB, store started) (holes, profiles int) {
 		if must(t, err); !bytes.Equal(canon.Encode(b), canon.Encode(s.blocks[h])) {
 			t.Fatalf("block %d is wrong", h)
 		}
-		if position := b.Header.Position; h == 1 || position > s.blocks[h-1].Header.Position {
+		if position := b.Header.Position; h > 1 && position > s.blocks[h-1].Header.Position {
 			if got, err := store.HeightOf(position); got != h {
 				t.Fatalf("position %d is at height %d, not %d (%v)", position, h, got, err)
 			}

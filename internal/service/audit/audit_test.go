@@ -158,10 +158,10 @@ func TestResumingChangesNothing(t *testing.T) {
 	o.Files, o.State = filesIn(t.TempDir()), filepath.Join(t.TempDir(), "new")
 	o.Files.Balances = ""
 	next := uint64(1)
-	for _, b := range s.Blocks {
+	for _, b := range s.Blocks[1:] { // the first has no position
 		until := max(next-1, b.Header.Position-2) // the run goes on to write more than it saves, as in a crash
 		o.Until = &until
-		if r := run(t, o); r.Position != until || r.ResumedAt > until || b.Header.Height > 3 && r.ResumedAt == 0 {
+		if r := run(t, o); r.Position != until || r.ResumedAt > until || b.Header.Height > 4 && r.ResumedAt == 0 {
 			t.Fatalf("until %d: %+v", until, r)
 		}
 		next = until + 1
@@ -278,6 +278,7 @@ func TestTheAuditFollowsAmendments(t *testing.T) {
 	}
 	s.Seal(traffic.Writer(0).Bundle(s.Network.Approve(s.Network.Roster, traffic.Key(), amendment)))
 	s.EndEpoch()
+	s.EndEpoch() // the plan of the first had been drawn already
 	last := s.Seal(traffic.Mixed(2, 5)...)
 	if got := run(t, options(s)); got.Position != last.Header.Position || len(s.State.Roster().Amendments) != 1 {
 		t.Fatalf("got %+v", got)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -111,14 +112,21 @@ func locateDamage(t *testing.T, everyByte bool) {
 
 func TestBlocksOutOfPlaceAreLocated(t *testing.T) {
 	e := export(t, history(testnet.Shape{}, 3))
-	size := len(e.seals) / 4
+	var votes []string
+	for rest := e.seals; rest != ""; {
+		size := 4 + binary.BigEndian.Uint32([]byte(rest))
+		votes, rest = append(votes, rest[:size]), rest[size:]
+	}
 	for name, c := range map[string]struct {
 		order []int
 		bad   int
-	}{"missing": {[]int{0, 1, 3}, 2}, "repeated": {[]int{0, 1, 1, 2, 3}, 2}, "swapped": {[]int{0, 2, 1, 3}, 1}, "no start": {[]int{1, 2}, 0}} {
+	}{
+		"missing": {[]int{0, 1, 2, 4}, 3}, "repeated": {[]int{0, 1, 2, 2, 3, 4}, 3},
+		"swapped": {[]int{0, 1, 3, 2, 4}, 2}, "no start": {[]int{1, 2}, 0},
+	} {
 		var raw, seals string
 		for _, i := range c.order {
-			raw, seals = raw+e.raw[e.starts[i]:e.starts[i+1]], seals+e.seals[i*size:][:size]
+			raw, seals = raw+e.raw[e.starts[i]:e.starts[i+1]], seals+votes[i]
 		}
 		for _, seals := range []string{seals, e.seals} {
 			if f := e.audit(t, raw, seals); f == nil || f.Position != e.least[e.starts[c.bad]] {
@@ -126,7 +134,7 @@ func TestBlocksOutOfPlaceAreLocated(t *testing.T) {
 			}
 		}
 	}
-	if f := e.audit(t, e.raw[:e.starts[3]], e.seals); f == nil || f.Position != e.least[e.starts[3]] {
+	if f := e.audit(t, e.raw[:e.starts[4]], e.seals); f == nil || f.Position != e.least[e.starts[4]] {
 		t.Errorf("without the last block: %v", f)
 	}
 }
@@ -186,7 +194,7 @@ func TestComparingCopies(t *testing.T) {
 		t.Errorf("got %+v", r)
 	}
 	o.Sources[2] = memory{"fork", fork.Blocks}
-	if f := fault(t, o); f.Position != s.Blocks[2].Header.Position+1 || !strings.Contains(f.Problem, "memory and fork hold different blocks") {
+	if f := fault(t, o); f.Position != s.Blocks[3].Header.Position+1 || !strings.Contains(f.Problem, "memory and fork hold different blocks") {
 		t.Error(f)
 	}
 	unsealed := resealed(s)
@@ -199,22 +207,24 @@ func TestComparingCopies(t *testing.T) {
 
 func FuzzRawLog(f *testing.F) {
 	s := history(testnet.Shape{Accounts: 3}, 1)
-	f.Add(canon.Encode(s.Blocks[1]))
+	f.Add(canon.Encode(s.Blocks[2]))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		a, err := open(options(s))
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer a.close()
-		if _, err := a.state.Replay(s.Blocks[0]); err != nil {
-			t.Fatal(err)
+		for _, b := range s.Blocks[:2] {
+			if _, err := a.state.Replay(b); err != nil {
+				t.Fatal(err)
+			}
 		}
 		c := served{block: new(proof.Block)}
 		c.err = canon.Decode(data, c.block)
 		if c.cut = c.err != nil; c.block.Seal.Signers == nil {
-			c.block.Seal = s.Blocks[1].Seal // it lies in another file
+			c.block.Seal, c.block.Endorsement = s.Blocks[2].Seal, s.Blocks[2].Endorsement // they lie in another file
 		}
-		if a.execute(&job{copies: []served{c}}) == nil && c.block.Header != s.Blocks[1].Header {
+		if a.execute(&job{copies: []served{c}}) == nil && c.block.Header != s.Blocks[2].Header {
 			t.Fatal("accepted another block")
 		}
 	})

@@ -25,7 +25,7 @@ func history(shape testnet.Shape, blocks int) *testnet.Sealer {
 	for i := range blocks {
 		switch i % 7 {
 		case 3:
-			s.Commit(testnet.Content{Fenced: []int{0}, Passed: []int{1}})
+			s.Commit(testnet.Content{Rounds: 2, Fenced: []int{0}, Passed: []int{1}})
 		default:
 			s.Commit(testnet.Content{Bundles: traffic.Mixed(3, 20), Rounds: uint64(i % 3)})
 		}
