@@ -52,6 +52,7 @@ type block struct {
 	version        uint8
 	height         uint64
 	hailed         int // bytes
+	lapses         int
 }
 
 // evidence is everything that the record is judged against.
@@ -179,12 +180,17 @@ func readCSV(path string, columns int, take func([]string) error) error {
 
 // readBlocks takes the headers and slots from a raw log, as docs/formats.md lays them out.
 func (e *evidence) readBlocks(path string) error {
-	const heightAt, previousAt, timeAt, positionAt, hailedAt = 1, 9, 57, 115, 387
+	const heightAt, previousAt, timeAt, positionAt, hailedAt = 1, 9, 57, 115, 435
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	seals, err := os.ReadFile(path + ".seals")
+	if err != nil {
+		return err
+	}
+	votes := &cursor{rest: seals}
 	for in := bufio.NewReader(file); ; {
 		var start [4 + hailedAt + 4]byte
 		if _, err := io.ReadFull(in, start[:]); errors.Is(err, io.EOF) {
@@ -210,7 +216,7 @@ func (e *evidence) readBlocks(path string) error {
 		if _, err := io.ReadFull(in, body); err != nil {
 			return err
 		}
-		if err := e.readSlots(body); err != nil {
+		if err := e.readSlots(body, votes.take(votes.u32())); err != nil {
 			return fmt.Errorf("%s, block %d: %w", path, len(e.blocks), err)
 		}
 	}

@@ -132,7 +132,7 @@ func (f *fleet) watchShards(ctx context.Context, fault string) (done func()) {
 }
 
 // stickCommittee has a whole committee censor everything for an epoch. Its members turn a few at a time, so that it is
-// never fenced, and so not benched. Bundles then stay stuck in it, and in an epoch that is long enough, writers jam.
+// never fenced. Writers must then take their bundles to other committees.
 func (f *fleet) stickCommittee(ctx context.Context) error {
 	if f.liar == "" {
 		return fmt.Errorf("%w, for want of a liar", errSkipped)

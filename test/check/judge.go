@@ -57,7 +57,7 @@ var needFaults = map[string][]string{
 }
 
 const (
-	formatVersion        = 2
+	formatVersion        = 3
 	nonceSize, maxHailed = 16, 64
 )
 

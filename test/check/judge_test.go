@@ -38,11 +38,11 @@ func correctStory() *story {
 		openings:      []opening{{3, 100}, {3, 100}},
 		history:       []entry{pay, tooMuch, payBack, longKey},
 		balances:      map[string]string{"0:1": "45", "0:2": "100", "1:1": "155"},
-		blocks:        []block{{3, [32]byte{2}, network, 1, 2, 1, 0}, {7, [32]byte{3}, [32]byte{2}, 2, 2, 2, 32}},
+		blocks:        []block{{3, [32]byte{2}, network, 1, formatVersion, 1, 0, 0}, {7, [32]byte{3}, [32]byte{2}, 2, formatVersion, 2, 32, 0}},
 	}}
 	filled := func(block, size int, bundles ...bundle) slot {
 		round, digest := uint64(block+1), [32]byte{byte(block + 1)}
-		return slot{block, round, 0, []int{0, 1, 2, 3}, &vote{0, commitPhase, 3, round, digest}, digest, size, bundles}
+		return slot{block, round, 0, []int{0, 1, 2, 3}, digest, &vote{true, preparePhase, 3, s.blocks[block].hash}, digest, size, bundles}
 	}
 	s.slots = []slot{
 		filled(0, 100, bundle{0, 1, 0, 1, 1, nil}, bundle{0, 1, 2, 2, 2, nil}),
@@ -70,7 +70,7 @@ func correctStory() *story {
 		e.Change, e.Balance = change, balance
 		return e
 	}
-	proof, _ := json.Marshal(receipt{Version: 2, Transfer: pay.transfer, Position: 2, Outcome: "posted"})
+	proof, _ := json.Marshal(receipt{Version: formatVersion, Transfer: pay.transfer, Position: 2, Outcome: "posted"})
 
 	add("begin", op{Kind: opBegin, Clock: 1, Position: 1, Processors: []int{0, 1}})
 	add("early lookup", op{Kind: opLookup, Gateway: "b", Key: "1", Status: 404, Code: "unknown_key"})
@@ -206,9 +206,10 @@ var doctorings = map[string]map[string]func(*story){
 	ruleOverload: {"never drains": func(s *story) { s.named["flood"].Unanswered = 1 }},
 	ruleCertified: {
 		"one short of a quorum": func(s *story) { s.slots[0].vote.signers = 2 },
-		"only prepared":         func(s *story) { s.slots[0].vote.phase = 1 },
+		"of another header":     func(s *story) { s.slots[0].vote.header[1]++ },
+		"of another phase":      func(s *story) { s.slots[0].vote.phase = 2 },
 		"of another batch":      func(s *story) { s.slots[0].digest[1]++ },
-		"of another committee":  func(s *story) { s.slots[0].vote.committee = 1 },
+		"of another committee":  func(s *story) { s.slots[0].vote.named = false },
 		"no certificate":        func(s *story) { s.slots[0].vote = nil },
 		"out of order":          func(s *story) { s.slots[1].round = 3 },
 	},
@@ -297,7 +298,7 @@ func TestA500FromEvidenceIsRecorded(t *testing.T) {
 	}
 }
 
-// The vectors have every kind of entry, a skipped bundle, a fence and a nil slot.
+// The vectors have every kind of entry, a skipped bundle, a lapse and a fence.
 func TestSlotsOfTheVectorsPass(t *testing.T) {
 	e := &evidence{committeeSize: 4}
 	if err := e.readBlocks("../../docs/vectors/log.raw"); err != nil {

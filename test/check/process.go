@@ -51,8 +51,6 @@ func (p *process) launch(command []string) error {
 	defer log.Close()
 	fmt.Fprintf(log, "--- %.1fs into the record: %s\n", p.rec.now().Seconds(), strings.Join(command, " "))
 	cmd := exec.Command(command[0], command[1:]...)
-	// Shards as on a real network, which dev spares large committees. The user's own setting wins.
-	cmd.Env = append([]string{"TIDEWATER_WHOLE_KIB=256"}, os.Environ()...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if p.group != 0 {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: p.group}}

@@ -6,15 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"math/bits"
 	"slices"
 )
 
 const (
 	numberWindow = 1024      // of a generation's bundles
 	largeBatch   = 256 << 10 // bytes, beyond which a batch travels as shards
-	commitPhase  = 2
+	preparePhase = 1
+	stateOrdered = 1
 	kindOpen     = 3
+	kindAccept   = 7
 )
 
 // A slot is one of the raw log's, as docs/formats.md lays it out.
@@ -23,17 +24,36 @@ type slot struct {
 	round     uint64
 	committee int
 	members   []int
-	vote      *vote    // nil if it was fenced
+	named     [32]byte // the digest that the slot states
+	vote      *vote    // nil unless it is ordered
 	digest    [32]byte // of its batch, worked out here; zeros if it has none
 	size      int      // of its batch
 	bundles   []bundle // those that were not skipped
 }
 
-// A vote is what a slot's certificate says, and how many signed it.
+// A vote is what a block's endorsement says of one slot.
 type vote struct {
-	committee, phase, signers int
-	round                     uint64
-	digest                    [32]byte
+	named          bool // its committee is among the endorsers
+	phase, signers int  // those who are members of its committee
+	header         [32]byte
+}
+
+type certificate struct {
+	phase     int
+	header    [32]byte
+	endorsers uint64
+	signers   []byte
+}
+
+// of takes a validator's number for its place in the fleet, which holds while none has been removed.
+func (c certificate) of(s slot) *vote {
+	v := &vote{named: c.endorsers>>s.committee&1 == 1, phase: c.phase, header: c.header}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(s.members))) {
+		if id/8 < len(c.signers) {
+			v.signers += int(c.signers[id/8] >> (id % 8) & 1)
+		}
+	}
+	return v
 }
 
 type bundle struct {
@@ -82,15 +102,31 @@ func (c *cursor) list(element func()) {
 	}
 }
 
+func (c *cursor) sparse(element func()) {
+	if c.u8() == 1 {
+		c.list(element)
+	}
+}
+
 // since gives what has been read since rest was this.
 func (c *cursor) since(rest []byte) []byte { return rest[:len(rest)-len(c.rest)] }
 
-// readSlots takes what follows the header of the last block.
-func (e *evidence) readSlots(body []byte) error {
-	const tipSize = 76
+// readSlots takes what follows the header of the last block, and that block's votes.
+func (e *evidence) readSlots(body, votes []byte) error {
+	const tipSize, holdSize = 108, 36
+	v := &cursor{rest: votes}
+	var endorsement certificate
+	v.certificate() // the seal
+	if v.u8() == 1 {
+		endorsement = v.certificate()
+	}
 	c := &cursor{rest: body}
-	c.list(func() { e.slots = append(e.slots, c.slot(len(e.blocks)-1)) })
-	if c.take(c.u32() * tipSize); c.short || len(c.rest) > 0 {
+	c.list(func() { e.slots = append(e.slots, c.slot(len(e.blocks)-1, endorsement)) })
+	c.take(c.u32() * tipSize)
+	lapses := c.u32()
+	c.take(lapses * holdSize)
+	e.blocks[len(e.blocks)-1].lapses = lapses
+	if c.short || v.short || len(c.rest)+len(v.rest) > 0 {
 		return errors.New("it is not laid out as the formats say")
 	}
 	return nil
@@ -102,11 +138,14 @@ type bundleResult struct {
 	rejected       []int
 }
 
-func (c *cursor) slot(block int) slot {
+func (c *cursor) slot(block int, endorsement certificate) slot {
 	s := slot{block: block, round: c.u64(), committee: c.u16()}
+	state := c.u8()
+	c.u32() // the view
+	s.named = [32]byte(c.take(32))
 	c.list(func() { s.members = append(s.members, c.u16()) })
-	if c.u8() == 1 {
-		s.vote = c.vote()
+	if state == stateOrdered {
+		s.vote = endorsement.of(s)
 	}
 	var results []bundleResult
 	c.list(func() { results = append(results, c.result()) })
@@ -119,25 +158,23 @@ func (c *cursor) slot(block int) slot {
 func (c *cursor) result() (r bundleResult) {
 	if r.skip = c.u8(); r.skip == 0 {
 		r.first, r.accounts = c.u64(), c.u32()
-		c.list(func() {
+		c.sparse(func() {
 			r.rejected = append(r.rejected, c.u16())
 			c.u8()
 		})
+		c.sparse(func() { c.take(2 + 36) }) // resolutions
+		c.sparse(func() { c.take(2 + 17) }) // attestations
 	}
 	return r
 }
 
-func (c *cursor) vote() *vote {
-	v := &vote{committee: c.u16()}
-	c.u64() // the term
-	v.phase = c.u8()
-	c.u32() // the view
-	v.round, v.digest = c.u64(), [32]byte(c.take(32))
-	for _, seats := range c.take(c.u32()) {
-		v.signers += bits.OnesCount8(seats)
-	}
+func (c *cursor) certificate() (read certificate) {
+	c.take(2 + 8) // the committee and the term
+	read.phase = c.u8()
+	c.take(4 + 8) // the view and the sequence
+	read.header, read.endorsers, read.signers = [32]byte(c.take(32)), c.u64(), c.take(c.u32())
 	c.take(48)
-	return v
+	return read
 }
 
 func (c *cursor) batch(s *slot, results []bundleResult) {
@@ -159,17 +196,43 @@ func (c *cursor) batch(s *slot, results []bundleResult) {
 			s.bundles = append(s.bundles, b)
 		}
 	}
+	hashed = append(hashed, c.take(16)...) // the attendance
 	s.digest, s.size = tagged("batch", hashed), len(c.since(start))
+}
+
+func (c *cursor) entry() (kind int, key, body []byte) {
+	const withOptions, deadline, reference = 128, 2, 16
+	first := c.u8()
+	kind, key = first%withOptions, c.take(16)
+	switch {
+	case kind < kindOpen:
+		for range 4 {
+			c.varint()
+		}
+	case kind < kindAccept:
+		body = c.take(c.varint())
+	default:
+		c.varint()
+	}
+	if first < withOptions {
+		return kind, key, body
+	}
+	flags := c.u8()
+	for flag := deadline; flag < reference; flag *= 2 {
+		if flags&flag != 0 {
+			c.varint()
+		}
+	}
+	if flags&reference != 0 {
+		c.take(c.varint())
+	}
+	return kind, key, body
 }
 
 func (c *cursor) entries(b *bundle, r bundleResult) {
 	for i := range b.count {
-		kind, key := c.u8(), c.take(16)
-		if kind < kindOpen {
-			for range 4 {
-				c.varint()
-			}
-		} else if body := c.take(c.varint()); kind == kindOpen && !slices.Contains(r.rejected, i) {
+		kind, key, body := c.entry()
+		if kind == kindOpen && !slices.Contains(r.rejected, i) {
 			b.opened = append(b.opened, opened{
 				key:      transfer{Key: new(big.Int).SetBytes(key).String()}.canonical().Key,
 				account:  fmt.Sprintf("%d:%d", b.processor, r.accounts+len(b.opened)),
@@ -181,8 +244,9 @@ func (c *cursor) entries(b *bundle, r bundleResult) {
 
 // judgeSlots holds every slot of the log to the rules on certificates, seats and bundles.
 func (j *judge) judgeSlots() {
-	writers, next := map[int]*turn{}, uint64(1)
+	writers, next, block := map[int]*turn{}, uint64(1), 0
 	for i, s := range j.slots {
+		next, block = next+j.lapsesIn(block, s.block), s.block
 		if i > 0 {
 			last := j.slots[i-1]
 			inOrder := s.round > last.round || s.round == last.round && s.committee > last.committee
@@ -195,16 +259,26 @@ func (j *judge) judgeSlots() {
 			j.judgeBundle(b, writers)
 		}
 	}
+	next += j.lapsesIn(block, len(j.blocks))
 	j.check(ruleBundles, nil, next > j.end, "the bundles end at position %d, and the log at %d", next-1, j.end)
+}
+
+// lapsesIn counts the positions that lapses take in a range of blocks.
+func (e *evidence) lapsesIn(from, to int) (positions uint64) {
+	for _, b := range e.blocks[from:to] {
+		positions += uint64(b.lapses)
+	}
+	return positions
 }
 
 func (j *judge) judgeCertificate(s slot) {
 	if s.vote == nil {
-		j.check(ruleCertified, nil, s.size == 0, "block %d has a batch in a fenced slot", s.block+1)
+		j.check(ruleCertified, nil, s.size == 0, "block %d has a batch in a slot that is not ordered", s.block+1)
 		return
 	}
 	n := j.committeeSize
-	want := vote{committee: s.committee, phase: commitPhase, signers: max(s.vote.signers, (n+(n-1)/3)/2+1), round: s.round, digest: s.digest}
+	j.check(ruleCertified, nil, s.named == s.digest, "block %d names another batch than it has in round %d", s.block+1, s.round)
+	want := vote{named: true, phase: preparePhase, signers: max(s.vote.signers, (n+(n-1)/3)/2+1), header: j.blocks[s.block].hash}
 	j.check(ruleCertified, nil, *s.vote == want && len(s.members) == n, "block %d has %+v of %d members, where %+v was due", s.block+1, *s.vote, len(s.members), want)
 	seats := map[int]bool{}
 	for _, id := range s.members {

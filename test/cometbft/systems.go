@@ -1,6 +1,10 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
 
 // systems lists the contenders, the baseline first. journal/against-cometbft.md says how the variants
 // were chosen.
@@ -23,7 +27,7 @@ var systems = []system{
 	},
 }
 
-// shape has rounds of 200 ms, since with shorter ones Tidewater would cut bundles more often than CometBFT.
+// shape fixes the round, so that Tidewater cuts bundles as often as CometBFT's client does on any machine.
 func shape(committees, size int) string {
-	return fmt.Sprintf("--committees=%d --committee-size=%d --round=200ms", committees, size)
+	return fmt.Sprintf("--committees=%d --committee-size=%d --round=%v", committees, size, ledger.DefaultRound)
 }

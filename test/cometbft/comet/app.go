@@ -89,7 +89,7 @@ func (a *app) FinalizeBlock(_ context.Context, block *abci.FinalizeBlockRequest)
 		response.TxResults = append(response.TxResults, &abci.ExecTxResult{Data: canon.Encode(&results[i])})
 	}
 	var leaves []canon.Hash
-	books, _ := a.state.Finish(false)
+	books, _ := a.state.Finish()
 	for _, tip := range books.Tips() {
 		leaves = append(leaves, canon.SumOf("tip", &tip))
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -63,7 +62,7 @@ func (c *Client) acquire(ctx context.Context, secrets *testnet.Network) (senders
 }
 
 // sender cuts one processor's bundles by the rule of Tidewater's client: a full one at once, and
-// otherwise at most one in each writer.DefaultBundling.
+// otherwise at most one in each round of the default length.
 type sender struct {
 	client *Client
 	writer *testnet.Writer
@@ -97,7 +96,7 @@ func (s *sender) Submit(entries []ledger.Entry, answer func(int, client.Result))
 func (s *sender) cutAndCool() {
 	if s.cooling = len(s.askers) > 0; s.cooling {
 		s.cut()
-		time.AfterFunc(writer.DefaultBundling, func() {
+		time.AfterFunc(ledger.DefaultRound, func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.cutAndCool()
