@@ -30,4 +30,7 @@ read the log from that same validator. It now asks any other for the amendments.
 validators until the fleet is one short of a quorum, with the removed validator still running, and sees the log stop. Then it
 wakes one, and the log can move only if the added, re-keyed and moved validators all count.
 
-**Not done.** Operators and their keys are fixed at founding, so a stolen operator's key cannot be replaced.
+**Operators' keys and the threshold** can be amended too. An amendment is approved under the roster that it changes, so the new
+rules govern the very next one, without waiting for an epoch.
+
+**Not done.** Who the operators are is fixed at founding, since the draw deals seats by operator.

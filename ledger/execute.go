@@ -128,7 +128,7 @@ func (s *State) move(e *parsed, position uint64) Outcome {
 
 // overflows reports whether a credit would take an account past 2^63-1, counting what its holds may give back.
 func (s *State) overflows(a Account, amount int64) bool {
-	return *s.balance(a)+s.holds.held[a] > math.MaxInt64-amount
+	return *s.balance(a)+s.holds.heldBy(a) > math.MaxInt64-amount
 }
 
 func (s *State) notifyPayee(e *parsed, result *Result) {
@@ -216,7 +216,7 @@ func (s *State) hold(h Hold) Outcome {
 	switch {
 	case book.OpenHolds >= s.draft.Quota(h.From.Processor).OpenHolds:
 		return OverQuota
-	case h.Amount > maxHeld-s.holds.held[h.From]:
+	case h.Amount > maxHeld-s.holds.heldBy(h.From):
 		return Overflow
 	}
 	book.OpenHolds++
@@ -281,7 +281,7 @@ func (s *State) attest(e *parsed, result *Result) Outcome {
 	if available == nil {
 		return UnknownAccount
 	}
-	balance := Balance{*available, s.holds.held[e.From], s.draft.Of(e.From.Processor).IsFrozen(e.From.Index)}
+	balance := Balance{*available, s.holds.heldBy(e.From), s.draft.Of(e.From.Processor).IsFrozen(e.From.Index)}
 	result.Attestations = append(result.Attestations, Attestation{e.index, balance})
 	return Posted
 }

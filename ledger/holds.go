@@ -46,7 +46,7 @@ type holdTable struct {
 	ended int
 	// due has, for each page of the list, a time that no open hold's Until is before.
 	due  []int64
-	held map[Account]int64 // the sum of the open holds, by payer
+	held map[uint64]int64 // the sum of the open holds, by Account.number of the payer
 }
 
 const holdPage = 256
@@ -66,17 +66,22 @@ func (t *holdTable) noteOpen(i int) {
 	t.addHeld(h.From, h.Amount)
 }
 
+func (t *holdTable) heldBy(payer Account) int64 { return t.held[payer.number()] }
+
 func (t *holdTable) addHeld(payer Account, amount int64) {
 	if t.held == nil {
-		t.held = map[Account]int64{}
+		t.held = map[uint64]int64{}
 	}
-	sum := t.held[payer] + amount
+	sum := t.heldBy(payer) + amount
 	if sum == 0 {
-		delete(t.held, payer)
+		delete(t.held, payer.number())
 	} else {
-		t.held[payer] = sum
+		t.held[payer.number()] = sum
 	}
 }
+
+// number is a key for maps, which hash an integer much faster than a struct with padding.
+func (a Account) number() uint64 { return uint64(a.Processor)<<32 | uint64(a.Index) }
 
 // search returns the index of the first hold at or after a position.
 func (t *holdTable) search(position uint64) int {

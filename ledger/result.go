@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 )
@@ -144,8 +145,10 @@ func (r *Result) EachFrom(start uint16, time int64, p ProcessorID, payload []byt
 	if r.Skip != NotSkipped {
 		return
 	}
-	l := Logged{Processor: p, Time: time}
-	unread, opened := *r, r.Accounts
+	l, opened := Logged{Processor: p, Time: time}, r.Accounts
+	rejections := tailFrom(r.Rejections, func(r Rejection) bool { return r.Index >= start })
+	resolutions := tailFrom(r.Resolutions, func(r Resolution) bool { return r.Index >= start })
+	attestations := tailFrom(r.Attestations, func(a Attestation) bool { return a.Index >= start })
 	for i := start; ; i++ {
 		n := l.Read(p, payload)
 		if n == 0 {
@@ -153,27 +156,29 @@ func (r *Result) EachFrom(start uint16, time int64, p ProcessorID, payload []byt
 		}
 		l.Position, l.Outcome, l.Opened, l.Hold, l.Balance = r.First+uint64(i), l.Success(), 0, Hold{}, Balance{}
 		l.Bytes, payload = payload[:n], payload[n:]
-		for len(unread.Rejections) > 0 && unread.Rejections[0].Index < i {
-			unread.Rejections = unread.Rejections[1:]
-		}
 		switch {
-		case len(unread.Rejections) > 0 && unread.Rejections[0].Index == i:
-			l.Outcome = unread.Rejections[0].Outcome
+		case len(rejections) > 0 && rejections[0].Index == i:
+			l.Outcome, rejections = rejections[0].Outcome, rejections[1:]
 		case l.Outcome == Held:
 			l.Hold = l.holdAt(l.Position)
 		case l.Kind == Open && start == 0:
 			l.Opened, opened = opened, opened+1
-		case l.Kind.Resolves():
-			for ; len(unread.Resolutions) > 0 && unread.Resolutions[0].Index <= i; unread.Resolutions = unread.Resolutions[1:] {
-				l.Hold = unread.Resolutions[0].Hold
-			}
-		case l.Kind == Attest:
-			for ; len(unread.Attestations) > 0 && unread.Attestations[0].Index <= i; unread.Attestations = unread.Attestations[1:] {
-				l.Balance = unread.Attestations[0].Balance
-			}
+		case l.Kind.Resolves() && len(resolutions) > 0:
+			l.Hold, resolutions = resolutions[0].Hold, resolutions[1:]
+		case l.Kind == Attest && len(attestations) > 0:
+			l.Balance, attestations = attestations[0].Balance, attestations[1:]
 		}
 		visit(&l)
 	}
+}
+
+// tailFrom returns what is left of a list from its first element that is wanted.
+func tailFrom[T any](list []T, wanted func(T) bool) []T {
+	i := slices.IndexFunc(list, wanted)
+	if i < 0 {
+		return nil
+	}
+	return list[i:]
 }
 
 func (e *Entry) holdAt(position uint64) Hold {
@@ -187,10 +192,12 @@ func EachLapse(lapsed []Hold, last uint64, time int64, visit func(*Logged)) {
 		return
 	}
 	l := Logged{Entry: Entry{Kind: Lapse}, Time: time, Outcome: Lapsed}
+	encoded := make([]byte, 0, len(lapsed)*(entryStart+binary.MaxVarintLen64))
 	for i, h := range lapsed {
 		l.Processor, l.Position = h.From.Processor, last-uint64(len(lapsed)-1-i)
 		l.Resolves, l.Hold = h.Position, h
-		l.Bytes = l.Entry.Append(nil)
+		encoded = l.Append(encoded[len(encoded):])
+		l.Bytes = slices.Clip(encoded)
 		visit(&l)
 	}
 }

@@ -154,6 +154,9 @@ func (s *State) admit(b *Bundle) Skip {
 func (s *State) Finish(endsEpoch bool) (books *Books, lapsed []Hold) {
 	d := s.draft
 	s.lapsed = s.holds.endDue(s.clock.now)
+	for i := range s.lapsed { // as in warm
+		s.touched += *s.balance(s.lapsed[i].From)
+	}
 	d.Position += uint64(len(s.lapsed))
 	EachLapse(s.lapsed, d.Position, s.clock.now, s.settle)
 	for i := range d.Books {

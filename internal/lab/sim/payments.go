@@ -92,7 +92,8 @@ func (c *client) answerHold() {
 	}
 	position := pick(w.random, open...)
 	for range 1 + w.random.IntN(2) {
-		c.send(ledger.Entry{Kind: pick(w.random, ledger.Accept, ledger.Refuse), Key: ledger.KeyOf(w.random.Uint64()), Resolves: position})
+		kind := pick(w.random, ledger.Accept, ledger.Refuse)
+		c.send(ledger.Entry{Kind: kind, Key: ledger.KeyOf(w.random.Uint64()), Resolves: position})
 	}
 }
 
