@@ -64,10 +64,10 @@ type Index struct {
 	retention time.Duration
 
 	// Every record is in recent, or in saving, or in one of the tables.
-	recent  map[ledger.Key]writer.Record
-	saving  map[ledger.Key]writer.Record // read by the background too, so unchanged until that job has ended
-	tables  []*table                     // a chain, from the oldest
-	jobs    []*job                       // from the oldest
+	recent  *writer.MemoryIndex
+	saving  *writer.MemoryIndex // read by the background too, so unchanged until that job has ended
+	tables  []*table            // a chain, from the oldest
+	jobs    []*job              // from the oldest
 	savedAt time.Time
 	removal sync.WaitGroup
 
@@ -90,9 +90,9 @@ func Open(dir string, o Options) (*Index, error) {
 	rand.Read(salt[:])
 	x := &Index{
 		folder: folder, pace: o.Pace.Or(defaultSaveRecords), log: log, salt: binary.BigEndian.Uint64(salt[:]),
-		recent: map[ledger.Key]writer.Record{}, saving: map[ledger.Key]writer.Record{},
 		savedAt: time.Now(), prefetched: map[ledger.Key]*writer.Record{},
 	}
+	x.recent, x.saving = writer.NewMemoryIndex(x.salt), writer.NewMemoryIndex(x.salt)
 	for i, part := range chain {
 		err = x.load(part)
 		if isDamage(err) {
@@ -179,9 +179,9 @@ func (x *Index) Get(key ledger.Key) (writer.Record, bool, error) {
 	if x.failure != nil {
 		return writer.Record{}, false, x.failure
 	}
-	record, found := x.recent[key]
+	record, found, _ := x.recent.Get(key) // a MemoryIndex never fails to read
 	if !found {
-		record, found = x.saving[key]
+		record, found, _ = x.saving.Get(key)
 	}
 	if found {
 		return record, true, nil
@@ -194,6 +194,12 @@ func (x *Index) Get(key ledger.Key) (writer.Record, bool, error) {
 		return writer.Record{}, false, x.failure
 	}
 	return *stored, true, nil
+}
+
+// Warm readies the processor's cache for a Get of the key.
+func (x *Index) Warm(key ledger.Key) {
+	x.recent.Warm(key)
+	x.saving.Warm(key)
 }
 
 // search returns what the tables hold for a key, or nil. Different readers may call it at once.
@@ -240,14 +246,14 @@ func (x *Index) Put(records []writer.Record, at writer.Cursor) error {
 		return x.failure
 	}
 	x.cursor = at
-	for i := range records {
-		x.recent[records[i].Key] = records[i]
+	if err := x.recent.Put(records, at); err != nil {
+		return err
 	}
-	if len(x.recent) >= 2*x.pace.Records {
+	if x.recent.Len() >= 2*x.pace.Records {
 		x.awaitSave()
 	}
 	x.collect()
-	if len(x.recent) >= x.pace.Records || time.Since(x.savedAt) >= x.pace.Interval {
+	if x.recent.Len() >= x.pace.Records || time.Since(x.savedAt) >= x.pace.Interval {
 		x.beginSave()
 	}
 	x.beginMerge()
@@ -280,8 +286,7 @@ func (x *Index) truncate(keep int) {
 	x.discard(x.tables[keep:])
 	x.tables = x.tables[:keep]
 	x.cursor, x.failure = x.saved(), nil
-	clear(x.recent)
-	clear(x.saving)
+	x.recent, x.saving = writer.NewMemoryIndex(x.salt), writer.NewMemoryIndex(x.salt)
 	clear(x.prefetched)
 }
 

@@ -102,7 +102,7 @@ func TestPrefetchedAbsenceDoesNotOutliveASave(t *testing.T) {
 	grow(t, x, 100)
 	x.beginSave()
 	x.awaitSave()
-	if _, found, err := x.Get(recordOf(perBlock + 2).Key); !found || len(x.recent)+len(x.saving) > 0 {
+	if _, found, err := x.Get(recordOf(perBlock + 2).Key); !found || x.recent.Len()+x.saving.Len() > 0 {
 		t.Errorf("found %v, %v", found, err)
 	}
 }

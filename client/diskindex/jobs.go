@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // job writes a table in the background: a save, from the records in Index.saving, or a merge of some tables.
@@ -50,23 +49,22 @@ func (x *Index) beginSave() {
 		return
 	}
 	x.recent, x.saving, x.savedAt = x.saving, x.recent, time.Now()
-	records, l := x.saving, layout{salt: x.salt, records: int64(len(x.saving))}
+	records, l := x.saving, layout{salt: x.salt, records: int64(x.saving.Len())}
 	x.begin(nil, func(context.Context) (*table, error) {
 		return writeTable(x.folder, from, to, l, []source{sorted(records, l.salt)})
 	})
 }
 
-// sorted returns a source of the records in a map.
-func sorted(records map[ledger.Key]writer.Record, salt uint64) source {
+// sorted returns a source of the records in memory.
+func sorted(records *writer.MemoryIndex, salt uint64) source {
 	type place struct {
 		hash   uint64
 		offset int64
 	}
-	order, slots := make([]place, 0, len(records)), make([]byte, 0, int64(len(records))*slotBytes)
-	var record writer.Record
-	for _, record = range records {
+	order, slots := make([]place, 0, records.Len()), make([]byte, 0, int64(records.Len())*slotBytes)
+	for record := range records.All {
 		order = append(order, place{hashOf(record.Key[:], salt), int64(len(slots))})
-		slots = canon.Append(append(append(slots, 1), record.Key[:]...), &record)
+		slots = canon.Append(append(append(slots, 1), record.Key[:]...), record)
 	}
 	slices.SortFunc(order, func(a, b place) int { return cmp.Compare(a.hash, b.hash) })
 	return func() ([]byte, uint64, error) {
@@ -132,7 +130,7 @@ func (x *Index) takeIn(j *job) {
 		x.failure = cmp.Or(x.failure, j.err)
 	case j.inputs == nil:
 		x.tables = append(x.tables, j.output)
-		clear(x.saving)
+		x.saving = writer.NewMemoryIndex(x.salt)
 		clear(x.prefetched) // which may say that the tables lack a key that they now have
 	default:
 		first := slices.Index(x.tables, j.inputs[0])

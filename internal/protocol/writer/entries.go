@@ -102,9 +102,9 @@ func (w *Writer) warm(entries []ledger.Entry) {
 	for i := range entries {
 		w.entries.first.warm(entries[i].Key)
 	}
-	if index, inMemory := w.config.Index.(*MemoryIndex); inMemory {
+	if index, warms := w.config.Index.(interface{ Warm(ledger.Key) }); warms {
 		for i := range entries {
-			index.warm(entries[i].Key)
+			index.Warm(entries[i].Key)
 		}
 	}
 }

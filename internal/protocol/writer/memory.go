@@ -68,7 +68,7 @@ func (m *MemoryIndex) Put(records []Record, at Cursor) error {
 	for i := range records {
 		if i%stride == 0 {
 			for j := range records[i:min(i+stride, len(records))] {
-				m.warm(records[i+j].Key)
+				m.Warm(records[i+j].Key)
 			}
 		}
 		if m.count%pageRecords == 0 {
@@ -113,8 +113,20 @@ func (m *MemoryIndex) Forget(retention time.Duration) {
 	}
 }
 
-// warm readies the cache for a Get or a Put of the key.
-func (m *MemoryIndex) warm(key ledger.Key) {
+// Len returns the number of records that All yields.
+func (m *MemoryIndex) Len() int { return int(m.count) }
+
+// All yields the records in the order in which they were put, but for those that Forget has set aside.
+func (m *MemoryIndex) All(yield func(*Record) bool) {
+	for n := range m.count {
+		if !yield(&m.pages[n/pageRecords][n%pageRecords]) {
+			return
+		}
+	}
+}
+
+// Warm readies the cache for a Get or a Put of the key.
+func (m *MemoryIndex) Warm(key ledger.Key) {
 	t, tag := m.place(key)
 	t.warm(tag)
 }

@@ -3,6 +3,7 @@ package writer
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -86,11 +87,11 @@ func (w *Writer) mirrorUpdate(n News) {
 	if m.load == nil && u.Header.Height == 1 { // the whole log is about to pass by anyway
 		w.beginLoad(proof.Checkpoint{})
 	}
+	w.advanceMirror() // by the update before: this one waits until its answers have left
 	if len(m.kept) == maxKept {
 		m.kept = slices.Delete(m.kept, 0, 1)
 	}
 	m.kept = append(m.kept, u)
-	w.advanceMirror()
 }
 
 // lacksCredits reports whether an update was cut without the payments that its block made to the processor.
@@ -100,6 +101,7 @@ func lacksCredits(before, after Cursor, u *proof.Update) bool {
 
 // mirror returns the mirror if it is whole and stands at the cursor, and otherwise nil.
 func (w *Writer) mirror() *accounts.Mirror {
+	w.advanceMirror()
 	l := w.mirroring.load
 	if l == nil || l.mirror == nil || !l.mirror.Whole() || l.mirror.Header() != w.log.cursor.Header {
 		return nil
@@ -134,6 +136,10 @@ func (w *Writer) addErrand(l *load, question func(uint64) wire.Message, accept f
 func (w *Writer) stepMirror() {
 	m := &w.mirroring
 	if !m.wanted || !w.log.current {
+		return
+	}
+	if len(w.out.Answers) > 0 { // a busy processor's block takes the mirror some milliseconds
+		w.after(time.Millisecond)
 		return
 	}
 	if m.load == nil || m.load.stuck() && m.load.checkpoint != w.log.checkpoint {
