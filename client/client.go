@@ -95,7 +95,7 @@ func Open(options Options) (*Client, error) {
 	}
 
 	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan delivery, feedBacklog), done: make(chan struct{})}
-	c.inbox.room, c.inbox.filled = options.MaxPending, make(chan struct{}, 1)
+	c.inbox.room, c.inbox.filled, c.inbox.heaped = options.MaxPending, make(chan struct{}, 1), make(chan struct{}, 1)
 	c.running, c.stop = context.WithCancelCause(context.Background())
 	c.roster.Store(config.Founding)
 	c.pool = mesh.NewPool(mesh.PoolOptions{Roster: config.Founding, Key: options.Key, Receive: c.receive, Link: c.link, Log: options.Logger})

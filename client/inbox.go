@@ -7,9 +7,13 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
+// heap is so many entries that looking up their keys would delay a bundle, if that were left until it is due.
+const heap = 256
+
 // inbox carries submissions to the loop, so that Submit never waits for a signature check or a disk.
 type inbox struct {
 	filled chan struct{} // wakes the loop
+	heaped chan struct{} // wakes it even while it waits for the next bundle to be due
 
 	mu      sync.Mutex
 	room    int // MaxPending, less the entries that are accepted and unanswered
@@ -47,6 +51,12 @@ func (b *inbox) put(entries []ledger.Entry, answer func(int, Result)) error {
 	select {
 	case b.filled <- struct{}{}:
 	default:
+	}
+	if len(m.entries) >= heap {
+		select {
+		case b.heaped <- struct{}{}:
+		default:
+		}
 	}
 	return nil
 }

@@ -43,6 +43,7 @@ func (l *loop) run() {
 		case input := <-l.inputs:
 			input(l)
 		case <-filled:
+		case <-l.inbox.heaped:
 		case <-timer.C:
 		case <-l.running.Done():
 		}

@@ -130,8 +130,12 @@ func (f *form) at(i int, name string) string {
 	return strings.TrimSuffix(fmt.Sprintf("%s[%d].%s", f.list, i, name), ".")
 }
 
-// read returns the entries of a body.
-func (f *form) read(body io.Reader) (entries []draft, p *api.Problem) {
+// usualEntryBytes is a little less than a transfer takes in JSON.
+const usualEntryBytes = 80
+
+// read returns the entries of a body. Its length, which need not be known, saves growing the list.
+func (f *form) read(body io.Reader, length int64) (entries []draft, p *api.Problem) {
+	entries = make([]draft, 0, min(max(length, 0)/usualEntryBytes, api.MaxEntries))
 	r := newReader(body)
 	if p := r.expect('{', `an object, such as {"`+f.list+`": [...]}`); p != nil {
 		return nil, p
@@ -142,7 +146,7 @@ func (f *form) read(body io.Reader) (entries []draft, p *api.Problem) {
 		} else if name.String() != f.list {
 			return nil, unknownField(name.String(), f.list)
 		}
-		if entries, p = f.readList(r); p != nil {
+		if entries, p = f.readList(r, entries); p != nil {
 			return nil, p
 		}
 	}
@@ -155,7 +159,7 @@ func (f *form) read(body io.Reader) (entries []draft, p *api.Problem) {
 	return entries, nil
 }
 
-func (f *form) readList(r reader) (entries []draft, p *api.Problem) {
+func (f *form) readList(r reader, entries []draft) (_ []draft, p *api.Problem) {
 	if p := r.expect('[', "a list"); p != nil {
 		return nil, p.At(f.list)
 	}

@@ -19,7 +19,7 @@ func FuzzTransferForm(f *testing.F) {
 	f.Add(`{"transfers":[{"key":{"a":[]},"from":null}],"x":1}`)
 	f.Add(`{"transfers":[{"key":"7","from":"0:1","to":"1:2","amount":"5"]]}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		entries, p := transferForm.read(strings.NewReader(body))
+		entries, p := transferForm.read(strings.NewReader(body), -1)
 		if p != nil {
 			if p.Status/100 != 4 || p.Detail == "" || writeJSON(new(bytes.Buffer), p) != nil {
 				t.Fatalf("a poor refusal: %+v", p)
@@ -53,7 +53,7 @@ func BenchmarkReadTransfers(b *testing.B) {
 	body, _ := json.Marshal(request)
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, p := transferForm.read(bytes.NewReader(body)); p != nil {
+		if _, p := transferForm.read(bytes.NewReader(body), int64(len(body))); p != nil {
 			b.Fatal(p)
 		}
 	}

@@ -64,7 +64,7 @@ type echoes struct {
 // submitter returns the handler that takes a form.
 func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[echoes], error) {
 	return func(ctx context.Context, in *upload) (*answer[echoes], error) {
-		drafts, p := receive(g, in, f.read)
+		drafts, p := receive(g, in, func(body io.Reader) ([]draft, *api.Problem) { return f.read(body, in.request.ContentLength) })
 		if p != nil {
 			return nil, p
 		}
