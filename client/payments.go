@@ -15,7 +15,9 @@ import (
 
 // Hold sets an amount aside for a payee, whose processor may accept or refuse it until a time. After that it
 // lapses. If the outcome is ledger.Held, the result's position names the hold.
-func (c *Client) Hold(ctx context.Context, key ledger.Key, from, to ledger.Account, amount int64, until time.Time) (Result, error) {
+func (c *Client) Hold(
+	ctx context.Context, key ledger.Key, from, to ledger.Account, amount int64, until time.Time,
+) (Result, error) {
 	nanoseconds, err := LogTime(until)
 	if err != nil {
 		return Result{Key: key}, err
@@ -73,7 +75,8 @@ func PaymentOf(l *ledger.Logged) (Payment, bool) {
 // Return makes the transfer that gives back all or part of the payment. Nothing keeps count of earlier returns.
 func (p Payment) Return(key ledger.Key, amount int64) (ledger.Entry, error) {
 	if amount > p.Amount {
-		return ledger.Entry{}, fmt.Errorf("%w: the payment at position %d was of only %d", ErrNotReturnable, p.Position, p.Amount)
+		return ledger.Entry{}, fmt.Errorf("%w: the payment at position %d was of only %d",
+			ErrNotReturnable, p.Position, p.Amount)
 	}
 	return ledger.Entry{Key: key, From: p.To, To: p.From, Amount: amount, Returns: p.Position}, nil
 }
@@ -90,7 +93,8 @@ func (c *Client) Payment(ctx context.Context, position uint64) (Payment, error) 
 			return payment, nil
 		}
 	}
-	return Payment{}, fmt.Errorf("%w: position %d is no payment to processor %d", ErrNotReturnable, position, c.options.Processor)
+	return Payment{}, fmt.Errorf("%w: position %d is no payment to processor %d",
+		ErrNotReturnable, position, c.options.Processor)
 }
 
 // Return gives back all or part of the payment to the processor at a position.

@@ -67,7 +67,9 @@ type resolveCommand struct {
 
 func (c *resolveCommand) Run(ctx context.Context, out *output) error {
 	c.times = c.Deadline.asFlag("deadline")
-	resolution := api.Resolution{Key: c.key(), Hold: c.Hold, Action: c.action, Reference: c.Reference, Deadline: c.Deadline.Time}
+	resolution := api.Resolution{
+		Key: c.key(), Hold: c.Hold, Action: c.action, Reference: c.Reference, Deadline: c.Deadline.Time,
+	}
 	return c.submit(ctx, out, c.Processor, "/v1/resolutions", api.Resolutions{Resolutions: []api.Resolution{resolution}})
 }
 

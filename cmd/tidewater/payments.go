@@ -146,7 +146,8 @@ func describeResult(r api.Result, retry string) (text string, failure error) {
 	text = fmt.Sprintf("%s at position %d (key %s)", r.Outcome, r.Position, r.Key)
 	switch {
 	case r.Status == api.Pending:
-		text, failure = fmt.Sprintf("pending (key %s)", r.Key), fmt.Errorf("it may yet commit; repeat the command with %s", retry)
+		text = fmt.Sprintf("pending (key %s)", r.Key)
+		failure = fmt.Errorf("it may yet commit; repeat the command with %s", retry)
 	case r.Status == api.Conflict:
 		text = fmt.Sprintf("conflict (key %s)", r.Key)
 		failure = errors.New("that key has other contents, which tidewater receipt shows; for a new payment, use a new key")

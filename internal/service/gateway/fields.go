@@ -14,11 +14,11 @@ import (
 // These are the fields of payments beyond a plain transfer's.
 var (
 	referenceField = field{"reference", true, readReference}
-	deadlineField  = field{"deadline", true, func(e *draft, t jsontext.Token) *api.Problem { return readTime(&e.Deadline, t) }}
-	holdUntilField = field{"hold_until", true, func(e *draft, t jsontext.Token) *api.Problem { return readTime(&e.HoldUntil, t) }}
-	linkedField    = field{"linked", true, func(e *draft, t jsontext.Token) *api.Problem { return readBool(&e.Linked, t) }}
-	returnsField   = field{"returns", true, func(e *draft, t jsontext.Token) *api.Problem { return readPosition(&e.Returns, t) }}
-	holdField      = field{"hold", false, func(e *draft, t jsontext.Token) *api.Problem { return readPosition(&e.Resolves, t) }}
+	deadlineField  = timeField("deadline", func(e *draft) *int64 { return &e.Deadline })
+	holdUntilField = timeField("hold_until", func(e *draft) *int64 { return &e.HoldUntil })
+	linkedField    = field{"linked", true, readLinked}
+	returnsField   = field{"returns", true, readReturns}
+	holdField      = field{"hold", false, readHold}
 	actionField    = field{"action", false, readAction}
 	accountField   = field{"account", false, fromField.read}
 	frozenField    = field{"frozen", false, readFrozen}
@@ -32,10 +32,16 @@ func readReference(e *draft, t jsontext.Token) *api.Problem {
 	return nil
 }
 
-func readTime(nanoseconds *int64, t jsontext.Token) (p *api.Problem) {
-	*nanoseconds, p = parseTime(t.String())
-	return p
+func timeField(name string, place func(*draft) *int64) field {
+	return field{name, true, func(e *draft, t jsontext.Token) (p *api.Problem) {
+		*place(e), p = parseTime(t.String())
+		return p
+	}}
 }
+
+func readLinked(e *draft, t jsontext.Token) *api.Problem  { return readBool(&e.Linked, t) }
+func readReturns(e *draft, t jsontext.Token) *api.Problem { return readPosition(&e.Returns, t) }
+func readHold(e *draft, t jsontext.Token) *api.Problem    { return readPosition(&e.Resolves, t) }
 
 func parseTime(text string) (nanoseconds int64, p *api.Problem) {
 	parsed, err := time.Parse(time.RFC3339, text)

@@ -49,8 +49,12 @@ var (
 	transferForm = &form{"transfers", ledger.Transfer, []field{
 		keyField, fromField, toField, amountField, referenceField, deadlineField, holdUntilField, linkedField, returnsField,
 	}}
-	resolutionForm = &form{"resolutions", ledger.Accept, []field{keyField, holdField, actionField, referenceField, deadlineField}}
-	freezeForm     = &form{"freezes", ledger.Freeze, []field{keyField, accountField, frozenField, referenceField, deadlineField}}
+	resolutionForm = &form{"resolutions", ledger.Accept, []field{
+		keyField, holdField, actionField, referenceField, deadlineField,
+	}}
+	freezeForm = &form{"freezes", ledger.Freeze, []field{
+		keyField, accountField, frozenField, referenceField, deadlineField,
+	}}
 	issueForm      = &form{"issues", ledger.Issue, []field{keyField, toField, amountField}}
 	redemptionForm = &form{"redemptions", ledger.Redeem, []field{keyField, amountField}}
 	amendmentForm  = &form{"amendments", ledger.Amend, []field{keyField, {name: "amendment", read: readAmendment}}}
@@ -93,7 +97,8 @@ func readAmount(e *draft, t jsontext.Token) *api.Problem {
 	text := t.String()
 	amount, err := strconv.ParseUint(text, 10, 63)
 	if err != nil || amount == 0 {
-		return api.Problemf(api.InvalidAmount, "%.40q is not a whole number of minor units from 1 to 9223372036854775807", text)
+		return api.Problemf(api.InvalidAmount,
+			"%.40q is not a whole number of minor units from 1 to 9223372036854775807", text)
 	}
 	e.Amount = int64(amount)
 	return nil
@@ -110,7 +115,8 @@ func readHexProfile(e *draft, t jsontext.Token) *api.Problem {
 
 func setProfile(e *draft, profile []byte, wellFormed bool) *api.Problem {
 	if !wellFormed || len(profile) > ledger.MaxProfile || len(e.Body) > 0 {
-		return api.Problemf(api.InvalidProfile, "give up to %d bytes in one string: text in profile, or hexadecimal in profile_hex", ledger.MaxProfile)
+		return api.Problemf(api.InvalidProfile,
+			"give up to %d bytes in one string: text in profile, or hexadecimal in profile_hex", ledger.MaxProfile)
 	}
 	e.Body = profile
 	return nil
@@ -120,7 +126,8 @@ func readAmendment(e *draft, t jsontext.Token) *api.Problem {
 	var err error
 	e.Body, err = hex.DecodeString(t.String())
 	if err = cmp.Or(err, canon.Decode(e.Body, new(ledger.Amendment)), e.Check(0)); err != nil {
-		return api.Problemf(api.InvalidAmendment, "give an amendment's canonical bytes in hexadecimal, as tidewater amend does: %v", err)
+		return api.Problemf(api.InvalidAmendment,
+			"give an amendment's canonical bytes in hexadecimal, as tidewater amend does: %v", err)
 	}
 	return nil
 }
@@ -165,7 +172,8 @@ func (f *form) readList(r reader, entries []draft) (_ []draft, p *api.Problem) {
 	}
 	for i := 0; r.more(); i++ {
 		if i == api.MaxEntries {
-			return nil, api.Problemf(api.TooLarge, "a request holds at most %d entries; split it", api.MaxEntries).At(f.list)
+			return nil, api.Problemf(api.TooLarge,
+				"a request holds at most %d entries; split it", api.MaxEntries).At(f.list)
 		}
 		entries = append(entries, draft{Entry: ledger.Entry{Kind: f.kind}})
 		if p := r.entry(&entries[i], f.fields); p != nil {
@@ -280,9 +288,11 @@ func unreadable(err error) *api.Problem {
 	case errors.As(err, new(*http.MaxBytesError)):
 		return tooLarge()
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return api.Problemf(api.BodyTimeout, "the body did not arrive within %v; send it faster, or in parts", readTimeout)
+		return api.Problemf(api.BodyTimeout,
+			"the body did not arrive within %v; send it faster, or in parts", readTimeout)
 	case errors.As(err, &syntax):
-		return api.Problemf(api.InvalidJSON, "the body is not valid JSON at byte %d: %.100v", syntax.ByteOffset, syntax.Err)
+		return api.Problemf(api.InvalidJSON,
+			"the body is not valid JSON at byte %d: %.100v", syntax.ByteOffset, syntax.Err)
 	}
 	return api.Problemf(api.InvalidJSON, "the body ends too soon; send one whole JSON object")
 }

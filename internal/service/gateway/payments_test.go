@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -295,7 +296,7 @@ func (p parties) testReturns(t *testing.T) {
 		back(601, "1:60", 9, paid[1].Position), back(601, "1:60", 5, paid[2].Position),
 	} {
 		_, err := p.payee.Transfer(t.Context(), bad)
-		if problem, ok := err.(*api.Problem); !ok || problem.Code != api.NotReturnable { //nolint:errorlint // it is not wrapped
+		if problem := new(api.Problem); !errors.As(err, &problem) || problem.Code != api.NotReturnable {
 			t.Errorf("%+v gave %v", bad, err)
 		}
 	}
@@ -356,15 +357,16 @@ func (p parties) testCommands(t *testing.T) {
 	}
 }
 
-// testDeadlineThroughAHalt is the transfer that stays pending while the network stands still.
+// testDeadlineThroughAHalt is the transfer that is sent in time, and stays pending past its deadline
+// while the network stands still.
 func (p parties) testDeadlineThroughAHalt(t *testing.T) {
 	pay(t, p.payer, transfer(900, "0:90", "1:90", 1))
 	resume := p.halt()
 	defer resume()
 	stuck := transfer(901, "0:90", "1:90", 5)
-	stuck.Deadline = time.Now().Add(-time.Second)
+	stuck.Deadline = time.Now().Add(time.Second)
 	var answer api.Results
-	must(t, p.payer.Post(t.Context(), "/v1/transfers?wait=300ms", api.Transfers{Transfers: []api.Transfer{stuck}}, &answer))
+	must(t, p.payer.Post(t.Context(), "/v1/transfers?wait=4s", api.Transfers{Transfers: []api.Transfer{stuck}}, &answer))
 	resume()
 	want(t, "during the halt and after it", outcomesOf(append(answer.Results, pay(t, p.payer, stuck)...)), "pending expired")
 	want(t, "the receipt", p.verify(t, p.payer, "/v1/transfers/901/receipt").Outcome, "expired")

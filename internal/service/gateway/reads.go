@@ -119,7 +119,8 @@ func (g *gateway) receiptAt(ctx context.Context, in *positionInput) (*answer[*pr
 		return nil, api.Problemf(api.UnknownPosition, "the log has not reached position %d", in.Position).At("position")
 	}
 	if err == nil && !g.isParty(r) {
-		return nil, api.Problemf(api.ForeignEntry, "processor %d is no party to position %d", g.Processor, in.Position).At("position")
+		return nil, api.Problemf(api.ForeignEntry,
+			"processor %d is no party to position %d", g.Processor, in.Position).At("position")
 	}
 	return &answer[*proof.Receipt]{r}, err
 }

@@ -25,31 +25,46 @@ import (
 func (g *gateway) routes(r router) {
 	pay, read, administer, public := r.with(tokens.Pay), r.with(tokens.Read), r.with(tokens.Administer), r.with("")
 
-	post[api.Transfers](pay, "/v1/transfers", "transfer", "Submit transfers and wait for their results", g.submitter(transferForm))
-	post[api.Resolutions](pay, "/v1/resolutions", "resolve", "Accept or refuse holds that are payable to you", g.submitter(resolutionForm))
-	post[string](pay, messagesPath, "submitMessage", "Submit a pacs.008 or a pacs.004, and get a pacs.002", g.submitMessage)
+	post[api.Transfers](pay, "/v1/transfers", "transfer",
+		"Submit transfers and wait for their results", g.submitter(transferForm))
+	post[api.Resolutions](pay, "/v1/resolutions", "resolve",
+		"Accept or refuse holds that are payable to you", g.submitter(resolutionForm))
+	post[string](pay, messagesPath, "submitMessage",
+		"Submit a pacs.008 or a pacs.004, and get a pacs.002", g.submitMessage)
 
 	get(read, "/v1/transfers/{key}", "lookUp", "Look up the result of a key, and what it names", g.lookUp)
-	get(read, "/v1/transfers/{key}/receipt", "getReceipt", "Get the receipt of a key, which verifies offline", g.receiptOfKey)
-	get(read, "/v1/receipts/{position}", "getReceiptAt", "Get the receipt of a position, such as an incoming payment's", g.receiptAt)
+	get(read, "/v1/transfers/{key}/receipt", "getReceipt",
+		"Get the receipt of a key, which verifies offline", g.receiptOfKey)
+	get(read, "/v1/receipts/{position}", "getReceiptAt",
+		"Get the receipt of a position, such as an incoming payment's", g.receiptAt)
 	get(read, "/v1/accounts/{account}", "getBalance", "Read a balance", g.balance)
-	get(read, "/v1/accounts/{account}/proof", "proveBalance", "Log a balance, and get a proof of it that verifies offline", g.balanceProof)
+	get(read, "/v1/accounts/{account}/proof", "proveBalance",
+		"Log a balance, and get a proof of it that verifies offline", g.balanceProof)
 	get(read, "/v1/accounts/{account}/profile", "getProfile", "Read what an account was opened with", g.profile)
 	get(read, "/v1/balances", "getBalances", "Read several balances at one position", g.balances)
-	get(read, "/v1/accounts/{account}/statement", "getStatement", "Read a page of a statement, with running balances", g.statement)
-	get(read, statementsPath+"{account}", "getStatementMessage", "Read a page of a statement as a camt.053", g.statementMessage)
-	get(read, "/v1/events", "streamEvents", "Follow every debit, credit and hold, in order and without gaps", g.events)
+	get(read, "/v1/accounts/{account}/statement", "getStatement",
+		"Read a page of a statement, with running balances", g.statement)
+	get(read, statementsPath+"{account}", "getStatementMessage",
+		"Read a page of a statement as a camt.053", g.statementMessage)
+	get(read, "/v1/events", "streamEvents",
+		"Follow every debit, credit and hold, in order and without gaps", g.events)
 	get(read, "/v1/status", "getStatus", "Describe the gateway", g.status)
 
 	post[api.Openings](administer, "/v1/accounts", "openAccounts", "Open accounts", g.submitter(openingForm))
-	post[api.Freezes](administer, "/v1/freezes", "freeze", "Stop or allow the debits of accounts", g.submitter(freezeForm))
-	post[api.Rotation](administer, "/v1/rotations", "rotateKey", "Replace the processor's long-term key with a fresh one", g.rotate)
-	post[api.Issues](administer, "/v1/issues", "issue", "Create money (the clearing authority only)", g.submitter(issueForm))
-	post[api.Redemptions](administer, "/v1/redemptions", "redeem", "Destroy money (the clearing authority only)", g.submitter(redemptionForm))
-	post[api.Amendments](administer, "/v1/amendments", "amend", "Log changes of the roster that the operators have approved", g.submitter(amendmentForm))
+	post[api.Freezes](administer, "/v1/freezes", "freeze",
+		"Stop or allow the debits of accounts", g.submitter(freezeForm))
+	post[api.Rotation](administer, "/v1/rotations", "rotateKey",
+		"Replace the processor's long-term key with a fresh one", g.rotate)
+	post[api.Issues](administer, "/v1/issues", "issue",
+		"Create money (the clearing authority only)", g.submitter(issueForm))
+	post[api.Redemptions](administer, "/v1/redemptions", "redeem",
+		"Destroy money (the clearing authority only)", g.submitter(redemptionForm))
+	post[api.Amendments](administer, "/v1/amendments", "amend",
+		"Log changes of the roster that the operators have approved", g.submitter(amendmentForm))
 
 	get(public, "/healthz", "isAlive", "Succeed if the gateway runs", g.alive)
-	get(public, "/readyz", "isReady", "Succeed if the gateway has learnt its keys, and still hears from the log", g.ready)
+	get(public, "/readyz", "isReady",
+		"Succeed if the gateway has learnt its keys, and still hears from the log", g.ready)
 }
 
 // router registers a gateway's calls.
@@ -79,7 +94,8 @@ func (g *gateway) handler() http.Handler {
 		case !isPublic(r.URL.Path) && !g.admit(r):
 			refuse(w, unauthenticated())
 		case !g.requests.TryAcquire(1):
-			refuse(w, api.Problemf(api.Overloaded, "%d requests are being served; put more transfers in fewer requests", maxRequests))
+			refuse(w, api.Problemf(api.Overloaded,
+				"%d requests are being served; put more transfers in fewer requests", maxRequests))
 		default:
 			defer g.requests.Release(1)
 			if p := normalizeQuery(r); p != nil {
@@ -125,9 +141,11 @@ func problemOf(err error) *api.Problem {
 	case p != nil, errors.As(err, &p):
 		return p
 	case errors.Is(err, history.ErrRebuilding):
-		return api.Problemf(api.Learning, "part of the gateway's folder is damaged, and is being rebuilt from the log; ask again shortly")
+		return api.Problemf(api.Learning,
+			"part of the gateway's folder is damaged, and is being rebuilt from the log; ask again shortly")
 	case errors.Is(err, client.ErrOverloaded):
-		return api.Problemf(api.Overloaded, "too much is pending, and none of this request was submitted; send it again shortly")
+		return api.Problemf(api.Overloaded,
+			"too much is pending, and none of this request was submitted; send it again shortly")
 	case errors.Is(err, client.ErrForeignAccount):
 		return api.Problemf(api.ForeignAccount, "%v", err).At("account")
 	case errors.Is(err, client.ErrNotReturnable):
@@ -135,7 +153,8 @@ func problemOf(err error) *api.Problem {
 	case errors.Is(err, client.ErrInvalid):
 		return api.Problemf(api.InvalidParameter, "%v", err)
 	case errors.Is(err, context.DeadlineExceeded):
-		return api.Problemf(api.Unavailable, "no verified answer came in time, because the log is stalled or has not reached that position; ask again")
+		return api.Problemf(api.Unavailable,
+			"no verified answer came in time, because the log is stalled or has not reached that position; ask again")
 	case errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed):
 		return api.Problemf(api.Unavailable, "the gateway is stopping; ask again, or ask another")
 	case errors.Is(err, client.ErrUnavailable):
@@ -197,7 +216,8 @@ func register[I, O any](a group, op huma.Operation, handle func(context.Context,
 		if d, ok := any(in).(interface{ limit() string }); ok {
 			wait, err := time.ParseDuration(d.limit())
 			if err != nil || wait < 0 || wait > maxWait {
-				return nil, api.Problemf(api.InvalidParameter, "give a time from 0s to 2m, such as 500ms or 30s").At("wait")
+				return nil, api.Problemf(api.InvalidParameter,
+					"give a time from 0s to 2m, such as 500ms or 30s").At("wait")
 			}
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, wait)
@@ -218,7 +238,8 @@ func init() {
 		for _, detail := range details {
 			if d := (*huma.ErrorDetail)(nil); errors.As(detail, &d) {
 				_, name, _ := strings.Cut(d.Location, ".")
-				return api.Problemf(api.InvalidParameter, "%s; /openapi.json describes the parameters", d.Message).At(name)
+				return api.Problemf(api.InvalidParameter,
+					"%s; /openapi.json describes the parameters", d.Message).At(name)
 			}
 		}
 		if status < http.StatusInternalServerError {

@@ -44,7 +44,8 @@ func receive[T any](g *gateway, in *upload, parse func(io.Reader) (T, *api.Probl
 	turn, cancel := context.WithTimeout(r.Context(), readTimeout/2)
 	defer cancel()
 	if g.uploads.Acquire(turn, 1) != nil {
-		return value, api.Problemf(api.Overloaded, "%d other bodies are still arriving; send this again shortly", maxUploads)
+		return value, api.Problemf(api.Overloaded,
+			"%d other bodies are still arriving; send this again shortly", maxUploads)
 	}
 	defer g.uploads.Release(1)
 	return parse(http.MaxBytesReader(nil, r.Body, api.MaxBody))
@@ -64,7 +65,9 @@ type echoes struct {
 // submitter returns the handler that takes a form.
 func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[echoes], error) {
 	return func(ctx context.Context, in *upload) (*answer[echoes], error) {
-		drafts, p := receive(g, in, func(body io.Reader) ([]draft, *api.Problem) { return f.read(body, in.request.ContentLength) })
+		drafts, p := receive(g, in, func(body io.Reader) ([]draft, *api.Problem) {
+			return f.read(body, in.request.ContentLength)
+		})
 		if p != nil {
 			return nil, p
 		}
