@@ -142,9 +142,12 @@ func (t *holdTable) endDue(now int64) (lapsed []Hold) {
 	return lapsed
 }
 
-// compact forgets the holds that have ended, once they are the greater part.
+// sparse reports whether the holds that have ended are the greater part.
+func (t *holdTable) sparse() bool { return 2*t.ended > len(t.list) }
+
+// compact forgets the holds that have ended, once the table is sparse.
 func (t *holdTable) compact() {
-	if 2*t.ended <= len(t.list) {
+	if !t.sparse() {
 		return
 	}
 	t.list = slices.DeleteFunc(t.list, func(h Hold) bool { return h.Amount < 0 })

@@ -26,6 +26,9 @@ type State struct {
 	lapsed  []Hold
 	credits []creditStream // by book: the draft's credits
 	owned   []owned        // by book
+	marks   []mark
+	// tentative, if not nil, is what it takes to go back on the last commit.
+	tentative *work
 
 	// Scratch space.
 	entries [stride]parsed
@@ -184,31 +187,8 @@ func (s *State) Commit() {
 	s.forget()
 }
 
-// Undo returns to the sealed state. The bundles and their results are all the undo log that it needs.
-func (s *State) Undo() {
-	if s.draft == nil {
-		return
-	}
-	undo := func(l *Logged) {
-		l.Changes(func(account Account, amount int64) { *s.balance(account) -= amount })
-		if l.EndsHold() {
-			s.holds.reopen(l.Hold.Position)
-		}
-	}
-	for _, a := range s.applied {
-		a.result.Each(a.bundle, undo)
-	}
-	EachLapse(s.lapsed, s.draft.Position, s.clock.now, undo)
-	s.holds.dropAfter(s.Sealed.Position)
-	s.Balances = s.Balances[:len(s.Sealed.Books)]
-	for i := range s.Balances {
-		s.Balances[i] = s.Balances[i][:s.Sealed.Books[i].Accounts]
-	}
-	s.draft = nil
-	s.forget()
-}
-
 func (s *State) forget() {
 	clear(s.applied)
-	s.applied, s.lapsed = s.applied[:0], nil
+	clear(s.marks)
+	s.applied, s.marks, s.lapsed = s.applied[:0], s.marks[:0], nil
 }

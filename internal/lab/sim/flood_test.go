@@ -47,7 +47,9 @@ func TestFloodsHoldNoMoreMemoryForLastingLonger(t *testing.T) {
 		"later heights": func(a attack) wire.Message {
 			return a.liar.draft(wire.Candidate{Header: proof.Header{Height: 1 + a.n}}, 0, nil)
 		},
-		"subscriptions": func(a attack) wire.Message { return &wire.Subscribe{Instance: proof.Instance{Term: a.n % 2 * a.n}, On: true} },
+		"subscriptions": func(a attack) wire.Message {
+			return &wire.Subscribe{Instance: proof.Instance{Term: a.n % 2 * a.n}, On: true}
+		},
 	}
 	fromProcessor := map[string]func(attack) wire.Message{
 		"bundles": func(a attack) wire.Message {

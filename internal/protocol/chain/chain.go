@@ -5,7 +5,6 @@ package chain
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -35,8 +34,11 @@ type State struct {
 	recent     []*proof.Block // the last few sealed, oldest first
 
 	applied   []proof.Filled // the batches with bundles in the accounts' draft, and their results
+	marks     []int          // for each of the draft's marks, how many of those came before it
 	open      *proof.Block   // executed but not sealed
 	openEpoch *epoch.State
+	// ahead, if not nil, has gone on from the open block as if it were sealed. The accounts are then its.
+	ahead *ahead
 }
 
 // New returns the state at genesis.
@@ -47,10 +49,15 @@ func New(founding *ledger.Roster, scheme keys.Scheme) *State {
 }
 
 // Books returns the processors' state.
-func (s *State) Books() *ledger.Books { return s.accounts.Sealed }
+func (s *State) Books() *ledger.Books {
+	if s.ahead != nil {
+		return s.ahead.sealedBooks
+	}
+	return s.accounts.Sealed
+}
 
 // Roster returns the roster that seals the next block.
-func (s *State) Roster() *ledger.Roster { return s.accounts.Sealed.Roster }
+func (s *State) Roster() *ledger.Roster { return s.Books().Roster }
 
 // Params returns the network's rules.
 func (s *State) Params() ledger.Params { return s.Roster().Genesis.Params }
@@ -157,19 +164,7 @@ func (s *State) Execute(h proof.Header, closings proof.Closings, batches []*ledg
 	return s.open, nil
 }
 
-// Anticipate executes a whole batch in the hope that it is the next of the next block. Execute keeps
-// this work if the guesses were right, and undoes it otherwise. A batch without bundles changes no
-// account, so both ignore it: a stalled committee proposes one at every turn, and may have it fenced.
-//
-// The header's time is not known yet, so the batch is executed at the earliest that it can be. That guess is
-// wrong only if a deadline or a hold's end that the batch depends on falls between the two.
-func (s *State) Anticipate(batch *ledger.Batch) {
-	if s.open == nil && len(batch.Bundles) > 0 {
-		_ = s.applyBatch(batch, s.Time()+1) // only a missing payload is an error, and Execute would report it
-	}
-}
-
-// apply gives each slot its results. It keeps what was anticipated only if the block begins with exactly that.
+// apply gives each slot its results. It keeps what was anticipated as far as the block begins with exactly that.
 func (s *State) apply(slots []proof.Filled, time int64) error {
 	var batches []*ledger.Batch
 	for i := range slots {
@@ -177,10 +172,10 @@ func (s *State) apply(slots []proof.Filled, time int64) error {
 			batches = append(batches, slots[i].Batch)
 		}
 	}
-	guessed := func(f proof.Filled, b *ledger.Batch) bool { return f.Batch == b }
-	if s.open != nil || len(s.applied) > len(batches) || !slices.EqualFunc(s.applied, batches[:len(s.applied)], guessed) {
+	if s.open != nil {
 		s.undo()
 	}
+	s.keepGuesses(batches)
 	if len(s.applied) > 0 && !s.accounts.Retime(time) {
 		s.undo()
 	}
@@ -217,8 +212,11 @@ func (s *State) applyBatch(batch *ledger.Batch, time int64) (err error) {
 }
 
 func (s *State) undo() {
+	if s.ahead != nil {
+		s.accounts.Revert()
+	}
 	s.accounts.Undo()
-	s.applied, s.open = nil, nil
+	s.applied, s.marks, s.open, s.ahead = nil, nil, nil, nil
 }
 
 func (s *State) fill(epoch uint64, slots []proof.Filled, batches []*ledger.Batch) error {
@@ -254,13 +252,27 @@ type Committed struct {
 
 // Commit seals the open block. The caller has verified the seal and the endorsement.
 func (s *State) Commit(seal proof.Certificate, endorsement *proof.Certificate) Committed {
+	var done Committed
+	if ahead := s.ahead; ahead != nil {
+		s.accounts.Confirm()
+		*s, done = ahead.state, ahead.done
+	} else {
+		done = s.commit(s.accounts.Commit)
+	}
+	// A bookmark shares the head, and so gets these too.
+	done.Block.Seal, done.Block.Endorsement = seal, endorsement
+	*s.head = done.Block.Sealed
+	return done
+}
+
+// commit does all of Commit that does not depend on the votes.
+func (s *State) commit(commitAccounts func()) Committed {
 	block, previous := *s.open, s.epoch
-	block.Seal, block.Endorsement = seal, endorsement
 	head := block.Sealed // a copy, so that the head does not keep the batches alive
 	positionBefore := s.Books().Position
-	s.accounts.Commit()
+	commitAccounts()
 	s.epoch, s.head, s.headHash, s.open = s.openEpoch, &head, block.Header.Hash(), nil
-	s.applied = nil
+	s.applied, s.marks = nil, nil
 	s.remember(&block)
 	done := Committed{Block: &block, Books: s.Books(), Epoch: s.epoch}
 	done.Chunks, done.Manifest = s.advanceScan(previous)

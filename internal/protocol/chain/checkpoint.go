@@ -108,7 +108,7 @@ type scan struct {
 // several times what copying does, and no receipt depends on it, so Commit leaves it for a free moment.
 // Whatever is left by the next Commit is done then.
 func (s *State) HashChunk() bool {
-	at := s.scan
+	at := s.working().scan
 	if at == nil || len(at.unhashed) == 0 {
 		return false
 	}

@@ -126,7 +126,7 @@ func (s *Sealer) patience() time.Duration {
 func (s *Sealer) Overdue() time.Time {
 	h, pace := s.open, s.parts.Pace
 	owed := h.since.Add(s.env.Timing.Heartbeat)
-	if round, found := s.parts.Slots.FirstWork(); found && pace.Due(round).Add(pace.Grace()).Before(owed) {
+	if round, found := s.parts.Slots.FirstWork(s.env.Round()); found && pace.Due(round).Add(pace.Grace()).Before(owed) {
 		owed = pace.Due(round).Add(pace.Grace())
 	}
 	if h.view > 0 { // a new leader owes a header at once, but may have to wait for certificates

@@ -91,12 +91,8 @@ type height struct {
 	// abandoned is the header that this leader gave up for a second try.
 	abandoned *abandoned
 
-	candidates   map[canon.Hash]*candidate
-	endorsements map[canon.Hash]*proof.Certificate // verified, by the header's hash
-	// So many lanes of anticipatedRound have been executed ahead of the header, or passed over.
-	anticipatedRound uint64
-	anticipated      int
-
+	candidates    map[canon.Hash]*candidate
+	endorsements  map[canon.Hash]*proof.Certificate // verified, by the header's hash
 	timeline      env.Timeline
 	warnedOfClock bool
 }

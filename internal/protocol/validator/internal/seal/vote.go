@@ -185,29 +185,44 @@ func (s *Sealer) checkChoices(c *candidate, vouched bool) error {
 	return proof.VerifyClaims(s.env.Scheme, s.parts.State.Claims(&c.header)...)
 }
 
-// Anticipate executes the batches of the next round with work as they come, while their committees are still voting.
-// The merged order is fixed in advance, so unless a slot is fenced the header will find this done. A wrong guess costs
-// the work again, and guesses affect only speed. It returns whether it did anything.
+// Anticipate executes one more batch of the next block, before there is a header for it. It returns whether it did anything.
 func (s *Sealer) Anticipate() bool {
-	h, params := s.open, s.env.Params
-	round, found := s.parts.Slots.FirstWork()
-	if !found || len(h.candidates) > 0 || round > s.env.Log.Epoch().Plan.LastRound {
+	h, state := s.open, s.parts.State
+	if h.accepted && state.GoAhead() {
+		return true
+	}
+	executed, last, possible := state.Anticipated()
+	first, found := s.parts.Slots.FirstWork(executed)
+	if !possible || !found || len(h.candidates) > 0 && state.Open() == nil {
 		return false
 	}
-	if h.anticipatedRound == 0 {
-		h.anticipatedRound = round
+	params, at := s.env.Params, s.env.Log.Epoch()
+	round, lane := first, 0
+	if last != nil {
+		round, lane = last.Round, params.Lane(int(last.Committee))+1
 	}
-	for stalled := s.env.Log.Epoch().Stalled(); round == h.anticipatedRound && h.anticipated < int(params.Wave); {
-		c := params.CommitteeAt(round, h.anticipated)
-		slot := s.parts.Slots.Get(round, c)
-		if slot.Proposed == nil && !slot.Passed && !stalled.Has(c) {
-			return false
-		}
-		h.anticipated++
-		if slot.HasWork() && !stalled.Has(c) {
-			s.parts.State.Anticipate(slot.Proposed)
-			return true
+	for ; round == first || s.likelyInNextHeader(round, executed); round, lane = round+1, 0 {
+		for ; lane < int(params.Wave); lane++ {
+			c := params.CommitteeAt(round, lane)
+			switch slot := s.parts.Slots.Get(round, c); {
+			case at.Stalled().Has(c) || slot.Passed:
+			case slot.Proposed == nil:
+				return false
+			case len(slot.Proposed.Bundles) > 0:
+				state.Anticipate(slot.Proposed)
+				return true
+			}
 		}
 	}
 	return false
+}
+
+// likelyInNextHeader guesses whether a round will be certified by the time that the leader composes. That is one trip
+// after it has announced a prepare certificate, and a batch takes about as long from its arrival to its certificate.
+func (s *Sealer) likelyInNextHeader(round, executed uint64) bool {
+	plan, preparedAt := s.env.Log.Epoch().Plan, s.open.timeline.Prepared
+	if round > s.env.Horizon() || executed < plan.LastRound && round > plan.LastRound || s.parts.State.Open() == nil {
+		return false
+	}
+	return preparedAt.IsZero() || s.parts.Pace.Due(round).Add(s.parts.Pace.Spread()/2).Before(preparedAt)
 }

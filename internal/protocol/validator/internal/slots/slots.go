@@ -151,10 +151,10 @@ func (s *Store) Certify(c *proof.Certificate) {
 // Pass notes that a slot's leader has nothing to order.
 func (s *Store) Pass(round uint64, committee uint16) { s.slot(round, committee).Passed = true }
 
-// FirstWork returns the first round with a batch that has work in it, or false if there is none.
-func (s *Store) FirstWork() (first uint64, ok bool) {
+// FirstWork returns the first round after the given one that has a batch with work in it, or false if there is none.
+func (s *Store) FirstWork(after uint64) (first uint64, ok bool) {
 	for round, lanes := range s.rounds {
-		if (!ok || round < first) && slices.ContainsFunc(lanes, Slot.HasWork) {
+		if round > after && (!ok || round < first) && slices.ContainsFunc(lanes, Slot.HasWork) {
 			first, ok = round, true
 		}
 	}

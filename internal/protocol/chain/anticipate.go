@@ -1,0 +1,89 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// The merged order is fixed in advance, and nearly every header that is executed is sealed. So a validator executes the
+// next block's batches while the fleet is still voting on this one, and a header finds most of its work done. These
+// guesses affect only speed: what was wrong is taken back.
+
+// ahead is the state as it will be if the open block is sealed.
+type ahead struct {
+	state       State
+	done        Committed // without its votes
+	sealedBooks *ledger.Books
+}
+
+// working returns the state on which the next batch would be anticipated.
+func (s *State) working() *State {
+	if s.ahead != nil {
+		return &s.ahead.state
+	}
+	return s
+}
+
+// GoAhead does the work of committing the open block, so that batches can be anticipated on top of it. No accessor
+// shows any difference. It returns whether it did anything.
+func (s *State) GoAhead() bool {
+	if s.open == nil || s.ahead != nil || !s.accounts.MayCommitTentatively() {
+		return false
+	}
+	s.hashChunks()
+	a := &ahead{state: *s, sealedBooks: s.Books()}
+	a.state.recent = slices.Clone(s.recent)
+	if s.scan != nil {
+		scan := *s.scan // it only appends to what it has hashed
+		a.state.scan = &scan
+	}
+	a.done = a.state.commit(s.accounts.CommitTentatively)
+	s.ahead = a
+	return true
+}
+
+// Anticipated returns the last round that is executed under a header, and the last batch that has been anticipated
+// after it, if any. It returns false if no batch can be anticipated now.
+func (s *State) Anticipated() (round uint64, last *ledger.Batch, ok bool) {
+	w := s.working()
+	if n := len(w.applied); n > 0 {
+		last = w.applied[n-1].Batch
+	}
+	return w.epoch.Round, last, w.open == nil
+}
+
+// Anticipate executes a whole batch in the hope that it is the next of the next block. A batch without bundles changes
+// no account, so it is ignored: a stalled committee proposes one at every turn, and may have it fenced.
+//
+// The header's time is not known yet, so the batch is executed at the earliest that it can be. That guess is
+// wrong only if a deadline or a hold's end that the batch depends on falls between the two.
+func (s *State) Anticipate(batch *ledger.Batch) {
+	w := s.working()
+	if w.open != nil || len(batch.Bundles) == 0 {
+		return
+	}
+	if n := len(w.applied); n > 0 && w.applied[n-1].Batch.Round != batch.Round { // a header may end between the two
+		w.accounts.Mark()
+		w.marks = append(w.marks, n)
+	}
+	_ = w.applyBatch(batch, w.Time()+1) // only a missing payload is an error, and Execute would report it
+}
+
+// keepGuesses takes back the anticipated rounds from the first that is not exactly the beginning of batches.
+func (s *State) keepGuesses(batches []*ledger.Batch) {
+	right := 0
+	for right < min(len(s.applied), len(batches)) && s.applied[right].Batch == batches[right] {
+		right++
+	}
+	if right == len(s.applied) {
+		return
+	}
+	usable, _ := slices.BinarySearch(s.marks, right+1)
+	if usable == 0 {
+		s.undo()
+		return
+	}
+	s.accounts.Rewind(usable - 1)
+	s.applied, s.marks = s.applied[:s.marks[usable-1]], s.marks[:usable-1]
+}
