@@ -210,8 +210,8 @@ func TestARoundMustFitInABlock(t *testing.T) {
 		if err := p.Check(); err != nil {
 			t.Errorf("the defaults for %d committees: %v", committees, err)
 		}
-		if p.BatchBytes = ledger.MaxBatchBytes; (p.Check() == nil) != (committees <= 4) {
-			t.Errorf("the largest batches in %d committees: %v", committees, p.Check())
+		if p.Wave, p.BatchBytes = p.Committees, ledger.MaxBatchBytes; (p.Check() == nil) != (committees <= 4) {
+			t.Errorf("the largest batches in a wave of %d: %v", committees, p.Check())
 		}
 	}
 }

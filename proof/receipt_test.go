@@ -25,7 +25,9 @@ func amended(shape testnet.Shape) (*testnet.Sealer, *proof.Block) {
 	s.Seal(traffic.Writer(0).Bundle(n.Approve(n.Roster, traffic.Key(), &ledger.Amendment{
 		Validators: []ledger.Change{{ID: ledger.ValidatorID(len(n.Voters)), Validator: joiner}}, Processors: []ledger.Party{party},
 	})))
-	s.EndEpoch()
+	for s.State.Roster() == n.Roster {
+		s.EndEpoch()
+	}
 	s.Seal(traffic.Payments(12, 40)...) // has holds for the last block to end
 	return s, s.Commit(testnet.Content{Bundles: traffic.Payments(12, 40), Nonces: []ledger.Nonce{{1}}, Rounds: 2}).Block
 }
@@ -67,7 +69,7 @@ func TestEveryPositionHasAReceipt(t *testing.T) {
 	if _, err := proof.NewProver(last).Receipt(last.Header.Position+1, nil); err == nil {
 		t.Error("there is a receipt for the future")
 	}
-	if _, text := receiptAt(t, s, s.Blocks[0], 1); verifyJSON(testnet.New(testnet.Shape{Accounts: 1}), text) == nil {
+	if _, text := receiptAt(t, s, s.Blocks[1], 1); verifyJSON(testnet.New(testnet.Shape{Accounts: 1}), text) == nil {
 		t.Error("a receipt holds on another network with the same keys")
 	}
 }
@@ -140,7 +142,7 @@ func paymentReceipts(t *testing.T, s *testnet.Sealer) map[string][]byte {
 func TestAReceiptWithAnyFieldChangedIsRefused(t *testing.T) {
 	s, last := amended(testnet.Shape{BLS: true})
 	samples := map[string][]byte{}
-	_, samples["a swap in a bare block"] = receiptAt(t, s, s.Blocks[0], 1)
+	_, samples["a swap in a bare block"] = receiptAt(t, s, s.Blocks[1], 1)
 	last.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 		if l.Kind == ledger.Open || l.Kind == ledger.Transfer && l.Outcome == ledger.InsufficientFunds {
 			_, samples[l.Kind.String()] = receiptAt(t, s, last, l.Position)

@@ -30,10 +30,10 @@ var layers = [][]string{
 	// From here down, all but keys is pure.
 	{"internal/protocol/catchup", "internal/protocol/writer"},
 	{"internal/protocol/validator", "internal/protocol/accounts"},
-	{"internal/protocol/wal"},
+	{"internal/protocol/wal", "internal/protocol/erasure"},
 	{"internal/protocol/wire"},
 	{"internal/protocol/chain"},
-	{"internal/protocol/pbft", "internal/protocol/epoch", "internal/protocol/erasure"},
+	{"internal/protocol/pbft", "internal/protocol/epoch"},
 	{"proof"},
 	{"ledger"},
 	{"keys"}, // draws secrets and batch weights at random, and locks its caches

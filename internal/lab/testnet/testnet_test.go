@@ -12,7 +12,7 @@ func history(shape Shape) *Sealer {
 	s := New(shape).Sealer()
 	w := s.Writer(0)
 	for key := range uint64(20) {
-		s.Commit(Content{Bundles: append(s.Blocks[0].Slots[0].Bundles(), w.Bundle(Transfer(key, "0:1", "1:2", 60))), Rounds: key % 3})
+		s.Commit(Content{Bundles: append(s.Blocks[1].Slots[0].Bundles(), w.Bundle(Transfer(key, "0:1", "1:2", 60))), Rounds: key % 3})
 	}
 	return s
 }

@@ -242,7 +242,7 @@ func TestPrunesOnlyWhatArchivesShow(t *testing.T) {
 		}
 		return answer, prompt
 	}
-	const needed = 36 // where the older of the two checkpoints begins
+	const needed = 37 // where the older of the two checkpoints begins
 	for name, c := range map[string]struct {
 		archives [3]conduct
 		keep     time.Duration

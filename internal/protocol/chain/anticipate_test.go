@@ -9,14 +9,15 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 func TestAFencedEmptyBatchDoesNotUndoTheWorkAhead(t *testing.T) {
-	network := testnet.New(testnet.Shape{})
-	s, replica := network.Sealer(), chain.New(network.Roster, network.Scheme)
+	network := testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) { g.Params.Wave = 2 }})
+	s := network.Sealer()
+	s.Begin()
+	replica := follower(t, s)
 	swap := network.Writer(0, 1).Swap
 	owner := s.State.Params().LaneOf(swap.ID, 0)
 	block := s.Commit(testnet.Content{Bundles: []*ledger.Bundle{swap}, Fenced: []int{1 - owner}}).Block
@@ -36,15 +37,14 @@ func TestAFencedEmptyBatchDoesNotUndoTheWorkAhead(t *testing.T) {
 }
 
 // One state never guesses. The other guesses rightly or wrongly, and may first execute a header that loses.
-// Slots are fenced, nil, empty or have only nonces, and epochs end.
+// Slots are fenced, passed, empty or have only nonces, and epochs end.
 func TestGuessesNeverChangeABlock(t *testing.T) {
 	const committees = 4
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		s := testnet.New(testnet.Shape{Seed: seed, Committees: committees, Size: 4, EpochRounds: 7}).Sealer()
-		traffic, guesser := s.Traffic(seed), chain.New(s.Network.Roster, s.Network.Scheme)
-		_, err := guesser.Replay(s.Blocks[0])
-		must(t, err)
+		traffic := s.Traffic(seed)
+		guesser := follower(t, s)
 		some := func() []int { return random.Perm(committees)[:random.IntN(2)*random.IntN(committees+1)] }
 		for range 60 {
 			content := testnet.Content{
@@ -55,12 +55,16 @@ func TestGuessesNeverChangeABlock(t *testing.T) {
 			content.Fenced, content.Passed = some(), some()
 			want := s.Commit(content).Block
 
-			guesses, lost := batchesOf(want), batchesOf(loser)
-			for i, batch := range lost {
-				if guesses[i] != nil && batch != nil {
+			guesses, lost := make([]*ledger.Batch, len(loser.Slots)), batchesOf(loser)
+			for i, slot := range loser.Slots {
+				at := slices.IndexFunc(want.Slots, func(f proof.Filled) bool { return f.Round == slot.Round && f.Committee == slot.Committee })
+				if at >= 0 {
+					guesses[i] = want.Slots[at].Batch
+				}
+				if guesses[i] != nil && slot.HasBatch() && want.Slots[at].Digest == slot.Digest {
 					lost[i] = guesses[i] // a validator holds each batch once
 				} else if guesses[i] == nil && random.IntN(2) == 0 {
-					guesses[i] = batch // a fence is not foreseen
+					guesses[i] = slot.Batch // a fence is not foreseen
 				}
 			}
 			for _, batch := range guesses[:random.IntN(len(guesses)+1)] {
@@ -69,10 +73,10 @@ func TestGuessesNeverChangeABlock(t *testing.T) {
 				}
 			}
 			if random.IntN(4) == 0 {
-				_, err = guesser.Execute(loser.Header, loser.Closings(), lost)
+				_, err := guesser.Execute(loser.Header, loser.Closings(), lost)
 				must(t, err)
 			}
-			_, err = guesser.Execute(want.Header, want.Closings(), batchesOf(want))
+			_, err := guesser.Execute(want.Header, want.Closings(), batchesOf(want))
 			must(t, err)
 			got := guesser.Commit(want.Seal, want.Endorsement).Block
 			if must(t, got.Check()); !bytes.Equal(canon.Encode(got), canon.Encode(want)) {
@@ -97,11 +101,10 @@ func TestWorkAheadIsKeptUnlessADeadlineFallsBeforeTheHeader(t *testing.T) {
 		outcome ledger.Outcome
 		kept    bool
 	}{0: {ledger.Expired, true}, 1: {ledger.Expired, false}, round - 1: {ledger.Expired, false}, round: {ledger.Posted, true}} {
-		s, replica := network.Sealer(), chain.New(network.Roster, network.Scheme)
+		s := network.Sealer()
 		w, payment := s.Writer(0), testnet.Transfer(1, "0:1", "1:1", 1)
 		payment.Deadline = s.State.Time() + after
-		_, err := replica.Replay(s.Blocks[0])
-		must(t, err)
+		replica := follower(t, s)
 		block := s.Seal(w.Bundle(payment))
 		slot := slices.IndexFunc(block.Slots, func(f proof.Filled) bool { return len(f.Results) > 0 })
 		replica.Anticipate(block.Slots[slot].Batch)

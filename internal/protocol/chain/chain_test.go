@@ -30,6 +30,17 @@ func sameState(t *testing.T, got, want *chain.State) {
 	}
 }
 
+// follower returns a state that has replayed the log so far.
+func follower(t *testing.T, s *testnet.Sealer) *chain.State {
+	t.Helper()
+	state := chain.New(s.Network.Roster, s.Network.Scheme)
+	for _, b := range s.Blocks {
+		_, err := state.Replay(b)
+		must(t, err)
+	}
+	return state
+}
+
 // restore feeds a checkpoint's pieces in a random order, some of them twice.
 func restore(t *testing.T, s *testnet.Sealer, random *rand.Rand, written *chain.Manifest, chunks []chain.Chunk) *chain.State {
 	var m chain.Manifest
@@ -121,12 +132,10 @@ func TestASnapshotRestoresAtEveryHeight(t *testing.T) {
 }
 
 func TestReplayRefusesWhatDoesNotFollow(t *testing.T) {
-	s := testnet.New(testnet.Shape{}).Sealer()
+	s := testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) { g.Params.Wave = 2 }}).Sealer()
 	first := s.Seal(s.Network.Writer(0, 1).Swap)
+	state := follower(t, s)
 	second := s.Seal(s.Network.Writer(0, 1).Bundle(testnet.Transfer(1, "0:1", "1:1", 5)))
-	state := chain.New(s.Network.Roster, s.Network.Scheme)
-	_, err := state.Replay(first)
-	must(t, err)
 	for name, spoil := range map[string]func(*proof.Block, *proof.Header){
 		"height":      func(_ *proof.Block, h *proof.Header) { h.Height++ },
 		"previous":    func(_ *proof.Block, h *proof.Header) { h.Previous[0]++ },
@@ -144,7 +153,7 @@ func TestReplayRefusesWhatDoesNotFollow(t *testing.T) {
 		"checkpoint":  func(_ *proof.Block, h *proof.Header) { h.Checkpoint.Height++ },
 		"tip":         func(b *proof.Block, _ *proof.Header) { b.Tips[1].Accounts++ },
 		"slot order":  func(b *proof.Block, _ *proof.Header) { slices.Reverse(b.Slots) },
-		"slot count":  func(b *proof.Block, _ *proof.Header) { b.Slots = b.Slots[:1] },
+		"slot count":  func(b *proof.Block, _ *proof.Header) { b.Slots = append(b.Slots, b.Slots[1]) },
 		"members":     func(b *proof.Block, _ *proof.Header) { slices.Reverse(b.Slots[0].Members) },
 		"view":        func(b *proof.Block, _ *proof.Header) { b.Slots[0].View++ },
 		"batch":       func(b *proof.Block, _ *proof.Header) { b.Slots[0].Batch.Nonces = []ledger.Nonce{{1}} },
@@ -157,7 +166,7 @@ func TestReplayRefusesWhatDoesNotFollow(t *testing.T) {
 			t.Fatalf("a wrong %s: %v", name, err)
 		}
 	}
-	_, err = state.Replay(second)
+	_, err := state.Replay(second)
 	must(t, err)
 	sameState(t, state, s.State)
 }
