@@ -93,7 +93,7 @@ func TestLeadersAreReplaced(t *testing.T) {
 	}
 }
 
-func TestDeadCommitteeIsFencedAndBenched(t *testing.T) {
+func TestDeadCommitteeIsFencedAndOthersStandIn(t *testing.T) {
 	t.Parallel()
 	n := Start(t, "--epoch", "30m", "--gateways", "0")
 	tr := startTraffic(n, viaLibrary, nil)
@@ -107,7 +107,7 @@ func TestDeadCommitteeIsFencedAndBenched(t *testing.T) {
 	height := n.Status(0).Height
 	killed := time.Now()
 	n.Kill(members...)
-	Eventually(t, "the committee to be benched", func() bool { return currentPlan(n).Committees[dead].Benched })
+	Eventually(t, "the committee to be stalled", func() bool { return currentPlan(n).Committees[dead].Stalled })
 
 	var blocks []node.Block
 	report(n, fmt.Sprint("/blocks?after=", height), &blocks)

@@ -66,9 +66,9 @@ func BenchmarkHostileNeighbour(b *testing.B) {
 			n := Start(b, "--committees=4", "--committee-size=4", "--gateways=0", "--round=50ms", "--processors=5", "--accounts=10000000")
 			var honest []*neighbour
 			for p := range ledger.ProcessorID(honestProcessors) {
-				honest = append(honest, newNeighbour(b, n, p, 0))
+				honest = append(honest, newNeighbour(b, n, p))
 			}
-			hostile := newNeighbour(b, n, hostileProcessor, time.Microsecond)
+			hostile := newNeighbour(b, n, hostileProcessor)
 			worstP99(b, honest, *neighbourTime/4) // warms the validators up
 			before := worstP99(b, honest, *neighbourTime)
 
@@ -99,9 +99,9 @@ type neighbour struct {
 	answered  atomic.Uint64
 }
 
-func newNeighbour(b *testing.B, n *Network, p ledger.ProcessorID, bundling time.Duration) *neighbour {
+func newNeighbour(b *testing.B, n *Network, p ledger.ProcessorID) *neighbour {
 	c, err := client.Open(client.Options{
-		Genesis: n.Genesis, Processor: p, Key: processorKey(n, p), Bundling: bundling,
+		Genesis: n.Genesis, Processor: p, Key: processorKey(n, p),
 		Feed: func(*client.News) error { return nil },
 	})
 	noError(b, err)

@@ -135,7 +135,9 @@ func writeHistory(t testing.TB, disk *store.Store, keys *testnet.Network, accoun
 	sealer := keys.Sealer()
 	sealer.Start = time.Now().Add(-24 * time.Hour)
 	traffic := sealer.Traffic(1)
-	noError(t, disk.Append(&wal.Sealed{Block: sealer.Blocks[0]}))
+	for _, block := range sealer.Blocks {
+		noError(t, disk.Append(&wal.Sealed{Block: block}))
+	}
 	for far := 8*accounts>>20 + 2*keys.Genesis.Params.EpochRounds; sealer.State.Head().Header.Checkpoint.Height <= far; {
 		c := sealer.Commit(testnet.Content{Bundles: traffic.Transfers(1, 100)})
 		noError(t, errors.Join(disk.Append(&wal.Sealed{Block: c.Block}), disk.Keep(catchup.Keep{Committed: []chain.Committed{c}})))

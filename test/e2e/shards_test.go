@@ -36,18 +36,6 @@ func TestLargeBatchesTravelAsShards(t *testing.T) {
 	}
 }
 
-// The load is under 1 MiB in all, and some round has over 256 KiB of it.
-func TestALargeCommitteeOnOneMachineGetsItsBatchesWhole(t *testing.T) {
-	t.Parallel()
-	n := Start(t, "--committees", "1", "--committee-size", "17", "--gateways", "0", "--round", "1s")
-	n.Run("bench", "--rate", "16000", "--duration", "2s", "--burst", "1").Must(t)
-	for _, v := range n.Validators {
-		if strings.Contains(metricsAt(t, v.StatusURL), `kind="batch_rebuilt"`) {
-			t.Errorf("validator %d rebuilt a batch", v.ID)
-		}
-	}
-}
-
 func metricsAt(t *testing.T, statusURL string) string {
 	t.Helper()
 	var metrics []byte

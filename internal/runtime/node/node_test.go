@@ -224,7 +224,7 @@ func TestOperatorsPort(t *testing.T) {
 
 	var blocks []Block
 	f.get("/blocks?after=2", &blocks)
-	if len(blocks) != 2 || !slices.Equal(blocks[0].Slots, []Slot{{Round: 2, Kind: "batch", Entries: 3}}) ||
+	if len(blocks) != 2 || !slices.Equal(blocks[0].Slots, []Slot{{Round: 2, Kind: "batch", Entries: 3, First: 2}}) ||
 		!slices.Equal(blocks[1].Slots, []Slot{{Round: 4, Kind: "fence"}}) {
 		t.Errorf("got blocks %+v", blocks)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -37,6 +38,7 @@ type Slot struct {
 	Committee uint16 `json:"committee"`
 	Kind      string `json:"kind"` // "batch", "fence" or "withheld"; slots that were passed are not listed
 	Entries   int    `json:"entries"`
+	First     uint64 `json:"first,omitzero"` // the position of the first of them
 	View      uint32 `json:"view"`
 }
 
@@ -54,8 +56,9 @@ type Plan struct {
 // Committee is one committee's part of a Plan.
 type Committee struct {
 	Members []ledger.ValidatorID `json:"members"`
-	Leader  ledger.ValidatorID   `json:"leader"` // as of its last ordered slot
-	Benched bool                 `json:"benched"`
+	Leader  ledger.ValidatorID   `json:"leader"`  // as of its last ordered slot
+	Stalled bool                 `json:"stalled"` // its last slot failed, so writers go round it
+	Benched bool                 `json:"benched"` // it withheld its commit, so its slots are left out for a while
 }
 
 var slotKinds = map[proof.SlotState]string{proof.Ordered: "batch", proof.Fenced: "fence", proof.Withheld: "withheld"}
@@ -71,6 +74,7 @@ func summarize(now time.Time, b *proof.Block) Block {
 		*slot = Slot{Round: filled.Round, Committee: filled.Committee, Kind: slotKinds[filled.State], View: filled.View}
 		for j, bundle := range filled.Bundles() {
 			if filled.Results[j].Skip == ledger.NotSkipped {
+				slot.First = cmp.Or(slot.First, filled.Results[j].First)
 				slot.Entries += int(bundle.Count)
 			}
 		}
@@ -85,7 +89,7 @@ func (h *head) plan() Plan {
 		Amendments: amendments, Pending: h.books.Pending.Amendments[len(amendments):],
 	}
 	for i, c := range e.Plan.Committees {
-		plan.Committees = append(plan.Committees, Committee{c.Members, c.Leader(e.Views[i]), e.Benched(i)})
+		plan.Committees = append(plan.Committees, Committee{c.Members, c.Leader(e.Views[i]), e.Stalled().Has(i), e.Benched(i)})
 	}
 	return plan
 }
