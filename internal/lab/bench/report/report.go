@@ -5,6 +5,7 @@ package report
 import (
 	"cmp"
 	_ "embed"
+	"fmt"
 	"html/template"
 	"io"
 	"math"
@@ -31,7 +32,27 @@ type processorRow struct {
 	P50, P99, Max       result.Millis
 }
 
-// Write draws a result, with figures for the whole run and for each of the spans.
+// verdict is what a reader needs first: whether the run counts, and its main figures.
+type verdict struct {
+	Level          string // good, unchecked or bad
+	Headline, Text string
+}
+
+func judge(s *result.Summary) verdict {
+	figures := fmt.Sprintf("%.0f transfers a second were committed, of %.0f offered. The p99 wait was %v, and %v for the worst "+
+		"processor. The longest gap between receipts was %v.", s.CommittedPerS, s.OfferedPerS, s.P99, s.WorstProcessorP99, s.LongestGap)
+	switch {
+	case s.Err() != nil:
+		return verdict{"bad", fmt.Sprintf("Failed: %d answers are missing and %d are wrong.", s.Unanswered, s.Wrong), figures}
+	case s.Offered == 0:
+		return verdict{"unchecked", "No load was sent.", ""}
+	case !s.Audited:
+		return verdict{"unchecked", "Every transfer was answered, but the log was not audited.", figures}
+	}
+	return verdict{"good", "Passed: every transfer was answered, and an audit of the log agrees.", figures}
+}
+
+// Write draws a result: a verdict and plots, and then figures for the whole run and for each of the spans.
 func Write(w io.Writer, title string, r *result.Result, spans ...result.Span) error {
 	var sections []section
 	for _, span := range append([]result.Span{{}}, spans...) {
@@ -42,7 +63,8 @@ func Write(w io.Writer, title string, r *result.Result, spans ...result.Span) er
 		p.annotate(r)
 	}
 	return page.Execute(w, map[string]any{
-		"Title": title, "Result": r, "Sections": sections, "Plots": plots, "Processors": processorRows(r),
+		"Verdict": judge(sections[0].Summary), "Title": title, "Result": r,
+		"Sections": sections, "Plots": plots, "Processors": processorRows(r),
 	})
 }
 
