@@ -47,37 +47,87 @@ func healthy() *picture {
 	return p
 }
 
-// seal adds a round in which committee 0 has five entries, and committee 1 a slot of the given kind.
+// seal adds a block of one cycle, in which committee 1 has a slot of the given kind, and then committee 0 five entries.
 func seal(p *picture, kind string) {
 	h := p.height + 1
-	p.addBlock(&node.Block{Height: h, Position: p.position + 5, Proposer: 3, Slots: []node.Slot{
-		{Round: h, Kind: "batch", Entries: 5}, {Round: h, Committee: 1, Kind: kind},
-	}}, start)
+	slots := []node.Slot{{Round: 2*h - 1, Committee: 1, Kind: kind}, {Round: 2 * h, Kind: "batch", Entries: 5, First: p.position + 1}}
+	if kind == "passed" {
+		slots = slots[1:]
+	}
+	p.addBlock(&node.Block{Height: h, Round: 2 * h, Position: p.position + 5, Proposer: 3, Slots: slots}, start)
 }
 
 func TestVerdict(t *testing.T) {
 	lose := func(p *picture, ids ...int) {
 		for _, id := range ids {
-			p.report(id, nil, 20)
+			p.report(id, nil, 100)
 		}
 	}
-	stall := func(p *picture) { p.advanced = start.Add(-9 * time.Second) }
-	for want, change := range map[string]func(p *picture){
-		"ok: Every committee is on time.":                                 func(p *picture) { seal(p, "nil") },
-		"ok: Every committee is on time; 1 of 8 validators out of step.":  func(p *picture) { p.report(2, statusOf(2, 5), 20) },
-		"1 of its last 10 slots fenced; its leader is validator 6":        func(p *picture) { seal(p, "fence") },
-		"late: Committee 1 is holding up the log":                         func(p *picture) { seal(p, "fence"); seal(p, "batch") },
-		"2 of its 4 members are out of step, so it has no quorum":         func(p *picture) { seal(p, "fence"); lose(p, 4, 5) },
-		"bad: Nothing sealed for 9s: only 5 validators can vote":          func(p *picture) { stall(p); lose(p, 0, 1, 4) },
-		"bad: Nothing sealed for 9s: committee 1 is awaited":              func(p *picture) { stall(p); p.source.Stalled = []int{1} },
-		"bad: Nothing sealed for 9s: the seal is in view 0, after valida": stall,
-		"bad: No validator answers.":                                      func(p *picture) { p.heard = start.Add(-time.Minute) },
+	halt := func(p *picture) { p.advanced = start.Add(-9 * time.Second) }
+	for _, c := range []struct {
+		change func(p *picture)
+		want   string
+	}{
+		{func(p *picture) { seal(p, "passed") }, "ok: Every committee is on time."},
+		{func(p *picture) { p.report(2, statusOf(2, 5), 100) }, "ok: Every committee is on time, but validator 2 (operator 2) is lagging."},
+		{func(p *picture) { seal(p, "fence") }, "late: Committee 1 missed 1 of its last 10 slots: no member is known to be at fault."},
+		{func(p *picture) { seal(p, "withheld"); seal(p, "batch") }, "late: Committee 1 missed 1 of"},
+		{func(p *picture) { seal(p, "fence"); lose(p, 6) }, "slots: its leader, validator 6 (operator 2), is down."},
+		{func(p *picture) { seal(p, "fence"); lose(p, 7) }, "slots: validator 7 (operator 3) is down, so it waits for slower members."},
+		{
+			func(p *picture) { p.source.Stalled = []int{1}; lose(p, 4, 5) },
+			"late: Committee 1 is stalled, and others do its work: validators 4 (operator 0) and 5 (operator 1) are down, so it has no quorum.",
+		},
+		{
+			func(p *picture) { halt(p); lose(p, 0, 1, 4, 5) },
+			"bad: Nothing sealed for 9s: only 4 validators can vote, and a seal needs 6; " +
+				"validators 0 (operator 0), 1 (operator 1), 4 (operator 0) and 1 more are down.",
+		},
+		{func(p *picture) { halt(p); lose(p, 3) }, "bad: Nothing sealed for 9s: the seal's leader, validator 3 (operator 3), is down"},
+		{halt, "bad: Nothing sealed for 9s: the seal is in view 0, and a quorum seems to run"},
+		{func(p *picture) { p.samples = []sample{{P99: 4200}, {P99: 200}} }, "late: Clients have waited 4.2 s."},
+		{func(p *picture) { p.heard = start.Add(-time.Minute) }, "bad: No validator answers."},
 	} {
 		p := healthy()
-		change(p)
-		if v := p.view(start).Verdict; !strings.Contains(v.Level+": "+v.Text, want) {
-			t.Errorf("got %v, want %q", v, want)
+		c.change(p)
+		if v := p.view(start).Verdict; !strings.Contains(v.Level+": "+v.Text, c.want) {
+			t.Errorf("got %v, want %q", v, c.want)
 		}
+	}
+}
+
+func TestALostRegionOrOperatorIsNamed(t *testing.T) {
+	roster := testnet.New(testnet.Shape{Committees: 4, Size: 8, Regions: 4}).Roster
+	for want, lost := range map[string]func(ledger.Validator) bool{
+		"and 5 more are down, all in region-2.":       func(v ledger.Validator) bool { return v.Region == "region-2" },
+		"and 1 more are down, all run by operator 5.": func(v ledger.Validator) bool { return v.Operator == 5 },
+	} {
+		p := newPicture(roster, make([]string, 32))
+		p.height, p.heard, p.advanced = 1, start, start
+		for id, v := range roster.Validators {
+			if p.report(id, statusOf(id, 1), 1); lost(v) {
+				p.report(id, nil, 1)
+			}
+		}
+		if got := p.view(start).Verdict.Text; !strings.HasSuffix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestTheGridHasAColumnForEachCycleOfWaves(t *testing.T) {
+	const passed, fenced, unseen = passedSlot, fencedSlot, unseenSlot
+	g := grid{params: ledger.Params{Committees: 4, Wave: 2}}
+	g.add(&node.Block{Round: 2, Slots: []node.Slot{{Round: 1, Committee: 3, Kind: "batch", Entries: 7, First: 1}}}, true)
+	before := g.snapshot()
+	g.add(&node.Block{Round: 4, Slots: []node.Slot{{Round: 3, Committee: 2, Kind: "fence"}, {Round: 4, Committee: 1, Kind: "batch"}}}, true)
+	g.add(&node.Block{Round: 9, Slots: []node.Slot{{Round: 9, Committee: 2, Kind: "batch", Entries: 1, First: 40}}}, false)
+	want := [][]int{{unseen, unseen, passed, 7}, {passed, passed, fenced, passed}, {passed, 0, unseen, unseen}, {unseen, unseen, 1, passed}}
+	if !slices.EqualFunc(g.cycles, want, func(c cycle, want []int) bool { return slices.Equal(c.Slots, want) }) {
+		t.Fatalf("got %+v", g.cycles)
+	}
+	if last := g.cycles[3]; last.Round != 8 || last.Positions[2] != 40 || before[1].Slots[2] != unseen {
+		t.Errorf("the last cycle is %+v, and an earlier view now has %+v", last, before)
 	}
 }
 
@@ -91,16 +141,12 @@ func TestAValidatorThatNeverAnsweredIsNamedIfItCanBe(t *testing.T) {
 	}
 }
 
-func TestRoundsAndMoves(t *testing.T) {
+func TestMoves(t *testing.T) {
 	p := healthy()
-	seal(p, "fence")
 	next := node.Plan{Epoch: 1, Committees: []node.Committee{{Members: []ledger.ValidatorID{4, 1, 2, 3}}, {Members: []ledger.ValidatorID{0, 5, 6, 7}}}}
 	p.setPlan(next, small.Roster)
 	p.setPlan(plan, small.Roster) // from a validator that is behind
 	v := p.view(start)
-	if last := v.Rounds[20]; last.First != 101 || !slices.Equal(last.Slots, []int{5, fencedSlot}) {
-		t.Errorf("the last round: %+v", last)
-	}
 	if !slices.Equal(v.Moved, []move{{0, 0, 1}, {4, 1, 0}}) {
 		t.Errorf("moved: %v", v.Moved)
 	}
@@ -109,7 +155,7 @@ func TestRoundsAndMoves(t *testing.T) {
 func TestNonsenseFromAStatusPortIsHarmless(t *testing.T) {
 	p := healthy()
 	p.report(0, statusOf(60000, 20), 20)
-	p.addBlock(&node.Block{Height: 21, Slots: make([]node.Slot, 3)}, start)
+	p.addBlock(&node.Block{Height: 21, Round: math.MaxUint64, Slots: []node.Slot{{}, {Round: math.MaxUint64, Committee: 999, View: 1}}}, start)
 	p.setPlan(node.Plan{Epoch: 1}, small.Roster)
 	p.setPlan(node.Plan{Epoch: 1, Committees: []node.Committee{{}, {Members: []ledger.ValidatorID{9999}, Leader: 9999}}}, small.Roster)
 	p.source.Stalled = []int{-1, 77}

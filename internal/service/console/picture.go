@@ -12,11 +12,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// How much of the past a picture holds.
-const (
-	keptRounds  = 100
-	keptSamples = 301 // one a second
-)
+// keptSamples is how much of the past the charts hold, at one a second.
+const keptSamples = 301
 
 // picture is all that the console has heard. It does no I/O, and is told the time.
 type picture struct {
@@ -24,6 +21,8 @@ type picture struct {
 	plan    node.Plan
 	moved   []move
 	targets []target
+	// troubled are the members of the committee that was in most trouble at the last sample.
+	troubled []ledger.ValidatorID
 
 	// From the validator whose blocks are followed.
 	followed string // its URL
@@ -34,9 +33,10 @@ type picture struct {
 	position uint64
 	sealedAt time.Time // by the last header's clock
 	proposer ledger.ValidatorID
-	rounds   []round
-	views    []uint32 // by committee: of its last certificate in this epoch
-	replan   bool     // a leader or the epoch has changed since the plan was read
+	epoch    uint64
+	grid     grid
+	views    []uint32 // by committee: of its last ordered slot in this epoch
+	replan   bool     // a leader, a bench or the epoch may have changed since the plan was read
 
 	samples []sample
 	// Since the last sample.
@@ -64,25 +64,12 @@ const (
 	down      health = "down"
 )
 
-// round is a column of the grid.
-type round struct {
-	Round uint64 `json:"round"`
-	Epoch uint64 `json:"epoch"`
-	First uint64 `json:"first"` // the position of its first entry
-	Slots []int  `json:"slots"` // by committee: the batch's entries, or one of the constants below
-}
-
-const (
-	nilSlot    = -1
-	fencedSlot = -2
-)
-
 type sample struct {
 	Entries float64 `json:"entries"`
 	Fences  int     `json:"fences,omitzero"`
 	Median  float64 `json:"p50_ms,omitzero"`
 	P99     float64 `json:"p99_ms,omitzero"`
-	Sealing float64 `json:"sealing_ms,omitzero"` // the median time from a round's first batch to its seal
+	Sealing float64 `json:"sealing_ms,omitzero"` // the median time from when a block was due until its seal
 }
 
 // move is a change of committee, where -1 is no seat.
@@ -94,6 +81,7 @@ type move struct {
 
 func newPicture(roster *ledger.Roster, urls []string) *picture {
 	p := &picture{roster: roster, views: make([]uint32, roster.Genesis.Params.Committees), replan: true}
+	p.grid.params = roster.Genesis.Params
 	for _, url := range urls {
 		t := target{url: url, id: -1, health: unknown}
 		name, rest, _ := strings.Cut(url, "=")
@@ -146,6 +134,15 @@ func (p *picture) forget() {
 	*p = *fresh
 }
 
+// suspects reports whether a target sits in the committee that is in most trouble, or leads a seal that is late.
+func (p *picture) suspects(i int, now time.Time) bool {
+	id := p.targets[i].id
+	if id == int(p.proposer) && now.Sub(p.advanced) > p.patience()/2 {
+		return true
+	}
+	return slices.Contains(p.troubled, ledger.ValidatorID(id))
+}
+
 // choose returns a target to follow: one in step if any is, else one that may be up.
 func (p *picture) choose() int {
 	order := rand.Perm(len(p.targets))
@@ -155,36 +152,20 @@ func (p *picture) choose() int {
 
 // addBlock takes the summary of a later block than any so far.
 func (p *picture) addBlock(b *node.Block, now time.Time) {
-	committees := int(p.roster.Genesis.Params.Committees)
-	if b.Height <= p.height || len(b.Slots)%committees != 0 {
+	if b.Height <= p.height {
 		return
 	}
-	if len(p.rounds) > 0 && p.rounds[len(p.rounds)-1].Epoch != b.Epoch {
+	if b.Epoch != p.epoch {
+		p.epoch = b.Epoch
 		clear(p.views)
 	}
-	next := b.Position + 1
+	p.fences += p.grid.add(b, b.Height == p.height+1)
 	for _, slot := range b.Slots {
-		next -= uint64(slot.Entries)
-	}
-	for slots := range slices.Chunk(b.Slots, committees) {
-		r := round{Round: slots[0].Round, Epoch: b.Epoch, First: next, Slots: make([]int, committees)}
-		for c, slot := range slots {
-			switch next += uint64(slot.Entries); slot.Kind {
-			case "fence":
-				r.Slots[c] = fencedSlot
-				p.fences++
-			case "nil":
-				r.Slots[c] = nilSlot
-			default:
-				r.Slots[c] = slot.Entries
-			}
-			if slot.View > p.views[c] {
-				p.views[c], p.replan = slot.View, true
-			}
+		if c := int(slot.Committee); c < len(p.views) && slot.View > p.views[c] {
+			p.views[c], p.replan = slot.View, true
 		}
-		p.rounds = append(p.rounds, r)
+		p.replan = p.replan || cell(slot) == withheldSlot
 	}
-	p.rounds = p.rounds[max(0, len(p.rounds)-keptRounds):]
 	p.height, p.position, p.proposer, p.sealedAt, p.advanced = b.Height, b.Position, b.Proposer, b.Time, now
 }
 
@@ -204,7 +185,8 @@ func (p *picture) setPlan(plan node.Plan, roster *ledger.Roster) {
 			}
 		}
 	}
-	p.plan, p.roster, p.replan = plan, roster, false
+	benched := slices.ContainsFunc(plan.Committees, func(c node.Committee) bool { return c.Benched })
+	p.plan, p.roster, p.replan = plan, roster, benched // no block says when a bench ends
 }
 
 // seats gives each validator's committee, plus one.
@@ -236,6 +218,11 @@ func (p *picture) addSample(waits, sealing histogram) {
 	}
 	if !p.sampledAt.IsZero() {
 		p.samples = append(p.samples[max(0, len(p.samples)+1-keptSamples):], s)
+	}
+	committees := p.committees()
+	p.troubled = nil
+	if worst, troubled := worstOf(committees); troubled > 0 {
+		p.troubled = committees[worst].Members
 	}
 	p.fences, p.sampledAt, p.sampledPos = 0, p.sealedAt, p.position
 }

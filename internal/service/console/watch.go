@@ -35,14 +35,17 @@ func pause(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// poll asks one validator how far it is, again and again.
+// poll asks one validator how far it is, again and again. One that may be at fault does not wait for its turn, so
+// that the verdict soon has names.
 func (c *Console) poll(ctx context.Context, i int) {
 	n := time.Duration(len(c.urls))
 	period := max(time.Second, n*pollPace)
-	for wait := period * time.Duration(i) / n; pause(ctx, wait); wait = period {
-		var nameless bool // once it is down, it is too late to ask who it is
-		c.with(func(p *picture) { nameless = p.targets[i].id < 0 })
-		if nameless || c.watched() {
+	var asked time.Time
+	for wait := period * time.Duration(i) / n; pause(ctx, wait); wait = time.Second {
+		var nameless, suspect bool // once it is down, it is too late to ask who it is
+		c.with(func(p *picture) { nameless, suspect = p.targets[i].id < 0, p.suspects(i, time.Now()) })
+		if due := time.Since(asked) >= period; due && nameless || (due || suspect) && c.watched() {
+			asked = time.Now()
 			_, _ = c.ask(ctx, i) // the picture has the outcome
 		}
 	}

@@ -147,7 +147,8 @@ func TestTheConsoleInABrowser(t *testing.T) {
 	for _, id := range plan.Committees[1].Members {
 		n.Kill(&n.Validators[id].Process)
 	}
-	b.await("verdict", "Committee 1 is")
+	b.await("verdict", "Committee 1 is stalled")
+	b.await("verdict", "and 1 more are down, so it has no quorum")
 	b.awaitColour("grid", "bad")
 	b.await("laggards", "down")
 	load.stopped.Store(true)

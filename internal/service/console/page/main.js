@@ -28,14 +28,14 @@ function say(level, text) {
 
 function showFigures() {
   const { network, head, samples } = view;
-  const recent = samples.slice(-5), receipt = recent.findLast((s) => s.p99_ms)?.p99_ms;
-  const wait = receipt ?? recent.findLast((s) => s.sealing_ms)?.sealing_ms;
+  const recent = samples.slice(-5), sealing = recent.findLast((s) => s.sealing_ms)?.sealing_ms;
   $("network").textContent = `${network.name} · ${network.committees} committees of ${network.committee_size} · ${network.hash.slice(0, 12)}`;
   $("position").textContent = count(head.position);
   $("sealed").textContent = `seal ${count(head.height)}, round ${count(head.round)}`;
   $("rate").textContent = count(recent.reduce((sum, s) => sum + s.entries, 0) / Math.max(1, recent.length));
-  $("wait").textContent = wait ? duration(wait) : "–";
-  $("wait-source").textContent = receipt ? "for a verified receipt at gateways, p99" : "from batch to seal, median";
+  $("wait").textContent = view.client_wait_ms ? duration(view.client_wait_ms) : "–";
+  $("wait-source").textContent = view.client_wait_ms ? "for a verified receipt: worst p99 in 10 s" : "no watched gateway has had work";
+  $("sealing").textContent = sealing ? duration(sealing) : "–";
   $("epoch").textContent = count(head.epoch);
   $("epoch-progress").value = Math.min(1, Math.max(0, head.round + 1 - head.first_round) / network.epoch_rounds);
   $("in-step").textContent = `${view.health.filter((h) => h === "ok").length} of ${head.watched}`;
