@@ -25,7 +25,7 @@ type ambush struct {
 
 // ambushable has the sizes at which two quorums may share just one honest member.
 func ambushable(random *rand.Rand) Shape {
-	return Shape{Committees: 1, Size: pick(random, 4, 6, 7), Window: pick[uint64](random, 4, 8), EpochRounds: 300, Storm: 20 * time.Second}
+	return Shape{Committees: 1, Size: pick(random, 4, 6, 7), Window: pick[uint64](random, 16, 32), EpochRounds: 1200, Storm: 20 * time.Second}
 }
 
 func staleReport(w *world) {
@@ -40,7 +40,7 @@ func staleReport(w *world) {
 	}
 	w.corrupt(a.liars, liar{"ambusher", a.listen})
 	w.conspire()
-	w.after(w.between(5*round, 10*round), a.obtainReport)
+	w.after(w.between(5*beat, 10*beat), a.obtainReport)
 }
 
 // listen keeps the committee's view change from a liar's core, which goes on voting in view 0.
@@ -91,7 +91,7 @@ func (a *ambush) obtainReport() {
 	a.when(func() bool { return len(a.reports) > 0 }, func() {
 		mend()
 		a.victim.wipe()
-		a.after(round, a.victim.start)
+		a.after(beat, a.victim.start)
 		a.when(func() bool { return a.victim.up() && a.victim.core.Status().Voting }, a.decideUnseen)
 	})
 }
@@ -110,7 +110,7 @@ func (a *ambush) decideUnseen() {
 				a.liars[0].tell(m.id, a.summons)
 			}
 		}
-		a.after(round/2, func() { a.proposeRival(slot.sequence) })
+		a.after(beat/2, func() { a.proposeRival(slot.sequence) })
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 // amendments adds and removes validators during the storm. One that is removed runs on, and the network
 // still carries what it sends.
 func (w *world) amendments() {
-	w.every(10*round, func() bool {
+	w.every(10*beat, func() bool {
 		if w.stormy && w.sender.ready() && !w.sender.awaits(w.amending) {
 			w.amend()
 		}
@@ -24,7 +24,7 @@ func (w *world) amend() {
 	if id := ledger.ValidatorID(len(roster.Validators)); int(id) < w.validators() && w.chance(0.7) {
 		described, _, _ := w.secrets.Validator(int(id))
 		amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: described})
-		w.after(w.between(0, 20*round), w.addMachine(id).start)
+		w.after(w.between(0, 20*beat), w.addMachine(id).start)
 		size++
 	}
 	if w.chance(0.7) && size > roster.Genesis.Params.Seats() && faults(size-1) >= w.unreliable() {

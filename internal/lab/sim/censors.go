@@ -43,17 +43,13 @@ func teaser(m *machine) {
 // of a processor that it controls, over and over, and one of the sender's that is logged already.
 func stuffer(m *machine) {
 	m.reorder(func(p *wire.Proposal) (bundles []*ledger.Bundle, certified bool) {
-		owned := func(b *ledger.Bundle) bool { return m.w.owner(b.ID, p.Term) == int(p.Committee) }
+		owned := func(b *ledger.Bundle) bool { return m.w.owns(p.Instance, b.ID) }
 		if i := slices.IndexFunc(m.w.sender.logged, owned); i >= 0 {
 			bundles = append(bundles, m.w.sender.logged[i])
 		}
 		junk := m.w.coalition.junk(owned)
 		return append(bundles, slices.Repeat([]*ledger.Bundle{junk}, max(1, int(m.w.founding.Genesis.Params.BatchBytes)/junk.Size()-1))...), true
 	})
-}
-
-func (w *world) owner(id ledger.BundleID, epoch uint64) int {
-	return w.ownerOf(id, epoch)
 }
 
 // junk returns a large bundle of a generation that never began.
@@ -86,7 +82,7 @@ func (m *machine) reorder(add func(*wire.Proposal) (bundles []*ledger.Bundle, ce
 		}
 		return c.rival(p.Statement, func() wire.Message {
 			added, certified := add(p)
-			added = slices.DeleteFunc(added, func(b *ledger.Bundle) bool { return w.owner(b.ID, p.Term) != int(p.Committee) })
+			added = slices.DeleteFunc(added, func(b *ledger.Bundle) bool { return !w.owns(p.Instance, b.ID) })
 			if len(added) == 0 {
 				return p
 			}

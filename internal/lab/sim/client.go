@@ -56,9 +56,9 @@ func (w *world) addClient(p ledger.ProcessorID) *client {
 	c := &client{w: w, processor: p, indexes: []*writer.MemoryIndex{writer.NewMemoryIndex(1)}}
 	c.host = w.addHost(fmt.Sprint("p", p, ".", len(w.clients)), wire.Peer{Role: wire.Processor, ID: uint16(p)}, w.random.IntN(len(oneWay)))
 	w.clients = append(w.clients, c)
-	pace := pick(w.random, round, 3*round, 8*round)
+	pace := pick(w.random, beat, 3*beat, 8*beat)
 	if w.shape.Committees > 8 { // few such runs must give enough waits
-		pace = round / 20
+		pace = beat / 20
 	}
 	w.every(pace, func() bool {
 		if c.up() && !c.process.paused && !w.closing && w.now >= c.idleUntil {

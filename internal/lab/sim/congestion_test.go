@@ -17,7 +17,7 @@ const (
 	slotBytes, bundleBytes, headroom = 300 << 10, 20 << 10, 2
 	disturbance, drainLimit          = 2 * time.Second, 20 * time.Second
 	// A load is flowing while no bundle has waited longer than this.
-	flowing = 5 * round
+	flowing = 5 * beat
 )
 
 // load offers bundles at a steady rate, whatever becomes of them. They hold one large entry each, since it
@@ -36,7 +36,7 @@ func congestibleOf(size int, seed uint64) *load {
 	w.stormy, w.closing, w.clients = false, true, nil
 	copies := shape.Size - 1 + shape.Committees - 1 // for its row and its column
 	for _, m := range w.machines {
-		m.uplink = &uplink{rate: headroom * copies * slotBytes * int(time.Second/round)}
+		m.uplink = &uplink{rate: headroom * copies * slotBytes * int(time.Second/beat)}
 	}
 	return &load{world: w}
 }
@@ -68,7 +68,7 @@ func (l *load) connect() {
 
 func (l *load) start() {
 	l.connect()
-	gap := round * bundleBytes * processors / time.Duration(l.shape.Committees*slotBytes)
+	gap := beat * bundleBytes * processors / time.Duration(l.shape.Committees*slotBytes)
 	for i := range l.senders {
 		l.every(gap, func() bool { l.offer(i); return true })
 	}
@@ -108,7 +108,7 @@ func (l *load) wait() (longest time.Duration) {
 // drain runs until the load has flowed for three seconds, and returns how long it took before it did.
 func (l *load) drain(limit time.Duration) time.Duration {
 	began, since := l.now, l.now
-	for ; l.now-since < 3*time.Second; l.runFor(round / 4) {
+	for ; l.now-since < 3*time.Second; l.runFor(beat / 4) {
 		if l.wait() > flowing {
 			since = l.now
 		}
@@ -190,7 +190,7 @@ func censorLasts(t *testing.T, seed, from uint64) int {
 		return ok && submit.Bundles[0].ID.Processor == 0 && l.referee.head().Epoch.Round >= from
 	})
 	l.play(t, func() {
-		for ; l.referee.head().Epoch.Views[1] == 0; l.runFor(round) {
+		for ; l.referee.head().Epoch.Views[1] == 0; l.runFor(beat) {
 			if now := l.referee.head().Epoch.Round; now > from+3*l.shape.Window+4 {
 				l.fail("seed %d: the censor still leads in round %d", seed, now)
 			}

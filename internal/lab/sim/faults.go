@@ -21,7 +21,7 @@ type fault struct {
 var (
 	networkFaults = []fault{
 		{"bad weather", badWeather}, {"partition", partition}, {"one-way partition", oneWayPartition},
-		{"isolation", isolation}, {"clog", clog}, {"lost phase", lostPhase},
+		{"isolation", isolation}, {"clog", clog}, {"lost phase", lostPhase}, {"lost commits", lostCommits},
 	}
 	processFaults = []fault{
 		{"kill", kill}, {"power loss", powerLoss}, {"blackout", blackout}, {"pause", pause}, {"slow disks", slowDisks},
@@ -35,8 +35,8 @@ var (
 func (w *world) storm(kinds ...[]fault) {
 	all := shuffled(w.random, slices.Concat(kinds...))
 	chosen := all[:1+w.random.IntN(min(len(all), 5))]
-	longest := pick(w.random, 2*round, 8*round, 30*round)
-	w.every(pick(w.random, 2*round, 5*round, 12*round), func() bool {
+	longest := pick(w.random, 2*beat, 8*beat, 30*beat)
+	w.every(pick(w.random, 2*beat, 5*beat, 12*beat), func() bool {
 		if w.stormy {
 			w.inflict(pick(w.random, chosen...), w.between(ms, longest))
 		}
@@ -52,7 +52,7 @@ func (w *world) inflict(f fault, length time.Duration) {
 	w.after(length, remedy)
 }
 
-// victims chooses a leader, a few machines, most of a committee, or a region.
+// victims chooses a leader, a few machines, most of a committee, a region or a computer.
 func (w *world) victims() []*machine {
 	all := shuffled(w.random, w.machines)
 	keep := func(wanted func(*machine) bool) []*machine {
@@ -69,6 +69,9 @@ func (w *world) victims() []*machine {
 		return keep(func(m *machine) bool { return m.sits(committee) && w.chance(0.7) })
 	case 5:
 		region := w.random.IntN(len(oneWay))
+		if computer := all[0].computer; w.shape.Computers > 0 && w.chance(0.5) {
+			return keep(func(m *machine) bool { return m.computer == computer })
+		}
 		return keep(func(m *machine) bool { return m.region == region })
 	}
 	return all[:1+w.random.IntN(len(all)/2)]
@@ -95,7 +98,7 @@ func (w *world) someSide() side {
 func badWeather(w *world) func() {
 	w.weather = weather{
 		loss: pick(w.random, 0, 0.01, 0.1, 0.3), duplication: pick(w.random, 0, 0.05, 0.3),
-		delayed: pick(w.random, 0, 0.05, 0.5, 1), delay: pick(w.random, 30*ms, round, 10*round),
+		delayed: pick(w.random, 0, 0.05, 0.5, 1), delay: pick(w.random, 30*ms, beat, 10*beat),
 	}
 	w.tracef(nil, "  %+v", w.weather)
 	return func() { w.weather = weather{} }
@@ -121,8 +124,8 @@ func isolation(w *world) func() {
 func clog(w *world) func() {
 	clogged, over := side{}, false
 	for _, m := range w.victims() {
-		w.after(w.between(0, 5*round), func() { clogged[m.host] = !over })
-		w.after(w.between(5*round, 10*round), func() { clogged[m.host] = false; w.topologyChanged() })
+		w.after(w.between(0, 5*beat), func() { clogged[m.host] = !over })
+		w.after(w.between(5*beat, 10*beat), func() { clogged[m.host] = false; w.topologyChanged() })
 	}
 	mend := w.sever(func(from, to *host, _ wire.Message) bool { return clogged[from] || clogged[to] })
 	return func() { over = true; mend() }
@@ -133,8 +136,11 @@ func clog(w *world) func() {
 func lostPhase(w *world) func() {
 	spared, seal := w.someSide(), w.chance(0.6)
 	kind, phase := pick(w.random, "Vote", "Certified", "Certified"), pick(w.random, proof.Prepare, proof.Commit, proof.Commit)
+	if !seal && phase == proof.Commit { // a committee's commit is its members' prepare of a header
+		seal, kind, phase = true, "Vote", proof.Prepare
+	}
 	if w.chance(0.25) {
-		kind = pick(w.random, "NewView", "Proposal", "Draft", "Found")
+		kind = pick(w.random, "NewView", "Proposal", "Draft", "Found", "Pass", "Alive")
 	}
 	w.tracef(nil, "  all others lose %s, phase %d, seal=%t", kind, phase, seal)
 	return w.sever(func(_, to *host, m wire.Message) bool {
@@ -143,6 +149,15 @@ func lostPhase(w *world) func() {
 		}
 		s := statementOf(m)
 		return s == nil || s.Phase == phase && seal == (s.Committee == proof.Fleet)
+	})
+}
+
+// lostCommits drops the votes by which one committee's members commit its slots, and no others.
+func lostCommits(w *world) func() {
+	committee := w.random.IntN(w.shape.Committees)
+	return w.sever(func(from, _ *host, m wire.Message) bool {
+		vote, ok := m.(*wire.Vote)
+		return ok && vote.Endorsers.Has(committee) && w.byID[from.peer.ID].sits(committee)
 	})
 }
 
@@ -170,7 +185,7 @@ func (w *world) stopping(victims []*machine, stop func(*machine)) func() {
 	for _, m := range victims {
 		stop(m)
 	}
-	spread := pick(w.random, ms, round, 5*round)
+	spread := pick(w.random, ms, beat, 5*beat)
 	return func() {
 		for _, m := range victims {
 			w.after(w.between(0, spread), m.start)
@@ -208,12 +223,12 @@ func clientCrash(w *world) func() {
 }
 
 func slowDisks(w *world) func() {
-	w.fsync = pick(w.random, 40*ms, round, 4*round)
+	w.fsync = pick(w.random, 40*ms, beat, 4*beat)
 	return func() { w.fsync = 4 * ms }
 }
 
 // wrongClock restarts machines with clocks that are off by up to hours, and run at half to twice the
-// speed. Healing leaves each within seconds and a few parts in a thousand.
+// speed. Healing leaves each within half a second and a part in a thousand, so any two are within the skew.
 func wrongClock(w *world) func() {
 	victims := slices.DeleteFunc(w.victims(), func(m *machine) bool { return m.faulty })
 	victims = victims[:min(len(victims), faults(len(w.founding.Fleet)))]
@@ -221,14 +236,14 @@ func wrongClock(w *world) func() {
 		for _, m := range victims {
 			running := m.up()
 			m.kill()
-			m.clock = clock{w.between(-offset, offset), w.between(slow, fast)}
+			m.clock, m.clockSetAt = clock{w.between(-offset, offset), w.between(slow, fast)}, w.now
 			if m.clock.offset -= w.now * m.clock.drift / 1000; running {
 				m.start()
 			}
 		}
 	}
-	set(pick(w.random, 10*time.Second, 2*time.Minute, 3*time.Hour), -500, 1000)
-	return func() { set(2*time.Second, -5, 5) }
+	set(pick(w.random, 2*time.Second, 10*time.Second, 2*time.Minute, 3*time.Hour), -500, 1000)
+	return func() { set(500*ms, -1, 1) }
 }
 
 // forgetting stops machines and harms their disks. Until one votes again it takes up one of the f places
@@ -253,10 +268,13 @@ func (w *world) forgetting(harm func(*machine)) func() {
 // spare returns how many more validators may be faulty or without their memory.
 func (w *world) spare() int { return faults(w.smallest) - w.unreliable() }
 
+// forgottenAfter is how many blocks a harmed disk counts for at least, so that it holds no part of the open height.
+const forgottenAfter = 4
+
 func (w *world) unreliable() int {
 	taken := map[ledger.ValidatorID]bool{}
 	for _, m := range w.machines {
-		if live := &m.disk.durable; m.amnesiac && m.up() && m.core.Status().Voting && live.Floor != nil && live.Height > m.forgotAt+w.shape.Window {
+		if live := &m.disk.durable; m.amnesiac && m.up() && m.core.Status().Voting && live.Floor != nil && live.Height > m.forgotAt+forgottenAfter {
 			m.amnesiac = false
 		}
 		if m.faulty || m.amnesiac {

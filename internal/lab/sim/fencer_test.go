@@ -32,7 +32,7 @@ func TestACensoringSealLeaderLastsOneEpoch(t *testing.T) {
 		}
 		w.guard(func() {
 			w.begin()
-			for ; !w.sender.ready(); w.runFor(round) {
+			for ; !w.sender.ready(); w.runFor(beat) {
 				if epoch := w.referee.head().Epoch.Plan.Epoch; epoch > 1 || w.now > time.Minute {
 					w.fail("the bundle is still censored in epoch %d", epoch)
 				}

@@ -15,6 +15,8 @@ import (
 type coalition struct {
 	w      *world
 	voters map[proof.Statement]proof.Signers
+	// complete has the statements whose certificates it has put together.
+	complete map[proof.Statement]bool
 	// backed says, of some digests, whether to show their certificates to everyone at once, or never.
 	backed   map[canon.Hash]bool
 	reckless bool // it shows what it has of all other digests
@@ -26,6 +28,7 @@ func (w *world) conspire() *coalition {
 	if w.coalition == nil {
 		w.coalition = &coalition{
 			w: w, voters: map[proof.Statement]proof.Signers{}, backed: map[canon.Hash]bool{}, rivals: map[proof.Statement]wire.Message{},
+			complete: map[proof.Statement]bool{},
 		}
 	}
 	return w.coalition
@@ -49,25 +52,38 @@ func (c *coalition) overhear(s proof.Statement, votes proof.Signers) {
 			signers.Add(seat)
 		}
 	}
-	if count, need := signers.Count(), quorum(len(group.Members)); count > before && before < need && (count >= need || count == need-1 && c.w.brazen()) {
-		certificate := &wire.Certified{Certificate: proof.Certificate{Statement: s, Signers: slices.Clone(signers)}}
-		c.w.secrets.Sign(group, &certificate.Certificate)
-		if backed, settled := c.backed[s.Digest]; !settled && c.reckless {
-			c.show(certificate, group)
-		} else if backed && count >= need {
-			c.announce(certificate)
-		}
-		if s.Phase == proof.Prepare {
-			s.Phase = proof.Commit
-			c.overhear(s, nil)
-		}
+	short := c.shortfall(s, group, signers)
+	if signers.Count() == before || c.complete[s] || short > 1 || short == 1 && !c.w.brazen() {
+		return
 	}
+	c.complete[s] = short == 0
+	certificate := &wire.Certified{Certificate: proof.Certificate{Statement: s, Signers: slices.Clone(signers)}}
+	c.w.secrets.Sign(group, &certificate.Certificate)
+	if backed, settled := c.backed[s.Digest]; !settled && c.reckless {
+		c.show(certificate, group)
+	} else if backed && short == 0 {
+		c.announce(certificate)
+	}
+	if s.Phase == proof.Prepare && s.Committee == proof.Fleet {
+		c.overhear(commitOf(s), nil)
+	}
+}
+
+// shortfall returns by how many votes the group, or one of the committees that must be among it, lacks a quorum.
+func (c *coalition) shortfall(s proof.Statement, group proof.Group, signers proof.Signers) int {
+	short := quorum(len(group.Members)) - signers.Count()
+	for committee := range s.Endorsers.All() {
+		members := c.w.referee.log[s.Term-1].Epoch.Plan.Committees[committee].Members
+		short = max(short, quorum(len(members))-signersAmong(group, signers, members))
+	}
+	return max(short, 0)
 }
 
 // announce does a committee leader's duty with a certificate, after the time that the votes would take.
 func (c *coalition) announce(certificate *wire.Certified) {
 	w, s := c.w, &certificate.Statement
-	committee := &w.referee.opening(s.Term).Epoch.Plan.Committees[s.Committee]
+	plan, _ := w.referee.planOf(s.Term)
+	committee := &plan.Committees[s.Committee]
 	leader := w.byID[committee.Leader(s.View)]
 	w.after(10*ms, func() {
 		for _, id := range committee.Members {
@@ -87,7 +103,7 @@ func (c *coalition) show(message wire.Message, group proof.Group) {
 		return
 	}
 	speaker, audience := w.byID[pick(w.random, liars...)], w.some(pick(w.random, group.Members, group.Roster.Fleet))
-	w.after(pick(w.random, 0, 0, w.between(0, 10*round)), func() {
+	w.after(pick(w.random, 0, 0, w.between(0, 10*beat)), func() {
 		for _, id := range audience {
 			speaker.tell(id, message)
 		}
@@ -188,7 +204,9 @@ func (m *machine) rivalDraft(d *wire.Draft) wire.Message {
 	if m.w.brazen() && m.w.chance(0.2) {
 		candidate.Header.Position++
 	}
-	return m.draft(candidate, d.View, d.Previous)
+	rival := m.draft(candidate, d.View, d.Previous)
+	rival.Prepared = d.Prepared
+	return rival
 }
 
 func (m *machine) draft(candidate wire.Candidate, view uint32, previous *proof.Certificate) *wire.Draft {

@@ -21,7 +21,7 @@ func cuttable(random *rand.Rand) Shape {
 	shape := small(random)
 	shape.Committees, shape.Size, shape.BatchBytes = pick(random, 1, 1, 2), pick(random, 4, 6, 7, 7, 7, 7, 7, 30), cutBytes
 	if shape.Size == 30 {
-		shape.Committees, shape.Window = 1, 8
+		shape.Committees, shape.Window = 1, 48
 	}
 	return shape
 }
@@ -30,7 +30,7 @@ func thirtyCuttable(random *rand.Rand) Shape { return widened(cuttable(random), 
 
 // sharded has batches that travel as shards, in the storm and in the calm, among liars old and new.
 func sharded(w *world) {
-	w.every(4*round, func() bool { w.sender.burst(); return !w.closing })
+	w.every(4*beat, func() bool { w.sender.burst(); return !w.closing })
 	ways := w.someWays(shardLiars)
 	if w.chance(0.4) {
 		ways = append(ways, w.someWays(forkers, spoilers, censors[:1])...)
@@ -54,7 +54,7 @@ func (s *sender) burst() {
 		return
 	}
 	plan, id := w.referee.head().Epoch.Plan, s.writer.Swap.ID
-	next := func() int { id.Number = s.writer.Next; return w.ownerOf(id, plan.Epoch) }
+	next := func() int { id.Number = s.writer.Next; return w.params().LaneOf(id, plan.Epoch) }
 	committee := next()
 	for range bundles {
 		for next() != committee {

@@ -78,7 +78,7 @@ func (w *world) garble(message wire.Message) wire.Message {
 
 // falseSource answers those who catch up with altered data, false heights or nothing much, or crawls.
 func falseSource(m *machine) {
-	crawl := pick(m.w.random, 0, 0, round, 10*round)
+	crawl := pick(m.w.random, 0, 0, beat, 10*beat)
 	isAnswer := func(message wire.Message) bool {
 		switch message.(type) {
 		case *wire.Blocks, *wire.Chunk, *wire.Manifest, *wire.Holdings, *wire.Status, *wire.Found:

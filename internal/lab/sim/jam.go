@@ -12,8 +12,8 @@ import (
 // writer has run out of numbers.
 func jammable(random *rand.Rand) Shape {
 	return Shape{
-		Committees: pick(random, 2, 3, 4, 4), Size: 4, Window: pick[uint64](random, 8, 16, 16),
-		EpochRounds: pick[uint64](random, 30, 300, 300), Storm: 9 * time.Second,
+		Committees: pick(random, 2, 3, 4, 4), Size: 4, Window: pick[uint64](random, 32, 48, 64),
+		EpochRounds: pick[uint64](random, 120, 1200, 1200), Storm: 9 * time.Second,
 	}
 }
 
@@ -37,7 +37,7 @@ func jamming(w *world) {
 		return w.stormy
 	})
 	w.inflict(fault{"loss", func(w *world) func() {
-		w.weather = weather{loss: pick(w.random, 0.001, 0.01, 0.03), duplication: 0.01, delayed: 0.02, delay: round}
+		w.weather = weather{loss: pick(w.random, 0.001, 0.01, 0.03), duplication: 0.01, delayed: 0.02, delay: beat}
 		return func() { w.weather = weather{} }
 	}}, w.shape.Storm)
 	w.duel()
@@ -48,14 +48,14 @@ func jamming(w *world) {
 		case 0, 1: // the rival takes over, with keys that the old bundles may yet log
 			w.note(rival.host, "rival at a jam", "")
 			rival.idleUntil = w.now
-			w.after(w.between(round, 5*round), func() { rival.idleUntil = w.shape.Storm })
+			w.after(w.between(beat, 5*beat), func() { rival.idleUntil = w.shape.Storm })
 			for _, r := range fast.requests {
 				if r.kind == submission && rival.up() {
 					rival.submit(r.entry)
 				}
 			}
 		case 2:
-			w.after(w.between(0, 2*round), func() {
+			w.after(w.between(0, 2*beat), func() {
 				w.note(fast.host, "restart at a jam", "")
 				w.end(fast.host)
 				fast.start()

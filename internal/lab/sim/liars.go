@@ -168,7 +168,7 @@ func unfairFencer(m *machine) {
 	victim := uint16(m.w.result.Seed % uint64(m.w.shape.Committees))
 	m.ignore(func(message wire.Message) bool {
 		c, ok := message.(*wire.Certified)
-		return ok && c.Committee == victim && c.Phase == proof.Commit && m.core.Status().LeadsSeal
+		return ok && c.Committee == victim && c.Phase == proof.Prepare && m.core.Status().LeadsSeal
 	})
 }
 
@@ -212,7 +212,7 @@ func withholder(m *machine) {
 
 // complainer asks for every view but the present one.
 func complainer(m *machine) {
-	m.w.every(2*round, func() bool {
+	m.w.every(2*beat, func() bool {
 		r := m.w.referee
 		instance := proof.Instance{Committee: uint16(m.w.random.IntN(m.w.shape.Committees)), Term: r.head().Epoch.Plan.Epoch}
 		if m.w.chance(0.5) {
@@ -235,7 +235,7 @@ func replayer(m *machine) {
 		heard = append(heard, message)
 		return false
 	})
-	m.w.every(round/2, func() bool {
+	m.w.every(beat/2, func() bool {
 		if recent := heard[max(0, len(heard)-pick(m.w.random, 10, 200, len(heard))):]; len(recent) > 0 {
 			message := pick(m.w.random, recent...)
 			for _, id := range m.w.some(m.w.founding.Fleet) {
@@ -276,10 +276,10 @@ func (w *world) twins(machines []*machine) {
 	}}
 	var shift func()
 	shift = func() {
-		if length := w.between(round, 20*round); w.stormy {
+		if length := w.between(beat, 20*beat); w.stormy {
 			w.inflict(split, length)
 			w.after(length, shift)
 		}
 	}
-	w.after(w.between(0, 15*round), shift)
+	w.after(w.between(0, 15*beat), shift)
 }

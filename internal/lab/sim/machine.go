@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -16,10 +17,12 @@ import (
 // machine stands in for package node: it feeds one validator, and carries out its effects.
 type machine struct {
 	*host
-	w      *world
-	id     ledger.ValidatorID
-	config validator.Config
-	disk   *disk
+	w  *world
+	id ledger.ValidatorID
+	// computer names the hardware that it may share with other validators.
+	computer string
+	config   validator.Config
+	disk     *disk
 	// All that comes and goes passes through hear and say, which a liar wraps.
 	hear func(from wire.Peer, m wire.Message)
 	say  func(wire.Envelope)
@@ -28,12 +31,15 @@ type machine struct {
 	// It is amnesiac from when its disk is harmed, at the height forgotAt, until it has safely rejoined.
 	amnesiac, rolledBack bool
 	forgotAt             uint64
+	clockSetAt           time.Duration
 	memory
 }
 
 // memory is what a crash takes away.
 type memory struct {
 	core      *catchup.Replica
+	startedAt time.Duration
+	nonces    []ledger.Nonce // that this process has asked to have sealed
 	height    uint64
 	held      []wire.Envelope // votes that wait for the disk
 	syncing   bool
@@ -53,6 +59,9 @@ func (w *world) addMachine(id ledger.ValidatorID) *machine {
 		name += "'"
 	}
 	m.host = w.addHost(name, wire.ToValidator(id), int(described.Region[len(described.Region)-1]-'0'))
+	if int(id) < len(w.founding.Validators) {
+		m.computer, _, _ = strings.Cut(w.founding.Validators[id].Address, ":")
+	}
 	m.hear, m.say = m.handle, func(e wire.Envelope) { w.send(m.host, e) }
 	w.machines = append(w.machines, m)
 	return m
@@ -72,7 +81,7 @@ func (m *machine) start() {
 	}
 	w.tracef(m.host, "starts at height %d", state.Height())
 	w.fill(m.config.Nonce[:])
-	m.memory = memory{height: state.Height()}
+	m.memory = memory{height: state.Height(), startedAt: w.now}
 	m.core = catchup.New(m.now(), catchup.Config{Config: m.config}, m.disk, state, live)
 	w.launch(m.host, m)
 }
@@ -118,6 +127,9 @@ func (m *machine) link(peer ledger.ValidatorID, up bool) { m.core.Link(m.now(), 
 
 func (m *machine) step() time.Time {
 	effects, deadline := m.core.Step(m.now())
+	if err := m.core.CheckInvariants(); err != nil {
+		m.w.fail("an invariant of %s is broken: %v", m.name, err)
+	}
 	m.disk.write(effects.Save)
 	m.disk.keep(effects.Keep)
 	m.w.referee.observe(m, &effects)

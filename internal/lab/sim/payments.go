@@ -16,7 +16,7 @@ func payments(w *world) {
 	w.addClient(2)
 	pick(w.random, everything, catchUp, unlucky, func(w *world) { w.duel(); w.storm(processFaults) })(w)
 	for _, c := range w.clients {
-		w.every(round/2, func() bool {
+		w.every(beat/2, func() bool {
 			if c.up() && !c.process.paused && !w.closing && w.now >= c.idleUntil {
 				pick(w.random, c.payWithOptions, c.payWithOptions, c.payInChain, c.answerHold, c.touchAccount, c.readBalances)()
 			}
@@ -38,10 +38,10 @@ func (c *client) varied() ledger.Entry {
 	soon := func(most time.Duration) int64 { return c.clock.read(w.now).Add(w.between(0, most)).UnixNano() }
 	e.Amount = 1 + e.Amount/20
 	if w.chance(0.6) {
-		e.HoldUntil, e.To.Processor = soon(25*round), pick(w.random, w.clients...).processor
+		e.HoldUntil, e.To.Processor = soon(25*beat), pick(w.random, w.clients...).processor
 	}
 	if w.chance(0.4) {
-		e.Deadline, e.Reference = soon(6*round), fmt.Sprint("invoice ", w.random.Uint32())
+		e.Deadline, e.Reference = soon(6*beat), fmt.Sprint("invoice ", w.random.Uint32())
 	}
 	if w.chance(0.1) {
 		e.Returns = 1 + w.random.Uint64N(2*w.referee.model.position+1)

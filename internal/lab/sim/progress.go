@@ -4,43 +4,60 @@ import (
 	"cmp"
 	"fmt"
 	"time"
-
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // patience is how long a healed network may take over any one step of its recovery. It allows for a few
 // epochs, since only the end of one takes a bucket from a captured committee.
 func (w *world) patience() time.Duration {
-	return 90*time.Second + 4*time.Duration(w.shape.EpochRounds)*w.founding.Genesis.Params.Round
+	return 90*time.Second + 4*time.Duration(w.shape.EpochRounds)*w.params().Round
 }
 
 // Censorship is how long a bundle waited while at most f members of each committee were faulty.
 type Censorship struct {
-	Rounds, Bound uint64 // sealed rounds
-	Epochs        uint64 // epoch changes
+	Wait, Bound time.Duration
+	Epochs      uint64 // epoch changes
 }
 
-func (c Censorship) compare(other Censorship) int {
-	return cmp.Compare(c.Rounds*max(1, other.Bound), other.Rounds*max(1, c.Bound))
-}
+func (c Censorship) share() float64 { return float64(c.Wait) / float64(max(c.Bound, 1)) }
 
-// checkCensorship holds a bundle that was sent at one height, and has waited until another, to the bound.
-// Each of f faulty leaders in a row can hold it for two windows and a view change, and the rounds in
-// flight when it was sent add a window.
-func (w *world) checkCensorship(id ledger.BundleID, from, to uint64) {
-	log, f := w.referee.log, faults(w.shape.Size)
-	first, last := log[from].Epoch, log[to].Epoch
+func (c Censorship) compare(other Censorship) int { return cmp.Compare(c.share(), other.share()) }
+
+// tenure is the longest that one faulty leader can keep a bundle out: 48 units of the validators' timing.
+func (w *world) tenure() time.Duration { return 48 * max(50*ms, w.params().Round/2) }
+
+// checkCensorship holds a bundle to the bound: a tenure for each of f faulty leaders of its committee in a row, one for
+// each faulty leader of the seal, and one for being found overdue and ordered at last.
+func (w *world) checkCensorship(a *awaited) {
+	r := w.referee
+	from, to := a.height, r.height()
 	if w.overfilled(from, to) {
 		return
 	}
-	wait := Censorship{Rounds: last.Round - first.Round, Epochs: last.Plan.Epoch - first.Plan.Epoch}
-	wait.Bound = uint64(f+1)*(2*w.shape.Window+4) + w.shape.Window + wait.Epochs
-	if wait.Rounds > wait.Bound {
-		w.fail("censorship: bundle %v has waited %d rounds since block %d, and the bound is %d", id, wait.Rounds, from, wait.Bound)
+	wait := Censorship{Wait: w.now - a.since, Epochs: r.log[to].Epoch.Plan.Epoch - r.log[from].Epoch.Plan.Epoch}
+	leaders := faults(w.shape.Size) + w.lyingSealLeaders(from, to)
+	wait.Bound = time.Duration(leaders+1)*w.tenure() + w.tenure()/3 + time.Duration(wait.Epochs)*beat
+	if wait.Wait > wait.Bound {
+		w.fail("censorship: bundle %v has waited %v since block %d, and the bound is %v", a.bundle.ID, wait.Wait, from, wait.Bound)
 	}
 	if wait.compare(w.result.Censorship) > 0 {
 		w.result.Censorship = wait
 	}
+}
+
+// lyingSealLeaders counts, for each epoch between two heights, the faulty validators that stood in a row at the head of
+// the seal's order. Liars get no allowance for a turn that comes after an honest leader's.
+func (w *world) lyingSealLeaders(from, to uint64) (n int) {
+	log := w.referee.log
+	for height := from; height <= to; height++ {
+		at := log[height].Epoch
+		if height > from && at.Plan == log[height-1].Epoch.Plan {
+			continue
+		}
+		for next := uint32(0); w.byID[at.SealLeaderAfter(next)].faulty && int(next) < len(at.Plan.Succession); next++ {
+			n++
+		}
+	}
+	return n
 }
 
 // overfilled reports whether a committee had more than f faulty members at any height between two.
@@ -70,9 +87,9 @@ func (w *world) checkProgress() {
 	w.tracef(nil, "CALM")
 	w.calm = true
 	for _, a := range w.sender.pending {
-		a.since = w.referee.height()
+		a.height, a.since = w.referee.height(), w.now
 	}
-	w.runFor(10 * round)
+	w.runFor(10 * beat)
 	w.closing = true
 	w.await("answering", w.unanswered)
 	w.result.Recovery = w.now - w.shape.Storm
@@ -86,7 +103,7 @@ func (w *world) checkProgress() {
 
 // await runs until nothing is missing.
 func (w *world) await(what string, missing func() string) {
-	for deadline := w.now + w.patience(); missing() != ""; w.runFor(round) {
+	for deadline := w.now + w.patience(); missing() != ""; w.runFor(beat) {
 		if w.now > deadline {
 			w.fail("no progress in %s: %s", what, missing())
 		}

@@ -44,6 +44,9 @@ func (v *votes) forget(id ledger.ValidatorID) {
 
 // saw notes a message that a machine has received or sent.
 func (r *referee) saw(m *machine, message wire.Message) {
+	if d, ok := unwrapped(message).(*wire.Draft); ok && m.faulty {
+		r.noteHeader(&d.Candidate)
+	}
 	if n, ok := message.(*wire.NewView); ok && n.Committee != proof.Fleet && !m.faulty {
 		if p := r.votes.promisesOf(membership{m.id, n.Instance}); !slices.Contains(p.newViews, &n.NewView) {
 			p.newViews = append(p.newViews, &n.NewView)
@@ -66,7 +69,9 @@ func (r *referee) checkPromises(m *machine, s *proof.Statement) {
 	if view := p.views[s.Sequence]; s.View < view {
 		r.w.fail("%s voted %s after leaving for view %d, and voting there", m.name, describeStatement(s), view)
 	}
-	if commit, ok := p.commits[s.Sequence]; ok && commit.Digest != s.Digest && s.Committee != proof.Fleet {
+	// A commit needs no release, since it rests on a quorum's prepares in its own view, each of which had one.
+	commit, committed := p.commits[s.Sequence]
+	if committed && commit.Digest != s.Digest && s.Committee != proof.Fleet && s.Phase == proof.Prepare {
 		if !slices.ContainsFunc(p.newViews, func(n *pbft.NewView) bool { return r.releases(n, &commit, s) }) {
 			r.w.fail("%s voted %s, and nothing released it from %s", m.name, describeStatement(s), describeStatement(&commit))
 		}

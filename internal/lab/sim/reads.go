@@ -23,7 +23,7 @@ const falseAmount = 424242
 // readable has a committee that liars can capture, and a checkpoint every few seconds.
 func readable(random *rand.Rand) Shape {
 	shape := capturable(random)
-	shape.EpochRounds = pick[uint64](random, 6, 15)
+	shape.EpochRounds = pick[uint64](random, 24, 60)
 	return shape
 }
 
@@ -33,7 +33,7 @@ func forgedReads(w *world) {
 	w.corrupt(pick(w.random, w.wholeCommittee, w.anywhere)(), liar{"false reader", falseReader})
 	w.storm([]fault{{"client crash", clientCrash}})
 	for _, c := range w.clients {
-		w.every(2*round, func() bool {
+		w.every(2*beat, func() bool {
 			if c.up() && !c.process.paused && !w.closing {
 				pick(w.random, c.openAccount, c.readProfile, c.readBalances)()
 			}

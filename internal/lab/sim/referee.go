@@ -3,6 +3,8 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -10,6 +12,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -21,6 +24,7 @@ type referee struct {
 	log     []sealed // by height; log[0] stands for genesis
 	model   *model
 	votes   votes
+	headers map[canon.Hash]*drafted // every one that a validator has written down
 	scratch []byte
 }
 
@@ -33,7 +37,9 @@ type sealed struct {
 
 func newReferee(w *world) *referee {
 	genesis := chain.Committed{Books: ledger.NewBooks(w.founding), Epoch: epoch.New(w.founding)}
-	return &referee{w: w, log: []sealed{{Committed: genesis}}, model: newModel(w), votes: newVotes()}
+	return &referee{
+		w: w, log: []sealed{{Committed: genesis}}, model: newModel(w), votes: newVotes(), headers: map[canon.Hash]*drafted{},
+	}
 }
 
 func (r *referee) height() uint64 { return uint64(len(r.log) - 1) }
@@ -52,8 +58,10 @@ func quorum(n int) (q int) {
 
 // observe checks what a validator has just done. Even a liar's core is honest, so this holds for all.
 func (r *referee) observe(m *machine, effects *catchup.Effects) {
-	for _, e := range effects.Events {
-		r.event(m, e)
+	for _, record := range effects.Save {
+		if c, ok := record.(*wal.Candidate); ok {
+			r.noteHeader(&c.Candidate)
+		}
 	}
 	if effects.Fatal != nil {
 		r.w.fail("%s stopped: %v", m.name, effects.Fatal)
@@ -72,13 +80,19 @@ func (r *referee) observe(m *machine, effects *catchup.Effects) {
 	for _, committed := range effects.Committed {
 		r.committed(m, committed)
 	}
+	for _, e := range effects.Events {
+		r.event(m, e)
+	}
 }
 
 func (r *referee) event(m *machine, e validator.Event) {
 	r.w.note(m.host, e.Kind, e.Detail)
 	switch e.Kind {
-	case "resumed", "rejoined": // to trust an old journal is to be faulty without knowing it
-		m.faulty, m.rolledBack = m.faulty || m.rolledBack && e.Kind == "resumed", false
+	case "resumed": // to trust an old journal is to be faulty without knowing it
+		m.faulty, m.rolledBack = m.faulty || m.rolledBack, false
+	case "rejoined":
+		m.rolledBack = false
+		r.checkRejoined(m)
 	case "peer_shunned": // liars who could turn the honest against each other could stop the fleet
 		var id int
 		if _, err := fmt.Sscanf(e.Detail, "validator %d:", &id); err != nil || !m.faulty && !r.w.byID[id].faulty {
@@ -105,6 +119,20 @@ func (r *referee) committed(m *machine, c chain.Committed) {
 	}
 }
 
+// checkRejoined requires that the log has a nonce which this very process has made.
+func (r *referee) checkRejoined(m *machine) {
+	for height := r.height(); height > 0 && r.log[height].at >= m.startedAt; height-- {
+		block := r.log[height].Block
+		sealed := func(nonce ledger.Nonce) bool {
+			return slices.Contains(block.Nonces(), nonce) || strings.Contains(string(block.Header.Hailed), string(nonce[:]))
+		}
+		if slices.ContainsFunc(m.nonces, sealed) {
+			return
+		}
+	}
+	r.w.fail("%s rejoined, and no nonce of its own has been sealed", m.name)
+}
+
 func (r *referee) extend(m *machine, c chain.Committed) {
 	w, before, h := r.w, r.head(), &c.Block.Header
 	roster, plan := before.Books.Roster, before.Epoch.Plan
@@ -112,17 +140,8 @@ func (r *referee) extend(m *machine, c chain.Committed) {
 		w.fail("fork: block %d of %s does not follow the log", h.Height, m.name)
 	}
 	r.certified(proof.FleetOf(roster), &c.Block.Seal, h.Statement(proof.Commit, c.Block.Seal.View))
-	for i := range c.Block.Slots {
-		slot := &c.Block.Slots[i]
-		if !slot.HasBatch() {
-			w.result.Events["slot fenced"]++
-		} else if err := slot.Endorsed(roster, &c.Block.Sealed); err != nil || slot.Digest != slot.Batch.Digest() {
-			w.fail("the log has no quorum for a slot of block %d: %v", h.Height, err)
-		}
-	}
-	if e := c.Block.Endorsement; e != nil {
-		r.certified(proof.FleetOf(roster), e, h.Statement(proof.Prepare, e.View))
-	}
+	r.checkTimetable(c.Block, before)
+	r.checkEndorsement(c.Block, before)
 	r.log = append(r.log, sealed{Committed: c, canonical: bytes.Clone(r.scratch), at: w.now})
 	r.decide(c.Block.Seal.Statement)
 	r.model.apply(c.Block)
@@ -130,6 +149,77 @@ func (r *referee) extend(m *machine, c chain.Committed) {
 	if c.Epoch.Plan.Epoch != plan.Epoch {
 		w.result.Events["epoch"]++
 	}
+	if h.Hailed != "" {
+		w.result.Events["nonce in a header"]++
+	}
+}
+
+// checkTimetable requires that a block closes only rounds that are due, and only slots that were dealt in them,
+// that lie in the window and in its epoch, and that come in the merged order.
+func (r *referee) checkTimetable(block *proof.Block, before *sealed) {
+	w, h, params, plan := r.w, &block.Header, r.w.params(), before.Epoch.Plan
+	var sealedRound, due uint64
+	if before.Block != nil {
+		sealedRound, due = before.Block.Header.Round, uint64(h.Time-r.log[1].Block.Header.Time)/uint64(params.Round)
+	}
+	if h.Round < sealedRound || h.Round > due || h.Epoch != plan.Epoch {
+		w.fail("timetable: header %d closes round %d of epoch %d, when round %d is due", h.Height, h.Round, h.Epoch, due)
+	}
+	committees, wave := uint64(params.Committees), uint64(params.Wave)
+	last, blamed := (sealedRound+1)*committees-1, 0
+	for i := range block.Slots {
+		slot := &block.Slots[i]
+		c := uint64(slot.Committee)
+		place, dealt := slot.Round*committees+c, c/wave == slot.Round%(committees/wave)
+		open := slot.Round <= min(h.Round, sealedRound+params.Window, plan.LastRound)
+		if place <= last || !dealt || !open || !slices.Equal(slot.Members, plan.Committees[c].Members) {
+			w.fail("timetable: block %d has no place for committee %d in round %d", h.Height, c, slot.Round)
+		}
+		last = place
+		switch slot.State {
+		case proof.Fenced:
+			w.result.Events["slot fenced"]++
+		case proof.Withheld:
+			w.result.Events["slot withheld"]++
+			blamed++
+		}
+	}
+	if blamed > 1 {
+		w.fail("timetable: block %d benches %d committees", h.Height, blamed)
+	}
+}
+
+// checkEndorsement requires that a quorum of its own committee has committed each batch of a block.
+func (r *referee) checkEndorsement(block *proof.Block, before *sealed) {
+	w, h, fleet := r.w, &block.Header, proof.FleetOf(before.Books.Roster)
+	e := block.Endorsement
+	if e != nil {
+		r.certified(fleet, e, h.Statement(proof.Prepare, e.View))
+	}
+	for i := range block.Slots {
+		slot := &block.Slots[i]
+		if slot.Batch == nil {
+			continue
+		}
+		named := e != nil && e.Endorsers>>slot.Committee&1 == 1
+		if !named || signersAmong(fleet, e.Signers, slot.Members) < quorum(len(slot.Members)) {
+			w.fail("the log has no quorum of committee %d for its slot in block %d", slot.Committee, h.Height)
+		}
+		batch := slot.Batch
+		if slot.Digest != batch.Digest() || batch.Epoch != h.Epoch || batch.Round != slot.Round || batch.Committee != slot.Committee {
+			w.fail("block %d has another batch than committee %d committed", h.Height, slot.Committee)
+		}
+	}
+}
+
+// signersAmong counts the signers that belong to a part of their group.
+func signersAmong(group proof.Group, signers proof.Signers, part []ledger.ValidatorID) (n int) {
+	for _, id := range part {
+		if seat := group.Seat(id); seat >= 0 && signers.Has(seat) {
+			n++
+		}
+	}
+	return n
 }
 
 func (r *referee) certified(group proof.Group, c *proof.Certificate, want proof.Statement) {

@@ -36,9 +36,9 @@ var Scenarios = []Scenario{
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},
 	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
-	{"quick", 0, quick(small), func(w *world) { pick(w.random, everything, everything, splitBrain, unlucky)(w) }},
-	{"quick-censors", 0, quick(longEpochs), censoring},
-	{"quick-healthy", 0, quick(small), func(*world) {}},
+	{"slow", 40, slow(small), func(w *world) { pick(w.random, everything, everything, splitBrain, unlucky)(w) }},
+	{"slow-censors", 0, slow(longEpochs), censoring},
+	{"slow-healthy", 0, slow(small), func(*world) {}},
 	{"thirty-censors", 0, func(r *rand.Rand) Shape { return widened(longEpochs(r), r) }, censoring},
 	{"full", 0, full, everything},
 	{"full-healthy", 0, full, func(*world) {}},
@@ -73,16 +73,16 @@ func catchUp(w *world) {
 	if w.chance(0.3) {
 		w.amendments()
 	}
-	w.every(20*round, func() bool {
+	w.every(20*beat, func() bool {
 		if w.stormy {
-			w.inflict(pick(w.random, diskFaults...), w.between(round, 20*round))
+			w.inflict(pick(w.random, diskFaults...), w.between(beat, 20*beat))
 		}
 		return w.stormy
 	})
 	for _, m := range w.machines {
 		m.ignore(func(message wire.Message) bool {
 			if _, chunk := message.(*wire.Chunk); chunk && w.stormy && w.chance(0.05) {
-				w.after(w.between(0, 20*ms), func() { w.after(round, w.stopping([]*machine{m}, (*machine).losePower)) })
+				w.after(w.between(0, 20*ms), func() { w.after(beat, w.stopping([]*machine{m}, (*machine).losePower)) })
 				w.note(m.host, "fault: power loss while restoring", "")
 			}
 			return false
@@ -158,30 +158,31 @@ func small(random *rand.Rand) Shape {
 	grid := pick(random, [][2]int{{1, 4}, {1, 4}, {1, 5}, {1, 6}, {1, 7}, {2, 4}, {2, 4}, {2, 4}, {2, 5}, {2, 6}, {3, 4}, {2, 7}, {4, 4}, {5, 4}}...)
 	return Shape{
 		Committees: grid[0], Size: grid[1], Reserves: pick(random, 0, 0, 0, 1, 2),
-		Window: pick[uint64](random, 4, 4, 8), EpochRounds: pick[uint64](random, 4, 15, 15, 30, 300),
+		Window: pick[uint64](random, 16, 16, 32, 48), EpochRounds: pick[uint64](random, 16, 60, 60, 120, 1200),
 		Storm: time.Duration(pick(random, 4, 8, 14)) * time.Second, Encoded: random.IntN(20) == 0,
 	}
 }
 
-// quick has the rounds and window of a small network on one machine, and epochs that last as long as before.
-func quick(usual func(*rand.Rand) Shape) func(*rand.Rand) Shape {
+// slow has the longer rounds of a crowded machine, and so few of them in a window that its end is often met.
+func slow(usual func(*rand.Rand) Shape) func(*rand.Rand) Shape {
 	return func(random *rand.Rand) Shape {
-		shape := usual(random)
-		shape.Round, shape.Window, shape.EpochRounds = round/2, 16, 2*shape.EpochRounds
+		shape, times := usual(random), pick[uint64](random, 2, 4)
+		shape.Round = time.Duration(times) * ledger.DefaultRound
+		shape.Window, shape.EpochRounds = shape.Window/times, shape.EpochRounds/times
 		return shape
 	}
 }
 
 func shortEpochs(random *rand.Rand) Shape {
 	shape := small(random)
-	shape.EpochRounds, shape.Storm = pick[uint64](random, 4, 6), 12*time.Second
+	shape.EpochRounds, shape.Storm = pick[uint64](random, 16, 24), 12*time.Second
 	return shape
 }
 
 // longEpochs leaves a censor to its committee: rotating the buckets would soon end its power anyway.
 func longEpochs(random *rand.Rand) Shape {
 	shape := small(random)
-	shape.EpochRounds, shape.Reserves, shape.Storm = pick(random, 300, 300, shape.EpochRounds), 0, time.Second
+	shape.EpochRounds, shape.Reserves, shape.Storm = pick(random, 1200, 1200, shape.EpochRounds), 0, time.Second
 	return shape
 }
 
@@ -196,7 +197,7 @@ func smallBatches(random *rand.Rand) Shape {
 // capturable has so many committees that the fleet can bear to lose a quorum of one.
 func capturable(random *rand.Rand) Shape {
 	shape := small(random)
-	shape.Committees, shape.Size, shape.EpochRounds = pick(random, 3, 4, 5), 4, pick[uint64](random, 15, 30)
+	shape.Committees, shape.Size, shape.EpochRounds = pick(random, 3, 4, 5), 4, pick[uint64](random, 60, 120)
 	return shape
 }
 
@@ -217,10 +218,10 @@ func withBLS(random *rand.Rand) Shape {
 func thirty(random *rand.Rand) Shape { return widened(small(random), random) }
 
 func widened(shape Shape, random *rand.Rand) Shape {
-	shape.Committees, shape.Size, shape.Window = pick(random, 1, 2, 2, 4), 30, 8
+	shape.Committees, shape.Size, shape.Window = pick(random, 1, 2, 2, 4), 30, 48
 	return shape
 }
 
 func full(*rand.Rand) Shape {
-	return Shape{Committees: 32, Size: 30, Window: 8, EpochRounds: 25, Storm: 8 * time.Second}
+	return Shape{Committees: 32, Size: 30, Operators: 60, Computers: 60, Window: 48, EpochRounds: 100, Storm: 8 * time.Second}
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // sender is a processor without the client library. It reads the referee's log, so its waits measure
@@ -25,15 +27,17 @@ type awaited struct {
 	bundle *ledger.Bundle
 	sent   time.Duration
 	epoch  uint64 // in which it was last sent
-	since  uint64 // the height of the log when it was first sent, or the calm began
+	// The log had this height, at this time, when the bundle was first sent or the calm began.
+	height uint64
+	since  time.Duration
 }
 
 func newSender(w *world, p ledger.ProcessorID) *sender {
 	s := &sender{w: w, writer: w.secrets.Writer(p, 1)}
 	s.host = w.addHost("sender", wire.Peer{Role: wire.Processor, ID: uint16(p), Connection: 1}, w.random.IntN(len(oneWay)))
 	s.await(s.writer.Swap)
-	w.every(round/4, s.resend)
-	w.every(pick(w.random, round, 2*round, 10*round), s.offer)
+	w.every(beat/4, s.resend)
+	w.every(pick(w.random, beat, 2*beat, 10*beat), s.offer)
 	return s
 }
 
@@ -50,11 +54,11 @@ func (s *sender) offer() bool {
 	switch w.random.IntN(12) {
 	case 0:
 		s.writer.Next--
-		s.submit(s.sign(), s.anyone())
+		s.stray(s.sign())
 	case 1:
-		s.submit(pick(w.random, s.logged...), s.anyone())
+		s.stray(pick(w.random, s.logged...))
 	case 2:
-		s.submit(w.forge(bundle), s.anyone())
+		s.stray(w.forge(bundle))
 	}
 	return true
 }
@@ -76,46 +80,64 @@ func (w *world) forge(original *ledger.Bundle) *ledger.Bundle {
 	return forged
 }
 
-func (s *sender) anyone() ledger.ValidatorID {
-	return pick(s.w.random, s.w.referee.head().Books.Roster.Fleet...)
+// stray sends a bundle once: to the leader of some slot that could take it, or to anyone.
+func (s *sender) stray(bundle *ledger.Bundle) {
+	w := s.w
+	round, _, leader := s.nextSlot(bundle.ID, uint64(w.random.IntN(3)))
+	if w.chance(0.3) {
+		round, leader = pick(w.random, 0, round), pick(w.random, w.referee.head().Books.Roster.Fleet...)
+	}
+	s.submit(bundle, round, leader)
 }
 
-func (s *sender) submit(bundle *ledger.Bundle, to ...ledger.ValidatorID) {
-	message := &wire.Submit{Bundles: []*ledger.Bundle{bundle}}
+// submit books a bundle for a round or, with round 0, asks that it be watched.
+func (s *sender) submit(bundle *ledger.Bundle, round uint64, to ...ledger.ValidatorID) {
+	message := &wire.Submit{Round: round, Bundles: []*ledger.Bundle{bundle}}
 	for _, id := range to {
 		s.w.send(s.host, wire.Envelope{To: wire.ToValidator(id), Message: message})
 	}
 }
 
-func (s *sender) await(bundle *ledger.Bundle) {
-	at := s.w.referee.head().Epoch
-	s.pending = append(s.pending, &awaited{bundle, s.w.now, at.Plan.Epoch, s.w.referee.height()})
-	owner := s.w.ownerOf(bundle.ID, at.Plan.Epoch)
-	s.submit(bundle, at.Plan.Committees[owner].Leader(at.Views[owner]))
+// nextSlot returns the first slot that a bundle can reach, or so many rounds later.
+func (s *sender) nextSlot(id ledger.BundleID, later uint64) (round uint64, committee *proof.Committee, leader ledger.ValidatorID) {
+	// The last header took about a beat to be sealed, which with the way to the leader is allowed for.
+	head, params := s.w.referee.head(), s.w.params()
+	at := head.Epoch
+	round = at.Round + 1 + later + uint64((s.w.now-head.at+beat+beat/2)/params.Round)
+	plan := cmp.Or(at.PlanAt(round), at.Plan)
+	c := params.CommitteeAt(round, params.LaneOf(id, plan.Epoch))
+	return round, &plan.Committees[c], at.Leader(plan, c)
 }
 
+func (s *sender) await(bundle *ledger.Bundle) {
+	r := s.w.referee
+	s.pending = append(s.pending, &awaited{bundle, s.w.now, r.head().Epoch.Plan.Epoch, r.height(), s.w.now})
+	round, _, leader := s.nextSlot(bundle.ID, 0)
+	s.submit(bundle, round, leader)
+}
+
+// resend books an overdue bundle again, and tells the whole committee of it.
 func (s *sender) resend() bool {
-	plan := s.w.referee.head().Epoch.Plan
+	w, epoch := s.w, s.w.referee.head().Epoch.Plan.Epoch
 	s.pending = slices.DeleteFunc(s.pending, func(a *awaited) bool {
-		height, logged := s.w.referee.model.bundles[a.bundle.ID]
+		_, logged := w.referee.model.bundles[a.bundle.ID]
+		if w.calm {
+			w.checkCensorship(a)
+		}
 		if logged {
 			s.logged = append(s.logged, a.bundle)
-		} else {
-			height = s.w.referee.height()
-		}
-		if s.w.calm && height > a.since {
-			s.w.checkCensorship(a.bundle.ID, a.since, height)
-		}
-		if !logged && (a.epoch != plan.Epoch || s.w.now-a.sent > 3*round) {
-			a.epoch, a.sent = plan.Epoch, s.w.now
-			s.submit(a.bundle, plan.Committees[s.w.ownerOf(a.bundle.ID, plan.Epoch)].Members...)
+		} else if a.epoch != epoch || w.now-a.sent > 3*beat {
+			a.epoch, a.sent = epoch, w.now
+			round, committee, leader := s.nextSlot(a.bundle.ID, uint64(w.random.IntN(int(w.params().Cycle()))))
+			s.submit(a.bundle, round, leader)
+			s.submit(a.bundle, 0, committee.Members...)
 		}
 		return logged
 	})
 	return true
 }
 
-// ownerOf returns the first of the committees that own a bundle's bucket in an epoch.
-func (w *world) ownerOf(id ledger.BundleID, epoch uint64) int {
-	return w.founding.Genesis.Params.LaneOf(id, epoch)
+// owns reports whether a committee is among those that own a bundle's bucket in an epoch.
+func (w *world) owns(instance proof.Instance, id ledger.BundleID) bool {
+	return w.params().LaneOf(id, instance.Term) == w.params().Lane(int(instance.Committee))
 }

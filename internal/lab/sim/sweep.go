@@ -105,8 +105,8 @@ func (s *Summary) Print(out io.Writer) {
 		fmt.Fprintf(out, row, name, t.runs, t.failures, t.simulated.Round(time.Second), t.blocks, t.messages, t.percentile(0.5), t.percentile(0.99))
 	}
 	worst := s.censored
-	fmt.Fprintf(out, "\nclosest to the censorship bound: %d of %d rounds (%s %d); most epoch changes waited through: %d\n",
-		worst.Censorship.Rounds, worst.Censorship.Bound, worst.Scenario, worst.Seed, s.epochs)
+	fmt.Fprintf(out, "\nclosest to the censorship bound: %v of %v (%s %d); most epoch changes waited through: %d\n",
+		worst.Censorship.Wait.Round(ms), worst.Censorship.Bound, worst.Scenario, worst.Seed, s.epochs)
 	for _, r := range s.slowest {
 		fmt.Fprintf(out, "slow to recover: %v (%s %d: %v)\n", r.Recovery, r.Scenario, r.Seed, r.Shape)
 	}

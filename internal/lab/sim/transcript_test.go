@@ -69,7 +69,7 @@ func (s *script) found(t *testing.T, d *datadriven.TestData) {
 	s.stormy, s.closing, s.clients = false, true, nil
 	s.begin()
 	// A steady trickle keeps the network from going idle.
-	s.every(round, func() bool {
+	s.every(beat, func() bool {
 		if s.sender.ready() {
 			s.sender.await(s.sender.sign())
 		}
@@ -79,7 +79,7 @@ func (s *script) found(t *testing.T, d *datadriven.TestData) {
 	for height := s.referee.height(); s.referee.height() == height; {
 		s.runFor(ms)
 	}
-	s.runFor(round / 4) // to a lull between two rounds
+	s.runFor(beat / 4) // to a lull between two rounds
 	at := s.referee.head().Epoch
 	fmt.Fprintf(&s.out, "the seal is led by v%d, then v%d, then v%d\n", at.SealLeaderAfter(0), at.SealLeaderAfter(1), at.SealLeaderAfter(2))
 	for c, committee := range at.Plan.Committees {

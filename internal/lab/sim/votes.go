@@ -15,7 +15,8 @@ import (
 type votes struct {
 	cast     map[ballot]canon.Hash
 	promised map[membership]*promises
-	commits  map[proof.Statement][]ledger.ValidatorID
+	voters   map[proof.Statement][]ledger.ValidatorID
+	attained map[proof.Statement]bool // those found attainable, which they then stay
 	decided  map[place]canon.Hash
 }
 
@@ -38,8 +39,8 @@ type place struct {
 
 func newVotes() votes {
 	return votes{
-		cast: map[ballot]canon.Hash{}, promised: map[membership]*promises{},
-		commits: map[proof.Statement][]ledger.ValidatorID{}, decided: map[place]canon.Hash{},
+		cast: map[ballot]canon.Hash{}, promised: map[membership]*promises{}, attained: map[proof.Statement]bool{},
+		voters: map[proof.Statement][]ledger.ValidatorID{}, decided: map[place]canon.Hash{},
 	}
 }
 
@@ -49,10 +50,22 @@ func (r *referee) groupOf(instance proof.Instance) proof.Group {
 		if instance.Term >= 1 && instance.Term <= r.height()+1 {
 			return proof.FleetOf(r.log[instance.Term-1].Books.Roster)
 		}
-	} else if s := r.opening(instance.Term); s != nil && int(instance.Committee) < len(s.Epoch.Plan.Committees) {
-		return proof.Group{Roster: s.Books.Roster, Members: s.Epoch.Plan.Committees[instance.Committee].Members}
+	} else if plan, roster := r.planOf(instance.Term); plan != nil && int(instance.Committee) < len(plan.Committees) {
+		return proof.Group{Roster: roster, Members: plan.Committees[instance.Committee].Members}
 	}
 	return proof.Group{}
+}
+
+// planOf returns the plan and the roster of an epoch that has begun or may begin early, or nil.
+func (r *referee) planOf(epoch uint64) (*proof.Plan, *ledger.Roster) {
+	if s := r.opening(epoch); s != nil {
+		return s.Epoch.Plan, s.Books.Roster
+	}
+	at := r.head().Epoch
+	if at.Next != nil && at.Next.Epoch == epoch && at.Next.Amendments == at.Plan.Amendments {
+		return at.Next, r.head().Books.Roster
+	}
+	return nil, nil
 }
 
 // opening returns the block after which an epoch began, or nil if it has not.
@@ -67,11 +80,17 @@ func (r *referee) opening(epoch uint64) *sealed {
 // sent checks a message as it leaves a machine.
 func (r *referee) sent(m *machine, message wire.Message) {
 	r.saw(m, message)
+	if hello, ok := message.(*wire.Hello); ok && !hello.Forwarded && !slices.Contains(m.nonces, hello.Nonce) {
+		m.nonces = append(m.nonces, hello.Nonce)
+	}
 	vote, ok := message.(*wire.Vote)
 	if !ok || m.faulty || vote.Phase == proof.Complaint {
 		return
 	}
 	s, group := &vote.Statement, r.groupOf(vote.Instance)
+	if group.Members == nil {
+		r.w.fail("%s voted %s, which has not begun", m.name, describeStatement(s))
+	}
 	if seat := group.Seat(m.id); seat < 0 || !vote.Signers.Has(seat) {
 		return // it passes on the votes of others
 	}
@@ -84,19 +103,51 @@ func (r *referee) sent(m *machine, message wire.Message) {
 		}
 		return
 	}
-	key := ballot{member, s.Phase, s.View, s.Sequence}
+	if !r.cast(m, s) {
+		return
+	}
+	switch {
+	case s.Committee != proof.Fleet:
+		r.checkWindow(m, s)
+	case s.Phase == proof.Prepare:
+		r.checkHeaderVote(m, s)
+	}
+}
+
+// cast checks and records a prepare or a commit, and returns whether it is new.
+func (r *referee) cast(m *machine, s *proof.Statement) bool {
+	key := ballot{membership{m.id, s.Instance}, s.Phase, s.View, s.Sequence}
 	if digest, again := r.votes.cast[key]; again {
 		if digest != s.Digest {
 			r.w.fail("%s voted twice: %s, and before for %.6s", m.name, describeStatement(s), digest)
 		}
-		return
+		return false
 	}
 	r.checkPromises(m, s)
 	r.checkDurable(m, s)
 	r.votes.cast[key] = s.Digest
-	if s.Phase == proof.Commit {
-		r.votes.commits[*s] = append(r.votes.commits[*s], m.id)
-		r.countCommits(group, s)
+	r.votes.voters[*s] = append(r.votes.voters[*s], m.id)
+	if s.Phase != proof.Commit {
+		return true
+	}
+	if !r.prepared(s) {
+		r.w.fail("%s voted %s, which no quorum has prepared", m.name, describeStatement(s))
+	}
+	r.countCommits(s)
+	return true
+}
+
+// checkWindow requires a committee's vote to be for one of its own slots, in the voter's window.
+func (r *referee) checkWindow(m *machine, s *proof.Statement) {
+	plan, _ := r.planOf(s.Term)
+	params := r.w.params()
+	dealt := uint64(s.Committee/params.Wave) == s.Sequence%uint64(params.Committees/params.Wave)
+	last := min(plan.LastRound, r.log[m.height].Epoch.Round+params.Window)
+	if !dealt || s.Sequence < plan.FirstRound || s.Sequence > last || s.Phase != proof.Prepare {
+		r.w.fail("%s voted %s, outside its window", m.name, describeStatement(s))
+	}
+	if s.Term > r.head().Epoch.Plan.Epoch {
+		r.w.result.Events["epoch begun early"]++
 	}
 }
 
@@ -106,17 +157,16 @@ func (r *referee) checkDurable(m *machine, s *proof.Statement) {
 	if s.Committee == proof.Fleet && live.Height >= s.Term {
 		return
 	}
-	if at := r.log[live.Height].Epoch; s.Committee != proof.Fleet && (at.Plan.Epoch > s.Term || s.Phase != proof.Report && at.Round >= s.Sequence) {
+	at := r.log[live.Height].Epoch
+	if s.Committee != proof.Fleet && (at.Plan.Epoch > s.Term || s.Phase != proof.Report && at.Round >= s.Sequence) {
 		return
 	}
-	prepare := *s
-	prepare.Phase = proof.Prepare
 	if !slices.ContainsFunc(live.Records, func(record wal.Record) bool {
 		switch record := record.(type) {
 		case *wal.Accepted:
-			return s.Phase == proof.Prepare && record.Statement == prepare
+			return record.Statement == *s
 		case *wal.Prepared:
-			return s.Phase == proof.Commit && record.Statement == prepare
+			return commitOf(record.Statement) == *s
 		case *wal.Entered:
 			return s.Phase == proof.Report && record.Instance == s.Instance && record.View >= s.View
 		}
@@ -126,15 +176,60 @@ func (r *referee) checkDurable(m *machine, s *proof.Statement) {
 	}
 }
 
+// commitOf returns the commit vote that follows from a quorum's prepares.
+func commitOf(prepare proof.Statement) proof.Statement {
+	prepare.Phase, prepare.Endorsers = proof.Commit, 0
+	return prepare
+}
+
+// prepared reports whether there can be a valid prepare certificate behind a commit vote.
+func (r *referee) prepared(commit *proof.Statement) bool {
+	prepare := *commit
+	prepare.Phase = proof.Prepare
+	if r.attainable(prepare) {
+		return true
+	}
+	d := r.headers[commit.Digest]
+	if d == nil {
+		return false
+	}
+	prepare.Endorsers = d.endorsers
+	return r.attainable(prepare)
+}
+
+// attainable reports whether the liars could complete a statement's certificate from the honest votes so far.
+func (r *referee) attainable(s proof.Statement) bool {
+	if r.votes.attained[s] {
+		return true
+	}
+	voters := r.votes.voters[s]
+	enough := func(members []ledger.ValidatorID) bool {
+		n := r.w.faultyAmong(members)
+		for _, id := range voters {
+			if !r.w.byID[id].faulty && slices.Contains(members, id) {
+				n++
+			}
+		}
+		return n >= quorum(len(members))
+	}
+	for c := range s.Endorsers.All() {
+		if !enough(r.log[s.Term-1].Epoch.Plan.Committees[c].Members) {
+			return false
+		}
+	}
+	r.votes.attained[s] = enough(r.groupOf(s.Instance).Members)
+	return r.votes.attained[s]
+}
+
 // countCommits treats a value as decided once the liars could complete its certificate, even if nobody
 // ever does. A captured committee is promised nothing.
-func (r *referee) countCommits(group proof.Group, s *proof.Statement) {
-	n, voters := len(group.Members), r.votes.commits[*s]
-	if len(voters)+faults(n) < quorum(n) || r.votes.decided[place{s.Instance, s.Sequence}] == s.Digest && !s.Digest.IsZero() {
+func (r *referee) countCommits(s *proof.Statement) {
+	members := r.groupOf(s.Instance).Members
+	n := len(members)
+	if len(r.votes.voters[*s])+faults(n) < quorum(n) || r.votes.decided[place{s.Instance, s.Sequence}] == s.Digest {
 		return
 	}
-	liars := r.w.faultyAmong(group.Members)
-	if liars <= faults(n) && len(voters)-r.w.faultyAmong(voters)+liars >= quorum(n) {
+	if r.w.faultyAmong(members) <= faults(n) && r.attainable(*s) {
 		r.decide(*s)
 	}
 }

@@ -17,6 +17,8 @@ import (
 // Shape is the network that a run starts with.
 type Shape struct {
 	Committees, Size, Reserves int
+	Operators                  int // Size if zero
+	Computers                  int // that the validators of each region share; if zero, each has its own
 	Window, EpochRounds        uint64
 	OpenHolds                  uint32        // each processor's quota; the usual one if zero
 	BatchBytes                 uint32        // 256 KiB if zero
@@ -31,6 +33,9 @@ func (s Shape) String() string {
 	if s.Round != 0 {
 		text += fmt.Sprint(", rounds of ", s.Round)
 	}
+	if s.Computers > 0 {
+		text += fmt.Sprintf(", %d computers a region", s.Computers)
+	}
 	if s.BLS {
 		text += ", BLS"
 	}
@@ -41,7 +46,8 @@ func (s Shape) String() string {
 }
 
 const (
-	round      = 200 * ms
+	// beat is the pace of faults and clients, and the unit of their times. It is four of the usual rounds.
+	beat       = 200 * ms
 	processors = 3
 	// newcomers is how many validators amendments may add in one run.
 	newcomers = 4
@@ -84,11 +90,12 @@ type world struct {
 func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *world {
 	secrets := testnet.New(testnet.Shape{
 		Seed: seed, Committees: shape.Committees, Size: shape.Size, Reserves: shape.Reserves, Regions: len(oneWay),
-		Processors: processors, EpochRounds: shape.EpochRounds, BLS: shape.BLS,
+		Operators: shape.Operators, Processors: processors, EpochRounds: shape.EpochRounds, BLS: shape.BLS,
 		Edit: func(g *ledger.Genesis) {
 			g.Quota.OpenHolds = cmp.Or(shape.OpenHolds, g.Quota.OpenHolds)
 			g.Params.Window, g.Params.CheckpointEpochs, g.Params.BatchBytes = shape.Window, 1+seed%2, cmp.Or(shape.BatchBytes, 256<<10)
-			g.Params.Round = cmp.Or(shape.Round, round)
+			g.Params.Round = cmp.Or(shape.Round, ledger.DefaultRound)
+			house(g.Validators, shape.Computers)
 		},
 	})
 	w := &world{
@@ -106,6 +113,22 @@ func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *wor
 	return w
 }
 
+// house gives validators their addresses, from which the protocol tells who shares a computer.
+func house(validators []ledger.Validator, computers int) {
+	inRegion := map[string]int{}
+	for i := range validators {
+		v := &validators[i]
+		computer := inRegion[v.Region]
+		inRegion[v.Region]++
+		if computers > 0 {
+			computer %= computers
+		}
+		v.Address = fmt.Sprintf("computer-%d.%s:%d", computer, v.Region, 20000+i)
+	}
+}
+
+func (w *world) params() *ledger.Params { return &w.founding.Genesis.Params }
+
 // begin starts the validators, not quite together, and the clients.
 func (w *world) begin() {
 	w.tracef(nil, "seed %d: %s, %v", w.result.Seed, w.result.Scenario, w.shape)
@@ -114,7 +137,7 @@ func (w *world) begin() {
 		w.after(w.between(0, 50*ms), m.start)
 	}
 	for _, c := range w.clients {
-		w.after(w.between(0, 5*round), c.start)
+		w.after(w.between(0, 5*beat), c.start)
 	}
 	w.sender = newSender(w, 0)
 }

@@ -167,6 +167,14 @@ func (r *Replica) receiveAnswer(now time.Time, from ledger.ValidatorID, request 
 	r.pruner.receive(r, from, request, m)
 }
 
+// CheckInvariants is as for a validator.
+func (r *Replica) CheckInvariants() error {
+	if v, running := r.core.(*validator.Validator); running {
+		return v.CheckInvariants()
+	}
+	return nil
+}
+
 // Link is as for a validator.
 func (r *Replica) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 	if r.links[peer] = up; r.core != nil {
