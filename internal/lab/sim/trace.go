@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -38,8 +39,8 @@ func (w *world) traceBlock(c chain.Committed) {
 }
 
 func (w *world) tracePlan(plan *proof.Plan) {
-	w.tracef(nil, "EPOCH %d from round %d; the seal's leaders %v; reserves %v",
-		plan.Epoch, plan.FirstRound, plan.Succession[:min(12, len(plan.Succession))], plan.Reserves)
+	w.tracef(nil, "EPOCH %d, rounds %d to %d; the seal's leaders %v; reserves %v",
+		plan.Epoch, plan.FirstRound, plan.LastRound, plan.Succession[:min(12, len(plan.Succession))], plan.Reserves)
 	for c, committee := range plan.Committees {
 		w.tracef(nil, "  c%d seats %v leaders %v", c, committee.Members, committee.Succession)
 	}
@@ -57,25 +58,22 @@ func (w *world) traceStatuses() {
 
 func describeBlock(b *proof.Block) string {
 	h := &b.Header
-	text := fmt.Sprintf("block %d by v%d in view %d, epoch %d:", h.Height, h.Proposer, b.Seal.View, h.Epoch)
+	text := fmt.Sprintf("block %d by v%d in view %d, epoch %d, to round %d", h.Height, h.Proposer, b.Seal.View, h.Epoch, h.Round)
 	for i := range b.Slots {
-		switch slot := &b.Slots[i]; {
-		case slot.Committee == 0:
-			text += fmt.Sprintf(" round %d", slot.Round)
-			fallthrough
-		default:
-			text += " " + describeSlot(slot)
-		}
+		slot := &b.Slots[i]
+		text += fmt.Sprintf("; c%d round %d %s", slot.Committee, slot.Round, describeSlot(slot))
 	}
 	return text
 }
 
 func describeSlot(slot *proof.Filled) string {
 	switch {
+	case slot.State == proof.Withheld:
+		return "withheld"
 	case !slot.HasBatch():
-		return "[fence]"
-	case slot.Batch == nil:
-		return "[nil]"
+		return "fenced"
+	case slot.View > 0:
+		return fmt.Sprintf("[%d] of view %d", len(slot.Batch.Bundles), slot.View)
 	}
 	return fmt.Sprintf("[%d]", len(slot.Batch.Bundles))
 }
@@ -98,6 +96,9 @@ func describeStatement(s *proof.Statement) string {
 	}
 	if !s.Digest.IsZero() {
 		text += fmt.Sprintf(" %.6s", s.Digest)
+	}
+	if s.Endorsers != 0 {
+		text += fmt.Sprint(" for committees ", slices.Collect(s.Endorsers.All()))
 	}
 	return text
 }
@@ -133,6 +134,15 @@ func describe(message wire.Message) string {
 		for _, bundle := range m.Bundles {
 			detail += fmt.Sprint(bundle.ID)
 		}
+		if m.Round != 0 {
+			detail += fmt.Sprint(" for round ", m.Round)
+		}
+	case *wire.Booking:
+		detail = fmt.Sprintf("round %d, booked=%t", m.Round, m.Booked)
+	case *wire.Pass:
+		detail = fmt.Sprint(describeInstance(m.Instance), " round ", m.Round)
+	case *wire.Alive:
+		detail = fmt.Sprint("v", m.Successor)
 	case *wire.Hello:
 		detail = fmt.Sprintf("%x", m.Nonce[:3])
 	case *wire.Blocks:
