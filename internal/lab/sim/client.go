@@ -18,9 +18,8 @@ type client struct {
 	processor ledger.ProcessorID
 	rival     *client // another writer for the same processor, which is given some of the same work
 	writer    *writer.Writer
-	bundling  time.Duration // the writer's; its default if zero
 	idleUntil time.Duration // it is given no work before then
-	onJam     func()
+	onOverdue func()
 	indexes   []*writer.MemoryIndex // on the disks that it may start with
 	requests  []*request            // unanswered, oldest first
 	offered   []ledger.Entry
@@ -57,7 +56,7 @@ func (w *world) addClient(p ledger.ProcessorID) *client {
 	c.host = w.addHost(fmt.Sprint("p", p, ".", len(w.clients)), wire.Peer{Role: wire.Processor, ID: uint16(p)}, w.random.IntN(len(oneWay)))
 	w.clients = append(w.clients, c)
 	pace := pick(w.random, beat, 3*beat, 8*beat)
-	if w.shape.Committees > 8 { // few such runs must give enough waits
+	if w.shape.Committees*w.shape.Size > 500 { // few such runs must give enough waits
 		pace = beat / 20
 	}
 	w.every(pace, func() bool {
@@ -170,8 +169,8 @@ func (c *client) step() time.Time {
 	}
 	for _, e := range effects.Events {
 		c.w.note(c.host, "writer: "+e.Kind, e.Detail)
-		if e.Kind == "jammed" && c.onJam != nil {
-			c.onJam()
+		if e.Kind == "overdue" && c.onOverdue != nil {
+			c.onOverdue()
 		}
 	}
 	for _, e := range effects.Send {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -19,7 +20,8 @@ type coalition struct {
 	complete map[proof.Statement]bool
 	// backed says, of some digests, whether to show their certificates to everyone at once, or never.
 	backed   map[canon.Hash]bool
-	reckless bool // it shows what it has of all other digests
+	reckless bool         // it shows what it has of all other digests
+	state    *chain.State // see present
 	junks    []*ledger.Bundle
 	rivals   map[proof.Statement]wire.Message // the other proposal that a leader made, by the core's own
 }
@@ -79,18 +81,23 @@ func (c *coalition) shortfall(s proof.Statement, group proof.Group, signers proo
 	return max(short, 0)
 }
 
-// announce does a committee leader's duty with a certificate, after the time that the votes would take.
+// announce does a leader's duty with a certificate, after the time that the votes would take.
 func (c *coalition) announce(certificate *wire.Certified) {
 	w, s := c.w, &certificate.Statement
-	plan, _ := w.referee.planOf(s.Term)
-	committee := &plan.Committees[s.Committee]
-	leader := w.byID[committee.Leader(s.View)]
+	var leader *machine
+	if s.Committee == proof.Fleet {
+		leader = w.byID[w.referee.log[s.Term-1].Epoch.SealLeaderAfter(s.View/pbft.SealViews)]
+	} else {
+		plan, _ := w.referee.planOf(s.Term)
+		leader = w.byID[plan.Committees[s.Committee].Leader(s.View)]
+	}
+	if !leader.faulty {
+		return
+	}
 	w.after(10*ms, func() {
-		for _, id := range committee.Members {
-			leader.tell(id, certificate)
-		}
+		leader.tellAll(w.referee.groupOf(s.Instance).Members, certificate)
 		if leader.up() {
-			leader.process.deliver(leader.host, certificate) // its core passes it to the seal's leader
+			leader.process.deliver(leader.host, certificate) // its core goes on from there
 		}
 	})
 }
@@ -193,7 +200,7 @@ func (m *machine) propose(s proof.Statement, batch *ledger.Batch) *wire.Proposal
 
 // rivalDraft returns a header that is just as valid, being a nanosecond later, or one with a false result.
 func (m *machine) rivalDraft(d *wire.Draft) wire.Message {
-	if m.draft(d.Candidate, d.View, nil).Signature != d.Signature {
+	if !m.signedDraft(d) {
 		return nil
 	}
 	candidate := d.Candidate
@@ -207,6 +214,10 @@ func (m *machine) rivalDraft(d *wire.Draft) wire.Message {
 	rival := m.draft(candidate, d.View, d.Previous)
 	rival.Prepared = d.Prepared
 	return rival
+}
+
+func (m *machine) signedDraft(d *wire.Draft) bool {
+	return m.draft(d.Candidate, d.View, nil).Signature == d.Signature
 }
 
 func (m *machine) draft(candidate wire.Candidate, view uint32, previous *proof.Certificate) *wire.Draft {

@@ -26,7 +26,14 @@ var (
 	spoilers = []liar{
 		{"silent", silent}, {"dead", dead}, {"just in time", justInTime}, {"too early", tooEarly},
 		{"unfair fencer", unfairFencer}, {"partial aggregator", partialAggregator}, {"withholder", withholder},
-		{"complainer", complainer},
+		{"complainer", complainer}, {"commit withholder", commitWithholder}, {"splitter", splitter},
+		{"false passer", falsePasser}, {"false booker", falseBooker}, {"false roll caller", falseRollCaller},
+		{"hailer", hailer}, {"pretender", pretender},
+	}
+	// sealLiars abuse the lead of the seal.
+	sealLiars = []liar{
+		counterfeiter, {"unfair composer", composer(permittedLies)}, {"false scheduler", composer(timetableLies)},
+		{"hider", hider}, {"false endorser", falseEndorser}, {"retry abuser", retryAbuser}, {"false timer", falseTimer},
 	}
 )
 
@@ -55,6 +62,14 @@ func (w *world) anywhere() []*machine {
 		slices.SortStableFunc(all, func(a, b *machine) int { return slices.Index(leaders, b.id) - slices.Index(leaders, a.id) })
 	}
 	return all[:max(1, w.spare()-w.random.IntN(2))]
+}
+
+// sealLeaders returns up to f of the first to lead the seal.
+func (w *world) sealLeaders() (machines []*machine) {
+	for _, id := range w.referee.head().Epoch.Plan.Succession[:1+w.random.IntN(w.spare())] {
+		machines = append(machines, w.byID[id])
+	}
+	return machines
 }
 
 // columns returns f members of every committee. They hold the same seats, so moves keep it at f.
@@ -155,9 +170,9 @@ func justInTime(m *machine) {
 	})
 }
 
-// tooEarly proposes rounds before they are due, and dates its headers in the future.
+// tooEarly proposes rounds before they are due, and dates its headers in the future or the past.
 func tooEarly(m *machine) {
-	m.clock = clock{pick(m.w.random, 0, 50*time.Second, 70*time.Second, time.Hour), pick[time.Duration](m.w.random, 0, 300, 2000)}
+	m.clock = clock{pick(m.w.random, 0, -1400*ms, 1400*ms, 3*time.Second, time.Minute, time.Hour), pick[time.Duration](m.w.random, 0, 300, 2000)}
 }
 
 // unfairFencer gives no grace, or pretends not to have seen one committee's certificates.

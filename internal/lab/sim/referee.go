@@ -24,7 +24,8 @@ type referee struct {
 	log     []sealed // by height; log[0] stands for genesis
 	model   *model
 	votes   votes
-	headers map[canon.Hash]*drafted // every one that a validator has written down
+	headers map[canon.Hash]*drafted      // every one that a validator has written down
+	batches map[canon.Hash]*ledger.Batch // likewise
 	scratch []byte
 }
 
@@ -39,6 +40,7 @@ func newReferee(w *world) *referee {
 	genesis := chain.Committed{Books: ledger.NewBooks(w.founding), Epoch: epoch.New(w.founding)}
 	return &referee{
 		w: w, log: []sealed{{Committed: genesis}}, model: newModel(w), votes: newVotes(), headers: map[canon.Hash]*drafted{},
+		batches: map[canon.Hash]*ledger.Batch{},
 	}
 }
 
@@ -59,8 +61,11 @@ func quorum(n int) (q int) {
 // observe checks what a validator has just done. Even a liar's core is honest, so this holds for all.
 func (r *referee) observe(m *machine, effects *catchup.Effects) {
 	for _, record := range effects.Save {
-		if c, ok := record.(*wal.Candidate); ok {
-			r.noteHeader(&c.Candidate)
+		switch record := record.(type) {
+		case *wal.Candidate:
+			r.noteHeader(&record.Candidate)
+		case *wal.Batch:
+			r.batches[record.Digest] = record.Batch
 		}
 	}
 	if effects.Fatal != nil {
@@ -111,12 +116,19 @@ func (r *referee) committed(m *machine, c chain.Committed) {
 		r.extend(m, c)
 	case !bytes.Equal(r.scratch, r.log[h.Height].canonical):
 		r.w.fail("fork: %s has another block %d than the first to commit it", m.name, h.Height)
-	case c.Block.Seal.Signers.Count() < quorum(len(r.log[h.Height-1].Books.Roster.Fleet)):
-		r.w.fail("%s committed block %d without a quorum", m.name, h.Height)
+	case !sameVotes(&c.Block.Sealed, &r.log[h.Height].Block.Sealed):
+		r.checkVotes(c.Block, &r.log[h.Height-1])
 	}
 	if r.w.traceMessages {
 		r.w.tracef(m.host, "commits block %d", h.Height)
 	}
+}
+
+func sameVotes(a, b *proof.Sealed) bool {
+	same := func(a, b *proof.Certificate) bool {
+		return a == b || a != nil && b != nil && a.Statement == b.Statement && a.Signature == b.Signature && bytes.Equal(a.Signers, b.Signers)
+	}
+	return same(&a.Seal, &b.Seal) && same(a.Endorsement, b.Endorsement)
 }
 
 // checkRejoined requires that the log has a nonce which this very process has made.
@@ -135,13 +147,12 @@ func (r *referee) checkRejoined(m *machine) {
 
 func (r *referee) extend(m *machine, c chain.Committed) {
 	w, before, h := r.w, r.head(), &c.Block.Header
-	roster, plan := before.Books.Roster, before.Epoch.Plan
+	plan := before.Epoch.Plan
 	if before.Block != nil && (h.Previous != before.Block.Header.Hash() || h.Time <= before.Block.Header.Time) {
 		w.fail("fork: block %d of %s does not follow the log", h.Height, m.name)
 	}
-	r.certified(proof.FleetOf(roster), &c.Block.Seal, h.Statement(proof.Commit, c.Block.Seal.View))
 	r.checkTimetable(c.Block, before)
-	r.checkEndorsement(c.Block, before)
+	r.checkVotes(c.Block, before)
 	r.log = append(r.log, sealed{Committed: c, canonical: bytes.Clone(r.scratch), at: w.now})
 	r.decide(c.Block.Seal.Statement)
 	r.model.apply(c.Block)
@@ -189,9 +200,10 @@ func (r *referee) checkTimetable(block *proof.Block, before *sealed) {
 	}
 }
 
-// checkEndorsement requires that a quorum of its own committee has committed each batch of a block.
-func (r *referee) checkEndorsement(block *proof.Block, before *sealed) {
+// checkVotes requires that the fleet has sealed a block, and that a quorum of its own committee has committed each batch.
+func (r *referee) checkVotes(block *proof.Block, before *sealed) {
 	w, h, fleet := r.w, &block.Header, proof.FleetOf(before.Books.Roster)
+	r.certified(fleet, &block.Seal, h.Statement(proof.Commit, block.Seal.View))
 	e := block.Endorsement
 	if e != nil {
 		r.certified(fleet, e, h.Statement(proof.Prepare, e.View))

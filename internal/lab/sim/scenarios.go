@@ -23,16 +23,18 @@ var Scenarios = []Scenario{
 	{"split-brain", 60, small, splitBrain},
 	{"spoilers", 80, small, func(w *world) { w.corrupt(w.columns(), w.someWays(spoilers)...) }},
 	{"censors", 40, longEpochs, censoring},
+	{"seal-liars", 100, small, lyingSeal},
+	{"withheld", 30, capturable, withheldCommits},
 	{"captured", 40, capturable, captured},
 	{"everything", 100, small, everything},
-	{"many-committees", 5, wide, everything},
+	{"many-committees", 140, wide, anything},
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
-	{"shards", 0, cuttable, sharded}, // see Mixed
+	{"shards", 12, cuttable, sharded},
 	{"thirty-shards", 0, thirtyCuttable, sharded},
 	{"forged-reads", 0, readable, forgedReads},
 	{"payments", 0, payable, payments},
-	{"jam", 0, jammable, jamming},
+	{"stuck", 0, stickable, sticking},
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},
 	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
@@ -102,13 +104,25 @@ func massWipe(w *world) {
 
 func censoring(w *world) { w.corrupt(w.columns(), pick(w.random, censors...)) }
 
+func lyingSeal(w *world) {
+	w.corrupt(pick(w.random, w.sealLeaders, w.sealLeaders, w.anywhere, w.columns)(), w.someWays(sealLiars)...)
+	if w.chance(0.5) {
+		w.storm(diskFaults, processFaults, networkFaults)
+	}
+}
+
+// anything is one of the plots that suit any shape.
+func anything(w *world) {
+	pick(w.random, everything, everything, everything, splitBrain, unlucky, lyingSeal, captured, withheldCommits, censoring)(w)
+}
+
 func captured(w *world) {
-	w.corrupt(w.wholeCommittee(), append(w.someWays(forkers, spoilers, censors[:1]), liar{"equivocator", equivocator})...)
+	w.corrupt(w.withSealLeader(w.wholeCommittee()), append(w.someWays(forkers, spoilers, sealLiars, censors[:1]), liar{"equivocator", equivocator})...)
 	w.perhapsStorm()
 }
 
 func everything(w *world) {
-	w.corrupt(pick(w.random, w.anywhere, w.columns)(), w.someWays(forkers, spoilers, censors[:1])...)
+	w.corrupt(pick(w.random, w.anywhere, w.columns)(), w.someWays(forkers, spoilers, sealLiars, censors[:1])...)
 	if w.chance(0.3) {
 		w.amendments()
 	}
@@ -128,12 +142,8 @@ func Named(name string) (Scenario, bool) {
 	return Scenario{}, false
 }
 
-// Mixed returns the scenario that a seed gets when none is asked for. Every hundredth is set aside for
-// shards, since another weight would have given most seeds another scenario.
+// Mixed returns the scenario that a seed gets when none is asked for.
 func Mixed(seed uint64) Scenario {
-	if shards, ok := Named("shards"); ok && seed%100 == 0 {
-		return shards
-	}
 	total := 0
 	for _, s := range Scenarios {
 		total += s.Weight
@@ -201,10 +211,13 @@ func capturable(random *rand.Rand) Shape {
 	return shape
 }
 
-// wide has enough committees for complaints to be aggregated and certificates to be previewed.
+// wide takes the paths that 32 committees of 30 take. It has waves of four with stand-ins, rows enough for all votes to
+// be aggregated, validators that share computers, and more successors to the seal than answer a roll call. The largest
+// also have more validators than a restart asks to witness it.
 func wide(random *rand.Rand) Shape {
 	shape := small(random)
-	shape.Committees, shape.Size, shape.Storm = 6+random.IntN(5), 4, 6*time.Second
+	shape.Committees, shape.Size, shape.Storm = pick(random, 24, 24, 32), 4, 6*time.Second
+	shape.Computers, shape.Window = shape.Committees/4, 48
 	return shape
 }
 

@@ -8,20 +8,18 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// jammable has committees to spare, and a window so long that a stuck one does not end the epoch before a
-// writer has run out of numbers.
-func jammable(random *rand.Rand) Shape {
+// stickable has committees to spare, and long windows, in which a writer has many bundles in flight.
+func stickable(random *rand.Rand) Shape {
 	return Shape{
 		Committees: pick(random, 2, 3, 4, 4), Size: 4, Window: pick[uint64](random, 32, 48, 64),
 		EpochRounds: pick[uint64](random, 120, 1200, 1200), Storm: 9 * time.Second,
 	}
 }
 
-// jamming has a writer cut a bundle about every millisecond while committees get stuck. Messages are lost, there
-// may be liars, and just as the writer runs out of numbers a rival may wake or the writer be restarted.
-func jamming(w *world) {
+// sticking has a writer take a transfer about every millisecond while committees get stuck. Messages are lost, there
+// may be liars, and just as the writer finds a bundle overdue a rival may wake or the writer be restarted.
+func sticking(w *world) {
 	fast := w.clients[0]
-	fast.bundling = ms / 10
 	w.after(w.between(time.Second, 2*time.Second), func() {
 		w.every(ms, func() bool {
 			if fast.up() && !fast.process.paused && w.stormy {
@@ -32,7 +30,7 @@ func jamming(w *world) {
 	})
 	w.every(3*time.Second, func() bool {
 		if w.stormy {
-			w.inflict(fault{"stuck committee", stuckCommittee}, w.between(time.Second, 5*time.Second))
+			w.inflict(fault{"stuck lane", stuckLane}, w.between(time.Second, 5*time.Second))
 		}
 		return w.stormy
 	})
@@ -42,11 +40,14 @@ func jamming(w *world) {
 	}}, w.shape.Storm)
 	w.duel()
 	rival := fast.rival
-	rival.idleUntil = w.shape.Storm // in a duel, nobody holds a generation for long enough to jam
-	fast.onJam = func() {
+	rival.idleUntil = w.shape.Storm // in a duel, nobody holds a generation for long
+	fast.onOverdue = func() {
+		if !w.stormy {
+			return
+		}
 		switch w.random.IntN(4) {
 		case 0, 1: // the rival takes over, with keys that the old bundles may yet log
-			w.note(rival.host, "rival at a jam", "")
+			w.note(rival.host, "rival while overdue", "")
 			rival.idleUntil = w.now
 			w.after(w.between(beat, 5*beat), func() { rival.idleUntil = w.shape.Storm })
 			for _, r := range fast.requests {
@@ -56,7 +57,7 @@ func jamming(w *world) {
 			}
 		case 2:
 			w.after(w.between(0, 2*beat), func() {
-				w.note(fast.host, "restart at a jam", "")
+				w.note(fast.host, "restart while overdue", "")
 				w.end(fast.host)
 				fast.start()
 			})
@@ -67,11 +68,11 @@ func jamming(w *world) {
 	}
 }
 
-// stuckCommittee loses one committee's votes. Its members still seal.
-func stuckCommittee(w *world) func() {
-	stuck := uint16(w.random.IntN(w.shape.Committees))
+// stuckLane loses the votes of one committee and of its stand-ins. Their members still seal.
+func stuckLane(w *world) func() {
+	stuck := w.random.IntN(int(w.params().Wave))
 	return w.sever(func(_, _ *host, m wire.Message) bool {
 		vote, ok := m.(*wire.Vote)
-		return ok && vote.Committee == stuck && (vote.Phase == proof.Prepare || vote.Phase == proof.Commit)
+		return ok && vote.Committee != proof.Fleet && w.params().Lane(int(vote.Committee)) == stuck && vote.Phase == proof.Prepare
 	})
 }
