@@ -18,7 +18,7 @@ func init() {
 		Propose amendProposeCommand `cmd:"" help:"Write a proposal. Anyone may."`
 		Show    amendShowCommand    `cmd:"" help:"Check a proposal, and say what it would do."`
 		Approve amendApproveCommand `cmd:"" help:"Sign a proposal, as one operator. It needs no network."`
-		Submit  amendSubmitCommand  `cmd:"" help:"Log an approved proposal through a gateway. It takes effect at the next epoch."`
+		Submit  amendSubmitCommand  `cmd:"" help:"Log an approved proposal through a gateway. It takes effect with the next epoch to be drawn."`
 	}{})
 }
 

@@ -25,7 +25,7 @@ type genesisAssembleCommand struct {
 	Name          string        `required:"" help:"The network's name."`
 	Committees    uint16        `default:"32" help:"Committees that order in parallel."`
 	CommitteeSize uint16        `default:"30" help:"Seats in each. Validators beyond the seats are reserves."`
-	Round         time.Duration `default:"200ms" help:"The time from one batch of a committee to its next."`
+	Round         time.Duration `default:"50ms" help:"The time from one wave of committees' slots to the next."`
 	Epoch         time.Duration `default:"60s" help:"The time from one draw to the next."`
 	Threshold     uint16        `help:"Operators who must approve an amendment (default: more than two thirds)."`
 	Out           string        `default:"genesis.json" placeholder:"FILE" help:"Where to write it."`

@@ -43,7 +43,7 @@ func (c *toleranceCommand) roster(ctx context.Context) (*ledger.Roster, error) {
 	case c.Status != "" || c.Proposal != "":
 		return nil, usagef("--status and --proposal need --genesis")
 	}
-	params := ledger.DefaultParams(int(c.Committees), int(c.CommitteeSize), 200*time.Millisecond, time.Minute)
+	params := ledger.DefaultParams(int(c.Committees), int(c.CommitteeSize), ledger.DefaultRound, time.Minute)
 	if err := params.Check(); err != nil {
 		return nil, usagef("%w", err)
 	}
