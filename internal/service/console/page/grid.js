@@ -40,7 +40,8 @@ export function drawGrid(canvas, view) {
     const x = m.first + i * m.cell;
     if (i > 0 && r.epoch === m.cycles[i - 1].epoch) return;
     if (i > 0) box(g, "text", x - 1.5, 2, 1, height - 2, 0.7);
-    if (x >= free && x + 70 < m.next) {
+    const endsSoon = i === 0 && m.cycles[Math.ceil(70 / m.cell)]?.epoch !== r.epoch; // the next epoch's label matters more
+    if (!endsSoon && x >= free && x + 70 < m.next) {
       label(g, `epoch ${r.epoch}`, x + 4, 8);
       free = x + 70;
     }
