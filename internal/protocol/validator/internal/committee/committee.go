@@ -224,11 +224,13 @@ func (m *Member) Endorse(closings proof.Closings, shown []wire.Prepared) bool {
 			own = append(own, closings[i].Prepared(m.grid.Plan.Epoch))
 		}
 	}
-	for i, prepared := range own {
+	for _, prepared := range own {
 		at := slices.IndexFunc(shown, func(p wire.Prepared) bool { return p.Statement == prepared })
 		if at >= 0 && !m.MayCommit(prepared) {
 			_ = m.replica.Certified(&shown[at].Certificate) // whoever passed it on could not check it, and is not blamed
 		}
+	}
+	for i, prepared := range own {
 		if prepared.View < m.view {
 			m.showView()
 		}

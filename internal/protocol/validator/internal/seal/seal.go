@@ -88,6 +88,9 @@ type height struct {
 	accepted  bool // in this view and since this start
 	refuted   bool // this view's leader has shown itself faulty
 	announced bool // as leader: the seal has been given a step in which to leave
+	// shown has the certificates that came with the draft, until they have been tried once.
+	shown         []wire.Prepared
+	shownByLeader bool
 	// abandoned is the header that this leader gave up for a second try.
 	abandoned *abandoned
 
@@ -384,7 +387,7 @@ func (s *Sealer) noticeView() {
 			h.refuted, h.abandoned = false, nil
 			s.listeningSince = s.env.Now
 		}
-		h.draft, h.accepted = nil, false
+		h.draft, h.shown, h.accepted = nil, nil, false
 		// Only one that was voted for can be needed again.
 		maps.DeleteFunc(h.candidates, func(_ canon.Hash, c *candidate) bool { return !c.saved })
 		s.tree.Begin(h.replica)

@@ -21,7 +21,12 @@ func (s *Sealer) onDraft(from ledger.ValidatorID, m *wire.Draft) error {
 	case m.View > h.view || m.View == h.view && !h.active:
 		s.env.Send(from, &wire.Behind{Instance: h.replica.Instance})
 		return env.ErrEarly
-	case m.View < h.view || h.draft != nil && h.draft.Header == m.Header:
+	case m.View < h.view:
+		return nil
+	case h.draft != nil && h.draft.Header == m.Header:
+		if from == s.leader() && !h.shownByLeader { // whoever passed it on may have spoilt its certificates
+			h.shown, h.shownByLeader = m.Prepared, true
+		}
 		return nil
 	case m.Closings.Hash() != m.Header.Closings || !s.env.SignedBy(s.leader(), &statement, m.Signature):
 		return env.ErrMalformed
@@ -35,6 +40,7 @@ func (s *Sealer) onDraft(from ledger.ValidatorID, m *wire.Draft) error {
 		return nil
 	}
 	s.noteDraft(m)
+	h.shown, h.shownByLeader = m.Prepared, from == s.leader()
 	h.add(&m.Candidate)
 	if h.replica.Lock(h.number) == nil {
 		s.parts.Pace.SawTime(time.Unix(0, m.Header.Time))
@@ -78,7 +84,9 @@ func (s *Sealer) consider() {
 	var endorsers proof.Committees
 	if !vouched {
 		endorsers = c.header.Endorsers
-		if !s.parts.Committee.Endorse(c.closings, s.shownCertificates()) {
+		shown := h.shown
+		h.shown = nil
+		if !s.parts.Committee.Endorse(c.closings, shown) {
 			return
 		}
 	}
@@ -90,13 +98,6 @@ func (s *Sealer) consider() {
 	if h.replica.Leading() {
 		s.propose(c, endorsers)
 	}
-}
-
-func (s *Sealer) shownCertificates() []wire.Prepared {
-	if s.open.draft == nil {
-		return nil
-	}
-	return s.open.draft.Prepared
 }
 
 // currentHeader returns the header of this view, if it is known, and whether a quorum has prepared it.
