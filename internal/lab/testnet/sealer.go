@@ -32,11 +32,12 @@ func (n *Network) Sealer() *Sealer {
 type Content struct {
 	// Bundles go to the committees that own them, in the first round. So their order is kept only
 	// within a committee: seal a generation's Swap in an earlier block than its other bundles.
-	Bundles []*ledger.Bundle
-	Nonces  []ledger.Nonce // go to the first slot
-	Rounds  uint64         // 1 if zero; cut short at the horizon, or at the epoch's end
-	Fenced  []int          // committees whose slots are fenced; their bundles are dropped
-	Passed  []int          // committees whose slots are passed; likewise
+	Bundles  []*ledger.Bundle
+	Nonces   []ledger.Nonce // go to the first slot
+	Rounds   uint64         // 1 if zero; cut short at the horizon, or at the epoch's end
+	Fenced   []int          // committees whose slots are fenced; their bundles are dropped
+	Withheld []int          // a committee whose one slot is withheld; likewise
+	Passed   []int          // committees whose slots are passed; likewise
 }
 
 // Seal logs bundles in a block of one round.
@@ -93,6 +94,9 @@ func (s *Sealer) Execute(content Content) *proof.Block {
 			closing := proof.Closing{Round: round, Committee: uint16(c), State: proof.Fenced}
 			switch {
 			case slices.Contains(content.Passed, c):
+			case slices.Contains(content.Withheld, c):
+				closing.State = proof.Withheld
+				fallthrough
 			case slices.Contains(content.Fenced, c):
 				closings, batches = append(closings, closing), append(batches, nil)
 			default:

@@ -1,0 +1,387 @@
+package validator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// These tests are about a validator's prepare vote on a header, which is also its committee's commit vote.
+
+// voter returns a member of committee 0 of three, and a block that is due and whose batches it holds.
+func voter(t *testing.T, content testnet.Content) (*trial, *proof.Block) {
+	fleet := newFleet(3, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	block := fleet.Execute(content)
+	s.offer(block)
+	s.run(time.Unix(0, block.Header.Time).Sub(s.now))
+	return s, block
+}
+
+func (s *trial) preparedHeader() bool { return s.vote(proof.Fleet, proof.Prepare) != nil }
+
+func TestAVoteOnAHeaderCommitsItsCommitteesSlot(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		s, block := voter(t, testnet.Content{})
+		own := block.Slots[0].Prepared(0)
+		s.certify(own)
+		if s.run(0); s.voted(proof.Commit) || len(s.disk.Promises(own.Instance).Prepared) > 0 {
+			t.Fatal("it has committed the slot before any header")
+		}
+		s.checks.claims = 0
+		s.hear(s.draft(block))
+		s.run(0)
+		if vote := s.vote(proof.Fleet, proof.Prepare); vote == nil || vote.Statement != block.Header.Statement(proof.Prepare, 0) {
+			t.Fatalf("its vote is %+v", vote)
+		}
+		if s.checks.claims > 0 {
+			t.Errorf("it checked %d certificates of other committees", s.checks.claims)
+		}
+		if restart {
+			s.resume()
+		}
+		s.certify(proof.Statement{Instance: own.Instance, Phase: proof.Complaint, View: 1})
+		s.run(0)
+		if report := s.vote(0, proof.Report); report == nil || len(report.Prepared) != 1 || report.Prepared[0].Statement != own {
+			t.Errorf("its report to its committee's next leader is %+v (restart: %t)", report, restart)
+		}
+	}
+}
+
+// The header has a whole window of the committee's slots. Each case is about one of them.
+func TestAHeaderNeedsTheCertificateOfEachOwnSlot(t *testing.T) {
+	for name, c := range map[string]struct {
+		show  func(s *trial, named proof.Statement) *proof.Certificate
+		votes bool
+	}{
+		"the true one": {func(s *trial, named proof.Statement) *proof.Certificate { return s.signed(named) }, true},
+		"a forged one, after the true": {func(s *trial, named proof.Statement) *proof.Certificate {
+			s.certify(named)
+			return forged(s.signed(named))
+		}, true},
+		"none":         {show: func(*trial, proof.Statement) *proof.Certificate { return new(proof.Certificate) }},
+		"a forged one": {show: func(s *trial, named proof.Statement) *proof.Certificate { return forged(s.signed(named)) }},
+		"one that is a vote short": {show: func(s *trial, named proof.Statement) *proof.Certificate {
+			return s.signed(named, s.others(0)[:2]...)
+		}},
+		"that of the same batch in a later view": {show: func(s *trial, named proof.Statement) *proof.Certificate {
+			named.View++
+			s.certify(named)
+			return s.signed(named)
+		}},
+		"that of another batch": {show: func(s *trial, named proof.Statement) *proof.Certificate {
+			named.Digest[0]++
+			s.certify(named)
+			return s.signed(named)
+		}},
+	} {
+		for _, last := range []bool{false, true} {
+			fleet := newFleet(2, 4)
+			s := voting(t, fleet, follower(fleet, 0))
+			block := fleet.Execute(testnet.Content{Rounds: s.params.Window, Passed: []int{1}})
+			s.offer(block)
+			s.run(time.Unix(0, block.Header.Time).Sub(s.now))
+			leader, draft := s.draft(block)
+			shown := &draft.Prepared[0]
+			if last {
+				shown = &draft.Prepared[len(draft.Prepared)-1]
+			}
+			shown.Certificate = *c.show(s, shown.Statement)
+			s.hear(leader, draft)
+			s.run(s.timing().Fetch)
+			committed := s.disk.Promises(s.instance(0)).Prepared
+			if s.preparedHeader() != c.votes || len(committed) != 0 && !c.votes || len(committed) != len(block.Slots) && c.votes {
+				t.Errorf("shown %s, it voted: %t, and committed %d slots", name, s.preparedHeader(), len(committed))
+			}
+			group := proof.Group{Roster: s.state.Roster(), Members: s.members(0)}
+			for _, certificate := range committed {
+				if err := group.Verify(s.checks, certificate, group.Quorum()); err != nil {
+					t.Errorf("shown %s, it would report a false certificate: %v", name, err)
+				}
+			}
+		}
+	}
+}
+
+// Whoever passes a draft on can change the certificates in it. Every message that comes meanwhile causes a step.
+func TestAForgedCertificateInADraftIsCheckedOnce(t *testing.T) {
+	s, block := voter(t, testnet.Content{})
+	leader, draft := s.drafted(block.Header, block.Closings(), forged(s.signed(block.Slots[0].Prepared(0))))
+	for range 50 {
+		s.hear(leader, draft)
+		s.hear(s.others(0)[0], draft)
+		s.run(0)
+	}
+	if s.checks.claims > 2 {
+		t.Errorf("it cost %d checks", s.checks.claims)
+	}
+}
+
+// The committee's leader shows its certificate to the seal's leader alone, and the row's aggregator takes it out of the
+// draft. Two liars would thus cost the fleet a second try.
+func TestTheLeaderCanShowACertificateThatAnAggregatorHid(t *testing.T) {
+	s, block := voter(t, testnet.Content{})
+	leader, stripped := s.drafted(block.Header, block.Closings())
+	s.hear(except(s.others(0), leader)[0], stripped)
+	s.run(0)
+	s.hear(s.draft(block))
+	if s.run(0); !s.preparedHeader() {
+		t.Error("it has not voted")
+	}
+}
+
+// A liar may have shown the complaints to a few members only, leaving enough to prepare and too few to commit.
+func TestAMemberThatHasLeftAViewRefusesItsSlotAndSaysWhy(t *testing.T) {
+	s, block := voter(t, testnet.Content{})
+	s.certify(block.Slots[0].Prepared(0))
+	s.certify(proof.Statement{Instance: s.instance(0), Phase: proof.Complaint, View: 1})
+	s.run(0)
+	s.hear(s.draft(block))
+	s.run(s.timing().Fetch)
+	told := slices.DeleteFunc(sentOf[*wire.Certified](s), func(m *wire.Certified) bool { return m.Phase != proof.Complaint })
+	if s.preparedHeader() || len(told) != len(s.others(0)) {
+		t.Errorf("it voted: %t, and told %d members of its view", s.preparedHeader(), len(told))
+	}
+}
+
+func TestAHeaderCannotTakeAMemberBackToALowerView(t *testing.T) {
+	for views, votes := range map[[2]uint32]bool{{0, 1}: true, {1, 0}: false} {
+		s, block := voter(t, testnet.Content{Rounds: 2, Passed: []int{1, 2}})
+		block = s.rewritten(block, func(_ *proof.Header, closings proof.Closings) {
+			closings[0].View, closings[1].View = views[0], views[1]
+		})
+		s.hear(s.draft(block))
+		if s.run(0); s.preparedHeader() != votes || (s.Status().CommitteeView == 1) != votes {
+			t.Errorf("with slots of views %v, it voted: %t, and is in view %d", views, s.preparedHeader(), s.Status().CommitteeView)
+		}
+	}
+}
+
+// endorsementOnDisk reports whether a restart would find a header's endorsement.
+func (s *trial) endorsementOnDisk(h *proof.Header) bool {
+	return slices.ContainsFunc(s.disk.Records, func(record wal.Record) bool {
+		c, isCandidate := record.(*wal.Candidate)
+		return isCandidate && h.EndorsedBy(c.Endorsement)
+	})
+}
+
+// plain returns a prepare statement that commits no committee's slot.
+func plain(h *proof.Header, view uint32) proof.Statement {
+	statement := h.Statement(proof.Prepare, view)
+	statement.Endorsers = 0
+	return statement
+}
+
+// Its committee has left the slot's view, or died. Only a liar's report shows the endorsement.
+func TestALockedHeaderIsPreparedAgainWithoutItsCommittees(t *testing.T) {
+	for _, preparedBefore := range []bool{false, true} {
+		s, block := voter(t, testnet.Content{})
+		h := &block.Header
+		if preparedBefore {
+			s.hear(s.draft(block))
+			s.run(0)
+		}
+		s.enterView(0, 1)
+		s.enterView(proof.Fleet, 2, s.signed(h.Statement(proof.Prepare, 0)))
+		s.hear(s.draft(block))
+		s.run(0)
+		if vote := s.vote(proof.Fleet, proof.Prepare); vote == nil || vote.Statement != plain(h, 2) || !s.endorsementOnDisk(h) {
+			t.Fatalf("its vote is %+v, and it has the endorsement on disk: %t", vote, s.endorsementOnDisk(h))
+		}
+		s.certify(plain(h, 2))
+		s.run(0)
+		s.resume()
+		s.certify(h.Statement(proof.Commit, 2))
+		s.run(0)
+		if s.state.HeadHash() != h.Hash() || s.state.Head().Verify(s.checks, s.state.Roster()) != nil {
+			t.Error("after a blackout, it cannot complete the block")
+		}
+	}
+}
+
+// The certificate that calls for the header commits no slot, so the endorsement must come from a peer.
+func TestNoHeaderIsPreparedAgainOrCommittedWithoutItsEndorsement(t *testing.T) {
+	for call, vouch := range map[string]func(s *trial, h *proof.Header){
+		"a lock":                func(s *trial, h *proof.Header) { s.enterView(proof.Fleet, 4, s.signed(plain(h, 2))) },
+		"a prepare certificate": func(s *trial, h *proof.Header) { s.enterView(proof.Fleet, 4); s.certify(plain(h, 4)) },
+		"a seal":                func(s *trial, h *proof.Header) { s.certify(h.Statement(proof.Commit, 4)) },
+	} {
+		s, block := voter(t, testnet.Content{})
+		h, height, peers := &block.Header, s.state.Height(), except(s.others(proof.Fleet), s.state.Epoch().SealLeaderAfter(2))
+		vouch(s, h)
+		s.run(0)
+		s.hear(s.draft(block))
+		acted := func() bool {
+			s.run(0)
+			return s.preparedHeader() || s.vote(proof.Fleet, proof.Commit) != nil || s.state.Height() > height
+		}
+		good := h.Statement(proof.Prepare, 0)
+		another := good
+		another.Digest[0]++
+		for i, endorsement := range []*proof.Certificate{
+			nil, s.signed(plain(h, 2)), s.signed(another), forged(s.signed(good)),
+			s.signed(good, except(s.state.Roster().Fleet, s.members(2)[:2]...)...), s.signed(good),
+		} {
+			if acted() || len(sentOf[*wire.Want](s)) == 0 {
+				t.Fatalf("on %s, it acted before answer %d, or has not asked", call, i)
+			}
+			s.hear(peers[i], &wire.Found{Candidate: &wire.Candidate{Header: *h, Closings: block.Closings(), Endorsement: endorsement}})
+		}
+		if !acted() || s.state.Height() == height && !s.endorsementOnDisk(h) {
+			t.Errorf("on %s, it made no use of the true endorsement", call)
+		}
+	}
+}
+
+// Its own committee's slot may be all that kept it from preparing the header.
+func TestAValidatorThatCouldNotEndorseStillCommits(t *testing.T) {
+	s, block := voter(t, testnet.Content{})
+	s.hear(s.drafted(block.Header, block.Closings()))
+	s.certify(block.Header.Statement(proof.Prepare, 0))
+	if s.run(0); s.preparedHeader() || s.vote(proof.Fleet, proof.Commit) == nil || !s.endorsementOnDisk(&block.Header) {
+		t.Error("it has prepared, or not committed, or lacks the endorsement")
+	}
+}
+
+func TestAHeaderMustBeOfThePresent(t *testing.T) {
+	const little = 10 * time.Millisecond
+	skew := DefaultTiming(newFleet(1, 4).State.Params().Round).Skew
+	for off, votes := range map[time.Duration]bool{
+		little - skew: true, skew - little: true, -little - skew: false, skew + little: false, 1000 * time.Hour: false,
+	} {
+		for _, locked := range []bool{false, true} {
+			s, block := voter(t, testnet.Content{})
+			s.run(max(-off, 0))
+			block = s.rewritten(block, func(h *proof.Header, _ proof.Closings) { h.Time = s.now.Add(off).UnixNano() })
+			if locked {
+				s.enterView(proof.Fleet, 2, s.signed(block.Header.Statement(proof.Prepare, 0)))
+			}
+			s.hear(s.draft(block))
+			if s.run(0); s.preparedHeader() != (votes || locked) {
+				t.Errorf("with a time that is %v off, it voted: %t (locked: %t)", off, s.preparedHeader(), locked)
+			}
+			if moved := s.pace.Now().Sub(s.now); !votes && moved != 0 {
+				t.Errorf("a time that is %v off moved its rounds by %v", off, moved)
+			}
+		}
+	}
+}
+
+func TestAFalseHeaderGetsAComplaintAndNoVote(t *testing.T) {
+	for name, spoil := range map[string]func(s *trial, h *proof.Header){
+		"proposer": func(s *trial, h *proof.Header) {
+			next := s.state.Epoch().SealLeaderAfter(1)
+			*h = s.rewritten(s.fleet.Execute(testnet.Content{}), func(h *proof.Header, _ proof.Closings) { h.Proposer = next }).Header
+		},
+		"set of endorsers":   func(_ *trial, h *proof.Header) { h.Endorsers &^= 2 },
+		"set of the stalled": func(_ *trial, h *proof.Header) { h.Stalled = 1 },
+		"schedule":           func(_ *trial, h *proof.Header) { h.Schedule[0]++ },
+		"position":           func(_ *trial, h *proof.Header) { h.Position++ },
+		"round":              func(_ *trial, h *proof.Header) { h.Round += 1e9 },
+	} {
+		s, block := voter(t, testnet.Content{})
+		spoilt := *block
+		spoil(s, &spoilt.Header)
+		s.hear(s.draft(&spoilt))
+		s.run(0)
+		if s.preparedHeader() || s.vote(proof.Fleet, proof.Complaint) == nil || len(s.disk.Promises(s.instance(0)).Prepared) > 0 {
+			t.Errorf("with a false %s, it voted or committed a slot, or has not complained", name)
+		}
+	}
+}
+
+func TestAnEpochsFirstHeaderNeedsItsProposersReveal(t *testing.T) {
+	for _, forge := range []bool{false, true} {
+		fleet := newFleet(3, 4, inEpochsOf(20))
+		s := voting(t, fleet, except(fleet.Network.Roster.Fleet, fleet.State.Epoch().Plan.Succession[:3]...)[0])
+		s.sealed(idle(fleet, s.params.Window))
+		block := s.rewritten(fleet.Execute(idle(fleet, 1)), func(h *proof.Header, _ proof.Closings) {
+			if forge {
+				h.Reveal[0]++
+			}
+		})
+		s.hear(s.draft(block))
+		if s.run(0); s.plan().Epoch != 1 || s.preparedHeader() == forge {
+			t.Errorf("in epoch %d it voted: %t (forged: %t)", s.plan().Epoch, s.preparedHeader(), forge)
+		}
+	}
+}
+
+func TestOneHeaderForEachViewAcrossARestart(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		s, block := voter(t, testnet.Content{})
+		s.hear(s.draft(block))
+		if s.run(0); restart {
+			s.resume()
+		}
+		s.sent = nil
+		s.hear(s.draft(s.rewritten(block, func(h *proof.Header, _ proof.Closings) { h.Time = s.now.UnixNano() + 1 })))
+		s.run(0)
+		if vote := s.vote(proof.Fleet, proof.Prepare); vote != nil && vote.Digest != block.Header.Hash() {
+			t.Errorf("it voted for both (restart: %t)", restart)
+		}
+		if restart {
+			continue
+		}
+		if len(s.evidence) != 1 || s.vote(proof.Fleet, proof.Complaint) == nil {
+			t.Fatalf("it has %d proofs, or has not complained", len(s.evidence))
+		}
+		if _, err := s.evidence[0].Verify(s.state.Roster()); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// Otherwise a liar that stalls after each prepare phase would lead every height.
+func TestADeposedLeaderDoesNotKeepTheSealByItsLockedHeader(t *testing.T) {
+	for view, keeps := range map[uint32]bool{1: true, 2: false} {
+		s, block := voter(t, testnet.Content{})
+		s.enterView(proof.Fleet, view, s.signed(block.Header.Statement(proof.Prepare, 0)))
+		s.hear(s.draft(block))
+		s.seal(&block.Header)
+		s.hear(s.draft(s.fleet.Execute(idle(s.fleet, 1))))
+		if s.run(0); s.preparedHeader() != keeps || (s.vote(proof.Fleet, proof.Complaint) == nil) != keeps {
+			t.Errorf("after a seal in view %d, it voted for the same leader: %t", view, s.preparedHeader())
+		}
+	}
+}
+
+// To censor a bundle, the seal's leader must leave out every committee that could stand in for it.
+func TestALeaderThatLeavesOutBatchesIsDeposed(t *testing.T) {
+	for name, c := range map[string]struct {
+		content testnet.Content
+		benched bool
+		held    bool
+		blamed  bool
+	}{
+		"fenced":                       {content: testnet.Content{Fenced: []int{1, 3}}, held: true, blamed: true},
+		"passed":                       {content: testnet.Content{Passed: []int{1, 3}}, held: true, blamed: true},
+		"fenced, with another benched": {content: testnet.Content{Fenced: []int{1, 2, 3}}, benched: true, held: true, blamed: true},
+		"fenced, and never sent":       {content: testnet.Content{Fenced: []int{1, 3}}},
+		"fenced, but for a stand-in":   {content: testnet.Content{Fenced: []int{1}}, held: true},
+		"left out only where benched":  {content: testnet.Content{Fenced: []int{1, 2}}, benched: true, held: true},
+	} {
+		fleet := newFleet(4, 4, inWavesOf(2), func(g *ledger.Genesis) { g.Params.Window = 40 })
+		w := fleet.Writer(0)
+		s := voting(t, fleet, follower(fleet, 0))
+		if c.benched {
+			s.sealed(testnet.Content{Rounds: 2, Withheld: []int{2}})
+		}
+		c.content.Rounds = 2
+		for range 12 {
+			for committee := 1; committee < 4 && c.held; committee++ {
+				s.hear(s.proposal(s.batch(committee, owned(fleet, w, committee, 1)), 0))
+			}
+			s.sealed(c.content)
+		}
+		if blamed := s.vote(proof.Fleet, proof.Complaint) != nil; blamed != c.blamed {
+			t.Errorf("with slots %s, it complains: %t", name, blamed)
+		}
+	}
+}

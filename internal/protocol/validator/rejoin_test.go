@@ -1,0 +1,112 @@
+package validator
+
+import (
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Complaints and reports are not saved as prepares and commits are. After a blackout, a liar that
+// could pass them off as forgotten votes would keep the fleet from ever resuming.
+func TestOnlyForgottenVotesShowAWriteAheadLogToBeOld(t *testing.T) {
+	for phase, old := range map[proof.Phase]bool{proof.Prepare: true, proof.Commit: true, proof.Complaint: false, proof.Report: false} {
+		s := restarted(t, newFleet(1, 4), 0)
+		shown := s.signed(proof.Statement{Instance: s.instance(proof.Fleet), Phase: phase, View: 2, Sequence: 2})
+		s.hear(1, &wire.Status{Nonce: s.config.Nonce, Head: s.state.Head(), Prepared: shown})
+		s.hear(2, &wire.Status{Nonce: s.config.Nonce, Head: s.state.Head()})
+		if s.run(2 * s.timing().Resume); s.Status().Current == old {
+			t.Errorf("after a certificate of phase %d, it resumed: %t", phase, s.Status().Current)
+		}
+	}
+}
+
+func wiped(t *testing.T, fleet *testnet.Sealer, self ledger.ValidatorID) *trial {
+	s := restarted(t, fleet, self)
+	s.disk.Floor = nil
+	s.start()
+	return s
+}
+
+func TestAWipedValidatorRejoinsOnlyOnItsOwnNonce(t *testing.T) {
+	for _, inHeader := range []bool{false, true} {
+		fleet := newFleet(2, 4)
+		s := wiped(t, fleet, follower(fleet, 0))
+		for _, id := range s.others(proof.Fleet) {
+			s.hear(id, &wire.Status{Nonce: s.config.Nonce, Head: s.state.Head()})
+		}
+		s.run(2 * s.timing().Resume)
+		earlier := s.config.Nonce
+		earlier[0]--
+		for _, nonce := range []ledger.Nonce{{9}, earlier, s.config.Nonce} {
+			if s.Status().Current {
+				t.Fatalf("it rejoined before nonce %x was sealed (in a header: %t)", nonce, inHeader)
+			}
+			if !inHeader {
+				s.sealed(testnet.Content{Nonces: []ledger.Nonce{nonce}})
+				continue
+			}
+			block := s.rewritten(fleet.Execute(idle(fleet, 1)), func(h *proof.Header, _ proof.Closings) { h.Hailed = h.Hailed.With(nonce) })
+			s.hear(s.draft(block))
+			s.seal(&block.Header)
+		}
+		if !s.Status().Current {
+			t.Errorf("it has not rejoined (in a header: %t)", inHeader)
+		}
+	}
+}
+
+// In an earlier life it may have prepared or committed any slot in the window, even one of the next epoch.
+func TestARejoinedValidatorEndorsesNothingUntilItsWindowIsSealed(t *testing.T) {
+	for _, epoch := range []uint64{3000, 6} {
+		for _, ownSlot := range []bool{false, true} {
+			fleet := newFleet(2, 7, inEpochsOf(epoch))
+			order := fleet.State.Epoch().Plan.Succession
+			s := wiped(t, fleet, order[len(order)-1])
+			free := s.round() + s.params.Window
+			s.sealed(testnet.Content{Nonces: []ledger.Nonce{s.config.Nonce}})
+			for s.round() <= free {
+				content := testnet.Content{Passed: []int{s.committee()}}
+				if ownSlot {
+					content.Passed = nil
+				}
+				block, allowed := fleet.Execute(content), s.round() >= free
+				s.run(s.params.Round)
+				s.sent = nil
+				s.offer(block)
+				s.hear(s.draft(block))
+				s.run(0)
+				if s.preparedHeader() != (allowed || !ownSlot) || !allowed && len(s.disk.Promises(s.instance(s.committee())).Accepted) > 0 {
+					t.Fatalf("in round %d of %d it voted on the header: %t (own slot: %t)", s.round()+1, free, s.preparedHeader(), ownSlot)
+				}
+				s.seal(&block.Header)
+			}
+		}
+	}
+}
+
+// Liars ask first, and change their nonces while each header is being sealed, so that none is ever settled.
+func TestLiarsCannotKeepTheirPlacesAmongRejoiners(t *testing.T) {
+	fleet := newFleet(8, 30)
+	s := voting(t, fleet, fleet.State.Epoch().SealLeader)
+	others := s.others(proof.Fleet)
+	lie := func(turn byte) {
+		for i, liar := range others[1:][:ledger.Faults(len(others))] {
+			s.hear(liar, &wire.RejoinRequest{Nonce: ledger.Nonce{byte(i), turn, 7}})
+		}
+	}
+	honest := ledger.Nonce{3: 1}
+	lie(0)
+	for turn := range byte(3) {
+		s.hear(others[0], &wire.RejoinRequest{Nonce: honest})
+		h := &s.ownDraft().Header
+		if h.Hailed.Has(honest) {
+			return
+		}
+		lie(turn + 1)
+		s.seal(h)
+	}
+	t.Error("the honest nonce is in none of three headers")
+}
