@@ -23,6 +23,7 @@ type command struct {
 	MaxFailures int    `help:"Stop after this many." default:"20"`
 	Trace       bool   `help:"Show the first seed's faults, events, blocks and final statuses."`
 	Messages    bool   `help:"Like --trace, with every message too."`
+	Digests     bool   `help:"Print a hash of each seed's whole trace, to show that a change alters no run."`
 }
 
 func main() {
@@ -49,6 +50,8 @@ func (c *command) Run() error {
 	run := c.sweep
 	if c.Trace || c.Messages {
 		run = c.trace
+	} else if c.Digests {
+		run = c.digest
 	}
 	if !run(scenario) {
 		os.Exit(1)
