@@ -178,8 +178,8 @@ func RunTree(runs [][]byte) canon.Tree {
 	return canon.NewTree(leaves)
 }
 
-// Pen signs the bundles of one generation.
-type Pen struct {
+// BundleSigner signs the bundles of one generation.
+type BundleSigner struct {
 	network canon.Hash
 	key     *keys.Private
 	label   Label
@@ -187,25 +187,31 @@ type Pen struct {
 
 // NewGeneration grants a generation to the fresh key writer. Logging the returned bundle makes that key
 // the processor's one writer, provided that the generation before it is still the current one.
-func NewGeneration(network canon.Hash, p ProcessorID, generation uint64, longTerm, writer *keys.Private) (*Pen, *Bundle) {
+func NewGeneration(network canon.Hash, p ProcessorID, generation uint64, longTerm, writer *keys.Private) (*BundleSigner, *Bundle) {
 	label := Label{ID: BundleID{Processor: p, Generation: generation}, Writer: writer.Public()}
 	label.Grant = longTerm.Sign(grantHash(network, label.ID, label.Writer))
-	pen := &Pen{network: network, key: writer, label: label}
-	swap, _ := pen.Sign(0, (&Entry{Kind: Generation}).Append(nil)) // that payload is well formed
-	return pen, swap
+	signer := &BundleSigner{network: network, key: writer, label: label}
+	swap, _ := signer.Sign(0, (&Entry{Kind: Generation}).Append(nil)) // that payload is well formed
+	return signer, swap
+}
+
+// ID returns the identity of the generation's bundle with a number.
+func (s *BundleSigner) ID(number uint64) BundleID {
+	id := s.label.ID
+	id.Number = number
+	return id
 }
 
 // Sign makes the bundle with the given number, from 1 up, out of entries encoded by Entry.Append.
-func (p *Pen) Sign(number uint64, payload []byte) (*Bundle, error) {
-	id := p.label.ID
-	id.Number = number
+func (s *BundleSigner) Sign(number uint64, payload []byte) (*Bundle, error) {
+	id := s.ID(number)
 	form, err := survey(id, payload)
 	if err != nil {
 		return nil, err
 	}
-	b := &Bundle{Label: p.label, Payload: payload, entriesWork: form.work}
+	b := &Bundle{Label: s.label, Payload: payload, entriesWork: form.work}
 	b.ID, b.Count, b.Root = id, uint16(form.count), RunTree(form.runs).Root()
-	b.Signature = p.key.Sign(b.signed(p.network).Message)
+	b.Signature = s.key.Sign(b.signed(s.network).Message)
 	return b, nil
 }
 

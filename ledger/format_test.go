@@ -69,18 +69,18 @@ func TestMalformedEntries(t *testing.T) {
 }
 
 func TestWhatAPenWillNotSign(t *testing.T) {
-	pen, one := testnet.New(testnet.Shape{}).Writer(0, 1).Pen, payment.Append(nil)
+	signer, one := testnet.New(testnet.Shape{}).Writer(0, 1).Signer, payment.Append(nil)
 	for name, payload := range map[string][]byte{
 		"nothing": nil, "half an entry": one[:20], "a swap": (&ledger.Entry{Kind: ledger.Generation}).Append(nil),
 		"a lapse":          (&ledger.Entry{Kind: ledger.Lapse, Resolves: 1}).Append(nil),
 		"too many entries": bytes.Repeat(one, ledger.MaxEntries+1),
 		"too many bytes":   bytes.Repeat((&ledger.Entry{Kind: ledger.Amend, Body: make([]byte, 50_000)}).Append(nil), 2),
 	} {
-		if _, err := pen.Sign(1, payload); err == nil {
+		if _, err := signer.Sign(1, payload); err == nil {
 			t.Errorf("signed %s", name)
 		}
 	}
-	if _, err := pen.Sign(0, one); err == nil {
+	if _, err := signer.Sign(0, one); err == nil {
 		t.Error("signed a transfer as bundle 0")
 	}
 }
@@ -148,7 +148,7 @@ func FuzzExecution(f *testing.F) {
 	f.Add((&ledger.Entry{Kind: ledger.Accept, Resolves: 2}).Append(payment.Append(hold.Append(nil))))
 	w := n.Writer(0, 1)
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		bundle, err := w.Pen.Sign(1, payload)
+		bundle, err := w.Signer.Sign(1, payload)
 		if err != nil {
 			return
 		}

@@ -92,9 +92,9 @@ func (s *siege) forge() {
 
 // stuff sends large bundles, which are cheap to refuse but must be decrypted and read first.
 func (s *siege) stuff() {
-	pen, _ := ledger.NewGeneration(s.roster.Network, 0, 1<<40, keys.Generate(), keys.Generate())
+	signer, _ := ledger.NewGeneration(s.roster.Network, 0, 1<<40, keys.Generate(), keys.Generate())
 	entry := testnet.Transfer(1, "0:1", "0:2", 1)
-	bundle, err := pen.Sign(1, bytes.Repeat(entry.Append(nil), 512))
+	bundle, err := signer.Sign(1, bytes.Repeat(entry.Append(nil), 512))
 	if err != nil {
 		s.t.Fatal(err)
 	}

@@ -162,7 +162,7 @@ func (n *Network) Approve(roster *ledger.Roster, key ledger.Key, a *ledger.Amend
 // Writer signs one generation's bundles.
 type Writer struct {
 	Processor ledger.ProcessorID
-	Pen       *ledger.Pen
+	Signer    *ledger.BundleSigner
 	Swap      *ledger.Bundle // starts the generation; it must be logged before the others
 	Next      uint64         // the number of the next bundle
 }
@@ -178,8 +178,8 @@ func (n *Network) Writer(p ledger.ProcessorID, generation uint64) *Writer {
 // WriterWith starts a generation that is granted by any key.
 func (n *Network) WriterWith(p ledger.ProcessorID, generation uint64, longTerm *keys.Private) *Writer {
 	_, key := n.Party(fmt.Sprintf("writer %d %d %x", p, generation, longTerm.Public()))
-	pen, swap := ledger.NewGeneration(n.Roster.Network, p, generation, longTerm, key)
-	return &Writer{Processor: p, Pen: pen, Swap: swap, Next: 1}
+	signer, swap := ledger.NewGeneration(n.Roster.Network, p, generation, longTerm, key)
+	return &Writer{Processor: p, Signer: signer, Swap: swap, Next: 1}
 }
 
 // Bundle signs entries as the next bundle.
@@ -189,7 +189,7 @@ func (w *Writer) Bundle(entries ...ledger.Entry) *ledger.Bundle {
 		must(entries[i].Check(w.Processor))
 		payload = entries[i].Append(payload)
 	}
-	bundle, err := w.Pen.Sign(w.Next, slices.Clip(payload))
+	bundle, err := w.Signer.Sign(w.Next, slices.Clip(payload))
 	must(err)
 	w.Next++
 	return bundle

@@ -1,79 +1,97 @@
 package writer
 
 import (
-	"errors"
+	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/keytable"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/logged"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/reads"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// DefaultMaxPending stands for a zero Config.MaxPending.
-const DefaultMaxPending = 1 << 20
+// These are defined where the parts can use them too.
+type (
+	// Config says whom a Writer acts for.
+	Config = env.Config
+	// Cursor is a place in the log from which following can resume.
+	Cursor = env.Cursor
+	// Effects is the work that inputs have left for the caller.
+	Effects = env.Effects
+	// Event is something that a Writer did or noticed.
+	Event = env.Event
+	// Status says how far an entry has come.
+	Status = env.Status
+	// Result is the answer for one key.
+	Result = env.Result
+	// Answer is the final result of one submitted entry.
+	Answer = env.Answer
+	// Reply ends a read.
+	Reply = env.Reply
+	// Balances are accounts as they stood at one position.
+	Balances = env.Balances
+	// News is one block's verified news for the processor.
+	News = env.News
+	// Index remembers the processor's logged keys.
+	Index = env.Index
+	// Record is what an Index holds for one key.
+	Record = env.Record
+	// Contents tells apart two entries with one key.
+	Contents = env.Contents
+	// MemoryIndex is an Index that takes about 80 bytes a key.
+	MemoryIndex = keytable.MemoryIndex
+)
 
-// Errors that a caller can act on.
+// The statuses.
+const (
+	Pending   = env.Pending
+	Committed = env.Committed
+	Conflict  = env.Conflict
+	Forgotten = env.Forgotten
+)
+
+// Bounds and defaults.
+const (
+	// DefaultMaxPending stands for a zero Config.MaxPending.
+	DefaultMaxPending = env.DefaultMaxPending
+	// MaxReads bounds the reads that are under way.
+	MaxReads = reads.Max
+	// KeyLead is how far ahead of the log's time a key may be dated, if there is a horizon.
+	KeyLead = logged.KeyLead
+	// MinHorizon leaves a key time to travel from the application to the Writer.
+	MinHorizon = time.Second
+)
+
+// Errors that a caller can act on. Package env says what each means.
 var (
-	// ErrInvalid refuses a request that no network could serve. Nothing was submitted.
-	ErrInvalid = errors.New("invalid request")
-	// ErrOverloaded refuses a request because too many are unanswered. Nothing was submitted.
-	ErrOverloaded = errors.New("too much work is pending")
-	// ErrNotFound says that a seal younger than the question holds no such key or position.
-	ErrNotFound = errors.New("not in the log")
-	// ErrForeignAccount refuses a read of another processor's account.
-	ErrForeignAccount = errors.New("the account is another processor's")
-	// ErrUnknownAccount says that an account has not been opened.
-	ErrUnknownAccount = errors.New("the account has not been opened")
-	// ErrForgotten says that a key is older than the horizon, so that it is not known whether it was logged.
-	ErrForgotten = errors.New("the key is older than the horizon")
-	// ErrUndatedKey and ErrFutureKey say why a client with a horizon has refused a request as ErrInvalid.
-	ErrUndatedKey = errors.New("with a horizon, a key must be a version 7 UUID")
-	ErrFutureKey  = errors.New("the key is dated in the future, so some clock is wrong")
-	// ErrWrongKey says that the log gives the processor a long-term key that the Writer does not hold.
-	ErrWrongKey = errors.New("the processor's long-term key is another")
-	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
-	ErrUnavailable = errors.New("no validator that was asked holds that part of the log")
+	ErrInvalid        = env.ErrInvalid
+	ErrOverloaded     = env.ErrOverloaded
+	ErrNotFound       = env.ErrNotFound
+	ErrForeignAccount = env.ErrForeignAccount
+	ErrUnknownAccount = env.ErrUnknownAccount
+	ErrForgotten      = env.ErrForgotten
+	ErrUndatedKey     = env.ErrUndatedKey
+	ErrFutureKey      = env.ErrFutureKey
+	ErrWrongKey       = env.ErrWrongKey
+	ErrUnavailable    = env.ErrUnavailable
 )
 
-// Config says whom a Writer acts for.
-type Config struct {
-	Founding  *ledger.Roster // as genesis gives it
-	Processor ledger.ProcessorID
-	Key       *keys.Private // the processor's long-term key; see also Writer.AddKey
-	Scheme    keys.Scheme
-	Index     Index
-	// Seed must be secret, and new at every start. Generation keys, nonces and choices derive from it.
-	Seed [32]byte
-	// MaxPending bounds the entries that are submitted and unanswered.
-	MaxPending int
-	// Accounts starts the mirror of the processor's accounts at once. Otherwise the first read of one does.
-	Accounts bool
-	// Feed, if not nil, asks for News of every block after that cursor, with the payments made to the
-	// processor. The zero cursor stands for genesis.
-	Feed *Cursor
-	// Horizon, if not zero, is how long after its date a key is still answered for. See horizon.go.
-	Horizon time.Duration
-	// FeedMaySkip lets a feed that is further behind than the horizon skip blocks. See News.Start.
-	FeedMaySkip bool
+// NewMemoryIndex returns an empty index. A secret salt keeps anyone from choosing keys that collide.
+func NewMemoryIndex(salt uint64) *MemoryIndex { return keytable.NewMemoryIndex(salt) }
+
+// Retention returns how much of the log must be remembered for a horizon. Zero means all of it, in both.
+func Retention(horizon time.Duration) time.Duration { return logged.Retention(horizon) }
+
+// CheckEntries reports why a processor could not submit the entries.
+func CheckEntries(processor ledger.ProcessorID, entries []ledger.Entry) error {
+	return pending.Check(processor, entries)
 }
 
-// Cursor is a place in the log from which following can resume. The zero value stands for genesis.
-type Cursor struct {
-	proof.Cursor
-	Position uint64     // the last in the whole log, at that height
-	Roster   canon.Hash // whose fleet seals the next block
-	Time     int64      // the header's, in Unix nanoseconds
-}
-
-// Code implements canon.Value.
-func (at *Cursor) Code(c *canon.Codec) {
-	at.Cursor.Code(c)
-	canon.U64(c, &at.Position)
-	at.Roster.Code(c)
-	canon.U64(c, &at.Time)
-}
+// CheckDates reports why a client with a horizon should refuse the entries at once.
+func CheckDates(entries []ledger.Entry, now time.Time) error { return pending.CheckDates(entries, now) }
 
 // State is what a Writer can do at present.
 type State uint8
@@ -103,96 +121,59 @@ type Progress struct {
 	Key        keys.Public `json:"key"`        // the processor's long-term key, at that height
 }
 
-// Status says how far an entry has come.
-type Status uint8
-
-// The statuses.
-const (
-	Pending   Status = iota // it is not known to be logged, and may yet be
-	Committed               // it holds a final position
-	Conflict                // its key is logged with other contents, or its chain has a key that is logged
-	Forgotten               // its key is older than the horizon: it may have been logged, and is not submitted
-)
-
-func (s Status) String() string {
-	return [...]string{"pending", "committed", "conflict", "forgotten"}[s]
+// Progress describes the Writer.
+func (w *Writer) Progress() Progress {
+	at := w.head.Cursor()
+	p := Progress{
+		Height: at.Height, Position: at.Position, Epoch: w.head.Header().Epoch, Generation: at.Tip.Generation,
+		Accounts: at.Tip.Accounts, Processors: len(w.head.Newest().Processors), Pending: w.pending.Len(), Key: at.Tip.Key,
+	}
+	if w.generation.Held() {
+		p.State = Writing
+	} else if w.head.Current() {
+		p.State = Standby
+	}
+	return p
 }
 
-// MarshalText implements encoding.TextMarshaler.
-func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
-
-// Result is the answer for one key. For a conflict, it describes the entry that holds the key, if any does.
-type Result struct {
-	Key       ledger.Key
-	Position  uint64
-	Time      int64  // of the log when the entry was executed, in Unix nanoseconds
-	Opened    uint32 // the new account's index, if the entry is a posted Open
-	Status    Status
-	Outcome   ledger.Outcome
-	Committee uint8 // that ordered the entry
+// Submit accepts all of the entries or none, and does not keep the slice. Each entry gets one Answer, however
+// long that takes. An entry that has been bundled cannot be called back, so a submission cannot be cancelled.
+func (w *Writer) Submit(request uint64, entries []ledger.Entry) error {
+	return w.pending.Submit(request, entries)
 }
 
-// Answer is the final result of one submitted entry: Committed, Conflict or Forgotten.
-type Answer struct {
-	Request uint64 // as given to Submit
-	Index   int    // among that request's entries
-	Result
+// NextBundle returns a time before which a caller loses little by holding submissions back.
+func (w *Writer) NextBundle() time.Time { return w.outbox.NextBundle() }
+
+// Abandon returns an Answer, in no particular order, for every entry that Step has not given one. Most are
+// Pending. The Writer must not be used again.
+func (w *Writer) Abandon() []Answer { return slices.Concat(w.env.Out.Answers, w.pending.Abandon()) }
+
+// Acquire takes the generation without waiting for work.
+func (w *Writer) Acquire() { w.generation.Acquire() }
+
+// AddKey gives the Writer another long-term key, which it uses if the log has a rotation to it.
+func (w *Writer) AddKey(key *keys.Private) { w.generation.AddKey(key) }
+
+// KeyBefore returns the long-term key that signs a rotation to next, or nil if the Writer does not have it.
+func (w *Writer) KeyBefore(next keys.Public) *keys.Private { return w.generation.KeyBefore(next) }
+
+// Lookup asks what became of a key: it is Committed, or Pending here, or ErrNotFound, or ErrForgotten. Like every
+// read, it ends with one Reply unless it is cancelled.
+func (w *Writer) Lookup(request uint64, key ledger.Key) { w.reads.Lookup(request, key) }
+
+// Receipt asks for the verified receipt of a position, whoever's entry holds it.
+func (w *Writer) Receipt(request, position uint64) { w.reads.Receipt(request, position) }
+
+// Balances asks for balances of the processor's own accounts, at one position. That is no lower than
+// minPosition, nor than any position that was reported before this call, nor than any that was committed
+// before the Writer started.
+func (w *Writer) Balances(request uint64, accounts []ledger.Account, minPosition uint64) {
+	w.reads.Balances(request, accounts, minPosition)
 }
 
-// Balances are accounts as they stood at one position.
-type Balances struct {
-	Position uint64
-	// These are in the order asked.
-	Amounts []int64 // what can be spent; -1 for an account that had not been opened
-	Held    []int64 // what open holds have set aside
-	Frozen  []bool
-}
+// Profile asks for the profile of one of the processor's own accounts.
+func (w *Writer) Profile(request uint64, account ledger.Account) { w.reads.Profile(request, account) }
 
-// Reply ends a read. Unless Err is set, it has the field that the read asked for.
-type Reply struct {
-	Request  uint64
-	Err      error
-	Result   Result
-	Entry    *ledger.Entry // with a lookup's Result, if the index has all of it
-	Balances Balances
-	Receipt  *proof.Receipt
-	Profile  []byte
-}
-
-// News is one block's verified news for the processor. The header and all under it are sealed, but in old
-// blocks Update.Seal itself may be unchecked, because a later seal vouches for them.
-type News struct {
-	Update *proof.Update
-	Cursor Cursor // after the block
-	// Start, if not nil, says that the feed has skipped the blocks up to that cursor, which this one follows.
-	Start *Cursor
-}
-
-// Each calls visit, in order of position, for each of the processor's own entries, whatever its kind and
-// outcome, and for each of its credits: the payments and holds that others made to it, their answers to its
-// holds, and the lapses of holds on either side. The value is reused.
-func (n *News) Each(visit func(*ledger.Logged)) { n.Update.EachWithCredits(visit) }
-
-// Effects is the work that inputs have left for the caller. Its slices are valid until the next Step.
-type Effects struct {
-	Send    []wire.Envelope
-	Answers []Answer
-	Replies []Reply
-	// News continues the feed, by ascending height and without gaps. If the feed's cursor turns out to
-	// be of another log, the feed starts again at height 1.
-	News []News
-	// Roster, if not nil, has come into force. It gives the validators' addresses.
-	Roster *ledger.Roster
-	// Neighbours, if not nil, replaces the set of validators to stay connected to.
-	Neighbours []ledger.ValidatorID
-	// Events are for logs and metrics.
-	Events []Event
-	// Fatal, if not nil, ends the Writer: its key is wrong, or its index could not even be emptied.
-	Fatal error
-}
-
-// Event is something that a Writer did or noticed. Kind is a short fixed name.
-type Event struct {
-	Kind   string
-	Detail string
-}
+// Cancel forgets a read.
+func (w *Writer) Cancel(request uint64) { w.reads.Cancel(request) }

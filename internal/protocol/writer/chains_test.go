@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -175,7 +176,7 @@ func TestEveryFieldTellsContentsApart(t *testing.T) {
 	}
 	seen := map[Contents]int{}
 	for i := range variants {
-		contents := contentsOf(&variants[i])
+		contents := env.ContentsOf(&variants[i])
 		if earlier, same := seen[contents]; same {
 			t.Errorf("%+v passes for %+v", variants[i], variants[earlier])
 		}

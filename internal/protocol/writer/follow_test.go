@@ -43,7 +43,7 @@ func TestLyingSourcesAreReplaced(t *testing.T) {
 			w := newWorld(t, testnet.Shape{})
 			u := w.start()
 			u.reach(Writing)
-			liars := u.sourceIDs()
+			liars := u.sources.IDs()
 			w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
 				if update, ok := m.(*wire.Update); ok && slices.Contains(liars, from) && !lie(w, &update.Update) {
 					return nil
@@ -52,7 +52,7 @@ func TestLyingSourcesAreReplaced(t *testing.T) {
 			}
 			u.commit(pay(1, 1))
 			u.lookup(2)
-			if w.run(3 * time.Second); u.source(liars[0]) != nil || u.source(liars[1]) != nil {
+			if w.run(3 * time.Second); u.follows(liars[0]) || u.follows(liars[1]) {
 				t.Error("a liar is still followed")
 			}
 			if got, want := u.Progress().Position, w.State.Books().Position; got != want {
@@ -83,7 +83,7 @@ func TestSlowSourcesGiveWayToQuickOnes(t *testing.T) {
 		w.delay[id] = time.Duration(6-id) * 25 * time.Millisecond
 	}
 	u := w.start()
-	w.until("it follows the two quickest", func() bool { return u.source(6) != nil && u.source(7) != nil })
+	w.until("it follows the two quickest", func() bool { return u.follows(6) && u.follows(7) })
 	dropped := u.events["source_dropped"]
 	if w.run(time.Minute); u.events["source_dropped"] != dropped {
 		t.Error("it left a quick source")
@@ -150,7 +150,7 @@ func TestFormerFleetCannotSeal(t *testing.T) {
 		}
 		return m
 	}
-	resumed := w.start(withIndex(u.config.Index))
+	resumed := w.start(withIndex(u.env.Config.Index))
 	if w.run(5 * time.Second); resumed.Progress().Position == 1000 || resumed.Progress().State != Learning {
 		t.Errorf("it got to %+v", resumed.Progress())
 	}
@@ -189,7 +189,7 @@ func TestAnyIndexIsSafe(t *testing.T) {
 			other := w.start(func(c *Config) { c.Processor, c.Key = 1, w.Network.Processors[1] })
 			other.reach(Standby)
 			w.stop(other)
-			return other.config.Index
+			return other.env.Config.Index
 		},
 	}
 	for name, index := range indexes {
@@ -200,7 +200,7 @@ func TestAnyIndexIsSafe(t *testing.T) {
 			w.stop(u)
 			first = append(first, w.start().commit(pay(2, 1))...)
 			w.run(10 * round)
-			again := w.start(withIndex(index(w, u.config.Index))).commit(pay(1, 1), pay(2, 1), pay(50, 1))
+			again := w.start(withIndex(index(w, u.env.Config.Index))).commit(pay(1, 1), pay(2, 1), pay(50, 1))
 			if !slices.Equal(again[:2], first) || again[2].Status != Committed {
 				t.Errorf("got %+v after %+v", again, first)
 			}
@@ -233,7 +233,7 @@ func TestLiarsCannotHaveAGoodIndexDiscarded(t *testing.T) {
 		}
 		return m
 	}
-	u = w.start(withIndex(u.config.Index))
+	u = w.start(withIndex(u.env.Config.Index))
 	w.until("it doubts its cursor", func() bool { return u.events["cursor_doubted"] > 0 })
 	w.tamper = nil
 	if u.commit(pay(1, 1), pay(2, 1)); u.events["index_discarded"] > 0 {
@@ -256,7 +256,7 @@ func TestFeedIsGaplessFromAnyCursor(t *testing.T) {
 		index       Index
 	}{
 		"from genesis":     {Cursor{}, Cursor{}, NewMemoryIndex(1)},
-		"behind the index": {u.news[5].Cursor, u.news[5].Cursor, u.config.Index},
+		"behind the index": {u.news[5].Cursor, u.news[5].Cursor, u.env.Config.Index},
 		"ahead of it":      {u.news[9].Cursor, u.news[9].Cursor, NewMemoryIndex(1)},
 		"of another log":   {otherLog(t, 3).Cursor(), Cursor{}, NewMemoryIndex(1)},
 	}
@@ -287,7 +287,7 @@ func TestSourcesThatDragTogetherAreFoundOut(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	u := w.start()
 	u.reach(Writing)
-	for _, id := range u.sourceIDs() {
+	for _, id := range u.sources.IDs() {
 		w.delay[id] = 3 * round
 	}
 	var took time.Duration

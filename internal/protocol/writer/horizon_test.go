@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/sources"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -23,7 +24,7 @@ func payDated(made time.Time, serial uint64) ledger.Entry {
 // settle waits for a submission's answers, of whatever status.
 func (u *user) settle(entries ...ledger.Entry) []Result {
 	results := u.submit(entries...)
-	u.world.until("every entry is answered", func() bool { return u.Progress().Pending == 0 && len(u.out.Answers) == 0 })
+	u.world.until("every entry is answered", func() bool { return u.Progress().Pending == 0 && len(u.env.Out.Answers) == 0 })
 	return results
 }
 
@@ -42,7 +43,7 @@ func TestNoKeyIsLoggedTwiceWhateverIsForgotten(t *testing.T) {
 			}
 			horizon := time.Duration(1+random.IntN(20)) * time.Second
 			u := w.start(withHorizon(horizon), withIndex(indexes[len(indexes)-1-random.IntN(min(2, len(indexes)))]))
-			u.now = w.now.Add(time.Duration(random.IntN(3)-1) * time.Minute)
+			u.env.Now = w.now.Add(time.Duration(random.IntN(3)-1) * time.Minute)
 			u.resume()
 			for range 4 {
 				old := sent
@@ -59,7 +60,7 @@ func TestNoKeyIsLoggedTwiceWhateverIsForgotten(t *testing.T) {
 					date, _ := r.Key.Date()
 					earlier, logged := first[r.Key]
 					switch {
-					case r.Status == Forgotten && date >= u.log.cursor.Time-int64(horizon):
+					case r.Status == Forgotten && date >= u.head.Cursor().Time-int64(horizon):
 						t.Fatalf("seed %d: a key within the horizon was forgotten", seed)
 					case r.Status == Forgotten:
 					case logged && earlier.Position != r.Position:
@@ -104,7 +105,7 @@ func TestWithAHorizonOnlyTheRecentLogIsRead(t *testing.T) {
 	w.run(5 * time.Minute)
 	recent := payDated(w.now, 2)
 	want := before.commit(recent)[0]
-	if index := before.config.Index; index.Cursor().Time-index.Floor().Time > int64(2*Retention(10*time.Second)+time.Second) {
+	if index := before.env.Config.Index; index.Cursor().Time-index.Floor().Time > int64(2*Retention(10*time.Second)+time.Second) {
 		t.Errorf("the index still reaches back to height %d", index.Floor().Height)
 	}
 	w.stop(before)
@@ -130,7 +131,7 @@ func TestWithAHorizonOnlyTheRecentLogIsRead(t *testing.T) {
 	if results[0].Status != Forgotten || results[1] != want {
 		t.Errorf("retries got %+v", results)
 	}
-	if needed := int(Retention(10*time.Second) / round); updates > sourceCount*needed*3/2 || u.events["false_answer"] != 2 {
+	if needed := int(Retention(10*time.Second) / round); updates > sources.Count*needed*3/2 || u.events["false_answer"] != 2 {
 		t.Errorf("it read %d updates, for %d blocks; its events were %v", updates, needed, u.events)
 	}
 	if first := u.news[0]; first.Start == nil || first.Start.Header != first.Update.Header.Previous || u.news[1].Start != nil {
@@ -146,7 +147,7 @@ func TestWithAHorizonOnlyTheRecentLogIsRead(t *testing.T) {
 	if whole := w.start(withHorizon(10*time.Second), feedFrom(Cursor{})); whole.settle(recent)[0] != want || whole.news[0].Cursor.Height != 1 {
 		t.Errorf("the feed began at height %d", whole.news[0].Cursor.Height)
 	}
-	if r := w.start(withIndex(u.config.Index)).commit(old)[0]; r.Position >= want.Position {
+	if r := w.start(withIndex(u.env.Config.Index)).commit(old)[0]; r.Position >= want.Position {
 		t.Errorf("without a horizon, the old key got %+v", r)
 	}
 }

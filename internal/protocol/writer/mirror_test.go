@@ -140,7 +140,7 @@ func TestALoadedMirrorAsksNobody(t *testing.T) {
 	u.reply(u.balances(0, "0:1"))
 	w.run(time.Second)
 	// From now on the first source leaves out the credits.
-	liar := u.sourceIDs()[0]
+	liar := u.sources.IDs()[0]
 	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
 		if update, ok := m.(*wire.Update); ok && from == liar {
 			update.Credits = nil

@@ -65,13 +65,13 @@ func TestLookupsShareNonces(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	u := w.start()
 	u.reach(Standby)
-	before := u.fresh.made
+	before := u.nonces.Next()
 	for key := range uint64(200) {
 		u.Lookup(u.request(), ledger.KeyOf(key))
 		w.tick()
 	}
-	if u.reply(u.requests); len(u.replies) != 200 || u.fresh.made-before > 11 {
-		t.Errorf("%d replies took %d nonces in five rounds", len(u.replies), u.fresh.made-before)
+	if u.reply(u.requests); len(u.replies) != 200 || u.nonces.Next()-before > 11 {
+		t.Errorf("%d replies took %d nonces in five rounds", len(u.replies), u.nonces.Next()-before)
 	}
 }
 

@@ -7,13 +7,16 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/generation"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/outbox"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/routes"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // promptly is the longest wait of an entry that misses no slot: it may come just too late for one, and the news of
 // the next takes a tick.
-const promptly = round + margin + unknownHop + 2*tick
+const promptly = round + routes.Margin + routes.UnknownHop + 2*tick
 
 // writing returns a writer that holds the generation in a long epoch, and has nothing in flight.
 func writing(t *testing.T, committees int) (*world, *user) {
@@ -82,7 +85,7 @@ func TestFullBundlesLeaveAtOnce(t *testing.T) {
 	for _, b := range u.submitted() {
 		left -= int(b.Count)
 	}
-	if size := len(results[:left]) * len(payments(0, 1)[0].Append(nil)); left == 0 || size >= usualPayload {
+	if size := len(results[:left]) * len(payments(0, 1)[0].Append(nil)); left == 0 || size >= outbox.UsualPayload {
 		t.Errorf("%d entries wait for the slot", left)
 	}
 	if took := w.await(results); took > round {
@@ -187,7 +190,7 @@ func TestCensoredBundleGoesToEveryMember(t *testing.T) {
 		}
 	}
 	sent := u.submitted()
-	if len(told) != 7 || len(sent) != alarmAfter+1+7 || len(slices.Compact(sent)) != 1 {
+	if len(told) != 7 || len(sent) != outbox.AlarmAfter+1+7 || len(slices.Compact(sent)) != 1 {
 		t.Errorf("it was sent %d times, to %d members, or not as the same bytes", len(sent), len(told))
 	}
 }
@@ -238,7 +241,7 @@ func TestNumbersStayWithinTheWindow(t *testing.T) {
 	u.submitted()
 	w.stalled = true
 	var entries []ledger.Entry
-	for key := range uint64(ledger.BundleWindow * 2 * usualPayload / ledger.MaxProfile * 5 / 4) {
+	for key := range uint64(ledger.BundleWindow * 2 * outbox.UsualPayload / ledger.MaxProfile * 5 / 4) {
 		entries = append(entries, ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(key), Body: make([]byte, ledger.MaxProfile)})
 	}
 	results := u.submit(entries...)
@@ -283,7 +286,7 @@ func TestASwapThatARotationVoidsIsSignedAgain(t *testing.T) {
 	u := w.start()
 	u.AddKey(next)
 	u.reach(Standby)
-	w.run(2 * tenure * round) // the rival has its turn
+	w.run(2 * generation.Tenure * round) // the rival has its turn
 	w.stalled = true
 	results := u.submit(pay(1, 1))
 	w.until("the swap is sent", func() bool { return len(w.booked) > 0 })

@@ -237,7 +237,7 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 	case *wire.Submit:
 		w.order(u, id, m)
 	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage:
-		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.config.Processor)}, m))
+		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, m))
 	case *wire.GetReceipt:
 		w.post(id, u, &wire.Receipt{Request: m.Request, Receipt: w.receipt(m.Position)})
 	}
@@ -285,7 +285,7 @@ func (w *world) feed(u *user, id ledger.ValidatorID) {
 		w.post(id, u, &wire.Routes{Height: w.State.Height(), Amendments: w.State.Roster().Amendments, Schedule: epoch.Schedule})
 	}
 	for end := min(w.State.Height(), s.From+20); s.From <= end; s.From++ {
-		w.post(id, u, &wire.Update{Update: *proof.NewProver(w.Blocks[s.From-1]).Update(u.config.Processor, s.Credits)})
+		w.post(id, u, &wire.Update{Update: *proof.NewProver(w.Blocks[s.From-1]).Update(u.env.Config.Processor, s.Credits)})
 	}
 }
 
@@ -386,3 +386,5 @@ func payments(firstKey uint64, count int) (entries []ledger.Entry) {
 }
 
 func withIndex(index Index) func(*Config) { return func(c *Config) { c.Index = index } }
+
+func (u *user) follows(id ledger.ValidatorID) bool { return slices.Contains(u.sources.IDs(), id) }

@@ -109,7 +109,7 @@ func (s *sender) cut() {
 	number, payload, askers := s.writer.Next, s.payload, s.askers
 	s.writer.Next, s.payload, s.askers = number+1, make([]byte, 0, len(payload)), make([]asker, 0, len(askers))
 	go func() {
-		bundle, err := s.writer.Pen.Sign(number, payload)
+		bundle, err := s.writer.Signer.Sign(number, payload)
 		if err != nil {
 			s.client.fail(fmt.Errorf("cutting a bundle: %w", err))
 			return

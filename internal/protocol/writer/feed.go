@@ -1,0 +1,48 @@
+package writer
+
+import (
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+)
+
+// feed is how far the caller has been given the processor's News. It does nothing unless Config.Feed is set.
+type feed struct {
+	env     *env.Env
+	cursor  Cursor // it may be from an earlier run, and so old or of another log
+	skipped bool   // the next News must say so
+}
+
+func newFeed(e *env.Env) feed {
+	if e.Config.Feed == nil {
+		return feed{env: e}
+	}
+	return feed{env: e, cursor: *e.Config.Feed}
+}
+
+// offer passes a block on, unless the caller has had it.
+func (f *feed) offer(n News) {
+	if f.env.Config.Feed == nil || n.Cursor.Height <= f.cursor.Height {
+		return
+	}
+	if f.skipped {
+		n.Start, f.skipped = new(f.cursor), false
+	}
+	f.cursor, f.env.Out.News = n.Cursor, append(f.env.Out.News, n)
+}
+
+// skipTo passes over the blocks up to a cursor, if the caller allows that.
+func (f *feed) skipTo(at Cursor) {
+	if f.env.Config.FeedMaySkip && f.cursor.Height < at.Height {
+		f.cursor, f.skipped = at, true
+	}
+}
+
+func (f *feed) rewind(to Cursor) {
+	f.cursor, f.skipped, f.env.Out.News = to, false, nil
+	f.env.Event("feed_rewound", "to height %d", to.Height)
+}
+
+// discard starts again at genesis, since the cursor has turned out to be of another log.
+func (f *feed) discard() {
+	f.env.Event("feed_restarted", "its header %d is of another log", f.cursor.Height)
+	f.cursor = Cursor{}
+}

@@ -1,0 +1,175 @@
+package env
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// DefaultMaxPending stands for a zero Config.MaxPending.
+const DefaultMaxPending = 1 << 20
+
+// Errors that a caller can act on.
+var (
+	// ErrInvalid refuses a request that no network could serve. Nothing was submitted.
+	ErrInvalid = errors.New("invalid request")
+	// ErrOverloaded refuses a request because too many are unanswered. Nothing was submitted.
+	ErrOverloaded = errors.New("too much work is pending")
+	// ErrNotFound says that a seal younger than the question holds no such key or position.
+	ErrNotFound = errors.New("not in the log")
+	// ErrForeignAccount refuses a read of another processor's account.
+	ErrForeignAccount = errors.New("the account is another processor's")
+	// ErrUnknownAccount says that an account has not been opened.
+	ErrUnknownAccount = errors.New("the account has not been opened")
+	// ErrForgotten says that a key is older than the horizon, so that it is not known whether it was logged.
+	ErrForgotten = errors.New("the key is older than the horizon")
+	// ErrUndatedKey and ErrFutureKey say why a client with a horizon has refused a request as ErrInvalid.
+	ErrUndatedKey = errors.New("with a horizon, a key must be a version 7 UUID")
+	ErrFutureKey  = errors.New("the key is dated in the future, so some clock is wrong")
+	// ErrWrongKey says that the log gives the processor a long-term key that the Writer does not hold.
+	ErrWrongKey = errors.New("the processor's long-term key is another")
+	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
+	ErrUnavailable = errors.New("no validator that was asked holds that part of the log")
+)
+
+// Config says whom a Writer acts for.
+type Config struct {
+	Founding  *ledger.Roster // as genesis gives it
+	Processor ledger.ProcessorID
+	Key       *keys.Private // the processor's long-term key; see also Writer.AddKey
+	Scheme    keys.Scheme
+	Index     Index
+	// Seed must be secret, and new at every start. Generation keys, nonces and choices derive from it.
+	Seed [32]byte
+	// MaxPending bounds the entries that are submitted and unanswered.
+	MaxPending int
+	// Accounts starts the mirror of the processor's accounts at once. Otherwise the first read of one does.
+	Accounts bool
+	// Feed, if not nil, asks for News of every block after that cursor, with the payments made to the
+	// processor. The zero cursor stands for genesis.
+	Feed *Cursor
+	// Horizon, if not zero, is how long after its date a key is still answered for. See package logged.
+	Horizon time.Duration
+	// FeedMaySkip lets a feed that is further behind than the horizon skip blocks. See News.Start.
+	FeedMaySkip bool
+}
+
+// Cursor is a place in the log from which following can resume. The zero value stands for genesis.
+type Cursor struct {
+	proof.Cursor
+	Position uint64     // the last in the whole log, at that height
+	Roster   canon.Hash // whose fleet seals the next block
+	Time     int64      // the header's, in Unix nanoseconds
+}
+
+// CursorAt completes the cursor after a header.
+func CursorAt(inner proof.Cursor, h *proof.Header) Cursor {
+	return Cursor{Cursor: inner, Position: h.Position, Roster: h.NextRoster, Time: h.Time}
+}
+
+// Code implements canon.Value.
+func (at *Cursor) Code(c *canon.Codec) {
+	at.Cursor.Code(c)
+	canon.U64(c, &at.Position)
+	at.Roster.Code(c)
+	canon.U64(c, &at.Time)
+}
+
+// Status says how far an entry has come.
+type Status uint8
+
+// The statuses.
+const (
+	Pending   Status = iota // it is not known to be logged, and may yet be
+	Committed               // it holds a final position
+	Conflict                // its key is logged with other contents, or its chain has a key that is logged
+	Forgotten               // its key is older than the horizon: it may have been logged, and is not submitted
+)
+
+func (s Status) String() string {
+	return [...]string{"pending", "committed", "conflict", "forgotten"}[s]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// Result is the answer for one key. For a conflict, it describes the entry that holds the key, if any does.
+type Result struct {
+	Key       ledger.Key
+	Position  uint64
+	Time      int64  // of the log when the entry was executed, in Unix nanoseconds
+	Opened    uint32 // the new account's index, if the entry is a posted Open
+	Status    Status
+	Outcome   ledger.Outcome
+	Committee uint8 // that ordered the entry
+}
+
+// Answer is the final result of one submitted entry: Committed, Conflict or Forgotten.
+type Answer struct {
+	Request uint64 // as given to Submit
+	Index   int    // among that request's entries
+	Result
+}
+
+// Balances are accounts as they stood at one position.
+type Balances struct {
+	Position uint64
+	// These are in the order asked.
+	Amounts []int64 // what can be spent; -1 for an account that had not been opened
+	Held    []int64 // what open holds have set aside
+	Frozen  []bool
+}
+
+// Reply ends a read. Unless Err is set, it has the field that the read asked for.
+type Reply struct {
+	Request  uint64
+	Err      error
+	Result   Result
+	Entry    *ledger.Entry // with a lookup's Result, if the index has all of it
+	Balances Balances
+	Receipt  *proof.Receipt
+	Profile  []byte
+}
+
+// News is one block's verified news for the processor. The header and all under it are sealed, but in old
+// blocks Update.Seal itself may be unchecked, because a later seal vouches for them.
+type News struct {
+	Update *proof.Update
+	Cursor Cursor // after the block
+	// Start, if not nil, says that the feed has skipped the blocks up to that cursor, which this one follows.
+	Start *Cursor
+}
+
+// Each calls visit, in order of position, for each of the processor's own entries, whatever its kind and
+// outcome, and for each of its credits: the payments and holds that others made to it, their answers to its
+// holds, and the lapses of holds on either side. The value is reused.
+func (n *News) Each(visit func(*ledger.Logged)) { n.Update.EachWithCredits(visit) }
+
+// Effects is the work that inputs have left for the caller. Its slices are valid until the next Step.
+type Effects struct {
+	Send    []wire.Envelope
+	Answers []Answer
+	Replies []Reply
+	// News continues the feed, by ascending height and without gaps. If the feed's cursor turns out to
+	// be of another log, the feed starts again at height 1.
+	News []News
+	// Roster, if not nil, has come into force. It gives the validators' addresses.
+	Roster *ledger.Roster
+	// Neighbours, if not nil, replaces the set of validators to stay connected to.
+	Neighbours []ledger.ValidatorID
+	// Events are for logs and metrics.
+	Events []Event
+	// Fatal, if not nil, ends the Writer: its key is wrong, or its index could not even be emptied.
+	Fatal error
+}
+
+// Event is something that a Writer did or noticed. Kind is a short fixed name.
+type Event struct {
+	Kind   string
+	Detail string
+}

@@ -1,0 +1,90 @@
+// Package env is what all parts of a Writer share: its configuration, the time, its randomness, and the effects
+// that the present Step has gathered. It also defines the types that package writer exports.
+package env
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Env is a part's only way to the outside.
+type Env struct {
+	Config Config
+	Params ledger.Params
+	// Unit measures all patience: a round, but not less than a wide-area network needs.
+	Unit   time.Duration
+	Random *rand.Rand
+	Now    time.Time
+	Out    Effects
+
+	secrets  *rand.ChaCha8
+	deadline time.Time
+	spare    []Answer // the buffer of the last Effects, for the next but one
+}
+
+// New returns the environment of a Writer that starts now.
+func New(now time.Time, config Config) *Env {
+	config.MaxPending = cmp.Or(config.MaxPending, DefaultMaxPending)
+	e := &Env{Config: config, Params: config.Founding.Genesis.Params, Now: now, secrets: rand.NewChaCha8(config.Seed)}
+	e.Unit = max(e.Params.Round, 200*time.Millisecond)
+	e.Random = rand.New(rand.NewChaCha8(e.Secret()))
+	return e
+}
+
+// BeginStep sets the time, and the deadline that holds unless some part asks for an earlier one.
+func (e *Env) BeginStep(now time.Time) { e.Now, e.deadline = now, now.Add(5*e.Unit) }
+
+// EndStep hands over the effects so far, and the time of the next Step.
+func (e *Env) EndStep() (Effects, time.Time) {
+	effects := e.Out
+	e.Out, e.spare = Effects{Answers: e.spare[:0]}, effects.Answers
+	return effects, e.deadline
+}
+
+// Await asks for a Step at time t. It returns true if there is no need, because t has come.
+func (e *Env) Await(t time.Time) (come bool) {
+	if !e.Now.Before(t) {
+		return true
+	}
+	if t.Before(e.deadline) {
+		e.deadline = t
+	}
+	return false
+}
+
+// WakeAfter asks for a Step when d has passed.
+func (e *Env) WakeAfter(d time.Duration) { e.Await(e.Now.Add(d)) }
+
+// LongestSilence is longer than even an idle network goes without a seal: two heartbeats and more.
+func (e *Env) LongestSilence() time.Duration { return 12 * e.Unit }
+
+// Send sends a message to a validator.
+func (e *Env) Send(to ledger.ValidatorID, m wire.Message) {
+	e.Out.Send = append(e.Out.Send, wire.Envelope{To: wire.ToValidator(to), Message: m})
+}
+
+// Event reports something for logs and metrics.
+func (e *Env) Event(kind, format string, args ...any) {
+	e.Out.Events = append(e.Out.Events, Event{kind, fmt.Sprintf(format, args...)})
+}
+
+// Secret returns bytes that nobody else can guess.
+func (e *Env) Secret() (secret [32]byte) {
+	_, _ = e.secrets.Read(secret[:]) // it cannot fail
+	return secret
+}
+
+// RoomFor makes room for n more elements in one step. Append grows a long slice by a quarter at a time, so
+// the first burst would copy it again and again, into fresh pages, while its answers wait.
+func RoomFor[T any](s []T, n int) []T {
+	if cap(s)-len(s) >= n {
+		return s
+	}
+	return slices.Grow(s, max(n, 2*cap(s)-len(s)))
+}

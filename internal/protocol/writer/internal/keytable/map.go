@@ -1,0 +1,96 @@
+package keytable
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Map holds a value for each pending key. Go's own map cannot be warmed, and its misses of the cache were half
+// of the busiest client's work (journal/against-cometbft.md).
+type Map[V any] struct {
+	salt  uint64 // secret, so that nobody can choose keys that collide
+	table table
+	slots []slot[V]
+	free  []uint32 // numbers of slots, from 1
+}
+
+type slot[V any] struct {
+	key   ledger.Key
+	value V
+}
+
+// NewMap returns an empty map, whose hash function depends on a secret seed.
+func NewMap[V any](seed [32]byte) Map[V] {
+	salt := canon.Sum("askers", seed[:])
+	return Map[V]{salt: binary.LittleEndian.Uint64(salt[:])}
+}
+
+func (m *Map[V]) tag(key ledger.Key) uint32 { return uint32(hashOf(key, m.salt)) }
+
+// Warm readies the cache for a use of the key.
+func (m *Map[V]) Warm(key ledger.Key) { m.table.warm(m.tag(key)) }
+
+// find returns the index of a key's cell, and the number of its slot, which is zero if it has none.
+func (m *Map[V]) find(key ledger.Key) (cell int, number uint32) {
+	t, tag := &m.table, m.tag(key)
+	for i := t.home(tag); t.used > 0 && t.cells[i] != 0; i = t.next(i) {
+		number := uint32(t.cells[i])
+		if uint32(t.cells[i]>>32) == tag && m.slots[number-1].key == key {
+			return i, number
+		}
+	}
+	return 0, 0
+}
+
+// Get returns a key's value.
+func (m *Map[V]) Get(key ledger.Key) (value V, found bool) {
+	_, number := m.find(key)
+	if number == 0 {
+		return value, false
+	}
+	return m.slots[number-1].value, true
+}
+
+// Add takes a key that is not there.
+func (m *Map[V]) Add(key ledger.Key, value V) {
+	if len(m.free) == 0 {
+		m.slots = append(env.RoomFor(m.slots, 1), slot[V]{})
+		m.free = append(m.free, uint32(len(m.slots)))
+	}
+	number := m.free[len(m.free)-1]
+	m.free, m.slots[number-1] = m.free[:len(m.free)-1], slot[V]{key, value}
+	if 2*m.table.used >= len(m.table.cells) {
+		m.table.grow(32)
+	}
+	m.table.insert(uint64(m.tag(key))<<32 | uint64(number))
+}
+
+// Remove deletes those of the keys that are there.
+func (m *Map[V]) Remove(keys []ledger.Key) {
+	for some := range slices.Chunk(keys, Stride) {
+		for _, key := range some {
+			m.Warm(key)
+		}
+		for _, key := range some {
+			cell, number := m.find(key)
+			if number > 0 {
+				m.table.remove(cell)
+				m.free = append(m.free, number)
+			}
+		}
+	}
+}
+
+// All yields every key with its value, in no particular order.
+func (m *Map[V]) All(yield func(ledger.Key, V) bool) {
+	for _, cell := range m.table.cells {
+		number := uint32(cell)
+		if number > 0 && !yield(m.slots[number-1].key, m.slots[number-1].value) {
+			return
+		}
+	}
+}

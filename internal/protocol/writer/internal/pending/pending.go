@@ -1,0 +1,214 @@
+// Package pending holds the entries that have been submitted and not answered, and gives each exactly one answer.
+// It is what keeps an idempotency key from being queued twice, or queued once it is logged.
+package pending
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/head"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/keytable"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/logged"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Set is what has been submitted and not answered.
+//
+// Each pending key has its first waiter's entry in the queue or in one unlogged bundle. While the generation is
+// held and the queue is checked, the converse holds too, and none of those keys is logged.
+type Set struct {
+	env  *env.Env
+	head *head.Head
+	keys *logged.Keys
+
+	first keytable.Map[Waiter]
+	// again has later waiters for a pending key. One with other contents also waits for the log: until then
+	// a rival writer might yet log its contents, and "conflict" would have been a lie.
+	again   map[ledger.Key][]Waiter
+	waiters int
+	// answered has keys that are still in first. Taking them out can wait until the answers have left.
+	answered []ledger.Key
+	// parked waits for a pending key, and released has seen it answered. See chains.go.
+	parked   map[ledger.Key][]parked
+	released []parked
+	early    early
+
+	queue     Entries
+	unchecked bool // the queue may have entries whose keys are logged
+}
+
+// New returns an empty Set.
+func New(e *env.Env, h *head.Head, keys *logged.Keys) *Set {
+	return &Set{
+		env: e, head: h, keys: keys, first: keytable.NewMap[Waiter](e.Config.Seed),
+		again: map[ledger.Key][]Waiter{}, parked: map[ledger.Key][]parked{},
+	}
+}
+
+// Check reports why a processor could not submit the entries.
+func Check(processor ledger.ProcessorID, entries []ledger.Entry) error {
+	for i := range entries {
+		if entries[i].Kind == ledger.Generation {
+			return fmt.Errorf("%w: entry %d: the client takes generations by itself", env.ErrInvalid, i)
+		}
+		if err := entries[i].Check(processor); err != nil {
+			return fmt.Errorf("%w: entry %d: %w", env.ErrInvalid, i, err)
+		}
+	}
+	return checkChains(entries)
+}
+
+// Len returns how many entries have no answer yet.
+func (s *Set) Len() int { return s.waiters + s.early.entries }
+
+// HasWork reports whether an entry waits for the log, and not just for its key's date to come.
+func (s *Set) HasWork() bool { return s.waiters > 0 }
+
+// Has reports whether an entry with the key has no answer yet.
+func (s *Set) Has(key ledger.Key) bool { return s.isPending(key) || s.early.keys[key] > 0 }
+
+// Submit accepts all of the entries or none, and does not keep the slice.
+func (s *Set) Submit(request uint64, entries []ledger.Entry) error {
+	if err := Check(s.env.Config.Processor, entries); err != nil {
+		return err
+	}
+	if s.Len()+len(entries) > s.env.Config.MaxPending {
+		return env.ErrOverloaded
+	}
+	if s.env.Config.Horizon > 0 && !s.ripe(latestDate(entries)) {
+		s.early.hold(request, entries)
+	} else {
+		s.accept(request, entries)
+	}
+	return nil
+}
+
+// Step takes up what had to wait, and leaves the queue checked. It must not be called in the middle of a block,
+// when the index has only a part of its keys.
+func (s *Set) Step() {
+	for _, r := range s.takeRipe() {
+		s.accept(r.request, r.entries)
+	}
+	s.deduplicate()
+	s.resubmitReleased()
+}
+
+// accept answers the entries whose keys are logged, and queues the others.
+func (s *Set) accept(request uint64, entries []ledger.Entry) {
+	s.waiters += len(entries)
+	for i, warmed := 0, 0; i < len(entries); {
+		if i >= warmed {
+			warmed = min(i+keytable.Stride, len(entries))
+			s.warm(entries[i:warmed])
+		}
+		if !entries[i].Linked {
+			s.submit(&entries[i], Waiter{request: request, index: int32(i), contents: env.ContentsOf(&entries[i])})
+			i++
+			continue
+		}
+		waiters := make([]Waiter, chainLength(entries[i:]))
+		for j := range waiters {
+			waiters[j] = Waiter{request: request, index: int32(i + j), contents: env.ContentsOf(&entries[i+j]), chained: true}
+		}
+		s.submitChain(entries[i:i+len(waiters)], waiters)
+		i += len(waiters)
+	}
+}
+
+func (s *Set) warm(entries []ledger.Entry) {
+	for i := range entries {
+		s.first.Warm(entries[i].Key)
+	}
+	s.keys.Warm(entries)
+}
+
+// submit takes an entry that is in no chain.
+func (s *Set) submit(entry *ledger.Entry, w Waiter) {
+	first, pending := s.firstWaiter(entry.Key)
+	if pending && first.chained {
+		s.park(entry.Key, []ledger.Entry{*entry}, []Waiter{w})
+		return
+	}
+	if pending {
+		s.again[entry.Key] = append(s.again[entry.Key], w)
+		return
+	}
+	record, found := s.keys.Find(entry.Key)
+	if found {
+		s.tell(w, record.Result(w.contents))
+		return
+	}
+	s.enqueue(entry, w)
+}
+
+func (s *Set) enqueue(entry *ledger.Entry, w Waiter) {
+	s.first.Add(entry.Key, w)
+	s.queue.add(entry, w)
+}
+
+func (s *Set) isPending(key ledger.Key) bool {
+	_, pending := s.firstWaiter(key)
+	return pending
+}
+
+func (s *Set) firstWaiter(key ledger.Key) (Waiter, bool) {
+	s.Sweep()
+	return s.first.Get(key)
+}
+
+// Sweep finishes removing the keys that have been answered. No caller can tell whether it has been done.
+func (s *Set) Sweep() {
+	if len(s.answered) > 0 {
+		s.first.Remove(s.answered)
+		s.answered = s.answered[:0]
+	}
+}
+
+// Unswept reports whether Sweep has work to do.
+func (s *Set) Unswept() bool { return len(s.answered) > 0 }
+
+// ExpectAnswers makes room for the answers to a block with so many of the processor's entries.
+func (s *Set) ExpectAnswers(entries int) {
+	answers := min(entries, s.waiters)
+	s.env.Out.Answers, s.answered = env.RoomFor(s.env.Out.Answers, answers), env.RoomFor(s.answered, answers)
+}
+
+// Answer tells everyone who waits for a key how it was logged.
+func (s *Set) Answer(record *env.Record) {
+	first, pending := s.firstWaiter(record.Key)
+	if pending {
+		s.AnswerKnown(first, record)
+	}
+}
+
+// AnswerKnown is Answer for a pending key whose first waiter is at hand, which spares a miss of the cache.
+func (s *Set) AnswerKnown(first Waiter, record *env.Record) {
+	s.settle(record.Key)
+	s.tell(first, record.Result(first.contents))
+	again, found := s.again[record.Key]
+	if !found {
+		return
+	}
+	for _, w := range again {
+		s.tell(w, record.Result(w.contents))
+	}
+	delete(s.again, record.Key)
+}
+
+func (s *Set) tell(w Waiter, result env.Result) {
+	s.waiters--
+	s.env.Out.Answers = append(s.env.Out.Answers, w.answer(result))
+}
+
+// Abandon returns a Pending answer, in no particular order, for every entry that has had none.
+func (s *Set) Abandon() []env.Answer {
+	s.Sweep()
+	answers := slices.Concat(s.abandonParked(), s.early.abandon())
+	for key, first := range s.first.All {
+		for _, w := range append(s.again[key], first) {
+			answers = append(answers, w.answer(env.Result{Key: key, Status: env.Pending}))
+		}
+	}
+	return answers
+}

@@ -1,0 +1,114 @@
+package pending
+
+import (
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Waiter is one submitted entry that has not been answered.
+type Waiter struct {
+	request  uint64
+	index    int32
+	contents env.Contents
+	chained  bool // its entry is part of a chain
+}
+
+func (w Waiter) answer(result env.Result) env.Answer {
+	return env.Answer{Request: w.request, Index: int(w.index), Result: result}
+}
+
+// Entries is encoded entries, oldest first, each with its first waiter.
+type Entries struct {
+	Payload []byte
+	Waiters []Waiter
+}
+
+func (q *Entries) add(entry *ledger.Entry, w Waiter) {
+	q.Payload, q.Waiters = entry.Append(q.Payload), append(q.Waiters, w)
+}
+
+// Extend appends a copy of more.
+func (q *Entries) Extend(more Entries) {
+	q.Payload, q.Waiters = append(q.Payload, more.Payload...), append(q.Waiters, more.Waiters...)
+}
+
+// measure returns how much fits in a bundle of the given size. It never ends inside a chain, and one entry or one
+// chain always fits.
+func (q *Entries) measure(limit int) (size, count int) {
+	if len(q.Payload) <= limit && len(q.Waiters) <= ledger.MaxEntries {
+		return len(q.Payload), len(q.Waiters)
+	}
+	var entry ledger.Entry
+	for end, read := 0, 1; read <= min(len(q.Waiters), ledger.MaxEntries); read++ {
+		end += entry.Read(0, q.Payload[end:])
+		if count > 0 && end > limit {
+			break
+		}
+		if !entry.Linked {
+			size, count = end, read
+		}
+	}
+	return size, count
+}
+
+// Sendable reports whether there are entries to bundle, all of which are known not to be logged.
+func (s *Set) Sendable() bool { return len(s.queue.Waiters) > 0 && !s.unchecked && s.keys.Ready() }
+
+// Fills reports whether the queue would fill a bundle of the given size.
+func (s *Set) Fills(limit int) bool {
+	return len(s.queue.Waiters) >= ledger.MaxEntries || len(s.queue.Payload) >= limit
+}
+
+// Take removes from the queue as much as fits in a bundle of the given size.
+func (s *Set) Take(limit int) (front Entries) {
+	q := &s.queue
+	size, count := q.measure(limit)
+	front.Extend(Entries{q.Payload[:size], q.Waiters[:count]})
+	if count == len(q.Waiters) {
+		*q = Entries{q.Payload[:0], q.Waiters[:0]}
+	} else {
+		*q = Entries{q.Payload[size:], q.Waiters[count:]}
+	}
+	return front
+}
+
+// PutBack returns entries that were taken to the front of the queue.
+func (s *Set) PutBack(unlogged Entries) {
+	if len(unlogged.Waiters) > 0 {
+		unlogged.Extend(s.queue)
+		s.queue = unlogged
+	}
+}
+
+// Recheck notes that the queue may have entries whose keys are logged. Nothing is Sendable until the next Step.
+func (s *Set) Recheck() { s.unchecked = true }
+
+// deduplicate takes from the queue what is logged: in history that has only now been learnt, or by an earlier
+// generation. It also bounds a queue whose entries a rival keeps logging.
+func (s *Set) deduplicate() {
+	if !s.unchecked && len(s.queue.Waiters) <= 2*s.waiters {
+		return
+	}
+	old := s.queue
+	s.queue, s.unchecked = Entries{}, false
+	var chain []ledger.Entry
+	for i, entry := range ledger.Entries(s.env.Config.Processor, old.Payload) {
+		if old.Waiters[i].chained {
+			chain = append(chain, *entry)
+			if !entry.Linked {
+				s.deduplicateChain(chain, old.Waiters[i+1-len(chain):i+1])
+				chain = chain[:0]
+			}
+			continue
+		}
+		if !s.isPending(entry.Key) {
+			continue
+		}
+		record, found := s.keys.Find(entry.Key)
+		if found {
+			s.Answer(&record)
+		} else {
+			s.queue.add(entry, old.Waiters[i])
+		}
+	}
+}

@@ -1,0 +1,124 @@
+// Package reads answers look-ups, and requests for receipts, balances and profiles.
+//
+// Each answer is at or after the head, which is at or after everything that the Writer has reported. None rests on
+// a validator's word: a receipt is verified, balances come from the mirror of the processor's own accounts, and
+// profiles are checked against that mirror's hashes.
+package reads
+
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/fetch"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/head"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/logged"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/mirror"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/nonces"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/sources"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Max bounds the reads that are under way. One more is refused with ErrOverloaded.
+const Max = 4096
+
+// Parts is what reads are answered from.
+type Parts struct {
+	Head    *head.Head
+	Nonces  *nonces.Nonces
+	Sources *sources.Sources
+	Fetcher *fetch.Fetcher
+	Keys    *logged.Keys
+	Pending *pending.Set
+	Mirror  *mirror.Keeper
+}
+
+// Reads is the questions that have no reply yet. A read keeps trying until it is cancelled.
+type Reads struct {
+	env   *env.Env
+	parts Parts
+
+	open []*read
+	// archives have lately given receipts from blocks that others had pruned.
+	archives []ledger.ValidatorID
+	pages    pageCache
+	// afterSilence is the first nonce that is younger than the end of the last long silence.
+	afterSilence nonces.Ticket
+}
+
+// read is one question. Its step is called at every Step.
+type read struct {
+	request uint64
+	step    func() (reply env.Reply, done bool)
+	asking  *fetch.Request // nil if it never asks a validator
+}
+
+// New returns Reads with none under way.
+func New(e *env.Env, parts Parts) *Reads { return &Reads{env: e, parts: parts} }
+
+func (rs *Reads) begin(r *read) {
+	if len(rs.open) >= Max {
+		rs.refuse(r.request, env.ErrOverloaded)
+		return
+	}
+	rs.open = append(rs.open, r)
+}
+
+func (rs *Reads) refuse(request uint64, err error) {
+	rs.env.Out.Replies = append(rs.env.Out.Replies, env.Reply{Request: request, Err: err})
+}
+
+// Cancel forgets a read.
+func (rs *Reads) Cancel(request uint64) {
+	rs.open = slices.DeleteFunc(rs.open, func(r *read) bool { return r.request == request })
+}
+
+// Step replies to the reads that can be answered.
+func (rs *Reads) Step() {
+	rs.open = slices.DeleteFunc(rs.open, func(r *read) bool {
+		reply, done := r.step()
+		if done {
+			reply.Request = r.request
+			rs.env.Out.Replies = append(rs.env.Out.Replies, reply)
+		}
+		return done
+	})
+}
+
+// Requests yields the reads' requests to validators.
+func (rs *Reads) Requests(yield func(*fetch.Request) bool) {
+	for _, r := range rs.open {
+		if r.asking != nil && !yield(r.asking) {
+			return
+		}
+	}
+}
+
+// Lookup asks what became of a key.
+func (rs *Reads) Lookup(request uint64, key ledger.Key) {
+	var ticket nonces.Ticket
+	var searched uint64
+	p := &rs.parts
+	step := func() (env.Reply, bool) {
+		if !p.Keys.Ready() || searched == p.Head.Cursor().Height {
+			return env.Reply{}, false
+		}
+		record, found := p.Keys.Find(key)
+		isPending := p.Pending.Has(key)
+		switch {
+		case found && record.Forgotten() && !isPending:
+			return env.Reply{Err: env.ErrForgotten}, true
+		case found && !record.Forgotten():
+			return env.Reply{Result: record.Result(record.Contents), Entry: record.Entry(rs.env.Config.Processor)}, true
+		case !p.Keys.Ready(): // the index has just failed
+			return env.Reply{}, false
+		case isPending:
+			return env.Reply{Result: env.Result{Key: key, Status: env.Pending}}, true
+		case ticket == 0: // even the holder of the generation may have been deposed
+			ticket = p.Nonces.Take()
+		}
+		searched = p.Head.Cursor().Height
+		return env.Reply{Err: env.ErrNotFound}, p.Nonces.Reached(ticket)
+	}
+	rs.begin(&read{request: request, step: step})
+}

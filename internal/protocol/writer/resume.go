@@ -1,0 +1,87 @@
+package writer
+
+import (
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/logged"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/seek"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// The index and the feed each come with a cursor from an earlier run, which may be old or of another log. Following
+// starts from the lower. The first verified update proves that one right, and the higher is compared with the log in
+// passing. Until both are proved the head is not current, and the index is not read.
+
+// resume starts following afresh, from what the index and the feed have kept. If that is much further back than a
+// horizon needs, it first looks for a later place to start.
+func (w *Writer) resume() {
+	config, from := &w.env.Config, w.lowerCursor()
+	retention := int64(logged.Retention(config.Horizon))
+	target := min(w.env.Now.UnixNano(), w.presentTime) - retention
+	stale := func(at Cursor) bool { return at.Time < target-retention/4 }
+	if retention > 0 && (stale(w.keys.Cursor()) || config.FeedMaySkip && stale(from)) {
+		w.restart(Cursor{}, seek.New(w.env, w.sources, w.fetcher, target))
+	} else {
+		w.restart(from, nil)
+	}
+}
+
+// lowerCursor returns the lower of the index's and the feed's cursors.
+func (w *Writer) lowerCursor() Cursor {
+	if w.env.Config.Feed != nil && w.feed.cursor.Height < w.keys.Cursor().Height {
+		return w.feed.cursor
+	}
+	return w.keys.Cursor()
+}
+
+// restart has every part start afresh from a cursor. If it is given a seek, no block is asked for until that has ended.
+func (w *Writer) restart(at Cursor, search *seek.Seek) {
+	w.seek = search
+	w.head.Restart(at)
+	w.generation.Resign()
+	w.nonces.Restart()
+	w.mirror.Restart()
+	w.reads.Restart()
+	w.sources.Restart(search != nil)
+}
+
+// stepSeek moves the index and the feed up to the block that a seek has found, and follows from there.
+func (w *Writer) stepSeek() {
+	if w.seek == nil {
+		return
+	}
+	at, done := w.seek.Step()
+	if done {
+		w.keys.SkipTo(at)
+		w.feed.skipTo(at)
+		w.restart(w.lowerCursor(), nil)
+	}
+}
+
+// RewindFeed makes the feed go on from an earlier cursor. News that Step has not returned yet is dropped.
+func (w *Writer) RewindFeed(to Cursor) {
+	w.keys.Flush()
+	w.feed.rewind(to)
+	w.resume()
+}
+
+// restartIfRefuted reads the log from genesis if more validators deny the stored cursor than a committee can have
+// liars. That settles the matter. Liars can cost time that way, but cannot have a good index thrown away.
+func (w *Writer) restartIfRefuted() {
+	if w.head.Doubters() > ledger.Faults(int(w.env.Params.CommitteeSize)) {
+		w.env.Event("cursor_doubted", "%d validators deny the stored header %d", w.head.Doubters(), w.head.Cursor().Height)
+		w.restart(Cursor{}, nil)
+	}
+}
+
+// restartIfIndexFailed learns again the keys that an index has lost. It returns true if it had to.
+func (w *Writer) restartIfIndexFailed() (restarted bool) {
+	err := w.keys.Failure()
+	if err != nil {
+		w.discardIndex(err)
+	}
+	return err != nil
+}
+
+func (w *Writer) discardIndex(reason error) {
+	w.keys.Discard(reason)
+	w.resume()
+}
