@@ -99,7 +99,7 @@ func (p *Pool) inTurns(waiting []*ledger.Bundle, room int) (bundles []*ledger.Bu
 	slices.SortStableFunc(waiting, func(a, b *ledger.Bundle) int { return compareIDs(a.ID, b.ID) })
 	queues := make([][]*ledger.Bundle, len(books.Books))
 	for _, b := range slices.CompactFunc(waiting, func(a, b *ledger.Bundle) bool { return a.ID == b.ID }) {
-		if !books.Spent(b.ID) {
+		if p.usable(b) { // its key may have been rotated since it was booked
 			queues[b.ID.Processor.Book()] = append(queues[b.ID.Processor.Book()], b)
 		}
 	}
