@@ -1,0 +1,120 @@
+package validator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Above all, a validator must not trust its write-ahead log sooner than it would give up on the seal's leader.
+func TestStretchedTimeoutsStillAgree(t *testing.T) {
+	s := restarted(t, newFleet(1, 4), 0)
+	s.run(0)
+	s.now = s.now.Add(time.Minute)
+	s.step()
+	stretched := s.env.Timing
+	s.now = s.now.Add(time.Hour)
+	s.step()
+	if err := stretched.Check(s.params.Round); err != nil || stretched.Seal <= s.timing().Seal || s.env.Timing != stretched {
+		t.Errorf("a lag gives %+v, and a longer one %+v: %v", stretched, s.env.Timing, err)
+	}
+}
+
+// A seat lasts for an epoch, and begins just when there is most to do.
+func TestALagDoesNotLastForTheEpoch(t *testing.T) {
+	fleet := newFleet(1, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	s.now = s.now.Add(time.Minute)
+	s.run(20 * time.Second)
+	if s.env.Timing.Skip != s.timing().Skip {
+		t.Errorf("successors have %v to answer, not %v", s.env.Timing.Skip, s.timing().Skip)
+	}
+}
+
+// sealsSlowly has each of a leader's seals take some time from its draft, and returns after how many the validator
+// complains, or 0 if it does not.
+func (s *trial) sealsSlowly(delay time.Duration) (seals int) {
+	for seals = 1; seals <= 40; seals++ {
+		batch := s.busy(0)
+		batch.Round = s.pace.Round() + 1
+		h := s.fleet.Execute(idle(s.fleet, batch.Round-s.round())).Header
+		h.Proposer = s.sealLeader()
+		closings := proof.Closings{{Round: batch.Round, State: proof.Ordered, Digest: batch.Digest()}}
+		block, err := s.fleet.State.Execute(h, closings, []*ledger.Batch{batch})
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		s.run(s.due(batch.Round).Sub(s.now))
+		s.sent = nil
+		s.hear(s.draft(block))
+		s.offer(block)
+		s.run(delay)
+		s.seal(&block.Header)
+		if s.vote(proof.Fleet, proof.Complaint) != nil {
+			return seals
+		}
+	}
+	return 0
+}
+
+// Each seal comes just before the voter would give up on it. A slow leader must not set the pace for the next.
+func TestSlowLeadersOfTheSealAreNotToleratedLongerAndLonger(t *testing.T) {
+	fleet := newFleet(2, 7)
+	s := voting(t, fleet, follower(fleet, 0))
+	if seals := s.sealsSlowly(s.timing().Seal / 10); seals != 0 {
+		t.Fatalf("it complains of a quick leader after %d seals", seals)
+	}
+	var lasted []int
+	for range 3 {
+		s.enterView(proof.Fleet, 2)
+		lasted = append(lasted, s.sealsSlowly(s.timing().Seal))
+		if last := lasted[len(lasted)-1]; last == 0 || last > lasted[0] {
+			t.Fatalf("slow leaders lasted for %v seals", lasted)
+		}
+	}
+}
+
+// In each case the header does with committee 1 what the validator should expect. Only if it guessed so is
+// its work on committee 2's batch kept.
+func TestTheWorkAheadPassesOverAStalledCommittee(t *testing.T) {
+	fence := testnet.Content{Fenced: []int{1}}
+	for name, c := range map[string]struct {
+		before []testnet.Content
+		next   testnet.Content
+	}{
+		"fenced twice":         {before: []testnet.Content{fence, fence}, next: fence},
+		"fenced once":          {before: []testnet.Content{fence}, next: fence},
+		"fenced, and then not": {before: []testnet.Content{fence, fence, {}}},
+		"never fenced":         {},
+	} {
+		fleet := newFleet(4, 4)
+		w := fleet.Writer(0)
+		s := voting(t, fleet, follower(fleet, 3))
+		for _, content := range c.before {
+			s.sealed(content)
+		}
+		c.next.Bundles = []*ledger.Bundle{bulky(fleet, w, 1), bulky(fleet, w, 2)}
+		doubtful, later := s.batch(1, c.next.Bundles[0]), s.batch(2, c.next.Bundles[1])
+		batches := []*ledger.Batch{s.batch(0), doubtful, later, s.batch(3)}
+		for _, batch := range batches[:3] {
+			s.hear(s.proposal(batch, 0))
+		}
+		s.run(s.timing().Fetch)
+
+		later.Bundles[0] = w.Swap // which is spent, and so skipped if the batch is executed from now on
+		block := fleet.Execute(c.next)
+		if !block.Slots[1].HasBatch() {
+			batches[1] = nil
+		}
+		open, err := s.state.Execute(block.Header, block.Closings(), batches)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if open.Slots[2].Results[0].Skip != ledger.NotSkipped {
+			t.Errorf("%s: the later batch was executed only after the header came", name)
+		}
+	}
+}
