@@ -73,7 +73,7 @@ func TestOneKeyCannotReadThePastFasterThanItsQuota(t *testing.T) {
 				case *wire.Updates:
 					read.Add(size * int64(len(m.Updates)))
 				case *wire.Receipt:
-					read.Add(size)
+					read.Add(size + requestWork)
 				case *wire.Update:
 					if m.Header.Height <= blocks-recentBlocks {
 						read.Add(size)
