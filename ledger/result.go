@@ -181,6 +181,31 @@ func tailFrom[T any](list []T, wanted func(T) bool) []T {
 	return list[i:]
 }
 
+// Changes gives the Logged.Changes of every entry of a bundle that was logged with result r. It is about twice as
+// quick as Each for plain transfers, since it builds no Logged for them.
+func (r *Result) Changes(b *Bundle, change func(account Account, amount int64)) {
+	if r.Skip != NotSkipped {
+		return
+	}
+	payload, rejections, i := b.Payload, r.Rejections, uint16(0)
+	for ; len(payload) > entryStart && payload[0] == byte(Transfer); i++ {
+		from, to, amount, n := readMove(payload)
+		if n > len(payload) {
+			return
+		}
+		payload = payload[n:]
+		if len(rejections) > 0 && rejections[0].Index == i {
+			rejections = rejections[1:]
+			continue
+		}
+		change(Account{b.ID.Processor, from}, -amount)
+		change(to, amount)
+	}
+	if len(payload) > 0 {
+		r.EachFrom(i, 0, b.ID.Processor, payload, func(l *Logged) { l.Changes(change) })
+	}
+}
+
 func (e *Entry) holdAt(position uint64) Hold {
 	return Hold{Position: position, From: e.From, To: e.To, Amount: e.Amount, Until: e.HoldUntil}
 }

@@ -128,18 +128,26 @@ func Recover(
 		r.choose(base)
 		earliest = base.From
 	} else {
-		fillOpeningBalances(founding.Genesis, state.accounts.Balances)
+		r.fillOpeningBalances(founding.Genesis)
 	}
 	oldest := slices.Min(slices.Concat(r.heights...))
 	r.First = min(max(oldest, earliest)+1, b.Height()) // the state remembers its last block
 	return r, nil
 }
 
-func fillOpeningBalances(genesis *ledger.Genesis, balances [][]int64) {
+// fillOpeningBalances starts the chunks that have no copy from genesis.
+func (r *Recovery) fillOpeningBalances(genesis *ledger.Genesis) {
 	for id, p := range genesis.Processors {
-		founded := balances[ledger.ProcessorID(id).Book()][:p.Accounts]
-		for i := range founded {
-			founded[i] = p.OpeningBalance
+		book := ledger.ProcessorID(id).Book()
+		founded := r.state.accounts.Balances[book][:p.Accounts]
+		for start := 0; start < len(founded); start += ChunkAccounts {
+			if r.heights[book][start/ChunkAccounts] > 0 {
+				continue
+			}
+			chunk := founded[start:min(start+ChunkAccounts, len(founded))]
+			for i := range chunk {
+				chunk[i] = p.OpeningBalance
+			}
 		}
 	}
 }
@@ -190,7 +198,12 @@ func (r *Recovery) AddBlock(b *proof.Block) error {
 			changes.add(&balances[book][a.Index], amount)
 		}
 	}
-	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) { l.Changes(change) })
+	for s := range b.Slots {
+		for i, bundle := range b.Slots[s].Bundles() {
+			b.Slots[s].Results[i].Changes(bundle, change)
+		}
+	}
+	ledger.EachLapse(b.Lapses, b.Header.Position, b.Header.Time, func(l *ledger.Logged) { l.Changes(change) })
 	changes.flush()
 	if !known {
 		return rejected("block %d changes an account that the bookmark lacks", height)
