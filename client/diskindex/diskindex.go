@@ -215,28 +215,34 @@ func (x *Index) search(reader int, key *ledger.Key) (*writer.Record, error) {
 }
 
 // Prefetch makes the next calls of Get for the entries' keys cheap, by reading the disk for many at once.
-// It changes no answer.
+// It changes no answer. Filters settle nearly all new keys, and those are not worth waiting for other threads.
 func (x *Index) Prefetch(entries []ledger.Entry) {
-	entries = entries[:min(len(entries), maxPrefetched)]
-	readers := min(maxReaders, len(entries)/minShare)
-	if readers < 2 || x.failure != nil || len(x.tables) == 0 {
+	var keys []*ledger.Key
+	for i := range entries[:min(len(entries), maxPrefetched)] {
+		hash := hashOf(entries[i].Key[:], x.salt)
+		if slices.ContainsFunc(x.tables, func(t *table) bool { return t.filter.mayHold(hash) }) {
+			keys = append(keys, &entries[i].Key)
+		}
+	}
+	readers := min(maxReaders, len(keys)/minShare)
+	if readers < 2 || x.failure != nil {
 		return
 	}
-	records, failures := make([]*writer.Record, len(entries)), make([]error, readers)
+	records, failures := make([]*writer.Record, len(keys)), make([]error, readers)
 	var reading sync.WaitGroup
 	for reader := range readers {
 		reading.Go(func() {
-			end := len(entries) * (reader + 1) / readers
-			for i := len(entries) * reader / readers; i < end && failures[reader] == nil; i++ {
-				records[i], failures[reader] = x.search(reader, &entries[i].Key)
+			end := len(keys) * (reader + 1) / readers
+			for i := len(keys) * reader / readers; i < end && failures[reader] == nil; i++ {
+				records[i], failures[reader] = x.search(reader, keys[i])
 			}
 		})
 	}
 	reading.Wait()
 	clear(x.prefetched)
 	x.failure = cmp.Or(failures...)
-	for i := range entries {
-		x.prefetched[entries[i].Key] = records[i]
+	for i, key := range keys {
+		x.prefetched[*key] = records[i]
 	}
 }
 
