@@ -3,7 +3,8 @@
 // Connections' readers decode messages and check signatures, and leave them in the inbox. One goroutine,
 // the loop, feeds them to the core. A second, the WAL writer, writes what the core wants saved, and sends
 // each vote once it is durable. Clients and lagging validators are answered beside the loop, from recent
-// blocks and from disk. On a single thread that work takes turns with the loop, and so it is rationed.
+// blocks and from disk. On a single thread that work takes turns with the loop, and so it is rationed,
+// in all and for each key.
 package node
 
 import (

@@ -141,8 +141,10 @@ func TestABusyProcessorNeverMeetsItsQuota(t *testing.T) {
 		if i >= inFlight {
 			qs.sealed(now, block)
 		}
-		if !qs.of(from).updateIsFree(uint64(i)+1) || !qs.of(from).updateIsFree(uint64(i)+1) {
-			t.Fatalf("update %d was not free for a gateway and its standby", i+1)
+		for _, follower := range []string{"a gateway", "its standby"} {
+			if !qs.of(from).updateIsFree(uint64(i) + 1) {
+				t.Fatalf("update %d was not free for %s", i+1, follower)
+			}
 		}
 	}
 	logRate := float64(size) / (4 * ledger.MaxEntries * time.Microsecond).Seconds()

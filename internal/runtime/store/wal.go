@@ -32,7 +32,8 @@ func (s *Store) recoverWAL() error {
 			live.Apply(new(wal.Lost))
 		}
 		if found.suspect || s.blocks.behind || found.damaged > 0 {
-			s.log.Warn("the write-ahead log is damaged", "segment", newest.name(), "frames", found.damaged, "trusted", live.Floor != nil)
+			s.log.Warn("the write-ahead log is damaged",
+				"segment", newest.name(), "frames", found.damaged, "trusted", live.Floor != nil)
 		}
 	}
 	if err := s.beginSegment(); err != nil || newest == nil {
