@@ -73,7 +73,7 @@ func TestOneKeyCannotReadThePastFasterThanItsQuota(t *testing.T) {
 				case *wire.Updates:
 					read.Add(size * int64(len(m.Updates)))
 				case *wire.Receipt:
-					read.Add(size)
+					read.Add(size + requestWork)
 				case *wire.Update:
 					if m.Header.Height <= 1+blocks-recentBlocks {
 						read.Add(size)
@@ -141,8 +141,10 @@ func TestABusyProcessorNeverMeetsItsQuota(t *testing.T) {
 		if i >= inFlight {
 			qs.sealed(now, block)
 		}
-		if !qs.of(from).updateIsFree(uint64(i)+1) || !qs.of(from).updateIsFree(uint64(i)+1) {
-			t.Fatalf("update %d was not free for a gateway and its standby", i+1)
+		for _, follower := range []string{"a gateway", "its standby"} {
+			if !qs.of(from).updateIsFree(uint64(i) + 1) {
+				t.Fatalf("update %d was not free for %s", i+1, follower)
+			}
 		}
 	}
 	logRate := float64(size) / (4 * ledger.MaxEntries * time.Microsecond).Seconds()
