@@ -34,6 +34,15 @@ func DefaultQuota() Quota {
 	}
 }
 
+// QuotaFor returns the usual quota for a network with these rules. However many batches it has in a second, one
+// processor may fill them with about 700,000 transfers; the fewer the batches, the more it may have of each.
+func QuotaFor(p Params) Quota {
+	const workPerSecond = 24 << 20
+	q := DefaultQuota()
+	q.BatchWork = uint32(min(max(workPerSecond*p.Round.Seconds()/float64(max(p.Wave, 1)), float64(q.BatchWork)), 2*MaxBatchBytes))
+	return q
+}
+
 // Limits on quotas, which keep every block, update and checkpoint within the size that peers accept.
 const (
 	MaxOpenHolds      = 1 << 18
