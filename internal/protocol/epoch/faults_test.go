@@ -217,3 +217,24 @@ func TestThePlanIsDrawnInTimeForTheWindow(t *testing.T) {
 		}
 	}
 }
+
+// The dead give way to reserves, and so become the reserves that have waited longest.
+func TestADeadReserveIsNotSeatedAmongTooManyDead(t *testing.T) {
+	for seed := range uint64(20) {
+		f := newFleet(t, testnet.New(testnet.Shape{Seed: seed, Size: 30, Operators: 63, Reserves: 3, EpochRounds: 48}).Roster)
+		dead := f.kill(ledger.Faults(30), seed)
+		for count(f.Plan.Reserves, f.absent) == 0 {
+			f.turn(f.roster)
+		}
+		for _, c := range f.Plan.Committees { // more die, until every committee is at its limit again
+			for _, id := range c.Members {
+				dead[id] = dead[id] || count(c.Members, f.absent) < ledger.Faults(30)
+			}
+		}
+		for range 12 {
+			if f.turn(f.roster); f.mostAbsent() > ledger.Faults(30) {
+				t.Fatalf("seed %d: %d dead sit together in epoch %d", seed, f.mostAbsent(), f.Plan.Epoch)
+			}
+		}
+	}
+}

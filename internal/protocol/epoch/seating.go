@@ -224,7 +224,7 @@ func (d *draw) deal(s Seating, seat int, staying int64) {
 }
 
 // relieve seats the longest-waiting reserve in a column, in place of an absent member if there is one.
-// It stays a reserve if it could only sit where its operator has its share already.
+// It stays a reserve if it could only sit where its operator has its share already, or would be one dead too many.
 func (d *draw) relieve(s *Seating, seat int) {
 	reserve := s.Reserves[0]
 	best, bestCost := 0, int64(math.MaxInt64)
@@ -237,7 +237,7 @@ func (d *draw) relieve(s *Seating, seat int) {
 			best, bestCost = c, cost
 		}
 	}
-	if bestCost < costOperator {
+	if bestCost < costDead {
 		reserve, s.Committees[best][seat] = s.Committees[best][seat], reserve
 	}
 	s.Reserves = append(s.Reserves[1:], reserve)
