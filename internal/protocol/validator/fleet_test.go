@@ -23,7 +23,7 @@ var steady = testnet.Shape{Committees: 4, Size: 4, EpochRounds: 3000}
 func (c *cluster) flawless(rounds int) {
 	c.t.Helper()
 	clear(c.events)
-	if missed, longest := c.load(400); missed > 0 || longest >= c.params.Round || len(c.events) > 0 {
+	if missed, longest := c.load(rounds); missed > 0 || longest >= c.params.Round || len(c.events) > 0 {
 		c.t.Errorf("%d bundles missed their rounds, and a round took %v; the events are %v", missed, longest, c.events)
 	}
 }
