@@ -186,7 +186,8 @@ func (o *Outbox) OnBooking(from ledger.ValidatorID, m *wire.Booking) {
 		o.routes.Avoid(from)
 		o.noteFailure(f)
 	}
-	o.env.Event("bundle_refused", "bundle %d by committee %d in round %d, with %v to spare", m.Number, f.slot.Committee, m.Round, m.Slack)
+	o.env.Event("bundle_refused", "bundle %d by committee %d in round %d, with %v to spare",
+		m.Number, f.slot.Committee, m.Round, m.Slack)
 	f.refused, f.slot = m.Round, routes.Slot{}
 }
 
@@ -215,7 +216,8 @@ func (o *Outbox) CloseSlots(sealed *proof.Sealed) {
 		if healthy && !h.Stalled.Has(f.slot.Committee) {
 			o.routes.Avoid(f.slot.Leader)
 		}
-		o.env.Event("bundle_moved", "bundle %d from committee %d in round %d", f.bundle.ID.Number, f.slot.Committee, f.slot.Round)
+		o.env.Event("bundle_moved", "bundle %d from committee %d in round %d",
+			f.bundle.ID.Number, f.slot.Committee, f.slot.Round)
 		o.noteFailure(f)
 		f.slot = routes.Slot{}
 	}
@@ -227,7 +229,8 @@ func (o *Outbox) CloseSlots(sealed *proof.Sealed) {
 func (o *Outbox) noteFailure(f *flight) {
 	f.failures++
 	o.troubled = true
-	if f != o.flights[0] || f.failures < AlarmAfter || o.alarmedAt != 0 && o.routes.SealedRound() < o.alarmedAt+o.env.Params.Window/4 {
+	alarmedLately := o.alarmedAt != 0 && o.routes.SealedRound() < o.alarmedAt+o.env.Params.Window/4
+	if f != o.flights[0] || f.failures < AlarmAfter || alarmedLately {
 		return
 	}
 	o.alarmedAt = o.routes.SealedRound()

@@ -66,9 +66,9 @@ func (s *Set) submitChain(chain []ledger.Entry, waiters []Waiter) {
 		case !broken:
 			s.enqueue(&chain[i], waiters[i])
 		case records[i].Position != 0:
-			s.tell(waiters[i], records[i].Result(waiters[i].contents))
+			s.tell(waiters[i], &records[i])
 		default:
-			s.tell(waiters[i], env.Result{Key: chain[i].Key, Status: env.Conflict})
+			s.tellBroken(waiters[i], chain[i].Key)
 		}
 	}
 }
@@ -86,6 +86,12 @@ func (s *Set) findChain(chain []ledger.Entry) (records []env.Record, broken bool
 	return records, broken && s.keys.Ready()
 }
 
+// tellBroken answers for a key that is not logged, in a chain that never can be.
+func (s *Set) tellBroken(w Waiter, key ledger.Key) {
+	s.waiters--
+	s.env.Out.Answers = append(s.env.Out.Answers, w.answer(env.Result{Key: key, Status: env.Conflict}))
+}
+
 // deduplicateChain puts a chain back in the queue, or answers for all that is left of it.
 func (s *Set) deduplicateChain(chain []ledger.Entry, waiters []Waiter) {
 	if !slices.ContainsFunc(chain, func(entry ledger.Entry) bool { return s.isPending(entry.Key) }) {
@@ -101,7 +107,7 @@ func (s *Set) deduplicateChain(chain []ledger.Entry, waiters []Waiter) {
 		case records[i].Position != 0:
 			s.Answer(&records[i])
 		case pending && first == waiters[i]:
-			s.tell(first, env.Result{Key: key, Status: env.Conflict})
+			s.tellBroken(first, key)
 			s.settle(key)
 		}
 	}

@@ -136,7 +136,7 @@ func (s *Set) submit(entry *ledger.Entry, w Waiter) {
 	}
 	record, found := s.keys.Find(entry.Key)
 	if found {
-		s.tell(w, record.Result(w.contents))
+		s.tell(w, &record)
 		return
 	}
 	s.enqueue(entry, w)
@@ -185,20 +185,21 @@ func (s *Set) Answer(record *env.Record) {
 // AnswerKnown is Answer for a pending key whose first waiter is at hand, which spares a miss of the cache.
 func (s *Set) AnswerKnown(first Waiter, record *env.Record) {
 	s.settle(record.Key)
-	s.tell(first, record.Result(first.contents))
+	s.tell(first, record)
 	again, found := s.again[record.Key]
 	if !found {
 		return
 	}
 	for _, w := range again {
-		s.tell(w, record.Result(w.contents))
+		s.tell(w, record)
 	}
 	delete(s.again, record.Key)
 }
 
-func (s *Set) tell(w Waiter, result env.Result) {
+func (s *Set) tell(w Waiter, record *env.Record) {
 	s.waiters--
-	s.env.Out.Answers = append(s.env.Out.Answers, w.answer(result))
+	answer := env.Answer{Request: w.request, Index: int(w.index), Result: record.Result(w.contents)}
+	s.env.Out.Answers = append(s.env.Out.Answers, answer)
 }
 
 // Abandon returns a Pending answer, in no particular order, for every entry that has had none.
