@@ -42,7 +42,7 @@ func story() (s *testnet.Sealer, busy, amended, answers *proof.Block) {
 	_, next := n.Party("next key")
 	joiner, _, _ := n.Validator(8)
 	operator, _ := n.Party("next operator key")
-	raised := ledger.DefaultQuota()
+	raised := n.Genesis.Quota
 	raised.NewAccounts *= 2
 	paying := zero.Bundle(payments...)
 	busy = s.Commit(testnet.Content{Nonces: []ledger.Nonce{{1, 2, 3}}, Bundles: []*ledger.Bundle{paying, paying, one.Bundle(

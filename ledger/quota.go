@@ -25,12 +25,14 @@ type Quota struct {
 	BatchWork uint32 `json:"batch_work"`
 }
 
-// DefaultQuota returns the usual quota. Its BatchWork admits three full bundles of plain transfers, which
-// at 80 batches a second is 490,000 transfers a second.
-func DefaultQuota() Quota {
+// DefaultQuota returns the usual quota for a network with the given rules. However many batches it has in a second,
+// their BatchWork together admits about 500,000 plain transfers.
+func DefaultQuota(p Params) Quota {
+	const workPerSecond = 80 * 240 << 10
+	work := workPerSecond * p.Round.Seconds() / float64(max(p.Wave, 1))
 	return Quota{
 		NewAccounts: 1 << 18, ProfileBytes: 64 << 20, OpenHolds: 1 << 16, FrozenAccounts: 1 << 12,
-		CostlyEntries: 16, BatchWork: 208 << 10,
+		CostlyEntries: 16, BatchWork: uint32(min(max(work, MaxBundleWork), 2*MaxBatchBytes)),
 	}
 }
 

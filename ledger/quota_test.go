@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -40,7 +41,7 @@ func TestAnAmendmentRaisesOneProcessorsQuota(t *testing.T) {
 	b.want(b.w, limited, ledger.OverQuota, ledger.OverQuota, ledger.OverQuota)
 	b.want(b.w, []ledger.Entry{{Kind: ledger.Open}, {Kind: ledger.Open}}, ledger.Posted, ledger.OverQuota)
 
-	raise := &ledger.Amendment{Quotas: []ledger.QuotaChange{{Processor: 0, Quota: ledger.DefaultQuota()}}}
+	raise := &ledger.Amendment{Quotas: []ledger.QuotaChange{{Processor: 0, Quota: ledger.DefaultQuota(b.Genesis.Params)}}}
 	b.log("the amendment", b.Approve(b.Roster, ledger.Key{}, raise), ledger.Posted)
 	b.want(b.w, limited, ledger.OverQuota, ledger.OverQuota, ledger.OverQuota)
 	b.endEpoch()
@@ -101,7 +102,7 @@ func TestOperatorsKeysAndTheThresholdCanBeAmended(t *testing.T) {
 		"an impossible one":      {Threshold: 5},
 		"an unknown operator":    {Operators: []ledger.OperatorKey{{ID: 4, Key: fresh.Key}}},
 		"another operator's key": {Operators: []ledger.OperatorKey{{ID: 0, Key: b.Operators[1].Public()}}},
-		"a stranger's quota":     {Quotas: []ledger.QuotaChange{{Processor: 2, Quota: ledger.DefaultQuota()}}},
+		"a stranger's quota":     {Quotas: []ledger.QuotaChange{{Processor: 2, Quota: ledger.DefaultQuota(b.Genesis.Params)}}},
 		"an empty quota":         {Quotas: []ledger.QuotaChange{{Processor: 1}}},
 	} {
 		b.log(what, b.Approve(b.Roster, ledger.Key{}, &a), ledger.Invalid)
@@ -205,11 +206,18 @@ func TestAnyBundleFitsInABatch(t *testing.T) {
 }
 
 func TestTheDefaultQuotaAdmits450000TransfersASecond(t *testing.T) {
-	const batchesASecond = 80
-	transfer := testnet.Transfer(1, "0:60000000", "59:60000000", 1<<40)
-	bundle := testnet.New(testnet.Shape{}).Writer(0, 1).Bundle(slices.Repeat([]ledger.Entry{transfer}, ledger.MaxEntries)...)
-	if rate := int(ledger.DefaultQuota().BatchWork) / bundle.Work() * ledger.MaxEntries * batchesASecond; rate < 450_000 {
-		t.Errorf("it admits %d", rate)
+	const each = 24 << 10 / 29 // as a writer cuts them, between accounts with long indexes
+	transfer := testnet.Transfer(1, "0:60000000", "59:60000000", 1<<20)
+	bundle := testnet.New(testnet.Shape{}).Writer(0, 1).Bundle(slices.Repeat([]ledger.Entry{transfer}, each)...)
+	for _, committees := range []int{1, 2, 4, 32} {
+		for _, round := range []time.Duration{20 * time.Millisecond, ledger.DefaultRound, 200 * time.Millisecond} {
+			params := ledger.DefaultParams(committees, 4, round, time.Minute)
+			quota := ledger.DefaultQuota(params)
+			rate := int(quota.BatchWork) / bundle.Work() * each * int(params.Wave) * int(time.Second/round)
+			if rate < 450_000 || quota.Check() != nil {
+				t.Errorf("with %d committees and rounds of %v, it admits %d: %v", committees, round, rate, quota.Check())
+			}
+		}
 	}
 }
 
@@ -223,7 +231,7 @@ func BenchmarkWork(b *testing.B) {
 			execute(b, s, false, w.Swap)
 			s.Commit()
 			work, entries := 0, 0
-			for time := int64(1); b.Loop(); time++ {
+			for now := int64(1); b.Loop(); now++ {
 				b.StopTimer()
 				sent := f.bundle(w, entries)
 				data := canon.Encode(sent)
@@ -232,7 +240,7 @@ func BenchmarkWork(b *testing.B) {
 				if err := canon.Decode(data, &bundle); err != nil {
 					b.Fatal(err)
 				}
-				executeAt(b, s, time, false, &bundle)
+				executeAt(b, s, now, false, &bundle)
 				s.Commit()
 				work, entries = work+bundle.Work(), entries+int(bundle.Count)
 			}

@@ -92,9 +92,6 @@ func (s *State) Rewind(number int) {
 	clear(s.owned)
 }
 
-// MayCommitTentatively is false when the table of holds is due for compaction, which cannot be taken back.
-func (s *State) MayCommitTentatively() bool { return !s.holds.sparse() }
-
 // CommitTentatively is Commit, but can be reverted until it is confirmed. Only one commit can be tentative.
 func (s *State) CommitTentatively() {
 	w := s.draftWork()
@@ -104,7 +101,26 @@ func (s *State) CommitTentatively() {
 }
 
 // Confirm makes the tentative commit final. A draft that has begun on top of it stays.
-func (s *State) Confirm() { s.tentative = nil }
+func (s *State) Confirm() {
+	s.tentative = nil
+	if !s.holds.sparse() {
+		return
+	}
+	// The draft may yet be taken back, so the holds that it has ended must outlive the compaction.
+	ended := slices.Clone(s.lapsed)
+	for _, a := range s.applied {
+		for _, resolution := range a.result.Resolutions {
+			ended = append(ended, resolution.Hold)
+		}
+	}
+	for _, h := range ended {
+		s.holds.reopen(h.Position)
+	}
+	s.holds.compact()
+	for _, h := range ended {
+		s.holds.end(s.holds.search(h.Position))
+	}
+}
 
 // Revert undoes any draft, and then the tentative commit.
 func (s *State) Revert() {

@@ -27,11 +27,13 @@ const (
 	neighbourAccounts = 2_000_000 // of each processor
 )
 
-// flood is what a hostile processor sends, as fast as it is answered. Its money all goes to processor 0.
+// flood is what a hostile processor sends. Its money all goes to processor 0.
 type flood struct {
-	name  string
-	chunk int // entries in one submission
-	edit  func(*ledger.Entry)
+	name string
+	// rate is entries a second. Zero means as fast as they are answered.
+	rate int
+	// edit turns a transfer into the flood's entry. It is nil for the flood that the library cannot send.
+	edit func(*ledger.Entry)
 }
 
 func floods() []flood {
@@ -39,17 +41,19 @@ func floods() []flood {
 	stranger := keys.Generate()
 	rotation := ledger.Rotation([32]byte{}, hostileProcessor, ledger.Key{}, stranger, stranger)
 	return []flood{
-		{"transfers", ledger.MaxEntries, func(*ledger.Entry) {}},
-		{"bundles-of-one", 1, func(*ledger.Entry) {}},
+		{"transfers", 0, func(*ledger.Entry) {}},
+		{"transfers-at-100000", 100_000, func(*ledger.Entry) {}},
+		{"bundles-of-one", 0, nil},
 		// Deadlines that fall between two headers make validators undo the work that they have done ahead.
-		{"deadlines-and-references", ledger.MaxEntries, func(e *ledger.Entry) {
+		{"a-trickle-of-deadlines", 2000, func(e *ledger.Entry) { e.Deadline = soon(0, 200*time.Millisecond) }},
+		{"deadlines-and-references", 0, func(e *ledger.Entry) {
 			e.Deadline, e.Reference = soon(0, 2*time.Second), strings.Repeat("x", ledger.MaxReference)
 		}},
-		{"holds-that-lapse", ledger.MaxEntries, func(e *ledger.Entry) { e.HoldUntil = soon(0, 1500*time.Millisecond) }},
-		{"new-accounts", ledger.MaxEntries, func(e *ledger.Entry) {
+		{"holds-that-lapse", 0, func(e *ledger.Entry) { e.HoldUntil = soon(0, 1500*time.Millisecond) }},
+		{"new-accounts", 0, func(e *ledger.Entry) {
 			*e = ledger.Entry{Kind: ledger.Open, Key: e.Key, Body: make([]byte, ledger.MaxProfile)}
 		}},
-		{"false-rotations", ledger.MaxEntries, func(e *ledger.Entry) {
+		{"false-rotations", 0, func(e *ledger.Entry) {
 			*e = ledger.Entry{Kind: ledger.Rotate, Key: e.Key, Body: rotation.Body}
 		}},
 	}
@@ -68,25 +72,23 @@ func BenchmarkHostileNeighbour(b *testing.B) {
 			for p := range ledger.ProcessorID(honestProcessors) {
 				honest = append(honest, newNeighbour(b, n, p))
 			}
-			hostile := newNeighbour(b, n, hostileProcessor)
 			worstP99(b, honest, *neighbourTime/4) // warms the validators up
 			before := worstP99(b, honest, *neighbourTime)
 
 			ctx, stop := context.WithCancel(b.Context())
-			var flooding sync.WaitGroup
-			flooding.Go(func() { hostile.flood(ctx, f) })
+			logged := make(chan uint64)
+			go func() { logged <- f.run(ctx, b, n) }()
+			time.Sleep(time.Second) // lets the flood build up
 			during := worstP99(b, honest, *neighbourTime)
-			logged := hostile.answered.Load()
 			stop()
-			flooding.Wait()
-			Eventually(b, "the flood to drain", func() bool { return hostile.answered.Load() == hostile.sent })
+			hostileRate := float64(<-logged) / (time.Second + *neighbourTime).Seconds()
 
 			quiet := (before + worstP99(b, honest, *neighbourTime)) / 2
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(quiet.Seconds()*1000, "quiet-p99-ms")
 			b.ReportMetric(during.Seconds()*1000, "flooded-p99-ms")
 			b.ReportMetric(float64(during)/float64(quiet), "x-quiet")
-			b.ReportMetric(float64(logged)/neighbourTime.Seconds(), "hostile-entries/s")
+			b.ReportMetric(hostileRate, "hostile-entries/s")
 		})
 	}
 }
@@ -96,7 +98,6 @@ type neighbour struct {
 	*client.Client
 	processor ledger.ProcessorID
 	sent      uint64
-	answered  atomic.Uint64
 }
 
 func newNeighbour(b *testing.B, n *Network, p ledger.ProcessorID) *neighbour {
@@ -124,22 +125,32 @@ func (c *neighbour) transfers(count, payees int) []ledger.Entry {
 	return entries
 }
 
-func (c *neighbour) flood(ctx context.Context, f flood) {
-	for ctx.Err() == nil {
-		if c.sent-c.answered.Load() >= uint64(min(f.chunk*ledger.BundleWindow/2, 200_000)) {
+// run floods until the context ends, and waits for the rest to drain. It returns how many entries were logged by that end.
+func (f flood) run(ctx context.Context, b *testing.B, n *Network) uint64 {
+	if f.edit == nil {
+		return splinterFlood(ctx, b, n)
+	}
+	const chunk, backlog = 50, 200_000
+	c := newNeighbour(b, n, hostileProcessor)
+	var answered atomic.Uint64
+	for began := time.Now(); ctx.Err() == nil; {
+		if c.sent-answered.Load() >= backlog || f.rate > 0 && float64(c.sent) > float64(f.rate)*time.Since(began).Seconds() {
 			time.Sleep(time.Millisecond)
 			continue
 		}
-		entries := c.transfers(f.chunk, 1)
+		entries := c.transfers(chunk, 1)
 		for i := range entries {
 			f.edit(&entries[i])
 		}
-		if c.Submit(entries, func(int, client.Result) { c.answered.Add(1) }) == nil {
-			c.sent += uint64(len(entries))
-		}
-		for began := time.Now(); time.Since(began) < 100*time.Microsecond; { // lets each chunk become a bundle
+		if c.Submit(entries, func(int, client.Result) { answered.Add(1) }) == nil {
+			c.sent += chunk
 		}
 	}
+	logged := answered.Load()
+	for answered.Load() < c.sent {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return logged
 }
 
 // worstP99 runs the honest load, and returns the highest of the processors' 99th percentiles.

@@ -152,6 +152,7 @@ func regionOf(machine int) int { return machine % len(oneWay) }
 // their addresses, and they are dealt to the operators one region after another.
 func (t *Trial) place(g *ledger.Genesis) {
 	g.Params = t.params()
+	g.Quota = ledger.DefaultQuota(g.Params)
 	dealt := 0
 	for region := range oneWay {
 		for id := range g.Validators {

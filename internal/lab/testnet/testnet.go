@@ -62,8 +62,10 @@ func New(shape Shape) *Network {
 	epoch := time.Duration(cmp.Or(shape.EpochRounds, 8)) * round
 	g := &ledger.Genesis{
 		Version: ledger.GenesisVersion, Name: "testnet", Threshold: uint16(shape.Operators/2 + 1),
-		Params: ledger.DefaultParams(shape.Committees, shape.Size, round, epoch), Quota: ledger.DefaultQuota(),
+		Params: ledger.DefaultParams(shape.Committees, shape.Size, round, epoch),
 	}
+	g.Quota = ledger.DefaultQuota(g.Params)
+	g.Quota.BatchWork = 208 << 10 // three full bundles, so that a test can soon fill a batch
 	for i := range shape.Operators {
 		party, key := n.Party(fmt.Sprint("operator ", i))
 		g.Operators, n.Operators = append(g.Operators, party), append(n.Operators, key)

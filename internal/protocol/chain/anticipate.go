@@ -28,7 +28,7 @@ func (s *State) working() *State {
 // GoAhead does the work of committing the open block, so that batches can be anticipated on top of it. No accessor
 // shows any difference. It returns whether it did anything.
 func (s *State) GoAhead() bool {
-	if s.open == nil || s.ahead != nil || !s.accounts.MayCommitTentatively() {
+	if s.open == nil || s.ahead != nil {
 		return false
 	}
 	s.hashChunks()

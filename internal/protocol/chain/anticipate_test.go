@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -116,5 +118,33 @@ func TestWorkAheadIsKeptUnlessADeadlineFallsBeforeTheHeader(t *testing.T) {
 				t.Errorf("a deadline %d ns after the last header: %v, and kept is %t", after, l.Outcome, kept)
 			}
 		})
+	}
+}
+
+// One hold that ends in each block makes the table of holds due for compaction every time. That must not let a
+// processor stop everyone's work ahead, nor lose a hold that a wrong guess has ended.
+func TestHoldsThatEndDoNotStopTheWorkAhead(t *testing.T) {
+	network := testnet.New(testnet.Shape{})
+	s, replica := network.Sealer(), chain.New(network.Roster, network.Scheme)
+	w := s.Writer(0)
+	for _, b := range s.Blocks {
+		_, err := replica.Replay(b)
+		must(t, err)
+	}
+	hold := testnet.Transfer(1, "0:1", "0:2", 1)
+	hold.HoldUntil = s.State.Time() + int64(time.Hour)
+	for range 6 {
+		first := s.State.Books().Position + 1
+		accept := func(i uint64) ledger.Entry { return ledger.Entry{Kind: ledger.Accept, Resolves: first + i} }
+		block := s.Seal(w.Bundle(hold, hold, hold, accept(0), accept(1), ledger.Entry{Kind: ledger.Refuse, Resolves: max(first, 4) - 4}))
+		_, err := replica.Execute(block.Header, block.Closings(), batchesOf(block))
+		must(t, err)
+		if !replica.GoAhead() {
+			t.Fatalf("it did not go ahead of block %d", block.Header.Height)
+		}
+		replica.Anticipate(&ledger.Batch{Bundles: []*ledger.Bundle{w.Bundle(accept(2))}})
+		w.Next-- // that guess is wrong
+		replica.Commit(block.Seal, block.Endorsement)
+		sameState(t, replica, s.State)
 	}
 }

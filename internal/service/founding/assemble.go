@@ -28,7 +28,7 @@ func Assemble(charter Charter, descriptors []*Descriptor) (*ledger.Genesis, erro
 		return nil, fmt.Errorf("there must be one clearing authority, not %d", n)
 	}
 	g := &ledger.Genesis{
-		Version: ledger.GenesisVersion, Name: charter.Name, Params: charter.Params, Quota: ledger.DefaultQuota(),
+		Version: ledger.GenesisVersion, Name: charter.Name, Params: charter.Params, Quota: ledger.DefaultQuota(charter.Params),
 		Operators: parties(members[Operator]), Auditors: parties(members[Auditor]), Authority: members[Authority][0].Party,
 	}
 	threshold := cmp.Or(charter.Threshold, 2*len(g.Operators)/3+1)
