@@ -280,6 +280,10 @@ func (m *Member) showCertificate(round uint64, sealLeader ledger.ValidatorID) {
 	}
 	if held := m.parts.Slots.Get(round, m.number); held.Wants(certificate.View) {
 		m.parts.Slots.Certify(certificate)
+		if pace := m.parts.Pace; m.env.Now.After(env.Latest(pace.Due(round), m.viewSince).Add(pace.Grace())) {
+			m.env.Event("slot_late", "round %d", round)
+			m.strike()
+		}
 		delete(m.shownTo, round)
 	}
 	shownTo, shown := m.shownTo[round]

@@ -124,6 +124,10 @@ func (p *Pacemaker) Grace() time.Duration {
 	return min((p.env.Timing.Grace+2*p.Spread())<<p.doublings, max(2*p.longest(), p.env.Timing.Grace))
 }
 
+// LongGrace is the grace for a slot whose batch has come. Fencing that would cost its transfers far more than the wait
+// costs the others. No leader can live on it, since its members count a certificate after Grace as a bad turn.
+func (p *Pacemaker) LongGrace() time.Duration { return p.Grace() + p.env.Timing.Grace*3/4 }
+
 // Sealed doubles the grace while most committees are being fenced, since then it is the grace that is wrong.
 func (p *Pacemaker) Sealed(s *env.Summary) {
 	if 2*s.Block.Header.Stalled.Count() <= int(p.env.Params.Committees) {

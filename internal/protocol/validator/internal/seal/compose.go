@@ -185,6 +185,8 @@ func (s *Sealer) closeSlot(round uint64, committee int, slot slots.Slot) (closin
 		deadline = due.Add(pace.Spread())
 	case stalled && !slot.HasWork():
 		deadline = deadline.Add(-s.env.Timing.Grace / 2)
+	case seen && s.open.view == 0:
+		deadline = due.Add(pace.LongGrace())
 	case seen: // a new leader waits for certificates to be sent again, and no longer than Overdue allows for that
 		deadline = env.Latest(deadline, s.listeningSince.Add(s.env.Timing.Grace))
 	}

@@ -96,14 +96,15 @@ func (c *conduct) time(e *env.Env, pace *pacemaker.Pacemaker, block *proof.Block
 	if first < 0 || h.draft == nil {
 		return
 	}
-	owed := env.Latest(pace.Due(block.Slots[first].Round).Add(pace.Grace()), h.since).Add(pace.Spread())
+	owed := env.Latest(pace.Due(block.Slots[first].Round).Add(pace.Grace()), h.since).Add(pace.Spread() * 2)
 	took := e.Now.Sub(h.draftAt) + max(h.draftAt.Sub(owed), 0)
 
 	allowed := e.Timing.Seal
 	if len(c.past) > 0 {
 		allowed = max(e.Timing.Seal/2, pace.Stretched(2*slices.Min(c.past)))
 	}
-	allowed = max(allowed, 3*pace.Spread())
+	// A large block keeps every voter busy for about as long as it has kept this one.
+	allowed = max(allowed, 4*pace.Spread()) + 2*max(h.timeline.Accepted.Sub(h.draftAt), 0)
 	c.debt = min(max(c.debt-e.Now.Sub(h.since)/debtDrain, 0)+max(took-allowed, 0), 4*e.Timing.Seal)
 	c.samples++
 	c.usual += (took - c.usual) / time.Duration(min(c.samples, 16))

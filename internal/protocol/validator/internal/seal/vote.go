@@ -218,12 +218,14 @@ func (s *Sealer) Anticipate() bool {
 	return false
 }
 
-// likelyInNextHeader guesses whether a round will be certified by the time that the leader composes. That is one trip
-// after it has announced a prepare certificate, and a batch takes about as long from its arrival to its certificate.
+// likelyInNextHeader guesses whether a round will be certified by the time that the leader composes again. That is
+// about as long after the open header as that was after the last, and a certificate takes about two spreads.
 func (s *Sealer) likelyInNextHeader(round, executed uint64) bool {
-	plan, preparedAt := s.env.Log.Epoch().Plan, s.open.timeline.Prepared
-	if round > s.env.Horizon() || executed < plan.LastRound && round > plan.LastRound || s.parts.State.Open() == nil {
+	at, open := s.env.Log.Epoch(), s.parts.State.Open()
+	if open == nil || round > s.env.Horizon() || executed < at.Plan.LastRound && round > at.Plan.LastRound {
 		return false
 	}
-	return preparedAt.IsZero() || s.parts.Pace.Due(round).Add(s.parts.Pace.Spread()/2).Before(preparedAt)
+	interval := min(time.Duration(open.Header.Time-s.parts.State.Time()), s.env.Timing.Seal/2)
+	composed := time.Unix(0, open.Header.Time).Add(interval)
+	return at.Due(s.env.Params, round).Add(s.parts.Pace.Spread() * 9 / 4).Before(composed)
 }

@@ -90,7 +90,6 @@ func (t *Tree) promote(row int) {
 
 func (t *Tree) replace(row int) {
 	old := t.aggregators[t.grids.Current.Plan.Epoch][row].id
-	t.peers.Distrust(old)
 	t.env.Event("aggregator_replaced", "row %d: validator %d", row, old)
 	t.promote(row)
 }
@@ -207,8 +206,10 @@ func (t *Tree) chase() {
 			continue
 		}
 		if short && !t.direct(row) {
-			t.replace(row)
-			t.env.SendDurably(t.aggregators[g.Plan.Epoch][row].id, &wire.Relay{Inner: q.message})
+			t.env.SendDurably(t.aggregators[g.Plan.Epoch][row].standby, &wire.Relay{Inner: q.message})
+			if q.quick { // otherwise the whole fleet is slow, and handshakes would only add to that
+				t.replace(row)
+			}
 			if q.tries == 1 {
 				continue
 			}
