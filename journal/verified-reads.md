@@ -58,7 +58,7 @@ Two things are worse.
   profile more cheaply needs a tree over each page, and so another format.
 - **The first read after a start waits for the mirror.** A gateway with 2.5 million accounts, restarted under 100,000 transfers/s on
   1 × 7 with about a minute of log since its checkpoint began, was ready for payments after 0.48 s and gave its first balance after
-  1.47 s (one run). Validators read each of those blocks once for it. With the default epochs the log since can be six minutes long.
+  1.47 s (one run; 0.56 s and 1.99 s in another, with the present core). Validators read each of those blocks once for it. With the default epochs the log since can be six minutes long.
 
 ## What shows that it holds
 
