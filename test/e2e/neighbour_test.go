@@ -1,3 +1,5 @@
+//go:build long
+
 package e2e
 
 import (
@@ -62,7 +64,7 @@ func floods() []flood {
 // BenchmarkHostileNeighbour measures what one processor's flood does to the wait of four others, on real processes
 // with one thread each. The honest load is open loop, and runs without the flood, with it, and without it again.
 //
-//	go test ./test/e2e -run '^$' -bench HostileNeighbour -benchtime 1x -timeout 30m
+//	go test -tags long ./test/e2e -run '^$' -bench HostileNeighbour -benchtime 1x -timeout 30m
 func BenchmarkHostileNeighbour(b *testing.B) {
 	b.Setenv("TIDEWATER_THREADS", "1")
 	for _, f := range floods() {

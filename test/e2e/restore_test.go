@@ -1,3 +1,5 @@
+//go:build long
+
 package e2e
 
 import (
@@ -56,7 +58,7 @@ func TestEmptyValidatorFetchesImportedProfiles(t *testing.T) {
 // processes, and then a plain copy of the same files through one TLS connection to the same disk. It
 // needs 270 bytes an account for the sources, which share their files, and as much again for the target.
 //
-//	go test ./test/e2e -run '^$' -bench Restore -benchtime 1x -timeout 1h -accounts 150000000
+//	go test -tags long ./test/e2e -run '^$' -bench Restore -benchtime 1x -timeout 1h -accounts 150000000
 func BenchmarkRestore(b *testing.B) {
 	sources := b.TempDir()
 	if *restoreSources != "" {
@@ -75,13 +77,6 @@ func BenchmarkRestore(b *testing.B) {
 		"s-plain-copy": plain.Seconds(), "x-plain-copy": complete.Seconds() / plain.Seconds(), "peak-MiB": float64(peak) / (1 << 20),
 	} {
 		b.ReportMetric(value, unit)
-	}
-}
-
-func noError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 

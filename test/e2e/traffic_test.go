@@ -233,3 +233,10 @@ func checkAgainstAudit(n *Network, answers []attempt) {
 	}
 	t.Logf("%d answers for %d transfers match the audit: %v", len(answers), len(logged), outcomes)
 }
+
+func noError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

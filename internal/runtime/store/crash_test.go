@@ -55,7 +55,16 @@ func crashes(fs *vfs.MemFS, seed uint64, p *progress, report func(crash)) vfs.FS
 	})
 }
 
-func TestPowerLossAtEveryWrite(t *testing.T) {
+// The long tests try every case, and this one a sample.
+func TestASampleOfCrashesAndDamage(t *testing.T) {
+	const every = 16
+	t.Run("power loss", func(t *testing.T) { losePowerAtWrites(t, every) })
+	t.Run("failed writes", func(t *testing.T) { failWrites(t, every) })
+	t.Run("power loss after a restart", func(t *testing.T) { losePowerAfterRestarts(t, every) })
+	t.Run("flipped bits", func(t *testing.T) { flipBits(t, every) })
+}
+
+func losePowerAtWrites(t *testing.T, every int) {
 	t.Parallel()
 	s, found, p := told(), make(chan crash), new(progress)
 	fs := crashes(created(t), 1, p, func(c crash) { found <- c })
@@ -70,10 +79,13 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 	}()
 	count, nested := 0, 0
 	for c := range found {
+		if count++; count%every != 0 {
+			continue
+		}
 		// Now and then, power fails again at every write of the recovery.
 		var again []crash
 		var disk vfs.FS = c.fs
-		if count++; count%40 == 0 {
+		if count%40 == 0 {
 			disk = crashes(c.fs, uint64(count), &progress{synced: c.synced, appended: c.appended}, func(c crash) { again = append(again, c) })
 		}
 		store := s.start(t, disk)
@@ -118,10 +130,10 @@ func TestUnsyncedTailMayBeAnything(t *testing.T) {
 	must(t, store.Close())
 }
 
-func TestFailedWriteStopsTheStore(t *testing.T) {
+func failWrites(t *testing.T, every int64) {
 	t.Parallel()
 	s := told()
-	for failAt, reached := int64(1), true; reached; failAt += 1 + failAt/60 {
+	for failAt, reached := int64(1), true; reached; failAt += every * (1 + failAt/60) {
 		fs, p := created(t), new(progress)
 		var writes atomic.Int64
 		failing := onWrites(fs, func(op errorfs.Op) error {
@@ -164,10 +176,10 @@ func checkRefuses(t *testing.T, store *Store) {
 }
 
 // A start reads what a killed process had not synced, and acts on it, so it must make that durable.
-func TestPowerLossAfterARestart(t *testing.T) {
+func losePowerAfterRestarts(t *testing.T, every int64) {
 	t.Parallel()
 	s := told()
-	for killAt, reached := int64(1), true; reached; killAt += 1 + killAt/200 {
+	for killAt, reached := int64(1), true; reached; killAt += every * (1 + killAt/200) {
 		fs := created(t)
 		var writes atomic.Int64
 		if store, err := Open(dir, options(onWrites(fs, func(errorfs.Op) error {

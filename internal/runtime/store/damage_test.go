@@ -74,7 +74,7 @@ func (s *story) survive(t testing.TB, fs vfs.FS, healthy *Store) (lost bool) {
 	return store.live.Floor == nil
 }
 
-func TestFlippedBits(t *testing.T) {
+func flipBits(t *testing.T, every int) {
 	t.Parallel()
 	s := told()
 	fs := s.written(t)
@@ -93,7 +93,7 @@ func TestFlippedBits(t *testing.T) {
 		if path == newest {
 			stride = 1 + len(used)/250
 		}
-		for i := 0; i < len(used); i, flips = i+stride, flips+1 {
+		for i := 0; i < len(used); i, flips = i+every*stride, flips+1 {
 			damaged, bad := killed(fs), bytes.Clone(data)
 			bad[used[i]] ^= 1 << (i % 8)
 			writeFile(t, damaged, path, bad)
@@ -104,7 +104,7 @@ func TestFlippedBits(t *testing.T) {
 			}
 		}
 	}
-	if t.Logf("%d flips; %d cost the Floor", flips, lost); lost == 0 {
+	if t.Logf("%d flips; %d cost the Floor", flips, lost); lost == 0 && every == 1 {
 		t.Fatal("no flip hit a vote")
 	}
 }

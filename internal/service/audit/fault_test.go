@@ -69,10 +69,10 @@ func (e *exported) audit(t *testing.T, raw, seals string) *Fault {
 	return f
 }
 
-func TestDamageToAnyByteIsLocated(t *testing.T) { locateDamage(t, false) }
+func TestDamageToASampleOfBytesIsLocated(t *testing.T) { locateDamage(t, 37) }
 
-// locateDamage alters every byte of a log in turn. everyByte does the same with the other kinds of damage.
-func locateDamage(t *testing.T, everyByte bool) {
+// locateDamage does each kind of damage to one byte of a log in every stride, in turn.
+func locateDamage(t *testing.T, stride int) {
 	for name, damage := range map[string]func(data string, at int) string{
 		"altered": func(data string, at int) string {
 			return data[:at] + string([]byte{data[at] ^ 1<<(at%8)}) + data[at+1:]
@@ -86,10 +86,6 @@ func locateDamage(t *testing.T, everyByte bool) {
 			e := export(t, history(testnet.Shape{Committees: 2, Accounts: 3, Seed: 5}, 1))
 			if f := e.audit(t, e.raw, e.seals); f != nil {
 				t.Fatal(f)
-			}
-			stride := 11
-			if name == "altered" || everyByte {
-				stride = 1
 			}
 			for at := 0; at < len(e.raw)-1; at += stride {
 				damaged := damage(e.raw, at)

@@ -4,4 +4,4 @@ package audit
 
 import "testing"
 
-func TestAnyDamageToAnyByteIsLocated(t *testing.T) { locateDamage(t, true) }
+func TestAnyDamageToAnyByteIsLocated(t *testing.T) { locateDamage(t, 1) }

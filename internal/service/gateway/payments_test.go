@@ -29,13 +29,16 @@ func TestPayments(t *testing.T) {
 	n := start(t)
 	p := parties{n, callerOf(&n.Gateways[0]), callerOf(&n.Gateways[1])}
 	awaitPath(t, p.payer, "/readyz")
+	// With t.Parallel, the parts would wait behind tests that wait for this network's room on a small machine.
 	t.Run("at once", func(t *testing.T) {
+		var parts sync.WaitGroup
+		defer parts.Wait()
 		for name, test := range map[string]func(*testing.T){
 			"bad fields": p.testBadFields, "terms": p.testTerms, "holds": p.testHolds, "racing answers": p.testRacingAnswers,
 			"chains": p.testChains, "freezes and proofs": p.testFreezesAndProofs, "returns": p.testReturns,
 			"dates": p.testDates, "commands": p.testCommands, "ISO 20022": p.testISO20022,
 		} {
-			t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
+			parts.Go(func() { t.Run(name, test) })
 		}
 	})
 	t.Run("a deadline through a halt", p.testDeadlineThroughAHalt)
