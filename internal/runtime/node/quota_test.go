@@ -141,7 +141,8 @@ func TestABusyProcessorNeverMeetsItsQuota(t *testing.T) {
 		if i >= inFlight {
 			qs.sealed(now, block)
 		}
-		if !qs.of(from).updateIsFree(uint64(i)+1) || !qs.of(from).updateIsFree(uint64(i)+1) {
+		gateway, standby := qs.of(from).updateIsFree(uint64(i)+1), qs.of(from).updateIsFree(uint64(i)+1)
+		if !gateway || !standby {
 			t.Fatalf("update %d was not free for a gateway and its standby", i+1)
 		}
 	}

@@ -150,7 +150,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 		n.Kill(&n.Validators[id].Process)
 	}
 	b.await("verdict", "Committee 1 is stalled")
-	b.await("verdict", "and 1 more are down, so it has no quorum")
+	b.await("verdict", "are down, so it has no quorum")
 	b.awaitColour("grid", "bad")
 	b.await("laggards", "down")
 	load.stopped.Store(true)

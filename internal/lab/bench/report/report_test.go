@@ -10,7 +10,7 @@ import (
 
 func TestAReportOpensWithItsVerdictAndThenThePlots(t *testing.T) {
 	answered := result.Histogram{}
-	answered.Add(200 * time.Millisecond, result.Fine)
+	answered.Add(200*time.Millisecond, result.Fine)
 	run := func(offered, wrong uint64, audited bool) *result.Result {
 		processor := &result.Processor{AllWaits: answered, Seconds: []result.Second{{Offered: offered, Waits: answered}}}
 		return &result.Result{Duration: time.Second, Wrong: wrong, Audited: audited, Processors: []*result.Processor{processor}}

@@ -1,0 +1,122 @@
+//go:build long
+
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+)
+
+// report reads a page of the validator that has come furthest.
+func report(n *Network, page string, value any) {
+	n.t.Helper()
+	Eventually(n.t, page, func() bool {
+		best, height := 0, uint64(0)
+		for id, s := range devnet.Statuses(n.t.Context(), n.Validators) {
+			if s != nil && s.Height >= height {
+				best, height = id, s.Height
+			}
+		}
+		caller := api.Caller{URL: strings.TrimSuffix(n.Validators[best].StatusURL, "/status")}
+		return caller.Get(n.t.Context(), page, value) == nil
+	})
+}
+
+func currentPlan(n *Network) (plan node.Plan) {
+	report(n, "/plan", &plan)
+	return plan
+}
+
+// checkSteady requires that the answers that match never stopped for long after a fault. The limit is in
+// rounds, which are longer on a small machine.
+func checkSteady(n *Network, answers []attempt, fault time.Time, match func(attempt) bool) {
+	n.t.Helper()
+	last, longest := fault, time.Duration(0)
+	for _, a := range answers {
+		if a.answered.After(fault) && match(a) {
+			last, longest = a.answered, max(longest, a.answered.Sub(last))
+		}
+	}
+	if limit := 25 * n.Genesis.Params.Round; longest > limit || last.Equal(fault) {
+		n.t.Errorf("receipts stopped for %v, which is over %v, or for good", longest, limit)
+	}
+	n.t.Logf("the longest gap was %v", longest.Round(time.Millisecond))
+}
+
+// The epoch outlasts the test, so only a view change can replace a leader.
+func TestLeadersAreReplaced(t *testing.T) {
+	t.Parallel()
+	n := Start(t, "--epoch", "30m", "--gateways", "0")
+	tr := startTraffic(n, viaLibrary, nil)
+	tr.awaitEveryCommittee()
+
+	leader := n.Find("a committee's leader", func(s *status) bool { return s.LeadsCommittee && !s.LeadsSeal })
+	committee := n.Status(leader.ID).Committee
+	killed := time.Now()
+	n.Kill(&leader.Process)
+	tr.awaitEveryCommittee()
+	n.Find("its successor", func(s *status) bool { return s.LeadsCommittee && s.Committee == committee })
+	answers, _ := tr.answered()
+	checkSteady(n, answers, killed, func(a attempt) bool { return int(a.Committee) != committee })
+
+	leader = n.Find("the seal's leader", func(s *status) bool { return s.LeadsSeal })
+	killed = time.Now()
+	n.Kill(&leader.Process)
+	tr.awaitEveryCommittee()
+	n.Find("its successor", func(s *status) bool { return s.LeadsSeal })
+	answers = tr.finish()
+	checkSteady(n, answers, killed, func(attempt) bool { return true })
+
+	checkAgainstAudit(n, answers)
+	if epoch := currentPlan(n).Epoch; epoch != 0 {
+		t.Errorf("it took %d changes of epoch to replace two leaders", epoch)
+	}
+}
+
+func TestDeadCommitteeIsFencedAndOthersStandIn(t *testing.T) {
+	t.Parallel()
+	n := Start(t, "--epoch", "30m", "--gateways", "0")
+	tr := startTraffic(n, viaLibrary, nil)
+	tr.awaitEveryCommittee()
+
+	const dead = 2
+	var members []*devnet.Process
+	for _, id := range currentPlan(n).Committees[dead].Members {
+		members = append(members, &n.Validators[id].Process)
+	}
+	height := n.Status(0).Height
+	killed := time.Now()
+	n.Kill(members...)
+	Eventually(t, "the committee to be stalled", func() bool { return currentPlan(n).Committees[dead].Stalled })
+	survivor := n.Find("a survivor that knows it", func(s *status) bool { return slices.Contains(s.Stalled, dead) })
+	until := n.Status(survivor.ID).Round + n.Genesis.Params.Window
+	n.Find("a whole window to be sealed without it", func(s *status) bool { return s.Round >= until && slices.Contains(s.Stalled, dead) })
+
+	var blocks []node.Block
+	report(n, fmt.Sprint("/blocks?after=", height), &blocks)
+	if !slices.ContainsFunc(blocks, func(b node.Block) bool {
+		return b.Epoch == 0 &&
+			slices.ContainsFunc(b.Slots, func(s node.Slot) bool { return s.Committee == dead && s.Kind == "fence" }) &&
+			slices.ContainsFunc(b.Slots, func(s node.Slot) bool { return s.Entries > 0 })
+	}) {
+		t.Errorf("none of %d blocks fences the dead committee and commits the others' transfers", len(blocks))
+	}
+	tr.awaitAny()
+	answers := tr.finish()
+	checkSteady(n, answers, killed, func(attempt) bool { return true })
+	checkAgainstAudit(n, answers)
+}
+
+func (tr *traffic) awaitEveryCommittee() {
+	tr.n.t.Helper()
+	for c := range uint8(tr.n.Genesis.Params.Committees) {
+		tr.await(fmt.Sprint("a receipt from committee ", c), func(a attempt) bool { return a.Committee == c })
+	}
+}
