@@ -109,3 +109,26 @@ func FuzzBatchAgreesWithSingle(f *testing.F) {
 		agree(t, s, fuzzed, fuzzed)
 	})
 }
+
+// Half of each signature is a point too, and the other half a scalar that may be out of range.
+func TestBatchesAgreeOnEveryMixtureOfOddPoints(t *testing.T) {
+	points := []Public{honest(1).Key, {2}}
+	for _, text := range smallOrder {
+		var point Public
+		if err := point.UnmarshalText([]byte(text)); err != nil {
+			t.Fatal(err)
+		}
+		points = append(points, point)
+	}
+	good := []Signed{honest(2), honest(3)}
+	for _, key := range points {
+		for _, r := range points {
+			for _, top := range []byte{0, 1, 0xff} {
+				odd := Signed{Key: key}
+				copy(odd.Signature[:], r[:])
+				odd.Signature[63] = top
+				agree(t, good[0], odd, good[1])
+			}
+		}
+	}
+}

@@ -227,3 +227,17 @@ func TestOldCertificatesCannotKeepANewLeaderBusy(t *testing.T) {
 		t.Errorf("one liar cost %d checks", scheme.claims)
 	}
 }
+
+// A reporter that lost its disk has forgotten its report, and may since have committed beyond that report's window.
+func TestAReportVouchesOnlyForItsOwnWindow(t *testing.T) {
+	for reported, keeps := range map[uint64]bool{next - 4: false, next - 5: true} {
+		g := newGroup(t, 4)
+		r := g.replicas[3]
+		g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestA))))
+		g.commit(3)
+		g.must(r.NewView(&NewView{View: 1, Reports: []Vote{*g.report(1, base, nil, 0, 1), *g.report(1, reported, nil, 2)}}))
+		if r.Permits(next, digestB) == keeps || !r.Permits(next, digestA) {
+			t.Errorf("with a report from round %d, it may prepare another digest: %t", reported, r.Permits(next, digestB))
+		}
+	}
+}

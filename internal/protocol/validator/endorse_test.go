@@ -222,10 +222,11 @@ func TestNoHeaderIsPreparedAgainOrCommittedWithoutItsEndorsement(t *testing.T) {
 			return s.preparedHeader() || s.vote(proof.Fleet, proof.Commit) != nil || s.state.Height() > height
 		}
 		good := h.Statement(proof.Prepare, 0)
-		another := good
+		another, fewer := good, good
 		another.Digest[0]++
+		fewer.Endorsers &^= 2
 		for i, endorsement := range []*proof.Certificate{
-			nil, s.signed(plain(h, 2)), s.signed(another), forged(s.signed(good)),
+			nil, s.signed(plain(h, 2)), s.signed(another), s.signed(fewer), forged(s.signed(good)),
 			s.signed(good, except(s.state.Roster().Fleet, s.members(2)[:2]...)...), s.signed(good),
 		} {
 			if acted() || len(sentOf[*wire.Want](s)) == 0 {
@@ -383,5 +384,125 @@ func TestALeaderThatLeavesOutBatchesIsDeposed(t *testing.T) {
 		if blamed := s.vote(proof.Fleet, proof.Complaint) != nil; blamed != c.blamed {
 			t.Errorf("with slots %s, it complains: %t", name, blamed)
 		}
+	}
+}
+
+// It voted for the header before there was an endorsement, which it has saved only as the ground of its commit.
+func TestACommitVoteKeepsTheEndorsementThroughABlackout(t *testing.T) {
+	s, block := voter(t, testnet.Content{})
+	s.hear(s.draft(block))
+	s.run(0)
+	s.certify(block.Header.Statement(proof.Prepare, 0))
+	s.run(0)
+	s.resume()
+	s.certify(block.Header.Statement(proof.Commit, 0))
+	if s.run(0); s.state.HeadHash() != block.Header.Hash() {
+		t.Error("it cannot complete the block")
+	}
+}
+
+// With other closings a sealed header would come out otherwise, and stop the validator.
+func TestClosingsMustBeThoseOfTheirHeader(t *testing.T) {
+	for _, fetched := range []bool{false, true} {
+		s, block := voter(t, testnet.Content{})
+		leader, draft := s.draft(block)
+		lie, liar := *draft, except(s.others(0), leader)[0]
+		lie.Closings = lie.Closings[1:]
+		s.certify(block.Header.Statement(proof.Prepare, 0))
+		s.certify(block.Header.Statement(proof.Commit, 0))
+		if s.run(0); fetched {
+			s.hear(liar, &wire.Found{Candidate: &lie.Candidate})
+		} else {
+			s.hear(liar, &lie)
+		}
+		s.run(0)
+		s.hear(leader, draft)
+		if s.run(0); s.state.HeadHash() != block.Header.Hash() || !slices.Equal(s.shunned(), []ledger.ValidatorID{liar}) {
+			t.Errorf("it is at height %d, and shuns %v (fetched: %t)", s.state.Height(), s.shunned(), fetched)
+		}
+	}
+}
+
+func TestALockedBatchIsPreparedAgainAndNoOther(t *testing.T) {
+	s, block := voter(t, testnet.Content{})
+	locked := block.Slots[0].Prepared(0)
+	s.enterView(0, 1, s.signed(locked))
+	s.hear(s.proposal(s.busy(0), 1))
+	s.run(0)
+	if vote := s.vote(0, proof.Prepare); vote.View != 1 || vote.Digest != locked.Digest {
+		t.Errorf("its vote is %+v", vote.Statement)
+	}
+}
+
+func TestALeaderOfTheSealDraftsOnlyWhatItCanEndorse(t *testing.T) {
+	s, other, _ := sealLeaderOfThree(t)
+	own := s.committee()
+	for _, c := range []int{own, other} {
+		s.certify(prepared(s.busy(c), 0))
+	}
+	s.hear(s.proposal(s.busy(other), 0))
+	s.run(0)
+	s.certify(proof.Statement{Instance: s.instance(own), Phase: proof.Complaint, View: 1})
+	s.run(s.params.Round)
+	s.hear(s.others(own)[0], &wire.Found{Batch: s.busy(own)})
+	if endorsers := s.ownDraft().Header.Endorsers; endorsers.Has(own) || !endorsers.Has(other) {
+		t.Errorf("the draft orders the slots of committees %b", endorsers)
+	}
+}
+
+// A batch may be what the others could not get.
+func TestAHeightThatKeepsFailingGetsAHeaderWithoutBatches(t *testing.T) {
+	for _, failures := range []uint32{1, 8} {
+		fleet := newFleet(3, 4)
+		s := voting(t, fleet, fleet.State.Epoch().SealLeaderAfter(failures))
+		other := (s.committee() + 1) % 3
+		s.hear(s.proposal(s.busy(other), 0))
+		s.certify(prepared(s.busy(other), 0))
+		s.run(s.params.Round)
+		for n := range failures {
+			s.enterView(proof.Fleet, 2*(n+1))
+		}
+		if h := s.ownDraft().Header; h.Round == s.round() || h.Endorsers.Has(other) != (failures == 1) {
+			t.Errorf("after %d views, the draft orders the slots of committees %b up to round %d", failures, h.Endorsers, h.Round)
+		}
+	}
+}
+
+// heavy has a committee certify a window of the largest batches, and returns their closings.
+func (s *trial) heavy(committee int) (closings proof.Closings, batches []*ledger.Batch) {
+	junk := &ledger.Bundle{Payload: make([]byte, ledger.MaxBatchBytes-1000)}
+	for round := range s.params.Window {
+		batch := s.batch(committee, junk)
+		batch.Round += round
+		s.hear(s.proposal(batch, 0))
+		s.certify(prepared(batch, 0))
+		closing := proof.Closing{Round: batch.Round, Committee: batch.Committee, State: proof.Ordered, Digest: batch.Digest()}
+		closings, batches = append(closings, closing), append(batches, batch)
+	}
+	return closings, batches
+}
+
+// No peer would accept the block's frame.
+func TestNoHeaderCoversMoreThanABlockHolds(t *testing.T) {
+	const fit = proof.MaxBlockBytes / ledger.MaxBatchBytes
+	for count, votes := range map[int]bool{fit: true, fit + 1: false} {
+		fleet := newFleet(2, 4, withBatchesOf(ledger.MaxBatchBytes))
+		s := voting(t, fleet, follower(fleet, 0))
+		closings, batches := s.heavy(1)
+		block, err := fleet.State.Execute(fleet.Execute(idle(fleet, uint64(count))).Header, closings[:count], batches[:count])
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.hear(s.draft(block))
+		if s.run(0); s.preparedHeader() != votes {
+			t.Errorf("for %d of the largest batches, it voted: %t", count, s.preparedHeader())
+		}
+	}
+	fleet := newFleet(2, 4, withBatchesOf(ledger.MaxBatchBytes))
+	s := voting(t, fleet, fleet.State.Epoch().SealLeader)
+	s.heavy(1 - s.committee())
+	s.now = s.due(s.round() + 2*s.params.Window)
+	if ordered := slices.DeleteFunc(slices.Clone(s.ownDraft().Closings), func(c proof.Closing) bool { return !c.HasBatch() }); len(ordered) != fit {
+		t.Errorf("as leader, it drafts a header with %d of them", len(ordered))
 	}
 }

@@ -288,3 +288,22 @@ func TestABatchCrossesTheNetworkOnceForEachMachine(t *testing.T) {
 		}
 	}
 }
+
+// They differ by more than a slot's grace, so a committee's leader that went by its own would be fenced at every turn.
+// A leader of the seal whose clock is slow looks late, and may be replaced.
+func TestRoundsFollowTheClockOfTheSealsLeader(t *testing.T) {
+	for _, sign := range []time.Duration{1, -1} {
+		c := newCluster(t, steady)
+		leader := c.nodes[c.log.Epoch().SealLeader]
+		leader.clock, leader.wakeAt = sign*c.timing.Skew*2/3, c.now
+		for range 2 {
+			clear(c.events)
+			for range 30 {
+				c.commit(c.payment())
+			}
+		}
+		if len(c.events) > 0 || sign > 0 && !leader.Status().LeadsSeal || slices.Max(c.log.Epoch().Views) > 0 {
+			t.Errorf("with its clock %v off, the views are %v and the events %v", leader.clock, c.log.Epoch().Views, c.events)
+		}
+	}
+}

@@ -302,3 +302,44 @@ func TestMisplacedMessagesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyCanProposeInALeadersName(t *testing.T) {
+	for _, committee := range []int{0, 1, proof.Fleet} {
+		fleet := newFleet(2, 4)
+		s := voting(t, fleet, follower(fleet, 0))
+		var lie wire.Message
+		var leader ledger.ValidatorID
+		if committee == proof.Fleet {
+			id, m := s.draft(fleet.Execute(idle(fleet, 1)))
+			m.Signature[0]++
+			leader, lie = id, m
+		} else {
+			id, m := s.proposal(s.busy(committee), 0)
+			m.Signature[0]++
+			leader, lie = id, m
+		}
+		liar := except(s.others(committee), leader)[0]
+		s.hear(liar, lie)
+		if s.run(0); len(s.saved) > 0 || !slices.Equal(s.shunned(), []ledger.ValidatorID{liar}) {
+			t.Errorf("in committee %d, it saved %d records, and shuns %v", committee, len(s.saved), s.shunned())
+		}
+	}
+}
+
+// Signatures cannot be subtracted, so a true sum that overlaps the honest votes would make them useless.
+func TestAVoteMayNameOnlyThoseThatItsSenderSpeaksFor(t *testing.T) {
+	fleet := newFleet(2, 7)
+	s := committeeLeader(t, fleet)
+	liars := s.others(s.committee())[:2]
+	s.hear(liars[0], &wire.Vote{Vote: pbft.Vote{Certificate: *s.signed(prepared(s.batch(s.committee()), 0), liars...)}})
+	if len(s.shunned()) != 1 {
+		t.Error("a committee's leader took two members' votes from one")
+	}
+	s = voting(t, fleet, fleet.State.Epoch().SealLeader)
+	liars = []ledger.ValidatorID{s.others(0)[0], s.others(1)[0]}
+	sum := s.signed(s.ownDraft().Header.Statement(proof.Prepare, 0), liars...)
+	s.hear(liars[0], &wire.Vote{Vote: pbft.Vote{Certificate: *sum}})
+	if len(s.shunned()) != 1 {
+		t.Error("the seal's leader took a sum from two rows")
+	}
+}

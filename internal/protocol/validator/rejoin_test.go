@@ -110,3 +110,36 @@ func TestLiarsCannotKeepTheirPlacesAmongRejoiners(t *testing.T) {
 	}
 	t.Error("the honest nonce is in none of three headers")
 }
+
+// Too few peers may all be behind, and an answer to an earlier start may be of any age.
+func TestAValidatorResumesOnlyOnAQuorumsFreshWord(t *testing.T) {
+	s := restarted(t, newFleet(1, 7), 0)
+	tell := func(nonce ledger.Nonce, peers []ledger.ValidatorID) bool {
+		for _, id := range peers {
+			s.hear(id, &wire.Status{Nonce: nonce, Head: s.state.Head()})
+		}
+		s.run(2 * s.timing().Resume)
+		return s.Status().Voting
+	}
+	peers := s.others(proof.Fleet)
+	if tell(ledger.Nonce{9}, peers) || tell(s.config.Nonce, peers[:3]) || tell(s.config.Nonce, peers[:3]) {
+		t.Error("it resumed too soon")
+	}
+	if !tell(s.config.Nonce, peers[3:4]) {
+		t.Error("it has not resumed")
+	}
+}
+
+func TestASealShowsAWriteAheadLogToBeOld(t *testing.T) {
+	for _, self := range []ledger.ValidatorID{0, 3} { // the fleet's seals have the votes of its first three
+		s := restarted(t, newFleet(1, 4), self)
+		s.sealed(testnet.Content{})
+		s.start()
+		for _, id := range s.others(proof.Fleet) {
+			s.hear(id, &wire.Status{Nonce: s.config.Nonce, Head: s.state.Head()})
+		}
+		if s.run(2 * s.timing().Resume); s.Status().Voting != (self == 3) {
+			t.Errorf("validator %d resumed: %t", self, s.Status().Voting)
+		}
+	}
+}

@@ -192,8 +192,8 @@ func (s *trial) step() time.Time {
 	s.saved, s.events = append(s.saved, effects.Save...), append(s.events, effects.Events...)
 	s.sent, s.evidence = slices.Concat(s.sent, effects.Send, effects.Cast), append(s.evidence, effects.Evidence...)
 	for _, e := range effects.Send {
-		if vote, isVote := e.Message.(*wire.Vote); isVote && vote.Phase != proof.Complaint && vote.Signers.Count() == 1 {
-			s.t.Fatalf("a vote does not wait for the disk: %+v", vote.Statement)
+		if s.binds(e.Message) {
+			s.t.Fatalf("its own %s does not wait for the disk", wire.Name(e.Message))
 		}
 	}
 	for _, e := range effects.Cast {
@@ -211,6 +211,21 @@ func (s *trial) step() time.Time {
 		}
 	}
 	return deadline
+}
+
+// binds reports whether a message is a vote or a proposal of the validator's own.
+func (s *trial) binds(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Relay:
+		return s.binds(m.Inner)
+	case *wire.Vote:
+		return m.Phase != proof.Complaint && m.Signers.Count() == 1
+	case *wire.Proposal:
+		return s.committeeOf(m.Instance).Leader(m.View) == s.config.Self
+	case *wire.Draft:
+		return s.sealLeader() == s.config.Self
+	}
+	return false
 }
 
 // run steps the validator at each of its deadlines for a while, and at least until it has nothing to do at once.
