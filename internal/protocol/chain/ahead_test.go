@@ -33,7 +33,11 @@ func contests(t *testing.T, s *testnet.Sealer, random *rand.Rand, heights int) (
 		switch random.IntN(12) {
 		case 0:
 			joiner, _ := s.Network.Party(traffic.Key().String())
-			amendment := s.Network.Approve(s.State.Books().Pending, traffic.Key(), &ledger.Amendment{Processors: []ledger.Party{joiner}})
+			amendment := s.Network.Approve(
+				s.State.Books().Pending,
+				traffic.Key(),
+				&ledger.Amendment{Processors: []ledger.Party{joiner}},
+			)
 			last.Bundles = append(last.Bundles, traffic.Writer(0).Bundle(amendment))
 		case 1, 2:
 			last.Bundles = append(last.Bundles, newAccounts(s, traffic, 1, 1+random.Uint32N(40)))
@@ -89,7 +93,13 @@ func encodeCommitted(done chain.Committed) []byte {
 // encodeSealed returns what the accessors show that must not undo any work.
 func encodeSealed(s *chain.State) []byte {
 	head, recent := s.HeadHash(), s.Recent()
-	return slices.Concat(encodeBooks(s.Books()), head[:], canon.Encode(s.Head()), canon.Encode(s.Epoch()), canon.Encode(&recent[len(recent)-1].Sealed))
+	return slices.Concat(
+		encodeBooks(s.Books()),
+		head[:],
+		canon.Encode(s.Head()),
+		canon.Encode(s.Epoch()),
+		canon.Encode(&recent[len(recent)-1].Sealed),
+	)
 }
 
 // guesser does at random whatever a validator may do between two commits.
@@ -183,10 +193,19 @@ func TestWorkAheadOfTheSealChangesNothing(t *testing.T) {
 		}
 	}
 	if min(carried, rewound, bookmarks, checkpoints) < 20 {
-		t.Errorf("only %d commits carried work, and %d rewound some; there were %d bookmarks and %d checkpoints", carried, rewound, bookmarks, checkpoints)
+		t.Errorf(
+			"only %d commits carried work, and %d rewound some; there were %d bookmarks and %d checkpoints",
+			carried,
+			rewound,
+			bookmarks,
+			checkpoints,
+		)
 	}
 }
 
 func usesResults(b *proof.Block, guess proof.Filled) bool {
-	return slices.ContainsFunc(b.Slots, func(f proof.Filled) bool { return len(f.Results) > 0 && &f.Results[0] == &guess.Results[0] })
+	return slices.ContainsFunc(
+		b.Slots,
+		func(f proof.Filled) bool { return len(f.Results) > 0 && &f.Results[0] == &guess.Results[0] },
+	)
 }

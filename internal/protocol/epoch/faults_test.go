@@ -178,7 +178,8 @@ func TestNothingInTheLogChangesTheOrderOfTheSeal(t *testing.T) {
 	troubled.only(1, proof.Withheld)
 	led := map[ledger.ValidatorID]bool{}
 	for range roster.Fleet {
-		if !slices.Equal(calm.Plan.Succession, troubled.Plan.Succession) || troubled.SealLeader != calm.SealLeader || led[calm.SealLeader] {
+		if !slices.Equal(calm.Plan.Succession, troubled.Plan.Succession) || troubled.SealLeader != calm.SealLeader ||
+			led[calm.SealLeader] {
 			t.Fatalf("in epoch %d validator %d leads again, or the orders differ", calm.Plan.Epoch, troubled.SealLeader)
 		}
 		led[calm.SealLeader] = true
@@ -211,7 +212,8 @@ func TestThePlanIsDrawnInTimeForTheWindow(t *testing.T) {
 		params := f.roster.Genesis.Params
 		for f.Plan.Epoch < 3 {
 			f.step(f.roster)
-			if f.Horizon(params) != f.Round+params.Window || f.PlanAt(f.Horizon(params)) == nil || f.Plan.LastRound != (f.Plan.Epoch+1)*rounds {
+			if f.Horizon(params) != f.Round+params.Window || f.PlanAt(f.Horizon(params)) == nil ||
+				f.Plan.LastRound != (f.Plan.Epoch+1)*rounds {
 				t.Fatalf("in round %d the horizon is %d, and the epoch ends at %d", f.Round, f.Horizon(params), f.Plan.LastRound)
 			}
 		}

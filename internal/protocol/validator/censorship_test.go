@@ -47,7 +47,13 @@ func TestALeaderThatLeavesOutAnOverdueBundleIsReplaced(t *testing.T) {
 		turns := s.turnsToComplaint(content)
 		limit := int(4 * (2 + s.pace.Grace()/s.params.Round)) // each copy gets a grace to reach the leader
 		if forwarded := len(sentOf[*wire.Submit](s)); turns > limit || forwarded < 2 || s.count("censorship_suspected") != 1 {
-			t.Errorf("after %d %s, it had passed the bundle on %d times, and warned %d times", turns, name, forwarded, s.count("censorship_suspected"))
+			t.Errorf(
+				"after %d %s, it had passed the bundle on %d times, and warned %d times",
+				turns,
+				name,
+				forwarded,
+				s.count("censorship_suspected"),
+			)
 		}
 	}
 }
@@ -198,7 +204,8 @@ func TestAProcessorThatFloodsTheLeaderCannotComplainOfIt(t *testing.T) {
 			s.sealed(testnet.Content{Bundles: []*ledger.Bundle{bulky(fleet, w, 0), bulky(fleet, w, 0), bulky(fleet, w, 0)}})
 		}
 		flooded := s.voted(proof.Complaint)
-		if turns := s.turnsToComplaint(testnet.Content{}); flooded || turns < 4 || turns > usualTurns(t) || len(sentOf[*wire.Submit](s)) == 0 {
+		if turns := s.turnsToComplaint(testnet.Content{}); flooded || turns < 4 || turns > usualTurns(t) ||
+			len(sentOf[*wire.Submit](s)) == 0 {
 			t.Errorf("it complained during a flood that was %s: %t, and %d turns after it", name, flooded, turns)
 		}
 	}
@@ -214,7 +221,9 @@ func TestSpentAndForgedBundlesExcuseNoCensor(t *testing.T) {
 		}
 		s.sealed(testnet.Content{Bundles: []*ledger.Bundle{filler}})
 		s.submit(0, bulky(s.fleet, w, 0))
-		if turns := s.turnsToComplaint(testnet.Content{Bundles: slices.Repeat([]*ledger.Bundle{filler}, 4)}); turns > usualTurns(t) {
+		if turns := s.turnsToComplaint(testnet.Content{Bundles: slices.Repeat([]*ledger.Bundle{filler}, 4)}); turns > usualTurns(
+			t,
+		) {
 			t.Errorf("it took %d turns (forged: %t)", turns, forge)
 		}
 	}

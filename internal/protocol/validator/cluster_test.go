@@ -53,10 +53,24 @@ type letter struct {
 // newCluster runs a new network until processor 0 has a writer. Clocks has the errors of the validators' clocks.
 func newCluster(t *testing.T, shape testnet.Shape, clocks ...time.Duration) *cluster {
 	n := testnet.New(shape)
-	c := &cluster{t: t, network: n, params: n.Genesis.Params, now: testnet.Start, log: chain.New(n.Roster, n.Scheme), events: map[string]int{}}
+	c := &cluster{
+		t:       t,
+		network: n,
+		params:  n.Genesis.Params,
+		now:     testnet.Start,
+		log:     chain.New(n.Roster, n.Scheme),
+		events:  map[string]int{},
+	}
 	c.timing = DefaultTiming(c.params.Round)
 	for _, id := range n.Roster.Fleet {
-		config := Config{Self: id, Identity: n.Identities[id], Voter: n.Voters[id], Scheme: n.Scheme, Timing: c.timing, Nonce: ledger.Nonce{1, byte(id)}}
+		config := Config{
+			Self:     id,
+			Identity: n.Identities[id],
+			Voter:    n.Voters[id],
+			Scheme:   n.Scheme,
+			Timing:   c.timing,
+			Nonce:    ledger.Nonce{1, byte(id)},
+		}
 		v := &node{}
 		if len(clocks) > 0 {
 			v.clock = clocks[int(id)%len(clocks)]

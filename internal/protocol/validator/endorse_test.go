@@ -502,7 +502,9 @@ func TestNoHeaderCoversMoreThanABlockHolds(t *testing.T) {
 	s := voting(t, fleet, fleet.State.Epoch().SealLeader)
 	s.heavy(1 - s.committee())
 	s.now = s.due(s.round() + 2*s.params.Window)
-	if ordered := slices.DeleteFunc(slices.Clone(s.ownDraft().Closings), func(c proof.Closing) bool { return !c.HasBatch() }); len(ordered) != fit {
+	if ordered := slices.DeleteFunc(slices.Clone(s.ownDraft().Closings), func(c proof.Closing) bool { return !c.HasBatch() }); len(
+		ordered,
+	) != fit {
 		t.Errorf("as leader, it drafts a header with %d of them", len(ordered))
 	}
 }

@@ -52,7 +52,9 @@ func TestAnEpochBeginsBeforeTheLastIsSealedUnlessTheRosterChanges(t *testing.T) 
 		c := newCluster(t, testnet.Shape{Committees: 2, Size: 7, EpochRounds: 60})
 		if amended {
 			party, _ := c.network.Party("joiner")
-			c.commit(c.writer.Bundle(c.network.Approve(c.log.Roster(), ledger.KeyOf(0), &ledger.Amendment{Processors: []ledger.Party{party}})))
+			c.commit(
+				c.writer.Bundle(c.network.Approve(c.log.Roster(), ledger.KeyOf(0), &ledger.Amendment{Processors: []ledger.Party{party}})),
+			)
 		}
 		last := c.log.Epoch().Plan.LastRound
 		c.load(int(last - 2 - c.nextRound()))
@@ -95,13 +97,21 @@ func TestACommitteeThatWithholdsCostsASecondTryAndIsBenched(t *testing.T) {
 		c.commit(c.payment())
 	}
 	retried := c.blocks[slices.IndexFunc(c.blocks, func(b *proof.Block) bool { return b.Seal.View > 0 })]
-	blamed := slices.ContainsFunc(retried.Slots, func(f proof.Filled) bool { return int(f.Committee) == guilty && f.State == proof.Withheld })
-	if retried.Seal.View != 1 || retried.Header.Proposer != leader || retried.Header.Endorsers != 0 || !blamed || !c.log.Epoch().Benched(guilty) {
+	blamed := slices.ContainsFunc(
+		retried.Slots,
+		func(f proof.Filled) bool { return int(f.Committee) == guilty && f.State == proof.Withheld },
+	)
+	if retried.Seal.View != 1 || retried.Header.Proposer != leader || retried.Header.Endorsers != 0 || !blamed ||
+		!c.log.Epoch().Benched(guilty) {
 		t.Fatalf("view %d sealed %+v", retried.Seal.View, retried.Closings())
 	}
 	missed, _ := c.load(400)
-	leaders := slices.CompactFunc(slices.Clone(c.blocks), func(a, b *proof.Block) bool { return a.Header.Proposer == b.Header.Proposer })
-	if tries := c.events["second_try"]; tries > 8 || missed > 2*tries || len(leaders) > 2 { // the first few tries may cost one its place
+	leaders := slices.CompactFunc(
+		slices.Clone(c.blocks),
+		func(a, b *proof.Block) bool { return a.Header.Proposer == b.Header.Proposer },
+	)
+	// The first few tries come close together, and may cost one leader its place.
+	if tries := c.events["second_try"]; tries > 8 || missed > 2*tries || len(leaders) > 2 {
 		t.Errorf("there were %d second tries, %d bundles missed their rounds, and %d have led", tries, missed, len(leaders))
 	}
 }
@@ -185,7 +195,12 @@ func TestADeadLeaderOfACommitteeIsReplaced(t *testing.T) {
 		t.Errorf("meanwhile, a round took %v", longest)
 	}
 	if missed, _ := c.load(20); missed > 0 || c.log.Epoch().Views[committee] != 1 || c.events["seal_view"] > 0 {
-		t.Errorf("then %d bundles missed their rounds, in view %d; the events are %v", missed, c.log.Epoch().Views[committee], c.events)
+		t.Errorf(
+			"then %d bundles missed their rounds, in view %d; the events are %v",
+			missed,
+			c.log.Epoch().Views[committee],
+			c.events,
+		)
 	}
 }
 
@@ -255,7 +270,12 @@ func TestAWrongClockCannotMoveTheLogs(t *testing.T) {
 		}
 		c.run(c.params.Round / 2)
 		if c.head().Header.Proposer == wrong || c.nodes[wrong].state.Height() != c.log.Height() {
-			t.Errorf("with a clock that is %v off, it still leads, or is at height %d of %d", off, c.nodes[wrong].state.Height(), c.log.Height())
+			t.Errorf(
+				"with a clock that is %v off, it still leads, or is at height %d of %d",
+				off,
+				c.nodes[wrong].state.Height(),
+				c.log.Height(),
+			)
 		}
 	}
 }

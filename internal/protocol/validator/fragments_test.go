@@ -68,7 +68,10 @@ func (s *trial) hearOwn(parts []*wire.Proposal) { s.hear(s.leader(), parts[s.sea
 
 func (s *trial) hearShown(parts []*wire.Proposal, seats []int) {
 	for _, seat := range seats {
-		s.hear(s.members(0)[seat], &wire.Proposal{Statement: parts[seat].Statement, Fragment: &wire.Fragment{Data: parts[seat].Fragment.Data}})
+		s.hear(
+			s.members(0)[seat],
+			&wire.Proposal{Statement: parts[seat].Statement, Fragment: &wire.Fragment{Data: parts[seat].Fragment.Data}},
+		)
 	}
 }
 
@@ -96,7 +99,13 @@ func TestTheHonestAloneRebuildABatch(t *testing.T) {
 			s.hearShown(parts, honest)
 			s.hearOwn(parts)
 			if s.run(0); !s.voted(proof.Prepare) || len(s.shunned()) > 0 || s.fragmentsSent() != n-2 {
-				t.Errorf("of %d: it voted: %t, shuns %v, and showed %d fragments", n, s.voted(proof.Prepare), s.shunned(), s.fragmentsSent())
+				t.Errorf(
+					"of %d: it voted: %t, shuns %v, and showed %d fragments",
+					n,
+					s.voted(proof.Prepare),
+					s.shunned(),
+					s.fragmentsSent(),
+				)
 			}
 		}
 	}
@@ -154,7 +163,12 @@ func TestAMemberShowsNoFragmentThatItCanTellIsFalse(t *testing.T) {
 		c.spoil(parts[s.seat()])
 		s.hearOwn(parts)
 		if s.run(0); s.fragmentsSent() > 0 || !s.peers.Shunned(s.leader()) {
-			t.Errorf("a fragment %s was shown to %d, and the leader is shunned: %t", name, s.fragmentsSent(), s.peers.Shunned(s.leader()))
+			t.Errorf(
+				"a fragment %s was shown to %d, and the leader is shunned: %t",
+				name,
+				s.fragmentsSent(),
+				s.peers.Shunned(s.leader()),
+			)
 		}
 	}
 }

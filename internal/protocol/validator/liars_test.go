@@ -167,7 +167,10 @@ func TestLiarsCannotCrowdOutAnEarlyMessage(t *testing.T) {
 	batch.Round += s.params.Window
 	honest, early := s.proposal(batch, 0)
 	s.hear(honest, early)
-	junk := &wire.Proposal{Statement: early.Statement, Batch: &ledger.Batch{Bundles: []*ledger.Bundle{{Payload: make([]byte, 2<<20)}}}}
+	junk := &wire.Proposal{
+		Statement: early.Statement,
+		Batch:     &ledger.Batch{Bundles: []*ledger.Bundle{{Payload: make([]byte, 2<<20)}}},
+	}
 	for range 100 {
 		s.hear(s.members(1)[0], junk)
 	}

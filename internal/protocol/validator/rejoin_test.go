@@ -48,7 +48,10 @@ func TestAWipedValidatorRejoinsOnlyOnItsOwnNonce(t *testing.T) {
 				s.sealed(testnet.Content{Nonces: []ledger.Nonce{nonce}})
 				continue
 			}
-			block := s.rewritten(fleet.Execute(idle(fleet, 1)), func(h *proof.Header, _ proof.Closings) { h.Hailed = h.Hailed.With(nonce) })
+			block := s.rewritten(
+				fleet.Execute(idle(fleet, 1)),
+				func(h *proof.Header, _ proof.Closings) { h.Hailed = h.Hailed.With(nonce) },
+			)
 			s.hear(s.draft(block))
 			s.seal(&block.Header)
 		}
@@ -78,7 +81,8 @@ func TestARejoinedValidatorEndorsesNothingUntilItsWindowIsSealed(t *testing.T) {
 				s.offer(block)
 				s.hear(s.draft(block))
 				s.run(0)
-				if s.preparedHeader() != (allowed || !ownSlot) || !allowed && len(s.disk.Promises(s.instance(s.committee())).Accepted) > 0 {
+				if s.preparedHeader() != (allowed || !ownSlot) ||
+					!allowed && len(s.disk.Promises(s.instance(s.committee())).Accepted) > 0 {
 					t.Fatalf("in round %d of %d it voted on the header: %t (own slot: %t)", s.round()+1, free, s.preparedHeader(), ownSlot)
 				}
 				s.seal(&block.Header)

@@ -373,7 +373,11 @@ func (s *trial) enterView(committee int, view uint32, locks ...*proof.Certificat
 }
 
 // drafted returns a header as the seal's present leader would sign it, and that leader.
-func (s *trial) drafted(h proof.Header, closings proof.Closings, shown ...*proof.Certificate) (ledger.ValidatorID, *wire.Draft) {
+func (s *trial) drafted(
+	h proof.Header,
+	closings proof.Closings,
+	shown ...*proof.Certificate,
+) (ledger.ValidatorID, *wire.Draft) {
 	h.Closings = closings.Hash()
 	m := &wire.Draft{Candidate: wire.Candidate{Header: h, Closings: closings}, View: s.Status().SealView}
 	statement := h.Statement(proof.Prepare, m.View)
@@ -489,7 +493,11 @@ func owned(fleet *testnet.Sealer, w *testnet.Writer, committee, transfers int) *
 	}
 	w.Next = id.Number
 	payer := ledger.Account{Processor: w.Processor}
-	return w.Bundle(slices.Repeat([]ledger.Entry{{Key: ledger.KeyOf(id.Number), From: payer, To: ledger.Account{Index: 1}, Amount: 1}}, transfers)...)
+	return w.Bundle(
+		slices.Repeat(
+			[]ledger.Entry{{Key: ledger.KeyOf(id.Number), From: payer, To: ledger.Account{Index: 1}, Amount: 1}},
+			transfers,
+		)...)
 }
 
 // bulky returns one that is as long as any.
