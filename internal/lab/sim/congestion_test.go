@@ -31,7 +31,7 @@ type load struct {
 func congestible(seed uint64) *load { return congestibleOf(7, seed) }
 
 func congestibleOf(size int, seed uint64) *load {
-	shape := Shape{Committees: 4, Size: size, Window: 8, EpochRounds: 300, BatchBytes: 2 << 20}
+	shape := Shape{Committees: 4, Size: size, Window: 32, EpochRounds: 1200, BatchBytes: 2 << 20}
 	w := newWorld(seed, shape, rand.New(rand.NewPCG(seed, 1)), Options{})
 	w.stormy, w.closing, w.clients = false, true, nil
 	copies := shape.Size - 1 + shape.Committees - 1 // for its row and its column

@@ -14,7 +14,7 @@ import (
 // header is out before anyone could call that unfair. Nobody complains of it, so only the epoch's end helps.
 func TestACensoringSealLeaderLastsOneEpoch(t *testing.T) {
 	for seed := range uint64(4) {
-		w := newWorld(seed, Shape{Committees: 4, Size: 7, Window: 8, EpochRounds: 60}, rand.New(rand.NewPCG(seed, 1)), Options{})
+		w := newWorld(seed, Shape{Committees: 4, Size: 7, Window: 32, EpochRounds: 240}, rand.New(rand.NewPCG(seed, 1)), Options{})
 		w.stormy, w.closing, w.clients = false, true, nil
 		liar, unwanted := w.byID[w.referee.head().Epoch.SealLeader], map[canon.Hash]bool{}
 		liar.faulty, liar.config.Timing.Grace = true, 60*ms

@@ -62,7 +62,7 @@ func TestFloodsHoldNoMoreMemoryForLastingLonger(t *testing.T) {
 		},
 	}
 	flood := func(t *testing.T, processor bool, next func(attack) wire.Message) {
-		w := newWorld(1, Shape{Committees: 1, Size: 4, Window: 4, EpochRounds: 300}, rand.New(rand.NewPCG(1, 1)), Options{})
+		w := newWorld(1, Shape{Committees: 1, Size: 4, Window: 16, EpochRounds: 1200}, rand.New(rand.NewPCG(1, 1)), Options{})
 		leaders := w.referee.head().Epoch.Plan.Committees[0].Succession
 		a := attack{world: w, liar: w.byID[leaders[0]], victim: w.byID[leaders[1]]}
 		a.liar.faulty, w.closing, w.clients = true, true, nil

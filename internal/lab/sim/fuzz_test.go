@@ -22,7 +22,7 @@ func fuzzScenario(plot func(w *world, liar *machine)) Scenario {
 	return Scenario{
 		Name: "fuzz",
 		shape: func(*rand.Rand) Shape {
-			return Shape{Committees: 2, Size: 4, Window: 4, EpochRounds: 6, BatchBytes: cutBytes, Storm: fuzzStorm}
+			return Shape{Committees: 2, Size: 4, Window: 16, EpochRounds: 24, BatchBytes: cutBytes, Storm: fuzzStorm}
 		},
 		plot: func(w *world) {
 			plan := w.referee.head().Epoch.Plan

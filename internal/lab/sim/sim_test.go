@@ -62,12 +62,12 @@ func TestSeeds(t *testing.T) {
 	var report strings.Builder
 	summary.Print(&report)
 	t.Log("\n" + report.String())
-	requireReached(t, summary, "slot fenced", "slot nil", "bundle skipped as repeated", "writer: deposed", "answer to balances")
+	requireReached(t, summary, "slot fenced", "slot withheld", "bundle skipped as repeated", "writer: deposed", "answer to balances")
 }
 
 // The mix gives these too few seeds to be sure of one.
 func TestRareScenarios(t *testing.T) {
-	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "quick", "quick-censors", "quick-healthy"} {
+	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "slow", "slow-censors", "slow-healthy"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			requirePassed(t, Run(1, named(t, name), Options{}))
@@ -101,9 +101,9 @@ func TestShardsAmongFaultsAndLiars(t *testing.T) {
 	requireReached(t, summary, "batch_rebuilt", "false shard shown", "misdeal")
 }
 
-func TestAJammedWriterLogsEachKeyOnce(t *testing.T) {
-	summary := sweep(t, *seeds/25, only(t, "jam"))
-	requireReached(t, summary, "writer: jammed", "rival at a jam", "restart at a jam")
+func TestAWriterWithOverdueBundlesLogsEachKeyOnce(t *testing.T) {
+	summary := sweep(t, *seeds/25, only(t, "stuck"))
+	requireReached(t, summary, "writer: overdue", "rival while overdue", "restart while overdue")
 }
 
 func TestASeedReproducesARun(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 // ordered, so the missing members must rejoin without a batch, and without waiting for the draw to seat reserves.
 func TestAFleetWithNoWorkingCommitteeLetsMembersRejoin(t *testing.T) {
 	for _, shape := range []Shape{{Committees: 1, Size: 4, Reserves: 3}, {Committees: 1, Size: 5, Reserves: 2}, {Committees: 2, Size: 4, Reserves: 5}} {
-		shape.Window, shape.EpochRounds = 4, 300
+		shape.Window, shape.EpochRounds = 16, 1200
 		var longest time.Duration
 		for seed := range *seeds / 50 {
 			w := newWorld(seed, shape, rand.New(rand.NewPCG(seed, 1)), Options{})

@@ -62,7 +62,7 @@ func (s *script) play(t *testing.T, d *datadriven.TestData) string {
 }
 
 func (s *script) found(t *testing.T, d *datadriven.TestData) {
-	shape := Shape{Window: 4, EpochRounds: 300}
+	shape := Shape{Window: 48, EpochRounds: 1200}
 	d.ScanArgs(t, "committees", &shape.Committees)
 	d.ScanArgs(t, "size", &shape.Size)
 	s.world = newWorld(1, shape, rand.New(rand.NewPCG(1, 1)), Options{})
