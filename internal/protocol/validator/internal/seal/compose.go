@@ -73,6 +73,9 @@ type composition struct {
 func (s *Sealer) compose() *candidate {
 	h, state, at := s.open, s.parts.State, s.env.Log.Epoch()
 	now := max(s.parts.Pace.Now().UnixNano(), state.Time()+1)
+	if h.abandoned != nil { // the log's clock may have been set back since, and its rounds must still be due
+		now = max(now, h.abandoned.time)
+	}
 	made := s.closeRounds(at.RoundAt(s.env.Params, time.Unix(0, now)))
 	closesAny := made.round > at.Round
 	heartbeat := s.env.Await(h.since.Add(s.env.Timing.Heartbeat)) || h.number == 1
@@ -223,6 +226,7 @@ func (s *Sealer) propose(c *candidate, endorsers proof.Committees) {
 // abandoned is what a leader's second try says in place of the header that it gave up: the same rounds, without any
 // batch. It thus needs no committee, and cannot fail in the same way.
 type abandoned struct {
+	time     int64
 	round    uint64
 	closings proof.Closings
 }
@@ -249,7 +253,7 @@ func (s *Sealer) retryIfWithheld() {
 	if lacking == 0 || voters < fleet.Quorum() {
 		return
 	}
-	h.abandoned = &abandoned{round: h.draft.Header.Round}
+	h.abandoned = &abandoned{time: h.draft.Header.Time, round: h.draft.Header.Round}
 	state := proof.Withheld // a header may bench only one
 	for _, closing := range h.draft.Closings {
 		if closing.HasBatch() && lacking.Has(int(closing.Committee)) {
