@@ -48,6 +48,7 @@ type flight struct {
 	slot     routes.Slot // none while it waits for one
 	sentAt   time.Time
 	refused  uint64 // the last round whose leader did not take it
+	late     int    // leaders that said it came too late
 	failures int    // slots that were sealed without it
 }
 
@@ -184,6 +185,10 @@ func (o *Outbox) OnBooking(from ledger.ValidatorID, m *wire.Booking) {
 	}
 	if m.Slack >= 0 { // it was in time
 		o.routes.Avoid(from)
+	} else {
+		f.late++
+	}
+	if m.Slack >= 0 || f.late > AlarmAfter { // or a censor need only say that everything comes too late
 		o.noteFailure(f)
 	}
 	o.env.Event("bundle_refused", "bundle %d by committee %d in round %d, with %v to spare",
