@@ -142,6 +142,9 @@ func (m *Member) onVote(from ledger.ValidatorID, vote *pbft.Vote) error {
 func (m *Member) onProposal(from ledger.ValidatorID, p *wire.Proposal) error {
 	switch {
 	case p.View < m.view:
+		if from == m.replica.Leader(p.View) { // it may have so many with it that neither view has a quorum
+			m.env.TellView(from, m.replica)
+		}
 		return nil
 	case p.View > m.view || !m.active:
 		m.env.Send(from, &wire.Behind{Instance: m.Instance()})
@@ -298,7 +301,7 @@ func (m *Member) losePatience() bool {
 		return true
 	}
 	if !m.active {
-		return m.env.Await(m.viewSince.Add(m.replica.Patience(m.env.Timing.Seal + m.parts.Pace.Grace())))
+		return m.env.Await(m.viewSince.Add(m.replica.Patience(m.env.Timing.Seal) + m.parts.Pace.Grace()))
 	}
 	censored := m.grid.Plan == m.env.Log.Epoch().Plan && m.parts.Pool.Censored()
 	suspected := censored && m.strikes == 0 && m.Voting() // a fence would explain it
