@@ -92,7 +92,7 @@ type Output struct {
 	Entered  []proof.Statement
 	// Votes go to the leader of their view, even if that is this member.
 	Votes []*Vote
-	// Certified and NewView were put together here, as leader, and go to every member.
+	// Certified and NewView are this leader's to announce to every member.
 	Certified []*proof.Certificate
 	NewView   *NewView
 	// Forgers sent signatures that do not verify.
@@ -344,10 +344,15 @@ func (r *Replica) Certified(c *proof.Certificate) error {
 	default:
 		err = r.VerifyQuorum(c)
 	}
-	if err == nil {
-		r.learn(c)
+	if err != nil {
+		return err
 	}
-	return err
+	// A leader stops collecting once it has a certificate, so it must announce one that a liar has shown to it alone.
+	if c.Phase <= proof.Commit && c.View == r.view && r.Leading() {
+		r.out.Certified = append(r.out.Certified, c)
+	}
+	r.learn(c)
+	return nil
 }
 
 func (r *Replica) learn(c *proof.Certificate) {
