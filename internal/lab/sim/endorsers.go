@@ -154,7 +154,7 @@ func retryAbuser(m *machine) {
 		}
 		call := proof.Statement{Instance: proof.Instance{Committee: proof.Fleet, Term: height}, Phase: proof.Complaint, View: view}
 		if vote, ok := m.sign(voteFor(call)).(*wire.Vote); ok && m.up() {
-			w.note(m.host, "second try called", describeStatement(&call))
+			w.result.Events["second try called"]++
 			m.tellFleet(&wire.Certified{Certificate: vote.Certificate})
 			m.process.deliver(m.host, &wire.Certified{Certificate: vote.Certificate})
 		}

@@ -191,5 +191,6 @@ func (m *machine) send(e wire.Envelope) {
 
 // sits reports whether the validator has a seat in a committee of the present epoch.
 func (m *machine) sits(committee int) bool {
-	return slices.Contains(m.w.referee.head().Epoch.Plan.Committees[committee].Members, m.id)
+	committees := m.w.referee.head().Epoch.Plan.Committees
+	return committee < len(committees) && slices.Contains(committees[committee].Members, m.id)
 }

@@ -50,7 +50,7 @@ func (w *world) lyingSealLeaders(from, to uint64) (n int) {
 	log := w.referee.log
 	for height := from; height <= to; height++ {
 		at := log[height].Epoch
-		if height > from && at.Plan == log[height-1].Epoch.Plan {
+		if height > from && at.Plan.Epoch == log[height-1].Epoch.Plan.Epoch {
 			continue
 		}
 		for next := uint32(0); w.byID[at.SealLeaderAfter(next)].faulty && int(next) < len(at.Plan.Succession); next++ {

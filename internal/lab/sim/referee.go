@@ -159,9 +159,20 @@ func (r *referee) extend(m *machine, c chain.Committed) {
 	w.traceBlock(c)
 	if c.Epoch.Plan.Epoch != plan.Epoch {
 		w.result.Events["epoch"]++
+		r.checkSuccession(plan, c.Epoch)
 	}
 	if h.Hailed != "" {
 		w.result.Events["nonce in a header"]++
+	}
+}
+
+// checkSuccession requires that nothing which was sealed has a say in who leads the seal: under one roster, each epoch
+// has the last one's order, begun one place further on.
+func (r *referee) checkSuccession(old *proof.Plan, now *epoch.State) {
+	order := now.Plan.Succession
+	moved := slices.Equal(order, slices.Concat(old.Succession[1:], old.Succession[:1]))
+	if now.SealLeader != order[0] || old.Amendments == now.Plan.Amendments && !moved {
+		r.w.fail("succession: the seal's leaders in epoch %d are not those that the roster fixes", now.Plan.Epoch)
 	}
 }
 

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+)
+
+// Liars sit so that no committee of one lane commits anything, and the last of them cannot be benched. That may hold up
+// the buckets of their lane, and no others.
+func TestALaneThatWithholdsItsCommitsStopsNoOther(t *testing.T) {
+	for seed := range uint64(3) {
+		w := quietWorld(seed, Shape{Committees: 8, Size: 4, Window: 48, EpochRounds: 1200})
+		at := w.referee.head().Epoch
+		for _, c := range []int{0, 4} {
+			for _, id := range at.Plan.Committees[c].Succession[2:] {
+				w.corrupt([]*machine{w.byID[id]}, liar{"commit withholder", commitWithholder})
+			}
+		}
+		w.guard(func() {
+			w.begin()
+			w.runFor(3 * time.Second)
+			w.every(beat/4, func() bool { w.askForNonces(); return true })
+			for range 4 {
+				height := w.referee.height()
+				w.runFor(4 * time.Second)
+				if !w.orderedSince(height) {
+					w.fail("no batch has been sealed since block %d", height)
+				}
+			}
+		})
+		if w.result.Failure != "" || w.result.Events["second_try"] == 0 {
+			t.Errorf("seed %d, after %d second tries: %s", seed, w.result.Events["second_try"], w.result.Failure)
+		}
+	}
+}
+
+// quietWorld has no storm and no client, and its sender offers nothing after its first bundle.
+func quietWorld(seed uint64, shape Shape) *world {
+	w := newWorld(seed, shape, rand.New(rand.NewPCG(seed, 1)), Options{})
+	w.stormy, w.closing, w.clients = false, true, nil
+	return w
+}
+
+// askForNonces gives every committee some work for its next slot.
+func (w *world) askForNonces() {
+	var hello wire.Hello
+	w.fill(hello.Nonce[:])
+	at := w.referee.head().Epoch
+	for c := range at.Plan.Committees {
+		w.carry(w.sender.host, w.byID[at.Leader(at.Plan, c)].host, &hello)
+	}
+}
+
+func (w *world) orderedSince(height uint64) bool {
+	return slices.ContainsFunc(w.referee.log[height+1:], func(s sealed) bool { return s.Block.Endorsement != nil })
+}
