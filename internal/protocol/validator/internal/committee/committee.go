@@ -284,6 +284,9 @@ func (m *Member) showCertificate(round uint64, sealLeader ledger.ValidatorID) {
 	if held := m.parts.Slots.Get(round, m.number); held.Wants(certificate.View) {
 		m.parts.Slots.Certify(certificate)
 		delete(m.shownTo, round)
+		if held.HasWork() && certificate.View != m.env.Log.Epoch().View(m.Instance()) {
+			m.showColumn(certificate)
+		}
 	}
 	shownTo, shown := m.shownTo[round]
 	if shown && shownTo == sealLeader {
@@ -292,6 +295,14 @@ func (m *Member) showCertificate(round uint64, sealLeader ledger.ValidatorID) {
 	if m.Leader() == m.env.Self || m.grid.PlaceOf(sealLeader).Column == m.grid.Self.Column {
 		m.shownTo[round] = sealLeader
 		m.env.Send(sealLeader, &wire.Certified{Certificate: *certificate})
+	}
+}
+
+// showColumn proves to the fleet that a leader whom the log does not know yet has ordered a batch. Otherwise the seal's
+// leader could fence a committee until it changed its view, and then leave it out for ever without any blame.
+func (m *Member) showColumn(certificate *proof.Certificate) {
+	for _, id := range m.grid.Column {
+		m.env.Send(id, &wire.Certified{Certificate: *certificate})
 	}
 }
 

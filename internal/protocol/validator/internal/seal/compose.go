@@ -16,7 +16,7 @@ import (
 // This file is the leader's side: it hears how each slot went, and composes headers.
 
 // OnCertificate takes a committee's prepare certificate for a slot in the window, from one of its members. The leader
-// is the only one outside that committee to check it, and does so only to spare itself a second try.
+// checks it only to spare itself a second try. A voter is sent one only if it needs it to judge that leader.
 func (s *Sealer) OnCertificate(from ledger.ValidatorID, c *proof.Certificate) error {
 	g := s.parts.Grids.Of(c.Term)
 	if c.Phase != proof.Prepare || c.Endorsers != 0 || !g.Sits(from, int(c.Committee)) {

@@ -29,12 +29,12 @@ const (
 type Slot struct {
 	// Offers are the signed proposals, at most one for each view.
 	Offers []*wire.Proposal
-	// Proposed is the first batch from a validator that is known to lead the committee. Any member can sign for
-	// some far view, so nobody is waited for or blamed on the word of another offer.
+	// Proposed is the first batch from a validator that is known to lead the committee, by the log or by a certificate.
+	// Any member can sign for some far view, so nobody is waited for or blamed on the word of another offer.
 	Proposed   *ledger.Batch
 	ProposedAt time.Time
 	// Certificate is the verified prepare certificate of the highest view seen. Only the committee's members and
-	// the seal's leader get one.
+	// the seal's leader get one, unless the log has yet to show that view.
 	Certificate *proof.Certificate
 	CertifiedAt time.Time
 	// Passed means that the committee's leader has said that it has nothing to order.
@@ -146,6 +146,9 @@ func (s *Store) Certify(c *proof.Certificate) {
 	if slot.Wants(c.View) {
 		slot.replaced, slot.Certificate, slot.CertifiedAt = slot.Certificate != nil, c, s.env.Now
 	}
+	if batch := s.batches[c.Digest]; slot.Proposed == nil && batch != nil && Names(&c.Statement, batch) {
+		slot.Proposed, slot.ProposedAt = batch, s.env.Now
+	}
 }
 
 // Pass notes that a slot's leader has nothing to order.
@@ -174,14 +177,14 @@ func (s *Store) CheckSignatures() bool {
 }
 
 // LeftOut returns the committees whose proposed work a block has closed without ordering. Benched ones do not
-// count. Nor do the nonces of a stalled one, which validators that rejoin send to every committee alike.
+// count. Nor do the uncertified nonces of a stalled one, which validators that rejoin send to every committee alike.
 func (s *Store) LeftOut(block *proof.Block, before *epoch.State) (left proof.Committees) {
 	stalled := before.Stalled()
 	for round, lanes := range s.rounds {
 		for lane := range lanes {
 			c, slot := s.env.Params.CommitteeAt(round, lane), &lanes[lane]
 			if round > block.Header.Round || !slot.HasWork() || before.Benched(c) ||
-				stalled.Has(c) && len(slot.Proposed.Bundles) == 0 {
+				stalled.Has(c) && len(slot.Proposed.Bundles) == 0 && slot.Certificate == nil {
 				continue
 			}
 			ordered := slices.ContainsFunc(block.Slots, func(f proof.Filled) bool {
