@@ -164,16 +164,20 @@ func (s *State) attendanceOf(id ledger.ValidatorID) attendance {
 	return attendance{}
 }
 
-// bench sets a committee aside, unless it is the last of its lane: somebody must own the buckets.
-func (s *State) bench(params ledger.Params, committee int) {
-	standIns := 0
+// StandIns returns how many other committees of a committee's lane are not benched.
+func (s *State) StandIns(params ledger.Params, committee int) (standIns int) {
 	for c := range s.records {
 		if c != committee && params.Lane(c) == params.Lane(committee) && !s.Benched(c) {
 			standIns++
 		}
 	}
+	return standIns
+}
+
+// bench sets a committee aside, unless it is the last of its lane: somebody must own the buckets.
+func (s *State) bench(params ledger.Params, committee int) {
 	r := &s.records[committee]
-	if standIns == 0 || s.Benched(committee) {
+	if s.StandIns(params, committee) == 0 || s.Benched(committee) {
 		return
 	}
 	if r.benchLength > 0 && s.Round <= r.benchedUntil+maxBench*params.Window {

@@ -65,7 +65,7 @@ func (c *conduct) judge(e *env.Env, pace *pacemaker.Pacemaker, s *env.Summary, h
 	default:
 		for committee := range s.LeftOut.All() {
 			e.Event("batch_left_out", "committee %d, height %d", committee, header.Height)
-			c.addWrong(wrong{committee, header.Round}, int(e.Params.Cycle()))
+			c.addWrong(wrong{committee, header.Round}, 1+s.Before.StandIns(e.Params, committee))
 		}
 		c.time(e, pace, s.Block, h)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -182,6 +183,10 @@ func (s *Sealer) checkChoices(c *candidate, vouched bool) error {
 	}
 	if c.header.Proposer != s.leader() {
 		return errors.New("it names another proposer")
+	}
+	blames := slices.ContainsFunc(c.closings, func(slot proof.Closing) bool { return slot.State == proof.Withheld })
+	if blames && s.open.view%pbft.SealViews == 0 { // a second try counts against its leader, so no bench is free
+		return errors.New("it benches a committee without a second try")
 	}
 	return proof.VerifyClaims(s.env.Scheme, s.parts.State.Claims(&c.header)...)
 }
