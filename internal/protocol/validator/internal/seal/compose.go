@@ -172,6 +172,10 @@ func (s *Sealer) closeSlot(round uint64, committee int, slot slots.Slot) (closin
 	if at.Benched(committee) || slot.Passed && !seen {
 		return closing, true
 	}
+	if s.caution.excludes(committee, at, s.env.Params) {
+		closing.State = proof.Fenced
+		return closing, true
+	}
 	if certificate := slot.Certificate; certificate != nil {
 		batch := s.parts.Slots.Batch(certificate.Digest)
 		if batch == nil {
@@ -221,6 +225,32 @@ func (s *Sealer) propose(c *candidate, endorsers proof.Committees) {
 	s.noteDraft(draft)
 	statement.Endorsers = endorsers
 	s.tree.Announce(draft, statement)
+}
+
+// caution keeps committees that withhold their commits from spoiling every header. A header can bench only one of them,
+// and never the last of a lane. So when second tries follow one another, leaders leave all stalled committees out for a
+// while. Each second try stalls those that failed it, so a header soon has only committees that commit.
+type caution struct {
+	retriedAt, until uint64 // rounds
+}
+
+func (c *caution) observe(block *proof.Block, params ledger.Params) {
+	if !slices.ContainsFunc(block.Slots, func(slot proof.Filled) bool { return slot.State == proof.Withheld }) {
+		return
+	}
+	round := block.Header.Round
+	if c.retriedAt != 0 && round <= c.retriedAt+4*params.Window {
+		c.until = round + params.Window/2
+	}
+	c.retriedAt = round
+}
+
+func (c *caution) excludes(committee int, at *epoch.State, params ledger.Params) bool {
+	if at.Round >= c.until {
+		return false
+	}
+	stalled := at.Stalled()
+	return stalled.Has(committee) && stalled.Count() < int(params.Committees)
 }
 
 // abandoned is what a leader's second try says in place of the header that it gave up: the same rounds, without any
