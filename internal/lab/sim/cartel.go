@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -48,6 +49,9 @@ func (c *cartel) join(m *machine) {
 		submit, ok := message.(*wire.Submit)
 		return ok && !c.stormy && slices.ContainsFunc(submit.Bundles, c.unwanted)
 	})
+	if c.benches {
+		c.every(7*time.Second, func() bool { m.callSecondTry(0); return true }) // too seldom to be deposed for it
+	}
 	if c.frames {
 		c.frame(m)
 	}
@@ -75,7 +79,7 @@ func (c *cartel) compose(f *forgery) bool {
 				slot = empty
 			case c.unseats && slot.HasBatch() && slot.View != at.Views[committee]:
 				slot = empty
-			case c.benches && idle && !blamed && !at.Benched(committee) && round%params.Cycle() != 0:
+			case c.benches && (c.brazen() || f.view%pbft.SealViews == 1) && idle && !blamed && !at.Benched(committee) && round%params.Cycle() != 0:
 				slot, blamed = empty, true
 				slot.State = proof.Withheld
 			case c.unseats && idle && !c.leftItsView(committee):

@@ -17,6 +17,7 @@ import (
 // forgery is a header that a liar is changing.
 type forgery struct {
 	*world
+	view     uint32
 	header   proof.Header
 	closings proof.Closings
 	shown    []wire.Prepared
@@ -87,7 +88,9 @@ func (m *machine) recompose(change func(*forgery) bool) {
 		}
 		original := d.Header.Statement(proof.Prepare, d.View)
 		if instead[original] == nil {
-			f := &forgery{world: m.w, header: d.Header, closings: slices.Clone(d.Closings), shown: slices.Clone(d.Prepared)}
+			f := &forgery{
+				world: m.w, view: d.View, header: d.Header, closings: slices.Clone(d.Closings), shown: slices.Clone(d.Prepared),
+			}
 			instead[original] = d
 			if d.Header.Height == m.w.referee.height()+1 && m.signedDraft(d) && change(f) {
 				instead[original] = c.issue(m, f, d)

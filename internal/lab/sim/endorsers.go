@@ -142,22 +142,7 @@ func (w *world) falsified(c *proof.Certificate) *proof.Certificate {
 func retryAbuser(m *machine) {
 	w := m.w
 	w.every(pick(w.random, beat/2, 3*beat), func() bool {
-		at, height := w.referee.head().Epoch, w.referee.height()+1
-		turn := uint32(0)
-		for at.SealLeaderAfter(turn) != m.id && int(turn) < len(at.Plan.Succession) {
-			turn++
-		}
-		turn += pick[uint32](w.random, 0, 0, 1000) * uint32(len(at.Plan.Succession))
-		view := pbft.SealViews*turn + 1
-		if w.brazen() {
-			view = pick(w.random, view, view-1, 1)
-		}
-		call := proof.Statement{Instance: proof.Instance{Committee: proof.Fleet, Term: height}, Phase: proof.Complaint, View: view}
-		if vote, ok := m.sign(voteFor(call)).(*wire.Vote); ok && m.up() {
-			w.result.Events["second try called"]++
-			m.tellFleet(&wire.Certified{Certificate: vote.Certificate})
-			m.process.deliver(m.host, &wire.Certified{Certificate: vote.Certificate})
-		}
+		m.callSecondTry(pick[uint32](w.random, 0, 0, 1000))
 		return true
 	})
 	if w.chance(0.5) {
@@ -172,6 +157,27 @@ func retryAbuser(m *machine) {
 		committees := w.referee.head().Epoch.Plan.Committees
 		return victim < len(committees) && signersAmong(w.referee.groupOf(vote.Instance), vote.Signers, committees[victim].Members) > 0
 	})
+}
+
+// callSecondTry calls the odd view of the machine's first turn to lead the open height, or of a turn so many later.
+// Brazen liars also call views that are plainly not theirs to call.
+func (m *machine) callSecondTry(later uint32) {
+	w := m.w
+	at, height := w.referee.head().Epoch, w.referee.height()+1
+	fleet, turn := uint32(len(at.Plan.Succession)), uint32(0)
+	for at.SealLeaderAfter(turn) != m.id && turn < fleet {
+		turn++
+	}
+	view := pbft.SealViews*(turn+later*fleet) + 1
+	if w.brazen() {
+		view = pick(w.random, view, view-1, 1)
+	}
+	call := proof.Statement{Instance: proof.Instance{Committee: proof.Fleet, Term: height}, Phase: proof.Complaint, View: view}
+	if vote, ok := m.sign(voteFor(call)).(*wire.Vote); ok && m.up() {
+		w.result.Events["second try called"]++
+		m.tellFleet(&wire.Certified{Certificate: vote.Certificate})
+		m.process.deliver(m.host, &wire.Certified{Certificate: vote.Certificate})
+	}
 }
 
 // splitter, as a committee's next leader, brings only some members into its view. The rest can then prepare in the old
