@@ -35,7 +35,8 @@ type conduct struct {
 	usual   time.Duration
 	samples int
 	past    []time.Duration
-	// lingers is the height that this leader has only because a successor had to seal its locked header.
+	// lingers is the height that this leader has only because a successor had to seal its locked header, or because it
+	// sealed the last one before the complaints of it were counted.
 	lingers uint64
 }
 
@@ -45,7 +46,7 @@ type wrong struct {
 	round     uint64
 }
 
-// deposed reports whether the fleet has replaced the open height's first leader already. It gets no votes, or it could
+// deposed reports whether the open height's first leader should have gone already. It gets no votes, or it could
 // stall after each prepare phase and so keep the seal for ever.
 func (c *conduct) deposed(h *height) bool { return c.lingers == h.number && h.view < pbft.SealViews }
 
@@ -55,6 +56,9 @@ func (c *conduct) out(t env.Timing) bool { return len(c.wrongs) >= maxWrongs || 
 func (c *conduct) judge(e *env.Env, pace *pacemaker.Pacemaker, s *env.Summary, h *height) {
 	header, view := &s.Block.Header, s.Block.Seal.View
 	c.wrongs = slices.DeleteFunc(c.wrongs, func(w wrong) bool { return w.round+wrongMemory*e.Params.Window < header.Round })
+	if len(c.wrongs) >= maxWrongs { // complaints die with their height, so a quick leader could outrun them for ever
+		c.lingers = header.Height + 1
+	}
 	switch {
 	case e.Log.Epoch().Plan != s.Before.Plan || header.Proposer != s.Before.SealLeader:
 		c.nextLeader()
