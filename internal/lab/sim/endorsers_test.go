@@ -16,7 +16,7 @@ func TestALaneThatWithholdsItsCommitsStopsNoOther(t *testing.T) {
 		w := quietWorld(seed, Shape{Committees: 8, Size: 4, Window: 48, EpochRounds: 1200})
 		at := w.referee.head().Epoch
 		for _, c := range []int{0, 4} {
-			for _, id := range at.Plan.Committees[c].Succession[2:] {
+			for _, id := range at.Plan.Committees[c].Succession[1:] {
 				w.corrupt([]*machine{w.byID[id]}, liar{"commit withholder", commitWithholder})
 			}
 		}
