@@ -34,13 +34,16 @@ func staleReport(w *world) {
 		members = append(members, w.byID[id])
 	}
 	n, f := len(members), faults(len(members))
+	if i := slices.Index(members, w.byID[w.referee.head().Epoch.SealLeader]); i > 1+f { // it sees every decision
+		members[i], members[1+f] = members[1+f], members[i]
+	}
 	a := &ambush{world: w, leader: members[0], liars: members[1 : 1+f], victim: members[1+f], blind: side{}}
 	for _, m := range members[n-(quorum(n)-f-1):] {
 		a.blind[m.host] = true
 	}
 	w.corrupt(a.liars, liar{"ambusher", a.listen})
 	w.conspire()
-	w.after(w.between(5*beat, 10*beat), a.obtainReport)
+	w.after(w.between(15*beat, 20*beat), a.obtainReport)
 }
 
 // listen keeps the committee's view change from a liar's core, which goes on voting in view 0.
@@ -85,7 +88,11 @@ func (a *ambush) report(vote pbft.Vote) {
 }
 
 func (a *ambush) obtainReport() {
-	mend := a.sever(func(from, to *host, _ wire.Message) bool { return from == a.leader.host && to == a.victim.host })
+	mend := a.sever(func(from, to *host, m wire.Message) bool {
+		_, certified := m.(*wire.Certified) // by which the victim would bring the others into its view
+		hidden := certified && statementOf(m).Instance == proof.Instance{} && from == a.victim.host
+		return hidden || m == nil && from == a.leader.host && to == a.victim.host
+	})
 	a.remedy = append(a.remedy, mend)
 	a.when(func() bool { return a.summons != nil }, func() { a.liars[0].tell(a.victim.id, a.summons) })
 	a.when(func() bool { return len(a.reports) > 0 }, func() {
@@ -97,14 +104,26 @@ func (a *ambush) obtainReport() {
 }
 
 // decideUnseen holds the seal up, and waits until view 0 has cast the commit votes for a slot. The blind do not
-// see it prepared, and only the liars, who overhear those votes, could show it decided.
+// see the header, and only the liars, who overhear those votes, could show the slot decided.
 func (a *ambush) decideUnseen() {
 	a.remedy = append(a.remedy, a.sever(func(from, to *host, m wire.Message) bool {
+		if d, ok := unwrapped(m).(*wire.Draft); ok {
+			return d.Header.Endorsers != 0 && a.blind[to]
+		}
 		s := statementOf(m)
-		return s != nil && (s.Committee == proof.Fleet || s.Phase == proof.Commit && s.View == 0 || from == a.leader.host && a.blind[to])
+		return s != nil && (s.Endorsers != 0 || s.Phase == proof.Complaint && !a.lies(from))
 	}))
-	slot := place{sequence: a.referee.head().Epoch.Round + 2}
-	a.when(func() bool { return !a.referee.votes.decided[slot].IsZero() }, func() {
+	var slot place
+	unsealed := func() bool {
+		at := a.referee.head().Epoch
+		for slot.sequence = at.Round + 1; slot.sequence <= at.Round+a.shape.Window; slot.sequence++ {
+			if !a.referee.votes.decided[slot].IsZero() {
+				return true
+			}
+		}
+		return false
+	}
+	a.when(func() bool { return a.now > a.referee.head().at+3*beat/2 && unsealed() }, func() {
 		for _, m := range a.machines {
 			if a.blind[m.host] {
 				a.liars[0].tell(m.id, a.summons)

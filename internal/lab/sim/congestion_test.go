@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -31,9 +30,9 @@ type load struct {
 func congestible(seed uint64) *load { return congestibleOf(7, seed) }
 
 func congestibleOf(size int, seed uint64) *load {
-	shape := Shape{Committees: 4, Size: size, Window: 32, EpochRounds: 1200, BatchBytes: 2 << 20}
-	w := newWorld(seed, shape, rand.New(rand.NewPCG(seed, 1)), Options{})
-	w.stormy, w.closing, w.clients = false, true, nil
+	// Each committee has a slot in every beat.
+	shape := Shape{Committees: 4, Size: size, Round: beat / 2, Window: 16, EpochRounds: 600, BatchBytes: 2 << 20}
+	w := quietWorld(seed, shape)
 	copies := shape.Size - 1 + shape.Committees - 1 // for its row and its column
 	for _, m := range w.machines {
 		m.uplink = &uplink{rate: headroom * copies * slotBytes * int(time.Second/beat)}
@@ -164,13 +163,13 @@ func TestABacklogDrainsUnderLoad(t *testing.T) {
 func TestAFenceDoesNotShieldACensor(t *testing.T) {
 	// The slot that it lets fail can bring it down before it has censored anything. That must be rare, and the
 	// seed must then show something with the next slot.
-	const soonest = 5
+	const soonest = 10
 	runs, replayed := *seeds/300, uint64(0)
 	for seed := range runs {
-		if censorLasts(t, seed, 10) >= soonest {
+		if censorLasts(t, seed, 20) >= soonest {
 			continue
 		}
-		if replayed++; replayed > runs/20 || censorLasts(t, seed, 11) < soonest {
+		if replayed++; replayed > runs/20 || censorLasts(t, seed, 22) < soonest {
 			t.Errorf("seed %d: the censor went too soon for censorship to have been the reason", seed)
 		}
 	}
@@ -183,7 +182,7 @@ func censorLasts(t *testing.T, seed, from uint64) int {
 	liar.faulty = true
 	liar.withhold(func(_ wire.Peer, m wire.Message) bool {
 		p, ok := m.(*wire.Proposal)
-		return ok && p.Sequence%16 == from-2
+		return ok && p.Sequence%32 == from-4
 	})
 	liar.ignore(func(m wire.Message) bool {
 		submit, ok := m.(*wire.Submit)
@@ -191,7 +190,7 @@ func censorLasts(t *testing.T, seed, from uint64) int {
 	})
 	l.play(t, func() {
 		for ; l.referee.head().Epoch.Views[1] == 0; l.runFor(beat) {
-			if now := l.referee.head().Epoch.Round; now > from+3*l.shape.Window+4 {
+			if now := l.referee.head().Epoch.Round; now > from+3*l.shape.Window+8 {
 				l.fail("seed %d: the censor still leads in round %d", seed, now)
 			}
 		}

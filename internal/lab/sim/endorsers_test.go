@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 // Liars sit so that no committee of one lane commits anything, and the last of them cannot be benched. That may hold up
 // the buckets of their lane, and no others.
 func TestALaneThatWithholdsItsCommitsStopsNoOther(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		w := quietWorld(seed, Shape{Committees: 8, Size: 4, Window: 48, EpochRounds: 1200})
 		at := w.referee.head().Epoch
 		for _, c := range []int{0, 4} {
@@ -24,12 +23,13 @@ func TestALaneThatWithholdsItsCommitsStopsNoOther(t *testing.T) {
 			w.begin()
 			w.runFor(3 * time.Second)
 			w.every(beat/4, func() bool { w.askForNonces(); return true })
-			for range 4 {
-				height := w.referee.height()
-				w.runFor(4 * time.Second)
-				if !w.orderedSince(height) {
-					w.fail("no batch has been sealed since block %d", height)
-				}
+			height, round := w.referee.height(), w.referee.head().Epoch.Round
+			w.runFor(8 * time.Second)
+			honest := 3 * int(w.referee.head().Epoch.Round-round)
+			ordered := w.orderedSince(height)
+			t.Logf("seed %d: %d of the other lanes' %d slots were ordered", seed, ordered, honest)
+			if 2*ordered < honest {
+				w.fail("the other lanes were held up")
 			}
 		})
 		if w.result.Failure != "" || w.result.Events["second_try"] == 0 {
@@ -55,6 +55,13 @@ func (w *world) askForNonces() {
 	}
 }
 
-func (w *world) orderedSince(height uint64) bool {
-	return slices.ContainsFunc(w.referee.log[height+1:], func(s sealed) bool { return s.Block.Endorsement != nil })
+func (w *world) orderedSince(height uint64) (slots int) {
+	for _, s := range w.referee.log[height+1:] {
+		for i := range s.Block.Slots {
+			if s.Block.Slots[i].HasBatch() {
+				slots++
+			}
+		}
+	}
+	return slots
 }

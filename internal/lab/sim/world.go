@@ -92,9 +92,10 @@ func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *wor
 		Seed: seed, Committees: shape.Committees, Size: shape.Size, Reserves: shape.Reserves, Regions: len(oneWay),
 		Operators: shape.Operators, Processors: processors, EpochRounds: shape.EpochRounds, BLS: shape.BLS,
 		Edit: func(g *ledger.Genesis) {
-			g.Quota.OpenHolds = cmp.Or(shape.OpenHolds, g.Quota.OpenHolds)
 			g.Params.Window, g.Params.CheckpointEpochs, g.Params.BatchBytes = shape.Window, 1+seed%2, cmp.Or(shape.BatchBytes, 256<<10)
 			g.Params.Round = cmp.Or(shape.Round, ledger.DefaultRound)
+			g.Quota = ledger.DefaultQuota(g.Params)
+			g.Quota.OpenHolds = cmp.Or(shape.OpenHolds, g.Quota.OpenHolds)
 			house(g.Validators, shape.Computers)
 		},
 	})
