@@ -142,6 +142,9 @@ func (m *Member) onVote(from ledger.ValidatorID, vote *pbft.Vote) error {
 func (m *Member) onProposal(from ledger.ValidatorID, p *wire.Proposal) error {
 	switch {
 	case p.View < m.view:
+		if from == m.replica.Leader(p.View) { // it may have so many with it that neither view has a quorum
+			m.env.TellView(from, m.replica)
+		}
 		return nil
 	case p.View > m.view || !m.active:
 		m.env.Send(from, &wire.Behind{Instance: m.Instance()})
@@ -285,6 +288,9 @@ func (m *Member) showCertificate(round uint64, sealLeader ledger.ValidatorID) {
 			m.strike()
 		}
 		delete(m.shownTo, round)
+		if held.HasWork() && certificate.View != m.env.Log.Epoch().View(m.Instance()) {
+			m.showColumn(certificate)
+		}
 	}
 	shownTo, shown := m.shownTo[round]
 	if shown && shownTo == sealLeader {
@@ -296,13 +302,21 @@ func (m *Member) showCertificate(round uint64, sealLeader ledger.ValidatorID) {
 	}
 }
 
+// showColumn proves to the fleet that a leader whom the log does not know yet has ordered a batch. Otherwise the seal's
+// leader could fence a committee until it changed its view, and then leave it out for ever without any blame.
+func (m *Member) showColumn(certificate *proof.Certificate) {
+	for _, id := range m.grid.Column {
+		m.env.Send(id, &wire.Certified{Certificate: *certificate})
+	}
+}
+
 // losePatience returns whether the leader is gone, late or censoring, and sets the timer for a view that does not begin.
 func (m *Member) losePatience() bool {
 	if m.parts.Peers.Gone(m.Leader()) {
 		return true
 	}
 	if !m.active {
-		return m.env.Await(m.viewSince.Add(m.replica.Patience(m.env.Timing.Seal + m.parts.Pace.Grace())))
+		return m.env.Await(m.viewSince.Add(m.replica.Patience(m.env.Timing.Seal) + m.parts.Pace.Grace()))
 	}
 	censored := m.grid.Plan == m.env.Log.Epoch().Plan && m.parts.Pool.Censored()
 	suspected := censored && m.strikes == 0 && m.Voting() // a fence would explain it

@@ -16,7 +16,7 @@ import (
 // This file is the leader's side: it hears how each slot went, and composes headers.
 
 // OnCertificate takes a committee's prepare certificate for a slot in the window, from one of its members. The leader
-// is the only one outside that committee to check it, and does so only to spare itself a second try.
+// checks it only to spare itself a second try. A voter is sent one only if it needs it to judge that leader.
 func (s *Sealer) OnCertificate(from ledger.ValidatorID, c *proof.Certificate) error {
 	g := s.parts.Grids.Of(c.Term)
 	if c.Phase != proof.Prepare || c.Endorsers != 0 || !g.Sits(from, int(c.Committee)) {
@@ -73,6 +73,9 @@ type composition struct {
 func (s *Sealer) compose() *candidate {
 	h, state, at := s.open, s.parts.State, s.env.Log.Epoch()
 	now := max(s.parts.Pace.Now().UnixNano(), state.Time()+1)
+	if h.abandoned != nil { // the log's clock may have been set back since, and its rounds must still be due
+		now = max(now, h.abandoned.time)
+	}
 	made := s.closeRounds(at.RoundAt(s.env.Params, time.Unix(0, now)))
 	closesAny := made.round > at.Round
 	heartbeat := s.env.Await(h.since.Add(s.env.Timing.Heartbeat)) || h.number == 1
@@ -169,6 +172,10 @@ func (s *Sealer) closeSlot(round uint64, committee int, slot slots.Slot) (closin
 	if at.Benched(committee) || slot.Passed && !seen {
 		return closing, true
 	}
+	if s.caution.excludes(committee, at, s.env.Params) {
+		closing.State = proof.Fenced
+		return closing, true
+	}
 	if certificate := slot.Certificate; certificate != nil {
 		batch := s.parts.Slots.Batch(certificate.Digest)
 		if batch == nil {
@@ -222,9 +229,36 @@ func (s *Sealer) propose(c *candidate, endorsers proof.Committees) {
 	s.tree.Announce(draft, statement)
 }
 
+// caution keeps committees that withhold their commits from spoiling every header. A header can bench only one of them,
+// and never the last of a lane. So when second tries follow one another, leaders leave all stalled committees out for a
+// while. Each second try stalls those that failed it, so a header soon has only committees that commit.
+type caution struct {
+	retriedAt, until uint64 // rounds
+}
+
+func (c *caution) observe(block *proof.Block, params ledger.Params) {
+	if !slices.ContainsFunc(block.Slots, func(slot proof.Filled) bool { return slot.State == proof.Withheld }) {
+		return
+	}
+	round := block.Header.Round
+	if c.retriedAt != 0 && round <= c.retriedAt+4*params.Window {
+		c.until = round + params.Window/2
+	}
+	c.retriedAt = round
+}
+
+func (c *caution) excludes(committee int, at *epoch.State, params ledger.Params) bool {
+	if at.Round >= c.until {
+		return false
+	}
+	stalled := at.Stalled()
+	return stalled.Has(committee) && stalled.Count() < int(params.Committees)
+}
+
 // abandoned is what a leader's second try says in place of the header that it gave up: the same rounds, without any
 // batch. It thus needs no committee, and cannot fail in the same way.
 type abandoned struct {
+	time     int64
 	round    uint64
 	closings proof.Closings
 }
@@ -251,7 +285,7 @@ func (s *Sealer) retryIfWithheld() {
 	if lacking == 0 || voters < fleet.Quorum() {
 		return
 	}
-	h.abandoned = &abandoned{round: h.draft.Header.Round}
+	h.abandoned = &abandoned{time: h.draft.Header.Time, round: h.draft.Header.Round}
 	state := proof.Withheld // a header may bench only one
 	for _, closing := range h.draft.Closings {
 		if closing.HasBatch() && lacking.Has(int(closing.Committee)) {
