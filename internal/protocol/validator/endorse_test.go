@@ -508,3 +508,20 @@ func TestNoHeaderCoversMoreThanABlockHolds(t *testing.T) {
 		t.Errorf("as leader, it drafts a header with %d of them", len(ordered))
 	}
 }
+
+// Nobody holds it against a leader that it leaves out a slot without work. If it could bench that slot's committee for
+// free, a liar would bench all but one in each lane, for longer and longer. A second try is counted against it.
+func TestOnlyASecondTryMayBenchACommittee(t *testing.T) {
+	for view, votes := range map[uint32]bool{0: false, 1: true, 2: false, 3: true} {
+		fleet := newFleet(4, 4, inWavesOf(2))
+		s := voting(t, fleet, follower(fleet, 0))
+		if view > 0 {
+			s.enterView(proof.Fleet, view)
+		}
+		block := fleet.Execute(testnet.Content{Rounds: 2, Withheld: []int{1}, Passed: []int{0, 2, 3}})
+		s.hear(s.draft(s.rewritten(block, func(h *proof.Header, _ proof.Closings) { h.Proposer = s.sealLeader() })))
+		if s.run(0); s.preparedHeader() != votes {
+			t.Errorf("in view %d, it voted: %t", view, s.preparedHeader())
+		}
+	}
+}
