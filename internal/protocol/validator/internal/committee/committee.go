@@ -72,7 +72,7 @@ func New(parts Parts, g *grid.Grid, recovered *wal.Live) *Member {
 	e, plan := parts.Env, &g.Plan.Committees[g.Self.Row]
 	m := &Member{
 		parts: parts, env: e, grid: g, number: g.Self.Row, members: plan.Members, viewSince: e.Now,
-		lead:       leadership{room: int(e.Params.BatchBytes)},
+		lead:       leadership{room: min(firstRoom, int(e.Params.BatchBytes))},
 		assemblies: map[uint64]*assembly{}, shownTo: map[uint64]ledger.ValidatorID{},
 	}
 	m.replica = e.NewReplica(pbft.Config{

@@ -41,10 +41,14 @@ func (l *leadership) report() ledger.Attendance {
 	return ledger.Attendance{Prompt: l.attendance.Prompt, Late: l.attendance.Late &^ l.attendance.Prompt}
 }
 
+// firstRoom is what a leader tries without evidence. Beyond it, room grows only a little past what has been ordered.
+const firstRoom = 2 * mempool.LeastRoom
+
 // settle halves the room when a large batch has been fenced, and lets it grow again with each that has not.
 func (l *leadership) settle(slot *proof.Filled, most int) {
 	if slot.HasBatch() {
-		l.room = min(l.room+l.room/4, most)
+		proven := max(l.room, firstRoom, slot.Batch.Size()*9/8)
+		l.room = min(l.room+l.room/4, proven, most)
 	} else if l.lastSize > mempool.LeastRoom {
 		l.room = max(min(l.room, l.lastSize/2), mempool.LeastRoom)
 	}
