@@ -54,6 +54,9 @@ func (l *load) connect() {
 	for p := range ledger.ProcessorID(processors - 1) {
 		l.senders = append(l.senders, newSender(l.world, p+1))
 	}
+	for _, s := range l.senders {
+		s.frugal = true
+	}
 	l.await("starting", func() string {
 		for _, s := range l.senders {
 			if !s.ready() {

@@ -5,6 +5,8 @@ package sim
 import (
 	"bufio"
 	"encoding/json"
+	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 )
+
+var hunted = flag.Uint64("hunt", 20000, "how many seeds may be spent on one planted bug")
 
 // TestPlantedBugs shows that the simulator can fail. Each case in testdata/planted changes the production
 // code in a copy that only the compiler sees, and the simulator must then report the failure given.
@@ -31,7 +35,7 @@ func TestPlantedBugs(t *testing.T) {
 			}
 			// The pattern must match the failure itself, and not the scenario's name before it.
 			expected := regexp.MustCompile(`^FAIL .*\) at \S+: .*(` + strings.TrimSpace(d.Expected) + `)`)
-			hunt(t, exec.Command(simulator, "--scenario", scenario, "--seeds", "20000", "--max-failures", "100"), expected)
+			hunt(t, exec.Command(simulator, "--scenario", scenario, "--seeds", fmt.Sprint(*hunted), "--max-failures", "100"), expected)
 		})
 		return d.Expected
 	})

@@ -20,11 +20,15 @@ type sender struct {
 	writer  *testnet.Writer
 	pending []*awaited
 	logged  []*ledger.Bundle
+	// A frugal sender keeps to the library's rules, which matter when bytes are scarce: it has each bundle in one slot
+	// at a time, within its quota, and tells a whole committee only of the oldest.
+	frugal bool
 }
 
 // awaited is a bundle that is resent until it is sealed.
 type awaited struct {
 	bundle *ledger.Bundle
+	round  uint64 // for which it is booked
 	sent   time.Duration
 	epoch  uint64 // in which it was last sent
 	// The log had this height, at this time, when the bundle was first sent or the calm began.
@@ -111,29 +115,57 @@ func (s *sender) nextSlot(id ledger.BundleID, later uint64) (round uint64, commi
 
 func (s *sender) await(bundle *ledger.Bundle) {
 	r := s.w.referee
-	s.pending = append(s.pending, &awaited{bundle, s.w.now, r.head().Epoch.Plan.Epoch, r.height(), s.w.now})
-	round, _, leader := s.nextSlot(bundle.ID, 0)
-	s.submit(bundle, round, leader)
+	a := &awaited{bundle: bundle, sent: s.w.now, epoch: r.head().Epoch.Plan.Epoch, height: r.height(), since: s.w.now}
+	s.pending = append(s.pending, a)
+	s.book(a, 0)
 }
 
-// resend books an overdue bundle again, and tells the whole committee of it.
+// book sends a bundle to the leader of a slot, so many rounds after the first that it can reach.
+func (s *sender) book(a *awaited, later uint64) *proof.Committee {
+	round, committee, leader := s.nextSlot(a.bundle.ID, later)
+	for s.frugal && !s.fits(a, round) {
+		later++
+		round, committee, leader = s.nextSlot(a.bundle.ID, later)
+	}
+	a.round = round
+	s.submit(a.bundle, round, leader)
+	return committee
+}
+
+// fits reports whether the processor's quota leaves room for a bundle in a round.
+func (s *sender) fits(a *awaited, round uint64) bool {
+	work, params := a.bundle.Work(), s.w.params()
+	for _, other := range s.pending {
+		if other != a && other.round == round && params.LaneOf(other.bundle.ID, 0) == params.LaneOf(a.bundle.ID, 0) {
+			work += other.bundle.Work()
+		}
+	}
+	return work <= int(s.w.founding.Genesis.Quota.BatchWork)
+}
+
+// resend books each overdue bundle again, and tells the whole committee of it.
 func (s *sender) resend() bool {
-	w, epoch := s.w, s.w.referee.head().Epoch.Plan.Epoch
+	w, at := s.w, s.w.referee.head().Epoch
 	s.pending = slices.DeleteFunc(s.pending, func(a *awaited) bool {
-		_, logged := w.referee.model.bundles[a.bundle.ID]
 		if w.calm {
 			w.checkCensorship(a)
 		}
+		_, logged := w.referee.model.bundles[a.bundle.ID]
 		if logged {
 			s.logged = append(s.logged, a.bundle)
-		} else if a.epoch != epoch || w.now-a.sent > 3*beat {
-			a.epoch, a.sent = epoch, w.now
-			round, committee, leader := s.nextSlot(a.bundle.ID, uint64(w.random.IntN(int(w.params().Cycle()))))
-			s.submit(a.bundle, round, leader)
-			s.submit(a.bundle, 0, committee.Members...)
 		}
 		return logged
 	})
+	for i, a := range s.pending {
+		overdue := a.epoch != at.Plan.Epoch || w.now-a.sent > 3*beat
+		switch {
+		case overdue && (!s.frugal || i == 0):
+			a.epoch, a.sent = at.Plan.Epoch, w.now
+			s.submit(a.bundle, 0, s.book(a, uint64(w.random.IntN(int(w.params().Cycle())))).Members...)
+		case s.frugal && a.round <= at.Round:
+			s.book(a, 0)
+		}
+	}
 	return true
 }
 
