@@ -73,9 +73,9 @@ func describeSlot(slot *proof.Filled) string {
 	case !slot.HasBatch():
 		return "fenced"
 	case slot.View > 0:
-		return fmt.Sprintf("[%d] of view %d", len(slot.Batch.Bundles), slot.View)
+		return fmt.Sprintf("orders %d in view %d", len(slot.Batch.Bundles), slot.View)
 	}
-	return fmt.Sprintf("[%d]", len(slot.Batch.Bundles))
+	return fmt.Sprint("orders ", len(slot.Batch.Bundles))
 }
 
 func describeInstance(i proof.Instance) string {

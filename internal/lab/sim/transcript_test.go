@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,12 +17,15 @@ import (
 // TestTranscripts plays the scripts in testdata/transcripts, with the referee watching. After a change to
 // the protocol, run it with -rewrite and review the difference. The commands are:
 //
-//	network committees=N size=N   start a healthy network, and show its plan
+//	network committees=N size=N [epoch=ROUNDS]
+//	                              start a healthy network, and show who leads
+//	pay [steadily]                submit a bundle, or one in every beat from now on
 //	kill|wipe|start ID...         act on validators
-//	drop KIND [seal] [commit]     lose such messages
+//	drop KIND [seal] [commit] [from=(ID,...)] [endorsing]
+//	                              lose such messages
 //	mend                          stop losing them
-//	run blocks=N|for=D|voting=ID [show=ID lines=(WORD,...)]
-//	                              run, and show the blocks and its events and messages with those words
+//	run blocks=N|for=D|round=N|voting=ID|logged [show=(ID,...) lines=(WORD,...)] [quietly]
+//	                              run, and show the blocks, and their events and messages that have those words
 //	status ID...
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
@@ -47,8 +49,10 @@ func (s *script) play(t *testing.T, d *datadriven.TestData) string {
 		for _, m := range s.listed(t, d) {
 			s.act(d.Cmd, m)
 		}
+	case "pay":
+		s.pay(d.HasArg("steadily"))
 	case "drop":
-		s.drop(d)
+		s.drop(t, d)
 	case "mend":
 		for _, remedy := range s.remedy {
 			remedy()
@@ -65,25 +69,25 @@ func (s *script) found(t *testing.T, d *datadriven.TestData) {
 	shape := Shape{Window: 48, EpochRounds: 1200}
 	d.ScanArgs(t, "committees", &shape.Committees)
 	d.ScanArgs(t, "size", &shape.Size)
-	s.world = newWorld(1, shape, rand.New(rand.NewPCG(1, 1)), Options{})
-	s.stormy, s.closing, s.clients = false, true, nil
+	d.MaybeScanArgs(t, "epoch", &shape.EpochRounds)
+	s.world = quietWorld(1, shape)
 	s.begin()
-	// A steady trickle keeps the network from going idle.
-	s.every(beat, func() bool {
-		if s.sender.ready() {
-			s.sender.await(s.sender.sign())
-		}
-		return true
-	})
-	s.await("starting", func() string { return s.laggard(5) })
+	s.await("starting", func() string { return s.laggard(3) })
 	for height := s.referee.height(); s.referee.height() == height; {
 		s.runFor(ms)
 	}
-	s.runFor(beat / 4) // to a lull between two rounds
+	s.runFor(beat / 2) // until everyone has that block
 	at := s.referee.head().Epoch
 	fmt.Fprintf(&s.out, "the seal is led by v%d, then v%d, then v%d\n", at.SealLeaderAfter(0), at.SealLeaderAfter(1), at.SealLeaderAfter(2))
 	for c, committee := range at.Plan.Committees {
 		fmt.Fprintf(&s.out, "c%d is led by %v in turn\n", c, committee.Succession)
+	}
+}
+
+func (s *script) pay(steadily bool) {
+	s.sender.await(s.sender.sign())
+	if steadily {
+		s.after(beat, func() { s.pay(true) })
 	}
 }
 
@@ -117,22 +121,28 @@ func (s *script) act(command string, m *machine) {
 	}
 }
 
-func (s *script) drop(d *datadriven.TestData) {
-	kind, seal, commit := d.CmdArgs[0].Key, d.HasArg("seal"), d.HasArg("commit")
-	s.remedy = append(s.remedy, s.sever(func(_, _ *host, m wire.Message) bool {
-		if m == nil || wire.Name(unwrapped(m)) != kind {
+func (s *script) drop(t *testing.T, d *datadriven.TestData) {
+	kind, seal, commit, endorsing := d.CmdArgs[0].Key, d.HasArg("seal"), d.HasArg("commit"), d.HasArg("endorsing")
+	var senders []string
+	d.MaybeScanArgs(t, "from", &senders)
+	s.remedy = append(s.remedy, s.sever(func(from, _ *host, m wire.Message) bool {
+		if m == nil || wire.Name(unwrapped(m)) != kind || senders != nil && !slices.Contains(senders, from.name) {
 			return false
 		}
 		statement := statementOf(m)
+		if endorsing {
+			return statement != nil && statement.Endorsers != 0
+		}
 		return statement == nil || (!seal || statement.Committee == proof.Fleet) && (!commit || statement.Phase == proof.Commit)
 	}))
 }
 
 func (s *script) run(t *testing.T, d *datadriven.TestData) {
-	var blocks uint64
+	var blocks, round uint64
 	var length time.Duration
-	var voter, shown string
-	var words []string
+	var voter string
+	var shown, words []string
+	d.MaybeScanArgs(t, "round", &round)
 	d.MaybeScanArgs(t, "blocks", &blocks)
 	d.MaybeScanArgs(t, "for", &length)
 	d.MaybeScanArgs(t, "voting", &voter)
@@ -141,8 +151,12 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) {
 	var trace strings.Builder
 	s.trace, s.traceMessages = &trace, true
 	height, end := s.referee.height()+blocks, s.now+length
+	waiting := func() bool {
+		return s.referee.height() < height || s.now < end || s.referee.head().Epoch.Round < round ||
+			d.HasArg("logged") && len(s.sender.pending) > 0 || voter != "" && !s.machine(t, voter).core.Status().Voting
+	}
 	s.guard(func() {
-		for s.referee.height() < height || s.now < end || voter != "" && !s.machine(t, voter).core.Status().Voting {
+		for waiting() {
 			if s.runFor(ms); s.now > end+time.Minute {
 				s.fail("it never happened")
 			}
@@ -155,21 +169,21 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) {
 	for line := range strings.Lines(trace.String()) {
 		fields := strings.Fields(line)[1:] // without the time
 		wanted := func(field string) bool { return slices.Contains(words, strings.TrimSuffix(field, ":")) }
-		if fields[0] == "*" || fields[0] == shown && fields[1] != "lost" && slices.ContainsFunc(fields, wanted) {
+		if fields[0] == "*" && !d.HasArg("quietly") || slices.Contains(shown, fields[0]) && fields[1] != "lost" && slices.ContainsFunc(fields, wanted) {
 			s.show(strings.TrimPrefix(strings.Join(fields, " "), "* "))
 		}
 	}
 }
 
 var (
-	digest, batch = regexp.MustCompile(`\b[0-9a-f]{6}\b`), regexp.MustCompile(`\[\d+\]`)
-	source        = regexp.MustCompile(`( <-) v\d+| x\d+$| from validator \d+`)
+	digest = regexp.MustCompile(`\b[0-9a-f]{6}\b`)
+	source = regexp.MustCompile(`( <-) v\d+| x\d+$| from validator \d+`)
 )
 
-// show leaves out what would change with any small shift in timing: repeats, senders, sizes and the
+// show leaves out what would change with any small shift in timing: repeats, senders, counts of votes and the
 // digests themselves, which get a letter each.
 func (s *script) show(line string) {
-	line = digest.ReplaceAllStringFunc(batch.ReplaceAllString(source.ReplaceAllString(line, "$1"), "[batch]"), func(digest string) string {
+	line = digest.ReplaceAllStringFunc(source.ReplaceAllString(line, "$1"), func(digest string) string {
 		if !slices.Contains(s.digests, digest) {
 			s.digests = append(s.digests, digest)
 		}
