@@ -116,7 +116,7 @@ func (s *Sealer) closeRounds(due uint64) composition {
 	limit := min(due, horizon, at.Plan.LastRound)
 	// A height that has failed under several leaders gets a header that needs nothing of any committee.
 	if h.replica.Failures() > pbft.SealViews {
-		made.round, made.urgent = limit, true
+		made.round, made.urgent = max(limit, at.Round), true // a long stall can leave a whole epoch behind
 	}
 	for made.round < limit {
 		if !s.closeRound(&made) {
