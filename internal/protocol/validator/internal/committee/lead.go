@@ -81,8 +81,11 @@ func (m *Member) stepSlot(round uint64, sealLeader ledger.ValidatorID) bool {
 		}
 		return true
 	}
-	if !m.Leading() || round <= m.lead.handled {
+	if !m.Leading() {
 		return round <= m.parts.Pace.Round()
+	}
+	if round <= m.lead.handled { // perhaps before it was due, and the next slot needs its timer all the same
+		return true
 	}
 	if !m.env.Await(m.parts.Pace.ProposeAt(round)) {
 		return false
