@@ -24,10 +24,15 @@ var hunted = flag.Uint64("hunt", 20000, "how many seeds may be spent on one plan
 //
 // A case's input is a diff without line numbers: "@ FILE", then lines that start with "-" or "+".
 func TestPlantedBugs(t *testing.T) {
-	datadriven.RunTest(t, "testdata/planted", func(t *testing.T, d *datadriven.TestData) string {
-		var scenario string
-		d.ScanArgs(t, "scenario", &scenario)
+	var bugs []datadriven.TestData // hunted afterwards, or the first that is missed would hide the rest
+	datadriven.RunTest(t, "testdata/planted", func(_ *testing.T, d *datadriven.TestData) string {
+		bugs = append(bugs, *d)
+		return d.Expected
+	})
+	for _, d := range bugs {
 		t.Run(d.Cmd, func(t *testing.T) {
+			var scenario string
+			d.ScanArgs(t, "scenario", &scenario)
 			simulator := filepath.Join(t.TempDir(), "simulator")
 			build := exec.Command("go", "build", "-overlay", overlay(t, d.Input), "-o", simulator, "../../../cmd/tidewater-sim")
 			if out, err := build.CombinedOutput(); err != nil {
@@ -37,8 +42,7 @@ func TestPlantedBugs(t *testing.T) {
 			expected := regexp.MustCompile(`^FAIL .*\) at \S+: .*(` + strings.TrimSpace(d.Expected) + `)`)
 			hunt(t, exec.Command(simulator, "--scenario", scenario, "--seeds", fmt.Sprint(*hunted), "--max-failures", "100"), expected)
 		})
-		return d.Expected
-	})
+	}
 }
 
 // hunt runs a sweep until it reports the expected failure. One bug can break several promises, and which

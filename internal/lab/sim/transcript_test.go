@@ -73,6 +73,7 @@ func (s *script) found(t *testing.T, d *datadriven.TestData) {
 	s.world = quietWorld(1, shape)
 	s.begin()
 	s.await("starting", func() string { return s.laggard(3) })
+	s.runFor(2 * time.Second)
 	for height := s.referee.height(); s.referee.height() == height; {
 		s.runFor(ms)
 	}
