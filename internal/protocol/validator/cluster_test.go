@@ -240,6 +240,10 @@ func (c *cluster) commit(b *ledger.Bundle) time.Duration {
 		}
 		if c.log.Epoch().Round >= round {
 			round = max(c.nextRound(), c.log.Epoch().Round+1)
+			at := c.log.Epoch()
+			if at.Stalled().Has(c.params.CommitteeAt(round, c.params.LaneOf(b.ID, at.Plan.Epoch))) {
+				round++ // as a writer does, or it could fall into step with a dead committee's slots
+			}
 			c.book(round, b)
 		}
 		return false
