@@ -45,7 +45,7 @@ func TestALeaderThatLeavesOutAnOverdueBundleIsReplaced(t *testing.T) {
 		s, w := watcher(t)
 		s.submit(0, bulky(s.fleet, w, 0))
 		turns := s.turnsToComplaint(content)
-		limit := int(4 * (2 + s.pace.Grace()/s.params.Round)) // each copy gets a grace to reach the leader
+		limit := int(2*(2+s.pace.Grace()/s.params.Round) + 1) // the writer's copy and the member's each get a grace
 		if forwarded := len(sentOf[*wire.Submit](s)); turns > limit || forwarded < 2 || s.count("censorship_suspected") != 1 {
 			t.Errorf(
 				"after %d %s, it had passed the bundle on %d times, and warned %d times",
@@ -204,7 +204,7 @@ func TestAProcessorThatFloodsTheLeaderCannotComplainOfIt(t *testing.T) {
 			s.sealed(testnet.Content{Bundles: []*ledger.Bundle{bulky(fleet, w, 0), bulky(fleet, w, 0), bulky(fleet, w, 0)}})
 		}
 		flooded := s.voted(proof.Complaint)
-		if turns := s.turnsToComplaint(testnet.Content{}); flooded || turns < 4 || turns > usualTurns(t) ||
+		if turns := s.turnsToComplaint(testnet.Content{}); flooded || turns < 4 || turns > 7 ||
 			len(sentOf[*wire.Submit](s)) == 0 {
 			t.Errorf("it complained during a flood that was %s: %t, and %d turns after it", name, flooded, turns)
 		}
@@ -277,7 +277,8 @@ func TestANonceMayWaitForAWholeWindow(t *testing.T) {
 	if s.voted(proof.Complaint) {
 		t.Error("it blames a leader that has had no slot for the nonce")
 	}
-	if turns := s.turnsToComplaint(testnet.Content{}); turns > 2*usualTurns(t) {
+	limit := int(6 * (2 + s.pace.Grace()/s.params.Round)) // the member's earlier nonces may go first
+	if turns := s.turnsToComplaint(testnet.Content{}); turns > limit {
 		t.Errorf("it blames a leader only after %d slots", turns)
 	}
 }

@@ -138,9 +138,11 @@ func (p *Pool) settleWatched(s *env.Summary) {
 		if behindAnother || anyServed && compareIDs(served, w.ID) < 0 {
 			w.age = 0
 		} else if turn > w.after {
+			if w.age == 0 { // this member's first copy needs time to get there
+				w.after = p.startClock().after
+			}
 			w.age += step
 			p.env.Send(p.seat.Leader, &wire.Submit{Bundles: []*ledger.Bundle{w.Bundle}})
-			w.after = p.startClock().after
 		}
 	}
 }
