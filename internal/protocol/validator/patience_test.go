@@ -35,13 +35,15 @@ func TestALagDoesNotLastForTheEpoch(t *testing.T) {
 }
 
 // sealsSlowly has each of a leader's seals take some time from its draft, and returns after how many the validator
-// complains, or 0 if it does not.
-func (s *trial) sealsSlowly(delay time.Duration) (seals int) {
+// complains, or 0 if it does not. The headers are dated so far ahead.
+func (s *trial) sealsSlowly(delay, ahead time.Duration) (seals int) {
 	for seals = 1; seals <= 40; seals++ {
 		batch := s.busy(0)
 		batch.Round = s.pace.Round() + 1
-		h := s.fleet.Execute(idle(s.fleet, batch.Round-s.round())).Header
-		h.Proposer = s.sealLeader()
+		h := proof.Header{
+			Height: s.state.Height() + 1, Previous: s.state.HeadHash(), Proposer: s.sealLeader(),
+			Round: batch.Round, Time: s.due(batch.Round).Add(ahead).UnixNano(),
+		}
 		closings := proof.Closings{{Round: batch.Round, State: proof.Ordered, Digest: batch.Digest()}}
 		block, err := s.fleet.State.Execute(h, closings, []*ledger.Batch{batch})
 		if err != nil {
@@ -64,16 +66,27 @@ func (s *trial) sealsSlowly(delay time.Duration) (seals int) {
 func TestSlowLeadersOfTheSealAreNotToleratedLongerAndLonger(t *testing.T) {
 	fleet := newFleet(2, 7)
 	s := voting(t, fleet, follower(fleet, 0))
-	if seals := s.sealsSlowly(s.timing().Seal / 10); seals != 0 {
+	if seals := s.sealsSlowly(s.timing().Seal/10, 0); seals != 0 {
 		t.Fatalf("it complains of a quick leader after %d seals", seals)
 	}
 	var lasted []int
 	for range 3 {
 		s.enterView(proof.Fleet, 2)
-		lasted = append(lasted, s.sealsSlowly(s.timing().Seal))
+		lasted = append(lasted, s.sealsSlowly(s.timing().Seal, 0))
 		if last := lasted[len(lasted)-1]; last == 0 || last > lasted[0] {
 			t.Fatalf("slow leaders lasted for %v seals", lasted)
 		}
+	}
+}
+
+// A voter waits until such a header is near enough to the present. That is no time spent on a large block.
+func TestALeaderCannotExcuseItsDelayByDatingHeadersAhead(t *testing.T) {
+	fleet := newFleet(2, 7)
+	s := voting(t, fleet, follower(fleet, 0))
+	s.sealsSlowly(s.timing().Seal/10, 0)
+	s.enterView(proof.Fleet, 2)
+	if delay := s.timing().Seal; s.sealsSlowly(delay, s.timing().Skew+delay) == 0 {
+		t.Error("it never complains")
 	}
 }
 

@@ -108,7 +108,8 @@ func (c *conduct) time(e *env.Env, pace *pacemaker.Pacemaker, block *proof.Block
 		allowed = max(e.Timing.Seal/2, pace.Stretched(2*slices.Min(c.past)))
 	}
 	// A large block keeps every voter busy for about as long as it has kept this one.
-	allowed = max(allowed, 4*pace.Spread()) + 2*max(h.timeline.Accepted.Sub(h.draftAt), 0)
+	begun := env.Latest(h.draftAt, time.Unix(0, block.Header.Time).Add(-e.Timing.Skew))
+	allowed = max(allowed, 4*pace.Spread()) + 2*max(h.timeline.Accepted.Sub(begun), 0)
 	c.debt = min(max(c.debt-e.Now.Sub(h.since)/debtDrain, 0)+max(took-allowed, 0), 4*e.Timing.Seal)
 	c.samples++
 	c.usual += (took - c.usual) / time.Duration(min(c.samples, 16))
