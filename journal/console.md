@@ -21,7 +21,26 @@ has never said whose it is. That is exactly the case at three in the morning. Po
 can be given as `ID=URL`.
 
 **Waits.** Validators cannot know when a client sent a transfer, so the true wait comes from gateways' histograms. Without
-gateways the console shows the time from a round's first batch to its seal, and labels it so.
+gateways the console shows the time that a block takes to seal, and labels it so.
 
-**Not done.** I have seen 32 × 30 only from simulated status ports. On a machine busy with other work, 960 real processes had not
-sealed a block after 45 s, when I stopped them.
+## With waves
+
+A round now has slots for only a few committees, so a column for each round would be seven eighths empty on the full fleet. A column
+is a *cycle* instead: the rounds in which every committee has one slot. A block does not list passed slots, so the console infers
+them, and only between blocks that it has seen in a row. Slots in a gap stay blank.
+
+A trial by a new user found three faults. With three members of a committee dead, the top line named its healthy leader. The wait
+stayed under 600 ms while clients waited 4.2 s. And nothing explained the words.
+
+- **Blame.** The verdict named the leader whenever it could not prove that the quorum was lost. Now it names only validators that
+  were seen to be out of step, with the operator or region that many of them share, and otherwise says that it knows of nobody.
+  Asking 960 validators in turn takes five seconds, so the members of the worst committee are asked every second: 30 more requests.
+- **The wait.** One tile showed the gateways' wait if there was one, and else the time to seal, which leaves out every slot that a
+  transfer missed. They are now two tiles, and the first is empty without gateways. It holds its worst second for ten.
+- **Words.** The foot of the page defines them.
+
+The picture in the guide is of 16 × 7 real validators at 20,000 transfers a second over HTTP. The console showed clients waiting
+532 ms in the worst second, and `bench` measured a longest wait of 560 ms.
+
+**Not done.** I have seen 32 × 30 only from simulated status ports, and not since the waves. On a machine busy with other work,
+960 real processes had not sealed a block after 45 s, when I stopped them.

@@ -140,13 +140,6 @@ const coresPerNetwork = 4
 
 var admitted sync.Map // of testing.TB
 
-// takeMachine gives the only room to this program until it ends. Waiting counts against a package's
-// timeout. This way it waits for the one other package that go test runs, and not for each in turn.
-var takeMachine = sync.OnceValues(func() (*flock.Flock, error) {
-	lock := flock.New(filepath.Join(workDir(), "machine.lock"))
-	return lock, lock.Lock()
-})
-
 // Admit waits until the machine has room for the test's network, and holds that room until the test
 // ends. The limit spans the test programs of all packages. Start calls it.
 func Admit(t testing.TB) {
@@ -155,13 +148,7 @@ func Admit(t testing.TB) {
 	if _, already := admitted.LoadOrStore(t, true); already {
 		return
 	}
-	cores := runtime.GOMAXPROCS(0)
-	rooms := max(1, min(2, cores/2), cores/coresPerNetwork)
-	if rooms == 1 {
-		if _, err := takeMachine(); err != nil {
-			t.Fatal(err)
-		}
-	}
+	rooms := max(2, runtime.GOMAXPROCS(0)/coresPerNetwork) // the quick tests' networks mostly wait
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		for room := range rooms {
 			lock := flock.New(filepath.Join(workDir(), fmt.Sprintf("room-%d.lock", room)))

@@ -76,6 +76,7 @@ func holding(blocks []*proof.Block, oldest, held int) *server {
 }
 
 func TestAnyValidatorWillDo(t *testing.T) {
+	t.Parallel()
 	s := history(testnet.Shape{}, 100)
 	all, lies := len(s.Blocks), resealed(s)
 	lies[30].Seal.Signature[0]++
@@ -100,6 +101,7 @@ func TestAnyValidatorWillDo(t *testing.T) {
 }
 
 func TestAPinnedValidatorIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	s := history(testnet.Shape{}, 30)
 	restoring := holding(s.Blocks, 10, 20)
 	network := serve(t, s, s.Network.Auditor, holding(s.Blocks, 1, len(s.Blocks)), restoring)
@@ -117,6 +119,7 @@ func TestAPinnedValidatorIsWaitedFor(t *testing.T) {
 }
 
 func TestAStrangerCannotRead(t *testing.T) {
+	t.Parallel()
 	s := history(testnet.Shape{}, 1)
 	network := serve(t, s, keys.Generate(), holding(s.Blocks, 1, 2))
 	o := options(s)
