@@ -5,6 +5,8 @@ package sim
 import (
 	"bufio"
 	"encoding/json"
+	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,15 +17,22 @@ import (
 	"github.com/cockroachdb/datadriven"
 )
 
+var hunted = flag.Uint64("hunt", 20000, "how many seeds may be spent on one planted bug")
+
 // TestPlantedBugs shows that the simulator can fail. Each case in testdata/planted changes the production
 // code in a copy that only the compiler sees, and the simulator must then report the failure given.
 //
 // A case's input is a diff without line numbers: "@ FILE", then lines that start with "-" or "+".
 func TestPlantedBugs(t *testing.T) {
-	datadriven.RunTest(t, "testdata/planted", func(t *testing.T, d *datadriven.TestData) string {
-		var scenario string
-		d.ScanArgs(t, "scenario", &scenario)
+	var bugs []datadriven.TestData // hunted afterwards, or the first that is missed would hide the rest
+	datadriven.RunTest(t, "testdata/planted", func(_ *testing.T, d *datadriven.TestData) string {
+		bugs = append(bugs, *d)
+		return d.Expected
+	})
+	for _, d := range bugs {
 		t.Run(d.Cmd, func(t *testing.T) {
+			var scenario string
+			d.ScanArgs(t, "scenario", &scenario)
 			simulator := filepath.Join(t.TempDir(), "simulator")
 			build := exec.Command("go", "build", "-overlay", overlay(t, d.Input), "-o", simulator, "../../../cmd/tidewater-sim")
 			if out, err := build.CombinedOutput(); err != nil {
@@ -31,10 +40,9 @@ func TestPlantedBugs(t *testing.T) {
 			}
 			// The pattern must match the failure itself, and not the scenario's name before it.
 			expected := regexp.MustCompile(`^FAIL .*\) at \S+: .*(` + strings.TrimSpace(d.Expected) + `)`)
-			hunt(t, exec.Command(simulator, "--scenario", scenario, "--seeds", "20000", "--max-failures", "100"), expected)
+			hunt(t, exec.Command(simulator, "--scenario", scenario, "--seeds", fmt.Sprint(*hunted), "--max-failures", "100"), expected)
 		})
-		return d.Expected
-	})
+	}
 }
 
 // hunt runs a sweep until it reports the expected failure. One bug can break several promises, and which
