@@ -48,6 +48,11 @@ func floods() []flood {
 		{"bundles-of-one", 0, nil},
 		// Deadlines that fall between two headers make validators undo the work that they have done ahead.
 		{"a-trickle-of-deadlines", 2000, func(e *ledger.Entry) { e.Deadline = soon(0, 200*time.Millisecond) }},
+		{"transfers-and-a-trickle", 0, func(e *ledger.Entry) {
+			if rand.IntN(100) == 0 {
+				e.Deadline = soon(0, time.Second)
+			}
+		}},
 		{"deadlines-and-references", 0, func(e *ledger.Entry) {
 			e.Deadline, e.Reference = soon(0, 2*time.Second), strings.Repeat("x", ledger.MaxReference)
 		}},
