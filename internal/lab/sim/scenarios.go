@@ -37,6 +37,7 @@ var Scenarios = []Scenario{
 	{"stuck", 0, stickable, sticking},
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},
+	{"off-timetable", 0, longEpochs, offTimetable},
 	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
 	{"slow", 40, slow(small), func(w *world) { pick(w.random, everything, everything, splitBrain, unlucky)(w) }},
 	{"slow-censors", 0, slow(longEpochs), censoring},

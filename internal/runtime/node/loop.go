@@ -150,7 +150,7 @@ func (l *loop) note(now time.Time, event validator.Event) {
 func levelOf(event string) slog.Level {
 	switch event {
 	case "aggregator_replaced", "batch_fetched", "batch_left_out", "batch_locked", "batch_rebuilt", "batch_ungranted",
-		"block_fetched", "header_fetched", "source_changed", "votes_chased":
+		"block_fetched", "header_fetched", "header_lags", "source_changed", "votes_chased":
 		return slog.LevelDebug
 	case "archive_failed", "batch_refused", "censorship_suspected", "clock_skew", "equivocation", "false_source",
 		"header_refused", "journal_old", "peer_shunned":

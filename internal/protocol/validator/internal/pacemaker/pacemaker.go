@@ -128,8 +128,12 @@ func (p *Pacemaker) Grace() time.Duration {
 // costs the others. No leader can live on it, since its members count a certificate after Grace as a bad turn.
 func (p *Pacemaker) LongGrace() time.Duration { return p.Grace() + p.env.Timing.Grace*3/4 }
 
-// Sealed doubles the grace while most committees are being fenced, since then it is the grace that is wrong.
+// Sealed keeps the log's clock from being behind a sealed header, whose draft may not have counted or not have come.
+// Otherwise a leader could close every round before it was due here, and so before it had a batch to leave out.
+//
+// It also doubles the grace while most committees are being fenced, since then it is the grace that is wrong.
 func (p *Pacemaker) Sealed(s *env.Summary) {
+	p.ahead = max(p.ahead, min(time.Unix(0, s.Block.Header.Time).Sub(p.env.Now), p.usual.Skew))
 	if 2*s.Block.Header.Stalled.Count() <= int(p.env.Params.Committees) {
 		p.doublings = max(p.doublings-1, 0)
 	} else if s.LeftOut != 0 {

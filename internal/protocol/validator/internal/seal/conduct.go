@@ -17,7 +17,7 @@ import (
 // who comes next is fixed by the roster. So a liar that gets an honest leader blamed gains one view change, and no say.
 
 const (
-	// maxWrongs is how many batches a leader may leave out, or second tries it may take, within wrongMemory windows.
+	// maxWrongs is how many wrongs a leader may do within wrongMemory windows.
 	maxWrongs   = 4
 	wrongMemory = 8
 	// pastLeaders is how many of them set the pace that is expected of the present one.
@@ -40,9 +40,9 @@ type conduct struct {
 	lingers uint64
 }
 
-// wrong is a batch that was left out, or a second try.
+// wrong is a batch that was left out, a height that took more than one view, or a header that lags the timetable.
 type wrong struct {
-	committee int // -1 for a second try
+	committee int // -1 unless a batch was left out
 	round     uint64
 }
 
@@ -64,15 +64,33 @@ func (c *conduct) judge(e *env.Env, pace *pacemaker.Pacemaker, s *env.Summary, h
 		c.nextLeader()
 	case view >= pbft.SealViews:
 		c.lingers = header.Height + 1
-	case view > 0:
+	case view > 0 || h.view > 0: // a leader can keep the seal of its first view to itself until that view is over
 		c.wrongs = append(c.wrongs, wrong{-1, header.Round})
 	default:
+		if lags(e, pace, s.Block) {
+			e.Event("header_lags", "height %d ends at round %d", header.Height, header.Round)
+			c.wrongs = append(c.wrongs, wrong{-1, header.Round})
+		}
 		for committee := range s.LeftOut.All() {
 			e.Event("batch_left_out", "committee %d, height %d", committee, header.Height)
 			c.addWrong(wrong{committee, header.Round}, 1+s.Before.StandIns(e.Params, committee))
 		}
 		c.time(e, pace, s.Block, h)
 	}
+}
+
+// lags reports whether a header leaves a round open that, by its own time, could long have been closed. Such headers can
+// be punctual and leave out nothing, while no transfer is ordered and their leader's epoch never ends.
+func lags(e *env.Env, pace *pacemaker.Pacemaker, block *proof.Block) bool {
+	size := 0
+	for i := range block.Slots {
+		if batch := block.Slots[i].Batch; batch != nil {
+			size += batch.Size()
+		}
+	}
+	full := size+int(e.Params.Wave)*int(e.Params.BatchBytes) > proof.MaxBlockBytes
+	open := time.Unix(0, block.Header.Time).Sub(e.Log.Epoch().Due(e.Params, block.Header.Round+1))
+	return !full && open > pace.LongGrace()+e.Timing.Seal
 }
 
 // addWrong counts a batch that was left out. It may be the committee's fault, so one committee counts only as often as
