@@ -153,6 +153,7 @@ func (s *Sealer) closeRound(made *composition) bool {
 		case closing.State == proof.Fenced:
 			next.urgent = next.urgent || slot.HasWork() || !stalled.Has(c)
 		default:
+			next.urgent = next.urgent || slot.HasWork() // voters who hold that batch expect a seal, even if it is benched
 			continue
 		}
 		next.closings = append(next.closings, closing)
