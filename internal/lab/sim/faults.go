@@ -268,7 +268,7 @@ func (w *world) forgetting(harm func(*machine)) func() {
 // spare returns how many more validators may be faulty or without their memory.
 func (w *world) spare() int { return faults(w.smallest) - w.unreliable() }
 
-// forgottenAfter is how many blocks a harmed disk counts for at least, so that it holds no part of the open height.
+// forgottenAfter is for how many blocks a harmed disk counts at least.
 const forgottenAfter = 4
 
 func (w *world) unreliable() int {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,12 +9,11 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// The seal's leader fences each slot that holds a bundle of the sender, with so short a grace that its
-// header is out before anyone could call that unfair. Nobody complains of it, so only the epoch's end helps.
-func TestACensoringSealLeaderLastsOneEpoch(t *testing.T) {
+// The seal's leader fences each slot that holds a bundle of the sender, and as soon as it can. Its voters hold those
+// batches, and must replace it long before its epoch ends.
+func TestACensoringSealLeaderIsReplaced(t *testing.T) {
 	for seed := range uint64(4) {
-		w := newWorld(seed, Shape{Committees: 4, Size: 7, Window: 32, EpochRounds: 240}, rand.New(rand.NewPCG(seed, 1)), Options{})
-		w.stormy, w.closing, w.clients = false, true, nil
+		w := quietWorld(seed, Shape{Committees: 4, Size: 7, Window: 32, EpochRounds: 240})
 		liar, unwanted := w.byID[w.referee.head().Epoch.SealLeader], map[canon.Hash]bool{}
 		liar.faulty, liar.config.Timing.Grace = true, 60*ms
 		for _, m := range w.machines {
@@ -27,15 +25,18 @@ func TestACensoringSealLeaderLastsOneEpoch(t *testing.T) {
 					return m == liar // as a committee's leader, its core would make the certificate itself
 				}
 				c, ok := message.(*wire.Certified)
-				return ok && m == liar && c.Phase == proof.Commit && unwanted[c.Digest]
+				return ok && m == liar && c.Phase == proof.Prepare && unwanted[c.Digest]
 			})
 		}
 		w.guard(func() {
 			w.begin()
 			for ; !w.sender.ready(); w.runFor(beat) {
-				if epoch := w.referee.head().Epoch.Plan.Epoch; epoch > 1 || w.now > time.Minute {
-					w.fail("the bundle is still censored in epoch %d", epoch)
+				if w.now > 2*time.Second+2*w.tenure() { // validators take two seconds to start
+					w.fail("the bundle is still censored")
 				}
+			}
+			if w.referee.head().Epoch.SealLeader == liar.id {
+				w.fail("the bundle was not censored")
 			}
 		})
 		if w.result.Failure != "" {

@@ -44,7 +44,8 @@ func (v *votes) forget(id ledger.ValidatorID) {
 
 // saw notes a message that a machine has received or sent.
 func (r *referee) saw(m *machine, message wire.Message) {
-	if d, ok := unwrapped(message).(*wire.Draft); ok && m.faulty {
+	if d, ok := unwrapped(message).(*wire.Draft); ok && d != r.lastDraft {
+		r.lastDraft = d
 		r.noteHeader(&d.Candidate)
 	}
 	if n, ok := message.(*wire.NewView); ok && n.Committee != proof.Fleet && !m.faulty {

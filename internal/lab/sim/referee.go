@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -24,9 +25,11 @@ type referee struct {
 	log     []sealed // by height; log[0] stands for genesis
 	model   *model
 	votes   votes
-	headers map[canon.Hash]*drafted      // every one that a validator has written down
-	batches map[canon.Hash]*ledger.Batch // likewise
+	headers map[canon.Hash]*drafted      // every one that has been sent or written down
+	batches map[canon.Hash]*ledger.Batch // every one that has been written down
 	scratch []byte
+	// lastDraft spares hashing a header again for each who receives it.
+	lastDraft *wire.Draft
 }
 
 // sealed is a block of the one true log.

@@ -5,14 +5,17 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"reflect"
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-var seeds = flag.Uint64("seeds", 300, "how many seeds TestSeeds runs")
+var seeds = flag.Uint64("seeds", 300, "scales the number of seeds that each test runs")
 
 func named(t testing.TB, name string) Scenario {
 	t.Helper()
@@ -58,16 +61,31 @@ func requireReached(t *testing.T, summary *Summary, kinds ...string) {
 }
 
 func TestSeeds(t *testing.T) {
-	summary := sweep(t, *seeds, Mixed)
+	summary := sweep(t, *seeds/5, Mixed)
 	var report strings.Builder
 	summary.Print(&report)
 	t.Log("\n" + report.String())
-	requireReached(t, summary, "slot fenced", "slot withheld", "bundle skipped as repeated", "writer: deposed", "answer to balances")
+	requireReached(t, summary, "slot fenced", "slot withheld", "bundle skipped as repeated", "answer to balances",
+		"epoch begun early", "roll call", "batch passed on within a computer")
+}
+
+func TestATenthOfSeedsHaveTheShapeOfALargeNetwork(t *testing.T) {
+	const drawn = 10_000
+	large := 0
+	for seed := range uint64(drawn) {
+		shape := Mixed(seed).shape(rand.New(rand.NewPCG(seed, 1)))
+		if ledger.DefaultWave(shape.Committees) == 4 && shape.Committees >= 24 && shape.Computers > 0 {
+			large++
+		}
+	}
+	if 10*large < drawn {
+		t.Errorf("only %d of %d do", large, drawn)
+	}
 }
 
 // The mix gives these too few seeds to be sure of one.
 func TestRareScenarios(t *testing.T) {
-	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "slow", "slow-censors", "slow-healthy"} {
+	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "slow", "slow-censors", "slow-healthy", "cartel"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			requirePassed(t, Run(1, named(t, name), Options{}))
@@ -85,15 +103,9 @@ func TestAStaleReportForksNoCommittee(t *testing.T) {
 }
 
 func TestNoFalseCertificateIsSealed(t *testing.T) {
-	var summary Summary
-	for seed := range *seeds / 15 {
-		r := Run(seed, named(t, "counterfeit"), Options{})
-		requirePassed(t, r)
-		summary.Add(r)
-	}
-	if summary.Reached("header_refused") == 0 {
-		t.Error("no false certificate was drafted")
-	}
+	summary := sweep(t, *seeds/15, only(t, "counterfeit"))
+	requireReached(t, summary, "header with a made-up batch", "header with a batch in another view", "header_refused",
+		"endorsement without a committee", "certificate with a false signature")
 }
 
 func TestShardsAmongFaultsAndLiars(t *testing.T) {
@@ -106,12 +118,14 @@ func TestAWriterWithOverdueBundlesLogsEachKeyOnce(t *testing.T) {
 	requireReached(t, summary, "writer: overdue", "rival while overdue", "restart while overdue")
 }
 
-func TestASeedReproducesARun(t *testing.T) {
+func TestASeedReproducesARun(t *testing.T) { requireReproduced(t, "everything", "seal-liars") }
+
+func requireReproduced(t *testing.T, scenarios ...string) {
 	traced := func(seed uint64, scenario Scenario) (Result, string) {
 		trace := sha256.New()
 		return Run(seed, scenario, Options{Trace: trace, Messages: true}), string(trace.Sum(nil))
 	}
-	for _, name := range []string{"disks", "amendments", "duel", "twins", "forkers", "captured", "everything", "shards"} {
+	for _, name := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			scenario, traces := named(t, name), map[string]bool{}

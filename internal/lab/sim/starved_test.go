@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -15,8 +14,7 @@ func TestAFleetWithNoWorkingCommitteeLetsMembersRejoin(t *testing.T) {
 		shape.Window, shape.EpochRounds = 16, 1200
 		var longest time.Duration
 		for seed := range *seeds / 50 {
-			w := newWorld(seed, shape, rand.New(rand.NewPCG(seed, 1)), Options{})
-			w.stormy, w.closing, w.clients = false, true, nil
+			w := quietWorld(seed, shape)
 			if w.guard(func() { longest = max(longest, w.starve()) }); w.result.Failure != "" {
 				t.Errorf("%v, seed %d: %s", shape, seed, w.result.Failure)
 			}
@@ -45,8 +43,8 @@ func (w *world) starve() time.Duration {
 		return ""
 	})
 	for _, m := range w.machines {
-		if floor := m.floor(); floor.Round > w.shape.EpochRounds {
-			w.fail("%s may not order until round %d, after the first epoch", m.name, floor.Round)
+		if floor := m.floor(); floor.Height > 0 && w.referee.log[floor.Height].Block.Header.Epoch > 0 {
+			w.fail("%s had no nonce sealed in the first epoch", m.name)
 		}
 	}
 	w.await("voting", func() string { return w.laggard(0) })

@@ -19,7 +19,7 @@ import (
 //
 //	network committees=N size=N [epoch=ROUNDS]
 //	                              start a healthy network, and show who leads
-//	pay [steadily]                submit a bundle, or one in every beat from now on
+//	pay committee=N [steadily]    book a bundle with a committee, or one in every beat from now on
 //	kill|wipe|start ID...         act on validators
 //	drop KIND [seal] [commit] [from=(ID,...)] [endorsing]
 //	                              lose such messages
@@ -50,7 +50,9 @@ func (s *script) play(t *testing.T, d *datadriven.TestData) string {
 			s.act(d.Cmd, m)
 		}
 	case "pay":
-		s.pay(d.HasArg("steadily"))
+		var committee int
+		d.ScanArgs(t, "committee", &committee)
+		s.pay(committee, d.HasArg("steadily"))
 	case "drop":
 		s.drop(t, d)
 	case "mend":
@@ -85,10 +87,18 @@ func (s *script) found(t *testing.T, d *datadriven.TestData) {
 	}
 }
 
-func (s *script) pay(steadily bool) {
-	s.sender.await(s.sender.sign())
+func (s *script) pay(committee int, steadily bool) {
+	bundle := s.sender.sign()
+	for {
+		round, _, _ := s.sender.nextSlot(bundle.ID, 0)
+		if s.params().HasSlot(committee, round) {
+			break
+		}
+		s.runFor(10 * ms)
+	}
+	s.sender.await(bundle)
 	if steadily {
-		s.after(beat, func() { s.pay(true) })
+		s.every(beat, func() bool { s.sender.await(s.sender.sign()); return true })
 	}
 }
 
