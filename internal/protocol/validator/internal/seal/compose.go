@@ -231,9 +231,10 @@ func (s *Sealer) propose(c *candidate, endorsers proof.Committees) {
 }
 
 // caution keeps committees that withhold their commits from spoiling every header. A header can bench only one of them,
-// and never the last of a lane. So when second tries follow one another, leaders leave all stalled committees out for a
-// while. Each second try stalls those that failed it, so a header soon has only committees that commit.
+// and never the last of a lane. So when second tries follow one another, leaders leave out for a while the committees
+// that have failed in them. Each adds to those, so a header soon has only committees that commit.
 type caution struct {
+	suspects         proof.Committees
 	retriedAt, until uint64 // rounds
 }
 
@@ -245,6 +246,12 @@ func (c *caution) observe(block *proof.Block, params ledger.Params) {
 	if c.retriedAt != 0 && round <= c.retriedAt+4*params.Window {
 		c.until = round + params.Window/2
 	}
+	if c.retriedAt+params.Window < round {
+		c.suspects = 0
+	}
+	for i := range block.Slots {
+		c.suspects = c.suspects.With(int(block.Slots[i].Committee))
+	}
 	c.retriedAt = round
 }
 
@@ -252,8 +259,8 @@ func (c *caution) excludes(committee int, at *epoch.State, params ledger.Params)
 	if at.Round >= c.until {
 		return false
 	}
-	stalled := at.Stalled()
-	return stalled.Has(committee) && stalled.Count() < int(params.Committees)
+	excluded := c.suspects & at.Stalled()
+	return excluded.Has(committee) && excluded.Count() < int(params.Committees)
 }
 
 // abandoned is what a leader's second try says in place of the header that it gave up: the same rounds, without any
