@@ -131,7 +131,7 @@ func (s *Sealer) awaitHeaderTime(c *candidate) bool {
 		if !s.open.warnedOfClock {
 			s.env.Event("clock_skew", "header %d is %v older than this validator's clock", s.open.number, s.open.draftAt.Sub(drafted))
 		}
-		s.open.warnedOfClock = true
+		s.open.warnedOfClock, s.open.refuted = true, true // it only gets older, so no timeout need be waited out
 		return false
 	}
 	return s.env.Await(drafted.Add(-skew))
