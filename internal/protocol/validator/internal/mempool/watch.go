@@ -46,7 +46,11 @@ func (p *Pool) Sit(seat Seat) {
 	if seat == p.seat {
 		return
 	}
+	awaited := p.nonceWatch
 	p.seat, p.nonceWatch = seat, nil
+	if awaited != nil { // the new leader may be gone again before its sender asks anew
+		p.OnHello(wire.ToValidator(p.env.Self), true, &wire.Hello{Nonce: awaited.nonce})
+	}
 	for _, w := range p.watched {
 		w.clock = p.startClock()
 	}
