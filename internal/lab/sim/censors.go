@@ -39,29 +39,28 @@ func teaser(m *machine) {
 	})
 }
 
-// stuffer pleads that its batches are full. It fills them with bundles that are genuine but of no use: one
-// of a processor that it controls, over and over, and one of the sender's that is logged already.
+// stuffer pleads that its batches are full. It fills them with bundles that are genuine but of no use: one of each
+// other processor, of a generation that never began, and one of the sender's that is logged already.
 func stuffer(m *machine) {
 	m.reorder(func(p *wire.Proposal) (bundles []*ledger.Bundle, certified bool) {
 		owned := func(b *ledger.Bundle) bool { return m.w.owns(p.Instance, b.ID) }
 		if i := slices.IndexFunc(m.w.sender.logged, owned); i >= 0 {
 			bundles = append(bundles, m.w.sender.logged[i])
 		}
-		junk := m.w.coalition.junk(owned)
-		return append(bundles, slices.Repeat([]*ledger.Bundle{junk}, max(1, int(m.w.founding.Genesis.Params.BatchBytes)/junk.Size()-1))...), true
+		for processor := range ledger.ProcessorID(processors - 1) {
+			bundles = append(bundles, m.w.coalition.junk(processor+1, owned))
+		}
+		return bundles, true
 	})
 }
 
-// junk returns a large bundle of a generation that never began.
-func (c *coalition) junk(wanted func(*ledger.Bundle) bool) *ledger.Bundle {
-	if i := slices.IndexFunc(c.junks, wanted); i >= 0 {
+// junk returns a bundle of the largest size, of a generation that never began.
+func (c *coalition) junk(p ledger.ProcessorID, wanted func(*ledger.Bundle) bool) *ledger.Bundle {
+	if i := slices.IndexFunc(c.junks, func(b *ledger.Bundle) bool { return b.ID.Processor == p && wanted(b) }); i >= 0 {
 		return c.junks[i]
 	}
-	writer := c.w.secrets.Writer(processors-1, 9)
-	entries := []ledger.Entry{{Kind: ledger.Amend, Body: make(canon.Hex, 40_000)}}
-	if c.w.shape.BatchBytes == 2*ledger.MaxPayload { // one bundle can fill such a batch
-		entries = slices.Repeat([]ledger.Entry{{Kind: ledger.Amend, Body: make(canon.Hex, ledger.MaxPayload/2-64)}}, 2)
-	}
+	writer := c.w.secrets.Writer(p, 999)
+	entries := slices.Repeat([]ledger.Entry{{Kind: ledger.Amend, Body: make(canon.Hex, ledger.MaxPayload/2-64)}}, 2)
 	for id := writer.Swap.ID; ; writer.Next++ {
 		if id.Number = writer.Next; wanted(&ledger.Bundle{Label: ledger.Label{ID: id}}) || writer.Next > 1000 {
 			c.junks = append(c.junks, writer.Bundle(entries...))

@@ -38,7 +38,7 @@ var Scenarios = []Scenario{
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},
 	{"off-timetable", 0, longEpochs, offTimetable},
-	{"stuffers", 0, smallBatches, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
+	{"stuffers", 0, longEpochs, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
 	{"slow", 40, slow(small), func(w *world) { pick(w.random, everything, everything, splitBrain, unlucky)(w) }},
 	{"slow-censors", 0, slow(longEpochs), censoring},
 	{"slow-healthy", 0, slow(small), func(*world) {}},
@@ -197,14 +197,6 @@ func shortEpochs(random *rand.Rand) Shape {
 func longEpochs(random *rand.Rand) Shape {
 	shape := small(random)
 	shape.EpochRounds, shape.Reserves, shape.Storm = pick(random, 1200, 1200, shape.EpochRounds), 0, time.Second
-	return shape
-}
-
-// smallBatches are filled by one bundle of junk. A stuffer that needs several gives itself away, since a
-// processor's second turn shows that there was room for everyone's first.
-func smallBatches(random *rand.Rand) Shape {
-	shape := longEpochs(random)
-	shape.BatchBytes = 2 * ledger.MaxPayload
 	return shape
 }
 
