@@ -13,6 +13,8 @@ const (
 	spare = 96 << 40
 	// overtaking is the least multiple of the log's rate, or a validator would never reach the present.
 	overtaking = 3
+	// gentlestRate is the log's rate at which those two bounds meet, so that fetching is slowest.
+	gentlestRate = 5_931_642
 )
 
 // presumedRate is how busy the log is taken to be until it has been watched for a moment.
@@ -20,7 +22,8 @@ const presumedRate = 4 << 20
 
 // traffic measures the log's present rate by the batches that peers pass on. They can only slow
 // fetching down to where the two bounds above meet. It is slow to believe in a fall: a log that
-// falters may be doing so because of the fetching, and must not be answered with more.
+// falters may be doing so because of the fetching, and must not be answered with more. For the same
+// reason it is slow to believe in a rise beyond that point, since a faltering log repeats its batches.
 type traffic struct {
 	rate, bytes int
 	since       time.Time
@@ -32,7 +35,9 @@ func (t *traffic) add(now time.Time, bytes int) {
 		if t.bytes == 0 {
 			least = t.rate >> (elapsed / time.Second)
 		}
-		t.rate, t.bytes, t.since = max(int(float64(t.bytes)/elapsed.Seconds()), least), 0, now
+		most := max(t.rate+t.rate/16, gentlestRate)
+		measured := int(float64(t.bytes) / elapsed.Seconds())
+		t.rate, t.bytes, t.since = min(max(measured, least), most), 0, now
 	}
 	t.bytes += bytes
 }

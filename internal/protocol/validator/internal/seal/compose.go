@@ -260,7 +260,8 @@ func (c *caution) excludes(committee int, at *epoch.State, params ledger.Params)
 		return false
 	}
 	excluded := c.suspects & at.Stalled()
-	return excluded.Has(committee) && excluded.Count() < int(params.Committees)
+	// If most have failed, then it is the fleet that is slow, and leaving them out would only add to the backlog.
+	return excluded.Has(committee) && 2*excluded.Count() <= int(params.Committees)
 }
 
 // abandoned is what a leader's second try says in place of the header that it gave up: the same rounds, without any

@@ -24,6 +24,8 @@ const (
 	pastLeaders = 3
 	// debtDrain is the share of the time that a leader may add to its seals without ever being replaced: 1 in 32.
 	debtDrain = 32
+	// usualBacklog is how many bytes of unsealed batches the seal's timeouts allow for as they stand.
+	usualBacklog = 3 << 19
 )
 
 // conduct is what a voter holds against the present leader, from one height to the next.
@@ -125,9 +127,7 @@ func (c *conduct) time(e *env.Env, pace *pacemaker.Pacemaker, block *proof.Block
 	if len(c.past) > 0 {
 		allowed = max(e.Timing.Seal/2, pace.Stretched(2*slices.Min(c.past)))
 	}
-	// A large block keeps every voter busy for about as long as it has kept this one.
-	begun := env.Latest(h.draftAt, time.Unix(0, block.Header.Time).Add(-e.Timing.Skew))
-	allowed = max(allowed, 4*pace.Spread()) + 2*max(h.timeline.Accepted.Sub(begun), 0)
+	allowed = max(h.allowForBacklog(allowed), 4*pace.Spread())
 	c.debt = min(max(c.debt-e.Now.Sub(h.since)/debtDrain, 0)+max(took-allowed, 0), 4*e.Timing.Seal)
 	c.samples++
 	c.usual += (took - c.usual) / time.Duration(min(c.samples, 16))
@@ -143,8 +143,18 @@ func (c *conduct) nextLeader() {
 
 // patience returns how long a seal may take once it is owed.
 func (s *Sealer) patience() time.Duration {
-	return s.open.replica.Patience(s.env.Timing.Seal + 2*s.parts.Pace.Spread())
+	return s.open.replica.Patience(s.open.allowForBacklog(s.env.Timing.Seal) + 2*s.parts.Pace.Spread())
 }
+
+// allowForBacklog stretches a time in proportion to the work that the fleet has before it. Giving up on a header voids
+// batches that everyone has paid for, and they come back with more. With a fixed timeout, one stall would so lead to the
+// next, above all when members are dead and the quorum needs the slowest of the living.
+func (h *height) allowForBacklog(d time.Duration) time.Duration {
+	return max(d, time.Duration(float64(d)*float64(h.backlog)/usualBacklog))
+}
+
+// noteBacklog is called when the leader has shown a sign of life. What piles up during its silence buys it no time.
+func (s *Sealer) noteBacklog() { s.open.backlog = max(s.open.backlog, s.parts.Slots.Bytes()) }
 
 // Overdue returns when the open height's seal will have taken too long.
 func (s *Sealer) Overdue() time.Time {

@@ -80,6 +80,8 @@ type height struct {
 	number  uint64
 	since   time.Time // the seal before
 	replica *pbft.Replica
+	// backlog is the most bytes of unsealed batches that this validator held when a view began or its draft came.
+	backlog int
 
 	view      uint32
 	active    bool
@@ -169,6 +171,7 @@ func (s *Sealer) beginHeight(recovered *wal.Live) {
 		}
 	}
 	s.open = h
+	s.noteBacklog()
 	s.tree.Begin(h.replica)
 }
 
@@ -395,6 +398,9 @@ func (s *Sealer) noticeView() {
 		// Only one that was voted for can be needed again.
 		maps.DeleteFunc(h.candidates, func(_ canon.Hash, c *candidate) bool { return !c.saved })
 		s.tree.Begin(h.replica)
+	}
+	if active {
+		s.noteBacklog()
 	}
 	h.view, h.active, h.viewSince = view, active, s.env.Now
 }

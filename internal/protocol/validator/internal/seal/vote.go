@@ -52,6 +52,7 @@ func (s *Sealer) onDraft(from ledger.ValidatorID, m *wire.Draft) error {
 func (s *Sealer) noteDraft(m *wire.Draft) {
 	h, g := s.open, s.parts.Grids.Current
 	h.draft, h.draftAt = m, s.env.Now
+	s.noteBacklog()
 	if h.timeline.Drafted.IsZero() {
 		h.timeline.Drafted = s.env.Now
 	}
