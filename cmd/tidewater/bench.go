@@ -28,10 +28,11 @@ type benchCommand struct {
 type benchRunCommand struct {
 	Dir devnet.Dir `help:"A running network's folder. Without one, bench starts and stops a network of its own."`
 
-	Trace    string        `group:"Load" placeholder:"FILE" xor:"rate,duration,burst,surge" help:"Send the rows of a CSV trace."`
+	Trace    string        `group:"Load" placeholder:"FILE" xor:"rate,duration,burst,surge,busiest" help:"Send the rows of a CSV trace."`
 	Rate     *float64      `group:"Load" placeholder:"1000" xor:"rate" help:"Generate this many transfers a second, on average."`
 	Duration time.Duration `group:"Load" placeholder:"30s" xor:"duration" help:"How long to generate load."`
 	Burst    float64       `group:"Load" placeholder:"2" xor:"burst" help:"The rate's factor for half a second in every five. 1 is steady."`
+	Busiest  float64       `group:"Load" placeholder:"SHARE" xor:"busiest" help:"The first processor's share of the rate. The others are then equal."`
 	Surge    time.Duration `group:"Load" placeholder:"AFTER" xor:"surge" help:"Double the load for 10s, this long after the start."`
 	Terms    bool          `group:"Load" help:"Give every transfer a deadline and a reference."`
 	Holds    bool          `group:"Load" help:"Make every transfer a hold, which its payee's processor accepts. The wait ends when the payer sees that."`
@@ -64,6 +65,7 @@ func (m *moment) UnmarshalText(text []byte) (err error) {
 func (c *benchRunCommand) profile() load.Profile {
 	return load.Profile{
 		Rate: *cmp.Or(c.Rate, new(1000.0)), Duration: cmp.Or(c.Duration, 30*time.Second), Burst: cmp.Or(c.Burst, 2), Surge: c.Surge,
+		Busiest: c.Busiest,
 	}
 }
 

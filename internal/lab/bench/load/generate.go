@@ -39,6 +39,8 @@ type Profile struct {
 	Burst float64
 	// Surge, unless zero, is when ten seconds of twice the load begin.
 	Surge time.Duration
+	// Busiest, unless zero, is the first processor's share of the rate, and the others divide the rest equally.
+	Busiest float64
 }
 
 // Check reports a profile that makes no sense.
@@ -50,6 +52,8 @@ func (p Profile) Check() error {
 		return errors.New("the duration must be from 100ms to a week")
 	case !(p.Burst >= 1 && p.Burst <= 1000):
 		return errors.New("the burst must be a factor from 1 to 1000")
+	case !(p.Busiest >= 0 && p.Busiest < 1):
+		return errors.New("the busiest processor's share must be between 0 and 1")
 	case p.Surge < 0 || p.Surge >= p.Duration:
 		return errors.New("the surge must begin within the run")
 	}
@@ -71,6 +75,14 @@ func Rates(total float64, processors int) []float64 {
 		}
 	}
 	return rates
+}
+
+func (p Profile) rates(processors int) []float64 {
+	if p.Busiest == 0 || processors == 1 {
+		return Rates(p.Rate, processors)
+	}
+	others := p.Rate * (1 - p.Busiest) / float64(processors-1)
+	return append([]float64{p.Rate * p.Busiest}, slices.Repeat([]float64{others}, processors-1)...)
 }
 
 // Share returns the processors of one of several load hosts. Each processor, busiest first, goes to the
@@ -108,7 +120,7 @@ func NewGenerator(profile Profile, accounts []uint32, senders int, mine []ledger
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	g := &Generator{profile: profile, accounts: accounts, random: rand.New(rand.NewChaCha8(seed)), now: -1, progress: 0.5}
-	for p, rate := range Rates(profile.Rate, senders) {
+	for p, rate := range profile.rates(senders) {
 		g.payees.add(ledger.ProcessorID(p), rate)
 		if slices.Contains(mine, ledger.ProcessorID(p)) {
 			g.payers.add(ledger.ProcessorID(p), rate)
