@@ -149,6 +149,10 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	lapse := must(proof.NewProver(answers).Receipt(report.Position, history))
+	if err := os.WriteFile(filepath.Join(dir, "cases.jsonl"), cases(s, transfer, lapse), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	for _, file := range must(os.ReadDir(dir)) {
 		if !bytes.Equal(must(os.ReadFile(filepath.Join(dir, file.Name()))), vector(file.Name())) {
 			t.Errorf("%s has changed. If that is meant, change formats.md too, and run: go test ./docs -update", file.Name())
