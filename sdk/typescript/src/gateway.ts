@@ -1,0 +1,203 @@
+import { v7 } from "uuid";
+import { InDoubt, Refusal } from "./errors.js";
+import { events } from "./events.js";
+import { submit, type FinalResult } from "./submit.js";
+import { Failure, Transport, Watchdog, type GatewayOptions, type Query } from "./transport.js";
+import type * as api from "./types.js";
+
+export type { FinalResult };
+
+export interface CallOptions {
+  signal?: AbortSignal;
+}
+
+/** Makes an idempotency key: a version 7 UUID, which a gateway with a horizon takes too. Save it before you send it. */
+export function newKey(): string {
+  return v7();
+}
+
+/**
+ * A processor's connection to its own gateway. Every call retries until it has an answer or its time is up.
+ *
+ * A call that submits returns one final result for each entry, in order. Otherwise it throws Refusal, if it has
+ * submitted nothing, or InDoubt.
+ */
+export class Gateway {
+  private readonly transport: Transport;
+  private readonly timeoutMs: number;
+  /** The highest position in any answer. Reads ask for at least this, so they never go back in time at a standby. */
+  private position = 0;
+
+  constructor(options: GatewayOptions) {
+    this.transport = new Transport(options);
+    this.timeoutMs = options.timeoutMs ?? 60_000;
+  }
+
+  /** Makes one transfer. */
+  async pay(transfer: api.Transfer, options?: CallOptions): Promise<FinalResult> {
+    const [result] = await this.transfer([transfer], options);
+    return result!;
+  }
+
+  /** Makes up to 16,384 transfers. They may be logged in any order, unless they are linked. */
+  transfer(transfers: api.Transfer[], options?: CallOptions): Promise<FinalResult[]> {
+    return this.submit("/v1/transfers", { transfers }, transfers, options);
+  }
+
+  /** Accepts or refuses holds that are payable to this processor. */
+  resolve(resolutions: api.Resolution[], options?: CallOptions): Promise<FinalResult[]> {
+    return this.submit("/v1/resolutions", { resolutions }, resolutions, options);
+  }
+
+  /** Stops or allows the debits of accounts. */
+  freeze(freezes: api.Freeze[], options?: CallOptions): Promise<FinalResult[]> {
+    return this.submit("/v1/freezes", { freezes }, freezes, options);
+  }
+
+  /** Opens accounts. Each posted result names its `account`. */
+  open(accounts: api.Opening[], options?: CallOptions): Promise<FinalResult[]> {
+    return this.submit("/v1/accounts", { accounts }, accounts, options);
+  }
+
+  /** Creates money. Only the authority may. */
+  issue(issues: api.Issue[], options?: CallOptions): Promise<FinalResult[]> {
+    return this.submit("/v1/issues", { issues }, issues, options);
+  }
+
+  /** Destroys money in the authority's account. Only the authority may. */
+  redeem(redemptions: api.Redemption[], options?: CallOptions): Promise<FinalResult[]> {
+    return this.submit("/v1/redemptions", { redemptions }, redemptions, options);
+  }
+
+  /** Says what a key names. Undefined means only that it is not logged now: a copy may still be on its way. */
+  async lookUp(key: string, options?: CallOptions): Promise<api.Lookup | undefined> {
+    try {
+      return await this.read<api.Lookup>(
+        `/v1/transfers/${encodeURIComponent(key)}`,
+        { wait: this.transport.wait },
+        options,
+      );
+    } catch (error) {
+      if (error instanceof Refusal && error.code === "unknown_key") {
+        return undefined;
+      }
+      throw error;
+    }
+  }
+
+  balance(account: string, options?: CallOptions): Promise<api.Balance> {
+    return this.read(accountPath(account), this.fresh(), options);
+  }
+
+  /** Reads up to 1,024 balances at one position. */
+  balances(accounts: string[], options?: CallOptions): Promise<api.Balances> {
+    return this.read("/v1/balances", { accounts: accounts.join(), ...this.fresh() }, options);
+  }
+
+  profile(account: string, options?: CallOptions): Promise<api.Profile> {
+    return this.read(`${accountPath(account)}/profile`, this.fresh(), options);
+  }
+
+  /** Yields the lines of an account's statement, from page after page. `limit` is the size of a page. */
+  async *statement(account: string, period: api.Period = {}, options?: CallOptions): AsyncGenerator<api.Line, void> {
+    let after = period.after;
+    let page: api.Statement;
+    do {
+      page = await this.read(`${accountPath(account)}/statement`, { ...period, after, ...this.fresh() }, options);
+      yield* page.lines;
+      after = page.next_after;
+    } while (page.more);
+  }
+
+  status(options?: CallOptions): Promise<api.Health> {
+    return this.read("/v1/status", {}, options);
+  }
+
+  /** Fetches the receipt of one of this processor's keys, as text for a Verifier and for your records. */
+  receipt(key: string, options?: CallOptions): Promise<string> {
+    return this.get(`/v1/transfers/${encodeURIComponent(key)}/receipt`, { wait: this.transport.wait }, options, String);
+  }
+
+  /** Fetches the receipt of any entry to which this processor is a party, such as an event's. */
+  receiptAt(position: number, options?: CallOptions): Promise<string> {
+    return this.get(`/v1/receipts/${position}`, { wait: this.transport.wait }, options, String);
+  }
+
+  /** Fetches a new proof of an account's balance, as text for a Verifier. */
+  balanceProof(account: string, options?: CallOptions): Promise<string> {
+    return this.get(`${accountPath(account)}/proof`, this.fresh(), options, String);
+  }
+
+  /**
+   * Yields every event after a position, in order, each once. It connects again for as long as it must, and ends
+   * when the signal is aborted. It throws a Refusal that waiting cannot mend, such as `beyond_horizon`.
+   */
+  async *events(after: number, options: CallOptions = {}): AsyncGenerator<api.LedgerEvent, void> {
+    if (!Number.isSafeInteger(after)) {
+      throw new TypeError("give the position of the last event that you handled, or 0");
+    }
+    for await (const event of events(this.transport, after, options.signal)) {
+      this.saw(event);
+      yield event;
+    }
+  }
+
+  private fresh(): Query {
+    return { min_position: this.position, wait: this.transport.wait };
+  }
+
+  private saw({ position = 0 }: { position?: number }): void {
+    this.position = Math.max(this.position, position);
+  }
+
+  private async submit(path: string, body: object, entries: { key: string }[], options: CallOptions = {}) {
+    const request = { path, query: { wait: this.transport.wait }, body: JSON.stringify(body) };
+    const keys = entries.map((entry) => String(entry.key));
+    const call = new Watchdog(options.signal);
+    call.arm(this.timeoutMs);
+    try {
+      const results = await submit(this.transport, request, keys, call.signal);
+      results.forEach((result) => this.saw(result));
+      return results;
+    } catch (error) {
+      if (error instanceof InDoubt) {
+        error.results.forEach((result) => this.saw(result));
+      }
+      throw error;
+    } finally {
+      call.close();
+    }
+  }
+
+  private async read<T extends object>(path: string, query: Query, options: CallOptions | undefined): Promise<T> {
+    const answer: T = await this.get(path, query, options, JSON.parse);
+    this.saw(answer);
+    return answer;
+  }
+
+  private async get<T>(path: string, query: Query, options: CallOptions | undefined, read: (body: string) => T) {
+    const call = new Watchdog(options?.signal);
+    call.arm(this.timeoutMs);
+    try {
+      for (let failures = 0; ; failures++) {
+        try {
+          return await this.transport.exchange({ path, query }, call.signal, read);
+        } catch (error) {
+          const failure = error as Failure;
+          if (failure.passing) {
+            await this.transport.pause(failures, failure, call.signal);
+          }
+          if (!failure.passing || call.signal.aborted) {
+            throw failure.cause;
+          }
+        }
+      }
+    } finally {
+      call.close();
+    }
+  }
+}
+
+function accountPath(account: string): string {
+  return `/v1/accounts/${encodeURIComponent(account)}`;
+}

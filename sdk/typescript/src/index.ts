@@ -1,0 +1,6 @@
+export { Gateway, newKey, type CallOptions, type FinalResult } from "./gateway.js";
+export { InDoubt, Refusal } from "./errors.js";
+export type { GatewayOptions } from "./transport.js";
+export { InvalidProof, type Check } from "./verify/invalid.js";
+export { Verifier, type ProvedBalance, type VerifierOptions } from "./verify/verifier.js";
+export type * from "./types.js";

@@ -1,0 +1,56 @@
+// Sends entries until each has a final answer. That is safe because the ledger logs a key only once, and because
+// every attempt sends the very same bytes: the same keys, and linked transfers still side by side.
+import { InDoubt } from "./errors.js";
+import { Failure, type Request, type Transport } from "./transport.js";
+import type { Result } from "./types.js";
+
+/** An answer that sending the entry again would not improve. */
+export type FinalResult =
+  | (Result & { status: "committed" } & Required<Pick<Result, "position" | "outcome" | "time">>)
+  | (Result & { status: "conflict" | "forgotten" });
+
+const statuses: Result["status"][] = ["committed", "pending", "conflict", "forgotten"];
+
+export async function submit(
+  transport: Transport,
+  request: Request,
+  keys: string[],
+  signal: AbortSignal,
+): Promise<FinalResult[]> {
+  signal.throwIfAborted();
+  let results: Result[] = keys.map((key) => ({ key, status: "pending" }));
+  // A refusal speaks only for its own attempt. Once an earlier one may have arrived, the caller must not be told
+  // that nothing was submitted.
+  let maybeSubmitted = false;
+
+  for (let failures = 0; ; failures++) {
+    let failure: Failure;
+    try {
+      const latest = await transport.exchange(request, signal, (body) => readResults(body, keys));
+      results = results.map((known, i) => (known.status === "committed" ? known : latest[i]!));
+      if (results.every((result) => result.status !== "pending")) {
+        return results as FinalResult[];
+      }
+      failure = new Failure(new Error("still pending when the gateway's wait ran out"), true);
+    } catch (error) {
+      failure = error as Failure;
+    }
+    maybeSubmitted ||= !failure.submittedNothing;
+    if (failure.passing) {
+      await transport.pause(failures, failure, signal);
+    }
+    if (!failure.passing || signal.aborted) {
+      throw maybeSubmitted ? new InDoubt(results, failure.cause) : failure.cause;
+    }
+  }
+}
+
+/** A gateway echoes each key as it was spelt. An answer that does not is worth no more than a lost one. */
+function readResults(body: string, keys: string[]): Result[] {
+  const results: Result[] = JSON.parse(body).results;
+  const answers = (key: string, i: number) => results[i]?.key === key && statuses.includes(results[i].status);
+  if (results.length !== keys.length || !keys.every(answers)) {
+    throw new Error("the answer does not match the request");
+  }
+  return results;
+}

@@ -1,0 +1,202 @@
+// One attempt at a request, and the pause before the next. Callers decide what is safe to repeat.
+import { Refusal } from "./errors.js";
+import type { Problem } from "./types.js";
+
+export interface GatewayOptions {
+  /** The gateway. A list of one processor's gateways, which take the same token, is tried in turn as they fail. */
+  url: string | readonly string[];
+  token: string;
+  /** How long a call keeps trying. The default is a minute. */
+  timeoutMs?: number;
+  /** How long one attempt may take. The gateway is asked to answer in two thirds of it. The default is 15 s. */
+  attemptMs?: number;
+  /** How long a stream of events may be silent. A healthy one says something every 15 s. The default is 45 s. */
+  silenceMs?: number;
+  /** Is told of each failure that will be retried, for logs and metrics. */
+  onRetry?: (error: unknown) => void;
+  fetch?: typeof fetch;
+}
+
+export type Query = Record<string, string | number | undefined>;
+
+export interface Request {
+  path: string;
+  query?: Query;
+  body?: string;
+}
+
+/** An attempt that failed. */
+export class Failure extends Error {
+  constructor(
+    override readonly cause: unknown,
+    /** Whether the same request may succeed later. */
+    readonly passing: boolean,
+    readonly retryAfterMs = 0,
+  ) {
+    super(String(cause));
+  }
+
+  /** Only a gateway's own word settles that. A proxy may report an error after it has passed a request on. */
+  get submittedNothing(): boolean {
+    return this.cause instanceof Refusal && this.cause.code !== "internal";
+  }
+}
+
+const FIRST_PAUSE_MS = 50;
+const LONGEST_PAUSE_MS = 2000;
+const LONGEST_RETRY_AFTER_MS = 30_000;
+const LONGEST_WAIT_MS = 120_000; // that a gateway accepts
+
+export class Transport {
+  private readonly urls: string[];
+  private readonly headers: Headers;
+  /** A processor has one writer at a time, so every call stays with one gateway until that fails. */
+  private current = 0;
+
+  constructor(private readonly options: GatewayOptions) {
+    this.urls = [options.url].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
+    if (this.urls.length === 0 || !this.urls.every((url) => /^https?:/.test(url))) {
+      throw new TypeError("a gateway's URL must begin with http:// or https://");
+    }
+    this.headers = new Headers({ Authorization: `Bearer ${options.token}`, "Content-Type": "application/json" });
+  }
+
+  get attemptMs(): number {
+    return this.options.attemptMs ?? 15_000;
+  }
+
+  /** The `wait` that lets a gateway answer before an attempt is given up. */
+  get wait(): string {
+    return `${Math.min(Math.ceil((2 * this.attemptMs) / 3), LONGEST_WAIT_MS)}ms`;
+  }
+
+  /** Makes one attempt, and gives the body of a 200 to `read`. Whatever goes wrong, it throws a Failure. */
+  async exchange<T>(request: Request, signal: AbortSignal, read: (body: string) => T): Promise<T> {
+    const attempt = new Watchdog(signal);
+    const gateway = this.current;
+    attempt.arm(this.attemptMs);
+    try {
+      const response = await this.open(request, attempt.signal);
+      return read(await response.text());
+    } catch (error) {
+      throw this.blame(gateway, error, signal);
+    } finally {
+      attempt.close();
+    }
+  }
+
+  /** Makes one attempt at a stream that never ends. It throws a Failure when the stream breaks or falls silent. */
+  async *stream(request: Request, signal: AbortSignal | undefined): AsyncGenerator<Uint8Array, never> {
+    const attempt = new Watchdog(signal);
+    const gateway = this.current;
+    const silenceMs = this.options.silenceMs ?? 45_000;
+    attempt.arm(silenceMs);
+    try {
+      const response = await this.open(request, attempt.signal);
+      const reader = response.body!.getReader();
+      for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+        attempt.disarm(); // a slow consumer is not a silent gateway
+        yield chunk.value;
+        attempt.arm(silenceMs);
+      }
+      throw new Error("the gateway ended the stream");
+    } catch (error) {
+      throw this.blame(gateway, error, signal);
+    } finally {
+      attempt.close();
+    }
+  }
+
+  /** Waits before the next attempt. It returns early if the signal is aborted. */
+  async pause(failures: number, failure: Failure, signal: AbortSignal | undefined): Promise<void> {
+    if (signal?.aborted) {
+      return;
+    }
+    this.options.onRetry?.(failure.cause);
+    const backoff = Math.min(FIRST_PAUSE_MS * 2 ** failures, LONGEST_PAUSE_MS);
+    const timer = new Watchdog(signal);
+    timer.arm(failure.retryAfterMs + (backoff * (1 + Math.random())) / 2); // at random, so that callers spread out
+    await timer.fired();
+    timer.close();
+  }
+
+  private async open({ path, query = {}, body }: Request, signal: AbortSignal): Promise<Response> {
+    const url = new URL(this.urls[this.current] + path);
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== undefined) {
+        url.searchParams.set(name, String(value));
+      }
+    }
+    const send = this.options.fetch ?? fetch;
+    const method = body === undefined ? "GET" : "POST";
+    const response = await send(url, { method, headers: this.headers, body, signal, redirect: "manual" });
+    if (response.status !== 200) {
+      throw await failureOf(response);
+    }
+    return response;
+  }
+
+  /** Moves on from a gateway that is down or not ready. A busy one is kept, since a standby would depose it. */
+  private blame(gateway: number, error: unknown, signal: AbortSignal | undefined): Failure {
+    const failure = error instanceof Failure ? error : new Failure(error, true);
+    const atFault = failure.passing && !(failure.cause instanceof Refusal && failure.cause.problem.status < 500);
+    if (atFault && !signal?.aborted && gateway === this.current) {
+      this.current = (gateway + 1) % this.urls.length;
+    }
+    return failure;
+  }
+}
+
+async function failureOf(response: Response): Promise<Failure> {
+  const { status } = response;
+  const problem = problemIn(await response.text());
+  const passing = status >= 500 || status === 408 || status === 429 || problem?.code === "not_committed";
+  const retryAfterMs = Math.min(1000 * (Number(response.headers.get("Retry-After")) || 0), LONGEST_RETRY_AFTER_MS);
+  const cause = problem ? new Refusal(problem) : new Error(`HTTP status ${status}, which no gateway sent`);
+  return new Failure(cause, passing, Math.max(retryAfterMs, 0));
+}
+
+function problemIn(body: string): Problem | undefined {
+  try {
+    const problem: Problem = JSON.parse(body);
+    return problem.type === `urn:tidewater:problem:${problem.code}` ? problem : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/** A signal that is aborted with its parent, or when its timer runs out. Closing it frees both, and its request. */
+export class Watchdog {
+  private readonly controller = new AbortController();
+  private timer?: ReturnType<typeof setTimeout>;
+  private readonly follow = () => this.controller.abort(this.parent?.reason);
+  readonly signal: AbortSignal = this.controller.signal;
+
+  constructor(private readonly parent: AbortSignal | undefined) {
+    if (parent?.aborted) {
+      this.follow();
+    }
+    parent?.addEventListener("abort", this.follow);
+  }
+
+  arm(ms: number): void {
+    const expire = () => this.controller.abort(new DOMException(`no answer within ${ms} ms`, "TimeoutError"));
+    this.timer = setTimeout(expire, Math.min(ms, 2 ** 31 - 1)); // a longer timer would fire at once
+  }
+
+  disarm(): void {
+    clearTimeout(this.timer);
+  }
+
+  async fired(): Promise<void> {
+    if (!this.signal.aborted) {
+      await new Promise((resolve) => this.signal.addEventListener("abort", resolve));
+    }
+  }
+
+  close(): void {
+    this.disarm();
+    this.parent?.removeEventListener("abort", this.follow);
+    this.controller.abort();
+  }
+}

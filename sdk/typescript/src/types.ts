@@ -1,0 +1,33 @@
+// The gateway's JSON. The build generates openapi.ts from the gateway's own OpenAPI document.
+import type { components, operations } from "./openapi.js";
+
+export type { components, operations, paths } from "./openapi.js";
+
+type Schemas = components["schemas"];
+
+export type Transfer = Schemas["Transfer"];
+export type Resolution = Schemas["Resolution"];
+export type Freeze = Schemas["Freeze"];
+export type Opening = Schemas["Opening"];
+export type Issue = Schemas["Issue"];
+export type Redemption = Schemas["Redemption"];
+export type Result = Schemas["Result"];
+export type Lookup = Schemas["Lookup"];
+export type Balance = Schemas["Balance"];
+export type Balances = Schemas["Balances"];
+export type Profile = Schemas["Profile"];
+export type Statement = Schemas["Statement"];
+export type Line = Schemas["Line"];
+export type LedgerEvent = Schemas["Event"];
+export type Health = Schemas["Health"];
+export type Problem = Schemas["Problem"];
+export type Entry = Schemas["Entry"];
+export type Hold = Schemas["Hold"];
+export type Receipt = Schemas["Receipt"];
+export type Outcome = Receipt["outcome"];
+
+/** Chooses the lines of a statement, by position or by time. */
+export type Period = Omit<NonNullable<operations["getStatement"]["parameters"]["query"]>, "wait" | "min_position">;
+
+/** What a receipt has in plain sight. */
+export type Claims = Omit<Receipt, "proof">;

@@ -1,0 +1,219 @@
+// The structures of docs/formats.md, under the same names.
+import type { Outcome } from "../types.js";
+import {
+  account,
+  bool,
+  bytes,
+  fixed,
+  hash,
+  list,
+  named,
+  option,
+  quotedI64,
+  quotedU64,
+  sparse,
+  struct,
+  text,
+  u8,
+  u16,
+  u32,
+  u64,
+  unlessEmpty,
+  type Format,
+  type Value,
+} from "./codec.js";
+
+export const GENESIS_VERSION = 2;
+export const HEADER_VERSION = 3;
+
+const publicKey = fixed(32);
+const signature = fixed(64);
+const voteKey = fixed(96);
+const voteSignature = fixed(48);
+
+function listUnlessEmpty<T>(element: Format<T>): Format<T[]> {
+  return unlessEmpty(list(element), []);
+}
+
+// Genesis and the roster
+
+const party = { name: text, key: publicKey };
+
+const validator = {
+  operator: u16,
+  region: text,
+  address: text,
+  identity: publicKey,
+  vote_key: voteKey,
+  possession: voteSignature,
+  removed: unlessEmpty(bool, false),
+};
+export const Validator = struct(validator);
+export type Validator = Value<typeof Validator>;
+
+const Processor = struct({ ...party, accounts: u32, opening_balance: quotedI64, profiles: listUnlessEmpty(hash) });
+
+const Params = struct({
+  committees: u16,
+  committee_size: u16,
+  wave: u16,
+  round_ns: u64,
+  window: u64,
+  epoch_rounds: u64,
+  checkpoint_epochs: u64,
+  batch_bytes: u32,
+});
+
+const quota = {
+  new_accounts: u32,
+  profile_bytes: u64,
+  open_holds: u32,
+  frozen_accounts: u32,
+  costly_entries: u32,
+  batch_work: u32,
+};
+
+export const Genesis = struct({
+  version: u8,
+  name: text,
+  params: Params,
+  quota: struct(quota),
+  threshold: u16,
+  operators: list(struct(party)),
+  validators: list(Validator),
+  processors: list(Processor),
+  authority: struct(party),
+  auditors: list(struct(party)),
+});
+export type Genesis = Value<typeof Genesis>;
+
+const terms = {
+  previous: hash,
+  validators: listUnlessEmpty(struct({ id: u16, ...validator })),
+  processors: listUnlessEmpty(struct(party)),
+  auditors: listUnlessEmpty(struct(party)),
+  quotas: listUnlessEmpty(struct({ processor: u16, ...quota })),
+  operators: listUnlessEmpty(struct({ id: u16, key: publicKey })),
+  threshold: unlessEmpty(u16, 0n),
+};
+export const Terms = struct(terms);
+
+export const Amendment = struct({ ...terms, approvals: list(struct({ operator: u16, signature })) });
+export type Amendment = Value<typeof Amendment>;
+
+// Bundles and their results
+
+export const Label = struct({
+  id: struct({ processor: u16, generation: u64, number: u64 }),
+  writer: publicKey,
+  grant: signature,
+  count: u16,
+  root: hash,
+  signature,
+});
+
+/** In order of number. */
+const outcomes: Outcome[] = [
+  "posted",
+  "insufficient_funds",
+  "unknown_account",
+  "overflow",
+  "same_account",
+  "unauthorized",
+  "invalid",
+  "held",
+  "released",
+  "lapsed",
+  "expired",
+  "linked_failed",
+  "account_frozen",
+  "unknown_hold",
+  "over_quota",
+];
+
+export const Hold = struct({ position: u64, from: account, to: account, amount: quotedI64, until_ns: quotedI64 });
+export type Hold = Value<typeof Hold>;
+
+const Balance = struct({ available: quotedI64, held: quotedI64, frozen: bool });
+
+/** All of a result but its `skip`, which is 0 in every receipt. */
+export const Result = struct({
+  first: u64,
+  accounts: u32,
+  rejections: sparse(struct({ index: u16, outcome: named(outcomes) })),
+  resolutions: sparse(struct({ index: u16, hold: Hold })),
+  attestations: sparse(struct({ index: u16, balance: Balance })),
+});
+
+// Votes and blocks
+
+const statement = {
+  committee: u16,
+  term: u64,
+  phase: u8,
+  view: u32,
+  sequence: u64,
+  digest: hash,
+  endorsers: quotedU64,
+};
+export const Statement = struct(statement);
+
+export const Certificate = struct({ ...statement, signers: bytes, signature: voteSignature });
+export type Certificate = Value<typeof Certificate>;
+
+/** All of a header but its `version`, which is the receipt's. */
+export const Header = struct({
+  height: u64,
+  previous: hash,
+  epoch: u64,
+  round: u64,
+  time_ns: quotedI64,
+  proposer: u16,
+  reveal: voteSignature,
+  position: u64,
+  closings: hash,
+  endorsers: quotedU64,
+  stalled: quotedU64,
+  slots: hash,
+  tips: hash,
+  nonces: hash,
+  lapses: hash,
+  roster: hash,
+  next_roster: hash,
+  schedule: hash,
+  checkpoint: struct({ height: u64, root: hash }),
+  hailed: unlessEmpty(bytes, ""),
+});
+export type Header = Value<typeof Header>;
+
+export const Slot = struct({ round: u64, committee: u16, state: u8, view: u32, digest: hash, members: list(u16) });
+export type Slot = Value<typeof Slot>;
+
+// Proofs
+
+const Path = struct({ index: u32, leaves: u32, siblings: listUnlessEmpty(hash) });
+export type Path = Value<typeof Path>;
+
+const sealed = {
+  header: Header,
+  seal: Certificate,
+  endorsement: option(Certificate),
+  amendments: listUnlessEmpty(Amendment),
+};
+
+export const EntryProof = struct({
+  run: bytes,
+  run_path: Path,
+  bundle: Label,
+  result: Result,
+  bundle_path: Path,
+  slot: Slot,
+  slot_path: Path,
+  ...sealed,
+});
+export type EntryProof = Value<typeof EntryProof>;
+
+export const LapseProof = struct({ lapse: struct({ hold: Hold, path: Path }), ...sealed });
+export type LapseProof = Value<typeof LapseProof>;
+
+export type Proof = EntryProof | LapseProof;

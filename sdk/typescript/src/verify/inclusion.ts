@@ -1,0 +1,43 @@
+// Follows the Merkle paths from an entry up to its header.
+import { digest, u8, u32, type Hex } from "./codec.js";
+import { Hold, Label, Result, Slot, type Path, type Proof } from "./formats.js";
+import { demand } from "./invalid.js";
+
+const NOT_SKIPPED = 0;
+
+export function checkInclusion(proof: Proof): void {
+  if ("lapse" in proof) {
+    const lapses = rootOf(proof.lapse.path, digest("lapse", Hold.encode(proof.lapse.hold)));
+    demand(lapses === proof.header.lapses, "inclusion", "the lapse is not under the header");
+    return;
+  }
+  const runs = rootOf(proof.run_path, digest("run", proof.run));
+  demand(runs === proof.bundle.root, "inclusion", "the run is not in the bundle");
+
+  const label = digest("bundle", Label.encode(proof.bundle));
+  const results = rootOf(
+    proof.bundle_path,
+    digest("result", label, u8.encode(NOT_SKIPPED), Result.encode(proof.result)),
+  );
+  const slots = rootOf(proof.slot_path, digest("slot", results, Slot.encode(proof.slot)));
+  demand(slots === proof.header.slots, "inclusion", "the bundle and its result are not under the header");
+}
+
+function rootOf(path: Path, leaf: Hex): Hex {
+  demand(path.index < path.leaves, "inclusion", "a path starts outside its tree");
+  let node = leaf;
+  let index = path.index;
+  let used = 0;
+  // Bitwise operators would turn an index of 2^31 or more negative.
+  for (let width = path.leaves; width > 1; width = Math.ceil(width / 2)) {
+    const isLeft = index % 2 === 0;
+    if (!isLeft || index + 1 < width) {
+      const sibling = path.siblings[used++];
+      demand(sibling !== undefined, "inclusion", "a path has too few siblings");
+      node = isLeft ? digest("node", node, sibling) : digest("node", sibling, node);
+    }
+    index = Math.floor(index / 2);
+  }
+  demand(used === path.siblings.length, "inclusion", "a path has a sibling left over");
+  return digest("root", u32.encode(path.leaves), node);
+}

@@ -1,0 +1,84 @@
+// Who may vote and who may amend: "Genesis and the roster" in docs/formats.md.
+import { digest, type Hex } from "./codec.js";
+import { Amendment, Genesis, Terms, type Validator } from "./formats.js";
+import { demand } from "./invalid.js";
+import { signedBy, VoteKey } from "./signatures.js";
+
+/** Genesis with some amendments applied. It never changes. */
+export interface Roster {
+  readonly network: Hex;
+  readonly hash: Hex;
+  /** By number. A validator that was removed has no key, and its number is never given to another. */
+  readonly validators: readonly (VoteKey | undefined)[];
+  readonly operators: readonly Hex[];
+  readonly threshold: number;
+}
+
+export function found(genesis: Genesis, checkPossession: boolean): Roster {
+  const network = digest("genesis", Genesis.encode(genesis));
+  return {
+    network,
+    hash: network,
+    validators: genesis.validators.map((validator, id) => keyOf(validator, id, checkPossession)),
+    operators: genesis.operators.map((operator) => operator.key),
+    threshold: genesis.threshold,
+  };
+}
+
+function keyOf(validator: Validator, id: number, checkPossession: boolean): VoteKey | undefined {
+  if (validator.removed) {
+    return undefined;
+  }
+  const key = new VoteKey(validator.vote_key);
+  const possessed = !checkPossession || key.isPossessed(validator.possession);
+  demand(possessed, "roster", `validator ${id} has no valid proof of possession`);
+  return key;
+}
+
+/**
+ * Returns the roster after each amendment of a history. `known` is what it returned for another history. A hash
+ * covers an amendment's approvals and all that came before it, so where the hashes agree nothing is checked again.
+ */
+export function follow(founding: Roster, amendments: Amendment[], known: readonly Roster[]): Roster[] {
+  const rosters: Roster[] = [];
+  for (const [i, amendment] of amendments.entries()) {
+    const before = rosters.at(-1) ?? founding;
+    demand(amendment.previous === before.hash, "roster", `amendment ${i + 1} does not follow the roster before it`);
+    const hash = digest("amendment", Amendment.encode(amendment));
+    const same = known[i];
+    rosters.push(same?.hash === hash ? same : amend(before, amendment, hash));
+  }
+  return rosters;
+}
+
+function amend(roster: Roster, amendment: Amendment, hash: Hex): Roster {
+  checkApprovals(roster, amendment);
+  const validators = [...roster.validators];
+  for (const change of amendment.validators) {
+    const mayChange = change.id === validators.length || validators[change.id] !== undefined;
+    demand(mayChange, "roster", `validator ${change.id} is neither in the fleet nor the next to join`);
+    validators[change.id] = keyOf(change, change.id, true);
+  }
+  const operators = [...roster.operators];
+  for (const { id, key } of amendment.operators) {
+    demand(id < operators.length, "roster", `there is no operator ${id} to give a key`);
+    operators[id] = key;
+  }
+  const threshold = amendment.threshold || roster.threshold;
+  const isMajority = 2 * threshold > operators.length && threshold <= operators.length;
+  demand(isMajority, "roster", `the threshold must be a majority of the ${operators.length} operators`);
+  return { network: roster.network, hash, validators, operators, threshold };
+}
+
+function checkApprovals(roster: Roster, amendment: Amendment): void {
+  const count = amendment.approvals.length;
+  demand(count >= roster.threshold, "roster", `${count} operators approved an amendment, but ${roster.threshold} must`);
+  const terms = digest("terms", Terms.encode(amendment));
+  const seen = new Set<number>();
+  for (const { operator, signature } of amendment.approvals) {
+    const key = roster.operators[operator];
+    const valid = key !== undefined && !seen.has(operator) && signedBy(key, terms, signature);
+    demand(valid, "roster", `the approval of operator ${operator} is repeated or forged`);
+    seen.add(operator);
+  }
+}

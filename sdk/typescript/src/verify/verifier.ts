@@ -1,0 +1,106 @@
+import type { Balance, Claims, Transfer } from "../types.js";
+import { checkClaims, claimsOf } from "./claims.js";
+import { u64 } from "./codec.js";
+import { EntryProof, Genesis, GENESIS_VERSION, HEADER_VERSION, LapseProof, type Proof } from "./formats.js";
+import { checkInclusion } from "./inclusion.js";
+import { demand } from "./invalid.js";
+import { parseObject, type Json } from "./json.js";
+import { follow, found, type Roster } from "./roster.js";
+import { normalKey, normalTime, withoutLeadingZeros } from "./text.js";
+import { checkVotes } from "./votes.js";
+
+export interface VerifierOptions {
+  /**
+   * Skips the founding validators' proofs of possession, which are slow to check in a large network. Set it only for
+   * a genesis file that has passed that check before, here or in `tidewater verify`.
+   */
+  possessionChecked?: boolean;
+}
+
+export type ProvedBalance = Balance & Pick<Claims, "time">;
+
+/**
+ * Checks receipts and proofs of balances offline, trusting only genesis. Every method takes JSON as text, because
+ * parsing it first would hide repeated fields. It returns what is proved, or throws InvalidProof.
+ */
+export class Verifier {
+  private readonly founding: Roster;
+  /** The rosters of the longest history of amendments that a valid receipt has had. */
+  private history: Roster[] = [];
+
+  /** Takes the text of genesis.json. Get that from the network's operators, and never along with a receipt. */
+  constructor(genesis: string, options: VerifierOptions = {}) {
+    const json = parseObject(genesis);
+    demand(json.get("version") === BigInt(GENESIS_VERSION), "form", `genesis must be of version ${GENESIS_VERSION}`);
+    json.set("auditors", json.get("auditors") ?? []);
+    this.founding = found(Genesis.read(json, "genesis"), !options.possessionChecked);
+  }
+
+  /** The hash of genesis, which names the network. */
+  get network(): string {
+    return this.founding.network;
+  }
+
+  /**
+   * Checks a receipt of any kind. A rejected entry has a valid receipt too, and so has someone else's payment: look
+   * at the outcome, and at what the entry is.
+   */
+  verify(receipt: string): Claims {
+    const json = parseObject(receipt);
+    demand(json.get("version") === BigInt(HEADER_VERSION), "form", `a receipt must be of version ${HEADER_VERSION}`);
+    const proof = readProof(json.get("proof"));
+    const claims = claimsOf(proof, u64.read(json.get("position"), "position"));
+    json.delete("proof");
+    checkClaims(json, claims, "receipt");
+    checkInclusion(proof);
+
+    const history = follow(this.founding, proof.amendments, this.history);
+    const roster = history.at(-1) ?? this.founding;
+    demand(proof.header.roster === roster.hash, "roster", "the header belongs to another network or roster");
+    checkVotes(proof, roster);
+    if (history.length > this.history.length) {
+      this.history = history;
+    }
+    return claims;
+  }
+
+  /** Checks that a receipt is valid, and is for exactly this transfer. Its outcome says whether money moved. */
+  verifyTransfer(receipt: string, transfer: Transfer): Claims {
+    const claims = this.verify(receipt);
+    const proved = claims.transfer;
+    demand(proved, "subject", "the receipt is not for a transfer");
+    const expected = asInReceipt(transfer);
+    for (const name of Object.keys(expected) as (keyof Transfer)[]) {
+      demand(proved[name] === expected[name], "subject", `the receipt's transfer differs in "${name}"`);
+    }
+    return claims;
+  }
+
+  /** Checks the proof of this account's balance. A proof stays valid for ever, so see whether its time will do. */
+  verifyBalance(proof: string, account: string): ProvedBalance {
+    const { account: owner, balance, held, frozen, position, time } = this.verify(proof);
+    demand(balance !== undefined && held !== undefined && frozen !== undefined, "subject", "this proves no balance");
+    demand(owner === withoutLeadingZeros(account), "subject", `this proves the balance of ${owner}`);
+    return { account: owner, balance, held, frozen, position, time };
+  }
+}
+
+function readProof(json: Json | undefined): Proof {
+  const isLapse = json instanceof Map && json.has("lapse");
+  return isLapse ? LapseProof.read(json, "proof") : EntryProof.read(json, "proof");
+}
+
+/** The type names every field, so that one which the gateway gains cannot go uncompared. */
+function asInReceipt(transfer: Transfer): Record<keyof Transfer, unknown> {
+  return {
+    key: normalKey(transfer.key),
+    from: withoutLeadingZeros(transfer.from),
+    to: withoutLeadingZeros(transfer.to),
+    amount: withoutLeadingZeros(transfer.amount),
+    reference: transfer.reference || undefined,
+    deadline: transfer.deadline && normalTime(transfer.deadline),
+    hold_until: transfer.hold_until && normalTime(transfer.hold_until),
+    linked: transfer.linked || undefined,
+    returns: transfer.returns || undefined,
+  };
+}

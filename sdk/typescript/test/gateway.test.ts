@@ -1,0 +1,175 @@
+// Retries and streams, against a server that fails on cue.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import { Gateway, InDoubt, Refusal, type GatewayOptions, type Transfer } from "../src/index.js";
+
+type Reply = (response: ServerResponse) => void;
+
+/** Serves the replies in turn, and the last one from then on. */
+async function serve(t: TestContext, ...replies: Reply[]) {
+  const requests: { url: URL; body: string; at: number }[] = [];
+  const server = createServer(async (request, response) => {
+    const reply = replies[Math.min(requests.length, replies.length - 1)]!;
+    requests.push({ url: new URL(request.url!, url), body: await text(request), at: performance.now() });
+    reply(response);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const connect = (options: Partial<GatewayOptions> = {}) => new Gateway({ url, token: "token", ...options });
+  return { url, requests, connect };
+}
+
+function json(body: object, status = 200, headers = {}): Reply {
+  return (response) => response.writeHead(status, headers).end(JSON.stringify(body));
+}
+
+function problem(status: number, code: string, headers = {}): Reply {
+  return json({ type: `urn:tidewater:problem:${code}`, status, code, detail: code }, status, headers);
+}
+
+const hangUp: Reply = (response) => response.destroy();
+const hang: Reply = () => {};
+const results = (...list: object[]) => json({ results: list });
+const committed = (key: string, position: number) => ({ key, status: "committed", position, outcome: "posted" });
+const pending = (key: string) => ({ key, status: "pending" });
+const transfer = (key: string): Transfer => ({ key, from: "0:0", to: "1:0", amount: "5" });
+const refusal = (code: string) => (error: unknown) => error instanceof Refusal && error.code === code;
+
+test("the same bytes are sent through every passing failure, even if the caller changes its transfers", async (t) => {
+  const { requests, connect } = await serve(
+    t,
+    hangUp,
+    problem(500, "internal"),
+    json({}, 502),
+    results(committed("1", 7), pending("2")),
+    results(committed("2", 8), committed("1", 7)),
+    results(committed("1", 7), committed("2", 8)),
+  );
+  const transfers = [{ ...transfer("1"), linked: true }, transfer("2")];
+  const sent = JSON.stringify({ transfers });
+  const call = connect().transfer(transfers);
+  transfers[0]!.key = "3";
+  assert.deepEqual(await call, [committed("1", 7), committed("2", 8)]);
+  assert.deepEqual(
+    requests.map(({ body }) => body),
+    Array(6).fill(sent),
+  );
+});
+
+test("a committed result is kept when a later attempt has forgotten its key", async (t) => {
+  const forgotten = { key: "1", status: "forgotten" };
+  const { connect } = await serve(t, results(committed("1", 7), pending("2")), results(forgotten, committed("2", 8)));
+  assert.deepEqual(await connect().transfer([transfer("1"), transfer("2")]), [committed("1", 7), committed("2", 8)]);
+});
+
+test("a refusal is final, and is a Refusal if no attempt can have arrived", async (t) => {
+  const { requests, connect } = await serve(t, problem(503, "learning"), problem(401, "unauthenticated"));
+  await assert.rejects(connect().pay(transfer("1")), refusal("unauthenticated"));
+  assert.equal(requests.length, 2);
+});
+
+const doubtful = {
+  "a lost answer": hangUp,
+  "an internal error": problem(500, "internal"),
+  "a proxy's 503": json({}, 503),
+};
+for (const [name, reply] of Object.entries(doubtful)) {
+  test(`a refusal after ${name} leaves the transfer in doubt`, async (t) => {
+    const { connect } = await serve(t, reply, problem(401, "unauthenticated"));
+    await assert.rejects(connect().pay(transfer("1")), (error) => {
+      return error instanceof InDoubt && refusal("unauthenticated")(error.cause);
+    });
+  });
+}
+
+test("a call that is aborted says what is known", async (t) => {
+  const stop = new AbortController();
+  const { connect } = await serve(t, results(committed("1", 7), pending("2")), () => stop.abort());
+  await assert.rejects(connect().transfer([transfer("1"), transfer("2")], { signal: stop.signal }), {
+    name: "InDoubt",
+    results: [committed("1", 7), pending("2")],
+  });
+});
+
+test("a call ends when its time is up", async (t) => {
+  const { connect } = await serve(t, hang);
+  await assert.rejects(connect({ timeoutMs: 50 }).pay(transfer("1")), InDoubt);
+  await assert.rejects(connect({ timeoutMs: 50 }).balance("0:0"), { name: "TimeoutError" });
+});
+
+test("a busy gateway is kept, and its Retry-After is obeyed", async (t) => {
+  const busy = await serve(t, problem(429, "overloaded", { "Retry-After": "1" }), results(committed("1", 7)));
+  const standby = await serve(t, hangUp);
+  await busy.connect({ url: [busy.url, standby.url] }).pay(transfer("1"));
+  assert.ok(busy.requests[1]!.at - busy.requests[0]!.at >= 1000);
+  assert.equal(standby.requests.length, 0);
+});
+
+test("a silent gateway is left for a standby, which must not answer from the past", async (t) => {
+  const first = await serve(t, results(committed("1", 7)), hang);
+  const standby = await serve(t, json({ position: 9 }));
+  const gateway = first.connect({ url: [first.url, standby.url], attemptMs: 2000 });
+  await gateway.pay(transfer("1"));
+  await gateway.balance("0:0");
+  await gateway.balance("0:0");
+  assert.deepEqual(
+    standby.requests.map(({ url }) => url.searchParams.get("min_position")),
+    ["7", "9"],
+  );
+});
+
+const event = (position: number) => `id: ${position}\ndata: {"position":${position},"reference":"café"}\n\n`;
+
+test("events resume after a cut, a silence and a refusal, with no gap and no repeat", async (t) => {
+  const split = Buffer.from(event(9));
+  const { requests, connect } = await serve(
+    t,
+    (response) => response.end(`: waiting\n\n${event(3)}${event(5).slice(0, -1)}`),
+    (response) => response.write(event(3) + event(5)),
+    problem(503, "learning"),
+    (response) => {
+      response.write(split.subarray(0, -5)); // in the middle of a character
+      setTimeout(() => response.end(split.subarray(-5)), 20);
+    },
+    problem(410, "beyond_horizon"),
+  );
+  const seen: string[] = [];
+  await assert.rejects(async () => {
+    for await (const { position, reference } of connect({ silenceMs: 2000 }).events(2)) {
+      seen.push(`${position} ${reference}`);
+    }
+  }, refusal("beyond_horizon"));
+  assert.deepEqual(seen, ["3 café", "5 café", "9 café"]);
+  assert.deepEqual(
+    requests.map(({ url }) => url.searchParams.get("after")),
+    ["2", "3", "5", "5", "9"],
+  );
+});
+
+test("an event that cannot be read, or that never ends, is an error and not a gap", async (t) => {
+  for (const bad of ["data: {\n\n", "data: {}\n\n", `data: ${"x".repeat(1 << 20)}`]) {
+    const { connect } = await serve(t, (response) => response.write(bad + event(4)));
+    await assert.rejects(connect().events(0).next());
+  }
+});
+
+test("leaving the loop, or aborting it, closes the stream", async (t) => {
+  const closed: Promise<unknown>[] = [];
+  const { connect } = await serve(t, (response) => {
+    closed.push(once(response, "close"));
+    response.write(event(1));
+  });
+  for await (const _ of connect().events(0)) {
+    break;
+  }
+  const stop = new AbortController();
+  for await (const _ of connect().events(0, { signal: stop.signal })) {
+    setTimeout(() => stop.abort(), 10);
+  }
+  assert.equal((await Promise.all(closed)).length, 2);
+});
