@@ -101,9 +101,12 @@ func TestACommitteeThatWithholdsCostsASecondTryAndIsBenched(t *testing.T) {
 		retried.Slots,
 		func(f proof.Filled) bool { return int(f.Committee) == guilty && f.State == proof.Withheld },
 	)
-	if retried.Seal.View != 1 || retried.Header.Proposer != leader || retried.Header.Endorsers != 0 || !blamed ||
+	if retried.Seal.View != 1 || retried.Header.Proposer != leader || retried.Header.Endorsers.Has(guilty) || !blamed ||
 		!c.log.Epoch().Benched(guilty) {
 		t.Fatalf("view %d sealed %+v", retried.Seal.View, retried.Closings())
+	}
+	if retried.Header.Endorsers == 0 {
+		t.Errorf("the other committees' batches were thrown away: %+v", retried.Closings())
 	}
 	missed, _ := c.load(400)
 	leaders := slices.CompactFunc(
@@ -113,6 +116,36 @@ func TestACommitteeThatWithholdsCostsASecondTryAndIsBenched(t *testing.T) {
 	// The first few tries come close together, and may cost one leader its place.
 	if tries := c.events["second_try"]; tries > 8 || missed > 2*tries || len(leaders) > 2 {
 		t.Errorf("there were %d second tries, %d bundles missed their rounds, and %d have led", tries, missed, len(leaders))
+	}
+}
+
+// Liars that let a first try pass, and then spoil the second, cost one leader its place. The next asks nothing of them.
+func TestASecondTryThatIsSpoiltIsFollowedByOneWithoutBatches(t *testing.T) {
+	c := newCluster(t, steady)
+	c.withholds(c.apart())
+	withheld := c.drop
+	c.drop = func(from, to ledger.ValidatorID, m wire.Message) bool {
+		inner := m
+		if relay, relayed := m.(*wire.Relay); relayed {
+			inner = relay.Inner
+		}
+		draft, isDraft := inner.(*wire.Draft)
+		return isDraft && draft.View%2 == 1 && draft.Header.Endorsers != 0 || withheld(from, to, m)
+	}
+	withholding := func(b *proof.Block) bool {
+		return slices.ContainsFunc(b.Slots, func(f proof.Filled) bool { return f.State == proof.Withheld })
+	}
+	for range 40 {
+		if !slices.ContainsFunc(c.blocks, withholding) {
+			c.commit(c.payment())
+		}
+	}
+	at := slices.IndexFunc(c.blocks, withholding)
+	if at < 0 {
+		t.Fatal("nobody was benched")
+	}
+	if block := c.blocks[at]; block.Seal.View != 3 || block.Header.Endorsers != 0 {
+		t.Errorf("view %d sealed %+v", block.Seal.View, block.Closings())
 	}
 }
 

@@ -167,3 +167,6 @@ func (p *Pacemaker) BeginStep(deadline time.Time) env.Timing {
 func (p *Pacemaker) Stretched(d time.Duration) time.Duration {
 	return max(d, time.Duration(float64(d)*float64(p.lag)/float64(p.usual.Grace/2)))
 }
+
+// Usual returns the timing as it was configured.
+func (p *Pacemaker) Usual() env.Timing { return p.usual }

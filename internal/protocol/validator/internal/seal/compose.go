@@ -110,7 +110,10 @@ func (s *Sealer) compose() *candidate {
 func (s *Sealer) closeRounds(due uint64) composition {
 	h, at, params := s.open, s.env.Log.Epoch(), s.env.Params
 	if h.abandoned != nil {
-		return composition{round: h.abandoned.round, closings: h.abandoned.closings, urgent: true}
+		closings := slices.DeleteFunc(slices.Clone(h.abandoned.closings), func(c proof.Closing) bool {
+			return c.HasBatch() && !s.parts.Committee.MayCommit(c.Prepared(at.Plan.Epoch)) // its own has changed view since
+		})
+		return composition{round: h.abandoned.round, closings: closings, urgent: true}
 	}
 	made, horizon := composition{round: at.Round}, s.env.Horizon()
 	limit := min(due, horizon, at.Plan.LastRound)
@@ -236,6 +239,12 @@ func (s *Sealer) propose(c *candidate, endorsers proof.Committees) {
 type caution struct {
 	suspects         proof.Committees
 	retriedAt, until uint64 // rounds
+	spoiltAt         uint64 // the last round that only a successor's second try could seal
+}
+
+// maySalvage reports whether a second try should keep the batches of the committees that have committed.
+func (c *caution) maySalvage(round uint64, params ledger.Params) bool {
+	return c.spoiltAt == 0 || round > c.spoiltAt+2*params.Window
 }
 
 func (c *caution) observe(block *proof.Block, params ledger.Params) {
@@ -250,7 +259,12 @@ func (c *caution) observe(block *proof.Block, params ledger.Params) {
 		c.suspects = 0
 	}
 	for i := range block.Slots {
-		c.suspects = c.suspects.With(int(block.Slots[i].Committee))
+		if slot := &block.Slots[i]; !slot.HasBatch() {
+			c.suspects = c.suspects.With(int(slot.Committee))
+		}
+	}
+	if block.Seal.View >= pbft.SealViews {
+		c.spoiltAt = round
 	}
 	c.retriedAt = round
 }
@@ -264,8 +278,9 @@ func (c *caution) excludes(committee int, at *epoch.State, params ledger.Params)
 	return excluded.Has(committee) && 2*excluded.Count() <= int(params.Committees)
 }
 
-// abandoned is what a leader's second try says in place of the header that it gave up: the same rounds, without any
-// batch. It thus needs no committee, and cannot fail in the same way.
+// abandoned is what a leader's second try says in place of the header that it gave up: the same rounds, without the
+// batches of the committees that have not committed. Liars could withhold by turns and so spoil that too. Then it is
+// without any batch, so that it needs no committee and cannot fail in the same way.
 type abandoned struct {
 	time     int64
 	round    uint64
@@ -273,16 +288,21 @@ type abandoned struct {
 }
 
 // retryIfWithheld gives up this leader's header if all that it lacks is the commit of some committees. It does so
-// shortly before the voters would give up on the leader.
+// when votes have stopped coming, or shortly before the voters would give up on the leader.
 func (s *Sealer) retryIfWithheld() {
 	h, plan := s.open, s.parts.Grids.Current.Plan
 	if !h.accepted || !h.replica.MayRetry() || h.replica.Highest(h.number) != nil || h.replica.Lock(h.number) != nil {
 		return
 	}
-	if !s.env.Await(h.draftAt.Add(s.patience() * 2 / 3)) {
+	fleet, heard := h.replica.Group, h.replica.Heard(proof.Prepare, h.number)
+	if heard.Count() != h.votes {
+		h.votes, h.votedAt = heard.Count(), s.env.Now
+	}
+	// The vote tree takes two of its timeouts to get round a bad aggregator.
+	quiet := heard.Count() >= fleet.Quorum() && s.env.Await(h.votedAt.Add(3*s.env.Timing.Aggregator))
+	if !quiet && !s.env.Await(h.draftAt.Add(s.patience()*2/3)) {
 		return
 	}
-	fleet, heard := h.replica.Group, h.replica.Heard(proof.Prepare, h.number)
 	lacking, voters := plan.Lacking(fleet, h.draft.Header.Endorsers, heard), heard.Count()
 	for c := range lacking.All() {
 		for _, id := range plan.Committees[c].Members {
@@ -296,11 +316,12 @@ func (s *Sealer) retryIfWithheld() {
 	}
 	h.abandoned = &abandoned{time: h.draft.Header.Time, round: h.draft.Header.Round}
 	state := proof.Withheld // a header may bench only one
+	salvage := h.view == 0 && s.caution.maySalvage(s.env.Round(), s.env.Params)
 	for _, closing := range h.draft.Closings {
 		if closing.HasBatch() && lacking.Has(int(closing.Committee)) {
 			closing, state = proof.Closing{Round: closing.Round, Committee: closing.Committee, State: state}, proof.Fenced
 		}
-		if !closing.HasBatch() {
+		if salvage || !closing.HasBatch() {
 			h.abandoned.closings = append(h.abandoned.closings, closing)
 		}
 	}

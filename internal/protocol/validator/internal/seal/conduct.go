@@ -143,7 +143,9 @@ func (c *conduct) nextLeader() {
 
 // patience returns how long a seal may take once it is owed.
 func (s *Sealer) patience() time.Duration {
-	return s.open.replica.Patience(s.open.allowForBacklog(s.env.Timing.Seal) + 2*s.parts.Pace.Spread())
+	pace := s.parts.Pace
+	// A backlog is the usual cause of lag, so the two allowances are not multiplied.
+	return s.open.replica.Patience(max(s.env.Timing.Seal, s.open.allowForBacklog(pace.Usual().Seal)) + 2*pace.Spread())
 }
 
 // allowForBacklog stretches a time in proportion to the work that the fleet has before it. Giving up on a header voids

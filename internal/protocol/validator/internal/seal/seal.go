@@ -94,6 +94,9 @@ type height struct {
 	// shown has the certificates that came with the draft, until they have been tried once.
 	shown         []wire.Prepared
 	shownByLeader bool
+	// votes is how many prepares this leader has heard in this view, and votedAt when that last changed.
+	votes   int
+	votedAt time.Time
 	// abandoned is the header that this leader gave up for a second try.
 	abandoned *abandoned
 
