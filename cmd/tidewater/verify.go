@@ -87,6 +87,9 @@ func (c *verifyCommand) Run(out *output) error {
 	case r.Hold.Position != 0:
 		v.From, v.To, v.Amount, v.Hold = &r.Hold.From, &r.Hold.To, r.Hold.Amount, r.Hold.Position
 		what = fmt.Sprintf("%s of the hold at %d, of %d from %s to %s", v.Kind, v.Hold, v.Amount, v.From, v.To)
+	case v.Kind.Resolves(): // an answer that came too late, or from another processor than the payee's
+		v.Hold = r.Entry.Resolves
+		what = fmt.Sprintf("%s of the hold at %d, by processor %d", v.Kind, v.Hold, v.Processor)
 	case v.Kind.NamesAccount():
 		v.Account = &r.Entry.From
 		what = fmt.Sprintf("%s of %s", v.Kind, v.Account)

@@ -25,6 +25,9 @@ type client struct {
 	payees    []opening
 	gateways  [2]*gateway
 	rec       *recorder
+	dated     bool              // its gateways have horizons, so its keys are version 7 UUIDs
+	tokens    map[string]string // by the one scope that each has
+	incoming  chan entry        // events in which it is the payee, for run to answer
 
 	duels    atomic.Bool   // it writes through both gateways at once
 	current  atomic.Int32  // the gateway that it writes through otherwise
@@ -33,13 +36,15 @@ type client struct {
 	writes   sync.WaitGroup
 	underWay sync.Map // the first key of each unanswered request to open accounts
 
-	rng  *rand.Rand // these two belong to run
+	rng  *rand.Rand // these three belong to run
 	sent []transfer
+	paid [][]transfer // requests of payments
 }
 
 // run sends rate new transfers a second until sending ends. Those that are under way go on until ctx ends.
 func (c *client) run(ctx, sending context.Context, rate int) {
 	writes, reads := make(chan struct{}, maxCalls), make(chan struct{}, maxCalls)
+	payments, inspections := make(chan struct{}, maxCalls), make(chan struct{}, maxCalls)
 	spawn := func(places chan struct{}, do func()) {
 		c.writes.Go(func() {
 			do()
@@ -62,6 +67,15 @@ func (c *client) run(ctx, sending context.Context, rate int) {
 			if free(reads) {
 				spawn(reads, c.read(ctx))
 			}
+		}
+		if free(payments) {
+			spawn(payments, c.pay(ctx))
+		}
+		for len(c.incoming) > 0 && free(payments) {
+			spawn(payments, c.react(ctx, <-c.incoming))
+		}
+		if free(inspections) {
+			spawn(inspections, c.inspect(ctx))
 		}
 	}
 }
@@ -111,7 +125,7 @@ func (c *client) read(ctx context.Context) func() {
 		return func() { g.receipt(ctx, "", c.streamed.Load()) }
 	case n < 11:
 		account, after, limit := c.account(c.processor), c.rng.Uint64N(seen+1), 1+c.rng.IntN(50)
-		return func() { g.statement(ctx, account, after, limit) }
+		return func() { g.statement(ctx, account, after, limit, 0, 0) }
 	}
 	accounts := make([]string, 1+3*c.rng.IntN(2))
 	for i := range accounts {
@@ -153,18 +167,28 @@ func (c *client) follow(ctx context.Context, rng *rand.Rand, after uint64) {
 		}
 		turn, cancel := context.WithTimeout(ctx, time.Duration(500+rng.IntN(4000))*time.Millisecond)
 		stall := time.Duration(rng.IntN(6)/5) * time.Second
-		c.gateways[rng.IntN(2)].events(turn, after, rng.IntN(2) == 0, func(position uint64) {
-			after = position
-			c.streamed.Store(max(c.streamed.Load(), position))
+		g := c.gateways[rng.IntN(2)]
+		gone := g.events(turn, after, rng.IntN(2) == 0, func(piece []entry) {
+			c.notice(beyond(piece, c.streamed.Load()))
+			after = piece[len(piece)-1].Position
+			c.streamed.Store(max(c.streamed.Load(), after))
 			sleep(turn, stall)
 		})
+		if gone {
+			floor, _ := g.horizonPosition(turn) // without an answer, the next turn asks again
+			after = max(after, floor)
+		}
 		cancel()
 	}
 }
 
 // probe is a transfer that will be posted.
 func (c *client) probe() transfer {
-	return transfer{strconv.FormatUint(c.counter.Add(1), 10), fmt.Sprintf("%d:0", c.processor), fmt.Sprintf("%d:1", c.processor), "1"}
+	key := strconv.FormatUint(c.counter.Add(1), 10)
+	if c.dated {
+		key = c.keyOf(time.Now())
+	}
+	return transfer{Key: key, From: fmt.Sprintf("%d:0", c.processor), To: fmt.Sprintf("%d:1", c.processor), Amount: "1"}
 }
 
 // fresh draws a transfer. Amounts are near the balances, so that outcomes depend on the order.
@@ -189,6 +213,9 @@ func (c *client) fresh() transfer {
 
 // key draws from each way of writing one.
 func (c *client) key() string {
+	if c.dated {
+		return c.keyOf(time.Now())
+	}
 	if c.rng.IntN(2) == 0 {
 		return strconv.FormatUint(c.counter.Add(1), 10)
 	}

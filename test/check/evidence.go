@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -17,7 +18,6 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 const (
@@ -63,13 +63,14 @@ type evidence struct {
 	oneSeat       map[int]int
 	audits        []audit
 	verdicts      []verdict
-	history       []entry // this and the rest are from the first audit that passed
+	history       []entry  // this and the rest are from the first audit that passed
+	strayRows     []string // where the export of transfers differs from that of entries
 	balances      map[string]string
 	blocks        []block
 	slots         []slot
 }
 
-var exports = []string{"raw", "history", "balances"}
+var exports = []string{"raw", "history", "entries", "balances"}
 
 // collectAudits audits several validators up to the end of the log, the favoured ones first.
 func collectAudits(ctx context.Context, o *options, n *network, favoured []int) error {
@@ -145,17 +146,56 @@ func readEvidence(ctx context.Context, o *options, n *network, ops []*op) (*evid
 	}
 	id := e.audits[first].Validator
 	return e, errors.Join(
-		readCSV(exportPath(dir, id, "history"), 6, func(row []string) error {
-			position, err := strconv.ParseUint(row[0], 10, 64)
-			e.history = append(e.history, entry{transfer: transfer{row[1], row[2], row[3], row[4]}, Position: position, Outcome: row[5]})
-			return err
-		}),
+		e.readEntries(exportPath(dir, id, "entries"), exportPath(dir, id, "history")),
 		readCSV(exportPath(dir, id, "balances"), 2, func(row []string) error {
 			e.balances[row[0]] = row[1]
 			return nil
 		}),
 		e.readBlocks(exportPath(dir, id, "raw")),
 		e.verifyReceipts(ctx, n, dir, ops))
+}
+
+// readEntries takes the history from the export of every position, and compares the export of transfers with it.
+func (e *evidence) readEntries(entriesPath, historyPath string) error {
+	number := func(text string) uint64 {
+		n, _ := strconv.ParseUint(text, 10, 64) // an empty column is 0
+		return n
+	}
+	var transfers []int
+	err := readCSV(entriesPath, 15, func(row []string) error {
+		t := transfer{row[4], row[5], row[6], row[7], terms{
+			Kind: row[3], Hold: number(row[9]), HoldUntil: row[10], Deadline: row[11],
+			Linked: row[12] != "", Returns: number(row[13]), Reference: row[14],
+		}}
+		// Keep only what was sent. The replay works out the rest, such as the hold that an answer ended.
+		switch t.Kind {
+		case "transfer":
+			t.Kind, transfers = "", append(transfers, len(e.history))
+		case "accept", "refuse", "lapse":
+			t.Key, t.From, t.To, t.Amount, t.HoldUntil = cmp.Or(t.Key, "0"), "", "", "", ""
+		case "attest":
+			t.Amount = ""
+		}
+		e.history = append(e.history, entry{
+			transfer: t, Position: number(row[0]), Time: row[1], processor: int(number(row[2])), Outcome: row[8],
+		})
+		return nil
+	})
+	err = errors.Join(err, readCSV(historyPath, 6, func(row []string) error {
+		var due entry
+		if len(transfers) > 0 {
+			due, transfers = e.history[transfers[0]], transfers[1:]
+		}
+		want := []string{strconv.FormatUint(due.Position, 10), due.Key, due.From, due.To, due.Amount, due.Outcome}
+		if !slices.Equal(row, want) {
+			e.strayRows = append(e.strayRows, row[0])
+		}
+		return nil
+	}))
+	if len(transfers) > 0 {
+		e.strayRows = append(e.strayRows, "the end")
+	}
+	return err
 }
 
 func readCSV(path string, columns int, take func([]string) error) error {
@@ -236,55 +276,64 @@ func (e *evidence) logHash(position uint64) string {
 	return hex.EncodeToString(hash[:])
 }
 
+// A receipt is what one has in plain sight.
 type receipt struct {
-	Version  int             `json:"version"`
-	Transfer transfer        `json:"transfer"`
-	Position uint64          `json:"position"`
-	Outcome  string          `json:"outcome"`
-	Proof    json.RawMessage `json:"proof"`
+	Version  int      `json:"version"`
+	Transfer transfer `json:"transfer"`
+	Entry    transfer `json:"entry"`
+	Resolved entry    `json:"resolved"`
+	Outcome  string   `json:"outcome"`
+	Time     string   `json:"time"`
+	balance           // Position, and for a proof of a balance the rest too
 }
 
 // verifyReceipts gives `tidewater verify` receipts from all through the record, and forgeries of some.
 func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, ops []*op) error {
 	var lines []int
+	shapes := map[string]int{} // the first line with each kind of receipt
 	for i, o := range ops {
-		if o.Receipt != nil {
-			lines = append(lines, i+1)
+		var r receipt
+		if json.Unmarshal(o.Receipt, &r) != nil {
+			continue
 		}
+		lines = append(lines, i+1)
+		shape := fmt.Sprint(r.Entry.Kind, r.Outcome == "held", r.Resolved.Position > 0, r.Transfer.Returns > 0)
+		if bytes.Contains(o.Receipt, []byte(`"hailed"`)) {
+			shape = "hailed"
+		}
+		shapes[shape] = cmp.Or(shapes[shape], i+1)
 	}
-	fields := []string{"key", "from", "to", "amount", "position", "outcome", "field", "outcome in front", "hailed"}
+	var texts [][]byte
+	give := func(line int, forged string, text []byte) {
+		e.verdicts, texts = append(e.verdicts, verdict{Line: line, Forged: forged}), append(texts, text)
+	}
+	fields := []string{"key", "from", "to", "amount", "position", "outcome", "time", "field", "outcome in front", "hailed"}
 	for i, count := 0, min(len(lines), maxVerified); i < count; i++ {
-		line := lines[i*len(lines)/count]
-		e.verdicts = append(e.verdicts, verdict{Line: line})
+		line, field := lines[i*len(lines)/count], fields[i/forgeEvery%len(fields)]
+		give(line, "", ops[line-1].Receipt)
 		if i%forgeEvery == 0 {
-			e.verdicts = append(e.verdicts, verdict{Line: line, Forged: fields[i/forgeEvery%len(fields)]})
+			text, err := forge(ops[line-1].Receipt, field)
+			if err != nil {
+				return err
+			}
+			give(line, field, text)
 		}
 	}
-	var altered map[string][]byte
-	if len(lines) > 0 {
-		// One receipt has each value of its proof changed in turn: if possible, one with hailed nonces.
-		line := lines[max(0, slices.IndexFunc(lines, func(line int) bool { return bytes.Contains(ops[line-1].Receipt, []byte(`"hailed"`)) }))]
-		var err error
-		if altered, err = alterations(ops[line-1].Receipt); err != nil {
+	// One receipt of each kind has every value changed in turn. It is also given with none changed, under the empty
+	// path, or else a forgery might be refused only for how it was written out.
+	for _, line := range shapes {
+		altered, err := alterations(ops[line-1].Receipt)
+		if err != nil {
 			return err
 		}
-		e.verdicts = append(e.verdicts, verdict{Line: line})
-		for path := range altered {
-			if path == "version" || strings.HasPrefix(path, "proof.") {
-				e.verdicts = append(e.verdicts, verdict{Line: line, Forged: path})
-			}
+		for path, text := range altered {
+			give(line, path, text)
 		}
 	}
 	errs := make([]error, len(e.verdicts))
 	inParallel(len(e.verdicts), min(8, runtime.NumCPU()), func(i int) {
 		v, path := &e.verdicts[i], filepath.Join(dir, fmt.Sprintf("receipt-%d.json", i))
-		text := []byte(ops[v.Line-1].Receipt)
-		if v.Forged == "version" || strings.HasPrefix(v.Forged, "proof.") {
-			text = altered[v.Forged]
-		} else if v.Forged != "" {
-			text, errs[i] = forge(text, v.Forged)
-		}
-		errs[i] = errors.Join(errs[i], os.WriteFile(path, text, 0o644))
+		errs[i] = os.WriteFile(path, texts[i], 0o644)
 		defer os.Remove(path)
 		// The exit code is what a script would go by.
 		v.Valid = n.tidewater(ctx, v, "verify", "--genesis", n.genesisPath(), path) == nil

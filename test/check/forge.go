@@ -11,14 +11,14 @@ import (
 )
 
 // alterations gives the receipt once for each value in it, with that value changed, by the value's path.
+// Under the empty path it is written out in the same way, with nothing changed.
 func alterations(text []byte) (map[string][]byte, error) {
-	var whole map[string]any
-	in := json.NewDecoder(bytes.NewReader(text))
-	in.UseNumber()
-	if err := in.Decode(&whole); err != nil {
+	whole, err := decodeAny(text)
+	if err != nil {
 		return nil, err
 	}
 	all := map[string][]byte{}
+	all[""], _ = json.Marshal(whole) // it was decoded from JSON
 	var walk func(path string, value any, set func(any))
 	walk = func(path string, value any, set func(any)) {
 		switch value := value.(type) {
@@ -40,8 +40,18 @@ func alterations(text []byte) (map[string][]byte, error) {
 	return all, nil
 }
 
-// nudged takes one from a number, or makes 0 into 1, and changes a text's last digit.
+func decodeAny(text []byte) (whole map[string]any, err error) {
+	in := json.NewDecoder(bytes.NewReader(text))
+	in.UseNumber()
+	err = in.Decode(&whole)
+	return whole, err
+}
+
+// nudged takes one from a number, or makes 0 into 1, and changes a text's last digit. What it gives stays well formed.
 func nudged(value any) any {
+	if truth, ok := value.(bool); ok {
+		return !truth
+	}
 	if number, ok := value.(json.Number); ok {
 		if n, _ := strconv.ParseUint(number.String(), 10, 64); n > 0 {
 			return n - 1
@@ -49,10 +59,23 @@ func nudged(value any) any {
 		return 1
 	}
 	text := fmt.Sprint(value)
+	if instant(text) != 0 {
+		return stamp(instant(text) + 1)
+	}
+	if other := otherWord[text]; other != "" {
+		return other
+	}
 	if rest, zero := strings.CutSuffix(text, "0"); zero {
 		return rest + "1"
 	}
 	return text[:max(0, len(text)-1)] + "0"
+}
+
+var otherWord = map[string]string{
+	"posted": "insufficient_funds", "held": "posted", "released": "posted", "lapsed": "released", "expired": "posted",
+	"insufficient_funds": "posted", "unknown_account": "posted", "linked_failed": "posted", "account_frozen": "posted",
+	"unknown_hold": "posted", "accept": "refuse", "refuse": "accept", "lapse": "refuse", "attest": "freeze",
+	"freeze": "unfreeze", "unfreeze": "freeze",
 }
 
 // rehailed adds a nonce to the header's hailed ones, which JSON leaves out if there are none.
@@ -64,30 +87,9 @@ func rehailed(text []byte) []byte {
 	return bytes.Replace(text, []byte(`"header":{`), []byte(`"header":{"hailed":"`+nonce+`",`), 1)
 }
 
+// forge changes one field in plain sight, or adds one, and leaves all the others as they are.
 func forge(text []byte, field string) ([]byte, error) {
-	var r receipt
-	if err := json.Unmarshal(text, &r); err != nil {
-		return nil, err
-	}
-	another := func(s *string, a, b string) {
-		if *s == a {
-			a = b
-		}
-		*s = a
-	}
-	switch payer := processorOf(r.Transfer.From); field {
-	case "key":
-		another(&r.Transfer.Key, "1", "2")
-	case "from":
-		another(&r.Transfer.From, fmt.Sprint(payer, ":0"), fmt.Sprint(payer, ":2"))
-	case "to":
-		another(&r.Transfer.To, "0:0", "1:0")
-	case "amount":
-		another(&r.Transfer.Amount, "1", "2")
-	case "position":
-		r.Position++
-	case "outcome":
-		another(&r.Outcome, "posted", "insufficient_funds")
+	switch field {
 	case "hailed":
 		return rehailed(text), nil
 	case "field":
@@ -95,5 +97,11 @@ func forge(text []byte, field string) ([]byte, error) {
 	case "outcome in front": // readers differ on which of two copies they take
 		return append([]byte(`{"outcome":"overflow",`), text[1:]...), nil
 	}
-	return json.Marshal(r)
+	altered, err := alterations(text)
+	for _, path := range []string{field, "transfer." + field, "entry." + field, "resolved." + field} {
+		if altered[path] != nil {
+			return altered[path], nil
+		}
+	}
+	return altered["position"], err // this kind of entry has no such field
 }

@@ -31,6 +31,7 @@ type gateway struct {
 	processor int
 	address   string
 	token     string
+	horizon   time.Duration
 }
 
 func newGateway(n *network, rec *recorder, out string, processor int, suffix string, flags ...string) (*gateway, error) {
@@ -48,9 +49,9 @@ func newGateway(n *network, rec *recorder, out string, processor int, suffix str
 	p.command = append([]string{
 		n.binary, "gateway", "--genesis", n.genesisPath(), "--processor", strconv.Itoa(processor),
 		"--key-file", filepath.Join(n.dir, "keys", fmt.Sprintf("processor-%d.key", processor)),
-		"--token-file", strings.TrimSuffix(tokenPath, ".token") + ".grants", "--data-dir", p.dataDir, "--listen", address,
+		"--token-file", grantsPath(out, processor), "--data-dir", p.dataDir, "--listen", address,
 	}, flags...)
-	return &gateway{p, processor, address, strings.TrimSpace(string(token))}, nil
+	return &gateway{process: p, processor: processor, address: address, token: strings.TrimSpace(string(token))}, nil
 }
 
 // Gateways listen below the ephemeral range, so that no connection takes the port while one is down.
@@ -88,7 +89,7 @@ func (g *gateway) send(ctx context.Context, path string, body []byte, header htt
 func (g *gateway) call(ctx context.Context, o *op, path string, body []byte, decode func([]byte) error) *op {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	o.Gateway, o.Processor, o.Start = g.name, g.processor, g.rec.now()
+	o.Gateway, o.Processor, o.Horizon, o.Start = g.name, g.processor, g.horizon, g.rec.now()
 	defer g.rec.add(o)
 	response, err := g.send(ctx, path, body, nil)
 	if err == nil {
@@ -115,8 +116,8 @@ func (g *gateway) call(ctx context.Context, o *op, path string, body []byte, dec
 
 func (g *gateway) submit(ctx context.Context, kind string, transfers []transfer, wait time.Duration) *op {
 	o := &op{Kind: kind, Transfers: transfers}
-	body, _ := json.Marshal(map[string]any{"transfers": transfers}) // strings always encode
-	return g.call(ctx, o, "/v1/transfers?wait="+wait.String(), body, func(body []byte) error {
+	path, body := requestOf(transfers)
+	return g.call(ctx, o, path+"?wait="+wait.String(), body, func(body []byte) error {
 		return json.Unmarshal(body, &struct{ Results *[]result }{&o.Results})
 	})
 }
@@ -135,6 +136,14 @@ func (g *gateway) receipt(ctx context.Context, key string, position uint64) *op 
 	if key == "" {
 		o.MinPosition, path = position, fmt.Sprintf("/v1/receipts/%d", position)
 	}
+	return g.fetchReceipt(ctx, o, path)
+}
+
+func (g *gateway) prove(ctx context.Context, account string) {
+	g.fetchReceipt(ctx, &op{Kind: opProof, Accounts: []string{account}}, "/v1/accounts/"+account+"/proof")
+}
+
+func (g *gateway) fetchReceipt(ctx context.Context, o *op, path string) *op {
 	return g.call(ctx, o, fmt.Sprintf("%s?wait=%v", path, gatewayWait), nil, func(body []byte) error {
 		var r receipt
 		if err := json.Unmarshal(body, &r); err != nil {
@@ -165,9 +174,13 @@ func (g *gateway) balances(ctx context.Context, accounts []string, minPosition u
 	})
 }
 
-func (g *gateway) statement(ctx context.Context, account string, after uint64, limit int) {
-	o := &op{Kind: opStatement, Accounts: []string{account}, After: after}
+// statement reads a page. Unless until is 0, that is of the period from since to until.
+func (g *gateway) statement(ctx context.Context, account string, after uint64, limit int, since, until int64) {
+	o := &op{Kind: opStatement, Accounts: []string{account}, After: after, Since: since, Until: until}
 	path := fmt.Sprintf("/v1/accounts/%s/statement?after=%d&limit=%d&wait=%v", account, after, limit, gatewayWait)
+	if until != 0 {
+		path += "&since=" + stamp(since) + "&before=" + stamp(until)
+	}
 	g.call(ctx, o, path, nil, func(body []byte) error {
 		return json.Unmarshal(body, &struct {
 			Lines     *[]entry
@@ -176,8 +189,9 @@ func (g *gateway) statement(ctx context.Context, account string, after uint64, l
 	})
 }
 
-// events reads the stream until it breaks or ctx ends, and passes on the last position of each piece that it records.
-func (g *gateway) events(ctx context.Context, after uint64, byHeader bool, reached func(uint64)) {
+// events reads the stream until it breaks or ctx ends, and passes on each piece that it records.
+// It reports whether the gateway said that the start is beyond its horizon.
+func (g *gateway) events(ctx context.Context, after uint64, byHeader bool, reached func([]entry)) (gone bool) {
 	path, header := fmt.Sprintf("/v1/events?after=%d", after), http.Header{}
 	if byHeader {
 		path = "/v1/events?after=0"
@@ -186,9 +200,17 @@ func (g *gateway) events(ctx context.Context, after uint64, byHeader bool, reach
 	o := &op{Kind: opEvents, Gateway: g.name, Processor: g.processor, Start: g.rec.now(), After: after, Status: http.StatusOK}
 	response, err := g.send(ctx, path, nil, header)
 	if err != nil {
-		return
+		return false
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusGone {
+		var problem struct{ Code string }
+		if json.NewDecoder(response.Body).Decode(&problem) == nil {
+			o.Status, o.Code, o.Horizon = response.StatusCode, problem.Code, g.horizon
+			g.rec.add(o)
+		}
+		return true
+	}
 	for in := bufio.NewReaderSize(response.Body, 1<<16); err == nil && response.StatusCode == http.StatusOK; {
 		var line []byte
 		line, err = in.ReadBytes('\n')
@@ -201,8 +223,10 @@ func (g *gateway) events(ctx context.Context, after uint64, byHeader bool, reach
 		}
 		if len(o.Entries) > 0 && (err != nil || in.Buffered() == 0 || len(o.Entries) == 1000) {
 			g.rec.add(o)
-			o.After, o.Entries, o.End = o.Entries[len(o.Entries)-1].Position, nil, 0
-			reached(o.After)
+			piece := o.Entries
+			o.After, o.Entries, o.End = piece[len(piece)-1].Position, nil, 0
+			reached(piece)
 		}
 	}
+	return false
 }

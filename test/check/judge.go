@@ -43,17 +43,27 @@ const (
 	ruleBundles     = "bundles"
 	ruleOpened      = "opened"
 	ruleShards      = "shards"
+	ruleDeadline    = "deadline"
+	ruleHolds       = "holds"
+	ruleLinked      = "linked"
+	ruleFrozen      = "frozen"
+	ruleTimes       = "times"
+	ruleProof       = "proof"
+	rulePrivilege   = "privilege"
+	ruleHorizon     = "horizon"
 )
 
 var rules = []string{
 	ruleOneLog, ruleReplay, ruleOnce, ruleKept, ruleConflict, ruleSent, ruleRefused, ruleOrder, ruleNotFound, ruleBalance,
 	ruleNeverBack, ruleEvents, ruleStatement, ruleReceipt, ruleForgery, ruleAnswers, ruleProgress, ruleStaysUp, ruleHonestVotes,
 	ruleFormat, ruleCatchUp, ruleOldFolder, ruleOverload, ruleCertified, ruleSeats, ruleBundles, ruleOpened, ruleShards,
+	ruleDeadline, ruleHolds, ruleLinked, ruleFrozen, ruleTimes, ruleProof, rulePrivilege, ruleHorizon,
 }
 
 // needFaults are the rules that only certain faults of a local run can try, with the ops that those leave.
 var needFaults = map[string][]string{
 	ruleCatchUp: {opRejoined, opStranded}, ruleOldFolder: {opOldFolder}, ruleOverload: {opFlood}, ruleOpened: {opOpen}, ruleShards: {opShards},
+	ruleHorizon: {opHorizon},
 }
 
 const (
@@ -97,6 +107,7 @@ func judgeRecord(ops []*op, e *evidence) *judge {
 		j.judgeOp(o)
 	}
 	j.judgeOrigins()
+	j.judgeChains()
 	j.judgeVerdicts()
 	j.check(ruleProgress, nil, slices.ContainsFunc(ops, func(o *op) bool { return o.Kind == opEnd }), "the record was cut short")
 	j.check(ruleStaysUp, nil, true, "")
@@ -141,7 +152,7 @@ func (j *judge) report(w io.Writer) (passed bool) {
 		fmt.Fprintln(w, note)
 	}
 	fmt.Fprintf(w, "%d batches of over 256 KiB in all; writers used up to %d of a window of %d numbers\n", j.largeBatches(0, j.end), j.widest, numberWindow)
-	fmt.Fprintf(w, "%d ops against %d transfers in the logs of %d validators\n", len(j.ops), len(j.history), len(j.audits))
+	fmt.Fprintf(w, "%d ops against %d entries in the logs of %d validators\n", len(j.ops), len(j.history), len(j.audits))
 	fmt.Fprintf(w, "rules: %d passed, %d failed, %d not tried\n", len(rules)-failed-untried, failed, untried)
 	return failed == 0
 }
@@ -207,6 +218,8 @@ func (j *judge) judgeOp(o *op) {
 		}
 	case opShards:
 		j.judgeShards(o)
+	case opHorizon:
+		j.judgeFloor(o)
 	case opProgress:
 		j.check(ruleProgress, o, o.Failure == "", "%s: %s", o.Note, o.Failure)
 		j.check(ruleProgress, o, o.Epochs <= maxEpochs, "%s: only after %d epochs", o.Note, o.Epochs)
@@ -225,11 +238,16 @@ func (j *judge) judgeOp(o *op) {
 
 // judgeTime holds the header of the last block that an answer showed against the check's own clock.
 func (j *judge) judgeTime(o *op) {
-	shown := o.shown()
-	if i := sort.Search(len(j.blocks), func(i int) bool { return j.blocks[i].position >= shown }); i < len(j.blocks) && j.clock != 0 {
+	if i := j.blockOf(o.shown()); i < len(j.blocks) && j.clock != 0 {
 		ahead := time.Duration(j.blocks[i].time-j.clock) - o.End
 		j.check(ruleFormat, o, ahead <= time.Minute, "the time of block %d is %v ahead", i+1, ahead)
+		j.check(ruleTimes, o, ahead <= maxSkew, "the time of block %d is %v ahead", i+1, ahead)
 	}
+}
+
+// blockOf gives the index of the block that holds a position, or the number of blocks.
+func (e *evidence) blockOf(position uint64) int {
+	return sort.Search(len(e.blocks), func(i int) bool { return e.blocks[i].position >= position })
 }
 
 func (j *judge) judgeAnswer(o *op) {
@@ -238,6 +256,13 @@ func (j *judge) judgeAnswer(o *op) {
 	case o.Status == http.StatusTooManyRequests || o.Status == http.StatusServiceUnavailable:
 		j.check(ruleAnswers, o, o.RetryAfter != "", "%d %s without Retry-After", o.Status, o.Code)
 	case o.Status >= 500:
+	case o.Kind == opForbidden:
+		j.check(rulePrivilege, o, o.Status == o.Due, "%s got %d %s, where %d was due", o.Note, o.Status, o.Code, o.Due)
+	case o.Kind == opReceipt && !byKey && o.Status == http.StatusForbidden:
+		own := j.log.isParty(o.Processor, o.MinPosition)
+		j.check(rulePrivilege, o, !own, "it was refused the receipt of its own %v", j.log.byPosition[o.MinPosition])
+	case o.Status == http.StatusGone:
+		j.judgeGone(o)
 	case o.Kind == opMalformed:
 		j.check(ruleRefused, o, o.Status >= 400, "it accepted %v", o.Transfers[len(o.Transfers)-1])
 	case byKey && o.Status == http.StatusNotFound:
@@ -265,12 +290,14 @@ func (j *judge) judgeAnswer(o *op) {
 	case o.Kind == opEvents:
 		j.judgeEntries(ruleEvents, o, beyond(j.log.events[o.Processor], o.After))
 	case o.Kind == opStatement:
-		want := beyond(j.log.statements[o.Accounts[0]], o.After)
+		want := during(beyond(j.log.statements[o.Accounts[0]], o.After), o.Since, o.Until)
 		j.judgeEntries(ruleStatement, o, want)
 		complete := len(want) - len(beyond(want, o.NextAfter))
 		j.check(ruleStatement, o, complete == len(o.Entries), "%d lines up to position %d, where the log has %d", len(o.Entries), o.NextAfter, complete)
 	case o.Kind == opReceipt:
 		j.judgeReceipt(o)
+	case o.Kind == opProof:
+		j.judgeProof(o)
 	}
 }
 
@@ -281,8 +308,11 @@ func (j *judge) judgeResult(o *op, t transfer, r result) {
 	switch r.Status {
 	case "committed":
 		j.check(ruleKept, o, logged && e.transfer == t && e.Position == r.Position && e.Outcome == r.Outcome, "%v got %v, but the log has %v", t, r, e)
+		j.check(ruleTimes, o, r.Time == e.Time, "%v got the time %q, but the log has %v", t, r.Time, e)
+	case "forgotten":
+		j.checkForgettable(o, dateOf(t.Key), "key "+t.Key)
 	case "conflict":
-		j.check(ruleConflict, o, logged && e.transfer != t, "%v was a conflict, but the log has %v", t, e)
+		j.check(ruleConflict, o, logged && e.transfer != t || !logged && j.chainIsTaken(o, t), "%v was a conflict, but the log has %v", t, e)
 	default:
 		j.check(ruleAnswers, o, r.Status == "pending" && r.Position == 0 && r.Outcome == "", "the result %v is none of the three", r)
 	}
@@ -294,7 +324,7 @@ func (j *judge) judgeBalances(o *op) {
 	j.check(ruleNeverBack, o, o.Position >= given, "position %d, after this gateway had given %d on line %d", o.Position, given, line)
 	var want []balance
 	for _, account := range o.Accounts {
-		want = append(want, balance{account, j.log.balanceAt(account, o.Position), o.Position})
+		want = append(want, j.log.balanceAt(account, o.Position))
 	}
 	j.check(ruleBalance, o, slices.Equal(o.Balances, want), "it gave %v, but the replay gives %v", o.Balances, want)
 }
@@ -315,10 +345,21 @@ func (j *judge) judgeEntries(rule string, o *op, want []entry) {
 func (j *judge) judgeReceipt(o *op) {
 	var r receipt
 	err := json.Unmarshal(o.Receipt, &r)
-	stated, want := entry{transfer: r.Transfer, Position: r.Position, Outcome: r.Outcome}, j.log.byName[name{o.Processor, o.Key}]
+	want := j.log.byName[name{o.Processor, o.Key}]
 	if o.Key == "" {
 		want = j.log.byPosition[o.MinPosition]
+		named := want.processor == o.Processor || processorOf(want.To) == o.Processor
+		allowed := named || j.log.isParty(o.Processor, want.Position)
+		j.check(rulePrivilege, o, allowed, "it gave the receipt of %v", want)
 	}
+	stated := entry{
+		transfer: cmp.Or(r.Transfer, r.Entry), Position: r.Position, Outcome: r.Outcome, Time: r.Time,
+		processor: want.processor,
+	}
+	hold := j.log.ended[want.Position]
+	resolved := entry{transfer: transfer{"", hold.From, hold.To, hold.Amount, terms{HoldUntil: hold.HoldUntil}}}
+	resolved.Position = hold.Position
+	j.check(ruleReceipt, o, r.Resolved == resolved, "it ends the hold %v, but the log has %v", r.Resolved, hold)
 	j.check(ruleReceipt, o, err == nil && stated == want, "the receipt is of %v, but the log has %v", stated, want)
 	j.check(ruleFormat, o, r.Version == formatVersion, "the receipt is of version %d", r.Version)
 }
@@ -330,41 +371,73 @@ func (j *judge) judgeVerdicts() {
 			j.check(ruleForgery, o, !v.Valid, "it verifies with another %s", v.Forged)
 			continue
 		}
-		j.check(ruleReceipt, o, v.Valid && v.entry == j.log.byPosition[o.Position], "verify says %+v", v)
+		j.check(ruleReceipt, o, v.Valid && brief(v.entry) == brief(j.log.event(j.log.byPosition[o.Position])), "verify says %+v", v)
 		j.check(ruleReceipt, o, !v.Valid || v.LogHash == j.logHash(v.Position), "it is sealed in another log, %s", v.LogHash)
 	}
 }
 
+// brief is what `tidewater verify` prints of every entry.
+func brief(e entry) entry {
+	if e.To == "" {
+		e.From = ""
+	}
+	t := transfer{e.Key, e.From, e.To, e.Amount, terms{Kind: e.Kind, Reference: e.Reference, Hold: e.Hold}}
+	return entry{transfer: t, Position: e.Position, Outcome: e.Outcome, Time: e.Time}
+}
+
+// An order is an entry as one processor sent it.
+type order struct {
+	processor int
+	transfer
+}
+
 // judgeOrigins traces each logged transfer back to the first request that could have submitted it.
 func (j *judge) judgeOrigins() {
-	begin, first, refused := new(op), map[transfer]*op{}, map[transfer]*op{}
+	begin, first, refused := new(op), map[order]*op{}, map[order]*op{}
 	for _, o := range j.ops {
 		if o.Kind == opBegin {
 			begin = o
 		}
-		into := first
-		if o.Kind == opMalformed || o.Status/100 == 4 || o.Status == http.StatusServiceUnavailable {
-			into = refused
-		}
-		for _, t := range o.Transfers {
-			if t = t.canonical(); into[t] == nil || o.Start < into[t].Start {
-				into[t] = o
+		for i, t := range o.Transfers {
+			into, sent := first, order{o.Processor, t.canonical()}
+			if o.refused(i) {
+				into = refused
+			}
+			if t.From != "" {
+				sent.processor = processorOf(t.From)
+			}
+			if into[sent] == nil || o.Start < into[sent].Start {
+				into[sent] = o
 			}
 		}
 	}
-	for t, o := range refused {
-		e := j.log.byName[name{processorOf(t.From), t.Key}]
-		j.check(ruleRefused, o, first[t] != nil || e.transfer != t, "%v was only ever refused (%d), but is logged", e, o.Status)
+	for sent, o := range refused {
+		e := j.log.byName[name{sent.processor, sent.Key}]
+		j.check(ruleRefused, o, first[sent] != nil || e.transfer != sent.transfer, "%v was only ever refused (%d), but is logged", e, o.Status)
 	}
 	for _, e := range beyond(j.history, begin.Position) {
-		if !slices.Contains(begin.Processors, processorOf(e.From)) {
+		if !slices.Contains(begin.Processors, e.processor) || slices.Contains(unsentKinds, e.Kind) {
 			continue
 		}
-		o := first[e.transfer]
-		j.check(ruleSent, nil, o != nil || refused[e.transfer] != nil, "nobody sent %v", e)
+		sent := order{e.processor, e.transfer}
+		o := first[sent]
+		j.check(ruleSent, nil, o != nil || refused[sent] != nil, "nobody sent %v", e)
 		if o != nil {
 			known, line := j.shown[""].before(o.Start)
 			j.check(ruleOrder, o, e.Position > known, "%v was first sent after line %d had shown position %d", e, line, known)
+			behind := time.Duration(j.clock-instant(e.Time)) + o.Start
+			j.check(ruleTimes, o, behind <= maxSkew, "%v is dated %v before it was first sent", e, behind)
 		}
 	}
+}
+
+// unsentKinds are the entries that no submission has: gateways and the log make them, or they open accounts.
+var unsentKinds = []string{"generation", "lapse", "attest", "open"}
+
+// refused reports whether the answer says that this call did not submit its i-th transfer.
+func (o *op) refused(i int) bool {
+	if i < len(o.Results) && (o.Results[i].Status == "forgotten" || o.Results[i].Status == "conflict") {
+		return true
+	}
+	return o.Kind == opMalformed || o.Kind == opForbidden || o.Status/100 == 4 || o.Status == http.StatusServiceUnavailable
 }

@@ -25,12 +25,15 @@ type story struct {
 
 func correctStory() *story {
 	var (
-		pay     = entry{transfer: transfer{"1", "0:1", "1:1", "60"}, Position: 2, Outcome: "posted"}
-		tooMuch = entry{transfer: transfer{"2", "0:1", "1:1", "50"}, Position: 3, Outcome: "insufficient_funds"}
-		payBack = entry{transfer: transfer{"1", "1:1", "0:1", "5"}, Position: 4, Outcome: "posted"}
-		longKey = entry{transfer: transfer{"00000000-0000-0001-0000-000000000000", "0:2", "0:9", "5"}, Position: 5, Outcome: "unknown_account"}
+		pay     = entry{transfer: transfer{"1", "0:1", "1:1", "60", terms{}}, Position: 2, Outcome: "posted"}
+		tooMuch = entry{transfer: transfer{"2", "0:1", "1:1", "50", terms{}}, Position: 3, Outcome: "insufficient_funds"}
+		payBack = entry{transfer: transfer{"1", "1:1", "0:1", "5", terms{}}, Position: 4, Outcome: "posted"}
+		longKey = entry{transfer: transfer{"00000000-0000-0001-0000-000000000000", "0:2", "0:9", "5", terms{}}, Position: 5, Outcome: "unknown_account"}
 		network = [32]byte{1}
 	)
+	const firstTime, secondTime = int64(3 * time.Second), int64(6 * time.Second)
+	pay.Time, tooMuch.Time, payBack.Time, longKey.Time = stamp(firstTime), stamp(firstTime), stamp(secondTime), stamp(secondTime)
+	payBack.processor = 1
 	s := &story{named: map[string]*op{}, evidence: &evidence{
 		roundBound:    48,
 		committeeSize: 4,
@@ -38,7 +41,7 @@ func correctStory() *story {
 		openings:      []opening{{3, 100}, {3, 100}},
 		history:       []entry{pay, tooMuch, payBack, longKey},
 		balances:      map[string]string{"0:1": "45", "0:2": "100", "1:1": "155"},
-		blocks:        []block{{3, [32]byte{2}, network, 1, formatVersion, 1, 0, 0}, {7, [32]byte{3}, [32]byte{2}, 2, formatVersion, 2, 32, 0}},
+		blocks:        []block{{3, [32]byte{2}, network, firstTime, formatVersion, 1, 0, 0}, {7, [32]byte{3}, [32]byte{2}, secondTime, formatVersion, 2, 32, 0}},
 	}}
 	filled := func(block, size int, bundles ...bundle) slot {
 		round, digest := uint64(block+1), [32]byte{byte(block + 1)}
@@ -51,9 +54,6 @@ func correctStory() *story {
 			{"8", "0:3", 6, sha256.Sum256([]byte(profileOf("8")))}, {key: "9", account: "0:4", position: 7},
 		}}),
 	}
-	for id := range 2 {
-		s.audits = append(s.audits, audit{Validator: id, Network: hex.EncodeToString(network[:]), Position: 7, LogHash: s.logHash(7)})
-	}
 	add := func(name string, o op) {
 		o.Start = time.Duration(len(s.ops)) * time.Second
 		o.End = o.Start + time.Second/2
@@ -62,15 +62,15 @@ func correctStory() *story {
 		}
 		s.ops, s.named[name] = append(s.ops, &o), &o
 	}
-	committed := func(e entry) []result { return []result{{e.Key, "committed", e.Position, e.Outcome, ""}} }
+	committed := func(e entry) []result { return []result{{e.Key, "committed", e.Position, e.Outcome, "", e.Time}} }
 	submit := func(name string, e entry) {
 		add(name, op{Kind: opSubmit, Gateway: "a", Processor: processorOf(e.From), Transfers: []transfer{e.transfer}, Results: committed(e)})
 	}
 	line := func(e entry, change, balance string) entry {
-		e.Change, e.Balance = change, balance
+		e.Kind, e.processor, e.Change, e.Balance = "transfer", 0, change, balance
 		return e
 	}
-	proof, _ := json.Marshal(receipt{Version: formatVersion, Transfer: pay.transfer, Position: 2, Outcome: "posted"})
+	proof, _ := json.Marshal(receipt{Version: formatVersion, Transfer: pay.transfer, balance: balance{Position: 2}, Outcome: "posted", Time: pay.Time})
 
 	add("begin", op{Kind: opBegin, Clock: 1, Position: 1, Processors: []int{0, 1}})
 	add("early lookup", op{Kind: opLookup, Gateway: "b", Key: "1", Status: 404, Code: "unknown_key"})
@@ -81,13 +81,13 @@ func correctStory() *story {
 	submit("long key", longKey)
 	s.named["long key"].Transfers[0].Key = "18446744073709551616"
 	s.named["long key"].Results[0].Key = "18446744073709551616"
-	add("conflict", op{Kind: opSubmit, Gateway: "a", Transfers: []transfer{{"1", "0:1", "1:1", "61"}}, Results: []result{{Key: "1", Status: "conflict"}}})
-	add("malformed", op{Kind: opMalformed, Gateway: "a", Transfers: []transfer{{"7", "0:1", "1:1", "0"}}, Status: 400, Code: "invalid_amount"})
-	add("lagging read", op{Kind: opBalances, Gateway: "b", Accounts: []string{"0:1"}, Position: 3, Balances: []balance{{"0:1", "40", 3}}})
+	add("conflict", op{Kind: opSubmit, Gateway: "a", Transfers: []transfer{{"1", "0:1", "1:1", "61", terms{}}}, Results: []result{{Key: "1", Status: "conflict"}}})
+	add("malformed", op{Kind: opMalformed, Gateway: "a", Transfers: []transfer{{"7", "0:1", "1:1", "0", terms{}}}, Status: 400, Code: "invalid_amount"})
+	add("lagging read", op{Kind: opBalances, Gateway: "b", Accounts: []string{"0:1"}, Position: 3, Balances: []balance{{"0:1", "40", 3, "0", false}}})
 	add("lookup", op{Kind: opLookup, Gateway: "b", Key: "1", Results: committed(pay)})
 	add("receipt", op{Kind: opReceipt, Gateway: "a", Key: "1", Position: 2, Receipt: proof})
-	s.verdicts = []verdict{{entry: pay, Line: len(s.ops), Valid: true, LogHash: s.logHash(2)}, {Line: len(s.ops), Forged: "amount"}}
-	add("events", op{Kind: opEvents, Gateway: "a", Entries: []entry{pay, payBack}})
+	s.verdicts = []verdict{{entry: line(pay, "", ""), Line: len(s.ops), Valid: true, LogHash: s.logHash(2)}, {Line: len(s.ops), Forged: "amount"}}
+	add("events", op{Kind: opEvents, Gateway: "a", Entries: []entry{line(pay, "", ""), line(payBack, "", "")}})
 	add("statement", op{Kind: opStatement, Gateway: "a", Accounts: []string{"0:1"}, NextAfter: 5, Entries: []entry{line(pay, "-60", "40"), line(payBack, "5", "45")}})
 	add("probe", op{Kind: opProgress, Epochs: 1})
 	add("accused", op{Kind: opAccused, Accused: []int{3}, Liars: []int{3}})
@@ -96,8 +96,12 @@ func correctStory() *story {
 	add("stranded", op{Kind: opStranded})
 	add("old folder", op{Kind: opOldFolder, Exit: 1, Note: "it is of version 1", Before: "a", Afterwards: "a"})
 	add("flood", op{Kind: opFlood, Offered: 10, Logged: 4})
-	add("open", op{Kind: opOpen, Gateway: "a", Keys: []string{"8"}, Results: []result{{"8", "committed", 6, "posted", "0:3"}}})
+	add("open", op{Kind: opOpen, Gateway: "a", Keys: []string{"8"}, Results: []result{{"8", "committed", 6, "posted", "0:3", ""}}})
 	add("shards", op{Kind: opShards, After: 3, Held: 7, Rebuilt: 1})
+	end := s.addPayments(add)
+	for id := range 2 {
+		s.audits = append(s.audits, audit{Validator: id, Network: hex.EncodeToString(network[:]), Position: end, LogHash: s.logHash(end)})
+	}
 	add("end", op{Kind: opEnd})
 	return s
 }
@@ -112,10 +116,11 @@ var doctorings = map[string]map[string]func(*story){
 		"a position used": func(s *story) { s.history[1].Position = 2 },
 	},
 	ruleReplay: {
-		"an overdraft":      func(s *story) { s.history[1].Outcome = "posted" },
-		"a false rejection": func(s *story) { s.history[2].Outcome = "insufficient_funds" },
-		"money appears":     func(s *story) { s.balances["0:2"] = "101" },
-		"a missing balance": func(s *story) { delete(s.balances, "1:1") },
+		"an overdraft":       func(s *story) { s.history[1].Outcome = "posted" },
+		"a false rejection":  func(s *story) { s.history[2].Outcome = "insufficient_funds" },
+		"money appears":      func(s *story) { s.balances["0:2"] = "101" },
+		"two exports differ": func(s *story) { s.strayRows = []string{"3"} },
+		"a missing balance":  func(s *story) { delete(s.balances, "1:1") },
 	},
 	ruleOnce: {
 		"paid twice":   func(s *story) { s.history[1].Key = "1" },
@@ -127,7 +132,7 @@ var doctorings = map[string]map[string]func(*story){
 		"other contents":            func(s *story) { s.named["pay"].Transfers[0].Amount = "59" },
 		"a rejection retried posts": func(s *story) { s.named["retry"].Results[0].Outcome = "posted" },
 		"a wrong lookup":            func(s *story) { s.named["lookup"].Results[0].Position = 4 },
-		"a read beyond the log":     func(s *story) { s.named["lagging read"].Position = 8 },
+		"a read beyond the log":     func(s *story) { s.named["lagging read"].Position = s.audits[0].Position + 1 },
 	},
 	ruleConflict: {
 		"with itself":  func(s *story) { s.named["retry"].Results[0] = result{Key: "2", Status: "conflict"} },
@@ -135,7 +140,8 @@ var doctorings = map[string]map[string]func(*story){
 	},
 	ruleSent: {"invented": func(s *story) { s.named["pay back"].Transfers = nil }},
 	ruleRefused: {
-		"logged after 503": func(s *story) { s.named["pay"].Status, s.named["pay"].Code = 503, "unavailable" },
+		"logged after 503":        func(s *story) { s.named["pay"].Status, s.named["pay"].Code = 503, "unavailable" },
+		"logged though forgotten": func(s *story) { s.named["pay"].Results[0] = result{Key: "1", Status: "forgotten"} },
 		"half accepted": func(s *story) {
 			s.named["malformed"].Transfers = append(s.named["pay"].Transfers, s.named["malformed"].Transfers...)
 			s.named["pay"].Transfers = nil
@@ -146,6 +152,7 @@ var doctorings = map[string]map[string]func(*story){
 	ruleNotFound: {"stale": func(s *story) { s.named["early lookup"].Start = s.named["too much"].Start }},
 	ruleBalance: {
 		"of another position": func(s *story) { s.named["lagging read"].Balances[0].Balance = "45" },
+		"held money left out": func(s *story) { s.named["held read"].Balances[0].Held = "0" },
 		"at two positions":    func(s *story) { s.named["lagging read"].Balances[0].Position = 2 },
 	},
 	ruleNeverBack: {
@@ -153,19 +160,25 @@ var doctorings = map[string]map[string]func(*story){
 		"behind min_position":   func(s *story) { s.named["lagging read"].MinPosition = 4 },
 	},
 	ruleEvents: {
-		"a gap":       func(s *story) { s.named["events"].Entries = s.named["events"].Entries[1:] },
-		"a repeat":    func(s *story) { s.named["events"].Entries[1] = s.history[0] },
-		"a rewind":    func(s *story) { s.named["events"].After = 2 },
-		"a rejection": func(s *story) { s.named["events"].Entries = s.history[:3] },
+		"a gap":    func(s *story) { s.named["events"].Entries = s.named["events"].Entries[1:] },
+		"a repeat": func(s *story) { s.named["events"].Entries[1] = s.named["events"].Entries[0] },
+		"a rewind": func(s *story) { s.named["events"].After = 2 },
+		"a rejection": func(s *story) {
+			rejected := s.history[1]
+			rejected.Kind = "transfer"
+			s.named["events"].Entries = slices.Insert(s.named["events"].Entries, 1, rejected)
+		},
 	},
 	ruleStatement: {
-		"a wrong balance": func(s *story) { s.named["statement"].Entries[1].Balance = "46" },
-		"a short page":    func(s *story) { s.named["statement"].Entries = s.named["statement"].Entries[:1] },
+		"outside its period": func(s *story) { s.named["statement"].Until = int64(4 * time.Second) },
+		"a wrong balance":    func(s *story) { s.named["statement"].Entries[1].Balance = "46" },
+		"a short page":       func(s *story) { s.named["statement"].Entries = s.named["statement"].Entries[:1] },
 	},
 	ruleReceipt: {
-		"of another key": func(s *story) { s.named["receipt"].Key = "2" },
-		"invalid":        func(s *story) { s.verdicts[0].Valid = false },
-		"from a fork":    func(s *story) { s.verdicts[0].LogHash = s.logHash(4) },
+		"of another key":  func(s *story) { s.named["receipt"].Key = "2" },
+		"of another hold": func(s *story) { s.rewrite("accept's receipt", `"amount":"10"`, `"amount":"11"`) },
+		"invalid":         func(s *story) { s.verdicts[0].Valid = false },
+		"from a fork":     func(s *story) { s.verdicts[0].LogHash = s.logHash(4) },
 	},
 	ruleForgery: {"verifies": func(s *story) { s.verdicts[1].Valid = true }},
 	ruleAnswers: {
@@ -244,10 +257,14 @@ func TestCorrectRecordPasses(t *testing.T) {
 
 func TestEveryRuleCatchesADoctoredRecord(t *testing.T) {
 	for _, rule := range rules {
-		if len(doctorings[rule]) == 0 {
+		wrongs := doctorings[rule]
+		if wrongs == nil {
+			wrongs = paymentDoctorings[rule]
+		}
+		if len(wrongs) == 0 {
 			t.Errorf("nothing shows that %s can fail", rule)
 		}
-		for name, doctor := range doctorings[rule] {
+		for name, doctor := range wrongs {
 			s := correctStory()
 			doctor(s)
 			if j := judgeRecord(s.ops, s.evidence); len(j.violations[rule]) == 0 || j.report(io.Discard) {
@@ -259,7 +276,7 @@ func TestEveryRuleCatchesADoctoredRecord(t *testing.T) {
 
 func TestRecordWithoutReadsDoesNotPass(t *testing.T) {
 	s := correctStory()
-	s.named["lagging read"].Status = 0
+	s.named["lagging read"].Status, s.named["held read"].Status = 0, 0
 	if j := judgeRecord(s.ops, s.evidence); len(j.violations) > 0 || j.report(io.Discard) {
 		t.Errorf("it passed, or had violations: %v", j.violations)
 	}

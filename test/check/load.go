@@ -51,6 +51,10 @@ func newLoad(o *options, n *network) (*load, error) {
 	}
 	for p := range processors {
 		c := &client{processor: p, payees: n.genesis.Processors, rec: rec, rng: o.rng(fmt.Sprint("client", p))}
+		c.incoming, c.dated = make(chan entry, maxCalls), o.horizon > 0 && p == datedID && processors >= openerID
+		if err := c.grantTokens(n, out); err != nil {
+			return nil, err
+		}
 		var flags []string
 		if p == 1 {
 			flags = []string{"--max-pending", "65536"} // so that a flood gets 429
@@ -63,6 +67,10 @@ func newLoad(o *options, n *network) (*load, error) {
 		}
 		if c.gateways[1], err = newGateway(n, rec, out, p, "b", flags...); err != nil {
 			return nil, err
+		}
+		if c.dated {
+			c.gateways[0].setHorizon(o.horizon)
+			c.gateways[1].setHorizon(2 * o.horizon)
 		}
 		l.clients = append(l.clients, c)
 	}
@@ -248,6 +256,9 @@ func (l *load) finish(ctx context.Context) error {
 	l.senders.Wait()
 	l.clients[0].duels.Store(false)
 	l.knock(ctx)
+	if err := l.revokeToken(ctx); err != nil {
+		return err
+	}
 	l.rec.say("waiting for the last answers")
 	errs := make([]error, len(l.clients))
 	inParallel(len(l.clients), len(l.clients), func(i int) { errs[i] = l.finishClient(ctx, l.clients[i]) })
@@ -288,7 +299,11 @@ func (l *load) finishClient(ctx context.Context, c *client) error {
 		for batch := range slices.Chunk(c.sent, 8192) {
 			c.settle(ctx, batch)
 		}
+		inParallel(len(c.paid), 64, func(i int) { c.settle(ctx, c.paid[i]) })
 	})
+	if c.dated {
+		l.observeHorizon(ctx, c.gateways[0])
+	}
 	return nil
 }
 

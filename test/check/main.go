@@ -43,6 +43,7 @@ type options struct {
 	rate, audits, rounds      int
 	committees, committeeSize int
 	epoch, duration, patience time.Duration
+	horizon                   time.Duration
 	faults, lies              []string
 	validators                []int
 	heavy                     bool
@@ -95,6 +96,7 @@ func parse(mode string, args []string) (*options, error) {
 	flags.IntVar(&o.committees, "committees", 4, "run: the number of committees")
 	flags.IntVar(&o.committeeSize, "committee-size", 7, "run: validators in each")
 	flags.DurationVar(&o.epoch, "epoch", 5*time.Second, "run: the length of an epoch")
+	flags.DurationVar(&o.horizon, "horizon", 10*time.Second, "of one gateway of processor 2, and half the other's; or 0")
 	flags.DurationVar(&o.duration, "duration", 5*time.Minute, "record: how long to send")
 	flags.DurationVar(&o.patience, "patience", 2*time.Minute, "how long to wait for what is promised to happen")
 	flags.Func("validators", "judge: `IDs` to audit first, with commas between them", func(list string) error {

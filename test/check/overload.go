@@ -68,7 +68,7 @@ func (l *load) flood(ctx context.Context, c *client, offered *atomic.Int64) (owe
 		calls sync.WaitGroup
 		mu    sync.Mutex
 	)
-	drawer := &client{processor: c.processor, payees: c.payees, rng: l.rng(fmt.Sprint("flood", c.processor))}
+	drawer := &client{processor: c.processor, payees: c.payees, dated: c.dated, rng: l.rng(fmt.Sprint("flood", c.processor))}
 	gap := time.Second * floodBatch * time.Duration(len(l.clients)) / floodRate
 	for due, end := time.Now(), time.Now().Add(floodLasts); due.Before(end) && sleep(ctx, time.Until(due)); due = due.Add(gap) {
 		drawer.counter.Store(c.counter.Add(floodBatch) - floodBatch)

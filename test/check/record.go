@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -22,6 +23,8 @@ const (
 	opStatement = "statement"
 	opEvents    = "events"
 	opOpen      = "open" // accounts, under Keys
+	opProof     = "proof"
+	opForbidden = "forbidden" // a call that its token does not allow; Due is the status that it must get
 
 	opBegin     = "begin" // Position is where the log stood, and Processors who sends
 	opFault     = "fault"
@@ -32,7 +35,8 @@ const (
 	opStranded  = "stranded"   // Voters voted without a journal, though the others were no quorum
 	opOldFolder = "old-folder" // a validator was started on a folder of an older format, and said Note
 	opFlood     = "flood"
-	opShards    = "shards" // between the positions After and Held, around the fault in Note, validators Rebuilt so many batches
+	opShards    = "shards"  // between the positions After and Held, around the fault in Note, validators Rebuilt so many batches
+	opHorizon   = "horizon" // a gateway that began on an empty disk keeps events from After on
 	opEnd       = "end"
 )
 
@@ -45,6 +49,7 @@ type op struct {
 	Gateway   string        `json:"gateway,omitempty"`
 	Processor int           `json:"processor"`
 	Note      string        `json:"note,omitempty"`
+	Horizon   time.Duration `json:"horizon_ns,omitempty"` // the gateway's
 
 	Transfers   []transfer `json:"transfers,omitempty"`
 	Key         string     `json:"key,omitempty"`
@@ -52,6 +57,9 @@ type op struct {
 	Accounts    []string   `json:"accounts,omitempty"`
 	After       uint64     `json:"after,omitempty"`
 	MinPosition uint64     `json:"min_position,omitempty"`
+	Since       int64      `json:"since_ns,omitempty"` // a statement's period, from this time up to Until
+	Until       int64      `json:"until_ns,omitempty"`
+	Due         int        `json:"due,omitempty"`
 
 	Status     int             `json:"status,omitempty"` // 0 if there was no answer
 	Code       string          `json:"code,omitempty"`
@@ -85,11 +93,23 @@ type op struct {
 	line int
 }
 
+// A transfer is what a key names. With a Kind it is another entry, such as an answer to a hold, or a freeze of From.
 type transfer struct {
 	Key    string `json:"key"`
-	From   string `json:"from"`
-	To     string `json:"to"`
-	Amount string `json:"amount"`
+	From   string `json:"from,omitempty"`
+	To     string `json:"to,omitempty"`
+	Amount string `json:"amount,omitempty"`
+	terms
+}
+
+type terms struct {
+	Kind      string `json:"kind,omitempty"`
+	Reference string `json:"reference,omitempty"`
+	Deadline  string `json:"deadline,omitempty"`
+	HoldUntil string `json:"hold_until,omitempty"`
+	Linked    bool   `json:"linked,omitempty"`
+	Returns   uint64 `json:"returns,omitempty"`
+	Hold      uint64 `json:"hold,omitempty"`
 }
 
 type result struct {
@@ -98,21 +118,27 @@ type result struct {
 	Position uint64 `json:"position,omitempty"`
 	Outcome  string `json:"outcome,omitempty"`
 	Account  string `json:"account,omitempty"`
+	Time     string `json:"time,omitempty"`
 }
 
 type balance struct {
 	Account  string `json:"account"`
 	Balance  string `json:"balance"`
 	Position uint64 `json:"position"`
+	Held     string `json:"held"`
+	Frozen   bool   `json:"frozen"`
 }
 
-// An entry is a row of an audit's history, an event, or (with Change and Balance) a line of a statement.
+// An entry is a row of an audit's entries, an event, or (with Change and Balance) a line of a statement.
 type entry struct {
 	transfer
 	Position uint64 `json:"position"`
 	Outcome  string `json:"outcome"`
+	Time     string `json:"time"`
 	Change   string `json:"change,omitempty"`
 	Balance  string `json:"balance,omitempty"`
+
+	processor int // who signed it; only rows of an audit have it
 }
 
 // shown is the highest position that the answer showed to be in the log.
@@ -127,17 +153,36 @@ func (o *op) shown() uint64 {
 	return top
 }
 
-// open gives the transfers of a submission that have no final answer yet.
+// open gives the transfers of a submission that have no final answer yet. A chain is always repeated whole.
 func (o *op) open() (transfers []transfer) {
 	if o.Status != http.StatusOK || len(o.Results) != len(o.Transfers) {
 		return o.Transfers
 	}
 	for i, r := range o.Results {
-		if r.Status != "committed" && r.Status != "conflict" {
+		if r.Status != "committed" && r.Status != "conflict" && r.Status != "forgotten" {
 			transfers = append(transfers, o.Transfers[i])
 		}
 	}
+	if transfers != nil && o.hasChain() {
+		return o.Transfers
+	}
 	return transfers
+}
+
+func (o *op) hasChain() bool {
+	return slices.ContainsFunc(o.Transfers, func(t transfer) bool { return t.Linked })
+}
+
+// stamp writes Unix nanoseconds as the ledger prints a time.
+func stamp(nanoseconds int64) string { return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339Nano) }
+
+// instant reads a time, and gives 0 for what is none.
+func instant(text string) int64 {
+	t, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return 0
+	}
+	return t.UnixNano()
 }
 
 // A recorder appends ops to a file.

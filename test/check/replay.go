@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/big"
@@ -16,90 +17,282 @@ type name struct {
 	key       string
 }
 
-// A replay is the check's own execution of the history. It takes only the order from the audit, and works out
-// outcomes and balances again.
+// maxLapses is how many holds may lapse in one block.
+const maxLapses = 4096
+
+// funds is the state of an account, as of a position.
+type funds struct {
+	available, held int64
+	frozen          bool
+	position        uint64
+}
+
+// A replay is the check's own execution of the history. It takes only the order from the audit and the times from the
+// headers, and works out outcomes, balances and the ends of holds again.
 type replay struct {
 	openings   []opening
 	byName     map[name]entry
 	byPosition map[uint64]entry
-	statements map[string][]entry // each account's posted entries, with Change and Balance
-	events     map[int][]entry    // each processor's posted entries
-	balances   map[string]int64   // of accounts that have changed
+	statements map[string][]entry // what changed each account's balance, with Change and Balance
+	events     map[int][]entry    // what concerned each processor's money
+	states     map[string][]funds // of accounts that have changed, oldest first
+	holds      map[uint64]entry   // the open ones
+	ended      map[uint64]entry   // holds, by the position that ended each
 	openedAt   map[string]uint64  // where each new account was opened
 	position   uint64             // how far it has come
+	now        int64              // the time of the block that it is in
 }
 
 func (j *judge) replayHistory() {
-	r := &replay{j.openings, map[name]entry{}, map[uint64]entry{}, map[string][]entry{}, map[int][]entry{}, map[string]int64{}, j.openedAt, 0}
-	j.log = r
-	var last uint64
-	for _, e := range j.history {
-		j.check(ruleOneLog, nil, e.Position > last, "the history has position %d after %d", e.Position, last)
-		last, r.position = e.Position, e.Position
-		payer, payee := processorOf(e.From), processorOf(e.To)
-		first, repeated := r.byName[name{payer, e.Key}]
-		j.check(ruleOnce, nil, !repeated, "the log has both %v and %v", first, e)
-		if r.byPosition[e.Position] = e; !repeated {
-			r.byName[name{payer, e.Key}] = e
-		}
-		amount, err := strconv.ParseInt(e.Amount, 10, 64)
-		outcomes := r.outcomes(e.transfer, amount)
-		j.check(ruleReplay, nil, err == nil && slices.Contains(outcomes, e.Outcome), "the log has %v, but the replay gives %v", e, outcomes)
-		if outcomes[0] != "posted" {
-			continue
-		}
-		r.post(e, e.From, -amount)
-		r.post(e, e.To, amount)
-		if r.events[payer] = append(r.events[payer], e); payee != payer {
-			r.events[payee] = append(r.events[payee], e)
-		}
+	r := &replay{
+		openings: j.openings, openedAt: j.openedAt, byName: map[name]entry{}, byPosition: map[uint64]entry{},
+		statements: map[string][]entry{}, events: map[int][]entry{}, states: map[string][]funds{},
+		holds: map[uint64]entry{}, ended: map[uint64]entry{},
 	}
-	for account := range r.balances {
+	j.log = r
+	j.indexHistory()
+	rest := j.history
+	for i, b := range j.blocks {
+		later := beyond(rest, b.position)
+		r.now = b.time
+		j.replayBlock(i, rest[:len(rest)-len(later)])
+		rest = later
+	}
+	j.check(ruleOneLog, nil, len(rest) == 0, "%d entries are in no block", len(rest))
+	j.check(ruleReplay, nil, len(j.strayRows) == 0, "the exports of transfers and of entries differ at %.200s", fmt.Sprint(j.strayRows))
+	for account, lines := range r.statements {
 		_, exported := j.balances[account]
-		j.check(ruleReplay, nil, exported, "the audit exports no balance of %s", account)
+		j.check(ruleReplay, nil, exported, "the audit exports no balance of %s, which %v changed", account, lines[0])
 	}
 	for account, exported := range j.balances {
-		want, _ := r.balance(account)
-		j.check(ruleReplay, nil, exported == fmt.Sprint(want), "the audit leaves %s with %s, and the replay with %d", account, exported, want)
+		want, _ := r.funds(account)
+		j.check(ruleReplay, nil, exported == fmt.Sprint(want.available), "the audit leaves %s with %s, and the replay with %d", account, exported, want.available)
 	}
 }
 
-// outcomes lists every reason to reject the transfer, since the documents do not rank them, or else "posted".
-func (r *replay) outcomes(t transfer, amount int64) (outcomes []string) {
-	from, payerExists := r.balance(t.From)
-	to, payeeExists := r.balance(t.To)
-	for _, reason := range []struct {
-		outcome string
-		applies bool
-	}{
-		{"invalid", amount <= 0},
-		{"same_account", t.From == t.To},
-		{"unknown_account", !payerExists || !payeeExists},
-		{"insufficient_funds", payerExists && from < amount},
-		{"overflow", from >= amount && amount > 0 && to > math.MaxInt64-amount},
-	} {
-		if reason.applies {
-			outcomes = append(outcomes, reason.outcome)
+func (j *judge) indexHistory() {
+	var last uint64
+	outcomes := map[string]int{}
+	for _, e := range j.history {
+		j.check(ruleOneLog, nil, e.Position > last, "the history has position %d after %d", e.Position, last)
+		last, j.log.byPosition[e.Position] = e.Position, e
+		outcomes[strings.TrimSpace(e.Kind+" "+e.Outcome)]++
+		if e.Kind == "generation" || e.Kind == "lapse" {
+			continue
+		}
+		first, repeated := j.log.byName[name{e.processor, e.Key}]
+		j.check(ruleOnce, nil, !repeated, "the log has both %v and %v", first, e)
+		if !repeated {
+			j.log.byName[name{e.processor, e.Key}] = e
 		}
 	}
-	if outcomes == nil {
-		return []string{"posted"}
+	j.notes = append(j.notes, "outcomes: "+strings.TrimPrefix(fmt.Sprint(outcomes), "map"))
+}
+
+// replayBlock executes a block's entries, a chain at a time, and then requires the holds that are due to lapse.
+func (j *judge) replayBlock(index int, entries []entry) {
+	r, now := j.log, stamp(j.log.now)
+	for _, e := range entries {
+		j.check(ruleTimes, nil, e.Time == now, "%v is in a block of %s", e, now)
+	}
+	for len(entries) > 0 && entries[0].Kind != "lapse" {
+		length := 1
+		for length < len(entries) && entries[length-1].Linked {
+			length++
+		}
+		j.replayChain(entries[:length])
+		entries = entries[length:]
+	}
+	var due, lapsed []uint64
+	for position, hold := range r.holds {
+		if instant(hold.HoldUntil) <= r.now {
+			due = append(due, position)
+		}
+	}
+	slices.Sort(due)
+	for _, e := range entries {
+		lapsed = append(lapsed, e.Hold)
+		if _, open := r.holds[e.Hold]; open && e.Kind == "lapse" && e.Outcome == "lapsed" {
+			r.position = e.Position
+			r.apply(e)
+		} else {
+			j.check(ruleHolds, nil, false, "%v is among the lapses, and ends no open hold", e)
+		}
+	}
+	if due = due[:min(len(due), maxLapses)]; len(due)+len(lapsed) > 0 {
+		j.check(ruleHolds, nil, slices.Equal(due, lapsed), "in block %d the holds %v lapse, where %v were due", index+1, lapsed, due)
+	}
+}
+
+// replayChain takes entries that succeed together or not at all. Nearly always, that is a single one.
+func (j *judge) replayChain(chain []entry) {
+	r := j.log
+	r.position = chain[0].Position
+	failed, reasons := r.firstFailure(chain)
+	for i, e := range chain {
+		r.position = e.Position
+		want := []string{success(e)}
+		if i == failed {
+			want = reasons
+		} else if failed >= 0 {
+			want = []string{"linked_failed"}
+		}
+		payer, _ := r.funds(e.From)
+		for _, rule := range rulesOf(e, len(chain) > 1, payer.frozen) {
+			j.check(rule, nil, slices.Contains(want, e.Outcome), "the log has %v, but the replay gives %v", e, want)
+		}
+		if failed < 0 {
+			r.apply(e)
+		}
+	}
+}
+
+// rulesOf gives the rules that a wrong outcome of the entry would break.
+func rulesOf(e entry, chained, frozen bool) []string {
+	broken := []string{ruleReplay}
+	if e.Deadline != "" || e.Outcome == "expired" {
+		broken = append(broken, ruleDeadline)
+	}
+	if e.HoldUntil != "" || e.Hold != 0 {
+		broken = append(broken, ruleHolds)
+	}
+	if chained || e.Outcome == "linked_failed" {
+		broken = append(broken, ruleLinked)
+	}
+	if frozen || e.Outcome == "account_frozen" {
+		broken = append(broken, ruleFrozen)
+	}
+	return broken
+}
+
+// firstFailure gives the first entry of a chain that must be rejected and the reasons, or -1. It changes nothing.
+func (r *replay) firstFailure(chain []entry) (index int, reasons []string) {
+	moved := map[string]int64{} // by the entries before
+	for i, e := range chain {
+		if reasons = r.rejections(e, moved); reasons != nil {
+			return i, reasons
+		}
+		if amount := amountOf(e); e.Linked {
+			moved[e.From] -= amount
+			if e.HoldUntil == "" {
+				moved[e.To] += amount
+			}
+		}
+	}
+	return -1, nil
+}
+
+// rejections lists every reason to reject the entry, since the documents rank only the deadline.
+func (r *replay) rejections(e entry, moved map[string]int64) (outcomes []string) {
+	if e.Deadline != "" && r.now > instant(e.Deadline) {
+		return []string{"expired"}
+	}
+	reject := func(outcome string, applies bool) {
+		if applies {
+			outcomes = append(outcomes, outcome)
+		}
+	}
+	from, payerExists := r.funds(e.From)
+	switch e.Kind {
+	case "":
+		to, payeeExists := r.funds(e.To)
+		amount, available := amountOf(e), from.available+moved[e.From]
+		reject("invalid", amount <= 0 || e.Returns >= e.Position)
+		reject("same_account", e.From == e.To)
+		reject("unknown_account", !payerExists || !payeeExists)
+		reject("insufficient_funds", payerExists && available < amount)
+		reject("overflow", available >= amount && amount > 0 && to.available+to.held+moved[e.To] > math.MaxInt64-amount)
+		reject("account_frozen", from.frozen)
+		reject("expired", e.HoldUntil != "" && r.now >= instant(e.HoldUntil))
+	case "accept", "refuse":
+		hold, open := r.holds[e.Hold]
+		reject("unknown_hold", !open || processorOf(hold.To) != e.processor || r.now >= instant(hold.HoldUntil))
+	case "freeze", "unfreeze", "attest":
+		reject("unknown_account", !payerExists)
 	}
 	return outcomes
 }
 
-func (r *replay) post(e entry, account string, change int64) {
-	before, _ := r.balance(account)
-	r.balances[account] = before + change
-	e.Change, e.Balance = strconv.FormatInt(change, 10), strconv.FormatInt(before+change, 10)
-	r.statements[account] = append(r.statements[account], e)
+func success(e entry) string {
+	switch {
+	case e.HoldUntil != "":
+		return "held"
+	case e.Kind == "refuse":
+		return "released"
+	}
+	return "posted"
 }
 
-func (r *replay) balance(account string) (balance int64, exists bool) {
-	if balance, changed := r.balances[account]; changed {
-		return balance, true
+func amountOf(e entry) int64 {
+	amount, err := strconv.ParseInt(e.Amount, 10, 64)
+	if err != nil {
+		return 0
 	}
-	return r.opening(account)
+	return amount
+}
+
+// apply executes an entry that succeeds.
+func (r *replay) apply(e entry) {
+	hold := r.holds[e.Hold]
+	switch {
+	case e.Kind == "freeze" || e.Kind == "unfreeze":
+		state, _ := r.funds(e.From)
+		state.frozen, state.position = e.Kind == "freeze", e.Position
+		r.states[e.From] = append(r.states[e.From], state)
+		return
+	case e.Hold != 0:
+		delete(r.holds, e.Hold)
+		r.ended[e.Position] = hold
+	case e.Kind != "":
+		return
+	}
+	event := r.event(e)
+	line, amount := event, amountOf(event)
+	line.Reference = cmp.Or(line.Reference, hold.Reference)
+	switch {
+	case e.HoldUntil != "":
+		r.holds[e.Position] = e
+		r.post(line, line.From, -amount, amount)
+	case e.Kind == "":
+		r.post(line, line.From, -amount, 0)
+		r.post(line, line.To, amount, 0)
+	case e.Kind == "accept":
+		r.post(line, line.From, 0, -amount)
+		r.post(line, line.To, amount, 0)
+	default:
+		r.post(line, line.From, amount, -amount)
+	}
+	payer, payee := processorOf(event.From), processorOf(event.To)
+	if r.events[payer] = append(r.events[payer], event); payee != payer {
+		r.events[payee] = append(r.events[payee], event)
+	}
+}
+
+// event gives an entry as the stream shows it. The end of a hold has the hold's accounts and amount.
+func (r *replay) event(e entry) entry {
+	if hold, ends := r.ended[e.Position]; ends {
+		e.From, e.To, e.Amount = hold.From, hold.To, hold.Amount
+	}
+	e.Kind, e.Deadline, e.Linked, e.processor = cmp.Or(e.Kind, "transfer"), "", false, 0
+	return e
+}
+
+func (r *replay) post(line entry, account string, change, heldChange int64) {
+	state, _ := r.funds(account)
+	state = funds{state.available + change, state.held + heldChange, state.frozen, line.Position}
+	r.states[account] = append(r.states[account], state)
+	if change != 0 {
+		line.Change, line.Balance = strconv.FormatInt(change, 10), strconv.FormatInt(state.available, 10)
+		r.statements[account] = append(r.statements[account], line)
+	}
+}
+
+func (r *replay) funds(account string) (state funds, exists bool) {
+	if states := r.states[account]; states != nil {
+		return states[len(states)-1], true
+	}
+	state.available, exists = r.opening(account)
+	return state, exists
 }
 
 func (r *replay) opening(account string) (balance int64, exists bool) {
@@ -113,13 +306,31 @@ func (r *replay) opening(account string) (balance int64, exists bool) {
 	return r.openings[p].Balance, true
 }
 
-func (r *replay) balanceAt(account string, position uint64) string {
-	lines := r.statements[account]
-	if n := len(lines) - len(beyond(lines, position)); n > 0 {
-		return lines[n-1].Balance
+func (r *replay) balanceAt(account string, position uint64) balance {
+	var state funds
+	states := r.states[account]
+	if n := sort.Search(len(states), func(i int) bool { return states[i].position > position }); n > 0 {
+		state = states[n-1]
+	} else {
+		state.available, _ = r.opening(account)
 	}
-	balance, _ := r.opening(account)
-	return strconv.FormatInt(balance, 10)
+	return balance{account, fmt.Sprint(state.available), position, fmt.Sprint(state.held), state.frozen}
+}
+
+// isParty reports whether a processor sent the entry at a position, or has it among its events.
+func (r *replay) isParty(processor int, position uint64) bool {
+	e, events := r.byPosition[position], beyond(r.events[processor], position-1)
+	return e.processor == processor && e.Kind != "generation" || len(events) > 0 && events[0].Position == position
+}
+
+// during gives the entries from one time up to another, or all of them if that is 0.
+func during(entries []entry, since, until int64) []entry {
+	if until == 0 {
+		return entries
+	}
+	from := sort.Search(len(entries), func(i int) bool { return instant(entries[i].Time) >= since })
+	to := sort.Search(len(entries), func(i int) bool { return instant(entries[i].Time) >= until })
+	return entries[from:max(from, to)]
 }
 
 // beyond gives the entries after a position.
