@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -16,6 +17,8 @@ import (
 const (
 	// maxStretch bounds how far any sign of overload lengthens a timeout.
 	maxStretch = 8
+	// calmSeals is how many heights under one leader make up for one that needed another.
+	calmSeals = 4
 	// lagMemory, in graces, is how long it takes to forget about two thirds of a lag.
 	lagMemory = 16
 )
@@ -37,6 +40,7 @@ type Pacemaker struct {
 
 	lag       time.Duration // by which this validator has lately missed its own deadlines
 	steppedAt time.Time
+	setbacks  int // calmSeals for each recent height that needed another leader
 	doublings int // of the grace
 }
 
@@ -132,7 +136,13 @@ func (p *Pacemaker) LongGrace() time.Duration { return p.Grace() + p.env.Timing.
 // Otherwise a leader could close every round before it was due here, and so before it had a batch to leave out.
 //
 // It also doubles the grace while most committees are being fenced, since then it is the grace that is wrong.
+// It also counts the heights that needed another leader.
 func (p *Pacemaker) Sealed(s *env.Summary) {
+	if s.Block.Seal.View >= pbft.SealViews {
+		p.setbacks = min(p.setbacks+calmSeals, calmSeals*bits.Len(maxStretch))
+	} else {
+		p.setbacks = max(p.setbacks-1, 0)
+	}
 	p.ahead = max(p.ahead, min(time.Unix(0, s.Block.Header.Time).Sub(p.env.Now), p.usual.Skew))
 	if 2*s.Block.Header.Stalled.Count() <= int(p.env.Params.Committees) {
 		p.doublings = max(p.doublings-1, 0)
@@ -164,8 +174,11 @@ func (p *Pacemaker) BeginStep(deadline time.Time) env.Timing {
 }
 
 // Stretched returns a time in proportion to this validator's lag, and never less than it was.
+//
+// Lag does not show every cause of slowness, such as a disk's, or that of the peers that a quorum needs. So the time
+// also doubles with each height after the first that needs another leader. PBFT's own backoff ends with its height.
 func (p *Pacemaker) Stretched(d time.Duration) time.Duration {
-	return max(d, time.Duration(float64(d)*float64(p.lag)/float64(p.usual.Grace/2)))
+	return max(d<<(max(p.setbacks-1, 0)/calmSeals), time.Duration(float64(d)*float64(p.lag)/float64(p.usual.Grace/2)))
 }
 
 // Usual returns the timing as it was configured.
