@@ -199,6 +199,8 @@ func (v *Validator) onService(from ledger.ValidatorID, m wire.Message) error {
 		if v.state.Roster().Has(from) {
 			v.sealer.OnRejoinRequest(from, m)
 		}
+	case *wire.Presence:
+		v.peers.OnPresence(from, m.Current)
 	case *wire.Alive:
 		v.sealer.OnAlive(from, m)
 	case *wire.Status:

@@ -3,6 +3,7 @@
 package peers
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -33,13 +34,17 @@ type Peers struct {
 	spent   map[wire.Peer]int
 	refill  time.Time
 	changes uint64
+
+	away      map[ledger.ValidatorID]bool // it is catching up, or has not said otherwise since its connection broke
+	current   bool                        // what this validator has said of itself
+	ungreeted []ledger.ValidatorID        // those that have yet to be told
 }
 
 // New starts with no opinion.
 func New(e *env.Env) *Peers {
 	return &Peers{
 		env: e, up: map[ledger.ValidatorID]bool{}, poor: map[ledger.ValidatorID]time.Time{},
-		shunned: map[ledger.ValidatorID]time.Time{}, spent: map[wire.Peer]int{},
+		shunned: map[ledger.ValidatorID]time.Time{}, spent: map[wire.Peer]int{}, away: map[ledger.ValidatorID]bool{},
 	}
 }
 
@@ -59,6 +64,10 @@ func (p *Peers) Admit(from wire.Peer, m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Submit, *wire.Found, *wire.Blocks: // cheap unless they are of use
 		return true
+	case *wire.Proposal, *wire.Vote: // in case that its word was lost
+		if from.Role == wire.Validator {
+			p.OnPresence(ledger.ValidatorID(from.ID), true)
+		}
 	case *wire.Want, *wire.Status:
 		cost = costOfRequest
 	case *wire.Hello:
@@ -82,10 +91,44 @@ func (p *Peers) Link(id ledger.ValidatorID, up bool) {
 		return
 	}
 	p.up[id] = up
+	if !up {
+		p.away[id] = true
+	} else if !slices.Contains(p.ungreeted, id) {
+		p.ungreeted = append(p.ungreeted, id)
+	}
 	if known || !up {
 		p.changes++
 	}
 }
+
+// A validator that is catching up accepts connections, but passes on no batch and adds up no vote. Taking it for a
+// healthy one is far worse than its being dead, since only timeouts would show the mistake.
+
+// Greet tells new connections whether this validator has caught up, and all of them when that has changed.
+func (p *Peers) Greet(current bool) {
+	if current != p.current {
+		p.current, p.ungreeted = current, slices.Sorted(maps.Keys(p.up))
+		p.changes++
+	}
+	for _, id := range p.ungreeted {
+		if p.up[id] {
+			p.env.Send(id, &wire.Presence{Current: current})
+		}
+	}
+	p.ungreeted = nil
+}
+
+// OnPresence takes a validator's word on whether it has caught up.
+func (p *Peers) OnPresence(id ledger.ValidatorID, current bool) {
+	if p.away[id] == current {
+		p.away[id] = !current
+		p.changes++
+	}
+}
+
+// Away reports whether a validator is gone or catching up. When the whole fleet starts there is nobody better to be
+// had, so one that is catching up itself does not hold that against others.
+func (p *Peers) Away(id ledger.ValidatorID) bool { return p.Gone(id) || p.current && p.away[id] }
 
 // Shun ignores, for a while, a validator that has sent what no honest one would.
 func (p *Peers) Shun(id ledger.ValidatorID, why error) {
@@ -126,7 +169,7 @@ func (p *Peers) Gone(id ledger.ValidatorID) bool {
 
 // Serves reports whether a validator is fit to be a source or aggregator.
 func (p *Peers) Serves(id ledger.ValidatorID) bool {
-	return !p.Gone(id) && !p.env.Now.Before(p.poor[id])
+	return !p.Away(id) && !p.env.Now.Before(p.poor[id])
 }
 
 // Nearby reports whether a validator is in this one's region.
@@ -146,7 +189,8 @@ func (p *Peers) ChooseBy(among []ledger.ValidatorID, prefer func(ledger.Validato
 	best, bestScore := p.env.Self, uint32(0)
 	for _, id := range among {
 		score := 1 + p.env.Random.Uint32()>>8
-		merits := [...]bool{prefer(id), p.Nearby(id), !p.env.Now.Before(p.poor[id]), !p.Gone(id), !slices.Contains(except, id)}
+		fit := !p.away[id] && !p.env.Now.Before(p.poor[id])
+		merits := [...]bool{prefer(id), p.Nearby(id), fit, !p.Gone(id), !slices.Contains(except, id)}
 		for bit, good := range merits {
 			if good {
 				score |= 1 << (26 + bit)

@@ -36,7 +36,7 @@ func (s *Spreader) NeedBatch(prepared proof.Statement) {
 		return
 	}
 	w := &want{Statement: prepared, holders: s.grids.Current.Plan.Committees[prepared.Committee].Members, next: s.env.Now}
-	if !s.peers.Gone(s.route(prepared.Instance).source) {
+	if !s.peers.Away(s.route(prepared.Instance).source) {
 		w.next = s.env.Now.Add(s.env.Timing.Fetch)
 	}
 	s.wants = append(s.wants, w)

@@ -161,7 +161,7 @@ func (s *Spreader) bestSource(g *grid.Grid, committee int, old ledger.ValidatorI
 		}
 	}
 	other := s.peers.Choose(g.Plan.Committees[committee].Members, old)
-	if s.peers.Serves(other) || s.peers.Gone(old) && !s.peers.Gone(other) {
+	if s.peers.Serves(other) || s.peers.Away(old) && !s.peers.Away(other) {
 		return other
 	}
 	return old

@@ -70,7 +70,7 @@ func (t *Tree) scheduleSum(g *gathering) {
 	for _, id := range row {
 		if id == leader {
 			quorum-- // it counts its own vote
-		} else if !t.peers.Gone(id) {
+		} else if !t.peers.Away(id) {
 			reachable++
 		}
 	}

@@ -80,7 +80,7 @@ func (t *Tree) Neighbours(epoch uint64) (ids []ledger.ValidatorID) {
 func (t *Tree) promote(row int) {
 	g := t.grids.Current
 	a := &t.aggregators[g.Plan.Epoch][row]
-	if t.peers.Gone(a.standby) {
+	if t.peers.Away(a.standby) {
 		t.chooseStandby(g, row, a.standby)
 	}
 	old := a.id
@@ -114,7 +114,7 @@ func (t *Tree) reviewAggregators() {
 			t.replace(row)
 		case ready && (a.provisional || a.late > maxLate): // it may be the row that is slow, so nobody is blamed
 			t.promote(row)
-		case t.peers.Gone(a.standby) && a.late > maxLate:
+		case t.peers.Away(a.standby) && a.late > maxLate:
 			a.late = 0
 			t.chooseStandby(g, row, a.standby)
 		}
@@ -141,7 +141,7 @@ func (t *Tree) Announce(m wire.Message, answer proof.Statement) {
 				continue
 			}
 			a := &t.aggregators[g.Plan.Epoch][row]
-			if a.id == t.env.Self || t.peers.Gone(a.id) {
+			if a.id == t.env.Self || t.peers.Away(a.id) {
 				t.promote(row)
 			}
 			send(a.id, relay)

@@ -141,7 +141,7 @@ func (t *Tree) complaintAggregator(successor ledger.ValidatorID) ledger.Validato
 	g := t.grids.Current
 	row := g.Row()
 	for i := range row {
-		if id := row[(g.PlaceOf(successor).Column+i)%len(row)]; !t.peers.Gone(id) {
+		if id := row[(g.PlaceOf(successor).Column+i)%len(row)]; !t.peers.Away(id) {
 			return id
 		}
 	}
