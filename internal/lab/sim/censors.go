@@ -9,7 +9,7 @@ import (
 )
 
 // censors lead well, but keep the sender's bundles out. Each tries another way to avoid the blame.
-var censors = []liar{{"censor", censor}, {"teaser", teaser}, {"stuffer", stuffer}}
+var censors = []liar{{"censor", censor}, {"teaser", teaser}, {"stuffer", stuffer}, {"latecomer", latecomer}}
 
 // censor simply ignores the bundles of the sender or of all, and perhaps those who rejoin.
 func censor(m *machine) {
@@ -23,6 +23,21 @@ func censor(m *machine) {
 		}
 		return false
 	})
+}
+
+// latecomer orders what its committee watches, and tells writers that all else has come too late.
+func latecomer(m *machine) {
+	hear := m.hear
+	m.hear = func(from wire.Peer, message wire.Message) {
+		submit, ok := message.(*wire.Submit)
+		if !ok || submit.Round == 0 {
+			hear(from, message)
+			return
+		}
+		for _, b := range submit.Bundles {
+			m.say(wire.Envelope{To: from, Message: &wire.Booking{Number: b.ID.Number, Round: submit.Round, Slack: -ms}})
+		}
+	}
 }
 
 // teaser proposes the bundles every few rounds, and then never certifies that slot.
