@@ -28,6 +28,7 @@ var Scenarios = []Scenario{
 	{"captured", 40, capturable, captured},
 	{"everything", 100, small, everything},
 	{"many-committees", 140, wide, anything},
+	{"no-slack", 10, medium, withoutSlack},
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
 	{"shards", 12, cuttable, sharded},
@@ -113,6 +114,13 @@ func lyingSeal(w *world) {
 	if w.chance(0.5) {
 		w.storm(diskFaults, processFaults, networkFaults)
 	}
+}
+
+// withoutSlack leaves every committee just its quorum, so that one member that lags spoils a header. The network must
+// still settle after a storm.
+func withoutSlack(w *world) {
+	w.corrupt(w.lastColumns(), pick(w.random, liar{"commit withholder", commitWithholder}, liar{"dead", dead}))
+	w.storm(processFaults, networkFaults)
 }
 
 // anything is one of the plots that suit any shape.
@@ -215,6 +223,11 @@ func wide(random *rand.Rand) Shape {
 	shape.Committees, shape.Size, shape.Storm = pick(random, 24, 24, 32), 4, 6*time.Second
 	shape.Computers, shape.Window = shape.Committees/4, 48
 	return shape
+}
+
+// medium has a cycle of four rounds, at a fraction of wide's cost.
+func medium(*rand.Rand) Shape {
+	return Shape{Committees: 16, Size: 4, Window: 48, EpochRounds: 1200, Storm: 6 * time.Second}
 }
 
 func withBLS(random *rand.Rand) Shape {
