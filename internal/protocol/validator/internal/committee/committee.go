@@ -276,6 +276,7 @@ func (m *Member) Step(sealLeader ledger.ValidatorID) {
 
 // showCertificate passes a slot's certificate to the seal's leader. The member in that leader's column does so too:
 // it needs no handshake when the seal has just changed hands, and it leaves the committee's leader no way to hide one.
+// In case those two collude, every member of a stalled committee does.
 func (m *Member) showCertificate(round uint64, sealLeader ledger.ValidatorID) {
 	certificate := m.replica.Highest(round)
 	if certificate == nil {
@@ -296,7 +297,8 @@ func (m *Member) showCertificate(round uint64, sealLeader ledger.ValidatorID) {
 	if shown && shownTo == sealLeader {
 		return
 	}
-	if m.Leader() == m.env.Self || m.grid.PlaceOf(sealLeader).Column == m.grid.Self.Column {
+	stalled := m.env.Log.Epoch().Stalled().Has(m.number)
+	if stalled || m.Leader() == m.env.Self || m.grid.PlaceOf(sealLeader).Column == m.grid.Self.Column {
 		m.shownTo[round] = sealLeader
 		m.env.Send(sealLeader, &wire.Certified{Certificate: *certificate})
 	}
@@ -392,6 +394,9 @@ func (m *Member) judge(s *env.Summary) {
 			if slot.View > m.view { // this member has missed a view change
 				m.env.Send(m.replica.Leader(slot.View), &wire.Behind{Instance: m.Instance()})
 			}
+		case s.Before.Stalled().Has(m.number) && m.replica.Highest(slot.Round) != nil:
+			// The leader has done its part, and every member has shown the certificate. A change of view would only spoil
+			// the slots that are prepared already, and with them the header that names them.
 		case m.parts.Pace.Due(slot.Round).After(m.viewSince.Add(m.replica.Patience(m.env.Timing.Grace / 2))):
 			m.env.Event("slot_fenced", "round %d", slot.Round)
 			failed = true

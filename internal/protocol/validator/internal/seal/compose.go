@@ -192,7 +192,7 @@ func (s *Sealer) closeSlot(round uint64, committee int, slot slots.Slot) (closin
 	due := pace.Due(round)
 	deadline := due.Add(pace.Grace())
 	switch stalled := at.Stalled().Has(committee); {
-	case stalled && !seen: // writers go round it, so it gets no more time than the others take anyway
+	case stalled && !seen && len(slot.Offers) == 0: // writers go round it, so it gets no more time than the others take anyway
 		deadline = due.Add(pace.Spread())
 	case stalled && !slot.HasWork():
 		deadline = deadline.Add(-s.env.Timing.Grace / 2)
@@ -234,46 +234,46 @@ func (s *Sealer) propose(c *candidate, endorsers proof.Committees) {
 }
 
 // caution keeps committees that withhold their commits from spoiling every header. A header can bench only one of them,
-// and never the last of a lane. So when second tries follow one another, leaders leave out for a while the committees
-// that have failed in them. Each adds to those, so a header soon has only committees that commit.
+// and never the last of a lane. So leaders leave out, for a while, any that has failed in several second tries in a row.
 type caution struct {
-	suspects         proof.Committees
-	retriedAt, until uint64 // rounds
-	spoiltAt         uint64 // the last round that only a successor's second try could seal
+	records [ledger.MaxCommittees]struct {
+		failures int
+		failedAt uint64 // a round
+	}
+	spoiltAt uint64 // the last round that only a successor's second try could seal
 }
+
+// maxFailures is more than an honest committee is likely to have in a row, by a change of view or a member that lags.
+const maxFailures = 3
 
 // maySalvage reports whether a second try should keep the batches of the committees that have committed.
 func (c *caution) maySalvage(round uint64, params ledger.Params) bool {
 	return c.spoiltAt == 0 || round > c.spoiltAt+2*params.Window
 }
 
-func (c *caution) observe(block *proof.Block, params ledger.Params) {
-	if !slices.ContainsFunc(block.Slots, func(slot proof.Filled) bool { return slot.State == proof.Withheld }) {
-		return
-	}
-	round := block.Header.Round
-	if c.retriedAt != 0 && round <= c.retriedAt+4*params.Window {
-		c.until = round + params.Window/2
-	}
-	if c.retriedAt+params.Window < round {
-		c.suspects = 0
-	}
+func (c *caution) observe(block *proof.Block) {
+	retried := slices.ContainsFunc(block.Slots, func(slot proof.Filled) bool { return slot.State == proof.Withheld })
 	for i := range block.Slots {
-		if slot := &block.Slots[i]; !slot.HasBatch() {
-			c.suspects = c.suspects.With(int(slot.Committee))
+		switch record := &c.records[block.Slots[i].Committee]; {
+		case block.Slots[i].HasBatch():
+			record.failures = 0
+		case retried && record.failedAt != block.Header.Round:
+			record.failures++
+			record.failedAt = block.Header.Round
 		}
 	}
-	if block.Seal.View >= pbft.SealViews {
-		c.spoiltAt = round
+	if retried && block.Seal.View >= pbft.SealViews {
+		c.spoiltAt = block.Header.Round
 	}
-	c.retriedAt = round
 }
 
 func (c *caution) excludes(committee int, at *epoch.State, params ledger.Params) bool {
-	if at.Round >= c.until {
-		return false
+	var excluded proof.Committees
+	for stalled := range at.Stalled().All() {
+		if r := c.records[stalled]; r.failures >= maxFailures && at.Round < r.failedAt+params.Window/2 {
+			excluded = excluded.With(stalled)
+		}
 	}
-	excluded := c.suspects & at.Stalled()
 	// If most have failed, then it is the fleet that is slow, and leaving them out would only add to the backlog.
 	return excluded.Has(committee) && 2*excluded.Count() <= int(params.Committees)
 }
@@ -318,10 +318,12 @@ func (s *Sealer) retryIfWithheld() {
 	state := proof.Withheld // a header may bench only one
 	salvage := h.view == 0 && s.caution.maySalvage(s.env.Round(), s.env.Params)
 	for _, closing := range h.draft.Closings {
-		if closing.HasBatch() && lacking.Has(int(closing.Committee)) {
-			closing, state = proof.Closing{Round: closing.Round, Committee: closing.Committee, State: state}, proof.Fenced
-		}
-		if salvage || !closing.HasBatch() {
+		switch {
+		case !closing.HasBatch(): // it is passed over, so that the block shows exactly who has not committed
+		case lacking.Has(int(closing.Committee)):
+			h.abandoned.closings = append(h.abandoned.closings, proof.Closing{Round: closing.Round, Committee: closing.Committee, State: state})
+			state = proof.Fenced
+		case salvage:
 			h.abandoned.closings = append(h.abandoned.closings, closing)
 		}
 	}

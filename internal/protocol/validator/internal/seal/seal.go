@@ -182,7 +182,7 @@ func (s *Sealer) beginHeight(recovered *wal.Live) {
 func (s *Sealer) Sealed(summary *env.Summary, recovered *wal.Live) {
 	header, wasVoting := &summary.Block.Header, s.open.replica.Voting
 	s.conduct.judge(s.env, s.parts.Pace, summary, s.open)
-	s.caution.observe(summary.Block, s.env.Params)
+	s.caution.observe(summary.Block)
 	// A successor that has sealed its forerunner's header is alive, whether or not it spoke at the roll call.
 	s.rollCall.note(s.env, s.open.replica.Leader(summary.Block.Seal.View))
 	s.rejoiners = slices.DeleteFunc(s.rejoiners, func(r rejoiner) bool { return header.Proposer != s.env.Self || header.Hailed.Has(r.nonce) })
