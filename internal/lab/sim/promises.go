@@ -14,6 +14,7 @@ type promises struct {
 	reports  []report
 	views    map[uint64]uint32          // by sequence number: the highest that it has voted in
 	commits  map[uint64]proof.Statement // by sequence number: its last commit vote
+	listed   map[proof.Statement]uint32 // commits, by the view of the first report that had their certificate
 	newViews []*pbft.NewView            // all that it has been shown, or has made
 }
 
@@ -26,7 +27,9 @@ type report struct {
 
 func (v *votes) promisesOf(member membership) *promises {
 	if v.promised[member] == nil {
-		v.promised[member] = &promises{views: map[uint64]uint32{}, commits: map[uint64]proof.Statement{}}
+		v.promised[member] = &promises{
+			views: map[uint64]uint32{}, commits: map[uint64]proof.Statement{}, listed: map[proof.Statement]uint32{},
+		}
 	}
 	return v.promised[member]
 }
@@ -58,14 +61,19 @@ func (r *referee) saw(m *machine, message wire.Message) {
 // checkPromises holds a new prepare or commit to all that its voter has said before.
 func (r *referee) checkPromises(m *machine, s *proof.Statement) {
 	p := r.votes.promisesOf(membership{m.id, s.Instance})
+	// A vote on a header waits until somebody asks for it. A report that overtakes it has told of its commits already.
+	listedIn, listed := p.listed[*s]
 	for _, report := range p.reports {
-		if s.View >= report.view {
+		if s.View >= report.view || listed && report.view >= listedIn {
 			continue
 		}
 		if !report.forgotten || s.Sequence <= report.last {
 			r.w.fail("%s voted %s after leaving for view %d", m.name, describeStatement(s), report.view)
 		}
 		r.w.note(m.host, "view forgotten with a disk", describeStatement(s))
+	}
+	if listed && s.View < p.views[s.Sequence] {
+		return
 	}
 	if view := p.views[s.Sequence]; s.View < view {
 		r.w.fail("%s voted %s after leaving for view %d, and voting there", m.name, describeStatement(s), view)

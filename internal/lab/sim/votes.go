@@ -101,6 +101,11 @@ func (r *referee) sent(m *machine, message wire.Message) {
 		if !slices.Contains(p.reports, made) {
 			p.reports = append(p.reports, made)
 		}
+		for _, c := range vote.Prepared {
+			if _, again := p.listed[commitOf(c.Statement)]; !again && s.Committee != proof.Fleet {
+				p.listed[commitOf(c.Statement)] = s.View
+			}
+		}
 		return
 	}
 	if !r.cast(m, s) {
