@@ -4,4 +4,7 @@ package gateway_test
 
 import "testing"
 
-func TestHundredsOfDamagedFolders(t *testing.T) { testDamagedFolders(t, 8, 300) }
+func TestHundredsOfDamagedFolders(t *testing.T) {
+	t.Parallel()
+	testDamagedFolders(t, 8, 300)
+}
