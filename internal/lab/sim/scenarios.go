@@ -39,6 +39,7 @@ var Scenarios = []Scenario{
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},
 	{"off-timetable", 0, longEpochs, offTimetable},
+	{"freezer", 0, longEpochs, func(w *world) { w.corrupt(w.sealLeaders()[:1], liar{"freezer", freezer}) }},
 	{"stuffers", 0, longEpochs, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
 	{"slow", 40, slow(small), func(w *world) { pick(w.random, everything, everything, splitBrain, unlucky)(w) }},
 	{"slow-censors", 0, slow(longEpochs), censoring},

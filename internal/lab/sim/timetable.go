@@ -34,3 +34,22 @@ func sprinter(m *machine) {
 		return true
 	})
 }
+
+// freezer holds the log's time still for as long as the skew allows, and then moves it on as far as that allows. It
+// passes over the rounds between, most of which were never due at any committee.
+func freezer(m *machine) {
+	m.config.Timing.Heartbeat = m.w.params().Round / 2
+	m.recompose(func(f *forgery) bool {
+		head, reach := f.referee.head(), m.config.Timing.Skew-200*ms
+		if head.Block == nil {
+			return false
+		}
+		if last := head.Block.Header; m.now().Sub(time.Unix(0, last.Time)) < reach {
+			f.header.Time, f.header.Round, f.closings = last.Time+1, last.Round, nil
+			return true
+		}
+		f.header.Time = m.now().Add(reach).UnixNano()
+		f.header.Round = head.Epoch.RoundAt(*f.params(), time.Unix(0, f.header.Time))
+		return true
+	})
+}
