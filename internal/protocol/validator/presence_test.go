@@ -1,0 +1,47 @@
+package validator
+
+import (
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+)
+
+func TestASourceThatRestartsIsNotUsedUntilItHasCaughtUp(t *testing.T) {
+	fleet := newFleet(2, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	source := s.grids.Current.Source(s.config.Self, 1)
+	isSource := func() bool {
+		s.step()
+		return s.spreader.IsSource(source, s.instance(1))
+	}
+	s.Link(s.now, source, false)
+	if isSource() {
+		t.Fatal("it is the source while it is down")
+	}
+	s.Link(s.now, source, true)
+	if isSource() {
+		t.Error("it is the source as soon as it has connected")
+	}
+	s.hear(source, &wire.Presence{})
+	if isSource() {
+		t.Error("it is the source while it is catching up")
+	}
+	s.hear(source, &wire.Presence{Current: true})
+	if !isSource() {
+		t.Error("it is not the source once it has caught up")
+	}
+}
+
+func TestAValidatorTellsItsPeersWhenItHasCaughtUp(t *testing.T) {
+	fleet := newFleet(2, 4)
+	s := restarted(t, fleet, follower(fleet, 0))
+	s.Link(s.now, s.leader(), true)
+	s.step()
+	if said := sentOf[*wire.Presence](s); len(said) != 1 || said[0].Current {
+		t.Fatalf("at its start it said %v", said)
+	}
+	s.resume()
+	if said := sentOf[*wire.Presence](s); len(said) == 0 || !said[len(said)-1].Current {
+		t.Errorf("once it had caught up it said %v", said)
+	}
+}
