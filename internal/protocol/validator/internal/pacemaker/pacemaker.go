@@ -136,7 +136,7 @@ func (p *Pacemaker) Sealed(s *env.Summary) {
 	p.ahead = max(p.ahead, min(time.Unix(0, s.Block.Header.Time).Sub(p.env.Now), p.usual.Skew))
 	if 2*s.Block.Header.Stalled.Count() <= int(p.env.Params.Committees) {
 		p.doublings = max(p.doublings-1, 0)
-	} else if s.LeftOut != 0 {
+	} else if s.LeftOut != 0 && s.Block.Seal.View == 0 { // a second try leaves out even what was in time
 		p.doublings = min(p.doublings+1, bits.Len(maxStretch)-1)
 	}
 }

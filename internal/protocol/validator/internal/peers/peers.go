@@ -82,6 +82,9 @@ func (p *Peers) Link(id ledger.ValidatorID, up bool) {
 		return
 	}
 	p.up[id] = up
+	if was { // it will accept connections again long before it has caught up, and can pass nothing on until then
+		p.Distrust(id)
+	}
 	if known || !up {
 		p.changes++
 	}

@@ -300,7 +300,8 @@ func (s *Sealer) retryIfWithheld() {
 	}
 	// The vote tree takes two of its timeouts to get round a bad aggregator.
 	quiet := heard.Count() >= fleet.Quorum() && s.env.Await(h.votedAt.Add(3*s.env.Timing.Aggregator))
-	if !quiet && !s.env.Await(h.draftAt.Add(s.patience()*2/3)) {
+	late := s.env.Await(h.draftAt.Add(s.patience()*2/3)) && s.tree.AwaitStragglers()
+	if !quiet && !late {
 		return
 	}
 	lacking, voters := plan.Lacking(fleet, h.draft.Header.Endorsers, heard), heard.Count()

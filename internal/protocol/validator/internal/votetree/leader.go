@@ -35,8 +35,10 @@ type question struct {
 	answer  proof.Statement
 	tries   int
 	next    time.Time
-	quick   bool // a third of the fleet has answered
+	quickAt time.Time // when a third of the fleet had answered, or zero
 }
+
+func (q *question) quick() bool { return !q.quickAt.IsZero() }
 
 // Prepare chooses the aggregators for an epoch in which this validator leads the seal, or is about to.
 func (t *Tree) Prepare(g *grid.Grid) {
@@ -179,10 +181,17 @@ func (t *Tree) collect(from ledger.ValidatorID, vote *pbft.Vote) error {
 	}
 	err := t.replica.Collect(from, vote)
 	q := t.view.question
-	if q != nil && !q.quick && 3*t.replica.Heard(q.answer.Phase, t.height()).Count() >= len(t.replica.Group.Members) {
-		q.quick, q.next = true, t.env.Now.Add(t.replica.Patience(t.env.Timing.Aggregator))
+	if q != nil && !q.quick() && 3*t.replica.Heard(q.answer.Phase, t.height()).Count() >= len(t.replica.Group.Members) {
+		q.quickAt, q.next = t.env.Now, t.env.Now.Add(t.replica.Patience(t.env.Timing.Aggregator))
 	}
 	return err
+}
+
+// AwaitStragglers returns whether the votes that the leader lacks have had time to come, even round a bad aggregator.
+// That time counts from when a third of the fleet had answered. Until then it is the question that is late.
+func (t *Tree) AwaitStragglers() bool {
+	q := t.view.question
+	return q != nil && q.quick() && t.env.Await(q.quickAt.Add(t.env.Timing.Retry()))
 }
 
 // chase goes after the votes that the leader lacks: first through other aggregators, then directly.
@@ -207,7 +216,7 @@ func (t *Tree) chase() {
 		}
 		if short && !t.direct(row) {
 			t.env.SendDurably(t.aggregators[g.Plan.Epoch][row].standby, &wire.Relay{Inner: q.message})
-			if q.quick { // otherwise the whole fleet is slow, and handshakes would only add to that
+			if q.quick() { // otherwise the whole fleet is slow, and handshakes would only add to that
 				t.replace(row)
 			}
 			if q.tries == 1 {
