@@ -40,3 +40,22 @@ writers depose each other while they are given overlapping chains, and checks ev
 - **The currency is a flag with no default.** The ledger has only minor units, and a wrong guess at the digits is a hundredfold error.
 
 Incoming messages are not validated against the whole schema. Names and addresses do not reach the payee, since a reference has 64 bytes.
+
+## The rate and the wait
+
+    tidewater bench --committees 4 --committee-size 7 --processors 16 --accounts 2500000 --rate 100000 --duration 20s --audit [--terms | --holds]
+
+Each cell is three runs' p99 in ms, on 32 cores that other work was overloading. A hold's wait covers both of its trips through the
+log. In the first row the quota on work in a batch was raised by hand.
+
+| Load average | Plain | Deadline and reference | Holds that are accepted |
+|---|---|---|---|
+| 25 to 56 | 130, 134, 418 | 215, 241, 147 | 6,586, 428, 405 |
+| 22 to 77 | 114, 407, 308 | 265, 195, 364 | 6,279, 64,356, 13,124 |
+| 108 to 175 | 308, 363, 397 | 492, 452, 744 | No answer for 24 to 77% within 25 s of the end |
+
+Plain transfers, and those with terms, kept their rate in every run. **Holds did so in two runs of nine.** In one further run that we
+watched, a validator used a third of a core, slots were fenced, the seal changed view 14 times, and no hold was answered for 6 s on end.
+Once acceptances fall behind, the busiest processors reach their quota of open holds and get `over_quota`. At 25,000 a second, under a
+load average of over 100, every hold was answered, with a p99 of 854 and 933 ms. We have not separated the machine's overload from a
+fault of our own, so the rate that holds can sustain is not known.
