@@ -163,7 +163,7 @@ func (e *evidence) readEntries(entriesPath, historyPath string) error {
 	}
 	var transfers []int
 	err := readCSV(entriesPath, 15, func(row []string) error {
-		t := transfer{row[4], row[5], row[6], row[7], terms{
+		t := transfer{cmp.Or(row[4], "0"), row[5], row[6], row[7], terms{
 			Kind: row[3], Hold: number(row[9]), HoldUntil: row[10], Deadline: row[11],
 			Linked: row[12] != "", Returns: number(row[13]), Reference: row[14],
 		}}
@@ -172,7 +172,7 @@ func (e *evidence) readEntries(entriesPath, historyPath string) error {
 		case "transfer":
 			t.Kind, transfers = "", append(transfers, len(e.history))
 		case "accept", "refuse", "lapse":
-			t.Key, t.From, t.To, t.Amount, t.HoldUntil = cmp.Or(t.Key, "0"), "", "", "", ""
+			t.From, t.To, t.Amount, t.HoldUntil = "", "", "", ""
 		case "attest":
 			t.Amount = ""
 		}
