@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -290,7 +291,7 @@ type receipt struct {
 // verifyReceipts gives `tidewater verify` receipts from all through the record, and forgeries of some.
 func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, ops []*op) error {
 	var lines []int
-	shapes := map[string]int{} // the first line with each kind of receipt
+	shapes := map[string]int{} // the line with the shortest receipt of each kind; a long one has thousands of values
 	for i, o := range ops {
 		var r receipt
 		if json.Unmarshal(o.Receipt, &r) != nil {
@@ -301,7 +302,9 @@ func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, o
 		if bytes.Contains(o.Receipt, []byte(`"hailed"`)) {
 			shape = "hailed"
 		}
-		shapes[shape] = cmp.Or(shapes[shape], i+1)
+		if line := shapes[shape]; line == 0 || len(o.Receipt) < len(ops[line-1].Receipt) {
+			shapes[shape] = i + 1
+		}
 	}
 	var texts [][]byte
 	give := func(line int, forged string, text []byte) {
@@ -321,7 +324,8 @@ func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, o
 	}
 	// One receipt of each kind has every value changed in turn. It is also given with none changed, under the empty
 	// path, or else a forgery might be refused only for how it was written out.
-	for _, line := range shapes {
+	// The record's first receipt is among them, since the shortest may have paths without siblings.
+	for _, line := range append(slices.Collect(maps.Values(shapes)), lines[:min(1, len(lines))]...) {
 		altered, err := alterations(ops[line-1].Receipt)
 		if err != nil {
 			return err
