@@ -97,17 +97,30 @@ func (g *gateway) page(ctx context.Context, p period, limit int) (api.Statement,
 		line := &page.Lines[i]
 		shown := api.Line{Event: eventOf(&line.Event), Change: line.Change, Balance: line.Balance}
 		if line.EndsHold() && shown.Reference == "" {
-			hold, found, err := g.history.Event(line.Hold.Position)
+			shown.Reference, err = g.referenceOf(ctx, line.Hold.Position)
 			if err != nil {
 				return api.Statement{}, err
-			}
-			if found {
-				shown.Reference = hold.Reference
 			}
 		}
 		statement.Lines = append(statement.Lines, shown)
 	}
 	return statement, nil
+}
+
+// referenceOf returns a hold's reference. A hold can outlast the horizon, and then only its receipt still has that.
+func (g *gateway) referenceOf(ctx context.Context, hold uint64) (string, error) {
+	event, found, err := g.history.Event(hold)
+	if err != nil {
+		return "", err
+	}
+	if found {
+		return event.Reference, nil
+	}
+	receipt, err := g.client.ReceiptAt(ctx, hold)
+	if err != nil {
+		return "", err
+	}
+	return receipt.Entry.Reference, nil
 }
 
 func (g *gateway) statement(ctx context.Context, in *StatementQuery) (*answer[api.Statement], error) {
