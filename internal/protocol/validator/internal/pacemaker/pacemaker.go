@@ -41,6 +41,7 @@ type Pacemaker struct {
 	lag       time.Duration // by which this validator has lately missed its own deadlines
 	steppedAt time.Time
 	setbacks  int // calmSeals for each recent height that needed another leader
+	backoff   int // how many times they double the timeouts
 	doublings int // of the grace
 }
 
@@ -146,7 +147,7 @@ func (p *Pacemaker) Sealed(s *env.Summary) {
 	p.ahead = max(p.ahead, min(time.Unix(0, s.Block.Header.Time).Sub(p.env.Now), p.usual.Skew))
 	if 2*s.Block.Header.Stalled.Count() <= int(p.env.Params.Committees) {
 		p.doublings = max(p.doublings-1, 0)
-	} else if s.LeftOut != 0 {
+	} else if s.LeftOut != 0 && s.Block.Seal.View == 0 { // a second try leaves out even what was in time
 		p.doublings = min(p.doublings+1, bits.Len(maxStretch)-1)
 	}
 }
@@ -155,8 +156,11 @@ func (p *Pacemaker) Sealed(s *env.Summary) {
 // their leaders would not help: it voids batches that everyone has paid to receive, and so deepens the overload.
 // Such a validator stretches its timeouts instead. Only its own clock is the evidence.
 
-// BeginStep takes in the deadline that the last step set, and returns the timing for this one.
-func (p *Pacemaker) BeginStep(deadline time.Time) env.Timing {
+// BeginStep takes in the deadline that the last step set, and how many leaders have failed at the open height. It
+// returns the timing for this step.
+func (p *Pacemaker) BeginStep(deadline time.Time, failures int) env.Timing {
+	// PBFT doubles the timeouts for those failures. The two backoffs have one cause, so only the larger counts.
+	p.backoff = max(max(p.setbacks-1, 0)/calmSeals-max(failures-1, 0), 0)
 	now, harmless := p.env.Now, p.usual.Grace/2
 	if !p.steppedAt.IsZero() {
 		forgotten := min(float64(now.Sub(p.steppedAt))/float64(lagMemory*p.usual.Grace), 1)
@@ -178,7 +182,7 @@ func (p *Pacemaker) BeginStep(deadline time.Time) env.Timing {
 // Lag does not show every cause of slowness, such as a disk's, or that of the peers that a quorum needs. So the time
 // also doubles with each height after the first that needs another leader. PBFT's own backoff ends with its height.
 func (p *Pacemaker) Stretched(d time.Duration) time.Duration {
-	return max(d<<(max(p.setbacks-1, 0)/calmSeals), time.Duration(float64(d)*float64(p.lag)/float64(p.usual.Grace/2)))
+	return max(d<<p.backoff, time.Duration(float64(d)*float64(p.lag)/float64(p.usual.Grace/2)))
 }
 
 // Usual returns the timing as it was configured.
