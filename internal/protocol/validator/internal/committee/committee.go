@@ -284,7 +284,8 @@ func (m *Member) showCertificate(round uint64, sealLeader ledger.ValidatorID) {
 	}
 	if held := m.parts.Slots.Get(round, m.number); held.Wants(certificate.View) {
 		m.parts.Slots.Certify(certificate)
-		if pace := m.parts.Pace; m.env.Now.After(env.Latest(pace.Due(round), m.viewSince).Add(pace.Grace())) {
+		pace := m.parts.Pace
+		if m.env.Now.After(env.Latest(pace.Due(round), m.viewSince).Add(pace.Grace())) && !pace.Unsettled() {
 			m.env.Event("slot_late", "round %d", round)
 			m.strike()
 		}
@@ -394,9 +395,9 @@ func (m *Member) judge(s *env.Summary) {
 			if slot.View > m.view { // this member has missed a view change
 				m.env.Send(m.replica.Leader(slot.View), &wire.Behind{Instance: m.Instance()})
 			}
-		case s.Before.Stalled().Has(m.number) && m.replica.Highest(slot.Round) != nil:
-			// The leader has done its part, and every member has shown the certificate. A change of view would only spoil
-			// the slots that are prepared already, and with them the header that names them.
+		case (s.Before.Stalled().Has(m.number) || m.parts.Pace.Unsettled()) && m.replica.Highest(slot.Round) != nil:
+			// The leader has done its part, and either every member has shown the certificate or the fleet is in trouble.
+			// A change of view would only spoil the slots that are prepared already, and the header that names them.
 		case m.parts.Pace.Due(slot.Round).After(m.viewSince.Add(m.replica.Patience(m.env.Timing.Grace / 2))):
 			m.env.Event("slot_fenced", "round %d", slot.Round)
 			failed = true

@@ -38,11 +38,12 @@ type Pacemaker struct {
 	// certifying is the same for certificates. Only the seal's leader sees them.
 	certifying median
 
-	lag       time.Duration // by which this validator has lately missed its own deadlines
-	steppedAt time.Time
-	setbacks  int // calmSeals for each recent height that needed another leader
-	backoff   int // how many times they double the timeouts
-	doublings int // of the grace
+	lag            time.Duration // by which this validator has lately missed its own deadlines
+	steppedAt      time.Time
+	setbacks       int    // calmSeals for each recent height that needed another leader
+	unsettledUntil uint64 // a round
+	backoff        int    // how many times they double the timeouts
+	doublings      int    // of the grace
 }
 
 // median follows the median of some durations in small steps, so that a minority of false ones moves it little.
@@ -139,6 +140,9 @@ func (p *Pacemaker) LongGrace() time.Duration { return p.Grace() + p.env.Timing.
 // It also doubles the grace while most committees are being fenced, since then it is the grace that is wrong.
 // It also counts the heights that needed another leader.
 func (p *Pacemaker) Sealed(s *env.Summary) {
+	if s.Block.Seal.View > 0 {
+		p.unsettledUntil = s.Block.Header.Round + p.env.Params.Window/2
+	}
 	if s.Block.Seal.View >= pbft.SealViews {
 		p.setbacks = min(p.setbacks+calmSeals, calmSeals*bits.Len(maxStretch))
 	} else {
@@ -187,3 +191,6 @@ func (p *Pacemaker) Stretched(d time.Duration) time.Duration {
 
 // Usual returns the timing as it was configured.
 func (p *Pacemaker) Usual() env.Timing { return p.usual }
+
+// Unsettled reports whether the seal has just had to change its view. A backlog follows, and makes every slot late.
+func (p *Pacemaker) Unsettled() bool { return p.env.Round() < p.unsettledUntil }

@@ -240,7 +240,7 @@ type caution struct {
 		failures int
 		failedAt uint64 // a round
 	}
-	spoiltAt uint64 // the last round that only a successor's second try could seal
+	spoiltAt uint64 // the last round of a height at which a second try failed
 }
 
 // maxFailures is more than an honest committee is likely to have in a row, by a change of view or a member that lags.
@@ -251,7 +251,7 @@ func (c *caution) maySalvage(round uint64, params ledger.Params) bool {
 	return c.spoiltAt == 0 || round > c.spoiltAt+2*params.Window
 }
 
-func (c *caution) observe(block *proof.Block) {
+func (c *caution) observe(block *proof.Block, secondTries int) {
 	retried := slices.ContainsFunc(block.Slots, func(slot proof.Filled) bool { return slot.State == proof.Withheld })
 	for i := range block.Slots {
 		switch record := &c.records[block.Slots[i].Committee]; {
@@ -262,7 +262,7 @@ func (c *caution) observe(block *proof.Block) {
 			record.failedAt = block.Header.Round
 		}
 	}
-	if retried && block.Seal.View >= pbft.SealViews {
+	if secondTries > 1 {
 		c.spoiltAt = block.Header.Round
 	}
 }
@@ -299,7 +299,8 @@ func (s *Sealer) retryIfWithheld() {
 		h.votes, h.votedAt = heard.Count(), s.env.Now
 	}
 	// The vote tree takes two of its timeouts to get round a bad aggregator.
-	quiet := heard.Count() >= fleet.Quorum() && s.env.Await(h.votedAt.Add(3*s.env.Timing.Aggregator))
+	// A committee that has changed its view casts no vote at all, so a few of those can leave the fleet short too.
+	quiet := 8*heard.Count() >= 7*fleet.Quorum() && s.env.Await(h.votedAt.Add(3*s.env.Timing.Aggregator))
 	late := s.env.Await(h.draftAt.Add(s.patience()*2/3)) && s.tree.AwaitStragglers()
 	if !quiet && !late {
 		return
@@ -317,7 +318,7 @@ func (s *Sealer) retryIfWithheld() {
 	}
 	h.abandoned = &abandoned{time: h.draft.Header.Time, round: h.draft.Header.Round}
 	state := proof.Withheld // a header may bench only one
-	salvage := h.view == 0 && s.caution.maySalvage(s.env.Round(), s.env.Params)
+	salvage := h.secondTries == 0 && s.caution.maySalvage(s.env.Round(), s.env.Params)
 	for _, closing := range h.draft.Closings {
 		switch {
 		case !closing.HasBatch(): // it is passed over, so that the block shows exactly who has not committed

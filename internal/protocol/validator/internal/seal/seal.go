@@ -80,6 +80,8 @@ type height struct {
 	number  uint64
 	since   time.Time // the seal before
 	replica *pbft.Replica
+	// secondTries is how many this validator has seen called.
+	secondTries int
 	// backlog is the most bytes of unsealed batches that this validator held when a view began or its draft came.
 	backlog int
 
@@ -182,7 +184,7 @@ func (s *Sealer) beginHeight(recovered *wal.Live) {
 func (s *Sealer) Sealed(summary *env.Summary, recovered *wal.Live) {
 	header, wasVoting := &summary.Block.Header, s.open.replica.Voting
 	s.conduct.judge(s.env, s.parts.Pace, summary, s.open)
-	s.caution.observe(summary.Block)
+	s.caution.observe(summary.Block, s.open.secondTries)
 	// A successor that has sealed its forerunner's header is alive, whether or not it spoke at the roll call.
 	s.rollCall.note(s.env, s.open.replica.Leader(summary.Block.Seal.View))
 	s.rejoiners = slices.DeleteFunc(s.rejoiners, func(r rejoiner) bool { return header.Proposer != s.env.Self || header.Hailed.Has(r.nonce) })
@@ -399,6 +401,7 @@ func (s *Sealer) noticeView() {
 			h.refuted, h.abandoned = false, nil
 			s.listeningSince = s.env.Now
 		}
+		h.secondTries += int(view % pbft.SealViews)
 		h.draft, h.shown, h.accepted = nil, nil, false
 		// Only one that was voted for can be needed again.
 		maps.DeleteFunc(h.candidates, func(_ canon.Hash, c *candidate) bool { return !c.saved })
