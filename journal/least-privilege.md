@@ -38,9 +38,13 @@ seconds in which some refuse and none accepts, the gateway answers `wrong_key` a
 
 ## Keys as they were spelt
 
-`007` came back as `7`, and a decimal above 2^64 as a UUID, which broke callers that match answers by text. A result now repeats
-the request's spelling. Events and receipts cannot, since the log keeps 128 bits and no spelling. The independent check had
-required the canonical spelling in results, and now requires the request's.
+`007` came back as `7`, and a decimal above 2^64 as a UUID, which broke callers that match answers by text. We first made `key` repeat
+the request's spelling, and changed the independent check to require that. It was a mistake: it broke the published rule that a
+key is printed as a decimal below 2^64 and as a UUID otherwise, and a result no longer matched its own event or receipt, since the
+log keeps 128 bits and no spelling. The check had been right, and having to change it should have warned us.
+
+`key` is canonical again, and the check requires it again. A result adds `key_as_given` only when the request's spelling differs,
+so a caller that writes keys the canonical way gets no extra bytes.
 
 ## The OpenAPI document
 

@@ -275,7 +275,7 @@ func (j *judge) judgeAnswer(o *op) {
 	case o.Kind == opSubmit:
 		j.check(ruleAnswers, o, len(o.Results) == len(o.Transfers), "%d results for %d transfers", len(o.Results), len(o.Transfers))
 		for i, r := range o.Results[:min(len(o.Results), len(o.Transfers))] {
-			j.judgeResult(o, o.Transfers[i], r)
+			j.judgeResult(o, o.Transfers[i].canonical(), r)
 		}
 	case o.Kind == opOpen:
 		j.judgeOpenings(o)
@@ -303,7 +303,6 @@ func (j *judge) judgeAnswer(o *op) {
 
 func (j *judge) judgeResult(o *op, t transfer, r result) {
 	j.check(ruleAnswers, o, r.Key == t.Key, "the result for key %s is %v", t.Key, r)
-	t = t.canonical()
 	e, logged := j.log.byName[name{o.Processor, t.Key}]
 	switch r.Status {
 	case "committed":

@@ -80,7 +80,6 @@ func correctStory() *story {
 	submit("pay back", payBack)
 	submit("long key", longKey)
 	s.named["long key"].Transfers[0].Key = "18446744073709551616"
-	s.named["long key"].Results[0].Key = "18446744073709551616"
 	add("conflict", op{Kind: opSubmit, Gateway: "a", Transfers: []transfer{{"1", "0:1", "1:1", "61", terms{}}}, Results: []result{{Key: "1", Status: "conflict"}}})
 	add("malformed", op{Kind: opMalformed, Gateway: "a", Transfers: []transfer{{"7", "0:1", "1:1", "0", terms{}}}, Status: 400, Code: "invalid_amount"})
 	add("lagging read", op{Kind: opBalances, Gateway: "b", Accounts: []string{"0:1"}, Position: 3, Balances: []balance{{"0:1", "40", 3, "0", false}}})

@@ -130,6 +130,8 @@ func testKeys(t *testing.T, n network, c, payee *api.Caller) {
 		{"key": "200", "from": "0:10", "to": "0:11", "amount": "100001"},
 		{"key": "201", "from": "0:9999", "to": "0:11", "amount": "9223372036854775807"}]}`
 	first := submit(t, c, "/v1/transfers", body)
+	respelt := first[1]
+	respelt.KeyAsGiven = "00000000-0000-0000-FFFF-FFFFFFFFFFFF"
 	var got []string
 	for _, r := range first {
 		got = append(got, fmt.Sprint(r.Key, " ", r.Status, " ", r.Outcome))
@@ -137,7 +139,7 @@ func testKeys(t *testing.T, n network, c, payee *api.Caller) {
 	if want := []string{
 		"0 committed posted", "18446744073709551615 committed posted", "18446744073709551615 committed posted", "18446744073709551615 conflict ",
 		"00000000-0000-0001-0000-000000000000 committed unknown_account", "200 committed insufficient_funds", "201 committed unknown_account",
-	}; !slices.Equal(got, want) || first[1] != first[2] || first[3].Position != 0 {
+	}; !slices.Equal(got, want) || first[2] != respelt || first[3].Position != 0 {
 		t.Fatalf("got %q in %+v", got, first)
 	}
 	pay(t, c, transfer(202, "0:12", "0:10", 500)) // key 200 could now succeed, but must not
@@ -164,12 +166,23 @@ func testKeys(t *testing.T, n network, c, payee *api.Caller) {
 }
 
 func testSpelling(t *testing.T, c *api.Caller) {
-	for _, key := range []string{"007", "18446744073709551617", "00000000-0000-0000-0000-0000000000AB"} {
+	for key, canonical := range map[string]string{
+		"007":                                  "7",
+		"18446744073709551614":                 "18446744073709551614",
+		"18446744073709551617":                 "00000000-0000-0001-0000-000000000001",
+		"00000000-0000-0000-0000-0000000000ab": "171",
+		"00000000-0000-0002-0000-0000000000AB": "00000000-0000-0002-0000-0000000000ab",
+		"00000000-0000-0003-0000-0000000000ab": "00000000-0000-0003-0000-0000000000ab",
+	} {
+		want := fmt.Sprintf(`{"key":%q,"key_as_given":%q,"status":"committed"`, canonical, key)
+		if key == canonical {
+			want = fmt.Sprintf(`{"key":%q,"status":"committed"`, key)
+		}
 		body := fmt.Sprintf(`{"transfers": [{"key": %q, "from": "0:50", "to": "0:51", "amount": "1"}]}`, key)
 		_, paid := send(t, c, "POST", "/v1/transfers?wait=2m", strings.NewReader(body))
 		_, found := send(t, c, "GET", "/v1/transfers/"+key, nil)
 		for _, answer := range []string{string(paid), string(found)} {
-			if !strings.Contains(answer, fmt.Sprintf(`{"key":%q,"status":"committed"`, key)) {
+			if !strings.Contains(answer, want) {
 				t.Errorf("key %s came back in %s", key, answer)
 			}
 		}

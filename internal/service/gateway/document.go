@@ -66,9 +66,6 @@ func apiConfig() huma.Config {
 		"token": {Type: "http", Scheme: "bearer", Description: "Make one with: tidewater token add."},
 	}
 	c.Components.Schemas = huma.NewMapRegistry(schemaPrefix, schemaName)
-	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[echoes](), reflect.TypeFor[api.Results]())
-	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[echo](), reflect.TypeFor[api.Result]())
-	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[lookupEcho](), reflect.TypeFor[api.Lookup]())
 	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[proof.Receipt](), reflect.TypeFor[api.Receipt]())
 	c.CreateHooks, c.DocsPath, c.SchemasPath = nil, "", "" // no links in answers, and no page that loads scripts from elsewhere
 	c.RejectUnknownQueryParameters = true                  // a misspelt min_position must not give a stale read

@@ -31,7 +31,7 @@ type form struct {
 // draft is an entry as a request gave it.
 type draft struct {
 	ledger.Entry
-	spelling string // of its key
+	keyAsGiven string // empty if the key was written the canonical way
 }
 
 type field struct {
@@ -63,9 +63,22 @@ var (
 
 // readKey takes a JSON number digit for digit, never through a float.
 func readKey(e *draft, t jsontext.Token) (p *api.Problem) {
-	e.spelling = t.String()
-	e.Key, p = parseKey(e.spelling)
+	text := t.String()
+	e.Key, p = parseKey(text)
+	e.keyAsGiven = unlessCanonical(text, e.Key)
 	return p
+}
+
+// unlessCanonical returns the text that a key was parsed from, or nothing if the key prints as that text.
+// It judges by the text's form, since printing every key of a request would cost an allocation each.
+func unlessCanonical(text string, key ledger.Key) string {
+	printsAsUUID := [8]byte(key[:8]) != [8]byte{}
+	isUUID := strings.Contains(text, "-")
+	isPadded := !isUUID && len(text) > 1 && text[0] == '0'
+	if isUUID != printsAsUUID || isPadded || strings.ContainsAny(text, "ABCDEF") {
+		return strings.Clone(text)
+	}
+	return ""
 }
 
 func parseKey(text string) (ledger.Key, *api.Problem) {

@@ -39,23 +39,18 @@ func (g *gateway) find(ctx context.Context, text string) (client.Result, error) 
 	return result, err
 }
 
-// lookupEcho is api.Lookup with its key spelt as the request had it.
-type lookupEcho struct {
-	Spelling string `json:"key"`
-	api.Lookup
-}
-
-func (g *gateway) lookUp(ctx context.Context, in *keyInput) (*answer[lookupEcho], error) {
+func (g *gateway) lookUp(ctx context.Context, in *keyInput) (*answer[api.Lookup], error) {
 	result, err := g.find(ctx, in.Key)
 	if err != nil {
 		return nil, err
 	}
 	entry, known := g.contents(ctx, result)
 	found := api.Lookup{Result: g.resultOf(entry.Kind, result)}
+	found.KeyAsGiven = unlessCanonical(in.Key, result.Key)
 	if known {
 		found.Transfer, found.Entry = showEntry(&entry)
 	}
-	return &answer[lookupEcho]{lookupEcho{in.Key, found}}, nil
+	return &answer[api.Lookup]{found}, nil
 }
 
 // contentsWait bounds how long a lookup waits for validators to say what a key names. Its result does not need them.

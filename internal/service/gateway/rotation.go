@@ -138,13 +138,16 @@ func (r *rotations) generate(key ledger.Key) (*keys.Private, error) {
 	return next.Private(), durable.Rename(draft, r.path(nextSuffix, key))
 }
 
-func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[echo], error) {
+func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], error) {
 	request, p := receive(g, in, readOnlyKey)
 	if p != nil {
 		return nil, p
 	}
 	key := request.Key
-	reply := func(result api.Result) *answer[echo] { return &answer[echo]{echo{request.spelling, result}} }
+	reply := func(result api.Result) *answer[api.Result] {
+		result.KeyAsGiven = request.keyAsGiven
+		return &answer[api.Result]{result}
+	}
 	if err := g.checkDate(key); err != nil { // before a file is made for it
 		return nil, err
 	}

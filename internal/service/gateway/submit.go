@@ -51,20 +51,9 @@ func receive[T any](g *gateway, in *upload, parse func(io.Reader) (T, *api.Probl
 	return parse(http.MaxBytesReader(nil, r.Body, api.MaxBody))
 }
 
-// echo is a result whose key is spelt as the request had it, so that a caller can match the two as text.
-type echo struct {
-	Spelling   string `json:"key"`
-	api.Result        // whose own key the field above hides
-}
-
-// echoes is api.Results with such keys.
-type echoes struct {
-	Results []echo `json:"results"`
-}
-
 // submitter returns the handler that takes a form.
-func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[echoes], error) {
-	return func(ctx context.Context, in *upload) (*answer[echoes], error) {
+func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[api.Results], error) {
+	return func(ctx context.Context, in *upload) (*answer[api.Results], error) {
 		drafts, p := receive(g, in, func(body io.Reader) ([]draft, *api.Problem) {
 			return f.read(body, in.request.ContentLength)
 		})
@@ -82,11 +71,12 @@ func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[ech
 		if err != nil {
 			return nil, err
 		}
-		out := make([]echo, len(results))
+		out := make([]api.Result, len(results))
 		for i, result := range results {
-			out[i] = echo{drafts[i].spelling, g.resultOf(f.kind, result)}
+			out[i] = g.resultOf(f.kind, result)
+			out[i].KeyAsGiven = drafts[i].keyAsGiven
 		}
-		return &answer[echoes]{echoes{out}}, nil
+		return &answer[api.Results]{api.Results{Results: out}}, nil
 	}
 }
 

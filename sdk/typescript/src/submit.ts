@@ -3,6 +3,7 @@
 import { InDoubt } from "./errors.js";
 import { Failure, type Request, type Transport } from "./transport.js";
 import type { Result } from "./types.js";
+import { normalKey } from "./verify/text.js";
 
 /** An answer that sending the entry again would not improve. */
 export type FinalResult =
@@ -18,7 +19,7 @@ export async function submit(
   signal: AbortSignal,
 ): Promise<FinalResult[]> {
   signal.throwIfAborted();
-  let results: Result[] = keys.map((key) => ({ key, status: "pending" }));
+  let results: Result[] = keys.map(pendingResult);
   // A refusal speaks only for its own attempt. Once an earlier one may have arrived, the caller must not be told
   // that nothing was submitted.
   let maybeSubmitted = false;
@@ -45,10 +46,17 @@ export async function submit(
   }
 }
 
-/** A gateway echoes each key as it was spelt. An answer that does not is worth no more than a lost one. */
+/** What a gateway would answer for a key that has not committed yet. */
+function pendingResult(given: string): Result {
+  const key = normalKey(given);
+  return key === given ? { key, status: "pending" } : { key, key_as_given: given, status: "pending" };
+}
+
+/** An answer that is not for these keys, in this order, is worth no more than a lost one. */
 function readResults(body: string, keys: string[]): Result[] {
   const results: Result[] = JSON.parse(body).results;
-  const answers = (key: string, i: number) => results[i]?.key === key && statuses.includes(results[i].status);
+  const answers = (key: string, i: number) =>
+    results[i]?.key === normalKey(key) && statuses.includes(results[i].status);
   if (results.length !== keys.length || !keys.every(answers)) {
     throw new Error("the answer does not match the request");
   }

@@ -79,6 +79,9 @@ describe("a live network", { timeout: 300_000 }, () => {
 
     assert.equal((await payer.pay({ ...paid, amount: "251" })).status, "conflict");
     assert.equal((await payer.lookUp(paid.key))?.transfer?.amount, "250");
+
+    const [respelt] = await payer.transfer([{ ...paid, key: "0099", amount: "1000000000" }]);
+    assert.deepEqual([respelt?.key, respelt?.key_as_given], ["99", "0099"]);
     assert.equal(await payer.lookUp(newKey()), undefined);
     assert.equal((await payer.balance("0:1")).balance, "99750");
     await assert.rejects(payer.pay(transfer("1:1", "0:1", 1)), { name: "Refusal", code: "foreign_account" });

@@ -141,13 +141,14 @@ type Results struct {
 
 // Result is what became of one key.
 type Result struct {
-	Key       ledger.Key      `json:"key" doc:"As the request spelt it, in a string."`
-	Status    Status          `json:"status" enum:"committed,pending,conflict,forgotten" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, or that another key of its chain is taken, and that these were not submitted. forgotten comes only from a gateway with a horizon: the key is too old to tell, and was not submitted."`
-	Position  uint64          `json:"position,omitzero" doc:"Its place in the log, if committed."`
-	Outcome   string          `json:"outcome,omitzero" doc:"If committed. Only posted, held and released changed anything, but all are final."`
-	Time      time.Time       `json:"time,omitzero" doc:"If committed, when it was executed, by the log's clock."`
-	Account   *ledger.Account `json:"account,omitzero" doc:"The new account, for a posted opening."`
-	PublicKey *keys.Public    `json:"public_key,omitzero" doc:"The new long-term key, for a posted rotation."`
+	Key        ledger.Key      `json:"key" doc:"A decimal below 2^64, and a UUID otherwise, however the request wrote it."`
+	KeyAsGiven string          `json:"key_as_given,omitzero" doc:"The key as the request wrote it, only if that differs from key."`
+	Status     Status          `json:"status" enum:"committed,pending,conflict,forgotten" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, or that another key of its chain is taken, and that these were not submitted. forgotten comes only from a gateway with a horizon: the key is too old to tell, and was not submitted."`
+	Position   uint64          `json:"position,omitzero" doc:"Its place in the log, if committed."`
+	Outcome    string          `json:"outcome,omitzero" doc:"If committed. Only posted, held and released changed anything, but all are final."`
+	Time       time.Time       `json:"time,omitzero" doc:"If committed, when it was executed, by the log's clock."`
+	Account    *ledger.Account `json:"account,omitzero" doc:"The new account, for a posted opening."`
+	PublicKey  *keys.Public    `json:"public_key,omitzero" doc:"The new long-term key, for a posted rotation."`
 }
 
 // Lookup is a result with the entry that its key names. That is left out while the key is pending, and in the rare
