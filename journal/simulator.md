@@ -1,12 +1,14 @@
 # The simulator
 
 **Problem.** The protocol had been checked on paper only. A fault test on real processes takes many seconds, tries one
-schedule, and cannot be run again the same way. `internal/sim` runs the production validator, replica and writer in one
+schedule, and cannot be run again the same way. `internal/lab/sim` runs the production validator, replica and writer in one
 goroutine, on simulated links, clocks and disks, from one seed.
 
     go run ./cmd/tidewater-sim --seeds 100000                           a sweep; each seed draws its scenario
     go run ./cmd/tidewater-sim --scenario twins --seed 7 --trace        one run (--messages for every message)
-    go test -tags long -run PlantedBugs -v ./internal/sim               shows that it can fail
+    go test -tags long -run PlantedBugs -v ./internal/lab/sim           shows that it can fail
+
+The sections up to [Shards](#shards) tell of the first consensus core. [The second core](#the-second-core) has the present state.
 
 ## Choices
 
@@ -19,7 +21,7 @@ harm; the rule caught it in the eighth seed. The referee has its own quorum arit
 written from nothing, which would know too little of the protocol to get far. A wrapper holds the keys and changes what goes in
 and out. A coalition overhears all votes, adds its own, and shows the certificates to whom it likes.
 
-**Bugs are planted with `go build -overlay`**, from diffs in `internal/sim/testdata/planted`. The price is that a diff goes
+**Bugs are planted with `go build -overlay`**, from diffs in `internal/lab/sim/testdata/planted`. The price is that a diff goes
 stale when its line changes; the test then says so.
 
 **Speed.** Messages go by pointer and votes use a linear model of BLS, except in one run in twenty (encoded) and one in
@@ -188,3 +190,72 @@ At 451f2f5 and again at 2622ec0, with shards and fillers, `go run ./cmd/tidewate
 ([the report](../results/checks/simulator-2622ec0.txt) lists the rare branches). Two seeds each of `full` and `full-dead` (32 × 30) were clean at d634520. There are now 32 planted bugs.
 
 At 5b80667, with staggering, the same 102,000 seeds were clean, and so were two seeds each of `full` and `full-dead` ([the report](../results/checks/simulator-5b80667.txt)).
+
+## The second core
+
+**Problem.** The core was rewritten: a timetable of 50 ms rounds, waves, a committee's commit carried by its vote on the header, second
+tries. The referee knew none of those rules, no liar attacked them, and no mixed seed had had more than ten committees.
+
+**What changed.** Faults and clients keep their pace in *beats* of 200 ms, so every scenario is as long and as harsh as it was.
+
+- The referee does its own arithmetic for the timetable and for each committee's quorum in an endorsement. It takes a member's vote on a
+  header as that member's commit, which must be durable, and must have a quorum's prepares behind it. A voter must hold the whole block on
+  disk, and the header's time must be near its clock. Each validator's own invariants are checked after every step.
+- Liars that lead the seal get a state of their own, on which they execute any header that they like. A lie is then the only thing
+  wrong with it. Editing a header without executing it would have tested only that a wrong hash is refused.
+- Over a tenth of mixed seeds have 24 or 32 committees of four, on shared computers. Committees of 30 would cost about fifty times as much.
+- The bound is now in elapsed time, since the timetable never slips. That counts stalls, which sealed rounds did not.
+
+### What it found
+
+No seed forked the log, or gave a wrong answer. All of these cost progress.
+
+| Seed | What happened | Now |
+|---|---|---|
+| network 102 | After a storm the grace had doubled. Each new leader of the seal waited that long for certificates, and its voters did not, so no round was ever closed again. | It waits one plain grace. |
+| amendments 3695 | A stall skipped a whole epoch. The next header then ended before the sealed round, and its own leader stopped. | It cannot go backwards. |
+| spoilers 2277 | A leader said that every bundle was late. Its writer believed that for ever, and never told the committee. | The fourth time counts as a failure. |
+| network 1992 | A committee was split between two views, and waited 17 s for one that never began. | A stale leader is told the view, and the grace is not doubled twice. |
+| split-brain 1504 | A liar showed a leader the certificate that it was collecting. It stopped collecting, and announced nothing. | It announces that too. |
+| many-committees 4475 | A header benches one committee, and never the last of a lane. With one lane withholding its commits, under a tenth of the *other* lanes' slots were sealed. | Leaders leave out a committee that has failed three second tries in a row: three quarters are sealed. |
+| network 2581 | Voters waited out a doubled timeout for a header that was too old to vote for. | They complain at once. |
+| stuffers 219 | With epochs of 0.8 s, a censor was deposed and seated again for ever, and its successor never had the nonce. | Members pass the nonce on. |
+| the test of a backlog | Every new leader began with the largest batch allowed, and was fenced. | Batches grow a little past what has been ordered. |
+| two transcripts | In a quiet network a leader that passed one slot early slept through the next. And a benched committee's batch made voters expect a seal that their leader did not owe. | Both are mended. No seed had failed for either: I saw them by reading. |
+
+**Wrong guesses.** I first blamed the stop in `amendments 3695` on a second try that was dated before the header that it replaced. That
+can happen, by reading, and is mended, but the seeds passed only because their timing had moved. A hunt for a planted bug met the stop again.
+My first bound compared plans by pointer, took every block for a new epoch, and allowed 29 minutes; a p99 of two minutes gave that away.
+
+My first cure for withheld commits left out every stalled committee after two second tries, and that fed a loop. A fence made members
+depose a leader that was working. Its prepared slots could then not be committed, which cost a second try, which made more fences. The
+scenario `no-slack` shows this: f of every committee are dead or withhold, and a storm passes. Over its first 240 seeds:
+
+| | Longest wait of a bundle after the storm: mean, p90, most | Fences | Members entering a view |
+|---|---|---|---|
+| Leaving out all that were fenced in recent second tries | 912 ms, 2.1 s, 4.2 s | 11,097 | 12,522 |
+| **Only those that failed three; no strike for a stalled committee's certified slot** | 766 ms, 1.5 s, 3.3 s | 6,464 | 8,506 |
+| The same, with the second try at 4/5 of the voters' patience and not 2/3 (not taken) | 711 ms, 1.4 s, 2.4 s | 6,092 | 8,548 |
+
+One check was wrong (`forkers 4141`). A vote on a header waits until it is asked for, so a member's report can overtake the commit that the
+vote carries. That is safe if the report lists the commit's certificate, and the referee now allows exactly that.
+
+### A cartel that adapts
+
+In `cartel`, `nine-operators` and `full-nine-operators`, the f operators who come first in the seal's order read the log and every batch, and
+forge nothing. The order is fixed, so they cannot frame their way back to the lead. They still found three ways to keep it:
+
+1. They fenced idle slots, which no voter counts, until every committee had changed its view. Voters count only batches of the view that the log
+   shows, so the cartel then left everything out, unblamed, for its whole epoch. Members now show such certificates down their columns.
+2. They benched idle committees for nothing, until a lane had one, which counts as only one wrong. Only a second try may bench now.
+3. They sealed each height before the complaints of it were counted. A voter that sees that happen stops voting for the leader.
+
+`--scenario nine-operators --seeds 8` has 8 × 30 validators and 60 operators. Its longest wait was 8.0 s, against a bound of 46.6 s. The
+honest client's p99 in those runs was 9.9 s, counting the start: **nine lying leaders in a row cost seconds, not milliseconds.**
+
+### Results
+
+RESULTS
+
+**Still failing:** `many-committees 8166`. Exactly a third of 97 validators are silent, and an epoch lasts 0.8 s. A height then takes longer than
+an epoch, nearly every header skips one, and a bundle is not sealed in 90 s. Nothing went wrong, but epochs must be much longer than a change of view.
