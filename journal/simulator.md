@@ -255,7 +255,21 @@ honest client's p99 in those runs was 9.9 s, counting the start: **nine lying le
 
 ### Results
 
-RESULTS
+At 2e59082, on a crowded machine:
 
-**Still failing:** `many-committees 8166`. Exactly a third of 97 validators are silent, and an epoch lasts 0.8 s. A height then takes longer than
-an epoch, nearly every header skips one, and a bundle is not sealed in 90 s. Nothing went wrong, but epochs must be much longer than a change of view.
+| `go run ./cmd/tidewater-sim` | Simulated | Failed | Wait p50, p99 |
+|---|---|---|---|
+| `--seed 20001 --seeds 10000` | 33.7 h, 357,000 blocks, 174 million messages | **4**, below | healthy seeds: 167, 271 ms |
+| `--scenario full-healthy` (32 × 30) | 10 s | 0 | 211, 297 ms |
+| `--scenario full-dead` | 11 s | 0 | 233 ms, 1.1 s |
+| `--scenario full` | 11 s | 0 | 284 ms, 1.6 s |
+| `--scenario full-nine-operators` | 13 s; the victim's bundle waited 7.0 s | 0 | 246, 832 ms |
+
+Each of the last four is one seed. The closest to the censorship bound was 5.79 of 5.8 s (`network 29850`), so the bound has no
+slack for a committee of four. All 65 planted bugs have been caught, all but two within 600 seeds. Among them are a false signature on a known
+statement, a check of only the first eleven committees, and rejoining on another's nonce, which no seed of the first simulator caught.
+
+**Still failing:** `many-committees` 8166, 20555, 25476, 26642 and 28653, about one mixed seed in 2,500. All have epochs of 0.8 s, and in the three
+that I traced a third of the fleet lies. A height then takes longer than an epoch, most headers skip one, and some transfer is not answered in 90 s.
+No answer is wrong. Letting members keep an overdue bundle across epochs cured two of three, and was not taken. **Epochs must be much longer
+than a change of view**; the usual one is a minute. Even with epochs of 6 s, one run took 93 s to recover (`many-committees 28054`).

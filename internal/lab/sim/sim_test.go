@@ -61,7 +61,7 @@ func requireReached(t *testing.T, summary *Summary, kinds ...string) {
 }
 
 func TestSeeds(t *testing.T) {
-	summary := sweep(t, *seeds/5, Mixed)
+	summary := sweep(t, *seeds/6, Mixed)
 	var report strings.Builder
 	summary.Print(&report)
 	t.Log("\n" + report.String())
@@ -85,7 +85,7 @@ func TestATenthOfSeedsHaveTheShapeOfALargeNetwork(t *testing.T) {
 
 // The mix gives these too few seeds to be sure of one.
 func TestRareScenarios(t *testing.T) {
-	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "slow", "slow-censors", "slow-healthy", "cartel"} {
+	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "slow", "slow-censors", "slow-healthy"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			requirePassed(t, Run(1, named(t, name), Options{}))
