@@ -61,6 +61,7 @@ type evidence struct {
 	openings      []opening
 	roundBound    int
 	committeeSize int
+	mayOpen       int // how many accounts with full profiles a processor's quota allows
 	oneSeat       map[int]int
 	audits        []audit
 	verdicts      []verdict
@@ -138,6 +139,7 @@ func readEvidence(ctx context.Context, o *options, n *network, ops []*op) (*evid
 	dir := filepath.Join(o.out, "audits")
 	e := &evidence{openings: n.genesis.Processors, roundBound: n.genesis.roundBound(), balances: map[string]string{}}
 	e.committeeSize, e.oneSeat = n.genesis.Params.CommitteeSize, n.genesis.oneSeat()
+	e.mayOpen = min(n.genesis.Quota.NewAccounts, n.genesis.Quota.ProfileBytes/len(profileOf("")))
 	if err := readJSON(filepath.Join(dir, "audits.json"), &e.audits); err != nil {
 		return nil, err
 	}

@@ -183,6 +183,12 @@ func (j *judge) judgeOpenings(o *op) {
 		if r == (result{Key: key, Status: "pending"}) {
 			continue
 		}
+		if r.Outcome == "over_quota" {
+			e := j.log.byName[name{o.Processor, key}]
+			want := result{Key: key, Status: "committed", Position: e.Position, Outcome: e.Outcome, Time: e.Time}
+			j.check(ruleOpened, o, e.Kind == "open" && r == want, "key %s got %v, but the log has %v", key, r, e)
+			continue
+		}
 		a := j.opened[name{o.Processor, key}]
 		logged := r == result{key, "committed", a.position, "posted", a.account, j.log.byPosition[a.position].Time} && a.profile == sha256.Sum256([]byte(profileOf(key)))
 		j.check(ruleOpened, o, logged, "key %s got %v, but the log has %s at %d, with the profile %x", key, r, a.account, a.position, a.profile)

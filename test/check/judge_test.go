@@ -235,10 +235,11 @@ var doctorings = map[string]map[string]func(*story){
 		"positions without a bundle": func(s *story) { s.slots = s.slots[:2] },
 	},
 	ruleOpened: {
-		"another account":  func(s *story) { s.named["open"].Results[0].Account = "0:4" },
-		"another profile":  func(s *story) { s.slots[2].bundles[1].opened[0].profile[0]++ },
-		"lost":             func(s *story) { s.slots[2].bundles[1].opened = nil },
-		"an index skipped": func(s *story) { s.slots[2].bundles[1].opened[1].account = "0:5" },
+		"falsely over quota": func(s *story) { s.named["open"].Results[0].Outcome = "over_quota" },
+		"another account":    func(s *story) { s.named["open"].Results[0].Account = "0:4" },
+		"another profile":    func(s *story) { s.slots[2].bundles[1].opened[0].profile[0]++ },
+		"lost":               func(s *story) { s.slots[2].bundles[1].opened = nil },
+		"an index skipped":   func(s *story) { s.slots[2].bundles[1].opened[1].account = "0:5" },
 	},
 	ruleShards: {
 		"only small batches":    func(s *story) { s.slots[2].size = largeBatch },
@@ -278,6 +279,19 @@ func TestRecordWithoutReadsDoesNotPass(t *testing.T) {
 	s.named["lagging read"].Status, s.named["held read"].Status = 0, 0
 	if j := judgeRecord(s.ops, s.evidence); len(j.violations) > 0 || j.report(io.Discard) {
 		t.Errorf("it passed, or had violations: %v", j.violations)
+	}
+}
+
+func TestOpeningsAreHeldToTheQuota(t *testing.T) {
+	for mayOpen, wrong := range []int{1, 0, 1} {
+		s := correctStory()
+		s.mayOpen = mayOpen
+		s.history = slices.Insert(s.history, 4,
+			entry{transfer: transfer{Key: "8", terms: terms{Kind: "open"}}, Position: 6, Outcome: "posted"},
+			entry{transfer: transfer{Key: "9", terms: terms{Kind: "open"}}, Position: 7, Outcome: "over_quota"})
+		if found := judgeRecord(s.ops, s.evidence).violations[ruleReplay]; len(found) != wrong {
+			t.Errorf("with room for %d, the violations are %v", mayOpen, found)
+		}
 	}
 }
 

@@ -31,6 +31,10 @@ type genesis struct {
 		Window        int           `json:"window"`
 		Round         time.Duration `json:"round_ns"`
 	} `json:"params"`
+	Quota struct {
+		NewAccounts  int `json:"new_accounts"`
+		ProfileBytes int `json:"profile_bytes"`
+	} `json:"quota"`
 	Validators []struct {
 		Operator int    `json:"operator"`
 		Address  string `json:"address"`

@@ -39,6 +39,7 @@ type replay struct {
 	holds      map[uint64]entry   // the open ones
 	ended      map[uint64]entry   // holds, by the position that ended each
 	openedAt   map[string]uint64  // where each new account was opened
+	room       map[int]int        // how many more each processor may open
 	position   uint64             // how far it has come
 	now        int64              // the time of the block that it is in
 }
@@ -47,7 +48,10 @@ func (j *judge) replayHistory() {
 	r := &replay{
 		openings: j.openings, openedAt: j.openedAt, byName: map[name]entry{}, byPosition: map[uint64]entry{},
 		statements: map[string][]entry{}, events: map[int][]entry{}, states: map[string][]funds{},
-		holds: map[uint64]entry{}, ended: map[uint64]entry{},
+		holds: map[uint64]entry{}, ended: map[uint64]entry{}, room: map[int]int{},
+	}
+	for processor := range j.openings {
+		r.room[processor] = j.mayOpen
 	}
 	j.log = r
 	j.indexHistory()
@@ -207,6 +211,8 @@ func (r *replay) rejections(e entry, moved map[string]int64) (outcomes []string)
 	case "accept", "refuse":
 		hold, open := r.holds[e.Hold]
 		reject("unknown_hold", !open || processorOf(hold.To) != e.processor || r.now >= instant(hold.HoldUntil))
+	case "open":
+		reject("over_quota", r.room[e.processor] == 0)
 	case "freeze", "unfreeze", "attest":
 		reject("unknown_account", !payerExists)
 	}
@@ -239,6 +245,9 @@ func (r *replay) apply(e entry) {
 		state, _ := r.funds(e.From)
 		state.frozen, state.position = e.Kind == "freeze", e.Position
 		r.states[e.From] = append(r.states[e.From], state)
+		return
+	case e.Kind == "open":
+		r.room[e.processor]--
 		return
 	case e.Hold != 0:
 		delete(r.holds, e.Hold)
