@@ -201,6 +201,9 @@ func (v *Validator) onService(from ledger.ValidatorID, m wire.Message) error {
 		}
 	case *wire.Presence:
 		v.peers.OnPresence(from, m.Current)
+		if m.Asks {
+			v.env.Send(from, &wire.Presence{Current: v.rejoiner.Current()})
+		}
 	case *wire.Alive:
 		v.sealer.OnAlive(from, m)
 	case *wire.Status:

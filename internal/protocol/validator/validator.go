@@ -18,6 +18,7 @@ package validator
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -58,8 +59,9 @@ type Validator struct {
 	early      early.Queue
 	triedAt    present // when the early messages were last tried
 	neighbours neighbours
-	ahead      *proof.Sealed // for the next Effects
-	yielded    bool          // the last Step put off its heavy work
+	connected  []ledger.ValidatorID // the last neighbours
+	ahead      *proof.Sealed        // for the next Effects
+	yielded    bool                 // the last Step put off its heavy work
 }
 
 // New starts a validator on a state, which it takes over, and on what its write-ahead log held.
@@ -120,7 +122,11 @@ func (v *Validator) Step(now time.Time) (effects Effects, deadline time.Time) {
 	if v.present() != v.triedAt {
 		e.Wake(now)
 	}
+	v.peers.Probe(v.connected, v.spreader.Fetching())
 	neighbours := v.reviewNeighbours()
+	if neighbours != nil {
+		v.connected = slices.Clone(neighbours)
+	}
 
 	effects = e.TakeEffects()
 	effects.Neighbours, effects.Ahead, v.ahead = neighbours, v.ahead, nil

@@ -103,11 +103,14 @@ type Alive struct{ Successor ledger.ValidatorID }
 func (m *Alive) Code(c *canon.Codec) { canon.U16(c, &m.Successor) }
 
 // Presence says whether its sender has caught up since it started. It opens every connection between validators, and is
-// sent again when that changes.
-type Presence struct{ Current bool }
+// sent again when that changes, or in answer to one that Asks.
+type Presence struct{ Current, Asks bool }
 
 // Code implements canon.Value.
-func (m *Presence) Code(c *canon.Codec) { canon.Bool(c, &m.Current) }
+func (m *Presence) Code(c *canon.Codec) {
+	canon.Bool(c, &m.Current)
+	canon.Bool(c, &m.Asks)
+}
 
 // RejoinRequest asks the seal's leader to put a rejoining validator's nonce in a header.
 type RejoinRequest struct{ Nonce ledger.Nonce }

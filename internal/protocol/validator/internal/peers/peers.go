@@ -35,9 +35,12 @@ type Peers struct {
 	refill  time.Time
 	changes uint64
 
-	away      map[ledger.ValidatorID]bool // it is catching up, or has not said otherwise since its connection broke
+	away      map[ledger.ValidatorID]bool // it is catching up or silent, or has not spoken since its connection broke
 	current   bool                        // what this validator has said of itself
 	ungreeted []ledger.ValidatorID        // those that have yet to be told
+
+	probed   []ledger.ValidatorID // those that have yet to answer the last probe
+	probedAt time.Time
 }
 
 // New starts with no opinion.
@@ -120,13 +123,37 @@ func (p *Peers) Greet(current bool) {
 
 // OnPresence takes a validator's word on whether it has caught up.
 func (p *Peers) OnPresence(id ledger.ValidatorID, current bool) {
+	if i, found := slices.BinarySearch(p.probed, id); found {
+		p.probed = slices.Delete(p.probed, i, i+1)
+	}
 	if p.away[id] == current {
 		p.away[id] = !current
 		p.changes++
 	}
 }
 
-// Away reports whether a validator is gone or catching up. When the whole fleet starts there is nobody better to be
+// Probe finds the neighbours, given in order, that are frozen or cut off. No connection breaks then, and with many of
+// them it takes too many timeouts to find each out. Asking costs messages, so it is done only while there is trouble.
+func (p *Peers) Probe(neighbours []ledger.ValidatorID, trouble bool) {
+	timing := p.env.Timing
+	if len(p.probed) > 0 && p.env.Await(p.probedAt.Add(3*timing.Aggregator)) {
+		for _, id := range p.probed {
+			p.away[id] = true
+		}
+		p.probed = nil
+		p.changes++
+	}
+	if !trouble || !p.current || p.env.Now.Before(p.probedAt.Add(6*timing.Aggregator)) {
+		return
+	}
+	p.probed, p.probedAt = slices.DeleteFunc(slices.Clone(neighbours), p.Gone), p.env.Now
+	for _, id := range p.probed {
+		p.env.Send(id, &wire.Presence{Current: true, Asks: true})
+	}
+	p.env.Wake(p.probedAt.Add(3 * timing.Aggregator))
+}
+
+// Away reports whether a validator is gone, silent or catching up. When the whole fleet starts there is nobody better to be
 // had, so one that is catching up itself does not hold that against others.
 func (p *Peers) Away(id ledger.ValidatorID) bool { return p.Gone(id) || p.current && p.away[id] }
 

@@ -92,6 +92,11 @@ func (s *Spreader) Fetch(sealLeader ledger.ValidatorID) {
 	}
 }
 
+// Fetching reports whether something has had to be asked for, and has not come yet.
+func (s *Spreader) Fetching() bool {
+	return slices.ContainsFunc(s.wants, func(w *want) bool { return w.tries > 0 })
+}
+
 // Find returns the batch with a digest, or a header that was sealed lately, or nil. The asker may be a seal or two behind.
 func (s *Spreader) Find(digest canon.Hash) *wire.Found {
 	if batch := s.slots.Batch(digest); batch != nil {
