@@ -104,7 +104,7 @@ func (v *Validator) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 func (v *Validator) Step(now time.Time) (effects Effects, deadline time.Time) {
 	e := v.env
 	e.Now = now
-	e.Timing = v.pace.BeginStep(e.Deadline(), v.sealer.Status().Failures)
+	e.Timing = v.pace.BeginStep(e.Deadline())
 	e.BeginStep()
 	if e.Stopped() {
 		return Effects{Fatal: e.TakeEffects().Fatal}, e.Deadline()

@@ -9,7 +9,6 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -17,8 +16,6 @@ import (
 const (
 	// maxStretch bounds how far any sign of overload lengthens a timeout.
 	maxStretch = 8
-	// calmSeals is how many heights under one leader make up for one that needed another.
-	calmSeals = 4
 	// lagMemory, in graces, is how long it takes to forget about two thirds of a lag.
 	lagMemory = 16
 )
@@ -40,9 +37,7 @@ type Pacemaker struct {
 
 	lag            time.Duration // by which this validator has lately missed its own deadlines
 	steppedAt      time.Time
-	setbacks       int    // calmSeals for each recent height that needed another leader
 	unsettledUntil uint64 // a round
-	backoff        int    // how many times they double the timeouts
 	doublings      int    // of the grace
 }
 
@@ -138,15 +133,9 @@ func (p *Pacemaker) LongGrace() time.Duration { return p.Grace() + p.env.Timing.
 // Otherwise a leader could close every round before it was due here, and so before it had a batch to leave out.
 //
 // It also doubles the grace while most committees are being fenced, since then it is the grace that is wrong.
-// It also counts the heights that needed another leader.
 func (p *Pacemaker) Sealed(s *env.Summary) {
 	if s.Block.Seal.View > 0 {
 		p.unsettledUntil = s.Block.Header.Round + p.env.Params.Window/2
-	}
-	if s.Block.Seal.View >= pbft.SealViews {
-		p.setbacks = min(p.setbacks+calmSeals, calmSeals*bits.Len(maxStretch))
-	} else {
-		p.setbacks = max(p.setbacks-1, 0)
 	}
 	p.ahead = max(p.ahead, min(time.Unix(0, s.Block.Header.Time).Sub(p.env.Now), p.usual.Skew))
 	if 2*s.Block.Header.Stalled.Count() <= int(p.env.Params.Committees) {
@@ -160,11 +149,8 @@ func (p *Pacemaker) Sealed(s *env.Summary) {
 // their leaders would not help: it voids batches that everyone has paid to receive, and so deepens the overload.
 // Such a validator stretches its timeouts instead. Only its own clock is the evidence.
 
-// BeginStep takes in the deadline that the last step set, and how many leaders have failed at the open height. It
-// returns the timing for this step.
-func (p *Pacemaker) BeginStep(deadline time.Time, failures int) env.Timing {
-	// PBFT doubles the timeouts for those failures. The two backoffs have one cause, so only the larger counts.
-	p.backoff = max(max(p.setbacks-1, 0)/calmSeals-max(failures-1, 0), 0)
+// BeginStep takes in the deadline that the last step set, and returns the timing for this one.
+func (p *Pacemaker) BeginStep(deadline time.Time) env.Timing {
 	now, harmless := p.env.Now, p.usual.Grace/2
 	if !p.steppedAt.IsZero() {
 		forgotten := min(float64(now.Sub(p.steppedAt))/float64(lagMemory*p.usual.Grace), 1)
@@ -182,11 +168,8 @@ func (p *Pacemaker) BeginStep(deadline time.Time, failures int) env.Timing {
 }
 
 // Stretched returns a time in proportion to this validator's lag, and never less than it was.
-//
-// Lag does not show every cause of slowness, such as a disk's, or that of the peers that a quorum needs. So the time
-// also doubles with each height after the first that needs another leader. PBFT's own backoff ends with its height.
 func (p *Pacemaker) Stretched(d time.Duration) time.Duration {
-	return max(d<<p.backoff, time.Duration(float64(d)*float64(p.lag)/float64(p.usual.Grace/2)))
+	return max(d, time.Duration(float64(d)*float64(p.lag)/float64(p.usual.Grace/2)))
 }
 
 // Usual returns the timing as it was configured.

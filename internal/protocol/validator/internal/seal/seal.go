@@ -210,8 +210,6 @@ type Status struct {
 	Active          bool
 	Leader          ledger.ValidatorID
 	Leading, Voting bool
-	// Failures is how many views have begun at this height and decided nothing.
-	Failures int
 	// Since is when the last seal came, or this validator started.
 	Since time.Time
 	// Prepared is the highest prepare certificate, and Seal the seal of a header that is still being fetched.
@@ -223,7 +221,7 @@ func (s *Sealer) Status() Status {
 	h := s.open
 	return Status{
 		View: h.view, Active: h.active, Leader: s.leader(), Leading: h.replica.Leading(), Voting: h.replica.Voting, Since: h.since,
-		Prepared: h.replica.Highest(h.number), Seal: h.replica.Decision(h.number), Failures: h.replica.Failures(),
+		Prepared: h.replica.Highest(h.number), Seal: h.replica.Decision(h.number),
 	}
 }
 
