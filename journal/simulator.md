@@ -273,3 +273,6 @@ statement, a check of only the first eleven committees, and rejoining on another
 that I traced a third of the fleet lies. A height then takes longer than an epoch, most headers skip one, and some transfer is not answered in 90 s.
 No answer is wrong. Letting members keep an overdue bundle across epochs cured two of three, and was not taken. **Epochs must be much longer
 than a change of view**; the usual one is a minute. Even with epochs of 6 s, one run took 93 s to recover (`many-committees 28054`).
+
+At bd0488f, seeds 1 to 4,000, which `TestManySeeds` runs, had **four failures**. Three are of that kind (`many-committees` 570, 1344 and 2452). In
+`network 1130` the only committee, with no liar, ordered nothing for 5.6 s after the healing, and so missed the bound. Its cause is not known yet.
