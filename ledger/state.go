@@ -66,7 +66,13 @@ type applied struct {
 
 // NewState returns the state at genesis.
 func NewState(roster *Roster, scheme keys.Scheme) *State {
+	return NewPreparedState(roster, scheme, func([][]int64) {})
+}
+
+// NewPreparedState is NewState, but shows the balances to prepare before it touches their memory.
+func NewPreparedState(roster *Roster, scheme keys.Scheme, prepare func(balances [][]int64)) *State {
 	s := EmptyState(NewBooks(roster), scheme)
+	prepare(s.Balances)
 	for id, p := range roster.Genesis.Processors {
 		balances := s.Balances[ProcessorID(id).Book()]
 		for i := range balances {

@@ -25,10 +25,6 @@ type Config struct {
 	Collect func()
 	// Prepare, if not nil, is shown the balances of the next state before they are touched, and must not keep them.
 	Prepare func(balances [][]int64)
-	// Adopt, if not nil, is shown the balances of each state, so that a process can ask for huge pages.
-	// It must not change them. That waits until the validator is current: before, the state may yet be
-	// dropped, and whoever still held it would keep it in memory beside the next.
-	Adopt func(balances [][]int64)
 }
 
 // Retention says what a validator may prune. With no archives it keeps, and backfills, the whole log.

@@ -55,8 +55,6 @@ type Replica struct {
 	books *ledger.Books // after head
 	links map[ledger.ValidatorID]bool
 
-	unadopted [][]int64 // the core's balances, until Adopt has had them
-
 	restoration *restoration // nil unless a checkpoint is wanted
 	backfill    backfill
 	traffic     traffic
@@ -87,9 +85,6 @@ func newReplica(now time.Time, config Config, disk Disk, state *chain.State, rec
 // run starts a validator on a state.
 func (r *Replica) run(now time.Time, state *chain.State) {
 	r.head, r.books, r.backfill = state.Head(), state.Books(), backfill{from: state.Height()}
-	if r.config.Adopt != nil {
-		r.unadopted = slices.Clone(state.AllBalances())
-	}
 	live := r.live
 	live.Records = slices.Clone(live.Records)
 	r.core = r.start(now, r.config.Config, state, live)
@@ -213,10 +208,6 @@ func (r *Replica) stepCore(now time.Time) {
 		last := effects.Committed[len(effects.Committed)-1]
 		head := last.Block.Sealed // a copy, so that it does not keep the batches alive
 		r.head, r.books = &head, last.Books
-	}
-	if r.unadopted != nil && r.core.Status().Current {
-		r.config.Adopt(r.unadopted)
-		r.unadopted = nil
 	}
 	ahead := effects.Ahead
 	effects.Ahead = nil

@@ -111,7 +111,7 @@ func (s *restoration) stopValidator() {
 		Position: last.Position, Height: last.Height, Round: last.Round, Epoch: last.Epoch, Committee: -1,
 		KnownHeight: max(last.KnownHeight, s.target.Height),
 	}
-	r.unadopted, r.effects.Neighbours = nil, []ledger.ValidatorID{}
+	r.effects.Neighbours = []ledger.ValidatorID{}
 }
 
 func (s *restoration) begin() (err error) {

@@ -43,9 +43,13 @@ type State struct {
 
 // New returns the state at genesis.
 func New(founding *ledger.Roster, scheme keys.Scheme) *State {
-	return &State{
-		scheme: scheme, accounts: ledger.NewState(founding, scheme), epoch: epoch.New(founding), headHash: founding.Network,
-	}
+	return NewPrepared(founding, scheme, func([][]int64) {})
+}
+
+// NewPrepared is New, but shows the balances to prepare before it touches their memory.
+func NewPrepared(founding *ledger.Roster, scheme keys.Scheme, prepare func(balances [][]int64)) *State {
+	accounts := ledger.NewPreparedState(founding, scheme, prepare)
+	return &State{scheme: scheme, accounts: accounts, epoch: epoch.New(founding), headHash: founding.Network}
 }
 
 // Books returns the processors' state.

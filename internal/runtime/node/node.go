@@ -162,7 +162,7 @@ func (n *node) start() (Core, error) {
 	}
 	rand.Read(c.Nonce[:])
 	replica := catchup.Config{
-		Config: c, Retention: n.setup.Retention, Collect: runtime.GC, Prepare: n.prepareBalances, Adopt: useHugePages,
+		Config: c, Retention: n.setup.Retention, Collect: runtime.GC, Prepare: n.prepareBalances,
 	}
 	var core Core = catchup.New(time.Now(), replica, n.store, state, live)
 	if n.options.Wrap != nil {

@@ -2,6 +2,4 @@
 
 package node
 
-func useHugePages([][]int64) {}
-
 func wantHugePages([][]int64) {}

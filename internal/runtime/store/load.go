@@ -59,9 +59,7 @@ func (s *Store) firstState(founding *ledger.Roster, scheme keys.Scheme) *chain.S
 		s.log.Warn("a checkpoint cannot be used", "height", span.Last, "error", err)
 		debug.FreeOSMemory()
 	}
-	state := chain.New(founding, scheme)
-	s.prepare(state.AllBalances())
-	return state
+	return chain.NewPrepared(founding, scheme, s.prepare)
 }
 
 func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchup.Span) (*chain.State, error) {

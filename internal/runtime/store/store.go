@@ -39,7 +39,7 @@ type Options struct {
 	FS           vfs.FS
 	SegmentBytes int64
 	Log          *slog.Logger
-	// Prepare is shown the balances of a state that Load has allocated, before they are touched if it can.
+	// Prepare is shown the balances of a state that Load has allocated, before they are touched.
 	// It must not keep them, since Load may drop that state for another.
 	Prepare func(balances [][]int64)
 }
