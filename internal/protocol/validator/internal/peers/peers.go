@@ -189,8 +189,10 @@ func (p *Peers) ChooseBy(among []ledger.ValidatorID, prefer func(ledger.Validato
 	best, bestScore := p.env.Self, uint32(0)
 	for _, id := range among {
 		score := 1 + p.env.Random.Uint32()>>8
-		fit := !p.away[id] && !p.env.Now.Before(p.poor[id])
-		merits := [...]bool{prefer(id), p.Nearby(id), fit, !p.Gone(id), !slices.Contains(except, id)}
+		// Catching up soon passes, and distance does not. When a whole fleet starts, all near peers are known to be away.
+		merits := [...]bool{
+			prefer(id), !p.away[id], p.Nearby(id), !p.env.Now.Before(p.poor[id]), !p.Gone(id), !slices.Contains(except, id),
+		}
 		for bit, good := range merits {
 			if good {
 				score |= 1 << (26 + bit)

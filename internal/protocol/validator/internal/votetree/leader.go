@@ -109,18 +109,25 @@ func (t *Tree) reviewAggregators() {
 		a := &t.aggregators[g.Plan.Epoch][row]
 		a.silent++
 		a.late++
-		ready := t.peers.Connected(a.standby) && t.peers.Nearby(a.standby) && t.peers.Serves(a.standby)
+		ready := t.peers.Connected(a.standby) && t.fitAndNearby(a.standby)
 		switch {
 		case t.direct(row):
 		case a.silent > maxSilent:
 			t.replace(row)
-		case ready && (a.provisional || a.late > maxLate): // it may be the row that is slow, so nobody is blamed
+		case ready && (a.provisional || a.late > maxLate || !t.peers.Nearby(a.id)):
+			// It may be the row that is slow, so nobody is blamed. One of another region was only ever a stopgap.
 			t.promote(row)
+		case !t.peers.Nearby(a.id) && !t.peers.Nearby(a.standby) && slices.ContainsFunc(g.Rows[row], t.fitAndNearby):
+			t.chooseStandby(g, row)
 		case t.peers.Away(a.standby) && a.late > maxLate:
 			a.late = 0
 			t.chooseStandby(g, row, a.standby)
 		}
 	}
+}
+
+func (t *Tree) fitAndNearby(id ledger.ValidatorID) bool {
+	return id != t.env.Self && t.peers.Nearby(id) && t.peers.Serves(id)
 }
 
 // Announce sends a message of the leader to the whole fleet. Unless answer has no phase, it awaits such votes.
