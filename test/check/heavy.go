@@ -190,7 +190,7 @@ func (j *judge) judgeOpenings(o *op) {
 			continue
 		}
 		a := j.opened[name{o.Processor, key}]
-		logged := r == result{key, "committed", a.position, "posted", a.account, j.log.byPosition[a.position].Time} && a.profile == sha256.Sum256([]byte(profileOf(key)))
+		logged := r == result{key, "committed", a.position, "posted", a.account, j.log.byPosition[a.position].Time, ""} && a.profile == sha256.Sum256([]byte(profileOf(key)))
 		j.check(ruleOpened, o, logged, "key %s got %v, but the log has %s at %d, with the profile %x", key, r, a.account, a.position, a.profile)
 	}
 }

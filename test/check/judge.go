@@ -275,7 +275,9 @@ func (j *judge) judgeAnswer(o *op) {
 	case o.Kind == opSubmit:
 		j.check(ruleAnswers, o, len(o.Results) == len(o.Transfers), "%d results for %d transfers", len(o.Results), len(o.Transfers))
 		for i, r := range o.Results[:min(len(o.Results), len(o.Transfers))] {
-			j.judgeResult(o, o.Transfers[i].canonical(), r)
+			t, given := o.Transfers[i].canonical(), o.Transfers[i].Key
+			j.check(ruleAnswers, o, cmp.Or(r.AsGiven, t.Key) == given, "the result for key %s is %v", given, r)
+			j.judgeResult(o, t, r)
 		}
 	case o.Kind == opOpen:
 		j.judgeOpenings(o)

@@ -62,7 +62,7 @@ func correctStory() *story {
 		}
 		s.ops, s.named[name] = append(s.ops, &o), &o
 	}
-	committed := func(e entry) []result { return []result{{e.Key, "committed", e.Position, e.Outcome, "", e.Time}} }
+	committed := func(e entry) []result { return []result{{e.Key, "committed", e.Position, e.Outcome, "", e.Time, ""}} }
 	submit := func(name string, e entry) {
 		add(name, op{Kind: opSubmit, Gateway: "a", Processor: processorOf(e.From), Transfers: []transfer{e.transfer}, Results: committed(e)})
 	}
@@ -80,6 +80,7 @@ func correctStory() *story {
 	submit("pay back", payBack)
 	submit("long key", longKey)
 	s.named["long key"].Transfers[0].Key = "18446744073709551616"
+	s.named["long key"].Results[0].AsGiven = "18446744073709551616"
 	add("conflict", op{Kind: opSubmit, Gateway: "a", Transfers: []transfer{{"1", "0:1", "1:1", "61", terms{}}}, Results: []result{{Key: "1", Status: "conflict"}}})
 	add("malformed", op{Kind: opMalformed, Gateway: "a", Transfers: []transfer{{"7", "0:1", "1:1", "0", terms{}}}, Status: 400, Code: "invalid_amount"})
 	add("lagging read", op{Kind: opBalances, Gateway: "b", Accounts: []string{"0:1"}, Position: 3, Balances: []balance{{"0:1", "40", 3, "0", false}}})
@@ -95,7 +96,7 @@ func correctStory() *story {
 	add("stranded", op{Kind: opStranded})
 	add("old folder", op{Kind: opOldFolder, Exit: 1, Note: "it is of version 1", Before: "a", Afterwards: "a"})
 	add("flood", op{Kind: opFlood, Offered: 10, Logged: 4})
-	add("open", op{Kind: opOpen, Gateway: "a", Keys: []string{"8"}, Results: []result{{"8", "committed", 6, "posted", "0:3", ""}}})
+	add("open", op{Kind: opOpen, Gateway: "a", Keys: []string{"8"}, Results: []result{{"8", "committed", 6, "posted", "0:3", "", ""}}})
 	add("shards", op{Kind: opShards, After: 3, Held: 7, Rebuilt: 1})
 	end := s.addPayments(add)
 	for id := range 2 {
@@ -182,6 +183,7 @@ var doctorings = map[string]map[string]func(*story){
 	ruleForgery: {"verifies": func(s *story) { s.verdicts[1].Valid = true }},
 	ruleAnswers: {
 		"a result missing": func(s *story) { s.named["retry"].Results = nil },
+		"a spelling lost":  func(s *story) { s.named["long key"].Results[0].AsGiven = "" },
 		"a fourth status":  func(s *story) { s.named["retry"].Results[0].Status = "failed" },
 		"a false 4xx":      func(s *story) { s.named["retry"].Status, s.named["retry"].Code = 400, "invalid_key" },
 		"no Retry-After":   func(s *story) { s.named["busy"].RetryAfter = "" },

@@ -45,7 +45,7 @@ func (s *story) addPayments(add func(string, op)) (end uint64) {
 		o := op{Kind: opSubmit, Gateway: name, Processor: processor}
 		for _, e := range sent[processor] {
 			o.Transfers = append(o.Transfers, e.transfer)
-			o.Results = append(o.Results, result{e.Key, "committed", e.Position, e.Outcome, "", e.Time})
+			o.Results = append(o.Results, result{e.Key, "committed", e.Position, e.Outcome, "", e.Time, ""})
 		}
 		add(name, o)
 	}

@@ -119,6 +119,7 @@ type result struct {
 	Outcome  string `json:"outcome,omitempty"`
 	Account  string `json:"account,omitempty"`
 	Time     string `json:"time,omitempty"`
+	AsGiven  string `json:"key_as_given,omitempty"`
 }
 
 type balance struct {
