@@ -42,10 +42,13 @@ type genesis struct {
 	Processors []opening `json:"processors"`
 }
 
-// roundBound is the bound of docs/guarantees.md, in sealed rounds.
+// roundBound is the bound of docs/guarantees.md, in sealed rounds. The order of the seal's leaders cannot be seen from
+// outside, so it always allows for one faulty leader of the seal. It allows nothing for changes of epoch.
 func (g *genesis) roundBound() int {
-	f, w := (g.Params.CommitteeSize-1)/3, g.Params.Window
-	return (f+1)*(2*w+4) + w
+	const sealLeaders = 1
+	f, round := (g.Params.CommitteeSize-1)/3, g.Params.Round
+	tenure := max(2400*time.Millisecond, 24*round)
+	return int((time.Duration(f+sealLeaders+1)*tenure + tenure/3) / round)
 }
 
 // oneSeat gives the operators of the validators, leaving out those that have too many for one seat in each committee.

@@ -25,13 +25,14 @@ const (
 // is their bytes that matter here.
 type load struct {
 	*world
+	frugal  bool // see sender
 	senders []*sender
 	due     [][]time.Duration // by sender and number: when each bundle was offered
 }
 
-func congestible(seed uint64) *load { return congestibleOf(7, seed) }
+func congestible(seed uint64, frugal bool) *load { return congestibleOf(7, seed, frugal) }
 
-func congestibleOf(size int, seed uint64) *load {
+func congestibleOf(size int, seed uint64, frugal bool) *load {
 	// Each committee has a slot in every beat.
 	shape := Shape{Committees: 4, Size: size, Round: beat / 2, Window: 16, EpochRounds: 600, BatchBytes: 2 << 20}
 	w := quietWorld(seed, shape)
@@ -39,7 +40,7 @@ func congestibleOf(size int, seed uint64) *load {
 	for _, m := range w.machines {
 		m.uplink = &uplink{rate: headroom * copies * slotBytes * int(time.Second/beat)}
 	}
-	return &load{world: w}
+	return &load{world: w, frugal: frugal}
 }
 
 // play starts the network and the load, and goes on with a test.
@@ -57,7 +58,7 @@ func (l *load) connect() {
 		l.senders = append(l.senders, newSender(l.world, p+1))
 	}
 	for _, s := range l.senders {
-		s.frugal = true
+		s.frugal = l.frugal
 	}
 	l.await("starting", func() string {
 		for _, s := range l.senders {
@@ -139,13 +140,22 @@ var disturbances = map[string]func(*world) (remedy func()){
 	},
 }
 
+// withEitherSender runs a test with a sender that keeps to the library's rules, and with one that tells whole
+// committees of every overdue bundle.
+func withEitherSender(t *testing.T, test func(t *testing.T, frugal bool)) {
+	t.Run("frugal", func(t *testing.T) { test(t, true) })
+	t.Run("wasteful", func(t *testing.T) { test(t, false) })
+}
+
 // Bundles grow old in a backlog, while the batches are far from the largest allowed. That is no censorship.
-func TestABacklogDrainsUnderLoad(t *testing.T) {
+func TestABacklogDrainsUnderLoad(t *testing.T) { withEitherSender(t, backlogDrains) }
+
+func backlogDrains(t *testing.T, frugal bool) {
 	for name, disturb := range disturbances {
 		for seed := range *seeds / 300 {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				t.Parallel()
-				l := congestible(seed)
+				l := congestible(seed, frugal)
 				l.play(t, func() {
 					l.drain(0)
 					remedy := disturb(l.world)
@@ -165,24 +175,26 @@ func TestABacklogDrainsUnderLoad(t *testing.T) {
 
 // A censor lets a slot be fenced now and then, so that the other processors' bundles make its batches count
 // as full. It must still go within the rounds that the censorship bound allows one leader.
-func TestAFenceDoesNotShieldACensor(t *testing.T) {
+func TestAFenceDoesNotShieldACensor(t *testing.T) { withEitherSender(t, fenceShieldsNoCensor) }
+
+func fenceShieldsNoCensor(t *testing.T, frugal bool) {
 	// The slot that it lets fail can bring it down before it has censored anything. That must be rare, and the
 	// seed must then show something with the next slot.
 	const soonest = 10
 	runs, replayed := *seeds/300, uint64(0)
 	for seed := range runs {
-		if censorLasts(t, seed, 20) >= soonest {
+		if censorLasts(t, seed, 20, frugal) >= soonest {
 			continue
 		}
-		if replayed++; replayed > runs/20 || censorLasts(t, seed, 22) < soonest {
+		if replayed++; replayed > runs/20 || censorLasts(t, seed, 22, frugal) < soonest {
 			t.Errorf("seed %d: the censor went too soon for censorship to have been the reason", seed)
 		}
 	}
 }
 
 // censorLasts returns for how many rounds a leader stays that censors from a given one.
-func censorLasts(t *testing.T, seed, from uint64) int {
-	l := congestible(seed)
+func censorLasts(t *testing.T, seed, from uint64, frugal bool) int {
+	l := congestible(seed, frugal)
 	liar := l.byID[l.referee.head().Epoch.Plan.Committees[1].Leader(0)]
 	liar.faulty = true
 	liar.withhold(func(_ wire.Peer, m wire.Message) bool {

@@ -42,9 +42,6 @@ func sticking(w *world) {
 	rival := fast.rival
 	rival.idleUntil = w.shape.Storm // in a duel, nobody holds a generation for long
 	fast.onOverdue = func() {
-		if !w.stormy {
-			return
-		}
 		switch w.random.IntN(4) {
 		case 0, 1: // the rival takes over, with keys that the old bundles may yet log
 			w.note(rival.host, "rival while overdue", "")

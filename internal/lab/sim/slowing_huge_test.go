@@ -1,0 +1,27 @@
+//go:build huge && long
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// Fragments carry this load over the slower links, so the batches that were under way must not leave a backlog that
+// lasts. The seeds take turns, since each needs gigabytes. That is also why it has a tag that CI leaves out:
+//
+//	go test -tags long,huge ./internal/lab/sim -run EveryLinkSlows -timeout 30m -v
+func TestALoadFlowsAgainAfterEveryLinkSlows(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			risen(t, 30, seed, func(l *rising) {
+				for _, m := range l.machines {
+					l.slow(m, 220<<10)
+				}
+				l.runFor(time.Second)
+				t.Logf("drained in %v, with views %v", l.drain(drainLimit), l.referee.head().Epoch.Views)
+			})
+		})
+	}
+}
