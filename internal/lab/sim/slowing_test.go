@@ -17,7 +17,7 @@ type rising struct {
 }
 
 func risen(t *testing.T, size int, seed uint64, test func(*rising)) {
-	l := &rising{congestibleOf(size, seed, false), 150 << 10}
+	l := &rising{congestibleOf(size, seed, true), 150 << 10}
 	for _, m := range l.machines {
 		m.uplink.rate *= 50
 	}
