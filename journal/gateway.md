@@ -92,6 +92,8 @@ take six hours or more to learn. A large processor needs its standby, or a copy 
   Refusing numeric amounts shows that on the first day.
 - **A conflict carries no position or outcome.** They would be the other entry's, and `"outcome":"posted"` beside a
   payment that was not made invites the worst mistake.
+- **A payee of an unknown processor is the log's to reject.** The gateway used to refuse the whole request with 400, while the
+  library logged `unknown_account`. So one trace had two results, and a retry through a gateway did not get its key's first answer.
 - **Events are posted entries only.** A rejection debits nobody, and the payee cannot prove that it has seen them all.
 - **Unknown fields and parameters are refused.** A misspelt `min_position` would otherwise give a stale read.
 - **History shares the client's stream** instead of following the log again, which halves what validators send. It is

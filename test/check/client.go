@@ -206,6 +206,8 @@ func (c *client) fresh() transfer {
 		t.To = fmt.Sprintf("%d:%d", payee, c.payees[payee].Accounts)
 	case 2:
 		t.From = fmt.Sprintf("%d:%d", c.processor, uint32(math.MaxUint32))
+	case 3:
+		t.To = fmt.Sprintf("%d:1", len(c.payees)+7)
 	}
 	t.Amount = strconv.FormatInt(amount, 10)
 	return t
@@ -269,7 +271,7 @@ func (c *client) malformed() transfer {
 	case 3:
 		t.To = t.From
 	case 4:
-		t.To = fmt.Sprintf("%d:1", len(c.payees)+7)
+		t.To = "1"
 	default:
 		t.From = c.account((c.processor + 1) % len(c.payees))
 	}

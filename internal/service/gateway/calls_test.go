@@ -72,7 +72,6 @@ func testBadBodies(t *testing.T, c *api.Caller) {
 		{second(`"101"`, `null`), api.InvalidKey, "transfers[1].key"},
 		{second(`"1:1"`, `"bob"`), api.InvalidAccount, "transfers[1].to"},
 		{second(`"1:1"`, `"0:1"`), api.SameAccount, "transfers[1].to"},
-		{second(`"1:1"`, `"2:1"`), api.UnknownProcessor, "transfers[1].to"},
 		{second(`"0:1"`, `"1:2"`), api.ForeignAccount, "transfers[1].from"},
 		{`{"transfers":[` + strings.Repeat(good+",", api.MaxEntries) + good + `]}`, api.TooLarge, "transfers"},
 		{`{"transfers":[` + good + `]}` + strings.Repeat(" ", 8*api.MaxBody), api.TooLarge, ""},
@@ -128,7 +127,9 @@ func testKeys(t *testing.T, n network, c, payee *api.Caller) {
 		{"key": "18446744073709551615", "from": "0:10", "to": "1:10", "amount": "11"},
 		{"key": 18446744073709551616, "from": "0:10", "to": "1:9999", "amount": "1"},
 		{"key": "200", "from": "0:10", "to": "0:11", "amount": "100001"},
-		{"key": "201", "from": "0:9999", "to": "0:11", "amount": "9223372036854775807"}]}`
+		{"key": "201", "from": "0:9999", "to": "0:11", "amount": "9223372036854775807"},
+		{"key": "210", "from": "0:10", "to": "2:1", "amount": "1"},
+		{"key": "211", "from": "0:10", "to": "65534:1", "amount": "1"}]}`
 	first := submit(t, c, "/v1/transfers", body)
 	respelt := first[1]
 	respelt.KeyAsGiven = "00000000-0000-0000-FFFF-FFFFFFFFFFFF"
@@ -139,6 +140,7 @@ func testKeys(t *testing.T, n network, c, payee *api.Caller) {
 	if want := []string{
 		"0 committed posted", "18446744073709551615 committed posted", "18446744073709551615 committed posted", "18446744073709551615 conflict ",
 		"00000000-0000-0001-0000-000000000000 committed unknown_account", "200 committed insufficient_funds", "201 committed unknown_account",
+		"210 committed unknown_account", "211 committed unknown_account",
 	}; !slices.Equal(got, want) || first[2] != respelt || first[3].Position != 0 {
 		t.Fatalf("got %q in %+v", got, first)
 	}

@@ -8,15 +8,15 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// This file refuses a request that could never succeed, before any of it is submitted. An unknown account of a
-// known processor passes: only the log can say whether it is opened first.
+// This file refuses a request that could never succeed, before any of it is submitted. An unknown payee passes:
+// only the log can say whether its processor joins, and its account is opened, first.
 
 // complete fills in the accounts that a form implies, and checks the entries.
 func (g *gateway) complete(ctx context.Context, f *form, entries []ledger.Entry) *api.Problem {
 	if (f.kind == ledger.Issue || f.kind == ledger.Redeem) && g.Processor != ledger.Authority {
 		return api.Problemf(api.NotAuthority, "only the clearing authority may %s money; use its gateway", f.kind)
 	}
-	progress, authority := g.client.Progress(), ledger.Account{Processor: ledger.Authority}
+	authority := ledger.Account{Processor: ledger.Authority}
 	for i := range entries {
 		e := &entries[i]
 		switch f.kind {
@@ -25,14 +25,14 @@ func (g *gateway) complete(ctx context.Context, f *form, entries []ledger.Entry)
 		case ledger.Redeem:
 			e.From, e.To = authority, authority
 		}
-		if p := g.checkEntry(ctx, e, &progress); p != nil {
+		if p := g.checkEntry(ctx, e); p != nil {
 			return p.At(f.at(i, p.Field))
 		}
 	}
 	return checkChains(f, entries)
 }
 
-func (g *gateway) checkEntry(ctx context.Context, e *ledger.Entry, progress *client.Progress) *api.Problem {
+func (g *gateway) checkEntry(ctx context.Context, e *ledger.Entry) *api.Problem {
 	switch {
 	case e.Kind.NamesAccount() && e.From.Processor != g.Processor:
 		return g.foreign(e.From).At("account")
@@ -42,9 +42,6 @@ func (g *gateway) checkEntry(ctx context.Context, e *ledger.Entry, progress *cli
 		return g.foreign(e.From).At("from")
 	case e.Kind == ledger.Transfer && e.From == e.To:
 		return api.Problemf(api.SameAccount, "from and to are both %s; pay another account", e.To).At("to")
-	}
-	if p := g.checkProcessor(e.To.Processor, progress); p != nil {
-		return p.At("to")
 	}
 	if e.Returns == 0 {
 		return nil
@@ -58,17 +55,6 @@ func (g *gateway) checkEntry(ctx context.Context, e *ledger.Entry, progress *cli
 			At("returns")
 	}
 	return nil
-}
-
-func (g *gateway) checkProcessor(p ledger.ProcessorID, progress *client.Progress) *api.Problem {
-	known := max(progress.Processors, len(g.Genesis.Processors))
-	switch {
-	case p == ledger.Authority || int(p) < known:
-		return nil
-	case progress.State == client.Learning && int(p) < ledger.MaxProcessors:
-		return learning() // it may have joined in the part of the log that is still to be read
-	}
-	return api.Problemf(api.UnknownProcessor, "there is no processor %d; they are numbered from 0 to %d", p, known-1)
 }
 
 // returnOf returns a transfer with the accounts that a return must have. Validators keep no old payments, so it

@@ -64,7 +64,7 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 	if p != nil {
 		return nil, p
 	}
-	progress, entries := g.client.Progress(), make([]ledger.Entry, len(message.Transactions))
+	entries := make([]ledger.Entry, len(message.Transactions))
 	for i, t := range message.Transactions {
 		entries[i] = t.Entry
 		if t.Entry.Returns != 0 {
@@ -73,7 +73,7 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 				return nil, p.At(t.Path)
 			}
 			entries[i].From, entries[i].To = right.From, right.To
-		} else if p := g.checkEntry(ctx, &t.Entry, &progress); p != nil {
+		} else if p := g.checkEntry(ctx, &t.Entry); p != nil {
 			return nil, p.At(t.Path)
 		}
 	}

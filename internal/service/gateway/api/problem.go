@@ -30,7 +30,6 @@ const (
 	NoCurrency       Code = "no_currency"
 	Inexpressible    Code = "inexpressible"
 	SameAccount      Code = "same_account"
-	UnknownProcessor Code = "unknown_processor"
 	Unauthenticated  Code = "unauthenticated"
 	ForeignAccount   Code = "foreign_account"
 	ForeignEntry     Code = "foreign_entry"
@@ -59,7 +58,7 @@ var Statuses = map[Code]int{
 	InvalidAccount: 400, InvalidAmount: 400, InvalidProfile: 400, InvalidAmendment: 400,
 	InvalidReference: 400, InvalidTime: 400, InvalidValue: 400, InvalidChain: 400, InvalidMessage: 400,
 	NotReturnable: 400, NoCurrency: 404, Inexpressible: 422,
-	SameAccount: 400, UnknownProcessor: 400, UndatedKey: 400, FutureKey: 400, BeyondHorizon: 410,
+	SameAccount: 400, UndatedKey: 400, FutureKey: 400, BeyondHorizon: 410,
 	Unauthenticated: 401, ForeignAccount: 403, ForeignEntry: 403, MissingScope: 403, NotAuthority: 403,
 	NoSuchCall: 404, UnknownKey: 404, UnknownAccount: 404, UnknownPosition: 404,
 	WrongMethod: 405, BodyTimeout: 408, NotCommitted: 409, RotationUnderWay: 409, TooLarge: 413, Overloaded: 429,
