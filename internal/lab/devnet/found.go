@@ -68,7 +68,7 @@ func (f *founding) genesis() (*ledger.Genesis, error) {
 	processors, accounts := int(or(f.shape.Processors, 4)), or(f.shape.Accounts, 100_000)
 	g := &ledger.Genesis{
 		Version: ledger.GenesisVersion, Name: f.name, Params: f.params, Threshold: uint16(2*processors/3 + 1),
-		Quota:      ledger.DefaultQuota(f.params),
+		Quota:      f.shape.quota(f.params),
 		Authority:  f.party("authority", config.Processor, int(ledger.Authority)),
 		Auditors:   []ledger.Party{f.party("auditor", config.Auditor, 0)},
 		Validators: make([]ledger.Validator, len(f.sites)),

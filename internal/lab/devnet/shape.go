@@ -25,6 +25,7 @@ type Shape struct {
 	Round            *time.Duration `placeholder:"50ms" help:"Length of a round. On one machine with few cores for its validators, the default is longer."`
 	Wave             *int64         `placeholder:"4" help:"Committees that have a slot in each round. The default is at most half of them."`
 	CheckpointEpochs *int64         `placeholder:"4" help:"Epochs from one checkpoint to the next."`
+	BatchWork        *int64         `placeholder:"BYTES" help:"Each processor's quota of work in a batch. The default admits about 500,000 transfers a second."`
 }
 
 // paceFor returns the round for validators that share a machine. A seal follows every round or two, and each
@@ -61,6 +62,7 @@ func (s Shape) check() error {
 		{"--opening-balance", or(s.OpeningBalance, 0), 0, math.MaxInt64},
 		{"--wave", or(s.Wave, 1), 1, ledger.MaxCommittees},
 		{"--checkpoint-epochs", or(s.CheckpointEpochs, 1), 1, 1 << 20},
+		{"--batch-work", or(s.BatchWork, ledger.MaxBundleWork), ledger.MaxBundleWork, 2 * ledger.MaxBatchBytes},
 	} {
 		if limit.value < limit.lo || limit.value > limit.hi {
 			return fmt.Errorf("%w: %s must be from %d to %d, not %d", ErrShape, limit.name, limit.lo, limit.hi, limit.value)
@@ -86,6 +88,13 @@ func (s Shape) params(defaultRound time.Duration) (ledger.Params, error) {
 	return p, nil
 }
 
+// quota returns every processor's quota, for a shape that has passed check.
+func (s Shape) quota(p ledger.Params) ledger.Quota {
+	q := ledger.DefaultQuota(p)
+	q.BatchWork = uint32(or(s.BatchWork, int64(q.BatchWork)))
+	return q
+}
+
 // Matches reports each way in which an existing network contradicts the shape.
 func (s Shape) Matches(g *ledger.Genesis) error {
 	var accounts int64
@@ -108,6 +117,7 @@ func (s Shape) Matches(g *ledger.Genesis) error {
 		same("wave", s.Wave, int64(p.Wave)),
 		same("round", s.Round, p.Round),
 		same("checkpoint-epochs", s.CheckpointEpochs, int64(p.CheckpointEpochs)),
+		same("batch-work", s.BatchWork, int64(g.Quota.BatchWork)),
 	)
 	if err != nil {
 		return fmt.Errorf("%w: %w\nLeave that out to use the existing ledger, or name another --dir", ErrShape, err)
