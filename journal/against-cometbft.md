@@ -2,7 +2,32 @@
 
 The aim: with 32 validators each, on one machine, five times CometBFT's highest rate at p99 ≤ 1 s.
 
-    go run -C bench/cometbft . --on disk --budget 3m20s        # the last lines are the table
+    go run -C test/cometbft . --on disk --budget 3m20s        # the last lines are the table
+
+## The second core: the lead has shrunk
+
+The lead was not to shrink, and **it has, by about 15%**. CometBFT was not run again. The two cores took turns on one idle machine,
+as 8 × 4 in the comparison's shape, audited ([every try](../results/44-small-networks.md#the-highest-rate)).
+
+| Files | First core, `c7ff9a5` | Second core, default quota | Medians |
+|---|---|---|---|
+| On disk | 1,400,000, 1,400,000, 1,400,000 | 1,300,000, 1,200,000, 1,200,000 | 0.86 × |
+| In memory | 1,400,000, 1,700,000, 1,550,000 | 1,300,000, 1,200,000, 1,300,000 | 0.84 × |
+
+If CometBFT is as it was, the 7.1 times below would now be about 6. That is an inference. At 1,300,000 a second the median wait is
+half of the old in memory, and usually two thirds on disk.
+
+**The first limit is the new [quota](quotas.md).** The busiest processor sends 42%, so it meets its quota at about 1,200,000 in all.
+Beyond that the median stays flat while the p99 grows every second, as one queue would make it. The default was left alone: it bounds what
+a hostile processor costs the others, and is already generous for that. `--batch-work` lifts it for a test network.
+
+We guessed that the quota was the only limit, and were wrong. Without it, 1,600,000 failed in every try, at rounds of 50, 100 and 200 ms, and
+the busiest processor was again the worst. Two suspects have not been told apart: batches hold 48 MiB a second in all, which is little more
+than that load; and a leader's room starts at 512 KiB and grows by an eighth with each batch, which is slow for a try of a few seconds.
+
+The rest of this file is about the first core.
+
+## The first core
 
 **On disk it is reached: 7.1 times, the median of three runs.** The machine was a 32-core AMD EPYC virtual machine that ran
 nothing else, on a host with other tenants. [Every try](../test/cometbft/results/6-to-11-disk-quiet.txt) is kept.

@@ -62,6 +62,17 @@ func TestHostsFoundOneNetworkApart(t *testing.T) {
 	}
 }
 
+func TestAShapeSetsTheQuotaOfWork(t *testing.T) {
+	shape := Shape{Committees: new(int64(1)), CommitteeSize: new(int64(4)), BatchWork: new(int64(8 << 20))}
+	_, g := found(t, Spread{Hosts: "a east", PerHost: 4, Shape: shape}, "a")
+	if g.Quota.BatchWork != 8<<20 {
+		t.Errorf("the quota is %d", g.Quota.BatchWork)
+	}
+	if err := (Shape{BatchWork: new(int64(1 << 20))}).Matches(g); !errors.Is(err, ErrShape) {
+		t.Errorf("another quota gave %v", err)
+	}
+}
+
 func TestOnlyAnUnfinishedFoundingIsCleared(t *testing.T) {
 	small := Spread{Hosts: "a east", PerHost: 4, Shape: Shape{Committees: new(int64(1)), CommitteeSize: new(int64(4))}}
 	d, _ := found(t, small, "a")
