@@ -202,7 +202,7 @@ func (v *Validator) onService(from ledger.ValidatorID, m wire.Message) error {
 	case *wire.Presence:
 		v.peers.OnPresence(from, m.Current)
 		if m.Asks {
-			v.env.Send(from, &wire.Presence{Current: v.rejoiner.Current()})
+			v.env.Send(from, &wire.Presence{Current: v.caughtUp()})
 		}
 	case *wire.Alive:
 		v.sealer.OnAlive(from, m)

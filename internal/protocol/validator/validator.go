@@ -144,9 +144,11 @@ func (v *Validator) stepRejoin() {
 	v.rejoiner.Step(rejoin.Situation{
 		Known: v.syncer.Known(), CatchingUp: v.syncer.CatchingUp(), QuietSince: sealing.Since, SealLeader: sealing.Leader,
 	})
-	v.peers.Greet(v.rejoiner.Current())
+	v.peers.Greet(v.caughtUp())
 	v.updateVoting()
 }
+
+func (v *Validator) caughtUp() bool { return v.rejoiner.Current() && !v.syncer.Replaying() }
 
 func (v *Validator) updateVoting() {
 	v.sealer.SetVoting(v.rejoiner.MaySeal())

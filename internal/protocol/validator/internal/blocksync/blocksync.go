@@ -34,7 +34,9 @@ type Syncer struct {
 
 	hint   ledger.ValidatorID // who seemed to be ahead
 	hintAt time.Time          // since when, or zero
-	eager  bool               // the last answer said that there is more
+	// replaying is set from when it replays an old block until no more are known to wait.
+	replaying bool
+	eager     bool // the last answer said that there is more
 
 	request  uint64
 	asked    []ledger.ValidatorID // the last few; only their answers are read
@@ -62,6 +64,10 @@ func (s *Syncer) Known() uint64 { return max(s.known, s.state.Height()) }
 // CatchingUp reports whether more blocks are known to wait.
 func (s *Syncer) CatchingUp() bool { return s.eager }
 
+// Replaying reports whether this validator is working through old blocks, and so takes no part in the present ones.
+// It may well be current: its nonce can be sealed long before its replay gets there.
+func (s *Syncer) Replaying() bool { return s.replaying && s.eager }
+
 // SawSeal notes a verified seal.
 func (s *Syncer) SawSeal(height uint64) { s.known = max(s.known, height) }
 
@@ -74,7 +80,7 @@ func (s *Syncer) SuspectLag(ahead ledger.ValidatorID) {
 
 // Sealed forgets the suspicion, since the block may have been all that was missing.
 func (s *Syncer) Sealed(*env.Summary) {
-	s.hintAt = time.Time{}
+	s.hintAt, s.replaying = time.Time{}, s.replaying && s.eager
 	s.queue = slices.DeleteFunc(s.queue, func(f fetched) bool { return f.Header.Height <= s.state.Height() })
 }
 
@@ -101,6 +107,7 @@ func (s *Syncer) Replay() *chain.Committed {
 	}
 	s.env.Event("block_fetched", "height %d from validator %d", f.Header.Height, f.from)
 	if s.eager {
+		s.replaying = s.replaying || s.env.Now.Sub(time.Unix(0, f.Header.Time)) > 2*s.env.Timing.Skew
 		s.rested = s.env.Now.Add(s.pause(f.Block, f.Header.Round-before))
 	}
 	return &done

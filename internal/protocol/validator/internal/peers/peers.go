@@ -36,6 +36,7 @@ type Peers struct {
 	changes uint64
 
 	away      map[ledger.ValidatorID]bool // it is catching up or silent, or has not spoken since its connection broke
+	behind    map[ledger.ValidatorID]bool // it has said so, and its votes may be for old heights
 	current   bool                        // what this validator has said of itself
 	ungreeted []ledger.ValidatorID        // those that have yet to be told
 
@@ -48,6 +49,7 @@ func New(e *env.Env) *Peers {
 	return &Peers{
 		env: e, up: map[ledger.ValidatorID]bool{}, poor: map[ledger.ValidatorID]time.Time{},
 		shunned: map[ledger.ValidatorID]time.Time{}, spent: map[wire.Peer]int{}, away: map[ledger.ValidatorID]bool{},
+		behind: map[ledger.ValidatorID]bool{},
 	}
 }
 
@@ -68,8 +70,8 @@ func (p *Peers) Admit(from wire.Peer, m wire.Message) bool {
 	case *wire.Submit, *wire.Found, *wire.Blocks: // cheap unless they are of use
 		return true
 	case *wire.Proposal, *wire.Vote: // in case that its word was lost
-		if from.Role == wire.Validator {
-			p.OnPresence(ledger.ValidatorID(from.ID), true)
+		if id := ledger.ValidatorID(from.ID); from.Role == wire.Validator && !p.behind[id] {
+			p.OnPresence(id, true)
 		}
 	case *wire.Want, *wire.Status:
 		cost = costOfRequest
@@ -123,6 +125,7 @@ func (p *Peers) Greet(current bool) {
 
 // OnPresence takes a validator's word on whether it has caught up.
 func (p *Peers) OnPresence(id ledger.ValidatorID, current bool) {
+	p.behind[id] = !current
 	if i, found := slices.BinarySearch(p.probed, id); found {
 		p.probed = slices.Delete(p.probed, i, i+1)
 	}
