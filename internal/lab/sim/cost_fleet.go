@@ -12,6 +12,7 @@ import (
 
 	workload "github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -24,6 +25,7 @@ type Trial struct {
 	Committees, Size int
 	PerMachine       int // validators
 	Processors       int
+	Operators        int // as many as processors if zero
 	Round, Epoch     time.Duration
 	Hardware         Hardware
 	// Distance multiplies the round trips of 20 to 40 ms between the four regions. Zero puts all on one site.
@@ -34,6 +36,10 @@ type Trial struct {
 	Faults   []Fault
 	// Workers is how many goroutines share the work. It never changes the result.
 	Workers int
+
+	// These are for tests. Retime changes every validator's timing, and direct is called when the measurement begins.
+	retime func(*validator.Timing)
+	direct func(*Fleet)
 }
 
 const (
@@ -102,6 +108,9 @@ func (t Trial) Run() (*Report, error) {
 	for _, fault := range t.Faults {
 		f.after(fault.At, func() { f.inflict(fault) })
 	}
+	if t.direct != nil {
+		t.direct(f)
+	}
 	before := f.usage()
 	f.runFor(t.Duration)
 	after := f.usage()
@@ -116,8 +125,8 @@ func newFleet(t Trial) *Fleet {
 	f := &Fleet{trial: t, tasks: map[wire.Peer]*task{}}
 	f.logbook.stages, f.logbook.events = map[string][]time.Duration{}, map[string]int{}
 	f.secrets = testnet.New(testnet.Shape{
-		Seed: t.Seed, Committees: t.Committees, Size: t.Size, Operators: t.Processors, Processors: t.Processors,
-		Accounts: 2, Edit: t.place,
+		Seed: t.Seed, Committees: t.Committees, Size: t.Size, Operators: cmp.Or(t.Operators, t.Processors),
+		Processors: t.Processors, Accounts: 2, Edit: t.place,
 	})
 	random := rand.New(rand.NewPCG(t.Seed, 0))
 	machines := (t.Committees*t.Size + t.PerMachine - 1) / t.PerMachine

@@ -57,6 +57,9 @@ func (v *costedValidator) start() {
 		Self: v.id, Identity: f.secrets.Identities[v.id], Voter: meteredVoter{f.secrets.Voters[v.id], &v.meter},
 		Scheme: scheme, Timing: validator.DefaultTiming(f.secrets.Genesis.Params.Round),
 	}
+	if f.trial.retime != nil {
+		f.trial.retime(&config.Timing)
+	}
 	for i := range config.Nonce {
 		config.Nonce[i] = byte(v.random.Uint32())
 	}

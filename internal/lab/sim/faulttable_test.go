@@ -1,0 +1,383 @@
+//go:build long
+
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file bounds what each kind of failure costs at 200,000 transfers a second, under the cost model. The fleet has
+// production's 32 committees, timing, regions and machines, but ten members in a committee, since thirty cost several
+// times the CPU. So "nine of thirty" is three of ten here. For the full size, or another seed:
+//
+//	go test -tags long ./internal/lab/sim -run FaultTable -v -parallel 4 -timeout 1h -table.size 30 -table.seed 2
+//
+// The model charges nothing for handshakes or for the size of the state, so restarts are far quicker than real ones.
+
+var (
+	tableSize = flag.Int("table.size", 10, "the size of a committee in the table of faults")
+	tableSeed = flag.Uint64("table.seed", 1, "the seed of the table of faults")
+)
+
+const (
+	// faultAt is when the first fault of a row begins.
+	faultAt = time.Second
+	// aftermath is for how long from a fault's start transfers are held to the bound for that fault.
+	aftermath = 10 * time.Second
+	// asHealthy allows for the choice of leaders, whose machines differ.
+	asHealthy = 1.1
+)
+
+func peakTrial(length time.Duration) Trial {
+	return Trial{
+		Seed: *tableSeed, Committees: 32, Size: *tableSize, PerMachine: 4, Processors: 60, Operators: 2 * *tableSize,
+		Round: ledger.DefaultRound, Epoch: time.Minute, Hardware: Machines["quick"], Distance: 1,
+		Rate: 200_000, Duration: length, Workers: 2,
+	}
+}
+
+var healthyTrial = sync.OnceValues(func() (*Report, error) { return peakTrial(aftermath).Run() })
+
+// bounds is what a fault may cost. A zero is no bound.
+type bounds struct {
+	gap     time.Duration // the longest without a receipt, in the whole trial
+	p99     time.Duration // of the transfers due in the aftermath of each fault
+	longest time.Duration // of the same transfers
+	later   float64       // the p99 of all other transfers due after the first fault, against a healthy fleet's
+}
+
+type faultRow struct {
+	name          string
+	faults        []Fault
+	length, epoch time.Duration // if not the usual
+	// worstProcessor has each p99 be that of the processor that fared worst.
+	worstProcessor bool
+	target         bounds
+	// missed has, for each target that the system does not meet, the bound that it does.
+	missed bounds
+	// watch looks at the fleet while it runs, and returns a check of the report.
+	watch func(*testing.T, *Fleet) func(*Report)
+}
+
+func faultTable() []faultRow {
+	committee := bounds{gap: 500 * ms, p99: time.Second, longest: 1500 * ms, later: asHealthy}
+	seal := bounds{gap: 800 * ms, p99: 1200 * ms, later: asHealthy}
+	// The p99 has settled 13 to 18% above the healthy one under some successors. They are not chosen for their speed.
+	slowerSuccessor := bounds{later: 1.25}
+	lying := bounds{gap: time.Second, p99: 2 * time.Second, later: 1.5}
+	return []faultRow{
+		{
+			name: "a third of every committee stays dead for five epochs", faults: once(Kill, Targets["minority"], 0),
+			epoch: 10 * time.Second, length: 52 * time.Second, watch: drawsSpreadTheDead,
+			target: bounds{gap: time.Second, p99: 1500 * ms, later: 1.5},
+		},
+		{
+			name: "a region is cut off for 30 s", faults: once(CutOff, Targets["region"], 30*time.Second),
+			length: 42 * time.Second, watch: allVoteInTheEnd, target: bounds{gap: time.Second, p99: 1500 * ms, later: 1.3},
+		},
+		{
+			name: "a quarter is wiped", faults: once(Wipe, Targets["quarter"], time.Second),
+			length: 32 * time.Second, watch: rateHoldsAndAllVote, target: bounds{gap: time.Second, p99: 1500 * ms},
+		},
+		{
+			name: "the leader of the seal dies ten times", faults: tenTimes(Kill), watch: gapsDoNotGrow,
+			target: seal, missed: slowerSuccessor,
+		},
+		{
+			name: "the leader of the seal freezes ten times", faults: tenTimes(Freeze), watch: gapsDoNotGrow,
+			target: seal, missed: slowerSuccessor,
+		},
+		{name: "the leader of the seal dies with 15 successors", faults: once(Kill, sealLeaders(16), 0), target: seal},
+		{
+			// Here the silent are a twentieth of the fleet, and each that is a source or aggregator costs a timeout.
+			name: "the leader of the seal freezes with 15 successors", faults: once(Freeze, sealLeaders(16), 0),
+			target: seal, missed: bounds{gap: time.Second, later: slowerSuccessor.later},
+		},
+		{name: "a committee leader dies", faults: once(Kill, Targets["committee-leader"], 0), target: committee},
+		{name: "a committee leader freezes", faults: once(Freeze, Targets["committee-leader"], 0), target: committee},
+		{name: "a committee dies", faults: once(Kill, Targets["committee"], 0), target: committee},
+		{
+			// The first leader of the seal has no forerunner to be compared with, so it lasts some 12 s at 2.4 times the
+			// healthy p99. Its replacement then falls into the later period, and has left gaps of 0.6 to 2.1 s.
+			name: "operators are slow", faults: operatorsLie("slow"), worstProcessor: true,
+			target: lying, missed: bounds{gap: 2500 * ms, later: 10},
+		},
+		{name: "operators censor", faults: operatorsLie("censor"), worstProcessor: true, target: lying},
+		{name: "operators fence", faults: operatorsLie("fence"), worstProcessor: true, target: lying},
+		{name: "operators equivocate", faults: operatorsLie("equivocate"), worstProcessor: true, target: lying},
+		{
+			name: "operators lie in all four ways", faults: operatorsLie("slow", "censor", "fence", "equivocate"),
+			worstProcessor: true, target: lying, missed: bounds{later: 1.7},
+		},
+	}
+}
+
+func once(harm Harm, victims Victims, length time.Duration) []Fault {
+	return []Fault{{At: faultAt, For: length, Harm: harm, Victims: victims}}
+}
+
+// blowInterval is the time between the faults of tenTimes.
+const blowInterval = 1500 * ms
+
+func tenTimes(harm Harm) (faults []Fault) {
+	for i := range time.Duration(10) {
+		faults = append(faults, Fault{At: faultAt + i*blowInterval, Harm: harm, Victims: sealLeaders(1)})
+	}
+	return faults
+}
+
+func operatorsLie(lies ...Harm) (faults []Fault) {
+	for _, lie := range lies {
+		faults = append(faults, once(lie, Targets["operators"], 0)...)
+	}
+	return faults
+}
+
+// sealLeaders chooses the leader of the seal and its next successors, n in all.
+func sealLeaders(n uint32) Victims {
+	return func(f *Fleet) (ids []ledger.ValidatorID) {
+		at := f.logbook.blocks[len(f.logbook.blocks)-1].Epoch
+		if leader := f.validators[at.SealLeader]; leader.tenant == nil || leader.frozen {
+			return nil // the last fault has not been overcome, which fails the trial
+		}
+		for i := range n {
+			ids = append(ids, at.SealLeaderAfter(i))
+		}
+		return ids
+	}
+}
+
+func TestFaultTable(t *testing.T) {
+	go healthyTrial() // every row needs it in the end
+	t.Run("nothing fails", func(t *testing.T) {
+		t.Parallel()
+		healthy, err := healthyTrial()
+		if err != nil {
+			t.Fatal(err)
+		}
+		// Other rows are judged against this one, so they would hide a fleet that is slow from the start.
+		within(t, "the p99", healthy.Wait(0.99, 0, healthy.Duration), 370*ms, 0)
+		if n := healthy.Fences + healthy.SealViewChanges + healthy.CommitteeViewChanges; n > 0 {
+			t.Errorf("there were %d fences and view changes", n)
+		}
+	})
+	t.Run("every machine loses power", powerFails)
+	for _, row := range faultTable() {
+		t.Run(row.name, func(t *testing.T) {
+			t.Parallel()
+			row.check(t)
+		})
+	}
+}
+
+func (row faultRow) check(t *testing.T) {
+	recovered := row.faults[len(row.faults)-1].At + aftermath
+	trial := peakTrial(cmp.Or(row.length, recovered+6*time.Second))
+	trial.Workers = 1 + int(trial.Duration/(15*time.Second)) // so that all rows end at about the same time
+	trial.Epoch, trial.Faults = cmp.Or(row.epoch, trial.Epoch), row.faults
+	judge := func(*Report) {}
+	if row.watch != nil {
+		trial.direct = func(f *Fleet) { judge = row.watch(t, f) }
+	}
+	report := play(t, trial)
+	healthy, err := healthyTrial()
+	if err != nil {
+		t.Fatal(err)
+	}
+	wait := (*Report).Wait
+	if row.worstProcessor {
+		wait = (*Report).WorstWait
+	}
+	got := bounds{gap: report.LongestGap(0, trial.Duration), longest: report.Wait(1, faultAt, recovered)}
+	for _, fault := range row.faults {
+		got.p99 = max(got.p99, wait(report, 0.99, fault.At, fault.At+aftermath))
+	}
+	usual, later := wait(healthy, 0.99, 0, healthy.Duration), wait(report, 0.99, recovered, trial.Duration)
+	got.later = float64(later) / float64(usual)
+	t.Logf("gap %s, p99 %s, longest wait %s, later p99 %s (%.2f x the healthy %s)", inMilliseconds(got.gap),
+		inMilliseconds(got.p99), inMilliseconds(got.longest), inMilliseconds(later), got.later, inMilliseconds(usual))
+	t.Log(bySecond(report))
+
+	within(t, "the longest gap", got.gap, row.target.gap, row.missed.gap)
+	within(t, "the p99 after the fault", got.p99, row.target.p99, row.missed.p99)
+	within(t, "the longest wait", got.longest, row.target.longest, row.missed.longest)
+	within(t, "the later p99, against the healthy one,", got.later, row.target.later, row.missed.later)
+	if report.Wait(1, 0, trial.Duration) == Forever {
+		t.Error("some transfers had no answer")
+	}
+	judge(report)
+}
+
+func within[T time.Duration | float64 | int](t *testing.T, what string, got, target, missed T) {
+	t.Helper()
+	switch {
+	case target == 0 || got <= target:
+	case got <= missed:
+		t.Logf("KNOWN MISS: %s is %v, and the target is %v", what, got, target)
+	default:
+		t.Errorf("%s is %v, and should be at most %v", what, got, max(target, missed))
+	}
+}
+
+// bySecond shows how a trial went, for whoever must find out why it failed.
+func bySecond(r *Report) string {
+	var out strings.Builder
+	out.WriteString("p99 in ms, by the second:")
+	for at := time.Duration(0); at < r.Duration; at += time.Second {
+		fmt.Fprint(&out, " ", int64(r.Wait(0.99, at, at+time.Second)/ms))
+	}
+	out.WriteString("\n")
+	r.Print(&out)
+	return out.String()
+}
+
+// every calls look ten times a second until the trial ends.
+func (f *Fleet) every(look func()) {
+	f.after(100*ms, func() {
+		look()
+		f.every(look)
+	})
+}
+
+func (f *Fleet) voters() int {
+	return len(f.running(func(v *costedValidator) bool { return v.core.Status().Voting }))
+}
+
+func allVoteInTheEnd(t *testing.T, f *Fleet) func(*Report) {
+	var lastShort time.Duration
+	f.every(func() {
+		if f.voters() < len(f.validators) {
+			lastShort = f.now - f.logbook.from
+		}
+	})
+	return func(r *Report) {
+		t.Logf("all have voted since %v", lastShort)
+		if lastShort >= r.Duration {
+			t.Errorf("only %d of %d validators vote", f.voters(), len(f.validators))
+		}
+	}
+}
+
+func rateHoldsAndAllVote(t *testing.T, f *Fleet) func(*Report) {
+	allVote := allVoteInTheEnd(t, f)
+	return func(r *Report) {
+		allVote(r)
+		const span = 30 * time.Second
+		for from := time.Duration(0); from+span <= r.Duration; from += time.Second {
+			due, answered := 0, 0
+			for _, g := range slices.Concat(r.groups...) {
+				if g.first >= from && g.first < from+span {
+					due += g.count
+				}
+				if g.answered >= from && g.answered < from+span {
+					answered += g.count
+				}
+			}
+			if 100*answered < 98*due {
+				t.Errorf("in the %v from %v, %d transfers fell due and %d were answered", span, from, due, answered)
+			}
+		}
+	}
+}
+
+// gapsDoNotGrow compares the last three of ten faults with the first three. A doubled timeout would add far more than
+// the margin, which is for the moment in a height at which each fault strikes.
+func gapsDoNotGrow(t *testing.T, _ *Fleet) func(*Report) {
+	return func(r *Report) {
+		var gaps []time.Duration
+		for _, fault := range tenTimes(Kill) {
+			gaps = append(gaps, r.LongestGap(fault.At, fault.At+blowInterval).Round(ms))
+		}
+		t.Log("gaps:", gaps)
+		if slices.Max(gaps[7:]) > slices.Max(gaps[:3])+100*ms {
+			t.Error("the gaps grow")
+		}
+	}
+}
+
+// The target is that no draw seats more than f of the dead together. It is missed: with epochs this short the first draw
+// comes 3.5 s after the deaths, before the log shows them all, and each draw moves only a quarter of a committee.
+// What holds is that no committee has more than one too many, and that none has in the end.
+func drawsSpreadTheDead(t *testing.T, f *Fleet) func(*Report) {
+	return func(*Report) {
+		mostDead := map[uint64]int{} // in one committee, by epoch
+		for _, block := range f.logbook.blocks {
+			plan := block.Epoch.Plan
+			for _, committee := range plan.Committees {
+				dead := slices.DeleteFunc(slices.Clone(committee.Members), func(id ledger.ValidatorID) bool {
+					return f.validators[id].tenant != nil
+				})
+				mostDead[plan.Epoch] = max(mostDead[plan.Epoch], len(dead))
+			}
+		}
+		t.Log("the most dead in one committee, by epoch:", mostDead)
+		if len(mostDead) < 6 {
+			t.Fatal("five epochs have not begun")
+		}
+		spare := faults(f.trial.Size)
+		within(t, "the most dead in one committee", slices.Max(slices.Collect(maps.Values(mostDead))), spare, spare+1)
+		within(t, "the most dead in one committee in the end", mostDead[5], spare, 0)
+	}
+}
+
+// powerFails cuts the power when nine tenths of a checkpoint have been copied, and starts every machine 5 s later.
+func powerFails(t *testing.T) {
+	t.Parallel()
+	const outage, allowed = 5 * time.Second, 20 * time.Second
+	trial := peakTrial(42 * time.Second)
+	trial.Workers = 4
+	trial.Epoch = 4 * time.Second // the first checkpoint begins after four epochs
+	var restart time.Duration
+	var allVote func(*Report)
+	trial.direct = func(f *Fleet) {
+		allVote = allVoteInTheEnd(t, f)
+		f.every(func() {
+			disk := f.validators[0].disk // each processor's accounts make one chunk
+			if restart == 0 && len(disk.manifests) == 0 && len(disk.chunks) >= trial.Processors*9/10 {
+				restart = f.now - f.logbook.from + outage
+				f.inflict(Fault{For: outage, Harm: PowerLoss, Victims: Targets["all"]})
+			}
+		})
+	}
+	report := play(t, trial)
+	healthy, err := healthyTrial()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if restart == 0 {
+		t.Fatal("no checkpoint was caught under way")
+	}
+	allVote(report)
+	// The backlog is gone once no transfer waits twice as long as the healthy p99.
+	firstReceipt, drained := Forever, time.Duration(0)
+	groups := slices.Concat(report.groups...)
+	for _, g := range groups {
+		if g.first > restart-outage { // an earlier one may have been sealed before the power failed
+			firstReceipt = min(firstReceipt, g.answered)
+		}
+	}
+	usual := healthy.Wait(0.99, 0, healthy.Duration)
+	for _, g := range groups {
+		if g.answered-g.first > 2*usual {
+			drained = max(drained, g.answered)
+		}
+	}
+	t.Logf("restart at %v; first receipt %s later; backlog gone %s after that", restart,
+		inMilliseconds(firstReceipt-restart), inMilliseconds(drained-firstReceipt))
+	t.Log(bySecond(report))
+	within(t, "the time from the restart to the first receipt", firstReceipt-restart, allowed, 0)
+	within(t, "the time that the backlog took", drained-firstReceipt, allowed, 0)
+	if drained > trial.Duration-2*time.Second {
+		t.Error("the backlog lasted as long as the load")
+	}
+}

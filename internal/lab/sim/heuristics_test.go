@@ -1,0 +1,88 @@
+//go:build long
+
+package sim
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file has the trials in which the validator's heuristics should matter. journal/heuristics.md has their figures.
+
+var stressName = flag.String("stress", "", "the trial that TestOneStress reports on")
+
+var stresses = map[string]func(*Trial){
+	"healthy":  func(*Trial) {},
+	"far":      func(t *Trial) { t.Distance = 2 },
+	"very far": func(t *Trial) { t.Distance = 4 },
+	"starved":  func(t *Trial) { t.Hardware.Slowness, t.Hardware.Spread = 2.2, 2 },
+	"backlog": func(t *Trial) {
+		t.Faults, t.Duration = once(Freeze, Targets["all"], 3*time.Second), 10*time.Second
+		t.Hardware.PacketKiB *= 4
+	},
+	"frozen committee leader": func(t *Trial) { t.Faults = once(Freeze, Targets["committee-leader"], 0) },
+	"frozen committee":        func(t *Trial) { t.Faults = once(Freeze, Targets["committee"], 0) },
+	"frozen seal leader":      func(t *Trial) { t.Faults = once(Freeze, sealLeaders(1), 0) },
+	"16 frozen seal leaders":  func(t *Trial) { t.Faults = once(Freeze, sealLeaders(16), 0) },
+	"frozen operators":        func(t *Trial) { t.Faults = once(Freeze, Targets["operators"], 0) },
+	"frozen third":            func(t *Trial) { t.Faults = once(Freeze, Targets["minority"], 0) },
+	"dead quarter":            func(t *Trial) { t.Faults = once(Kill, Targets["quarter"], 0) },
+	"dead third":              func(t *Trial) { t.Faults = once(Kill, Targets["minority"], 0) },
+	"blackout":                func(t *Trial) { t.Faults = once(PowerLoss, Targets["all"], 500*ms) },
+	"wiped":                   func(t *Trial) { t.Faults = once(Wipe, Targets["quarter"], 3*time.Second) },
+	"slow liars":              func(t *Trial) { t.Faults, t.Duration = operatorsLie("slow"), 10*time.Second },
+	"withholding liars":       func(t *Trial) { t.Faults = operatorsLie("withhold") },
+}
+
+func stress(seed uint64, name string) Trial {
+	trial := Trial{
+		Seed: seed, Committees: 16, Size: 7, PerMachine: 4, Processors: 20, Operators: 14, Round: ledger.DefaultRound,
+		Epoch: time.Minute, Hardware: Machines["quick"], Distance: 1, Rate: 100_000, Duration: 6 * time.Second, Workers: 1,
+	}
+	stresses[name](&trial)
+	return trial
+}
+
+// Each timeout must make some trial's p99 half as long again when it is taken away, or made so long that it never acts.
+func TestEachTimeoutEarnsItsPlace(t *testing.T) {
+	type timing = validator.Timing
+	for _, c := range []struct {
+		name, stress string
+		retime       func(*timing)
+	}{
+		{"hardly any grace", "healthy", func(t *timing) { t.Grace = 10 * ms }},
+		{"no fences", "frozen committee leader", func(t *timing) { t.Grace = 2 * time.Second }},
+		{"no complaints of the seal", "frozen seal leader", func(t *timing) { t.Seal = 3 * time.Second }},
+		{"no skipping of successors", "16 frozen seal leaders", func(t *timing) { t.Skip = 5 * time.Second }},
+		{"no wait for aggregators", "healthy", func(t *timing) { t.Aggregator = 5 * ms }},
+		{"no fetching", "withholding liars", func(t *timing) { t.Fetch = 2 * time.Second }},
+		{"no resuming", "blackout", func(t *timing) { t.Resume = 20 * time.Second }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			trial := stress(*tableSeed, c.stress)
+			usual := play(t, trial).Wait(0.99, 0, trial.Duration)
+			trial.retime = c.retime
+			without := play(t, trial).Wait(0.99, 0, trial.Duration)
+			t.Logf("%s: the p99 goes from %s to %s", c.stress, inMilliseconds(usual), inMilliseconds(without))
+			if usual == Forever || without < usual*3/2 {
+				t.Error("the timeout makes too little difference")
+			}
+		})
+	}
+}
+
+// This is for trying a change to the validator by hand.
+func TestOneStress(t *testing.T) {
+	if *stressName == "" {
+		t.Skip("it needs -stress")
+	}
+	if stresses[*stressName] == nil {
+		t.Fatalf("there is no stress %q", *stressName)
+	}
+	t.Log(bySecond(play(t, stress(*tableSeed, *stressName))))
+}
