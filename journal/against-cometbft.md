@@ -21,8 +21,9 @@ half of the old in memory, and usually two thirds on disk.
 Beyond that the median stays flat while the p99 grows every second, as one queue would make it. The default was left alone: it bounds what
 a hostile processor costs the others, and is already generous for that. `--batch-work` lifts it for a test network.
 
-We guessed that the quota was the only limit, and were wrong. Without it, 1,600,000 failed in every try, at rounds of 50, 100 and 200 ms, and
-the busiest processor was again the worst. Two suspects have not been told apart: batches hold 48 MiB a second in all, which is little more
+We guessed that the quota was the only limit, and were wrong. Without it the second core passed one try of six at the first's limits.
+At 1,600,000 it failed every try, at rounds of 50, 100 and 200 ms, and the busiest processor was again the worst.
+Two suspects have not been told apart: batches hold 48 MiB a second in all, which is little more
 than that load; and a leader's room starts at 512 KiB and grows by an eighth with each batch, which is slow for a try of a few seconds.
 
 The rest of this file is about the first core.
