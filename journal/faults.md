@@ -22,40 +22,57 @@ but a state that sustains itself. Lines printed by the seal's leader and aggrega
 3. Its second try threw away every batch, though only one or two committees were short. Those bundles came back with new ones, at up to nine times the usual rate.
 4. That second try *succeeded*, so PBFT's backoff was reset. The next header was larger, and had no more time.
 
-| Change | Nine die in every committee: longest gap, p99 of the next 10 s | A quarter wiped: the same |
+| Change | Nine die in every committee: longest gap, p99 of the next 10 s | A quarter wiped: longest gap, worst p99 |
 |---|---|---|
-| None | 8.0 s, 33 s; and once 1.1 s, about 2 s | 12.9 s, 40 s |
+| None | 8.0 s, 33 s; and once 1.4 s, 1.5 s | 12.9 s, 40 s |
 | The seal's timeout grows with the bytes that wait (871d045) | 0.76 s, 1.6 s | 12.4 s, 18 s |
 | And a second try keeps the good batches (b146759) | 0.79 s, 1.0 s | 12.3 s, 26 s |
-| And a validator says when it is catching up (05a8541) | @NINE@ | @WIPE@ |
+| And a validator says when it is not yet current (05a8541) | | 11.8 s, 23 s |
+| And committees keep their leaders while the seal is in trouble (bc7a687) | | 12.7 s, 15 s; but only 1.5 s, 2.5 s at first |
+| And huge pages are asked for at once (98f2542) | | 9.0 s, 11 s |
+| And a validator says when it is replaying old blocks (b4ceaa0) | @NINE@ | **1.6 s, 2.9 s** |
 
 Each figure is from one run. [Results 45](../results/45-waves/README.md) has them all.
 
 The timeout is sampled only when the leader shows a sign of life. Otherwise the backlog behind a dead leader would itself put off its replacement.
 
-## Three wrong guesses about the wipe
+## Five wrong guesses about the wipe
 
 - **That catching up was too greedy.** A faltering log repeats its batches, which made it look busy, and a busy log is chased faster. That was true,
   and is fixed, but these validators were replaying blocks, which has a pace of its own.
 - **That it was the disk**, or the deleting of the data. A run that killed, deleted and started at separate times showed that only the start hurt,
   and that the machines were half idle meanwhile.
 - **That it was the second try again.** Keeping the good batches changed nothing here.
+- **That it was the kernel**, which copied 1.2 GB into huge pages at just the moment of the long stall. It did take most of a machine for 3 s, and is gone, but the stall stayed.
+- **That a current validator is at the present.** See below.
 
 A restarted validator accepts connections long before it can pass a batch on. Its peers took that for health, and went back to it as their source.
 With a quarter of the fleet like that, and two hops to each validator, nearly half of all batches had to be fetched, from peers that lacked them too.
 A dead validator was harmless, and a returning one was not. So each now says whether it has caught up.
 
+That alone only moved the stall to 15 s after the wipe. A validator is *current* once its replay reaches the block with its nonce, and that block had been
+sealed 9 s earlier. The clue was a warning from wiped validators that a header was 9 s old, which only one that votes would give. It now says that it has
+caught up only when no more old blocks wait. The cost model missed all of this, since its restarts are nearly free.
+
 The other way, which is in the history (see `Distrust` in `peers.Link` before 05a8541), avoids any peer for an epoch once its connection has broken.
 It needs no message, but it is wrong both for a brief break and for a restoration that takes longer than an epoch.
 
-## Timeouts across heights
+## Silent members
 
-PBFT's backoff ends with its height, and here a height is a tenth of a second. So timeouts now also double for each height after the first that needs a
-new leader, and four calm heights undo one. The first version multiplied the two backoffs. In the simulator, a row of lying leaders then held each view for 33 s,
-so only the larger counts. Counting second tries as well made a lane with one withholding committee ten times slower, and was dropped.
+If nine in every committee freeze instead of dying, no connection breaks, and each bad source or aggregator was found by a timeout of its own. The fleet did not
+recover in 20 s. Heartbeats to all 61 neighbours would cost more messages than the protocol does, so a validator asks its neighbours whether they are there only
+when it has had to fetch a batch. @FROZEN@
+
+## A loser: backoff across heights
+
+PBFT's backoff ends with its height, and here a height is a tenth of a second. So we doubled timeouts for each height after the first that needed a new leader
+(05a8541 has it). Multiplied by PBFT's own, it let each in a row of lying leaders hold its view for 33 s. Taking only the larger still failed a seed. Counting second
+tries as well made a lane with one withholding committee over twice as slow as its test allows. No scenario got worse without it, so it is gone.
 
 ## What is still bad
 
-- **Silent members.** If nine in every committee freeze instead of dying, no connection breaks, and each bad source or aggregator is found by a timeout. @FROZEN@
+- **Liars that answer, and do nothing.** They pass for healthy sources, and only timeouts find them.
+- **Many lying leaders of the seal in a row, with epochs of a second.** Each epoch goes back to its own place in the order, so a height can outlast an epoch again and again.
+  Earlier sweeps failed about one seed in a thousand by this, and nothing has been done about it, though the last sweep of 4,000 happened to meet none.
 - **Too little CPU.** With 32 validators on two cores and a flood, rounds of 50 ms fall off a cliff: seals take longer than the window, and little is logged until the flood
   ends. Rounds of 200 ms logged fifteen times as much. The answers stay right.

@@ -42,6 +42,8 @@ committee's prepare certificate on disk, so it is PBFT's commit vote in every re
 
 ## What it gave
 
+On 960 validators the p99 fell from 675, 675 and 652 ms to 468, 442 and 452, in alternating runs. That is 68%, and the aim of 55% is missed.
+A height takes 95 to 125 ms, and a transfer pays for one and a half to two of them, so the rest must come from chaining heights.
 [Results 45](../results/45-waves/README.md) has every run. On 32 × 4, a height took 147 ms before execution ahead and 138 ms after.
 
 ## Wrong guesses
@@ -50,6 +52,6 @@ committee's prepare certificate on disk, so it is PBFT's commit vote in every re
   phases and the wait for the height before.
 - The first guess at which rounds would be in the next header was too eager, and taking work back cost 5% of a validator's CPU.
 - At 600,000/s voters deposed an honest leader for slowness in the first seconds, which cost a gap of 1.85 s and a p99 of 2.3 s.
-  Large blocks are slow for everyone. The [allowance for a backlog](faults.md) fixed it: the same run then gave 649 ms.
+  Large blocks are slow for everyone. With an [allowance for a backlog](faults.md), the same run gave 649 ms.
 - The seal's aggregators first sat in the leader's column, and so on eight machines. Each handles a message for every member of its row, so they are
   now spread over as many machines as there are rows.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 func TestASourceThatRestartsIsNotUsedUntilItHasCaughtUp(t *testing.T) {
@@ -43,5 +44,30 @@ func TestAValidatorTellsItsPeersWhenItHasCaughtUp(t *testing.T) {
 	s.resume()
 	if said := sentOf[*wire.Presence](s); len(said) == 0 || !said[len(said)-1].Current {
 		t.Errorf("once it had caught up it said %v", said)
+	}
+}
+
+// It is current, as is one whose nonce was sealed early in a long replay, or one that has been frozen.
+func TestAValidatorThatReplaysOldBlocksSaysThatItIsBehind(t *testing.T) {
+	fleet := newFleet(2, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	var missed []*proof.Block
+	for range 2 {
+		missed = append(missed, fleet.Commit(idle(fleet, 1)).Block)
+	}
+	s.run(3 * s.timing().Skew)
+	answer := func(block *proof.Block) bool {
+		peer, request := s.asked()
+		s.hear(peer, &wire.Blocks{Request: request.Request, Height: missed[1].Header.Height, Blocks: []*proof.Block{block}})
+		s.until("it is replayed", func() bool { return s.state.Height() == block.Header.Height })
+		s.hear(peer, &wire.Presence{Current: true, Asks: true})
+		said := sentOf[*wire.Presence](s)
+		return said[len(said)-1].Current
+	}
+	if answer(missed[0]) {
+		t.Error("it says that it has caught up, though more old blocks wait")
+	}
+	if !answer(missed[1]) {
+		t.Error("it says that it is behind, though no more blocks wait")
 	}
 }
