@@ -233,3 +233,28 @@ stretching of timeouts would have them; three runs cannot say whether the newer 
 
 **Not tried:** the memory taken at the start, mixed `whole_kib` in one committee, and whole batches on a slow link. No rule is aimed at staggering or its limits,
 and nothing shows whether it happened in these runs. The rest is under [not checked here](../test/check/PROMISES.md#not-checked-here).
+
+## Repeated on the second core, with payments
+
+A ninth reader listed the promises again. The check knew nothing of payments, privilege or the horizon, so it gained eight rules for them.
+One replay now executes every kind of entry. A second model beside the first would have been less work, but holds and freezes change the
+outcomes of plain transfers too. [The output](../results/checks/one-machine-4f7167e.txt) has the list and every run, the failed ones included.
+No run at 4f7167e gave a wrong answer, and 35 of the 36 rules held. **It was not run on real machines.**
+
+Before that, it found two small defects, which are fixed. `verify` did not say which hold a rejected answer was for. And under a horizon, the end
+of an old hold lost its reference in statements. The check had two faults of its own. Its forgeries of fields in plain sight left out the receipt's time,
+so they were not shown to be refused for the change; and it did not know the quota of new accounts, which a heavy run uses up.
+
+**`overload` fails, and the rule stands as it was.** With 28 validators on one core, 229 transfers were logged during the flood, and 65 requests
+were unanswered two minutes later. At 5b80667 it was 415,618, and none after 32 s. The fleet recovers within seconds once it has its cores back.
+
+| Guess | Trial | Result |
+|---|---|---|
+| Other programs took the core | Measure the validators' CPU | They had about 0.9 of it. That is not the whole cause |
+| The new payments load is too much | The older check, on the same programs | It fails too: 153 unanswered, with about 0.7 of the core |
+| Writers send their backlog again after every block | A congestion window in the writer | No help: 98 unanswered. Dropped |
+| Rounds of 50 ms cost more than the core has | No flood, only 2,000 transfers a second from `bench` | 1,390 a second, and a median wait of 16 s; 43% of the CPU verified BLS signatures |
+| The same | The flood at 8 × 4 with `--round 200ms` | 701,170 logged during it, against 48,483; drained 25 s later |
+
+Each is one run, on a busy machine. Timeouts stretch when CPU is short, but rounds do not, so a fleet far below its sizing does almost no
+useful work. A longer `--round` at founding avoids that. Leaders that use fewer of their slots while they lag might cure it; that has not been tried.
