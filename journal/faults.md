@@ -30,9 +30,10 @@ but a state that sustains itself. Lines printed by the seal's leader and aggrega
 | And a validator says when it is not yet current (05a8541) | | 11.8 s, 23 s |
 | And committees keep their leaders while the seal is in trouble (bc7a687) | | 12.7 s, 15 s; but only 1.5 s, 2.5 s at first |
 | And huge pages are asked for at once (98f2542) | | 9.0 s, 11 s |
-| And a validator says when it is replaying old blocks (b4ceaa0) | @NINE@ | **1.6 s, 2.9 s** |
+| And a validator says when it is replaying old blocks (b4ceaa0) | 2.4 s, 2.7 s | **1.6 s, 2.9 s** |
 
-Each figure is from one run. [Results 45](../results/45-waves/README.md) has them all.
+Each figure is from one run, and the last for nine dead, with another seed, shows how much they differ. We did not find why it was worse.
+[Results 45](../results/45-waves/README.md) has them all.
 
 The timeout is sampled only when the leader shows a sign of life. Otherwise the backlog behind a dead leader would itself put off its replacement.
 
@@ -61,7 +62,8 @@ It needs no message, but it is wrong both for a brief break and for a restoratio
 
 If nine in every committee freeze instead of dying, no connection breaks, and each bad source or aggregator was found by a timeout of its own. The fleet did not
 recover in 20 s. Heartbeats to all 61 neighbours would cost more messages than the protocol does, so a validator asks its neighbours whether they are there only
-when it has had to fetch a batch. @FROZEN@
+when it has had to fetch a batch. The freeze then cost a gap of 0.8 s and a p99 of 3.3 s. Their thaw, 20 s later, was worse: a gap of 5.7 s.
+Our guess is that they answer the waiting questions before they know that they are behind.
 
 ## A loser: backoff across heights
 
@@ -74,5 +76,7 @@ tries as well made a lane with one withholding committee over twice as slow as i
 - **Liars that answer, and do nothing.** They pass for healthy sources, and only timeouts find them.
 - **Many lying leaders of the seal in a row, with epochs of a second.** Each epoch goes back to its own place in the order, so a height can outlast an epoch again and again.
   Earlier sweeps failed about one seed in a thousand by this, and nothing has been done about it, though the last sweep of 4,000 happened to meet none.
-- **Too little CPU.** With 32 validators on two cores and a flood, rounds of 50 ms fall off a cliff: seals take longer than the window, and little is logged until the flood
-  ends. Rounds of 200 ms logged fifteen times as much. The answers stay right.
+- **Too little CPU. This is worse than before waves.** With 28 validators on one core, the [independent check](independent-check.md) logged 229 transfers during its flood,
+  where the old protocol logged 415,618, and its rule `overload` fails. Each slot with any work costs every validator something, and the timetable offers
+  40 a second however slow the fleet is. Rounds of 200 ms pass. The answers stay right, and the log recovers when the CPU is back. The next thing to try is for
+  leaders that lag to take bookings for only some of their slots.

@@ -30,8 +30,8 @@ The figures for paths that were not built are estimates, from [unit costs](unit-
 [ARCHITECTURE.md](../ARCHITECTURE.md#the-rules) has the rules. Three choices carry the rest.
 
 **The timetable never slips.** The old rounds stretched when the fleet was slow, and staggering, previews and early ends of epochs all
-served that. Now a slow fleet just seals more rounds under one header, at the same price for each header. The length of a round no
-longer sets the load, so one default serves every size.
+served that. Now a slow fleet just seals more rounds under one header, at the same price for each header. So one default serves
+1 × 4 and 32 × 30. The price is a fixed cost in slots, which [a starved machine](faults.md#what-is-still-bad) cannot pay.
 
 **A bundle is booked for one slot.** Its bucket has a slot in every round, so the writer needs no timer: a refusal or a seal tells it to book
 the next. That removed fillers, jams and sending ahead, and it is why a dead committee now costs almost nothing ([faults](faults.md)).
