@@ -43,7 +43,7 @@ committee's prepare certificate on disk, so it is PBFT's commit vote in every re
 ## What it gave
 
 On 960 validators the p99 fell from 675, 675 and 652 ms to 468, 442 and 452, in alternating runs. That is 68%, and the aim of 55% is missed.
-A height takes 95 to 125 ms, and a transfer pays for one and a half to two of them, so the rest must come from chaining heights.
+The highest rate within a second rose from about 400,000/s to at least 750,000/s. A height takes 95 to 125 ms, and a transfer pays for one and a half to two of them, so the rest must come from chaining heights.
 [Results 45](../results/45-waves/README.md) has every run. On 32 × 4, a height took 147 ms before execution ahead and 138 ms after.
 
 ## Wrong guesses
