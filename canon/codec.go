@@ -72,7 +72,7 @@ func (c *Codec) Decoded() bool { return c.reading && c.err == nil }
 // Fail ends a decoding pass with an error. The first error wins.
 func (c *Codec) Fail(format string, args ...any) {
 	if c.Decoded() {
-		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
+		c.err = fmt.Errorf("%w: %w", ErrMalformed, fmt.Errorf(format, args...))
 		c.buf = nil
 	}
 }

@@ -57,6 +57,7 @@ const (
 // Client acts for one processor. It is safe for concurrent use.
 type Client struct {
 	options Options
+	clock   steadyClock
 	pool    *mesh.Pool
 	inputs  chan func(*loop)
 	inbox   inbox
@@ -64,8 +65,14 @@ type Client struct {
 
 	requests atomic.Uint64 // numbers reads
 	roster   atomic.Pointer[ledger.Roster]
+	// randomKeys is set once a key has been submitted that is neither a UUID nor a number of 64 bits.
+	randomKeys atomic.Bool
+
 	mu       sync.Mutex
 	progress Progress
+	// lead, once it is known, is the most by which the log's clock is ahead of the client's.
+	lead      time.Duration
+	leadKnown bool
 
 	running context.Context
 	stop    context.CancelCauseFunc
@@ -95,10 +102,13 @@ func Open(options Options) (*Client, error) {
 	}
 
 	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan delivery, feedBacklog), done: make(chan struct{})}
+	c.clock = steadyClock{time.Now()}
 	c.inbox.room, c.inbox.filled, c.inbox.heaped = options.MaxPending, make(chan struct{}, 1), make(chan struct{}, 1)
 	c.running, c.stop = context.WithCancelCause(context.Background())
 	c.roster.Store(config.Founding)
-	c.pool = mesh.NewPool(mesh.PoolOptions{Roster: config.Founding, Key: options.Key, Receive: c.receive, Link: c.link, Log: options.Logger})
+	c.pool = mesh.NewPool(mesh.PoolOptions{
+		Roster: config.Founding, Key: options.Key, Receive: c.receive, Link: c.link, Outdated: c.stop, Log: options.Logger,
+	})
 	l := newLoop(c, config)
 	if options.NextKey != nil {
 		l.addKey(options.NextKey)
@@ -205,10 +215,10 @@ func (c *Client) post(ctx context.Context, input func(*loop)) error {
 func (c *Client) tell(input func(*loop)) { _ = c.post(context.Background(), input) }
 
 func (c *Client) receive(from ledger.ValidatorID, m wire.Message) {
-	arrived := time.Now() // how long the loop takes says nothing of the validator
+	arrived := c.clock.now() // how long the loop takes says nothing of the validator
 	c.tell(func(l *loop) { l.writer.Receive(arrived, from, m) })
 }
 
 func (c *Client) link(id ledger.ValidatorID, up bool) {
-	c.tell(func(l *loop) { l.writer.Link(time.Now(), id, up) })
+	c.tell(func(l *loop) { l.writer.Link(c.clock.now(), id, up) })
 }

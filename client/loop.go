@@ -30,7 +30,7 @@ type loop struct {
 
 func newLoop(c *Client, config writer.Config) *loop {
 	return &loop{
-		Client: c, writer: writer.New(time.Now(), config), index: config.Index, keys: []keys.Public{c.options.Key.Public()},
+		Client: c, writer: writer.New(c.clock.now(), config), index: config.Index, keys: []keys.Public{c.options.Key.Public()},
 		open: map[uint64]*submission{}, readers: map[uint64]chan<- writer.Reply{},
 	}
 }
@@ -51,17 +51,17 @@ func (l *loop) run() {
 			(<-l.inputs)(l)
 		}
 		l.takeMail()
-		effects, deadline := l.writer.Step(time.Now())
+		effects, deadline := l.writer.Step(l.clock.now())
 		l.apply(&effects)
 
 		// Until the next bundle is due, submissions gather in the inbox without waking the loop for each.
 		filled = l.inbox.filled
-		if cut := l.writer.NextBundle(); time.Now().Before(cut) {
+		if cut := l.writer.NextBundle(); l.clock.now().Before(cut) {
 			if filled = nil; cut.Before(deadline) {
 				deadline = cut
 			}
 		}
-		timer.Reset(time.Until(deadline))
+		timer.Reset(deadline.Sub(l.clock.now()))
 	}
 }
 
@@ -92,7 +92,7 @@ func (l *loop) apply(effects *writer.Effects) {
 	if effects.Neighbours != nil {
 		l.pool.Keep(effects.Neighbours)
 	}
-	l.publish(l.writer.Progress())
+	l.publish(Progress(l.writer.Progress()))
 	l.answer(effects.Answers)
 	for _, reply := range effects.Replies {
 		if reader, ok := l.readers[reply.Request]; ok {
@@ -112,7 +112,7 @@ func (l *loop) apply(effects *writer.Effects) {
 		switch e.Kind {
 		case "bundle_moved", "bundle_refused", "overdue", "source_dropped": // many of these come while a network is in trouble
 			level = slog.LevelDebug
-		case "false_answer", "false_receipt":
+		case "false_answer", "false_receipt", "key_failed":
 			level = slog.LevelWarn
 		}
 		l.options.Logger.Log(context.Background(), level, e.Kind, "processor", l.options.Processor, "detail", e.Detail)
@@ -137,6 +137,7 @@ func (l *loop) send(envelopes []wire.Envelope) {
 func (l *loop) publish(progress Progress) {
 	l.mu.Lock()
 	l.progress = progress
+	l.lead, l.leadKnown = l.writer.Lead()
 	l.mu.Unlock()
 	if progress.State == Writing {
 		for _, acquired := range l.acquirers {
@@ -156,7 +157,7 @@ func (l *loop) answer(answers []writer.Answer) {
 		if s.count--; s.count == 0 {
 			delete(l.open, a.Request)
 		}
-		s.answer(a.Index, a.Result)
+		s.answer(a.Index, Result(a.Result))
 	}
 }
 
@@ -167,7 +168,7 @@ func (l *loop) abandon() {
 	l.answer(l.writer.Abandon())
 }
 
-func (l *loop) addKey(key *keys.Private) {
+func (l *loop) addKey(key keys.Signer) {
 	if !slices.Contains(l.keys, key.Public()) {
 		l.keys = append(l.keys, key.Public())
 		l.writer.AddKey(key)

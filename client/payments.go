@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -54,60 +53,14 @@ func (c *Client) Unfreeze(ctx context.Context, key ledger.Key, account ledger.Ac
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Unfreeze, Key: key, From: account})
 }
 
-// ErrNotReturnable says that a position holds no payment to the processor, or a smaller one than is to be returned.
-var ErrNotReturnable = errors.New("that cannot be returned")
-
-// Payment is money that has reached its payee: a posted transfer, or the acceptance of a hold.
-type Payment struct {
-	Position uint64
-	From, To ledger.Account
-	Amount   int64
+// Embargo freezes anyone's account, in a way that its own processor cannot undo. Only the authority may.
+func (c *Client) Embargo(ctx context.Context, key ledger.Key, account ledger.Account) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Embargo, Key: key, To: account})
 }
 
-// PaymentOf returns the payment that a logged entry made, if it made one.
-func PaymentOf(l *ledger.Logged) (Payment, bool) {
-	if l.Outcome == ledger.Posted && l.Kind == ledger.Accept {
-		return Payment{l.Position, l.Hold.From, l.Hold.To, l.Hold.Amount}, true
-	}
-	return Payment{l.Position, l.From, l.To, l.Amount}, l.Outcome == ledger.Posted && l.Kind == ledger.Transfer
-}
-
-// Return makes the transfer that gives back all or part of the payment. Nothing keeps count of earlier returns.
-func (p Payment) Return(key ledger.Key, amount int64) (ledger.Entry, error) {
-	if amount > p.Amount {
-		return ledger.Entry{}, fmt.Errorf("%w: the payment at position %d was of only %d",
-			ErrNotReturnable, p.Position, p.Amount)
-	}
-	return ledger.Entry{Key: key, From: p.To, To: p.From, Amount: amount, Returns: p.Position}, nil
-}
-
-// Payment returns the payment to the processor at a position, from its verified receipt.
-func (c *Client) Payment(ctx context.Context, position uint64) (Payment, error) {
-	r, err := c.ReceiptAt(ctx, position)
-	if err != nil && !errors.Is(err, ErrNotFound) {
-		return Payment{}, err
-	}
-	if err == nil {
-		payment, paid := PaymentOf(&ledger.Logged{Entry: r.Entry, Position: position, Outcome: r.Outcome, Hold: r.Hold})
-		if paid && payment.To.Processor == c.options.Processor {
-			return payment, nil
-		}
-	}
-	return Payment{}, fmt.Errorf("%w: position %d is no payment to processor %d",
-		ErrNotReturnable, position, c.options.Processor)
-}
-
-// Return gives back all or part of the payment to the processor at a position.
-func (c *Client) Return(ctx context.Context, key ledger.Key, position uint64, amount int64) (Result, error) {
-	payment, err := c.Payment(ctx, position)
-	if err != nil {
-		return Result{Key: key}, err
-	}
-	entry, err := payment.Return(key, amount)
-	if err != nil {
-		return Result{Key: key}, err
-	}
-	return c.commitOne(ctx, entry)
+// Lift ends an embargo. If the account's own processor has frozen it too, it stays frozen.
+func (c *Client) Lift(ctx context.Context, key ledger.Key, account ledger.Account) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Lift, Key: key, To: account})
 }
 
 // ProveBalance returns a receipt whose Balance is that of one of the processor's accounts at the receipt's position.
@@ -116,7 +69,7 @@ func (c *Client) ProveBalance(ctx context.Context, account ledger.Account) (*pro
 	if account.Processor != c.options.Processor {
 		return nil, fmt.Errorf("%w: %v", ErrForeignAccount, account)
 	}
-	result, err := c.commitOne(ctx, ledger.Entry{Kind: ledger.Attest, Key: NewKey(), From: account})
+	result, err := c.commitOne(ctx, ledger.Entry{Kind: ledger.Attest, Key: c.ownKey(), From: account})
 	switch {
 	case err != nil:
 		return nil, err

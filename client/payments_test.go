@@ -32,6 +32,13 @@ func testPayments(p *processor) {
 	if _, err := c.Return(p.ctx, ledger.KeyOf(5), holds[0].Position, 30); !errors.Is(err, client.ErrNotReturnable) {
 		p.Errorf("returning a hold, and not its acceptance, gave %v", err)
 	}
+	if _, err := c.Return(p.ctx, ledger.KeyOf(5), 1<<40, 30); !errors.Is(err, client.ErrNotReturnable) {
+		p.Errorf("returning a position that the log has not reached gave %v", err)
+	}
+	expect(ledger.Posted)(c.Return(p.ctx, ledger.KeyOf(5), accepted.Position, 30))
+	if _, err := c.Return(p.ctx, ledger.KeyOf(99), accepted.Position, 71); !errors.Is(err, client.ErrNotReturnable) {
+		p.Errorf("returning 30 and 71 of 100 gave %v", err)
+	}
 	expect(ledger.Posted)(c.Return(p.ctx, ledger.KeyOf(5), accepted.Position, 30))
 	expect(ledger.Posted)(c.Freeze(p.ctx, ledger.KeyOf(6), payer))
 	expect(ledger.AccountFrozen)(c.Transfer(p.ctx, ledger.KeyOf(7), payer, payee, 1))

@@ -14,7 +14,7 @@ import (
 // ErrNotFound only after it has seen a seal that is younger than the call, which takes a round or two.
 func (c *Client) Lookup(ctx context.Context, key ledger.Key) (Result, error) {
 	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Lookup(request, key) })
-	return reply.Result, err
+	return Result(reply.Result), err
 }
 
 // Entry returns what one of the processor's keys names, such as the other side of a conflict. Its errors are those
@@ -62,11 +62,12 @@ func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt
 
 // Balances reads up to 1024 of the processor's own accounts at one position. That is no lower than any
 // position that the client had reported before the call, nor than any committed before it was opened, nor
-// than minPosition, for which it waits. The first read waits for the mirror: see Options.Accounts.
+// than minPosition, for which it waits. The first read waits for the mirror: see Options.Accounts. A client that may be
+// more than a few seconds behind the log waits until it is not, so there is no answer while the log is stalled.
 func (c *Client) Balances(ctx context.Context, minPosition uint64, accounts ...ledger.Account) (Balances, error) {
 	accounts = slices.Clone(accounts)
 	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Balances(request, accounts, minPosition) })
-	return reply.Balances, err
+	return Balances(reply.Balances), err
 }
 
 // Balance reads what one account can spend, as Balances does.
@@ -79,6 +80,19 @@ func (c *Client) Balance(ctx context.Context, account ledger.Account) (amount in
 		return 0, balances.Position, fmt.Errorf("%w: %v", ErrUnknownAccount, account)
 	}
 	return balances.Amounts[0], balances.Position, nil
+}
+
+// Totals reads the sums over all of the processor's accounts, at a position as for Balances. It needs no mirror.
+func (c *Client) Totals(ctx context.Context, minPosition uint64) (Totals, error) {
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Totals(request, minPosition) })
+	return Totals(reply.Totals), err
+}
+
+// Holds lists up to limit open holds that the processor has placed or has to answer, from the first after a position.
+// The limit is at most 10,000. They are read from the mirror, at a position as for Balances.
+func (c *Client) Holds(ctx context.Context, minPosition, after uint64, limit int) (Holds, error) {
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Holds(request, after, limit, minPosition) })
+	return Holds(reply.Holds), err
 }
 
 // Profile returns what one of the processor's own accounts was opened with, which may be nothing.

@@ -15,10 +15,12 @@ import (
 type Options struct {
 	Genesis   *ledger.Genesis
 	Processor ledger.ProcessorID // or ledger.Authority
-	Key       *keys.Private      // the processor's long-term key
+	// Key is the processor's long-term key: a *keys.Private, or one in an HSM. It signs once for each connection
+	// and each turn as the writer, and never for an entry. While it fails, the client keeps trying.
+	Key keys.Signer
 	// NextKey, if not nil, is the key of a rotation that may or may not have been logged. The client uses
 	// whichever of the two the log says.
-	NextKey *keys.Private
+	NextKey keys.Signer
 	// Index holds the processor's logged keys; package diskindex has one that keeps them on disk. Once Open has
 	// succeeded, the client owns the index and closes it. The default is in memory, takes about 80 bytes a key,
 	// and is learnt from the log at every start.
@@ -50,19 +52,60 @@ type Rewind struct{ To Cursor }
 
 func (r *Rewind) Error() string { return fmt.Sprint("the feed must go back to height ", r.To.Height) }
 
+// Result is the answer for one key. All but Key and Status describe the entry that holds the key, and are zero if none does.
+type Result struct {
+	Key       ledger.Key
+	Position  uint64
+	Time      int64  // of the log when the entry was executed, in Unix nanoseconds
+	Opened    uint32 // the new account's index, if the entry is a posted Open
+	Status    Status
+	Outcome   ledger.Outcome
+	Committee uint8 // that ordered the entry
+}
+
+// Balances are accounts as they stood at one position. The slices are in the order asked.
+type Balances struct {
+	Position uint64
+	Amounts  []int64 // what can be spent; -1 for an account that had not been opened
+	Held     []int64 // what open holds have set aside
+	Frozen   []bool
+	// Embargoed says of a frozen account that the authority has frozen it, so that the processor cannot undo that.
+	Embargoed []bool
+}
+
+// Totals are the sums over the processor's accounts at one position.
+type Totals struct {
+	Position uint64
+	Total    ledger.Money // what they can spend
+	Held     ledger.Money // what their open holds have set aside
+}
+
+// Holds are some of the holds from or to the processor that were open at one position.
+type Holds struct {
+	Position uint64
+	Holds    []ledger.Hold // by position
+	More     bool          // whether others follow the last of them
+}
+
+// Progress is a client's view of itself.
+type Progress struct {
+	State      State       `json:"state"`
+	Height     uint64      `json:"height"`   // of the last verified header
+	Position   uint64      `json:"position"` // the last under that header
+	Time       int64       `json:"time"`     // that header's, in Unix nanoseconds; see Client.LogTime
+	Epoch      uint64      `json:"epoch"`
+	Generation uint64      `json:"generation"` // the processor's, whoever holds it
+	Accounts   uint32      `json:"accounts"`   // that the processor has
+	Processors int         `json:"processors"` // on the roster, apart from the authority
+	Pending    int         `json:"pending"`    // entries submitted and unanswered
+	Key        keys.Public `json:"key"`        // the processor's long-term key, at that height
+}
+
 type (
 	// Index remembers the logged keys. It is only a cache, which the client compares with the log before using it.
 	Index = writer.Index
-	// Result is the answer for one key: its Key and Status and, unless that is Pending, the Position,
-	// Time, Outcome and ordering Committee of the entry that holds the key. Opened is a new account's index.
-	Result = writer.Result
 	// Status is Pending, Committed, Conflict or, with a horizon, Forgotten.
 	Status = writer.Status
-	// Balances are accounts as they stood at one Position: the Amounts that can be spent, with -1 for an account
-	// that had not been opened, what is Held, and which are Frozen.
-	Balances = writer.Balances
-	// Progress is a client's State, the Height and Position that it has verified, and its Pending entries.
-	Progress = writer.Progress
 	// State is Learning, Standby or Writing.
 	State = writer.State
 	// News is one block's verified debits and credits, which Each visits by position, and the Cursor after it.
@@ -76,7 +119,7 @@ const (
 	Pending   = writer.Pending   // it is not known to be logged, and may yet be
 	Committed = writer.Committed // it holds a final position; its Outcome says whether it was posted
 	Conflict  = writer.Conflict  // its key is logged with other contents, so it never will be
-	Forgotten = writer.Forgotten // its key is older than the horizon: it may have been logged, and is not submitted
+	Forgotten = writer.Forgotten // its key, or one of its chain, is older than the horizon: it may have been logged, and is not submitted
 )
 
 // The states of a client.
@@ -97,7 +140,8 @@ var (
 	ErrForgotten = writer.ErrForgotten
 	// ErrUndatedKey comes with ErrInvalid from a client with a horizon, for a key that is not a version 7 UUID.
 	ErrUndatedKey = writer.ErrUndatedKey
-	// ErrFutureKey comes with ErrInvalid from a client with a horizon, for a key that is dated over 10 s ahead.
+	// ErrFutureKey comes with ErrInvalid, for a version 7 UUID that is dated over 10 s ahead of the log. Without a
+	// horizon, one that is over a day ahead is taken for a random key, and after random keys, one that is two minutes ahead.
 	ErrFutureKey = writer.ErrFutureKey
 	// ErrPending says that a key has no receipt yet.
 	ErrPending = errors.New("the entry is still pending")

@@ -15,10 +15,36 @@ import (
 )
 
 // NewKey returns a fresh idempotency key that is dated now: a version 7 UUID. It suits a client with any horizon.
-func NewKey() ledger.Key {
+func NewKey() ledger.Key { return keyDated(time.Now()) }
+
+func keyDated(date time.Time) ledger.Key {
 	var random [16]byte
 	rand.Read(random[:])
-	return ledger.DatedKey(time.Now(), random)
+	return ledger.DatedKey(date, random)
+}
+
+// ownKey is NewKey for the client's own entries. It goes by the log's clock, so that a wrong one here stops nothing.
+func (c *Client) ownKey() ledger.Key {
+	if now, known := c.LogTime(); known {
+		return keyDated(now)
+	}
+	return NewKey()
+}
+
+// skew is how far the log's clock may be from a right one.
+const skew = 2 * time.Second
+
+// CheckDates returns the error, if any, with which Submit would refuse the entries for the dates in their keys. It goes
+// by the log's clock or, until that is known, by this machine's.
+func (c *Client) CheckDates(entries ...ledger.Entry) error {
+	now, known := c.LogTime()
+	if !known && c.options.Horizon == 0 {
+		return nil // a key from the future then waits for its time
+	}
+	if !known {
+		now = time.Now()
+	}
+	return writer.CheckDates(entries, c.options.Horizon, c.randomKeys.Load() || writer.AnyRandom(entries), now.Add(skew))
 }
 
 // Acquire makes the client the processor's writer without waiting for work, and returns once it is.
@@ -47,7 +73,7 @@ func (c *Client) Acquire(ctx context.Context) error {
 // Submit accepts all of the entries or none, and returns at once without keeping the slice. Entries are
 // not logged in any particular order: to have one follow another, wait for the first one's result. Only
 // a chain, in which each transfer but the last is Linked, keeps its order. If any of a chain's keys is taken, the
-// chain is not submitted, and its free keys get a Conflict.
+// chain is not submitted, and its free keys get a Conflict. If one is beyond the horizon, they get Forgotten.
 //
 // It calls answer once for each entry, with a result that is Pending only if the client stops first. The
 // calls are made on the client's own goroutine, so answer must not block; it may call Submit.
@@ -55,15 +81,17 @@ func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Re
 	if err := writer.CheckEntries(c.options.Processor, entries); err != nil || len(entries) == 0 {
 		return err
 	}
-	if c.options.Horizon > 0 {
-		if err := writer.CheckDates(entries, time.Now()); err != nil {
-			return err
-		}
+	if err := c.CheckDates(entries...); err != nil {
+		return err
 	}
 	if c.running.Err() != nil {
 		return c.closed()
 	}
-	return c.inbox.put(entries, answer)
+	err := c.inbox.put(entries, answer)
+	if err == nil && !c.randomKeys.Load() && writer.AnyRandom(entries) { // the writer will have seen them too
+		c.randomKeys.Store(true)
+	}
+	return err
 }
 
 // Commit submits entries of any kind and waits for their results, in order. If ctx ends or the client
@@ -137,8 +165,8 @@ func (c *Client) Amend(ctx context.Context, key ledger.Key, amendment *ledger.Am
 
 // Rotate replaces the processor's long-term key. Store next safely first, and until the result is known
 // open clients with both keys, as Options.Key and Options.NextKey. Such a client may repeat the call.
-func (c *Client) Rotate(ctx context.Context, key ledger.Key, next *keys.Private) (Result, error) {
-	var old *keys.Private
+func (c *Client) Rotate(ctx context.Context, key ledger.Key, next keys.Signer) (Result, error) {
+	var old keys.Signer
 	err := c.call(ctx, func(l *loop) {
 		l.addKey(next)
 		old = l.writer.KeyBefore(next.Public())
@@ -149,7 +177,11 @@ func (c *Client) Rotate(ctx context.Context, key ledger.Key, next *keys.Private)
 	if old == nil {
 		return Result{Key: key}, fmt.Errorf("%w: the next key is the present one", ErrInvalid)
 	}
-	return c.commitOne(ctx, ledger.Rotation(c.Roster().Network, c.options.Processor, key, old, next))
+	entry, err := ledger.Rotation(c.Roster().Network, c.options.Processor, key, old, next)
+	if err != nil {
+		return Result{Key: key}, err
+	}
+	return c.commitOne(ctx, entry)
 }
 
 // call runs a function on the loop and waits for it.

@@ -26,7 +26,7 @@ type receiptCase struct {
 // forger holds every key of the story's network.
 type forger struct {
 	*testnet.Network
-	transfer *proof.Receipt // sealed by the founding fleet of 8, with members 4, 1, 2 and 3 in its slot
+	transfer *proof.Receipt // sealed by the founding fleet of 8
 	cases    []receiptCase
 }
 
@@ -38,6 +38,7 @@ func cases(s *testnet.Sealer, transfer, lapse *proof.Receipt) []byte {
 	f.forgeSlots()
 	f.forgeAmendments()
 	f.addRareEntries(s)
+	f.switchProtocol(s)
 	var lines bytes.Buffer
 	for _, c := range f.cases {
 		lines.Write(append(must(json.Marshal(c)), '\n'))
@@ -101,23 +102,31 @@ func (f *forger) forgeVotes(lapse *proof.Receipt) {
 			f.Sign(proof.FleetOf(f.Roster), e.Endorsement)
 		})
 	}
+	var in, out []int // the slot's committee, and the rest of the fleet
+	for seat := range f.Roster.Fleet {
+		if slices.Contains(f.transfer.Proof.Slot.Members, ledger.ValidatorID(seat)) {
+			in = append(in, seat)
+		} else {
+			out = append(out, seat)
+		}
+	}
 	add("bare quorums of the fleet and the committee, in different views", "", func(e *proof.Evidence) {
 		e.Seal.View, e.Endorsement.View = 5, 2
 		f.sign(f.Roster, &e.Seal, 2, 3, 4, 5, 6, 7)
-		f.sign(f.Roster, e.Endorsement, 0, 1, 2, 4, 6, 7)
+		f.sign(f.Roster, e.Endorsement, slices.Concat(in[:3], out[:3])...)
 	})
 	add("a seal by 2f+1, which is no quorum of 8", "votes", func(e *proof.Evidence) {
 		f.sign(f.Roster, &e.Seal, 0, 1, 2, 3, 4)
 	})
 	add("an endorsement by the whole committee, but no quorum of the fleet", "votes", func(e *proof.Evidence) {
-		f.sign(f.Roster, e.Endorsement, 0, 1, 2, 3, 4)
+		f.sign(f.Roster, e.Endorsement, slices.Concat(in, out[:1])...)
 	})
 	add("an endorsement by a quorum of the fleet, but half the committee", "committee", func(e *proof.Evidence) {
-		f.sign(f.Roster, e.Endorsement, 0, 1, 2, 5, 6, 7)
+		f.sign(f.Roster, e.Endorsement, slices.Concat(in[:2], out)...)
 	})
 	add("an endorsement that names a member who did not sign", "votes", func(e *proof.Evidence) {
-		f.sign(f.Roster, e.Endorsement, 0, 1, 2, 5, 6, 7)
-		e.Endorsement.Signers.Add(3)
+		f.sign(f.Roster, e.Endorsement, slices.Concat(in[:2], out)...)
+		e.Endorsement.Signers.Add(in[2])
 	})
 	add("no endorsement", "votes", func(e *proof.Evidence) { e.Endorsement = nil })
 	add("signers with a spare byte", "votes", func(e *proof.Evidence) { e.Seal.Signers = append(e.Seal.Signers, 0) })
@@ -261,6 +270,50 @@ func (f *forger) addRareEntries(s *testnet.Sealer) {
 			}
 		})
 	}
+}
+
+// switchProtocol takes the story to version 4, and adds receipts from each kind of short header.
+func (f *forger) switchProtocol(s *testnet.Sealer) {
+	writer := s.Writer(0)
+	pay := func(key uint64) *proof.Receipt {
+		block := s.Seal(writer.Bundle(testnet.Transfer(key, "0:0", "1:0", 1)))
+		return must(proof.NewProver(block).Receipt(block.Header.Position, s.State.Roster().Amendments))
+	}
+	switchTo := func(version ledger.Protocol) *ledger.Amendment { // the story has raised the threshold, and re-keyed operator 3
+		a := &ledger.Amendment{Previous: s.State.Books().Pending.Hash, Protocol: version}
+		_, fourth := f.Party("next operator key")
+		for id, key := range append(f.Operators[:3:3], fourth) {
+			a.Approvals = append(a.Approvals, ledger.Approval{Operator: uint16(id), Signature: key.Sign(a.Terms())})
+		}
+		return a
+	}
+	s.Seal(writer.Bundle(ledger.Entry{Kind: ledger.Amend, Key: ledger.KeyOf(51), Body: canon.Encode(switchTo(ledger.ShortHeaders))}))
+	for s.State.Roster().Hash != s.State.Books().Pending.Hash {
+		s.EndEpoch()
+	}
+	opening, usual := pay(52), pay(53)
+	after := s.State.Roster()
+	before := after.After(len(after.Amendments) - 1)
+	f.add("version 4, in the header that opens its epoch", "", opening, func(*proof.Evidence) {})
+	f.add("version 4, with both rare fields left out of the bytes", "", usual, func(*proof.Evidence) {})
+	f.add("version 4, naming another roster as the next", "", usual, func(e *proof.Evidence) {
+		e.Header.NextRoster = canon.Hash{1}
+		f.reseal(after, e)
+	})
+	f.add("version 3 under a roster of version 4", "roster", usual, func(e *proof.Evidence) {
+		e.Header.Version = ledger.FirstProtocol
+		f.reseal(after, e)
+	})
+	f.add("version 4 under a roster of version 3", "roster", usual, func(e *proof.Evidence) {
+		e.Header.Roster, e.Amendments = before.Hash, before.Amendments
+		f.reseal(before, e)
+	})
+	f.add("a switch back to version 3", "roster", usual, func(e *proof.Evidence) {
+		back, forged := switchTo(ledger.FirstProtocol), *after
+		forged.Hash = canon.SumOf("amendment", back)
+		e.Header.Version, e.Header.Roster, e.Amendments = ledger.FirstProtocol, forged.Hash, append(e.Amendments, back)
+		f.reseal(&forged, e)
+	})
 }
 
 func TestTheLedgerJudgesEachCaseAsItIsMarked(t *testing.T) {

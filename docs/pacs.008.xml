@@ -1,11 +1,11 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.09">
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08">
   <FIToFICstmrCdtTrf>
     <GrpHdr>
       <MsgId>MSG-1</MsgId>
       <CreDtTm>2026-03-02T09:30:00Z</CreDtTm>
-      <NbOfTxs>3</NbOfTxs>
-      <TtlIntrBkSttlmAmt Ccy="EUR">5015.51</TtlIntrBkSttlmAmt>
+      <NbOfTxs>2</NbOfTxs>
+      <TtlIntrBkSttlmAmt Ccy="EUR">5012.50</TtlIntrBkSttlmAmt>
       <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>
     </GrpHdr>
     <CdtTrfTxInf>
@@ -16,11 +16,12 @@
       <IntrBkSttlmAmt Ccy="EUR">12.50</IntrBkSttlmAmt>
       <ChrgBr>SLEV</ChrgBr>
       <Dbtr><Nm>Ada</Nm></Dbtr>
-      <DbtrAcct><Id><Othr><Id>0:70</Id></Othr></Id></DbtrAcct>
+      <DbtrAcct><Id><IBAN>XT55000000000000070</IBAN></Id></DbtrAcct>
       <DbtrAgt><FinInstnId/></DbtrAgt>
       <CdtrAgt><FinInstnId/></CdtrAgt>
       <Cdtr><Nm>Ben</Nm></Cdtr>
       <CdtrAcct><Id><Othr><Id>1:70</Id></Othr></Id></CdtrAcct>
+      <RmtInf><Ustrd>Two chairs</Ustrd></RmtInf>
     </CdtTrfTxInf>
     <CdtTrfTxInf>
       <PmtId>
@@ -35,19 +36,6 @@
       <CdtrAgt><FinInstnId/></CdtrAgt>
       <Cdtr/>
       <CdtrAcct><Id><Othr><Id>1:71</Id></Othr></Id></CdtrAcct>
-    </CdtTrfTxInf>
-    <CdtTrfTxInf>
-      <PmtId><EndToEndId>Too late</EndToEndId></PmtId>
-      <IntrBkSttlmAmt Ccy="EUR">3.01</IntrBkSttlmAmt>
-      <IntrBkSttlmDt>2020-03-02</IntrBkSttlmDt>
-      <SttlmTmReq><RjctTm>10:30:10+01:00</RjctTm></SttlmTmReq>
-      <ChrgBr>SLEV</ChrgBr>
-      <Dbtr/>
-      <DbtrAcct><Id><Othr><Id>0:72</Id></Othr></Id></DbtrAcct>
-      <DbtrAgt><FinInstnId/></DbtrAgt>
-      <CdtrAgt><FinInstnId/></CdtrAgt>
-      <Cdtr/>
-      <CdtrAcct><Id><Othr><Id>1:72</Id></Othr></Id></CdtrAcct>
     </CdtTrfTxInf>
   </FIToFICstmrCdtTrf>
 </Document>

@@ -57,15 +57,17 @@ func number(v any) uint64               { return must(strconv.ParseUint(fmt.Spri
 
 // layouts has the structures of formats.md, as name:type. A field without a name is part of the same object.
 var layouts = map[string]string{
-	"Party":     "name:text key:hex",
+	"Party":     "name:text key:hex memo_key:bytes",
 	"Validator": "operator:2 region:text address:text identity:hex vote_key:hex possession:hex removed:bool",
 	"Processor": ":Party accounts:4 opening_balance:8 profiles:*hex",
 	"Params":    "committees:2 committee_size:2 wave:2 round_ns:8 window:8 epoch_rounds:8 checkpoint_epochs:8 batch_bytes:4",
-	"Genesis": "version:1 name:text params:Params quota:Quota threshold:2 operators:*Party validators:*Validator processors:*Processor " +
+	"Genesis": "version:1 name:text currency:text time_limit_ns:8 params:Params quota:Quota threshold:2 operators:*Party validators:*Validator processors:*Processor " +
 		"authority:Party auditors:*Party",
 	"Change": "id:2 :Validator", "QuotaChange": "processor:2 :Quota", "OperatorKey": "id:2 key:hex",
-	"Quota":    "new_accounts:4 profile_bytes:8 open_holds:4 frozen_accounts:4 costly_entries:4 batch_work:4",
-	"Terms":    "previous:hex validators:*Change processors:*Party auditors:*Party quotas:*QuotaChange operators:*OperatorKey threshold:2",
+	"Quota": "new_accounts:4 profile_bytes:8 open_holds:4 frozen_accounts:4 costly_entries:4 batch_work:4 hold_seconds:4",
+	"Terms": "previous:hex validators:*Change processors:*Party auditors:*Party quotas:*QuotaChange operators:*OperatorKey threshold:2 " +
+		"suspensions:*Suspension processor_keys:*ProcessorKey protocol:1",
+	"Suspension": "processor:2 suspended:bool", "ProcessorKey": "processor:2 :Party",
 	"Approval": "operator:2 signature:hex", "Amendment": ":Terms approvals:*Approval",
 	"BundleID": "processor:2 generation:8 number:8", "Label": "id:BundleID writer:hex grant:hex count:2 root:hex signature:hex",
 	"Rejection": "index:2 outcome:outcome", "Resolution": "index:2 hold:Hold", "Attestation": "index:2 balance:Balance",
@@ -79,13 +81,16 @@ var layouts = map[string]string{
 
 var outcomes = []string{
 	"posted", "insufficient_funds", "unknown_account", "overflow", "same_account", "unauthorized", "invalid",
-	"held", "released", "lapsed", "expired", "linked_failed", "account_frozen", "unknown_hold", "over_quota",
+	"held", "released", "lapsed", "expired", "linked_failed", "account_frozen", "unknown_hold", "over_quota", "suspended",
 }
 
 // encode gives the canonical bytes of a JSON value.
 func encode(kind string, v any) (data []byte) {
 	switch kind {
 	case "1", "2", "4", "8":
+		if v == nil { // left out if 0
+			v = 0
+		}
 		return integer(int(number(kind)), number(v))
 	case "bool":
 		return map[bool][]byte{true: {1}, false: {0}}[v != nil && v != false]
@@ -154,7 +159,7 @@ func (in *input) sparse(size uint64) (elements []input) {
 	return elements
 }
 
-var kinds = strings.Fields("transfer issue redeem open rotate amend generation accept refuse lapse freeze unfreeze attest")
+var kinds = strings.Fields("transfer issue redeem open rotate amend generation accept refuse lapse freeze unfreeze attest embargo lift claim")
 
 func timeText(ns uint64) string { return time.Unix(0, int64(ns)).UTC().Format(time.RFC3339Nano) }
 
@@ -174,10 +179,14 @@ func (in *input) entry(processor uint64) object {
 		e["to"], e["amount"] = fmt.Sprintf("%d:%d", in.varint(), in.varint()), in.varint()
 	case kind <= 6:
 		e["body"] = hex.EncodeToString(in.take(in.varint()))
+	case kind == 15:
+		in.varint()
 	case kind <= 9:
 		e["hold"] = in.varint()
-	default:
+	case kind <= 12:
 		e["from"] = fmt.Sprintf("%d:%d", processor, in.varint())
+	default:
+		e["to"] = fmt.Sprintf("%d:%d", in.varint(), in.varint())
 	}
 	if first < 128 {
 		return e
@@ -192,6 +201,7 @@ func (in *input) entry(processor uint64) object {
 		{"hold_until", func() any { return timeText(in.varint()) }},
 		{"returns", func() any { return in.varint() }},
 		{"reference", func() any { return string(in.take(in.varint())) }},
+		{"memo", func() any { return hex.EncodeToString(in.take(in.varint())) }},
 	} {
 		if set>>bit&1 == 1 {
 			e[option.name] = option.read()
@@ -237,6 +247,7 @@ func TestASecondReaderVerifiesTheReceipts(t *testing.T) {
 	for name, field := range map[string]string{
 		"receipt-transfer.json": "transfer", "receipt-return.json": "transfer",
 		"receipt-amended.json": "entry", "receipt-accept.json": "entry", "receipt-balance.json": "entry",
+		"receipt-embargo.json": "entry",
 	} {
 		receipt := parse(name)
 		proof, stated := receipt.at("proof"), receipt.at(field)
@@ -385,7 +396,7 @@ func TestASecondReaderReadsTheLog(t *testing.T) {
 		}
 		same(t, "the closings", hash("closings", integer(4, uint64(len(closings))), slices.Concat(closings...)), header[123:155])
 		for range block.uint(4) {
-			tips = append(tips, hash("tip", block.take(108)))
+			tips = append(tips, hash("tip", block.take(140)))
 		}
 		for range block.uint(4) {
 			lapses = append(lapses, hash("lapse", block.take(36)))

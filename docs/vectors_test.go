@@ -42,24 +42,31 @@ func story() (s *testnet.Sealer, busy, amended, answers *proof.Block) {
 	_, next := n.Party("next key")
 	joiner, _, _ := n.Validator(8)
 	operator, _ := n.Party("next operator key")
+	found, foundKey := n.Party("the authority's next key")
+	found.Name = n.Genesis.Authority.Name
 	raised := n.Genesis.Quota
 	raised.NewAccounts *= 2
 	paying := zero.Bundle(payments...)
 	busy = s.Commit(testnet.Content{Nonces: []ledger.Nonce{{1, 2, 3}}, Bundles: []*ledger.Bundle{paying, paying, one.Bundle(
 		ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(1), Body: []byte("a profile")},
 		testnet.Transfer(2, "1:0", "1:3", 300), testnet.Transfer(3, "1:0", "0:9", 1), testnet.Transfer(4, "1:0", "65535:0", 40),
-		ledger.Rotation(n.Roster.Network, 1, ledger.KeyOf(5), n.Processors[1], next),
+		testnet.Rotation(n.Roster.Network, 1, ledger.KeyOf(5), n.Processors[1], next),
 		n.Approve(n.Roster, ledger.KeyOf(6), &ledger.Amendment{
 			Validators: []ledger.Change{{ID: 8, Validator: joiner}},
 			Quotas:     []ledger.QuotaChange{{Processor: 1, Quota: raised}},
 			Operators:  []ledger.OperatorKey{{ID: 3, Key: operator.Key}}, Threshold: 4,
+			Suspensions: []ledger.Suspension{{Processor: 1}}, ProcessorKeys: []ledger.ProcessorKey{{Processor: ledger.Authority, Party: found}},
 		}),
 	)}}).Block
 	s.Commit(testnet.Content{Rounds: 2, Fenced: []int{0}, Passed: []int{1}})
+	n.Authority = foundKey
+	authority = s.Writer(ledger.Authority)
 	s.EndEpoch() // the plan of this epoch was drawn before the amendment was logged
 
 	own := testnet.Account("65535:0")
 	amended = s.Seal(authority.Bundle(
+		ledger.Entry{Kind: ledger.Embargo, Key: ledger.KeyOf(3), To: testnet.Account("1:1"), Reference: "court order 12"},
+		ledger.Entry{Kind: ledger.Lift, Key: ledger.KeyOf(4), To: testnet.Account("1:1")},
 		ledger.Entry{Kind: ledger.Redeem, Key: ledger.KeyOf(1), From: own, To: own, Amount: 40},
 		ledger.Entry{Kind: ledger.Issue, Key: ledger.KeyOf(2), From: own, To: testnet.Account("0:0"), Amount: 1 << 40},
 	))
@@ -82,8 +89,10 @@ func holdsAndAnswers(s *testnet.Sealer, zero, one *testnet.Writer) *proof.Block 
 		payment(24, holdFor(time.Hour)),
 		payment(25, func(e *ledger.Entry) { e.Deadline = now }),
 		payment(26, func(e *ledger.Entry) { e.Linked = true }), payment(27, func(e *ledger.Entry) { e.Amount = 1 << 50 }),
+		ledger.Entry{Kind: ledger.Claim, Key: ledger.KeyOf(29), Linked: true},
 		payment(28, func(e *ledger.Entry) {
 			e.Deadline, e.Returns, e.Reference = now+int64(time.Minute), 4, `Invoice "7", café`
+			e.Memo = "\x00\xff"
 		}),
 	))
 	account := testnet.Account("1:0")
@@ -140,6 +149,7 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 	for name, value := range map[string]any{
 		"genesis.json": s.Network.Genesis, "receipt-transfer.json": transfer, "steps.json": steps(transfer, report),
 		"receipt-amended.json": must(proof.NewProver(amended).Receipt(amended.Header.Position, history)),
+		"receipt-embargo.json": must(proof.NewProver(amended).Receipt(amended.Header.Position-3, history)),
 		"receipt-return.json":  must(proof.NewProver(s.Blocks[len(s.Blocks)-2]).Receipt(answer-1, history)),
 		"receipt-lapse.json":   must(proof.NewProver(answers).Receipt(report.Position, history)),
 		"receipt-accept.json":  must(proof.NewProver(answers).Receipt(answer, history)),

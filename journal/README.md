@@ -1,12 +1,120 @@
 # Journal
 
-One file for each key decision: the problem, the options and their numbers, the choice, and what went wrong.
+One file for each key decision: the problem, the options and their numbers, the choice, and what went wrong. Under its title, each has
+a date, a commit of that time, and a status.
+
+| Status | Meaning |
+|---|---|
+| current | The code works this way. A note in italics says if a part has gone since |
+| superseded by | Another entry's decision took its place. Names and commands are those of its commit |
+| history | A measurement or a trial that no code rests on. Likewise |
+
 Figures are as they were measured at the time; the latest are in [results/](../results/README.md).
 
-| Subject | Entries |
-|---|---|
-| Speed | [Waves](waves.md) · [What a failure costs](faults.md) · [The wait, step by step](the-wait.md) · [Overload](overload.md) · [Shards](shards.md) · [Bursts](bursts.md) · [A busy writer and a stuck committee](busy-writer.md) · [Wake-ups](wake-ups.md) · [Who checks certificates](checking-certificates.md) · [The baseline](baseline.md) · [Fences or waiting](fences.md) · [Scaling](scaling.md) · [Unit costs, and BLS or Ed25519](unit-costs.md) · [Cheaper transfers](cheaper-transfers.md) · [Cheaper signature checks](cheaper-signatures.md) · [Against CometBFT](against-cometbft.md) · [Measuring honestly](measuring.md) · [The cost model](cost-model.md) |
-| Protocol | [Who leads the seal](seal-succession.md) · [Rows and columns](the-grid.md) · [Rejoining](rejoining.md) · [Checkpoints](fuzzy-checkpoints.md) · [The draw and the dead](spreading-the-dead.md) · [Founding and amending](founding-and-amending.md) · [Deadlines, holds and chains](payments.md) · [Quotas](quotas.md) |
-| Validator | [Splitting the validator](splitting-the-validator.md) · [Connections](connections.md) · [The loop](the-loop.md) · [The disk](disk.md) · [Catching up](catching-up.md) · [Quick starts](quick-starts.md) · [Votes first](votes-first.md) · [Quotas on requests](request-quotas.md) |
-| Users | [Following the log](client-following.md) · [Reads that cannot be forged](verified-reads.md) · [Splitting the writer](splitting-the-writer.md) · [The index of keys](key-index.md) · [A folder proved against the log](proved-caches.md) · [Forgetting keys](forgetting-keys.md) · [A light library](light-library.md) · [The gateway](gateway.md) · [What it adds to the wait](gateway-wait.md) · [Least privilege](least-privilege.md) · [Payments at the gateway](payments-api.md) · [The TypeScript package](typescript.md) · [The audit](audit.md) · [The console](console.md) · [Releases](releases.md) |
-| Trust | [The simulator](simulator.md) · [Which heuristics earn their place](heuristics.md) · [The table of faults, simulated](fault-table.md) · [Models of the rules](models.md) · [Review of the protocol](protocol-review.md) · [Review of the entrances](entrance-review.md) · [Independent check](independent-check.md) · [Liars on real processes](liars-on-real-processes.md) · [Test networks](test-networks.md) |
+## Ten to read first
+
+1. [Waves on a timetable, and a commit that overlaps the seal](waves.md)
+2. [Rows and columns](the-grid.md)
+3. [Fences, or waiting as ISS does](fences.md)
+4. [Seals open the rounds](closing-the-loop.md)
+5. [Rejoining by a sealed nonce](rejoining.md)
+6. [Nothing that one participant says moves another's clock, room or turn](bounding-liars.md)
+7. [Checkpoints that are not still pictures](fuzzy-checkpoints.md)
+8. [Reads that cannot be forged](verified-reads.md)
+9. [Measuring the wait without flattering it](measuring.md)
+10. [The simulator](simulator.md)
+
+## Agreement
+
+- [Waves on a timetable, and a commit that overlaps the seal](waves.md): committees take turns in rounds of 50 ms, and a vote on the seal is also a committee's commit vote.
+- [Seals open the rounds](closing-the-loop.md): the timetable slips and the flight shrinks when the fleet does not keep up, so the backlog waits at the writers.
+- [Nothing that one participant says moves another's clock, room or turn](bounding-liars.md): no doubling, no ranking, and a leader of the seal that stays.
+- [Rows and columns](the-grid.md): a batch goes along its committee's row and down every column, so each validator gets the log once.
+- [Fences, or waiting as ISS does](fences.md): the seal closes a late slot, so that one stalled committee cannot hold up the log.
+- [Who leads the seal](seal-succession.md): a fixed order from the roster, since liars can steer any ranking.
+- [Rejoining by a sealed nonce](rejoining.md): every start is amnesia, and ends when a fresh nonce is sealed.
+- [What a failure costs](faults.md): short timeouts made single faults cheap and mass faults worse; what mended that, and what is still bad.
+- [The later roster wins, and resuming takes a quorum](retired-keys-and-witnesses.md): retired keys replace no state, and liars alone cannot make an old disk vote.
+- [Large batches travel as shards](shards.md): erasure fragments spare a leader's uplink, at the price of a hop.
+- [The draw and dead validators](spreading-the-dead.md): the draw spreads missing validators evenly over the committees.
+- [Which heuristics earn their place](heuristics.md): each needs a simulated trial that gets worse without it.
+
+## The ledger
+
+- [Deadlines, holds and chains in the ledger](payments.md): terms are optional fields, and a lapse is an entry that the log makes.
+- [What one processor can cost the others](quotas.md): whatever an entry leaves behind has a quota, and so has its work in a batch.
+- [A hold for the price of two transfers](cheap-holds.md): find holds in constant time, and sum an account's only when someone asks.
+- [The scheme is in charge](governing.md): suspensions and new keys act at once, a payee may have as many holds as remain free, and totals are in the tips.
+- [Checkpoints that are not still pictures](fuzzy-checkpoints.md): copy a few chunks after each block, and let whoever restores add the later changes.
+- [Founding and amending without a trusted party](founding-and-amending.md): genesis is a function of the members' descriptors, and an amendment is signed offline.
+- [Switching the protocol's version](upgrades.md): the version is part of the roster, and a program that is too old is shown the proof and stops.
+
+## The validator
+
+- [Splitting the validator](splitting-the-validator.md): parts that own their state, written anew, under a thin coordinator.
+- [Connections](connections.md): one connection for a pair, with two lanes, and eviction in place of waiting.
+- [The loop, floods and memory](the-loop.md): one goroutine behind an inbox that is fair by time.
+- [One log on disk, and telling a torn tail from rot](disk.md): votes, batches and blocks share one log, whose frames say how much had been synced.
+- [Fetching 40 GB from peers that may lie or crawl](catching-up.md): ask whoever should answer soonest, yield to ordering, and prune only what archives show.
+- [One pace for catching up, set by what the machine can spare](catching-up-under-load.md): an allowance by the log's rate, more while processors are idle, and requests evenly spaced.
+- [Starting again in seconds, and within the same memory](quick-starts.md): a bookmark and the log's recorded changes replace executing it again.
+- [What one key can cost a validator](request-quotas.md): each key has a ration of work, which it earns back by being logged.
+
+## Clients, gateways and tools
+
+- [How a client follows the log and takes its turn](client-following.md): follow two validators, keep replacing the slower, and let the log settle conflicts.
+- [Reads that cannot be forged](verified-reads.md): a client mirrors its own accounts from a sealed checkpoint and its verified updates.
+- [Splitting the writer](splitting-the-writer.md): six packages, with traces that did not change.
+- [A gateway's folder, proved against the log](proved-caches.md): files that never change and name their two headers, so that damage only shortens a chain.
+- [Forgetting keys](forgetting-keys.md): a horizon needs keys that carry their date; deadlines are not enough.
+- [Gateways that know whether they are current](current-gateways.md): a nonce bounds the log's time, and readiness, streams and statements rest on that.
+- [A light library](light-library.md): the index on disk is a package of its own, and a test weighs the client.
+- [One gateway at 100,000 transfers a second](gateway.md): sorted segments for statements, a strict reader of JSON, and a warm standby.
+- [Who may see and do what at a gateway](least-privilege.md): a file of hashed tokens with scopes, and no view of another processor's business.
+- [Payments at the gateway: chains, returns, dates and ISO 20022](payments-api.md): a chain is submitted whole or not at all, and a UETR is a key.
+- [The whole instant payment, and money that goes where the message says](instant-payments.md): memos are encrypted to keys in the roster, and claims give a payment a second key and its returns their turns.
+- [The TypeScript package](typescript.md): generated types, retries of the same bytes, and a verifier that shares no code.
+- [The audit: speed, repeated keys, and where a log ends](audit.md): keys are dealt to 256 files, so that the exact check for repeats has bounded memory.
+- [The console](console.md): follow summaries from one status port, and blame only who was seen to be out of step.
+- [Releases](releases.md): one static, portable and reproducible binary, packaged with Debian's own tools.
+- [Keys in an HSM](hsm.md): a key file may hold a PKCS#11 URI in place of its seed, and the client knows only an interface.
+
+## Speed
+
+- [Measuring the wait without flattering it](measuring.md): the clock starts when a transfer is due, and a missing answer is an infinite wait.
+- [The cost model](cost-model.md): charge for work at the core's edges, to try ideas for the fleet on one machine.
+- [What a transfer and a certificate cost](unit-costs.md): bundles of hundreds, and BLS for its size.
+- [Cheaper transfers](cheaper-transfers.md): load balances in a loop of their own; prefetching lost.
+- [Cheaper signature checks](cheaper-signatures.md): one Miller loop, and the total of keys minus the missing.
+- [Votes first, and what the runtime can still save](votes-first.md): votes overtake batches; the runtime had only 2% more to give.
+- [The runtime's wake-ups](wake-ups.md): half a millisecond of timer slack, and one thread on a crowded machine.
+- [What the gateway adds to the wait](gateway-wait.md): about 10 ms at the median, and a target for the p99 that is not shown to be met.
+- [Against CometBFT](against-cometbft.md): the same machine and load for both, with every tuning that favours the other.
+
+## Trust
+
+- [The simulator](simulator.md): production's code under one seed, with liars, and a referee that checks every vote.
+- [A liar that searches](searching-liar.md): plots of lies are drawn by reflection, climbed by the wait that they cause, and shrunk.
+- [Expected failures, fresh seeds, and plots for rare rules](expected-failures.md): a missed limit is listed and not loosened, and each change to the protocol meets new seeds.
+- [Models of the rules of agreement](models.md): five small models, checked exhaustively, in which liars sign everything.
+- [Checking real processes from outside](independent-check.md): written from the documents alone, it judges what clients saw against the audited log.
+- [The table of faults, simulated](fault-table.md): each kind of failure has a target, and a trial under the cost model.
+- [Liars on real processes](liars-on-real-processes.md): a program of its own wraps an honest core, and is never part of `tidewater`.
+- [A hostile review of the entrances](entrance-review.md): what strangers, liars and corrupt processors could exhaust, and the bound on each.
+- [An hour's load](an-hour.md): some processes are never restarted, so that a leak can show; two heaps did grow, by a few MiB.
+- [Running 4 to 960 validators as processes](test-networks.md): ports are claimed for a folder's life, and processes are found by their arguments.
+- [A hostile review of the consensus core](../results/review-of-the-core.md): one lying leader could halt the present core for ever, and no longer can.
+
+## Superseded, and history
+
+- [Five levers on the wait](latency-levers.md): chained heights and the like lowered the real fleet's median and not its p99, so none was kept.
+- [A prototype of pacing](pacing-prototype.md): one estimate for every timeout ended the collapse, but slowed a starved fleet.
+- [The baseline](baseline.md): the first commit that passed the founding tests, and its figures.
+- [Following the bottleneck to a second](the-wait.md): how the first core's p99 went from 23 s to one, a bottleneck at a time.
+- [What more committees cost a validator](scaling.md): about twice the unavoidable work, up to eight committees.
+- [Overload: three ways to make it worse, and what stops each](overload.md): smaller batches after a fence, patience by one's own lateness, and two rounds in flight.
+- [The bursts on one machine](bursts.md): touch memory at the start, and stagger proposals behind a late seal.
+- [A busy writer and a stuck committee](busy-writer.md): spend a late committee's numbers on fillers.
+- [Who must check a certificate](checking-certificates.md): two thirds of the fleet checked each.
+- [The index of keys](key-index.md): pages of records in memory, and Pebble on disk.
+- [A hostile review of the protocol](protocol-review.md): five readings of the first core: many stalls, and no fork.

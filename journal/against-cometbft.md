@@ -1,5 +1,7 @@
 # Against CometBFT
 
+Date: 2027-01-04. Commit: aef9db8. Status: current.
+
 The aim: with 32 validators each, on one machine, five times CometBFT's highest rate at p99 ≤ 1 s.
 
     go run -C test/cometbft . --on disk --budget 3m20s        # the last lines are the table

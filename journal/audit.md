@@ -1,12 +1,14 @@
 # The audit: speed, repeated keys, and where a log ends
 
+Date: 2027-01-04. Commit: 21ed36f. Status: current.
+
 All figures are from one 32-core AMD EPYC machine that was busy with other work (load average 27 to 48).
 
 ## Speed
 
 The goal is a million transfers a second, five times the peak.
 
-    go test ./internal/audit -run '^$' -bench BenchmarkAudit -benchtime 3x -cpu 6
+    go test ./internal/service/audit -run '^$' -bench BenchmarkAudit -benchtime 3x -cpu 6
 
 It audits an exported log of 10 million transfers among 150 million accounts, sealed by 32 × 30 validators with real
 signatures. The time includes genesis, one checkpoint, the check of keys and the sum of balances. It reads a file, not a
@@ -34,11 +36,11 @@ The check must be exact, and a day at peak has 17 billion keys. The sizes here a
 | **Deal keys to 256 files, and check each file in a table** | bounded | A repeat is found at the next check, not at once |
 
 A check runs every 30 s, or less often if that would take over a fifth of the time, and always before progress is saved or a
-result is given. When another fault stops the audit, the keys are checked first, so the position named is still the first.
+result is given. When another fault stops the audit, the keys are checked too. A repeat [no longer stops it](current-gateways.md#audits).
 Each check reads all earlier keys again, once for every million new keys in a file. Following a log of many billions of keys
 would therefore need sorted runs instead.
 
-`go test ./internal/audit -run '^$' -bench KeyLog -benchtime 1x` tries 100 million keys and reports its memory. It has not been
+`go test ./internal/service/audit -run '^$' -bench KeyLog -benchtime 1x` tries 100 million keys and reports its memory. It has not been
 run yet: the largest check so far is the 10 million keys of the benchmark above.
 
 ## Where a log ends

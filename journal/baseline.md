@@ -1,5 +1,7 @@
 # The baseline
 
+Date: 2027-01-04. Commit: 8a5610f. Status: history.
+
 The baseline is commit `cde3a85`. It is the first at which the tests of resubmission, dead leaders, a dead committee, a
 blackout and altered receipts all pass, and it completed both founding benchmarks below. Its parent, `fb99a24`, has the same
 tests but fails `TestAReceiptWithAnyFieldChangedIsRefused`.

@@ -1,5 +1,9 @@
 # The bursts on one machine
 
+Date: 2027-01-04. Commit: 61af8c5. Status: superseded by [waves](waves.md).
+
+*Staggering and `whole_kib` are gone. Touching memory at the start stays.*
+
 **Problem.** At 4 × 30 and 200,000/s, most seconds had a p99 of 410 ms, but the run's was 580 to 600, against a target of 500. The load doubles for half a second in
 every five, and those rounds set it. We had called that a lack of cores, since the profile was flat and [shorter rounds did not help](baseline.md#would-a-shorter-round-reach-500-ms).
 

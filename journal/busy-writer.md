@@ -1,5 +1,9 @@
 # A busy writer and a stuck committee
 
+Date: 2027-01-04. Commit: 40c4e6c. Status: superseded by [waves](waves.md).
+
+*Fillers are gone: a bundle's number no longer fixes its committee.*
+
 **Problem.** After a quarter of the fleet was wiped in [run 35](../results/README.md), 59 processors got all of their rate. The busiest got a third of
 its 86,000 a second, with whole seconds of nothing, and fell 71 s behind. The network had room: seals came every 670 ms or so, and their batches were far from full.
 

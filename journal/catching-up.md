@@ -1,5 +1,7 @@
 # Fetching 40 GB from peers that may lie or crawl
 
+Date: 2027-01-04. Commit: cdee45d. Status: current.
+
 **The problem.** A wiped validator needs 1.2 GB of balances before it can vote, and up to 39 GB of profiles and the whole log
 after that. A third of its peers may be hostile, a quarter of the fleet may be doing the same, and it has under 2 GiB.
 
@@ -34,6 +36,8 @@ only once the validator is current, and the peak is 1,371 MiB, of which 1,144 ar
 
 ## Pace
 
+[A later entry](catching-up-under-load.md) has the pace beside a busy log, and runs on real machines.
+
 Old blocks are checked on the protocol's goroutine, so they are held to 128 a second or 16 MiB a second, and profiles to
 512 MiB a second. Both stop while the validator lags. At first they shared one budget, at 64 blocks a second, and 2.4 GB took
 24 s, five times a plain copy: the profiles were waiting for 1,199 small blocks. The limit on blocks still decides when a
@@ -45,7 +49,7 @@ One 32-core machine, busy with other work; single runs. Three sources and the ta
 the network is otherwise idle. The sources read from memory, and the target writes to a disk whose speed varied with its other
 users. The plain copy sends the same files through one TLS connection to that disk. "Complete" includes the whole log.
 
-    go test ./e2e -run '^$' -bench Restore -benchtime 1x -timeout 1h -sources /dev/shm -accounts N [-profiled P]
+    go test ./test/e2e -run '^$' -bench Restore -benchtime 1x -timeout 1h -sources /dev/shm -accounts N [-profiled P]
 
 | State (those under 39.9 GB are scaled down) | Size | Voting | Profiles | Complete | Plain copy | Multiple | Peak memory |
 |---|---|---|---|---|---|---|---|

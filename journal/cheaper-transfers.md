@@ -1,5 +1,7 @@
 # Cheaper transfers
 
+Date: 2027-01-04. Commit: 986e24a. Status: current.
+
 The p99 wait is set by validators contending for CPU in bursts, so every nanosecond of a transfer counts. In a profile of 120
 validators at 200,000 transfers/s, `ledger.State.Apply` took 23% of a validator (9.5% in loading balances ahead of execution,
 and about 4% in waiting for them *again* when executing), decoding 7.5% and allocation 4%. No byte, hash or outcome could change.
@@ -8,7 +10,7 @@ The result is modest: execution costs a tenth to a third less, and decoding abou
 
 ## Before and after
 
-    go test ./internal/chain -run '^$' -bench Transfer -cpu 1 -benchtime 20x
+    go test ./internal/protocol/chain -run '^$' -bench Transfer -cpu 1 -benchtime 20x
 
 Medians of three runs, old and new side by side, on a 32-core AMD EPYC that was busy with other work (load average over 100).
 The signatures' code did not change, so their column shows the noise. This benchmark has no huge pages.

@@ -1,5 +1,9 @@
 # Who must check a certificate
 
+Date: 2027-01-04. Commit: b3518e7. Status: superseded by [waves](waves.md).
+
+*Nobody but the seal's leader now checks another committee's certificate.*
+
 **Problem.** At full size, checking the other committees' certificates was 37% of a validator's CPU (profiles of six validators in
 run 18). All 960 checked all 32, in every round, and [a pairing cannot be made much cheaper](cheaper-signatures.md).
 

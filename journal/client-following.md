@@ -1,5 +1,9 @@
 # How a client follows the log and takes its turn
 
+Date: 2027-01-04. Commit: 14922b2. Status: current.
+
+*The section on resending is history: with [waves](waves.md) a bundle is booked for one slot. So is the vote on a balance, since [reads are proved](verified-reads.md).*
+
 **The problem.** A processor's answers come from validators, any of which may be slow, silent or lying, and its key index
 may be empty, old or of another log. None of that may give a wrong answer, and little of it should show in the p99.
 
@@ -56,7 +60,7 @@ At 150,000 transfers a second, a profile showed about 22 ms between a seal's arr
 misses in the map of pending keys and in the index. A bundle in flight now carries its askers in order, so its answers
 need no lookup; the map and the index are brought up to date after the answers have left.
 
-| `go test ./internal/writer -run - -bench Round -benchtime 50x`, three runs, side by side | From update to answers |
+| `go test ./internal/protocol/writer -run - -bench Round -benchtime 50x`, three runs, side by side | From update to answers |
 |---|---|
 | Look up, delete and index each key, then answer | 18.6, 19.0, 19.9 ms |
 | Answer first | 6.2, 6.2, 6.4 ms |
@@ -71,6 +75,6 @@ All figures are from one 32-core machine that was busy with other work (load ave
 
 ## Can the tests fail?
 
-Eighteen bugs were planted in `internal/writer`, one at a time: no seal check, no sifting after a swap, a rival's swap taken
+Eighteen bugs were planted in `internal/protocol/writer`, one at a time: no seal check, no sifting after a swap, a rival's swap taken
 for our own, "not found" without a nonce, f votes for a balance, and so on. Sixteen were caught. The other two (no wait for a
 rival's turn, an unchecked plan) showed one missing test and one that never delivered its lie. Both are now caught.

@@ -1,9 +1,11 @@
 # Connections
 
+Date: 2027-01-04. Commit: b800b32. Status: current.
+
 ## The problem
 
 A validator has 60 to 120 neighbours, any of 960 may dial it, and up to 319 of those may be hostile. A message costs far
-more than its bytes, mostly in waking threads. So the mesh (`internal/mesh`) has to be cheap for each message, and bounded
+more than its bytes, mostly in waking threads. So the mesh (`internal/runtime/mesh`) has to be cheap for each message, and bounded
 for each peer.
 
 ## Choices
@@ -30,7 +32,7 @@ and 256 KiB buffers are borrowed only while bytes pass. Owning one each way woul
 
 ## What the buffer beneath TLS is worth
 
-`go test ./internal/mesh -run xx -bench Broadcast -cpu 2 -benchtime 300x` gives processor time for one message, both ends
+`go test ./internal/runtime/mesh -run xx -bench Broadcast -cpu 2 -benchtime 300x` gives processor time for one message, both ends
 together. These are medians of seven alternating runs, with the range, in µs. The machine (32 cores, virtual) was shared and
 very busy, with a load average of 50 or more.
 
@@ -46,6 +48,7 @@ step's messages to a peer into one write, which this benchmark does not exercise
 
 **A wrong guess.** The first version read and wrote with `syscall.RawSyscall`, so as not to wake the runtime's monitor
 thread. It saved about one context switch in seven and no clear processor time, so it went, and its `unsafe` with it.
+It [came back](votes-first.md#kept) for validators with one thread.
 
 ## Where the time goes
 

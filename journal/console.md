@@ -1,5 +1,7 @@
 # The console
 
+Date: 2027-01-04. Commit: c9101f2. Status: current.
+
 **Problem.** An operator should see in seconds which committee is holding up the log, among 32 committees and 960 validators,
 without the watching itself becoming load.
 

@@ -1,5 +1,7 @@
 # The cost model
 
+Date: 2027-01-04. Commit: 626fdbb. Status: current.
+
 **Problem.** One machine misled us about the fleet several times. Four waves at 62 ms gave a p99 of 390 ms on one machine with
 15 ms of delay added, and lost to the existing design on real machines. The wait is mostly queueing for CPU, and in the simulator work took
 no time. A run on 240 machines is too dear to try each idea on.

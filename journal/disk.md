@@ -1,5 +1,7 @@
 # One log on disk, and telling a torn tail from rot
 
+Date: 2027-01-04. Commit: 7f41e64. Status: current.
+
 **The problem.** Every vote waits for an fsync, and at peak a validator writes 6.4 MB of log a second, perhaps beside three
 others on one device. After a restart it must also know whether it can trust its journal. Trusting one that has lost a
 vote can fork the ledger. Distrusting one that was only torn is no better: after a blackout that is every validator, and
@@ -37,7 +39,7 @@ tear, and the verdict on the old one is recorded by whether the new one begins w
 
 ## What a vote waits for
 
-    go test ./internal/store -run '^$' -bench Vote -benchtime 300x
+    go test ./internal/runtime/store -run '^$' -bench Vote -benchtime 300x
 
 | A 40 KB batch and a vote, appended and synced | p50 | p99 | Profiles written meanwhile |
 |---|---|---|---|
@@ -130,6 +132,12 @@ Eight bugs were planted by hand, mostly dropped syncs. Six were caught at once; 
 `TestAnOlderFormatIsRefusedAndLeftAlone` was changed after failing with the race detector on (13dea14). In such builds Pebble's file system in memory spoils the
 buffer that it is given, which was also the test's expected value, so the test now passes a copy. A second reader confirmed that in Pebble's source, and found
 the test as strict.
+
+## Without Pebble
+
+The store first reached its files through Pebble's `vfs`, for the sake of that package's tests of lost power. That linked 12 of the program's 38 modules,
+a reporter of crashes among them, and 3.2 of its 34.4 MB. It now has an interface of its own, `internal/runtime/disk`, with just the calls that it makes.
+The tests still run on Pebble's file systems, through `internal/lab/testdisk`. The price is that those tests no longer share the few lines that call the kernel.
 
 ## Left undone
 

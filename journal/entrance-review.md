@@ -1,8 +1,10 @@
 # A hostile review of the entrances
 
+Date: 2027-01-04. Commit: 5d8d5e1. Status: current.
+
 **Problem.** Each package that faces a network had been tested only by whoever wrote it. This review was made by
-reading `internal/{mesh,node,catchup,gateway,console,writer,keyindex}`, `client` and the network side of
-`internal/audit` as a stranger, a lying validator and a corrupt processor would. Every finding below is a test that
+reading the mesh, the node, catching up, the gateway, the console, the writer, the index of keys, `client` and the network side of
+`internal/service/audit` as a stranger, a lying validator and a corrupt processor would. Every finding below is a test that
 failed before its fix. None gave a wrong answer; all cost availability or memory.
 
 | Who | Could | Now | Test |
@@ -19,7 +21,7 @@ failed before its fix. None gave a wrong answer; all cost availability or memory
 
 A second review came when validators on a crowded machine were given one thread. Until then "beside the loop" had meant
 another core. Now every goroutine with work gets its 10 ms before the loop's turn comes again, and the inbox, which is fair,
-never sees that time. `TestOneThreadOutlastsASiege` (`go test -tags long -run OneThread -v ./e2e`) attacks the one validator
+never sees that time. `TestOneThreadOutlastsASiege` (`go test -tags long -run OneThread -v ./test/e2e`) attacks the one validator
 that every transfer needs, and fails if the median wait passes a second. One run of each, with the attackers and the
 network on the same six cores of a shared machine. It was much busier during the second run, as the first row shows:
 

@@ -1,5 +1,7 @@
 # The table of faults, simulated
 
+Date: 2027-01-05. Commit: 132ab8e. Status: current.
+
 **Problem.** Each kind of failure has a target at 200,000/s, and a run on 960 validators is too dear to repeat after every change. So each is also a
 trial under [the cost model](cost-model.md), with a bound, in CI.
 
@@ -9,7 +11,7 @@ trial under [the cost model](cost-model.md), with a bound, in CI.
 8 × 30 costs about the same and has real committees, but only two waves, and so one stand-in for each bucket where production has seven. "Nine of thirty" is thus three of
 ten, and "nine operators of sixty" three of twenty. Restarts are far too cheap in the model, and its clients are never cut off with their region.
 
-These are of seed 1 at 98f2542. Times are in ms, and a healthy p99 is 320. **Misses** are bold; the test has a looser bound beside each of their targets.
+These are of seed 1 at 98f2542. Times are in ms, and a healthy p99 is 320. **Misses** are bold; the test holds them to their targets, as [expected failures](expected-failures.md).
 "As healthy" is taken to be within 1.1 times.
 
 | Fault | Longest gap | Target | p99 of the next 10 s | Target | Later p99, against the healthy | Target |

@@ -1,5 +1,9 @@
 # What a failure costs
 
+Date: 2027-01-05. Commit: 7752e96. Status: current.
+
+*The timeout that grew with the waiting bytes is gone, and what is called still bad below was mended by [closing the loop](closing-the-loop.md) and [bounding liars](bounding-liars.md), but for liars that answer and do nothing.*
+
 ## The problem
 
 At c7ff9a5 a stuck committee held its transfers for 7 to 10 s, since a bundle's number fixed its committee. A dead leader of the seal cost 3 s,

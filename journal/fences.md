@@ -1,5 +1,9 @@
 # Fences, or waiting as ISS does
 
+Date: 2027-01-04. Commit: 8a5610f. Status: current.
+
+*The choice stands. The figures, and the grace of 200 ms, are from before [waves](waves.md).*
+
 In ISS the merged log waits for every slot, so one stalled committee holds up all the others until it has changed its view.
 A fence lets the seal close that slot after a grace of 200 ms. An endless grace gives ISS's waiting with the same code.
 Commit `dc6a97f`, 4 × 30 with its load on one 32-core AMD EPYC machine:

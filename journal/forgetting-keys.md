@@ -1,5 +1,7 @@
 # Forgetting keys
 
+Date: 2027-01-04. Commit: 830364d. Status: current.
+
 **The problem.** At 86,000 transfers a second an index grows by seven billion keys a day, and a gateway that has lost it needs
 five hours to learn one day's. A processor should be able to bound both. No key may ever be logged twice.
 
@@ -28,14 +30,13 @@ later than its date less 10 s, and an index that is complete after some block ca
 the log's time, so a wrong clock can have keys refused but not repeated. Without the first half, a key from a fast clock would be
 logged, forgotten, and look new when its date came round. Each of six planted flaws in these rules fails the writer's tests.
 
-One condition cannot be removed. A writer without a horizon takes any 128 bits, and some of those look like a date in the future.
-To know of such a key, a gateway would have to read the log from genesis, which is what the horizon is there to avoid. So no
-writer of that processor may have been given a key that is dated ahead, and that is sent again when its time comes.
+A writer without a horizon keeps the rule too, [as far as it can](current-gateways.md#keys-from-the-future): it takes any 128 bits, and
+some of those look like a date in the future.
 
 ## Starting in the middle of the log
 
 - **Where?** The client goes back from the present in doubling strides, and bisects. It checks the seal of each header that it
-  uses. If a wrong clock has made it start too late, it finds that out on reaching the present, and tries again by the log's time.
+  uses. It counts the horizon back from a sealed header, so a wrong clock cannot make it start too late.
 - **With which long-term key?** A client used to learn that from the rotations that passed by. The key is now in the processor's
   tip, which adds 32 bytes for each processor to a block, and removed that mechanism.
 - **With which roster?** It takes the roster that the header names, if the operators approved it, as a verifier of a receipt does.

@@ -1,5 +1,7 @@
 # Founding and amending without a trusted party
 
+Date: 2027-01-04. Commit: 26ef5fb. Status: current.
+
 **Problem.** `tidewater dev` makes everyone's keys in one folder, which no real network may allow. Sixty operators need one
 genesis, and later one amendment, from files that pass through hands that they do not trust.
 
@@ -22,7 +24,7 @@ depose the processor's writer, and would first have to learn all of its keys.
 I wrote the addresses in, and took them out again: an address pinned in a file is wrong after the next move. It needs neither.
 It starts from genesis, reaches any founder that is unchanged, and learns the rest from the log. The price is that some founder
 must stay unchanged, or be named by hand, which the guide says. With real processes
-(`go test ./e2e/operators -run Roster`), added, re-keyed and moved validators caught up and voted with no change to the node.
+(`go test ./test/e2e/operators -run Roster`), added, re-keyed and moved validators caught up and voted with no change to the node.
 What failed was the audit, which could not be pointed at a re-keyed validator: it knew only the keys in genesis until it had
 read the log from that same validator. It now asks any other for the amendments.
 

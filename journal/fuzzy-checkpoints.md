@@ -1,5 +1,7 @@
 # Checkpoints that are not still pictures
 
+Date: 2027-01-04. Commit: 3a231f8. Status: current.
+
 **Problem.** A sealed root over 1.2 GB of balances, every few minutes, within 1.8 GiB, without a pause, while 400,000
 balances a second change at random.
 
@@ -20,5 +22,4 @@ drops the chunks and still knows the root.
 **Cost.** About 5 MB is copied and hashed after each block for one epoch in four, on the validator's loop. A restore
 needs that epoch's blocks, which it would have had to replay after a still picture too.
 
-The same idea replaces an undo log: a block's entries and outcomes are enough to take it back, and to read a balance as
-of a few blocks ago.
+The same idea replaces an undo log: a block's entries and outcomes are enough to take it back.

@@ -1,5 +1,7 @@
 # What the gateway adds to the wait
 
+Date: 2027-01-05. Commit: 5e19dc7. Status: current.
+
 The target is that at 100,000 transfers a second, going through a gateway adds at most 30 ms to the p99. **It is not shown to be
 met.** The median wait is about 10 ms longer. The p99's median over runs was 29 ms longer in the last series and 44 ms in the one
 before, and single runs differ by far more than that.

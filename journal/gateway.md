@@ -1,5 +1,9 @@
 # One gateway at 100,000 transfers a second
 
+Date: 2027-01-04. Commit: 94c0de2. Status: current.
+
+*The figures of memory and disk are from when a gateway used Pebble, and had no [horizon](forgetting-keys.md). The segments, the reading of JSON, failover and the manners stand.*
+
 The largest processor must fit through one gateway, in memory that does not grow with its history. Beside the client
 library's index of keys, a gateway has to parse every transfer and to keep events and statements.
 
@@ -47,7 +51,7 @@ transfers among 2.5 million accounts, with `GOMAXPROCS=4` and the same Pebble se
 | Account index | Events/s | Notes |
 |---|---|---|
 | One Pebble key for each (account, position) | under 118,000 | Stopped unfinished after 85 s, without even storing the events. A throw-away test. |
-| **Sorted segments of a million postings** | 1,145,000 | `go test ./internal/gateway/history -run - -bench Append -benchtime 500x` |
+| **Sorted segments of a million postings** | 1,145,000 | `go test ./internal/service/gateway/history -run - -bench Append -benchtime 500x` |
 
 The first scatters 200,000 keys a second over the whole tree. Segments are sorted in memory and only ever appended. The
 price is one seek for each segment that a statement spans: at the peak rate that is 17,000 for a day of a quiet
@@ -62,7 +66,7 @@ compare its last line with the validators' balance.
 
 ## Reading JSON
 
-For 1,000 transfers (`go test ./internal/gateway -run - -bench ReadTransfers`; the other two were throw-away):
+For 1,000 transfers (`go test ./internal/service/gateway -run - -bench ReadTransfers`; the other two were throw-away):
 
 | Reader | Time | Allocations |
 |---|---|---|
@@ -80,7 +84,7 @@ A standby follows the log and indexes keys, so taking over costs one round trip 
 one for the transfer. From SIGKILL of the writer under load to the first commit through the standby, on 4 × 7, 15 times:
 median 0.38 s, worst 0.54 s, against a goal of 3 s. The load was about 1,300 transfers a second, not the peak.
 
-    go test ./internal/gateway -run - -bench Takeover -benchtime 15x
+    go test ./internal/service/gateway -run - -bench Takeover -benchtime 15x
 
 An empty disk is another matter. With those 32 million keys in the log, a wiped gateway had read 26.7 million when we
 stopped it after 65 s: 410,000 a second, in 1.5 GiB. That is only four times the peak rate, so a day at the peak would
@@ -99,3 +103,20 @@ take six hours or more to learn. A large processor needs its standby, or a copy 
 - **History shares the client's stream** instead of following the log again, which halves what validators send. It is
   written after the answers, up to 128 blocks behind. So a history that is rebuilt alone, after damage, holds transfers
   up until it has caught up.
+
+## Memory
+
+The guide said eight bytes an account, and a gateway with 20 million took 47. A profile showed 16 of them live, eight in the mirror and
+eight in the history's running balances, beside about 0.1 GB that does not grow with accounts. The rest was the collector, which lets a heap
+double. Garbage is now held to 128 MiB, or a fifth of a larger heap.
+
+    tidewater dev --committees 1 --committee-size 4 --processors 2 --accounts 40000000
+    tidewater bench --dir .tidewater --via http --rate 40000 --duration 60s
+
+| One run each, on a crowded machine | Peak resident | The gateway's CPU |
+|---|---|---|
+| Before | 0.94 GB | 15.8 s |
+| After | 0.67 GB | 17.4 s |
+
+Neither run was long enough to save a copy of the running balances, which takes eight more bytes an account for a moment. The two sets of
+balances stay apart: the history may be at any height while it is rebuilt, and the mirror is always at the head.

@@ -1,5 +1,9 @@
 # Which heuristics earn their place
 
+Date: 2027-01-05. Commit: 132ab8e. Status: current.
+
+*The figures are from before [the loop was closed](closing-the-loop.md). That removed six of these: the timeout for a backlog, the doubling grace, the shorter grace for an empty batch, `caution`, `Unsettled` and the strike for a late certificate. It and [the work on liars](bounding-liars.md) added a dozen, so the aim of 25 is far off, and most of the new ones have a direct test but no trial over three seeds.*
+
 **Problem.** A review of c7ff9a5 estimated 200 tuning values in the protocol, most of them resting on a single run or on none. The rule since then is that
 a heuristic needs a simulated scenario that gets measurably worse without it.
 

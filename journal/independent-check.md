@@ -1,5 +1,7 @@
 # Checking real processes from outside
 
+Date: 2027-01-04. Commit: b23bdb5. Status: current.
+
 **Problem.** Tests by the code's authors share their blind spots. [`check/`](../test/check/README.md) was written from the
 documents and `--help` alone.
 
@@ -12,7 +14,7 @@ documents and `--help` alone.
 
 **Runs**, on a machine that other work kept at a load average of 100 to 330, so no time here is a measurement.
 
-| `go run ./check …` | Faults | Transfers | Result |
+| `go run ./test/check …` | Faults | Transfers | Result |
 |---|---|---|---|
 | `-seed 106175080` | 16, twice | 666,826 | Passed |
 | `-seed 959136499 -committees 3 -committee-size 4 -rate 600 -epoch 3s -rounds 3` | 16, three times | 276,426 | Passed |
@@ -28,7 +30,7 @@ same as before. The [review](protocol-review.md#tests-that-were-changed-after-th
 that were missing are now under [not checked here](../test/check/PROMISES.md#not-checked-here). Two got checks: that a header's time
 grows, and that a receipt with an added or repeated field is refused. Each run was made once, on 24 cores that other work shared.
 
-| `go run ./check …` | Faults | Transfers | Result |
+| `go run ./test/check …` | Faults | Transfers | Result |
 |---|---|---|---|
 | `-seed 212106761` | 16, twice | 564,755 | All 19 rules held |
 | `-seed 55649047 -committee-size 30 -rounds 1 -rate 1000` | 16 | 170,451 | All 19 rules held |
@@ -91,7 +93,7 @@ The older rules now also see every value of one proof changed, a wrong token, 16
 A flood beyond a whole machine's capacity is too large to record, so **overload** lowers the capacity: 28 validators share a
 core. So placed, 4 × 7 committed 45,000 a second for `bench --rate 100000 --burst 1 --duration 10s`, which reads no balances.
 
-| At e56bb4b, `go run ./check …` ([output](../results/checks/one-machine.txt)) | Rounds | Transfers | Result |
+| At e56bb4b, `go run ./test/check …` ([output](../results/checks/one-machine.txt)) | Rounds | Transfers | Result |
 |---|---|---|---|
 | `-seed 65404907 -rounds 1` | 100 ms | 1,006,143 | 22 of 23. **Failed** `overload`: 90 requests of up to 8,192 had no answer after 120 s |
 | `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 200 ms | 980,300 | 22 of 23. **Failed** `overload`: 149 requests |
@@ -107,7 +109,7 @@ loop that also votes (42 to 89% at 4 × 30). The check sends only about 80 such 
 **Repeated after reads were rationed**, at f1851bc, by a fourth reader. The check was unchanged, and each run was made once.
 The first two are the commands that had failed, on the same cores.
 
-| `go run ./check …` ([output](../results/checks/one-machine.txt)) | Transfers | Logged during the flood | All answered after it | Result |
+| `go run ./test/check …` ([output](../results/checks/one-machine.txt)) | Transfers | Logged during the flood | All answered after it | Result |
 |---|---|---|---|---|
 | `-seed 65404907 -rounds 1` | 1,856,261 | 139,478 (336 before) | 96 s | All 23 rules held |
 | `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 1,600,745 | 134,985 (14,665 before) | 75 s | All 23 rules held |
@@ -118,7 +120,7 @@ No rule requires that a read is answered, so a fix that dropped reads would have
 start of the flood until it had drained, 87% and 92% of the balance reads in the first two runs got a balance, while gateways were being killed as usual.
 That gap and a few others are now under [not checked here](../test/check/PROMISES.md#not-checked-here).
 
-**A fourth run failed `overload`.** Catching up had changed, so `go run ./check -rounds 1` was run once more, at 517b857, and drew the seed
+**A fourth run failed `overload`.** Catching up had changed, so `go run ./test/check -rounds 1` was run once more, at 517b857, and drew the seed
 930110056. 22 of 23 rules held, over 1,687,762 transfers, and no answer was wrong. But 7 requests had no answer 120 s after the flood. The seal did not stall this time: the log grew in every ten seconds, and a probe committed within 4 s of the limit. It slowed, though, from
 25,000 entries a second just after the flood to about 6,000 for the last minute. The checker could not tell why. The gateways duelled four times
 meanwhile, no profile was taken, and other work on that core was not ruled out. The validators' logs then showed [a storm of view changes](overload.md#leaders-replaced-because-the-machine-is-slow).
@@ -144,7 +146,7 @@ processor that opens accounts with full profiles, at ten times the bytes. The ch
 `certified`, `seats`, `bundles` and `opened`, and `shards`, which fails if a fault met no large batch. The fault **stuck** has a whole committee censor. It is
 not among the default faults, so old seeds draw what they drew before.
 
-| `go run ./check …` ([output](../results/checks/one-machine-451f2f5.txt)) | Transfers | Flood drained in | Result |
+| `go run ./test/check …` ([output](../results/checks/one-machine-451f2f5.txt)) | Transfers | Flood drained in | Result |
 |---|---|---|---|
 | `-rounds 1`, seed 721263465 | 1,710,669 | 69 s | The 26 rules that it tries held |
 | `-committee-size 30 -rounds 1 -rate 1000`, seed 675139954 | 1,546,604 | 58 s | All 26 held |
@@ -172,7 +174,7 @@ lie about a shard itself: liars withheld, delayed, forged and equivocated on pro
 
 A sixth reader ran the programs of 2622ec0. Each run was made once, and none failed. The runs at 4 × 7 had 8 cores, not 16, and rounds of 200 ms.
 
-| `go run ./check …` ([output](../results/checks/one-machine-2622ec0.txt)) | Transfers | Flood drained in | Damaged proofs | Result |
+| `go run ./test/check …` ([output](../results/checks/one-machine-2622ec0.txt)) | Transfers | Flood drained in | Damaged proofs | Result |
 |---|---|---|---|---|
 | `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 1,574,031 | 37 s | At 7 validators | All 26 rules that it tries held |
 | `-seed 65404907 -rounds 1` | 1,739,685 | 44 s | None reported | All 26 held |
@@ -214,7 +216,7 @@ region that had been cut off, within 2 s of its return, and `fence_unfair` came 
 An eighth reader listed the promises again, and ran the programs of 5b80667 with the check unchanged. Each run was made once, with a fresh seed, on 24 cores of one machine.
 **This commit was not run on real machines**, so nothing here shows true power loss or slow links.
 
-| `go run ./check …` ([output](../results/checks/one-machine-5b80667.txt)) | Seed | Transfers | Restores from a checkpoint | Result |
+| `go run ./test/check …` ([output](../results/checks/one-machine-5b80667.txt)) | Seed | Transfers | Restores from a checkpoint | Result |
 |---|---|---|---|---|
 | `-rounds 1` | 278511773 | 1,811,197 | 25 | All 26 rules that it tries held. The flood drained in 32 s |
 | `-committee-size 30 -rounds 1 -rate 1000` | 54880675 | 1,555,912 | 136 | All 26 held; 34 s |

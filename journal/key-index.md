@@ -1,6 +1,8 @@
 # The index of keys
 
-The index on disk has since left Pebble: see [A gateway's folder, proved against the log](proved-caches.md).
+Date: 2027-01-04. Commit: 14922b2. Status: superseded by [proved-caches](proved-caches.md).
+
+*The index on disk has left Pebble. The one in memory stands.*
 
 **The problem.** A client looks up every new key among all that its processor has ever logged, and nearly always finds
 nothing. Keys are arbitrary, so there is no locality. The benchmark needs tens of millions of them in memory; a gateway

@@ -1,5 +1,7 @@
 # Who may see and do what at a gateway
 
+Date: 2027-01-05. Commit: 5e19dc7. Status: current.
+
 A trial by a new user found that any gateway's token read every processor's balances and receipts, that a token could do
 everything, that tokens lay in a file as they were, and that changing one needed a restart. It also found that a gateway with
 the wrong key, or with one that had been rotated away, never said so. None of this was measured; the options were weighed.

@@ -1,8 +1,12 @@
 # Liars on real processes
 
+Date: 2027-01-04. Commit: aef9db8. Status: current.
+
+*The program stands. The figures are from before [waves](waves.md).*
+
 The simulator's liars conspire, and see the whole world, so they could not be moved into a process. `tidewater-liar`
 has simpler ones that act alone, between a real node and its honest core. It is a program of its own, and a test in
-`internal/layers` keeps its code out of `tidewater`.
+`test/layers` keeps its code out of `tidewater`.
 
 ## What they cost
 

@@ -1,5 +1,7 @@
 # A light library
 
+Date: 2027-01-05. Commit: ecb6782. Status: current.
+
 **The problem.** A program that imported the client linked 38 other modules, and `go get` fetched 84 MB into an empty cache. Nearly all of that
 came with Pebble, which only the optional index on disk used.
 

@@ -1,5 +1,7 @@
 # Measuring the wait without flattering it
 
+Date: 2027-01-04. Commit: 990bebe. Status: current.
+
 **The problem.** The number that matters is a p99 under faults. A load generator that waits for answers, or that
 starts its clock when it sends, goes quiet exactly when the network stalls, and so hides the stall. A five-minute
 run at 200,000 transfers a second also has 60 million answers, on several machines, and each must be checked.

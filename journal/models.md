@@ -1,5 +1,7 @@
 # Models of the rules of agreement
 
+Date: 2027-01-04. Commit: de0f7bd. Status: current.
+
 **Problem.** The faster core changes agreement itself. A committee's commit vote now rides on the seal's prepare vote,
 nobody checks another committee's certificate, the seal's leader has a second try, and committees start before the old
 epoch is sealed. The simulator's liars do what their author thought of, and the [last fork](rejoining.md) that it found

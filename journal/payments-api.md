@@ -1,6 +1,10 @@
 # Payments at the gateway: chains, returns, dates and ISO 20022
 
+Date: 2027-01-05. Commit: 5e19dc7. Status: current.
+
 The ledger's side is in [payments.md](payments.md). These are the choices between it and a caller.
+
+[A later entry](instant-payments.md) adds up returns, puts the currency in genesis, and carries names to the payee.
 
 ## A chain meets idempotency keys
 

@@ -1,5 +1,7 @@
 # Deadlines, holds and chains in the ledger
 
+Date: 2027-01-04. Commit: 8263dbf. Status: current.
+
 **Problem.** Tried as a new user would, the ledger moved money correctly and was of no use to an instant-payment scheme. A
 pending transfer posted 195 s later and could not be withdrawn, a payee could not refuse, and nothing had a time or a reference.
 The constraint was that a plain transfer grow by no byte, and cost under 3% more. The rules are in
@@ -30,6 +32,8 @@ Such a hold can no longer be accepted, so the delay changes no outcome.
 every comparison with that time narrows the interval in which its answer holds. If the header's time is in the interval, the work is
 kept. Executing at the *previous* header's time would have needed none of this, but then an entry could post in a block whose time
 is past its deadline, by as long as the network had been halted. That is the very defect.
+
+*The table has since [changed](cheap-holds.md), as has the guess of the time, and a payee's chunk [has its holds too](governing.md).*
 
 **The open holds** are one array in order of position, with ended ones marked until they are the majority, and a lower bound on the
 time of each page of 256. A map and a heap would need sorting for every checkpoint. The array is copied in one step when a scan begins,

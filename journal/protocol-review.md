@@ -1,5 +1,7 @@
 # A hostile review of the protocol
 
+Date: 2027-01-04. Commit: 38bf17d. Status: superseded by [review-of-the-core](../results/review-of-the-core.md).
+
 **Problem.** The simulator had run 100,000 clean seeds, but its liars do what their author thought of. So someone who had not
 written the code read packages `pbft`, `validator`, `chain`, `epoch`, `journal`, `ledger` and `proof`, and asked of each message:
 what if a liar sends this, well signed, a thousand times, or at the worst moment?

@@ -1,5 +1,7 @@
 # A gateway's folder, proved against the log
 
+Date: 2027-01-04. Commit: 830364d. Status: current.
+
 **The problem.** A gateway that was restored from a copy of its running folder dropped events and gave false statements, with
 status 200 and while it called itself ready. Its history was a Pebble database with a record that said how far it reached, and it
 believed that record. Separately, one flipped bit in a Bloom filter of the index of keys made a gateway hang, because every

@@ -1,5 +1,7 @@
 # Starting again in seconds, and within the same memory
 
+Date: 2027-01-04. Commit: 185f48c. Status: current.
+
 **Problem.** After a real loss of power, 100 s into a log of 190,000 transfers a second, the fleet gave no receipt for 68 s,
 and on 239 of 240 machines the kernel killed a validator for memory. There were two causes.
 

@@ -1,5 +1,7 @@
 # What one processor can cost the others
 
+Date: 2027-01-04. Commit: 8263dbf. Status: current.
+
 **Problem.** Three attacks needed only one processor's key. Opening accounts filled 2.1 GiB of every validator's memory in 116 s, for
 good. False rotations at 1.7 MiB/s slowed everyone tenfold, since batches were limited by bytes. And a processor could veto an amendment
 by rotating to a key that it named; replays of that amendment then cost 4 s for each MB.
@@ -72,7 +74,7 @@ There are two causes.
 - **A deadline that falls between two headers undoes the block's work ahead.** Alone that costs 6%, but it puts the execution of the whole
   flood back on the path to the seal. In a profile under the flood of holds, `Execute` had 39% of a validator's time, and anticipation 14%. If an
   honest leader stamped a header with the due time of its last round, validators could guess that time exactly. But the headers' times
-  also steer the validators' clocks and the writers' aim, so this has not been tried.
+  also steer the validators' clocks and the writers' aim, so this has not been tried. *It now undoes [only its own round and the later ones](cheap-holds.md#work-ahead).*
 
 ## What went wrong
 

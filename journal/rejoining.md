@@ -1,5 +1,7 @@
 # Rejoining by a sealed nonce
 
+Date: 2027-01-04. Commit: 3a231f8. Status: current.
+
 **Problem.** A validator cannot tell that its disk is old, so at every start it must learn a height above which it has
 certainly never voted.
 

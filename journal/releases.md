@@ -1,12 +1,14 @@
 # Releases
 
+Date: 2027-01-04. Commit: b9c8233. Status: current.
+
 **Problem.** The only way to get Tidewater was `go build`, whose binary dies at once on a processor without ADX, and
 needs the builder's C library. Operators who distrust each other also need to know that they all run the same program.
 
 | Question | Options | Choice |
 |---|---|---|
 | Old processors | Two binaries; or the BLS library's portable build, which holds both sets of routines and chooses at the start | The portable build. See below |
-| The C library | Link to the system's; or link it in | Linked in, with Go's own resolver. The image then needs no base, and the package no particular release of Debian |
+| The C library | Link to the system's; or link it in | Linked in, with Go's own resolver. The image then needs no base. The package has since gone back to the system's, [to load an HSM's library](hsm.md) |
 | Packaging | GoReleaser, nFPM or Docker; or `dpkg-deb`, `tar` and `umoci` | The latter, which Debian ships and which need no daemon. It is one short script. The others were not tried |
 | Restarting on upgrade | Debian's habit is to restart services | Never. Validators that upgrade unattended at the same hour would stop the network |
 

@@ -1,5 +1,7 @@
 # What more committees cost a validator
 
+Date: 2027-01-04. Commit: 8a5610f. Status: history.
+
 Every validator receives, checks and executes the whole log, so committees divide only the work of ordering. The design put
 a validator's unavoidable computing at 0.1 core for 200,000 transfers a second, or 500 ns a transfer. This is what it really
 uses, with sockets, journal and kernel, at commit `dbc54ed`:

@@ -1,5 +1,9 @@
 # Who leads the seal
 
+Date: 2027-01-05. Commit: b146759. Status: current.
+
+*The seal no longer changes hands at each epoch, and a leader has [one deadline](bounding-liars.md).*
+
 ## The problem
 
 The seal's next leader was ranked by failures and attendance, as the log recorded them. But the seal's leader writes that record. By fencing the

@@ -1,5 +1,9 @@
 # Large batches travel as shards
 
+Date: 2027-01-04. Commit: 40c4e6c. Status: current.
+
+*The code now calls them fragments, and the setting that the entry mentions is gone. The figures are from before [waves](waves.md).*
+
 **Problem.** With few committees a batch is large, and its leader sent it to every member: 32 copies at 4 × 30, while each member sent 3.
 The simulator's test of a backlog was written for a load that takes half of a leader's uplink. It failed there in 16 runs of 16, half of them before
 any disturbance, since a slot's certificates queued behind the next batch. For a while it [ran at a third instead](simulator.md), which its second
@@ -12,7 +16,7 @@ reader rightly called a weaker test.
 | Relay through a few members | Not built | A silent relay costs a quorum, and a timeout to find it |
 | **Cut the batch with an erasure code; members show each other their shards** | **150 of 150**, median 2.75 s, longest 6.65 s | Chosen (71a92a3) |
 
-    go test ./internal/sim -run ABacklogDrains -seeds 22500 -v
+    go test ./internal/lab/sim -run ABacklogDrains -seeds 22500 -v
 
 Any half of the shards give the batch back, so nobody is trusted and there is no timer. A quorum less its leader would have been enough to ask for, and
 would send a fifth fewer bytes, but then a committee at its limit would need every one of its links. Shards need no signatures: the leader gives each

@@ -1,5 +1,7 @@
 # The simulator
 
+Date: 2027-01-04. Commit: a4558fa. Status: current.
+
 **Problem.** The protocol had been checked on paper only. A fault test on real processes takes many seconds, tries one
 schedule, and cannot be run again the same way. `internal/lab/sim` runs the production validator, replica and writer in one
 goroutine, on simulated links, clocks and disks, from one seed.
@@ -114,7 +116,7 @@ At f1851bc, and again at 13dea14, the same 102,000 seeds were clean: 351 simulat
 
 Three weaknesses were known at b7ceba8. Each got a test, written apart from its fix, that fails there.
 
-| `go test ./internal/sim -v -run` | At b7ceba8 | Now |
+| `go test ./internal/lab/sim -v -run` | At b7ceba8 | Now |
 |---|---|---|
 | `AStaleReport -seeds 2500` | 100 of 100 runs break the new rule; with that check off, all 100 fork the committee | none does |
 | `NoWorkingCommittee -seeds 10000` | in 600 of 600 runs a member cannot rejoin within the epoch | all do, and vote within 19.2 s |
@@ -180,7 +182,7 @@ It found no bug; those in [the review](protocol-review.md#a-fourth-review) came 
 caught. If shards are not checked against their hashes, an honest leader is shunned. If a rebuilt batch is not checked against its digest, the log gets a batch
 that its certificate does not name.
 
-`FuzzMessages` now starts from a run with a batch that is cut, but its shards are too large to mutate well. So `FuzzShards`, in package `validator`, scripts
+`FuzzMessages` now starts from a run with a batch that is cut, but its shards are too large to mutate well. So `FuzzFragments`, in package `validator`, scripts
 what one member hears, four bytes to a message. It ran 28,000 inputs in 45 s without a failure. Between real processes, `TestLargeBatchesTravelAsShards` commits
 and audits such batches with one member of four dead. The real liar's lies about shards have a test of their own, but none between processes.
 

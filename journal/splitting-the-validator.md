@@ -1,5 +1,7 @@
 # Splitting the validator
 
+Date: 2027-01-05. Commit: b146759. Status: current.
+
 ## The problem
 
 `Validator` was one object with 207 methods. 28 of its 31 files were in one cycle of calls, and handling a message could handle others

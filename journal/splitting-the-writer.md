@@ -1,5 +1,7 @@
 # Splitting the writer
 
+Date: 2027-01-04. Commit: cc860b9. Status: current.
+
 ## The problem
 
 `Writer` had 17 fields and 89 methods, and 22 and 109 once it had gained chains, a horizon and the mirror of accounts. Its state was
@@ -16,7 +18,7 @@ halfway through that queue.
 
 ## What changed
 
-There are fifteen small packages, and `Writer.Step` calls them in the order of a transfer's path. The largest type has 33 methods, and
+At first there were fifteen small packages; there are now [six](#from-fifteen-packages-to-six). `Writer.Step` calls them in the order of a transfer's path. The largest type has 33 methods, and
 `Writer` has 30. Three calls used to go upwards, and each became a result that the Writer acts on:
 
 - `sources` returns verified blocks, where it used to learn them.
@@ -42,6 +44,24 @@ reasons outside the writer. The simulator has no horizon and no failing index, s
 
 `BenchmarkRound` times the Step that answers 30,000 transfers. Five alternating runs on a busy machine gave medians of 6.0 ms before and
 5.9 ms after.
+
+## From fifteen packages to six
+
+Fifteen was too many for 4,500 lines. Eleven had one file, a reader had to open six to see how a block arrives, and every
+method that one neighbour needed had to be exported. So the types stayed, and the packages now follow the four jobs:
+
+| Package | Was |
+|---|---|
+| `follow` | `head`, `peers`, `nonces`, `sources`, `fetch`, `seek` |
+| `pending` | `pending`, `logged` |
+| `send` | `generation`, `outbox`, `routes` |
+| `reads` | `reads`, `mirror` |
+| `env`, `keytable` | the same |
+
+The names in this entry's earlier sections are now those of files. One call had to turn round: `Sources` returns a new
+schedule, where it used to give it to `Routes`. The aliases also hid the fields of `client.Result`, `Balances` and `Progress`
+from `go doc`, so the client now declares those three itself; the conversions compile only while both sides agree.
+The simulator's digests of 40 seeds were the same before and after.
 
 ## What went wrong
 

@@ -1,6 +1,11 @@
 # The draw and dead validators
 
-**Problem.** `tidewater tolerance` runs the real draw without a network: each epoch it shows `internal/epoch` one round, signed
+Date: 2027-01-04. Commit: 26ef5fb. Status: current.
+
+*The draw still tells the missing from the unheard, and spreads both. The second draw and the weights that grow with age are gone: a plan is now drawn only seconds
+ahead, and attendance comes from what committees' leaders report. The figures are from before that.*
+
+**Problem.** `tidewater tolerance` runs the real draw without a network: each epoch it shows `internal/protocol/epoch` one round, signed
 by all who are alive, and fences any committee with fewer than 20 of 30. Its first run said that with 288 of 960 down at
 random, *every* epoch had a committee without a quorum, however long the draw had had. Nine a committee leaves one seat of
 slack, so I first took that for bad luck that nothing could mend. Starting from exactly nine dead in each committee, where

@@ -1,5 +1,9 @@
 # Running 4 to 960 validators as processes
 
+Date: 2027-01-04. Commit: 990bebe. Status: current.
+
+*The rule for the length of a round has changed with [waves](waves.md): see `paceFor` in `devnet/shape.go`.*
+
 **The problem.** `tidewater dev` must resume a ledger after everything was killed, several test packages run
 networks at once, and the same code must start 960 processes on one machine, or four on each of 240.
 

@@ -1,5 +1,7 @@
 # Rows and columns
 
+Date: 2027-01-04. Commit: 3a231f8. Status: current.
+
 **Problem.** Every validator must get all 32 batches of every round, and 640 votes must reach one leader twice a
 round, on machines where a message costs more than 40 KB of data does. A quarter of every committee moves each
 minute, and a new connection across regions takes three round trips.

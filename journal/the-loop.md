@@ -1,8 +1,10 @@
 # The loop, floods and memory
 
+Date: 2027-01-04. Commit: b800b32. Status: current.
+
 ## The problem
 
-The protocol runs on one goroutine (`internal/node`). Whoever can keep that goroutine busy, or keep it from running, stops
+The protocol runs on one goroutine (`internal/runtime/node`). Whoever can keep that goroutine busy, or keep it from running, stops
 the validator without telling a single lie.
 
 ## A fair inbox
@@ -18,7 +20,7 @@ readers of thirty flooding connections compete with the loop for threads, and th
 spent. Now a reader checks only if that leaves one thread free. Otherwise it passes the message on unchecked, and the core
 checks it in the sender's own turn.
 
-`go test -tags long ./e2e -run TestFloods -v` runs 1 × 4 with one validator hostile, so that every transfer needs the
+`go test -tags long ./test/e2e -run TestFloods -v` runs 1 × 4 with one validator hostile, so that every transfer needs the
 flooded one, which has two threads. Thirty-three connections send forged bundles and requests, and a stranger sends
 handshakes, while honest processors submit 2,000 transfers/s. One run each, on a shared machine at a load average of about 35:
 

@@ -1,5 +1,7 @@
 # Following the bottleneck to a second
 
+Date: 2027-01-04. Commit: c953bbf. Status: superseded by [waves](waves.md).
+
 **Problem.** On one large machine the first complete version answered in about 300 ms. On two-core machines, four
 validators each, it collapsed: at 200,000/s the p99 was 23 s. Each validator records when a block passes each stage
 (`/blocks`, summed up by `scripts/stages.py`), and that is how each step below was chosen. The runs are in
@@ -163,7 +165,8 @@ the one in which a checkpoint is scanned, when each validator copies, hashes and
 | 35, without the busiest processor | 1,114 ms | 1,262 ms (240 to 290 s) |
 | 41, that processor alone, with sixteen validators on a nearly full disk | 877 ms | 1,442 ms (210 to 248 s) |
 
-    tidewater bench merge results/29-long-and-wipe.json.gz --range 110s..200s,240s..290s
+    git show ce3d5c5:results/29-long-and-wipe.json.gz > run.json.gz
+    tidewater bench merge run.json.gz --range 110s..200s,240s..290s
 
 A scan takes one epoch of every four. Spreading it over three is not built: the pace is part of what headers seal, so it needs a new version of the log, and
 a wiped validator would have three epochs' blocks to add, where the wipe already misses its target.

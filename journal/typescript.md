@@ -1,5 +1,7 @@
 # The TypeScript package
 
+Date: 2027-01-05. Commit: 9605015. Status: current.
+
 **The problem.** A processor that does not write Go had `curl` and an OpenAPI document. It had to get retries right by itself,
 and could check a receipt only by running our binary. Nothing showed that [the formats](../docs/formats.md) were enough
 to verify one elsewhere, since their second reader is in Go and judges no forgery.

@@ -1,11 +1,15 @@
 # What a transfer and a certificate cost
 
+Date: 2027-01-04. Commit: 80a7152. Status: current.
+
+*The choice of BLS stands. Since [waves](waves.md), a validator no longer checks every committee's certificate, which weakens the case for Ed25519.*
+
 Measured on one core of a 32-core AMD EPYC machine that was busy with other work (load average 30 to 40), so a quiet machine
 should do better. These are the parts alone, without sockets or disks.
 
 ## A transfer, by the length of its bundle
 
-    go test ./internal/chain -run '^$' -bench Transfer -cpu 1 -benchtime 20x
+    go test ./internal/protocol/chain -run '^$' -bench Transfer -cpu 1 -benchtime 20x
 
 Transfers go between random accounts out of 150 million, in blocks of 32 slots, without huge pages. Execution includes
 checking the block against its header and building its Merkle trees, as a validator that replays a block must.

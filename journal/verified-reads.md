@@ -1,5 +1,7 @@
 # Reads that cannot be forged
 
+Date: 2027-01-04. Commit: 09edb77. Status: current.
+
 ## The problem
 
 A balance, a profile or "unknown account" was believed when f+1 members of one committee agreed. The log survives a captured
@@ -33,6 +35,7 @@ which is all that it should see anyway. `GetBalances`, `GetProfile`, `--trust` a
   would answer for ever. So after 2.4 s without a block, a read waits for a fresh nonce. That alone stopped all reads while the log
   was stalled, so a source's word that it has no later block will do as well. A liar can use that for an old answer, which states its
   position, but not for a false one. The first attempt waited for the next new source to say so, and a read took 1.6 s; it now asks.
+  [That exception has since gone](current-gateways.md).
 - **The console** reads any account as an auditor. It takes the one chunk and follows updates for a second, so on a busy log it shows
   a position that may be minutes old.
 

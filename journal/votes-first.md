@@ -1,5 +1,7 @@
 # Votes first, and what the runtime can still save
 
+Date: 2027-01-04. Commit: 185f48c. Status: current.
+
 **Problem.** On the fleet, four validators with one thread each share two cores, and the wait is mostly queueing for them. The hope was
 to find much to cut in the runtime: copies, allocation, system calls and wake-ups. **There was little.** What follows saved about 2% of
 a validator's CPU, and moved the wait on one machine by nothing that can be measured. It also removes three ways in which a vote waited,

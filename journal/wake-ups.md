@@ -1,5 +1,7 @@
 # The runtime's wake-ups
 
+Date: 2027-01-04. Commit: b3518e7. Status: current.
+
 **Problem.** With 120 validators on one machine, the kernel made 240,000 context switches a second, for 8,000 messages. Go's profiler
 saw only 0.17 of the 0.205 core that a validator used. `/proc/PID/task/*/schedstat` showed where the switches came from: three in five
 were the runtime's monitor thread, which wakes every 20 µs for a while each time a process has been idle. Many of the rest were one

@@ -1,5 +1,9 @@
 # Waves on a timetable, and a commit that overlaps the seal
 
+Date: 2027-01-05. Commit: b146759. Status: current.
+
+*The timetable now [slips](closing-the-loop.md) when the fleet does not keep up.*
+
 ## The problem
 
 At c7ff9a5 the p99 at 200,000/s was 650 to 680 ms on quick machines and about 1,000 ms on slow ones. A transfer waited up to 50 ms for its

@@ -1,5 +1,6 @@
 // Package keys holds the ledger's two kinds of signature: Ed25519, for identities and bundles, and
-// BLS12-381, for votes that must add up into one certificate. Both sign 32-byte tagged hashes only.
+// BLS12-381, for votes that must add up into one certificate. Both sign 32-byte tagged hashes, and nothing else
+// but the handshakes of TLS.
 package keys
 
 import (

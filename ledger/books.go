@@ -28,6 +28,8 @@ type Tip struct {
 	Bundles    canon.Hash  // running hash over its logged bundles, with their positions and outcomes
 	Credits    canon.Hash  // running hash over the entries of others, and the lapses, that concern its money
 	Key        keys.Public // its long-term key, which a client that starts in the middle of the log must be told
+	Total      Money       // the sum of its accounts' available balances
+	Held       Money       // the sum of the open holds on its accounts
 }
 
 // Code implements canon.Value.
@@ -37,6 +39,8 @@ func (t *Tip) Code(c *canon.Codec) {
 	t.Bundles.Code(c)
 	t.Credits.Code(c)
 	c.Fixed(t.Key[:])
+	t.Total.Code(c)
+	t.Held.Code(c)
 }
 
 // AddBundle extends the tip by a logged bundle's Result.Leaf.
@@ -82,7 +86,7 @@ const MaxRotations = 4096
 // how much the processor has sent.
 type Book struct {
 	Tip
-	Writer keys.Public // the current generation's key
+	Writer keys.Public // the current generation's key; zero if that generation has no writer
 	// Retired has the long-term keys before Key. None may come back, so no rotation can be logged twice.
 	Retired []keys.Public
 	// Every bundle of the generation below Watermark is logged. Logged has a bit, at number mod
@@ -91,8 +95,8 @@ type Book struct {
 	Logged    [BundleWindow / 8]byte
 	// Profiles has the running hash of each page up to the last that has a profile.
 	Profiles []canon.Hash
-	// Frozen has the indexes of its frozen accounts, ascending.
-	Frozen []uint32
+	// Frozen has the indexes of the accounts that it has frozen, and Embargoed of those that the authority has. Both ascend.
+	Frozen, Embargoed []uint32
 
 	// How much of its Quota it has used.
 	NewAccounts   uint32
@@ -110,6 +114,7 @@ func (b *Book) Code(c *canon.Codec) {
 	c.Fixed(b.Logged[:])
 	canon.Values(c, &b.Profiles, MaxAccounts/ProfilePage)
 	canon.List(c, &b.Frozen, MaxFrozenAccounts, canon.U32)
+	canon.List(c, &b.Embargoed, MaxFrozenAccounts, canon.U32)
 	canon.U32(c, &b.NewAccounts)
 	canon.U64(c, &b.ProfileBytes)
 	canon.U32(c, &b.OpenHolds)
@@ -118,8 +123,17 @@ func (b *Book) Code(c *canon.Codec) {
 
 // IsFrozen reports whether the account with an index may not be debited.
 func (b *Book) IsFrozen(index uint32) bool {
-	_, found := slices.BinarySearch(b.Frozen, index)
-	return found
+	_, frozen := slices.BinarySearch(b.Frozen, index)
+	_, embargoed := slices.BinarySearch(b.Embargoed, index)
+	return frozen || embargoed
+}
+
+// writtenBy reports whether a key is the current generation's. Anyone can sign for the zero key, so it is nobody's.
+func (b *Book) writtenBy(key keys.Public) bool { return key == b.Writer && key != keys.Public{} }
+
+func (b *Book) endHold(amount int64) {
+	b.OpenHolds--
+	b.Held.Add(-amount)
 }
 
 func (b *Book) bit(number uint64) (at *byte, mask byte) {
@@ -146,7 +160,11 @@ type Books struct {
 	Position uint64
 	Books    []Book  // indexed by ProcessorID.Book
 	Roster   *Roster // in force
-	Pending  *Roster // Roster with the amendments logged since; each is in force from the next epoch to be drawn
+	// Pending is Roster with the amendments logged since. Each is in force from the next epoch to be drawn, but for its
+	// suspensions and processors' keys, which cannot wait and concern no validator's seat.
+	Pending *Roster
+	// Outstanding is the money of genesis, plus what has been issued, less what has been redeemed.
+	Outstanding Money
 }
 
 // NewBooks returns the books at genesis.
@@ -155,8 +173,8 @@ func NewBooks(roster *Roster) *Books {
 	b := &Books{Roster: roster, Pending: roster, Books: []Book{newBook(g.Authority, 1)}}
 	for _, p := range g.Processors {
 		book := newBook(p.Party, p.Accounts)
-		book.Profiles = p.Profiles
-		b.Books = append(b.Books, book)
+		book.Profiles, book.Total = p.Profiles, p.Opening()
+		b.Books, b.Outstanding = append(b.Books, book), b.Outstanding.Plus(book.Total)
 	}
 	return b
 }
@@ -190,14 +208,13 @@ func (b *Books) Spent(id BundleID) bool {
 
 // Genuine reports whether the bundle's processor really sent it, whether or not it is still of use.
 // Nothing else is pooled or forwarded, so junk costs its sender. A genuine bundle stays so until it is
-// spent, or the processor's long-term key is rotated.
+// spent, or the processor's long-term key is replaced.
 func (b *Books) Genuine(bundle *Bundle) bool {
 	book, network := b.Of(bundle.ID.Processor), b.Roster.Network
 	if book == nil || bundle.Payload == nil || !bundle.Authentic(network) {
 		return false
 	}
-	return book.Generation > 0 && bundle.ID.Generation == book.Generation && bundle.Writer == book.Writer ||
-		bundle.GrantedBy(network, book.Key)
+	return bundle.ID.Generation == book.Generation && book.writtenBy(bundle.Writer) || bundle.GrantedBy(network, book.Key)
 }
 
 // Tips returns every book's tip.

@@ -187,12 +187,19 @@ type BundleSigner struct {
 
 // NewGeneration grants a generation to the fresh key writer. Logging the returned bundle makes that key
 // the processor's one writer, provided that the generation before it is still the current one.
-func NewGeneration(network canon.Hash, p ProcessorID, generation uint64, longTerm, writer *keys.Private) (*BundleSigner, *Bundle) {
+func NewGeneration(
+	network canon.Hash, p ProcessorID, generation uint64, longTerm keys.Signer, writer *keys.Private,
+) (*BundleSigner, *Bundle, error) {
 	label := Label{ID: BundleID{Processor: p, Generation: generation}, Writer: writer.Public()}
-	label.Grant = longTerm.Sign(grantHash(network, label.ID, label.Writer))
+	message := grantHash(network, label.ID, label.Writer)
+	grant, err := longTerm.SignMessage(message[:])
+	if err != nil {
+		return nil, nil, fmt.Errorf("granting a generation: %w", err)
+	}
+	label.Grant = grant
 	signer := &BundleSigner{network: network, key: writer, label: label}
-	swap, _ := signer.Sign(0, (&Entry{Kind: Generation}).Append(nil)) // that payload is well formed
-	return signer, swap
+	swap, err := signer.Sign(0, (&Entry{Kind: Generation}).Append(nil))
+	return signer, swap, err
 }
 
 // ID returns the identity of the generation's bundle with a number.

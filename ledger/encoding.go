@@ -26,12 +26,17 @@ const (
 	withHoldUntil
 	withReturns
 	withReference
+	withMemo
 )
 
 func (k Kind) allowedOptions() options {
 	switch k {
 	case Transfer:
-		return withLinked | withDeadline | withHoldUntil | withReturns | withReference
+		return withLinked | withDeadline | withHoldUntil | withReturns | withReference | withMemo
+	case Accept, Refuse:
+		return withDeadline | withReference | withMemo
+	case Claim:
+		return withLinked
 	case Generation, Lapse:
 		return 0
 	}
@@ -39,7 +44,7 @@ func (k Kind) allowedOptions() options {
 }
 
 func (e *Entry) options() (set options) {
-	for i, present := range [...]bool{e.Linked, e.Deadline != 0, e.HoldUntil != 0, e.Returns != 0, e.Reference != ""} {
+	for i, present := range [...]bool{e.Linked, e.Deadline != 0, e.HoldUntil != 0, e.Returns != 0, e.Reference != "", e.Memo != ""} {
 		if present {
 			set |= 1 << i
 		}
@@ -61,6 +66,8 @@ func (e *Entry) Append(buf []byte) []byte {
 		buf = binary.AppendUvarint(buf, e.Resolves)
 	case e.Kind.NamesAccount():
 		buf = binary.AppendUvarint(buf, uint64(e.From.Index))
+	case e.Kind.Embargoes():
+		buf = binary.AppendUvarint(binary.AppendUvarint(buf, uint64(e.To.Processor)), uint64(e.To.Index))
 	default:
 		buf = append(binary.AppendUvarint(buf, uint64(len(e.Body))), e.Body...)
 	}
@@ -74,23 +81,27 @@ func (e *Entry) Append(buf []byte) []byte {
 			buf = binary.AppendUvarint(buf, value)
 		}
 	}
-	return append(buf, e.Reference...)
+	buf = append(buf, e.Reference...)
+	if e.Memo != "" {
+		buf = append(binary.AppendUvarint(buf, uint64(len(e.Memo))), e.Memo...)
+	}
+	return buf
 }
 
 // Read fills e from the start of data, as an entry of processor p. It returns the number of bytes that
 // the entry takes, or 0 if data does not start with one. Body aliases data.
 func (e *Entry) Read(p ProcessorID, data []byte) int {
-	n, reference := e.read(p, data)
-	if len(reference) > 0 {
-		e.Reference = string(reference)
+	n, reference, memo := e.read(p, data)
+	if len(reference)+len(memo) > 0 {
+		e.Reference, e.Memo = string(reference), Memo(memo)
 	}
 	return n
 }
 
-// read is Read for validators, which have no use for the reference, and so need not copy it into e.
-func (e *Entry) read(p ProcessorID, data []byte) (n int, reference []byte) {
+// read is Read for validators, which have no use for the reference and the memo, and so need not copy them into e.
+func (e *Entry) read(p ProcessorID, data []byte) (n int, reference, memo []byte) {
 	if len(data) <= entryStart {
-		return 0, nil
+		return 0, nil, nil
 	}
 	*e = Entry{}
 	e.Kind, e.Key = Kind(data[0]&^hasOptions), Key(data[1:entryStart])
@@ -102,12 +113,12 @@ func (e *Entry) read(p ProcessorID, data []byte) (n int, reference []byte) {
 		at = e.readOther(p, data)
 	}
 	if at > len(data) {
-		return 0, nil
+		return 0, nil, nil
 	}
 	if data[0]&hasOptions != 0 {
 		return e.readOptions(data, at)
 	}
-	return at, nil
+	return at, nil, nil
 }
 
 // readMove reads the accounts and the amount of an entry that moves money. On failure, next is past the end.
@@ -132,7 +143,12 @@ func (e *Entry) readOther(p ProcessorID, data []byte) (next int) {
 	case e.Kind.NamesAccount() && value <= math.MaxUint32:
 		e.From = Account{p, uint32(value)}
 		return at
-	case e.Kind <= Generation && value <= maxBody[e.Kind] && at+int(value) <= len(data):
+	case e.Kind.Embargoes() && value <= math.MaxUint16:
+		if index, end := varint(data, at); index <= math.MaxUint32 {
+			e.To = Account{ProcessorID(value), uint32(index)}
+			return end
+		}
+	case (e.Kind <= Generation || e.Kind == Claim) && value <= maxBody[e.Kind] && at+int(value) <= len(data):
 		end := at + int(value)
 		e.Body = data[at:end:end]
 		return end
@@ -151,19 +167,19 @@ func measure(data []byte) (kind Kind, length, work int) {
 		return Transfer, length, max(length, entryWork)
 	}
 	var e Entry
-	length, _ = e.read(0, data)
+	length, _, _ = e.read(0, data)
 	return e.Kind, length, e.work(length)
 }
 
 // readOptions refuses an empty set and a value of zero, since either would give an entry a second encoding.
-func (e *Entry) readOptions(data []byte, at int) (n int, reference []byte) {
+func (e *Entry) readOptions(data []byte, at int) (n int, reference, memo []byte) {
 	if at == len(data) {
-		return 0, nil
+		return 0, nil, nil
 	}
 	set := options(data[at])
 	at++
 	if set == 0 || set&^e.Kind.allowedOptions() != 0 {
-		return 0, nil
+		return 0, nil, nil
 	}
 	var values [4]uint64
 	for i := range values {
@@ -172,19 +188,28 @@ func (e *Entry) readOptions(data []byte, at int) (n int, reference []byte) {
 		}
 		values[i], at = varint(data, at)
 		if values[i] == 0 {
-			return 0, nil
+			return 0, nil, nil
 		}
 	}
 	e.Linked, e.Deadline, e.HoldUntil, e.Returns = set&withLinked != 0, int64(values[0]), int64(values[1]), values[2]
 	length := values[3]
 	if length > MaxReference || at+int(length) > len(data) {
-		return 0, nil
+		return 0, nil, nil
 	}
 	end := at + int(length)
 	if !utf8.Valid(data[at:end]) {
-		return 0, nil
+		return 0, nil, nil
 	}
-	return end, data[at:end]
+	reference = data[at:end]
+	if set&withMemo == 0 {
+		return end, reference, nil
+	}
+	length, at = varint(data, end)
+	if length == 0 || length > MaxMemo || at+int(length) > len(data) {
+		return 0, nil, nil
+	}
+	end = at + int(length)
+	return end, reference, data[at:end]
 }
 
 // varint reads a shortest-form number below 2^63 at data[at]. On failure, value is 0 and next is past the end.

@@ -27,24 +27,29 @@ const (
 	Freeze                 // stops all debits of From
 	Unfreeze               // allows them again
 	Attest                 // changes nothing, but its receipt proves the balance of From at its position
+	Embargo                // stops all debits of To, which may be anyone's; only the authority may
+	Lift                   // ends an embargo; likewise. The account's own processor cannot
+	Claim                  // changes nothing, but takes its key; Linked before a transfer, it gives that transfer a second key
 )
 
 var kindNames = []string{
 	"transfer", "issue", "redeem", "open", "rotate", "amend", "generation",
-	"accept", "refuse", "lapse", "freeze", "unfreeze", "attest",
+	"accept", "refuse", "lapse", "freeze", "unfreeze", "attest", "embargo", "lift", "claim",
 }
 
 // Limits on an entry, in bytes.
 const (
 	MaxProfile   = 256
 	MaxReference = 64
+	MaxMemo      = 2048
 )
 
-// MaxChain is the most linked transfers that CheckEntries allows in one chain. So many always fit in a bundle.
+// MaxChain is the most linked transfers that CheckEntries allows in one chain. So many always fit in a bundle,
+// since their memos together are no longer than MaxMemo.
 const MaxChain = 256
 
 // maxBody gives the longest body of each kind.
-var maxBody = [Attest + 1]uint64{Open: MaxProfile, Rotate: rotationSize, Amend: 60_000}
+var maxBody = [Claim + 1]uint64{Open: MaxProfile, Rotate: rotationSize, Amend: 60_000}
 
 // Moves reports whether entries of the kind have a payer, a payee and an amount.
 func (k Kind) Moves() bool { return k <= Redeem }
@@ -54,6 +59,9 @@ func (k Kind) Resolves() bool { return k >= Accept && k <= Lapse }
 
 // NamesAccount reports whether entries of the kind concern From alone.
 func (k Kind) NamesAccount() bool { return k >= Freeze && k <= Attest }
+
+// Embargoes reports whether entries of the kind concern To alone.
+func (k Kind) Embargoes() bool { return k == Embargo || k == Lift }
 
 func (k Kind) String() string { return nameOf(kindNames, uint8(k)) }
 
@@ -82,7 +90,7 @@ type Entry struct {
 	// Resolves is the position of the hold that an Accept, Refuse or Lapse ends.
 	Resolves uint64 `json:"resolves,omitzero"`
 
-	// Linked chains a transfer to the next one in its bundle: they succeed together or not at all.
+	// Linked chains a transfer or a claim to the next entry in its bundle: they succeed together or not at all.
 	Linked bool `json:"linked,omitzero"`
 	// Deadline is the last time at which the entry may take effect. After it, its outcome is Expired.
 	Deadline int64 `json:"deadline_ns,string,omitzero"`
@@ -93,17 +101,34 @@ type Entry struct {
 	Returns uint64 `json:"returns,omitzero"`
 	// Reference is the processor's own text, in UTF-8.
 	Reference string `json:"reference,omitzero"`
+	// Memo is bytes for the other party to a transfer or a hold, usually encrypted to its Party.MemoKey. The ledger
+	// gives them no meaning.
+	Memo Memo `json:"memo,omitzero"`
+}
+
+// Memo is any bytes. As text it is hexadecimal.
+type Memo string
+
+// MarshalText implements encoding.TextMarshaler.
+func (m Memo) MarshalText() ([]byte, error) { return canon.Hex(m).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *Memo) UnmarshalText(text []byte) error {
+	var data canon.Hex
+	err := data.UnmarshalText(text)
+	*m = Memo(data)
+	return err
 }
 
 // Check reports why processor p could not put e in a bundle exactly as it is.
 func (e *Entry) Check(p ProcessorID) error {
 	hasAccount := e.Kind.Moves() || e.Kind.NamesAccount()
 	switch {
-	case e.Kind > Attest:
+	case e.Kind > Claim:
 		return fmt.Errorf("entry has kind %d, which does not exist", e.Kind)
 	case e.Kind == Lapse:
 		return errors.New("only the log itself makes a hold lapse")
-	case !e.Kind.Moves() && (e.To != Account{} || e.Amount != 0), !hasAccount && e.From != Account{}:
+	case !e.Kind.Moves() && (e.To != Account{} && !e.Kind.Embargoes() || e.Amount != 0), !hasAccount && e.From != Account{}:
 		return fmt.Errorf("an entry of kind %s has no such accounts or amount", e.Kind)
 	case uint64(len(e.Body)) > maxBody[e.Kind]:
 		return fmt.Errorf("an entry of kind %s has a body of at most %d bytes", e.Kind, maxBody[e.Kind])
@@ -124,28 +149,33 @@ func (e *Entry) Check(p ProcessorID) error {
 func (e *Entry) checkOptions() error {
 	switch {
 	case e.options()&^e.Kind.allowedOptions() != 0:
-		return fmt.Errorf("an entry of kind %s cannot have these fields: only a transfer can be linked, held or a return",
-			e.Kind)
+		return fmt.Errorf("an entry of kind %s cannot have these fields: only a transfer can be held or a return, only a transfer "+
+			"or a claim is linked, and only a transfer or an answer to a hold has a memo", e.Kind)
 	case e.Deadline < 0 || e.HoldUntil < 0:
 		return errors.New("a deadline or the end of a hold is before 1970")
 	case e.Returns > maxVarint:
 		return fmt.Errorf("there is no position %d to return", e.Returns)
 	case len(e.Reference) > MaxReference || !utf8.ValidString(e.Reference):
 		return fmt.Errorf("a reference must be at most %d bytes of UTF-8", MaxReference)
+	case len(e.Memo) > MaxMemo:
+		return fmt.Errorf("a memo must be at most %d bytes", MaxMemo)
 	}
 	return nil
 }
 
 // CheckChains reports a chain of linked transfers that is too long, or does not end with a transfer.
 func CheckChains(entries []Entry) error {
-	length := 1
+	length, memos := 1, 0
 	for i := range entries {
+		if memos += len(entries[i].Memo); memos > MaxMemo {
+			return fmt.Errorf("entry %d makes a chain with more than %d bytes of memos", i, MaxMemo)
+		}
 		if !entries[i].Linked {
-			length = 1
+			length, memos = 1, 0
 			continue
 		}
 		length++
-		if i+1 == len(entries) || entries[i+1].Kind != Transfer {
+		if i+1 == len(entries) || entries[i+1].Kind != Transfer && !entries[i+1].Linked {
 			return fmt.Errorf("entry %d is linked, but no transfer follows it", i)
 		}
 		if length > MaxChain {
@@ -157,7 +187,7 @@ func CheckChains(entries []Entry) error {
 
 // Plain reports whether the entry has none of the optional fields.
 func (e *Entry) Plain() bool {
-	return !e.Linked && uint64(e.Deadline|e.HoldUntil)|e.Returns|uint64(len(e.Reference)) == 0
+	return !e.Linked && uint64(e.Deadline|e.HoldUntil)|e.Returns|uint64(len(e.Reference)|len(e.Memo)) == 0
 }
 
 // Equal reports whether two entries have the same key and contents.
@@ -165,7 +195,7 @@ func (e *Entry) Equal(other *Entry) bool {
 	return e.Kind == other.Kind && e.Key == other.Key && e.From == other.From && e.To == other.To &&
 		e.Amount == other.Amount && bytes.Equal(e.Body, other.Body) && e.Resolves == other.Resolves &&
 		e.Linked == other.Linked && e.Deadline == other.Deadline && e.HoldUntil == other.HoldUntil &&
-		e.Returns == other.Returns && e.Reference == other.Reference
+		e.Returns == other.Returns && e.Reference == other.Reference && e.Memo == other.Memo
 }
 
 // Success returns the outcome that the entry has unless it is rejected.

@@ -11,7 +11,7 @@ import (
 // overlap, and so few that their balances are still at hand when their turn comes.
 const stride = 64
 
-// parsed is an entry on its way through execution. Its Reference is left empty.
+// parsed is an entry on its way through execution. Its Reference and Memo are left empty.
 type parsed struct {
 	Entry
 	bytes []byte
@@ -21,10 +21,11 @@ type parsed struct {
 // executeAll executes a bundle's entries, and fills in its result, of which First must be set.
 func (s *State) executeAll(b *Bundle, result *Result) {
 	p, rest := b.ID.Processor, b.Payload
+	s.quota, s.resolutions = s.draft.Quota(p), s.resolutions[:0]
 	for first := 0; first < int(b.Count); first += stride {
 		entries := s.entries[:min(stride, int(b.Count)-first)]
 		for i := range entries {
-			n, _ := entries[i].read(p, rest)
+			n, _, _ := entries[i].read(p, rest)
 			entries[i].bytes, entries[i].index, rest = rest[:n], uint16(first+i), rest[n:]
 		}
 		s.warm(entries)
@@ -37,30 +38,48 @@ func (s *State) executeAll(b *Bundle, result *Result) {
 			if !outcome.Succeeded() {
 				result.Rejections = append(result.Rejections, Rejection{e.index, outcome})
 			} else if e.Kind.Moves() {
-				s.notifyPayee(e, result)
+				s.notifyPayee(p, e, result)
 			}
 		}
 	}
 	if len(s.chain) > 0 {
 		s.rejectChain(len(s.chain)-1, Invalid, result)
 	}
+	result.Resolutions = append([]Resolution(nil), s.resolutions...)
 	s.draft.Position += uint64(b.Count)
 }
 
-// warm loads the entries' balances, so that the CPU overlaps the cache misses that execution would take
-// one by one. It overlaps only those within a few hundred instructions, so the last loop does nothing else.
+// warm loads what the entries will change, so that the CPU overlaps the cache misses that execution would take
+// one by one. It overlaps only those within a few hundred instructions, so the loops that load do nothing else.
 func (s *State) warm(entries []parsed) {
-	balances := make([]*int64, 0, 2*stride)
+	amounts, answered := make([]*int64, 0, 2*stride), make([]*listed, 0, stride)
 	for i := range entries {
-		if from, to := s.balance(entries[i].From), s.balance(entries[i].To); from != nil && to != nil {
-			balances = append(balances, from, to)
+		e := &entries[i]
+		if e.Resolves != 0 {
+			if at := s.holds.find(e.Resolves); at >= 0 {
+				answered = append(answered, &s.holds.list[at])
+			}
+			continue
+		}
+		switch from, to := s.balance(e.From), s.balance(e.To); {
+		case from == nil || to == nil:
+		case e.HoldUntil != 0:
+			amounts = append(amounts, from)
+		default:
+			amounts = append(amounts, from, to)
 		}
 	}
-	var sum int64
-	for _, balance := range balances {
-		sum += *balance
+	var signs int64
+	for _, h := range answered {
+		signs |= int64(h.Position|h.endedAt) | h.Amount // a hold often lies across two cache lines
 	}
-	s.touched = sum
+	for _, h := range answered {
+		amounts = append(amounts, s.balance(h.To))
+	}
+	for _, amount := range amounts {
+		signs |= *amount
+	}
+	s.signs |= signs
 }
 
 // balance returns where an account's available balance is, or nil if it has not been opened.
@@ -82,6 +101,8 @@ func (s *State) execute(p ProcessorID, e *parsed, result *Result) Outcome {
 		return s.resolve(p, e, result)
 	case Freeze, Unfreeze:
 		return s.freeze(e.From, e.Kind == Freeze)
+	case Embargo, Lift:
+		return s.embargo(p, e, result)
 	case Attest:
 		return s.attest(e, result)
 	case Open:
@@ -90,7 +111,7 @@ func (s *State) execute(p ProcessorID, e *parsed, result *Result) Outcome {
 		return s.draft.rotate(p, &e.Entry)
 	case Amend:
 		return s.draft.amend(s.scheme, p, e.Body)
-	default: // Generation, which Apply has done
+	default: // Claim, and Generation, which Apply has done
 		return Posted
 	}
 }
@@ -108,56 +129,71 @@ func (s *State) move(e *parsed, position uint64) Outcome {
 		return SameAccount
 	case e.HoldUntil != 0 && s.clock.reached(e.HoldUntil):
 		return Expired
-	case len(book.Frozen) > 0 && e.Kind != Issue && book.IsFrozen(e.From.Index):
+	case s.draft.Pending.Suspended(e.From.Processor) || s.draft.Pending.Suspended(e.To.Processor):
+		return Suspended
+	case len(book.Frozen)+len(book.Embargoed) > 0 && e.Kind != Issue && book.IsFrozen(e.From.Index):
 		return AccountFrozen
 	case e.Kind != Issue && *from < e.Amount:
 		return InsufficientFunds
 	case e.HoldUntil != 0:
-		return s.hold(e.holdAt(position))
+		return s.hold(e, position)
 	case e.Kind != Redeem && *to >= maxHeld-e.Amount && s.overflows(e.To, e.Amount):
 		return Overflow
 	}
-	if e.Kind != Issue {
+	if e.Kind == Issue {
+		s.draft.Outstanding.Add(e.Amount)
+	} else {
 		*from -= e.Amount
+		book.Total.Add(-e.Amount)
 	}
-	if e.Kind != Redeem {
+	if e.Kind == Redeem {
+		s.draft.Outstanding.Add(-e.Amount)
+	} else {
 		*to += e.Amount
+		s.draft.Books[e.To.Processor.Book()].Total.Add(e.Amount)
 	}
 	return Posted
 }
 
+// credit changes the available balance of an account that exists.
+func (s *State) credit(a Account, amount int64) {
+	book := a.Processor.Book()
+	s.Balances[book][a.Index] += amount
+	s.draft.Books[book].Total.Add(amount)
+}
+
 // overflows reports whether a credit would take an account past 2^63-1, counting what its holds may give back.
+// It is asked only of a credit that reaches maxHeld.
 func (s *State) overflows(a Account, amount int64) bool {
 	return *s.balance(a)+s.holds.heldBy(a) > math.MaxInt64-amount
 }
 
-func (s *State) notifyPayee(e *parsed, result *Result) {
-	if e.To.Processor == e.From.Processor {
+// notifyPayee adds an entry of processor p to the credits of the processor whose account it names in To.
+func (s *State) notifyPayee(p ProcessorID, e *parsed, result *Result) {
+	if e.To.Processor == p {
 		return
 	}
 	payee := e.To.Processor.Book()
 	credits := &s.credits[payee]
-	credits.pending = appendCredit(credits.pending, result.First+uint64(e.index), e.From.Processor, e.bytes)
+	credits.pending = appendCredit(credits.pending, result.First+uint64(e.index), p, e.bytes)
 	if len(credits.pending) >= creditInstalment {
 		credits.flush(&s.draft.Books[payee].Tip)
 	}
 }
 
-// notify is notifyPayee for an entry that ends a hold.
-func (s *State) notify(l *Logged) {
-	l.Notifies(func(p ProcessorID) {
-		credits := &s.credits[p.Book()]
-		credits.pending = l.AppendCredit(credits.pending)
-		if len(credits.pending) >= creditInstalment {
-			credits.flush(&s.draft.Of(p).Tip)
-		}
-	})
+// notifyEnd is notifyPayee for an entry of processor p that has ended a hold.
+func (s *State) notifyEnd(party ProcessorID, position uint64, p ProcessorID, entry []byte, h *Hold) {
+	credits := &s.credits[party.Book()]
+	credits.pending = h.append(appendCredit(credits.pending, position, p, entry))
+	if len(credits.pending) >= creditInstalment {
+		credits.flush(&s.draft.Of(party).Tip)
+	}
 }
 
-// link adds a transfer to the chain, and executes the chain if that is its last. It returns false for an entry
+// link adds a transfer or a linked claim to the chain, and executes the chain if that is its last. It returns false for an entry
 // of another kind, which breaks the chain and is then to be executed alone.
 func (s *State) link(e *parsed, result *Result) bool {
-	if e.Kind != Transfer {
+	if e.Kind != Transfer && !e.Linked {
 		s.rejectChain(len(s.chain)-1, Invalid, result)
 		return false
 	}
@@ -174,7 +210,9 @@ func (s *State) link(e *parsed, result *Result) bool {
 		}
 	}
 	for i := range s.chain { // only now, since a running hash cannot be unwound
-		s.notifyPayee(&s.chain[i], result)
+		if s.chain[i].Kind == Transfer {
+			s.notifyPayee(e.From.Processor, &s.chain[i], result)
+		}
 	}
 	s.endChain()
 	return true
@@ -184,12 +222,15 @@ func (s *State) link(e *parsed, result *Result) bool {
 func (s *State) unwind(done []parsed, result *Result) {
 	for i := range done {
 		e := &done[i]
-		*s.balance(e.From) += e.Amount
-		if e.HoldUntil == 0 {
-			*s.balance(e.To) -= e.Amount
+		if e.Kind == Claim {
 			continue
 		}
-		s.draft.Of(e.From.Processor).OpenHolds--
+		s.credit(e.From, e.Amount)
+		if e.HoldUntil == 0 {
+			s.credit(e.To, -e.Amount)
+			continue
+		}
+		s.draft.Of(e.From.Processor).endHold(e.Amount)
 		s.holds.dropAfter(result.First + uint64(e.index) - 1)
 	}
 }
@@ -211,67 +252,104 @@ func (s *State) endChain() {
 	s.chain = s.chain[:0]
 }
 
-func (s *State) hold(h Hold) Outcome {
-	book := s.draft.Of(h.From.Processor)
+// hold sets a transfer's amount aside. One payee may have only as many of a payer's holds as remain free, which is the
+// dynamic threshold by which switches share a buffer. So a payee that never answers takes at most half of the
+// quota, and k of them that are paid side by side leave a (k+1)th of it to the others.
+func (s *State) hold(e *parsed, position uint64) Outcome {
+	book, toPayee := s.draft.Of(e.From.Processor), *s.holds.between(e.From.Processor, e.To.Processor)
 	switch {
-	case book.OpenHolds >= s.draft.Quota(h.From.Processor).OpenHolds:
+	case book.OpenHolds+toPayee >= s.quota.OpenHolds || !s.clock.reached(e.HoldUntil-s.quota.longestHold()):
 		return OverQuota
-	case h.Amount > maxHeld-s.holds.heldBy(h.From):
+	case MoneyOf(maxHeld-e.Amount).Minus(book.Held).Negative() && e.Amount > maxHeld-s.holds.heldBy(e.From):
 		return Overflow
 	}
 	book.OpenHolds++
-	*s.balance(h.From) -= h.Amount
-	s.holds.add(h)
+	book.Held.Add(e.Amount)
+	s.credit(e.From, -e.Amount)
+	h := e.holdAt(position)
+	s.holds.add(&h)
 	return Held
 }
 
-// resolve accepts or refuses a hold. One that cannot be paid without an overflow stays open.
+// resolve accepts or refuses a hold. One that cannot be paid stays open.
 func (s *State) resolve(p ProcessorID, e *parsed, result *Result) Outcome {
-	i, open := s.holds.find(e.Resolves)
-	if !open {
+	at := s.holds.find(e.Resolves)
+	if at < 0 {
 		return UnknownHold
 	}
-	h := s.holds.list[i]
+	h, position := &s.holds.list[at], result.First+uint64(e.index)
 	switch {
-	case h.To.Processor != p || s.clock.reached(h.Until):
+	case h.endedAt != 0 || h.To.Processor != p || s.clock.reached(h.Until):
 		return UnknownHold
-	case e.Kind == Accept && s.overflows(h.To, h.Amount):
+	case e.Kind == Refuse:
+		s.credit(h.From, h.Amount)
+	case s.draft.Pending.Suspended(p):
+		return Suspended
+	case *s.balance(h.To) >= maxHeld-h.Amount && s.overflows(h.To, h.Amount):
 		return Overflow
+	default:
+		s.credit(h.To, h.Amount)
 	}
-	s.holds.end(i)
-	result.Resolutions = append(result.Resolutions, Resolution{e.index, h})
-	s.ending = Logged{
-		Entry: e.Entry, Processor: p, Position: result.First + uint64(e.index), Outcome: e.Success(), Hold: h, Bytes: e.bytes,
+	s.holds.end(h, position)
+	s.draft.Of(h.From.Processor).endHold(h.Amount)
+	s.resolutions = append(s.resolutions, Resolution{e.index, h.Hold})
+	if h.From.Processor != p {
+		s.notifyEnd(h.From.Processor, position, p, e.bytes, &h.Hold)
 	}
-	s.settle(&s.ending)
 	return e.Success()
 }
 
-// settle hands over the money of a hold that an entry has ended.
-func (s *State) settle(l *Logged) {
-	s.draft.Of(l.Hold.From.Processor).OpenHolds--
-	l.Changes(func(a Account, amount int64) { *s.balance(a) += amount })
-	s.notify(l)
+// lapse gives back the money of a hold that has lapsed.
+func (s *State) lapse(l *Logged) {
+	s.credit(l.Hold.From, l.Hold.Amount)
+	s.draft.Of(l.Processor).endHold(l.Hold.Amount)
+	l.Notifies(func(party ProcessorID) { s.notifyEnd(party, l.Position, l.Processor, l.Bytes, &l.Hold) })
 }
 
 func (s *State) freeze(a Account, frozen bool) Outcome {
 	if s.balance(a) == nil {
 		return UnknownAccount
 	}
-	book, owned := s.draft.Of(a.Processor), &s.owned[a.Processor.Book()]
-	at, was := slices.BinarySearch(book.Frozen, a.Index)
+	book := s.draft.Of(a.Processor)
+	full := len(book.Frozen) >= int(s.quota.FrozenAccounts)
+	return enlist(&book.Frozen, &s.owned[a.Processor.Book()].frozen, a.Index, frozen, full)
+}
+
+// embargo is freeze for the authority, whose quota counts the accounts of all processors together.
+func (s *State) embargo(p ProcessorID, e *parsed, result *Result) Outcome {
 	switch {
-	case was == frozen:
-		return Posted
-	case frozen && len(book.Frozen) >= int(s.draft.Quota(a.Processor).FrozenAccounts):
-		return OverQuota
-	case !owned.frozen:
-		book.Frozen, owned.frozen = slices.Clone(book.Frozen), true
+	case p != Authority:
+		return Unauthorized
+	case s.balance(e.To) == nil:
+		return UnknownAccount
 	}
-	if frozen {
-		book.Frozen = slices.Insert(book.Frozen, at, a.Index)
+	embargoed := 0
+	for i := range s.draft.Books {
+		embargoed += len(s.draft.Books[i].Embargoed)
+	}
+	book, full := e.To.Processor.Book(), embargoed >= int(s.quota.FrozenAccounts)
+	outcome := enlist(&s.draft.Books[book].Embargoed, &s.owned[book].embargoed, e.To.Index, e.Kind == Embargo, full)
+	if outcome == Posted {
+		s.notifyPayee(p, e, result)
+	}
+	return outcome
+}
+
+// enlist puts an index into an ascending list, or takes it out. It first copies a list that the draft does not own.
+func enlist(list *[]uint32, owned *bool, index uint32, wanted, full bool) Outcome {
+	at, was := slices.BinarySearch(*list, index)
+	switch {
+	case was == wanted:
+		return Posted
+	case wanted && full:
+		return OverQuota
+	case !*owned:
+		*list, *owned = slices.Clone(*list), true
+	}
+	if wanted {
+		*list = slices.Insert(*list, at, index)
 	} else {
-		book.Frozen = slices.Delete(book.Frozen, at, at+1)
+		*list = slices.Delete(*list, at, at+1)
 	}
 	return Posted
 }
@@ -287,7 +365,7 @@ func (s *State) attest(e *parsed, result *Result) Outcome {
 }
 
 func (s *State) open(p ProcessorID, profile []byte) Outcome {
-	book, owned, quota := s.draft.Of(p), &s.owned[p.Book()], s.draft.Quota(p)
+	book, owned, quota := s.draft.Of(p), &s.owned[p.Book()], &s.quota
 	switch {
 	case book.Accounts >= MaxAccounts:
 		return Overflow

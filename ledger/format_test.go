@@ -47,10 +47,15 @@ func TestMalformedEntries(t *testing.T) {
 		"an index of 2^32":             entry(ledger.Transfer, 0x80, 0x80, 0x80, 0x80, 0x10, 1, 1, 1),
 		"a processor of 2^16":          entry(ledger.Transfer, 1, 0x80, 0x80, 4, 1, 1),
 		"no amount":                    entry(ledger.Transfer, 1, 1, 1),
-		"an unknown kind":              entry(ledger.Attest+1, 0),
+		"an unknown kind":              entry(ledger.Claim+1, 0),
 		"no options":                   entry(0x80, 1, 1, 1, 1),
 		"an empty set of options":      entry(0x80, 1, 1, 1, 1, 0),
-		"an unknown option":            entry(0x80, 1, 1, 1, 1, 32, 1),
+		"an unknown option":            entry(0x80, 1, 1, 1, 1, 64, 1),
+		"an empty memo":                entry(0x80, 1, 1, 1, 1, 32, 0),
+		"a short memo":                 entry(0x80, 1, 1, 1, 1, 32, 2, 'a'),
+		"a long memo":                  entry(0x80, append([]byte{1, 1, 1, 1, 32, 0x81, 0x10}, make([]byte, 2049)...)...),
+		"a claim with a body":          entry(ledger.Claim, 1, 0),
+		"a claim with a deadline":      entry(0x80|ledger.Claim, 0, 2, 1),
 		"a deadline of zero":           entry(0x80, 1, 1, 1, 1, 2, 0),
 		"an empty reference":           entry(0x80, 1, 1, 1, 1, 16, 0),
 		"a short reference":            entry(0x80, 1, 1, 1, 1, 16, 2, 'a'),
@@ -124,7 +129,7 @@ func FuzzEntry(f *testing.F) {
 	f.Add(payment.Append(nil))
 	f.Add((&ledger.Entry{Amount: math.MaxInt64, To: ledger.Account{Processor: ledger.Authority, Index: math.MaxUint32}}).Append(nil))
 	f.Add((&ledger.Entry{Kind: ledger.Open, Body: []byte("profile")}).Append(nil))
-	f.Add((&ledger.Entry{Linked: true, Deadline: 1, HoldUntil: 2, Returns: 3, Reference: "é"}).Append(nil))
+	f.Add((&ledger.Entry{Linked: true, Deadline: 1, HoldUntil: 2, Returns: 3, Reference: "é", Memo: "\xff"}).Append(nil))
 	f.Add((&ledger.Entry{Kind: ledger.Accept, Resolves: 5, Deadline: 1}).Append(nil))
 	f.Add((&ledger.Entry{Kind: ledger.Freeze, Reference: "court order"}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -141,7 +146,7 @@ func FuzzExecution(f *testing.F) {
 	n := testnet.New(testnet.Shape{Accounts: 3})
 	joiner, _, _ := n.Validator(8)
 	amendment := n.Approve(n.Roster, ledger.Key{}, &ledger.Amendment{Validators: []ledger.Change{{ID: 8, Validator: joiner}}})
-	rotation := ledger.Rotation(n.Roster.Network, 0, ledger.Key{}, n.Processors[0], keys.FromSeed([32]byte{}))
+	rotation := testnet.Rotation(n.Roster.Network, 0, ledger.Key{}, n.Processors[0], keys.FromSeed([32]byte{}))
 	f.Add(amendment.Append(payment.Append(nil)))
 	f.Add(rotation.Append((&ledger.Entry{Kind: ledger.Open}).Append(nil)))
 	hold := ledger.Entry{To: ledger.Account{Index: 1}, Amount: 5, HoldUntil: 9, Linked: true}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,6 +48,9 @@ type Params struct {
 
 // DefaultRound suits any network whose validators have about half a core each.
 const DefaultRound = 50 * time.Millisecond
+
+// MinEpoch leaves time for a few seals. Writers learn who leads from those, and in less could never book a slot in time.
+const MinEpoch = 800 * time.Millisecond
 
 // DefaultParams returns the usual rules for a network of the given shape and pace.
 func DefaultParams(committees, size int, round, epoch time.Duration) Params {
@@ -118,6 +122,8 @@ func (p Params) Check() error {
 		return fmt.Errorf("the window must be 4 to %d rounds, not %d", MaxWindow, p.Window)
 	case p.EpochRounds < 4 || p.EpochRounds > 1<<16:
 		return fmt.Errorf("an epoch must be 4 to 65536 rounds, not %d", p.EpochRounds)
+	case time.Duration(p.EpochRounds)*p.Round < MinEpoch:
+		return fmt.Errorf("an epoch must last at least %v, not %d rounds of %v", MinEpoch, p.EpochRounds, p.Round)
 	case p.CheckpointEpochs < 1 || p.CheckpointEpochs > 1<<20:
 		return fmt.Errorf("checkpoints must be 1 to 2^20 epochs apart, not %d", p.CheckpointEpochs)
 	case p.BatchBytes < 2*MaxPayload || p.BatchBytes > MaxBatchBytes:
@@ -144,12 +150,15 @@ func (p *Params) Code(c *canon.Codec) {
 type Party struct {
 	Name string      `json:"name"`
 	Key  keys.Public `json:"key"`
+	// MemoKey is a processor's, and is what others encrypt their memos to. A rotation of Key leaves it as it is.
+	MemoKey keys.MemoPublic `json:"memo_key,omitzero"`
 }
 
 // Code implements canon.Value.
 func (p *Party) Code(c *canon.Codec) {
 	canon.String(c, &p.Name, maxName)
 	c.Fixed(p.Key[:])
+	p.MemoKey.Code(c)
 }
 
 // Validator describes one validator.
@@ -193,25 +202,36 @@ func (p *Processor) Code(c *canon.Codec) {
 
 // Genesis founds a network. Its hash is the network's name in everything that is signed.
 type Genesis struct {
-	Version    uint8       `json:"version"`
-	Name       string      `json:"name"`
-	Params     Params      `json:"params"`
-	Quota      Quota       `json:"quota"`     // of each processor, until an amendment gives it another
-	Threshold  uint16      `json:"threshold"` // operators who must approve an amendment
-	Operators  []Party     `json:"operators"`
-	Validators []Validator `json:"validators"`
-	Processors []Processor `json:"processors"`
-	Authority  Party       `json:"authority"`
-	Auditors   []Party     `json:"auditors"`
+	Version  uint8    `json:"version"`
+	Name     string   `json:"name"`
+	Currency Currency `json:"currency"`
+	// TimeLimit is how long the payee's processor has to accept an instant payment. Gateways apply it.
+	TimeLimit  time.Duration `json:"time_limit_ns"`
+	Params     Params        `json:"params"`
+	Quota      Quota         `json:"quota"`     // of each processor, until an amendment gives it another
+	Threshold  uint16        `json:"threshold"` // operators who must approve an amendment
+	Operators  []Party       `json:"operators"`
+	Validators []Validator   `json:"validators"`
+	Processors []Processor   `json:"processors"`
+	Authority  Party         `json:"authority"`
+	Auditors   []Party       `json:"auditors"`
 }
 
 // GenesisVersion is the only version of genesis that this program reads.
-const GenesisVersion = 2
+const GenesisVersion = 3
+
+// The usual time limit of an instant payment, and the longest. A caller can wait that out in one request.
+const (
+	DefaultTimeLimit = 20 * time.Second
+	MaxTimeLimit     = 90 * time.Second
+)
 
 // Code implements canon.Value.
 func (g *Genesis) Code(c *canon.Codec) {
 	canon.U8(c, &g.Version)
 	canon.String(c, &g.Name, maxName)
+	canon.String(c, (*string)(&g.Currency), maxName)
+	canon.U64(c, &g.TimeLimit)
 	g.Params.Code(c)
 	g.Quota.Code(c)
 	canon.U16(c, &g.Threshold)
@@ -244,7 +264,7 @@ func (g *Genesis) Check() error {
 	if g.Version != GenesisVersion {
 		return fmt.Errorf("version %d, but this program reads version %d", g.Version, GenesisVersion)
 	}
-	if err := g.Params.Check(); err != nil {
+	if err := cmp.Or(g.Currency.Check(), CheckTimeLimit(g.TimeLimit), g.Params.Check()); err != nil {
 		return err
 	}
 	if err := canon.Decode(canon.Encode(g), new(Genesis)); err != nil {
@@ -262,6 +282,14 @@ func (g *Genesis) Check() error {
 		}
 	}
 	return NewRoster(g).check()
+}
+
+// CheckTimeLimit reports a time limit that is out of range.
+func CheckTimeLimit(limit time.Duration) error {
+	if limit < time.Second || limit > MaxTimeLimit {
+		return fmt.Errorf("the time limit of a payment must be from 1s to %v, not %v", MaxTimeLimit, limit)
+	}
+	return nil
 }
 
 // CheckPossession verifies every validator's proof of possession, at about a millisecond each. Whoever

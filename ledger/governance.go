@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -21,11 +22,18 @@ const (
 // Rotation returns the entry that replaces processor p's long-term key. The old key signs it, so that a
 // stolen generation key cannot take the processor over. The next key signs it too, so that nobody can
 // claim a key that is another's, and thereby keep that other off the roster.
-func Rotation(network canon.Hash, p ProcessorID, key Key, old, next *keys.Private) Entry {
+func Rotation(network canon.Hash, p ProcessorID, key Key, old, next keys.Signer) (Entry, error) {
 	public := next.Public()
 	message := rotationHash(network, p, key, public)
-	consent, possession := old.Sign(message), next.Sign(message)
-	return Entry{Kind: Rotate, Key: key, Body: slices.Concat(public[:], consent[:], possession[:])}
+	body := public[:]
+	for _, signer := range []keys.Signer{old, next} {
+		signature, err := signer.SignMessage(message[:])
+		if err != nil {
+			return Entry{}, fmt.Errorf("signing a rotation: %w", err)
+		}
+		body = append(body, signature[:]...)
+	}
+	return Entry{Kind: Rotate, Key: key, Body: body}, nil
 }
 
 func rotationHash(network canon.Hash, p ProcessorID, key Key, next keys.Public) canon.Hash {
@@ -55,12 +63,35 @@ func (b *Books) rotate(p ProcessorID, e *Entry) Outcome {
 	switch {
 	case !book.Key.Verify(message, consent) || !next.Verify(message, possession):
 		return Unauthorized
-	case !next.Sound() || b.usesKey(next) || slices.Contains(book.Retired, next) || len(book.Retired) == MaxRotations:
+	case !b.mayTake(book, next) || len(book.Retired) == MaxRotations:
 		return Invalid
 	}
-	book.Retired = append(slices.Clip(book.Retired), book.Key) // the sealed book shares the array
-	book.Key = next
+	book.replaceKey(next)
 	return Posted
+}
+
+func (b *Books) mayTake(book *Book, key keys.Public) bool {
+	return key.Sound() && !b.usesKey(key) && !slices.Contains(book.Retired, key)
+}
+
+// replaceKey stops keeping old keys once there are MaxRotations of them, since no rotation can be logged after that.
+func (b *Book) replaceKey(next keys.Public) {
+	if len(b.Retired) < MaxRotations {
+		b.Retired = append(slices.Clip(b.Retired), b.Key) // the sealed book shares the array
+	}
+	b.Key = next
+}
+
+// rekey replaces a long-term key without its consent. The key may have been stolen, and its writer with it, so a
+// generation without a writer begins: as after any swap, the bundles of those before it are spent.
+func (b *Book) rekey(next keys.Public) {
+	b.replaceKey(next)
+	b.beginGeneration(b.Generation+1, keys.Public{})
+	b.mark(0)
+}
+
+func (b *Book) beginGeneration(generation uint64, writer keys.Public) {
+	b.Generation, b.Writer, b.Watermark, b.Logged = generation, writer, 0, [len(b.Logged)]byte{}
 }
 
 // usesKey reports whether a key already names someone. Peers are told apart by key, so a processor
@@ -70,11 +101,11 @@ func (b *Books) usesKey(key keys.Public) bool {
 	return slices.ContainsFunc(b.Books, func(book Book) bool { return book.Key == key }) ||
 		slices.ContainsFunc(b.Pending.Validators, func(v Validator) bool { return v.Identity == key }) ||
 		slices.ContainsFunc(b.Pending.Processors, isParty) || slices.ContainsFunc(b.Pending.Auditors, isParty) ||
-		slices.ContainsFunc(b.Pending.Operators, isParty)
+		slices.ContainsFunc(b.Pending.Operators, isParty) || isParty(b.Pending.Authority)
 }
 
 // clashes reports whether an amendment gives someone a key that a processor has rotated to. The roster
-// cannot tell, since it knows only the keys that processors joined with.
+// cannot tell, since it knows only the keys that it has given out itself.
 func (b *Books) clashes(a *Amendment) bool {
 	rotated := map[keys.Public]bool{}
 	for i := range b.Books {
@@ -86,6 +117,12 @@ func (b *Books) clashes(a *Amendment) bool {
 	return slices.ContainsFunc(a.Processors, isRotated) || slices.ContainsFunc(a.Auditors, isRotated) ||
 		slices.ContainsFunc(a.Operators, func(o OperatorKey) bool { return rotated[o.Key] }) ||
 		slices.ContainsFunc(a.Validators, func(v Change) bool { return !v.Removed && rotated[v.Identity] })
+}
+
+// unfit reports whether a processor has no book yet, or may not take the key.
+func (b *Books) unfit(k ProcessorKey) bool {
+	book := b.Of(k.Processor)
+	return book == nil || !b.mayTake(book, k.Key)
 }
 
 // amend makes the cheap checks first, so that replaying an amendment that has failed costs little.
@@ -101,9 +138,12 @@ func (b *Books) amend(scheme keys.Scheme, p ProcessorID, body []byte) Outcome {
 	switch {
 	case errors.Is(err, ErrUnapproved):
 		return Unauthorized
-	case err != nil:
+	case err != nil || slices.ContainsFunc(a.ProcessorKeys, b.unfit):
 		return Invalid
 	}
 	b.Pending = next
+	for _, k := range a.ProcessorKeys {
+		b.Of(k.Processor).rekey(k.Key)
+	}
 	return Posted
 }

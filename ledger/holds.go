@@ -1,9 +1,10 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 )
@@ -21,13 +22,41 @@ type Hold struct {
 // HoldSize is the length of a Hold's encoding.
 const HoldSize = 8 + 6 + 6 + 8 + 8
 
-// Code implements canon.Value.
+// Code implements canon.Value. Every acceptance has its hold encoded several times, so this is done by hand.
 func (h *Hold) Code(c *canon.Codec) {
-	canon.U64(c, &h.Position)
-	h.From.Code(c)
-	h.To.Code(c)
-	canon.U64(c, &h.Amount)
-	canon.U64(c, &h.Until)
+	var b [HoldSize]byte
+	if !c.Reading() {
+		h.put(&b)
+	}
+	if c.Fixed(b[:]); c.Reading() {
+		*h = readHold(&b)
+	}
+}
+
+func (h *Hold) put(b *[HoldSize]byte) {
+	binary.BigEndian.PutUint64(b[0:], h.Position)
+	binary.BigEndian.PutUint16(b[8:], uint16(h.From.Processor))
+	binary.BigEndian.PutUint32(b[10:], h.From.Index)
+	binary.BigEndian.PutUint16(b[14:], uint16(h.To.Processor))
+	binary.BigEndian.PutUint32(b[16:], h.To.Index)
+	binary.BigEndian.PutUint64(b[20:], uint64(h.Amount))
+	binary.BigEndian.PutUint64(b[28:], uint64(h.Until))
+}
+
+func (h *Hold) append(buf []byte) []byte {
+	buf = slices.Grow(buf, HoldSize)[:len(buf)+HoldSize]
+	h.put((*[HoldSize]byte)(buf[len(buf)-HoldSize:]))
+	return buf
+}
+
+func readHold(b *[HoldSize]byte) Hold {
+	return Hold{
+		Position: binary.BigEndian.Uint64(b[0:]),
+		From:     Account{ProcessorID(binary.BigEndian.Uint16(b[8:])), binary.BigEndian.Uint32(b[10:])},
+		To:       Account{ProcessorID(binary.BigEndian.Uint16(b[14:])), binary.BigEndian.Uint32(b[16:])},
+		Amount:   int64(binary.BigEndian.Uint64(b[20:])),
+		Until:    int64(binary.BigEndian.Uint64(b[28:])),
+	}
 }
 
 // MaxLapses is the most holds that lapse in one block, oldest first. The rest lapse in the next blocks, and
@@ -38,103 +67,149 @@ const MaxLapses = 4096
 // room for all of them to come back, and need not look them up.
 const maxHeld = 1 << 62
 
-// holdTable is the open holds. It has no pointers for the garbage collector to follow, and can be copied for
-// a checkpoint in one step.
+// holdTable is the open holds. Opening, finding and ending one each take constant time, and there are no pointers
+// among them for the garbage collector to follow.
 type holdTable struct {
-	// list is in order of position. A hold that has ended stays until the next compaction, with its amount negated.
-	list  []Hold
+	// list is in order of position. A hold that has ended stays until that can no longer be taken back, and some longer.
+	list  []listed
 	ended int
 	// due has, for each page of the list, a time that no open hold's Until is before.
-	due  []int64
-	held map[uint64]int64 // the sum of the open holds, by Account.number of the payer
+	due []int64
+	// groups finds a position in the list. For each group of 32 positions, the lower half of its sum has a bit for
+	// each that is listed, and the upper half is the index of the first.
+	groups sums
+	// held has the sums of open holds, by Account.number of the payer. Few holds live until anyone asks for theirs,
+	// so it has only those up to the position that summed gives for the payer's book.
+	held   sums
+	summed [MaxProcessors + 1]uint64
+	open   [][]uint32 // how many there are, by the payer's book and then the payee's; as long as needed so far
 }
 
-const holdPage = 256
-
-// add takes a hold at a later position than any other.
-func (t *holdTable) add(h Hold) {
-	if len(t.list) == len(t.due)*holdPage {
-		t.due = append(t.due, math.MaxInt64)
-	}
-	t.list = append(t.list, h)
-	t.noteOpen(len(t.list) - 1)
+type listed struct {
+	Hold
+	endedAt uint64 // the position of the entry that ended it; 0 while it is open
 }
 
-func (t *holdTable) noteOpen(i int) {
-	h := &t.list[i]
-	t.due[i/holdPage] = min(t.due[i/holdPage], h.Until)
-	t.addHeld(h.From, h.Amount)
-}
+const (
+	holdPage  = 256
+	holdGroup = 32
+)
 
-func (t *holdTable) heldBy(payer Account) int64 { return t.held[payer.number()] }
+func newHoldTable() holdTable { return holdTable{groups: newSums(), held: newSums()} }
 
-func (t *holdTable) addHeld(payer Account, amount int64) {
-	if t.held == nil {
-		t.held = map[uint64]int64{}
-	}
-	sum := t.heldBy(payer) + amount
-	if sum == 0 {
-		delete(t.held, payer.number())
-	} else {
-		t.held[payer.number()] = sum
-	}
-}
-
-// number is a key for maps, which hash an integer much faster than a struct with padding.
+// number is a key for sums.
 func (a Account) number() uint64 { return uint64(a.Processor)<<32 | uint64(a.Index) }
 
-// search returns the index of the first hold at or after a position.
-func (t *holdTable) search(position uint64) int {
-	return sort.Search(len(t.list), func(i int) bool { return t.list[i].Position >= position })
+// heldBy returns the sum of the open holds on an account. However often it is called, it looks at each hold only
+// once for each book.
+func (t *holdTable) heldBy(payer Account) int64 {
+	summed := &t.summed[payer.Processor.Book()]
+	for i, was := len(t.list)-1, *summed; i >= 0 && t.list[i].Position > was; i-- {
+		h := &t.list[i]
+		if *summed = max(*summed, h.Position); h.From.Processor == payer.Processor && h.endedAt == 0 {
+			t.held.add(h.From.number(), h.Amount)
+		}
+	}
+	return t.held.get(payer.number())
 }
 
-// find returns the index of the open hold at a position.
-func (t *holdTable) find(position uint64) (i int, open bool) {
-	i = t.search(position)
-	return i, i < len(t.list) && t.list[i].Position == position && t.list[i].Amount > 0
+// between returns where the number of open holds from one processor to another is.
+func (t *holdTable) between(payer, payee ProcessorID) *uint32 {
+	from, to := payer.Book(), payee.Book()
+	for len(t.open) <= from {
+		t.open = append(t.open, nil)
+	}
+	for len(t.open[from]) <= to {
+		t.open[from] = append(t.open[from], 0)
+	}
+	return &t.open[from][to]
 }
 
-func (t *holdTable) end(i int) {
-	h := &t.list[i]
-	h.Amount = -h.Amount
-	t.addHeld(h.From, h.Amount)
+// count adds a hold to the open ones if sign is 1, and takes it from them if sign is -1.
+func (t *holdTable) count(h *Hold, sign int64) {
+	if h.Position <= t.summed[h.From.Processor.Book()] {
+		t.held.add(h.From.number(), sign*h.Amount)
+	}
+	*t.between(h.From.Processor, h.To.Processor) += uint32(sign)
+}
+
+// add takes a hold at a later position than any other.
+func (t *holdTable) add(h *Hold) {
+	t.list = append(t.list, listed{Hold: *h})
+	t.index(len(t.list) - 1)
+	t.count(h, 1)
+}
+
+// index enters the hold at i, which follows all that have been entered, in due and groups.
+func (t *holdTable) index(i int) {
+	if i%holdPage == 0 {
+		t.due = append(t.due, math.MaxInt64)
+	}
+	t.due[i/holdPage] = min(t.due[i/holdPage], t.list[i].Until)
+	t.groups.add(t.list[i].Position/holdGroup, t.shareOfGroup(i))
+}
+
+func (t *holdTable) shareOfGroup(i int) int64 {
+	position := t.list[i].Position
+	share := int64(1) << (position % holdGroup)
+	if i > 0 && t.list[i-1].Position/holdGroup != position/holdGroup {
+		share |= int64(i) << holdGroup
+	}
+	return share
+}
+
+// find returns the index of the hold at a position, which may have ended, or else -1.
+func (t *holdTable) find(position uint64) int {
+	group, bit := t.groups.get(position/holdGroup), uint32(1)<<(position%holdGroup)
+	if uint32(group)&bit == 0 {
+		return -1
+	}
+	return int(group>>holdGroup) + bits.OnesCount32(uint32(group)&(bit-1))
+}
+
+func (t *holdTable) end(h *listed, position uint64) {
+	h.endedAt = position
+	t.count(&h.Hold, -1)
 	t.ended++
 }
 
-// reopen undoes end. No compaction may have come between.
+// reopen undoes the end of the hold at a position.
 func (t *holdTable) reopen(position uint64) {
-	i := t.search(position)
-	t.list[i].Amount = -t.list[i].Amount
-	t.noteOpen(i)
+	i := t.find(position)
+	h := &t.list[i]
+	h.endedAt, t.due[i/holdPage] = 0, min(t.due[i/holdPage], h.Until)
+	t.count(&h.Hold, 1)
 	t.ended--
 }
 
 // dropAfter undoes the adding of the holds beyond a position, all of which must be open.
 func (t *holdTable) dropAfter(position uint64) {
-	keep := t.search(position + 1)
-	for _, h := range t.list[keep:] {
-		t.addHeld(h.From, -h.Amount)
+	keep := len(t.list)
+	for ; keep > 0 && t.list[keep-1].Position > position; keep-- {
+		h := &t.list[keep-1]
+		t.count(&h.Hold, -1)
+		t.groups.add(h.Position/holdGroup, -t.shareOfGroup(keep-1))
 	}
 	t.list, t.due = t.list[:keep], t.due[:(keep+holdPage-1)/holdPage]
 }
 
-// endDue ends and returns the oldest holds whose time has come, MaxLapses at most.
-func (t *holdTable) endDue(now int64) (lapsed []Hold) {
+// endDue ends and returns the oldest holds whose time has come, MaxLapses at most. They take the positions after last.
+func (t *holdTable) endDue(now int64, last uint64) (lapsed []Hold) {
 	for page, due := range t.due {
 		if due > now {
 			continue
 		}
 		next := int64(math.MaxInt64)
 		for i := page * holdPage; i < min((page+1)*holdPage, len(t.list)); i++ {
-			switch h := t.list[i]; {
-			case h.Amount < 0:
+			switch h := &t.list[i]; {
+			case h.endedAt != 0:
 			case h.Until > now:
 				next = min(next, h.Until)
 			case len(lapsed) == MaxLapses:
 				return lapsed
 			default:
-				lapsed = append(lapsed, h)
-				t.end(i)
+				lapsed = append(lapsed, h.Hold)
+				t.end(h, last+uint64(len(lapsed)))
 			}
 		}
 		t.due[page] = next
@@ -142,31 +217,33 @@ func (t *holdTable) endDue(now int64) (lapsed []Hold) {
 	return lapsed
 }
 
-// sparse reports whether the holds that have ended are the greater part.
-func (t *holdTable) sparse() bool { return 2*t.ended > len(t.list) }
-
-// compact forgets the holds that have ended, once the table is sparse.
-func (t *holdTable) compact() {
-	if !t.sparse() {
+// compact forgets the holds that had ended by a position, once those that have ended are two thirds of the list.
+func (t *holdTable) compact(final uint64) {
+	if 3*t.ended <= 2*len(t.list) {
 		return
 	}
-	t.list = slices.DeleteFunc(t.list, func(h Hold) bool { return h.Amount < 0 })
-	t.ended, t.due = 0, t.due[:0]
-	for page := range slices.Chunk(t.list, holdPage) {
-		due := int64(math.MaxInt64)
-		for i := range page {
-			due = min(due, page[i].Until)
+	all := t.list
+	t.list, t.due, t.groups = all[:0], t.due[:0], newSums()
+	for i := range all {
+		if h := &all[i]; h.endedAt == 0 || h.endedAt > final {
+			t.list = append(t.list, *h)
+			t.index(len(t.list) - 1)
 		}
-		t.due = append(t.due, due)
 	}
+	t.ended -= len(all) - len(t.list)
+}
+
+// HoldsMayBeDue reports false only if no open hold's time has come by now. It includes the draft's changes.
+func (s *State) HoldsMayBeDue(now int64) bool {
+	return s.holds.ended < len(s.holds.list) && slices.Min(s.holds.due) <= now
 }
 
 // Holds returns a copy of the open holds, by position. It includes the draft's changes.
 func (s *State) Holds() []Hold {
 	open := make([]Hold, 0, len(s.holds.list)-s.holds.ended)
-	for _, h := range s.holds.list {
-		if h.Amount > 0 {
-			open = append(open, h)
+	for i := range s.holds.list {
+		if h := &s.holds.list[i]; h.endedAt == 0 {
+			open = append(open, h.Hold)
 		}
 	}
 	return open
@@ -174,8 +251,8 @@ func (s *State) Holds() []Hold {
 
 // RestoreHolds gives an EmptyState the open holds that go with its books, by position.
 func (s *State) RestoreHolds(open []Hold) {
-	s.holds = holdTable{list: make([]Hold, 0, len(open))}
-	for _, h := range open {
-		s.holds.add(h)
+	s.holds = newHoldTable()
+	for i := range open {
+		s.holds.add(&open[i])
 	}
 }

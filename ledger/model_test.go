@@ -166,6 +166,9 @@ func (m *machine) undo(t *rapid.T) {
 }
 
 func (m *machine) check(t *rapid.T) {
+	if err := m.state.CheckAll(); err != nil {
+		t.Fatal(err)
+	}
 	count := 0
 	for book, balances := range m.state.Balances {
 		for index, balance := range balances {

@@ -144,11 +144,13 @@ const (
 	AccountFrozen             // the payer is frozen
 	UnknownHold               // no hold at that position is still open and payable to the processor
 	OverQuota                 // it would take the processor beyond its Quota
+	Suspended                 // an amendment has suspended the payer's processor, or the payee's
 )
 
 var outcomeNames = []string{
 	"posted", "insufficient_funds", "unknown_account", "overflow", "same_account", "unauthorized", "invalid",
 	"held", "released", "lapsed", "expired", "linked_failed", "account_frozen", "unknown_hold", "over_quota",
+	"suspended",
 }
 
 // Succeeded reports whether the entry took effect.

@@ -81,3 +81,11 @@ func TestTheDefaultWaveLeavesAStandIn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpochLastsForAFewSeals(t *testing.T) {
+	for epoch, allowed := range map[time.Duration]bool{ledger.MinEpoch: true, ledger.MinEpoch - ledger.DefaultRound: false} {
+		if err := ledger.DefaultParams(4, 4, ledger.DefaultRound, epoch).Check(); (err == nil) != allowed {
+			t.Errorf("an epoch of %v: %v", epoch, err)
+		}
+	}
+}

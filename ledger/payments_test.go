@@ -74,6 +74,8 @@ func TestEntriesThatNoProcessorMaySend(t *testing.T) {
 		"a return of position 2^63":   {Returns: 1 << 63},
 		"an answer to position 2^63":  accept(1 << 63),
 		"a long reference":            {Reference: strings.Repeat("x", ledger.MaxReference+1)},
+		"a long memo":                 {Memo: ledger.Memo(strings.Repeat("x", ledger.MaxMemo+1))},
+		"a memo on an opening":        {Kind: ledger.Open, Memo: "x"},
 		"a reference that is no text": {Reference: "\xff"},
 	} {
 		if e.Check(0) == nil {
@@ -167,6 +169,21 @@ func TestLinkedTransfersPostTogetherOrNotAtAll(t *testing.T) {
 	spend.Amount--
 	b.want(b.w, []ledger.Entry{fund, spend, spend}, ledger.Posted, ledger.Posted, ledger.InsufficientFunds)
 	b.wantBalance("1:1", ledger.Balance{Available: 2500})
+}
+
+func TestAClaimSharesTheFateOfItsChainAndChangesNothing(t *testing.T) {
+	b := newBank(t)
+	claim, credits := ledger.Entry{Kind: ledger.Claim}, b.Sealed.Of(0).Credits
+	pay := func(amount int64) ledger.Entry { return testnet.Transfer(1, "1:0", "1:1", amount) }
+	b.want(b.other, []ledger.Entry{linked(claim), linked(pay(1)), linked(claim), pay(2), claim},
+		ledger.Posted, ledger.Posted, ledger.Posted, ledger.Posted, ledger.Posted)
+	b.want(b.other, []ledger.Entry{linked(claim), linked(pay(4)), linked(claim), pay(1 << 40)},
+		ledger.LinkedFailed, ledger.LinkedFailed, ledger.LinkedFailed, ledger.InsufficientFunds)
+	b.want(b.other, []ledger.Entry{linked(pay(8)), claim, linked(claim)}, ledger.Invalid, ledger.Posted, ledger.Invalid)
+	b.wantBalance("1:0", ledger.Balance{Available: 997})
+	if b.Sealed.Of(0).Credits != credits {
+		t.Error("processor 0 was told of another's claim")
+	}
 }
 
 func TestAFrozenAccountCanBePaidButNotDebited(t *testing.T) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 )
@@ -14,16 +15,20 @@ type Quota struct {
 	NewAccounts uint32 `json:"new_accounts"`
 	// ProfileBytes bounds the profiles of those accounts together, which validators keep on disk.
 	ProfileBytes uint64 `json:"profile_bytes"`
-	// OpenHolds bounds the holds on its accounts at any one time.
+	// OpenHolds bounds the holds on its accounts at any one time. No payee may have more of them than remain free.
 	OpenHolds uint32 `json:"open_holds"`
-	// FrozenAccounts bounds its accounts that are frozen at any one time.
+	// FrozenAccounts bounds its accounts that are frozen at any one time. The authority's also bounds its embargoes.
 	FrozenAccounts uint32 `json:"frozen_accounts"`
 	// CostlyEntries bounds the rotations and amendments that it may try in an epoch, whatever their outcome.
 	CostlyEntries uint32 `json:"costly_entries"`
 	// BatchWork bounds the sum of Bundle.Work over its bundles in one batch. Committees enforce it, and what
 	// is over it waits for a later batch.
 	BatchWork uint32 `json:"batch_work"`
+	// HoldSeconds is the longest life of a hold on its accounts, from the time at which it is executed.
+	HoldSeconds uint32 `json:"hold_seconds"`
 }
+
+func (q *Quota) longestHold() int64 { return int64(q.HoldSeconds) * int64(time.Second) }
 
 // DefaultQuota returns the usual quota for a network with the given rules. However many batches it has in a second,
 // their BatchWork together admits about 500,000 plain transfers.
@@ -31,7 +36,7 @@ func DefaultQuota(p Params) Quota {
 	const workPerSecond = 80 * 240 << 10
 	work := workPerSecond * p.Round.Seconds() / float64(max(p.Wave, 1))
 	return Quota{
-		NewAccounts: 1 << 18, ProfileBytes: 64 << 20, OpenHolds: 1 << 16, FrozenAccounts: 1 << 12,
+		NewAccounts: 1 << 18, ProfileBytes: 64 << 20, OpenHolds: MaxOpenHolds, FrozenAccounts: 1 << 12, HoldSeconds: 31 * 24 * 3600,
 		CostlyEntries: 16, BatchWork: uint32(min(max(work, MaxBundleWork), 2*MaxBatchBytes)),
 	}
 }
@@ -69,22 +74,24 @@ func (q *Quota) Code(c *canon.Codec) {
 	canon.U32(c, &q.FrozenAccounts)
 	canon.U32(c, &q.CostlyEntries)
 	canon.U32(c, &q.BatchWork)
+	canon.U32(c, &q.HoldSeconds)
 }
 
 // Work is counted in bytes of plain transfers: whatever costs a validator as much to check and execute.
 const (
 	signatureWork = 4 << 10 // of a bundle's label; a generation's first bundle also has a grant to check
 	entryWork     = 32      // the least for an entry, however short
-	tableWork     = 32      // more for an entry that touches holds, frozen accounts or profiles, or is linked
+	tableWork     = 32      // more for an entry that begins a hold, touches frozen accounts or profiles, or is linked
 
 	// MaxBundleWork is at least the Work of any bundle.
 	MaxBundleWork = signatureWork + MaxPayload + MaxEntries*(entryWork-entryStart-1+tableWork)
 )
 
 // work returns the work of an entry whose encoding has the given length. Costly entries count no more than
-// others, because their own quota makes all but a few of them cheap.
+// others, because their own quota makes all but a few of them cheap. Nor do answers: a hold has paid for its end,
+// which costs most if it is a lapse.
 func (e *Entry) work(length int) int {
-	if e.Kind.Moves() && e.HoldUntil == 0 && !e.Linked {
+	if e.Kind.Moves() && e.HoldUntil == 0 && !e.Linked || e.Kind.Resolves() {
 		return max(length, entryWork)
 	}
 	return max(length, entryWork) + tableWork

@@ -54,14 +54,14 @@ func TestAnAmendmentRaisesOneProcessorsQuota(t *testing.T) {
 func TestFalseRotationsStopCostingAtTheQuota(t *testing.T) {
 	b := newBank(t)
 	stranger := keys.FromSeed([32]byte{})
-	forged := ledger.Rotation(b.Roster.Network, 0, ledger.Key{}, stranger, stranger)
+	forged := testnet.Rotation(b.Roster.Network, 0, ledger.Key{}, stranger, stranger)
 	allowed := int(b.Sealed.Quota(0).CostlyEntries)
 	want := slices.Concat(slices.Repeat([]ledger.Outcome{ledger.Unauthorized}, allowed), slices.Repeat([]ledger.Outcome{ledger.OverQuota}, 9))
 	b.want(b.w, slices.Repeat([]ledger.Entry{forged}, allowed+9), want...)
 	b.log("an amendment", b.Approve(b.Roster, ledger.Key{}, &ledger.Amendment{Threshold: 4}), ledger.OverQuota)
 	b.want(b.other, []ledger.Entry{b.Approve(b.Roster, ledger.Key{}, &ledger.Amendment{Threshold: 4})}, ledger.Posted)
 	b.endEpoch()
-	b.log("a true rotation in the next epoch", ledger.Rotation(b.Roster.Network, 0, ledger.Key{}, b.Processors[0], stranger), ledger.Posted)
+	b.log("a true rotation in the next epoch", testnet.Rotation(b.Roster.Network, 0, ledger.Key{}, b.Processors[0], stranger), ledger.Posted)
 }
 
 func TestAProcessorCannotVetoAnAmendmentByClaimingItsKey(t *testing.T) {
@@ -148,7 +148,7 @@ func floods(n *testnet.Network) []flood {
 		}
 	}
 	stranger := keys.FromSeed([32]byte{})
-	rotation := ledger.Rotation(n.Roster.Network, 0, ledger.Key{}, stranger, stranger)
+	rotation := testnet.Rotation(n.Roster.Network, 0, ledger.Key{}, stranger, stranger)
 	return []flood{
 		{"transfers", full, transfer},
 		{"bundles-of-one", 1, transfer},
@@ -218,6 +218,26 @@ func TestTheDefaultQuotaAdmits450000TransfersASecond(t *testing.T) {
 				t.Errorf("with %d committees and rounds of %v, it admits %d: %v", committees, round, rate, quota.Check())
 			}
 		}
+	}
+}
+
+// In the benchmarks' load the busiest processor pays 42% of all payments, and is paid a tenth. A burst has 364,000 a second.
+func TestTheDefaultQuotaAdmits200000AcceptedHoldsASecond(t *testing.T) {
+	const paid, accepted, secondsOpen = 153_000, 36_400, 1
+	n, until := testnet.New(testnet.Shape{}), testnet.Start.UnixNano()
+	payment := hold("0:2000000", "59:2000000", 100, until)
+	payment.Deadline, payment.Reference = until, strings.Repeat("x", 32)
+	const inABundle = 200
+	entries := slices.Concat(slices.Repeat([]ledger.Entry{payment}, paid/inABundle), slices.Repeat([]ledger.Entry{accept(1 << 40)}, accepted/inABundle))
+	work := inABundle * n.Writer(0, 1).Bundle(entries...).Work()
+
+	params := ledger.DefaultParams(32, 30, ledger.DefaultRound, time.Minute)
+	quota := ledger.DefaultQuota(params)
+	if allowed := int(quota.BatchWork) * int(params.Wave) * int(time.Second/params.Round); work > allowed {
+		t.Errorf("a second is work of %d, and the quota allows %d", work, allowed)
+	}
+	if open := paid * secondsOpen; open+open/10 > int(quota.OpenHolds) {
+		t.Errorf("%d holds are open, a tenth of them to one payee, and the quota is %d", open, quota.OpenHolds)
 	}
 }
 

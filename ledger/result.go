@@ -49,6 +49,19 @@ type Resolution struct {
 	Hold  Hold   `json:"hold"`
 }
 
+// Code implements canon.Value, by hand as for a Hold.
+func (r *Resolution) Code(c *canon.Codec) {
+	var b [2 + HoldSize]byte
+	hold := (*[HoldSize]byte)(b[2:])
+	if !c.Reading() {
+		binary.BigEndian.PutUint16(b[:], r.Index)
+		r.Hold.put(hold)
+	}
+	if c.Fixed(b[:]); c.Reading() {
+		*r = Resolution{binary.BigEndian.Uint16(b[:]), readHold(hold)}
+	}
+}
+
 // Attestation is what an Attest found.
 type Attestation struct {
 	Index   uint16  `json:"index"`
@@ -80,10 +93,7 @@ func (r *Result) Code(c *canon.Codec) {
 		canon.U16(c, &rejection.Index)
 		canon.U8(c, &rejection.Outcome)
 	})
-	rareList(c, &r.Resolutions, func(c *canon.Codec, resolution *Resolution) {
-		canon.U16(c, &resolution.Index)
-		resolution.Hold.Code(c)
-	})
+	rareList(c, &r.Resolutions, func(c *canon.Codec, resolution *Resolution) { resolution.Code(c) })
 	rareList(c, &r.Attestations, func(c *canon.Codec, attestation *Attestation) {
 		canon.U16(c, &attestation.Index)
 		attestation.Balance.Code(c)
@@ -142,6 +152,15 @@ func (r *Result) EachAt(time int64, b *Bundle, visit func(*Logged)) {
 // EachFrom is EachAt for a part of a payload that begins with the entry at index start. It cannot tell Opened
 // unless start is 0.
 func (r *Result) EachFrom(start uint16, time int64, p ProcessorID, payload []byte, visit func(*Logged)) {
+	r.each(start, time, p, payload, true, visit)
+}
+
+// EachWithoutText is Each, but leaves Reference and Memo empty, and so allocates nothing for an entry. Bytes has both.
+func (r *Result) EachWithoutText(b *Bundle, visit func(*Logged)) {
+	r.each(0, 0, b.ID.Processor, b.Payload, false, visit)
+}
+
+func (r *Result) each(start uint16, time int64, p ProcessorID, payload []byte, withText bool, visit func(*Logged)) {
 	if r.Skip != NotSkipped {
 		return
 	}
@@ -150,9 +169,12 @@ func (r *Result) EachFrom(start uint16, time int64, p ProcessorID, payload []byt
 	resolutions := tailFrom(r.Resolutions, func(r Resolution) bool { return r.Index >= start })
 	attestations := tailFrom(r.Attestations, func(a Attestation) bool { return a.Index >= start })
 	for i := start; ; i++ {
-		n := l.Read(p, payload)
+		n, reference, memo := l.read(p, payload)
 		if n == 0 {
 			return
+		}
+		if withText && len(reference)+len(memo) > 0 {
+			l.Reference, l.Memo = string(reference), Memo(memo)
 		}
 		l.Position, l.Outcome, l.Opened, l.Hold, l.Balance = r.First+uint64(i), l.Success(), 0, Hold{}, Balance{}
 		l.Bytes, payload = payload[:n], payload[n:]
@@ -181,28 +203,54 @@ func tailFrom[T any](list []T, wanted func(T) bool) []T {
 	return list[i:]
 }
 
-// Changes gives the Logged.Changes of every entry of a bundle that was logged with result r. It is about twice as
-// quick as Each for plain transfers, since it builds no Logged for them.
+// Changes gives the Logged.Changes of every entry of a bundle that was logged with result r. It is
+// much quicker than Each, since it builds no Logged.
 func (r *Result) Changes(b *Bundle, change func(account Account, amount int64)) {
 	if r.Skip != NotSkipped {
 		return
 	}
-	payload, rejections, i := b.Payload, r.Rejections, uint16(0)
-	for ; len(payload) > entryStart && payload[0] == byte(Transfer); i++ {
-		from, to, amount, n := readMove(payload)
-		if n > len(payload) {
+	var e Entry
+	payload, rejections, resolutions := b.Payload, r.Rejections, r.Resolutions
+	for i := uint16(0); len(payload) > entryStart; i++ {
+		var n int
+		if payload[0] == byte(Transfer) {
+			e.Kind, e.HoldUntil, e.From.Processor = Transfer, 0, b.ID.Processor
+			e.From.Index, e.To, e.Amount, n = readMove(payload)
+		} else {
+			n, _, _ = e.read(b.ID.Processor, payload)
+		}
+		if n == 0 || n > len(payload) {
 			return
 		}
 		payload = payload[n:]
-		if len(rejections) > 0 && rejections[0].Index == i {
+		switch {
+		case len(rejections) > 0 && rejections[0].Index == i:
 			rejections = rejections[1:]
-			continue
+		case e.Kind.Moves():
+			e.moves(change)
+		case e.Kind.Resolves() && len(resolutions) > 0:
+			resolutions[0].Hold.endsBy(e.Kind, change)
+			resolutions = resolutions[1:]
 		}
-		change(Account{b.ID.Processor, from}, -amount)
-		change(to, amount)
 	}
-	if len(payload) > 0 {
-		r.EachFrom(i, 0, b.ID.Processor, payload, func(l *Logged) { l.Changes(change) })
+}
+
+// moves gives the changes of an entry that has moved money, or set it aside.
+func (e *Entry) moves(change func(Account, int64)) {
+	if e.Kind != Issue {
+		change(e.From, -e.Amount)
+	}
+	if e.Kind != Redeem && e.HoldUntil == 0 {
+		change(e.To, e.Amount)
+	}
+}
+
+// endsBy gives the change by which an entry of some kind ends the hold.
+func (h *Hold) endsBy(kind Kind, change func(Account, int64)) {
+	if kind == Accept {
+		change(h.To, h.Amount)
+	} else {
+		change(h.From, h.Amount)
 	}
 }
 
@@ -231,19 +279,11 @@ func EachLapse(lapsed []Hold, last uint64, time int64, visit func(*Logged)) {
 // entry, and subtracting them undoes it, in any order.
 func (l *Logged) Changes(change func(account Account, amount int64)) {
 	switch {
-	case l.Outcome == Posted && l.Kind.Moves():
-		if l.Kind != Issue {
-			change(l.From, -l.Amount)
-		}
-		if l.Kind != Redeem {
-			change(l.To, l.Amount)
-		}
-	case l.Outcome == Held:
-		change(l.From, -l.Amount)
-	case l.Outcome == Posted && l.Kind == Accept:
-		change(l.Hold.To, l.Hold.Amount)
-	case l.Outcome == Released || l.Outcome == Lapsed:
-		change(l.Hold.From, l.Hold.Amount)
+	case !l.Outcome.Succeeded():
+	case l.Kind.Moves():
+		l.moves(change)
+	case l.Kind.Resolves():
+		l.Hold.endsBy(l.Kind, change)
 	}
 }
 
@@ -264,7 +304,7 @@ func (l *Logged) EndsHold() bool { return l.Kind.Resolves() && l.Outcome.Succeed
 func (l *Logged) Notifies(notify func(ProcessorID)) {
 	switch {
 	case !l.Outcome.Succeeded():
-	case l.Kind.Moves() && l.To.Processor != l.Processor:
+	case (l.Kind.Moves() || l.Kind.Embargoes()) && l.To.Processor != l.Processor:
 		notify(l.To.Processor)
 	case l.Kind == Lapse:
 		notify(l.Hold.From.Processor)
@@ -283,7 +323,7 @@ const creditStart = 8 + 2
 func (l *Logged) AppendCredit(credits []byte) []byte {
 	credits = appendCredit(credits, l.Position, l.Processor, l.Bytes)
 	if l.Kind.Resolves() {
-		return canon.Append(credits, &l.Hold)
+		return l.Hold.append(credits)
 	}
 	return credits
 }
@@ -311,8 +351,9 @@ func (l *Logged) ReadCredit(credits []byte) int {
 	if !l.Kind.Resolves() {
 		return end
 	}
-	if len(credits) < end+HoldSize || canon.Decode(credits[end:end+HoldSize], &l.Hold) != nil {
+	if len(credits) < end+HoldSize {
 		return 0
 	}
+	l.Hold = readHold((*[HoldSize]byte)(credits[end:]))
 	return end + HoldSize
 }

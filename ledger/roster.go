@@ -21,23 +21,27 @@ var ErrUnapproved = errors.New("too few operators approved the amendment")
 type Roster struct {
 	Genesis    *Genesis
 	Network    canon.Hash
+	Seed       canon.Hash // of every draw; amendments leave it as it is
 	Hash       canon.Hash // Network, or the digest of the last amendment
 	Amendments []*Amendment
 	Validators []Validator   // by ID, removed ones included
 	Fleet      []ValidatorID // those not removed, ascending; they vote on seals
-	Processors []Party       // by ID, with the keys that they joined with
+	Processors []Party       // by ID, with the keys that they joined with, or that an amendment has given them
+	Authority  Party         // likewise
 	Auditors   []Party
-	Operators  []Party // by ID, with their present keys
-	Threshold  uint16  // operators who must approve the next amendment
+	Operators  []Party  // by ID, with their present keys
+	Threshold  uint16   // operators who must approve the next amendment
+	Protocol   Protocol // of the blocks that it seals
 
-	quotas map[ProcessorID]Quota // those that amendments have set
-	parent *Roster               // before the last amendment
+	quotas    map[ProcessorID]Quota // those that amendments have set
+	suspended []bool                // by book; as long as needed so far
+	parent    *Roster               // before the last amendment
 }
 
 // NewRoster returns the founding roster.
 func NewRoster(g *Genesis) *Roster {
-	r := &Roster{Genesis: g, Network: g.Hash(), Validators: g.Validators, Auditors: g.Auditors}
-	r.Hash, r.Operators, r.Threshold = r.Network, g.Operators, g.Threshold
+	r := &Roster{Genesis: g, Network: g.Hash(), Seed: g.seed(), Validators: g.Validators, Auditors: g.Auditors}
+	r.Hash, r.Operators, r.Threshold, r.Authority, r.Protocol = r.Network, g.Operators, g.Threshold, g.Authority, FirstProtocol
 	for _, p := range g.Processors {
 		r.Processors = append(r.Processors, p.Party)
 	}
@@ -76,6 +80,27 @@ func (r *Roster) Quota(p ProcessorID) Quota {
 	return r.Genesis.Quota
 }
 
+// Suspended reports whether a processor may neither pay nor be paid.
+func (r *Roster) Suspended(p ProcessorID) bool {
+	return p.Book() < len(r.suspended) && r.suspended[p.Book()]
+}
+
+// Party returns the name and key of a processor that exists, or of the authority.
+func (r *Roster) Party(p ProcessorID) Party {
+	if p == Authority {
+		return r.Authority
+	}
+	return r.Processors[p]
+}
+
+// MemoKeys returns the memo keys that a processor has had, from the present one back. An unknown processor has none.
+func (r *Roster) MemoKeys(p ProcessorID) (all []keys.MemoPublic) {
+	for ; r != nil && p.Book() <= len(r.Processors); r = r.parent {
+		all = append(all, r.Party(p).MemoKey)
+	}
+	return slices.Compact(all)
+}
+
 func (r *Roster) check() error {
 	g := r.Genesis
 	if 2*int(r.Threshold) <= len(r.Operators) || int(r.Threshold) > len(r.Operators) {
@@ -94,7 +119,7 @@ func (r *Roster) check() error {
 	if len(r.Validators) > MaxValidators || max(len(r.Processors), len(r.Auditors)) > MaxProcessors {
 		return errors.New("too many validators, processors or auditors")
 	}
-	parties := slices.Concat(r.Operators, r.Processors, r.Auditors, []Party{g.Authority})
+	parties := slices.Concat(r.Operators, r.Processors, r.Auditors, []Party{r.Authority})
 	voteKeys := map[keys.VoteKey]bool{}
 	for _, id := range r.Fleet {
 		v := &r.Validators[id]
@@ -129,7 +154,24 @@ type Amendment struct {
 	// Both govern the next amendment. This one is approved under the roster that it changes.
 	Operators []OperatorKey `json:"operators,omitempty"`
 	Threshold uint16        `json:"threshold,omitzero"`
-	Approvals []Approval    `json:"approvals"`
+	// Suspensions and ProcessorKeys take effect as soon as the amendment is logged.
+	Suspensions   []Suspension   `json:"suspensions,omitempty"`
+	ProcessorKeys []ProcessorKey `json:"processor_keys,omitempty"`
+	// Protocol, unless it is zero, is the version to switch to.
+	Protocol  Protocol   `json:"protocol,omitzero"`
+	Approvals []Approval `json:"approvals"`
+}
+
+// Suspension suspends a processor, or reinstates it.
+type Suspension struct {
+	Processor ProcessorID `json:"processor"`
+	Suspended bool        `json:"suspended"`
+}
+
+// ProcessorKey gives a processor's new long-term key, in place of one that was lost or stolen. Its name stays.
+type ProcessorKey struct {
+	Processor ProcessorID `json:"processor"`
+	Party
 }
 
 // QuotaChange gives a processor's new quota.
@@ -182,6 +224,15 @@ func (a *Amendment) codeTerms(c *canon.Codec) {
 		c.Fixed(operator.Key[:])
 	})
 	canon.U16(c, &a.Threshold)
+	canon.List(c, &a.Suspensions, MaxProcessors+1, func(c *canon.Codec, s *Suspension) {
+		canon.U16(c, &s.Processor)
+		canon.Bool(c, &s.Suspended)
+	})
+	canon.List(c, &a.ProcessorKeys, MaxProcessors+1, func(c *canon.Codec, k *ProcessorKey) {
+		canon.U16(c, &k.Processor)
+		k.Party.Code(c)
+	})
+	canon.U8(c, &a.Protocol)
 }
 
 // Terms is the hash that operators sign.
@@ -227,7 +278,13 @@ func (r *Roster) Preview(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 		}
 	}
 	next.listFleet()
+	if err := next.switchProtocol(a.Protocol); err != nil {
+		return nil, err
+	}
 	if err := next.amendRules(a); err != nil {
+		return nil, err
+	}
+	if err := next.amendProcessors(a); err != nil {
 		return nil, err
 	}
 	if err := next.check(); err != nil {
@@ -255,6 +312,35 @@ func (r *Roster) amendRules(a *Amendment) error {
 			return fmt.Errorf("there is no operator %d to give a key", operator.ID)
 		}
 		r.Operators[operator.ID].Key = operator.Key
+	}
+	return nil
+}
+
+// amendProcessors applies an amendment's suspensions and processors' keys to a roster that is being made.
+func (r *Roster) amendProcessors(a *Amendment) error {
+	r.suspended = slices.Clone(r.suspended)
+	for _, s := range a.Suspensions {
+		if s.Processor.Book() > len(r.Processors) {
+			return fmt.Errorf("there is no processor %d to suspend or reinstate", s.Processor)
+		}
+		for len(r.suspended) <= s.Processor.Book() {
+			r.suspended = append(r.suspended, false)
+		}
+		r.suspended[s.Processor.Book()] = s.Suspended
+	}
+	for _, k := range a.ProcessorKeys {
+		switch {
+		case k.Processor.Book() > len(r.parent.Processors):
+			return fmt.Errorf("there is no processor %d to give a key", k.Processor)
+		case r.Party(k.Processor) != r.parent.Party(k.Processor) || r.Party(k.Processor).Key == k.Key:
+			return fmt.Errorf("processor %d is given two keys, or the one that it has", k.Processor)
+		case r.Party(k.Processor).Name != k.Name:
+			return fmt.Errorf("processor %d is not %q", k.Processor, k.Name)
+		case k.Processor == Authority:
+			r.Authority = k.Party
+		default:
+			r.Processors[k.Processor] = k.Party
+		}
 	}
 	return nil
 }

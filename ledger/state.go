@@ -30,15 +30,18 @@ type State struct {
 	// tentative, if not nil, is what it takes to go back on the last commit.
 	tentative *work
 
-	// Scratch space.
-	entries [stride]parsed
-	chain   []parsed // linked transfers that wait for their last
-	ending  Logged
-	touched int64 // keeps the compiler from dropping the loads in warm
+	// signs has a bit set if any amount that execution has loaded had it, so it is negative if one was.
+	signs int64
+
+	// Scratch space for the bundle that is being executed.
+	quota       Quota
+	entries     [stride]parsed
+	chain       []parsed // linked transfers that wait for their last
+	resolutions []Resolution
 }
 
 // owned says of which lists in a book the draft has its own copy. It shares the others with the sealed book.
-type owned struct{ profiles, frozen bool }
+type owned struct{ profiles, frozen, embargoed bool }
 
 // clock is a draft's time. It remembers what it has been asked, and so between which times every answer, and
 // with them the whole draft, would have been the same.
@@ -54,6 +57,8 @@ func (c *clock) after(t int64) bool {
 }
 
 func (c *clock) reached(t int64) bool { return c.after(t - 1) }
+
+func (c *clock) admits(t int64) bool { return c.earliest <= t && t <= c.latest }
 
 // A book has room for one more account in every headroom. Beyond that its balances move to a larger array,
 // which holds up execution for as long as the copy takes.
@@ -84,7 +89,7 @@ func NewPreparedState(roster *Roster, scheme keys.Scheme, prepare func(balances 
 
 // EmptyState returns a state with the given books and all balances zero, to be filled from a checkpoint.
 func EmptyState(books *Books, scheme keys.Scheme) *State {
-	s := &State{Sealed: books, scheme: scheme, Balances: make([][]int64, len(books.Books))}
+	s := &State{Sealed: books, scheme: scheme, holds: newHoldTable(), Balances: make([][]int64, len(books.Books))}
 	for i := range books.Books {
 		accounts := books.Books[i].Accounts
 		s.Balances[i] = make([]int64, accounts, accounts+accounts/headroom)
@@ -107,7 +112,7 @@ func (s *State) Begin(time int64) {
 // Retime moves an unfinished draft to another time, if everything in it would have gone the same way then.
 // Otherwise it returns false, and the draft must begin again.
 func (s *State) Retime(time int64) bool {
-	if time < s.clock.earliest || time > s.clock.latest {
+	if !s.clock.admits(time) {
 		return false
 	}
 	s.clock.now = time
@@ -124,8 +129,7 @@ func (s *State) Apply(b *Bundle) (Result, error) {
 	}
 	book := s.draft.Of(b.ID.Processor)
 	if b.ID.Number == 0 {
-		book.Generation, book.Writer = b.ID.Generation, b.Writer
-		book.Watermark, book.Logged = 0, [len(book.Logged)]byte{}
+		book.beginGeneration(b.ID.Generation, b.Writer)
 	}
 	book.mark(b.ID.Number)
 
@@ -148,7 +152,7 @@ func (s *State) admit(b *Bundle) Skip {
 		}
 	case id.Generation != book.Generation || id.Generation == 0:
 		return Stale
-	case b.Writer != book.Writer:
+	case !book.writtenBy(b.Writer):
 		return Stale
 	case book.has(id.Number):
 		return Repeated
@@ -162,12 +166,12 @@ func (s *State) admit(b *Bundle) Skip {
 // holds, which take the last positions.
 func (s *State) Finish() (books *Books, lapsed []Hold) {
 	d := s.draft
-	s.lapsed = s.holds.endDue(s.clock.now)
+	s.lapsed = s.holds.endDue(s.clock.now, d.Position)
 	for i := range s.lapsed { // as in warm
-		s.touched += *s.balance(s.lapsed[i].From)
+		s.signs |= *s.balance(s.lapsed[i].From)
 	}
 	d.Position += uint64(len(s.lapsed))
-	EachLapse(s.lapsed, d.Position, s.clock.now, s.settle)
+	EachLapse(s.lapsed, d.Position, s.clock.now, s.lapse)
 	for i := range d.Books {
 		s.credits[i].finish(&d.Books[i].Tip)
 	}
@@ -189,7 +193,7 @@ func (s *State) BeginEpoch(roster *Roster) {
 // Commit makes the finished draft the sealed state.
 func (s *State) Commit() {
 	s.Sealed, s.draft = s.draft, nil
-	s.holds.compact()
+	s.holds.compact(s.Sealed.Position)
 	s.forget()
 }
 

@@ -37,6 +37,9 @@ func (b *bank) expect(what string, bundle *ledger.Bundle, want ledger.Skip) ledg
 	if b.Commit(); result.Skip != want {
 		b.t.Fatalf("%s is %v, want %v", what, result.Skip, want)
 	}
+	if err := b.Check(); err != nil {
+		b.t.Fatal(err)
+	}
 	return result
 }
 
@@ -120,7 +123,7 @@ func TestOnlyTheProcessorsOneWriterIsHeard(t *testing.T) {
 		}
 	}
 	_, rivalKey := b.Party("rival")
-	_, rival := ledger.NewGeneration(b.Roster.Network, 0, 2, b.Processors[0], rivalKey)
+	_, rival := testnet.NewGeneration(b.Roster.Network, 0, 2, b.Processors[0], rivalKey)
 	late := b.w.Bundle(payment)
 	b.expect("a swap that skips a generation", b.Writer(0, 3).Swap, ledger.Stale)
 	b.expect("the winning swap", b.Writer(0, 2).Swap, ledger.NotSkipped)
@@ -149,7 +152,7 @@ func TestRotation(t *testing.T) {
 	b := newBank(t)
 	old, key := b.Processors[0], ledger.KeyOf(1)
 	_, next := b.Party("next")
-	rotation := func(by, to *keys.Private) ledger.Entry { return ledger.Rotation(b.Roster.Network, 0, key, by, to) }
+	rotation := func(by, to *keys.Private) ledger.Entry { return testnet.Rotation(b.Roster.Network, 0, key, by, to) }
 	rekeyed, short := rotation(old, next), rotation(old, next)
 	rekeyed.Key, short.Body = ledger.KeyOf(2), short.Body[:159]
 	b.log("a rotation signed by the new key", rotation(next, next), ledger.Unauthorized)
@@ -171,7 +174,7 @@ func TestRotation(t *testing.T) {
 func TestAnAmendmentCannotTakeARotatedKey(t *testing.T) {
 	b := newBank(t)
 	party, next := b.Party("next")
-	b.log("a rotation", ledger.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), b.Processors[0], next), ledger.Posted)
+	b.log("a rotation", testnet.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), b.Processors[0], next), ledger.Posted)
 	joiner, _, _ := b.Validator(9)
 	joiner.Identity = party.Key
 	for _, a := range []ledger.Amendment{
@@ -254,7 +257,7 @@ func TestAKeyNeverComesBack(t *testing.T) {
 	b := newBank(t)
 	first, second, third := b.Processors[0], keys.FromSeed([32]byte{2}), keys.FromSeed([32]byte{3})
 	rotation := func(by, to *keys.Private) ledger.Entry {
-		return ledger.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), by, to)
+		return testnet.Rotation(b.Roster.Network, 0, ledger.KeyOf(1), by, to)
 	}
 	b.log("a rotation", rotation(first, second), ledger.Posted)
 	b.log("another", rotation(second, third), ledger.Posted)

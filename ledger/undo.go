@@ -3,6 +3,7 @@ package ledger
 import (
 	"hash"
 	"slices"
+	"sort"
 )
 
 // A validator executes bundles before it knows whether they will be sealed, so all of that work can be taken back:
@@ -11,25 +12,26 @@ import (
 
 // work is some executed bundles and the holds that lapsed after them.
 type work struct {
-	before   *Books
-	applied  []applied
-	lapsed   []Hold
-	position uint64 // after them
-	time     int64
+	before  *Books
+	applied []applied
+	lapsed  []Hold
 }
 
 // takeBack returns the balances and holds to what they were before the last work that has not been taken back.
 func (s *State) takeBack(w work) {
-	undo := func(l *Logged) {
-		l.Changes(func(account Account, amount int64) { *s.balance(account) -= amount })
-		if l.EndsHold() {
-			s.holds.reopen(l.Hold.Position)
+	var changes ChangeBuffer
+	undo := func(account Account, amount int64) { changes.Add(s.balance(account), -amount) }
+	for _, a := range w.applied {
+		a.result.Changes(a.bundle, undo)
+		for i := range a.result.Resolutions {
+			s.holds.reopen(a.result.Resolutions[i].Hold.Position)
 		}
 	}
-	for _, a := range w.applied {
-		a.result.Each(a.bundle, undo)
+	for _, h := range w.lapsed {
+		undo(h.From, h.Amount)
+		s.holds.reopen(h.Position)
 	}
-	EachLapse(w.lapsed, w.position, w.time, undo)
+	changes.Flush()
 	s.holds.dropAfter(w.before.Position)
 	s.Balances = s.Balances[:len(w.before.Books)]
 	for i := range s.Balances {
@@ -37,9 +39,31 @@ func (s *State) takeBack(w work) {
 	}
 }
 
-func (s *State) draftWork() work {
-	return work{before: s.Sealed, applied: s.applied, lapsed: s.lapsed, position: s.draft.Position, time: s.clock.now}
+// ChangeBuffer holds changes of balances back until there are enough for a loop that does nothing but miss the cache.
+type ChangeBuffer struct {
+	count    int
+	balances [256]*int64
+	amounts  [256]int64
 }
+
+// Add adds an amount to a balance, by the next Flush at the latest.
+func (c *ChangeBuffer) Add(balance *int64, amount int64) {
+	c.balances[c.count], c.amounts[c.count] = balance, amount
+	c.count++
+	if c.count == len(c.balances) {
+		c.Flush()
+	}
+}
+
+// Flush makes the changes that have been held back.
+func (c *ChangeBuffer) Flush() {
+	for i, balance := range c.balances[:c.count] {
+		*balance += c.amounts[i]
+	}
+	c.count = 0
+}
+
+func (s *State) draftWork() work { return work{s.Sealed, s.applied, s.lapsed} }
 
 // Undo returns to the sealed state.
 func (s *State) Undo() {
@@ -54,12 +78,13 @@ func (s *State) Undo() {
 type mark struct {
 	books   *Books
 	applied int
+	clock   clock
 	credits []hash.Hash // by book
 }
 
 // Mark notes the present place in an unfinished draft. The draft's marks are numbered from 0.
 func (s *State) Mark() {
-	m := mark{applied: len(s.applied), credits: make([]hash.Hash, len(s.draft.Books))}
+	m := mark{applied: len(s.applied), clock: s.clock, credits: make([]hash.Hash, len(s.draft.Books))}
 	for i := range s.draft.Books {
 		s.credits[i].flush(&s.draft.Books[i].Tip)
 		m.credits[i] = cloneHash(s.credits[i].hash)
@@ -80,12 +105,17 @@ func cloneHash(h hash.Hash) hash.Hash {
 	return clone
 }
 
-// Rewind takes an unfinished draft back to one of its marks, and forgets that mark and the later ones. The times to
-// which the draft can be moved stay as narrow as they have become.
+// MarksAdmitting returns how many of the draft's marks, which are the first, come before anything that would have gone
+// another way at the given time.
+func (s *State) MarksAdmitting(time int64) int {
+	return sort.Search(len(s.marks), func(i int) bool { return !s.marks[i].clock.admits(time) })
+}
+
+// Rewind takes an unfinished draft back to one of its marks, and forgets that mark and the later ones.
 func (s *State) Rewind(number int) {
 	m := s.marks[number]
 	s.takeBack(work{before: m.books, applied: s.applied[m.applied:]})
-	s.draft, s.applied, s.marks = m.books, s.applied[:m.applied], s.marks[:number]
+	s.draft, s.clock, s.applied, s.marks = m.books, m.clock, s.applied[:m.applied], s.marks[:number]
 	for i, stream := range m.credits {
 		s.credits[i] = creditStream{pending: s.credits[i].pending[:0], hash: stream}
 	}
@@ -103,23 +133,7 @@ func (s *State) CommitTentatively() {
 // Confirm makes the tentative commit final. A draft that has begun on top of it stays.
 func (s *State) Confirm() {
 	s.tentative = nil
-	if !s.holds.sparse() {
-		return
-	}
-	// The draft may yet be taken back, so the holds that it has ended must outlive the compaction.
-	ended := slices.Clone(s.lapsed)
-	for _, a := range s.applied {
-		for _, resolution := range a.result.Resolutions {
-			ended = append(ended, resolution.Hold)
-		}
-	}
-	for _, h := range ended {
-		s.holds.reopen(h.Position)
-	}
-	s.holds.compact()
-	for _, h := range ended {
-		s.holds.end(s.holds.search(h.Position))
-	}
+	s.holds.compact(s.Sealed.Position)
 }
 
 // Revert undoes any draft, and then the tentative commit.

@@ -45,13 +45,24 @@ func (p *Prover) summary() Header {
 // credits returns what the block added to each book's Tip.Credits.
 func (b *Block) credits() [][]byte {
 	credits := make([][]byte, len(b.Tips))
-	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+	add := func(l *ledger.Logged) {
 		l.Notifies(func(p ledger.ProcessorID) {
-			if p.Book() < len(credits) {
-				credits[p.Book()] = l.AppendCredit(credits[p.Book()])
+			if p.Book() >= len(credits) {
+				return
 			}
+			own := credits[p.Book()]
+			if cap(own)-len(own) < 2*len(l.Bytes)+ledger.HoldSize { // append would grow it by only a quarter
+				own = slices.Grow(own, len(own))
+			}
+			credits[p.Book()] = l.AppendCredit(own)
 		})
-	})
+	}
+	for s := range b.Slots {
+		for i, bundle := range b.Slots[s].Bundles() {
+			b.Slots[s].Results[i].EachWithoutText(bundle, add)
+		}
+	}
+	ledger.EachLapse(b.Lapses, b.Header.Position, b.Header.Time, add)
 	return credits
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"io"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // receiptJSON puts a transfer in plain sight, any other kind of entry under "entry", and an attested balance
 // at the top.
 type receiptJSON struct {
-	Version  int             `json:"version"`
+	Version  ledger.Protocol `json:"version"`
 	Transfer *entryJSON      `json:"transfer,omitempty"`
 	Entry    *entryJSON      `json:"entry,omitempty"`
 	Resolved *holdJSON       `json:"resolved,omitempty"`
@@ -42,6 +43,7 @@ type entryJSON struct {
 	HoldUntil timestamp       `json:"hold_until,omitzero"`
 	Returns   uint64          `json:"returns,omitzero"`
 	Reference string          `json:"reference,omitzero"`
+	Memo      ledger.Memo     `json:"memo,omitzero"`
 }
 
 type holdJSON struct {
@@ -68,11 +70,14 @@ func showEntry(e *ledger.Entry) *entryJSON {
 	j := &entryJSON{
 		Kind: e.Kind, Key: e.Key, Body: e.Body, Hold: e.Resolves, Linked: e.Linked,
 		Deadline: timestamp(e.Deadline), HoldUntil: timestamp(e.HoldUntil), Returns: e.Returns, Reference: e.Reference,
+		Memo: e.Memo,
 	}
 	if e.Kind.Moves() {
 		j.From, j.To, j.Amount = &e.From, &e.To, &e.Amount
 	} else if e.Kind.NamesAccount() {
 		j.From = &e.From
+	} else if e.Kind.Embargoes() {
+		j.To = &e.To
 	}
 	return j
 }
@@ -81,7 +86,7 @@ func (j *entryJSON) entry() ledger.Entry {
 	return ledger.Entry{
 		Kind: j.Kind, Key: j.Key, From: orZero(j.From), To: orZero(j.To), Amount: orZero(j.Amount), Body: j.Body,
 		Resolves: j.Hold, Linked: j.Linked, Deadline: int64(j.Deadline), HoldUntil: int64(j.HoldUntil),
-		Returns: j.Returns, Reference: j.Reference,
+		Returns: j.Returns, Reference: j.Reference, Memo: j.Memo,
 	}
 }
 
@@ -95,7 +100,7 @@ func orZero[T any](p *T) (value T) {
 // MarshalJSON implements json.Marshaler.
 func (r *Receipt) MarshalJSON() ([]byte, error) {
 	j := receiptJSON{
-		Version: FormatVersion, Position: r.Position, Outcome: r.Outcome, Time: timestamp(r.Time), Proof: r.Proof,
+		Version: r.Proof.Header.Version, Position: r.Position, Outcome: r.Outcome, Time: timestamp(r.Time), Proof: r.Proof,
 	}
 	if r.Entry.Kind == ledger.Transfer {
 		j.Transfer = showEntry(&r.Entry)
@@ -116,9 +121,17 @@ func (r *Receipt) MarshalJSON() ([]byte, error) {
 // repeated or spelt in another case is refused.
 func (r *Receipt) UnmarshalJSON(data []byte) error {
 	var j receiptJSON
+	var first struct{ Version ledger.Protocol } // alone, since the rest of a later version may be anything
+	if json.Unmarshal(data, &first) == nil && first.Version > ledger.LatestProtocol {
+		return fmt.Errorf("%w: %w", invalid("the receipt cannot be checked"), first.Version.Known())
+	}
 	if err := json.Unmarshal(data, &j); err != nil {
 		return invalid("%v", err)
 	}
+	if err := j.Version.Known(); err != nil {
+		return invalid("%v", err)
+	}
+	j.Proof.Header.Version = j.Version
 	h := orZero(j.Resolved)
 	*r = Receipt{
 		Entry:    cmp.Or(j.Transfer, j.Entry, new(entryJSON)).entry(),
@@ -131,7 +144,7 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	if !bytes.Equal(normalJSON(data), normalJSON(again)) || countTokens(data) != countTokens(again) {
-		return invalid("the receipt is not in the form of version %d", FormatVersion)
+		return invalid("the receipt is not in the form of version %d", j.Version)
 	}
 	return nil
 }

@@ -10,8 +10,11 @@ import (
 
 // Schedule says when the coming rounds are due, and who works in them. It is a function of the sealed log.
 type Schedule struct {
-	// Origin is when round 0 was due, by the log's clock. It is the first header's time, and zero before that.
+	// Origin is when round 0 would have been due, by the log's clock, if the timetable had never slipped since. It is
+	// zero before the first header, and only grows.
 	Origin int64
+	// Flight is how many rounds beyond the last sealed one are open.
+	Flight uint8
 	Plan   *Plan
 	// Next is the plan of the following epoch. It is nil until it is drawn, some seconds before that begins.
 	Next *Plan
@@ -22,6 +25,7 @@ type Schedule struct {
 // Code implements canon.Value.
 func (s *Schedule) Code(c *canon.Codec) {
 	canon.U64(c, &s.Origin)
+	canon.U8(c, &s.Flight)
 	canon.Required(c, &s.Plan)
 	canon.Optional(c, &s.Next)
 	canon.List(c, &s.Views, ledger.MaxCommittees, canon.U32)
@@ -29,8 +33,8 @@ func (s *Schedule) Code(c *canon.Codec) {
 
 // Same reports whether two schedules of one log are equal.
 func (s *Schedule) Same(other *Schedule) bool {
-	return s.Origin == other.Origin && s.Plan.Epoch == other.Plan.Epoch && (s.Next == nil) == (other.Next == nil) &&
-		slices.Equal(s.Views, other.Views)
+	return s.Origin == other.Origin && s.Flight == other.Flight && s.Plan.Epoch == other.Plan.Epoch &&
+		(s.Next == nil) == (other.Next == nil) && slices.Equal(s.Views, other.Views)
 }
 
 // View returns the view that the log shows for a committee in this epoch or the next.
@@ -60,6 +64,17 @@ func (s *Schedule) RoundAt(params ledger.Params, at time.Time) uint64 {
 		return 0
 	}
 	return uint64(max(at.Sub(time.Unix(0, s.Origin)), 0) / params.Round)
+}
+
+// Gate returns the last round that is open, given the last that is sealed. No leader fills a later slot, whatever the time.
+func (s *Schedule) Gate(sealed uint64) uint64 { return min(sealed+uint64(s.Flight), s.LastPlanned()) }
+
+// LastPlanned returns the last round for which PlanAt has a plan.
+func (s *Schedule) LastPlanned() uint64 {
+	if next := s.Early(); next != nil {
+		return next.LastRound
+	}
+	return s.Plan.LastRound
 }
 
 // Early returns the next plan if its committees may begin before this epoch is sealed, or else nil. They may

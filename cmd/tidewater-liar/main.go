@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -26,6 +28,8 @@ type nodeCommand struct {
 	Lie      []string             `required:"" enum:"${lies}" help:"Any of: ${lies}."`
 	Victims  []ledger.ProcessorID `placeholder:"PROCESSOR" help:"Whom to censor. Default: all."`
 	Lateness float64              `default:"0.7" help:"The share of each timeout that a slow liar uses up."`
+	Allies   []ledger.ValidatorID `placeholder:"ID" help:"Whom a false attendance has as present, beside this validator."`
+	While    string               `type:"path" placeholder:"FILE" help:"Lie only while this file exists. Default: always."`
 }
 
 func (c *nodeCommand) Run() error {
@@ -38,13 +42,29 @@ func (c *nodeCommand) Run() error {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: setup.Level})).With("validator", setup.ID)
-	l, err := liar.New(setup.Founding.Network, liar.Options{Lies: c.Lie, Victims: c.Victims, Lateness: c.Lateness}, log)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	options := liar.Options{Lies: c.Lie, Victims: c.Victims, Lateness: c.Lateness, Allies: c.Allies}
+	if c.While != "" {
+		options.Switch = watch(ctx, c.While)
+	}
+	l, err := liar.New(setup.Founding.Network, options, log)
 	if err != nil {
 		return err
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	return node.Run(ctx, setup, node.Options{Log: log, OwnsProcess: true, Wrap: l.Wrap, Answer: l.Answer})
+}
+
+// watch returns a function that says whether a file existed a moment ago.
+func watch(ctx context.Context, path string) func() bool {
+	var exists atomic.Bool
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			_, err := os.Stat(path)
+			exists.Store(err == nil)
+		}
+	}()
+	return exists.Load
 }
 
 func main() {

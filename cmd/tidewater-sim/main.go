@@ -32,8 +32,9 @@ func main() {
 		names = append(names, s.Name)
 	}
 	var commands struct {
-		Check command     `cmd:"" default:"withargs" help:"Run networks through faults and liars, and check every promise."`
-		Cost  costCommand `cmd:"" help:"Predict the fleet's waits and CPU, with a model of what its work costs."`
+		Check  command       `cmd:"" default:"withargs" help:"Run networks through faults and liars, and check every promise."`
+		Search searchCommand `cmd:"" help:"Let liars search for a way to break a promise."`
+		Cost   costCommand   `cmd:"" help:"Predict the fleet's waits and CPU, with a model of what its work costs."`
 	}
 	parsed := kong.Parse(&commands, kong.Description("Runs whole networks in simulated time."),
 		kong.Vars{"scenarios": strings.Join(names, ", "), "cores": fmt.Sprint(runtime.GOMAXPROCS(0))})

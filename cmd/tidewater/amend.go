@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -18,7 +17,7 @@ func init() {
 		Propose amendProposeCommand `cmd:"" help:"Write a proposal. Anyone may."`
 		Show    amendShowCommand    `cmd:"" help:"Check a proposal, and say what it would do."`
 		Approve amendApproveCommand `cmd:"" help:"Sign a proposal, as one operator. It needs no network."`
-		Submit  amendSubmitCommand  `cmd:"" help:"Log an approved proposal through a gateway. It takes effect with the next epoch to be drawn."`
+		Submit  amendSubmitCommand  `cmd:"" help:"Log an approved proposal through a gateway. Most changes take effect with the next epoch to be drawn."`
 	}{})
 }
 
@@ -26,20 +25,25 @@ type amendProposeCommand struct {
 	Genesis string `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
 	Status  string `required:"" placeholder:"URL" help:"A validator's status port, for the amendments so far."`
 
-	Add           []string                      `placeholder:"FILE" help:"A descriptor of new validators, processors or auditors."`
-	Remove        []ledger.ValidatorID          `placeholder:"ID" help:"A validator to remove."`
-	Move          map[ledger.ValidatorID]string `placeholder:"ID=[REGION@]HOST:PORT" help:"A validator's new place."`
-	Rekey         map[ledger.ValidatorID]string `placeholder:"ID=FILE" help:"A descriptor with just the validator's new keys and place."`
-	RemoveAuditor []string                      `placeholder:"NAME" help:"An auditor to remove."`
-	Quota         map[ledger.ProcessorID]string `placeholder:"PROCESSOR=NAME:N,..." help:"New bounds for a processor: new_accounts, profile_bytes, open_holds, frozen_accounts, costly_entries or batch_work."`
-	RekeyOperator []string                      `placeholder:"FILE" help:"A descriptor with just an operator's name and its new key."`
-	Threshold     uint16                        `help:"Operators who must approve the amendments after this one."`
-	Out           string                        `default:"proposal.json" placeholder:"FILE" help:"Where to write the proposal."`
+	Add            []string                      `placeholder:"FILE" help:"A descriptor of new validators, processors or auditors."`
+	Remove         []ledger.ValidatorID          `placeholder:"ID" help:"A validator to remove."`
+	Move           map[ledger.ValidatorID]string `placeholder:"ID=[REGION@]HOST:PORT" help:"A validator's new place."`
+	Rekey          map[ledger.ValidatorID]string `placeholder:"ID=FILE" help:"A descriptor with just the validator's new keys and place."`
+	RemoveAuditor  []string                      `placeholder:"NAME" help:"An auditor to remove."`
+	Quota          map[ledger.ProcessorID]string `placeholder:"PROCESSOR=NAME:N,..." help:"New bounds for a processor: new_accounts, profile_bytes, open_holds, frozen_accounts, costly_entries, batch_work or hold_seconds."`
+	Suspend        []ledger.ProcessorID          `placeholder:"PROCESSOR" help:"A processor that may then neither pay nor be paid."`
+	Reinstate      []ledger.ProcessorID          `placeholder:"PROCESSOR" help:"A suspended processor that may again."`
+	RekeyProcessor []string                      `placeholder:"FILE" help:"A descriptor with just the name and the new key of a processor, or of the authority."`
+	RekeyOperator  []string                      `placeholder:"FILE" help:"A descriptor with just an operator's name and its new key."`
+	Threshold      uint16                        `help:"Operators who must approve the amendments after this one."`
+	Protocol       ledger.Protocol               `placeholder:"VERSION" help:"The version of the protocol to switch to, once every program knows it."`
+	Out            string                        `default:"proposal.json" placeholder:"FILE" help:"Where to write the proposal."`
 }
 
 func (c *amendProposeCommand) changes(roster *ledger.Roster) (changes founding.Changes, err error) {
 	changes = founding.Changes{
 		Remove: c.Remove, RemoveAuditors: c.RemoveAuditor, Threshold: c.Threshold, Quotas: map[ledger.ProcessorID]ledger.Quota{},
+		Suspend: c.Suspend, Reinstate: c.Reinstate, Protocol: c.Protocol,
 		Move: map[ledger.ValidatorID]founding.Place{}, Rekey: map[ledger.ValidatorID]founding.Member{},
 	}
 	for id, place := range c.Move {
@@ -61,18 +65,22 @@ func (c *amendProposeCommand) changes(roster *ledger.Roster) (changes founding.C
 			return changes, usagef("--quota: %w", err)
 		}
 	}
-	operators, err := founding.ReadAll[founding.Descriptor](c.RekeyOperator)
-	if err != nil {
+	if changes.RekeyOperators, err = membersIn(c.RekeyOperator); err != nil {
 		return changes, err
 	}
-	for _, d := range operators {
-		changes.RekeyOperators = slices.Concat(changes.RekeyOperators, d.Members)
+	if changes.RekeyProcessors, err = membersIn(c.RekeyProcessor); err != nil {
+		return changes, err
 	}
-	added, err := founding.ReadAll[founding.Descriptor](c.Add)
-	for _, d := range added {
-		changes.Add = slices.Concat(changes.Add, d.Members)
-	}
+	changes.Add, err = membersIn(c.Add)
 	return changes, err
+}
+
+func membersIn(files []string) (members []founding.Member, err error) {
+	descriptors, err := founding.ReadAll[founding.Descriptor](files)
+	for _, d := range descriptors {
+		members = append(members, d.Members...)
+	}
+	return members, err
 }
 
 func (c *amendProposeCommand) Run(ctx context.Context, out *output) error {
@@ -137,7 +145,7 @@ func (c *amendShowCommand) Run(out *output) error {
 
 type amendApproveCommand struct {
 	proposalFlags
-	Key string `default:"operator.key" placeholder:"FILE" help:"The operator's key."`
+	Key string `default:"operator.key" placeholder:"FILE" help:"The operator's key: its file, or a PKCS#11 URI."`
 	Out string `default:"approval.json" placeholder:"FILE" help:"Where to write the approval."`
 }
 
@@ -146,11 +154,11 @@ func (c *amendApproveCommand) Run(out *output) error {
 	if err != nil {
 		return err
 	}
-	key, err := config.LoadKey(c.Key, config.Operator)
+	key, err := config.LoadLongTermKey(c.Key, config.Operator)
 	if err != nil {
 		return err
 	}
-	approval, err := review.Approve(key.Private())
+	approval, err := review.Approve(key)
 	if err != nil {
 		return err
 	}
@@ -192,7 +200,7 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 	case len(answer.Results) != 1 || answer.Results[0].Status == api.Pending:
 		return errors.New("the amendment may yet commit; repeat the command to find out")
 	case answer.Results[0].Outcome == ledger.Invalid.String():
-		return errors.New("the log refused the amendment: the roster has changed since it was proposed")
+		return errors.New("the log refused the amendment: the roster has changed since it was proposed, or a key in it has been used")
 	case answer.Results[0].Outcome == ledger.OverQuota.String():
 		return errors.New("this processor has had its quota of costly entries: submit through another processor's gateway")
 	}

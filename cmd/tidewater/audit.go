@@ -89,6 +89,9 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Raw: c.Raw},
 		Progress: auditProgress(),
 	}
+	if c.Follow {
+		o.Repeated = func(err error) { fmt.Fprintln(os.Stderr, err) }
+	}
 	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince, Before: c.NetBefore}); c.Net || r != (audit.Range{}) {
 		o.Net = &r
 	}
@@ -113,10 +116,10 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	report, err := audit.Run(ctx, o)
 	if fault := new(audit.Fault); errors.As(err, &fault) && out.JSON {
 		return errors.Join(err, out.print(map[string]any{"error": err.Error(), "first_bad_position": fault.Position, "fault": fault}, ""))
-	} else if err != nil {
+	} else if report == nil {
 		return err
 	}
-	return out.print(report, "%s", auditText(report))
+	return errors.Join(out.print(report, "%s", auditText(report)), err) // repeated keys fail an audit, but do not end it
 }
 
 // auditProgress returns a callback that writes a line to standard error every few seconds.
@@ -141,19 +144,35 @@ func auditProgress() func(audit.Progress) {
 func auditText(r *audit.Report) string {
 	var text strings.Builder
 	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "The log of %s is correct.\n", strings.Join(r.Sources, " and "))
+	verdict := "is correct"
+	if len(r.Repeats) > 0 {
+		verdict = "is sealed and adds up, but has repeated keys"
+	}
+	fmt.Fprintf(w, "The log of %s %s.\n", strings.Join(r.Sources, " and "), verdict)
 	fmt.Fprintf(w, "position\t%d (block %d, epoch %d)\n", r.Position, r.Height, r.Epoch)
 	if r.ResumedAt > 0 {
 		fmt.Fprintf(w, "resumed at\t%d\n", r.ResumedAt)
 	}
 	fmt.Fprintf(w, "transfers\t%d, of which %d posted\n", r.Transfers, r.Posted)
 	fmt.Fprintf(w, "outstanding\t%s (issued %s, redeemed %s)\n", r.Outstanding, r.Issued, r.Redeemed)
-	if r.Held != (audit.Money{}) {
+	if r.Held != (ledger.Money{}) {
 		fmt.Fprintf(w, "of which held\t%s\n", r.Held)
+	}
+	if len(r.Suspended) > 0 {
+		fmt.Fprintf(w, "suspended\t%s\n", strings.Trim(fmt.Sprint(r.Suspended), "[]"))
+	}
+	if r.Embargoed > 0 {
+		fmt.Fprintf(w, "embargoes\t%d\n", r.Embargoed)
 	}
 	fmt.Fprintf(w, "log hash\t%s\nnetwork\t%s\n", r.LogHash, r.Network)
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(w, "warning\t%s\n", warning)
+	}
+	for _, repeats := range r.Repeats {
+		fmt.Fprintf(w, "\nKeys that processor %d used again (%d of %d)\n\nposition\tfirst at\tkey\n", repeats.Processor, len(repeats.Listed), repeats.Count)
+		for _, repeat := range repeats.Listed {
+			fmt.Fprintf(w, "%d\t%d\t%s\n", repeat.Position, repeat.First, repeat.Key)
+		}
 	}
 	if n := r.Net; n != nil {
 		standing := "so far"

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,8 +13,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/hsm"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -22,14 +23,13 @@ func init() { register("gateway", "Serve one processor's HTTP API.", &gatewayCom
 type gatewayCommand struct {
 	Genesis    string             `required:"" placeholder:"FILE" help:"The network's genesis."`
 	Processor  ledger.ProcessorID `required:"" placeholder:"N" help:"The processor's number; 65535 for the clearing authority."`
-	KeyFile    string             `required:"" placeholder:"FILE" help:"The processor's long-term key. A rotation replaces this file."`
+	KeyFile    string             `required:"" placeholder:"FILE" help:"The processor's long-term key: a file, which a rotation replaces, or a PKCS#11 URI."`
 	TokenFile  string             `required:"" placeholder:"FILE" help:"Who may call, as tidewater token writes it. Changes need no restart."`
 	DataDir    string             `required:"" placeholder:"DIR" help:"Where to keep keys and events. It is a cache of the log, and may be lost."`
 	Listen     string             `default:"127.0.0.1:8700" placeholder:"HOST:PORT" help:"Where to serve."`
 	TLSCert    string             `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate chain."`
 	TLSKey     string             `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
 	Standby    bool               `help:"Follow the log, but become the processor's writer only when given work."`
-	Currency   iso20022.Currency  `placeholder:"EUR:2" help:"The ledger's currency and its decimal digits. It turns ISO 20022 on."`
 	MaxPending int                `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
 
 	Horizon     time.Duration `placeholder:"24h" help:"Keep keys and events only for this long, which bounds the data folder and the time to rebuild it. Keys must then be version 7 UUIDs (default: for ever)."`
@@ -58,13 +58,18 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		setup.Logger.Warn("tokens and payments cross the network in the clear; give --tls-cert and --tls-key")
 	}
 	setup.Logger.Info("serving", "processor", c.Processor, "address", listener.Addr(), "tls", setup.Certificate != nil)
-	return gateway.Run(ctx, setup, listener)
+	go limitGarbage(ctx)
+	err = gateway.Run(ctx, setup, listener)
+	if errors.Is(err, hsm.ErrPIN) { // a supervisor that started it again and again would lock the token
+		return usageError{err}
+	}
+	return err
 }
 
 func (c *gatewayCommand) setup() (gateway.Config, error) {
 	setup := gateway.Config{
 		Processor: c.Processor, KeyFile: c.KeyFile, TokenFile: c.TokenFile, DataDir: c.DataDir, Standby: c.Standby,
-		Horizon: c.Horizon, Currency: c.Currency,
+		Horizon:    c.Horizon,
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
 		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}

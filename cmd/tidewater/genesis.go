@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -22,25 +23,28 @@ func init() {
 type genesisAssembleCommand struct {
 	Descriptors []string `arg:"" help:"Every founder's descriptor."`
 
-	Name          string        `required:"" help:"The network's name."`
-	Committees    uint16        `default:"32" help:"Committees that order in parallel."`
-	CommitteeSize uint16        `default:"30" help:"Seats in each. Validators beyond the seats are reserves."`
-	Round         time.Duration `default:"50ms" help:"The time from one wave of committees' slots to the next."`
-	Epoch         time.Duration `default:"60s" help:"The time from one draw to the next."`
-	Threshold     uint16        `help:"Operators who must approve an amendment (default: more than two thirds)."`
-	Out           string        `default:"genesis.json" placeholder:"FILE" help:"Where to write it."`
+	Name          string          `required:"" help:"The network's name."`
+	Currency      ledger.Currency `required:"" placeholder:"EUR:2" help:"What the money is: a code of ISO 4217, and the digits after the decimal point."`
+	TimeLimit     time.Duration   `default:"20s" help:"How long a payee's processor has to accept an instant payment."`
+	Committees    uint16          `default:"32" help:"Committees that order in parallel."`
+	CommitteeSize uint16          `default:"30" help:"Seats in each. Validators beyond the seats are reserves."`
+	Round         time.Duration   `default:"50ms" help:"The time from one wave of committees' slots to the next."`
+	Epoch         time.Duration   `default:"60s" help:"The time from one draw to the next."`
+	Threshold     uint16          `help:"Operators who must approve an amendment (default: more than two thirds)."`
+	Out           string          `default:"genesis.json" placeholder:"FILE" help:"Where to write it."`
 }
 
 func (c *genesisAssembleCommand) Run(out *output) error {
 	params := ledger.DefaultParams(int(c.Committees), int(c.CommitteeSize), c.Round, c.Epoch)
-	if err := params.Check(); err != nil {
+	if err := cmp.Or(params.Check(), ledger.CheckTimeLimit(c.TimeLimit)); err != nil {
 		return usagef("%w", err)
 	}
 	descriptors, err := founding.ReadAll[founding.Descriptor](c.Descriptors)
 	if err != nil {
 		return err
 	}
-	g, err := founding.Assemble(founding.Charter{Name: c.Name, Params: params, Threshold: int(c.Threshold)}, descriptors)
+	charter := founding.Charter{Name: c.Name, Currency: c.Currency, TimeLimit: c.TimeLimit, Params: params, Threshold: int(c.Threshold)}
+	g, err := founding.Assemble(charter, descriptors)
 	if err != nil {
 		return err
 	}
@@ -74,6 +78,8 @@ func printGenesis(out *output, g *ledger.Genesis) error {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%q: %d validators for %d committees of %d; %d of %d operators approve an amendment\n",
 		g.Name, len(g.Validators), g.Params.Committees, g.Params.CommitteeSize, g.Threshold, len(g.Operators))
+	fmt.Fprintf(&b, "amounts are in %s, with %d decimal digits; an instant payment has %v to be accepted\n",
+		g.Currency.Letters(), g.Currency.Digits(), g.TimeLimit)
 	ids := make([][]int, len(g.Operators))
 	for id, v := range g.Validators {
 		ids[v.Operator] = append(ids[v.Operator], id)
@@ -90,6 +96,6 @@ func printGenesis(out *output, g *ledger.Genesis) error {
 	fmt.Fprintf(&b, "authority %q\nhash %s", g.Authority.Name, g.Hash())
 	return out.print(map[string]any{
 		"hash": g.Hash(), "name": g.Name, "validators": len(g.Validators), "operators": len(g.Operators),
-		"processors": len(g.Processors), "threshold": g.Threshold,
+		"processors": len(g.Processors), "threshold": g.Threshold, "currency": g.Currency,
 	}, "%s", b.String())
 }

@@ -23,6 +23,9 @@ func init() {
 	register("return", "Give back a payment that you received.", &returnCommand{})
 	register("freeze", "Stop all debits of an account.", &freezeCommand{frozen: true})
 	register("unfreeze", "Allow debits of an account again.", &freezeCommand{})
+	register("embargo", "Freeze anyone's account, as the clearing authority.", &embargoCommand{frozen: true})
+	register("lift", "End an embargo, as the clearing authority.", &embargoCommand{})
+	register("holds", "List the open holds that you have placed, or have to answer.", &holdsCommand{})
 }
 
 // logTime is a time on the command line: RFC 3339, or a duration from now.
@@ -87,6 +90,48 @@ func (c *freezeCommand) Run(ctx context.Context, out *output) error {
 	return c.submit(ctx, out, c.Account.Processor, "/v1/freezes", api.Freezes{Freezes: []api.Freeze{freeze}})
 }
 
+type embargoCommand struct {
+	Account ledger.Account `arg:"" help:"Any processor's account."`
+	termsFlags
+	submitFlags
+
+	frozen bool
+}
+
+func (c *embargoCommand) Run(ctx context.Context, out *output) error {
+	c.times = c.Deadline.asFlag("deadline")
+	embargo := api.Freeze{Key: c.key(), Account: c.Account, Frozen: c.frozen, Reference: c.Reference, Deadline: c.Deadline.Time}
+	return c.submit(ctx, out, ledger.Authority, "/v1/embargoes", api.Embargoes{Embargoes: []api.Freeze{embargo}})
+}
+
+type holdsCommand struct {
+	Processor   ledger.ProcessorID `help:"Whose holds, in a local network."`
+	After       uint64             `placeholder:"POSITION" help:"List only the holds beyond this one."`
+	Limit       int                `default:"1000" help:"The most to list; up to 10000."`
+	MinPosition uint64             `placeholder:"N" help:"Wait for the log to reach this position."`
+	gatewayFlags
+}
+
+func (c *holdsCommand) Run(ctx context.Context, out *output) error {
+	caller, err := c.caller(c.Processor, false)
+	if err != nil {
+		return err
+	}
+	var page api.Holds
+	path := fmt.Sprintf("/v1/holds?after=%d&limit=%d&min_position=%d&wait=%v", c.After, c.Limit, c.MinPosition, c.Wait)
+	if err := caller.Get(ctx, path, &page); err != nil {
+		return err
+	}
+	var text strings.Builder
+	for _, h := range page.Holds {
+		fmt.Fprintf(&text, "hold %d: %d from %s to %s, until %s\n", h.Position, h.Amount, h.From, h.To, h.HoldUntil.Format(time.RFC3339))
+	}
+	if page.More && len(page.Holds) > 0 {
+		fmt.Fprintf(&text, "more follow: give --after %d\n", page.Holds[len(page.Holds)-1].Position)
+	}
+	return out.print(page, "%sas of position %d", &text, page.Position)
+}
+
 type returnCommand struct {
 	Position  uint64             `arg:"" help:"The payment's position. For a hold, it is that of the acceptance."`
 	Amount    int64              `arg:"" optional:"" help:"Minor units (default: all of it)."`
@@ -106,7 +151,7 @@ func (c *returnCommand) Run(ctx context.Context, out *output) error {
 	}
 	payment, paid := client.PaymentOf(&ledger.Logged{Entry: r.Entry, Position: r.Position, Outcome: r.Outcome, Hold: r.Hold})
 	if !paid {
-		return fmt.Errorf("position %d paid nobody: it is a %s with the outcome %s", c.Position, r.Entry.Kind, r.Outcome)
+		return fmt.Errorf("position %d is no payment that can be returned: it is a %s with the outcome %s", c.Position, r.Entry.Kind, r.Outcome)
 	}
 	c.times = c.Deadline.asFlag("deadline")
 	transfer := api.Transfer{

@@ -17,6 +17,7 @@ type keygenCommand struct {
 
 	Dir            string `default:"." help:"The folder for the key. A validator's needs operator.key in it."`
 	Descriptor     string `placeholder:"FILE" help:"The descriptor to add to (default: descriptor.json in the folder)."`
+	PKCS11         string `name:"pkcs11" placeholder:"URI" help:"Keep an operator's, a processor's or the authority's key in an HSM. Name a token to make a key there, or a key to use it."`
 	Region         string `help:"A validator's region."`
 	Address        string `placeholder:"HOST:PORT" help:"Where others reach a validator."`
 	Accounts       uint32 `help:"The accounts that a founding processor brings."`
@@ -29,11 +30,15 @@ func (c *keygenCommand) Run(out *output) error {
 	m, err := folder.Generate(founding.Member{
 		Role: founding.Role(c.Role), Party: ledger.Party{Name: c.Name}, Region: c.Region, Address: c.Address,
 		Accounts: c.Accounts, OpeningBalance: c.OpeningBalance,
-	}, descriptor)
+	}, descriptor, c.PKCS11)
 	if err != nil {
 		return err
 	}
-	secret := folder.KeyFile(m.Role, m.Name)
-	return out.print(map[string]any{"key": m.Key, "key_file": secret, "descriptor": descriptor},
-		"%s %s has key %x\nKeep %s secret. Publish %s.", m.Role, m.Name, m.Key, secret, descriptor)
+	file := folder.KeyFile(m.Role, m.Name)
+	advice := "Keep " + file + " secret."
+	if c.PKCS11 != "" {
+		advice = "It is in the HSM, and " + file + " has its URI."
+	}
+	return out.print(map[string]any{"key": m.Key, "key_file": file, "descriptor": descriptor},
+		"%s %s has key %x\n%s Publish %s.", m.Role, m.Name, m.Key, advice, descriptor)
 }

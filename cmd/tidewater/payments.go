@@ -24,6 +24,7 @@ import (
 func init() {
 	register("transfer", "Pay from one account to another.", &transferCommand{})
 	register("balance", "Show balances.", &balanceCommand{})
+	register("position", "Show the sums of a processor's balances and of its open holds.", &positionCommand{})
 	register("status", "Show how a gateway is doing.", &statusCommand{})
 	register("open", "Open an account.", &openCommand{})
 	register("issue", "Create money, as the clearing authority.", &issueCommand{})
@@ -34,7 +35,7 @@ func init() {
 // gatewayFlags find a gateway: by its address, or in the folder of a local network.
 type gatewayFlags struct {
 	Dir   devnet.Dir    `placeholder:"DIR" help:"The folder of a local network (default: .tidewater)."`
-	URL   string        `name:"url" env:"TIDEWATER_URL" help:"A gateway's address, in place of --dir."`
+	URL   string        `name:"url" env:"TIDEWATER_URL" help:"A gateway's address, in place of --dir. Its standbys may follow, with commas between."`
 	Token string        `env:"TIDEWATER_TOKEN" help:"Its token."`
 	CA    string        `name:"ca" placeholder:"FILE" help:"The PEM certificate to trust for it, in place of the system's."`
 	Wait  time.Duration `default:"30s" help:"How long to wait for an answer; up to 2m."`
@@ -55,9 +56,15 @@ func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, er
 		if f.Token == "" {
 			return nil, usagef("--url needs --token or TIDEWATER_TOKEN")
 		}
-		var err error
-		caller.URL, err = gatewayURL(f.URL)
-		return caller, err
+		urls := strings.Split(f.URL, ",")
+		for i := range urls {
+			var err error
+			if urls[i], err = gatewayURL(urls[i]); err != nil {
+				return nil, err
+			}
+		}
+		caller.URL, caller.Standbys = urls[0], urls[1:]
+		return caller, nil
 	}
 	manifest, err := cmp.Or(f.Dir, devnet.DefaultDir).ReadManifest()
 	if err != nil {
@@ -193,22 +200,26 @@ func (c *openCommand) Run(ctx context.Context, out *output) error {
 }
 
 type issueCommand struct {
-	To     ledger.Account `arg:"" help:"The account to credit."`
-	Amount int64          `arg:"" help:"Minor units."`
+	To        ledger.Account `arg:"" help:"The account to credit."`
+	Amount    int64          `arg:"" help:"Minor units."`
+	Reference string         `help:"Up to 64 bytes of text for receipts, events and statements."`
 	submitFlags
 }
 
 func (c *issueCommand) Run(ctx context.Context, out *output) error {
-	return c.submit(ctx, out, ledger.Authority, "/v1/issues", api.Issues{Issues: []api.Issue{{Key: c.key(), To: c.To, Amount: c.Amount}}})
+	issue := api.Issue{Key: c.key(), To: c.To, Amount: c.Amount, Reference: c.Reference}
+	return c.submit(ctx, out, ledger.Authority, "/v1/issues", api.Issues{Issues: []api.Issue{issue}})
 }
 
 type redeemCommand struct {
-	Amount int64 `arg:"" help:"Minor units, which must have been paid to 65535:0."`
+	Amount    int64  `arg:"" help:"Minor units, which must have been paid to 65535:0."`
+	Reference string `help:"Up to 64 bytes of text for receipts, events and statements."`
 	submitFlags
 }
 
 func (c *redeemCommand) Run(ctx context.Context, out *output) error {
-	return c.submit(ctx, out, ledger.Authority, "/v1/redemptions", api.Redemptions{Redemptions: []api.Redemption{{Key: c.key(), Amount: c.Amount}}})
+	redemption := api.Redemption{Key: c.key(), Amount: c.Amount, Reference: c.Reference}
+	return c.submit(ctx, out, ledger.Authority, "/v1/redemptions", api.Redemptions{Redemptions: []api.Redemption{redemption}})
 }
 
 type rotateKeyCommand struct {
@@ -251,6 +262,9 @@ func (c *balanceCommand) Run(ctx context.Context, out *output) error {
 			if b.Frozen {
 				table.WriteString(", frozen")
 			}
+			if b.Embargoed {
+				table.WriteString(" by the authority")
+			}
 			table.WriteByte('\n')
 		}
 		fmt.Fprintf(&table, "as of position %d\n", read.Position)
@@ -274,6 +288,24 @@ func (c *balanceCommand) read(ctx context.Context, accounts []ledger.Account) (r
 	return read, err
 }
 
+type positionCommand struct {
+	Processor   ledger.ProcessorID `help:"Whose position, in a local network."`
+	MinPosition uint64             `placeholder:"N" help:"Wait for the log to reach this position."`
+	gatewayFlags
+}
+
+func (c *positionCommand) Run(ctx context.Context, out *output) error {
+	caller, err := c.caller(c.Processor, false)
+	if err != nil {
+		return err
+	}
+	var p api.Position
+	if err := caller.Get(ctx, fmt.Sprintf("/v1/position?min_position=%d&wait=%v", c.MinPosition, c.Wait), &p); err != nil {
+		return err
+	}
+	return out.print(p, "%s in all, and %s held\nas of position %d", p.Total, p.Held, p.Position)
+}
+
 type statusCommand struct {
 	Processor ledger.ProcessorID `help:"Whose gateway, in a local network."`
 	gatewayFlags
@@ -288,6 +320,10 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 	if err := caller.Get(ctx, "/v1/status", &h); err != nil {
 		return err
 	}
-	return out.print(h, "processor  %d, with %d accounts\nnetwork    %s\nstate      %s, in generation %d\nposition   %d, and events up to %d\npending    %d\nlast block %d ms ago",
-		h.Processor, h.Accounts, h.Network, h.State, h.Generation, h.Position, h.EventPosition, h.Pending, h.SilenceMS)
+	standing := "current"
+	if !h.Current {
+		standing = "not current"
+	}
+	return out.print(h, "processor  %d, with %d accounts\nnetwork    %s\nstate      %s, in generation %d\nposition   %d, and events up to %d\npending    %d\nlog's time %s, which is %s",
+		h.Processor, h.Accounts, h.Network, h.State, h.Generation, h.Position, h.EventPosition, h.Pending, h.Time.Format(time.RFC3339), standing)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -21,7 +22,9 @@ func init() {
 	register("events", "Follow a processor's debits, credits and holds until interrupted.", &eventsCommand{})
 	register("receipt", "Print the receipt of a key, for tidewater verify.", &receiptCommand{})
 	register("prove", "Print a proof of an account's balance, for tidewater verify.", &proveCommand{})
-	register("send", "Send an ISO 20022 pacs.008 or pacs.004, and print the pacs.002.", &sendCommand{})
+	register("send", "Send an ISO 20022 pacs.008, pacs.002 or pacs.004, and print the final statuses.", &sendCommand{})
+	register("receive", "Wait for the next payment or return to you, and print it as a pacs.008 or pacs.004.", &receiveCommand{})
+	register("iban", "Print an account's IBAN.", &ibanCommand{})
 }
 
 type statementCommand struct {
@@ -49,6 +52,7 @@ func (c *statementCommand) Run(ctx context.Context, out *output) error {
 			return err
 		}
 		whole.Lines, whole.NextAfter, whole.More = append(whole.Lines, page.Lines...), page.NextAfter, page.More
+		whole.AsOf = page.AsOf
 	}
 	var table strings.Builder
 	for _, line := range whole.Lines {
@@ -145,7 +149,7 @@ func (f *gatewayFlags) printJSON(ctx context.Context, out *output, p ledger.Proc
 
 type sendCommand struct {
 	File      string             `arg:"" help:"The message. It is safe to send again."`
-	Processor ledger.ProcessorID `help:"The paying processor, in a local network."`
+	Processor ledger.ProcessorID `help:"The sending processor, in a local network."`
 	gatewayFlags
 }
 
@@ -159,6 +163,36 @@ func (c *sendCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	return printXML(ctx, out, caller, "/v1/iso20022/messages?wait="+c.Wait.String(), message)
+}
+
+type receiveCommand struct {
+	Processor ledger.ProcessorID `help:"The receiving processor, in a local network."`
+	After     uint64             `placeholder:"POSITION" help:"The position of the last message that you have handled, which is its ClrSysRef."`
+	gatewayFlags
+}
+
+func (c *receiveCommand) Run(ctx context.Context, out *output) error {
+	caller, err := c.caller(c.Processor, false)
+	if err != nil {
+		return err
+	}
+	message, position, err := caller.Receive(ctx, c.After, c.Wait)
+	if err != nil {
+		return err
+	}
+	if message == nil {
+		return fmt.Errorf("no payment came after position %d within %v", c.After, c.Wait)
+	}
+	return out.print(map[string]any{"position": position, "document": string(message)}, "%s", message)
+}
+
+type ibanCommand struct {
+	Account ledger.Account `arg:"" help:"Any account, as processor:index."`
+}
+
+func (c *ibanCommand) Run(out *output) error {
+	iban := iso20022.IBAN(c.Account)
+	return out.print(map[string]any{"account": c.Account, "iban": iban}, "%s", iban)
 }
 
 // printXML prints each page of a gateway's answer.

@@ -93,6 +93,9 @@ func (c *verifyCommand) Run(out *output) error {
 	case v.Kind.NamesAccount():
 		v.Account = &r.Entry.From
 		what = fmt.Sprintf("%s of %s", v.Kind, v.Account)
+	case v.Kind.Embargoes():
+		v.Account = &r.Entry.To
+		what = fmt.Sprintf("%s of %s, by processor %d", v.Kind, v.Account, v.Processor)
 	}
 	if v.Reference != "" {
 		what += fmt.Sprintf(", %q", v.Reference)

@@ -27,7 +27,9 @@ type client struct {
 	rec       *recorder
 	dated     bool              // its gateways have horizons, so its keys are version 7 UUIDs
 	tokens    map[string]string // by the one scope that each has
-	incoming  chan entry        // events in which it is the payee, for run to answer
+	partner   *client           // whom it pays in ISO 20022, if anyone
+	terms     schemeTerms
+	incoming  chan entry // events in which it is the payee, for run to answer
 
 	duels    atomic.Bool   // it writes through both gateways at once
 	current  atomic.Int32  // the gateway that it writes through otherwise
@@ -70,6 +72,9 @@ func (c *client) run(ctx, sending context.Context, rate int) {
 		}
 		if free(payments) {
 			spawn(payments, c.pay(ctx))
+		}
+		if c.partner != nil && c.rng.IntN(4) == 0 && free(payments) {
+			spawn(payments, c.payInstantly(ctx))
 		}
 		for len(c.incoming) > 0 && free(payments) {
 			spawn(payments, c.react(ctx, <-c.incoming))
@@ -144,12 +149,17 @@ func (c *client) settle(ctx context.Context, transfers []transfer) (position uin
 		if transfers = o.open(); transfers == nil {
 			return position
 		}
-		if i := int32(slices.Index(c.gateways[:], g)); o.Status == 0 {
-			c.current.CompareAndSwap(i, 1-i)
-		}
+		c.turnFrom(g, o)
 		sleep(ctx, min(time.Duration(try)*100*time.Millisecond, time.Second))
 	}
 	return position
+}
+
+// turnFrom writes through the other gateway from now on, if this one gave no answer.
+func (c *client) turnFrom(g *gateway, o *op) {
+	if i := int32(slices.Index(c.gateways[:], g)); o.Status == 0 {
+		c.current.CompareAndSwap(i, 1-i)
+	}
 }
 
 func (c *client) writer() *gateway {

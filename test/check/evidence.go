@@ -58,6 +58,7 @@ type block struct {
 
 // evidence is everything that the record is judged against.
 type evidence struct {
+	holdQuota     holdQuota
 	openings      []opening
 	roundBound    int
 	committeeSize int
@@ -139,6 +140,7 @@ func readEvidence(ctx context.Context, o *options, n *network, ops []*op) (*evid
 	dir := filepath.Join(o.out, "audits")
 	e := &evidence{openings: n.genesis.Processors, roundBound: n.genesis.roundBound(), balances: map[string]string{}}
 	e.committeeSize, e.oneSeat = n.genesis.Params.CommitteeSize, n.genesis.oneSeat()
+	e.holdQuota = n.genesis.Quota.holdQuota
 	e.mayOpen = min(n.genesis.Quota.NewAccounts, n.genesis.Quota.ProfileBytes/len(profileOf("")))
 	if err := readJSON(filepath.Join(dir, "audits.json"), &e.audits); err != nil {
 		return nil, err
@@ -165,7 +167,7 @@ func (e *evidence) readEntries(entriesPath, historyPath string) error {
 		return n
 	}
 	var transfers []int
-	err := readCSV(entriesPath, 15, func(row []string) error {
+	err := readCSV(entriesPath, 16, func(row []string) error {
 		t := transfer{cmp.Or(row[4], "0"), row[5], row[6], row[7], terms{
 			Kind: row[3], Hold: number(row[9]), HoldUntil: row[10], Deadline: row[11],
 			Linked: row[12] != "", Returns: number(row[13]), Reference: row[14],

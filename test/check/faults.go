@@ -31,6 +31,7 @@ var faults = map[string]func(*fleet, context.Context) error{
 	"stranded":   (*fleet).strand,
 	"old-folder": (*fleet).offerOldFolder,
 	"overload":   (*fleet).overload,
+	"scheme":     (*fleet).govern,
 	"stuck":      (*fleet).stickCommittee,
 }
 

@@ -48,7 +48,7 @@ func newGateway(n *network, rec *recorder, out string, processor int, suffix str
 	p := &process{name: name, dataDir: filepath.Join(out, name), logPath: filepath.Join(out, name+".log"), rec: rec}
 	p.command = append([]string{
 		n.binary, "gateway", "--genesis", n.genesisPath(), "--processor", strconv.Itoa(processor),
-		"--key-file", filepath.Join(n.dir, "keys", fmt.Sprintf("processor-%d.key", processor)),
+		"--key-file", n.keyPath(processor),
 		"--token-file", grantsPath(out, processor), "--data-dir", p.dataDir, "--listen", address,
 	}, flags...)
 	return &gateway{process: p, processor: processor, address: address, token: strings.TrimSpace(string(token))}, nil
@@ -182,10 +182,14 @@ func (g *gateway) statement(ctx context.Context, account string, after uint64, l
 		path += "&since=" + stamp(since) + "&before=" + stamp(until)
 	}
 	g.call(ctx, o, path, nil, func(body []byte) error {
-		return json.Unmarshal(body, &struct {
+		var more bool
+		err := json.Unmarshal(body, &struct {
 			Lines     *[]entry
 			NextAfter *uint64 `json:"next_after"`
-		}{&o.Entries, &o.NextAfter})
+			More      *bool
+		}{&o.Entries, &o.NextAfter, &more})
+		o.LastPage = !more
+		return err
 	})
 }
 

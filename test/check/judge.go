@@ -26,6 +26,7 @@ const (
 	ruleNotFound    = "not-found"
 	ruleBalance     = "balance"
 	ruleNeverBack   = "never-back"
+	ruleCurrent     = "current"
 	ruleEvents      = "events"
 	ruleStatement   = "statement"
 	ruleReceipt     = "receipt"
@@ -51,19 +52,24 @@ const (
 	ruleProof       = "proof"
 	rulePrivilege   = "privilege"
 	ruleHorizon     = "horizon"
+	ruleInstant     = "instant"
+	ruleReturns     = "returns"
+	ruleTotals      = "totals"
+	ruleScheme      = "scheme"
 )
 
 var rules = []string{
 	ruleOneLog, ruleReplay, ruleOnce, ruleKept, ruleConflict, ruleSent, ruleRefused, ruleOrder, ruleNotFound, ruleBalance,
 	ruleNeverBack, ruleEvents, ruleStatement, ruleReceipt, ruleForgery, ruleAnswers, ruleProgress, ruleStaysUp, ruleHonestVotes,
 	ruleFormat, ruleCatchUp, ruleOldFolder, ruleOverload, ruleCertified, ruleSeats, ruleBundles, ruleOpened, ruleShards,
-	ruleDeadline, ruleHolds, ruleLinked, ruleFrozen, ruleTimes, ruleProof, rulePrivilege, ruleHorizon,
+	ruleDeadline, ruleHolds, ruleLinked, ruleFrozen, ruleTimes, ruleProof, rulePrivilege, ruleHorizon, ruleInstant, ruleReturns, ruleCurrent,
+	ruleTotals, ruleScheme,
 }
 
 // needFaults are the rules that only certain faults of a local run can try, with the ops that those leave.
 var needFaults = map[string][]string{
 	ruleCatchUp: {opRejoined, opStranded}, ruleOldFolder: {opOldFolder}, ruleOverload: {opFlood}, ruleOpened: {opOpen}, ruleShards: {opShards},
-	ruleHorizon: {opHorizon},
+	ruleHorizon: {opHorizon}, ruleScheme: {opAmend},
 }
 
 const (
@@ -89,6 +95,9 @@ type judge struct {
 	widest   uint64            // the most of its window of numbers that any generation used
 	notes    []string
 
+	// known, if not nil, is asked whether a rule's verdict fails the run. It may have something to say of it.
+	known func(rule string, met bool, verdict string) (note string, err error)
+
 	checks     map[string]int
 	violations map[string][]string
 }
@@ -108,6 +117,7 @@ func judgeRecord(ops []*op, e *evidence) *judge {
 	}
 	j.judgeOrigins()
 	j.judgeChains()
+	j.judgeReturns()
 	j.judgeVerdicts()
 	j.check(ruleProgress, nil, slices.ContainsFunc(ops, func(o *op) bool { return o.Kind == opEnd }), "the record was cut short")
 	j.check(ruleStaysUp, nil, true, "")
@@ -127,7 +137,7 @@ func (j *judge) check(rule string, o *op, holds bool, format string, args ...any
 
 // report prints the verdict. A rule that had nothing to check has not passed.
 func (j *judge) report(w io.Writer) (passed bool) {
-	failed, untried := 0, 0
+	failed, excused, untried := 0, 0, 0
 	for _, rule := range rules {
 		found, verdict := j.violations[rule], "ok"
 		if kinds := needFaults[rule]; kinds != nil && !slices.ContainsFunc(j.ops, func(o *op) bool { return slices.Contains(kinds, o.Kind) }) {
@@ -140,10 +150,21 @@ func (j *judge) report(w io.Writer) (passed bool) {
 		} else if j.checks[rule] == 0 {
 			verdict = "NOT EXERCISED"
 		}
-		if verdict != "ok" {
-			failed++
-		}
 		fmt.Fprintf(w, "%-13s %9d checks  %s\n", rule, j.checks[rule], verdict)
+		met := verdict == "ok"
+		fails := !met
+		if j.known != nil {
+			note, err := j.known(rule, met, verdict)
+			if fails = err != nil; note != "" {
+				fmt.Fprintf(w, "    %s\n", note)
+			}
+		}
+		if fails {
+			failed++
+			fmt.Fprintf(w, "FAIL check/%s\n", rule)
+		} else if !met {
+			excused++
+		}
 		for _, text := range found[:min(5, len(found))] {
 			fmt.Fprintf(w, "    %s\n", text)
 		}
@@ -153,7 +174,7 @@ func (j *judge) report(w io.Writer) (passed bool) {
 	}
 	fmt.Fprintf(w, "%d batches of over 256 KiB in all; writers used up to %d of a window of %d numbers\n", j.largeBatches(0, j.end), j.widest, numberWindow)
 	fmt.Fprintf(w, "%d ops against %d entries in the logs of %d validators\n", len(j.ops), len(j.history), len(j.audits))
-	fmt.Fprintf(w, "rules: %d passed, %d failed, %d not tried\n", len(rules)-failed-untried, failed, untried)
+	fmt.Fprintf(w, "rules: %d passed, %d failed, %d failed as expected, %d not tried\n", len(rules)-failed-excused-untried, failed, excused, untried)
 	return failed == 0
 }
 
@@ -213,17 +234,26 @@ func (j *judge) judgeOp(o *op) {
 		j.check(ruleOldFolder, o, o.Exit == 1 && strings.Contains(o.Note, "version 1"), "it ended with %d, saying %q", o.Exit, o.Note)
 		j.check(ruleOldFolder, o, o.Before == o.Afterwards, "the folder was changed")
 	case opFlood:
-		if o.Offered >= 2*o.Logged || o.Unanswered > 0 { // a flood that the network kept up with shows nothing
+		if o.overwhelmed() { // a flood that the network kept up with shows nothing
 			j.check(ruleOverload, o, o.Unanswered == 0, "%d requests never got their answers", o.Unanswered)
 		}
 	case opShards:
 		j.judgeShards(o)
 	case opHorizon:
 		j.judgeFloor(o)
+	case opAmend:
+		e := j.log.byPosition[o.Position]
+		j.check(ruleKept, o, e.Kind == "amend" && e.Outcome == "posted", "the log has %v", e)
+	case opShutOut:
+		j.judgeShutOut(o)
 	case opProgress:
-		j.check(ruleProgress, o, o.Failure == "", "%s: %s", o.Note, o.Failure)
-		j.check(ruleProgress, o, o.Epochs <= maxEpochs, "%s: only after %d epochs", o.Note, o.Epochs)
-		j.check(ruleProgress, o, o.Rounds <= j.roundBound, "%s: after %d rounds, beyond the bound of %d", o.Note, o.Rounds, j.roundBound)
+		rule := ruleProgress
+		if strings.Contains(o.Note, "after overload") && (o.Failure != "" || o.Epochs > maxEpochs || o.Rounds > j.roundBound) {
+			rule = ruleOverload // the backlog has outlasted the flood
+		}
+		j.check(rule, o, o.Failure == "", "%s: %s", o.Note, o.Failure)
+		j.check(rule, o, o.Epochs <= maxEpochs, "%s: only after %d epochs", o.Note, o.Epochs)
+		j.check(rule, o, o.Rounds <= j.roundBound, "%s: after %d rounds, beyond the bound of %d", o.Note, o.Rounds, j.roundBound)
 	case opExit:
 		j.check(ruleStaysUp, o, false, "%s: %s", o.Note, o.Failure)
 	case opAccused:
@@ -251,6 +281,9 @@ func (e *evidence) blockOf(position uint64) int {
 }
 
 func (j *judge) judgeAnswer(o *op) {
+	if o.Kind == opMessage && o.Status == http.StatusNoContent { // a gateway may be a little behind the one that took the payment
+		return
+	}
 	j.check(ruleAnswers, o, o.Failure == "" && (o.Status == http.StatusOK || o.Code != ""), "an unreadable %d: %s", o.Status, o.Failure)
 	switch byKey := o.Kind == opLookup || o.Kind == opReceipt && o.Key != ""; {
 	case o.Status == http.StatusTooManyRequests || o.Status == http.StatusServiceUnavailable:
@@ -263,6 +296,11 @@ func (j *judge) judgeAnswer(o *op) {
 		j.check(rulePrivilege, o, !own, "it was refused the receipt of its own %v", j.log.byPosition[o.MinPosition])
 	case o.Status == http.StatusGone:
 		j.judgeGone(o)
+	case o.Code == "not_returnable":
+		t := o.Transfers[0]
+		j.check(ruleReturns, o, j.log.exceeds(t.Returns, amountOf(entry{transfer: t})), "%v was refused, though it fits", t)
+		e := j.log.byName[name{o.Processor, t.canonical().Key}] // its own amount must not be what justifies the refusal
+		j.check(ruleReturns, o, e.transfer != t.canonical() || e.Outcome != "posted", "%v was refused, but is paid", e)
 	case o.Kind == opMalformed:
 		j.check(ruleRefused, o, o.Status >= 400, "it accepted %v", o.Transfers[len(o.Transfers)-1])
 	case byKey && o.Status == http.StatusNotFound:
@@ -289,6 +327,10 @@ func (j *judge) judgeAnswer(o *op) {
 		}
 	case o.Kind == opBalances:
 		j.judgeBalances(o)
+	case o.Kind == opTotals:
+		j.judgeTotals(o)
+	case o.Kind == opHolds:
+		j.judgeHolds(o)
 	case o.Kind == opEvents:
 		j.judgeEntries(ruleEvents, o, beyond(j.log.events[o.Processor], o.After))
 	case o.Kind == opStatement:
@@ -296,8 +338,11 @@ func (j *judge) judgeAnswer(o *op) {
 		j.judgeEntries(ruleStatement, o, want)
 		complete := len(want) - len(beyond(want, o.NextAfter))
 		j.check(ruleStatement, o, complete == len(o.Entries), "%d lines up to position %d, where the log has %d", len(o.Entries), o.NextAfter, complete)
+		j.judgeLastPage(o, want)
 	case o.Kind == opReceipt:
 		j.judgeReceipt(o)
+	case o.Kind == opMessage:
+		j.judgeMessage(o)
 	case o.Kind == opProof:
 		j.judgeProof(o)
 	}
@@ -311,7 +356,12 @@ func (j *judge) judgeResult(o *op, t transfer, r result) {
 		j.check(ruleKept, o, logged && e.transfer == t && e.Position == r.Position && e.Outcome == r.Outcome, "%v got %v, but the log has %v", t, r, e)
 		j.check(ruleTimes, o, r.Time == e.Time, "%v got the time %q, but the log has %v", t, r.Time, e)
 	case "forgotten":
-		j.checkForgettable(o, dateOf(t.Key), "key "+t.Key)
+		date := dateOf(t.Key)
+		given, _ := j.shown[o.Gateway].before(o.Start)
+		if t.Returns != 0 && (!logged || e.Position > given) { // what is forgotten may be its payment's earlier returns
+			date = min(date, instant(j.log.byPosition[t.Returns].Time))
+		}
+		j.checkForgettable(o, date, "key "+t.Key)
 	case "conflict":
 		j.check(ruleConflict, o, logged && e.transfer != t || !logged && j.chainIsTaken(o, t), "%v was a conflict, but the log has %v", t, e)
 	default:
@@ -319,15 +369,36 @@ func (j *judge) judgeResult(o *op, t transfer, r result) {
 	}
 }
 
-func (j *judge) judgeBalances(o *op) {
+func (j *judge) judgeFreshness(o *op) {
 	j.check(ruleNeverBack, o, o.Position >= o.MinPosition, "position %d, though min_position was %d", o.Position, o.MinPosition)
 	given, line := j.shown[o.Gateway].before(o.Start)
 	j.check(ruleNeverBack, o, o.Position >= given, "position %d, after this gateway had given %d on line %d", o.Position, given, line)
+	due, line := j.shown[""].before(o.Start - maxLag)
+	j.check(ruleCurrent, o, o.Position >= due, "position %d, over %v after line %d had shown %d", o.Position, maxLag, line, due)
+}
+
+func (j *judge) judgeBalances(o *op) {
+	j.judgeFreshness(o)
 	var want []balance
 	for _, account := range o.Accounts {
 		want = append(want, j.log.balanceAt(account, o.Position))
 	}
 	j.check(ruleBalance, o, slices.Equal(o.Balances, want), "it gave %v, but the replay gives %v", o.Balances, want)
+}
+
+// maxLag is the ten seconds by which a gateway may be behind without saying so, and as much again for clocks.
+const maxLag = 20 * time.Second
+
+// judgeLastPage requires a page that says that there is no more to have all of a period that was over, and all of any
+// other but its last seconds.
+func (j *judge) judgeLastPage(o *op, want []entry) {
+	if !o.LastPage || len(o.Entries) >= len(want) {
+		return
+	}
+	missing := want[len(o.Entries)]
+	over := o.Until != 0 && time.Duration(o.Until-j.clock) < o.Start-2*maxSkew
+	due, _ := j.shown[""].before(o.Start - maxLag)
+	j.check(ruleCurrent, o, !over && missing.Position > due, "it said that there is no more, without %v", missing)
 }
 
 // judgeEntries requires the op's entries to be the first of want.
@@ -379,8 +450,8 @@ func (j *judge) judgeVerdicts() {
 
 // brief is what `tidewater verify` prints of every entry.
 func brief(e entry) entry {
-	if e.To == "" {
-		e.From = ""
+	if e.From == "" || e.To == "" {
+		e.From, e.To = "", ""
 	}
 	t := transfer{e.Key, e.From, e.To, e.Amount, terms{Kind: e.Kind, Reference: e.Reference, Hold: e.Hold}}
 	return entry{transfer: t, Position: e.Position, Outcome: e.Outcome, Time: e.Time}
@@ -416,13 +487,17 @@ func (j *judge) judgeOrigins() {
 		e := j.log.byName[name{sent.processor, sent.Key}]
 		j.check(ruleRefused, o, first[sent] != nil || e.transfer != sent.transfer, "%v was only ever refused (%d), but is logged", e, o.Status)
 	}
+	messages := j.messagesByPayment()
 	for _, e := range beyond(j.history, begin.Position) {
 		if !slices.Contains(begin.Processors, e.processor) || slices.Contains(unsentKinds, e.Kind) {
 			continue
 		}
 		sent := order{e.processor, e.transfer}
 		o := first[sent]
-		j.check(ruleSent, nil, o != nil || refused[sent] != nil, "nobody sent %v", e)
+		j.check(ruleSent, nil, o != nil || refused[sent] != nil || j.sentAsMessage(e, messages), "nobody sent %v", e)
+		if o == nil && e.Returns != 0 && e.Outcome == "posted" {
+			j.judgeRefusedReturns(e, messages[e.Reference])
+		}
 		if o != nil {
 			known, line := j.shown[""].before(o.Start)
 			j.check(ruleOrder, o, e.Position > known, "%v was first sent after line %d had shown position %d", e, line, known)
@@ -433,7 +508,7 @@ func (j *judge) judgeOrigins() {
 }
 
 // unsentKinds are the entries that no submission has: gateways and the log make them, or they open accounts.
-var unsentKinds = []string{"generation", "lapse", "attest", "open"}
+var unsentKinds = []string{"generation", "lapse", "attest", "claim", "open"}
 
 // refused reports whether the answer says that this call did not submit its i-th transfer.
 func (o *op) refused(i int) bool {

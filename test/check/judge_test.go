@@ -33,9 +33,10 @@ func correctStory() *story {
 	)
 	const firstTime, secondTime = int64(3 * time.Second), int64(6 * time.Second)
 	pay.Time, tooMuch.Time, payBack.Time, longKey.Time = stamp(firstTime), stamp(firstTime), stamp(secondTime), stamp(secondTime)
-	payBack.processor = 1
+	payBack.processor, payBack.Returns = 1, pay.Position
 	s := &story{named: map[string]*op{}, evidence: &evidence{
 		roundBound:    48,
+		holdQuota:     holdQuota{OpenHolds: 3, HoldSeconds: 20},
 		committeeSize: 4,
 		oneSeat:       map[int]int{0: 0, 1: 1, 2: 2, 3: 3, 4: 0},
 		openings:      []opening{{3, 100}, {3, 100}},
@@ -98,7 +99,8 @@ func correctStory() *story {
 	add("flood", op{Kind: opFlood, Offered: 10, Logged: 4})
 	add("open", op{Kind: opOpen, Gateway: "a", Keys: []string{"8"}, Results: []result{{"8", "committed", 6, "posted", "0:3", "", ""}}})
 	add("shards", op{Kind: opShards, After: 3, Held: 7, Rebuilt: 1})
-	end := s.addPayments(add)
+	s.addPayments(add)
+	end := s.addScheme(add)
 	for id := range 2 {
 		s.audits = append(s.audits, audit{Validator: id, Network: hex.EncodeToString(network[:]), Position: end, LogHash: s.logHash(end)})
 	}
@@ -158,6 +160,17 @@ var doctorings = map[string]map[string]func(*story){
 	ruleNeverBack: {
 		"behind its own answer": func(s *story) { s.named["lagging read"].Gateway = "a" },
 		"behind min_position":   func(s *story) { s.named["lagging read"].MinPosition = 4 },
+	},
+	ruleCurrent: {
+		"an old balance": func(s *story) { s.named["lagging read"].Start, s.named["lagging read"].End = time.Hour, time.Hour },
+		"an old last page": func(s *story) {
+			o := s.named["statement"]
+			o.Start, o.End, o.Entries, o.NextAfter, o.LastPage = time.Hour, time.Hour, o.Entries[:1], 3, true
+		},
+		"a period cut short": func(s *story) {
+			o := s.named["statement"]
+			o.Until, o.Entries, o.NextAfter, o.LastPage = int64(7*time.Second), o.Entries[:1], 3, true
+		},
 	},
 	ruleEvents: {
 		"a gap":    func(s *story) { s.named["events"].Entries = s.named["events"].Entries[1:] },
@@ -262,6 +275,12 @@ func TestEveryRuleCatchesADoctoredRecord(t *testing.T) {
 		wrongs := doctorings[rule]
 		if wrongs == nil {
 			wrongs = paymentDoctorings[rule]
+		}
+		if wrongs == nil {
+			wrongs = schemeDoctorings[rule]
+		}
+		if wrongs == nil {
+			wrongs = messageDoctorings[rule]
 		}
 		if len(wrongs) == 0 {
 			t.Errorf("nothing shows that %s can fail", rule)

@@ -78,6 +78,9 @@ func newLoad(o *options, n *network) (*load, error) {
 		l.clients, l.opener = l.clients[:openerID], l.clients[openerID]
 	}
 	l.clients, l.prober = l.clients[:len(l.clients)-1], l.clients[len(l.clients)-1]
+	for i, c := range l.clients[:2] { // their gateways have no horizon
+		c.partner, c.terms = l.clients[1-i], n.genesis.schemeTerms
+	}
 	return l, nil
 }
 

@@ -20,6 +20,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 const usage = `Usage: check [run|record|judge] [flags]
@@ -34,8 +36,6 @@ const (
 	module  = "github.com/tidewater-ledger/tidewater"
 	allLies = "censor,equivocate,false-answers,fence,forge,slow,withhold"
 )
-
-var shortFaults = []string{"wipe", "blackout", "cut", "liars"}
 
 type options struct {
 	binary, liar, dir, out    string
@@ -107,7 +107,8 @@ func parse(mode string, args []string) (*options, error) {
 	names := flags.String("faults", "", "run: which of "+strings.Join(all, ",")+" (by default all but stuck)")
 	flags.BoolVar(&o.heavy, "heavy", false, "run: add a load that makes large batches; the default faults are then "+strings.Join(heavyFaults, ","))
 	lies := flags.String("lies", allLies, "run: what liars choose from")
-	short := flags.Bool("short", false, "run: one round of "+strings.Join(shortFaults, ", ")+" on 3 × 4")
+	short := flags.Bool("short", false, "run: one round of every fault but overload, on 3 × 4")
+	half := flags.Int("half", 0, "run: 1 or 2, to share the faults with another run")
 	if err := flags.Parse(args); err != nil {
 		return nil, err
 	}
@@ -118,13 +119,21 @@ func parse(mode string, args []string) (*options, error) {
 		o.faults = usual
 	}
 	if *short {
-		o.faults, o.rounds, o.committees, o.committeeSize, o.rate, o.audits = shortFaults, 1, 3, 4, 600, 6
+		o.faults = slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == "overload" })
+		o.rounds, o.committees, o.committeeSize, o.rate, o.audits = 1, 3, 4, 600, 6
+	}
+	if *half == 1 {
+		o.faults = o.faults[:len(o.faults)/2]
+	} else if *half == 2 {
+		o.faults = o.faults[len(o.faults)/2:]
 	}
 	switch {
 	case modes[mode] == nil || flags.NArg() > 0:
 		return nil, errors.New("the modes are run, record and judge, and come before the flags")
 	case slices.ContainsFunc(o.faults, func(name string) bool { return faults[name] == nil }):
 		return nil, fmt.Errorf("the faults are %s", strings.Join(all, ","))
+	case *half < 0 || *half > 2:
+		return nil, errors.New("the halves are 1 and 2")
 	case o.audits < 2 || o.committeeSize < 4:
 		return nil, errors.New("it takes at least two audits, and committees of four")
 	case o.heavy && (mode != "run" || o.committeeSize <= openerID):
@@ -184,7 +193,11 @@ func judgeFolder(ctx context.Context, o *options) error {
 	if err != nil {
 		return err
 	}
-	if !judgeRecord(ops, e).report(os.Stdout) {
+	j := judgeRecord(ops, e)
+	j.known = func(rule string, met bool, verdict string) (string, error) {
+		return expected.Judge("check/"+rule, met, verdict)
+	}
+	if !j.report(os.Stdout) {
 		return errors.New("the record does not show the promises kept")
 	}
 	return nil

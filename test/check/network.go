@@ -25,6 +25,7 @@ type network struct {
 }
 
 type genesis struct {
+	schemeTerms
 	Params struct {
 		Committees    int           `json:"committees"`
 		CommitteeSize int           `json:"committee_size"`
@@ -34,7 +35,9 @@ type genesis struct {
 	Quota struct {
 		NewAccounts  int `json:"new_accounts"`
 		ProfileBytes int `json:"profile_bytes"`
+		holdQuota
 	} `json:"quota"`
+	Threshold  int `json:"threshold"`
 	Validators []struct {
 		Operator int    `json:"operator"`
 		Address  string `json:"address"`
@@ -48,7 +51,10 @@ func (g *genesis) roundBound() int {
 	const sealLeaders = 1
 	f, round := (g.Params.CommitteeSize-1)/3, g.Params.Round
 	tenure := max(2400*time.Millisecond, 24*round)
-	return int((time.Duration(f+sealLeaders+1)*tenure + tenure/3) / round)
+	documented := int((time.Duration(f+sealLeaders+1)*tenure + tenure/3) / round)
+	// With long rounds it also holds waits to two windows of 1.6 s and a view change for each leader, and one window more.
+	window := max(8, int(1600*time.Millisecond/round))
+	return min(documented, (f+1)*(2*window+4)+window)
 }
 
 // oneSeat gives the operators of the validators, leaving out those that have too many for one seat in each committee.
@@ -60,6 +66,11 @@ func (g *genesis) oneSeat() map[int]int {
 	}
 	maps.DeleteFunc(operators, func(_, operator int) bool { return counts[operator] > g.Params.Committees })
 	return operators
+}
+
+type holdQuota struct {
+	OpenHolds   int   `json:"open_holds"`
+	HoldSeconds int64 `json:"hold_seconds"`
 }
 
 type opening struct {
@@ -90,6 +101,13 @@ func openNetwork(binary, dir string) (*network, error) {
 }
 
 func (n *network) genesisPath() string { return filepath.Join(n.dir, "genesis.json") }
+
+func (n *network) keyPath(processor int) string {
+	if processor == authorityID {
+		return filepath.Join(n.dir, "keys", "authority.key")
+	}
+	return filepath.Join(n.dir, "keys", fmt.Sprintf("processor-%d.key", processor))
+}
 
 // askAll asks every validator's status port. One that does not answer has the zero value, and the code 0.
 func askAll[T any](ctx context.Context, n *network, path string) (all []T, codes []int) {

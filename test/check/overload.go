@@ -30,15 +30,28 @@ func (f *fleet) overload(ctx context.Context) (err error) {
 		return fmt.Errorf("%w: %w", errSkipped, err)
 	}
 	few := all[max(0, len(all)-1-(len(f.validators)-1)/validatorsPerCore):]
-	f.rec.fault("crowd the validators onto cores %v, and send %d transfers a second for %v", few, floodRate, floodLasts)
 	defer func() { err = errors.Join(err, f.confine(all)) }()
 	if err := f.confine(few); err != nil {
 		return err
 	}
+	// A quick core may carry over half of the flood, which then shows too little. It is judged all the same, and a larger one follows.
+	for rate := floodRate; rate <= 4*floodRate; rate *= 2 {
+		f.rec.fault("crowd the validators onto cores %v, and send %d transfers a second for %v", few, rate, floodLasts)
+		if o := f.floodAndDrain(ctx, rate); o.overwhelmed() {
+			break
+		}
+	}
+	return nil
+}
+
+// overwhelmed reports whether a flood was twice what the network logged, or left something unanswered.
+func (o *op) overwhelmed() bool { return o.Offered >= 2*o.Logged || o.Unanswered > 0 }
+
+func (f *fleet) floodAndDrain(ctx context.Context, rate int) *op {
 	o, owed := &op{Kind: opFlood, Start: f.rec.now()}, make([][][]transfer, len(f.clients))
 	var offered atomic.Int64
 	before, _ := summarise(f.net.statuses(ctx))
-	inParallel(len(f.clients), len(f.clients), func(i int) { owed[i] = f.flood(ctx, f.clients[i], &offered) })
+	inParallel(len(f.clients), len(f.clients), func(i int) { owed[i] = f.flood(ctx, f.clients[i], rate, &offered) })
 	o.End = f.rec.now()
 	after, _ := summarise(f.net.statuses(ctx))
 	o.Offered, o.Logged = int(offered.Load()), int(max(after.Position, f.rec.position())-before.Position)
@@ -57,19 +70,19 @@ func (f *fleet) overload(ctx context.Context) (err error) {
 	o.Unanswered = int(unanswered.Load())
 	f.rec.say("%d of the flood's requests are unanswered, %.0fs after it", o.Unanswered, (f.rec.now() - o.End).Seconds())
 	f.rec.add(o)
-	f.awaitCommit(ctx, "after the flood, on few cores", false)
-	return nil
+	f.awaitCommit(ctx, "after overload, on few cores", false)
+	return o
 }
 
 // flood sends each request once, whatever became of those before, and gives the ones that may have been submitted
 // and lack an answer. Those that were refused are given up, so they must never be logged.
-func (l *load) flood(ctx context.Context, c *client, offered *atomic.Int64) (owed [][]transfer) {
+func (l *load) flood(ctx context.Context, c *client, rate int, offered *atomic.Int64) (owed [][]transfer) {
 	var (
 		calls sync.WaitGroup
 		mu    sync.Mutex
 	)
 	drawer := &client{processor: c.processor, payees: c.payees, dated: c.dated, rng: l.rng(fmt.Sprint("flood", c.processor))}
-	gap := time.Second * floodBatch * time.Duration(len(l.clients)) / floodRate
+	gap := time.Second * floodBatch * time.Duration(len(l.clients)) / time.Duration(rate)
 	for due, end := time.Now(), time.Now().Add(floodLasts); due.Before(end) && sleep(ctx, time.Until(due)); due = due.Add(gap) {
 		drawer.counter.Store(c.counter.Add(floodBatch) - floodBatch)
 		batch := make([]transfer, floodBatch)

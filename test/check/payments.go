@@ -26,6 +26,8 @@ func requestOf(entries []transfer) (path string, body []byte) {
 			list, items[i] = "resolutions", map[string]any{"key": e.Key, "hold": e.Hold, "action": e.Kind}
 		case "freeze", "unfreeze":
 			list, items[i] = "freezes", map[string]any{"key": e.Key, "account": e.From, "frozen": e.Kind == "freeze"}
+		case "embargo", "lift":
+			list, items[i] = "embargoes", map[string]any{"key": e.Key, "account": e.To, "frozen": e.Kind == "embargo"}
 		}
 	}
 	body, _ = json.Marshal(map[string]any{list: items}) // strings and numbers always encode
@@ -78,6 +80,9 @@ func (c *client) payment() transfer {
 	}
 	if c.rng.IntN(2) == 0 {
 		t.HoldUntil = within(time.Second << c.rng.IntN(7))
+	}
+	if c.rng.IntN(100) == 0 { // longer than a hold may last
+		t.HoldUntil = stamp(time.Now().AddDate(1, 0, 0).UnixNano())
 	}
 	return t
 }
@@ -133,8 +138,11 @@ func (c *client) react(ctx context.Context, e entry) func() {
 	}
 	switch n := c.rng.IntN(8); {
 	case e.Outcome == "posted":
-		part := strconv.FormatInt(1+c.rng.Int64N(max(1, amountOf(e))), 10)
-		return c.race(ctx, []transfer{{c.key(), e.To, e.From, part, terms{Returns: e.Position}}})
+		part := func() []transfer {
+			amount := strconv.FormatInt(1+c.rng.Int64N(max(1, amountOf(e))), 10)
+			return []transfer{{c.key(), e.To, e.From, amount, terms{Returns: e.Position}}}
+		}
+		return c.race(ctx, part(), part())
 	case n < 2 || n < 7 && processorOf(e.To) != c.processor:
 		return func() {}
 	case n < 4:
@@ -143,10 +151,16 @@ func (c *client) react(ctx context.Context, e entry) func() {
 	return c.race(ctx, answer())
 }
 
-// inspect draws a read of the payments' kind: a proof, a statement by date, any receipt, or a forbidden call.
+// inspect draws a read of the payments' kind: totals, open holds, a proof, a statement by date, any receipt, or a forbidden call.
 func (c *client) inspect(ctx context.Context) func() {
 	g, account, seen := c.gateways[c.rng.IntN(2)], c.account(c.processor), c.rec.position()
-	switch n := c.rng.IntN(10); {
+	switch n := c.rng.IntN(12); {
+	case n == 10:
+		minPosition := seen * c.rng.Uint64N(2)
+		return func() { g.totals(ctx, minPosition) }
+	case n == 11:
+		after, limit := c.rng.Uint64N(seen+1), 1<<c.rng.IntN(10)
+		return func() { g.holds(ctx, after, limit) }
 	case n < 2:
 		return func() { c.writer().prove(ctx, account) }
 	case n < 4:

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"slices"
 	"testing"
 	"time"
 )
 
 // addPayments goes on with two more blocks, in which a hold is accepted and another lapses, a deadline passes, a chain
-// fails and an account is frozen. It gives the last position.
-func (s *story) addPayments(add func(string, op)) (end uint64) {
+// fails and an account is frozen.
+func (s *story) addPayments(add func(string, op)) {
 	now, soon := int64(len(s.ops))*int64(time.Second), int64(len(s.ops)+20)*int64(time.Second)
 	var sent [2][]entry
 	position := uint64(7)
@@ -57,6 +58,7 @@ func (s *story) addPayments(add func(string, op)) (end uint64) {
 	proof, _ = json.Marshal(receipt{formatVersion, transfer{}, accept.transfer, resolved, "posted", accept.Time, balance{Position: 15}})
 	add("accept's receipt", op{Kind: opReceipt, Gateway: "a", MinPosition: 15, Position: 15, Receipt: proof})
 	add("foreign receipt", op{Kind: opReceipt, Gateway: "a", MinPosition: 16, Status: 403, Code: "foreign_entry"})
+	s.addMessages(add)
 	add("forbidden", op{Kind: opForbidden, Gateway: "a", Due: 403, Status: 403, Code: "missing_scope"})
 
 	const horizon = 10 * time.Second
@@ -65,7 +67,6 @@ func (s *story) addPayments(add func(string, op)) (end uint64) {
 	add("forgotten", op{Kind: opSubmit, Gateway: "a", Horizon: horizon, Transfers: []transfer{old}, Results: forgotten})
 	add("gone", op{Kind: opEvents, Gateway: "a", Horizon: horizon, After: 3, Status: 410, Code: "beyond_horizon"})
 	add("floor", op{Kind: opHorizon, Horizon: horizon, After: 7})
-	return 18
 }
 
 func (s *story) at(position uint64) *entry { return &beyond(s.history, position-1)[0] }
@@ -84,8 +85,14 @@ var paymentDoctorings = map[string]map[string]func(*story){
 		"accepted and lapsed":   func(s *story) { s.at(18).Hold = 8 },
 		"accepted by the payer": func(s *story) { s.at(15).processor = 0 },
 		"accepted late":         func(s *story) { s.blocks[2].time = s.blocks[3].time },
-		"never lapses":          func(s *story) { s.history = s.history[:len(s.history)-1] },
-		"lapses early":          func(s *story) { s.blocks[3].time-- },
+		"lasts too long":        func(s *story) { s.holdQuota.HoldSeconds-- },
+		"beyond its share":      func(s *story) { s.holdQuota.OpenHolds-- },
+		"listed after its end":  func(s *story) { s.named["holds"].Position = 15 },
+		"left out of a list":    func(s *story) { s.named["holds"].More = false },
+		"never lapses": func(s *story) {
+			s.history = slices.DeleteFunc(s.history, func(e entry) bool { return e.Kind == "lapse" })
+		},
+		"lapses early": func(s *story) { s.blocks[3].time-- },
 	},
 	ruleLinked: {
 		"half posts":       func(s *story) { s.at(11).Outcome = "posted" },
@@ -114,6 +121,11 @@ var paymentDoctorings = map[string]map[string]func(*story){
 		"refused its own hold": func(s *story) { s.named["foreign receipt"].MinPosition = 15 },
 	},
 	ruleHorizon: {
+		"a young return that it had shown": func(s *story) {
+			o := s.named["forgotten"]
+			s.at(4).Key, o.Processor = new(client).keyOf(time.Unix(0, int64(o.Start))), 1
+			o.Transfers[0], o.Results[0].Key = s.at(4).transfer, s.at(4).Key
+		},
 		"a young key":       func(s *story) { s.named["forgotten"].Horizon = time.Minute },
 		"without a horizon": func(s *story) { s.named["forgotten"].Horizon = 0 },
 		"recent events":     func(s *story) { s.named["gone"].After = 17 },

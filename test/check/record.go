@@ -22,8 +22,11 @@ const (
 	opBalances  = "balances"
 	opStatement = "statement"
 	opEvents    = "events"
-	opOpen      = "open" // accounts, under Keys
+	opOpen      = "open"    // accounts, under Keys
+	opMessage   = "message" // of ISO 20022, sent or fetched
 	opProof     = "proof"
+	opTotals    = "totals"    // a processor's, as the one element of Balances
+	opHolds     = "holds"     // a page of the open ones, in Entries
 	opForbidden = "forbidden" // a call that its token does not allow; Due is the status that it must get
 
 	opBegin     = "begin" // Position is where the log stood, and Processors who sends
@@ -35,8 +38,10 @@ const (
 	opStranded  = "stranded"   // Voters voted without a journal, though the others were no quorum
 	opOldFolder = "old-folder" // a validator was started on a folder of an older format, and said Note
 	opFlood     = "flood"
-	opShards    = "shards"  // between the positions After and Held, around the fault in Note, validators Rebuilt so many batches
-	opHorizon   = "horizon" // a gateway that began on an empty disk keeps events from After on
+	opShards    = "shards"   // between the positions After and Held, around the fault in Note, validators Rebuilt so many batches
+	opHorizon   = "horizon"  // a gateway that began on an empty disk keeps events from After on
+	opAmend     = "amend"    // an amendment was posted at Position
+	opShutOut   = "shut-out" // between the positions After and Held, a processor's gateways had only a key that was replaced
 	opEnd       = "end"
 )
 
@@ -52,6 +57,7 @@ type op struct {
 	Horizon   time.Duration `json:"horizon_ns,omitempty"` // the gateway's
 
 	Transfers   []transfer `json:"transfers,omitempty"`
+	Message     *message   `json:"message,omitempty"`
 	Key         string     `json:"key,omitempty"`
 	Keys        []string   `json:"keys,omitempty"`
 	Accounts    []string   `json:"accounts,omitempty"`
@@ -70,6 +76,8 @@ type op struct {
 	Balances   []balance       `json:"balances,omitempty"`
 	Entries    []entry         `json:"entries,omitempty"`
 	NextAfter  uint64          `json:"next_after,omitempty"`
+	LastPage   bool            `json:"last_page,omitempty"` // a statement said that there is no more
+	More       bool            `json:"more,omitempty"`
 	Receipt    json.RawMessage `json:"receipt,omitempty"`
 
 	Processors []int `json:"processors,omitempty"`
@@ -78,6 +86,8 @@ type op struct {
 	Accused    []int `json:"accused,omitempty"`
 	Liars      []int `json:"liars,omitempty"`
 	Hiding     []int `json:"hiding,omitempty"`
+	Suspended  []int `json:"suspended,omitempty"`
+	Reinstated []int `json:"reinstated,omitempty"`
 
 	Clock      int64  `json:"clock_ns,omitempty"` // the time of day at which the record's clock started
 	Held       uint64 `json:"held,omitempty"`
@@ -93,7 +103,8 @@ type op struct {
 	line int
 }
 
-// A transfer is what a key names. With a Kind it is another entry, such as an answer to a hold, or a freeze of From.
+// A transfer is what a key names. With a Kind it is another entry, such as an answer to a hold, a freeze of From
+// or an embargo on To.
 type transfer struct {
 	Key    string `json:"key"`
 	From   string `json:"from,omitempty"`
@@ -156,6 +167,9 @@ func (o *op) shown() uint64 {
 
 // open gives the transfers of a submission that have no final answer yet. A chain is always repeated whole.
 func (o *op) open() (transfers []transfer) {
+	if o.Code == "not_returnable" {
+		return nil
+	}
 	if o.Status != http.StatusOK || len(o.Results) != len(o.Transfers) {
 		return o.Transfers
 	}

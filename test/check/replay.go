@@ -23,9 +23,12 @@ const maxLapses = 4096
 // funds is the state of an account, as of a position.
 type funds struct {
 	available, held int64
-	frozen          bool
+	frozen          bool // by its processor
+	embargoed       bool // by the authority
 	position        uint64
 }
+
+func (f funds) stopped() bool { return f.frozen || f.embargoed }
 
 // A replay is the check's own execution of the history. It takes only the order from the audit and the times from the
 // headers, and works out outcomes, balances and the ends of holds again.
@@ -38,10 +41,18 @@ type replay struct {
 	states     map[string][]funds // of accounts that have changed, oldest first
 	holds      map[uint64]entry   // the open ones
 	ended      map[uint64]entry   // holds, by the position that ended each
+	endOf      map[uint64]entry   // what ended each hold
+	returned   map[uint64]int64   // by the position of the payment
 	openedAt   map[string]uint64  // where each new account was opened
 	room       map[int]int        // how many more each processor may open
-	position   uint64             // how far it has come
-	now        int64              // the time of the block that it is in
+	quota      holdQuota
+	placed     map[[2]int]int   // how many holds are open, by the processors of payer and payee; a payee of -1 is all
+	holdEvents map[int][]entry  // those of each processor's events that begin or end a hold
+	totals     map[int][]totals // by processor, oldest first
+	amendments map[uint64]*op   // by position
+	suspended  map[int]bool
+	position   uint64 // how far it has come
+	now        int64  // the time of the block that it is in
 }
 
 func (j *judge) replayHistory() {
@@ -49,6 +60,14 @@ func (j *judge) replayHistory() {
 		openings: j.openings, openedAt: j.openedAt, byName: map[name]entry{}, byPosition: map[uint64]entry{},
 		statements: map[string][]entry{}, events: map[int][]entry{}, states: map[string][]funds{},
 		holds: map[uint64]entry{}, ended: map[uint64]entry{}, room: map[int]int{},
+		endOf: map[uint64]entry{}, returned: map[uint64]int64{},
+		quota: j.holdQuota, placed: map[[2]int]int{}, holdEvents: map[int][]entry{}, totals: map[int][]totals{},
+		amendments: map[uint64]*op{}, suspended: map[int]bool{},
+	}
+	for _, o := range j.ops {
+		if o.Kind == opAmend {
+			r.amendments[o.Position] = o
+		}
 	}
 	for processor := range j.openings {
 		r.room[processor] = j.mayOpen
@@ -142,7 +161,11 @@ func (j *judge) replayChain(chain []entry) {
 			want = []string{"linked_failed"}
 		}
 		payer, _ := r.funds(e.From)
-		for _, rule := range rulesOf(e, len(chain) > 1, payer.frozen) {
+		broken := rulesOf(e, len(chain) > 1, payer.stopped())
+		if payer.embargoed || e.Outcome == "suspended" || slices.Contains(want, "suspended") {
+			broken = append(broken, ruleScheme)
+		}
+		for _, rule := range broken {
 			j.check(rule, nil, slices.Contains(want, e.Outcome), "the log has %v, but the replay gives %v", e, want)
 		}
 		if failed < 0 {
@@ -206,17 +229,30 @@ func (r *replay) rejections(e entry, moved map[string]int64) (outcomes []string)
 		reject("unknown_account", !payerExists || !payeeExists)
 		reject("insufficient_funds", payerExists && available < amount)
 		reject("overflow", available >= amount && amount > 0 && to.available+to.held+moved[e.To] > math.MaxInt64-amount)
-		reject("account_frozen", from.frozen)
+		reject("account_frozen", from.stopped())
+		reject("suspended", r.suspended[e.processor] || r.suspended[processorOf(e.To)])
+		reject("over_quota", e.HoldUntil != "" && r.overQuota(e))
 		reject("expired", e.HoldUntil != "" && r.now >= instant(e.HoldUntil))
 	case "accept", "refuse":
 		hold, open := r.holds[e.Hold]
 		reject("unknown_hold", !open || processorOf(hold.To) != e.processor || r.now >= instant(hold.HoldUntil))
+		reject("suspended", e.Kind == "accept" && r.suspended[e.processor])
+	case "embargo", "lift":
+		_, exists := r.funds(e.To)
+		reject("unauthorized", e.processor != authorityID)
+		reject("unknown_account", !exists)
 	case "open":
 		reject("over_quota", r.room[e.processor] == 0)
 	case "freeze", "unfreeze", "attest":
 		reject("unknown_account", !payerExists)
 	}
 	return outcomes
+}
+
+// overQuota does not count the holds that come earlier in the same chain. The check's load is far from the bound.
+func (r *replay) overQuota(hold entry) bool {
+	free := r.quota.OpenHolds - r.placed[[2]int{hold.processor, -1}]
+	return r.placed[[2]int{hold.processor, processorOf(hold.To)}] >= free || instant(hold.HoldUntil)-r.now > r.quota.HoldSeconds*1e9
 }
 
 func success(e entry) string {
@@ -246,18 +282,34 @@ func (r *replay) apply(e entry) {
 		state.frozen, state.position = e.Kind == "freeze", e.Position
 		r.states[e.From] = append(r.states[e.From], state)
 		return
+	case e.Kind == "embargo" || e.Kind == "lift":
+		state, _ := r.funds(e.To)
+		state.embargoed, state.position = e.Kind == "embargo", e.Position
+		r.states[e.To] = append(r.states[e.To], state)
+		return
+	case r.amendments[e.Position] != nil:
+		for _, p := range r.amendments[e.Position].Suspended {
+			r.suspended[p] = true
+		}
+		for _, p := range r.amendments[e.Position].Reinstated {
+			r.suspended[p] = false
+		}
+		return
 	case e.Kind == "open":
 		r.room[e.processor]--
 		return
 	case e.Hold != 0:
 		delete(r.holds, e.Hold)
-		r.ended[e.Position] = hold
+		r.ended[e.Position], r.endOf[e.Hold] = hold, e
 	case e.Kind != "":
 		return
 	}
 	event := r.event(e)
+	event.Reference = cmp.Or(event.Reference, hold.Reference)
 	line, amount := event, amountOf(event)
-	line.Reference = cmp.Or(line.Reference, hold.Reference)
+	if e.Returns != 0 {
+		r.returned[e.Returns] += amount
+	}
 	switch {
 	case e.HoldUntil != "":
 		r.holds[e.Position] = e
@@ -272,8 +324,17 @@ func (r *replay) apply(e entry) {
 		r.post(line, line.From, amount, -amount)
 	}
 	payer, payee := processorOf(event.From), processorOf(event.To)
-	if r.events[payer] = append(r.events[payer], event); payee != payer {
-		r.events[payee] = append(r.events[payee], event)
+	for _, party := range slices.Compact([]int{payer, payee}) {
+		if r.events[party] = append(r.events[party], event); e.HoldUntil != "" || e.Hold != 0 {
+			r.holdEvents[party] = append(r.holdEvents[party], event)
+		}
+	}
+	for _, pair := range [][2]int{{payer, payee}, {payer, -1}} {
+		if e.HoldUntil != "" {
+			r.placed[pair]++
+		} else if e.Hold != 0 {
+			r.placed[pair]--
+		}
 	}
 }
 
@@ -288,7 +349,8 @@ func (r *replay) event(e entry) entry {
 
 func (r *replay) post(line entry, account string, change, heldChange int64) {
 	state, _ := r.funds(account)
-	state = funds{state.available + change, state.held + heldChange, state.frozen, line.Position}
+	state = funds{state.available + change, state.held + heldChange, state.frozen, state.embargoed, line.Position}
+	r.addToTotals(processorOf(account), line.Position, change, heldChange)
 	r.states[account] = append(r.states[account], state)
 	if change != 0 {
 		line.Change, line.Balance = strconv.FormatInt(change, 10), strconv.FormatInt(state.available, 10)
@@ -323,7 +385,7 @@ func (r *replay) balanceAt(account string, position uint64) balance {
 	} else {
 		state.available, _ = r.opening(account)
 	}
-	return balance{account, fmt.Sprint(state.available), position, fmt.Sprint(state.held), state.frozen}
+	return balance{account, fmt.Sprint(state.available), position, fmt.Sprint(state.held), state.stopped()}
 }
 
 // isParty reports whether a processor sent the entry at a position, or has it among its events.

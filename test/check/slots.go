@@ -16,6 +16,8 @@ const (
 	stateOrdered = 1
 	kindOpen     = 3
 	kindAccept   = 7
+	kindEmbargo  = 13
+	kindLift     = 14
 )
 
 // A slot is one of the raw log's, as docs/formats.md lays it out.
@@ -113,7 +115,7 @@ func (c *cursor) since(rest []byte) []byte { return rest[:len(rest)-len(c.rest)]
 
 // readSlots takes what follows the header of the last block, and that block's votes.
 func (e *evidence) readSlots(body, votes []byte) error {
-	const tipSize, holdSize = 108, 36
+	const tipSize, holdSize = 140, 36
 	v := &cursor{rest: votes}
 	var endorsement certificate
 	v.certificate() // the seal
@@ -201,7 +203,7 @@ func (c *cursor) batch(s *slot, results []bundleResult) {
 }
 
 func (c *cursor) entry() (kind int, key, body []byte) {
-	const withOptions, deadline, reference = 128, 2, 16
+	const withOptions, deadline, reference, memo = 128, 2, 16, 32
 	first := c.u8()
 	kind, key = first%withOptions, c.take(16)
 	switch {
@@ -211,6 +213,9 @@ func (c *cursor) entry() (kind int, key, body []byte) {
 		}
 	case kind < kindAccept:
 		body = c.take(c.varint())
+	case kind == kindEmbargo || kind == kindLift:
+		c.varint()
+		c.varint()
 	default:
 		c.varint()
 	}
@@ -223,8 +228,10 @@ func (c *cursor) entry() (kind int, key, body []byte) {
 			c.varint()
 		}
 	}
-	if flags&reference != 0 {
-		c.take(c.varint())
+	for flag := reference; flag <= memo; flag *= 2 {
+		if flags&flag != 0 {
+			c.take(c.varint())
+		}
 	}
 	return kind, key, body
 }

@@ -85,7 +85,7 @@ func TestFloodsNeitherStarveNorSwellAValidator(t *testing.T) {
 // forgeries makes Submits full of bundles whose signatures take the full arithmetic to refuse. No two are
 // alike, so remembering answers does not help.
 func forgeries(t testing.TB, roster *ledger.Roster) func() wire.Message {
-	signer, _ := ledger.NewGeneration(roster.Network, 0, 1<<40, keys.Generate(), keys.Generate())
+	signer, _ := testnet.NewGeneration(roster.Network, 0, 1<<40, keys.Generate(), keys.Generate())
 	entry := testnet.Transfer(1, "0:1", "0:2", 1)
 	model, err := signer.Sign(1, entry.Append(nil))
 	if err != nil {

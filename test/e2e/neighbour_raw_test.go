@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -39,7 +40,7 @@ type splinter struct {
 // splinterFlood floods until the context ends, and returns how many bundles were logged.
 func splinterFlood(ctx context.Context, b *testing.B, n *Network) uint64 {
 	roster, key := ledger.NewRoster(n.Genesis), processorKey(n, hostileProcessor)
-	signer, swap := ledger.NewGeneration(roster.Network, hostileProcessor, 1, key, keys.Generate())
+	signer, swap := testnet.NewGeneration(roster.Network, hostileProcessor, 1, key, keys.Generate())
 	s := &splinterer{params: n.Genesis.Params, signer: signer, flights: []*splinter{{Bundle: swap}}}
 	pool := mesh.NewPool(mesh.PoolOptions{Roster: roster, Key: key, Receive: s.receive})
 	defer pool.Close()

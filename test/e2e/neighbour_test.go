@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -41,7 +42,7 @@ type flood struct {
 func floods() []flood {
 	soon := func(from, spread time.Duration) int64 { return time.Now().Add(from + rand.N(spread)).UnixNano() }
 	stranger := keys.Generate()
-	rotation := ledger.Rotation([32]byte{}, hostileProcessor, ledger.Key{}, stranger, stranger)
+	rotation := testnet.Rotation([32]byte{}, hostileProcessor, ledger.Key{}, stranger, stranger)
 	return []flood{
 		{"transfers", 0, func(*ledger.Entry) {}},
 		{"transfers-at-100000", 100_000, func(*ledger.Entry) {}},

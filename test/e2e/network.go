@@ -24,9 +24,10 @@ type Network struct {
 	Dir     devnet.Dir
 	Genesis *ledger.Genesis
 
-	t     testing.TB
-	flags []string
-	dev   devnet.Process
+	t       testing.TB
+	program string
+	flags   []string
+	dev     devnet.Process
 }
 
 // Start runs `tidewater dev` with the given flags in a new folder, and returns once transfers can
@@ -34,8 +35,14 @@ type Network struct {
 // logged and the processes' logs are kept.
 func Start(t testing.TB, flags ...string) *Network {
 	t.Helper()
+	return StartProgram(t, Binary(t), flags...)
+}
+
+// StartProgram is Start with another build of the program.
+func StartProgram(t testing.TB, program string, flags ...string) *Network {
+	t.Helper()
 	Admit(t)
-	n := &Network{Dir: devnet.Dir(t.TempDir()), t: t, flags: flags}
+	n := &Network{Dir: devnet.Dir(t.TempDir()), t: t, program: program, flags: flags}
 	t.Cleanup(func() {
 		if t.Failed() {
 			n.explain()
@@ -56,7 +63,7 @@ func (n *Network) Resume() {
 		n.t.Fatal(err)
 	}
 	n.dev = devnet.Process{
-		Command: append([]string{Binary(n.t), "dev", "--dir", string(n.Dir)}, n.flags...),
+		Command: append([]string{n.program, "dev", "--dir", string(n.Dir)}, n.flags...),
 		Log:     filepath.Join(string(n.Dir), "logs", "dev.log"),
 	}
 	n.spawn(&n.dev)

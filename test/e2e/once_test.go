@@ -131,7 +131,7 @@ func (w *echoer) commit(ctx context.Context, entries ...ledger.Entry) ([]client.
 	for range entries {
 		select {
 		case a := <-answers:
-			results[a.Index] = a.Result
+			results[a.Index] = client.Result(a.Result)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

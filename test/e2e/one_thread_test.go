@@ -92,7 +92,7 @@ func (s *siege) forge() {
 
 // stuff sends large bundles, which are cheap to refuse but must be decrypted and read first.
 func (s *siege) stuff() {
-	signer, _ := ledger.NewGeneration(s.roster.Network, 0, 1<<40, keys.Generate(), keys.Generate())
+	signer, _ := testnet.NewGeneration(s.roster.Network, 0, 1<<40, keys.Generate(), keys.Generate())
 	entry := testnet.Transfer(1, "0:1", "0:2", 1)
 	bundle, err := signer.Sign(1, bytes.Repeat(entry.Append(nil), 512))
 	if err != nil {

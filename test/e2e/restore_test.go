@@ -94,12 +94,6 @@ type restoring struct {
 	target   *devnet.Validator
 }
 
-func randomPage(id wire.PageID, accounts uint32) *wire.Page {
-	data := make([]byte, min(accounts-id.First(), ledger.ProfilePage)*ledger.MaxProfile)
-	_, _ = rand.NewChaCha8(canon.SumOf("page", &id)).Read(data)
-	return &wire.Page{ID: id, Profiles: slices.Collect(slices.Chunk(data, ledger.MaxProfile))}
-}
-
 // importProfiles gives every account a random profile, and returns each processor's hashes.
 func importProfiles(t testing.TB, disk *store.Store, processors int, accounts uint32) [][]canon.Hash {
 	hashes, cores := make([][]canon.Hash, processors), make(chan struct{}, min(8, runtime.NumCPU()))
@@ -109,12 +103,9 @@ func importProfiles(t testing.TB, disk *store.Store, processors int, accounts ui
 			cores <- struct{}{}
 			defer func() { <-cores }()
 			for id := (wire.PageID{Book: uint16(ledger.ProcessorID(p).Book())}); id.First() < accounts; id.Number++ {
-				m, err := wire.Decode(wire.Append(nil, randomPage(id, accounts))) // which hashes it, on this core
-				if err == nil {
-					hashes[p] = append(hashes[p], m.(*wire.Page).Hash())
-					err = disk.Keep(catchup.Keep{Pages: []*wire.Page{m.(*wire.Page)}})
-				}
-				if err != nil {
+				page := devnet.ProfilePage(id, accounts, ledger.MaxProfile)
+				hashes[p] = append(hashes[p], page.Hash())
+				if err := disk.Keep(catchup.Keep{Pages: []*wire.Page{page}}); err != nil {
 					t.Error(err)
 					return
 				}
@@ -269,7 +260,7 @@ func (r *restoring) verify() {
 				r.t.Fatalf("page %v is missing", id)
 			}
 			if rand.IntN(len(r.keys.Processors)*len(processor.Profiles)) < 200 {
-				want := randomPage(id, processor.Accounts).Profiles
+				want := devnet.ProfilePage(id, processor.Accounts, ledger.MaxProfile).Profiles
 				if got, err := disk.Page(id, len(want)); err != nil || !slices.EqualFunc(got, want, bytes.Equal) {
 					r.t.Fatalf("page %v is wrong: %v", id, err)
 				}

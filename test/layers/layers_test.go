@@ -26,7 +26,8 @@ var layers = [][]string{
 	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/lab/liar"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
-	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/release", "internal/lab/harm"},
+	{"internal/lab/testdisk", "internal/runtime/hsm"},
+	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/disk", "internal/runtime/release", "internal/lab/harm", "internal/lab/expected"},
 	// From here down, all but keys is pure.
 	{"internal/protocol/catchup", "internal/protocol/writer"},
 	{"internal/protocol/validator", "internal/protocol/accounts"},
@@ -41,19 +42,20 @@ var layers = [][]string{
 }
 
 // forTests must not be part of the program that handles money.
-var forTests = []string{"internal/lab/sim", "internal/lab/liar", "internal/lab/testnet", "internal/lab/harm", "test/e2e"}
+var forTests = []string{"internal/lab/testdisk", "internal/lab/sim", "internal/lab/liar", "internal/lab/testnet", "internal/lab/harm", "internal/lab/expected", "test/e2e"}
 
 // testPrograms are the only other packages that may import those.
-var testPrograms = []string{"cmd/tidewater-sim", "cmd/tidewater-liar"}
+var testPrograms = []string{"cmd/tidewater-sim", "cmd/tidewater-liar", "test/check"}
 
 // pureImports is all that a pure package may import from outside the module. Where names are listed,
 // the package can reach the clock, the console or shared randomness, and only those may be used.
 var pureImports = map[string][]string{
 	"bytes": nil, "cmp": nil, "container/heap": nil, "container/list": nil, "crypto/sha256": nil, "encoding/binary": nil,
 	"encoding/hex": nil, "encoding/json": nil, "errors": nil, "hash": nil, "io": nil, "iter": nil, "maps": nil, "math": nil,
-	"math/bits": nil, "reflect": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode/utf8": nil,
+	"math/big": nil, "math/bits": nil, "reflect": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode/utf8": nil,
 
 	"fmt":                    {"Errorf", "Sprint", "Sprintf", "Append", "Appendf", "Fprint", "Fprintf", "Stringer"},
+	"hash/maphash":           {"MakeSeed", "Bytes"}, // to seed a hash table whose order nothing sees, as every Go map is
 	"math/rand/v2":           {"New", "NewChaCha8", "NewPCG", "ChaCha8", "PCG", "Rand"},
 	"sync":                   {"Once", "OnceValue", "Mutex", "Pool"}, // for caches in values that callers share
 	"time":                   {"Time", "Duration", "Unix", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},

@@ -113,3 +113,12 @@ func TestTheClientIsALightLibrary(t *testing.T) {
 		t.Error("the client imports the index on disk, which must be optional")
 	}
 }
+
+func TestTheProgramLinksNoDatabaseThatOnlyTestsUse(t *testing.T) {
+	t.Chdir("../..")
+	for _, linked := range linkedModules(t, "./cmd/tidewater") {
+		if strings.Contains(linked, "cockroachdb") {
+			t.Errorf("the program links %s", linked)
+		}
+	}
+}

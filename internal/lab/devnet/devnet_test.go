@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -70,6 +72,54 @@ func TestAShapeSetsTheQuotaOfWork(t *testing.T) {
 	}
 	if err := (Shape{BatchWork: new(int64(1 << 20))}).Matches(g); !errors.Is(err, ErrShape) {
 		t.Errorf("another quota gave %v", err)
+	}
+}
+
+func TestEveryAccountIsFoundedWithAProfile(t *testing.T) {
+	const accounts, size = ledger.ProfilePage + 5, 7 // of each processor, and of each profile
+	s := Spread{Hosts: "a east", PerHost: 4, Shape: Shape{
+		Committees: new(int64(1)), CommitteeSize: new(int64(4)), Processors: new(int64(2)),
+		Accounts: new(int64(2 * accounts)), ProfileBytes: new(int64(size)),
+	}}
+	d, g := found(t, s, "a")
+	if _, same := found(t, s, ""); same.Hash() != g.Hash() {
+		t.Error("a host without validators founded another network")
+	}
+	if err, other := s.Shape.Matches(g), (Shape{ProfileBytes: new(int64(8))}).Matches(g); err != nil || !errors.Is(other, ErrShape) {
+		t.Errorf("the same size gave %v, and another gave %v", err, other)
+	}
+	disk, err := store.Open(d.ValidatorData(3), store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer disk.Close()
+	if _, live, err := disk.Load(ledger.NewRoster(g), keys.BLS); err != nil || live.Floor == nil {
+		t.Fatalf("the write-ahead log is %+v, error %v", live, err)
+	}
+	distinct := map[string]bool{}
+	for p := range g.Processors {
+		for id := firstPage(p); id.First() < accounts; id.Number++ {
+			profiles, err := disk.Page(id, int(min(accounts-id.First(), ledger.ProfilePage))) // which compares it with genesis
+			for _, profile := range profiles {
+				distinct[string(profile)] = true
+			}
+			if err != nil || slices.ContainsFunc(profiles, func(profile []byte) bool { return len(profile) != size }) {
+				t.Errorf("page %v has a profile of another size, or: %v", id, err)
+			}
+		}
+	}
+	if len(distinct) != 2*accounts {
+		t.Errorf("%d different profiles", len(distinct))
+	}
+}
+
+func TestProfilesThatCannotFitAreRefused(t *testing.T) {
+	s := Spread{Hosts: "a east", PerHost: 4, Shape: Shape{
+		Committees: new(int64(1)), CommitteeSize: new(int64(4)), Processors: new(int64(256)),
+		Accounts: new(int64(256 * ledger.MaxAccounts)), ProfileBytes: new(int64(1)), // 70 TB
+	}}
+	if err := s.Found(Dir(t.TempDir()), "a"); !errors.Is(err, ErrShape) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -46,7 +46,13 @@ func (f *founding) key(role config.Role, n int) *config.Key {
 }
 
 func (f *founding) party(name string, role config.Role, n int) ledger.Party {
-	return ledger.Party{Name: name, Key: f.key(role, n).Public()}
+	key := f.key(role, n)
+	party := ledger.Party{Name: name, Key: key.Public()}
+	if role == config.Processor {
+		memo, _ := key.LongTerm().Memo() // a key in memory cannot fail to sign
+		party.MemoKey = memo.Public()
+	}
+	return party
 }
 
 // operators deals validators to operators one region after another, so that every operator has the same
@@ -68,6 +74,7 @@ func (f *founding) genesis() (*ledger.Genesis, error) {
 	processors, accounts := int(or(f.shape.Processors, 4)), or(f.shape.Accounts, 100_000)
 	g := &ledger.Genesis{
 		Version: ledger.GenesisVersion, Name: f.name, Params: f.params, Threshold: uint16(2*processors/3 + 1),
+		Currency: or(f.shape.Currency, "EUR:2"), TimeLimit: or(f.shape.TimeLimit, ledger.DefaultTimeLimit),
 		Quota:      f.shape.quota(f.params),
 		Authority:  f.party("authority", config.Processor, int(ledger.Authority)),
 		Auditors:   []ledger.Party{f.party("auditor", config.Auditor, 0)},
@@ -125,7 +132,7 @@ func (f *founding) write(d Dir) error {
 	}
 	err = errors.Join(os.MkdirAll(string(d), 0o755), os.WriteFile(d.unfinished(), nil, 0o644),
 		os.MkdirAll(d.path("keys", ""), 0o700), os.MkdirAll(d.path("config", ""), 0o755), os.MkdirAll(d.path("logs", ""), 0o755),
-		config.WriteGenesis(d.Genesis(), g), durable.WriteJSON(d.plan(), &f.plan, 0o644),
+		durable.WriteJSON(d.plan(), &f.plan, 0o644),
 		f.key(config.Auditor, 0).Write(d.AuditorKey()), writeToken(d.ConsoleToken()), f.writeProcessor(d, ledger.Authority))
 	if err != nil {
 		return err
@@ -136,13 +143,10 @@ func (f *founding) write(d Dir) error {
 	if err != nil {
 		return err
 	}
-	err = each(len(f.sites), func(id int) error {
-		if f.plan.Validators[id].Host != f.plan.Host {
-			return nil
-		}
-		return f.writeValidator(d, ledger.ValidatorID(id))
-	})
-	if err != nil {
+	if err := f.writeValidators(d, g); err != nil {
+		return err
+	}
+	if err := config.WriteGenesis(d.Genesis(), g); err != nil {
 		return err
 	}
 	if err := os.Remove(d.unfinished()); err != nil {
@@ -179,21 +183,29 @@ func (f *founding) writeProcessor(d Dir, p ledger.ProcessorID) error {
 
 func writeToken(path string) error { return os.WriteFile(path, []byte(rand.Text()+"\n"), 0o600) }
 
+// writeValidators creates this host's validators, and completes genesis with the hashes of the profiles on their disks.
+func (f *founding) writeValidators(d Dir, g *ledger.Genesis) error {
+	var own []ledger.ValidatorID
+	var disks []string
+	for i, placement := range f.plan.Validators {
+		if id := ledger.ValidatorID(i); placement.Host == f.plan.Host {
+			own, disks = append(own, id), append(disks, d.ValidatorData(id))
+		}
+	}
+	if err := each(len(own), func(i int) error { return f.writeValidator(d, own[i]) }); err != nil {
+		return err
+	}
+	return importProfiles(g, int(or(f.shape.ProfileBytes, 0)), disks)
+}
+
 func (f *founding) writeValidator(d Dir, id ledger.ValidatorID) error {
 	const up = Dir("..") // paths are relative to the configuration, so the folder can be moved
 	settings := config.Node{
 		ID: id, Genesis: up.Genesis(), Key: up.ValidatorKey(id), DataDir: up.ValidatorData(id),
 		Listen: listenOn(f.sites[id].address), HTTP: listenOn(f.plan.Validators[id].Admin),
 	}
-	if err := errors.Join(f.key(config.Validator, int(id)).Write(d.ValidatorKey(id)), settings.Write(d.ValidatorConfig(id))); err != nil {
-		return err
-	}
-	settings.Genesis, settings.Key, settings.DataDir = d.Genesis(), d.ValidatorKey(id), d.ValidatorData(id)
-	setup, err := settings.Resolve()
-	if err != nil {
-		return err
-	}
-	return node.Create(setup)
+	return errors.Join(f.key(config.Validator, int(id)).Write(d.ValidatorKey(id)), settings.Write(d.ValidatorConfig(id)),
+		store.Create(d.ValidatorData(id), store.Options{}))
 }
 
 // listenOn widens a named host to all interfaces, since on the host itself its name may mean loopback.

@@ -15,17 +15,20 @@ var ErrShape = errors.New("unusable shape")
 // Shape is the network that someone asks for. What is nil takes its default when a network is founded,
 // and may be anything when one is resumed.
 type Shape struct {
-	Committees       *int64         `placeholder:"4" help:"Number of committees."`
-	CommitteeSize    *int64         `placeholder:"7" help:"Validators in each committee."`
-	Reserves         *int64         `placeholder:"0" help:"Validators beyond the seats."`
-	Processors       *int64         `placeholder:"4" help:"Number of processors. Each is also an operator."`
-	Accounts         *int64         `placeholder:"100000" help:"Accounts in all, split evenly among processors."`
-	OpeningBalance   *int64         `placeholder:"100000" help:"What each account holds at first."`
-	Epoch            *time.Duration `placeholder:"60s" help:"Length of an epoch."`
-	Round            *time.Duration `placeholder:"50ms" help:"Length of a round. On one machine with few cores for its validators, the default is longer."`
-	Wave             *int64         `placeholder:"4" help:"Committees that have a slot in each round. The default is at most half of them."`
-	CheckpointEpochs *int64         `placeholder:"4" help:"Epochs from one checkpoint to the next."`
-	BatchWork        *int64         `placeholder:"BYTES" help:"Each processor's quota of work in a batch. The default admits about 500,000 transfers a second."`
+	Committees       *int64           `placeholder:"4" help:"Number of committees."`
+	CommitteeSize    *int64           `placeholder:"7" help:"Validators in each committee."`
+	Reserves         *int64           `placeholder:"0" help:"Validators beyond the seats."`
+	Processors       *int64           `placeholder:"4" help:"Number of processors. Each is also an operator."`
+	Accounts         *int64           `placeholder:"100000" help:"Accounts in all, split evenly among processors."`
+	OpeningBalance   *int64           `placeholder:"100000" help:"What each account holds at first."`
+	ProfileBytes     *int64           `placeholder:"0" help:"Give every account a profile of this size, up to 256. Each validator keeps them all on disk."`
+	Currency         *ledger.Currency `placeholder:"EUR:2" help:"What the money is: a code of ISO 4217, and the digits after the decimal point."`
+	TimeLimit        *time.Duration   `placeholder:"20s" help:"How long a payee's processor has to accept an instant payment."`
+	Epoch            *time.Duration   `placeholder:"60s" help:"Length of an epoch."`
+	Round            *time.Duration   `placeholder:"50ms" help:"Length of a round. On one machine with few cores for its validators, the default is longer."`
+	Wave             *int64           `placeholder:"4" help:"Committees that have a slot in each round. The default is at most half of them."`
+	CheckpointEpochs *int64           `placeholder:"4" help:"Epochs from one checkpoint to the next."`
+	BatchWork        *int64           `placeholder:"BYTES" help:"Each processor's quota of work in a batch. The default admits about 500,000 transfers a second."`
 }
 
 // paceFor returns the round for validators that share a machine. A seal follows every round or two, and each
@@ -60,6 +63,7 @@ func (s Shape) check() error {
 		{"--processors", processors, 1, ledger.MaxProcessors},
 		{"--accounts", or(s.Accounts, 100_000), processors, processors * ledger.MaxAccounts},
 		{"--opening-balance", or(s.OpeningBalance, 0), 0, math.MaxInt64},
+		{"--profile-bytes", or(s.ProfileBytes, 0), 0, ledger.MaxProfile},
 		{"--wave", or(s.Wave, 1), 1, ledger.MaxCommittees},
 		{"--checkpoint-epochs", or(s.CheckpointEpochs, 1), 1, 1 << 20},
 		{"--batch-work", or(s.BatchWork, ledger.MaxBundleWork), ledger.MaxBundleWork, 2 * ledger.MaxBatchBytes},
@@ -67,6 +71,9 @@ func (s Shape) check() error {
 		if limit.value < limit.lo || limit.value > limit.hi {
 			return fmt.Errorf("%w: %s must be from %d to %d, not %d", ErrShape, limit.name, limit.lo, limit.hi, limit.value)
 		}
+	}
+	if err := ledger.CheckTimeLimit(or(s.TimeLimit, ledger.DefaultTimeLimit)); err != nil {
+		return fmt.Errorf("%w: %w", ErrShape, err)
 	}
 	if or(s.Epoch, 1) <= 0 {
 		return fmt.Errorf("%w: --epoch must be positive", ErrShape)
@@ -113,6 +120,9 @@ func (s Shape) Matches(g *ledger.Genesis) error {
 		same("processors", s.Processors, int64(len(g.Processors))),
 		same("accounts", s.Accounts, accounts),
 		same("opening-balance", s.OpeningBalance, g.Processors[0].OpeningBalance),
+		same("profile-bytes", s.ProfileBytes, profileBytesOf(g)),
+		same("currency", s.Currency, g.Currency),
+		same("time-limit", s.TimeLimit, g.TimeLimit),
 		same("epoch", s.Epoch, epoch),
 		same("wave", s.Wave, int64(p.Wave)),
 		same("round", s.Round, p.Round),

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
@@ -28,6 +29,10 @@ type Options struct {
 	Victims []ledger.ProcessorID
 	// Lateness is the share of each timeout that a slow liar uses up.
 	Lateness float64
+	// Allies are the validators that a false attendance has as present.
+	Allies []ledger.ValidatorID
+	// Switch, if not nil, says whether to lie now. Any goroutine may call it.
+	Switch func() bool
 }
 
 // A lie may set any of its functions. Those that return a message return the very same one to tell the
@@ -38,6 +43,10 @@ type lie struct {
 	delay func(*Liar, wire.Message) time.Duration
 	// serve is like say, but is also used beside the loop, and so has no state.
 	serve func(wire.Message) wire.Message
+	// invent returns messages that the core never made. It is called at every step, once a block has been committed.
+	invent func(*Liar, time.Time) []wire.Envelope
+	// dawdle is like delay, for what is served beside the loop. It must be zero for all that a core says.
+	dawdle func(*Liar, wire.Message) time.Duration
 }
 
 var lies = map[string]lie{
@@ -47,8 +56,18 @@ var lies = map[string]lie{
 	"withhold":      {say: withhold},
 	"fence":         {hear: overlookCertificates},
 	"false-answers": {serve: falsify},
+	"crawl":         {dawdle: crawl},
 	"forge":         {say: forge},
+	"attendance":    {say: falsifyAttendance, invent: announceCertificates},
+	"stall":         {say: withholdDrafts, delay: beginLate, invent: callSecondTry},
+	"early":         {say: draftEarly},
+	"phantoms":      {say: draftPhantoms},
+	"greet":         {invent: greet},
+	"junk":          {invent: offerJunk},
 }
+
+// inventing is the longest time between the steps of a liar that invents.
+const inventing = 10 * time.Millisecond
 
 // Names lists the ways to lie.
 func Names() []string { return slices.Sorted(maps.Keys(lies)) }
@@ -61,8 +80,16 @@ type Liar struct {
 	network canon.Hash
 	log     *slog.Logger
 
+	head chain.Committed
 	plan *proof.Plan // nil until the first commit
 	late []delayed   // each leaves within a timeout, which bounds them
+
+	// What single lies remember.
+	turn             turn
+	redrafted        struct{ truth, lie *wire.Draft }
+	ballots          map[uint64]*ballot // by round
+	greeted, offered uint64             // rounds
+	junkBundles      []*ledger.Bundle
 
 	mu   sync.Mutex
 	told map[string]uint64 // by lie
@@ -80,7 +107,7 @@ func New(network canon.Hash, options Options, log *slog.Logger) (*Liar, error) {
 			return nil, fmt.Errorf("there is no lie %q, only %v", name, Names())
 		}
 	}
-	return &Liar{options: options, network: network, log: log, told: map[string]uint64{}}, nil
+	return &Liar{options: options, network: network, log: log, told: map[string]uint64{}, ballots: map[uint64]*ballot{}}, nil
 }
 
 // Wrap takes the place of the core.
@@ -89,9 +116,18 @@ func (l *Liar) Wrap(core node.Core, config validator.Config) node.Core {
 	return l
 }
 
+// lies returns those that are to be told now.
+func (l *Liar) lies() []string {
+	if l.options.Switch != nil && !l.options.Switch() {
+		return nil
+	}
+	return l.options.Lies
+}
+
 // Receive implements node.Core.
 func (l *Liar) Receive(now time.Time, from wire.Peer, m wire.Message) {
-	for _, name := range l.options.Lies {
+	l.countVote(from, m)
+	for _, name := range l.lies() {
 		if hear := lies[name].hear; hear != nil && m != nil {
 			m = l.count(name, m, hear(l, m))
 		}
@@ -105,9 +141,21 @@ func (l *Liar) Receive(now time.Time, from wire.Peer, m wire.Message) {
 func (l *Liar) Step(now time.Time) (catchup.Effects, time.Time) {
 	effects, deadline := l.Core.Step(now)
 	if n := len(effects.Committed); n > 0 {
-		l.plan = effects.Committed[n-1].Epoch.Plan
+		l.head, l.plan = effects.Committed[n-1], effects.Committed[n-1].Epoch.Plan
 	}
 	effects.Send, effects.Cast = l.distort(now, effects.Send), l.distort(now, effects.Cast)
+	for _, name := range l.lies() {
+		if invent := lies[name].invent; invent != nil && l.plan != nil {
+			invented := invent(l, now)
+			if len(invented) > 0 {
+				l.count(name, invented[0].Message, nil)
+			}
+			effects.Cast = append(effects.Cast, invented...) // which may go to its own core too
+			if next := now.Add(inventing); deadline.IsZero() || next.Before(deadline) {
+				deadline = next
+			}
+		}
+	}
 	l.late = slices.DeleteFunc(l.late, func(d delayed) bool {
 		if !d.until.After(now) {
 			effects.Cast = append(effects.Cast, d.Envelope)
@@ -132,16 +180,18 @@ func (l *Liar) distort(now time.Time, honest []wire.Envelope) (out []wire.Envelo
 		var wait time.Duration
 		truth := e.Message
 		e.Message = l.Answer(e.To, dealer.whole(truth))
-		for _, name := range l.options.Lies {
+		for _, name := range l.lies() {
 			if say := lies[name].say; say != nil && e.Message != nil {
 				e.Message = l.count(name, e.Message, say(l, e.To, e.Message))
 			}
 			if delay := lies[name].delay; delay != nil && e.Message != nil {
-				wait = delay(l, e.Message)
+				if by := delay(l, e.Message); by > wait {
+					wait = by
+					l.count(name, e.Message, nil)
+				}
 			}
 		}
 		if e.Message = dealer.part(e.To, truth, e.Message); wait > 0 && e.Message != nil {
-			l.count("slow", e.Message, nil)
 			l.late = append(l.late, delayed{e, now.Add(wait)})
 		} else if e.Message != nil {
 			out = append(out, e)
@@ -152,9 +202,13 @@ func (l *Liar) distort(now time.Time, honest []wire.Envelope) (out []wire.Envelo
 
 // Answer replaces a message that is served to a client, or to a validator that catches up.
 func (l *Liar) Answer(_ wire.Peer, m wire.Message) wire.Message {
-	for _, name := range l.options.Lies {
+	for _, name := range l.lies() {
 		if serve := lies[name].serve; serve != nil && m != nil {
 			m = l.count(name, m, serve(m))
+		}
+		if dawdle := lies[name].dawdle; dawdle != nil && dawdle(l, m) > 0 {
+			l.count(name, m, nil)
+			time.Sleep(dawdle(l, m))
 		}
 	}
 	return m

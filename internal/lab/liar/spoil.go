@@ -112,3 +112,12 @@ func rewrapped(original, inner wire.Message) wire.Message {
 	}
 	return inner
 }
+
+// crawl serves those who catch up truly, and almost as slowly as makes them ask another.
+func crawl(l *Liar, m wire.Message) time.Duration {
+	switch m.(type) {
+	case *wire.Manifest, *wire.Chunk, *wire.Blocks, *wire.Page:
+		return time.Duration(l.options.Lateness * float64(l.config.Timing.Seal))
+	}
+	return 0
+}

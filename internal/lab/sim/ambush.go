@@ -91,7 +91,7 @@ func (a *ambush) obtainReport() {
 	mend := a.sever(func(from, to *host, m wire.Message) bool {
 		_, certified := m.(*wire.Certified) // by which the victim would bring the others into its view
 		hidden := certified && statementOf(m).Instance == proof.Instance{} && from == a.victim.host
-		return hidden || m == nil && from == a.leader.host && to == a.victim.host
+		return hidden || from == a.leader.host && to == a.victim.host
 	})
 	a.remedy = append(a.remedy, mend)
 	a.when(func() bool { return a.summons != nil }, func() { a.liars[0].tell(a.victim.id, a.summons) })

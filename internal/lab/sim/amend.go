@@ -9,6 +9,7 @@ import (
 // amendments adds and removes validators during the storm. One that is removed runs on, and the network
 // still carries what it sends.
 func (w *world) amendments() {
+	w.reseated = true
 	w.every(10*beat, func() bool {
 		if w.stormy && w.sender.ready() && !w.sender.awaits(w.amending) {
 			w.amend()

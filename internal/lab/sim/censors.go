@@ -57,6 +57,13 @@ func teaser(m *machine) {
 // stuffer pleads that its batches are full. It fills them with bundles that are genuine but of no use: one of each
 // other processor, of a generation that never began, and one of the sender's that is logged already.
 func stuffer(m *machine) {
+	m.w.every(m.w.params().Round, func() bool { // a slot that its core passes could not be stuffed
+		if hello := new(wire.Hello); m.up() {
+			m.w.fill(hello.Nonce[:])
+			m.process.deliver(m.host, hello)
+		}
+		return true
+	})
 	m.reorder(func(p *wire.Proposal) (bundles []*ledger.Bundle, certified bool) {
 		owned := func(b *ledger.Bundle) bool { return m.w.owns(p.Instance, b.ID) }
 		if i := slices.IndexFunc(m.w.sender.logged, owned); i >= 0 {

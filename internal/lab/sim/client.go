@@ -47,6 +47,8 @@ const (
 	submission requestKind = "submission"
 	lookup     requestKind = "lookup"
 	balances   requestKind = "balances"
+	totals     requestKind = "totals"
+	holds      requestKind = "holds"
 	profile    requestKind = "profile"
 	receipt    requestKind = "receipt"
 )
@@ -85,6 +87,9 @@ func (c *client) start() {
 	}
 	w.reconnect(c.host)
 	c.writer, c.seen = writer.New(c.clock.read(w.now), config), 0
+	for _, key := range w.spareKeys[c.processor] {
+		c.writer.AddKey(key)
+	}
 	w.tracef(c.host, "starts")
 	w.launch(c.host, c)
 	unanswered := c.requests
@@ -242,6 +247,11 @@ func (c *client) checkReply(r *request, reply *writer.Reply) {
 		if got.Position != r.floor || got.Verify(w.scheme, w.founding) != nil || !model.entries[r.floor-1].matches(&got.Entry, got.Outcome) {
 			w.fail("wrong answer: %s was given a false receipt for position %d", c.name, r.floor)
 		}
+		w.referee.checkReceipt(got)
+	case r.kind == totals:
+		c.checkTotals(r, reply.Totals)
+	case r.kind == holds:
+		c.checkHolds(r, reply.Holds)
 	default:
 		c.checkBalances(r, reply.Balances)
 	}

@@ -181,7 +181,7 @@ func (f *forgery) fenceLast(committee int) {
 func (f *forgery) fenceTooFar() {
 	at, params := f.referee.head().Epoch, f.params()
 	f.header.Time += int64(1200 * ms)
-	f.header.Round = min(at.RoundAt(*params, time.Unix(0, f.header.Time)), at.Round+params.Window+1)
+	f.header.Round = min(at.RoundAt(*params, time.Unix(0, f.header.Time)), pick(f.random, at.Round+params.Window+1, at.Gate(at.Round), at.Plan.LastRound+1))
 	f.fenceLast(params.CommitteeAt(f.header.Round, 0))
 }
 

@@ -192,8 +192,8 @@ func fenceShieldsNoCensor(t *testing.T, frugal bool) {
 	}
 }
 
-// censorLasts returns for how many rounds a leader stays that censors from a given one.
-func censorLasts(t *testing.T, seed, from uint64, frugal bool) int {
+// withCensor returns a load in which committee 1's leader censors processor 0 from a round on.
+func withCensor(seed, from uint64, frugal bool) *load {
 	l := congestible(seed, frugal)
 	liar := l.byID[l.referee.head().Epoch.Plan.Committees[1].Leader(0)]
 	liar.faulty = true
@@ -204,6 +204,40 @@ func censorLasts(t *testing.T, seed, from uint64, frugal bool) int {
 	liar.ignore(func(m wire.Message) bool {
 		submit, ok := m.(*wire.Submit)
 		return ok && submit.Bundles[0].ID.Processor == 0 && l.referee.head().Epoch.Round >= from
+	})
+	return l
+}
+
+// The lane's other committee orders some of the victim's bundles. The censor must go just as soon.
+func TestAStandInDoesNotShieldACensor(t *testing.T) {
+	withEitherSender(t, func(t *testing.T, frugal bool) {
+		const from = 20
+		stayed, longest := 0, time.Duration(0)
+		for seed := range *seeds / 300 {
+			l := withCensor(seed, from, frugal)
+			l.play(t, func() {
+				for ; l.referee.head().Epoch.Views[1] == 0; l.runFor(beat) {
+					if l.referee.head().Epoch.Round > from+3*l.shape.Window+8 {
+						stayed, longest = stayed+1, max(longest, l.wait())
+						return
+					}
+				}
+			})
+		}
+		if stayed > 0 {
+			t.Errorf("the censor still leads in %d runs, where a bundle has waited %v", stayed, longest.Round(ms))
+		}
+	})
+}
+
+// censorLasts returns for how many rounds a leader stays that censors from a given one.
+func censorLasts(t *testing.T, seed, from uint64, frugal bool) int {
+	l := withCensor(seed, from, frugal)
+	// The victim cannot reach the lane's other committee.
+	l.sever(func(sender, to *host, m wire.Message) bool {
+		_, submit := m.(*wire.Submit)
+		return submit && sender.peer.Role == wire.Processor && sender.peer.ID == 0 && l.referee.head().Epoch.Round >= from &&
+			l.byID[to.peer.ID].sits(3)
 	})
 	l.play(t, func() {
 		for ; l.referee.head().Epoch.Views[1] == 0; l.runFor(beat) {

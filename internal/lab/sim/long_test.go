@@ -3,8 +3,11 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 func TestFullSize(t *testing.T) {
@@ -23,11 +26,31 @@ func TestManySeeds(t *testing.T) {
 	for _, lie := range slices.Concat(permittedLies, counterfeits, timetableLies) {
 		requireReached(t, summary, "header with "+lie.name)
 	}
+	for name, long := range map[string]bool{"usual rounds": false, "long rounds": true} {
+		t.Run(name, func(t *testing.T) {
+			requireOnTarget(t, slices.DeleteFunc(slices.Clone(summary.offTarget), func(r Result) bool { return r.Shape.Round != 0 != long }))
+		})
+	}
+}
+
+func requireOnTarget(t *testing.T, missed []Result) {
+	t.Helper()
+	var runs []string
+	for _, r := range missed {
+		runs = append(runs, fmt.Sprintf("%s %d: %v of %v", r.Scenario, r.Seed, r.OffTarget.Wait.Round(ms), r.OffTarget.Bound))
+	}
+	slices.Sort(runs)
+	expected.Require(t, len(runs) == 0, "%d runs missed the target for waits %q", len(runs), runs[:min(len(runs), 5)])
+}
+
+func TestACartelCannotStretchAWait(t *testing.T) {
+	requireOnTarget(t, sweep(t, 40, only(t, "cartel")).offTarget)
 }
 
 func TestNineOperatorsOfSixtyKeepNeitherTheSealNorABundle(t *testing.T) {
 	summary := sweep(t, 16, only(t, "nine-operators"))
 	requireReached(t, summary, "batch_left_out", "seal_view", "slot withheld")
+	requireOnTarget(t, summary.offTarget)
 }
 
 func TestMoreScenariosAreReproduced(t *testing.T) {

@@ -30,8 +30,10 @@ type machine struct {
 	faulty, dead bool
 	// It is amnesiac from when its disk is harmed, at the height forgotAt, until it has safely rejoined.
 	amnesiac, rolledBack bool
-	forgotAt             uint64
-	clockSetAt           time.Duration
+	// rejoinedFromOld means that its disk is old again if it loses the record of its last rejoining.
+	rejoinedFromOld bool
+	forgotAt        uint64
+	clockSetAt      time.Duration
 	memory
 }
 
@@ -41,6 +43,7 @@ type memory struct {
 	startedAt time.Duration
 	nonces    []ledger.Nonce // that this process has asked to have sealed
 	height    uint64
+	sitsOut   uint64          // the round that must be sealed before it votes in a committee, since it has rejoined
 	held      []wire.Envelope // votes that wait for the disk
 	syncing   bool
 	followers []*follower
@@ -81,6 +84,8 @@ func (m *machine) start() {
 	}
 	w.tracef(m.host, "starts at height %d", state.Height())
 	w.fill(m.config.Nonce[:])
+	// A liar's core must not stand down on seeing the votes that are cast in its name.
+	m.config.TrustJournal = m.config.TrustJournal || m.faulty
 	m.memory = memory{height: state.Height(), startedAt: w.now}
 	m.core = catchup.New(m.now(), catchup.Config{Config: m.config}, m.disk, state, live)
 	w.launch(m.host, m)
@@ -102,6 +107,11 @@ func (m *machine) losePower() {
 	kept := d.synced
 	if m.w.chance(0.5) {
 		kept += m.w.random.IntN(len(d.records) - d.synced + 1)
+	}
+	for _, record := range d.records[kept:] {
+		if _, isFloor := record.(*wal.Floor); isFloor && m.rejoinedFromOld {
+			m.rolledBack = true
+		}
 	}
 	m.w.tracef(m.host, "loses power and %d records", len(d.records)-kept)
 	m.disk = d.prefix(kept, m.w.random.IntN(6))

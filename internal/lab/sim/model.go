@@ -20,10 +20,13 @@ type model struct {
 	logged   map[ownKey]placed
 	bundles  map[ledger.BundleID]uint64 // the height of each that is logged
 
-	now       int64 // the time of the last header
-	holds     map[uint64]ledger.Hold
-	standings map[ledger.Account][]standing
-	chain     []ledger.Logged // transfers that wait for the last of their chain
+	now         int64 // the time of the last header
+	holds       map[uint64]ledger.Hold
+	standings   map[ledger.Account][]standing
+	suspended   map[ledger.ProcessorID]bool
+	generations map[ledger.ProcessorID]uint64 // of each processor's last bundle
+	voided      map[ledger.ProcessorID]uint64 // the last generation that an amendment has ended
+	chain       []ledger.Logged               // transfers that wait for the last of their chain
 }
 
 type ownKey struct {
@@ -57,6 +60,7 @@ func newModel(w *world) *model {
 		w: w, history: map[ledger.Account][]balance{}, offered: map[ownKey][]ledger.Entry{},
 		logged: map[ownKey]placed{}, bundles: map[ledger.BundleID]uint64{}, profiles: map[ledger.Account][]byte{},
 		holds: map[uint64]ledger.Hold{}, standings: map[ledger.Account][]standing{},
+		suspended: map[ledger.ProcessorID]bool{}, voided: map[ledger.ProcessorID]uint64{}, generations: map[ledger.ProcessorID]uint64{},
 	}
 }
 
@@ -92,11 +96,15 @@ func (m *model) apply(block *proof.Block) {
 			if _, again := m.bundles[bundle.ID]; again {
 				m.w.fail("bundle %v is in the log twice", bundle.ID)
 			}
-			m.bundles[bundle.ID] = height
+			if bundle.ID.Generation <= m.voided[bundle.ID.Processor] {
+				m.w.fail("bundle %v is logged after its processor's key was replaced", bundle.ID)
+			}
+			m.bundles[bundle.ID], m.generations[bundle.ID.Processor] = height, bundle.ID.Generation
 			result.Each(bundle, func(l *ledger.Logged) { m.execute(bundle.ID.Processor, l, slot.Committee, height) })
 		}
 	}
 	m.lapse(block)
+	m.checkTips(block)
 	if block.Header.Position != m.position {
 		m.w.fail("header %d says position %d, but the log has %d entries", height, block.Header.Position, m.position)
 	}

@@ -4,15 +4,16 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // standing is what an account has beside its available balance, from a height on.
 type standing struct {
-	height uint64
-	held   int64
-	frozen bool
+	height            uint64
+	held              int64
+	frozen, embargoed bool
 }
 
 func (m *model) standingAt(account ledger.Account, height uint64) standing {
@@ -28,7 +29,7 @@ func (m *model) add(account ledger.Account, height uint64, available, held int64
 	m.set(account, height, m.balanceAt(account, height)+available)
 	if held != 0 {
 		was := m.standingAt(account, height)
-		m.standings[account] = append(m.standings[account], standing{height, was.held + held, was.frozen})
+		m.standings[account] = append(m.standings[account], standing{height, was.held + held, was.frozen, was.embargoed})
 	}
 }
 
@@ -48,6 +49,10 @@ func (m *model) judge(l *ledger.Logged, height uint64) {
 		m.expect(l, m.resolve(l, height))
 	case l.Kind == ledger.Freeze || l.Kind == ledger.Unfreeze || l.Kind == ledger.Attest:
 		m.expect(l, m.touch(l, height))
+	case l.Kind == ledger.Embargo || l.Kind == ledger.Lift:
+		m.expect(l, m.embargo(l, height))
+	case l.Kind == ledger.Amend && l.Outcome == ledger.Posted:
+		m.amend(l.Body)
 	}
 }
 
@@ -103,20 +108,26 @@ func (m *model) outcomeOf(l *ledger.Logged, height uint64) ledger.Outcome {
 		return ledger.SameAccount
 	case l.HoldUntil != 0 && m.now >= l.HoldUntil:
 		return ledger.Expired
-	case m.standingAt(l.From, height).frozen:
+	case m.suspended[l.From.Processor] || m.suspended[l.To.Processor]:
+		return ledger.Suspended
+	case m.standingAt(l.From, height).frozen || m.standingAt(l.From, height).embargoed:
 		return ledger.AccountFrozen
 	case from < l.Amount:
 		return ledger.InsufficientFunds
 	case l.HoldUntil == 0:
 		return ledger.Posted
 	}
-	open := uint32(0)
+	quota := m.w.founding.Genesis.Quota
+	free, taken := int(quota.OpenHolds), 0
 	for _, h := range m.holds {
 		if h.From.Processor == l.From.Processor {
-			open++
+			free--
+			if h.To.Processor == l.To.Processor {
+				taken++
+			}
 		}
 	}
-	if open >= m.w.founding.Genesis.Quota.OpenHolds {
+	if taken >= free || l.HoldUntil-m.now > int64(quota.HoldSeconds)*1e9 {
 		return ledger.OverQuota
 	}
 	return ledger.Held
@@ -141,6 +152,8 @@ func (m *model) resolve(l *ledger.Logged, height uint64) ledger.Outcome {
 	switch {
 	case !open || h.To.Processor != l.Processor || m.now >= h.Until:
 		return ledger.UnknownHold
+	case l.Kind == ledger.Accept && m.suspended[l.Processor]:
+		return ledger.Suspended
 	case l.Kind == ledger.Accept:
 		m.end(h, h.To, height)
 		return ledger.Posted
@@ -163,11 +176,71 @@ func (m *model) touch(l *ledger.Logged, height uint64) ledger.Outcome {
 	case available < 0:
 		return ledger.UnknownAccount
 	case l.Kind != ledger.Attest:
-		m.standings[l.From] = append(m.standings[l.From], standing{height, now.held, l.Kind == ledger.Freeze})
-	case l.Balance != ledger.Balance{Available: available, Held: now.held, Frozen: now.frozen}:
+		m.standings[l.From] = append(m.standings[l.From], standing{height, now.held, l.Kind == ledger.Freeze, now.embargoed})
+	case l.Balance != ledger.Balance{Available: available, Held: now.held, Frozen: now.frozen || now.embargoed}:
 		m.w.fail("position %d attests %+v, but replay gives %d and %+v", l.Position, l.Balance, available, now)
 	}
 	return ledger.Posted
+}
+
+func (m *model) embargo(l *ledger.Logged, height uint64) ledger.Outcome {
+	switch now := m.standingAt(l.To, height); {
+	case l.Processor != ledger.Authority:
+		return ledger.Unauthorized
+	case m.balanceAt(l.To, height) < 0:
+		return ledger.UnknownAccount
+	default:
+		m.standings[l.To] = append(m.standings[l.To], standing{height, now.held, now.frozen, l.Kind == ledger.Embargo})
+	}
+	return ledger.Posted
+}
+
+// amend takes in the parts of a posted amendment that are in force at once.
+func (m *model) amend(body []byte) {
+	var a ledger.Amendment
+	if err := canon.Decode(body, &a); err != nil {
+		m.w.fail("position %d posts no amendment: %v", m.position, err)
+	}
+	for _, s := range a.Suspensions {
+		m.suspended[s.Processor] = s.Suspended
+	}
+	for _, k := range a.ProcessorKeys {
+		m.voided[k.Processor] = m.generations[k.Processor]
+		m.w.result.Events["processor's key replaced"]++
+	}
+}
+
+// totalsAt adds up the balances and the holds of a founding processor.
+func (m *model) totalsAt(p ledger.ProcessorID, height uint64) (total, held int64) {
+	founder := m.w.founding.Genesis.Processors[p]
+	total = int64(founder.Accounts) * founder.OpeningBalance
+	for _, account := range m.accounts {
+		if account.Processor == p {
+			total += max(m.balanceAt(account, height), 0) - max(m.balanceAt(account, 0), 0)
+			held += m.standingAt(account, height).held
+		}
+	}
+	return total, held
+}
+
+func (m *model) checkTips(block *proof.Block) {
+	for p := range ledger.ProcessorID(len(m.w.founding.Genesis.Processors)) {
+		tip := &block.Tips[p.Book()]
+		if total, held := m.totalsAt(p, block.Header.Height); tip.Total != ledger.MoneyOf(total) || tip.Held != ledger.MoneyOf(held) {
+			m.w.fail("block %d gives processor %d %v and %v held, but replay gives %d and %d", block.Header.Height, p, tip.Total, tip.Held, total, held)
+		}
+	}
+}
+
+// holdsAt returns the holds from or to a processor that began after one position, and were still open at another.
+func (m *model) holdsAt(p ledger.ProcessorID, after, position uint64) (open []ledger.Hold) {
+	for _, e := range m.entries[min(after, position):position] {
+		if t := e.entry; e.outcome == ledger.Held && e.concerns(p) {
+			open = append(open, ledger.Hold{Position: e.position, From: t.From, To: t.To, Amount: t.Amount, Until: t.HoldUntil})
+		}
+		open = slices.DeleteFunc(open, func(h ledger.Hold) bool { return h == e.ended })
+	}
+	return open
 }
 
 // lapse ends a block. No run has as many holds as would have to wait for the next.
@@ -198,6 +271,7 @@ func (m *model) lapse(block *proof.Block) {
 // concerns reports whether a processor must be told of the entry.
 func (p *placed) concerns(processor ledger.ProcessorID) bool {
 	paid := p.entry.Kind == ledger.Transfer && (p.outcome == ledger.Posted || p.outcome == ledger.Held)
+	embargo := (p.entry.Kind == ledger.Embargo || p.entry.Kind == ledger.Lift) && p.outcome == ledger.Posted
 	party := p.ended.Position != 0 && (p.ended.From.Processor == processor || p.ended.To.Processor == processor)
-	return p.processor == processor || paid && p.entry.To.Processor == processor || party
+	return p.processor == processor || (paid || embargo) && p.entry.To.Processor == processor || party
 }

@@ -26,6 +26,7 @@ type host struct {
 	clock   clock
 	process *process // nil while it is down
 	uplink  *uplink  // nil if sending takes no time
+	cpu     *cpu     // nil if computing takes no time
 	// arrivals has, by receiver, when the last message gets there: a connection keeps its order.
 	arrivals []time.Duration
 }
@@ -44,6 +45,7 @@ type weather struct {
 type cut func(from, to *host, m wire.Message) bool
 
 type network struct {
+	scales
 	hosts   []*host
 	byPeer  map[wire.Peer][]*host // twins share one
 	weather weather

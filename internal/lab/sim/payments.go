@@ -14,21 +14,25 @@ import (
 // checkpoints. Deadlines and the ends of holds are a few rounds away, so answers race with lapses and each other.
 func payments(w *world) {
 	w.addClient(2)
+	if w.chance(0.5) {
+		w.govern()
+	}
 	pick(w.random, everything, catchUp, unlucky, func(w *world) { w.duel(); w.storm(processFaults) })(w)
 	for _, c := range w.clients {
 		w.every(beat/2, func() bool {
 			if c.up() && !c.process.paused && !w.closing && w.now >= c.idleUntil {
-				pick(w.random, c.payWithOptions, c.payWithOptions, c.payInChain, c.answerHold, c.touchAccount, c.readBalances)()
+				read := pick(w.random, c.readBalances, c.readTotals, c.readHolds)
+				pick(w.random, c.payWithOptions, c.payWithOptions, c.payInChain, c.answerHold, c.touchAccount, read)()
 			}
 			return !w.closing
 		})
 	}
 }
 
-// payable has checkpoints every few seconds, and room for so few holds that the quota is met.
+// payable has checkpoints every few seconds, and room for so few holds, and such short ones, that the quota is met.
 func payable(random *rand.Rand) Shape {
 	shape := shortEpochs(random)
-	shape.OpenHolds = pick[uint32](random, 3, 100)
+	shape.OpenHolds, shape.HoldSeconds = pick[uint32](random, 5, 100), pick[uint32](random, 0, 4)
 	return shape
 }
 

@@ -31,6 +31,7 @@ func TestPlantedBugs(t *testing.T) {
 	})
 	for _, d := range bugs {
 		t.Run(d.Cmd, func(t *testing.T) {
+			t.Parallel()
 			var scenario string
 			d.ScanArgs(t, "scenario", &scenario)
 			simulator := filepath.Join(t.TempDir(), "simulator")

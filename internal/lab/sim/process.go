@@ -95,14 +95,20 @@ func (p *process) deliver(from *host, m wire.Message) {
 	if from.peer.Role == wire.Validator && p.links[from.peer.ID] != linked && p.w.connected(p.host, from) {
 		p.hint(ledger.ValidatorID(from.peer.ID), linked)
 	}
-	p.program.receive(from.peer, m)
+	if p.cpu != nil {
+		p.cpu.queue(from, m)
+	} else {
+		p.program.receive(from.peer, m)
+	}
 	p.stir()
 }
 
 // stir schedules a step soon, so that inputs which come close together share one.
 func (p *process) stir() {
 	const busy = 500 * time.Microsecond
-	if p.wake > p.w.now+busy {
+	if p.cpu != nil && p.cpu.busyUntil > p.w.now {
+		p.wakeBy(p.cpu.busyUntil)
+	} else if p.wake > p.w.now+busy {
 		p.wakeAt(p.w.now + p.w.between(busy/10, busy))
 	}
 }
@@ -110,6 +116,12 @@ func (p *process) stir() {
 func (p *process) wakeAt(at time.Duration) {
 	p.wake = at
 	p.w.agenda.push(at, event{wake: p})
+}
+
+func (p *process) wakeBy(at time.Duration) {
+	if at < p.wake {
+		p.wakeAt(at)
+	}
 }
 
 func (p *process) onWake() {
@@ -121,9 +133,10 @@ func (p *process) onWake() {
 		return
 	}
 	p.wake = never
-	deadline := p.program.step()
-	if at := max(p.clock.reaches(deadline), p.w.now+ms/10); !deadline.IsZero() && at < p.wake {
-		p.wakeAt(at)
+	if p.cpu != nil {
+		p.cpu.turn(p)
+	} else if deadline := p.program.step(); !deadline.IsZero() {
+		p.wakeBy(max(p.clock.reaches(deadline), p.w.now+ms/10))
 	}
 }
 

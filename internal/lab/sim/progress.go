@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // patience is how long a healed network may take over any one step of its recovery. It allows for a few
@@ -25,39 +27,55 @@ func (c Censorship) compare(other Censorship) int { return cmp.Compare(c.share()
 // tenure is the longest that one faulty leader can keep a bundle out: 48 units of the validators' timing.
 func (w *world) tenure() time.Duration { return 48 * max(50*ms, w.params().Round/2) }
 
-// checkCensorship holds a bundle to the bound: a tenure for each of f faulty leaders of its committee in a row, one for
-// each faulty leader of the seal, and one for being found overdue and ordered at last.
-func (w *world) checkCensorship(a *awaited) {
+// waited returns a wait that began at a height and a time, with its bound: a tenure for each of f faulty leaders of a committee
+// in a row, one for each faulty leader of the seal, and one for being found overdue and ordered at last. It is zero if no bound holds.
+func (w *world) waited(from uint64, since time.Duration) Censorship {
 	r := w.referee
-	from, to := a.height, r.height()
+	to := r.height()
 	if w.overfilled(from, to) {
-		return
+		return Censorship{}
 	}
-	wait := Censorship{Wait: w.now - a.since, Epochs: r.log[to].Epoch.Plan.Epoch - r.log[from].Epoch.Plan.Epoch}
+	wait := Censorship{Wait: w.now - since, Epochs: r.log[to].Epoch.Plan.Epoch - r.log[from].Epoch.Plan.Epoch}
 	leaders := faults(w.shape.Size) + w.lyingSealLeaders(from, to)
 	wait.Bound = time.Duration(leaders+1)*w.tenure() + w.tenure()/3 + time.Duration(wait.Epochs)*beat
+	return wait
+}
+
+// checkCensorship holds a bundle to the bound.
+func (w *world) checkCensorship(a *awaited) {
+	wait := w.waited(a.height, a.since)
 	if wait.Wait > wait.Bound {
-		w.fail("censorship: bundle %v has waited %v since block %d, and the bound is %v", a.bundle.ID, wait.Wait, from, wait.Bound)
+		w.fail("censorship: bundle %v has waited %v since block %d, and the bound is %v", a.bundle.ID, wait.Wait, a.height, wait.Bound)
 	}
 	if wait.compare(w.result.Censorship) > 0 {
 		w.result.Censorship = wait
 	}
+	if wait.Bound = w.target() + time.Duration(wait.Epochs)*beat; wait.compare(w.result.OffTarget) > 0 {
+		w.result.OffTarget = wait
+	}
+}
+
+// target is what a wait should keep to whoever leads the seal, and however long the rounds are: two windows and a view
+// change for each of f+1 leaders of a committee, and one window more. A window counts for 1.6 s at most.
+func (w *world) target() time.Duration {
+	window := min(time.Duration(w.shape.Window)*w.params().Round, 8*beat)
+	return time.Duration(faults(w.shape.Size)+1)*(2*window+4*cmp.Or(w.shape.Round, beat)) + window
 }
 
 // lyingSealLeaders counts, for each epoch between two heights, the faulty validators that stood in a row at the head of
-// the seal's order. Liars get no allowance for a turn that comes after an honest leader's.
-func (w *world) lyingSealLeaders(from, to uint64) (n int) {
-	log := w.referee.log
+// the seal's order, each once. Liars get no allowance for a turn that comes after an honest leader's.
+func (w *world) lyingSealLeaders(from, to uint64) int {
+	log, liars := w.referee.log, map[ledger.ValidatorID]bool{}
 	for height := from; height <= to; height++ {
 		at := log[height].Epoch
 		if height > from && at.Plan.Epoch == log[height-1].Epoch.Plan.Epoch {
 			continue
 		}
 		for next := uint32(0); w.byID[at.SealLeaderAfter(next)].faulty && int(next) < len(at.Plan.Succession); next++ {
-			n++
+			liars[at.SealLeaderAfter(next)] = true
 		}
 	}
-	return n
+	return len(liars)
 }
 
 // overfilled reports whether a committee had more than f faulty members at any height between two.
@@ -86,7 +104,7 @@ func (w *world) checkProgress() {
 	w.await("rejoining", func() string { return w.laggard(0) })
 	w.tracef(nil, "CALM")
 	w.calm = true
-	for _, a := range w.sender.pending {
+	for _, a := range w.awaited() {
 		a.height, a.since = w.referee.height(), w.now
 	}
 	w.runFor(10 * beat)
@@ -148,7 +166,7 @@ func (w *world) checkDisk(m *machine) {
 }
 
 func (w *world) unanswered() string {
-	if pending := w.sender.pending; len(pending) > 0 {
+	if pending := w.awaited(); len(pending) > 0 {
 		return fmt.Sprintf("bundle %v is not sealed", pending[0].bundle.ID)
 	}
 	for _, c := range w.clients {

@@ -69,20 +69,26 @@ func (c *client) askForBalances(first, second ledger.Account) {
 	c.writer.Balances(c.ask(balances, ledger.Entry{From: first, To: second}, c.seen).number, []ledger.Account{first, second}, 0)
 }
 
-func (c *client) checkBalances(r *request, got writer.Balances) {
+// checkPosition requires a read to be at the end of a block, and no older than it may be. It returns that block's height.
+func (c *client) checkPosition(r *request, position uint64) uint64 {
 	referee := c.w.referee
-	height := referee.heightOf(got.Position)
-	if got.Position < r.floor || height > referee.height() || referee.log[height].Books.Position != got.Position {
-		c.w.fail("wrong answer: %s read at position %d, having seen %d of %d", c.name, got.Position, r.floor, referee.model.position)
+	height := referee.heightOf(position)
+	if position < r.floor || height > referee.height() || referee.log[height].Books.Position != position {
+		c.w.fail("wrong answer: %s read at position %d, having seen %d of %d", c.name, position, r.floor, referee.model.position)
 	}
-	c.seen = max(c.seen, got.Position)
+	c.seen = max(c.seen, position)
+	return height
+}
+
+func (c *client) checkBalances(r *request, got writer.Balances) {
+	referee, height := c.w.referee, c.checkPosition(r, got.Position)
 	want := []int64{referee.model.balanceAt(r.entry.From, height), referee.model.balanceAt(r.entry.To, height)}
 	if !slices.Equal(got.Amounts, want) {
 		c.w.fail("wrong answer: %s read balances %v at position %d, but replay gives %v", c.name, got.Amounts, got.Position, want)
 	}
 	for i, account := range []ledger.Account{r.entry.From, r.entry.To} {
 		want := referee.model.standingAt(account, height)
-		if got.Held[i] != want.held || got.Frozen[i] != want.frozen {
+		if got.Held[i] != want.held || got.Frozen[i] != (want.frozen || want.embargoed) || got.Embargoed[i] != want.embargoed {
 			c.w.fail("wrong answer: %s read %+v of %s, but replay gives %+v", c.name, got, account, want)
 		}
 	}

@@ -69,6 +69,12 @@ func (r *referee) observe(m *machine, effects *catchup.Effects) {
 			r.noteHeader(&record.Candidate)
 		case *wal.Batch:
 			r.batches[record.Digest] = record.Batch
+		case *wal.Accepted:
+			r.checkWaited(m, &record.Statement)
+		case *wal.Prepared:
+			r.checkWaited(m, &record.Statement)
+		case *wal.Entered:
+			r.checkWaited(m, &record.Statement)
 		}
 	}
 	if effects.Fatal != nil {
@@ -98,8 +104,12 @@ func (r *referee) event(m *machine, e validator.Event) {
 	switch e.Kind {
 	case "resumed": // to trust an old journal is to be faulty without knowing it
 		m.faulty, m.rolledBack = m.faulty || m.rolledBack, false
+	case "journal_old": // a false alarm in a blackout would leave the fleet waiting for its operators
+		if !m.faulty && !m.rolledBack {
+			r.w.fail("%s takes its sound write-ahead log for an old one: %s", m.name, e.Detail)
+		}
 	case "rejoined":
-		m.rolledBack = false
+		m.rejoinedFromOld, m.rolledBack = m.rolledBack, false
 		r.checkRejoined(m)
 	case "peer_shunned": // liars who could turn the honest against each other could stop the fleet
 		var id int
@@ -136,16 +146,28 @@ func sameVotes(a, b *proof.Sealed) bool {
 
 // checkRejoined requires that the log has a nonce which this very process has made.
 func (r *referee) checkRejoined(m *machine) {
-	for height := r.height(); height > 0 && r.log[height].at >= m.startedAt; height-- {
+	for height := m.core.Status().Height; height > 0 && r.log[height].at >= m.startedAt; height-- {
 		block := r.log[height].Block
 		sealed := func(nonce ledger.Nonce) bool {
 			return slices.Contains(block.Nonces(), nonce) || strings.Contains(string(block.Header.Hailed), string(nonce[:]))
 		}
 		if slices.ContainsFunc(m.nonces, sealed) {
+			m.sitsOut = r.log[height-1].Epoch.Round + r.w.shape.Window
+			if !slices.ContainsFunc(m.nonces, func(nonce ledger.Nonce) bool { return slices.Contains(block.Nonces(), nonce) }) {
+				r.w.result.Events["rejoined by a header"]++
+			}
 			return
 		}
 	}
 	r.w.fail("%s rejoined, and no nonce of its own has been sealed", m.name)
+}
+
+// checkWaited requires that a validator which has rejoined casts no vote in a committee while an earlier life could have.
+// A second vote on one slot takes much bad luck besides, so the wait itself is checked.
+func (r *referee) checkWaited(m *machine, s *proof.Statement) {
+	if s.Committee != proof.Fleet && m.sitsOut > 0 && m.core.Status().Round < m.sitsOut {
+		r.w.fail("%s voted %s within the window that it may have forgotten, which ends with round %d", m.name, describeStatement(s), m.sitsOut)
+	}
 }
 
 func (r *referee) extend(m *machine, c chain.Committed) {
@@ -162,7 +184,7 @@ func (r *referee) extend(m *machine, c chain.Committed) {
 	w.traceBlock(c)
 	if c.Epoch.Plan.Epoch != plan.Epoch {
 		w.result.Events["epoch"]++
-		r.checkSuccession(plan, c.Epoch)
+		r.checkSuccession(plan, h.Proposer, c.Epoch)
 	}
 	if h.Hailed != "" {
 		w.result.Events["nonce in a header"]++
@@ -170,12 +192,30 @@ func (r *referee) extend(m *machine, c chain.Committed) {
 }
 
 // checkSuccession requires that nothing which was sealed has a say in who leads the seal: under one roster, each epoch
-// has the last one's order, begun one place further on.
-func (r *referee) checkSuccession(old *proof.Plan, now *epoch.State) {
+// has the last one's order, and its leader.
+func (r *referee) checkSuccession(old *proof.Plan, leader ledger.ValidatorID, now *epoch.State) {
 	order := now.Plan.Succession
-	moved := slices.Equal(order, slices.Concat(old.Succession[1:], old.Succession[:1]))
-	if now.SealLeader != order[0] || old.Amendments == now.Plan.Amendments && !moved {
+	if !slices.Contains(order, leader) {
+		leader = order[0]
+	}
+	if now.SealLeader != leader || old.Amendments == now.Plan.Amendments && !slices.Equal(order, old.Succession) {
 		r.w.fail("succession: the seal's leaders in epoch %d are not those that the roster fixes", now.Plan.Epoch)
+	}
+}
+
+// checkSlip holds the origin that a header was judged by to the headers before it. It is the first one's time, and then
+// only grows, by no more than leaves the sealed rounds due.
+func (r *referee) checkSlip(h *proof.Header, before *sealed) {
+	if before.Block == nil {
+		return
+	}
+	last, origin := &before.Block.Header, before.Epoch.Origin
+	least, most := last.Time, last.Time-int64(last.Round)*int64(r.w.params().Round)
+	if last.Height > 1 {
+		least = r.log[last.Height-1].Epoch.Origin
+	}
+	if origin < least || origin > most {
+		r.w.fail("timetable: before header %d the origin is %d, outside %d to %d", h.Height, origin, least, most)
 	}
 }
 
@@ -185,11 +225,12 @@ func (r *referee) checkTimetable(block *proof.Block, before *sealed) {
 	w, h, params, plan := r.w, &block.Header, r.w.params(), before.Epoch.Plan
 	var sealedRound, due uint64
 	if before.Block != nil {
-		sealedRound, due = before.Block.Header.Round, uint64(h.Time-r.log[1].Block.Header.Time)/uint64(params.Round)
+		sealedRound, due = before.Block.Header.Round, uint64(h.Time-before.Epoch.Origin)/uint64(params.Round)
 	}
 	if h.Round < sealedRound || h.Round > due || h.Epoch != plan.Epoch {
 		w.fail("timetable: header %d closes round %d of epoch %d, when round %d is due", h.Height, h.Round, h.Epoch, due)
 	}
+	r.checkSlip(h, before)
 	committees, wave := uint64(params.Committees), uint64(params.Wave)
 	last, blamed := (sealedRound+1)*committees-1, 0
 	for i := range block.Slots {
@@ -246,6 +287,21 @@ func signersAmong(group proof.Group, signers proof.Signers, part []ledger.Valida
 		}
 	}
 	return n
+}
+
+// checkReceipt does not rely on the verifier, which is under test: the receipt's votes must be as good as a block's.
+func (r *referee) checkReceipt(receipt *proof.Receipt) {
+	votes := receipt.Proof.Sealed
+	if logged := r.log[votes.Header.Height].Block; !sameVotes(&votes, &logged.Sealed) {
+		fleet := proof.FleetOf(r.log[votes.Header.Height-1].Books.Roster)
+		good := func(c *proof.Certificate) bool {
+			return c != nil && fleet.Verify(r.w.scheme, c, quorum(len(fleet.Members))) == nil
+		}
+		members, e := receipt.Proof.Slot.Members, votes.Endorsement
+		if !good(&votes.Seal) || members != nil && (!good(e) || signersAmong(fleet, e.Signers, members) < quorum(len(members))) {
+			r.w.fail("wrong answer: the receipt for position %d lacks a quorum's votes", receipt.Position)
+		}
+	}
 }
 
 func (r *referee) certified(group proof.Group, c *proof.Certificate, want proof.Statement) {

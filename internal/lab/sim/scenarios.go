@@ -38,6 +38,9 @@ var Scenarios = []Scenario{
 	{"stuck", 0, stickable, sticking},
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},
+	{"two-locks", 0, lasting, twoLocks},
+	{"late-forgeries", 0, lasting, lateForgeries},
+	{"hailed", 0, lasting, hailed},
 	{"off-timetable", 0, longEpochs, offTimetable},
 	{"freezer", 0, longEpochs, func(w *world) { w.corrupt(w.sealLeaders()[:1], liar{"freezer", freezer}) }},
 	{"stuffers", 0, longEpochs, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
@@ -206,6 +209,13 @@ func shortEpochs(random *rand.Rand) Shape {
 func longEpochs(random *rand.Rand) Shape {
 	shape := small(random)
 	shape.EpochRounds, shape.Reserves, shape.Storm = pick(random, 1200, 1200, shape.EpochRounds), 0, time.Second
+	return shape
+}
+
+// lasting can do without two validators, and has a storm in which a plot of several steps can run its course.
+func lasting(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.Committees, shape.Size, shape.EpochRounds, shape.Storm = pick(random, 2, 3), pick(random, 4, 5), 1200, 20*time.Second
 	return shape
 }
 

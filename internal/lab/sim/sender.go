@@ -68,6 +68,9 @@ func (s *sender) offer() bool {
 }
 
 func (s *sender) sign() *ledger.Bundle {
+	if s.writer.Processor == ledger.Authority {
+		return s.writer.Bundle(s.w.order())
+	}
 	entries := make([]ledger.Entry, 1+s.w.random.IntN(3))
 	for i := range entries {
 		entries[i] = s.w.transfer(s.writer.Processor)
@@ -172,4 +175,12 @@ func (s *sender) resend() bool {
 // owns reports whether a committee is among those that own a bundle's bucket in an epoch.
 func (w *world) owns(instance proof.Instance, id ledger.BundleID) bool {
 	return w.params().LaneOf(id, instance.Term) == w.params().Lane(int(instance.Committee))
+}
+
+// awaited returns the bundles that the senders are waiting for.
+func (w *world) awaited() []*awaited {
+	if w.authority == nil {
+		return w.sender.pending
+	}
+	return slices.Concat(w.sender.pending, w.authority.pending)
 }

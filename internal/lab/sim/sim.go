@@ -8,6 +8,7 @@
 // Throughout, a referee checks the promises against its own model of the ledger.
 //
 // A Trial is another kind of run, which asks how long things take. Its files are those named cost_*.
+// A Plot is a third, in which liars search for an attack. Its files are those named search*.
 package sim
 
 import (
@@ -55,6 +56,8 @@ type Result struct {
 	Recovery time.Duration
 	// Censorship is the longest wait of a bundle in the calm.
 	Censorship Censorship
+	// OffTarget is the same against the target, which allows nothing for liars that lead the seal. To miss it fails no run.
+	OffTarget Censorship
 }
 
 // violation ends a run.

@@ -108,6 +108,16 @@ func TestNoFalseCertificateIsSealed(t *testing.T) {
 		"endorsement without a committee", "certificate with a false signature")
 }
 
+func TestRulesThatActOnlyAfterAViewChangeOrAnUnorderedNonce(t *testing.T) {
+	for name, events := range map[string][]string{
+		"two-locks":      {"first try reported against a later lock"},
+		"late-forgeries": {"false endorsement after a view change, in a block", "false endorsement after a view change, in a receipt"},
+		"hailed":         {"rejoined by a header"},
+	} {
+		t.Run(name, func(t *testing.T) { requireReached(t, sweep(t, *seeds/25, only(t, name)), events...) })
+	}
+}
+
 func TestShardsAmongFaultsAndLiars(t *testing.T) {
 	summary := sweep(t, *seeds/10, only(t, "shards"))
 	requireReached(t, summary, "batch_rebuilt", "false shard shown", "misdeal")

@@ -12,10 +12,12 @@ import (
 // lasts. The seeds take turns, since each needs gigabytes. That is also why it has a tag that CI leaves out:
 //
 //	go test -tags long,huge ./internal/lab/sim -run EveryLinkSlows -timeout 30m -v
-func TestALoadFlowsAgainAfterEveryLinkSlows(t *testing.T) {
+func TestALoadFlowsAgainAfterEveryLinkSlows(t *testing.T) { withEitherSender(t, loadFlowsAgain) }
+
+func loadFlowsAgain(t *testing.T, frugal bool) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			risen(t, 30, seed, func(l *rising) {
+			risen(t, 30, seed, frugal, func(l *rising) {
 				for _, m := range l.machines {
 					l.slow(m, 220<<10)
 				}

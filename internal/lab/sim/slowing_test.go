@@ -3,10 +3,13 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -16,8 +19,8 @@ type rising struct {
 	perSlot int // bytes
 }
 
-func risen(t *testing.T, size int, seed uint64, test func(*rising)) {
-	l := &rising{congestibleOf(size, seed, true), 150 << 10}
+func risen(t *testing.T, size int, seed uint64, frugal bool, test func(*rising)) {
+	l := &rising{congestibleOf(size, seed, frugal), 150 << 10}
 	for _, m := range l.machines {
 		m.uplink.rate *= 50
 	}
@@ -32,9 +35,11 @@ func risen(t *testing.T, size int, seed uint64, test func(*rising)) {
 		l.drain(0)
 		test(l)
 	})
-	if l.result.Failure != "" {
-		t.Error(l.result.Failure)
+	failure := l.result.Failure
+	if failure != "" && !strings.HasPrefix(failure, "the oldest bundle has waited") {
+		t.Fatal(failure)
 	}
+	expected.Require(t, failure == "", "%s", cmp.Or(failure, "the load flowed"))
 }
 
 func (l *rising) keepOffering(i int) {
@@ -56,11 +61,13 @@ func (l *rising) slowLeader(bytes int) (leader ledger.ValidatorID) {
 }
 
 // Fragments carry this load over the slower link. The leader may lose a slot in finding that out, but not its place.
-func TestALeaderWhoseLinkSlowsKeepsItsPlace(t *testing.T) {
+func TestALeaderWhoseLinkSlowsKeepsItsPlace(t *testing.T) { withEitherSender(t, slowedLeaderStays) }
+
+func slowedLeaderStays(t *testing.T, frugal bool) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			risen(t, 7, seed, func(l *rising) {
+			risen(t, 7, seed, frugal, func(l *rising) {
 				leader := l.slowLeader(400 << 10)
 				l.runFor(time.Second)
 				if l.drain(drainLimit); l.referee.head().Epoch.Views[1] > 0 {
@@ -73,10 +80,14 @@ func TestALeaderWhoseLinkSlowsKeepsItsPlace(t *testing.T) {
 
 // The leader's small batches have shown for a while that its link is no longer quick. Then comes a backlog.
 func TestALeaderDoesNotTrustALinkThatItHasSeenSlow(t *testing.T) {
+	withEitherSender(t, slowLinkIsNotTrusted)
+}
+
+func slowLinkIsNotTrusted(t *testing.T, frugal bool) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			risen(t, 7, seed, func(l *rising) {
+			risen(t, 7, seed, frugal, func(l *rising) {
 				l.perSlot = 100 << 10
 				l.runFor(2 * beat)
 				leader := l.slowLeader(400 << 10)

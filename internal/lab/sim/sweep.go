@@ -38,6 +38,7 @@ type Summary struct {
 	scenarios map[string]*tally
 	reached   map[string]int // runs with each event
 	censored  Result         // the run that came closest to the censorship bound
+	offTarget []Result       // the runs that missed the target for waits
 	slowest   []Result       // to recover, worst first
 	epochs    uint64         // the most epoch changes that such a run's worst bundle waited through
 }
@@ -73,6 +74,9 @@ func (s *Summary) Add(r Result) {
 	if r.Censorship.compare(s.censored.Censorship) > 0 {
 		s.censored = r
 	}
+	if r.OffTarget.share() > 1 {
+		s.offTarget = append(s.offTarget, r)
+	}
 	s.slowest = append(s.slowest, r)
 	slices.SortFunc(s.slowest, func(a, b Result) int { return cmp.Compare(b.Recovery, a.Recovery) })
 	s.slowest = s.slowest[:min(len(s.slowest), 5)]
@@ -107,6 +111,9 @@ func (s *Summary) Print(out io.Writer) {
 	worst := s.censored
 	fmt.Fprintf(out, "\nclosest to the censorship bound: %v of %v (%s %d); most epoch changes waited through: %d\n",
 		worst.Censorship.Wait.Round(ms), worst.Censorship.Bound, worst.Scenario, worst.Seed, s.epochs)
+	for _, r := range s.offTarget {
+		fmt.Fprintf(out, "missed the target for waits: %v of %v (%s %d)\n", r.OffTarget.Wait.Round(ms), r.OffTarget.Bound, r.Scenario, r.Seed)
+	}
 	for _, r := range s.slowest {
 		fmt.Fprintf(out, "slow to recover: %v (%s %d: %v)\n", r.Recovery, r.Scenario, r.Seed, r.Shape)
 	}

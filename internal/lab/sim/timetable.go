@@ -10,7 +10,13 @@ func offTimetable(w *world) {
 	w.corrupt(w.sealLeaders()[:1], pick(w.random, liar{"dawdler", dawdler}, liar{"sprinter", sprinter}))
 }
 
-// dawdler closes no round, or only one in each header. Its epoch may thus never end.
+// lastClosable returns the last round that voters would let a header of its time close.
+func (f *forgery) lastClosable() uint64 {
+	at := f.referee.head().Epoch
+	return min(at.RoundAt(*f.params(), time.Unix(0, f.header.Time)), at.Gate(at.Round), at.Plan.LastRound)
+}
+
+// dawdler closes no round, or only one in each header.
 func dawdler(m *machine) {
 	rounds := pick[uint64](m.w.random, 0, 0, 1)
 	m.config.Timing.Heartbeat = 3 * m.w.params().Round
@@ -30,7 +36,7 @@ func sprinter(m *machine) {
 		}
 		at := m.now().Add(m.config.Timing.Skew + 120*time.Millisecond)
 		f.header.Time = max(at.UnixNano(), head.Block.Header.Time+1)
-		f.header.Round, f.closings = head.Epoch.RoundAt(*f.params(), time.Unix(0, f.header.Time)), nil
+		f.header.Round, f.closings = f.lastClosable(), nil
 		return true
 	})
 }
@@ -49,7 +55,7 @@ func freezer(m *machine) {
 			return true
 		}
 		f.header.Time = m.now().Add(reach).UnixNano()
-		f.header.Round = head.Epoch.RoundAt(*f.params(), time.Unix(0, f.header.Time))
+		f.header.Round = f.lastClosable()
 		return true
 	})
 }

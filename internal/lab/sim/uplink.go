@@ -19,10 +19,6 @@ const (
 type uplink struct {
 	rate int           // bytes a second
 	busy []*connection // those with something to send; the first is sending
-
-	// A message mostly goes to many peers in a row, and is measured once.
-	measured wire.Message
-	encoded  []byte
 }
 
 type connection struct {
@@ -40,15 +36,12 @@ type unsent struct {
 // enqueue has a message carried once its last byte has left.
 func (w *world) enqueue(from, to *host, m wire.Message) {
 	u := from.uplink
-	if m != u.measured {
-		u.measured, u.encoded = m, wire.Append(u.encoded[:0], m)
-	}
 	idle := len(u.busy) == 0
 	i := slices.IndexFunc(u.busy, func(c *connection) bool { return c.to == to && c.process == from.process })
 	if i < 0 {
 		i, u.busy = len(u.busy), append(u.busy, &connection{to: to, process: from.process})
 	}
-	u.busy[i].queue = append(u.busy[i].queue, unsent{m, len(u.encoded), w.now + stale})
+	u.busy[i].queue = append(u.busy[i].queue, unsent{m, w.sizeOf(m), w.now + stale})
 	if idle {
 		w.takeTurn(from)
 	}

@@ -20,8 +20,9 @@ type Shape struct {
 	Operators                  int // Size if zero
 	Computers                  int // that the validators of each region share; if zero, each has its own
 	Window, EpochRounds        uint64
-	OpenHolds                  uint32        // each processor's quota; the usual one if zero
+	OpenHolds, HoldSeconds     uint32        // each processor's quota; the usual one if zero
 	BatchBytes                 uint32        // 256 KiB if zero
+	BatchWork                  uint32        // each processor's quota; the usual one if zero
 	Round                      time.Duration // the usual one if zero; faults and clients keep their pace whatever it is
 	Storm                      time.Duration
 	BLS                        bool // real vote signatures
@@ -67,6 +68,7 @@ type world struct {
 	byID      []*machine // without twins
 	clients   []*client
 	sender    *sender
+	authority *sender    // nil unless the world is governed
 	coalition *coalition // nil unless liars collude
 	referee   *referee
 	result    Result
@@ -79,7 +81,11 @@ type world struct {
 	fsync   time.Duration // the longest that one takes
 	probing time.Duration // when validators next notice changed links
 
+	// spareKeys are the long-term keys that amendments may give the clients' processors, in turn.
+	spareKeys map[ledger.ProcessorID][]*keys.Private
+
 	numbers  uint32         // the last given to a request or a connection
+	reseated bool           // amendments add and remove validators, and count on being the only ones
 	amending *ledger.Bundle // holds the latest amendment
 	smallest int            // the fewest validators that the fleet has had, or may come to have
 
@@ -96,6 +102,8 @@ func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *wor
 			g.Params.Round = cmp.Or(shape.Round, ledger.DefaultRound)
 			g.Quota = ledger.DefaultQuota(g.Params)
 			g.Quota.OpenHolds = cmp.Or(shape.OpenHolds, g.Quota.OpenHolds)
+			g.Quota.BatchWork = cmp.Or(shape.BatchWork, g.Quota.BatchWork)
+			g.Quota.HoldSeconds = cmp.Or(shape.HoldSeconds, g.Quota.HoldSeconds)
 			house(g.Validators, shape.Computers)
 		},
 	})

@@ -117,7 +117,7 @@ func (s *Sealer) execute(round uint64, closings proof.Closings, batches []*ledge
 		Time: s.Start.Add(time.Duration(round) * s.State.Params().Round).UnixNano(),
 	}
 	if s.State.OpensEpoch() {
-		h.Reveal = s.Network.Voter(roster.Validators[h.Proposer].VoteKey).Sign(epoch.RevealMessage(roster.Network, h.Epoch))
+		h.Reveal = s.Network.Voter(roster.Validators[h.Proposer].VoteKey).Sign(epoch.RevealMessage(roster.Seed, h.Epoch))
 	}
 	block, err := s.State.Execute(h, closings, batches)
 	must(err)

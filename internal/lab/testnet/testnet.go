@@ -62,6 +62,7 @@ func New(shape Shape) *Network {
 	epoch := time.Duration(cmp.Or(shape.EpochRounds, 8)) * round
 	g := &ledger.Genesis{
 		Version: ledger.GenesisVersion, Name: "testnet", Threshold: uint16(shape.Operators/2 + 1),
+		Currency: "EUR:2", TimeLimit: ledger.DefaultTimeLimit,
 		Params: ledger.DefaultParams(shape.Committees, shape.Size, round, epoch),
 	}
 	g.Quota = ledger.DefaultQuota(g.Params)
@@ -76,6 +77,7 @@ func New(shape Shape) *Network {
 	}
 	for i := range cmp.Or(shape.Processors, 2) {
 		party, key := n.Party(fmt.Sprint("processor ", i))
+		party.MemoKey = keys.MemoFromSeed(n.secret(fmt.Sprint("memo key ", i))).Public()
 		n.Processors = append(n.Processors, key)
 		g.Processors = append(g.Processors, ledger.Processor{
 			Party: party, Accounts: cmp.Or(shape.Accounts, 100), OpeningBalance: cmp.Or(shape.OpeningBalance, 1000),
@@ -180,7 +182,7 @@ func (n *Network) Writer(p ledger.ProcessorID, generation uint64) *Writer {
 // WriterWith starts a generation that is granted by any key.
 func (n *Network) WriterWith(p ledger.ProcessorID, generation uint64, longTerm *keys.Private) *Writer {
 	_, key := n.Party(fmt.Sprintf("writer %d %d %x", p, generation, longTerm.Public()))
-	signer, swap := ledger.NewGeneration(n.Roster.Network, p, generation, longTerm, key)
+	signer, swap := NewGeneration(n.Roster.Network, p, generation, longTerm, key)
 	return &Writer{Processor: p, Signer: signer, Swap: swap, Next: 1}
 }
 
@@ -213,4 +215,18 @@ func must(err error) {
 	if err != nil {
 		panic("testnet: " + err.Error())
 	}
+}
+
+// NewGeneration is ledger.NewGeneration for keys in memory, which cannot fail.
+func NewGeneration(
+	network canon.Hash, p ledger.ProcessorID, generation uint64, longTerm, writer *keys.Private,
+) (*ledger.BundleSigner, *ledger.Bundle) {
+	signer, swap, _ := ledger.NewGeneration(network, p, generation, longTerm, writer)
+	return signer, swap
+}
+
+// Rotation is ledger.Rotation for keys that cannot fail.
+func Rotation(network canon.Hash, p ledger.ProcessorID, key ledger.Key, old, next keys.Signer) ledger.Entry {
+	entry, _ := ledger.Rotation(network, p, key, old, next)
+	return entry
 }

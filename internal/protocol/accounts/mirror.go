@@ -7,10 +7,12 @@
 package accounts
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -38,6 +40,8 @@ type Mirror struct {
 	chunks  []chunk
 	// held is the sum of the holds that were open when the checkpoint's scan began, and of the changes since.
 	held map[uint32]int64
+	// holds is found in the same way, and also has those that are payable to the processor.
+	holds chain.HoldSum
 	// missing has the chunks that have yet to be added, by their index in the manifest.
 	missing map[int]chain.ChunkInfo
 
@@ -45,6 +49,7 @@ type Mirror struct {
 	booksHeight uint64
 	opened      uint32
 	frozen      map[uint32]bool
+	embargoed   map[uint32]bool
 	profiles    []canon.Hash // as in ledger.Book.Profiles
 }
 
@@ -57,7 +62,8 @@ type chunk struct {
 func newMirror(processor ledger.ProcessorID, books []ledger.Book) *Mirror {
 	m := &Mirror{
 		processor: processor,
-		held:      map[uint32]int64{}, missing: map[int]chain.ChunkInfo{}, frozen: map[uint32]bool{},
+		held:      map[uint32]int64{}, missing: map[int]chain.ChunkInfo{}, holds: chain.HoldSum{},
+		frozen: map[uint32]bool{}, embargoed: map[uint32]bool{},
 	}
 	if processor.Book() >= len(books) { // it had not joined yet
 		return m
@@ -66,6 +72,9 @@ func newMirror(processor ledger.ProcessorID, books []ledger.Book) *Mirror {
 	m.opened, m.profiles = book.Accounts, slices.Clone(book.Profiles)
 	for _, account := range book.Frozen {
 		m.frozen[account] = true
+	}
+	for _, account := range book.Embargoed {
+		m.embargoed[account] = true
 	}
 	return m
 }
@@ -122,6 +131,7 @@ func (m *Mirror) AddChunk(index int, data []byte) error {
 		}
 		for _, hold := range holds {
 			m.changeHeld(hold.From, hold.Amount)
+			m.holds.Toggle(hold)
 		}
 	} else {
 		c := &m.chunks[info.Start/chain.ChunkAccounts]
@@ -150,6 +160,7 @@ func (m *Mirror) Apply(u *proof.Update) error {
 	u.EachWithCredits(func(l *ledger.Logged) {
 		l.Changes(change)
 		l.HeldChanges(changeHeld)
+		m.holds.AddEntry(l)
 		if l.Outcome != ledger.Posted || m.height <= m.booksHeight {
 			return
 		}
@@ -160,9 +171,21 @@ func (m *Mirror) Apply(u *proof.Update) error {
 			m.frozen[l.From.Index] = true
 		case ledger.Unfreeze:
 			delete(m.frozen, l.From.Index)
+		case ledger.Embargo, ledger.Lift:
+			m.embargo(l.To, l.Kind == ledger.Embargo)
 		}
 	})
 	return nil
+}
+
+func (m *Mirror) embargo(account ledger.Account, embargoed bool) {
+	switch {
+	case account.Processor != m.processor: // the authority's mirror sees all that it has sent
+	case embargoed:
+		m.embargoed[account.Index] = true
+	default:
+		delete(m.embargoed, account.Index)
+	}
 }
 
 func (m *Mirror) changeHeld(account ledger.Account, amount int64) {
@@ -209,7 +232,7 @@ func (m *Mirror) Opened(account uint32) bool { return account < m.opened }
 
 // Balance returns the state of an opened account.
 func (m *Mirror) Balance(account uint32) ledger.Balance {
-	balance := ledger.Balance{Held: m.held[account], Frozen: m.frozen[account]}
+	balance := ledger.Balance{Held: m.held[account], Frozen: m.frozen[account] || m.embargoed[account]}
 	if account < m.founded {
 		balance.Available = m.opening
 	}
@@ -217,6 +240,34 @@ func (m *Mirror) Balance(account uint32) ledger.Balance {
 		balance.Available += m.chunks[number].amounts[account%chain.ChunkAccounts]
 	}
 	return balance
+}
+
+// Embargoed reports whether the authority has frozen an account.
+func (m *Mirror) Embargoed(account uint32) bool { return m.embargoed[account] }
+
+// OpenHolds returns how many holds are open from or to the processor.
+func (m *Mirror) OpenHolds() int { return len(m.holds) }
+
+// Holds returns the first open holds after a position that are from or to the processor, by position.
+func (m *Mirror) Holds(after uint64, limit int) []ledger.Hold {
+	var first []ledger.Hold
+	last := uint64(math.MaxUint64) // no hold beyond it can be among them
+	trim := func() {
+		slices.SortFunc(first, func(a, b ledger.Hold) int { return cmp.Compare(a.Position, b.Position) })
+		if len(first) > limit {
+			first, last = first[:limit], first[limit].Position
+		}
+	}
+	for position, hold := range m.holds {
+		if position <= after || position >= last {
+			continue
+		}
+		if first = append(first, hold); len(first) > 2*limit {
+			trim()
+		}
+	}
+	trim()
+	return first
 }
 
 // Page describes the page of profiles that holds an opened account: how many of its accounts have been

@@ -10,16 +10,18 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// DefaultPace is what a good disk writes while it still syncs the write-ahead log promptly.
-const DefaultPace = 512 << 20
+// DefaultMaxPace is what a good disk writes while it still syncs the write-ahead log promptly.
+const DefaultMaxPace = 512 << 20
 
 // Config is a validator's, and what it does about the past. The zero value of each added field is a
-// good default.
+// good default. The replica supplies the validator's Pace.
 type Config struct {
 	validator.Config
 	Retention Retention
-	// Pace caps backfill, in bytes of profiles a second. Blocks cost more to check, and come slower.
-	Pace int
+	// MaxPace caps fetching, in bytes a second. Old blocks cost more to check, and come slower.
+	MaxPace int
+	// Busy, if not nil, returns the share of the machine's processors that has been in use since it was last called.
+	Busy func() float64
 	// Collect, if not nil, is called once a state has been dropped and before the next is allocated. A
 	// process passes runtime.GC, so that the next takes the same memory: fresh pages are slow to touch.
 	Collect func()

@@ -24,6 +24,8 @@ const (
 	// blockWeight, plus blockToll for its seal. By default that allows 16 MiB or 128 blocks a second.
 	blockWeight = 32
 	blockToll   = 4 << 20
+	// blockShare makes up for some of that weight, so that old blocks come at a quarter of a slower pace.
+	blockShare = blockWeight / 4
 )
 
 // backfill fetches the profiles and blocks that a running validator lacks, whether it never had them or
@@ -31,7 +33,7 @@ const (
 // why something is missing, and a restart loses nothing.
 type backfill struct {
 	from          uint64   // the height at which the validator started
-	blocks, pages *fetcher // nil until needed
+	blocks, pages *fetcher // nil until needed. Blocks cost computing and pages writing, so neither waits for the other
 	holes         []Span   // of this sweep, that have no task yet
 	missingBlocks uint64
 	missingPages  int
@@ -39,9 +41,6 @@ type backfill struct {
 	swept      bool
 	nextSweep  time.Time
 	untilPages int // sweeps
-
-	// Blocks cost computing and pages cost writing, so neither waits for the other.
-	blockMeter, pageMeter meter
 }
 
 func (b *backfill) step(r *Replica, now time.Time) {
@@ -57,13 +56,16 @@ func (b *backfill) step(r *Replica, now time.Time) {
 	if b.queueBlocks(r); idle(b.blocks) && idle(b.pages) {
 		return
 	}
-	status := r.core.Status()
-	lagging := status.KnownHeight > status.Height+maxLag
+	pace := r.pacer.pace(now)
+	if status := r.core.Status(); status.KnownHeight > status.Height+maxLag {
+		pace = 0
+	}
 	if !idle(b.pages) {
-		b.pages.step(now, b.pageMeter.holds(r, now, r.pace(now, 1)) || lagging)
+		b.pages.step(now, pace)
+		pace = min(pace, r.pacer.allowance(now)) // whatever the machine can spare goes to the profiles first
 	}
 	if !idle(b.blocks) {
-		b.blocks.step(now, b.blockMeter.holds(r, now, r.pace(now, blockWeight/4)) || lagging)
+		b.blocks.step(now, min(blockShare*pace, r.pacer.limit))
 	}
 }
 
@@ -90,14 +92,18 @@ func (b *backfill) sweepBlocks(r *Replica) {
 
 // queueBlocks goes newest first, since those are the blocks that clients and peers ask for.
 func (b *backfill) queueBlocks(r *Replica) {
+	most := uint64(taskBlocks)
+	if r.pacer.traffic.rate > presumedRate { // such blocks are large, and slots follow each other closely
+		most = 1
+	}
 	for len(b.holes) > 0 && b.blocks.open < queuedSpans {
 		hole := &b.holes[len(b.holes)-1]
-		span := Span{hole.Last - min(hole.Last-hole.First, taskBlocks-1), hole.Last}
+		span := Span{hole.Last - min(hole.Last-hole.First, most-1), hole.Last}
 		if hole.Last = span.First - 1; hole.Last < hole.First {
 			b.holes = slices.Delete(b.holes, len(b.holes)-1, len(b.holes))
 		}
 		b.blocks.add(blocksTask(span, func(block *proof.Block) error {
-			b.blockMeter.owed += blockWeight*BlockSize(block) + blockToll
+			b.blocks.cost += blockWeight*BlockSize(block) + blockToll
 			if err := r.verify(block); err != nil {
 				return err
 			}
@@ -148,7 +154,7 @@ func (b *backfill) pageTask(r *Replica, id wire.PageID, count uint32, hash canon
 				return false, errors.New("not the sealed profiles")
 			}
 			r.effects.Keep.Pages = append(r.effects.Keep.Pages, page)
-			b.pageMeter.owed += int(count) * ledger.MaxProfile
+			b.pages.cost += int(count) * ledger.MaxProfile
 			b.missingPages--
 			return true, nil
 		},

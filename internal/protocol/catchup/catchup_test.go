@@ -181,7 +181,7 @@ func TestDiscardedCheckpoint(t *testing.T) {
 
 func TestValidatorRunsOnWithoutAManifest(t *testing.T) {
 	w := newWorld(t, 10, catchup.Config{})
-	w.conduct, w.core().out.Ahead = refuse, w.head(w.top())
+	w.conduct, w.core().out.Ahead = refuse, w.verified(w.top())
 	if w.pass(time.Minute); !w.replica.Status().Current || len(w.asked) > 500 {
 		t.Fatalf("%+v after %d requests", w.replica.Status(), len(w.asked))
 	}
@@ -193,7 +193,7 @@ func TestValidatorRunsOnWithoutAManifest(t *testing.T) {
 
 func TestResumeAfterACrash(t *testing.T) {
 	w := newWorld(t, 0, catchup.Config{})
-	w.core().out.Ahead = w.head(w.top())
+	w.core().out.Ahead = w.verified(w.top())
 	w.until("most chunks", time.Second, func() bool { return w.events["restore_begun"] > 0 && w.replica.Status().MissingChunks <= 5 })
 	missing := w.replica.Status().MissingChunks
 	w.asked = nil
@@ -205,7 +205,7 @@ func TestResumeAfterACrash(t *testing.T) {
 
 func TestNothingIsAskedThatCannotBeWritten(t *testing.T) {
 	w := newWorld(t, 0, catchup.Config{})
-	w.backlog, w.core().out.Ahead = 1<<30, w.head(w.top())
+	w.backlog, w.core().out.Ahead = 1<<30, w.verified(w.top())
 	if w.pass(5 * time.Second); len(w.asked) > 0 {
 		t.Fatalf("%d requests", len(w.asked))
 	}
@@ -214,7 +214,7 @@ func TestNothingIsAskedThatCannotBeWritten(t *testing.T) {
 }
 
 func TestBackfillYields(t *testing.T) {
-	w := newWorld(t, 0, catchup.Config{Pace: 4 << 20})
+	w := newWorld(t, 0, catchup.Config{MaxPace: 4 << 20})
 	w.restore(w.top(), time.Second)
 	w.asked, w.core().status.KnownHeight = nil, 1000
 	if w.pass(5 * time.Second); len(w.asked) > 0 {
@@ -225,6 +225,26 @@ func TestBackfillYields(t *testing.T) {
 		t.Fatalf("%d requests for blocks at a pace of one block a second", count[*wire.GetBlocks](w.asked))
 	}
 	w.complete(2 * time.Minute)
+}
+
+// Only the first window of requests, whose cost is not known yet, leaves at once.
+func TestSlowFetchingIsEven(t *testing.T) {
+	w := newWorld(t, 0, catchup.Config{MaxPace: 64 << 10})
+	w.restore(w.top(), time.Minute)
+	w.until("first pages", time.Second, func() bool { return count[*wire.GetPage](w.asked) > 0 })
+	var last time.Time
+	w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		if _, isPage := request.(*wire.GetPage); isPage {
+			if w.now.Equal(last) {
+				t.Fatal("two pages were asked for at once")
+			}
+			last = w.now
+		}
+		return honest(peer, request, answer)
+	}
+	if w.until("profiles", 10*time.Minute, func() bool { return w.replica.Status().MissingPages == 0 }); last.IsZero() {
+		t.Fatal("the first window held all the pages")
+	}
 }
 
 func TestPrunesOnlyWhatArchivesShow(t *testing.T) {

@@ -45,6 +45,7 @@ type attempt struct {
 	number  uint64
 	source  *source
 	sent    time.Time
+	prepaid int
 	overdue bool // the task has gone back to the queue, but the first good answer still counts
 }
 
@@ -54,6 +55,8 @@ type fetcher struct {
 	sources *sources
 	window  int // requests at a time, overdue ones apart
 	tries   int // failures after which a task is dropped; zero for never
+	meter   meter
+	cost    int // what the answer in hand counts for; its task adds to this
 
 	queue    []*task
 	attempts []*attempt // oldest first
@@ -74,10 +77,10 @@ func (f *fetcher) patience() time.Duration {
 	return max(f.replica.config.Timing.Seal, 8*f.sources.typical) << min(f.late/(2*f.window+2), 5)
 }
 
-// step gives overdue tasks to others, and sends what it can unless held is set.
-func (f *fetcher) step(now time.Time, held bool) {
+// step gives overdue tasks to others, and sends what it can at a pace. At zero it sends nothing.
+func (f *fetcher) step(now time.Time, pace int) {
 	r, waiting := f.replica, f.expire(now)
-	for !held && waiting < f.window && f.hasWork() {
+	for pace > 0 && waiting < f.window && f.hasWork() && !f.meter.holds(r, now, pace) {
 		if next := f.lastSent.Add(time.Duration(min(f.failures-futility, 25)) * r.config.Timing.Fetch); f.failures > futility && now.Before(next) {
 			r.wake(next)
 			return
@@ -94,7 +97,7 @@ func (f *fetcher) step(now time.Time, held bool) {
 			}
 			return
 		}
-		f.attempts = append(f.attempts, &attempt{task: t, number: r.ask(peer.id, t.request), source: peer, sent: now})
+		f.attempts = append(f.attempts, &attempt{task: t, number: r.ask(peer.id, t.request), source: peer, sent: now, prepaid: f.meter.prepay()})
 		f.queue, f.lastSent, waiting = f.queue[1:], now, waiting+1
 		r.wake(now.Add(f.patience()))
 	}
@@ -133,7 +136,8 @@ func (f *fetcher) expire(now time.Time) (waiting int) {
 }
 
 func (f *fetcher) fail(now time.Time, a *attempt) {
-	if a.overdue {
+	f.meter.settle(0, a.prepaid)
+	if a.prepaid = 0; a.overdue {
 		return
 	}
 	f.sources.failed(a.source, now, f.replica.config.Timing.Fetch)
@@ -164,6 +168,8 @@ func (f *fetcher) receive(now time.Time, from ledger.ValidatorID, request uint64
 	if _, refused := m.(*wire.Refusal); !refused {
 		done, err = a.task.accept(m)
 	}
+	f.meter.settle(f.cost, a.prepaid)
+	f.cost, a.prepaid = 0, 0
 	if err != nil {
 		if f.fail(now, a); !errors.Is(err, errUseless) {
 			a.source.resting = now.Add(shunning * f.replica.config.Timing.Seal)

@@ -57,7 +57,7 @@ type Replica struct {
 
 	restoration *restoration // nil unless a checkpoint is wanted
 	backfill    backfill
-	traffic     traffic
+	pacer       pacer
 	pruner      pruner
 
 	effects  Effects
@@ -77,7 +77,8 @@ func newReplica(now time.Time, config Config, disk Disk, state *chain.State, rec
 	r := &Replica{config: config, disk: disk, start: start, live: recovered, links: map[ledger.ValidatorID]bool{}}
 	r.random = rand.New(rand.NewChaCha8(canon.Sum("replica", config.Identity[:], config.Nonce[:])))
 	r.request = r.random.Uint64() // so that an answer meant for an earlier process matches nothing
-	r.traffic = traffic{rate: presumedRate, since: now}
+	r.pacer = newPacer(now, &config)
+	r.config.Pace = r.pacer.pace
 	r.run(now, state)
 	return r
 }
@@ -106,7 +107,7 @@ func (r *Replica) height() uint64 {
 // Receive handles a message from an authenticated peer, other than those for Serve.
 func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
 	if p, ok := m.(*wire.Proposal); ok && from.Role == wire.Validator {
-		r.traffic.add(now, p.Size())
+		r.pacer.traffic.add(now, p.Size())
 	}
 	if request, _ := answers(m); Fetched(m) {
 		if from.Role == wire.Validator {
@@ -218,8 +219,10 @@ func (r *Replica) stepCore(now time.Time) {
 	if r.restoration != nil && r.restoration.target.Height <= r.height() {
 		r.restoration = nil // the validator got there first
 	}
-	if ahead != nil && r.restoration == nil && ahead.Header.Checkpoint.Height > r.height() {
-		r.restoration, r.backfill = newRestoration(r, now, ahead.Header.Checkpoint), backfill{}
+	if ahead != nil && r.restoration != nil {
+		r.restoration.see(ahead)
+	} else if ahead != nil && ahead.Header.Checkpoint.Height > r.height() {
+		r.restoration, r.backfill = newRestoration(r, now, ahead), backfill{}
 	}
 }
 

@@ -24,7 +24,6 @@ type restoration struct {
 	replica *Replica
 	target  proof.Checkpoint
 	pieces  *fetcher
-	meter   meter
 
 	manifest      *chain.Manifest
 	building      *chain.Restoration // nil while the validator runs
@@ -36,13 +35,15 @@ type restoration struct {
 	// Peers keep only two checkpoints, so it watches for later ones.
 	heads    *fetcher
 	nextPoll time.Time
-	newest   proof.Checkpoint
-	newer    int // how many it has seen
+	newest   *chain.Head
+	newer    int  // how many it has seen
+	retired  bool // a later roster than the one that sealed the target has been heard from
 }
 
-func newRestoration(r *Replica, now time.Time, target proof.Checkpoint) *restoration {
+func newRestoration(r *Replica, now time.Time, head *chain.Head) *restoration {
+	target := head.Header.Checkpoint
 	s := &restoration{
-		replica: r, target: target, newest: target, progressed: now, nextPoll: now.Add(r.config.Timing.Seal),
+		replica: r, target: target, newest: head, progressed: now, nextPoll: now.Add(r.config.Timing.Seal),
 		pieces: newFetcher(r, restoreWindow, 0), heads: newFetcher(r, 1, 0),
 	}
 	s.pieces.add(&task{
@@ -64,11 +65,14 @@ func (s *restoration) acceptManifest(m wire.Message) (bool, error) {
 func (s *restoration) step(now time.Time) {
 	r := s.replica
 	switch {
-	case s.building != nil && s.building.State() != nil:
+	case s.retired && r.core == nil && s.newest.Header.Checkpoint.Height <= r.height():
+		s.watch(now) // its validator is gone, and it needs a checkpoint to start the next from
+		return
+	case s.building != nil && s.building.State() != nil && !s.retired:
 		s.finish(now)
 		return
-	case s.discarded(now):
-		r.note("restore_abandoned", "checkpoint %d, for %d", s.target.Height, s.newest.Height)
+	case s.retired || s.discarded(now):
+		r.note("restore_abandoned", "checkpoint %d, for %d", s.target.Height, s.newest.Header.Checkpoint.Height)
 		r.restoration = newRestoration(r, now, s.newest)
 		r.wake(now)
 		return
@@ -88,12 +92,12 @@ func (s *restoration) step(now time.Time) {
 	if s.pieces.failures == 0 {
 		s.progressed = now
 	}
-	// The meter is charged only when an answer comes, so a whole window may be asked for at once. That is little
-	// in chunks. But they are followed by blocks, and a window of a busy log's blocks would be over 100 MB.
-	if s.pieces.window = restoreWindow; s.missingChunks < restoreWindow && r.traffic.rate > presumedRate/2 {
+	// The meter goes by the last answer, so it may take a request for blocks to cost no more than a chunk. A window of
+	// a busy log's blocks would be over 100 MB.
+	if s.pieces.window = restoreWindow; s.missingChunks < restoreWindow && r.pacer.traffic.rate > presumedRate/2 {
 		s.pieces.window = blockWindow
 	}
-	s.pieces.step(now, s.meter.holds(r, now, r.pace(now, 1)))
+	s.pieces.step(now, r.pacer.pace(now))
 	s.watch(now)
 }
 
@@ -173,7 +177,7 @@ func (s *restoration) chunkTask(index int) *task {
 			keep := &s.replica.effects.Keep
 			keep.Chunks = append(keep.Chunks, chain.Chunk{From: from, Index: index, Data: answer.Data})
 			s.missingChunks--
-			s.meter.owed += len(answer.Data)
+			s.pieces.cost += len(answer.Data)
 			return true, nil
 		},
 	}
@@ -183,7 +187,7 @@ func (s *restoration) takeBlock(b *proof.Block) error {
 	if err := s.building.AddBlock(b); err != nil {
 		return err
 	}
-	s.meter.owed += BlockSize(b)
+	s.pieces.cost += BlockSize(b)
 	keep := &s.replica.effects.Keep
 	keep.Blocks = append(keep.Blocks, b)
 	return nil
@@ -198,26 +202,35 @@ func (s *restoration) watch(now time.Time) {
 		}
 	}
 	r.wake(s.nextPoll)
-	s.heads.step(now, false)
+	s.heads.step(now, r.pacer.limit)
 }
 
 func (s *restoration) acceptHead(m wire.Message) (bool, error) {
 	answer, ok := m.(*wire.Holdings)
 	if !ok {
 		return false, errWrongKind
-	} else if answer.Head == nil || answer.Head.Header.Checkpoint.Height <= s.newest.Height {
+	} else if answer.Head == nil || answer.Head.Header.Roster == s.newest.Roster.Hash && !s.isNewer(answer.Head) {
 		return true, nil
 	}
-	scheme := s.replica.config.Scheme
-	roster, err := s.replica.books.Roster.Follow(scheme, answer.Amendments)
-	if err != nil {
-		return false, err
+	head, err := chain.VerifyHead(s.replica.config.Scheme, s.newest.Roster, answer.Head, answer.Amendments)
+	if head != nil {
+		s.see(head)
 	}
-	if err := answer.Head.Verify(scheme, chain.RosterOf(roster, &answer.Head.Header)); err != nil {
-		return false, err
+	return err == nil, err
+}
+
+func (s *restoration) isNewer(head *proof.Sealed) bool {
+	return head.Header.Checkpoint.Height > s.newest.Header.Checkpoint.Height
+}
+
+// see takes note of a verified head. Once a later roster has sealed another checkpoint, only retired keys vouch for the target.
+func (s *restoration) see(head *chain.Head) {
+	switch {
+	case head.Retires(s.newest.Roster):
+		s.newest, s.retired = head, head.Header.Checkpoint != s.target
+	case head.Roster.Hash == s.newest.Roster.Hash && s.isNewer(head.Sealed):
+		s.newest, s.newer = head, s.newer+1
 	}
-	s.newest, s.newer = answer.Head.Header.Checkpoint, s.newer+1
-	return true, nil
 }
 
 // finish starts the next validator. The write-ahead log gets the checkpoint's last block first, so that it never

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -65,9 +66,13 @@ func (p *past) top() uint64 { return uint64(len(p.committed) - 1) }
 
 func (p *past) head(height uint64) *proof.Sealed { return &p.committed[height].Block.Sealed }
 
+func (p *past) verified(height uint64) *chain.Head {
+	return &chain.Head{Sealed: p.head(height), Roster: p.committed[height-1].Books.Roster}
+}
+
 // disk returns a store, on files that the test removes, with the log up to a height.
 func (p *past) disk(t *testing.T, height uint64) (*store.Store, *chain.State) {
-	s, err := store.Open(t.TempDir(), store.Options{FS: unsynced{vfs.Default}, SegmentBytes: 32 << 10})
+	s, err := store.Open(t.TempDir(), store.Options{FS: testdisk.Of(unsynced{vfs.Default}), SegmentBytes: 32 << 10})
 	must(t, err)
 	t.Cleanup(func() { s.Close() })
 	state, _, err := s.Load(p.Roster, p.Scheme)
@@ -251,7 +256,7 @@ func (w *world) pass(d time.Duration) {
 func (w *world) restore(head uint64, limit time.Duration) time.Duration {
 	w.t.Helper()
 	old := w.core()
-	old.out.Ahead = w.head(head)
+	old.out.Ahead = w.verified(head)
 	took := w.until("restoration", limit, func() bool { return w.core() != old })
 	state := w.core().state
 	if state.HeadHash() != w.head(state.Height()).Header.Hash() || !slices.EqualFunc(state.AllBalances(), w.balances[state.Height()], slices.Equal) {

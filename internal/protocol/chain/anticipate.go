@@ -56,34 +56,39 @@ func (s *State) Anticipated() (round uint64, last *ledger.Batch, ok bool) {
 // Anticipate executes a whole batch in the hope that it is the next of the next block. A batch without bundles changes
 // no account, so it is ignored: a stalled committee proposes one at every turn, and may have it fenced.
 //
-// The header's time is not known yet, so the batch is executed at the earliest that it can be. That guess is
-// wrong only if a deadline or a hold's end that the batch depends on falls between the two.
+// The header's time is not known yet, so the batch is executed at the earliest that it can be, which is when its round
+// is due. That guess is wrong only if a deadline or a hold's end that the batch depends on falls between the two.
 func (s *State) Anticipate(batch *ledger.Batch) {
 	w := s.working()
 	if w.open != nil || len(batch.Bundles) == 0 {
 		return
 	}
+	time := max(w.Time()+1, w.epoch.Due(w.Params(), batch.Round).UnixNano())
 	if n := len(w.applied); n > 0 && w.applied[n-1].Batch.Round != batch.Round { // a header may end between the two
 		w.accounts.Mark()
 		w.marks = append(w.marks, n)
+		w.accounts.Retime(time) // if it cannot move, no header can keep this round anyway
 	}
-	_ = w.applyBatch(batch, w.Time()+1) // only a missing payload is an error, and Execute would report it
+	_ = w.applyBatch(batch, time) // only a missing payload is an error, and Execute would report it
 }
 
-// keepGuesses takes back the anticipated rounds from the first that is not exactly the beginning of batches.
-func (s *State) keepGuesses(batches []*ledger.Batch) {
+// keepGuesses moves the anticipated rounds to the header's time. It takes them back from the first that is not exactly
+// the beginning of batches, or that would have gone another way at that time.
+func (s *State) keepGuesses(batches []*ledger.Batch, time int64) {
 	right := 0
 	for right < min(len(s.applied), len(batches)) && s.applied[right].Batch == batches[right] {
 		right++
 	}
-	if right == len(s.applied) {
+	if len(s.applied) == 0 || right == len(s.applied) && s.accounts.Retime(time) {
 		return
 	}
 	usable, _ := slices.BinarySearch(s.marks, right+1)
+	usable = min(usable, s.accounts.MarksAdmitting(time))
 	if usable == 0 {
 		s.undo()
 		return
 	}
 	s.accounts.Rewind(usable - 1)
+	s.accounts.Retime(time)
 	s.applied, s.marks = s.applied[:s.marks[usable-1]], s.marks[:usable-1]
 }

@@ -102,12 +102,12 @@ func TestWorkAheadIsKeptUnlessADeadlineFallsBeforeTheHeader(t *testing.T) {
 	for after, want := range map[int64]struct {
 		outcome ledger.Outcome
 		kept    bool
-	}{0: {ledger.Expired, true}, 1: {ledger.Expired, false}, round - 1: {ledger.Expired, false}, round: {ledger.Posted, true}} {
+	}{-1: {ledger.Expired, true}, 0: {ledger.Expired, false}, round - 1: {ledger.Expired, false}, round: {ledger.Posted, true}} {
 		s := network.Sealer()
 		w, payment := s.Writer(0), testnet.Transfer(1, "0:1", "1:1", 1)
-		payment.Deadline = s.State.Time() + after
+		payment.Deadline = s.State.Time() + round + after
 		replica := follower(t, s)
-		block := s.Seal(w.Bundle(payment))
+		block := s.Commit(testnet.Content{Bundles: []*ledger.Bundle{w.Bundle(payment)}, Rounds: 2}).Block
 		slot := slices.IndexFunc(block.Slots, func(f proof.Filled) bool { return len(f.Results) > 0 })
 		replica.Anticipate(block.Slots[slot].Batch)
 		ahead := &replica.Applied()[0].Results[0]
@@ -115,7 +115,7 @@ func TestWorkAheadIsKeptUnlessADeadlineFallsBeforeTheHeader(t *testing.T) {
 		must(t, err)
 		done.Block.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 			if kept := &done.Block.Slots[slot].Results[0] == ahead; l.Outcome != want.outcome || kept != want.kept {
-				t.Errorf("a deadline %d ns after the last header: %v, and kept is %t", after, l.Outcome, kept)
+				t.Errorf("a deadline %d ns after its round: %v, and kept is %t", after, l.Outcome, kept)
 			}
 		})
 	}
@@ -146,5 +146,37 @@ func TestHoldsThatEndDoNotStopTheWorkAhead(t *testing.T) {
 		w.Next-- // that guess is wrong
 		replica.Commit(block.Seal, block.Endorsement)
 		sameState(t, replica, s.State)
+	}
+}
+
+// A deadline that falls between a guess and the header costs the rounds from its own on, and no others.
+func TestAWrongGuessOfTheTimeKeepsTheRoundsBeforeIt(t *testing.T) {
+	s := testnet.New(testnet.Shape{Committees: 1}).Sealer()
+	w, round := s.Writer(0), int64(s.State.Params().Round)
+	replica, at := follower(t, s), s.State.Epoch()
+	h := proof.Header{
+		Height: s.State.Height() + 1, Previous: s.State.HeadHash(), Round: at.Round + 3, Time: s.State.Time() + 4*round, Proposer: at.SealLeader,
+	}
+	var closings proof.Closings
+	var batches []*ledger.Batch
+	for i, deadline := range []int64{h.Time, h.Time, h.Time - 1} {
+		hold := testnet.Transfer(1, "0:1", "1:1", 1)
+		hold.HoldUntil, hold.Deadline, hold.Reference = h.Time+1, deadline, "rent"
+		batch := &ledger.Batch{Round: at.Round + 1 + uint64(i), Bundles: []*ledger.Bundle{w.Bundle(hold)}}
+		batches, closings = append(batches, batch), append(closings, proof.Closing{Round: batch.Round, State: proof.Ordered, Digest: batch.Digest()})
+		replica.Anticipate(batch)
+	}
+	ahead := slices.Clone(replica.Applied())
+	got, err := replica.Execute(h, closings, batches)
+	must(t, err)
+	want, err := s.State.Execute(h, closings, batches)
+	must(t, err)
+	if got.Header != want.Header || got.Slots[2].Results[0].Rejections[0].Outcome != ledger.Expired {
+		t.Error("the guess has changed the block")
+	}
+	for i, want := range []bool{true, true, false} {
+		if kept := &got.Slots[i].Results[0] == &ahead[i].Results[0]; kept != want {
+			t.Errorf("round %d is kept: %t", i, kept)
+		}
 	}
 }

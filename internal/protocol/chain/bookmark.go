@@ -24,8 +24,6 @@ const (
 	cheapHolds = 1 << 16
 	// sampledAccounts is how many balances of each book a bookmark vouches for.
 	sampledAccounts = 512
-	// pendingChanges is how many changes are added together, so that their cache misses overlap.
-	pendingChanges = 256
 )
 
 // Bookmark is the sealed state after a block, apart from the balances. It never changes. It proves
@@ -188,14 +186,14 @@ func (r *Recovery) AddBlock(b *proof.Block) error {
 	}
 	r.last = b
 
-	var changes changeBuffer
+	var changes ledger.ChangeBuffer
 	balances, known := r.state.accounts.Balances, true
 	change := func(a ledger.Account, amount int64) {
 		book := a.Processor.Book()
 		if book >= len(balances) || int(a.Index) >= len(balances[book]) {
 			known = false
 		} else if height > r.heights[book][a.Index/ChunkAccounts] {
-			changes.add(&balances[book][a.Index], amount)
+			changes.Add(&balances[book][a.Index], amount)
 		}
 	}
 	for s := range b.Slots {
@@ -204,33 +202,11 @@ func (r *Recovery) AddBlock(b *proof.Block) error {
 		}
 	}
 	ledger.EachLapse(b.Lapses, b.Header.Position, b.Header.Time, func(l *ledger.Logged) { l.Changes(change) })
-	changes.flush()
+	changes.Flush()
 	if !known {
 		return rejected("block %d changes an account that the bookmark lacks", height)
 	}
 	return nil
-}
-
-// changeBuffer holds changes back until there are enough for a loop that does nothing but miss the cache.
-type changeBuffer struct {
-	count    int
-	balances [pendingChanges]*int64
-	amounts  [pendingChanges]int64
-}
-
-func (c *changeBuffer) add(balance *int64, amount int64) {
-	c.balances[c.count], c.amounts[c.count] = balance, amount
-	c.count++
-	if c.count == pendingChanges {
-		c.flush()
-	}
-}
-
-func (c *changeBuffer) flush() {
-	for i, balance := range c.balances[:c.count] {
-		*balance += c.amounts[i]
-	}
-	c.count = 0
 }
 
 // State checks that the blocks led to the bookmark, and returns the state there.
@@ -240,6 +216,9 @@ func (r *Recovery) State() (*State, error) {
 	}
 	if r.state.sample() != r.bookmark.sample {
 		return nil, rejected("the balances differ from those at the bookmark at height %d", r.bookmark.Height())
+	}
+	if err := r.state.accounts.CheckAll(); err != nil {
+		return nil, rejected("at the bookmark at height %d, %v", r.bookmark.Height(), err)
 	}
 	r.state.recent = []*proof.Block{r.last}
 	return r.state, nil

@@ -3,6 +3,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -100,12 +101,12 @@ func (s *State) CheckChoices(h *proof.Header, closings proof.Closings) error {
 	switch {
 	case h.Height != s.Height()+1 || h.Previous != s.headHash || h.Epoch != at.Plan.Epoch:
 		return rejected("header %d does not follow header %d", h.Height, s.Height())
-	case h.Round < at.Round || h.Round > at.RoundAt(params, time.Unix(0, h.Time)):
+	case h.Round < at.Round || h.Round > min(at.RoundAt(params, time.Unix(0, h.Time)), at.Horizon(params), at.Plan.LastRound):
 		return rejected("header %d cannot end at round %d", h.Height, h.Round)
 	case h.Time <= s.Time() || !s.Roster().Has(h.Proposer) || s.OpensEpoch() == (h.Reveal == keys.VoteSignature{}):
 		return rejected("header %d has a wrong time, proposer or reveal", h.Height)
 	}
-	last, withheld := min(h.Round, at.Horizon(params), at.Plan.LastRound), 0
+	withheld := 0
 	previous := proof.Closing{Round: at.Round, Committee: ledger.MaxCommittees}
 	for _, slot := range closings {
 		if slot.State == proof.Withheld {
@@ -114,7 +115,7 @@ func (s *State) CheckChoices(h *proof.Header, closings proof.Closings) error {
 		follows := slot.Round > previous.Round || slot.Round == previous.Round && slot.Committee > previous.Committee
 		empty := (slot.State == proof.Fenced || slot.State == proof.Withheld) && slot.View == 0 && slot.Digest.IsZero()
 		switch {
-		case !follows || slot.Round > last || !params.HasSlot(int(slot.Committee), slot.Round):
+		case !follows || slot.Round > h.Round || !params.HasSlot(int(slot.Committee), slot.Round):
 			return rejected("header %d cannot close a slot of committee %d in round %d", h.Height, slot.Committee, slot.Round)
 		case !empty && !slot.HasBatch():
 			return rejected("header %d closes a slot in a way that does not exist", h.Height)
@@ -137,8 +138,11 @@ func (s *State) Claims(h *proof.Header) []keys.Claim {
 // Execute merges and executes batches on top of the sealed state, in place of any block executed
 // before. Of h it reads the proposer's choices; the returned block's header has the rest. There is one
 // batch for each closing, with that closing's digest, or nil where the slot has none.
+//
+// An error that is ledger.ErrBroken is this validator's own fault, and it must stop. Any other is the proposer's.
 func (s *State) Execute(h proof.Header, closings proof.Closings, batches []*ledger.Batch) (*proof.Block, error) {
-	if err := s.CheckChoices(&h, closings); err != nil {
+	h.Version = s.Roster().Protocol
+	if err := cmp.Or(h.Version.Known(), s.CheckChoices(&h, closings)); err != nil {
 		return nil, err
 	}
 	slots := make([]proof.Filled, len(closings))
@@ -163,6 +167,10 @@ func (s *State) Execute(h proof.Header, closings proof.Closings, batches []*ledg
 	} else {
 		h.Schedule = next.Schedule.Hash()
 	}
+	if err := s.check(books, slots, len(lapses)); err != nil {
+		s.undo()
+		return nil, fmt.Errorf("block %d: %w", h.Height, err)
+	}
 	s.open, s.openEpoch = &proof.Block{Sealed: proof.Sealed{Header: h}, Slots: slots, Tips: books.Tips(), Lapses: lapses}, next
 	s.open.Summarize()
 	return s.open, nil
@@ -179,10 +187,7 @@ func (s *State) apply(slots []proof.Filled, time int64) error {
 	if s.open != nil {
 		s.undo()
 	}
-	s.keepGuesses(batches)
-	if len(s.applied) > 0 && !s.accounts.Retime(time) {
-		s.undo()
-	}
+	s.keepGuesses(batches, time)
 	if len(batches) == 0 {
 		s.accounts.Begin(time)
 	}

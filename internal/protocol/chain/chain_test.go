@@ -28,6 +28,7 @@ func sameState(t *testing.T, got, want *chain.State) {
 		!bytes.Equal(canon.Encode(got.Snapshot()), canon.Encode(want.Snapshot())) {
 		t.Fatalf("the states differ at height %d", want.Height())
 	}
+	must(t, got.CheckAll())
 }
 
 // follower returns a state that has replayed the log so far.

@@ -38,7 +38,7 @@ type Chunk struct {
 }
 
 // ChunkInfo places a chunk: it holds balances of one book, from account Start on, as of a height.
-// If Holds is set, it has instead some of the holds on that book that were open at that height.
+// If Holds is set, it has instead some of the holds from or to that book's accounts that were open at that height.
 type ChunkInfo struct {
 	Book   uint16
 	Holds  bool
@@ -53,6 +53,7 @@ type Manifest struct {
 	Headers      []canon.Hash // of the blocks From to Height, both included
 	Chunks       []ChunkInfo
 	Position     uint64
+	Outstanding  ledger.Money
 	Books        []ledger.Book
 	Amendments   []*ledger.Amendment // the first InForce of them made the roster; the rest are pending
 	InForce      uint32
@@ -63,6 +64,7 @@ type Manifest struct {
 func (m *Manifest) Code(c *canon.Codec) {
 	m.codeScan(c)
 	canon.U64(c, &m.Position)
+	m.Outstanding.Code(c)
 	canon.Values(c, &m.Books, ledger.MaxProcessors+1)
 	ledger.CodeAmendments(c, &m.Amendments)
 	canon.U32(c, &m.InForce)
@@ -70,7 +72,7 @@ func (m *Manifest) Code(c *canon.Codec) {
 }
 
 func (m *Manifest) codeScan(c *canon.Codec) {
-	canon.Version(c, 2)
+	canon.Version(c, 3)
 	canon.U64(c, &m.From)
 	canon.U64(c, &m.Height)
 	canon.Values(c, &m.Headers, maxChunks)
@@ -98,7 +100,7 @@ func ChunkHash(data []byte) canon.Hash { return canon.Sum("chunk", data) }
 
 type scan struct {
 	manifest Manifest
-	holds    [][]ledger.Hold // the contents of the chunks of holds that are still to come
+	holds    []holdChunk // the contents of the chunks of holds that are still to come
 	book     int
 	start    int
 	unhashed [][]byte // the data of the manifest's last chunks; no more than one block's
@@ -171,7 +173,7 @@ func (s *State) advanceScan(before *epoch.State) (chunks []Chunk, done *Manifest
 func (s *State) describe(m *Manifest) {
 	books := s.Books()
 	m.Height, m.Position, m.Books, m.Epoch = s.Height(), books.Position, books.Books, s.epoch
-	m.Amendments, m.InForce = books.Pending.Amendments, uint32(len(books.Roster.Amendments))
+	m.Amendments, m.InForce, m.Outstanding = books.Pending.Amendments, uint32(len(books.Roster.Amendments)), books.Outstanding
 }
 
 // books is the inverse of describe.
@@ -179,7 +181,7 @@ func (m *Manifest) books(founding *ledger.Roster, scheme keys.Scheme) (_ *ledger
 	if int(m.InForce) > len(m.Amendments) {
 		return nil, rejected("the manifest of checkpoint %d lacks amendments", m.Height)
 	}
-	books := &ledger.Books{Position: m.Position, Books: m.Books}
+	books := &ledger.Books{Position: m.Position, Books: m.Books, Outstanding: m.Outstanding}
 	if books.Roster, err = founding.Follow(scheme, m.Amendments[:m.InForce]); err != nil {
 		return nil, err
 	}
@@ -204,7 +206,7 @@ type Restoration struct {
 	chunks   []bool     // which have been added
 	blocks   []bool
 	missing  int
-	holds    holdSum
+	holds    HoldSum
 }
 
 // Restore starts from a manifest that the caller has checked against a sealed header, or has written
@@ -219,7 +221,7 @@ func Restore(founding *ledger.Roster, scheme keys.Scheme, m *Manifest) (*Restora
 	}
 	r := &Restoration{
 		manifest: m, heights: make([][]uint64, len(m.Books)), missing: len(m.Chunks) + len(m.Headers),
-		chunks: make([]bool, len(m.Chunks)), blocks: make([]bool, len(m.Headers)), holds: holdSum{},
+		chunks: make([]bool, len(m.Chunks)), blocks: make([]bool, len(m.Headers)), holds: HoldSum{},
 		state: &State{
 			scheme: scheme, accounts: ledger.EmptyState(books, scheme), epoch: m.Epoch,
 			headHash: m.Headers[len(m.Headers)-1], checkpoint: m.Checkpoint(),
@@ -246,7 +248,7 @@ func (r *Restoration) AddChunk(index int, data []byte) error {
 	}
 	info := r.manifest.Chunks[index]
 	if info.Holds {
-		if err := r.holds.addChunk(data); err != nil {
+		if err := r.holds.addChunk(int(info.Book), data); err != nil {
 			return rejected("chunk %d of checkpoint %d: %v", index, r.manifest.Height, err)
 		}
 	} else {
@@ -277,7 +279,7 @@ func (r *Restoration) AddBlock(b *proof.Block) error {
 	}
 	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 		if height > m.From {
-			r.holds.addEntry(l)
+			r.holds.AddEntry(l)
 		}
 		l.Changes(func(a ledger.Account, amount int64) {
 			heights, chunk := r.heights[a.Processor.Book()], int(a.Index/ChunkAccounts)
@@ -307,6 +309,7 @@ func (r *Restoration) State() *State {
 }
 
 // RosterOf returns the roster that a header names, if that is one before latest, and otherwise latest.
+// Retired keys can sign anything, so their seal vouches only for a header that something else vouches for too. See Head.
 func RosterOf(latest *ledger.Roster, h *proof.Header) *ledger.Roster {
 	i := slices.IndexFunc(latest.Amendments, func(a *ledger.Amendment) bool { return a.Previous == h.Roster })
 	if i < 0 {

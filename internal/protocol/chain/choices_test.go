@@ -45,7 +45,8 @@ func TestWhatAProposerMayChoose(t *testing.T) {
 	}{
 		"no round":                      {4, nil, true},
 		"every state":                   {6, proof.Closings{fenced, slot(5, 1, proof.Withheld), slot(6, 1, proof.Ordered)}, true},
-		"rounds beyond the window":      {1000, proof.Closings{slot(horizon, 1, proof.Ordered)}, true},
+		"rounds beyond the window":      {horizon + 1, proof.Closings{slot(horizon, 1, proof.Ordered)}, false},
+		"the whole window":              {horizon, proof.Closings{slot(horizon, 1, proof.Ordered)}, true},
 		"a step back":                   {round: 3},
 		"a slot that is sealed":         {6, proof.Closings{slot(4, 1, proof.Ordered)}, false},
 		"a slot after its last round":   {5, proof.Closings{slot(6, 0, proof.Ordered)}, false},
@@ -95,23 +96,26 @@ func TestAHeadersSlotsAreOfOneEpoch(t *testing.T) {
 	if s.State.CheckChoices(choices(s, last+1), proof.Closings{{Round: last + 1, State: proof.Ordered}}) == nil {
 		t.Error("a header closed a slot of the next epoch")
 	}
+	if s.State.CheckChoices(choices(s, last+1), nil) == nil {
+		t.Error("a header passed over a round of the next epoch")
+	}
 }
 
-// The stall outlasts both this epoch and the one that was drawn already.
+// The stall outlasts many epochs. No round is lost to it, and work goes on at once.
 func TestTheTimetableSurvivesALongStall(t *testing.T) {
 	s := testnet.New(testnet.Shape{}).Sealer()
-	w, params := s.Writer(0), s.State.Params()
-	present := uint64(time.Hour / params.Round)
-	for headers := 0; s.State.Epoch().Plan.LastRound <= present; headers++ {
-		if headers == 2 {
-			t.Fatalf("after two headers, the epoch ends at round %d", s.State.Epoch().Plan.LastRound)
-		}
-		_, err := s.State.Execute(*choices(s, present), nil, nil)
-		must(t, err)
-		s.State.Commit(proof.Certificate{}, nil)
+	w, params, before := s.Writer(0), s.State.Params(), s.State.Epoch()
+	late := choices(s, before.Round)
+	late.Time += int64(time.Hour)
+	_, err := s.State.Execute(*late, nil, nil)
+	must(t, err)
+	s.State.Commit(proof.Certificate{}, nil)
+	if due := s.State.Epoch().Due(params, before.Gate(before.Round)+1); due.UnixNano() != late.Time {
+		t.Errorf("the first round that was not open is due %v after the header", due.Sub(time.Unix(0, late.Time)))
 	}
+	s.Start = time.Unix(0, s.State.Epoch().Origin).Add(time.Duration(params.Window) * params.Round)
 	block := s.Seal(w.Bundle(testnet.Transfer(1, "0:1", "1:1", 5)))
-	if h := block.Header; h.Round != present+1 || h.Position != 2 || s.State.Epoch().Origin != testnet.Start.UnixNano() {
+	if h := block.Header; h.Round != before.Round+1 || h.Position != 2 {
 		t.Errorf("the next header is %+v", h)
 	}
 }

@@ -25,24 +25,41 @@ func DecodeHolds(data []byte) (holds []ledger.Hold, err error) {
 	return holds, err
 }
 
-// holdChunks cuts holds into the contents of chunks. Each has one payer's only, so that a processor can fetch its own.
-func holdChunks(holds []ledger.Hold, books int) (chunks [][]ledger.Hold) {
+// holdChunk is some of the holds from or to one book's accounts.
+type holdChunk struct {
+	book  uint16
+	holds []ledger.Hold
+}
+
+// Code implements canon.Value.
+func (h *holdChunk) Code(c *canon.Codec) {
+	canon.U16(c, &h.book)
+	holdList(&h.holds).Code(c)
+}
+
+// holdChunks cuts holds into the contents of chunks. A hold is in its payer's and in its payee's, so that a processor
+// can fetch all to which it is a party, and no others.
+func holdChunks(holds []ledger.Hold, books int) (chunks []holdChunk) {
 	byBook := make([][]ledger.Hold, books)
 	for _, h := range holds {
-		book := h.From.Processor.Book()
-		byBook[book] = append(byBook[book], h)
+		payer, payee := h.From.Processor.Book(), h.To.Processor.Book()
+		if byBook[payer] = append(byBook[payer], h); payee != payer {
+			byBook[payee] = append(byBook[payee], h)
+		}
 	}
-	for _, own := range byBook {
-		chunks = slices.AppendSeq(chunks, slices.Chunk(own, chunkHolds))
+	for book, own := range byBook {
+		for some := range slices.Chunk(own, chunkHolds) {
+			chunks = append(chunks, holdChunk{uint16(book), some})
+		}
 	}
 	return chunks
 }
 
 // nextHolds makes a chunk of the next holds that were open when the scan began.
 func (s *scan) nextHolds() Chunk {
-	m, holds := &s.manifest, s.holds[0]
-	chunk := Chunk{From: m.From, Index: len(m.Chunks), Data: canon.Encode(holdList(&holds))}
-	m.Chunks = append(m.Chunks, ChunkInfo{Book: uint16(holds[0].From.Processor.Book()), Holds: true, Height: m.From})
+	m, next := &s.manifest, s.holds[0]
+	chunk := Chunk{From: m.From, Index: len(m.Chunks), Data: canon.Encode(holdList(&next.holds))}
+	m.Chunks = append(m.Chunks, ChunkInfo{Book: next.book, Holds: true, Height: m.From})
 	s.holds, s.unhashed = s.holds[1:], append(s.unhashed, chunk.Data)
 	if len(s.holds) == 0 {
 		s.holds = nil // frees the copy
@@ -50,11 +67,12 @@ func (s *scan) nextHolds() Chunk {
 	return chunk
 }
 
-// holdSum finds the holds that are open at the end of a checkpoint. Each hold begins once, in a chunk or in a
+// HoldSum finds the holds that are open after some blocks. Each hold begins once, in a checkpoint's chunk or in a
 // later block, and ends at most once. So the two cancel, in whichever order they are met.
-type holdSum map[uint64]ledger.Hold
+type HoldSum map[uint64]ledger.Hold
 
-func (sum holdSum) toggle(h ledger.Hold) {
+// Toggle adds the beginning or the end of a hold.
+func (sum HoldSum) Toggle(h ledger.Hold) {
 	_, met := sum[h.Position]
 	if met {
 		delete(sum, h.Position)
@@ -63,25 +81,29 @@ func (sum holdSum) toggle(h ledger.Hold) {
 	}
 }
 
-func (sum holdSum) addChunk(data []byte) error {
+// addChunk takes each hold from its payer's chunk only.
+func (sum HoldSum) addChunk(book int, data []byte) error {
 	holds, err := DecodeHolds(data)
 	if err != nil {
 		return err
 	}
 	for _, h := range holds {
-		sum.toggle(h)
+		if h.From.Processor.Book() == book {
+			sum.Toggle(h)
+		}
 	}
 	return nil
 }
 
-func (sum holdSum) addEntry(l *ledger.Logged) {
+// AddEntry adds an entry, which may begin or end a hold.
+func (sum HoldSum) AddEntry(l *ledger.Logged) {
 	if l.Outcome == ledger.Held || l.EndsHold() {
-		sum.toggle(l.Hold)
+		sum.Toggle(l.Hold)
 	}
 }
 
 // open returns the holds by position, once every chunk and block has been added.
-func (sum holdSum) open() []ledger.Hold {
+func (sum HoldSum) open() []ledger.Hold {
 	holds := make([]ledger.Hold, 0, len(sum))
 	for _, h := range sum {
 		holds = append(holds, h)
@@ -95,6 +117,10 @@ func (s *State) OpenHolds() []ledger.Hold {
 	s.undo()
 	return s.accounts.Holds()
 }
+
+// HoldsMayBeDue reports whether a header with the given time might make holds lapse. It is a hint, and may count work
+// that is not sealed.
+func (s *State) HoldsMayBeDue(time int64) bool { return s.accounts.HoldsMayBeDue(time) }
 
 // chunksOfHolds returns how many chunks of holds the scan has in all. They come before any other.
 func (s *scan) chunksOfHolds() int {

@@ -35,7 +35,7 @@ func (p *Snapshot) Code(c *canon.Codec) {
 func (s *scan) Code(c *canon.Codec) {
 	book, start := uint32(s.book), uint32(s.start)
 	s.manifest.codeScan(c)
-	canon.List(c, &s.holds, maxChunks, func(c *canon.Codec, holds *[]ledger.Hold) { holdList(holds).Code(c) })
+	canon.Values(c, &s.holds, maxChunks)
 	canon.U32(c, &book)
 	if canon.U32(c, &start); c.Reading() {
 		s.book, s.start = int(book), int(start)

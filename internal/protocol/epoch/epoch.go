@@ -19,23 +19,15 @@ type State struct {
 	// SealLeader leads view 0 of the next height.
 	SealLeader ledger.ValidatorID
 
-	seed       canon.Hash
-	attendance []attendance // by validator; those who have joined lately may be beyond its end
-	records    []record     // by committee
+	flow flow
+	seed canon.Hash
+	// missed is how many batches in a row each validator has not voted for, up to missingAfter. Those who have joined
+	// lately may be beyond its end. It rests on leaders' word, so it only spreads the missing, and never decides who leads.
+	missed  []uint8
+	records []record // by committee
 }
 
-// attendance sums up what a validator's leaders have said of its votes.
-type attendance struct {
-	missed    uint8  // batches in a row that it has not voted for, up to missingAfter
-	tardiness uint16 // a moving average of how often a certificate was made without it
-}
-
-const (
-	missingAfter = 3
-	// Tardiness forgets over about tardyBatches, and grows by tardyStep for each certificate missed.
-	tardyBatches = 64
-	tardyStep    = 512
-)
+const missingAfter = 3
 
 // record is how a committee has done.
 type record struct {
@@ -51,19 +43,17 @@ const maxBench = 64
 // New returns the state at genesis.
 func New(roster *ledger.Roster) *State {
 	params := roster.Genesis.Params
-	s := &State{seed: roster.Network, records: make([]record, params.Committees)}
+	s := &State{seed: roster.Seed, records: make([]record, params.Committees)}
+	s.Flight = uint8(MostFlight(params))
 	first := &proof.Plan{FirstRound: 1, LastRound: params.EpochRounds}
 	s.begin(s.staff(first, firstSeating(roster, s.seed), roster))
 	return s
 }
 
-// Horizon returns the last round that a committee may order.
+// Horizon returns the last round for which a member may vote. It lies beyond the gate, so that a member that is a seal
+// behind its leader need not wait.
 func (s *State) Horizon(params ledger.Params) uint64 {
-	last := s.Plan.LastRound
-	if next := s.Early(); next != nil {
-		last = next.LastRound
-	}
-	return min(s.Round+params.Window, last)
+	return min(s.Round+params.Window, s.LastPlanned())
 }
 
 // Benched reports whether a committee's slots are to be left out for now.
@@ -91,28 +81,26 @@ func (s *State) SealLeaderAfter(n uint32) ledger.ValidatorID {
 
 // RevealMessage is what the proposer of an epoch's first header signs. A BLS signature is unique, so
 // the proposer can withhold it but not choose it.
-func RevealMessage(network canon.Hash, epoch uint64) canon.Hash {
-	return canon.Sum("reveal", network[:], canon.Encode(canon.Func(func(c *canon.Codec) { canon.U64(c, &epoch) })))
+func RevealMessage(seed canon.Hash, epoch uint64) canon.Hash {
+	return canon.Sum("reveal", seed[:], canon.Encode(canon.Func(func(c *canon.Codec) { canon.U64(c, &epoch) })))
 }
 
 // RevealClaim returns the signature check for a header's Reveal. The proposer must be on the roster.
 func RevealClaim(roster *ledger.Roster, h *proof.Header) keys.Claim {
 	return keys.Claim{
 		Keys:    []*keys.VoteKey{&roster.Validators[h.Proposer].VoteKey},
-		Message: RevealMessage(roster.Network, h.Epoch), Signature: h.Reveal,
+		Message: RevealMessage(roster.Seed, h.Epoch), Signature: h.Reveal,
 	}
 }
 
 // After returns the state after a block. Pending is the roster with every amendment logged so far.
 func (s *State) After(pending *ledger.Roster, h *proof.Header, slots []proof.Filled) *State {
 	params, next := pending.Genesis.Params, *s
-	next.Views, next.attendance, next.records = slices.Clone(s.Views), slices.Clone(s.attendance), slices.Clone(s.records)
+	next.Views, next.missed, next.records = slices.Clone(s.Views), slices.Clone(s.missed), slices.Clone(s.records)
 	if h.Reveal != (keys.VoteSignature{}) {
 		next.seed = canon.Sum("seed", s.seed[:], h.Reveal[:])
 	}
-	if h.Height == 1 {
-		next.Origin = h.Time
-	}
+	next.pace(params, h)
 	next.SealLeader, next.Round = h.Proposer, h.Round
 	for i := range slots {
 		next.observe(params, &slots[i])
@@ -142,26 +130,14 @@ func (s *State) noteAttendance(members []ledger.ValidatorID, report ledger.Atten
 		return
 	}
 	for seat, id := range members {
-		for len(s.attendance) <= int(id) {
-			s.attendance = append(s.attendance, attendance{})
+		for len(s.missed) <= int(id) {
+			s.missed = append(s.missed, 0)
 		}
-		a := &s.attendance[id]
-		a.tardiness -= a.tardiness / tardyBatches
-		if report.Prompt>>seat&1 == 0 {
-			a.tardiness += tardyStep
-		}
-		a.missed = min(a.missed+1, missingAfter)
+		s.missed[id] = min(s.missed[id]+1, missingAfter)
 		if (report.Prompt|report.Late)>>seat&1 != 0 {
-			a.missed = 0
+			s.missed[id] = 0
 		}
 	}
-}
-
-func (s *State) attendanceOf(id ledger.ValidatorID) attendance {
-	if int(id) < len(s.attendance) {
-		return s.attendance[id]
-	}
-	return attendance{}
 }
 
 // StandIns returns how many other committees of a committee's lane are not benched.
@@ -203,7 +179,7 @@ func (s *State) drawIfDue(roster *ledger.Roster) {
 		current.Committees = append(current.Committees, committee.Members)
 	}
 	next := &proof.Plan{
-		Epoch: s.Plan.Epoch + 1, FirstRound: s.Plan.LastRound + 1, LastRound: max(s.Plan.LastRound, s.Round) + params.EpochRounds,
+		Epoch: s.Plan.Epoch + 1, FirstRound: s.Plan.LastRound + 1, LastRound: s.Plan.LastRound + params.EpochRounds,
 	}
 	s.Next = s.staff(next, current.fitted(roster).shuffled(roster, next.Epoch, s.seed, s.absences()), roster)
 }
@@ -211,23 +187,43 @@ func (s *State) drawIfDue(roster *ledger.Roster) {
 // staff fills in who sits and who leads in a plan.
 func (s *State) staff(plan *proof.Plan, seating Seating, roster *ledger.Roster) *proof.Plan {
 	plan.Amendments, plan.Reserves = uint32(len(roster.Amendments)), seating.Reserves
-	plan.Succession = sealOrder(roster, plan.Epoch)
+	plan.Succession = sealOrder(roster)
 	random := newRandom(s.seed, "leaders", plan.Epoch)
 	for c, members := range seating.Committees {
-		var incumbent []ledger.ValidatorID
-		if s.Plan != nil && !s.records[c].failed {
-			incumbent = append(incumbent, s.Plan.Committees[c].Leader(s.Views[c]))
+		var line []ledger.ValidatorID
+		if s.Plan != nil {
+			old := s.Plan.Committees[c].Succession
+			leader := int(s.Views[c] % uint32(len(old)))
+			line = slices.Concat(old[leader:], old[:leader])
 		}
-		plan.Committees = append(plan.Committees, proof.Committee{
-			Members: members, Succession: s.succession(roster, members, incumbent, random),
-		})
+		plan.Committees = append(plan.Committees, proof.Committee{Members: members, Succession: succession(roster, members, line, random)})
 	}
 	return plan
 }
 
+// begin starts an epoch. The seal's leader stays, unless it has left the fleet.
 func (s *State) begin(plan *proof.Plan) {
-	s.Plan, s.Next = plan, nil
-	s.SealLeader, s.Views = plan.Succession[0], make([]uint32, len(plan.Committees))
+	if s.Plan == nil || !slices.Contains(plan.Succession, s.SealLeader) {
+		s.SealLeader = plan.Succession[0]
+	}
+	views := make([]uint32, len(plan.Committees))
+	for c := range s.Views {
+		views[c] = firstView(&plan.Committees[c], &s.Plan.Committees[c], s.Views[c])
+	}
+	s.Plan, s.Next, s.Views = plan, nil, views
+}
+
+// firstView returns the view in which a committee is to begin an epoch. Its line was drawn before the last epoch was over,
+// so it passes over those who have been deposed since. In short epochs they would otherwise come first for ever.
+func firstView(committee, before *proof.Committee, lastView uint32) (view uint32) {
+	var deposed []ledger.ValidatorID
+	for v := lastView - min(lastView, uint32(ledger.Faults(len(before.Members)))); v < lastView; v++ {
+		deposed = append(deposed, before.Leader(v))
+	}
+	for slices.Contains(deposed, committee.Leader(view)) {
+		view++
+	}
+	return view
 }
 
 // absences tells the missing from those who only share a committee with too many of them. A draw that
@@ -241,7 +237,7 @@ func (s *State) absences() func(ledger.ValidatorID) absence {
 	}
 	return func(id ledger.ValidatorID) absence {
 		switch {
-		case s.attendanceOf(id).missed >= missingAfter:
+		case int(id) < len(s.missed) && s.missed[id] >= missingAfter:
 			return missing
 		case unreported[id]:
 			return unheard
@@ -256,10 +252,9 @@ func (s *State) Code(c *canon.Codec) {
 	canon.U64(c, &s.Round)
 	canon.U16(c, &s.SealLeader)
 	s.seed.Code(c)
-	canon.List(c, &s.attendance, ledger.MaxValidators, func(c *canon.Codec, a *attendance) {
-		canon.U8(c, &a.missed)
-		canon.U16(c, &a.tardiness)
-	})
+	canon.U64(c, &s.flow.time)
+	canon.U32(c, &s.flow.lately)
+	canon.List(c, &s.missed, ledger.MaxValidators, canon.U8)
 	canon.List(c, &s.records, ledger.MaxCommittees, func(c *canon.Codec, r *record) {
 		canon.Bool(c, &r.failed)
 		canon.U64(c, &r.benchedUntil)

@@ -146,8 +146,11 @@ func TestAThousandEpochsAtFullSize(t *testing.T) {
 			if n := f.newcomers(c, before); n != 7 && n != 8 || !slices.Equal(committee.Members, drawn.Committees[c].Members) {
 				t.Fatalf("%d joined committee %d in epoch %d, or not those drawn beforehand", n, c, f.Plan.Epoch)
 			}
-			if absent = max(absent, count(committee.Members, f.absent)); f.absent(committee.Leader(0)) {
-				t.Fatalf("an absent validator leads committee %d in epoch %d", c, f.Plan.Epoch)
+			absent = max(absent, count(committee.Members, f.absent))
+			line := before.Committees[c].Succession
+			next := line[slices.IndexFunc(line, func(id ledger.ValidatorID) bool { return slices.Contains(committee.Members, id) })]
+			if committee.Leader(0) != next {
+				t.Fatalf("committee %d is not led by the first of its line that has stayed in epoch %d", c, f.Plan.Epoch)
 			}
 		}
 		if worst[absent]++; f.Plan.Epoch > 6 && absent > ledger.Faults(30) {

@@ -155,37 +155,36 @@ func TestEveryLaneKeepsACommitteeWhoeverWithholds(t *testing.T) {
 	}
 }
 
+// The leader says that all who stand next are missing, or late. Its word changes nothing, and the deposed go to the back.
 func TestWhoLeadsACommitteeNext(t *testing.T) {
 	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, Size: 8, Operators: 8, EpochRounds: 40}).Roster)
-	order := f.Plan.Committees[0].Succession
-	failed, successor, slow := order[0], order[1], order[2]
-	f.view = 1
-	f.absent = func(id ledger.ValidatorID) bool { return id == failed }
-	f.tardy = func(id ledger.ValidatorID) bool { return id == slow }
+	before := f.Plan.Committees[0].Succession
+	f.view = 2
+	f.absent = func(id ledger.ValidatorID) bool { return id == before[3] }
+	f.tardy = func(id ledger.ValidatorID) bool { return id == before[4] }
 	f.turn(f.roster)
-	if order := f.Plan.Committees[0].Succession; order[0] != successor || order[6] != slow || order[7] != failed {
-		t.Errorf("validator %d died, %d took over and %d is slow, but the order is %v", failed, successor, slow, order)
+	if order := f.Plan.Committees[0].Succession; !slices.Equal(order, slices.Concat(before[2:], before[:2])) {
+		t.Errorf("the first two of %v were deposed, and the order is %v", before, order)
 	}
 }
 
 // A lying leader chooses who is fenced, whether its reveal is sealed, and what its friends report. None of that may
-// give it a say in who leads the seal, or let it stay.
+// give it a say in who leads the seal, or bring back one that was deposed.
 func TestNothingInTheLogChangesTheOrderOfTheSeal(t *testing.T) {
 	roster := testnet.New(testnet.Shape{Committees: 4, Size: 7, Operators: 7, EpochRounds: 40}).Roster
 	calm, troubled := newFleet(t, roster), newFleet(t, roster)
 	troubled.luck, troubled.view, troubled.tardy = 1, 3, func(id ledger.ValidatorID) bool { return id%2 == 0 }
 	troubled.kill(2, 1)
 	troubled.only(1, proof.Withheld)
-	led := map[ledger.ValidatorID]bool{}
+	first := calm.SealLeader
 	for range roster.Fleet {
-		if !slices.Equal(calm.Plan.Succession, troubled.Plan.Succession) || troubled.SealLeader != calm.SealLeader ||
-			led[calm.SealLeader] {
-			t.Fatalf("in epoch %d validator %d leads again, or the orders differ", calm.Plan.Epoch, troubled.SealLeader)
-		}
-		led[calm.SealLeader] = true
-		troubled.SealLeader = roster.Fleet[0] // it took over in this epoch
+		troubled.SealLeader = troubled.SealLeaderAfter(1) // it took over in this epoch
+		leader := troubled.SealLeader
 		calm.turn(roster)
 		troubled.turn(roster)
+		if !slices.Equal(calm.Plan.Succession, troubled.Plan.Succession) || troubled.SealLeader != leader || calm.SealLeader != first {
+			t.Fatalf("in epoch %d validator %d leads in place of %d, or the orders differ", calm.Plan.Epoch, troubled.SealLeader, leader)
+		}
 	}
 }
 
@@ -237,6 +236,19 @@ func TestADeadReserveIsNotSeatedAmongTooManyDead(t *testing.T) {
 			if f.turn(f.roster); f.mostAbsent() > ledger.Faults(30) {
 				t.Fatalf("seed %d: %d dead sit together in epoch %d", seed, f.mostAbsent(), f.Plan.Epoch)
 			}
+		}
+	}
+}
+
+// In epochs this short, each plan is drawn before the one before it has begun.
+func TestADeposedLeaderDoesNotComeFirstAgainInShortEpochs(t *testing.T) {
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, Size: 8, Operators: 8, EpochRounds: 4}).Roster)
+	third := f.Plan.Committees[0].Succession[2]
+	f.view = 2
+	for range 4 {
+		f.turn(f.roster)
+		if f.view = f.Views[0]; f.Leader(f.Plan, 0) != third {
+			t.Fatalf("validator %d took over in epoch 0, and %d begins epoch %d", third, f.Leader(f.Plan, 0), f.Plan.Epoch)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package epoch
 
 import (
 	"cmp"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -20,11 +19,10 @@ func newRandom(seed canon.Hash, purpose string, epoch uint64) *rand.ChaCha8 {
 	})))
 }
 
-// sealOrder returns the order in which the fleet leads the seal in an epoch. It depends on nothing but the
-// roster and the epoch's number, so no leader has any say in who follows it. Operators take turns, so that one
-// operator's outage costs one view, and each epoch starts one place further on.
-func sealOrder(roster *ledger.Roster, epoch uint64) []ledger.ValidatorID {
-	random := newRandom(roster.Network, "seal", 0)
+// sealOrder returns the order in which the fleet leads the seal. It depends on nothing but the roster, so no leader has
+// any say in who follows it. Operators take turns, so that one operator's outage costs one view.
+func sealOrder(roster *ledger.Roster) []ledger.ValidatorID {
+	random := newRandom(roster.Seed, "seal", 0)
 	operatorLuck := make([]uint64, len(roster.Genesis.Operators))
 	for i := range operatorLuck {
 		operatorLuck[i] = random.Uint64()
@@ -37,39 +35,32 @@ func sealOrder(roster *ledger.Roster, epoch uint64) []ledger.ValidatorID {
 	for i := range candidates {
 		candidates[i].luck = operatorLuck[roster.Validators[candidates[i].id].Operator]
 	}
-	order := ranked(candidates)
-	first := epoch % uint64(len(order))
-	return slices.Concat(order[first:], order[:first])
+	return ranked(candidates)
 }
 
-// succession orders a committee's members for leadership. An incumbent stays first. Then come those that are
-// present, and among them the quick before the tardy, since one slow leader delays every slot after its own.
-func (s *State) succession(roster *ledger.Roster, members, incumbent []ledger.ValidatorID, random *rand.ChaCha8) []ledger.ValidatorID {
-	candidates := make([]candidate, len(members))
-	for i, id := range members {
-		a := s.attendanceOf(id)
-		c := candidate{id: id, rank: 1, tardy: uint64(bits.Len16(a.tardiness / tardyStep)), luck: random.Uint64()}
-		if a.missed >= missingAfter {
-			c.rank = 2
-		} else if slices.Contains(incumbent, id) {
-			c.rank = 0
+// succession orders a committee's members for leadership. Those who stay keep their places in its line, which begins
+// with its leader, and newcomers go to the back. So one that was deposed comes first again only after all the others.
+func succession(roster *ledger.Roster, members, line []ledger.ValidatorID, random *rand.ChaCha8) []ledger.ValidatorID {
+	var newcomers []candidate
+	for _, id := range members {
+		if !slices.Contains(line, id) {
+			newcomers = append(newcomers, candidate{id: id, luck: random.Uint64()})
 		}
-		candidates[i] = c
 	}
-	dealTurns(roster, candidates)
-	return ranked(candidates)
+	dealTurns(roster, newcomers)
+	staying := slices.DeleteFunc(line, func(id ledger.ValidatorID) bool { return !slices.Contains(members, id) })
+	return append(staying, ranked(newcomers)...)
 }
 
 // candidate is a validator with the keys by which it is ranked, most significant first.
 type candidate struct {
-	id                      ledger.ValidatorID
-	rank, tardy, turn, luck uint64
+	id         ledger.ValidatorID
+	turn, luck uint64
 }
 
 func sortCandidates(candidates []candidate) {
 	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.tardy, b.tardy), cmp.Compare(a.turn, b.turn),
-			cmp.Compare(a.luck, b.luck), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.luck, b.luck), cmp.Compare(a.id, b.id))
 	})
 }
 

@@ -120,7 +120,7 @@ type Replica struct {
 	summons *proof.Certificate // the complaints that opened the view
 	report  *Vote
 
-	failures   int // views entered since the last decision
+	failures   int // changes of leader since the last decision
 	complaints complaints
 	proven     map[proof.Statement]*proof.Certificate // reported certificates that have been verified
 }
@@ -292,7 +292,8 @@ func (r *Replica) Commit(prepared proof.Statement) {
 // Succeeded tells a committee's member that one of its slots has been sealed, which ends any back-off.
 func (r *Replica) Succeeded() { r.failures = 0 }
 
-// Failures returns how many views the member has entered since the last decision.
+// Failures returns how many leaders the member has given up since the last decision. Silent successors, whose views
+// it never enters, do not count.
 func (r *Replica) Failures() int { return r.failures }
 
 func (r *Replica) cast(vote *Vote, statement proof.Statement) *Vote {
@@ -348,7 +349,9 @@ func (r *Replica) Certified(c *proof.Certificate) error {
 		return err
 	}
 	// A leader stops collecting once it has a certificate, so it must announce one that a liar has shown to it alone.
-	if c.Phase <= proof.Commit && c.View == r.view && r.Leading() {
+	// That goes for the complaints that call its view too: reports come only in answer to that announcement.
+	called := c.Phase == proof.Complaint && r.Voting && r.Leader(c.View) == r.Self
+	if called || c.Phase <= proof.Commit && c.View == r.view && r.Leading() {
 		r.out.Certified = append(r.out.Certified, c)
 	}
 	r.learn(c)

@@ -12,8 +12,6 @@ import (
 const (
 	// pass is how many successors a complaining member tries before it returns to the first.
 	pass = 8
-	// maxBackoff caps the doubling of timeouts, so that a long partition is not followed by a long wait.
-	maxBackoff = 4
 	// complaintLife, in units of Tick's skip, is how long a leader keeps complaints that led to nothing.
 	complaintLife = 32
 )
@@ -26,12 +24,6 @@ type complaints struct {
 
 // blocking is the least number of members that must include an honest one.
 func (r *Replica) blocking() int { return ledger.Faults(len(r.Group.Members)) + 1 }
-
-// Patience stretches a timeout. It doubles for each view that began and decided nothing, so silent
-// successors, whose views never begin, cost no back-off.
-func (r *Replica) Patience(timeout time.Duration) time.Duration {
-	return timeout << min(max(r.failures-1, 0), maxBackoff)
-}
 
 // Tick complains for as long as fedUp is true. It gives each successor the time skip to answer, and passes
 // over those that gone says cannot. It returns when to call it again, or the zero time.
@@ -53,7 +45,7 @@ func (r *Replica) Tick(now time.Time, fedUp bool, skip time.Duration, gone func(
 	}
 	r.cast(&Vote{}, proof.Statement{Instance: r.Instance, Phase: proof.Complaint, View: r.successor(c.tries, gone)})
 	c.tries++
-	c.next = now.Add(r.Patience(skip) << min(c.tries/pass, 1))
+	c.next = now.Add(skip << min(c.tries/pass, 1))
 	return c.next
 }
 
@@ -62,7 +54,11 @@ func (r *Replica) Tick(now time.Time, fedUp bool, skip time.Duration, gone func(
 // reach further each time, whatever gone says, and so come to everyone.
 func (r *Replica) successor(try int, gone func(ledger.ValidatorID) bool) uint32 {
 	if passes := try / pass; passes%2 == 1 {
-		return r.Successor(try%pass + pass*(passes-1)/2)
+		block := passes / 2
+		if block < 2 { // nine liars in a row can say that they are ready and stay deaf, so the second eight come first
+			block = 1 - block
+		}
+		return r.Successor(try%pass + pass*block)
 	}
 	// News of who is gone may have come since the first try, so the second starts from the nearest again.
 	wanted := max(try%pass-1, 0)
@@ -109,7 +105,10 @@ func (r *Replica) Heeds(vote *Vote) bool {
 
 // enter leaves all views below the given one for good.
 func (r *Replica) enter(view uint32) {
-	r.view, r.active, r.failures = view, false, r.failures+1
+	if view/r.stride() != r.view/r.stride() {
+		r.failures++
+	}
+	r.view, r.active = view, false
 	r.floor, r.locks, r.newView, r.summons, r.report = 0, nil, nil, nil, nil
 	r.complaints.tries = 0
 	clear(r.proven)

@@ -22,6 +22,8 @@ type Config struct {
 	// TrustJournal is an operator's word that an empty or damaged write-ahead log hides no vote that matters.
 	// The validator then resumes after a blackout as if that log were intact.
 	TrustJournal bool
+	// Pace, if not nil, returns how many bytes of missed blocks it may replay in a second.
+	Pace func(now time.Time) int
 }
 
 // These are defined where the parts can use them too.

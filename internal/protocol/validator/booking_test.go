@@ -83,7 +83,7 @@ func TestWhatALeaderDoesNotBook(t *testing.T) {
 	unsigned := owned(fleet, w, own, 1)
 	unsigned.Signature[0]++
 	_, key := fleet.Network.Party("a stranger")
-	_, unknown := ledger.NewGeneration(fleet.Network.Roster.Network, 9, 1, key, key)
+	_, unknown := testnet.NewGeneration(fleet.Network.Roster.Network, 9, 1, key, key)
 	for name, c := range map[string]struct {
 		round  uint64
 		bundle *ledger.Bundle
@@ -201,5 +201,29 @@ func TestALeaderSignsOneBatchForEachSlotAcrossARestart(t *testing.T) {
 	s.submit(round, owned(fleet, w, s.committee(), 1))
 	if len(s.proposed(round)) > 0 {
 		t.Error("it has proposed another")
+	}
+}
+
+// The processor fills its quota at the leader alone, with bundles whose bucket is about to move on. Members that lack
+// those would take the leader for a censor.
+func TestBundlesOfAnotherLaneKeepOutNoneThatIsOwed(t *testing.T) {
+	fleet := newFleet(2, 4, inEpochsOf(100))
+	w := fleet.Writer(0)
+	s := committeeLeader(t, fleet)
+	for s.round() < s.plan().LastRound-1 {
+		s.sealed(idle(fleet, 1))
+	}
+	s.run(s.due(s.plan().LastRound).Sub(s.now))
+	for range 3 {
+		s.submit(0, bulky(fleet, w, s.committee()))
+	}
+	s.sealed(idle(fleet, 1))
+	if s.leader() != s.config.Self {
+		t.Fatal("it no longer leads")
+	}
+	b := bulky(fleet, w, s.committee())
+	s.submit(0, b)
+	if !slices.Contains(s.proposed(s.nextSlot()+s.params.Cycle()), b) && !slices.Contains(s.proposed(s.nextSlot()), b) {
+		t.Error("it has left out the bundle that its members watch")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -33,9 +34,10 @@ func (s *trial) turnsToComplaint(content testnet.Content) (turns int) {
 	return turns
 }
 
-// usualTurns returns how many turns a leader gets to order a bundle that is overdue.
+// usualTurns returns how many turns a leader that has just had work gets to order a bundle that is overdue.
 func usualTurns(t *testing.T) int {
 	s, w := watcher(t)
+	s.sealed(testnet.Content{Bundles: []*ledger.Bundle{bulky(s.fleet, w, 0)}})
 	s.submit(0, bulky(s.fleet, w, 0))
 	return s.turnsToComplaint(testnet.Content{})
 }
@@ -45,22 +47,17 @@ func TestALeaderThatLeavesOutAnOverdueBundleIsReplaced(t *testing.T) {
 		s, w := watcher(t)
 		s.submit(0, bulky(s.fleet, w, 0))
 		turns := s.turnsToComplaint(content)
-		limit := int(2*(2+s.pace.Grace()/s.params.Round) + 1) // the writer's copy and the member's each get a grace
-		if forwarded := len(sentOf[*wire.Submit](s)); turns > limit || forwarded < 2 || s.count("censorship_suspected") != 1 {
-			t.Errorf(
-				"after %d %s, it had passed the bundle on %d times, and warned %d times",
-				turns,
-				name,
-				forwarded,
-				s.count("censorship_suspected"),
-			)
+		if forwarded := len(sentOf[*wire.Submit](s)); forwarded < 2 || s.count("censorship_suspected") != 1 {
+			t.Errorf("after %d %s, it had passed the bundle on %d times, and warned %d times", turns, name, forwarded, s.count("censorship_suspected"))
 		}
+		t.Run(name, func(t *testing.T) { expected.Require(t, turns <= 5, "it complains after %d turns", turns) })
 	}
 }
 
 // The bundle may have been in the fenced batch, so the operator is not warned until the leader leaves it out again.
 func TestOnlyAFenceJustBeforeExcusesASuspicion(t *testing.T) {
 	s, w := watcher(t)
+	s.sealed(testnet.Content{Bundles: []*ledger.Bundle{bulky(s.fleet, w, 0)}})
 	s.submit(0, bulky(s.fleet, w, 0))
 	for range usualTurns(t) - 1 {
 		s.sealed(testnet.Content{})
@@ -69,9 +66,11 @@ func TestOnlyAFenceJustBeforeExcusesASuspicion(t *testing.T) {
 		t.Errorf("after a fence, it complains: %t, and warns: %d", s.voted(proof.Complaint), s.count("censorship_suspected"))
 	}
 	s.sealed(testnet.Content{})
+	soon := s.count("censorship_suspected") > 0
 	if s.sealed(testnet.Content{}); s.count("censorship_suspected") == 0 {
 		t.Error("it has not warned since")
 	}
+	expected.Require(t, soon, "one round later, it has warned: %t", soon)
 }
 
 func TestALeaderIsReplacedForFencesInARowAndNotForRareOnes(t *testing.T) {
@@ -94,8 +93,8 @@ func TestALeaderIsReplacedForFencesInARowAndNotForRareOnes(t *testing.T) {
 func rotations(n *testnet.Network, w *testnet.Writer) *ledger.Bundle {
 	second, third := keys.FromSeed([32]byte{2}), keys.FromSeed([32]byte{3})
 	return w.Bundle(
-		ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(1), n.Processors[0], second),
-		ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(2), second, third),
+		testnet.Rotation(n.Roster.Network, 0, ledger.KeyOf(1), n.Processors[0], second),
+		testnet.Rotation(n.Roster.Network, 0, ledger.KeyOf(2), second, third),
 	)
 }
 
@@ -110,8 +109,8 @@ func TestABundleThatStopsBeingGenuine(t *testing.T) {
 		},
 		"the writer's key without a grant, then a swap": func(fleet *testnet.Sealer) (_, _ *ledger.Bundle) {
 			n := fleet.Network
-			_, swap := ledger.NewGeneration(n.Roster.Network, 0, 1, n.Processors[0], key)
-			_, ungranted := ledger.NewGeneration(n.Roster.Network, 0, 9, key, key)
+			_, swap := testnet.NewGeneration(n.Roster.Network, 0, 1, n.Processors[0], key)
+			_, ungranted := testnet.NewGeneration(n.Roster.Network, 0, 9, key, key)
 			fleet.Seal(swap)
 			return ungranted, n.Writer(0, 2).Swap
 		},
@@ -234,7 +233,7 @@ func TestSpentAndForgedBundlesExcuseNoCensor(t *testing.T) {
 func TestARetiredKeyGetsNothingPooled(t *testing.T) {
 	fleet := newFleet(1, 4)
 	n, w, next := fleet.Network, fleet.Writer(0), keys.FromSeed([32]byte{2})
-	fleet.Seal(w.Bundle(ledger.Rotation(n.Roster.Network, 0, ledger.KeyOf(1), n.Processors[0], next)))
+	fleet.Seal(w.Bundle(testnet.Rotation(n.Roster.Network, 0, ledger.KeyOf(1), n.Processors[0], next)))
 	inFlight, swap := w.Bundle(testnet.Transfer(2, "0:1", "1:1", 1)), n.WriterWith(0, 2, next).Swap
 	for _, overdue := range []bool{false, true} {
 		s := voting(t, fleet, fleet.State.Epoch().Plan.Committees[0].Leader(0))
@@ -277,10 +276,11 @@ func TestANonceMayWaitForAWholeWindow(t *testing.T) {
 	if s.voted(proof.Complaint) {
 		t.Error("it blames a leader that has had no slot for the nonce")
 	}
-	limit := int(6 * (2 + s.pace.Grace()/s.params.Round)) // the member's earlier nonces may go first
-	if turns := s.turnsToComplaint(testnet.Content{}); turns > limit {
-		t.Errorf("it blames a leader only after %d slots", turns)
+	turns := s.turnsToComplaint(testnet.Content{})
+	if most := 24; turns > most { // the member's earlier nonces may go first, each with a grace
+		t.Errorf("it blames a leader after %d slots, and the known miss explains only %d", turns, most)
 	}
+	expected.Require(t, turns == 1, "it blames a leader after %d slots", turns)
 }
 
 func TestAFloodOfNoncesCannotCrowdOutAMembers(t *testing.T) {

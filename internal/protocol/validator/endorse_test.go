@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -84,7 +85,7 @@ func TestAHeaderNeedsTheCertificateOfEachOwnSlot(t *testing.T) {
 		for _, last := range []bool{false, true} {
 			fleet := newFleet(2, 4)
 			s := voting(t, fleet, follower(fleet, 0))
-			block := fleet.Execute(testnet.Content{Rounds: s.params.Window, Passed: []int{1}})
+			block := fleet.Execute(testnet.Content{Rounds: uint64(s.state.Epoch().Flight), Passed: []int{1}})
 			s.offer(block)
 			s.run(time.Unix(0, block.Header.Time).Sub(s.now))
 			leader, draft := s.draft(block)
@@ -353,6 +354,21 @@ func TestADeposedLeaderDoesNotKeepTheSealByItsLockedHeader(t *testing.T) {
 	}
 }
 
+// No committee has a stand-in here, so each block leaves a whole lane out.
+func TestThreeBlocksThatLeaveOutACommitteeDeposeTheirLeader(t *testing.T) {
+	fleet := newFleet(4, 4)
+	w := fleet.Writer(0)
+	s, blocks := voting(t, fleet, follower(fleet, 0)), 0
+	for ; s.vote(proof.Fleet, proof.Complaint) == nil; blocks++ {
+		if blocks > 40 {
+			t.Fatal("it never complains")
+		}
+		s.hear(s.proposal(s.batch(1, owned(fleet, w, 1, 1)), 0))
+		s.sealed(testnet.Content{Fenced: []int{1}})
+	}
+	expected.Require(t, blocks <= 3, "it complains after %d blocks", blocks)
+}
+
 // To censor a bundle, the seal's leader must leave out every committee that could stand in for it.
 func TestALeaderThatLeavesOutBatchesIsDeposed(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -493,6 +509,7 @@ func TestNoHeaderCoversMoreThanABlockHolds(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		s.run(s.due(block.Header.Round).Sub(s.now))
 		s.hear(s.draft(block))
 		if s.run(0); s.preparedHeader() != votes {
 			t.Errorf("for %d of the largest batches, it voted: %t", count, s.preparedHeader())
@@ -519,9 +536,35 @@ func TestOnlyASecondTryMayBenchACommittee(t *testing.T) {
 			s.enterView(proof.Fleet, view)
 		}
 		block := fleet.Execute(testnet.Content{Rounds: 2, Withheld: []int{1}, Passed: []int{0, 2, 3}})
+		s.run(s.due(block.Header.Round).Sub(s.now))
 		s.hear(s.draft(s.rewritten(block, func(h *proof.Header, _ proof.Closings) { h.Proposer = s.sealLeader() })))
 		if s.run(0); s.preparedHeader() != votes {
 			t.Errorf("in view %d, it voted: %t", view, s.preparedHeader())
 		}
+	}
+}
+
+// Liars that lead committees can show their batches to a few voters, who then blame the seal's leader. Those must not
+// withhold their votes for long, or the liars would decide whether there is a quorum.
+func TestAVoterThatAloneBlamesTheLeaderVotesAgain(t *testing.T) {
+	fleet := newFleet(4, 4)
+	w := fleet.Writer(0)
+	s := voting(t, fleet, follower(fleet, 0))
+	for s.vote(proof.Fleet, proof.Complaint) == nil {
+		s.hear(s.proposal(s.batch(1, owned(fleet, w, 1, 1)), 0))
+		s.sealed(testnet.Content{Fenced: []int{1}})
+	}
+	var votes []bool
+	for range 4 {
+		s.run(s.params.Round)
+		block := fleet.Execute(idle(fleet, 1))
+		s.sent = nil
+		s.hear(s.draft(block))
+		s.run(s.params.Round)
+		votes = append(votes, s.preparedHeader())
+		s.seal(&block.Header)
+	}
+	if !slices.Equal(votes, []bool{true, false, true, true}) {
+		t.Errorf("on the headers after its complaint, it voted: %v", votes)
 	}
 }

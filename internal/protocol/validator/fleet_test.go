@@ -40,7 +40,7 @@ func TestAChangeOfEpochCostsNoRound(t *testing.T) {
 	c.flawless(120)
 	order := c.network.Sealer().State.Epoch().Plan.Succession
 	for _, block := range c.blocks {
-		if h := block.Header; h.Proposer != order[h.Epoch] {
+		if h := block.Header; h.Proposer != order[0] {
 			t.Fatalf("validator %d leads the seal in epoch %d, and the order is %v", h.Proposer, h.Epoch, order)
 		}
 	}

@@ -346,3 +346,66 @@ func TestAVoteMayNameOnlyThoseThatItsSenderSpeaksFor(t *testing.T) {
 		t.Error("the seal's leader took a sum from two rows")
 	}
 }
+
+func TestAPeerPaysForTheBytesThatItFetches(t *testing.T) {
+	fleet := newFleet(2, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	batch := s.batch(1)
+	large := fleet.Network.Writer(0, 1).Bundle(ledger.Entry{Kind: ledger.Amend, Body: make([]byte, ledger.MaxPayload/2)})
+	batch.Bundles = slices.Repeat([]*ledger.Bundle{large}, int(s.params.BatchBytes)/large.Size())
+	s.hear(s.proposal(batch, 0))
+	s.sent = nil
+	for _, asker := range s.others(0)[:2] {
+		for range 30 {
+			s.hear(asker, &wire.Want{Digest: batch.Digest()})
+		}
+	}
+	s.run(0)
+	answers := slices.DeleteFunc(s.sent, func(e wire.Envelope) bool { _, found := e.Message.(*wire.Found); return !found })
+	if len(answers) != 8 {
+		t.Errorf("two peers that asked 30 times each for a full batch got it %d times", len(answers))
+	}
+}
+
+// The leader hears only so many votes from each peer, and the next sum may be the one that it needs.
+func TestAMemberCannotMakeItsAggregatorSpendItsAllowance(t *testing.T) {
+	fleet := newFleet(5, 7)
+	s := voting(t, fleet, follower(fleet, 0))
+	s.run(s.params.Round)
+	header := s.emptyHeader(s.round(), s.now).Header
+	leader, draft := s.drafted(header, nil)
+	s.hear(leader, &wire.Relay{Inner: draft})
+	s.run(0)
+	prepare := func(id ledger.ValidatorID) {
+		s.hear(id, &wire.Vote{Vote: pbft.Vote{Certificate: *s.signed(header.Statement(proof.Prepare, 0), id)}})
+		s.run(time.Millisecond)
+	}
+	row := except(s.others(0), leader)
+	for _, id := range row {
+		prepare(id)
+	}
+	s.sent = nil
+	for range 100 {
+		prepare(row[0])
+	}
+	sums := slices.DeleteFunc(s.sent, func(e wire.Envelope) bool { _, vote := e.Message.(*wire.Vote); return !vote })
+	if len(sums) == 0 || len(sums) > 6 {
+		t.Errorf("a vote that was repeated for 100 ms made %d sums", len(sums))
+	}
+}
+
+// The row hears only so many proposals from each peer, and the aggregator may lead its committee. Each copy would also be
+// answered, out of the allowance that the members' votes need.
+func TestTheSealsLeaderCannotMakeAnAggregatorSpendItsAllowance(t *testing.T) {
+	fleet := newFleet(5, 7)
+	s := voting(t, fleet, follower(fleet, 0))
+	s.run(s.params.Round)
+	leader, draft := s.drafted(s.emptyHeader(s.round(), s.now.Add(time.Minute)).Header, nil) // so that it casts no vote itself
+	for range 200 {
+		s.hear(leader, &wire.Relay{Inner: draft})
+		s.run(time.Millisecond)
+	}
+	if copies := len(sentOf[*wire.Draft](s)) / len(except(s.others(0), leader)); copies < 2 || copies > 8 {
+		t.Errorf("a draft that was repeated for 200 ms went to each member %d times", copies)
+	}
+}

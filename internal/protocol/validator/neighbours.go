@@ -31,7 +31,7 @@ func (v *Validator) reviewNeighbours() []ledger.ValidatorID {
 	}
 	for _, m := range v.seats.members {
 		if m.Leader() == v.env.Self {
-			ids = append(ids, sealLeaderOf(v.grids, m.Instance().Term, now.present.sealLeader))
+			ids = append(ids, now.present.sealLeader)
 		}
 	}
 	slices.Sort(ids)

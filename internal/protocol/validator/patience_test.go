@@ -39,7 +39,7 @@ func TestALagDoesNotLastForTheEpoch(t *testing.T) {
 func (s *trial) sealsSlowly(delay, ahead time.Duration) (seals int) {
 	for seals = 1; seals <= 40; seals++ {
 		batch := s.busy(0)
-		batch.Round = s.pace.Round() + 1
+		batch.Round = min(s.pace.Round()+1, s.pace.Gate())
 		h := proof.Header{
 			Height: s.state.Height() + 1, Previous: s.state.HeadHash(), Proposer: s.sealLeader(),
 			Round: batch.Round, Time: s.due(batch.Round).Add(ahead).UnixNano(),
@@ -117,7 +117,8 @@ func TestTheWorkAheadPassesOverAStalledCommittee(t *testing.T) {
 		}
 		s.run(s.timing().Fetch)
 
-		later.Bundles[0] = w.Swap // which is spent, and so skipped if the batch is executed from now on
+		later.Bundles[0] = &ledger.Bundle{Label: later.Bundles[0].Label}
+		later.Bundles[0].Signature[0]++ // so that it is skipped if the batch is executed from now on
 		block := fleet.Execute(c.next)
 		if !block.Slots[1].HasBatch() {
 			batches[1] = nil
@@ -129,5 +130,73 @@ func TestTheWorkAheadPassesOverAStalledCommittee(t *testing.T) {
 		if open.Slots[2].Results[0].Skip != ledger.NotSkipped {
 			t.Errorf("%s: the later batch was executed only after the header came", name)
 		}
+	}
+}
+
+// stalling has a batch wait while the seal's leader drafts headers that close no round, each at once. Delay says how long
+// it keeps each seal. It returns how long the batch has waited when the validator complains, or when it has waited for most.
+func (s *trial) stalling(most time.Duration, delay func() time.Duration) time.Duration {
+	batch := s.busy(0)
+	s.run(s.pace.Due(batch.Round).Sub(s.now))
+	s.hear(s.proposal(batch, 0))
+	began := s.now
+	for s.vote(proof.Fleet, proof.Complaint) == nil && s.now.Sub(began) < most {
+		block := s.emptyHeader(s.round(), s.now.Add(1))
+		s.hear(s.draft(block))
+		s.run(0)
+		s.run(delay())
+		s.seal(&block.Header)
+	}
+	return s.now.Sub(began)
+}
+
+// Every other header closes no round, and is sealed at the last moment. The next is prompt, and orders all that waits.
+func TestALeaderCannotHideItsDelayInHeadersWithoutBatches(t *testing.T) {
+	fleet := newFleet(2, 7)
+	s := voting(t, fleet, follower(fleet, 0))
+	var waits []time.Duration
+	for range 20 {
+		batch := s.busy(0)
+		waits = append(waits, s.stalling(1, func() time.Duration { return s.sealer.Overdue().Sub(s.now) - 50*time.Millisecond }))
+		if s.vote(proof.Fleet, proof.Complaint) != nil {
+			if len(waits) > 2 {
+				t.Errorf("batches have waited for %v before it complains", waits)
+			}
+			return
+		}
+		h := proof.Header{
+			Height: s.state.Height() + 1, Previous: s.state.HeadHash(), Proposer: s.sealLeader(), Round: s.pace.Round(), Time: s.now.UnixNano(),
+		}
+		closings := proof.Closings{{Round: batch.Round, State: proof.Ordered, Digest: batch.Digest()}}
+		block, err := fleet.State.Execute(h, closings, []*ledger.Batch{batch})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.hear(s.draft(block))
+		s.run(10 * time.Millisecond)
+		s.seal(&block.Header)
+	}
+	t.Errorf("it never complains, though batches wait for %v, and the flight is %d", waits, s.state.Epoch().Flight)
+}
+
+// Each height is sealed at the last moment of a second try, and closes no round. The bound allows a leader one tenure.
+func TestALeaderOfTheSealHoldsABatchForOneTenureAtMost(t *testing.T) {
+	fleet := newFleet(2, 7)
+	s := voting(t, fleet, follower(fleet, 0))
+	batch := s.busy(0)
+	s.run(s.pace.Due(batch.Round).Sub(s.now))
+	s.hear(s.proposal(batch, 0))
+	began := s.now
+	for s.vote(proof.Fleet, proof.Complaint) == nil && s.now.Sub(began) < time.Minute {
+		s.enterView(proof.Fleet, 1)
+		s.run(0)
+		block := s.emptyHeader(s.round(), s.now.Add(1))
+		s.hear(s.draft(block))
+		s.run(s.sealer.Overdue().Sub(s.now) - 50*time.Millisecond)
+		s.seal(&block.Header)
+	}
+	tenures := float64(s.now.Sub(began)) / float64(24*s.timing().Grace)
+	if tenures > 1 {
+		t.Errorf("it complains after %.1f tenures", tenures)
 	}
 }

@@ -1,7 +1,9 @@
 package validator
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -144,6 +146,64 @@ func TestASealShowsAWriteAheadLogToBeOld(t *testing.T) {
 		}
 		if s.run(2 * s.timing().Resume); s.Status().Voting != (self == 3) {
 			t.Errorf("validator %d resumed: %t", self, s.Status().Voting)
+		}
+	}
+}
+
+// All the liars and as many honest laggards may be at the height of a backup, while the fleet goes on without them.
+func TestALargeFleetNeedsAQuorumOfWitnessesToo(t *testing.T) {
+	s := restarted(t, newFleet(32, 30, inWavesOf(4)), 500)
+	needed, asked := proof.FleetOf(s.state.Roster()).Quorum()-1, map[ledger.ValidatorID]bool{}
+	// A third of the fleet is dead, and one of the rest is slow.
+	alive := slices.DeleteFunc(s.others(proof.Fleet), func(id ledger.ValidatorID) bool { return id%3 == 0 })
+	if len(alive) != needed {
+		t.Fatalf("%d are alive, and it needs %d", len(alive), needed)
+	}
+	for range 100 {
+		s.sent = nil
+		s.run(s.timing().Resume / 20)
+		for _, e := range s.sent {
+			if hello, ok := e.Message.(*wire.Hello); ok && hello.Poll {
+				id := ledger.ValidatorID(e.To.ID)
+				if asked[id] = true; slices.Contains(alive[1:], id) {
+					s.hear(id, &wire.Status{Nonce: hello.Nonce, Head: s.state.Head()})
+				}
+			}
+		}
+	}
+	if s.Status().Current || !asked[alive[0]] {
+		t.Fatalf("with one witness too few, it resumed: %t; it has asked %d peers", s.Status().Current, len(asked))
+	}
+	s.hear(alive[0], &wire.Status{Nonce: s.config.Nonce, Head: s.state.Head()})
+	if s.run(time.Millisecond); !s.Status().Voting {
+		t.Error("it has not resumed")
+	}
+}
+
+// After a blackout a quorum is at the backup's height, and a seal that holds a forgotten vote comes to light only later.
+func TestAResumedValidatorStopsVotingWhenItFindsAVoteThatItHasForgotten(t *testing.T) {
+	for _, forgotten := range []bool{false, true} {
+		fleet := newFleet(1, 4)
+		s := restarted(t, fleet, except(fleet.Network.Roster.Fleet, fleet.State.Epoch().SealLeader)[0])
+		for _, id := range s.others(proof.Fleet) {
+			s.hear(id, &wire.Status{Nonce: s.config.Nonce, Head: s.state.Head()})
+		}
+		if s.run(2 * s.timing().Resume); !s.Status().Voting {
+			t.Fatal("it has not resumed")
+		}
+		if forgotten {
+			s.replay(fleet.Commit(idle(fleet, 1)).Block)
+		} else {
+			h := s.emptyHeader(s.round(), s.now).Header
+			s.hear(s.drafted(h, nil))
+			for _, phase := range []proof.Phase{proof.Prepare, proof.Commit} {
+				s.run(0)
+				s.hear(s.sealLeader(), &wire.Certified{Certificate: *s.signed(h.Statement(phase, 0))})
+			}
+			s.run(0)
+		}
+		if status := s.Status(); status.Height != 2 || status.Voting == forgotten || (s.disk.Floor == nil) != forgotten {
+			t.Errorf("forgotten: %t; it votes: %t, and trusts its write-ahead log: %t", forgotten, status.Voting, s.disk.Floor != nil)
 		}
 	}
 }

@@ -26,7 +26,21 @@ func (v *Validator) Receive(now time.Time, from wire.Peer, m wire.Message) {
 		return
 	}
 	v.timeBatch(ledger.ValidatorID(from.ID), m)
+	if v.timely(m) {
+		v.peers.SawWork(ledger.ValidatorID(from.ID))
+	}
 	v.fromValidator(ledger.ValidatorID(from.ID), m)
+}
+
+// timely reports whether a message is a batch or a vote for what is not sealed yet.
+func (v *Validator) timely(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Proposal:
+		return m.Sequence > v.env.Round()
+	case *wire.Vote:
+		return m.Committee == proof.Fleet && m.Term > v.state.Height() || m.Committee != proof.Fleet && m.Sequence > v.env.Round()
+	}
+	return false
 }
 
 func (v *Validator) fromClient(from wire.Peer, m wire.Message) {
@@ -177,7 +191,8 @@ func (v *Validator) onService(from ledger.ValidatorID, m wire.Message) error {
 	isMember := v.grids.Current.Sits(from, v.grids.Current.Self.Row)
 	switch m := m.(type) {
 	case *wire.Want:
-		if found := cmp.Or(v.sealer.Find(m.Digest), v.spreader.Find(m.Digest)); found != nil {
+		found := cmp.Or(v.sealer.Find(m.Digest), v.spreader.Find(m.Digest))
+		if found != nil && (found.Batch == nil || v.peers.Affords(from, found.Batch.Size())) {
 			v.env.Send(from, found)
 		}
 	case *wire.Found:
@@ -194,16 +209,20 @@ func (v *Validator) onService(from ledger.ValidatorID, m wire.Message) error {
 		if !m.Forwarded {
 			v.env.Send(from, v.status(m.Nonce))
 		}
-		v.pool.OnHello(wire.ToValidator(from), isMember, m)
+		if !m.Poll {
+			v.pool.OnHello(wire.ToValidator(from), isMember, m)
+		}
 	case *wire.RejoinRequest:
 		if v.state.Roster().Has(from) {
 			v.sealer.OnRejoinRequest(from, m)
 		}
 	case *wire.Presence:
-		v.peers.OnPresence(from, m.Current)
+		v.peers.OnPresence(from, m)
 		if m.Asks {
-			v.env.Send(from, &wire.Presence{Current: v.caughtUp()})
+			v.env.Send(from, &wire.Presence{Current: v.caughtUp(), Height: v.state.Height()})
 		}
+	case *wire.Hurry:
+		v.sealer.OnHurry(m)
 	case *wire.Alive:
 		v.sealer.OnAlive(from, m)
 	case *wire.Status:
@@ -223,24 +242,22 @@ func (v *Validator) status(nonce ledger.Nonce) *wire.Status {
 }
 
 func (v *Validator) onStatus(from ledger.ValidatorID, m *wire.Status) error {
-	height := uint64(0)
+	height, own := uint64(0), v.state.Height()
 	if m.Head != nil {
 		height = m.Head.Header.Height
+		restore, err := v.syncer.OnHead(from, m)
+		if err != nil {
+			return err
+		}
+		v.ahead = cmp.Or(restore, v.ahead)
 	}
-	switch own := v.state.Height(); {
-	case height < own:
-		return nil
-	case height == own:
+	switch height {
+	case own:
 		return v.rejoiner.OnLevelStatus(from, m)
+	case own + 1:
+		return v.sealer.OnSeal(&m.Head.Seal)
 	}
-	restore, err := v.syncer.OnHead(from, m)
-	if restore {
-		v.ahead = m.Head
-	}
-	if err == nil && height == v.state.Height()+1 {
-		err = v.sealer.OnSeal(&m.Head.Seal)
-	}
-	return err
+	return nil
 }
 
 // present is all that can make an early message timely.

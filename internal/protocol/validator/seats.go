@@ -65,17 +65,12 @@ func (s *seats) setVoting(voting bool) {
 
 func (s *seats) step(sealLeader ledger.ValidatorID) {
 	s.tellPool()
-	for _, m := range s.members {
-		m.Step(sealLeaderOf(s.grids, m.Instance().Term, sealLeader))
+	for i, m := range s.members {
+		if i > 0 { // the next epoch's line was drawn before the last changes of view
+			m.Inherit(s.members[i-1])
+		}
+		m.Step(sealLeader)
 	}
-}
-
-// sealLeaderOf returns who will close an epoch's next slots, given who leads the seal now.
-func sealLeaderOf(grids *grid.Set, epoch uint64, now ledger.ValidatorID) ledger.ValidatorID {
-	if g := grids.Of(epoch); g != grids.Current {
-		return g.Plan.Succession[0]
-	}
-	return now
 }
 
 func (s *seats) sealed(summary *env.Summary, recovered *wal.Live) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -80,28 +79,57 @@ func TestALeaderThatShowsItsSealOnlyAfterAViewChangeIsDeposed(t *testing.T) {
 	t.Error("it starts every height with the same patience")
 }
 
-// After a stall that outlasts an epoch whose plan was drawn already, the log is past that epoch's last round.
-func TestAFailingHeightInAnEpochThatIsOverStopsNoLeader(t *testing.T) {
-	const failures = 3
-	for _, self := range newFleet(3, 4).Network.Roster.Fleet {
-		fleet := newFleet(3, 4, inEpochsOf(40), func(g *ledger.Genesis) { g.Params.Window = 8 })
-		s := voting(t, fleet, self)
-		for fleet.State.Epoch().Next == nil {
-			s.sealed(idle(fleet, 4))
+// Its rounds would be closed before their leaders had filled them, and no voter would hold a batch to miss.
+func TestAHeaderIsNotPreparedBeforeItsRoundsAreOpenAndDue(t *testing.T) {
+	for beyond, prepares := range map[uint64]bool{0: true, 1: false} {
+		fleet := newFleet(2, 4)
+		s := voting(t, fleet, follower(fleet, 0))
+		round := s.pace.Gate() + beyond
+		s.hear(s.draft(s.emptyHeader(round, s.due(round))))
+		if s.run(s.params.Round); s.preparedHeader() {
+			t.Errorf("it has prepared a header %v before its last round is due", s.due(round).Sub(s.now))
 		}
-		beyond := fleet.State.Epoch().Next.LastRound + 5
-		s.now = s.due(beyond)
-		s.replayed(s.emptyHeader(beyond, s.now))
-		if s.state.Epoch().SealLeaderAfter(failures) != self {
-			continue
+		if s.run(s.due(round).Sub(s.now)); s.preparedHeader() != prepares {
+			t.Errorf("with %d rounds beyond the gate, it prepares: %t", beyond, s.preparedHeader())
 		}
-		for n := range uint32(failures) {
-			s.enterView(proof.Fleet, 2*(n+1))
-		}
-		if h := s.ownDraft().Header; h.Round < beyond {
-			t.Errorf("its draft goes back to round %d", h.Round)
-		}
-		return
 	}
-	t.Fatal("nobody leads that view")
+}
+
+// A lying leader of the seal may leave the log's clock a whole skew ahead, where the least error of a clock holds up a voter.
+func TestTheLogsClockComesRoundToItsLeaders(t *testing.T) {
+	fleet := newFleet(1, 4)
+	s := voting(t, fleet, fleet.State.Epoch().SealLeaderAfter(1))
+	block := s.emptyHeader(s.round(), s.now.Add(s.timing().Skew/8))
+	s.hear(s.draft(block))
+	s.seal(&block.Header)
+	s.enterView(proof.Fleet, 2)
+	for range 300 {
+		draft := s.ownDraft()
+		s.run(s.params.Round / 4)
+		s.seal(&draft.Header)
+		s.sent = nil
+	}
+	if ahead := s.pace.Now().Sub(s.now); ahead > time.Millisecond {
+		t.Errorf("after 300 of its own headers, the log's clock is %v ahead", ahead)
+	}
+}
+
+func TestAJumpOfTheLogsClockLeavesTheNextRoundsTheirTime(t *testing.T) {
+	fleet := newFleet(1, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	seal := func(dated time.Time) {
+		block := s.emptyHeader(s.pace.Round(), dated)
+		s.hear(s.draft(block))
+		s.seal(&block.Header)
+	}
+	for range 8 {
+		s.run(s.params.Round)
+		seal(s.now)
+	}
+	next := s.pace.Round() + 2
+	s.run(s.params.Round / 2)
+	seal(s.now.Add(s.timing().Skew / 2))
+	if late := s.now.Sub(s.pace.Due(next)); s.pace.Round() < next || late > 0 {
+		t.Errorf("round %d is due, and round %d is %v late already", s.pace.Round(), next, late)
+	}
 }

@@ -37,7 +37,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/spread"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Validator is one validator's protocol. It is not safe for concurrent use.
@@ -60,7 +59,7 @@ type Validator struct {
 	triedAt    present // when the early messages were last tried
 	neighbours neighbours
 	connected  []ledger.ValidatorID // the last neighbours
-	ahead      *proof.Sealed        // for the next Effects
+	ahead      *chain.Head          // for the next Effects
 	yielded    bool                 // the last Step put off its heavy work
 }
 
@@ -68,7 +67,7 @@ type Validator struct {
 func New(now time.Time, config Config, state *chain.State, recovered wal.Live) *Validator {
 	e := &env.Env{
 		Self: config.Self, Identity: config.Identity, Voter: config.Voter, Scheme: config.Scheme,
-		Network: state.Roster().Network, Params: state.Params(), Log: state, Now: now, Timing: config.Timing,
+		Network: state.Roster().Network, Params: state.Params(), Log: state, Now: now,
 		Random: rand.New(rand.NewChaCha8(canon.Sum("peers", config.Nonce[:]))),
 	}
 	v := &Validator{env: e, state: state, peers: peers.New(e), grids: new(grid.Set), slots: slots.New(e)}
@@ -76,7 +75,7 @@ func New(now time.Time, config Config, state *chain.State, recovered wal.Live) *
 	v.pace = pacemaker.New(e, config.Timing)
 	v.pool = mempool.New(e, v.pace)
 	v.spreader = spread.New(e, v.peers, v.grids, v.slots)
-	v.syncer = blocksync.New(e, v.peers, v.grids, state)
+	v.syncer = blocksync.New(e, v.peers, v.grids, state, config.Pace)
 	v.rejoiner = rejoin.New(e, v.peers, v.grids, config.Nonce, config.TrustJournal, recovered)
 	v.seats = &seats{grids: v.grids, parts: committee.Parts{
 		Env: e, Peers: v.peers, Pace: v.pace, Slots: v.slots, Pool: v.pool, Subscribers: v.spreader.Subscribers,
@@ -106,6 +105,9 @@ func (v *Validator) Step(now time.Time) (effects Effects, deadline time.Time) {
 	e.Now = now
 	e.Timing = v.pace.BeginStep(e.Deadline())
 	e.BeginStep()
+	if err := v.state.Roster().Protocol.Known(); err != nil { // before any vote of the new epoch
+		e.Stop(err)
+	}
 	if e.Stopped() {
 		return Effects{Fatal: e.TakeEffects().Fatal}, e.Deadline()
 	}
@@ -122,13 +124,14 @@ func (v *Validator) Step(now time.Time) (effects Effects, deadline time.Time) {
 	if v.present() != v.triedAt {
 		e.Wake(now)
 	}
-	v.peers.Probe(v.connected, v.spreader.Fetching())
+	v.peers.Probe(v.connected, v.spreader.Fetching() || v.sealer.Worried())
 	neighbours := v.reviewNeighbours()
 	if neighbours != nil {
 		v.connected = slices.Clone(neighbours)
 	}
 
 	effects = e.TakeEffects()
+	v.rejoiner.Saved(effects.Save)
 	effects.Neighbours, effects.Ahead, v.ahead = neighbours, v.ahead, nil
 	if committed != nil {
 		effects.Committed, effects.Timelines = []chain.Committed{*committed}, []Timeline{timeline}
@@ -180,13 +183,14 @@ func (v *Validator) stepHeavy() (*chain.Committed, Timeline) {
 	return nil, Timeline{}
 }
 
-// commit tells the parts of a block that has entered the log, whether it was voted on here or fetched. The grids and
-// what is left of the recovered records come first, since the others build on them.
+// commit tells the parts of a block that has entered the log, whether it was voted on here or fetched. The order matters:
+// the grids, the recovered records and the pacemaker come first, since the others build on them, and the slots go after
+// the seats, which judge their leaders by what those held.
 func (v *Validator) commit(s *env.Summary) {
 	v.grids.Update(v.env)
 	v.rejoiner.Sealed(s, v.syncer.CatchingUp())
+	v.pace.Sealed(s, v.sealer.SeenAt(&s.Block.Header))
 
-	v.pace.Sealed(s)
 	v.pool.Sealed(s)
 	v.seats.sealed(s, v.rejoiner.Recovered())
 	v.slots.Sealed(s)

@@ -88,7 +88,14 @@ type Page struct {
 	ID       PageID
 	Profiles [][]byte
 
-	hash canon.Hash // zero unless decoding has worked it out
+	hash canon.Hash // zero unless decoding or NewPage has worked it out
+}
+
+// NewPage returns a page whose hash has been worked out, once for all who will ask.
+func NewPage(id PageID, profiles [][]byte) *Page {
+	page := &Page{ID: id, Profiles: profiles}
+	page.hash = page.Hash()
+	return page
 }
 
 // Code implements canon.Value. Decoding does the hashing, which keeps it off the protocol's goroutine.

@@ -51,6 +51,13 @@ func (m *Pass) Code(c *canon.Codec) {
 	canon.U64(c, &m.Round)
 }
 
+// Hurry tells the seal's leader that a bundle is overdue, so that it closes the next rounds even if nothing is ordered in them.
+// Members judge their leader by blocks, and a censor could otherwise live on the slow heartbeat of a log that it keeps idle.
+type Hurry struct{ Height uint64 }
+
+// Code implements canon.Value.
+func (m *Hurry) Code(c *canon.Codec) { canon.U64(c, &m.Height) }
+
 // Candidate is a header that is not sealed yet, with what it takes to check it.
 type Candidate struct {
 	Header   proof.Header
@@ -104,12 +111,17 @@ func (m *Alive) Code(c *canon.Codec) { canon.U16(c, &m.Successor) }
 
 // Presence says whether its sender has caught up since it started. It opens every connection between validators, and is
 // sent again when that changes, or in answer to one that Asks.
-type Presence struct{ Current, Asks bool }
+type Presence struct {
+	Current, Asks bool
+	// Height shows a sender that is behind without knowing it, as after a pause.
+	Height uint64
+}
 
 // Code implements canon.Value.
 func (m *Presence) Code(c *canon.Codec) {
 	canon.Bool(c, &m.Current)
 	canon.Bool(c, &m.Asks)
+	canon.U64(c, &m.Height)
 }
 
 // RejoinRequest asks the seal's leader to put a rejoining validator's nonce in a header.

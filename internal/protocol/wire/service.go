@@ -38,6 +38,9 @@ type Booking struct {
 	// Slack is how long before the slot's batch the bundle came. It is negative if the bundle was late, and zero
 	// if the sender does not lead that slot.
 	Slack time.Duration
+	// Full means that the slot had no room for it. Share is how many bytes a processor may book for one of the sender's slots.
+	Full  bool
+	Share uint32
 }
 
 // Code implements canon.Value.
@@ -46,18 +49,22 @@ func (m *Booking) Code(c *canon.Codec) {
 	canon.U64(c, &m.Round)
 	canon.Bool(c, &m.Booked)
 	canon.U64(c, &m.Slack)
+	canon.Bool(c, &m.Full)
+	canon.U32(c, &m.Share)
 }
 
 // Hello asks any validator to get a nonce into a batch of its committee.
 type Hello struct {
 	Nonce     ledger.Nonce
 	Forwarded bool // from a member to its leader, which owes no Status
+	Poll      bool // it asks only for the Status
 }
 
 // Code implements canon.Value.
 func (m *Hello) Code(c *canon.Codec) {
 	m.Nonce.Code(c)
 	canon.Bool(c, &m.Forwarded)
+	canon.Bool(c, &m.Poll)
 }
 
 // GetBlocks asks for up to Count sealed blocks, starting at a height. Blocks or a Refusal answers it.
@@ -195,3 +202,12 @@ func (m *Receipt) Code(c *canon.Codec) {
 	canon.U64(c, &m.Request)
 	canon.Required(c, &m.Receipt)
 }
+
+// Outdated tells a peer that the network has switched to a protocol that its program does not know. The programs that it
+// is for are old ones, so its frame must never change.
+type Outdated struct {
+	Amendments []*ledger.Amendment // from genesis, up to the one that switched
+}
+
+// Code implements canon.Value.
+func (m *Outdated) Code(c *canon.Codec) { ledger.CodeAmendments(c, &m.Amendments) }

@@ -25,9 +25,10 @@ var kinds = []Message{
 	1: (*Proposal)(nil), 2: (*Draft)(nil), 3: (*Vote)(nil), 4: (*Certified)(nil), 5: (*NewView)(nil),
 	6: (*Relay)(nil), 7: (*Want)(nil), 8: (*Found)(nil), 9: (*Behind)(nil), 10: (*Subscribe)(nil),
 	11: (*Status)(nil), 12: (*Pass)(nil), 13: (*RejoinRequest)(nil), 14: (*Alive)(nil), 15: (*Presence)(nil),
+	16: (*Hurry)(nil),
 	// From clients, and between validators too.
 	20: (*Submit)(nil), 21: (*Hello)(nil), 22: (*GetBlocks)(nil), 23: (*Blocks)(nil), 24: (*Refusal)(nil),
-	25: (*Booking)(nil),
+	25: (*Booking)(nil), 29: (*Outdated)(nil),
 	// Between clients and validators.
 	30: (*Follow)(nil), 31: (*Routes)(nil), 32: (*Update)(nil), 35: (*GetReceipt)(nil), 36: (*Receipt)(nil),
 	37: (*GetUpdates)(nil), 38: (*Updates)(nil),
@@ -45,6 +46,16 @@ var kindOf = func() map[reflect.Type]uint8 {
 	}
 	return byType
 }()
+
+// Kinds returns an empty message of each kind, in the order of their numbers.
+func Kinds() (all []Message) {
+	for _, m := range kinds {
+		if m != nil {
+			all = append(all, reflect.New(reflect.TypeOf(m).Elem()).Interface().(Message))
+		}
+	}
+	return all
+}
 
 // Append appends m's frame to buf.
 func Append(buf []byte, m Message) []byte {

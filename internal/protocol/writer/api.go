@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/keytable"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/logged"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/reads"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -33,6 +32,10 @@ type (
 	Reply = env.Reply
 	// Balances are accounts as they stood at one position.
 	Balances = env.Balances
+	// Totals are the sums over a processor's accounts at one position.
+	Totals = env.Totals
+	// Holds are some of a processor's open holds at one position.
+	Holds = env.Holds
 	// News is one block's verified news for the processor.
 	News = env.News
 	// Index remembers the processor's logged keys.
@@ -59,8 +62,8 @@ const (
 	DefaultMaxPending = env.DefaultMaxPending
 	// MaxReads bounds the reads that are under way.
 	MaxReads = reads.Max
-	// KeyLead is how far ahead of the log's time a key may be dated, if there is a horizon.
-	KeyLead = logged.KeyLead
+	// KeyLead is how far ahead of the log's time a key may be dated.
+	KeyLead = pending.KeyLead
 	// MinHorizon leaves a key time to travel from the application to the Writer.
 	MinHorizon = time.Second
 )
@@ -76,6 +79,7 @@ var (
 	ErrUndatedKey     = env.ErrUndatedKey
 	ErrFutureKey      = env.ErrFutureKey
 	ErrWrongKey       = env.ErrWrongKey
+	ErrBroken         = env.ErrBroken
 	ErrUnavailable    = env.ErrUnavailable
 )
 
@@ -83,15 +87,21 @@ var (
 func NewMemoryIndex(salt uint64) *MemoryIndex { return keytable.NewMemoryIndex(salt) }
 
 // Retention returns how much of the log must be remembered for a horizon. Zero means all of it, in both.
-func Retention(horizon time.Duration) time.Duration { return logged.Retention(horizon) }
+func Retention(horizon time.Duration) time.Duration { return pending.Retention(horizon) }
 
 // CheckEntries reports why a processor could not submit the entries.
 func CheckEntries(processor ledger.ProcessorID, entries []ledger.Entry) error {
 	return pending.Check(processor, entries)
 }
 
-// CheckDates reports why a client with a horizon should refuse the entries at once.
-func CheckDates(entries []ledger.Entry, now time.Time) error { return pending.CheckDates(entries, now) }
+// AnyRandom reports whether some transfer's key is neither a UUID nor a number of 64 bits.
+func AnyRandom(entries []ledger.Entry) bool { return pending.AnyRandom(entries) }
+
+// CheckDates reports why a client should refuse the entries at once, if the log's time is no later than now. Random says
+// whether AnyRandom has held for any entries that it was given.
+func CheckDates(entries []ledger.Entry, horizon time.Duration, random bool, now time.Time) error {
+	return pending.CheckDates(entries, horizon, random, now)
+}
 
 // State is what a Writer can do at present.
 type State uint8
@@ -113,6 +123,7 @@ type Progress struct {
 	State      State       `json:"state"`
 	Height     uint64      `json:"height"`   // of the last verified header
 	Position   uint64      `json:"position"` // the last under that header
+	Time       int64       `json:"time"`     // that header's, in Unix nanoseconds
 	Epoch      uint64      `json:"epoch"`
 	Generation uint64      `json:"generation"` // the processor's, whoever holds it
 	Accounts   uint32      `json:"accounts"`   // that the processor has
@@ -125,8 +136,9 @@ type Progress struct {
 func (w *Writer) Progress() Progress {
 	at := w.head.Cursor()
 	p := Progress{
-		Height: at.Height, Position: at.Position, Epoch: w.head.Header().Epoch, Generation: at.Tip.Generation,
-		Accounts: at.Tip.Accounts, Processors: len(w.head.Newest().Processors), Pending: w.pending.Len(), Key: at.Tip.Key,
+		Height: at.Height, Position: at.Position, Time: at.Time, Epoch: w.head.Header().Epoch,
+		Generation: at.Tip.Generation, Accounts: at.Tip.Accounts, Key: at.Tip.Key,
+		Processors: len(w.head.Newest().Processors), Pending: w.pending.Len(),
 	}
 	if w.generation.Held() {
 		p.State = Writing
@@ -135,6 +147,10 @@ func (w *Writer) Progress() Progress {
 	}
 	return p
 }
+
+// Lead returns what to add to the time that the Writer is given to get the log's time, at the most. Set against the
+// time of a header, that says how far behind the header may be. It is not known until a nonce has been sealed.
+func (w *Writer) Lead() (lead time.Duration, known bool) { return w.present.Lead() }
 
 // Submit accepts all of the entries or none, and does not keep the slice. Each entry gets one Answer, however
 // long that takes. An entry that has been bundled cannot be called back, so a submission cannot be cancelled.
@@ -153,10 +169,10 @@ func (w *Writer) Abandon() []Answer { return slices.Concat(w.env.Out.Answers, w.
 func (w *Writer) Acquire() { w.generation.Acquire() }
 
 // AddKey gives the Writer another long-term key, which it uses if the log has a rotation to it.
-func (w *Writer) AddKey(key *keys.Private) { w.generation.AddKey(key) }
+func (w *Writer) AddKey(key keys.Signer) { w.generation.AddKey(key) }
 
 // KeyBefore returns the long-term key that signs a rotation to next, or nil if the Writer does not have it.
-func (w *Writer) KeyBefore(next keys.Public) *keys.Private { return w.generation.KeyBefore(next) }
+func (w *Writer) KeyBefore(next keys.Public) keys.Signer { return w.generation.KeyBefore(next) }
 
 // Lookup asks what became of a key: it is Committed, or Pending here, or ErrNotFound, or ErrForgotten. Like every
 // read, it ends with one Reply unless it is cancelled.
@@ -170,6 +186,14 @@ func (w *Writer) Receipt(request, position uint64) { w.reads.Receipt(request, po
 // before the Writer started.
 func (w *Writer) Balances(request uint64, accounts []ledger.Account, minPosition uint64) {
 	w.reads.Balances(request, accounts, minPosition)
+}
+
+// Totals asks for the sums over the processor's accounts, at a position as for Balances.
+func (w *Writer) Totals(request, minPosition uint64) { w.reads.Totals(request, minPosition) }
+
+// Holds asks for the first open holds after a position that are from or to the processor, at a position as for Balances.
+func (w *Writer) Holds(request, after uint64, limit int, minPosition uint64) {
+	w.reads.Holds(request, after, limit, minPosition)
 }
 
 // Profile asks for the profile of one of the processor's own accounts.

@@ -180,7 +180,7 @@ func TestRotationChangesWhoMayTakeTheGeneration(t *testing.T) {
 	next := keys.FromSeed([32]byte{7})
 	rotation := func(u *user) ledger.Entry {
 		u.AddKey(next)
-		return ledger.Rotation(w.Network.Roster.Network, 0, ledger.KeyOf(1), u.KeyBefore(next.Public()), next)
+		return testnet.Rotation(w.Network.Roster.Network, 0, ledger.KeyOf(1), u.KeyBefore(next.Public()), next)
 	}
 	u := w.start()
 	first := u.commit(rotation(u))[0]

@@ -23,6 +23,7 @@ func (f *feed) offer(n News) {
 	if f.env.Config.Feed == nil || n.Cursor.Height <= f.cursor.Height {
 		return
 	}
+	f.env.Check(n.Cursor.Height == f.cursor.Height+1, "the feed has no gap")
 	if f.skipped {
 		n.Start, f.skipped = new(f.cursor), false
 	}

@@ -84,9 +84,10 @@ func TestSlowSourcesGiveWayToQuickOnes(t *testing.T) {
 	}
 	u := w.start()
 	w.until("it follows the two quickest", func() bool { return u.follows(6) && u.follows(7) })
-	dropped := u.events["source_dropped"]
-	if w.run(time.Minute); u.events["source_dropped"] != dropped {
-		t.Error("it left a quick source")
+	for range time.Minute / tick {
+		if w.tick(); !u.follows(6) || !u.follows(7) {
+			t.Fatal("it left a quick source")
+		}
 	}
 }
 

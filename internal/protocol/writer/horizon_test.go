@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/sources"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -81,8 +81,14 @@ func TestNoKeyIsLoggedTwiceWhateverIsForgotten(t *testing.T) {
 
 // Were it logged at once, it would be forgotten by the time that its date made it look new.
 func TestAKeyFromTheFutureWaitsForItsTime(t *testing.T) {
+	for _, horizon := range []time.Duration{time.Second, 0} {
+		t.Run(horizon.String(), func(t *testing.T) { testKeyFromTheFuture(t, horizon) })
+	}
+}
+
+func testKeyFromTheFuture(t *testing.T, horizon time.Duration) {
 	w := newWorld(t, testnet.Shape{})
-	u := w.start(withHorizon(time.Second))
+	u := w.start(withHorizon(horizon))
 	entry := payDated(w.now.Add(time.Minute), 1)
 	results := u.submit(entry)
 	w.run(45 * time.Second)
@@ -95,6 +101,16 @@ func TestAKeyFromTheFutureWaitsForItsTime(t *testing.T) {
 	if again := w.start(withHorizon(time.Second)).settle(entry); again[0] != results[0] {
 		t.Errorf("a retry got %+v", again[0])
 	}
+}
+
+// One in 64 random keys looks like a version 7 UUID, nearly always of a distant year.
+func TestWithoutAHorizonRandomKeysDoNotWait(t *testing.T) {
+	w, random := newWorld(t, testnet.Shape{}), rand.NewChaCha8([32]byte{})
+	entries := payments(0, 2000)
+	for i := range entries {
+		_, _ = random.Read(entries[i].Key[:])
+	}
+	w.start().commit(entries...)
 }
 
 func TestWithAHorizonOnlyTheRecentLogIsRead(t *testing.T) {
@@ -131,7 +147,7 @@ func TestWithAHorizonOnlyTheRecentLogIsRead(t *testing.T) {
 	if results[0].Status != Forgotten || results[1] != want {
 		t.Errorf("retries got %+v", results)
 	}
-	if needed := int(Retention(10*time.Second) / round); updates > sources.Count*needed*3/2 || u.events["false_answer"] != 2 {
+	if needed := int(Retention(10*time.Second) / round); updates > follow.SourceCount*needed*3/2 || u.events["false_answer"] != 2 {
 		t.Errorf("it read %d updates, for %d blocks; its events were %v", updates, needed, u.events)
 	}
 	if first := u.news[0]; first.Start == nil || first.Start.Header != first.Update.Header.Previous || u.news[1].Start != nil {
@@ -152,12 +168,22 @@ func TestWithAHorizonOnlyTheRecentLogIsRead(t *testing.T) {
 	}
 }
 
-func TestAChainWithAForgottenKeyIsNotSubmitted(t *testing.T) {
+// A Writer with a longer horizon may hold the same chain, so "conflict", which says never, would be a lie.
+func TestAChainWithAForgottenKeyIsNotSubmittedAndIsNoConflict(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	old, fresh := payDated(w.now.Add(-time.Minute), 1), payDated(w.now, 2)
 	old.Linked = true
-	results := w.start(withHorizon(10*time.Second)).settle(old, fresh)
-	if results[0].Status != Forgotten || results[1].Status != Conflict || len(w.logged()) != 0 {
+	u := w.start(withHorizon(10 * time.Second))
+	results := u.settle(old, fresh)
+	if statusesOf(results) != "forgotten forgotten " || len(w.logged()) != 0 {
 		t.Errorf("the results are %+v", results)
+	}
+	w.start(withHorizon(time.Hour)).commit(old, fresh)
+
+	// A key that is logged with other contents does break its chain for ever.
+	free, older := payDated(w.now, 3), payDated(w.now.Add(-time.Hour), 4)
+	free.Linked, older.Linked, fresh.Amount = true, true, 2
+	if results := u.settle(free, older, fresh); statusesOf(results) != "conflict forgotten conflict " {
+		t.Errorf("with a key that is taken, the results are %+v", results)
 	}
 }

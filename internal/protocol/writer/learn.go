@@ -35,14 +35,13 @@ func (w *Writer) learn(n News) (restarted bool) {
 	if n.Cursor.Tip.Key != w.head.Cursor().Tip.Key {
 		w.generation.OnRotation()
 	}
-	w.reads.OnBlock()
-	w.mirror.OnBlock(n)
+	w.reads.OnBlock(n)
 
 	w.head.Advance(n)
 	w.routes.OnHeader(w.env.Now, &n.Update.Header)
 	w.learnEntries(n.Update)
 	w.outbox.CloseSlots(&n.Update.Sealed)
-	present := w.nonces.Learn(n.Update.Nonces)
+	present := w.present.OnBlock(n.Update.Nonces)
 
 	if contradicts(n.Cursor, present, w.keys.Cursor()) {
 		w.discardIndex(fmt.Errorf("its header %d is of another log", w.keys.Cursor().Height))
@@ -52,9 +51,6 @@ func (w *Writer) learn(n News) (restarted bool) {
 		w.feed.discard()
 		w.resume()
 		return true
-	}
-	if present || w.head.Current() {
-		w.presentTime = n.Cursor.Time
 	}
 	arriving := present && !w.head.Current()
 	if arriving && !w.keys.ReachesBack() {
@@ -94,6 +90,8 @@ func (w *Writer) learnEntries(u *proof.Update) {
 				w.generation.OnSwap(p.Bundle)
 				continue
 			}
+			w.env.Check(len(waiters) == int(p.Bundle.Count) || waiters == nil && !w.generation.Held(),
+				"only the holder's bundles are logged, each with a waiter for every entry")
 			p.Result.Each(p.Bundle, func(l *ledger.Logged) {
 				record := Record{
 					Key: l.Key, Contents: env.ContentsOf(&l.Entry), Time: u.Header.Time,
@@ -101,7 +99,7 @@ func (w *Writer) learnEntries(u *proof.Update) {
 				}
 				w.keys.Add(&record)
 				if waiters != nil {
-					w.pending.AnswerKnown(waiters[l.Position-p.Result.First], &record)
+					w.pending.AnswerOwn(waiters[l.Position-p.Result.First], &record)
 				} else {
 					w.pending.Answer(&record)
 				}

@@ -200,17 +200,28 @@ func TestAReaderThatWasCutOffCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
-func TestBalancesAreReadWhileTheLogIsStalled(t *testing.T) {
+func TestBalancesAreReadThroughAShortStallAndWaitOutALongOne(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	u := w.start()
 	u.commit(pay(1, 10))
 	u.reply(u.balances(0, "0:1"))
 	w.stalled = true
-	for range 40 {
-		w.run(700 * time.Millisecond)
+	for range 3 {
+		w.run(600 * time.Millisecond)
 		began := w.now
 		if got := u.reply(u.balances(0, "0:1")).Balances; got.Amounts[0] != 990 || w.now.Sub(began) > round {
 			t.Fatalf("got %+v after %v", got, w.now.Sub(began))
 		}
+	}
+	w.run(time.Second)
+	read := u.balances(0, "0:1")
+	w.run(25 * time.Second)
+	if reply, replied := u.replies[read]; replied {
+		t.Fatalf("it cannot know that the log has stalled, but said %+v", reply)
+	}
+	w.stalled = false
+	began := w.now
+	if got := u.reply(read).Balances; got.Amounts[0] != 990 || w.now.Sub(began) > round {
+		t.Fatalf("got %+v, %v after the stall", got, w.now.Sub(began))
 	}
 }

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,13 +66,13 @@ func TestLookupsShareNonces(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	u := w.start()
 	u.reach(Standby)
-	before := u.nonces.Next()
+	before := u.nonces.Take()
 	for key := range uint64(200) {
 		u.Lookup(u.request(), ledger.KeyOf(key))
 		w.tick()
 	}
-	if u.reply(u.requests); len(u.replies) != 200 || u.nonces.Next()-before > 11 {
-		t.Errorf("%d replies took %d nonces in five rounds", len(u.replies), u.nonces.Next()-before)
+	if u.reply(u.requests); len(u.replies) != 200 || u.nonces.Take()-before > 11 {
+		t.Errorf("%d replies took %d nonces in five rounds", len(u.replies), u.nonces.Take()-before)
 	}
 }
 
@@ -147,4 +148,34 @@ func TestReadsAreBounded(t *testing.T) {
 	if r := u.reply(u.balances(0, "0:1")); r.Err != nil {
 		t.Error(r.Err)
 	}
+}
+
+func TestListsOfHoldsComeInPagesAndOneAtATime(t *testing.T) {
+	const open, page = 900, 400
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	u.reach(Writing)
+	holds := payments(1, open)
+	for i := range holds {
+		holds[i].HoldUntil = w.now.Add(time.Hour).UnixNano()
+	}
+	u.commit(holds...)
+	var listed []ledger.Hold
+	for after, more := uint64(0), true; more; after = listed[len(listed)-1].Position {
+		u.Holds(u.request(), after, page, 0)
+		got := u.reply(u.requests).Holds
+		listed, more = append(listed, got.Holds...), got.More
+	}
+	if want := w.State.OpenHolds(); len(want) != open || !slices.Equal(listed, want) {
+		t.Fatalf("%d holds are listed, of %d", len(listed), len(want))
+	}
+
+	w.run(time.Millisecond)
+	for range 3 {
+		u.Holds(u.request(), 0, page, 0)
+	}
+	if effects, _ := u.Step(w.now); len(effects.Replies) != 1 {
+		t.Errorf("one step has made %d lists", len(effects.Replies))
+	}
+	u.reply(u.requests)
 }

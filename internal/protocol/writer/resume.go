@@ -1,8 +1,8 @@
 package writer
 
 import (
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/logged"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/seek"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -14,11 +14,10 @@ import (
 // horizon needs, it first looks for a later place to start.
 func (w *Writer) resume() {
 	config, from := &w.env.Config, w.lowerCursor()
-	retention := int64(logged.Retention(config.Horizon))
-	target := min(w.env.Now.UnixNano(), w.presentTime) - retention
-	stale := func(at Cursor) bool { return at.Time < target-retention/4 }
+	retention := pending.Retention(config.Horizon)
+	stale := func(at Cursor) bool { return at.Time < w.env.Now.Add(-retention-retention/4).UnixNano() }
 	if retention > 0 && (stale(w.keys.Cursor()) || config.FeedMaySkip && stale(from)) {
-		w.restart(Cursor{}, seek.New(w.env, w.sources, w.fetcher, target))
+		w.restart(Cursor{}, follow.NewSeek(w.env, w.sources, w.fetcher, retention))
 	} else {
 		w.restart(from, nil)
 	}
@@ -33,12 +32,11 @@ func (w *Writer) lowerCursor() Cursor {
 }
 
 // restart has every part start afresh from a cursor. If it is given a seek, no block is asked for until that has ended.
-func (w *Writer) restart(at Cursor, search *seek.Seek) {
+func (w *Writer) restart(at Cursor, search *follow.Seek) {
 	w.seek = search
 	w.head.Restart(at)
 	w.generation.Resign()
 	w.nonces.Restart()
-	w.mirror.Restart()
 	w.reads.Restart()
 	w.sources.Restart(search != nil)
 }

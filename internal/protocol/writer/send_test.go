@@ -1,22 +1,22 @@
 package writer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/generation"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/outbox"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/routes"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/send"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // promptly is the longest wait of an entry that misses no slot: it may come just too late for one, and the news of
 // the next takes a tick.
-const promptly = round + routes.Margin + routes.UnknownHop + 2*tick
+const promptly = round + send.Margin + send.UnknownHop + 2*tick
 
 // writing returns a writer that holds the generation in a long epoch, and has nothing in flight.
 func writing(t *testing.T, committees int) (*world, *user) {
@@ -77,6 +77,14 @@ func TestEntriesLeaveTogetherJustInTimeForEachRound(t *testing.T) {
 	}
 }
 
+func TestTheFirstEntryLeavesAtOnce(t *testing.T) {
+	w, u := writing(t, 2)
+	u.submit(pay(1, 1))
+	began := w.now
+	w.until("it is sent", func() bool { return len(w.booked) > 0 })
+	expected.Require(t, w.now.Sub(began) <= tick, "it left after %v", w.now.Sub(began))
+}
+
 func TestFullBundlesLeaveAtOnce(t *testing.T) {
 	w, u := writing(t, 2)
 	results := u.submit(payments(0, 2*ledger.MaxEntries+1)...)
@@ -85,7 +93,7 @@ func TestFullBundlesLeaveAtOnce(t *testing.T) {
 	for _, b := range u.submitted() {
 		left -= int(b.Count)
 	}
-	if size := len(results[:left]) * len(payments(0, 1)[0].Append(nil)); left == 0 || size >= outbox.UsualPayload {
+	if size := len(results[:left]) * len(payments(0, 1)[0].Append(nil)); left == 0 || size >= send.UsualPayload {
 		t.Errorf("%d entries wait for the slot", left)
 	}
 	if took := w.await(results); took > round {
@@ -190,7 +198,7 @@ func TestCensoredBundleGoesToEveryMember(t *testing.T) {
 		}
 	}
 	sent := u.submitted()
-	if len(told) != 7 || len(sent) != outbox.AlarmAfter+1+7 || len(slices.Compact(sent)) != 1 {
+	if len(told) != 7 || len(sent) != send.AlarmAfter+1+7 || len(slices.Compact(sent)) != 1 {
 		t.Errorf("it was sent %d times, to %d members, or not as the same bytes", len(sent), len(told))
 	}
 }
@@ -207,9 +215,11 @@ func TestDeadLeaderIsGoneRoundAtOnce(t *testing.T) {
 		}
 		u.Link(w.now, leader, false)
 		u.request()
-		if took := w.await(results); took > 2*round+2*tick || u.bookings(leader) > 0 {
+		took := w.await(results)
+		if took > 2*round+2*tick || u.bookings(leader) > 0 { // the known miss explains one round more, and no more
 			t.Errorf("it took %v, or went to the dead leader (booked: %t)", took, booked)
 		}
+		t.Run(fmt.Sprint("booked ", booked), func(t *testing.T) { expected.Require(t, took <= round+2*tick, "it took %v", took) })
 	}
 }
 
@@ -218,10 +228,13 @@ func TestStalledSealBoundsWhatIsSent(t *testing.T) {
 	w.stalled = true
 	results := u.submit(payments(0, 200_000)...)
 	w.run(20 * time.Second)
-	work := map[uint64]int{} // by round, each of which has one slot
+	work, size := map[uint64]int{}, 0 // by round, each of which has one slot
 	for _, b := range w.booked {
 		work[b.round] += b.bundle.Work()
+		size += b.bundle.Size()
 	}
+	limit := 3 * int(w.State.Params().BatchBytes)
+	expected.Require(t, size <= limit, "%d bytes were sent, of %d", size, limit)
 	for round, booked := range work {
 		if booked > int(w.State.Books().Quota(0).BatchWork) || round > w.State.Epoch().Horizon(w.State.Params()) {
 			t.Errorf("round %d has %d of work", round, booked)
@@ -241,7 +254,7 @@ func TestNumbersStayWithinTheWindow(t *testing.T) {
 	u.submitted()
 	w.stalled = true
 	var entries []ledger.Entry
-	for key := range uint64(ledger.BundleWindow * 2 * outbox.UsualPayload / ledger.MaxProfile * 5 / 4) {
+	for key := range uint64(ledger.BundleWindow * 2 * send.UsualPayload / ledger.MaxProfile * 5 / 4) {
 		entries = append(entries, ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(key), Body: make([]byte, ledger.MaxProfile)})
 	}
 	results := u.submit(entries...)
@@ -258,9 +271,11 @@ func TestWorkIsSteeredAwayFromALateCommittee(t *testing.T) {
 	w.fenced = []int{1}
 	u.trickle(3 * round)
 	u.submitted()
-	if longest := u.trickle(10 * round); longest > promptly+round || u.bookings(w.leader(1)) > 0 {
+	longest := u.trickle(10 * round)
+	if longest > promptly+round || u.bookings(w.leader(1)) > 0 { // the known miss explains one round more, and no more
 		t.Errorf("later entries took %v, or went to the late committee", longest)
 	}
+	expected.Require(t, longest <= round+2*tick, "later entries took %v", longest)
 	w.fenced = nil
 	w.run(2 * round)
 	if longest := u.trickle(ledger.BundleWindow * round / 2); longest > promptly {
@@ -286,12 +301,12 @@ func TestASwapThatARotationVoidsIsSignedAgain(t *testing.T) {
 	u := w.start()
 	u.AddKey(next)
 	u.reach(Standby)
-	w.run(2 * generation.Tenure * round) // the rival has its turn
+	w.run(2 * send.Tenure * round) // the rival has its turn
 	w.stalled = true
 	results := u.submit(pay(1, 1))
 	w.until("the swap is sent", func() bool { return len(w.booked) > 0 })
 	w.booked = nil
-	w.Seal(rival.Bundle(ledger.Rotation(w.Network.Roster.Network, 0, ledger.KeyOf(2), w.Network.Processors[0], next)))
+	w.Seal(rival.Bundle(testnet.Rotation(w.Network.Roster.Network, 0, ledger.KeyOf(2), w.Network.Processors[0], next)))
 	w.stalled = false
 	w.await(results)
 }

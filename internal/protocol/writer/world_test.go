@@ -45,6 +45,10 @@ type world struct {
 	// tamper, if not nil, may change or (by returning nil) drop what a validator sends.
 	tamper func(from ledger.ValidatorID, m wire.Message) wire.Message
 	delay  map[ledger.ValidatorID]time.Duration
+	// interval is the least time between two updates of a validator's.
+	interval map[ledger.ValidatorID]time.Duration
+	// clockError is how far the Writers' clocks are ahead of the validators'.
+	clockError time.Duration
 }
 
 type booking struct {
@@ -80,6 +84,7 @@ type user struct {
 type stream struct {
 	wire.Follow
 	schedule *proof.Schedule
+	sentAt   time.Time
 }
 
 func newWorld(t testing.TB, shape testnet.Shape) *world {
@@ -113,7 +118,7 @@ func (w *world) start(edits ...func(*Config)) *user {
 	for _, edit := range edits {
 		edit(&config)
 	}
-	u.Writer = New(w.now, config)
+	u.Writer = New(w.now.Add(w.clockError), config)
 	w.users = append(w.users, u)
 	return u
 }
@@ -149,7 +154,7 @@ func (w *world) tick() {
 		if l.at.After(w.now) {
 			return false
 		}
-		l.to.Receive(w.now, l.from, l.message)
+		l.to.Receive(w.now.Add(w.clockError), l.from, l.message)
 		l.to.wakeAt = w.now
 		return true
 	})
@@ -186,7 +191,8 @@ func (w *world) sealRound() {
 func (u *user) step() {
 	var effects Effects
 	began := time.Now()
-	if effects, u.wakeAt = u.Step(u.world.now); len(effects.Answers) > 0 {
+	effects, u.wakeAt = u.Step(u.world.now.Add(u.world.clockError))
+	if u.wakeAt = u.wakeAt.Add(-u.world.clockError); len(effects.Answers) > 0 {
 		u.answering += time.Since(began)
 	}
 	for _, a := range effects.Answers {
@@ -284,7 +290,8 @@ func (w *world) feed(u *user, id ledger.ValidatorID) {
 		s.schedule = &epoch.Schedule
 		w.post(id, u, &wire.Routes{Height: w.State.Height(), Amendments: w.State.Roster().Amendments, Schedule: epoch.Schedule})
 	}
-	for end := min(w.State.Height(), s.From+20); s.From <= end; s.From++ {
+	for end := min(w.State.Height(), s.From+20); s.From <= end && w.now.Sub(s.sentAt) >= w.interval[id]; s.From++ {
+		s.sentAt = w.now
 		w.post(id, u, &wire.Update{Update: *proof.NewProver(w.Blocks[s.From-1]).Update(u.env.Config.Processor, s.Credits)})
 	}
 }

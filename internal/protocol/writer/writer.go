@@ -4,40 +4,28 @@
 // This package only routes messages, hands each sealed block to the parts (learn.go), and steps them in turn. Each part
 // is a package under internal, owns its state, and cannot reach the Writer. A transfer passes through them in this order:
 //
-//   - pending takes it, unless logged finds that its idempotency key is in the log already;
-//   - generation makes this Writer its processor's only one, so that no other can log the key;
-//   - outbox signs it into a bundle, and sends that to the slot that routes chooses;
-//   - sources bring the sealed block from two validators, and verify it;
-//   - logged records its key, and pending gives the answer.
+//   - pending takes it, unless its idempotency key is in the log already;
+//   - send makes this Writer its processor's only one, signs the transfer into a bundle, and books a slot for that;
+//   - follow brings the sealed block from two validators, and verifies it;
+//   - pending records its key, and gives the answer.
 //
 // Validators log a bundle's identity once; it is those parts that log a key once.
 //
-// Beside that path, head holds the last verified header, nonces prove that it is the present one, and peers say who
-// serves well. Reads answers questions, from the mirror of the processor's accounts or with what fetch gets from
-// validators. With a horizon, seek finds where to start following. All share env.
+// Beside that path, reads answers questions, from a mirror of the processor's accounts or with what validators prove.
+// All share env, and keytable has the hash tables of keys.
 package writer
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/fetch"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/generation"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/head"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/logged"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/mirror"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/nonces"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/outbox"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/peers"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/reads"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/routes"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/seek"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/sources"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/send"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -45,44 +33,42 @@ import (
 type Writer struct {
 	env *env.Env
 
-	head       *head.Head
-	peers      *peers.Peers
-	nonces     *nonces.Nonces
-	routes     *routes.Routes
-	sources    *sources.Sources
-	fetcher    *fetch.Fetcher
-	keys       *logged.Keys
+	head       *follow.Head
+	peers      *follow.Peers
+	nonces     *follow.Nonces
+	present    *follow.Present
+	routes     *send.Routes
+	sources    *follow.Sources
+	fetcher    *follow.Fetcher
+	keys       *pending.Keys
 	pending    *pending.Set
-	outbox     *outbox.Outbox
-	generation *generation.Claim
-	mirror     *mirror.Keeper
+	outbox     *send.Outbox
+	generation *send.Generation
 	reads      *reads.Reads
-	seek       *seek.Seek // nil unless following is yet to begin
+	seek       *follow.Seek // nil unless following is yet to begin
 
 	feed       feed
 	neighbours neighbours
-	// presentTime is the log's time when the Writer was last in the present. For a seek, it overrules the clock.
-	presentTime int64
 }
 
 // New starts a Writer, which begins by learning the log. Call Step next.
 func New(now time.Time, config Config) *Writer {
 	e := env.New(now, config)
-	w := &Writer{env: e, feed: newFeed(e), presentTime: math.MaxInt64}
-	w.head = head.New(e)
-	w.peers = peers.New(e, w.head)
-	w.nonces = nonces.New(e)
-	w.routes = routes.New(e.Params, w.peers)
-	w.sources = sources.New(e, w.head, w.peers, w.nonces, w.routes)
-	w.fetcher = fetch.New(e, w.peers, w.sources)
-	w.keys = logged.New(e, w.head)
-	w.pending = pending.New(e, w.head, w.keys)
-	w.outbox = outbox.New(e, w.head, w.routes, w.pending)
-	w.generation = generation.New(e, w.head, w.routes, w.pending, w.outbox)
-	w.mirror = mirror.New(e, w.head, w.sources, w.fetcher)
+	w := &Writer{env: e, feed: newFeed(e)}
+	w.head = follow.NewHead(e)
+	w.peers = follow.NewPeers(e, w.head)
+	w.nonces = follow.NewNonces(e)
+	w.present = follow.NewPresent(e, w.head, w.nonces)
+	w.routes = send.NewRoutes(e.Params, w.peers)
+	w.sources = follow.NewSources(e, w.head, w.peers, w.nonces)
+	w.fetcher = follow.NewFetcher(e, w.peers, w.sources)
+	w.keys = pending.NewKeys(e, w.head)
+	w.pending = pending.NewSet(e, w.head, w.keys)
+	w.outbox = send.NewOutbox(e, w.head, w.routes, w.pending)
+	w.generation = send.NewGeneration(e, w.head, w.routes, w.pending, w.outbox)
 	w.reads = reads.New(e, reads.Parts{
-		Head: w.head, Nonces: w.nonces, Sources: w.sources, Fetcher: w.fetcher,
-		Keys: w.keys, Pending: w.pending, Mirror: w.mirror,
+		Head: w.head, Nonces: w.nonces, Present: w.present, Sources: w.sources, Fetcher: w.fetcher,
+		Keys: w.keys, Pending: w.pending,
 	})
 	w.resume()
 	return w
@@ -125,12 +111,12 @@ func (w *Writer) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 	w.sources.OnLink(peer, up)
 	w.peers.Link(peer, up)
 	if !up {
-		w.eachRequest(func(r *fetch.Request) { r.Hear(peer, nil) })
+		w.eachRequest(func(r *follow.Request) { r.Hear(peer, nil) })
 	}
 }
 
 func (w *Writer) onAnswer(from ledger.ValidatorID, request uint64, m wire.Message) {
-	w.eachRequest(func(r *fetch.Request) {
+	w.eachRequest(func(r *follow.Request) {
 		if r.Number() == request {
 			r.Hear(from, m)
 		}
@@ -138,13 +124,12 @@ func (w *Writer) onAnswer(from ledger.ValidatorID, request uint64, m wire.Messag
 }
 
 // eachRequest visits every part's requests to validators.
-func (w *Writer) eachRequest(visit func(*fetch.Request)) {
-	each := func(r *fetch.Request) bool {
+func (w *Writer) eachRequest(visit func(*follow.Request)) {
+	each := func(r *follow.Request) bool {
 		visit(r)
 		return true
 	}
 	w.reads.Requests(each)
-	w.mirror.Requests(each)
 	if w.seek != nil {
 		w.seek.Requests(each)
 	}
@@ -163,11 +148,12 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	for _, id := range w.sources.IDs() {
 		w.learnRun(w.sources.Verify(id))
 	}
-	w.sources.AdoptRoutes()
+	if schedule := w.sources.AdoptRoutes(w.routes.ScheduleHash()); schedule != nil {
+		w.routes.Adopt(schedule, w.head.Header().Schedule)
+	}
 
 	// Answer what the log has settled.
 	w.pending.Step()
-	w.mirror.Step()
 	w.reads.Step()
 	w.restartIfIndexFailed()
 
@@ -198,7 +184,7 @@ func (w *Writer) stepNonces() {
 		return
 	}
 	to := w.sources.IDs()
-	next := w.outbox.Aim(ledger.BundleID{Number: w.env.Random.Uint64()}, 0, 0)
+	next := w.outbox.Aim(ledger.BundleID{Number: w.env.Random.Uint64()}, 0, nil)
 	if next.Round != 0 {
 		to = append(to, next.Leader)
 	}

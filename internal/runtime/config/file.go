@@ -40,7 +40,7 @@ func (n *Node) settings() []setting {
 		{"segment_kib", &n.SegmentKiB, "The size of the log's files, which are pruned whole. Only tests need less than the default."},
 		{"log.level", &n.Log.Level, "debug, info, warn or error. Default: info."},
 		{"log.format", &n.Log.Format, "text or json. Default: text."},
-		{"timing.heartbeat", &t.Heartbeat, "No timer can cause a wrong answer. Their defaults are in units of half a round, or of 50ms if that is longer.\nThe time between seals when the network is idle. Default: 20 units."},
+		{"timing.heartbeat", &t.Heartbeat, "No timer can cause a wrong answer. Their defaults are in units of half a round, or of 50ms if that is longer.\nThe longest time between seals when the network is idle. Default: 20 units."},
 		{"timing.grace", &t.Grace, "The wait for a slot, beyond what batches usually take, before it is fenced. Default: 2 units."},
 		{"timing.seal", &t.Seal, "The wait for a due seal before complaining of its leader. Default: 5 units."},
 		{"timing.skip", &t.Skip, "The wait for a sign of life from a new leader. Default: 8/5 of a unit."},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/hsm"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -36,8 +37,14 @@ const (
 type Key struct {
 	Version  int       `json:"version"`
 	Role     Role      `json:"role"`
-	Seed     canon.Hex `json:"seed"`
+	Seed     canon.Hex `json:"seed,omitempty"`
 	VoteSeed canon.Hex `json:"vote_seed,omitempty"` // a validator's only
+	// MemoSeed is a processor's, once its long-term key has been rotated. The roster still names the first memo key.
+	MemoSeed canon.Hex `json:"memo_seed,omitempty"`
+
+	// These stand in place of the seed if the key is in an HSM.
+	URI       string      `json:"pkcs11,omitempty"`
+	PublicKey keys.Public `json:"public_key,omitzero"`
 }
 
 // NewKey returns fresh secrets for a role.
@@ -75,10 +82,6 @@ func (k *Key) Describe(operator uint16, region, address string) ledger.Validator
 
 // Write creates a durable key file that only its owner can read. It never replaces one.
 func (k *Key) Write(path string) error {
-	data, err := json.MarshalIndent(k, "", "  ")
-	if err != nil {
-		return err
-	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -86,16 +89,29 @@ func (k *Key) Write(path string) error {
 	if err != nil {
 		return fmt.Errorf("writing a key: %w", err)
 	}
-	_, err = f.Write(append(data, '\n'))
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+	encoder := json.NewEncoder(f)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false) // a URI has an ampersand
+	if err = errors.Join(encoder.Encode(k), f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return durable.SyncDir(filepath.Dir(path))
 }
 
-// LoadKey reads a key file of one of the given roles, or of any if none is given. It refuses a file
-// that anyone but its owner can use.
+// LoadKey reads a key file that holds its secret, and has one of the given roles, or any if none is given.
 func LoadKey(path string, roles ...Role) (*Key, error) {
+	if hsm.IsURI(path) {
+		return nil, errors.New("this key must be in a file, and cannot be in an HSM")
+	}
+	k, err := readKey(path, roles...)
+	if err == nil && k.URI != "" {
+		return nil, fmt.Errorf("key file %s points to an HSM, but this key must be in the file itself", path)
+	}
+	return k, err
+}
+
+// readKey refuses a file that anyone but its owner can use. One that has no secret still says which library to load.
+func readKey(path string, roles ...Role) (*Key, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading a key: %w", err)
@@ -116,7 +132,7 @@ func LoadKey(path string, roles ...Role) (*Key, error) {
 	switch {
 	case k.Version != keyVersion:
 		return nil, fmt.Errorf("key file %s has version %d, but this program reads version %d", path, k.Version, keyVersion)
-	case len(k.Seed) != 32 || k.Role == Validator && len(k.VoteSeed) != 32:
+	case k.URI == "" && (len(k.Seed) != 32 || k.Role == Validator && len(k.VoteSeed) != 32), len(k.MemoSeed) != 0 && len(k.MemoSeed) != 32:
 		return nil, fmt.Errorf("key file %s lacks a 32-byte seed", path)
 	case len(roles) > 0 && !slices.Contains(roles, k.Role):
 		return nil, fmt.Errorf("key file %s has the role %q, but one of %q is needed", path, k.Role, roles)

@@ -51,15 +51,18 @@ type hub struct {
 	below      func(wire.Peer) bool // whether this end's ID is lower than the peer's
 	receive    func(from wire.Peer, m wire.Message, size int)
 	admitFrame func(closed <-chan struct{}, from wire.Peer, size int) error
+	outdated   func(error)
+	validates  bool // this end is a validator
 
-	ctx        context.Context
-	cancel     context.CancelFunc
-	news       news
-	meter      meter
-	budget     budget   // of large frames that nobody asked for
-	asked      budget   // of answers
-	shunned    sync.Map // keys.Public, for as long as it is kept out
-	complaints rate.Sometimes
+	ctx          context.Context
+	cancel       context.CancelFunc
+	news         news
+	meter        meter
+	budget       budget   // of large frames that nobody asked for
+	asked        budget   // of answers
+	shunned      sync.Map // keys.Public, for as long as it is kept out
+	complaints   rate.Sometimes
+	outdatedOnce sync.Once
 
 	mu     sync.Mutex
 	roster *ledger.Roster
@@ -71,7 +74,7 @@ type hub struct {
 	refusers   map[wire.Peer]bool // who refused every identity when last dialled
 }
 
-func (h *hub) start(roster *ledger.Roster, key *keys.Private, idle time.Duration) {
+func (h *hub) start(roster *ledger.Roster, key keys.Signer, idle time.Duration) {
 	h.tls, h.log = newTLS(roster.Network, key), cmp.Or(h.log, slog.New(slog.DiscardHandler))
 	h.identities, h.refusers = []*tls.Config{h.tls}, map[wire.Peer]bool{}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -95,11 +98,12 @@ func validatorsOf(roster *ledger.Roster) map[keys.Public]wire.Peer {
 
 // setMembers says whose each key is, and closes the connections of those that it leaves out.
 func (h *hub) setMembers(roster *ledger.Roster, members map[keys.Public]wire.Peer) {
+	h.checkProtocol(roster)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.roster, h.members = roster, members
 	for c, l := range h.conns {
-		if !h.owns(l.peer, c.key) {
+		if !h.owns(l.peer, c.key) || h.outdatedNotice(c) != nil { // the next connection will begin with the notice
 			go c.close()
 		}
 	}
@@ -249,7 +253,7 @@ func (h *hub) attach(l *link, c *conn) {
 		return
 	}
 	h.links[l.peer], h.conns[c] = l, l
-	l.adopt(c)
+	l.adopt(c, h.outdatedNotice(c))
 }
 
 // forget is a reader's last act.

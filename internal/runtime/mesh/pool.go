@@ -12,7 +12,7 @@ import (
 type PoolOptions struct {
 	Roster *ledger.Roster
 	// Key is a processor's current long-term key, or an auditor's.
-	Key *keys.Private
+	Key keys.Signer
 	// Addresses, if any, are dialled in place of the roster's.
 	Addresses map[ledger.ValidatorID]string
 	// Receive runs on the goroutine that reads the sender's connection, so blocking holds up only that
@@ -21,7 +21,10 @@ type PoolOptions struct {
 	// Link, if not nil, hears of every new connection, which knows of no earlier Follow, and of a
 	// validator becoming unreachable. It may call Send.
 	Link func(id ledger.ValidatorID, up bool)
-	Log  *slog.Logger // optional
+	// Outdated, if not nil, hears once that the network has switched to a protocol that this program does not know.
+	// It must not block.
+	Outdated func(error)
+	Log      *slog.Logger // optional
 }
 
 // Pool is a client's connections to validators. It is safe for concurrent use.
@@ -31,7 +34,7 @@ type Pool struct{ hub }
 func NewPool(o PoolOptions) *Pool {
 	limit := bulkLimit(o.Roster.Genesis.Params)
 	p := &Pool{hub{
-		addresses: o.Addresses, log: o.Log, queueBytes: 16 << 20, budget: budget{limit: 4 * limit},
+		addresses: o.Addresses, log: o.Log, outdated: o.Outdated, queueBytes: 16 << 20, budget: budget{limit: 4 * limit},
 		limits:  func(wire.Role) limits { return limits{prompt: limit, bulk: limit} },
 		below:   func(wire.Peer) bool { return true },
 		receive: func(from wire.Peer, m wire.Message, _ int) { o.Receive(ledger.ValidatorID(from.ID), m) },
@@ -64,7 +67,7 @@ func (p *Pool) SetRoster(roster *ledger.Roster) { p.setMembers(roster, validator
 
 // AddKey gives the pool another key to try where a validator refuses those that it has. A validator cuts
 // a processor's old key off as soon as a rotation is sealed, which may be before the processor hears of it.
-func (p *Pool) AddKey(key *keys.Private) {
+func (p *Pool) AddKey(key keys.Signer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.identities = append(p.identities, newTLS(p.roster.Network, key))

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
@@ -34,11 +36,12 @@ var (
 
 // newTLS returns the settings of both sides. A certificate is only an envelope for a key: TLS proves
 // that the peer holds it, and the sealed state says whose it is. The protocol name binds the handshake
-// to one network.
-func newTLS(network canon.Hash, key *keys.Private) *tls.Config {
-	private := ed25519.PrivateKey(key[:])
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+// to one network. The serial number is the latest version of the protocol that this program knows.
+func newTLS(network canon.Hash, key keys.Signer) *tls.Config {
+	// Nobody checks the certificate's own signature, so any key can make it, and an HSM need not be reached for it.
+	private, issuer := tlsSigner{key}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template := &x509.Certificate{SerialNumber: big.NewInt(int64(ledger.LatestProtocol))}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), issuer)
 	if err != nil {
 		panic(fmt.Sprintf("a fixed template and an Ed25519 key always make a certificate: %v", err))
 	}
@@ -54,6 +57,19 @@ func newTLS(network canon.Hash, key *keys.Private) *tls.Config {
 	}
 }
 
+// tlsSigner is a key in the form that crypto/tls takes.
+type tlsSigner struct{ key keys.Signer }
+
+func (s tlsSigner) Public() crypto.PublicKey {
+	public := s.key.Public()
+	return ed25519.PublicKey(public[:])
+}
+
+func (s tlsSigner) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	signature, err := s.key.SignMessage(message)
+	return signature[:], err
+}
+
 // handshake secures a socket, with a peer whose key passes check. It leaves a deadline set, for the welcome.
 func handshake(s *socket, base *tls.Config, dialled bool, check func(keys.Public) error) (*conn, error) {
 	c, config := &conn{socket: s, dialled: dialled, closed: make(chan struct{})}, base.Clone()
@@ -65,7 +81,7 @@ func handshake(s *socket, base *tls.Config, dialled bool, check func(keys.Public
 		if !ok {
 			return errStranger
 		}
-		c.key = keys.Public(key)
+		c.key, c.knows = keys.Public(key), ledger.Protocol(state.PeerCertificates[0].SerialNumber.Uint64())
 		return check(c.key)
 	}
 	if c.tls = tls.Server(s, config); dialled {

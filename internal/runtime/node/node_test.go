@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
@@ -39,7 +40,7 @@ func holdFsync(t *testing.T) (f *fixture, other *peer, finish chan<- error) {
 		}
 		return nil
 	}))
-	f = start(t, Options{Store: store.Options{FS: fs}})
+	f = start(t, Options{Store: store.Options{FS: testdisk.Of(fs)}})
 	t.Cleanup(func() { close(result) })
 	other = f.connect(f.Identities[1])
 	armed.Store(true)

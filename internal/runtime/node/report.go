@@ -16,6 +16,8 @@ import (
 type Status struct {
 	ID ledger.ValidatorID `json:"id"`
 	catchup.Status
+	// LatestProtocol is the latest version that this validator's program knows.
+	LatestProtocol ledger.Protocol `json:"latest_protocol"`
 }
 
 // Block sums up a sealed block. /blocks?after=H answers with a list of the recent ones, oldest first.
@@ -49,8 +51,10 @@ type Plan struct {
 	Committees []Committee          `json:"committees"`
 	Reserves   []ledger.ValidatorID `json:"reserves"`
 	SealLeader ledger.ValidatorID   `json:"seal_leader"`
-	Amendments []*ledger.Amendment  `json:"amendments"` // in force, from genesis on
-	Pending    []*ledger.Amendment  `json:"pending"`    // logged, and in force from the next epoch to be drawn
+	// SealSuccessors are the next few to lead the seal, in order.
+	SealSuccessors []ledger.ValidatorID `json:"seal_successors"`
+	Amendments     []*ledger.Amendment  `json:"amendments"` // in force, from genesis on
+	Pending        []*ledger.Amendment  `json:"pending"`    // logged, and in force from the next epoch to be drawn
 }
 
 // Committee is one committee's part of a Plan.
@@ -87,6 +91,10 @@ func (h *head) plan() Plan {
 	plan := Plan{
 		Epoch: e.Plan.Epoch, FirstRound: e.Plan.FirstRound, Reserves: e.Plan.Reserves, SealLeader: e.SealLeader,
 		Amendments: amendments, Pending: h.books.Pending.Amendments[len(amendments):],
+	}
+	const successors = 24
+	for n := range uint32(min(successors, len(e.Plan.Succession)-1)) {
+		plan.SealSuccessors = append(plan.SealSuccessors, e.SealLeaderAfter(n+1))
 	}
 	for i, c := range e.Plan.Committees {
 		plan.Committees = append(plan.Committees, Committee{c.Members, c.Leader(e.Views[i]), e.Stalled().Has(i), e.Benched(i)})

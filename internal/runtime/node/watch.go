@@ -9,7 +9,7 @@ import (
 
 const (
 	watchPeriod = time.Second
-	// stallAfter is the least silence that is called a stall. An idle network seals about once a second.
+	// stallAfter is the least silence that is called a stall. An idle network seals at least once a second.
 	stallAfter = 10 * time.Second
 	// remindAfter is how often the log repeats a trouble that lasts.
 	remindAfter = time.Minute

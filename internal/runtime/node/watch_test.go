@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -37,7 +38,7 @@ func watched(t *testing.T) (n *node, log *bytes.Buffer, disk *meteredDisk) {
 	must(t, err)
 	n.mesh = mesh.New(mesh.Options{Key: network.Identities[0], Books: state.Books(), Listener: listener})
 	t.Cleanup(n.mesh.Close)
-	n.store, err = store.Open("/data", store.Options{FS: disk})
+	n.store, err = store.Open("/data", store.Options{FS: testdisk.Of(disk)})
 	must(t, err)
 	t.Cleanup(func() { n.store.Close() })
 	return n, log, disk

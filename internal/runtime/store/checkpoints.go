@@ -10,11 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 )
 
 // A checkpoint's chunks share one file, each at the place that its index gives it, behind its length, a
@@ -35,8 +34,8 @@ type checkpoints struct {
 	dir folder
 
 	// For the background writer.
-	files    []uint64 // the From of each file of chunks
-	file     vfs.File // the last written to
+	files    []uint64  // the From of each file of chunks
+	file     disk.File // the last written to
 	from     uint64
 	unnamed  bool // the name of file may not be durable yet
 	unsynced int
@@ -148,7 +147,7 @@ func (c *checkpoints) sync() error {
 		return nil
 	}
 	c.unsynced = 0
-	defer uncache(c.file, 0)
+	defer c.file.Uncache(0)
 	return c.file.SyncData()
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 )
@@ -106,7 +107,7 @@ func losePowerAtWrites(t *testing.T, every int) {
 func TestUnsyncedTailMayBeAnything(t *testing.T) {
 	t.Parallel()
 	s, fs := told(), created(t)
-	store, err := Open(dir, Options{FS: fs})
+	store, err := Open(dir, Options{FS: testdisk.Of(fs)})
 	must(t, err)
 	const synced, appended = 20, 60
 	must(t, errors.Join(store.Append(s.records[:synced]...), store.Sync()))

@@ -6,12 +6,12 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 )
 
 // errDamaged marks bytes that are not those that were written.
@@ -26,32 +26,32 @@ const draftSuffix = ".draft"
 
 // folder is a directory whose own name is durable.
 type folder struct {
-	fs   vfs.FS
+	fs   disk.FS
 	path string
 }
 
-func makeFolder(disk vfs.FS, path string) (folder, error) {
-	parent := folder{disk, disk.PathDir(path)}
-	if _, err := disk.Stat(path); err == nil {
+func makeFolder(system disk.FS, path string) (folder, error) {
+	parent := folder{system, filepath.Dir(path)}
+	if _, err := system.Stat(path); err == nil {
 		_ = parent.sync() // in case its maker died first; the parent need not be ours to read
-		return folder{disk, path}, nil
+		return folder{system, path}, nil
 	}
 	if parent.path != path {
-		if _, err := makeFolder(disk, parent.path); err != nil {
+		if _, err := makeFolder(system, parent.path); err != nil {
 			return folder{}, err
 		}
 	}
-	if err := disk.MkdirAll(path, 0o700); err != nil {
+	if err := system.MkdirAll(path); err != nil {
 		return folder{}, err
 	}
-	return folder{disk, path}, parent.sync()
+	return folder{system, path}, parent.sync()
 }
 
 // sub makes a folder inside f if need be, and lists its whole files in order. It makes their names durable
 // first, since a killed process may not have.
 func (f folder) sub(name string) (sub folder, names []string, err error) {
 	sub = folder{f.fs, f.join(name)}
-	if err := errors.Join(f.fs.MkdirAll(sub.path, 0o700), f.sync(), sub.sync()); err != nil {
+	if err := errors.Join(f.fs.MkdirAll(sub.path), f.sync(), sub.sync()); err != nil {
 		return sub, nil, err
 	}
 	all, err := f.fs.List(sub.path)
@@ -66,13 +66,13 @@ func (f folder) sub(name string) (sub folder, names []string, err error) {
 	return sub, names, err
 }
 
-func (f folder) join(name string) string { return f.fs.PathJoin(f.path, name) }
+func (f folder) join(name string) string { return filepath.Join(f.path, name) }
 
-func (f folder) open(name string) (vfs.File, error) { return f.fs.Open(f.join(name)) }
+func (f folder) open(name string) (disk.File, error) { return f.fs.Open(f.join(name)) }
 
 // edit opens a file for writing, and makes it if need be.
-func (f folder) edit(name string) (vfs.File, error) {
-	return f.fs.OpenReadWrite(f.join(name), vfs.WriteCategoryUnspecified)
+func (f folder) edit(name string) (disk.File, error) {
+	return f.fs.Edit(f.join(name))
 }
 
 func (f folder) remove(name string) error {
@@ -82,17 +82,11 @@ func (f folder) remove(name string) error {
 	return nil
 }
 
-func (f folder) sync() error {
-	dir, err := f.fs.OpenDir(f.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (f folder) sync() error { return f.fs.SyncDir(f.path) }
 
 // publish gives a file its name only once data is durable, and returns it open for more.
-func (f folder) publish(name string, data []byte) (vfs.File, error) {
-	file, err := f.fs.Create(f.join(name+draftSuffix), vfs.WriteCategoryUnspecified)
+func (f folder) publish(name string, data []byte) (disk.File, error) {
+	file, err := f.fs.Create(f.join(name + draftSuffix))
 	if err != nil {
 		return nil, err
 	}

@@ -14,10 +14,9 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -48,7 +47,7 @@ type profiles struct {
 	log *slog.Logger
 
 	// For the background writer.
-	files     map[uint16]vfs.File
+	files     map[uint16]disk.File
 	dirty     map[uint16]bool
 	unsynced  int
 	unindexed int
@@ -84,7 +83,7 @@ func openProfiles(root folder, log *slog.Logger) (*profiles, error) {
 		return nil, err
 	}
 	p := &profiles{
-		dir: dir, log: log, files: map[uint16]vfs.File{}, dirty: map[uint16]bool{},
+		dir: dir, log: log, files: map[uint16]disk.File{}, dirty: map[uint16]bool{},
 		pages: map[wire.PageID]pageSum{}, books: new(ledger.Books),
 	}
 	var lines []pageLine
@@ -177,7 +176,7 @@ func (p *profiles) resum(id wire.PageID, cells uint16) {
 }
 
 // edit returns a book's file, which the next sync will cover.
-func (p *profiles) edit(book uint16) (vfs.File, error) {
+func (p *profiles) edit(book uint16) (disk.File, error) {
 	if p.files[book] == nil {
 		file, err := p.dir.edit(strconv.Itoa(int(book)))
 		if err != nil {

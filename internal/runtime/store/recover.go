@@ -4,11 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -79,7 +78,7 @@ const (
 // fileStream advises the kernel about files that are read from start to end, one after another.
 type fileStream struct {
 	name             string
-	file             vfs.File
+	file             disk.File
 	fetched, dropped int64
 }
 
@@ -94,11 +93,11 @@ func (f *fileStream) reach(dir folder, name string, offset int64) error {
 		*f = fileStream{name: name, file: file, fetched: max(0, offset-streamAhead)}
 	}
 	for f.fetched = max(f.fetched, offset-streamBehind); f.fetched < offset+streamAhead; f.fetched += streamStep {
-		_ = f.file.Prefetch(f.fetched, streamStep) // only advice
+		f.file.Prefetch(f.fetched, streamStep)
 	}
 	if offset-f.dropped > 2*streamBehind {
 		f.dropped = offset - streamBehind
-		uncache(f.file, f.dropped)
+		f.file.Uncache(f.dropped)
 	}
 	return nil
 }

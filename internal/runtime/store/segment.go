@@ -8,11 +8,10 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -93,7 +92,7 @@ func (s *summary) Code(c *canon.Codec) {
 // torn tail.
 type writer struct {
 	*segment
-	file    vfs.File
+	file    disk.File
 	syncing sync.Mutex // keeps the file open during a sync
 	closed  bool
 

@@ -3,6 +3,7 @@
 //	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one
 //	checkpoints/  chunks and manifests, and the latest bookmark
 //	profiles/     one file for each book
+//	protocol      the latest version of any header here, once the network has switched
 //
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
@@ -20,10 +21,9 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 )
 
 // DefaultSegmentBytes bounds what a start must read of the write-ahead log, and is the unit of pruning.
@@ -36,7 +36,7 @@ var ErrClosed = errors.New("the store is closed")
 
 // Options has a good default for each zero field.
 type Options struct {
-	FS           vfs.FS
+	FS           disk.FS
 	SegmentBytes int64
 	Log          *slog.Logger
 	// Prepare is shown the balances of a state that Load has allocated, before they are touched.
@@ -51,6 +51,7 @@ type Store struct {
 	prepare      func(balances [][]int64)
 	lock         io.Closer
 
+	protocol    protocolMark
 	blocks      *catalog
 	wal         walHead
 	history     *writer // for fetched blocks; nil until there are some
@@ -81,7 +82,7 @@ func Create(dir string, options Options) error {
 func Open(dir string, options Options) (*Store, error) { return open(dir, options, false) }
 
 func open(path string, options Options, create bool) (*Store, error) {
-	root, err := makeFolder(cmp.Or(options.FS, vfs.Default), path)
+	root, err := makeFolder(cmp.Or(options.FS, disk.OS), path)
 	if err != nil {
 		return nil, err
 	}
@@ -106,6 +107,9 @@ func open(path string, options Options, create bool) (*Store, error) {
 }
 
 func (s *Store) recover(root folder, create bool) (err error) {
+	if err := s.protocol.open(root); err != nil {
+		return err
+	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {
 		return err
 	}
@@ -126,8 +130,7 @@ func (s *Store) recover(root folder, create bool) (err error) {
 
 // Space returns how many bytes of the disk the store may still use, and the disk's size.
 func (s *Store) Space() (free, total uint64, err error) {
-	usage, err := s.blocks.dir.fs.GetDiskUsage(s.blocks.dir.path)
-	return usage.AvailBytes, usage.TotalBytes, err
+	return s.blocks.dir.fs.Space(s.blocks.dir.path)
 }
 
 // Failed is closed once a write has failed, and after Close. The process should then stop.

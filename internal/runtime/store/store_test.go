@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
@@ -44,7 +45,7 @@ func TestOnlyCreateVouches(t *testing.T) {
 func TestBatchIsWrittenOnce(t *testing.T) {
 	sealer, fs := testnet.New(testnet.Shape{}).Sealer(), created(t)
 	block := sealer.Seal(sealer.Traffic(1).Transfers(8, 2000)...)
-	store, err := Open(dir, Options{FS: fs})
+	store, err := Open(dir, Options{FS: testdisk.Of(fs)})
 	must(t, err)
 	defer store.Close()
 	must(t, store.Append(&wal.Batch{Digest: block.Slots[0].Digest, Batch: block.Slots[0].Batch}, &wal.Sealed{Block: block}))

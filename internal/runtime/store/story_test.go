@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -162,7 +163,7 @@ func describe(live wal.Live) string {
 	return text
 }
 
-func options(fs vfs.FS) Options { return Options{FS: fs, SegmentBytes: 24 << 10} }
+func options(fs vfs.FS) Options { return Options{FS: testdisk.Of(fs), SegmentBytes: 24 << 10} }
 
 func must(t testing.TB, err error) {
 	t.Helper()

@@ -64,6 +64,9 @@ func (s *Store) Append(records ...wal.Record) error {
 		return err
 	}
 	for _, record := range records {
+		if err := s.protocol.raise(versionOf(record)); err != nil {
+			return s.fail(err)
+		}
 		if sealed, ok := record.(*wal.Sealed); ok {
 			if err := s.appendBlock(sealed); err != nil {
 				return s.fail(err)
@@ -141,7 +144,7 @@ func (s *Store) Uncache() {
 	defer s.wal.mu.Unlock()
 	if w := s.wal.active; s.Err() == nil && w.durable > w.uncached+2*cachedBytes {
 		w.uncached = w.durable - cachedBytes
-		uncache(w.file, int64(w.uncached))
+		w.file.Uncache(int64(w.uncached))
 	}
 }
 

@@ -47,6 +47,8 @@ type Options struct {
 	Entry func(*ledger.Logged)
 	// Progress is called after each block.
 	Progress func(Progress)
+	// Repeated is called whenever more repeated keys have been found, for an audit that runs too long to wait for.
+	Repeated func(error)
 }
 
 // Progress is how far an audit has come.
@@ -61,10 +63,10 @@ type Totals struct {
 	Transfers uint64 `json:"transfers"` // of any outcome
 	Posted    uint64 `json:"posted"`    // transfers that moved money, at once or by being accepted
 	// LogHash names the log up to Position, whoever served it and whatever came later.
-	LogHash  canon.Hash `json:"log_hash"`
-	Issued   Money      `json:"issued"`
-	Redeemed Money      `json:"redeemed"`
-	Held     Money      `json:"held"` // by the holds that are open at Position
+	LogHash  canon.Hash   `json:"log_hash"`
+	Issued   ledger.Money `json:"issued"`
+	Redeemed ledger.Money `json:"redeemed"`
+	Held     ledger.Money `json:"held"` // by the holds that are open at Position
 }
 
 // Report is the result of an audit.
@@ -74,10 +76,16 @@ type Report struct {
 	Height uint64 `json:"height"` // the last block checked
 	Epoch  uint64 `json:"epoch"`  // of that block
 	// Outstanding is the opening balances plus Issued minus Redeemed. The balances and Held add up to it.
-	Outstanding Money       `json:"outstanding"`
-	Net         *Settlement `json:"net,omitempty"`
-	ResumedAt   uint64      `json:"resumed_at,omitempty"` // the position that an earlier run had reached
-	Sources     []string    `json:"sources"`
+	Outstanding ledger.Money `json:"outstanding"`
+	// Suspended has the processors that are suspended after the last block, and Embargoed counts the accounts that the
+	// authority then has frozen.
+	Suspended []ledger.ProcessorID `json:"suspended,omitempty"`
+	Embargoed int                  `json:"embargoed,omitzero"`
+	Net       *Settlement          `json:"net,omitempty"`
+	ResumedAt uint64               `json:"resumed_at,omitempty"` // the position that an earlier run had reached
+	Sources   []string             `json:"sources"`
+	// Repeats name the processors that have used a key twice. Every such entry was executed, and counts in the totals.
+	Repeats []Repeats `json:"repeats,omitempty"`
 	// Warnings tell of sources that were behind, or that were dropped for serving bad blocks.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -108,7 +116,8 @@ type auditor struct {
 	authorityNamed bool
 }
 
-// Run audits the log. If the log is wrong, the error is a *Fault.
+// Run audits the log. If the log is wrong, the error is a *Fault. If it is right, but a processor has used a key twice,
+// the report and the exports are whole, and come with ErrRepeatedKeys.
 func Run(ctx context.Context, o Options) (_ *Report, err error) {
 	a, err := open(o)
 	if err != nil {
@@ -117,7 +126,7 @@ func Run(ctx context.Context, o Options) (_ *Report, err error) {
 	defer func() { err = errors.Join(err, a.close()) }()
 	stopped := a.replay(ctx)
 	if fault := new(Fault); errors.As(stopped, &fault) {
-		return nil, a.firstFault(fault)
+		return nil, errors.Join(fault, a.checkKeys(), a.repeatError())
 	}
 	if errors.Is(stopped, errOutput) {
 		return nil, stopped // a block is half recorded, so nothing may be saved
@@ -149,7 +158,7 @@ func open(o Options) (*auditor, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.report = Report{Network: a.founding.Network, Totals: saved.Totals, ResumedAt: saved.Totals.Position}
+	a.report = Report{Network: a.founding.Network, Totals: saved.Totals, ResumedAt: saved.Totals.Position, Repeats: saved.Repeats}
 	a.net, a.authorityNamed = saved.Net, saved.AuthorityNamed
 	if a.keys, err = openKeyLog(o.State, saved.Keys); err != nil {
 		return nil, err
@@ -192,12 +201,4 @@ func (a *auditor) replay(ctx context.Context) error {
 		a.report.Warnings = append(a.report.Warnings, fault.Error())
 	}
 	return nil
-}
-
-// firstFault looks for a repeated key, which is noticed late, before a fault that was noticed at once.
-func (a *auditor) firstFault(fault *Fault) error {
-	if repeat := new(Fault); errors.As(a.keys.check(), &repeat) && repeat.Position < fault.Position {
-		return repeat
-	}
-	return fault
 }

@@ -81,14 +81,50 @@ func TestRepeatedKey(t *testing.T) {
 
 	s.Seal(w.Bundle(testnet.Transfer(8, "0:1", "0:2", 5), ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(7)}))
 	s.Seal(w.Bundle(testnet.Transfer(0, "0:1", "0:2", 5)))
-	s.Seal().Seal.Signature[0]++ // a later fault must not hide it
+	s.Seal(other.Bundle(testnet.Transfer(9, "1:1", "0:2", 1)), w.Bundle(testnet.Transfer(7, "0:1", "1:2", 3)))
+	want := []Repeats{{0, 3, []Repeat{{ledger.KeyOf(7), 8, 4}, {ledger.KeyOf(0), 9, 3}, {ledger.KeyOf(7), 11, 4}}}}
 	for _, state := range []string{"", state, state} {
 		o = options(s)
-		o.State = state
-		if f := fault(t, o); f.Position != 8 || f.Problem != "processor 0 used key 7 before, at position 4" {
-			t.Error(f)
+		o.State, o.Files.Balances = state, filepath.Join(t.TempDir(), "balances.csv")
+		report, err := Run(t.Context(), o)
+		if !errors.Is(err, ErrRepeatedKeys) || !strings.Contains(err.Error(), "processor 0 used key 7 at position 4, and again at 8") {
+			t.Fatal(err)
+		}
+		balances, _ := os.ReadFile(o.Files.Balances)
+		if !reflect.DeepEqual(report.Repeats, want) || report.Position != 11 || !strings.Contains(string(balances), "\n1:2,1003\n") {
+			t.Errorf("the report is %+v, with %d bytes of balances", report, len(balances))
 		}
 	}
+	o = options(s)
+	o.Net = &Range{From: 10}
+	if report, _ := Run(t.Context(), o); len(report.Net.Pairs) != 1 || report.Net.Pairs[0].Net.String() != "2" {
+		t.Errorf("the net positions are %+v", report.Net)
+	}
+
+	s.Seal().Seal.Signature[0]++ // neither must hide the other
+	report, err := Run(t.Context(), options(s))
+	if f := new(Fault); report != nil || !errors.As(err, &f) || f.Position != 12 || !errors.Is(err, ErrRepeatedKeys) {
+		t.Errorf("with a bad seal as well: %v", err)
+	}
+}
+
+func TestOneProcessorsRepeatsAreBoundedAndHideNoOthers(t *testing.T) {
+	s := testnet.New(testnet.Shape{}).Sealer()
+	flooder, other := s.Writer(0), s.Writer(1)
+	s.Seal(flooder.Bundle(slices.Repeat([]ledger.Entry{testnet.Transfer(1, "0:1", "0:2", 1)}, 500)...))
+	s.Seal(other.Bundle(testnet.Transfer(1, "1:1", "1:2", 1), testnet.Transfer(1, "1:1", "1:2", 1)))
+	report, _ := Run(t.Context(), options(s))
+	if r := report.Repeats; len(r) != 2 || r[0].Count != 499 || len(r[0].Listed) != maxListed || r[1].Count != 1 {
+		t.Errorf("got %v", r)
+	}
+}
+
+// repeatsIn returns the positions that a check of the keys reports.
+func repeatsIn(t testing.TB, k *keyLog) (positions []uint64) {
+	if err := k.check(func(_ ledger.ProcessorID, r Repeat) { positions = append(positions, r.Position) }); err != nil {
+		t.Fatal(err)
+	}
+	return positions
 }
 
 func TestKeyLogIsExactAcrossTablesAndFiles(t *testing.T) {
@@ -104,9 +140,8 @@ func TestKeyLogIsExactAcrossTablesAndFiles(t *testing.T) {
 		}
 		k.add(4, ledger.KeyOf(1), count+1)
 		k.add(3, ledger.KeyOf(repeat), count+2)
-		f := new(Fault)
-		if err := k.check(); repeat == 0 && err != nil || repeat > 0 && !(errors.As(err, &f) && f.Position == count+2) {
-			t.Errorf("key %d at the end: %v", repeat, err)
+		if got := repeatsIn(t, k); repeat == 0 && got != nil || repeat > 0 && !slices.Equal(got, []uint64{count + 2}) {
+			t.Errorf("key %d at the end: %v", repeat, got)
 		}
 	}
 }
@@ -240,7 +275,7 @@ func TestNetPositions(t *testing.T) {
 	s.Seal(w[0].Bundle(testnet.Transfer(1, "0:1", "1:1", 100), testnet.Transfer(2, "0:1", "0:2", 7), testnet.Transfer(3, "0:1", "2:1", 5000)))
 	cut := time.Unix(0, s.Seal(w[1].Bundle(testnet.Transfer(1, "1:1", "0:1", 130), testnet.Transfer(2, "1:1", "2:1", 20))).Header.Time)
 	s.Seal(w[2].Bundle(testnet.Transfer(1, "2:1", "1:1", 20)))
-	m := func(n uint64) Money { return Money{lo: n} }
+	m := func(n uint64) ledger.Money { return ledger.MoneyOf(int64(n)) }
 	for _, c := range []struct {
 		Range
 		first, last uint64
@@ -256,11 +291,11 @@ func TestNetPositions(t *testing.T) {
 		o := options(s)
 		o.Net = &c.Range
 		got := run(t, o).Net
-		var sum Money
+		var sum ledger.Money
 		for _, p := range got.Processors {
-			sum = sum.plus(p.Net)
+			sum = sum.Plus(p.Net)
 		}
-		if got.First != c.first || got.Last != c.last || got.Closed != c.closed || !slices.Equal(got.Pairs, c.pairs) || sum != (Money{}) {
+		if got.First != c.first || got.Last != c.last || got.Closed != c.closed || !slices.Equal(got.Pairs, c.pairs) || sum != (ledger.Money{}) {
 			t.Errorf("%+v: got %+v", c.Range, got)
 		}
 		if c.From == 5 && got.Processors[1].Net.String() != "-130" {

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"errors"
 	"path/filepath"
 	"runtime"
 	"testing"
@@ -52,7 +51,7 @@ func BenchmarkKeyLog(b *testing.B) {
 		for position := range uint64(count + 1) {
 			k.add(0, ledger.KeyOf(position%count), position)
 		}
-		if f := new(Fault); !errors.As(k.check(), &f) || f.Position != count {
+		if got := repeatsIn(b, k); len(got) != 1 || got[0] != count {
 			b.Fatal("missed the repeat")
 		}
 	}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/hex"
 	"strconv"
 	"strings"
 	"time"
@@ -8,7 +9,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-const entriesHeading = "position,time,processor,kind,key,from,to,amount,outcome,hold,hold_until,deadline,linked,returns,reference\n"
+const entriesHeading = "position,time,processor,kind,key,from,to,amount,outcome,hold,hold_until,deadline,linked,returns,reference,memo\n"
 
 // appendEntry appends a row of Files.Entries. A cell that does not apply is empty. An entry that ends a hold shows
 // that hold's accounts, amount and time, and an attestation shows the available balance as its amount.
@@ -30,6 +31,8 @@ func appendEntry(row []byte, l *ledger.Logged) []byte {
 		row = strconv.AppendInt(append(appendAccount(row, l.From), ','), l.Balance.Available, 10)
 	case l.Kind.NamesAccount():
 		row = append(appendAccount(row, l.From), ',')
+	case l.Kind.Embargoes():
+		row = appendAccount(append(row, ','), l.To)
 	default:
 		row = append(row, ",,"...)
 	}
@@ -42,7 +45,7 @@ func appendEntry(row []byte, l *ledger.Logged) []byte {
 	if l.Reference != "" {
 		row = append(append(append(row, '"'), strings.ReplaceAll(l.Reference, `"`, `""`)...), '"')
 	}
-	return append(row, '\n')
+	return append(hex.AppendEncode(append(row, ','), []byte(l.Memo)), '\n')
 }
 
 // appendNumber appends a cell, which is empty for zero, and its comma. So does appendTime.

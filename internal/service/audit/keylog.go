@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,7 +46,7 @@ type keyLog struct {
 type keyShard struct {
 	path    string
 	written int64 // records in the file
-	checked int64 // records that hold no repeat
+	checked int64 // records whose repeats have been reported
 	buffer  []byte
 }
 
@@ -106,16 +107,22 @@ func (k *keyLog) sync() ([]int64, error) {
 	return counts, errors.Join(syncing.Wait(), durable.SyncDir(k.dir))
 }
 
-// check returns a *Fault for the first position whose key its processor had used before.
-func (k *keyLog) check() error {
-	var repeats [keyShards]*Fault
+// check calls found, in no particular order but one at a time, for each entry since the last check whose key its
+// processor had used before.
+func (k *keyLog) check(found func(ledger.ProcessorID, Repeat)) error {
+	var mu sync.Mutex
+	report := func(key scopedKey, first, position uint64) {
+		mu.Lock()
+		defer mu.Unlock()
+		found(ledger.ProcessorID(binary.BigEndian.Uint16(key[:])), Repeat{ledger.Key(key[2:]), position, first})
+	}
 	var checkers errgroup.Group
 	n := min(keyCheckers, runtime.GOMAXPROCS(0))
 	for checker := range n {
 		checkers.Go(func() (err error) {
 			table := map[scopedKey]uint64{}
 			for i := checker; i < keyShards && err == nil; i += n {
-				repeats[i], err = k.shards[i].check(table, k.table)
+				err = k.shards[i].check(table, k.table, report)
 			}
 			return err
 		})
@@ -123,46 +130,41 @@ func (k *keyLog) check() error {
 	if err := errors.Join(k.err, checkers.Wait()); err != nil {
 		return fmt.Errorf("the record of keys: %w", err)
 	}
-	var first *Fault
-	for _, repeat := range repeats {
-		if repeat != nil && (first == nil || repeat.Position < first.Position) {
-			first = repeat
-		}
-	}
-	if first == nil {
-		return nil
-	}
-	return first
+	return nil
 }
 
-func (s *keyShard) check(table map[scopedKey]uint64, size int64) (first *Fault, err error) {
-	found := func(key scopedKey, earlier, later uint64) {
-		if first == nil || later < first.Position {
-			first = &Fault{Position: later, Problem: fmt.Sprintf("processor %d used key %s before, at position %d",
-				binary.BigEndian.Uint16(key[:]), ledger.Key(key[2:]), earlier)}
-		}
-	}
+// check fills the table with the first position of each new key. Only if that is not always its own does it read the
+// new keys again, to say which they are.
+func (s *keyShard) check(table map[scopedKey]uint64, size int64, report func(key scopedKey, first, position uint64)) error {
 	for s.checked < s.count() {
-		end := min(s.checked+size, s.count())
+		end, repeated := min(s.checked+size, s.count()), false
 		clear(table)
 		fresh := s.scan(s.checked, end, func(key scopedKey, position uint64) {
-			if earlier, repeated := table[key]; repeated {
-				found(key, earlier, position)
+			if _, seen := table[key]; seen {
+				repeated = true
 			} else {
 				table[key] = position
 			}
 		})
 		old := s.scan(0, s.checked, func(key scopedKey, position uint64) {
-			if later, repeated := table[key]; repeated {
-				found(key, position, later)
+			if later, seen := table[key]; seen {
+				table[key], repeated = min(position, later), true
 			}
 		})
-		if err := errors.Join(fresh, old); err != nil || first != nil {
-			return first, err
+		err := errors.Join(fresh, old)
+		if err == nil && repeated {
+			err = s.scan(s.checked, end, func(key scopedKey, position uint64) {
+				if table[key] != position {
+					report(key, table[key], position)
+				}
+			})
+		}
+		if err != nil {
+			return err
 		}
 		s.checked = end
 	}
-	return nil, nil
+	return nil
 }
 
 // scan visits the records from one index up to another.

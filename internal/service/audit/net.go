@@ -31,23 +31,23 @@ type Settlement struct {
 type Pair struct {
 	Payer    ledger.ProcessorID `json:"payer"`
 	Payee    ledger.ProcessorID `json:"payee"`
-	Sent     Money              `json:"sent"`
-	Returned Money              `json:"returned"`
-	Net      Money              `json:"net"` // Sent minus Returned
+	Sent     ledger.Money       `json:"sent"`
+	Returned ledger.Money       `json:"returned"`
+	Net      ledger.Money       `json:"net"` // Sent minus Returned
 }
 
 // NetPosition is one processor's traffic with all others. The Net of all processors adds up to zero.
 type NetPosition struct {
 	Processor ledger.ProcessorID `json:"processor"`
-	Sent      Money              `json:"sent"`
-	Received  Money              `json:"received"`
-	Net       Money              `json:"net"` // Received minus Sent
+	Sent      ledger.Money       `json:"sent"`
+	Received  ledger.Money       `json:"received"`
+	Net       ledger.Money       `json:"net"` // Received minus Sent
 }
 
 // netting sums up a range as it passes. A nil one does nothing.
 type netting struct {
 	Settlement
-	Sent [][]Money // by the payer's book, then the payee's; as long as needed so far
+	Sent [][]ledger.Money // by the payer's book, then the payee's; as long as needed so far
 }
 
 // observe notes a block that holds the positions after previous up to last, and reports whether any of
@@ -81,14 +81,14 @@ func (n *netting) add(position uint64, from, to ledger.ProcessorID, amount int64
 		n.Sent = append(n.Sent, nil)
 	}
 	for len(n.Sent[payer]) <= payee {
-		n.Sent[payer] = append(n.Sent[payer], Money{})
+		n.Sent[payer] = append(n.Sent[payer], ledger.Money{})
 	}
-	n.Sent[payer][payee].add(amount)
+	n.Sent[payer][payee].Add(amount)
 }
 
-func (n *netting) sent(payer, payee int) Money {
+func (n *netting) sent(payer, payee int) ledger.Money {
 	if payee >= len(n.Sent[payer]) {
-		return Money{}
+		return ledger.Money{}
 	}
 	return n.Sent[payer][payee]
 }
@@ -103,12 +103,12 @@ func (n *netting) settlement() *Settlement {
 		total := NetPosition{Processor: ledger.BookOwner(one)}
 		for other := range n.Sent {
 			sent, returned := n.sent(one, other), n.sent(other, one)
-			total.Sent, total.Received = total.Sent.plus(sent), total.Received.plus(returned)
-			if net := sent.minus(returned); sent != (Money{}) && !net.negative() && (sent != returned || one < other) {
+			total.Sent, total.Received = total.Sent.Plus(sent), total.Received.Plus(returned)
+			if net := sent.Minus(returned); sent != (ledger.Money{}) && !net.Negative() && (sent != returned || one < other) {
 				s.Pairs = append(s.Pairs, Pair{total.Processor, ledger.BookOwner(other), sent, returned, net})
 			}
 		}
-		if total.Net = total.Received.minus(total.Sent); total.Sent != (Money{}) || total.Received != (Money{}) {
+		if total.Net = total.Received.Minus(total.Sent); total.Sent != (ledger.Money{}) || total.Received != (ledger.Money{}) {
 			s.Processors = append(s.Processors, total)
 		}
 	}

@@ -62,19 +62,19 @@ func (a *auditor) countMoney(l *ledger.Logged, netted bool) {
 		a.debits = append(a.debits, debit{l.From, l.Position})
 	}
 	if l.EndsHold() {
-		a.report.Held = a.report.Held.minus(Money{lo: uint64(l.Hold.Amount)})
+		a.report.Held = a.report.Held.Minus(ledger.MoneyOf(l.Hold.Amount))
 	}
 	switch {
 	case l.Outcome == ledger.Held:
-		a.report.Held.add(l.Amount)
+		a.report.Held.Add(l.Amount)
 	case l.Kind == ledger.Transfer:
 		a.countPayment(l.Position, l.From, l.To, l.Amount, netted)
 	case l.Kind == ledger.Accept:
 		a.countPayment(l.Position, l.Hold.From, l.Hold.To, l.Hold.Amount, netted)
 	case l.Kind == ledger.Issue:
-		a.report.Issued.add(l.Amount)
+		a.report.Issued.Add(l.Amount)
 	case l.Kind == ledger.Redeem:
-		a.report.Redeemed.add(l.Amount)
+		a.report.Redeemed.Add(l.Amount)
 	}
 }
 
@@ -110,7 +110,7 @@ const settleEvery = 30 * time.Second
 func (a *auditor) settle() error {
 	began := time.Now()
 	defer func() { a.settleDue = time.Now().Add(max(settleEvery, 4*time.Since(began))) }()
-	if err := a.keys.check(); err != nil {
+	if err := a.checkKeys(); err != nil {
 		return err
 	}
 	if a.beyond != nil { // progress was saved before that block
@@ -122,6 +122,9 @@ func (a *auditor) settle() error {
 	if err := a.checkHolds(); err != nil {
 		return err
 	}
+	if err := a.state.CheckAll(); err != nil { // the totals that the headers show, among much else
+		return &Fault{Position: a.report.Position, Problem: err.Error()}
+	}
 	if err := a.save(); err != nil {
 		return fmt.Errorf("%w: %w", errOutput, err)
 	}
@@ -130,9 +133,9 @@ func (a *auditor) settle() error {
 
 // checkHolds checks the open holds against what the log's entries have set aside and not handed over.
 func (a *auditor) checkHolds() error {
-	var sum Money
+	var sum ledger.Money
 	for _, h := range a.state.OpenHolds() {
-		sum.add(h.Amount)
+		sum.Add(h.Amount)
 	}
 	if sum != a.report.Held {
 		problem := fmt.Sprintf("the open holds add up to %s, but the log leaves %s held", sum, a.report.Held)
@@ -150,12 +153,12 @@ func (a *auditor) checkSum(balances [][]int64) error {
 				account := ledger.Account{Processor: ledger.BookOwner(book), Index: uint32(index)}
 				return &Fault{Position: a.report.Position, Problem: fmt.Sprintf("account %s is overdrawn", account)}
 			}
-			sum.add(balance)
+			sum.Add(balance)
 		}
 	}
-	outstanding := a.report.Issued.minus(a.report.Redeemed)
+	outstanding := a.report.Issued.Minus(a.report.Redeemed)
 	for _, p := range a.Genesis.Processors {
-		outstanding = outstanding.plus(product(uint64(p.Accounts), uint64(p.OpeningBalance)))
+		outstanding = outstanding.Plus(p.Opening())
 	}
 	if a.report.Outstanding = outstanding; sum != outstanding {
 		return &Fault{Position: a.report.Position, Problem: fmt.Sprintf("the balances add up to %s, but %s is outstanding", sum, outstanding)}
@@ -177,11 +180,18 @@ func (a *auditor) finish() (*Report, error) {
 	if head := a.state.Head(); head != nil {
 		a.report.Height, a.report.Epoch = head.Header.Height, head.Header.Epoch
 	}
+	books := a.state.Books()
+	a.report.Suspended, a.report.Embargoed = nil, 0
+	for i := range books.Books {
+		if a.report.Embargoed += len(books.Books[i].Embargoed); books.Pending.Suspended(ledger.BookOwner(i)) {
+			a.report.Suspended = append(a.report.Suspended, ledger.BookOwner(i))
+		}
+	}
 	for _, source := range a.Sources {
 		a.report.Sources = append(a.report.Sources, source.String())
 	}
 	a.report.Net = a.net.settlement()
-	return &a.report, nil
+	return &a.report, a.repeatError()
 }
 
 // rewind takes balances back to a position inside the last block. It spoils the state that they came from.

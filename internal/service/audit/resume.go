@@ -29,6 +29,7 @@ type progress struct {
 	AuthorityNamed bool
 	Net            *netting
 	Keys           []int64
+	Repeats        []Repeats
 	Lengths        lengths
 	Snapshot       []byte
 }
@@ -52,7 +53,7 @@ func (a *auditor) save() error {
 	}
 	head, err := json.Marshal(progress{
 		Settings: a.settings(), Totals: a.report.Totals, AuthorityNamed: a.authorityNamed, Net: a.net,
-		Keys: counts, Lengths: a.exports.lengths(), Snapshot: canon.Encode(a.state.Snapshot()),
+		Keys: counts, Repeats: a.report.Repeats, Lengths: a.exports.lengths(), Snapshot: canon.Encode(a.state.Snapshot()),
 	})
 	if err != nil {
 		return err

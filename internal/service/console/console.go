@@ -86,6 +86,7 @@ func New(config Config) (*Console, error) {
 	c.mux.HandleFunc("GET /api/fleet", c.serveFleet)
 	c.mux.Handle("GET /api/positions/{position}", c.guard(c.findPosition))
 	c.mux.Handle("GET /api/accounts/{account}", c.guard(c.findAccount))
+	c.mux.Handle("GET /api/totals", c.guard(c.findTotals))
 	c.mux.Handle("POST /api/receipts", c.guard(c.checkReceipt))
 	return c, nil
 }

@@ -87,6 +87,35 @@ func (c *Console) findAccount(r *http.Request) (any, error) {
 	return map[string]any{"account": account, "balance": strconv.FormatInt(balance, 10), "position": position}, nil
 }
 
+// total is one processor's money.
+type total struct {
+	Processor ledger.ProcessorID `json:"processor"`
+	Name      string             `json:"name"`
+	Accounts  uint32             `json:"accounts"`
+	Total     ledger.Money       `json:"total"`
+	Held      ledger.Money       `json:"held"`
+}
+
+// findTotals reads every processor's money from the tips of the last block, so all are of one position.
+func (c *Console) findTotals(r *http.Request) (any, error) {
+	var roster *ledger.Roster
+	var height uint64
+	c.with(func(p *picture) { roster, height = p.roster, p.height })
+	c.reader.pool.SetRoster(roster)
+	block, err := c.reader.block(r.Context(), roster, height)
+	if err != nil {
+		return nil, err
+	}
+	totals := make([]total, len(block.Tips))
+	for book, tip := range block.Tips {
+		totals[book] = total{Processor: ledger.BookOwner(book), Accounts: tip.Accounts, Total: tip.Total, Held: tip.Held}
+		if book <= len(roster.Processors) {
+			totals[book].Name = roster.Party(ledger.BookOwner(book)).Name
+		}
+	}
+	return map[string]any{"position": block.Header.Position, "totals": totals}, nil
+}
+
 func (c *Console) checkReceipt(r *http.Request) (any, error) {
 	var receipt proof.Receipt
 	err := json.NewDecoder(r.Body).Decode(&receipt)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -119,7 +120,7 @@ func (r *reader) block(ctx context.Context, roster *ledger.Roster, height uint64
 		func(request uint64) wire.Message { return &wire.GetBlocks{Request: request, From: height, Count: 1} },
 		func(m wire.Message) bool {
 			if a, ok := m.(*wire.Blocks); ok && len(a.Blocks) > 0 {
-				if b := a.Blocks[0]; b.Header.Height == height && b.Verify(keys.BLS, roster) == nil && b.Check() == nil {
+				if b := a.Blocks[0]; b.Header.Height == height && b.Verify(keys.BLS, chain.RosterOf(roster, &b.Header)) == nil && b.Check() == nil {
 					block = b
 				}
 			}

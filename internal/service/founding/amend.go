@@ -25,8 +25,13 @@ type Changes struct {
 	Quotas map[ledger.ProcessorID]ledger.Quota
 	// RekeyOperators has new descriptions of operators, each of which is known by its name.
 	RekeyOperators []Member
+	// RekeyProcessors has the same for processors, and for the authority.
+	RekeyProcessors    []Member
+	Suspend, Reinstate []ledger.ProcessorID
 	// Threshold, unless it is zero, is how many operators must approve the amendments after this one.
 	Threshold uint16
+	// Protocol, unless it is zero, is the version to switch to.
+	Protocol ledger.Protocol
 }
 
 // Place is where a validator runs.
@@ -65,6 +70,9 @@ func Propose(roster *ledger.Roster, changes Changes) (*Proposal, error) {
 		a.Auditors = append(a.Auditors, roster.Auditors[i])
 	}
 	if err := changes.changeRules(&a, roster); err != nil {
+		return nil, err
+	}
+	if err := changes.changeProcessors(&a, roster); err != nil {
 		return nil, err
 	}
 	p := &Proposal{Version: DescriptorVersion, History: roster.Amendments, Amendment: a}
@@ -171,7 +179,8 @@ func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkAddresses(after); err != nil {
+	// The log would take any version, and stop for good at one that no program knows.
+	if err := cmp.Or(after.Protocol.Known(), checkAddresses(after)); err != nil {
 		return nil, err
 	}
 	r := &Review{Terms: p.Amendment.Terms(), Before: before, After: after}
@@ -214,6 +223,7 @@ func (r *Review) describe(a *ledger.Amendment) error {
 			r.say("remove auditor %q", p.Name)
 		}
 	}
+	r.describeProcessors()
 	r.describeRules()
 	return nil
 }
@@ -250,12 +260,16 @@ func (r *Review) say(format string, args ...any) {
 }
 
 // Approve signs the reviewed terms with an operator's key.
-func (r *Review) Approve(key *keys.Private) (*Approval, error) {
+func (r *Review) Approve(key keys.Signer) (*Approval, error) {
 	operator := operatorOf(r.Before.Operators, key.Public())
 	if operator < 0 {
 		return nil, errors.New("the key is not that of one of this network's operators")
 	}
-	return &Approval{DescriptorVersion, r.Terms, ledger.Approval{Operator: uint16(operator), Signature: key.Sign(r.Terms)}}, nil
+	signature, err := key.SignMessage(r.Terms[:])
+	if err != nil {
+		return nil, err
+	}
+	return &Approval{DescriptorVersion, r.Terms, ledger.Approval{Operator: uint16(operator), Signature: signature}}, nil
 }
 
 // Entry returns the entry that enacts the proposal. It is the same for the same approvals in any order,

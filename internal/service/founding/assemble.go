@@ -5,14 +5,17 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Charter is what the founders agree on, apart from who they are.
 type Charter struct {
-	Name   string
-	Params ledger.Params
+	Name      string
+	Currency  ledger.Currency
+	TimeLimit time.Duration
+	Params    ledger.Params
 	// Threshold is how many operators must approve an amendment; zero means more than two thirds.
 	Threshold int
 }
@@ -29,6 +32,7 @@ func Assemble(charter Charter, descriptors []*Descriptor) (*ledger.Genesis, erro
 	}
 	g := &ledger.Genesis{
 		Version: ledger.GenesisVersion, Name: charter.Name, Params: charter.Params, Quota: ledger.DefaultQuota(charter.Params),
+		Currency: charter.Currency, TimeLimit: charter.TimeLimit,
 		Operators: parties(members[Operator]), Auditors: parties(members[Auditor]), Authority: members[Authority][0].Party,
 	}
 	threshold := cmp.Or(charter.Threshold, 2*len(g.Operators)/3+1)

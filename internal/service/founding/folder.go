@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
-	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -33,17 +32,14 @@ func (f Folder) KeyFile(role Role, name string) string {
 func (f Folder) Descriptor() string { return filepath.Join(string(f), "descriptor.json") }
 
 // OperatorKey reads the key that endorses validators and approves amendments.
-func (f Folder) OperatorKey() (*keys.Private, error) {
-	key, err := config.LoadKey(f.KeyFile(Operator, ""), config.Operator)
-	if err != nil {
-		return nil, err
-	}
-	return key.Private(), nil
+func (f Folder) OperatorKey() (*config.LongTermKey, error) {
+	return config.LoadLongTermKey(f.KeyFile(Operator, ""), config.Operator)
 }
 
 // Generate makes the key of a member whose role, name and details are given, and adds the completed
-// member to a descriptor file. The secret is on disk before anything describes it.
-func (f Folder) Generate(m Member, descriptorFile string) (Member, error) {
+// member to a descriptor file. The secret is saved before anything describes it. With a PKCS#11 URI, the
+// secret is in an HSM: see config.NewLongTermKey.
+func (f Folder) Generate(m Member, descriptorFile, uri string) (Member, error) {
 	if err := m.checkForm(); err != nil {
 		return m, err
 	}
@@ -53,27 +49,60 @@ func (f Folder) Generate(m Member, descriptorFile string) (Member, error) {
 	} else if err != nil {
 		return m, err
 	}
-	role := config.Role(m.Role)
-	if m.Role == Authority {
-		role = config.Processor
+	path := f.KeyFile(m.Role, m.Name)
+	if _, err := os.Lstat(path); err == nil { // before a key is made in an HSM that nothing would name
+		return m, fmt.Errorf("writing a key to %s: %w", path, fs.ErrExist)
 	}
-	key := config.NewKey(role)
-	m.Key = key.Public()
-	if m.Role == Validator {
-		operator, err := f.OperatorKey()
-		if err != nil {
-			return m, fmt.Errorf("a validator needs its operator's key in the same folder: %w", err)
-		}
-		voter := key.Voter()
-		m.Operator, m.VoteKey, m.Possession = operator.Public(), voter.Key(), voter.Possession()
-		m.Endorsement = operator.Sign(m.hash())
+	if m.Role == Validator && uri == "" {
+		err = f.generateValidator(&m, path)
+	} else {
+		err = generateParty(&m, path, uri)
 	}
-	m.Signature = key.Private().Sign(m.hash())
-	if err := key.Write(f.KeyFile(m.Role, m.Name)); err != nil {
+	if err != nil {
 		return m, err
 	}
 	descriptor.Members = append(descriptor.Members, m)
 	return m, Write(descriptorFile, descriptor)
+}
+
+func generateParty(m *Member, path, uri string) error {
+	role := config.Role(m.Role)
+	if m.Role == Authority {
+		role = config.Processor
+	}
+	key, err := config.NewLongTermKey(role, uri)
+	if err != nil {
+		return err
+	}
+	m.Key = key.Public()
+	if role == config.Processor {
+		memo, err := key.Memo()
+		if err != nil {
+			return err
+		}
+		m.MemoKey = memo.Public()
+	}
+	hash := m.hash()
+	if m.Signature, err = key.SignMessage(hash[:]); err != nil {
+		return err
+	}
+	return key.Write(path)
+}
+
+func (f Folder) generateValidator(m *Member, path string) error {
+	operator, err := f.OperatorKey()
+	if err != nil {
+		return fmt.Errorf("a validator needs its operator's key in the same folder: %w", err)
+	}
+	key := config.NewKey(config.Validator)
+	voter := key.Voter()
+	m.Key, m.Operator, m.VoteKey, m.Possession = key.Public(), operator.Public(), voter.Key(), voter.Possession()
+	hash := m.hash()
+	if m.Endorsement, err = operator.SignMessage(hash[:]); err != nil {
+		return err
+	}
+	m.Signature = key.Private().Sign(hash)
+	return key.Write(path)
 }
 
 // Configure completes a validator's configuration from a roster that has its key.

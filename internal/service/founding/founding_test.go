@@ -17,7 +17,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-var charter = Charter{Name: "test", Params: ledger.DefaultParams(1, 4, 200*time.Millisecond, time.Minute)}
+var charter = Charter{
+	Name: "test", Currency: "EUR:2", TimeLimit: ledger.DefaultTimeLimit, Params: ledger.DefaultParams(1, 4, 200*time.Millisecond, time.Minute),
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -38,7 +40,7 @@ func generate(f Folder, role Role, name, address string) Member {
 	if role == Validator {
 		m.Region, m.Address = "west", address
 	}
-	return must(f.Generate(m, f.Descriptor()))
+	return must(f.Generate(m, f.Descriptor(), ""))
 }
 
 // founders makes three operators with two validators each. The first is also a processor, an auditor
@@ -73,11 +75,11 @@ func TestSecretsStayPrivate(t *testing.T) {
 			t.Errorf("%s is not secret", file)
 		}
 	}
-	_, err := f.Generate(Member{Role: Operator, Party: ledger.Party{Name: "again"}}, f.Descriptor())
+	_, err := f.Generate(Member{Role: Operator, Party: ledger.Party{Name: "again"}}, f.Descriptor(), "")
 	if !errors.Is(err, os.ErrExist) || string(must(os.ReadFile(f.Descriptor()))) != public {
 		t.Errorf("making a key twice: %v", err)
 	}
-	_, err = f.Generate(Member{Role: Auditor, Party: ledger.Party{Name: "../out"}}, f.Descriptor())
+	_, err = f.Generate(Member{Role: Auditor, Party: ledger.Party{Name: "../out"}}, f.Descriptor(), "")
 	wantError(t, err, "a name has")
 }
 
@@ -108,7 +110,7 @@ func TestAssembleRefuses(t *testing.T) {
 	birch := descriptors[1].Members
 	resign := func(m *Member) {
 		m.Signature = must(config.LoadKey(folders[1].KeyFile(Validator, "one"))).Private().Sign(m.hash())
-		m.Endorsement = must(folders[1].OperatorKey()).Sign(m.hash())
+		m.Endorsement = must(config.LoadKey(folders[1].KeyFile(Operator, ""))).Private().Sign(m.hash())
 	}
 	for want, spoil := range map[string]func(m *Member){
 		"changed after it was signed": func(m *Member) { m.Address = "thief:1" },
@@ -209,7 +211,7 @@ func TestAmendmentOfTheRules(t *testing.T) {
 	}, folders)
 	effects := []string{
 		"change the quota of processor 0 for profile_bytes from 67108864 to 7",
-		"change the quota of processor 0 for open_holds from 65536 to 100000", `re-key operator "birch"`, "require 2 approvals",
+		"change the quota of processor 0 for open_holds from 262144 to 100000", `re-key operator "birch"`, "require 2 approvals",
 	}
 	if !slices.EqualFunc(review.Effects, effects, strings.HasPrefix) {
 		t.Errorf("effects: %q", review.Effects)
@@ -243,5 +245,18 @@ func TestProposeRefuses(t *testing.T) {
 	} {
 		_, err := Propose(roster, changes)
 		wantError(t, err, want)
+	}
+}
+
+func TestNobodyProposesOrApprovesAProtocolThatItsProgramDoesNotKnow(t *testing.T) {
+	_, descriptors := founders(t)
+	g := must(Assemble(charter, descriptors))
+	proposal := must(Propose(ledger.NewRoster(g), Changes{Protocol: ledger.LatestProtocol}))
+	if effects := must(proposal.Review(g)).Effects; len(effects) != 1 || !strings.HasPrefix(effects[0], "switch the protocol") {
+		t.Errorf("effects: %q", effects)
+	}
+	proposal.Amendment.Protocol++
+	if _, err := proposal.Review(g); !errors.Is(err, ledger.ErrOutdated) {
+		t.Error(err)
 	}
 }

@@ -14,7 +14,7 @@ import (
 func ParseQuota(quota ledger.Quota, bounds string) (ledger.Quota, error) {
 	narrow := map[string]*uint32{
 		"new_accounts": &quota.NewAccounts, "open_holds": &quota.OpenHolds, "frozen_accounts": &quota.FrozenAccounts,
-		"costly_entries": &quota.CostlyEntries, "batch_work": &quota.BatchWork,
+		"costly_entries": &quota.CostlyEntries, "batch_work": &quota.BatchWork, "hold_seconds": &quota.HoldSeconds,
 	}
 	for bound := range strings.SplitSeq(bounds, ",") {
 		name, text, _ := strings.Cut(bound, ":")
@@ -37,7 +37,7 @@ func ParseQuota(quota ledger.Quota, bounds string) (ledger.Quota, error) {
 
 // changeRules adds the changes of quotas, of operators' keys and of the threshold to an amendment.
 func (c *Changes) changeRules(a *ledger.Amendment, roster *ledger.Roster) error {
-	a.Threshold = c.Threshold
+	a.Threshold, a.Protocol = c.Threshold, c.Protocol
 	for _, p := range slices.Sorted(maps.Keys(c.Quotas)) {
 		a.Quotas = append(a.Quotas, ledger.QuotaChange{Processor: p, Quota: c.Quotas[p]})
 	}
@@ -52,6 +52,53 @@ func (c *Changes) changeRules(a *ledger.Amendment, roster *ledger.Roster) error 
 		a.Operators = append(a.Operators, ledger.OperatorKey{ID: uint16(id), Key: m.Key})
 	}
 	return nil
+}
+
+// changeProcessors adds the suspensions and the processors' new keys to an amendment.
+func (c *Changes) changeProcessors(a *ledger.Amendment, roster *ledger.Roster) error {
+	for _, p := range c.Suspend {
+		if slices.Contains(c.Reinstate, p) {
+			return fmt.Errorf("processor %d cannot be both suspended and reinstated", p)
+		}
+		a.Suspensions = append(a.Suspensions, ledger.Suspension{Processor: p, Suspended: true})
+	}
+	for _, p := range c.Reinstate {
+		a.Suspensions = append(a.Suspensions, ledger.Suspension{Processor: p})
+	}
+	for _, m := range c.RekeyProcessors {
+		if err := m.Check(); err != nil {
+			return err
+		}
+		var named []ledger.ProcessorID
+		for book := range len(roster.Processors) + 1 {
+			p := ledger.BookOwner(book)
+			if roster.Party(p).Name == m.Name && (m.Role == Authority && p == ledger.Authority || m.Role == Processor && p != ledger.Authority) {
+				named = append(named, p)
+			}
+		}
+		if len(named) != 1 {
+			return fmt.Errorf("%s %q is not the name of exactly one of this network's processors, nor of its authority", m.Role, m.Name)
+		}
+		a.ProcessorKeys = append(a.ProcessorKeys, ledger.ProcessorKey{Processor: named[0], Party: m.Party})
+	}
+	return nil
+}
+
+// describeProcessors compares the two rosters, as describeRules does.
+func (r *Review) describeProcessors() {
+	for book := range len(r.After.Processors) + 1 {
+		p := ledger.BookOwner(book)
+		party := r.After.Party(p)
+		switch was, is := r.Before.Suspended(p), r.After.Suspended(p); {
+		case is && !was:
+			r.say("suspend processor %d, %q, at once", p, party.Name)
+		case was && !is:
+			r.say("reinstate processor %d, %q, at once", p, party.Name)
+		}
+		if book <= len(r.Before.Processors) && party != r.Before.Party(p) {
+			r.say("hand all accounts of processor %d, %q, to key %x, at once", p, party.Name, party.Key)
+		}
+	}
 }
 
 // describeRules compares the two rosters, so it tells the outcome even of an amendment that names someone twice.
@@ -69,6 +116,7 @@ func (r *Review) describeRules() {
 			{"frozen_accounts", uint64(before.FrozenAccounts), uint64(after.FrozenAccounts)},
 			{"costly_entries", uint64(before.CostlyEntries), uint64(after.CostlyEntries)},
 			{"batch_work", uint64(before.BatchWork), uint64(after.BatchWork)},
+			{"hold_seconds", uint64(before.HoldSeconds), uint64(after.HoldSeconds)},
 		} {
 			if bound.before != bound.after {
 				r.say("change the quota of processor %d for %s from %d to %d", p, bound.name, bound.before, bound.after)
@@ -79,6 +127,9 @@ func (r *Review) describeRules() {
 		if operator.Key != r.Before.Operators[id].Key {
 			r.say("re-key operator %q, to key %x", operator.Name, operator.Key)
 		}
+	}
+	if r.After.Protocol != r.Before.Protocol {
+		r.say("switch the protocol from version %d to %d, for good: every program that does not know it will stop", r.Before.Protocol, r.After.Protocol)
 	}
 	if r.After.Threshold != r.Before.Threshold {
 		r.say("require %d approvals of later amendments, in place of %d", r.After.Threshold, r.Before.Threshold)

@@ -80,5 +80,5 @@ func (g *gateway) isParty(r *proof.Receipt) bool {
 	if r.Hold.Position != 0 {
 		return r.Hold.From.Processor == g.Processor || r.Hold.To.Processor == g.Processor
 	}
-	return r.Processor() == g.Processor || r.Entry.Kind.Moves() && r.Entry.To.Processor == g.Processor
+	return r.Processor() == g.Processor || (r.Entry.Kind.Moves() || r.Entry.Kind.Embargoes()) && r.Entry.To.Processor == g.Processor
 }

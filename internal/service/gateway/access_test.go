@@ -55,6 +55,7 @@ func testScopes(t *testing.T, n network) {
 		}
 	}
 	refused(t, callers["read"], "GET", "/debug/pprof/heap", nil, api.MissingScope, "Authorization")
+	refused(t, callers["read"], "GET", "/v1/accounts/1:60/proof", nil, api.MissingScope, "Authorization") // it would depose a writer
 	paid := pay(t, callers["pay"], transfer(610, "1:60", "1:61", 1))[0]
 
 	// A stream that is open when its token is revoked shows nothing more.

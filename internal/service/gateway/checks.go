@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 
-	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -16,6 +15,9 @@ func (g *gateway) complete(ctx context.Context, f *form, entries []ledger.Entry)
 	if (f.kind == ledger.Issue || f.kind == ledger.Redeem) && g.Processor != ledger.Authority {
 		return api.Problemf(api.NotAuthority, "only the clearing authority may %s money; use its gateway", f.kind)
 	}
+	if f.kind == ledger.Embargo && g.Processor != ledger.Authority {
+		return api.Problemf(api.NotAuthority, "only the clearing authority may place or lift an embargo; use its gateway")
+	}
 	authority := ledger.Account{Processor: ledger.Authority}
 	for i := range entries {
 		e := &entries[i]
@@ -25,14 +27,20 @@ func (g *gateway) complete(ctx context.Context, f *form, entries []ledger.Entry)
 		case ledger.Redeem:
 			e.From, e.To = authority, authority
 		}
-		if p := g.checkEntry(ctx, e); p != nil {
+		if p := g.checkEntry(e); p != nil {
 			return p.At(f.at(i, p.Field))
 		}
 	}
-	return checkChains(f, entries)
+	if p := checkChains(f, entries); p != nil {
+		return p
+	}
+	if i, err := g.returns().Check(ctx, entries); err != nil {
+		return problemOf(err).At(f.at(i, "returns"))
+	}
+	return nil
 }
 
-func (g *gateway) checkEntry(ctx context.Context, e *ledger.Entry) *api.Problem {
+func (g *gateway) checkEntry(e *ledger.Entry) *api.Problem {
 	switch {
 	case e.Kind.NamesAccount() && e.From.Processor != g.Processor:
 		return g.foreign(e.From).At("account")
@@ -43,61 +51,32 @@ func (g *gateway) checkEntry(ctx context.Context, e *ledger.Entry) *api.Problem 
 	case e.Kind == ledger.Transfer && e.From == e.To:
 		return api.Problemf(api.SameAccount, "from and to are both %s; pay another account", e.To).At("to")
 	}
-	if e.Returns == 0 {
-		return nil
-	}
-	right, p := g.returnOf(ctx, e)
-	if p != nil {
-		return p.At("returns")
-	}
-	if right.From != e.From || right.To != e.To {
-		return api.Problemf(api.NotReturnable, "a return of position %d goes from %s to %s", e.Returns, right.From, right.To).
-			At("returns")
-	}
 	return nil
-}
-
-// returnOf returns a transfer with the accounts that a return must have. Validators keep no old payments, so it
-// is the gateway that checks the one which a return names.
-func (g *gateway) returnOf(ctx context.Context, e *ledger.Entry) (ledger.Entry, *api.Problem) {
-	payment, err := g.payment(ctx, e.Returns)
-	if err != nil {
-		return ledger.Entry{}, problemOf(err)
-	}
-	right, err := payment.Return(e.Key, e.Amount)
-	if err != nil {
-		return right, problemOf(err)
-	}
-	return right, nil
-}
-
-// payment finds a payment to the processor. It asks validators only for what the history does not show.
-func (g *gateway) payment(ctx context.Context, position uint64) (client.Payment, error) {
-	event, found, _ := g.history.Event(position)
-	payment, paid := client.PaymentOf(&event)
-	if found && paid && payment.To.Processor == g.Processor {
-		return payment, nil
-	}
-	return g.client.Payment(ctx, position)
 }
 
 // checkChains names the transfer at fault in a chain that the client would refuse.
 func checkChains(f *form, entries []ledger.Entry) *api.Problem {
-	start := 0
+	start, length, memos := 0, 0, 0
 	for i := range entries {
+		if length, memos = length+1, memos+len(entries[i].Memo); entries[i].Returns != 0 {
+			length++ // for its claim
+		}
 		for _, earlier := range entries[start:i] {
 			if earlier.Key == entries[i].Key {
 				return api.Problemf(api.InvalidChain, "each transfer of a chain needs a key of its own").At(f.at(i, "key"))
 			}
 		}
 		switch {
+		case memos > ledger.MaxMemo:
+			return api.Problemf(api.InvalidChain, "a chain has at most %d bytes of memos", ledger.MaxMemo).At(f.at(i, "memo"))
+		case length > ledger.MaxChain || length == ledger.MaxChain && entries[i].Linked:
+			return api.Problemf(api.InvalidChain, "a chain has at most %d transfers, and a return counts as two", ledger.MaxChain).
+				At(f.at(i, "linked"))
 		case !entries[i].Linked:
-			start = i + 1
+			start, length, memos = i+1, 0, 0
 		case i+1 == len(entries):
 			return api.Problemf(api.InvalidChain, "no transfer follows; leave linked out of a chain's last transfer").
 				At(f.at(i, "linked"))
-		case i+2-start > ledger.MaxChain:
-			return api.Problemf(api.InvalidChain, "a chain has at most %d transfers", ledger.MaxChain).At(f.at(i, "linked"))
 		}
 	}
 	return nil

@@ -41,6 +41,12 @@ func (g *gateway) describe(mux *http.ServeMux) *huma.OpenAPI {
 	xml := content[string](document, xmlType)
 	document.Paths[messagesPath].Post.RequestBody.Content = xml
 	document.Paths[messagesPath].Post.Responses["200"].Content = xml
+	for _, parameter := range document.Paths[messagesPath].Post.Parameters {
+		parameter.Schema = &huma.Schema{Type: huma.TypeString, Default: messageWait} // its only one is wait
+	}
+	delivered := document.Paths[messagesPath].Get.Responses
+	delivered["200"].Content = xml
+	delivered["204"] = &huma.Response{Description: "None came in time.", Headers: delivered["200"].Headers}
 	document.Paths[statementsPath+"{account}"].Get.Responses["200"].Content = xml
 	schemas := document.Components.Schemas
 	for name, schema := range schemas.Map() {

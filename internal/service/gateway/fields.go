@@ -14,6 +14,7 @@ import (
 // These are the fields of payments beyond a plain transfer's.
 var (
 	referenceField = field{"reference", true, readReference}
+	memoField      = field{"memo", true, readMemo}
 	deadlineField  = timeField("deadline", func(e *draft) *int64 { return &e.Deadline })
 	holdUntilField = timeField("hold_until", func(e *draft) *int64 { return &e.HoldUntil })
 	linkedField    = field{"linked", true, readLinked}
@@ -28,6 +29,13 @@ func readReference(e *draft, t jsontext.Token) *api.Problem {
 	e.Reference = t.String()
 	if t.Kind() != '"' || len(e.Reference) > ledger.MaxReference {
 		return api.Problemf(api.InvalidReference, "a reference is a string of up to %d bytes in UTF-8", ledger.MaxReference)
+	}
+	return nil
+}
+
+func readMemo(e *draft, t jsontext.Token) *api.Problem {
+	if t.Kind() != '"' || e.Memo.UnmarshalText([]byte(t.String())) != nil || len(e.Memo) > ledger.MaxMemo {
+		return api.Problemf(api.InvalidValue, "a memo is up to %d bytes, as a string in hexadecimal", ledger.MaxMemo)
 	}
 	return nil
 }
@@ -95,7 +103,11 @@ func readAction(e *draft, t jsontext.Token) *api.Problem {
 func readFrozen(e *draft, t jsontext.Token) *api.Problem {
 	var frozen bool
 	p := readBool(&frozen, t)
-	if !frozen {
+	switch {
+	case frozen:
+	case e.Kind.Embargoes():
+		e.Kind = ledger.Lift
+	default:
 		e.Kind = ledger.Unfreeze
 	}
 	return p

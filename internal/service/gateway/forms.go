@@ -47,16 +47,19 @@ var (
 	toField     = field{name: "to", read: func(e *draft, t jsontext.Token) *api.Problem { return readAccount(&e.To, t) }}
 
 	transferForm = &form{"transfers", ledger.Transfer, []field{
-		keyField, fromField, toField, amountField, referenceField, deadlineField, holdUntilField, linkedField, returnsField,
+		keyField, fromField, toField, amountField, referenceField, deadlineField, holdUntilField, linkedField, returnsField, memoField,
 	}}
 	resolutionForm = &form{"resolutions", ledger.Accept, []field{
-		keyField, holdField, actionField, referenceField, deadlineField,
+		keyField, holdField, actionField, referenceField, deadlineField, memoField,
 	}}
 	freezeForm = &form{"freezes", ledger.Freeze, []field{
 		keyField, accountField, frozenField, referenceField, deadlineField,
 	}}
-	issueForm      = &form{"issues", ledger.Issue, []field{keyField, toField, amountField}}
-	redemptionForm = &form{"redemptions", ledger.Redeem, []field{keyField, amountField}}
+	embargoForm = &form{"embargoes", ledger.Embargo, []field{
+		keyField, {"account", false, toField.read}, frozenField, referenceField, deadlineField,
+	}}
+	issueForm      = &form{"issues", ledger.Issue, []field{keyField, toField, amountField, referenceField}}
+	redemptionForm = &form{"redemptions", ledger.Redeem, []field{keyField, amountField, referenceField}}
 	amendmentForm  = &form{"amendments", ledger.Amend, []field{keyField, {name: "amendment", read: readAmendment}}}
 	openingForm    = &form{"accounts", ledger.Open, []field{keyField, {"profile", true, readProfile}, {"profile_hex", true, readHexProfile}}}
 )

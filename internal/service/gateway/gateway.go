@@ -30,6 +30,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -46,7 +47,6 @@ const (
 const (
 	readTimeout  = 30 * time.Second
 	writeTimeout = 3 * time.Minute // longer than readTimeout and the longest wait together
-	silentRounds = 50              // without a block, after which a gateway is not ready
 	stopTimeout  = 2 * time.Second
 )
 
@@ -55,6 +55,7 @@ type Config struct {
 	Genesis   *ledger.Genesis
 	Processor ledger.ProcessorID // or ledger.Authority
 	// KeyFile holds the processor's long-term key. A rotation replaces it, so it needs a writable folder.
+	// It may also be a PKCS#11 URI, and the key can then not be rotated.
 	KeyFile string
 	// TokenFile says who may call. The gateway takes up changes of it while it runs.
 	TokenFile string
@@ -63,8 +64,6 @@ type Config struct {
 	Horizon time.Duration
 	// Pace says how much may gather in memory before it is saved in DataDir. The defaults suit any load.
 	Pace diskindex.Pace
-	// Currency says what the minor units are. Without one, the gateway does not speak ISO 20022.
-	Currency iso20022.Currency
 	// Certificate, if not nil, turns TLS on.
 	Certificate *tls.Certificate
 	// Standby leaves the generation with whoever has it until this gateway is given work.
@@ -76,14 +75,15 @@ type Config struct {
 type gateway struct {
 	Config
 	network   canon.Hash
+	scheme    iso20022.Scheme
+	memoKey   *keys.MemoPrivate
 	client    *client.Client
 	history   *history.Store
 	rotations *rotations
 	metrics   *metrics
 	tokens    *tokens.Set
 	strangers *connlimit.List
-	keyError  atomic.Pointer[error]     // set while validators refuse the key
-	heard     atomic.Pointer[time.Time] // when the last block came
+	keyError  atomic.Pointer[error] // set while validators refuse the key
 
 	requests, uploads, streams *semaphore.Weighted
 }
@@ -92,19 +92,23 @@ type gateway struct {
 func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	g := &gateway{
-		Config: c, network: c.Genesis.Hash(), requests: semaphore.NewWeighted(maxRequests),
-		uploads: semaphore.NewWeighted(maxUploads), streams: semaphore.NewWeighted(maxStreams), strangers: connlimit.New(maxStrangers),
+		Config: c, network: c.Genesis.Hash(), scheme: iso20022.SchemeOf(c.Genesis),
+		requests: semaphore.NewWeighted(maxRequests),
+		uploads:  semaphore.NewWeighted(maxUploads), streams: semaphore.NewWeighted(maxStreams), strangers: connlimit.New(maxStrangers),
 	}
-	g.heard.Store(new(time.Now()))
 	g.tokens, err = tokens.Open(c.TokenFile)
 	if err != nil {
 		return fmt.Errorf("the token file: %w", err)
 	}
-	key, err := config.LoadKey(c.KeyFile, config.Processor)
+	key, err := config.LoadLongTermKey(c.KeyFile, config.Processor)
 	if err != nil {
 		return err
 	}
-	g.rotations = &rotations{file: c.KeyFile, log: c.Logger}
+	g.memoKey, err = key.Memo()
+	if err != nil {
+		return fmt.Errorf("deriving the memo key: %w", err)
+	}
+	g.rotations = &rotations{file: c.KeyFile, first: key, log: c.Logger}
 	rotation, next, err := g.rotations.unfinished()
 	if err != nil {
 		return err
@@ -121,9 +125,9 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		return err
 	}
 	g.client, err = client.Open(client.Options{
-		Genesis: c.Genesis, Processor: c.Processor, Key: key.Private(), NextKey: next,
+		Genesis: c.Genesis, Processor: c.Processor, Key: watched(key, c.Logger), NextKey: next,
 		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Accounts: true,
-		Feed: g.hear, FeedFrom: g.history.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, Logger: c.Logger,
+		Feed: g.history.Append, FeedFrom: g.history.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, Logger: c.Logger,
 	})
 	if err != nil {
 		return errors.Join(err, index.Close())
@@ -140,15 +144,6 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	}
 	return g.serve(ctx, netutil.LimitListener(listener, maxConnections))
 }
-
-// hear takes each block's news, after its transfers have been answered.
-func (g *gateway) hear(news *client.News) error {
-	g.heard.Store(new(time.Now()))
-	return g.history.Append(news)
-}
-
-// silence returns how long ago the last block came. Even an idle network seals one every few rounds.
-func (g *gateway) silence() time.Duration { return time.Since(*g.heard.Load()) }
 
 // serve returns only once no handler runs, since they use the stores.
 func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) {

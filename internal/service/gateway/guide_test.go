@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
-// TestGuide runs each command of the processors' two guides. Its output must be the text after it, but for
+// TestGuide runs each command of the processors' guides. Its output must be the text after it, but for
 // white space, and with anything in place of an ellipsis.
 func TestGuide(t *testing.T) {
 	t.Parallel()
@@ -19,7 +19,9 @@ func TestGuide(t *testing.T) {
 	must(t, err)
 	sequel, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "payments.md"))
 	must(t, err)
-	guide = append(guide, sequel...)
+	messages, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "iso20022.md"))
+	must(t, err)
+	guide = append(append(guide, sequel...), messages...)
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the guide needs curl")
 	}
@@ -27,7 +29,7 @@ func TestGuide(t *testing.T) {
 	if len(steps) == 0 || len(steps) != strings.Count(string(guide), "```sh") {
 		t.Fatal("a command of the guide has no output after it")
 	}
-	n, dir := e2e.Start(t, "--committees=1", "--committee-size=4", "--gateways=2"), t.TempDir()
+	n, dir := e2e.Start(t, "--committees=1", "--committee-size=4", "--gateways=2", "--time-limit=90s"), t.TempDir()
 	squeeze := func(text string) string { return strings.Join(strings.Fields(text), "") }
 	for _, step := range steps {
 		want := regexp.MustCompile("^(:waiting)?" + strings.ReplaceAll(regexp.QuoteMeta(squeeze(step[2])), "…", ".+") + "$")

@@ -3,24 +3,14 @@ package gateway
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// checkDate refuses a key that a gateway with a horizon cannot take.
-func (g *gateway) checkDate(key ledger.Key) error {
-	if g.Horizon == 0 {
-		return nil
-	}
-	return writer.CheckDates([]ledger.Entry{{Key: key}}, time.Now())
-}
-
-// horizonProblem explains the errors that only a gateway with a horizon has, and returns nil for any other.
+// horizonProblem explains the errors that come of horizons and of keys' dates, and returns nil for any other.
 func horizonProblem(err error) *api.Problem {
 	var beyond *history.BeyondHorizon
 	switch {
@@ -32,7 +22,7 @@ func horizonProblem(err error) *api.Problem {
 	case errors.Is(err, client.ErrUndatedKey):
 		return api.Problemf(api.UndatedKey, "%v, which carries the time when it was made", err)
 	case errors.Is(err, client.ErrFutureKey):
-		return api.Problemf(api.FutureKey, "%v; compare yours with the gateway's", err)
+		return api.Problemf(api.FutureKey, "%v; compare yours with the time in /v1/status", err)
 	}
 	return nil
 }

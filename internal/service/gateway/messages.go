@@ -1,49 +1,58 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"net/url"
-	"strconv"
+	"math"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// This file serves ISO 20022. Its payments take the same way into the log as those that come in JSON.
+// This file takes messages of ISO 20022. A credit transfer becomes a hold, the payee's status report accepts or refuses
+// it, and a return is a transfer the other way. Each is answered with what the log says of it, and nothing about a
+// message is kept anywhere else. So any message can be sent again, at any time, through any gateway of the processor.
 
 const (
-	messagesPath   = "/v1/iso20022/messages"
-	statementsPath = "/v1/iso20022/statements/"
-	xmlType        = "application/xml"
+	messagesPath = "/v1/iso20022/messages"
+	xmlType      = "application/xml"
+	// messageWait is the default wait of a message, which outlasts any time limit.
+	messageWait = "2m"
 )
 
 // xmlAnswer is a handler's XML body.
 type xmlAnswer struct {
 	ContentType string `header:"Content-Type" hidden:"true"`
+	Behind      string `header:"Tidewater-Behind" doc:"It is true if a status is pending and this gateway is not current. Send the same again to your standby."`
 	Body        []byte
 }
 
-// xmlPage is an xmlAnswer that may have a sequel.
-type xmlPage struct {
-	ContentType string `header:"Content-Type" hidden:"true"`
-	Link        string `header:"Link" doc:"Leads to the next page, with rel=next, unless this is the last."`
-	Body        []byte
-}
-
-func noCurrency() *api.Problem {
-	return api.Problemf(api.NoCurrency, "this gateway does not know the ledger's currency; start it with --currency")
-}
-
-func (g *gateway) readMessage(body io.Reader) (*iso20022.Message, *api.Problem) {
-	if g.Currency.Code == "" {
-		return nil, noCurrency()
+// awaitISO returns once the gateway can take and deliver messages, or reports why it cannot.
+func (g *gateway) awaitISO(ctx context.Context) error {
+	if g.Horizon != 0 {
+		return api.Problemf(api.UndatedKey, "the identifiers of ISO 20022 carry no date, so use a gateway that has no horizon")
 	}
+	if _, known := g.client.LogTime(); !known || g.isLearning() {
+		if err := g.awaitPeriod(ctx, 0); err != nil {
+			return learning()
+		}
+	}
+	if p := g.wrongMemoKey(); p != nil {
+		return p
+	}
+	return nil
+}
+
+func readMessage(body io.Reader) ([]byte, *api.Problem) {
 	data, err := io.ReadAll(io.LimitReader(body, iso20022.MaxBytes+1))
 	if len(data) > iso20022.MaxBytes {
 		return nil, api.Problemf(api.TooLarge, "a message has at most %d bytes; split it", iso20022.MaxBytes)
@@ -51,98 +60,294 @@ func (g *gateway) readMessage(body io.Reader) (*iso20022.Message, *api.Problem) 
 	if err != nil {
 		return nil, api.Problemf(api.BodyTimeout, "the message did not arrive whole; send it again")
 	}
-	message, fault := iso20022.Read(data, g.Currency, time.Now())
-	if fault != nil {
-		return nil, api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
-	}
-	return message, nil
+	return data, nil
 }
 
-// submitMessage submits all of a message's transactions or none, and answers with their statuses.
+// submitMessage answers with the status of each transaction, once all are final or the wait has run out.
 func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, error) {
-	message, p := receive(g, in, g.readMessage)
+	data, p := receive(g, in, readMessage)
 	if p != nil {
 		return nil, p
 	}
-	entries := make([]ledger.Entry, len(message.Transactions))
-	for i, t := range message.Transactions {
-		entries[i] = t.Entry
-		if t.Entry.Returns != 0 {
-			right, p := g.returnOf(ctx, &t.Entry)
-			if p != nil {
-				return nil, p.At(t.Path)
+	if err := g.awaitISO(ctx); err != nil {
+		return nil, err
+	}
+	now, _ := g.client.LogTime() // holds lapse by that clock, and not by this machine's
+	message, fault := g.scheme.Read(data, now)
+	if fault != nil {
+		return nil, api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
+	}
+	if message.Family == iso20022.StatusReport && g.checkCurrent() != nil { // its payments' time runs out while it waits here
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, recheckEvery)
+		defer cancel()
+	}
+	x := &exchange{gateway: g, transactions: message.Transactions, statuses: make([]iso20022.Status, len(message.Transactions))}
+	x.caughtUp = sync.OnceValue(func() error { return g.catchUp(ctx) })
+	for i, t := range x.transactions {
+		if t.Fault != nil {
+			x.statuses[i] = iso20022.Rejection(t.Fault)
+		}
+	}
+	take := map[iso20022.Family]func(context.Context) error{
+		iso20022.CreditTransfer: x.pay, iso20022.StatusReport: x.answer, iso20022.PaymentReturn: x.giveBack,
+	}
+	if err := take[message.Family](ctx); err != nil {
+		return nil, err
+	}
+	report := &xmlAnswer{ContentType: xmlType, Body: message.Report(x.statuses, time.Now())}
+	if slices.ContainsFunc(x.statuses, func(s iso20022.Status) bool { return !s.Final() }) && g.checkCurrent() != nil {
+		report.Behind = "true"
+	}
+	return report, nil
+}
+
+// exchange is one message on its way. Its methods return an error only if nothing has been submitted. After that, whatever
+// goes wrong leaves a status pending, and the sender asks again.
+type exchange struct {
+	*gateway
+	transactions []iso20022.Transaction
+	statuses     []iso20022.Status
+	caughtUp     func() error
+}
+
+func (x *exchange) reject(i int, code, reason string) {
+	x.statuses[i] = iso20022.Rejection(&iso20022.Fault{Code: code, Reason: reason})
+}
+
+// open yields the transactions that have no final status yet.
+func (x *exchange) open(yield func(int, *iso20022.Transaction) bool) {
+	for i := range x.transactions {
+		if !x.statuses[i].Final() && !yield(i, &x.transactions[i]) {
+			return
+		}
+	}
+}
+
+// pay logs each payment's hold, and waits for its end. A payment with both a UETR and a TxId takes the keys of both or
+// neither, in one chain, so that a second payment can reuse neither.
+func (x *exchange) pay(ctx context.Context) error {
+	var entries []ledger.Entry
+	places := map[int]int{}
+	for i, t := range x.open {
+		switch e := &t.Entry; {
+		case e.From.Processor != x.Processor:
+			x.reject(i, iso20022.Forbidden, x.foreign(e.From).Detail)
+		case e.From == e.To:
+			x.reject(i, iso20022.WrongAccount, "the debtor's and the creditor's account are the same")
+		default:
+			x.encrypt(e, e.To.Processor, &t.Details)
+			if t.Claim != (ledger.Key{}) {
+				entries = append(entries, ledger.Entry{Kind: ledger.Claim, Key: t.Claim, Linked: true})
 			}
-			entries[i].From, entries[i].To = right.From, right.To
-		} else if p := g.checkEntry(ctx, &t.Entry); p != nil {
-			return nil, p.At(t.Path)
+			places[i], entries = len(entries), append(entries, *e)
 		}
 	}
-	results, err := g.commit(ctx, entries)
+	results, err := x.commit(ctx, entries)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	report, err := message.Report(results, time.Now())
-	return &xmlAnswer{xmlType, report}, err
+	for i := range x.open {
+		x.note(ctx, i, results[places[i]])
+	}
+	x.awaitEnds(ctx)
+	return nil
 }
 
-type statementMessageInput struct {
-	StatementQuery
-	Page int `query:"page" default:"1" minimum:"1" maximum:"99999" doc:"The number to give this page. The Link header sets it."`
+// note gives a payment or a return the status of its result.
+//
+// One that is sent again always meets a conflict, since its memo has a fresh nonce, and its hold may be counted from another
+// moment. The digest in the logged memo then tells whether it is the same transaction.
+func (x *exchange) note(ctx context.Context, i int, result client.Result) {
+	t := &x.transactions[i]
+	if result.Status == client.Conflict && result.Position != 0 {
+		result.Status = client.Committed
+		logged, known := x.contents(ctx, result)
+		if !known {
+			return
+		}
+		if !x.isSame(t, &logged) {
+			result.Status = client.Conflict
+		}
+	}
+	switch result.Status {
+	case client.Conflict:
+		x.reject(i, iso20022.Duplicate, "this identifier names another transaction")
+	case client.Committed:
+		x.statuses[i] = iso20022.StatusOf(result.Position, result.Outcome, result.Time, iso20022.Details{})
+	}
 }
 
-func (g *gateway) statementMessage(ctx context.Context, in *statementMessageInput) (*xmlPage, error) {
-	if g.Currency.Code == "" {
-		return nil, noCurrency()
+// isSame reports whether an entry was logged for a transaction. If its memo was made with a key that has been lost since,
+// what is in the clear must do.
+func (x *exchange) isSame(t *iso20022.Transaction, logged *ledger.Entry) bool {
+	sent := t.Entry
+	sent.Memo, sent.HoldUntil = logged.Memo, logged.HoldUntil
+	details, read := x.decrypt(logged, x.Processor, logged.To.Processor)
+	return sent.Equal(logged) && logged.Memo != "" && (!read || details.Digest == t.Details.Digest)
+}
+
+// answer accepts or refuses each hold that is still open. The status that it gives is the payment's, however that came
+// about, so a payee that is too late, or contradicts itself, learns the truth.
+func (x *exchange) answer(ctx context.Context) error {
+	var answering, undecided []int
+	payers := map[int]ledger.ProcessorID{}
+	for i, t := range x.open {
+		payment := x.original(i)
+		if payment == nil {
+			continue
+		}
+		x.statuses[i], payers[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{}), payment.Processor
+		x.lookForEnd(i, 0)
+		if x.statuses[i].Final() || t.Entry.Kind == 0 {
+			undecided = append(undecided, i)
+		} else {
+			answering = append(answering, i)
+		}
 	}
-	p, err := g.periodOf(ctx, &in.StatementQuery)
-	if err != nil {
-		return nil, err
+	// An answer can fail and leave its hold open, as it does while a party is suspended. Its key is then spent, so an answer
+	// that comes after that takes the next.
+	began := x.client.Progress().Position
+	for attempt := uint64(0); len(answering) > 0; attempt++ {
+		entries := make([]ledger.Entry, len(answering))
+		for n, i := range answering {
+			entries[n] = x.answerEntry(i, payers[i], attempt)
+		}
+		results, err := x.commit(ctx, entries)
+		if err != nil && attempt == 0 {
+			return err
+		}
+		var again []int
+		for n, r := range results {
+			switch {
+			case r.Position == 0 || r.Outcome.Succeeded() || r.Outcome == ledger.UnknownHold:
+			case r.Position <= began:
+				again = append(again, answering[n])
+			default:
+				undecided = append(undecided, answering[n])
+			}
+		}
+		answering = again
 	}
-	page, err := g.page(ctx, p, in.Limit)
-	if err != nil {
-		return nil, err
+	x.awaitEnds(ctx, undecided...)
+	return nil
+}
+
+// answerEntry has the same key for every copy of an answer, so that repeating one adds nothing to the log.
+func (x *exchange) answerEntry(i int, payer ledger.ProcessorID, attempt uint64) ledger.Entry {
+	t := &x.transactions[i]
+	e := ledger.Entry{Kind: t.Entry.Kind, Resolves: x.statuses[i].Position}
+	sum := canon.Sum("answer", e.Append(nil), binary.BigEndian.AppendUint64(nil, attempt))
+	sum[6] &= 0x0f // so that it is never taken for a key with a date
+	if e.Key = ledger.Key(sum[:]); e.Kind == ledger.Refuse {
+		x.encrypt(&e, payer, &t.Details)
 	}
-	// A period that is not over yet is shown as far as the log has come.
-	end := min(cmp.Or(p.before, p.logTime), p.logTime)
-	statement := iso20022.Statement{
-		Account: p.account, Page: in.Page, Last: !page.More, Lines: page.Lines,
-		From: timeOf(min(cmp.Or(p.since, end), end)), To: timeOf(end),
+	return e
+}
+
+// original returns the payment that a transaction names. If it returns nil, the transaction is rejected or stays pending.
+func (x *exchange) original(i int) *iso20022.Payment {
+	o := &x.transactions[i].Original
+	payment, err := x.findOriginal(o)
+	if payment == nil && err == nil { // another gateway may have delivered what this one has not heard of yet
+		if err = x.caughtUp(); err == nil {
+			payment, err = x.findOriginal(o)
+		}
 	}
-	if len(page.Lines) == 0 {
-		statement.Opening, err = g.balanceAt(ctx, p.account, min(p.after, p.last))
+	if payment == nil && err == nil {
+		x.reject(i, iso20022.NoOriginal, "no payment to this processor fits all that is said of it here")
+	}
+	return payment
+}
+
+// catchUp returns once the history has all that was logged before the call. That a key is not in the log is said only
+// after a seal that is younger than the question.
+func (g *gateway) catchUp(ctx context.Context) error {
+	if _, err := g.client.Lookup(ctx, client.NewKey()); !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	return g.history.Await(ctx, g.client.Progress().Position)
+}
+
+// lookForEnd gives a transaction the status of its hold's end, if that lies after a position. It returns how far it looked.
+func (x *exchange) lookForEnd(i int, after uint64) (through uint64) {
+	hold := x.statuses[i].Position
+	if x.statuses[i].Final() {
+		return math.MaxUint64
+	}
+	end, through, _ := x.history.End(hold, after) // a history that is being rebuilt has it later
+	if end.Position == 0 {
+		return through
+	}
+	reasons, _ := x.decrypt(&end.Entry, end.Hold.To.Processor, end.Hold.From.Processor)
+	x.statuses[i] = iso20022.StatusOf(hold, end.Outcome, end.Time, reasons)
+	return math.MaxUint64
+}
+
+// awaitEnds waits until the hold of every transaction has ended, apart from some.
+func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
+	for after := uint64(0); ; {
+		through := uint64(math.MaxUint64)
+		for i := range x.open {
+			if x.statuses[i].Position != 0 && !slices.Contains(except, i) {
+				through = min(through, x.lookForEnd(i, after))
+			}
+		}
+		if through == math.MaxUint64 || ctx.Err() != nil || x.history.Await(ctx, through+1) != nil {
+			return
+		}
+		after = through
+	}
+}
+
+// giveBack logs each return. Those of one payment take turns, as they would if they came in separate messages.
+func (x *exchange) giveBack(ctx context.Context) error {
+	byPayment := map[uint64][]int{}
+	for i, t := range x.open {
+		payment := x.original(i)
+		if payment == nil {
+			continue
+		}
+		paid, err := x.paidAt(payment)
 		if err != nil {
-			return nil, err
+			continue
 		}
-	} else {
-		first, last := page.Lines[0], page.Lines[len(page.Lines)-1]
-		statement.Opening = first.Balance - first.Change
-		if p.since == 0 || in.After > 0 {
-			statement.From = first.Time
+		if _, isPaid := client.PaymentOf(&paid); !isPaid {
+			x.reject(i, iso20022.NotReturnable, client.ErrNotReturnable.Error())
+			continue
 		}
-		if page.More || last.Time.After(statement.To) {
-			statement.To = last.Time
-		}
+		e := &t.Entry
+		e.From, e.To, e.Returns, e.Reference = payment.To, payment.From, paid.Position, payment.Reference
+		x.encrypt(e, e.To.Processor, &t.Details)
+		byPayment[e.Returns] = append(byPayment[e.Returns], i)
 	}
-
-	out := &xmlPage{ContentType: xmlType}
-	if page.More {
-		out.Link = in.nextPage(p.account, page.NextAfter)
+	var payments sync.WaitGroup
+	for _, indexes := range byPayment {
+		payments.Go(func() {
+			for _, i := range indexes {
+				results, err := x.returns().Commit(ctx, x.transactions[i].Entry)
+				if errors.Is(err, client.ErrNotReturnable) {
+					x.reject(i, iso20022.NotReturnable, err.Error())
+				} else if len(results) > 0 {
+					x.note(ctx, i, results[0])
+				}
+			}
+		})
 	}
-	out.Body, err = statement.Encode(g.Currency, time.Now())
-	if errors.Is(err, iso20022.ErrTooLarge) {
-		return nil, api.Problemf(api.Inexpressible, "%v; read this statement in JSON", err)
-	}
-	return out, err
+	payments.Wait()
+	return nil
 }
 
-func (in *statementMessageInput) nextPage(account ledger.Account, after uint64) string {
-	query := url.Values{
-		"after": {strconv.FormatUint(after, 10)}, "limit": {strconv.Itoa(in.Limit)}, "page": {strconv.Itoa(in.Page + 1)},
+// paidAt returns the event that ended a payment: its own, unless it is a hold. That of an open hold is zero.
+func (x *exchange) paidAt(payment *iso20022.Payment) (history.Event, error) {
+	if payment.Outcome != ledger.Held {
+		return payment.Logged, nil
 	}
-	for name, value := range map[string]string{"since": in.Since, "before": in.Before} {
-		if value != "" {
-			query.Set(name, value)
+	end, _, err := x.history.End(payment.Position, 0)
+	if end.Position == 0 && err == nil {
+		if err = x.caughtUp(); err == nil {
+			end, _, err = x.history.End(payment.Position, 0)
 		}
 	}
-	return fmt.Sprintf(`<%s%s?%s>; rel="next"`, statementsPath, account, query.Encode())
+	return end, err
 }

@@ -31,6 +31,9 @@ func newMetrics(g *gateway) *metrics {
 	gauge("tidewater_gateway_state", "0 learning, 1 standby, 2 writing.", func() uint64 { return uint64(g.client.Progress().State) })
 	gauge("tidewater_gateway_position", "The highest verified position.", func() uint64 { return g.client.Progress().Position })
 	gauge("tidewater_gateway_event_position", "How far events and statements reach.", g.history.Position)
+	gauge("tidewater_gateway_event_time_seconds", "The log's time that they reach, in Unix seconds.", func() uint64 {
+		return uint64(g.history.Cursor().Time / int64(time.Second))
+	})
 	gauge("tidewater_gateway_pending", "Entries accepted and not yet committed.", func() uint64 { return uint64(g.client.Progress().Pending) })
 
 	entries := with.NewCounterVec(prometheus.CounterOpts{

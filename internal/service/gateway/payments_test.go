@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -36,7 +37,7 @@ func TestPayments(t *testing.T) {
 		for name, test := range map[string]func(*testing.T){
 			"bad fields": p.testBadFields, "terms": p.testTerms, "holds": p.testHolds, "racing answers": p.testRacingAnswers,
 			"chains": p.testChains, "freezes and proofs": p.testFreezesAndProofs, "returns": p.testReturns,
-			"dates": p.testDates, "commands": p.testCommands, "ISO 20022": p.testISO20022,
+			"dates": p.testDates, "commands": p.testCommands, "issues": p.testIssues,
 		} {
 			parts.Go(func() { t.Run(name, test) })
 		}
@@ -305,7 +306,38 @@ func (p parties) testReturns(t *testing.T) {
 	}
 	returned := pay(t, p.payee, back(601, "1:60", 20, paid[0].Position), back(602, "1:60", 9, accepted.Position))
 	want(t, "the returns", outcomesOf(returned), "posted posted")
-	want(t, "what the payer's event returns", eventsOf(t, p.payer, "0:60", accepted.Position, 1)[0].Returns, paid[0].Position)
+	for _, e := range eventsOf(t, p.payer, "0:60", accepted.Position, 2) {
+		want(t, "what the payer's event returns", e.Returns, map[int64]uint64{20: paid[0].Position, 9: accepted.Position}[e.Amount])
+	}
+	want(t, "the reference in the event that ends a hold", eventsOf(t, p.payer, "0:60", accepted.Position-1, 1)[0].Reference, "hold 601")
+
+	// Of the 50, 30 are left. A return that fails takes none of them, and one that is repeated counts once.
+	doomed := back(603, "1:60", 30, paid[0].Position)
+	doomed.Linked = true
+	want(t, "a return in a chain that fails", outcomesOf(pay(t, p.payee, doomed, transfer(604, "1:60", "1:9999", 1))), "linked_failed unknown_account")
+	racing := pay(t, p.payee, back(605, "1:60", 25, paid[0].Position), back(606, "1:60", 25, paid[0].Position))
+	want(t, outcomesOf(racing), slices.Contains([]string{"posted conflict", "conflict posted"}, outcomesOf(racing)), true)
+	want(t, "the rest, and the first again", outcomesOf(pay(t, p.payee, back(607, "1:60", 5, paid[0].Position), back(601, "1:60", 20, paid[0].Position))), "posted posted")
+
+	// A token that cannot read learns nothing from a refusal, since all have the same words.
+	again := transfer(608, "0:60", "1:60", 1)
+	again.Returns = returned[0].Position
+	for _, bad := range []struct {
+		caller *api.Caller
+		api.Transfer
+	}{
+		{p.payee, back(608, "1:60", 1, paid[0].Position)}, {p.payee, back(608, "1:60", 1, accepted.Position)}, {p.payer, again},
+		{p.payee, back(608, "1:60", 777, paid[0].Position)}, {p.payee, back(608, "1:7", 1, paid[0].Position)},
+	} {
+		err := bad.caller.Post(t.Context(), "/v1/transfers?wait=2m", api.Transfers{Transfers: []api.Transfer{bad.Transfer}}, new(api.Results))
+		want(t, fmt.Sprint(bad.Transfer), fmt.Sprint(err), fmt.Sprintf("transfers[0].returns: %v (not_returnable)", client.ErrNotReturnable))
+	}
+}
+
+func (p parties) testIssues(t *testing.T) {
+	var issued api.Result
+	p.Run("issue", "0:95", "5", "--reference=Funding 3", "--json", "--wait=2m").Must(t).JSON(t, &issued)
+	want(t, "the reference of an issue", eventsOf(t, p.payer, "0:95", issued.Position-1, 1)[0].Reference, "Funding 3")
 }
 
 func (p parties) testDates(t *testing.T) {
@@ -317,6 +349,7 @@ func (p parties) testDates(t *testing.T) {
 	for query, amounts := range map[string]string{
 		"since=" + times[1] + "&before=" + times[3]: "23", "since=" + times[3]: "4", "before=" + times[1]: "1",
 		"since=2001-01-01&before=" + tomorrow: "1234", "since=" + tomorrow: "", "before=2001-01-01": "",
+		"since=1970-01-01": "1234", "before=1970-01-01": "",
 	} {
 		got := ""
 		for page := (api.Statement{More: true}); page.More; {

@@ -76,17 +76,19 @@ func showEntry(e *ledger.Entry) (*api.Transfer, *api.Entry) {
 	if e.Kind == ledger.Transfer {
 		return &api.Transfer{
 			Key: e.Key, From: e.From, To: e.To, Amount: e.Amount, Reference: e.Reference,
-			Deadline: timeOf(e.Deadline), HoldUntil: timeOf(e.HoldUntil), Linked: e.Linked, Returns: e.Returns,
+			Deadline: timeOf(e.Deadline), HoldUntil: timeOf(e.HoldUntil), Linked: e.Linked, Returns: e.Returns, Memo: e.Memo,
 		}, nil
 	}
 	shown := &api.Entry{
 		Kind: e.Kind, Key: e.Key, Amount: e.Amount, Body: e.Body, Hold: e.Resolves, Deadline: timeOf(e.Deadline),
-		Reference: e.Reference,
+		Reference: e.Reference, Memo: e.Memo,
 	}
 	if e.Kind.Moves() {
 		shown.From, shown.To = &e.From, &e.To
 	} else if e.Kind.NamesAccount() {
 		shown.From = &e.From
+	} else if e.Kind.Embargoes() {
+		shown.To = &e.To
 	}
 	return nil, shown
 }
@@ -188,10 +190,37 @@ func (g *gateway) read(ctx context.Context, floor Floor, field string, names ...
 			return api.Balances{}, unopened(accounts[i], read.Position).At(field)
 		}
 		balances.Balances = append(balances.Balances, api.Balance{
-			Account: accounts[i], Balance: amount, Held: read.Held[i], Frozen: read.Frozen[i], Position: read.Position,
+			Account: accounts[i], Balance: amount, Held: read.Held[i], Frozen: read.Frozen[i], Embargoed: read.Embargoed[i],
+			Position: read.Position,
 		})
 	}
 	return balances, nil
+}
+
+type totalsInput struct {
+	Floor
+	Deadline
+}
+
+func (g *gateway) totals(ctx context.Context, in *totalsInput) (*answer[api.Position], error) {
+	read, err := g.client.Totals(ctx, uint64(in.MinPosition))
+	return &answer[api.Position]{api.Position{Total: read.Total, Held: read.Held, Position: read.Position}}, err
+}
+
+type holdsInput struct {
+	After int64 `query:"after" minimum:"0" doc:"List only the holds beyond this position."`
+	Limit int   `query:"limit" minimum:"1" maximum:"10000" default:"1000"`
+	Floor
+	Deadline
+}
+
+func (g *gateway) holds(ctx context.Context, in *holdsInput) (*answer[api.Holds], error) {
+	read, err := g.client.Holds(ctx, uint64(in.MinPosition), uint64(in.After), in.Limit)
+	page := api.Holds{Holds: make([]api.Hold, len(read.Holds)), More: read.More, Position: read.Position}
+	for i, h := range read.Holds {
+		page.Holds[i] = api.Hold{Position: h.Position, From: h.From, To: h.To, Amount: h.Amount, HoldUntil: timeOf(h.Until)}
+	}
+	return &answer[api.Holds]{page}, err
 }
 
 func unopened(account ledger.Account, position uint64) *api.Problem {
@@ -202,26 +231,11 @@ func (g *gateway) status(context.Context, *struct{}) (*answer[api.Health], error
 	events, p := g.history.Position(), g.client.Progress()
 	return &answer[api.Health]{api.Health{
 		Processor: g.Processor, Network: g.network, State: p.State.String(), Position: p.Position, EventPosition: events,
-		Generation: p.Generation, Accounts: p.Accounts, Pending: p.Pending, SilenceMS: g.silence().Milliseconds(),
-		HorizonPosition: g.history.Floor(),
+		Generation: p.Generation, Accounts: p.Accounts, Pending: p.Pending,
+		HorizonPosition: g.history.Floor(), Time: timeOf(g.history.Cursor().Time), Current: g.checkCurrent() == nil,
 	}}, nil
 }
 
 func (g *gateway) alive(context.Context, *struct{}) (*answer[string], error) {
 	return &answer[string]{"alive"}, nil
-}
-
-// isLearning reports whether the gateway is still comparing its folder with the log, or rebuilding it from there.
-func (g *gateway) isLearning() bool {
-	return g.client.Progress().State == client.Learning || g.history.Rebuilding()
-}
-
-func (g *gateway) ready(context.Context, *struct{}) (*answer[string], error) {
-	if p := g.trouble(); p != nil {
-		return nil, p
-	}
-	if g.isLearning() {
-		return nil, learning()
-	}
-	return &answer[string]{"ready"}, nil
 }

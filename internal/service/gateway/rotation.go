@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/hsm"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -34,9 +35,10 @@ const (
 //  3. Once it is posted, that file is renamed to FILE.
 //
 // A start that finds the file of step 1 goes on from step 2. It makes the same entry, and so learns its
-// first result. No key is ever deleted but by step 3.
+// first result. No key is ever deleted but by step 3. For keys in an HSM the files hold URIs, and no key is deleted at all.
 type rotations struct {
 	file   string
+	first  *config.LongTermKey // the key at the start; its successors are kept as it is
 	client *client.Client
 	log    *slog.Logger
 
@@ -57,15 +59,18 @@ type rotation struct {
 func (r *rotations) path(suffix string, key ledger.Key) string { return r.file + suffix + key.String() }
 
 // unfinished returns the rotation that is between steps 1 and 3. If there is none, next is nil.
-func (r *rotations) unfinished() (key ledger.Key, next *keys.Private, err error) {
+func (r *rotations) unfinished() (key ledger.Key, next keys.Signer, err error) {
+	if hsm.IsURI(r.file) {
+		return key, nil, nil
+	}
 	files, err := os.ReadDir(filepath.Dir(r.file))
 	for _, file := range files {
 		if name, ok := strings.CutPrefix(file.Name(), filepath.Base(r.file)+nextSuffix); ok && key.UnmarshalText([]byte(name)) == nil {
-			saved, err := config.LoadKey(r.path(nextSuffix, key), config.Processor)
+			saved, err := config.LoadLongTermKey(r.path(nextSuffix, key), config.Processor)
 			if err != nil {
 				return key, nil, err
 			}
-			return key, saved.Private(), nil
+			return key, watched(saved, r.log), nil
 		}
 	}
 	return key, nil, err
@@ -86,6 +91,9 @@ func (r *rotations) join(key ledger.Key, fresh bool) (*rotation, error) {
 		return r.run(key, next), nil
 	case !fresh:
 		return nil, nil
+	case hsm.IsURI(r.file):
+		return nil, api.Problemf(api.InvalidParameter, "this gateway was given its key as a URI, and has no file in which to name "+
+			"the next; start it with the key file that tidewater keygen --pkcs11 wrote")
 	case next != nil:
 		return nil, api.Problemf(api.RotationUnderWay, "the rotation with key %s is not finished; send that again first", saved)
 	}
@@ -96,7 +104,7 @@ func (r *rotations) join(key ledger.Key, fresh bool) (*rotation, error) {
 }
 
 // run starts step 2. The caller holds mu, or is alone.
-func (r *rotations) run(key ledger.Key, next *keys.Private) *rotation {
+func (r *rotations) run(key ledger.Key, next keys.Signer) *rotation {
 	begun := &rotation{key: key, next: next.Public(), done: make(chan struct{})}
 	r.running = begun
 	go func() {
@@ -130,12 +138,16 @@ func (r *rotations) finish(done *rotation) error {
 }
 
 // generate does step 1, so that the file appears whole or not at all.
-func (r *rotations) generate(key ledger.Key) (*keys.Private, error) {
-	next, draft := config.NewKey(config.Processor), r.file+".draft-"+rand.Text()
+func (r *rotations) generate(key ledger.Key) (keys.Signer, error) {
+	next, err := r.first.Successor()
+	if err != nil {
+		return nil, err
+	}
+	draft := r.file + ".draft-" + rand.Text()
 	if err := next.Write(draft); err != nil {
 		return nil, err
 	}
-	return next.Private(), durable.Rename(draft, r.path(nextSuffix, key))
+	return watched(next, r.log), durable.Rename(draft, r.path(nextSuffix, key))
 }
 
 func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], error) {
@@ -148,7 +160,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 		result.KeyAsGiven = request.keyAsGiven
 		return &answer[api.Result]{result}
 	}
-	if err := g.checkDate(key); err != nil { // before a file is made for it
+	if err := g.client.CheckDates(ledger.Entry{Key: key}); err != nil { // before a file is made for it
 		return nil, err
 	}
 	r, err := g.rotations.join(key, false)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -30,7 +31,7 @@ func (g *gateway) routes(r router) {
 	post[api.Resolutions](pay, "/v1/resolutions", "resolve",
 		"Accept or refuse holds that are payable to you", g.submitter(resolutionForm))
 	post[string](pay, messagesPath, "submitMessage",
-		"Submit a pacs.008 or a pacs.004, and get a pacs.002", g.submitMessage)
+		"Submit a pacs.008, pacs.002 or pacs.004, and get the final statuses in a pacs.002", g.submitMessage)
 
 	get(read, "/v1/transfers/{key}", "lookUp", "Look up the result of a key, and what it names", g.lookUp)
 	get(read, "/v1/transfers/{key}/receipt", "getReceipt",
@@ -38,14 +39,18 @@ func (g *gateway) routes(r router) {
 	get(read, "/v1/receipts/{position}", "getReceiptAt",
 		"Get the receipt of a position, such as an incoming payment's", g.receiptAt)
 	get(read, "/v1/accounts/{account}", "getBalance", "Read a balance", g.balance)
-	get(read, "/v1/accounts/{account}/proof", "proveBalance",
+	get(read.and(tokens.Pay), "/v1/accounts/{account}/proof", "proveBalance",
 		"Log a balance, and get a proof of it that verifies offline", g.balanceProof)
 	get(read, "/v1/accounts/{account}/profile", "getProfile", "Read what an account was opened with", g.profile)
 	get(read, "/v1/balances", "getBalances", "Read several balances at one position", g.balances)
+	get(read, "/v1/position", "getPosition", "Read the sums of all your balances, and of your open holds", g.totals)
+	get(read, "/v1/holds", "listHolds", "List the open holds that you have placed, or have to answer", g.holds)
 	get(read, "/v1/accounts/{account}/statement", "getStatement",
 		"Read a page of a statement, with running balances", g.statement)
 	get(read, statementsPath+"{account}", "getStatementMessage",
 		"Read a page of a statement as a camt.053", g.statementMessage)
+	get(read, messagesPath, "getMessage",
+		"Wait for the next payment or return to you, as a pacs.008 or pacs.004", g.deliver)
 	get(read, "/v1/events", "streamEvents",
 		"Follow every debit, credit and hold, in order and without gaps", g.events)
 	get(read, "/v1/status", "getStatus", "Describe the gateway", g.status)
@@ -57,6 +62,8 @@ func (g *gateway) routes(r router) {
 		"Replace the processor's long-term key with a fresh one", g.rotate)
 	post[api.Issues](administer, "/v1/issues", "issue",
 		"Create money (the clearing authority only)", g.submitter(issueForm))
+	post[api.Embargoes](administer, "/v1/embargoes", "embargo",
+		"Freeze anyone's accounts, or lift that (the clearing authority only)", g.submitter(embargoForm))
 	post[api.Redemptions](administer, "/v1/redemptions", "redeem",
 		"Destroy money (the clearing authority only)", g.submitter(redemptionForm))
 	post[api.Amendments](administer, "/v1/amendments", "amend",
@@ -64,7 +71,7 @@ func (g *gateway) routes(r router) {
 
 	get(public, "/healthz", "isAlive", "Succeed if the gateway runs", g.alive)
 	get(public, "/readyz", "isReady",
-		"Succeed if the gateway has learnt its keys, and still hears from the log", g.ready)
+		"Succeed if the gateway is current: it has learnt its keys, and is at most ten seconds behind the log", g.ready)
 }
 
 // router registers a gateway's calls.
@@ -77,9 +84,14 @@ type router struct {
 type group struct {
 	router
 	scope tokens.Scope
+	also  []tokens.Scope
 }
 
-func (r router) with(scope tokens.Scope) group { return group{r, scope} }
+func (r router) with(scope tokens.Scope) group { return group{r, scope, nil} }
+
+// and is for a call that does what two scopes allow. Whatever logs an entry can depose the processor's writer, so a token
+// that only reads must not be able to.
+func (a group) and(scope tokens.Scope) group { return group{a.router, a.scope, []tokens.Scope{scope}} }
 
 func (g *gateway) handler() http.Handler {
 	mux := http.NewServeMux()
@@ -154,7 +166,8 @@ func problemOf(err error) *api.Problem {
 		return api.Problemf(api.InvalidParameter, "%v", err)
 	case errors.Is(err, context.DeadlineExceeded):
 		return api.Problemf(api.Unavailable,
-			"no verified answer came in time, because the log is stalled or has not reached that position; ask again")
+			"no verified answer came in time, because this gateway is behind, or the log is stalled or has not reached "+
+				"that position; ask again, or ask another")
 	case errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed):
 		return api.Problemf(api.Unavailable, "the gateway is stopping; ask again, or ask another")
 	case errors.Is(err, client.ErrUnavailable):
@@ -194,10 +207,17 @@ func (a group) protect(op *huma.Operation) {
 		op.Tags, op.Security = []string{publicTag}, []map[string][]string{{}}
 		return
 	}
-	op.Tags, op.Security = []string{string(a.scope)}, []map[string][]string{{"token": {string(a.scope)}}}
+	needed := []string{string(a.scope)}
+	for _, scope := range a.also {
+		needed = append(needed, string(scope))
+	}
+	op.Tags, op.Security = []string{string(a.scope)}, []map[string][]string{{"token": needed}}
 	op.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
 		r, w := humago.Unwrap(ctx)
 		p := a.gateway.authorize(r, a.scope)
+		for _, scope := range a.also {
+			p = cmp.Or(p, a.gateway.authorize(r, scope))
+		}
 		if p == nil {
 			p = a.gateway.wrongKey()
 		}

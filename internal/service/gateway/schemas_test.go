@@ -3,16 +3,12 @@
 package gateway_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 )
 
 // schemaModule ships the standard's own schemas. Nothing imports it, so it is fetched only for this test.
@@ -32,40 +28,31 @@ func TestMessagesFollowThePublishedSchemas(t *testing.T) {
 	var module struct{ Dir, Sum string }
 	must(t, json.Unmarshal(listing, &module))
 	want(t, "the module's checksum", module.Sum, schemaSum)
-	validate := func(message []byte) ([]byte, error) {
-		definition := regexp.MustCompile(`xsd:([a-z0-9.]+)`).FindSubmatch(message)[1]
-		schemas, _ := filepath.Glob(filepath.Join(module.Dir, "docs", "specifications", "*", string(definition)+".xsd"))
+	// The module has only the next version of the three, which adds to them.
+	next := strings.NewReplacer("xsd:pacs.008.001.08", "xsd:pacs.008.001.09", "xsd:pacs.004.001.09", "xsd:pacs.004.001.10",
+		"xsd:pacs.002.001.10", "xsd:pacs.002.001.11")
+	validate := func(message string) ([]byte, error) {
+		message = next.Replace(message)
+		definition := regexp.MustCompile(`xsd:([a-z0-9.]+)`).FindStringSubmatch(message)[1]
+		schemas, _ := filepath.Glob(filepath.Join(module.Dir, "docs", "specifications", "*", definition+".xsd"))
 		lint := exec.CommandContext(t.Context(), "xmllint", "--noout", "--schema", schemas[0], "-")
-		lint.Stdin = bytes.NewReader(message)
+		lint.Stdin = strings.NewReader(message)
 		return lint.CombinedOutput()
 	}
 
-	n := start(t)
-	p := parties{n, callerOf(&n.Gateways[0]), callerOf(&n.Gateways[1])}
-	awaitPath(t, p.payer, "/readyz")
-	messages := append(p.exchangeMessages(t), []byte(sample(t, "pacs.008")), []byte(sample(t, "pacs.004")))
-
-	// A statement with every kind of line, and references that XML cannot carry as they are.
-	odd, long := transfer(1, "0:9", "1:9", 1), transfer(2, "0:9", "1:9", opening-10)
-	odd.Reference, long.Reference = "\x00]]><a>\uffff", strings.Repeat("x", 64)
-	hold := pay(t, p.payer, odd, long, held(3, "0:9", "1:9", 9, time.Hour))[2]
-	refusal := resolve(t, p.payee, answerTo(1, hold.Position, api.Refuse))[0]
-	n.Run("issue", "0:9", "5").Must(t)
-	read[api.Balance](t, p.payer, "/v1/accounts/0:9?min_position=%d", refusal.Position+1)
-	statement, _, err := p.payer.Exchange(t.Context(), "/v1/iso20022/statements/0:9", nil)
-	must(t, err)
-	defer n.halt()()
-	pending, _, err := p.payer.Exchange(t.Context(), "/v1/iso20022/messages?wait=100ms",
-		[]byte(strings.Replace(sample(t, "pacs.008"), "MSG-1", "MSG-3", 1)))
-	must(t, err)
-	want(t, "a pending status and a reversal", bytes.Contains(pending, []byte("PDNG")) && bytes.Contains(statement, []byte("RvslInd")), true)
-
-	for _, message := range append(messages, statement, pending) {
+	messages := []string{sample(t, "pacs.008"), sample(t, "pacs.002"), sample(t, "pacs.004")}
+	for _, written := range playInstantPayments(t) {
+		messages = append(messages, string(written))
+	}
+	for _, message := range messages {
 		if faults, err := validate(message); err != nil {
 			t.Errorf("%s\nin\n%s", faults, message)
 		}
 	}
-	if _, err := validate(bytes.Replace(statement, []byte("DBIT"), []byte("DEBIT"), 1)); err == nil {
-		t.Error("a false statement passed")
+	for _, part := range []string{"<TxSts>PDNG", "<Cd>PDNG", "<Cd>issue", "<PmtRtr>", "<Strd>", "<CdtrAgtAcct>", "<SttlmTmIndctn>"} {
+		want(t, "some message has "+part, strings.Contains(strings.Join(messages, ""), part), true)
+	}
+	if _, err := validate(strings.Replace(messages[0], "SLEV", "NONE", 1)); err == nil {
+		t.Error("a false message passed")
 	}
 }

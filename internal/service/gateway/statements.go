@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -48,6 +49,9 @@ func (g *gateway) periodOf(ctx context.Context, in *StatementQuery) (period, err
 	if g.isLearning() {
 		return period{}, learning()
 	}
+	if err := g.awaitPeriod(ctx, before); err != nil {
+		return period{}, err
+	}
 	// The history trails the answers a little, and a statement must show all that the gateway has confirmed.
 	if err := g.history.Await(ctx, max(g.client.Progress().Position, uint64(in.MinPosition))); err != nil {
 		return period{}, err
@@ -81,7 +85,11 @@ func parseBound(text string) (int64, *api.Problem) {
 	case len(time.DateOnly):
 		text += "T00:00:00Z"
 	}
-	return parseTime(strings.ReplaceAll(text, " ", "+")) // as a zone's sign arrives if it was not escaped
+	text = strings.ReplaceAll(text, " ", "+") // as a zone's sign arrives if it was not escaped
+	if at, err := time.Parse(time.RFC3339, text); err == nil && at.Unix() <= 0 {
+		return 1, nil // which is before every entry, and is not zero
+	}
+	return parseTime(text)
 }
 
 // page returns the first lines of a period.
@@ -92,35 +100,36 @@ func (g *gateway) page(ctx context.Context, p period, limit int) (api.Statement,
 	}
 	statement := api.Statement{
 		Account: p.account, NextAfter: max(p.after, min(page.Through, p.last)), More: page.More && page.Through < p.last,
+		AsOf: timeOf(p.logTime),
 	}
 	for i := 0; i < len(page.Lines) && page.Lines[i].Position <= p.last; i++ {
 		line := &page.Lines[i]
-		shown := api.Line{Event: eventOf(&line.Event), Change: line.Change, Balance: line.Balance}
-		if line.EndsHold() && shown.Reference == "" {
-			shown.Reference, err = g.referenceOf(ctx, line.Hold.Position)
-			if err != nil {
-				return api.Statement{}, err
-			}
+		event, err := g.eventOf(ctx, &line.Event)
+		if err != nil {
+			return api.Statement{}, err
 		}
-		statement.Lines = append(statement.Lines, shown)
+		statement.Lines = append(statement.Lines, api.Line{Event: event, Change: line.Change, Balance: line.Balance})
 	}
 	return statement, nil
 }
 
-// referenceOf returns a hold's reference. A hold can outlast the horizon, and then only its receipt still has that.
-func (g *gateway) referenceOf(ctx context.Context, hold uint64) (string, error) {
-	event, found, err := g.history.Event(hold)
+// transferOf returns the hold that an event ended, or else the event itself. A hold can outlast the horizon, and then only its
+// receipt still has it.
+func (g *gateway) transferOf(ctx context.Context, e *history.Event) (history.Event, error) {
+	if !e.EndsHold() {
+		return *e, nil
+	}
+	hold, found, err := g.history.Event(e.Hold.Position)
+	if found || err != nil {
+		return hold, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, keepAlive) // a stream has no deadline, and must not fall silent
+	defer cancel()
+	r, err := g.client.ReceiptAt(ctx, e.Hold.Position)
 	if err != nil {
-		return "", err
+		return hold, err
 	}
-	if found {
-		return event.Reference, nil
-	}
-	receipt, err := g.client.ReceiptAt(ctx, hold)
-	if err != nil {
-		return "", err
-	}
-	return receipt.Entry.Reference, nil
+	return history.Event{Entry: r.Entry, Processor: r.Processor(), Position: r.Position, Time: r.Time, Outcome: r.Outcome}, nil
 }
 
 func (g *gateway) statement(ctx context.Context, in *StatementQuery) (*answer[api.Statement], error) {
@@ -130,27 +139,4 @@ func (g *gateway) statement(ctx context.Context, in *StatementQuery) (*answer[ap
 	}
 	statement, err := g.page(ctx, p, in.Limit)
 	return &answer[api.Statement]{statement}, err
-}
-
-// balanceAt returns what an account could spend at a position: its balance before the next line or, if there is
-// none, its balance now.
-func (g *gateway) balanceAt(ctx context.Context, account ledger.Account, position uint64) (int64, error) {
-	now, err := g.client.Balances(ctx, position, account)
-	if err != nil {
-		return 0, err
-	}
-	if err := g.history.Await(ctx, now.Position); err != nil {
-		return 0, err
-	}
-	for position < now.Position {
-		page, err := g.readStatement(ctx, account, position, 1)
-		if err != nil {
-			return 0, err
-		}
-		if len(page.Lines) > 0 {
-			return page.Lines[0].Balance - page.Lines[0].Change, nil
-		}
-		position = page.Through
-	}
-	return now.Amounts[0], nil
 }

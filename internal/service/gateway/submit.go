@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -27,6 +28,9 @@ type upload struct {
 // Resolve implements huma.Resolver.
 func (u *upload) Resolve(ctx huma.Context) []error {
 	u.request, _ = humago.Unwrap(ctx)
+	if u.request.URL.Path == messagesPath && ctx.Query("wait") == "" {
+		u.Wait = messageWait
+	}
 	return nil
 }
 
@@ -76,12 +80,18 @@ func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[api
 			out[i] = g.resultOf(f.kind, result)
 			out[i].KeyAsGiven = drafts[i].keyAsGiven
 		}
-		return &answer[api.Results]{api.Results{Results: out}}, nil
+		behind := slices.ContainsFunc(results, isPending) && g.checkCurrent() != nil
+		return &answer[api.Results]{api.Results{Results: out, Behind: behind}}, nil
 	}
 }
 
+func isPending(r client.Result) bool { return r.Status == client.Pending }
+
 // commit submits all of the entries or none. Those that have no answer when ctx ends are pending.
 func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.Result, error) {
+	if slices.ContainsFunc(entries, isReturn) {
+		return g.commitWithReturns(ctx, entries)
+	}
 	start := time.Now()
 	results, err := g.client.Commit(ctx, entries...)
 	if len(results) != len(entries) { // otherwise the error only says why some are pending

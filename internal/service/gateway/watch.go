@@ -2,9 +2,13 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/keys"
 )
 
 const (
@@ -12,9 +16,6 @@ const (
 	// keyPatience is how long validators must have refused the key before the gateway says that it is wrong.
 	// They also refuse it for a moment when it is rotated.
 	keyPatience = 2 * time.Second
-	// maxSilence is how long a gateway may go without a block and still be ready. Even an idle network seals
-	// one about every second.
-	maxSilence  = 10 * time.Second
 	remindEvery = 30 * time.Second
 )
 
@@ -23,7 +24,7 @@ func (g *gateway) watch(ctx context.Context) {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	var reminded time.Time
-	keyAccepted := time.Now()
+	started, keyAccepted := time.Now(), time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -38,7 +39,7 @@ func (g *gateway) watch(ctx context.Context) {
 			g.keyError.Store(&keyErr)
 		}
 
-		tokenErr, trouble := g.tokens.Reload(), g.trouble()
+		tokenErr, trouble := g.tokens.Reload(), g.trouble(started)
 		if tokenErr == nil && trouble == nil {
 			reminded = time.Time{}
 			continue
@@ -66,15 +67,34 @@ func (g *gateway) wrongKey() *api.Problem {
 		*err, g.Processor)
 }
 
-// trouble says why no blocks are coming, if none are.
-func (g *gateway) trouble() *api.Problem {
+// trouble says what keeps the gateway from working, unless that is only that it has just started.
+func (g *gateway) trouble(started time.Time) *api.Problem {
 	if p := g.wrongKey(); p != nil {
 		return p
 	}
-	silence := g.silence()
-	if silence > max(maxSilence, silentRounds*g.Genesis.Params.Round) {
-		return api.Problemf(api.Unavailable, "no block has come for %v: the log is stalled, or this gateway is cut off "+
-			"from the validators; the console shows which", silence.Round(time.Second))
+	if time.Since(started) < g.maxLag() {
+		return nil
 	}
-	return nil
+	return g.checkCurrent()
+}
+
+// watchedKey tells the operator when an HSM fails. To the client that is only one more dial that did not work.
+type watchedKey struct {
+	keys.Signer
+	log       *slog.Logger
+	reminders rate.Sometimes
+}
+
+func watched(key keys.Signer, log *slog.Logger) keys.Signer {
+	return &watchedKey{Signer: key, log: log, reminders: rate.Sometimes{Interval: remindEvery}}
+}
+
+func (k *watchedKey) SignMessage(message []byte) (keys.Signature, error) {
+	signature, err := k.Signer.SignMessage(message)
+	if err != nil {
+		k.reminders.Do(func() {
+			k.log.Error("the long-term key does not sign, so the gateway can neither open connections nor become the writer", "error", err)
+		})
+	}
+	return signature, err
 }

@@ -54,6 +54,11 @@ export class Gateway {
     return this.submit("/v1/freezes", { freezes }, freezes, options);
   }
 
+  /** Freezes anyone's accounts, or lifts that. Only the authority may. */
+  embargo(embargoes: api.Freeze[], options?: CallOptions): Promise<FinalResult[]> {
+    return this.submit("/v1/embargoes", { embargoes }, embargoes, options);
+  }
+
   /** Opens accounts. Each posted result names its `account`. */
   open(accounts: api.Opening[], options?: CallOptions): Promise<FinalResult[]> {
     return this.submit("/v1/accounts", { accounts }, accounts, options);
@@ -92,6 +97,20 @@ export class Gateway {
   /** Reads up to 1,024 balances at one position. */
   balances(accounts: string[], options?: CallOptions): Promise<api.Balances> {
     return this.read("/v1/balances", { accounts: accounts.join(), ...this.fresh() }, options);
+  }
+
+  /** Reads the sums of all the processor's balances, and of its open holds. */
+  totals(options?: CallOptions): Promise<api.Position> {
+    return this.read("/v1/position", this.fresh(), options);
+  }
+
+  /** Yields the open holds that the processor has placed or has to answer, from page after page. */
+  async *holds(options?: CallOptions): AsyncGenerator<api.Hold, void> {
+    let page: api.Holds | undefined;
+    do {
+      page = await this.read<api.Holds>("/v1/holds", { after: page?.holds.at(-1)?.position, ...this.fresh() }, options);
+      yield* page.holds;
+    } while (page.more);
   }
 
   profile(account: string, options?: CallOptions): Promise<api.Profile> {

@@ -2,7 +2,7 @@
 // every attempt sends the very same bytes: the same keys, and linked transfers still side by side.
 import { InDoubt } from "./errors.js";
 import { Failure, type Request, type Transport } from "./transport.js";
-import type { Result } from "./types.js";
+import type { Result, Results } from "./types.js";
 import { normalKey } from "./verify/text.js";
 
 /** An answer that sending the entry again would not improve. */
@@ -27,8 +27,14 @@ export async function submit(
   for (let failures = 0; ; failures++) {
     let failure: Failure;
     try {
-      const latest = await transport.exchange(request, signal, (body) => readResults(body, keys));
-      results = results.map((known, i) => (known.status === "committed" ? known : latest[i]!));
+      await transport.exchange(request, signal, (body) => {
+        const answer: Results = JSON.parse(body);
+        const latest = checkResults(answer.results, keys);
+        results = results.map((known, i) => (known.status === "committed" ? known : latest[i]!));
+        if (answer.behind && results.some((result) => result.status === "pending")) {
+          throw new Error("still pending at a gateway that is not current"); // which moves on to a standby
+        }
+      });
       if (results.every((result) => result.status !== "pending")) {
         return results as FinalResult[];
       }
@@ -53,8 +59,7 @@ function pendingResult(given: string): Result {
 }
 
 /** An answer that is not for these keys, in this order, is worth no more than a lost one. */
-function readResults(body: string, keys: string[]): Result[] {
-  const results: Result[] = JSON.parse(body).results;
+function checkResults(results: Result[], keys: string[]): Result[] {
   const answers = (key: string, i: number) =>
     results[i]?.key === normalKey(key) && statuses.includes(results[i].status);
   if (results.length !== keys.length || !keys.every(answers)) {

@@ -123,6 +123,14 @@ test("a silent gateway is left for a standby, which must not answer from the pas
   );
 });
 
+test("transfers that are pending go to a standby only if their gateway says that it is behind", async (t) => {
+  const first = await serve(t, results(pending("1")), json({ results: [pending("1")], behind: true }));
+  const standby = await serve(t, results(committed("1", 7)));
+  const gateway = first.connect({ url: [first.url, standby.url] });
+  assert.deepEqual(await gateway.pay(transfer("1")), committed("1", 7));
+  assert.equal(first.requests.length, 2);
+});
+
 const event = (position: number) => `id: ${position}\ndata: {"position":${position},"reference":"café"}\n\n`;
 
 test("events resume after a cut, a silence and a refusal, with no gap and no repeat", async (t) => {
@@ -149,6 +157,17 @@ test("events resume after a cut, a silence and a refusal, with no gap and no rep
     requests.map(({ url }) => url.searchParams.get("after")),
     ["2", "3", "5", "5", "9"],
   );
+});
+
+test("events go on at a standby when a gateway ends its stream", async (t) => {
+  const first = await serve(t, (response) => response.end(`${event(3)}: this gateway may be 11s behind the log\n\n`));
+  const standby = await serve(t, (response) => response.write(event(5)));
+  for await (const { position } of first.connect({ url: [first.url, standby.url] }).events(0)) {
+    if (position === 5) {
+      break;
+    }
+  }
+  assert.equal(standby.requests[0]!.url.searchParams.get("after"), "3");
 });
 
 test("an event that cannot be read, or that never ends, is an error and not a gap", async (t) => {

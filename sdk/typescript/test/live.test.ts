@@ -110,6 +110,22 @@ describe("a live network", { timeout: 300_000 }, () => {
     await payer.freeze([{ key: newKey(), account: "0:2", frozen: true }]);
     const proved = verifier.verifyBalance(await payer.balanceProof("0:2"), "0:2");
     assert.deepEqual([proved.balance, proved.held, proved.frozen], ["99980", "10", true]);
+
+    const open = [];
+    for await (const hold of payee.holds()) {
+      open.push(hold.position);
+    }
+    assert.deepEqual(open, [held[2]!.position]);
+    assert.equal((await payer.totals()).held, "10");
+  });
+
+  test("the authority's embargo has a receipt that the account's processor can verify", async () => {
+    const authority = new Gateway(network.processes.authority);
+    const [placed] = await authority.embargo([{ key: newKey(), account: "1:2", frozen: true }]);
+    const { entry } = verifier.verify(await payee.receiptAt(placed!.position!));
+    assert.deepEqual([entry?.kind, entry?.to], ["embargo", "1:2"]);
+    assert.deepEqual(outcomes(await payee.transfer([transfer("1:2", "0:1", 1)])), ["account_frozen"]);
+    assert.deepEqual(outcomes(await authority.embargo([{ key: newKey(), account: "1:2", frozen: false }])), ["posted"]);
   });
 
   test("an account is opened, and money is issued to it and redeemed", async () => {

@@ -131,9 +131,12 @@ func TestTheConsoleInABrowser(t *testing.T) {
 
 	b.lookUp(position, "need the console's token")
 	b.lookUp("1:150", "need the console's token")
+	b.await("totals-note", "Give the token")
 	b.do(chromedp.SetValue("#token", n.ConsoleToken, chromedp.ByQuery))
 	b.lookUp(position, "1,234 from 0:150 to 1:150")
 	b.lookUp("1:150", "101,234")
+	b.await("totals", "40,000,000")
+	b.await("totals", "processor-1")
 	b.lookUp("1:9999", "had not been opened")
 	b.lookUp("999999999", "the log ends at")
 	var receipt proof.Receipt

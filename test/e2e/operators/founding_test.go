@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,7 +23,10 @@ type founder struct {
 func (f *founder) shell(script string) *exec.Cmd {
 	command := exec.Command("bash", "-euc", script)
 	command.Dir = f.dir
-	command.Env = append(os.Environ(), append(f.env, "PATH="+filepath.Dir(e2e.Binary(f.t))+":"+os.Getenv("PATH"))...)
+	command.Env = slices.Concat(os.Environ(), f.env, []string{
+		"PATH=" + filepath.Dir(e2e.Binary(f.t)) + ":" + os.Getenv("PATH"),
+		"SOFTHSM2_CONF=" + filepath.Join(f.dir, "softhsm2.conf"), // as docs/hsm.md exports it
+	})
 	return command
 }
 
@@ -41,26 +45,32 @@ func (f *founder) start(script string) {
 	background(f.t, f.shell(script[:last]+"exec "+script[last:]))
 }
 
-// foundingSteps returns the guide's blocks of commands.
-func foundingSteps(t *testing.T) (steps []string) {
-	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "operators.md"))
+func foundingSteps(t *testing.T) []string { return commandsOf(t, "operators.md", 7) }
+
+// commandsOf returns a guide's blocks of commands.
+func commandsOf(t *testing.T, name string, count int) (steps []string) {
+	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", name))
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(guide), -1) {
 		steps = append(steps, block[1])
 	}
-	if len(steps) != 7 {
-		t.Fatalf("the guide has %d blocks of commands, and this test knows who runs 7", len(steps))
+	if len(steps) != count {
+		t.Fatalf("%s has %d blocks of commands, and this test knows who runs %d", name, len(steps), count)
 	}
 	return steps
 }
 
 func TestTheGuideFoundsANetwork(t *testing.T) {
 	t.Parallel()
+	found(t, foundingSteps(t))
+}
+
+// found goes through the steps of founding, up to a payment that an audit confirms, and leaves the network running.
+func found(t *testing.T, steps []string) (operators []*founder, authority *founder) {
 	e2e.Admit(t)
-	steps, ports := foundingSteps(t), freePorts(t, 9)
-	var operators []*founder
+	ports := freePorts(t, 9)
 	for i, name := range []string{"ash", "birch", "cedar", "damson"} {
 		operators = append(operators, &founder{t, t.TempDir(), []string{
 			"NAME=" + name, fmt.Sprint("REGION=region-", i), fmt.Sprint("ID=", i),
@@ -68,7 +78,7 @@ func TestTheGuideFoundsANetwork(t *testing.T) {
 		}})
 		operators[i].run(steps[0])
 	}
-	authority := &founder{t: t, dir: t.TempDir()}
+	authority = &founder{t, t.TempDir(), []string{"NAME=clearing"}}
 	authority.run(steps[1])
 
 	everyone, printed := append(operators[:4:4], authority), map[string]bool{}
@@ -97,4 +107,5 @@ func TestTheGuideFoundsANetwork(t *testing.T) {
 	if balances := authority.run("cat balances.csv"); !strings.Contains(balances, "\n1:7,100250\n") {
 		t.Errorf("the auditor does not see the payment:\n%.500s", balances)
 	}
+	return operators, authority
 }

@@ -25,7 +25,7 @@ func library(t *testing.T, n *e2e.Network, p ledger.ProcessorID) *client.Client 
 	return c
 }
 
-// An amendment sets a quota of two holds. They then outlive a blackout, and a validator that has lost its disk
+// An amendment sets a quota of four holds, of which one payee can have two. They then outlive a blackout, and a validator that has lost its disk
 // must learn of them from its peers, since no seal is possible without it.
 func TestHoldsAndTheirQuotaOutliveLostMemoryAndDisks(t *testing.T) {
 	t.Parallel()
@@ -33,7 +33,7 @@ func TestHoldsAndTheirQuotaOutliveLostMemoryAndDisks(t *testing.T) {
 		"--accounts", "300", "--epoch", "3s", "--checkpoint-epochs", "1")
 	c := &changer{Network: n, t: t, dir: t.TempDir()}
 	e2e.Run(t, "keygen", "operator", n.Genesis.Operators[2].Name, "--dir", c.path("fresh")).Must(t)
-	c.enact(c.approve("rules", "--quota", "1=open_holds:2,new_accounts:7", "--threshold", "2",
+	c.enact(c.approve("rules", "--quota", "1=open_holds:4,new_accounts:7", "--threshold", "2",
 		"--rekey-operator", filepath.Join(c.path("fresh"), "descriptor.json")), func() {})
 
 	payer, payee := library(t, n, 1), library(t, n, 2)

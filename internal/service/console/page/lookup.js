@@ -65,6 +65,35 @@ export async function lookUp(query) {
   }
 }
 
+// Each reading fetches a whole block from a validator, so they are seconds apart.
+async function showTotals() {
+  try {
+    if (!$("token").value) throw new Error("Give the token, under Look up, to see each processor's money.");
+    if (document.hidden) return;
+    const response = await fetch("api/totals", { headers: { Authorization: `Bearer ${$("token").value}` } });
+    if (!response.ok) throw new Error(await response.text());
+    const { position, totals } = await response.json();
+    const money = (text) => BigInt(text).toLocaleString("en");
+    const sum = (field) => money(totals.reduce((all, t) => all + BigInt(t[field]), 0n));
+    const table = $("totals");
+    table.replaceChildren();
+    const heading = table.insertRow();
+    for (const name of ["Processor", "Name", "Accounts", "Total", "Held"]) heading.appendChild(document.createElement("th")).textContent = name;
+    const rows = totals.map((t) => [t.processor, t.name, count(t.accounts), money(t.total), money(t.held)]);
+    for (const cells of [["All", "", sum("accounts"), sum("total"), sum("held")], ...rows]) {
+      const row = table.insertRow();
+      for (const text of cells) row.insertCell().textContent = text;
+    }
+    $("totals-note").textContent = `verified, at position ${count(position)}`;
+  } catch (error) {
+    $("totals").replaceChildren();
+    $("totals-note").textContent = error.message;
+  } finally {
+    setTimeout(showTotals, 3000);
+  }
+}
+showTotals();
+
 $("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
   lookUp($("query").value);

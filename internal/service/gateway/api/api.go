@@ -28,11 +28,12 @@ type Transfer struct {
 	To     ledger.Account `json:"to" doc:"Any other account."`
 	Amount int64          `json:"amount,string" doc:"Minor units, from 1 to 2^63-1, as a decimal string."`
 
-	Reference string    `json:"reference,omitzero" maxLength:"64" doc:"Up to 64 bytes of text, shown in receipts, events and statements. Every validator holds it."`
-	Deadline  time.Time `json:"deadline,omitzero" doc:"If it is executed later than this by the log's clock, its outcome is expired."`
-	HoldUntil time.Time `json:"hold_until,omitzero" doc:"Sets the amount aside, with the outcome held, until the payee's processor answers or this time comes."`
-	Linked    bool      `json:"linked,omitzero" doc:"It posts together with the request's next transfer, or not at all. A chain has up to 256."`
-	Returns   uint64    `json:"returns,omitzero" doc:"The position of the payment that it gives back, in whole or in part."`
+	Reference string      `json:"reference,omitzero" maxLength:"64" doc:"Up to 64 bytes of text, shown in receipts, events and statements. Every validator holds it."`
+	Deadline  time.Time   `json:"deadline,omitzero" doc:"If it is executed later than this by the log's clock, its outcome is expired."`
+	HoldUntil time.Time   `json:"hold_until,omitzero" doc:"Sets the amount aside, with the outcome held, until the payee's processor answers or this time comes."`
+	Linked    bool        `json:"linked,omitzero" doc:"It posts together with the request's next transfer, or not at all. A chain has up to 256."`
+	Returns   uint64      `json:"returns,omitzero" doc:"The position of the payment that it gives back, in whole or in part."`
+	Memo      ledger.Memo `json:"memo,omitzero" doc:"Up to 2048 bytes for the payee's processor, in hexadecimal. They are logged as they are, so encrypt them. A pacs.008 has its details here."`
 }
 
 // Resolutions is the body of POST /v1/resolutions.
@@ -51,11 +52,12 @@ const (
 
 // Resolution ends a hold that is payable to the processor.
 type Resolution struct {
-	Key       ledger.Key `json:"key" doc:"Your name for this answer. It shares one space with the keys of transfers."`
-	Hold      uint64     `json:"hold" minimum:"1" doc:"The hold's position."`
-	Action    Action     `json:"action" enum:"accept,refuse" doc:"accept has the outcome posted, and refuse the outcome released."`
-	Reference string     `json:"reference,omitzero" maxLength:"64"`
-	Deadline  time.Time  `json:"deadline,omitzero"`
+	Key       ledger.Key  `json:"key" doc:"Your name for this answer. It shares one space with the keys of transfers."`
+	Hold      uint64      `json:"hold" minimum:"1" doc:"The hold's position."`
+	Action    Action      `json:"action" enum:"accept,refuse" doc:"accept has the outcome posted, and refuse the outcome released."`
+	Reference string      `json:"reference,omitzero" maxLength:"64"`
+	Deadline  time.Time   `json:"deadline,omitzero"`
+	Memo      ledger.Memo `json:"memo,omitzero" doc:"For the payer's processor, as in a transfer."`
 }
 
 // Freezes is the body of POST /v1/freezes.
@@ -63,13 +65,18 @@ type Freezes struct {
 	Freezes []Freeze `json:"freezes" minItems:"1" maxItems:"16384"`
 }
 
-// Freeze stops or allows the debits of one of the processor's accounts.
+// Freeze stops or allows the debits of one of the processor's accounts or, as an embargo, of anyone's.
 type Freeze struct {
 	Key       ledger.Key     `json:"key" doc:"Your name for this change. It shares one space with the keys of transfers."`
 	Account   ledger.Account `json:"account"`
 	Frozen    bool           `json:"frozen"`
 	Reference string         `json:"reference,omitzero" maxLength:"64"`
 	Deadline  time.Time      `json:"deadline,omitzero"`
+}
+
+// Embargoes is the body of POST /v1/embargoes.
+type Embargoes struct {
+	Embargoes []Freeze `json:"embargoes" minItems:"1" maxItems:"16384"`
 }
 
 // Openings is the body of POST /v1/accounts.
@@ -91,9 +98,10 @@ type Issues struct {
 
 // Issue creates money in an account.
 type Issue struct {
-	Key    ledger.Key     `json:"key"`
-	To     ledger.Account `json:"to"`
-	Amount int64          `json:"amount,string"`
+	Key       ledger.Key     `json:"key"`
+	To        ledger.Account `json:"to"`
+	Amount    int64          `json:"amount,string"`
+	Reference string         `json:"reference,omitzero" maxLength:"64"`
 }
 
 // Redemptions is the body of POST /v1/redemptions.
@@ -103,8 +111,9 @@ type Redemptions struct {
 
 // Redemption destroys money that has been paid into the authority's account, 65535:0.
 type Redemption struct {
-	Key    ledger.Key `json:"key"`
-	Amount int64      `json:"amount,string"`
+	Key       ledger.Key `json:"key"`
+	Amount    int64      `json:"amount,string"`
+	Reference string     `json:"reference,omitzero" maxLength:"64"`
 }
 
 // Amendments is the body of POST /v1/amendments.
@@ -137,13 +146,14 @@ const (
 // Results answers a submission, in the order of the request.
 type Results struct {
 	Results []Result `json:"results"`
+	Behind  bool     `json:"behind,omitzero" doc:"True if some are pending and this gateway is not current. Send the same again to your standby."`
 }
 
 // Result is what became of one key.
 type Result struct {
 	Key        ledger.Key      `json:"key" doc:"A decimal below 2^64, and a UUID otherwise, however the request wrote it."`
 	KeyAsGiven string          `json:"key_as_given,omitzero" doc:"The key as the request wrote it, only if that differs from key."`
-	Status     Status          `json:"status" enum:"committed,pending,conflict,forgotten" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, or that another key of its chain is taken, and that these were not submitted. forgotten comes only from a gateway with a horizon: the key is too old to tell, and was not submitted."`
+	Status     Status          `json:"status" enum:"committed,pending,conflict,forgotten" doc:"committed is final. pending means that the wait ran out: send the same again, or look it up. conflict means that the key has other contents, or that another key of its chain is taken, and that these were not submitted. forgotten comes only from a gateway with a horizon: the key, or another of its chain, is too old to tell, and was not submitted."`
 	Position   uint64          `json:"position,omitzero" doc:"Its place in the log, if committed."`
 	Outcome    string          `json:"outcome,omitzero" doc:"If committed. Only posted, held and released changed anything, but all are final."`
 	Time       time.Time       `json:"time,omitzero" doc:"If committed, when it was executed, by the log's clock."`
@@ -170,11 +180,12 @@ func (r *Result) Posted() bool { return r.Status == Committed && r.Outcome == le
 
 // Balance is one account's balance.
 type Balance struct {
-	Account  ledger.Account `json:"account"`
-	Balance  int64          `json:"balance,string" doc:"What can be spent."`
-	Held     int64          `json:"held,string" doc:"What open holds have set aside, apart from the balance."`
-	Frozen   bool           `json:"frozen" doc:"True if the account cannot be debited."`
-	Position uint64         `json:"position" doc:"The balance includes every entry up to this position, and none after it."`
+	Account   ledger.Account `json:"account"`
+	Balance   int64          `json:"balance,string" doc:"What can be spent."`
+	Held      int64          `json:"held,string" doc:"What open holds have set aside, apart from the balance."`
+	Frozen    bool           `json:"frozen" doc:"True if the account cannot be debited."`
+	Embargoed bool           `json:"embargoed,omitzero" doc:"True if the clearing authority has frozen it, which only the authority can undo."`
+	Position  uint64         `json:"position" doc:"The balance includes every entry up to this position, and none after it."`
 }
 
 // Profile is what an account was opened with.
@@ -190,6 +201,20 @@ type Balances struct {
 	Balances []Balance `json:"balances"`
 }
 
+// Position is the processor's money as a whole.
+type Position struct {
+	Total    ledger.Money `json:"total" doc:"The sum of its accounts' balances, in minor units. It may be beyond 64 bits."`
+	Held     ledger.Money `json:"held" doc:"The sum of the open holds on its accounts, apart from the total."`
+	Position uint64       `json:"position" doc:"Both include every entry up to this position, and none after it."`
+}
+
+// Holds is one page of the open holds from or to the processor.
+type Holds struct {
+	Holds    []Hold `json:"holds" doc:"By position."`
+	More     bool   `json:"more" doc:"Whether others follow. Give the last one's position as after to read on."`
+	Position uint64 `json:"position" doc:"They were open after this position."`
+}
+
 // Event is an entry that moves the processor's money, or that begins or ends a hold to which it is a party.
 type Event struct {
 	Position uint64         `json:"position" doc:"GET /v1/receipts/{position} proves the event."`
@@ -201,7 +226,7 @@ type Event struct {
 	Amount   int64          `json:"amount,string"`
 	Outcome  ledger.Outcome `json:"outcome" enum:"posted,held,released,lapsed" doc:"Only with posted has the payee been paid."`
 
-	Reference string    `json:"reference,omitzero" doc:"In a statement, the end of a hold has the hold's, unless it has its own."`
+	Reference string    `json:"reference,omitzero" doc:"The end of a hold has the hold's, unless it has its own."`
 	HoldUntil time.Time `json:"hold_until,omitzero" doc:"When the hold lapses, for the outcome held."`
 	Hold      uint64    `json:"hold,omitzero" doc:"The position of the hold that it ends."`
 	Returns   uint64    `json:"returns,omitzero" doc:"The position of the payment that its sender says it gives back."`
@@ -213,6 +238,7 @@ type Statement struct {
 	Lines     []Line         `json:"lines"`
 	NextAfter uint64         `json:"next_after" doc:"The page is complete up to this position. Give it as after to read on."`
 	More      bool           `json:"more" doc:"Whether there may be further lines already."`
+	AsOf      time.Time      `json:"as_of" doc:"The log's time that the gateway had reached. Unless more is true, no line of the period up to then is left out. For a period that is over, it is no earlier than its end."`
 }
 
 // Line is an event as it affected one account.
@@ -233,5 +259,6 @@ type Health struct {
 	Generation      uint64             `json:"generation" doc:"How many writers the processor has had."`
 	Accounts        uint32             `json:"accounts" doc:"How many accounts the processor has."`
 	Pending         int                `json:"pending" doc:"Entries accepted and not yet committed."`
-	SilenceMS       int64              `json:"silence_ms" doc:"Milliseconds since it verified a block. Even an idle network seals one every few rounds."`
+	Time            time.Time          `json:"time,omitzero" doc:"The log's time that events and statements reach. Even an idle network moves it every second."`
+	Current         bool               `json:"current" doc:"False if that may be more than ten seconds behind the log, or the gateway is learning."`
 }

@@ -5,21 +5,63 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 )
 
-// Caller calls one gateway. A refusal comes back as a *Problem. Any other error leaves open whether the
+// Caller calls a processor's gateway. A refusal comes back as a *Problem. Any other error leaves open whether a
 // gateway got the request, so send the same keys again.
 type Caller struct {
-	URL   string
-	Token string
-	HTTP  *http.Client // nil means http.DefaultClient
+	URL string
+	// Standbys take the same token. Each call turns to the next if a gateway is down, or says that it is not current.
+	Standbys []string
+	Token    string
+	HTTP     *http.Client // nil means http.DefaultClient
 }
+
+const (
+	// maxSilence is three times as long as a healthy stream of events is ever silent.
+	maxSilence = 45 * time.Second
+	// A consumer of events pauses before it resumes, for twice as long each time that it has got nothing.
+	firstPause, longestPause = 20 * time.Millisecond, time.Second
+)
+
+func (c *Caller) urls() []string { return append([]string{c.URL}, c.Standbys...) }
+
+// isGatewaysFault reports whether another gateway might do better. A busy one is kept, since a standby would depose it.
+func isGatewaysFault(err error) bool {
+	var problem *Problem
+	return err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError)
+}
+
+// inTurn tries the gateways until one gives an answer that another would not better.
+func (c *Caller) inTurn(ctx context.Context, method string, try func(url string) error) error {
+	var err, doubt error
+	for _, url := range c.urls() {
+		err = try(url)
+		if !isGatewaysFault(err) || ctx.Err() != nil {
+			break
+		}
+		if problem := (*Problem)(nil); method != http.MethodGet && (!errors.As(err, &problem) || problem.Code == Internal) {
+			doubt = err
+		}
+	}
+	if err == nil || doubt == nil || errors.Is(err, doubt) {
+		return err
+	}
+	// A refusal would say that nothing was submitted, but speaks only for its own gateway.
+	return fmt.Errorf("%w; and then %s", doubt, err.Error())
+}
+
+// errBehind stands for results that are pending at a gateway that is not current, or a stream that it has ended.
+var errBehind = errors.New("the gateway is not current")
 
 // Get fetches a path, which may have a query, into answer.
 func (c *Caller) Get(ctx context.Context, path string, answer any) error {
@@ -42,14 +84,44 @@ func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (ans
 	if request != nil {
 		method = http.MethodPost
 	}
-	response, err := c.open(ctx, method, path, "application/xml", request)
-	if err != nil {
-		return nil, "", err
+	err = c.inTurn(ctx, method, func(url string) error {
+		response, err := c.open(ctx, method, url, path, "application/xml", request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		next, _, _ = strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
+		text, err := io.ReadAll(response.Body)
+		if err != nil {
+			return err
+		}
+		if answer = text; response.Header.Get("Tidewater-Behind") == "true" {
+			return errBehind
+		}
+		return nil
+	})
+	if answer != nil { // at worst a pending status, which no other gateway bettered
+		err = nil
 	}
-	defer response.Body.Close()
-	next, _, _ = strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
-	answer, err = io.ReadAll(response.Body)
 	return answer, next, err
+}
+
+// Receive waits for the first payment or return to the processor after a position. The message is nil if none came.
+func (c *Caller) Receive(ctx context.Context, after uint64, wait time.Duration) (message []byte, position uint64, err error) {
+	path := fmt.Sprintf("/v1/iso20022/messages?after=%d&wait=%dms", after, wait.Milliseconds())
+	err = c.inTurn(ctx, http.MethodGet, func(url string) error {
+		response, err := c.open(ctx, http.MethodGet, url, path, "application/xml", nil)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		position, err = strconv.ParseUint(response.Header.Get("Tidewater-Position"), 10, 64)
+		if err == nil && response.StatusCode == http.StatusOK {
+			message, err = io.ReadAll(response.Body)
+		}
+		return err
+	})
+	return message, position, err
 }
 
 // Transfer submits transfers, and waits for as long as the gateway does by default.
@@ -64,15 +136,43 @@ func (c *Caller) Transfer(ctx context.Context, transfers ...Transfer) ([]Result,
 	return answer.Results, nil
 }
 
-// Events calls visit for each event after a position, until visit returns false or the stream breaks.
+// Events calls visit for each event after a position, until visit returns false. It resumes by itself, at each gateway
+// in turn, for as long as any says that it is only behind or busy. It fails once all have broken off or refused.
 func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) bool) error {
-	response, err := c.open(ctx, http.MethodGet, fmt.Sprintf("/v1/events?after=%d", after), jsonType, nil)
+	urls := c.urls()
+	for turn, broken, pause := 0, 0, firstPause; ; turn, pause = turn+1, min(2*pause, longestPause) {
+		err := c.stream(ctx, urls[turn%len(urls)], after, func(e Event) bool {
+			after, broken, pause = e.Position, 0, firstPause
+			return visit(e)
+		})
+		var problem *Problem
+		if errors.Is(err, errBehind) || errors.As(err, &problem) && problem.Passing() && problem.Code != WrongKey {
+			broken = 0
+		} else if broken++; !isGatewaysFault(err) || broken == len(urls) {
+			return err
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// stream reads events from one connection. It returns errBehind if the gateway ends the stream of its own accord.
+func (c *Caller) stream(ctx context.Context, url string, after uint64, visit func(Event) bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(maxSilence, func() { cancel(errors.New("the stream of events has fallen silent")) })
+	defer silence.Stop()
+	response, err := c.open(ctx, http.MethodGet, url, fmt.Sprintf("/v1/events?after=%d", after), jsonType, nil)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	lines := bufio.NewScanner(response.Body)
-	for lines.Scan() {
+	for ; lines.Scan(); silence.Reset(maxSilence) {
+		silence.Stop() // a slow consumer is not a silent gateway
 		if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
 			var event Event
 			if err := json.Unmarshal(data, &event); err != nil || !visit(event) {
@@ -80,22 +180,39 @@ func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) boo
 			}
 		}
 	}
-	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+	return cmp.Or(lines.Err(), errBehind)
 }
 
 func (c *Caller) call(ctx context.Context, method, path string, request []byte, answer any) error {
-	response, err := c.open(ctx, method, path, jsonType, request)
-	if err != nil {
-		return err
+	err := c.inTurn(ctx, method, func(url string) error {
+		response, err := c.open(ctx, method, url, path, jsonType, request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		results, submits := answer.(*Results)
+		if !submits {
+			return json.UnmarshalRead(response.Body, answer)
+		}
+		var latest Results
+		if err := json.UnmarshalRead(response.Body, &latest); err != nil {
+			return err
+		}
+		if *results = latest; latest.Behind {
+			return errBehind
+		}
+		return nil
+	})
+	if errors.Is(err, errBehind) { // no gateway did better than those pending results
+		return nil
 	}
-	defer response.Body.Close()
-	return json.UnmarshalRead(response.Body, answer)
+	return err
 }
 
 const jsonType = "application/json"
 
-func (c *Caller) open(ctx context.Context, method, path, mediaType string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
+func (c *Caller) open(ctx context.Context, method, url, path, mediaType string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(url, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +222,7 @@ func (c *Caller) open(ctx context.Context, method, path, mediaType string, body 
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNoContent {
 		return response, nil
 	}
 	defer response.Body.Close()

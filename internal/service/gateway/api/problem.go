@@ -27,7 +27,6 @@ const (
 	InvalidChain     Code = "invalid_chain"
 	InvalidMessage   Code = "invalid_message"
 	NotReturnable    Code = "not_returnable"
-	NoCurrency       Code = "no_currency"
 	Inexpressible    Code = "inexpressible"
 	SameAccount      Code = "same_account"
 	Unauthenticated  Code = "unauthenticated"
@@ -57,7 +56,7 @@ var Statuses = map[Code]int{
 	InvalidJSON: 400, InvalidParameter: 400, MissingField: 400, UnknownField: 400, InvalidKey: 400,
 	InvalidAccount: 400, InvalidAmount: 400, InvalidProfile: 400, InvalidAmendment: 400,
 	InvalidReference: 400, InvalidTime: 400, InvalidValue: 400, InvalidChain: 400, InvalidMessage: 400,
-	NotReturnable: 400, NoCurrency: 404, Inexpressible: 422,
+	NotReturnable: 400, Inexpressible: 422,
 	SameAccount: 400, UndatedKey: 400, FutureKey: 400, BeyondHorizon: 410,
 	Unauthenticated: 401, ForeignAccount: 403, ForeignEntry: 403, MissingScope: 403, NotAuthority: 403,
 	NoSuchCall: 404, UnknownKey: 404, UnknownAccount: 404, UnknownPosition: 404,

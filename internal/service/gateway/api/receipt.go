@@ -37,6 +37,7 @@ type Entry struct {
 	Hold      uint64          `json:"hold,omitzero" doc:"The position of the hold that it resolves."`
 	Deadline  time.Time       `json:"deadline,omitzero"`
 	Reference string          `json:"reference,omitzero"`
+	Memo      ledger.Memo     `json:"memo,omitzero"`
 }
 
 // Hold is money that a transfer set aside.

@@ -9,7 +9,7 @@ import (
 
 // format names the encoding of events, postings and balances. Change it with any of them: a history in another
 // format is deleted, and read from the log again.
-const format = "history 5"
+const format = "history 6"
 
 // chunkBytes is about how much is read to find one event.
 const chunkBytes = 8 << 10

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -31,6 +32,9 @@ func (s *Store) post(postings []posting, e *Event) []posting {
 			s.sinceCopy++
 		}
 	})
+	if e.Outcome == ledger.Held || e.EndsHold() {
+		return s.postHold(postings, e)
+	}
 	return postings
 }
 
@@ -90,7 +94,8 @@ func (s *Store) statement(v *view, account uint32, after uint64, limit int) (Sta
 		return Statement{}, s.failed(err)
 	}
 	if q.through >= v.tailStart().Position && q.through < v.Position && !q.full() {
-		for i := 0; i < len(v.postings) && !q.full(); i++ {
+		start := sort.Search(len(v.postings), func(i int) bool { return v.postings[i].position > q.through })
+		for i := start; i < len(v.postings) && !q.full(); i++ {
 			q.offer(v.postings[i])
 		}
 		q.searched(v.Position)
@@ -163,8 +168,12 @@ func (s *Store) lines(v *view, postings []posting) ([]Line, error) {
 			return nil, fmt.Errorf("the event at position %d is missing", p.position)
 		}
 		line.Balance = p.balance
-		line.Changes(func(account ledger.Account, amount int64) {
-			if account == (ledger.Account{Processor: s.processor, Index: p.account}) {
+		changes, index := line.Changes, p.account
+		if index >= heldLists {
+			changes, index = line.HeldChanges, index-heldLists
+		}
+		changes(func(account ledger.Account, amount int64) {
+			if account == (ledger.Account{Processor: s.processor, Index: index}) {
 				line.Change = amount
 			}
 		})

@@ -6,31 +6,24 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Currency says what the ledger's minor units are. The ledger itself does not know.
+// Currency says what the ledger's minor units are.
 type Currency struct {
 	Code   string // of ISO 4217, such as EUR
 	Digits int    // after the decimal point
 }
 
-// The schemas' limits on an amount.
+// The schemas' limit on an amount.
 const (
-	maxFractionDigits = 5
-	maxDigits         = 18
+	maxDigits = 18
+	tooLarge  = 1e18
 )
 
-var currencyForm = regexp.MustCompile(`^([A-Z]{3}):([0-5])$`)
-
-// UnmarshalText reads a code and the number of digits, such as EUR:2.
-func (c *Currency) UnmarshalText(text []byte) error {
-	parts := currencyForm.FindSubmatch(text)
-	if parts == nil {
-		return fmt.Errorf("%.20q is not a code and up to %d decimal digits, such as EUR:2", text, maxFractionDigits)
-	}
-	c.Code, c.Digits = string(parts[1]), int(parts[2][0]-'0')
-	return nil
-}
+// CurrencyOf returns a network's currency.
+func CurrencyOf(c ledger.Currency) Currency { return Currency{c.Letters(), c.Digits()} }
 
 var decimalForm = regexp.MustCompile(`^\+?([0-9]*)(?:\.([0-9]*))?$`)
 
@@ -45,7 +38,7 @@ func (c Currency) parse(text string) (int64, error) {
 		return 0, fmt.Errorf("%.40q has more than the %d decimal digits of %s", text, c.Digits, c.Code)
 	}
 	units, err := strconv.ParseInt(parts[1]+fraction+strings.Repeat("0", c.Digits-len(fraction)), 10, 64)
-	if err != nil || units == 0 {
+	if err != nil || units == 0 || units >= tooLarge {
 		return 0, fmt.Errorf("%.40q is zero, or too large", text)
 	}
 	return units, nil
@@ -56,8 +49,8 @@ var ErrTooLarge = errors.New("an amount has more than the 18 digits that ISO 200
 
 // amount is an amount as a message has it, with its sign set apart.
 type amount struct {
-	Currency string `xml:"Ccy,attr"`
-	Value    string `xml:",chardata"`
+	Currency string
+	Value    string
 }
 
 func (c Currency) format(units int64) (a amount, creditOrDebit string, err error) {

@@ -1,99 +1,107 @@
 package iso20022
 
 import (
+	"cmp"
 	"crypto/rand"
-	"encoding/xml"
+	"slices"
 	"strconv"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// groupHeader begins every message that is written.
-type groupHeader struct {
-	ID      string `xml:"MsgId"`
-	Created string `xml:"CreDtTm"`
-}
-
-func newHeader(now time.Time) groupHeader { return groupHeader{rand.Text(), formatTime(now)} }
-
-func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
-
-func encode(document any) ([]byte, error) {
-	text, err := xml.MarshalIndent(document, "", "  ")
-	return append(append([]byte(xml.Header), text...), '\n'), err
-}
-
-// statusReport is a pacs.002. The schema fixes the order of the fields.
-type statusReport struct {
-	XMLName            xml.Name            `xml:"urn:iso:std:iso:20022:tech:xsd:pacs.002.001.11 Document"`
-	Header             groupHeader         `xml:"FIToFIPmtStsRpt>GrpHdr"`
-	OriginalID         string              `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts>OrgnlMsgId"`
-	OriginalDefinition string              `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts>OrgnlMsgNmId"`
-	Transactions       []transactionStatus `xml:"FIToFIPmtStsRpt>TxInfAndSts"`
-}
-
-type transactionStatus struct {
-	IDs
-	Status   string        `xml:"TxSts"`
-	Reason   *statusReason `xml:"StsRsnInf"`
-	Settled  *dateTime     `xml:"FctvIntrBkSttlmDt"`
-	Position string        `xml:"ClrSysRef,omitempty"`
-}
-
-type statusReason struct {
-	Code   string `xml:"Rsn>Cd"`
-	Detail string `xml:"AddtlInf"`
-}
-
-type dateTime struct {
-	Time string `xml:"DtTm"`
-}
-
-// Codes from the standard's external lists.
+// Codes from the standard's external lists: statuses, and then reasons.
 const (
 	settled  = "ACSC"
 	pending  = "PDNG"
 	rejected = "RJCT"
 
-	duplicate = "AM05"
-	narrative = "NARR" // the reason is given in words
+	Duplicate     = "AM05"
+	Forbidden     = "AG01"
+	NoOriginal    = "NOOR"
+	NotReturnable = "AM09"
+	WrongAccount  = "AC01"
+
+	badFormat     = "FF01"
+	wrongAmount   = "AM12"
+	wrongCurrency = "AM03"
+	wrongDate     = "DT01"
+	narrative     = "NARR" // the reason is given in words
 )
 
 var reasonCodes = map[ledger.Outcome]string{
 	ledger.InsufficientFunds: "AM04",
-	ledger.UnknownAccount:    "AC01",
+	ledger.UnknownAccount:    WrongAccount,
 	ledger.AccountFrozen:     "AC06",
+	ledger.Suspended:         Forbidden,
+	ledger.OverQuota:         "AM13", // beyond the clearing system's limit
 	ledger.Overflow:          "AM02",
 	ledger.Expired:           "TM01",
+	ledger.Lapsed:            "AB05", // the creditor's agent did not answer in time
+	ledger.Released:          "MS03", // and gave no reason
 }
 
-// Report returns the pacs.002 that answers a message. It takes one result for each transaction.
-func (m *Message) Report(results []client.Result, now time.Time) ([]byte, error) {
-	report := statusReport{Header: newHeader(now), OriginalID: m.ID, OriginalDefinition: m.Definition}
-	for i, result := range results {
-		status := statusOf(result)
-		status.IDs = m.Transactions[i].IDs
-		report.Transactions = append(report.Transactions, status)
-	}
-	return encode(&report)
+const maxReasonText = 105 // characters
+
+// Status is what has become of a transaction. The zero value says that this is not known yet.
+type Status struct {
+	Position uint64 // of its transfer or hold, if that is logged
+	code     string
+	reasons  []*element
+	time     int64
 }
 
-func statusOf(r client.Result) transactionStatus {
-	if r.Status == client.Conflict {
-		return transactionStatus{Status: rejected, Reason: &statusReason{duplicate, "this identifier names another payment"}}
+// Final reports whether the status is any but pending.
+func (s *Status) Final() bool { return s.code != "" }
+
+// Rejection is the status of a transaction that is not submitted.
+func Rejection(f *Fault) Status {
+	parts := []*element{leaf("Rsn/Cd", f.Code)}
+	for text := range slices.Chunk([]rune(f.Error()), maxReasonText) {
+		parts = append(parts, leaf("AddtlInf", string(text)))
 	}
-	if r.Status != client.Committed {
-		return transactionStatus{Status: pending}
+	return Status{code: rejected, reasons: []*element{branch("StsRsnInf", parts...)}}
+}
+
+// StatusOf returns the status of the transaction at a position. The outcome and the time are of its transfer or, once a
+// hold has ended, of that end. A refusal's details have its reasons.
+func StatusOf(position uint64, outcome ledger.Outcome, time int64, refusal Details) Status {
+	switch outcome {
+	case ledger.Held:
+		return Status{Position: position}
+	case ledger.Posted:
+		return Status{Position: position, code: settled, time: time}
 	}
-	position := strconv.FormatUint(r.Position, 10)
-	if r.Outcome == ledger.Posted {
-		return transactionStatus{Status: settled, Settled: &dateTime{formatTime(time.Unix(0, r.Time))}, Position: position}
+	s := Rejection(&Fault{Code: cmp.Or(reasonCodes[outcome], narrative), Reason: outcome.String()})
+	if given := refusal.all("StsRsnInf"); given != nil {
+		s.reasons = given
 	}
-	code, listed := reasonCodes[r.Outcome]
-	if !listed {
-		code = narrative
+	s.Position = position
+	return s
+}
+
+func newHeader(now time.Time) *element {
+	return branch("GrpHdr", leaf("MsgId", rand.Text()), leaf("CreDtTm", formatTime(now)))
+}
+
+// Report returns the pacs.002 that answers a message. It takes one status for each transaction.
+func (m *Message) Report(statuses []Status, now time.Time) []byte {
+	parts := []*element{
+		newHeader(now), branch("OrgnlGrpInfAndSts", leaf("OrgnlMsgId", m.ID), leaf("OrgnlMsgNmId", m.Definition)),
 	}
-	return transactionStatus{Status: rejected, Reason: &statusReason{code, r.Outcome.String()}, Position: position}
+	for i, s := range statuses {
+		id := &m.Transactions[i].IDs
+		status := append([]*element{
+			leaf("OrgnlInstrId", id.Instruction), leaf("OrgnlEndToEndId", id.EndToEnd), leaf("OrgnlTxId", id.Transaction),
+			leaf("OrgnlUETR", id.UETR), leaf("TxSts", cmp.Or(s.code, pending)),
+		}, s.reasons...)
+		if s.time != 0 {
+			status = append(status, leaf("FctvIntrBkSttlmDt/DtTm", formatTime(logTime(s.time))))
+		}
+		if s.Position != 0 {
+			status = append(status, leaf("ClrSysRef", strconv.FormatUint(s.Position, 10)))
+		}
+		parts = append(parts, branch("TxInfAndSts", status...))
+	}
+	return document("pacs.002.001.10", branch("FIToFIPmtStsRpt", parts...))
 }

@@ -1,18 +1,15 @@
 package iso20022
 
 import (
-	"cmp"
-	"encoding/xml"
 	"errors"
 	"strconv"
 	"time"
-	"unicode/utf8"
 
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Statement is one page of an account's statement. Each page has its own opening and closing balance.
+// Statement is one page of an account's statement. Its balances are booked ones: money that a hold has set aside is
+// still its payer's, until the hold is accepted.
 type Statement struct {
 	Account ledger.Account
 	From    time.Time // when the page begins,
@@ -20,110 +17,84 @@ type Statement struct {
 	Page    int       // from 1
 	Last    bool
 	Opening int64
-	Lines   []api.Line
+	Lines   []Line
 }
 
-// statementDocument is a camt.053. The schema fixes the order of the fields.
-type statementDocument struct {
-	XMLName  xml.Name         `xml:"urn:iso:std:iso:20022:tech:xsd:camt.053.001.08 Document"`
-	Header   groupHeader      `xml:"BkToCstmrStmt>GrpHdr"`
-	ID       string           `xml:"BkToCstmrStmt>Stmt>Id"`
-	Page     int              `xml:"BkToCstmrStmt>Stmt>StmtPgntn>PgNb"`
-	Last     bool             `xml:"BkToCstmrStmt>Stmt>StmtPgntn>LastPgInd"`
-	From     string           `xml:"BkToCstmrStmt>Stmt>FrToDt>FrDtTm"`
-	To       string           `xml:"BkToCstmrStmt>Stmt>FrToDt>ToDtTm"`
-	Account  ledger.Account   `xml:"BkToCstmrStmt>Stmt>Acct>Id>Othr>Id"`
-	Currency string           `xml:"BkToCstmrStmt>Stmt>Acct>Ccy"`
-	Balances [2]balance       `xml:"BkToCstmrStmt>Stmt>Bal"`
-	Entries  []statementEntry `xml:"BkToCstmrStmt>Stmt>Ntry"`
+// Line is money that was booked, or a hold that is still open.
+type Line struct {
+	Position uint64 // of the transfer, or of the acceptance
+	Time     int64
+	Change   int64
+	Open     bool
+	Payment  Payment
 }
 
-type balance struct {
-	Type   string   `xml:"Tp>CdOrPrtry>Cd"`
-	Amount amount   `xml:"Amt"`
-	Sign   string   `xml:"CdtDbtInd"`
-	Time   dateTime `xml:"Dt"`
-}
-
-type statementEntry struct {
-	Amount   amount       `xml:"Amt"`
-	Sign     string       `xml:"CdtDbtInd"`
-	Reversal bool         `xml:"RvslInd,omitempty"`
-	Status   string       `xml:"Sts>Cd"`
-	Booked   dateTime     `xml:"BookgDt"`
-	Position string       `xml:"AcctSvcrRef"`
-	Kind     string       `xml:"BkTxCd>Prtry>Cd"`
-	Details  entryDetails `xml:"NtryDtls>TxDtls"`
-}
-
-type entryDetails struct {
-	EndToEnd   string         `xml:"Refs>EndToEndId"`
-	UETR       string         `xml:"Refs>UETR,omitempty"`
-	Position   string         `xml:"Refs>ClrSysRef"`
-	Payer      ledger.Account `xml:"RltdPties>DbtrAcct>Id>Othr>Id"`
-	Payee      ledger.Account `xml:"RltdPties>CdtrAcct>Id>Othr>Id"`
-	Remittance *remittance    `xml:"RmtInf"`
-	Note       string         `xml:"AddtlTxInf,omitempty"`
-}
-
-type remittance struct {
-	Text string `xml:"Ustrd"`
-}
-
-// Encode returns the page as a camt.053.
-func (s *Statement) Encode(currency Currency, now time.Time) ([]byte, error) {
-	header := newHeader(now)
-	document := statementDocument{
-		Header: header, ID: header.ID, Page: s.Page, Last: s.Last, From: formatTime(s.From), To: formatTime(s.To),
-		Account: s.Account, Currency: currency.Code,
-	}
-	closing := s.Opening
-	for i := range s.Lines {
-		entry, err := entryOf(&s.Lines[i], currency)
+// Statement returns a page as a camt.053. The first page opens the period and the last closes it. Any other balance is
+// an interim one.
+func (s *Scheme) Statement(page *Statement, now time.Time) ([]byte, error) {
+	var entries []*element
+	closing := page.Opening
+	for i := range page.Lines {
+		line := &page.Lines[i]
+		entry, err := s.entry(line)
 		if err != nil {
 			return nil, err
 		}
-		document.Entries, closing = append(document.Entries, entry), s.Lines[i].Balance
+		if entries = append(entries, entry); !line.Open {
+			closing += line.Change
+		}
 	}
-	first, firstSign, err1 := currency.format(s.Opening)
-	last, lastSign, err2 := currency.format(closing)
+	first, err1 := s.balance("OPBD", page.Page == 1, page.Opening, page.From)
+	last, err2 := s.balance("CLBD", page.Last, closing, page.To)
 	if err := errors.Join(err1, err2); err != nil {
 		return nil, err
 	}
-	document.Balances = [2]balance{
-		{"OPBD", first, firstSign, dateTime{document.From}},
-		{"CLBD", last, lastSign, dateTime{document.To}},
-	}
-	return encode(&document)
+	header := newHeader(now)
+	return document("camt.053.001.08", branch("BkToCstmrStmt", header, branch("Stmt", append([]*element{
+		leaf("Id", string(header.children[0].text)),
+		branch("StmtPgntn", leaf("PgNb", strconv.Itoa(page.Page)), leaf("LastPgInd", strconv.FormatBool(page.Last))),
+		branch("FrToDt", leaf("FrDtTm", formatTime(page.From)), leaf("ToDtTm", formatTime(page.To))),
+		branch("Acct", leaf("Id/Othr/Id", page.Account.String()), leaf("Ccy", s.Currency.Code)), first, last,
+	}, entries...)...))), nil
 }
 
-// entryOf books a hold as a debit when it is made, and reverses that if it is refused or lapses.
-func entryOf(line *api.Line, currency Currency) (statementEntry, error) {
-	position := strconv.FormatUint(line.Position, 10)
-	entry := statementEntry{
-		Status: "BOOK", Booked: dateTime{formatTime(line.Time)}, Position: position, Kind: line.Kind.String(),
-		Reversal: line.Outcome == ledger.Released || line.Outcome == ledger.Lapsed,
-		Details:  entryDetails{EndToEnd: notProvided, Position: position, Payer: line.From, Payee: line.To},
+func (s *Scheme) balance(kind string, ofThePeriod bool, units int64, at time.Time) (*element, error) {
+	if !ofThePeriod {
+		kind = "ITBD"
 	}
-	details := &entry.Details
-	if utf8.RuneCountInString(line.Reference) <= maxIdentifier {
-		details.EndToEnd = cmp.Or(line.Reference, notProvided)
+	amount, sign, err := s.Currency.format(units)
+	if err != nil {
+		return nil, err
 	}
-	if line.Reference != "" {
-		details.Remittance = &remittance{line.Reference}
+	return branch("Bal",
+		leaf("Tp/CdOrPrtry/Cd", kind), amount.element("Amt"), leaf("CdtDbtInd", sign), leaf("Dt/DtTm", formatTime(at))), nil
+}
+
+func (s *Scheme) entry(line *Line) (*element, error) {
+	amount, sign, err := s.Currency.format(line.Change)
+	if err != nil {
+		return nil, err
 	}
-	if key := line.Key.String(); line.Kind == ledger.Transfer && uetrForm.MatchString(key) {
-		details.UETR = key
-	}
+	p := &line.Payment
+	status, booked, kind, note := "BOOK", leaf("BookgDt/DtTm", formatTime(logTime(line.Time))), p.Kind.String(), ""
 	switch {
-	case line.Returns != 0:
-		entry.Kind, details.Note = "return", "Returns the payment at position "+strconv.FormatUint(line.Returns, 10)
-	case line.Hold != 0:
-		details.Note = "Ends the hold at position " + strconv.FormatUint(line.Hold, 10)
-	case line.Outcome == ledger.Held:
-		entry.Kind = "hold"
+	case line.Open:
+		status, booked, kind = "PDNG", nil, "hold"
+	case p.Returns != 0:
+		kind, note = "return", "Returns the payment at position "+strconv.FormatUint(p.Returns, 10)
 	}
-	var err error
-	entry.Amount, entry.Sign, err = currency.format(line.Change)
-	return entry, err
+	var uetr string
+	if p.Kind == ledger.Transfer {
+		uetr = p.uetr()
+	}
+	from, _ := p.accounts("Dbtr", p.From)
+	to, _ := p.accounts("Cdtr", p.To)
+	return branch("Ntry", amount.element("Amt"), leaf("CdtDbtInd", sign), leaf("Sts/Cd", status), booked,
+		leaf("AcctSvcrRef", strconv.FormatUint(line.Position, 10)), leaf("BkTxCd/Prtry/Cd", kind),
+		branch("NtryDtls/TxDtls",
+			branch("Refs", leaf("EndToEndId", p.endToEnd()), leaf("UETR", uetr), p.Details.at("PmtId/TxId").element,
+				leaf("ClrSysRef", p.position())),
+			branch("RltdPties", leaf("Dbtr/Pty/Nm", p.Details.text("Dbtr/Nm")), from, leaf("Cdtr/Pty/Nm", p.Details.text("Cdtr/Nm")), to),
+			p.remittance(), leaf("AddtlTxInf", note)),
+	), nil
 }

@@ -15,11 +15,14 @@ const (
 	MaxTransactions = 1000
 	maxElements     = 1 << 16
 	maxDepth        = 32
-	maxAttributes   = 8
+	maxAttributes   = 32 // an envelope may declare many namespaces
+	// maxShared bounds the weight of the parts that every transaction reads, times the number of transactions.
+	maxShared = 16 << 20
 )
 
-// Fault says what is wrong with a message.
+// Fault says what is wrong with a message, or with one of its transactions.
 type Fault struct {
+	Code   string // from the standard's list of reasons for a status
 	Path   string // of the element at fault, if there is one
 	Reason string
 }
@@ -37,7 +40,8 @@ type element struct {
 	children []*element
 }
 
-// readTree returns the root of a well-formed document.
+// readTree returns a nameless element whose children are the roots of some well-formed XML. There may be several,
+// since a business header can come before its document with no envelope around them.
 func readTree(data []byte) (*element, *Fault) {
 	if len(data) > MaxBytes {
 		return nil, faultf("a message has at most %d bytes", MaxBytes)
@@ -78,10 +82,10 @@ func readTree(data []byte) (*element, *Fault) {
 			current.children, open = append(current.children, child), append(open, child)
 		}
 	}
-	if len(top.children) != 1 || len(bytes.TrimSpace(top.text)) > 0 {
-		return nil, faultf("the body must be one XML document and nothing else")
+	if len(bytes.TrimSpace(top.text)) > 0 {
+		return nil, faultf("the body must be XML and nothing else")
 	}
-	return top.children[0], nil
+	return top, nil
 }
 
 func newElement(start xml.StartElement) (*element, *Fault) {
@@ -102,7 +106,29 @@ func newElement(start xml.StartElement) (*element, *Fault) {
 	return e, nil
 }
 
-// node is a place in a tree, where there may be no element. The nodes of one tree share its first fault, so
+// find returns the outermost elements that have a name, in any namespace.
+func (e *element) find(name string) (found []*element) {
+	for _, child := range e.children {
+		if child.name.Local == name {
+			found = append(found, child)
+		} else {
+			found = append(found, child.find(name)...)
+		}
+	}
+	return found
+}
+
+// weight is about the bytes that an element takes in a message.
+func (e *element) weight() int {
+	const tags = 32
+	weight := tags + len(e.text) + len(e.currency) + len(e.name.Local)
+	for _, child := range e.children {
+		weight += child.weight()
+	}
+	return weight
+}
+
+// node is a place in a tree, where there may be no element. The nodes under it share its first fault, so
 // that a reader can take all that it needs and then look once.
 type node struct {
 	*element
@@ -112,10 +138,20 @@ type node struct {
 
 func (n node) present() bool { return n.element != nil }
 
-func (n node) failf(format string, args ...any) {
+func (n node) failf(format string, args ...any) { n.rejectf(badFormat, format, args...) }
+
+func (n node) rejectf(code, format string, args ...any) {
 	if *n.fault == nil {
-		*n.fault = &Fault{n.path, fmt.Sprintf(format, args...)}
+		*n.fault = &Fault{code, n.path, fmt.Sprintf(format, args...)}
 	}
+}
+
+// or returns the first of the two that is present. A fault in it is one of n's.
+func (n node) or(other node) node {
+	if !n.present() && other.present() {
+		return node{other.element, other.path, n.fault}
+	}
+	return n
 }
 
 // all returns the children with a name.

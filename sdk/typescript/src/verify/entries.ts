@@ -26,6 +26,9 @@ const kinds: Entry["kind"][] = [
   "freeze",
   "unfreeze",
   "attest",
+  "embargo",
+  "lift",
+  "claim",
 ];
 
 const HAS_FLAGS = 128;
@@ -34,9 +37,11 @@ const DEADLINE = 2;
 const HOLD_UNTIL = 4;
 const RETURNS = 8;
 const REFERENCE = 16;
+const MEMO = 32;
 
 const MAX_REFERENCE = 64;
-const maxBody = { open: 256, rotate: 160, amend: 60_000, generation: 0 };
+const MAX_MEMO = 2048;
+const maxBody = { open: 256, rotate: 160, amend: 60_000, generation: 0, claim: 0 };
 
 // By default a decoder would drop a byte order mark, which is a part of a reference like any other.
 const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
@@ -116,6 +121,10 @@ function readEntry(reader: Reader, processor: number): Logged {
     case "attest":
       entry.from = reader.accountOf(processor);
       break;
+    case "embargo":
+    case "lift":
+      entry.to = reader.accountOf(reader.varint(2 ** 16 - 1));
+      break;
     default: {
       const body = reader.take(Number(reader.varint(maxBody[kind])));
       if (body.length > 0) {
@@ -131,7 +140,13 @@ function readEntry(reader: Reader, processor: number): Logged {
 
 function allowedFlags(kind: Entry["kind"]): number {
   if (kind === "transfer") {
-    return LINKED | DEADLINE | HOLD_UNTIL | RETURNS | REFERENCE;
+    return LINKED | DEADLINE | HOLD_UNTIL | RETURNS | REFERENCE | MEMO;
+  }
+  if (kind === "accept" || kind === "refuse") {
+    return DEADLINE | REFERENCE | MEMO;
+  }
+  if (kind === "claim") {
+    return LINKED;
   }
   return kind === "generation" ? 0 : DEADLINE | REFERENCE;
 }
@@ -158,5 +173,8 @@ function readOptionalFields(reader: Reader, entry: Logged): void {
     } catch {
       throw new InvalidProof("claims", "a reference in the run is not UTF-8");
     }
+  }
+  if (flags & MEMO) {
+    entry.memo = bytesToHex(reader.take(Number(reader.nonzero(MAX_MEMO))));
   }
 }

@@ -23,8 +23,10 @@ import {
   type Value,
 } from "./codec.js";
 
-export const GENESIS_VERSION = 2;
-export const HEADER_VERSION = 3;
+export const GENESIS_VERSION = 3;
+/** The versions of the protocol that this package knows. A network is founded with the first. */
+export const FIRST_PROTOCOL = 3;
+export const LATEST_PROTOCOL = 4;
 
 const publicKey = fixed(32);
 const signature = fixed(64);
@@ -37,7 +39,7 @@ function listUnlessEmpty<T>(element: Format<T>): Format<T[]> {
 
 // Genesis and the roster
 
-const party = { name: text, key: publicKey };
+const party = { name: text, key: publicKey, memo_key: unlessEmpty(bytes, "") };
 
 const validator = {
   operator: u16,
@@ -71,11 +73,14 @@ const quota = {
   frozen_accounts: u32,
   costly_entries: u32,
   batch_work: u32,
+  hold_seconds: u32,
 };
 
 export const Genesis = struct({
   version: u8,
   name: text,
+  currency: text,
+  time_limit_ns: u64,
   params: Params,
   quota: struct(quota),
   threshold: u16,
@@ -95,6 +100,9 @@ const terms = {
   quotas: listUnlessEmpty(struct({ processor: u16, ...quota })),
   operators: listUnlessEmpty(struct({ id: u16, key: publicKey })),
   threshold: unlessEmpty(u16, 0n),
+  suspensions: listUnlessEmpty(struct({ processor: u16, suspended: bool })),
+  processor_keys: listUnlessEmpty(struct({ processor: u16, ...party })),
+  protocol: unlessEmpty(u8, 0n),
 };
 export const Terms = struct(terms);
 
@@ -129,6 +137,7 @@ const outcomes: Outcome[] = [
   "account_frozen",
   "unknown_hold",
   "over_quota",
+  "suspended",
 ];
 
 export const Hold = struct({ position: u64, from: account, to: account, amount: quotedI64, until_ns: quotedI64 });
@@ -162,7 +171,7 @@ export const Certificate = struct({ ...statement, signers: bytes, signature: vot
 export type Certificate = Value<typeof Certificate>;
 
 /** All of a header but its `version`, which is the receipt's. */
-export const Header = struct({
+const headerFields = {
   height: u64,
   previous: hash,
   epoch: u64,
@@ -183,8 +192,23 @@ export const Header = struct({
   schedule: hash,
   checkpoint: struct({ height: u64, root: hash }),
   hailed: unlessEmpty(bytes, ""),
-});
+};
+export const Header = struct(headerFields);
 export type Header = Value<typeof Header>;
+
+const ShortHeader = struct({ ...headerFields, reveal: option(voteSignature), next_roster: option(hash) });
+
+/** From version 4, the bytes leave out two fields where they have their usual values. JSON always has them. */
+export function encodeHeader(header: Header, version: number): Uint8Array {
+  if (version === FIRST_PROTOCOL) {
+    return Header.encode(header);
+  }
+  return ShortHeader.encode({
+    ...header,
+    reveal: /^0+$/.test(header.reveal) ? undefined : header.reveal,
+    next_roster: header.next_roster === header.roster ? undefined : header.next_roster,
+  });
+}
 
 export const Slot = struct({ round: u64, committee: u16, state: u8, view: u32, digest: hash, members: list(u16) });
 export type Slot = Value<typeof Slot>;

@@ -1,7 +1,15 @@
 import type { Balance, Claims, Transfer } from "../types.js";
 import { checkClaims, claimsOf } from "./claims.js";
-import { u64 } from "./codec.js";
-import { EntryProof, Genesis, GENESIS_VERSION, HEADER_VERSION, LapseProof, type Proof } from "./formats.js";
+import { u8, u64 } from "./codec.js";
+import {
+  EntryProof,
+  FIRST_PROTOCOL,
+  Genesis,
+  GENESIS_VERSION,
+  LapseProof,
+  LATEST_PROTOCOL,
+  type Proof,
+} from "./formats.js";
 import { checkInclusion } from "./inclusion.js";
 import { demand } from "./invalid.js";
 import { parseObject, type Json } from "./json.js";
@@ -47,9 +55,11 @@ export class Verifier {
    */
   verify(receipt: string): Claims {
     const json = parseObject(receipt);
-    demand(json.get("version") === BigInt(HEADER_VERSION), "form", `a receipt must be of version ${HEADER_VERSION}`);
+    const version = u8.read(json.get("version"), "version");
+    const known = version >= FIRST_PROTOCOL && version <= LATEST_PROTOCOL;
+    demand(known, "form", `for this package, a receipt must be of version ${FIRST_PROTOCOL} to ${LATEST_PROTOCOL}`);
     const proof = readProof(json.get("proof"));
-    const claims = claimsOf(proof, u64.read(json.get("position"), "position"));
+    const claims = claimsOf(proof, u64.read(json.get("position"), "position"), version);
     json.delete("proof");
     checkClaims(json, claims, "receipt");
     checkInclusion(proof);
@@ -57,6 +67,7 @@ export class Verifier {
     const history = follow(this.founding, proof.amendments, this.history);
     const roster = history.at(-1) ?? this.founding;
     demand(proof.header.roster === roster.hash, "roster", "the header belongs to another network or roster");
+    demand(version === roster.protocol, "roster", `the roster is of version ${roster.protocol}, not ${version}`);
     checkVotes(proof, roster);
     if (history.length > this.history.length) {
       this.history = history;
@@ -102,5 +113,6 @@ function asInReceipt(transfer: Transfer): Record<keyof Transfer, unknown> {
     hold_until: transfer.hold_until && normalTime(transfer.hold_until),
     linked: transfer.linked || undefined,
     returns: transfer.returns || undefined,
+    memo: transfer.memo?.toLowerCase() || undefined,
   };
 }

@@ -29,8 +29,10 @@ type Syncer struct {
 	peers *peers.Peers
 	grids *grid.Set
 	state *chain.State
+	pace  func(time.Time) int // in bytes a second; nil for no limit
 
-	known uint64 // the highest height proved to be sealed
+	known uint64      // the highest height proved to be sealed
+	later *chain.Head // sealed by the latest roster that it has heard from, while its own log has not got to that roster
 
 	hint   ledger.ValidatorID // who seemed to be ahead
 	hintAt time.Time          // since when, or zero
@@ -54,8 +56,8 @@ type fetched struct {
 }
 
 // New returns a syncer for the state that is the Env's Log.
-func New(e *env.Env, p *peers.Peers, grids *grid.Set, state *chain.State) *Syncer {
-	return &Syncer{env: e, peers: p, grids: grids, state: state}
+func New(e *env.Env, p *peers.Peers, grids *grid.Set, state *chain.State, pace func(time.Time) int) *Syncer {
+	return &Syncer{env: e, peers: p, grids: grids, state: state, pace: pace}
 }
 
 // Known returns the highest height that is proved to be sealed.
@@ -82,6 +84,7 @@ func (s *Syncer) SuspectLag(ahead ledger.ValidatorID) {
 func (s *Syncer) Sealed(*env.Summary) {
 	s.hintAt, s.replaying = time.Time{}, s.replaying && s.eager
 	s.queue = slices.DeleteFunc(s.queue, func(f fetched) bool { return f.Header.Height <= s.state.Height() })
+	s.compareRosters()
 }
 
 // Replay commits the next fetched block and returns it, or returns nil.
@@ -113,17 +116,19 @@ func (s *Syncer) Replay() *chain.Committed {
 	return &done
 }
 
-// pause keeps a long replay from taking a whole core away from whoever shares the machine, and from
-// draining its sources. It still allows three times the pace at which the blocks were made.
+// pause holds a long replay to the pace of all catching up. Whatever that is, blocks are replayed three times as
+// fast as they were made, so that the replay ends.
 func (s *Syncer) pause(block *proof.Block, rounds uint64) time.Duration {
-	const bytesPerSecond = 16 << 20
+	if s.pace == nil {
+		return 0
+	}
 	size := 0
 	for i := range block.Slots {
 		if batch := block.Slots[i].Batch; batch != nil {
 			size += batch.Size()
 		}
 	}
-	return min(time.Duration(rounds)*s.env.Params.Round/3, time.Duration(size)*time.Second/bytesPerSecond)
+	return min(time.Duration(rounds)*s.env.Params.Round/3, time.Duration(size)*time.Second/time.Duration(s.pace(s.env.Now)))
 }
 
 // Ask requests more blocks when there is reason to think that there are any. The last seal came at sealedAt, and
@@ -212,26 +217,46 @@ func (s *Syncer) farBehind() uint64 {
 	return 8*accounts>>21 + s.env.Params.EpochRounds
 }
 
-// OnHead takes the head of a peer that claims to be ahead. It returns true if the validator should rather restore
-// that head's checkpoint.
-func (s *Syncer) OnHead(from ledger.ValidatorID, m *wire.Status) (restore bool, err error) {
-	height, own := m.Head.Header.Height, s.state.Height()
-	if height <= s.known && s.refused == 0 {
-		return false, nil
+// OnHead takes a peer's head, and returns it if the validator should restore its checkpoint.
+func (s *Syncer) OnHead(from ledger.ValidatorID, m *wire.Status) (restore *chain.Head, err error) {
+	height, own, roster := m.Head.Header.Height, s.state.Height(), s.state.Roster()
+	if s.later != nil {
+		roster = s.later.Roster
 	}
-	roster, err := s.state.Roster().Follow(s.env.Scheme, m.Amendments)
-	if err != nil {
-		return false, err
+	if m.Head.Header.Roster == roster.Hash && (height <= own || height <= s.known && s.refused == 0) {
+		return nil, nil
 	}
-	if err := m.Head.Verify(s.env.Scheme, chain.RosterOf(roster, &m.Head.Header)); err != nil {
-		return false, err
+	head, err := chain.VerifyHead(s.env.Scheme, roster, m.Head, m.Amendments)
+	if head == nil {
+		return nil, err
+	}
+	if head.Retires(roster) {
+		s.later, s.known = head, 0 // what the earlier rosters have sealed may be false
+		s.compareRosters()
+	}
+	if height <= own {
+		return nil, nil
 	}
 	s.SawSeal(height)
 	if height == own+1 {
 		s.SuspectLag(from)
-		return false, nil
+		return nil, nil
 	}
 	s.eager = true
-	checkpoint := m.Head.Header.Checkpoint.Height
-	return checkpoint > own+s.farBehind() || checkpoint > own && s.refused >= maxRefusals, nil
+	if checkpoint := head.Header.Checkpoint.Height; checkpoint > own+s.farBehind() || checkpoint > own && s.refused >= maxRefusals {
+		return head, nil
+	}
+	return nil, nil
+}
+
+// compareRosters stops a validator whose log a later roster contradicts. Retired keys have led it astray, or are trying to.
+func (s *Syncer) compareRosters() {
+	switch {
+	case s.later == nil:
+	case !s.later.Retires(s.state.Roster()):
+		s.later = nil
+	case s.later.Header.Height <= s.state.Height():
+		s.env.Stop(fmt.Errorf("two rosters have sealed block %d, one of them with retired keys; if that recurs, start this validator on an empty disk",
+			s.later.Header.Height))
+	}
 }

@@ -60,7 +60,12 @@ type Member struct {
 	viewSince time.Time // or since this member has voted, if that is later
 	toldView  uint32    // the last view that it has shown to its whole row
 	strikes   int       // against the view's leader
+	caught    bool      // that leader has signed what no honest one would
 	suspected bool      // of censorship, at the last step
+	// holdUntil is the last round that was under way when this member lost patience, or 0 while it has some.
+	holdUntil uint64
+	hurried   uint64               // the last height that it has asked for
+	deposed   []ledger.ValidatorID // by this validator's committee of the epoch before
 
 	lead       leadership
 	assemblies map[uint64]*assembly          // by round
@@ -169,13 +174,14 @@ func (m *Member) onProposal(from ledger.ValidatorID, p *wire.Proposal) error {
 
 func (m *Member) onRival(first, second *wire.Proposal) {
 	m.env.Accuse(env.Rivals(m.Leader(), first, second))
-	m.strikes = maxStrikes
+	m.strikes, m.caught = maxStrikes, true
 }
 
 // prepare votes for, and passes on, a well-formed proposal that this view's leader has signed.
 func (m *Member) prepare(p *wire.Proposal) {
 	if err := m.checkBundles(p.Batch); err != nil {
 		m.env.Event("batch_refused", "round %d: %v", p.Sequence, err)
+		m.caught = true
 		m.strike()
 		return
 	}
@@ -184,6 +190,7 @@ func (m *Member) prepare(p *wire.Proposal) {
 	books := m.env.Log.Books()
 	if slices.ContainsFunc(p.Batch.Bundles, func(b *ledger.Bundle) bool { return !books.Genuine(b) && !books.Spent(b.ID) }) {
 		m.env.Event("batch_ungranted", "round %d", p.Sequence)
+		m.caught = true
 		m.strike()
 	}
 	m.parts.Slots.Offer(p, true)
@@ -270,8 +277,19 @@ func (m *Member) Step(sealLeader ledger.ValidatorID) {
 			break
 		}
 	}
-	m.env.Wake(m.replica.Tick(m.env.Now, m.losePatience(), m.env.Timing.Skip, m.parts.Peers.Gone))
+	m.hurry(sealLeader)
+	m.env.Wake(m.replica.Tick(m.env.Now, m.losePatience(), m.backoff(m.env.Timing.Skip), m.parts.Peers.Away))
 	m.flush()
+}
+
+// hurry asks for each next header at once while a bundle is overdue. The member in the column of the seal's leader does
+// that, since it is connected already, and it may be that leader itself.
+func (m *Member) hurry(sealLeader ledger.ValidatorID) {
+	open, current := m.env.Log.Height()+1, m.grid.Plan == m.env.Log.Epoch().Plan
+	if current && m.hurried < open && m.grid.PlaceOf(sealLeader).Column == m.grid.Self.Column && m.parts.Pool.Watching() {
+		m.hurried = open
+		m.env.SendDurably(sealLeader, &wire.Hurry{Height: open})
+	}
 }
 
 // showCertificate passes a slot's certificate to the seal's leader. The member in that leader's column does so too:
@@ -284,18 +302,13 @@ func (m *Member) showCertificate(round uint64, sealLeader ledger.ValidatorID) {
 	}
 	if held := m.parts.Slots.Get(round, m.number); held.Wants(certificate.View) {
 		m.parts.Slots.Certify(certificate)
-		pace := m.parts.Pace
-		if m.env.Now.After(env.Latest(pace.Due(round), m.viewSince).Add(pace.Grace())) && !pace.Unsettled() {
-			m.env.Event("slot_late", "round %d", round)
-			m.strike()
-		}
 		delete(m.shownTo, round)
 		if held.HasWork() && certificate.View != m.env.Log.Epoch().View(m.Instance()) {
 			m.showColumn(certificate)
 		}
 	}
 	shownTo, shown := m.shownTo[round]
-	if shown && shownTo == sealLeader {
+	if shown && shownTo == sealLeader || certificate.View < m.view { // that one could only spoil a header
 		return
 	}
 	stalled := m.env.Log.Epoch().Stalled().Has(m.number)
@@ -313,13 +326,29 @@ func (m *Member) showColumn(certificate *proof.Certificate) {
 	}
 }
 
+// Inherit takes over whom this validator's committee has lately deposed in the epoch before.
+func (m *Member) Inherit(before *Member) {
+	m.deposed = m.deposed[:0]
+	if before.number != m.number {
+		return
+	}
+	for view := before.view - min(before.view, uint32(ledger.Faults(len(m.members)))); view < before.view; view++ {
+		m.deposed = append(m.deposed, before.replica.Leader(view))
+	}
+}
+
+func (m *Member) backoff(d time.Duration) time.Duration {
+	return m.env.Timing.Backoff(d, m.replica.Failures())
+}
+
 // losePatience returns whether the leader is gone, late or censoring, and sets the timer for a view that does not begin.
 func (m *Member) losePatience() bool {
-	if m.parts.Peers.Gone(m.Leader()) {
+	gone := m.parts.Peers.Gone(m.Leader()) || m.strikes > 0 && m.parts.Peers.Away(m.Leader())
+	if m.view < m.env.Log.Epoch().View(m.Instance()) || int(m.view) < len(m.deposed) && slices.Contains(m.deposed, m.Leader()) {
 		return true
 	}
 	if !m.active {
-		return m.env.Await(m.viewSince.Add(m.replica.Patience(m.env.Timing.Seal) + m.parts.Pace.Grace()))
+		return gone || m.env.Await(m.viewSince.Add(m.backoff(m.env.Timing.Height)))
 	}
 	censored := m.grid.Plan == m.env.Log.Epoch().Plan && m.parts.Pool.Censored()
 	suspected := censored && m.strikes == 0 && m.Voting() // a fence would explain it
@@ -327,7 +356,24 @@ func (m *Member) losePatience() bool {
 		m.env.Event("censorship_suspected", "committee %d, validator %d", m.number, m.Leader())
 	}
 	m.suspected = suspected
-	return censored || m.strikes >= strikeLimit
+	return m.awaitSlots(gone || m.strikes >= strikeLimit) || censored || m.caught && m.strikes >= strikeLimit
+}
+
+// awaitSlots holds a complaint back until the slots that were under way when it arose are sealed. In another view the
+// members could not commit them, which would spoil the header that names them.
+func (m *Member) awaitSlots(fedUp bool) bool {
+	switch {
+	case !fedUp:
+		m.holdUntil = 0
+	case m.holdUntil == 0:
+		m.holdUntil = max(m.env.Round(), 1)
+		for round := m.env.Round() + 1; round <= m.parts.Pace.Round()+1; round++ {
+			if _, accepted := m.replica.Accepted(round); accepted {
+				m.holdUntil = round
+			}
+		}
+	}
+	return fedUp && max(m.env.Round(), 1) >= m.holdUntil
 }
 
 // flush saves and sends what the replica has produced.
@@ -361,7 +407,7 @@ func (m *Member) noticeView() {
 	}
 	if view != m.view {
 		m.env.Event("committee_view", "committee %d enters view %d", m.number, view)
-		m.strikes = 0
+		m.strikes, m.caught, m.holdUntil = 0, false, 0
 		clear(m.assemblies)
 	}
 	m.view, m.active, m.viewSince = view, active, m.env.Now
@@ -395,10 +441,8 @@ func (m *Member) judge(s *env.Summary) {
 			if slot.View > m.view { // this member has missed a view change
 				m.env.Send(m.replica.Leader(slot.View), &wire.Behind{Instance: m.Instance()})
 			}
-		case (s.Before.Stalled().Has(m.number) || m.parts.Pace.Unsettled()) && m.replica.Highest(slot.Round) != nil:
-			// The leader has done its part, and either every member has shown the certificate or the fleet is in trouble.
-			// A change of view would only spoil the slots that are prepared already, and the header that names them.
-		case m.parts.Pace.Due(slot.Round).After(m.viewSince.Add(m.replica.Patience(m.env.Timing.Grace / 2))):
+		case m.certifiedInTime(slot.Round): // the leader has done its part
+		case m.parts.Pace.Due(slot.Round).After(m.viewSince.Add(m.backoff(m.env.Timing.Grace / 2))):
 			m.env.Event("slot_fenced", "round %d", slot.Round)
 			failed = true
 		}
@@ -407,6 +451,11 @@ func (m *Member) judge(s *env.Summary) {
 	if failed || s.LeftOut.Has(m.number) && s.Block.Seal.View == 0 && !s.Block.Header.Stalled.Has(m.number) {
 		m.strike()
 	}
+}
+
+func (m *Member) certifiedInTime(round uint64) bool {
+	held := m.parts.Slots.Get(round, m.number)
+	return held.Certificate != nil && !held.CertifiedAt.After(m.parts.Pace.Due(round).Add(m.env.Timing.Fence))
 }
 
 // CheckInvariants reports state that contradicts the replica's.

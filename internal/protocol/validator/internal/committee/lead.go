@@ -1,6 +1,7 @@
 package committee
 
 import (
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/mempool"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -41,8 +42,9 @@ func (l *leadership) report() ledger.Attendance {
 	return ledger.Attendance{Prompt: l.attendance.Prompt, Late: l.attendance.Late &^ l.attendance.Prompt}
 }
 
-// firstRoom is what a leader tries without evidence. Beyond it, room grows only a little past what has been ordered.
-const firstRoom = 2 * mempool.LeastRoom
+// firstRoom is what a leader tries without evidence: all that a wave of four allows by default. Beyond it, room grows only
+// a little past what has been ordered.
+const firstRoom = 640 << 10
 
 // settle halves the room when a large batch has been fenced, and lets it grow again with each that has not.
 func (l *leadership) settle(slot *proof.Filled, most int) {
@@ -54,6 +56,13 @@ func (l *leadership) settle(slot *proof.Filled, most int) {
 	}
 }
 
+// room returns how many bytes this leader takes for a slot now. It shrinks with the flight.
+func (m *Member) room() int {
+	params := m.env.Params
+	shown := int(params.BatchBytes) * int(m.env.Log.Epoch().Flight) / int(epoch.MostFlight(params))
+	return min(m.lead.room, max(shown, mempool.LeastRoom))
+}
+
 // Book takes a processor's bundles for this member's slot in a round of its epoch, and says how that went.
 func (m *Member) Book(from wire.Peer, submit *wire.Submit) {
 	params, round := m.env.Params, submit.Round
@@ -61,8 +70,10 @@ func (m *Member) Book(from wire.Peer, submit *wire.Submit) {
 	for _, b := range submit.Bundles {
 		answer := &wire.Booking{Number: b.ID.Number, Round: round}
 		if leads && params.LaneOf(b.ID, m.grid.Plan.Epoch) == params.Lane(m.number) {
-			answer.Slack = m.parts.Pace.ProposeAt(round).Sub(m.env.Now)
-			answer.Booked = round > max(m.lead.handled, m.env.Round()) && m.parts.Pool.Book(round, b)
+			answer.Slack, answer.Share = m.parts.Pace.Slack(round), uint32(m.parts.Pool.Share())
+			if round > max(m.lead.handled, m.env.Round()) {
+				answer.Booked, answer.Full = m.parts.Pool.Book(round, b, m.room())
+			}
 		}
 		m.env.Reply(from, answer)
 	}
@@ -104,13 +115,11 @@ func (m *Member) stepSlot(round uint64, sealLeader ledger.ValidatorID) bool {
 // fill returns the batch for a slot that is due, or nil if the slot is to be passed.
 func (m *Member) fill(round uint64) *ledger.Batch {
 	at, pace := m.env.Log.Epoch(), m.parts.Pace
-	if at.Benched(m.number) || m.env.Now.After(pace.Due(round).Add(pace.Grace())) {
+	if at.Benched(m.number) || m.env.Now.After(pace.Due(round).Add(m.env.Timing.Fence)) {
 		return nil // everyone would pay for a batch that is left out
 	}
-	// A fleet that cannot keep up gets no more than one header can hold, and writers keep the rest.
-	room := min(m.lead.room, proof.MaxBlockBytes-m.parts.Slots.Bytes())
 	batch := &ledger.Batch{Epoch: m.grid.Plan.Epoch, Round: round, Committee: uint16(m.number), Attendance: m.lead.report()}
-	m.parts.Pool.Take(batch, room)
+	m.parts.Pool.Take(batch, m.lead.room)
 	// Even an empty batch tells the log that this committee works, who leads it, and which members are alive.
 	news := at.Stalled().Has(m.number) || m.view != at.View(m.Instance()) || round >= m.lead.last.Sequence+2*m.env.Params.Window
 	if batch.Empty() && !news {

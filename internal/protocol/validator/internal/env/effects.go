@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Effects is the work that inputs have left for the caller.
@@ -32,8 +31,9 @@ type Effects struct {
 	Evidence []Equivocation
 	// Ahead, if not nil, is the verified head of a fleet that this validator is far behind, or whose
 	// missing blocks peers no longer hold. The caller may restore its checkpoint and start again.
-	Ahead *proof.Sealed
-	// Fatal, if not nil, means that a sealed block contradicts this validator's state. It must stop.
+	Ahead *chain.Head
+	// Fatal, if not nil, means that a sealed block contradicts this validator's state, that the state has broken
+	// one of its invariants, or that the protocol is now one that this program does not know. It must stop.
 	Fatal error
 }
 

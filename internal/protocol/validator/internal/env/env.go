@@ -35,8 +35,7 @@ type Log interface {
 	Recent() []*proof.Block
 }
 
-// Summary is all that the parts are told of a block that has just been committed. It never changes, so the order
-// in which they are told does not matter.
+// Summary is all that the parts are told of a block that has just been committed. It never changes.
 type Summary struct {
 	Block *proof.Block
 	// Before is the state of the epoch before the block. The Log has the state after it.
@@ -58,7 +57,7 @@ type Env struct {
 
 	// Now and Timing are set by the validator before it calls any part.
 	Now    time.Time
-	Timing Timing
+	Timing Deadlines
 
 	deadline time.Time
 	out      Effects

@@ -8,7 +8,7 @@ import (
 
 // Timing is a validator's patience. No value of it can cause a wrong answer.
 type Timing struct {
-	Heartbeat  time.Duration // between seals when the network is idle
+	Heartbeat  time.Duration // the most between seals when the network is idle
 	Grace      time.Duration // for a slot, beyond what batches usually take, before it is fenced
 	Seal       time.Duration // for a seal that is owed, or a view that was called, before complaining
 	Skip       time.Duration // for a successor to answer complaints, before trying the next

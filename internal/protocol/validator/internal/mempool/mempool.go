@@ -22,12 +22,21 @@ type Pool struct {
 	env  *env.Env
 	pace *pacemaker.Pacemaker
 
-	booked  map[uint64][]*ledger.Bundle // by round
+	booked map[uint64]*bookings // by round
+	// share is how many bytes a processor may book for one of this leader's slots, beyond a first bundle.
+	share   int
 	watched []*watched
+	idle    bool         // the leader's last sealed turns logged no bundle
 	nonces  []askedNonce // as leader, oldest first
+	// arrears has the age of each processor's last watched bundle, if another committee ordered that and the leader has
+	// ordered none of the processor's since. The next bundle starts at that age, or a stand-in would shield a censor.
+	arrears map[ledger.ProcessorID]int
 	// nonceWatch is the one nonce that this member expects of its leader, if any.
 	nonceWatch *nonceWatch
-	turn       int // the book that is served first in the next batch
+	forwarded  int // nonces, since the last seal
+	// sealed has the books after each of the last few blocks, oldest first.
+	sealed []sealedBooks
+	turn   int // the book that is served first in the next batch
 
 	seat Seat
 }
@@ -41,7 +50,7 @@ type Seat struct {
 
 // New returns an empty pool.
 func New(e *env.Env, pace *pacemaker.Pacemaker) *Pool {
-	return &Pool{env: e, pace: pace, booked: map[uint64][]*ledger.Bundle{}}
+	return &Pool{env: e, pace: pace, booked: map[uint64]*bookings{}, arrears: map[ledger.ProcessorID]int{}, share: int(e.Params.BatchBytes)}
 }
 
 // usable reports whether a bundle is its processor's, and may yet be logged. Nothing else is kept or passed on,
@@ -51,38 +60,88 @@ func (p *Pool) usable(b *ledger.Bundle) bool {
 	return !books.Spent(b.ID) && books.Genuine(b)
 }
 
-// Book keeps a bundle for this leader's slot in a round, and returns whether it did. It refuses what would take
-// the processor over its quota for one batch.
-func (p *Pool) Book(round uint64, b *ledger.Bundle) bool {
-	work := b.Work()
-	for _, other := range p.booked[round] {
-		if other.ID == b.ID {
-			return other.Label == b.Label
-		}
-		if other.ID.Processor == b.ID.Processor {
-			work += other.Work()
-		}
-	}
-	if work > int(p.env.Log.Books().Quota(b.ID.Processor).BatchWork) || !p.usable(b) {
-		return false
-	}
-	p.booked[round] = append(p.booked[round], b)
-	return true
+// bookings is what a leader has taken for one slot.
+type bookings struct {
+	bundles []*ledger.Bundle
+	size    int
+	asked   map[ledger.ProcessorID]int // bytes, whether or not there was room for them
 }
 
-// Take fills a batch, whose slot is set, with at most room bytes of bundles: one from each processor in turn,
-// lowest number first. What was booked for the slot and does not fit is dropped.
+// Book keeps a bundle for this leader's slot in a round, which holds room bytes. Whatever could not go into the batch is
+// refused at once, as full, so that its writer need not wait for the seal to learn of it.
+func (p *Pool) Book(round uint64, b *ledger.Bundle, room int) (booked, full bool) {
+	slot, processor := p.booked[round], b.ID.Processor
+	if slot == nil {
+		slot = &bookings{asked: map[ledger.ProcessorID]int{}}
+	}
+	work, size := b.Work(), b.Size()
+	for _, other := range slot.bundles {
+		if other.ID == b.ID {
+			return other.Label == b.Label, false
+		}
+		if other.ID.Processor == processor {
+			work, size = work+other.Work(), size+other.Size()
+		}
+	}
+	if size > max(p.share, b.Size()) || work > int(p.env.Log.Books().Quota(processor).BatchWork) {
+		return false, true
+	}
+	if !p.usable(b) {
+		return false, false
+	}
+	p.booked[round] = slot
+	slot.asked[processor] = min(slot.asked[processor]+b.Size(), max(p.share, b.Size()))
+	limit, most := p.limits(room)
+	if size == b.Size() {
+		limit = most
+	}
+	if slot.size+b.Size() > limit || len(slot.bundles) == ledger.MaxBundles {
+		return false, true
+	}
+	slot.bundles, slot.size = append(slot.bundles, b), slot.size+b.Size()
+	return true, false
+}
+
+// limits returns up to how many bytes a slot with some room takes any bundle, and up to how many it takes that of a
+// processor which has none there yet. So a sudden flood cannot shut the others out before the share has come down.
+func (p *Pool) limits(room int) (limit, most int) {
+	most = min(room+room/8, int(p.env.Params.BatchBytes))
+	return min(room, most*8/9), most
+}
+
+// Share returns how many bytes a processor may book for one slot.
+func (p *Pool) Share() int { return p.share }
+
+// fairShare returns the next share, from what processors have asked of one slot. If that was more than the room, it is
+// the most that all could have had, where those who asked for less leave the rest to the others. Otherwise it grows.
+func fairShare(share, room int, asked []int) int {
+	slices.Sort(asked)
+	left := room
+	for i, bytes := range asked {
+		if level := left / (len(asked) - i); bytes > level {
+			return level
+		}
+		left -= bytes
+	}
+	return min(share*room/max(room-left, room/2, 1), room)
+}
+
+// Take fills a batch, whose slot is set, with about room bytes of bundles at most: one from each processor in turn,
+// lowest number first. What was booked fits, unless the room has shrunk since or overdue bundles take its place.
 func (p *Pool) Take(batch *ledger.Batch, room int) {
 	batch.Nonces = p.takeNonces()
-	waiting := p.booked[batch.Round]
+	slot := cmp.Or(p.booked[batch.Round], new(bookings))
 	delete(p.booked, batch.Round)
+	limit, most := p.limits(room)
+	p.share = fairShare(p.share, limit, slices.Collect(maps.Values(slot.asked)))
+	waiting := slot.bundles
 	lane := p.env.Params.Lane(int(batch.Committee))
 	for _, w := range p.watched {
 		if w.proposedIn == 0 && p.env.Params.LaneOf(w.ID, batch.Epoch) == lane {
 			waiting = append(waiting, w.Bundle)
 		}
 	}
-	batch.Bundles = p.inTurns(waiting, room)
+	batch.Bundles = p.inTurns(waiting, min(max(limit, slot.size), most))
 	for _, w := range p.watched {
 		if slices.ContainsFunc(batch.Bundles, func(b *ledger.Bundle) bool { return b.ID == w.ID }) {
 			w.proposedIn = batch.Round
@@ -130,10 +189,8 @@ func (p *Pool) inTurns(waiting []*ledger.Bundle, room int) (bundles []*ledger.Bu
 
 // Size returns the bytes of all bundles.
 func (p *Pool) Size() (size int) {
-	for _, bundles := range p.booked {
-		for _, b := range bundles {
-			size += b.Size()
-		}
+	for _, slot := range p.booked {
+		size += slot.size
 	}
 	for _, w := range p.watched {
 		size += w.Size()
@@ -143,8 +200,9 @@ func (p *Pool) Size() (size int) {
 
 // Sealed removes what a block has dealt with, and ages what is watched.
 func (p *Pool) Sealed(s *env.Summary) {
-	maps.DeleteFunc(p.booked, func(round uint64, _ []*ledger.Bundle) bool { return round <= s.Block.Header.Round })
+	maps.DeleteFunc(p.booked, func(round uint64, _ *bookings) bool { return round <= s.Block.Header.Round })
 	p.settleWatched(s)
+	p.rememberBooks()
 	p.settleNonces(s)
 }
 

@@ -40,7 +40,10 @@ func (p *Pool) OnHello(from wire.Peer, member bool, m *wire.Hello) {
 		p.queueNonce(from, member, m.Nonce)
 	case m.Forwarded || p.nonceWatch != nil && p.nonceWatch.age > 0:
 		// The watched nonce is overdue, so it must have this member's places to itself.
+	case p.nonceWatch != nil && (p.forwarded >= noncePlaces || p.nonceWatch.nonce == m.Nonce):
+		// The leader would keep no more of this member's, and would charge it for them.
 	default:
+		p.forwarded++
 		if p.nonceWatch == nil {
 			p.nonceWatch = &nonceWatch{m.Nonce, p.startClock()}
 		}
@@ -86,6 +89,7 @@ func (p *Pool) takeNonces() (nonces []ledger.Nonce) {
 }
 
 func (p *Pool) settleNonces(s *env.Summary) {
+	p.forwarded = 0
 	if len(p.nonces) == 0 && p.nonceWatch == nil {
 		return
 	}

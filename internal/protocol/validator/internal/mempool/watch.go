@@ -17,6 +17,8 @@ const (
 	// censoredAge is when members complain. The writer's own copy should reach the leader for the first turn, and
 	// each member sends its copy after every turn that is missed.
 	censoredAge = 3 * ageOfTurn
+	// promptRounds is how soon a leader has what was sent to it, on a healthy network.
+	promptRounds = 4
 )
 
 // LeastRoom is the size of batch that every leader must be able to send. It may stop short of a larger limit, so
@@ -26,8 +28,10 @@ const LeastRoom = 256 << 10
 type watched struct {
 	*ledger.Bundle
 	clock
-	key        keys.Public // its processor's, when it was last found genuine
-	proposedIn uint64      // the unsealed round in which this validator has proposed it, or 0
+	soon       uint64        // like after, for a leader that has nothing else to do
+	since      *ledger.Books // when it came
+	key        keys.Public   // its processor's, when it was last found genuine
+	proposedIn uint64        // the unsealed round in which this validator has proposed it, or 0
 }
 
 // clock is how long the present leader has left something out.
@@ -36,8 +40,34 @@ type clock struct {
 	age   int
 }
 
-func (p *Pool) startClock() clock {
-	return clock{after: p.pace.Round() + 1 + uint64(p.pace.Grace()/p.env.Params.Round)}
+func (p *Pool) startClock() clock { return clock{after: p.pace.Reached()} }
+
+// firstClock allows for the writer's own copy of a bundle. To miss that turn only makes the members send theirs, so it
+// does not wait on the pace, which censors can stretch by being late.
+func (p *Pool) firstClock() clock {
+	return clock{after: min(p.pace.Reached(), p.pace.Round()+promptRounds)}
+}
+
+// sealedBooks is the books after a block, and the last round that it opened.
+type sealedBooks struct {
+	*ledger.Books
+	gate uint64
+}
+
+func (p *Pool) rememberBooks() {
+	if n := len(p.sealed); n == 0 || p.sealed[n-1].gate < p.pace.Gate() {
+		p.sealed = append(p.sealed, sealedBooks{p.env.Log.Books(), p.pace.Gate()})
+	}
+	p.sealed = slices.DeleteFunc(p.sealed, func(b sealedBooks) bool { return b.gate <= p.env.Round() })
+}
+
+// seemedUsable reports whether an honest leader could have put a bundle in a round's batch ahead of what is watched. It
+// had at least the seal that opened the round, and those from before the watch began, and may have had no later one.
+func (p *Pool) seemedUsable(b *ledger.Bundle, round uint64) bool {
+	opened := slices.IndexFunc(p.sealed, func(s sealedBooks) bool { return s.gate >= round })
+	first := slices.IndexFunc(p.watched, func(w *watched) bool { return w.ID.Processor == b.ID.Processor })
+	return p.usable(b) ||
+		opened >= 0 && first >= 0 && !p.sealed[opened].Spent(b.ID) && !p.watched[first].since.Spent(b.ID) && p.sealed[opened].Genuine(b)
 }
 
 // Sit tells the pool of this validator's committee and leader. A new leader gets a fresh start. One that stays
@@ -48,32 +78,63 @@ func (p *Pool) Sit(seat Seat) {
 	}
 	awaited := p.nonceWatch
 	p.seat, p.nonceWatch = seat, nil
+	clear(p.arrears)
 	if awaited != nil { // the new leader may be gone again before its sender asks anew
 		p.OnHello(wire.ToValidator(p.env.Self), true, &wire.Hello{Nonce: awaited.nonce})
 	}
 	for _, w := range p.watched {
-		w.clock = p.startClock()
+		w.clock = p.firstClock()
 	}
 }
 
-func (p *Pool) owns(id ledger.BundleID) bool {
+func (p *Pool) owns(id ledger.BundleID, epoch uint64) bool {
 	params := p.env.Params
-	return p.seat.Seated && params.LaneOf(id, p.env.Log.Epoch().Plan.Epoch) == params.Lane(p.seat.Committee)
+	return p.seat.Seated && params.LaneOf(id, epoch) == params.Lane(p.seat.Committee)
 }
 
 // Watch keeps an overdue bundle until it is sealed, if this validator's committee owns its bucket. Of each
 // processor it keeps the lowest numbers that fit in one batch, which are those that the leader owes first.
+// One whose bucket moves on keeps its age until the bucket is back, or short epochs would shield a censor.
 func (p *Pool) Watch(b *ledger.Bundle) {
 	at, held := slices.BinarySearchFunc(p.watched, b.ID, func(w *watched, id ledger.BundleID) int { return compareIDs(w.ID, id) })
-	if held || !p.owns(b.ID) || !p.usable(b) {
+	if held || !p.owns(b.ID, p.env.Log.Epoch().Plan.Epoch) || !p.usable(b) {
 		return
 	}
 	books, processor := p.env.Log.Books(), b.ID.Processor
-	p.watched = slices.Insert(p.watched, at, &watched{Bundle: b, clock: p.startClock(), key: books.Of(processor).Key})
-	for i := len(p.watched) - 1; i >= 0 && p.watchedWork(processor) > int(books.Quota(processor).BatchWork); i-- {
-		if p.watched[i].ID.Processor == processor {
-			p.watched = slices.Delete(p.watched, i, i+1)
+	w := &watched{Bundle: b, clock: p.firstClock(), since: books, key: books.Of(processor).Key}
+	switch {
+	case p.watchedWork(processor) > 0:
+	case p.arrears[processor] > 0:
+		p.remind(w, p.arrears[processor])
+	case p.idle: // that leader can spare the bytes, and the seal of a missed turn may be long in coming
+		p.remind(w, ageOfTurn)
+	}
+	p.watched = slices.Insert(p.watched, at, w)
+	for _, owed := range [...]bool{false, true} { // those of other lanes go first, since other members may not have them
+		for i := len(p.watched) - 1; i >= 0 && p.watchedWork(processor) > int(books.Quota(processor).BatchWork); i-- {
+			if id := p.watched[i].ID; id.Processor == processor && p.owns(id, p.env.Log.Epoch().Plan.Epoch) == owed {
+				p.watched = slices.Delete(p.watched, i, i+1)
+			}
 		}
+	}
+}
+
+// remind ages a bundle, and sends it to the leader. This member's first copy needs time to get there.
+func (p *Pool) remind(w *watched, age int) {
+	if w.age == 0 {
+		w.after, w.soon = p.startClock().after, p.firstClock().after
+	}
+	w.age += age
+	p.env.Send(p.seat.Leader, &wire.Submit{Bundles: []*ledger.Bundle{w.Bundle}})
+}
+
+// noteIdleness sees whether the leader has logged no bundle in any of its turns under a block. Junk is no load.
+func (p *Pool) noteIdleness(s *env.Summary) {
+	logged := func(r ledger.Result) bool { return r.Skip == ledger.NotSkipped }
+	if p.lastTurn(s) != 0 {
+		p.idle = !s.LeftOut.Has(p.seat.Committee) && !slices.ContainsFunc(s.Block.Slots, func(slot proof.Filled) bool {
+			return int(slot.Committee) == p.seat.Committee && (!slot.HasBatch() || slices.ContainsFunc(slot.Results, logged))
+		})
 	}
 }
 
@@ -86,6 +147,11 @@ func (p *Pool) watchedWork(processor ledger.ProcessorID) (work int) {
 	return work
 }
 
+// Watching reports whether this validator's committee owes an overdue bundle.
+func (p *Pool) Watching() bool {
+	return slices.ContainsFunc(p.watched, func(w *watched) bool { return p.owns(w.ID, p.env.Log.Epoch().Plan.Epoch) })
+}
+
 // Censored reports whether the leader has left out a bundle or a nonce for too long.
 func (p *Pool) Censored() bool {
 	return p.nonceWatch != nil && p.nonceWatch.age >= nonceCensoredAge ||
@@ -94,7 +160,7 @@ func (p *Pool) Censored() bool {
 
 // lastTurn returns the last round of a block in which this validator's committee could have had a batch, or 0.
 func (p *Pool) lastTurn(s *env.Summary) uint64 {
-	params, last := p.env.Params, min(s.Block.Header.Round, s.Before.Horizon(p.env.Params))
+	params, last := p.env.Params, min(s.Block.Header.Round, s.Before.Gate(s.Before.Round))
 	if !p.seat.Seated || p.seat.Leader == p.env.Self || s.Before.Benched(p.seat.Committee) {
 		return 0
 	}
@@ -106,7 +172,7 @@ func (p *Pool) lastTurn(s *env.Summary) uint64 {
 }
 
 func (p *Pool) settleWatched(s *env.Summary) {
-	if len(p.watched) == 0 {
+	if p.noteIdleness(s); len(p.watched) == 0 && len(p.arrears) == 0 {
 		return
 	}
 	ordered, step := map[ledger.BundleID]bool{}, ageOfTurn
@@ -115,8 +181,8 @@ func (p *Pool) settleWatched(s *env.Summary) {
 		slot := &s.Block.Slots[i]
 		own := int(slot.Committee) == p.seat.Committee
 		for j, b := range slot.Bundles() {
-			// A leader can fill a batch with forged or spent bundles for free, so those excuse nothing.
-			if slot.Results[j].Skip != ledger.NotSkipped && !p.usable(b) {
+			// A leader can fill a batch with forged or long spent bundles for free, so those excuse nothing.
+			if slot.Results[j].Skip != ledger.NotSkipped && !p.seemedUsable(b, slot.Round) {
 				continue
 			}
 			ordered[b.ID] = true
@@ -129,24 +195,36 @@ func (p *Pool) settleWatched(s *env.Summary) {
 		}
 	}
 	p.watched = slices.DeleteFunc(p.watched, func(w *watched) bool {
-		return ordered[w.ID] || !p.owns(w.ID) || p.env.Log.Books().Spent(w.ID)
+		gone := ordered[w.ID] || !p.seat.Seated || p.env.Log.Books().Spent(w.ID)
+		if gone && w.age > 0 {
+			p.arrears[w.ID.Processor] = min(w.age, censoredAge-1)
+		}
+		return gone
 	})
+	for processor := range lowest {
+		delete(p.arrears, processor)
+	}
 	p.dropRevoked()
 	turn := p.lastTurn(s)
-	for i, w := range p.watched {
+	var before *watched
+	for _, w := range p.watched {
 		if w.proposedIn <= s.Block.Header.Round {
 			w.proposedIn = 0
 		}
+		if !p.owns(w.ID, s.Block.Header.Epoch) {
+			continue
+		}
 		served, anyServed := lowest[w.ID.Processor]
-		behindAnother := i > 0 && p.watched[i-1].ID.Processor == w.ID.Processor
-		if behindAnother || anyServed && compareIDs(served, w.ID) < 0 {
+		behindAnother := before != nil && before.ID.Processor == w.ID.Processor
+		switch before = w; {
+		case behindAnother || anyServed && compareIDs(served, w.ID) < 0:
 			w.age = 0
-		} else if turn > w.after {
-			if w.age == 0 { // this member's first copy needs time to get there
-				w.after = p.startClock().after
-			}
-			w.age += step
-			p.env.Send(p.seat.Leader, &wire.Submit{Bundles: []*ledger.Bundle{w.Bundle}})
+		case w.age == 0 && p.arrears[w.ID.Processor] > 0:
+			p.remind(w, p.arrears[w.ID.Processor])
+		case p.idle && w.age > 0 && turn > w.soon: // a block may cover many such turns, and no load excuses them
+			p.remind(w, step*int(1+(turn-max(w.soon, s.Before.Round)-1)/p.env.Params.Cycle()))
+		case turn > w.after:
+			p.remind(w, step)
 		}
 	}
 }

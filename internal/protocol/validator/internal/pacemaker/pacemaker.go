@@ -1,12 +1,13 @@
-// Package pacemaker says when rounds are due at this validator, and how patient it should be. Nothing here can
-// cause a wrong answer.
+// Package pacemaker says when rounds are due at this validator, and makes its deadlines. Nothing here can cause a
+// wrong answer.
 //
-// Round r is due r rounds after the log's first header, by the log's clock, which is that of the seal's leader. The
-// timetable never slips: rounds that go by during a stall are closed together, and work goes on from the present.
+// A round is due when the log's timetable says so and a seal has opened it (epoch/flight.go). Every deadline is in
+// proportion to one estimate, the pace: how late most committees' batches come, or how late this validator is for its own
+// timers. Giving up on a leader voids work that everyone has paid for, so the pace rises at once and falls slowly.
 package pacemaker
 
 import (
-	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
@@ -14,10 +15,13 @@ import (
 )
 
 const (
-	// maxStretch bounds how far any sign of overload lengthens a timeout.
-	maxStretch = 8
-	// lagMemory, in graces, is how long it takes to forget about two thirds of a lag.
-	lagMemory = 16
+	// maxLag and maxDelay, in graces, are the most that is believed of this validator's lateness and of a batch's.
+	maxLag, maxDelay = 4, 10
+	// memory, in graces, is how long it takes to forget about two thirds of a measure. A slow fleet has longer gaps between
+	// its signs of slowness, so it takes four times that measure longer.
+	memory = 16
+	// tenure, in graces, leaves a change of view within the time that the published bound allows a faulty leader.
+	tenure = 20
 )
 
 // Pacemaker is one validator's sense of time.
@@ -25,20 +29,44 @@ type Pacemaker struct {
 	env   *env.Env
 	usual env.Timing
 
-	// ahead is the least by which the log's clock is ahead of this validator's, going by recent drafts.
+	// ahead is the least by which the log's clock is ahead of this validator's, going by sealed headers.
 	ahead time.Duration
+	// openings has when each unsealed round was opened, oldest first.
+	openings []opening
 	// lead is how long before a round is due this validator proposes, if it leads a committee.
 	lead time.Duration
-	// spread is about the median time from a round's being due to the arrival of one of its batches.
-	spread median
-	timed  [ledger.MaxCommittees]uint64 // each committee's last round that has counted for it
-	// certifying is the same for certificates. Only the seal's leader sees them.
+	// certifying is about the median time from a round's being due to the arrival of one of its certificates.
+	// Only the seal's leader sees them.
 	certifying median
 
-	lag            time.Duration // by which this validator has lately missed its own deadlines
-	steppedAt      time.Time
-	unsettledUntil uint64 // a round
-	doublings      int    // of the grace
+	delays    delays
+	timed     [ledger.MaxCommittees]uint64 // each committee's last round that has counted for them
+	pace, lag time.Duration                // the lag is this validator's own part in the pace
+	sealing   time.Duration                // from a draft to its seal, lately
+	steppedAt time.Time
+}
+
+// opening is when a seal opened the rounds up to one.
+type opening struct {
+	upTo uint64
+	at   time.Time
+	// origin is the timetable's at that time. A later slip does not move these rounds, or it would hide how late they are.
+	origin int64
+}
+
+// delays is the time from a round's being due to the arrival of a batch, for the last few slots.
+type delays struct {
+	samples [8]time.Duration
+	next    int
+	// typical is their lower median, so that it takes most of those slots' leaders or sources to raise it.
+	typical time.Duration
+}
+
+func (d *delays) add(sample time.Duration) {
+	d.samples[d.next], d.next = sample, (d.next+1)%len(d.samples)
+	sorted := d.samples
+	slices.Sort(sorted[:])
+	d.typical = sorted[len(sorted)/2-1]
 }
 
 // median follows the median of some durations in small steps, so that a minority of false ones moves it little.
@@ -52,33 +80,149 @@ func (m *median) add(sample, most time.Duration) {
 	*m = min(max(*m+step, 0), median(most))
 }
 
-// New starts with the configured timing.
+// New starts with the configured timing, and gives the Env its first deadlines.
 func New(e *env.Env, usual env.Timing) *Pacemaker {
-	return &Pacemaker{env: e, usual: usual, spread: median(usual.Grace / 2), certifying: median(usual.Grace / 2)}
+	p := &Pacemaker{env: e, usual: usual, certifying: median(usual.Grace / 2)}
+	p.openings = []opening{{p.Gate(), e.Now, e.Log.Epoch().Origin}}
+	for range p.delays.samples {
+		p.delays.add(usual.Grace / 2)
+	}
+	e.Timing = Deadlines(usual, Measures{Delay: p.delays.typical})
+	return p
 }
 
-// Now returns the time by the log's clock. A draft is some time on its way, so this validator's own clock is
-// believed unless drafts contradict it by more than that could explain.
-func (p *Pacemaker) Now() time.Time { return p.env.Now.Add(p.offset()) }
-
-func (p *Pacemaker) offset() time.Duration {
-	return min(max(p.ahead, 0), p.ahead+p.usual.Grace+p.Spread())
+// Measures is what a validator has lately seen.
+type Measures struct {
+	Delay   time.Duration // of most batches
+	Lag     time.Duration // of the validator itself
+	Pace    time.Duration // the longest that either has been
+	Sealing time.Duration // the longest from a draft to its seal
 }
 
-// SawTime takes in the time of a header that has just been drafted.
-func (p *Pacemaker) SawTime(drafted time.Time) {
-	sample := drafted.Sub(p.env.Now)
-	if sample.Abs() <= p.usual.Skew {
-		p.ahead = max(sample, p.ahead+(sample-p.ahead)/16)
+// Deadlines returns those that follow from some measures. Up to half a grace, neither the pace nor the lag stretches anything.
+func Deadlines(usual env.Timing, m Measures) env.Deadlines {
+	harmless := usual.Grace / 2
+	stretch := func(d, by time.Duration) time.Duration {
+		return max(d, time.Duration(float64(d)*float64(by)/float64(harmless)))
+	}
+	d := env.Deadlines{Timing: usual, Tenure: stretch(max(tenure*usual.Grace, 2*usual.Seal), m.Lag)}
+	// Leaders and sources can bend the other measures, so those count only as far as leaves a second try within a tenure.
+	longest := d.Tenure * 3 / 5
+	pace := min(m.Pace, time.Duration(float64(harmless)*float64(d.Tenure/2)/float64(usual.Seal)))
+	for _, timeout := range [...]*time.Duration{&d.Grace, &d.Seal, &d.Skip, &d.Aggregator, &d.Fetch} {
+		*timeout = stretch(*timeout, pace)
+	}
+	d.Spread = min(m.Delay, max(m.Pace, harmless), longest/2)
+	d.Fence = min(d.Grace+2*d.Spread, longest)
+	d.Owed = min(max(d.Fence, m.Sealing*3/2), longest)
+	d.LongFence = d.Owed + usual.Grace*3/4
+	d.Height = min(max(d.Seal+2*d.Spread, 2*m.Sealing), longest)
+	d.Resume = max(d.Resume, d.Height, 2*stretch(usual.Seal, m.Lag)) // a slow fleet must not pass for one that cannot seal
+	d.Skew += m.Lag                                                  // a draft may have waited that long to be read
+	return d
+}
+
+// BeginStep takes in the deadline that the last step set, and returns the deadlines for this one.
+func (p *Pacemaker) BeginStep(deadline time.Time) env.Deadlines {
+	if now := p.env.Now; !p.steppedAt.IsZero() {
+		kept := max(1-float64(now.Sub(p.steppedAt))/float64(memory*p.usual.Grace+4*max(p.pace, p.sealing)), 0)
+		p.lag = min(max(time.Duration(float64(p.lag)*kept), now.Sub(deadline)), maxLag*p.usual.Grace)
+		p.sealing = time.Duration(float64(p.sealing) * kept)
+		p.pace = max(time.Duration(float64(p.pace)*kept), p.lag)
+	}
+	p.steppedAt = p.env.Now
+	return Deadlines(p.usual, Measures{p.delays.typical, p.lag, p.pace, p.sealing})
+}
+
+// SawBatch takes in the arrival of a slot's batch, even if its round has been sealed without it. Each slot counts
+// once, so a liar has no more weight than the committees that it leads, or for which it is the source.
+func (p *Pacemaker) SawBatch(committee int, round uint64) {
+	if round > p.timed[committee] && round <= p.Gate() {
+		p.timed[committee] = round
+		p.delays.add(min(max(p.env.Now.Sub(p.Due(round)), 0), maxDelay*p.usual.Grace))
+		p.pace = max(p.pace, p.delays.typical)
 	}
 }
 
+// Sealed opens rounds, and sets the log's clock by a header that was first seen at a time. No draft moves that clock
+// until it is sealed. It is never left behind a sealed header, or a leader could close every round before it was due
+// here, and so before it had a batch to leave out.
+func (p *Pacemaker) Sealed(s *env.Summary, seenAt time.Time) {
+	// If the clock jumps, the rounds that it makes due are due from now. Otherwise they would be past their fences at once.
+	for i := 1; i < len(p.openings); i++ {
+		if p.timetable(p.openings[i-1].upTo + 1).After(p.env.Now) {
+			p.openings[i].at = p.env.Now
+		}
+	}
+	dated := time.Unix(0, s.Block.Header.Time)
+	if sample := dated.Sub(seenAt); sample.Abs() <= p.usual.Skew {
+		// Its own headers only repeat how far ahead it is. It gives that up so slowly that its voters keep in step.
+		if s.Block.Header.Proposer == p.env.Self && sample > 0 {
+			sample = max(sample-p.usual.Grace/4, 0)
+		}
+		p.ahead = max(sample, p.ahead+(sample-p.ahead)/16)
+	}
+	if !seenAt.IsZero() && s.Block.Seal.View == 0 { // a change of view says nothing of the pace
+		p.sealing = max(p.sealing, p.env.Now.Sub(seenAt))
+	}
+	p.ahead = max(p.ahead, min(dated.Sub(p.env.Now), p.usual.Skew))
+
+	if s.Before.Origin == 0 {
+		p.openings = nil
+	}
+	if n := len(p.openings); n == 0 || p.Gate() > p.openings[n-1].upTo {
+		p.openings = append(p.openings, opening{p.Gate(), p.env.Now, p.env.Log.Epoch().Origin})
+	}
+	for len(p.openings) > 1 && p.openings[0].upTo <= s.Before.Round { // other parts have yet to judge this block's rounds
+		p.openings = p.openings[1:]
+	}
+}
+
+// Now returns the time by the log's clock. A draft is some time on its way, so this validator's own clock is
+// believed unless headers contradict it by more than that could explain.
+func (p *Pacemaker) Now() time.Time { return p.env.Now.Add(p.offset()) }
+
+func (p *Pacemaker) offset() time.Duration {
+	return min(max(p.ahead, 0), p.ahead+p.usual.Grace+p.env.Timing.Spread)
+}
+
+// Gate returns the last round that is open.
+func (p *Pacemaker) Gate() uint64 { return p.env.Log.Epoch().Gate(p.env.Round()) }
+
+// Refill returns the round after which a header is owed even without work, so that the gate stays ahead of the timetable.
+func (p *Pacemaker) Refill() uint64 {
+	at := p.env.Log.Epoch()
+	return min(at.Round+uint64(at.Flight)*2/3, at.Plan.LastRound)
+}
+
 // Round returns the last round that is due.
-func (p *Pacemaker) Round() uint64 { return p.env.Log.Epoch().RoundAt(p.env.Params, p.Now()) }
+func (p *Pacemaker) Round() uint64 {
+	return min(p.env.Log.Epoch().RoundAt(p.env.Params, p.Now()), p.Gate())
+}
+
+// Reached returns the last round that a leader may fill before something that is sent to it now arrives.
+func (p *Pacemaker) Reached() uint64 {
+	at := p.env.Log.Epoch()
+	return min(at.RoundAt(p.env.Params, p.Now().Add(p.env.Timing.Fence))+1, p.Gate()+uint64(at.Flight))
+}
 
 // Due returns when a round is due, by this validator's own clock. The log must have its first header.
 func (p *Pacemaker) Due(round uint64) time.Time {
-	return p.env.Log.Epoch().Due(p.env.Params, round).Add(-p.offset())
+	return env.Latest(p.timetable(round), p.opening(round).at)
+}
+
+func (p *Pacemaker) timetable(round uint64) time.Time {
+	return time.Unix(0, p.opening(round).origin).Add(time.Duration(round)*p.env.Params.Round - p.offset())
+}
+
+// opening returns that of a round, or one at a time to come if the round is not open.
+func (p *Pacemaker) opening(round uint64) opening {
+	for _, o := range p.openings {
+		if round <= o.upTo {
+			return o
+		}
+	}
+	return opening{round, p.env.Now.Add(time.Hour), p.env.Log.Epoch().Origin}
 }
 
 // A round can be sealed only when its last certificate has reached the seal's leader. So that leader tells each
@@ -86,12 +230,19 @@ func (p *Pacemaker) Due(round uint64) time.Time {
 // for distance, slow machines and small errors of clocks alike.
 
 // ProposeAt returns when this validator should fill its committee's slot in a round.
-func (p *Pacemaker) ProposeAt(round uint64) time.Time { return p.Due(round).Add(-p.lead) }
+func (p *Pacemaker) ProposeAt(round uint64) time.Time {
+	return env.Latest(p.timetable(round).Add(-p.lead), p.opening(round).at)
+}
+
+// Slack returns how long it is until then by the timetable, whether or not the round is open.
+func (p *Pacemaker) Slack(round uint64) time.Duration {
+	return p.timetable(round).Add(-p.lead).Sub(p.env.Now)
+}
 
 // SawCertificate takes in when a round's certificate came, and returns how much later than is usual that was.
 func (p *Pacemaker) SawCertificate(round uint64, at time.Time) time.Duration {
 	took := at.Sub(p.Due(round))
-	p.certifying.add(took, p.longest())
+	p.certifying.add(took, maxDelay*p.usual.Grace)
 	return took - time.Duration(p.certifying)
 }
 
@@ -102,78 +253,3 @@ func (p *Pacemaker) HeedLateness(late time.Duration) {
 	late = min(max(late, -bound/2), bound/2)
 	p.lead = min(max(p.lead-p.lead/16+late/4, -bound/2), bound)
 }
-
-// SawBatch takes in the arrival of a slot's batch, even if its round has been sealed without it. Each slot counts
-// once, so a liar has no more weight than the committees for which it is the source.
-func (p *Pacemaker) SawBatch(committee int, round uint64) {
-	if round > p.timed[committee] && round <= p.env.Horizon() {
-		p.timed[committee] = round
-		p.spread.add(p.env.Now.Sub(p.Due(round)), p.longest())
-	}
-}
-
-func (p *Pacemaker) longest() time.Duration {
-	return time.Duration(p.env.Params.Window) * p.env.Params.Round / 4
-}
-
-// Spread returns how long batches usually take to come. It measures the network and the machines by something
-// that no one leader controls, so timeouts that grow with it cannot be stretched by a slow leader.
-func (p *Pacemaker) Spread() time.Duration { return time.Duration(p.spread) }
-
-// Grace returns how long after its round is due a slot may be fenced.
-func (p *Pacemaker) Grace() time.Duration {
-	return min((p.env.Timing.Grace+2*p.Spread())<<p.doublings, max(2*p.longest(), p.env.Timing.Grace))
-}
-
-// LongGrace is the grace for a slot whose batch has come. Fencing that would cost its transfers far more than the wait
-// costs the others. No leader can live on it, since its members count a certificate after Grace as a bad turn.
-func (p *Pacemaker) LongGrace() time.Duration { return p.Grace() + p.env.Timing.Grace*3/4 }
-
-// Sealed keeps the log's clock from being behind a sealed header, whose draft may not have counted or not have come.
-// Otherwise a leader could close every round before it was due here, and so before it had a batch to leave out.
-//
-// It also doubles the grace while most committees are being fenced, since then it is the grace that is wrong.
-func (p *Pacemaker) Sealed(s *env.Summary) {
-	if s.Block.Seal.View > 0 {
-		p.unsettledUntil = s.Block.Header.Round + p.env.Params.Window/2
-	}
-	p.ahead = max(p.ahead, min(time.Unix(0, s.Block.Header.Time).Sub(p.env.Now), p.usual.Skew))
-	if 2*s.Block.Header.Stalled.Count() <= int(p.env.Params.Committees) {
-		p.doublings = max(p.doublings-1, 0)
-	} else if s.LeftOut != 0 && s.Block.Seal.View == 0 { // a second try leaves out even what was in time
-		p.doublings = min(p.doublings+1, bits.Len(maxStretch)-1)
-	}
-}
-
-// A validator that is late for its own deadlines is short of CPU, and very likely so are its peers. Replacing
-// their leaders would not help: it voids batches that everyone has paid to receive, and so deepens the overload.
-// Such a validator stretches its timeouts instead. Only its own clock is the evidence.
-
-// BeginStep takes in the deadline that the last step set, and returns the timing for this one.
-func (p *Pacemaker) BeginStep(deadline time.Time) env.Timing {
-	now, harmless := p.env.Now, p.usual.Grace/2
-	if !p.steppedAt.IsZero() {
-		forgotten := min(float64(now.Sub(p.steppedAt))/float64(lagMemory*p.usual.Grace), 1)
-		remembered := time.Duration(float64(p.lag) * (1 - forgotten))
-		p.lag = min(max(remembered, now.Sub(deadline)), maxStretch*harmless)
-	}
-	p.steppedAt = now
-	t := p.usual
-	for _, timeout := range [...]*time.Duration{&t.Grace, &t.Seal, &t.Skip, &t.Aggregator, &t.Fetch} {
-		*timeout = p.Stretched(*timeout)
-	}
-	t.Resume = max(t.Resume, 2*t.Seal) // a fleet that is only slow must not pass for one that cannot seal
-	t.Skew += p.lag                    // a draft may have waited that long to be read
-	return t
-}
-
-// Stretched returns a time in proportion to this validator's lag, and never less than it was.
-func (p *Pacemaker) Stretched(d time.Duration) time.Duration {
-	return max(d, time.Duration(float64(d)*float64(p.lag)/float64(p.usual.Grace/2)))
-}
-
-// Usual returns the timing as it was configured.
-func (p *Pacemaker) Usual() env.Timing { return p.usual }
-
-// Unsettled reports whether the seal has just had to change its view. A backlog follows, and makes every slot late.
-func (p *Pacemaker) Unsettled() bool { return p.env.Round() < p.unsettledUntil }

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// What each peer may spend of this validator's time in one period, and what its messages cost. An honest
+// What each peer may spend of this validator's time in one period, from each purse, and what its messages cost. An honest
 // peer stays far below the allowance; over it, messages are dropped as a network might drop them.
 const (
 	period        = 200 * time.Millisecond
@@ -21,6 +21,29 @@ const (
 	costOfMessage = 8
 	costOfRequest = 32
 )
+
+// purse is one of a peer's allowances. Others can make an honest peer answer and forward, so that is paid for apart from
+// its own part in agreement.
+type purse struct {
+	peer wire.Peer
+	kind int
+}
+
+const (
+	forVotes = iota
+	forProposals
+	forServices
+	forAnswers
+)
+
+// answeredBatches is how many batches of the largest size a peer may fetch in one period.
+const answeredBatches = 4
+
+// maxBehind is by how many heights a peer's word may be old when it is read, and the peer still be at the present.
+const maxBehind = 4
+
+// distrustFor is for how many windows a peer that has served badly is avoided. Its own source may have been to blame.
+const distrustFor = 8
 
 // shunFor is how long a peer that sent a forgery goes unheard.
 const shunFor = 30 * time.Second
@@ -31,7 +54,7 @@ type Peers struct {
 	up      map[ledger.ValidatorID]bool      // whether the connection works; absent if nothing is known
 	poor    map[ledger.ValidatorID]time.Time // until when it is avoided as a source or aggregator
 	shunned map[ledger.ValidatorID]time.Time // until when
-	spent   map[wire.Peer]int
+	spent   map[purse]int
 	refill  time.Time
 	changes uint64
 
@@ -48,7 +71,7 @@ type Peers struct {
 func New(e *env.Env) *Peers {
 	return &Peers{
 		env: e, up: map[ledger.ValidatorID]bool{}, poor: map[ledger.ValidatorID]time.Time{},
-		shunned: map[ledger.ValidatorID]time.Time{}, spent: map[wire.Peer]int{}, away: map[ledger.ValidatorID]bool{},
+		shunned: map[ledger.ValidatorID]time.Time{}, spent: map[purse]int{}, away: map[ledger.ValidatorID]bool{},
 		behind: map[ledger.ValidatorID]bool{},
 	}
 }
@@ -65,14 +88,14 @@ func (p *Peers) Admit(from wire.Peer, m wire.Message) bool {
 			return false
 		}
 	}
-	cost := costOfMessage
+	kind, cost := forServices, costOfMessage
 	switch m.(type) {
 	case *wire.Submit, *wire.Found, *wire.Blocks: // cheap unless they are of use
 		return true
-	case *wire.Proposal, *wire.Vote: // in case that its word was lost
-		if id := ledger.ValidatorID(from.ID); from.Role == wire.Validator && !p.behind[id] {
-			p.OnPresence(id, true)
-		}
+	case *wire.Vote:
+		kind = forVotes
+	case *wire.Proposal, *wire.Pass, *wire.Draft, *wire.Relay, *wire.Certified, *wire.NewView:
+		kind = forProposals
 	case *wire.Want, *wire.Status:
 		cost = costOfRequest
 	case *wire.Hello:
@@ -80,13 +103,22 @@ func (p *Peers) Admit(from wire.Peer, m wire.Message) bool {
 			cost = costOfRequest
 		}
 	}
+	return p.charge(from, kind, cost)
+}
+
+// Affords charges a validator for the bytes of an answer, and returns whether to send it.
+func (p *Peers) Affords(id ledger.ValidatorID, bytes int) bool {
+	return p.charge(wire.ToValidator(id), forAnswers, bytes*(allowance/answeredBatches)/int(p.env.Params.BatchBytes))
+}
+
+func (p *Peers) charge(from wire.Peer, kind, cost int) bool {
 	if !p.env.Now.Before(p.refill) {
 		clear(p.spent)
 		p.refill = p.env.Now.Add(min(period, 4*p.env.Params.Round))
 	}
 	from.Connection = 0
-	p.spent[from] += cost
-	return p.spent[from] <= allowance
+	p.spent[purse{from, kind}] += cost
+	return p.spent[purse{from, kind}] <= allowance
 }
 
 // Link notes that a connection works, or has broken or been refused.
@@ -117,15 +149,26 @@ func (p *Peers) Greet(current bool) {
 	}
 	for _, id := range p.ungreeted {
 		if p.up[id] {
-			p.env.Send(id, &wire.Presence{Current: current})
+			p.env.Send(id, &wire.Presence{Current: current, Height: p.env.Log.Height()})
 		}
 	}
 	p.ungreeted = nil
 }
 
 // OnPresence takes a validator's word on whether it has caught up.
-func (p *Peers) OnPresence(id ledger.ValidatorID, current bool) {
-	p.behind[id] = !current
+func (p *Peers) OnPresence(id ledger.ValidatorID, m *wire.Presence) {
+	p.behind[id] = !m.Current
+	p.heard(id, m.Current && m.Height+maxBehind >= p.env.Log.Height())
+}
+
+// SawWork notes that a validator takes part in the present, in case that its word was lost or old.
+func (p *Peers) SawWork(id ledger.ValidatorID) {
+	if id != p.env.Self && !p.behind[id] {
+		p.heard(id, true)
+	}
+}
+
+func (p *Peers) heard(id ledger.ValidatorID, current bool) {
 	if i, found := slices.BinarySearch(p.probed, id); found {
 		p.probed = slices.Delete(p.probed, i, i+1)
 	}
@@ -151,7 +194,7 @@ func (p *Peers) Probe(neighbours []ledger.ValidatorID, trouble bool) {
 	}
 	p.probed, p.probedAt = slices.DeleteFunc(slices.Clone(neighbours), p.Gone), p.env.Now
 	for _, id := range p.probed {
-		p.env.Send(id, &wire.Presence{Current: true, Asks: true})
+		p.env.Send(id, &wire.Presence{Current: true, Asks: true, Height: p.env.Log.Height()})
 	}
 	p.env.Wake(p.probedAt.Add(3 * timing.Aggregator))
 }
@@ -176,9 +219,9 @@ func (p *Peers) ShunForgers(forgers []ledger.ValidatorID) {
 	}
 }
 
-// Distrust avoids a validator as a source or aggregator for about an epoch.
+// Distrust avoids a validator as a source or aggregator for some windows.
 func (p *Peers) Distrust(id ledger.ValidatorID) {
-	p.poor[id] = p.env.Now.Add(time.Duration(p.env.Params.EpochRounds) * p.env.Params.Round)
+	p.poor[id] = p.env.Now.Add(distrustFor * time.Duration(p.env.Params.Window) * p.env.Params.Round)
 	p.changes++
 }
 
@@ -209,7 +252,7 @@ func (p *Peers) Nearby(id ledger.ValidatorID) bool {
 }
 
 // Choose picks one of some other validators at random, preferring those that are not excepted, then those that are
-// reachable, that have served well, and that are in this region. With no other to pick, it returns this validator.
+// reachable, that have served well, that are in this region, and that are known to work. With no other to pick, it returns this validator.
 func (p *Peers) Choose(among []ledger.ValidatorID, except ...ledger.ValidatorID) ledger.ValidatorID {
 	return p.ChooseBy(among, func(ledger.ValidatorID) bool { return true }, except...)
 }
@@ -218,14 +261,14 @@ func (p *Peers) Choose(among []ledger.ValidatorID, except ...ledger.ValidatorID)
 func (p *Peers) ChooseBy(among []ledger.ValidatorID, prefer func(ledger.ValidatorID) bool, except ...ledger.ValidatorID) ledger.ValidatorID {
 	best, bestScore := p.env.Self, uint32(0)
 	for _, id := range among {
-		score := 1 + p.env.Random.Uint32()>>8
+		score := 1 + p.env.Random.Uint32()>>9
 		// Catching up soon passes, and distance does not. When a whole fleet starts, all near peers are known to be away.
 		merits := [...]bool{
-			prefer(id), !p.away[id], p.Nearby(id), !p.env.Now.Before(p.poor[id]), !p.Gone(id), !slices.Contains(except, id),
+			prefer(id), p.Signed(id), !p.away[id], p.Nearby(id), !p.env.Now.Before(p.poor[id]), !p.Gone(id), !slices.Contains(except, id),
 		}
 		for bit, good := range merits {
 			if good {
-				score |= 1 << (26 + bit)
+				score |= 1 << (24 + bit)
 			}
 		}
 		if id != p.env.Self && score > bestScore {
@@ -233,6 +276,17 @@ func (p *Peers) ChooseBy(among []ledger.ValidatorID, prefer func(ledger.Validato
 		}
 	}
 	return best
+}
+
+// Signed reports whether a validator is in the last seal. That names two thirds of the fleet which were alive and at the
+// present a moment ago, and costs no message.
+func (p *Peers) Signed(id ledger.ValidatorID) bool {
+	head, roster := p.env.Log.Head(), p.env.Log.Roster()
+	if head == nil || head.Header.Roster != roster.Hash {
+		return false
+	}
+	seat := proof.FleetOf(roster).Seat(id)
+	return seat >= 0 && head.Seal.Signers.Has(seat)
 }
 
 // Any picks a member of the fleet at random.

@@ -5,9 +5,11 @@
 // seal S-1 at most: it voted on no seal above S, and on no slot beyond the window of S-1. Past those, it is safe to
 // vote whatever it has forgotten.
 //
-// If the fleet cannot seal without it, as after a blackout, it has only its write-ahead log to go on. It trusts an
-// intact one after a wait, once enough peers have said that they are at the same height, and none has shown a vote of
-// its own that the log lacks.
+// If the fleet cannot seal without it, as after a blackout, it has only its write-ahead log to go on. It resumes from
+// an intact one after a wait, once a quorum have said, since this start, that they are at its height H. A seal of H+2
+// needs a quorum that holds H+1, so the fleet had not gone on without it, unless over a third lie or have old disks.
+// Fewer witnesses prove nothing, since they may be liars and laggards. An old log may still lack votes on H+1 and H+2.
+// So the validator goes on looking for its own votes in the seals, and stops voting if it has forgotten one.
 package rejoin
 
 import (
@@ -25,8 +27,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// maxWitnesses caps the peers that must answer, since each may cost a handshake.
-const maxWitnesses = 40
+// pollSize is how many peers are asked for their height at a time while none answers. Each may cost a handshake.
+const pollSize = 80
 
 // Rejoiner is one start of a validator.
 type Rejoiner struct {
@@ -41,10 +43,19 @@ type Rejoiner struct {
 	recovered wal.Live // shrinks as blocks settle it
 	floor     *wal.Floor
 	current   bool
+	rejoined  bool     // by its nonce, so that nothing it has forgotten can matter
+	voted     wal.Live // on the open height, since it resumed
 	nextHello time.Time
 	hellos    int
-	passed    int                  // blocks that have been sealed while this validator kept up
-	witnesses []ledger.ValidatorID // at this validator's height
+	passed    int // blocks that have been sealed while this validator kept up
+	poll      poll
+}
+
+// poll is the search for witnesses at one height.
+type poll struct {
+	witnesses map[ledger.ValidatorID]bool
+	next      int // in the order of asking
+	counted   int // the witnesses when it last asked
 }
 
 // New begins with what the disk held.
@@ -52,7 +63,7 @@ func New(e *env.Env, p *peers.Peers, grids *grid.Set, nonce ledger.Nonce, truste
 	recovered.Records = slices.Clone(recovered.Records)
 	return &Rejoiner{
 		env: e, peers: p, grids: grids, nonce: nonce, trusted: trusted, voteKey: e.Voter.Key(),
-		recovered: recovered, floor: recovered.Floor,
+		recovered: recovered, floor: recovered.Floor, poll: poll{witnesses: map[ledger.ValidatorID]bool{}},
 	}
 }
 
@@ -91,9 +102,10 @@ func (r *Rejoiner) Step(s Situation) {
 		return
 	}
 	e := r.env
-	needed := min(proof.FleetOf(e.Log.Roster()).Quorum()-1, maxWitnesses)
+	missing := proof.FleetOf(e.Log.Roster()).Quorum() - 1 - len(r.poll.witnesses)
 	level := e.Log.Height() >= max(s.Known, r.recovered.Height)
-	if level && len(r.witnesses) >= needed && (r.floor != nil || r.trusted) && e.Await(s.QuietSince.Add(e.Timing.Resume)) {
+	mayResume := level && (r.floor != nil || r.trusted)
+	if mayResume && missing <= 0 && e.Await(s.QuietSince.Add(e.Timing.Resume)) {
 		if r.floor == nil {
 			r.setFloor(&wal.Floor{})
 		}
@@ -114,26 +126,40 @@ func (r *Rejoiner) Step(s Situation) {
 			e.Send(s.SealLeader, &wire.RejoinRequest{Nonce: r.nonce})
 		}
 	}
-	if quiet := e.Now.Sub(s.QuietSince); quiet >= e.Timing.Resume*3/5 && len(r.witnesses) < needed {
-		asked = append(asked, r.possibleWitnesses(needed, quiet)...)
-	}
 	hello := &wire.Hello{Nonce: r.nonce}
 	for _, id := range asked {
 		e.Send(id, hello)
 	}
+	if mayResume && missing > 0 && e.Now.Sub(s.QuietSince) >= e.Timing.Resume*3/5 {
+		r.askWitnesses(missing)
+	}
 }
 
-func (r *Rejoiner) possibleWitnesses(needed int, quiet time.Duration) []ledger.ValidatorID {
-	asked := slices.Clone(r.env.Log.Roster().Fleet)
-	if near := r.grids.Current.Near; len(asked) > 2*maxWitnesses {
-		asked = slices.Clone(near)
-		if len(near) < needed || quiet >= 2*r.env.Timing.Resume { // its neighbours are not enough
-			for range 2 * (needed - len(r.witnesses)) {
-				asked = append(asked, r.peers.Any())
-			}
+// askWitnesses goes on round the fleet, the faster the more have answered. Neighbours come first, and then the nearest
+// seats on either side. Those are asking this validator too, so that one connection serves both.
+func (r *Rejoiner) askWitnesses(missing int) {
+	e, p, near := r.env, &r.poll, r.grids.Current.Near
+	fleet := e.Log.Roster().Fleet
+	order, seat := slices.Clone(near), max(slices.Index(fleet, e.Self), 0)
+	for i := range fleet {
+		offset := (i + 1) / 2
+		if i%2 == 0 {
+			offset = len(fleet) - offset
+		}
+		if id := fleet[(seat+offset)%len(fleet)]; !slices.Contains(near, id) {
+			order = append(order, id)
 		}
 	}
-	return slices.DeleteFunc(asked, func(id ledger.ValidatorID) bool { return slices.Contains(r.witnesses, id) })
+	count := pollSize + min(2*(len(p.witnesses)-p.counted), max(missing-pollSize/2, 0))
+	p.counted = len(p.witnesses)
+	hello := &wire.Hello{Nonce: r.nonce, Poll: true}
+	for tried := 0; tried < len(order) && count > 0; tried++ {
+		if id := order[p.next%len(order)]; !p.witnesses[id] {
+			e.Send(id, hello)
+			count--
+		}
+		p.next++
+	}
 }
 
 // OnLevelStatus takes the word of a peer at this validator's own height.
@@ -149,9 +175,7 @@ func (r *Rejoiner) OnLevelStatus(from ledger.ValidatorID, m *wire.Status) error 
 		}
 		r.loseFloor(c)
 	}
-	if !slices.Contains(r.witnesses, from) {
-		r.witnesses = append(r.witnesses, from)
-	}
+	r.poll.witnesses[from] = true
 	return nil
 }
 
@@ -162,7 +186,8 @@ func (r *Rejoiner) forgot(fleet proof.Group, c *proof.Certificate) bool {
 	if seat < 0 || !c.Signers.Has(seat) || c.Term <= r.recovered.Height || c.Phase > proof.Commit {
 		return false
 	}
-	promises := r.recovered.Promises(c.Instance)
+	journal := wal.Live{Records: slices.Concat(r.recovered.Records, r.voted.Records)}
+	promises := journal.Promises(c.Instance)
 	if c.Phase == proof.Prepare {
 		return !slices.Contains(promises.Accepted, c.Statement)
 	}
@@ -171,26 +196,42 @@ func (r *Rejoiner) forgot(fleet proof.Group, c *proof.Certificate) bool {
 
 func (r *Rejoiner) loseFloor(evidence *proof.Certificate) {
 	r.env.Event("journal_old", "it lacks this validator's vote at height %d", evidence.Term)
-	r.floor = nil
+	r.floor, r.current = nil, false
 	r.env.Save(&wal.Lost{})
+}
+
+// Saved takes the records of a step, before any vote that rests on them has left.
+func (r *Rejoiner) Saved(records []wal.Record) {
+	if r.rejoined {
+		return
+	}
+	for _, record := range records {
+		switch record.(type) {
+		case *wal.Accepted, *wal.Prepared, *wal.Sealed:
+			r.voted.Apply(record)
+		}
+	}
 }
 
 // Sealed saves a committed block, and sees what it says about this validator's past. The order of those records
 // matters: the disk must never have a block that hides a forgotten vote, or a floor without its block.
 func (r *Rejoiner) Sealed(s *env.Summary, catchingUp bool) {
 	block, h := s.Block, &s.Block.Header
-	if !r.current && r.floor != nil && r.forgot(proof.FleetOf(chain.RosterOf(r.env.Log.Roster(), h)), &block.Seal) {
+	excused := r.rejoined || r.current && r.trusted // its operator has accepted that it may count as a liar
+	if !excused && r.floor != nil && r.forgot(proof.FleetOf(chain.RosterOf(r.env.Log.Roster(), h)), &block.Seal) {
 		r.loseFloor(&block.Seal)
 	}
 	record := &wal.Sealed{Block: block}
 	r.env.Save(record)
 	r.recovered.Apply(record)
-	r.witnesses = nil
+	clear(r.poll.witnesses)
+	r.poll.next, r.poll.counted = 0, 0
 	if !catchingUp {
 		r.passed++
 	}
 	if !r.current && (slices.Contains(block.Nonces(), r.nonce) || h.Hailed.Has(r.nonce)) {
 		r.setFloor(&wal.Floor{Height: h.Height, Round: s.Before.Round + r.env.Params.Window})
+		r.rejoined, r.voted = true, wal.Live{}
 		r.becomeCurrent("rejoined")
 	}
 }

@@ -41,6 +41,9 @@ func (s *Sealer) OnPass(from ledger.ValidatorID, m *wire.Pass) {
 	}
 }
 
+// OnHurry takes word that somebody waits for the open height. A liar gains no more by it than by asking for a nonce.
+func (s *Sealer) OnHurry(m *wire.Hurry) { s.open.hurried = s.open.hurried || m.Height == s.open.number }
+
 // The fleet may have a quorum while no committee has one, or none but those that liars lead. The members that would
 // restore one could then never rejoin. So a validator that sees seals go by without its nonce sends it to the seal's
 // leader, which puts it in a header.
@@ -77,9 +80,8 @@ func (s *Sealer) compose() *candidate {
 		now = max(now, h.abandoned.time)
 	}
 	made := s.closeRounds(at.RoundAt(s.env.Params, time.Unix(0, now)))
-	closesAny := made.round > at.Round
-	heartbeat := s.env.Await(h.since.Add(s.env.Timing.Heartbeat)) || h.number == 1
-	if !made.urgent && !heartbeat && !(closesAny && h.view > 0) {
+	wanted := made.urgent || h.hurried || h.view > 0 || state.HoldsMayBeDue(now) || s.env.Await(h.since.Add(s.env.Timing.Heartbeat))
+	if h.number > 1 && h.abandoned == nil && !(wanted && made.round > at.Round) {
 		return nil
 	}
 	header := proof.Header{
@@ -89,7 +91,7 @@ func (s *Sealer) compose() *candidate {
 		header.Hailed = header.Hailed.With(r.nonce)
 	}
 	if state.OpensEpoch() {
-		header.Reveal = s.env.Voter.Sign(epoch.RevealMessage(s.env.Network, header.Epoch))
+		header.Reveal = s.env.Voter.Sign(epoch.RevealMessage(s.env.Log.Roster().Seed, header.Epoch))
 	}
 	batches := make([]*ledger.Batch, len(made.closings))
 	for i := range made.closings {
@@ -100,26 +102,24 @@ func (s *Sealer) compose() *candidate {
 		s.env.Stop(err)
 		return nil
 	}
-	s.parts.Pace.SawTime(s.env.Now) // the log's clock comes round to its leader's
 	c := h.add(&wire.Candidate{Header: block.Header, Closings: made.closings})
-	c.checked = true
+	c.checked, c.seenAt = true, s.env.Now
 	return c
 }
 
 // closeRounds closes the rounds that are due, up to the first with a slot that must be waited for.
 func (s *Sealer) closeRounds(due uint64) composition {
-	h, at, params := s.open, s.env.Log.Epoch(), s.env.Params
+	h, at := s.open, s.env.Log.Epoch()
 	if h.abandoned != nil {
 		closings := slices.DeleteFunc(slices.Clone(h.abandoned.closings), func(c proof.Closing) bool {
 			return c.HasBatch() && !s.parts.Committee.MayCommit(c.Prepared(at.Plan.Epoch)) // its own has changed view since
 		})
 		return composition{round: h.abandoned.round, closings: closings, urgent: true}
 	}
-	made, horizon := composition{round: at.Round}, s.env.Horizon()
-	limit := min(due, horizon, at.Plan.LastRound)
+	made, limit := composition{round: at.Round}, min(due, s.lastClosable())
 	// A height that has failed under several leaders gets a header that needs nothing of any committee.
 	if h.replica.Failures() > pbft.SealViews {
-		made.round, made.urgent = max(limit, at.Round), true // a long stall can leave a whole epoch behind
+		made.round, made.urgent = max(limit, at.Round), true
 	}
 	for made.round < limit {
 		if !s.closeRound(&made) {
@@ -129,12 +129,13 @@ func (s *Sealer) closeRounds(due uint64) composition {
 	if made.round == due && h.number > 1 {
 		s.env.Wake(s.parts.Pace.Due(due + 1))
 	}
-	// After a stall, the rounds that never came into the window are passed. The next epoch's go under its own header.
-	if made.round == limit && due > horizon && (limit == horizon || due > horizon+params.Window) {
-		made.round = due
-	}
-	made.urgent = made.urgent || made.round >= min(at.Plan.LastRound, at.Round+params.Window/2)
+	made.urgent = made.urgent || made.round >= s.parts.Pace.Refill()
 	return made
+}
+
+// lastClosable returns the last round that the next header may close.
+func (s *Sealer) lastClosable() uint64 {
+	return min(s.parts.Pace.Gate(), s.env.Log.Epoch().Plan.LastRound)
 }
 
 // closeRound adds the next round to a composition, and returns false if it cannot be added yet.
@@ -176,11 +177,7 @@ func (s *Sealer) closeSlot(round uint64, committee int, slot slots.Slot) (closin
 	if at.Benched(committee) || slot.Passed && !seen {
 		return closing, true
 	}
-	if s.caution.excludes(committee, at, s.env.Params) {
-		closing.State = proof.Fenced
-		return closing, true
-	}
-	if certificate := slot.Certificate; certificate != nil {
+	if certificate := slot.Certificate; certificate != nil && !s.parts.Slots.Superseded(certificate) {
 		batch := s.parts.Slots.Batch(certificate.Digest)
 		if batch == nil {
 			s.parts.Fetcher.NeedBatch(certificate.Statement)
@@ -190,16 +187,12 @@ func (s *Sealer) closeSlot(round uint64, committee int, slot slots.Slot) (closin
 		}
 	}
 	due := pace.Due(round)
-	deadline := due.Add(pace.Grace())
-	switch stalled := at.Stalled().Has(committee); {
-	case stalled && !seen && len(slot.Offers) == 0: // writers go round it, so it gets no more time than the others take anyway
-		deadline = due.Add(pace.Spread())
-	case stalled && !slot.HasWork():
-		deadline = deadline.Add(-s.env.Timing.Grace / 2)
-	case seen && s.open.view == 0:
-		deadline = due.Add(pace.LongGrace())
-	case seen: // a new leader waits for certificates to be sent again, and no longer than Overdue allows for that
-		deadline = env.Latest(deadline, s.listeningSince.Add(s.env.Timing.Grace))
+	deadline := due.Add(s.env.Timing.Fence)
+	switch {
+	case at.Stalled().Has(committee) && !seen && len(slot.Offers) == 0:
+		deadline = due.Add(s.env.Timing.Spread) // writers go round it, so it gets no more time than the others take anyway
+	case seen: // a new leader waits for certificates to be sent again, and for the batches that it lacks
+		deadline = env.Latest(due.Add(s.env.Timing.LongFence), s.listeningSince.Add(s.env.Timing.Fence))
 	}
 	if !s.env.Await(deadline) {
 		return closing, false
@@ -233,51 +226,6 @@ func (s *Sealer) propose(c *candidate, endorsers proof.Committees) {
 	s.tree.Announce(draft, statement)
 }
 
-// caution keeps committees that withhold their commits from spoiling every header. A header can bench only one of them,
-// and never the last of a lane. So leaders leave out, for a while, any that has failed in several second tries in a row.
-type caution struct {
-	records [ledger.MaxCommittees]struct {
-		failures int
-		failedAt uint64 // a round
-	}
-	spoiltAt uint64 // the last round of a height at which a second try failed
-}
-
-// maxFailures is more than an honest committee is likely to have in a row, by a change of view or a member that lags.
-const maxFailures = 3
-
-// maySalvage reports whether a second try should keep the batches of the committees that have committed.
-func (c *caution) maySalvage(round uint64, params ledger.Params) bool {
-	return c.spoiltAt == 0 || round > c.spoiltAt+2*params.Window
-}
-
-func (c *caution) observe(block *proof.Block, secondTries int) {
-	retried := slices.ContainsFunc(block.Slots, func(slot proof.Filled) bool { return slot.State == proof.Withheld })
-	for i := range block.Slots {
-		switch record := &c.records[block.Slots[i].Committee]; {
-		case block.Slots[i].HasBatch():
-			record.failures = 0
-		case retried && record.failedAt != block.Header.Round:
-			record.failures++
-			record.failedAt = block.Header.Round
-		}
-	}
-	if secondTries > 1 {
-		c.spoiltAt = block.Header.Round
-	}
-}
-
-func (c *caution) excludes(committee int, at *epoch.State, params ledger.Params) bool {
-	var excluded proof.Committees
-	for stalled := range at.Stalled().All() {
-		if r := c.records[stalled]; r.failures >= maxFailures && at.Round < r.failedAt+params.Window/2 {
-			excluded = excluded.With(stalled)
-		}
-	}
-	// If most have failed, then it is the fleet that is slow, and leaving them out would only add to the backlog.
-	return excluded.Has(committee) && 2*excluded.Count() <= int(params.Committees)
-}
-
 // abandoned is what a leader's second try says in place of the header that it gave up: the same rounds, without the
 // batches of the committees that have not committed. Liars could withhold by turns and so spoil that too. Then it is
 // without any batch, so that it needs no committee and cannot fail in the same way.
@@ -301,7 +249,8 @@ func (s *Sealer) retryIfWithheld() {
 	// The vote tree takes two of its timeouts to get round a bad aggregator.
 	// A committee that has changed its view casts no vote at all, so a few of those can leave the fleet short too.
 	quiet := 8*heard.Count() >= 7*fleet.Quorum() && s.env.Await(h.votedAt.Add(3*s.env.Timing.Aggregator))
-	late := s.env.Await(h.draftAt.Add(s.patience()*2/3)) && s.tree.AwaitStragglers()
+	late := s.env.Await(s.Overdue().Add(-s.env.Timing.Height/3)) && s.tree.AwaitStragglers() &&
+		s.env.Await(h.votedAt.Add(s.env.Timing.Aggregator))
 	if !quiet && !late {
 		return
 	}
@@ -318,14 +267,13 @@ func (s *Sealer) retryIfWithheld() {
 	}
 	h.abandoned = &abandoned{time: h.draft.Header.Time, round: h.draft.Header.Round}
 	state := proof.Withheld // a header may bench only one
-	salvage := h.secondTries == 0 && s.caution.maySalvage(s.env.Round(), s.env.Params)
 	for _, closing := range h.draft.Closings {
 		switch {
 		case !closing.HasBatch(): // it is passed over, so that the block shows exactly who has not committed
 		case lacking.Has(int(closing.Committee)):
 			h.abandoned.closings = append(h.abandoned.closings, proof.Closing{Round: closing.Round, Committee: closing.Committee, State: state})
 			state = proof.Fenced
-		case salvage:
+		case h.secondTries == 0:
 			h.abandoned.closings = append(h.abandoned.closings, closing)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/pacemaker"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/slots"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -24,8 +25,6 @@ const (
 	pastLeaders = 3
 	// debtDrain is the share of the time that a leader may add to its seals without ever being replaced: 1 in 32.
 	debtDrain = 32
-	// usualBacklog is how many bytes of unsealed batches the seal's timeouts allow for as they stand.
-	usualBacklog = 3 << 19
 )
 
 // conduct is what a voter holds against the present leader, from one height to the next.
@@ -40,59 +39,91 @@ type conduct struct {
 	// lingers is the height that this leader has only because a successor had to seal its locked header, or because it
 	// sealed the last one before the complaints of it were counted.
 	lingers uint64
+	// passed is how many leaders, from that one on, had their turns before the last seal. They get no second one, or each
+	// liar of a row could leave a locked header and so bring the rest of the row back.
+	passed uint32
 }
 
 // wrong is a batch that was left out, a height that took more than one view, or a header that lags the timetable.
 type wrong struct {
 	committee int // -1 unless a batch was left out
 	round     uint64
+	took      time.Duration // its height, unless a batch was left out
+}
+
+// spent returns how much of its tenure the leader has used on heights that went wrong.
+func (c *conduct) spent() (sum time.Duration) {
+	for _, w := range c.wrongs {
+		sum += w.took
+	}
+	return sum
+}
+
+// guilty reports whether the wrongs are too many, or have left too little of a tenure for another height.
+func (c *conduct) guilty(t env.Deadlines) bool {
+	return len(c.wrongs) >= maxWrongs || c.spent() >= t.Tenure*4/5
 }
 
 // deposed reports whether the open height's first leader should have gone already. It gets no votes, or it could
 // stall after each prepare phase and so keep the seal for ever.
-func (c *conduct) deposed(h *height) bool { return c.lingers == h.number && h.view < pbft.SealViews }
+func (c *conduct) deposed(h *height) bool {
+	return c.lingers == h.number && h.view/pbft.SealViews < max(c.passed, 1)
+}
 
-func (c *conduct) out(t env.Timing) bool { return len(c.wrongs) >= maxWrongs || c.debt >= 2*t.Seal }
+func (c *conduct) out(t env.Deadlines) bool { return c.guilty(t) || c.debt >= 2*t.Seal }
 
 // judge takes in a block, and the height that it has closed.
-func (c *conduct) judge(e *env.Env, pace *pacemaker.Pacemaker, s *env.Summary, h *height) {
+func (c *conduct) judge(e *env.Env, pace *pacemaker.Pacemaker, held *slots.Store, s *env.Summary, h *height) {
 	header, view := &s.Block.Header, s.Block.Seal.View
 	c.wrongs = slices.DeleteFunc(c.wrongs, func(w wrong) bool { return w.round+wrongMemory*e.Params.Window < header.Round })
-	if len(c.wrongs) >= maxWrongs { // complaints die with their height, so a quick leader could outrun them for ever
+	if c.lingers == header.Height && view < pbft.SealViews {
+		// The fleet has sealed without this voter, so too few agree with it. Liars can show wrongs to a few, and those would
+		// otherwise withhold their votes for as long as they remember.
+		for c.guilty(e.Timing) {
+			c.wrongs = c.wrongs[1:]
+		}
+	}
+	if c.guilty(e.Timing) { // complaints die with their height, so a quick leader could outrun them for ever
 		c.lingers = header.Height + 1
 	}
+	wasted := wrong{committee: -1, round: header.Round, took: e.Now.Sub(h.turnSince)}
 	switch {
-	case e.Log.Epoch().Plan != s.Before.Plan || header.Proposer != s.Before.SealLeader:
+	case e.Log.Epoch().SealLeader != s.Before.SealLeader:
 		c.nextLeader()
 	case view >= pbft.SealViews:
 		c.lingers = header.Height + 1
 	case view > 0 || h.view > 0: // a leader can keep the seal of its first view to itself until that view is over
-		c.wrongs = append(c.wrongs, wrong{-1, header.Round})
+		c.wrongs = append(c.wrongs, wasted)
 	default:
-		if lags(e, pace, s.Block) {
+		if lag(e, pace, s.Block, h) > e.Timing.Height {
 			e.Event("header_lags", "height %d ends at round %d", header.Height, header.Round)
-			c.wrongs = append(c.wrongs, wrong{-1, header.Round})
+			c.wrongs = append(c.wrongs, wasted)
 		}
 		for committee := range s.LeftOut.All() {
 			e.Event("batch_left_out", "committee %d, height %d", committee, header.Height)
-			c.addWrong(wrong{committee, header.Round}, 1+s.Before.StandIns(e.Params, committee))
+			c.addWrong(wrong{committee: committee, round: header.Round}, 1+s.Before.StandIns(e.Params, committee))
 		}
-		c.time(e, pace, s.Block, h)
+		c.time(e, pace, held, s.Block, h)
+	}
+	c.passed = 0
+	for turn := view / pbft.SealViews; turn > 0 && s.Before.SealLeaderAfter(turn) != header.Proposer; turn-- {
+		c.lingers, c.passed = header.Height+1, c.passed+1
 	}
 }
 
-// lags reports whether a header leaves a round open that, by its own time, could long have been closed. Such headers can
-// be punctual and leave out nothing, while no transfer is ordered and their leader's epoch never ends.
-func lags(e *env.Env, pace *pacemaker.Pacemaker, block *proof.Block) bool {
+// lag returns for how long the first round that a header leaves open could have been closed, when its draft came. Headers
+// that lag can be punctual and leave out nothing, while no transfer is ordered.
+func lag(e *env.Env, pace *pacemaker.Pacemaker, block *proof.Block, h *height) time.Duration {
 	size := 0
 	for i := range block.Slots {
 		if batch := block.Slots[i].Batch; batch != nil {
 			size += batch.Size()
 		}
 	}
-	full := size+int(e.Params.Wave)*int(e.Params.BatchBytes) > proof.MaxBlockBytes
-	open := time.Unix(0, block.Header.Time).Sub(e.Log.Epoch().Due(e.Params, block.Header.Round+1))
-	return !full && open > pace.LongGrace()+e.Timing.Seal
+	if h.draft == nil || size+int(e.Params.Wave)*int(e.Params.BatchBytes) > proof.MaxBlockBytes {
+		return 0
+	}
+	return max(h.draftAt.Sub(pace.Due(block.Header.Round+1).Add(e.Timing.LongFence)), 0)
 }
 
 // addWrong counts a batch that was left out. It may be the committee's fault, so one committee counts only as often as
@@ -114,23 +145,33 @@ func (c *conduct) addWrong(w wrong, standIns int) {
 }
 
 // time measures the leader's own part in a height: from its draft to its seal, and any delay of the draft beyond the
-// moment at which it could have fenced whatever it was waiting for.
-func (c *conduct) time(e *env.Env, pace *pacemaker.Pacemaker, block *proof.Block, h *height) {
+// moment at which it could have fenced whatever it was waiting for. A header without work counts while a batch waits
+// behind it, or a leader could put all of its delay into those.
+func (c *conduct) time(e *env.Env, pace *pacemaker.Pacemaker, held *slots.Store, block *proof.Block, h *height) {
+	round, waits := held.FirstWork(block.Header.Round)
 	first := slices.IndexFunc(block.Slots, func(slot proof.Filled) bool { return slot.HasBatch() && !slot.Batch.Empty() })
-	if first < 0 || h.draft == nil {
+	if first < 0 && !waits || h.draft == nil {
 		return
 	}
-	owed := env.Latest(pace.Due(block.Slots[first].Round).Add(pace.Grace()), h.since).Add(pace.Spread() * 2)
-	took := e.Now.Sub(h.draftAt) + max(h.draftAt.Sub(owed), 0)
+	began := h.draftAt
+	if first >= 0 {
+		round = block.Slots[first].Round
+	} else {
+		began = env.Latest(began, pace.Due(round))
+	}
+	owed := env.Latest(pace.Due(round).Add(e.Timing.Fence), h.since).Add(2 * e.Timing.Spread)
+	took := e.Now.Sub(began) + max(h.draftAt.Sub(owed), lag(e, pace, block, h)-2*e.Timing.Spread, 0)
 
 	allowed := e.Timing.Seal
 	if len(c.past) > 0 {
-		allowed = max(e.Timing.Seal/2, pace.Stretched(2*slices.Min(c.past)))
+		allowed = max(e.Timing.Seal/2, 2*slices.Min(c.past))
 	}
-	allowed = max(h.allowForBacklog(allowed), 4*pace.Spread())
+	allowed = max(allowed, 4*e.Timing.Spread)
 	c.debt = min(max(c.debt-e.Now.Sub(h.since)/debtDrain, 0)+max(took-allowed, 0), 4*e.Timing.Seal)
-	c.samples++
-	c.usual += (took - c.usual) / time.Duration(min(c.samples, 16))
+	if first >= 0 {
+		c.samples++
+		c.usual += (took - c.usual) / time.Duration(min(c.samples, 16))
+	}
 }
 
 func (c *conduct) nextLeader() {
@@ -141,34 +182,52 @@ func (c *conduct) nextLeader() {
 	*c = conduct{past: past}
 }
 
-// patience returns how long a seal may take once it is owed.
-func (s *Sealer) patience() time.Duration {
-	pace := s.parts.Pace
-	// A backlog is the usual cause of lag, so the two allowances are not multiplied.
-	return s.open.replica.Patience(max(s.env.Timing.Seal, s.open.allowForBacklog(pace.Usual().Seal)) + 2*pace.Spread())
+func (s *Sealer) backoff(d time.Duration) time.Duration {
+	return s.env.Timing.Backoff(d, s.open.replica.Failures())
 }
 
-// allowForBacklog stretches a time in proportion to the work that the fleet has before it. Giving up on a header voids
-// batches that everyone has paid for, and they come back with more. With a fixed timeout, one stall would so lead to the
-// next, above all when members are dead and the quorum needs the slowest of the living.
-func (h *height) allowForBacklog(d time.Duration) time.Duration {
-	return max(d, time.Duration(float64(d)*float64(h.backlog)/usualBacklog))
-}
-
-// noteBacklog is called when the leader has shown a sign of life. What piles up during its silence buys it no time.
-func (s *Sealer) noteBacklog() { s.open.backlog = max(s.open.backlog, s.parts.Slots.Bytes()) }
-
-// Overdue returns when the open height's seal will have taken too long.
+// Overdue returns when the open height's leader will have taken too long. Its turn has up to three stages: to begin its
+// view, if it is new; to seal; and to seal at a second try. Each ends at a time that counts from when the seal was owed,
+// and the last within a tenure. So nothing that the leader does, early or late, moves them.
 func (s *Sealer) Overdue() time.Time {
 	h, pace := s.open, s.parts.Pace
-	owed := h.since.Add(s.env.Timing.Heartbeat)
-	if round, found := s.parts.Slots.FirstWork(s.env.Round()); found && pace.Due(round).Add(pace.Grace()).Before(owed) {
-		owed = pace.Due(round).Add(pace.Grace())
+	second := h.view%pbft.SealViews != 0
+	owed, stages := h.turnSince, time.Duration(1)
+	if second {
+		stages++
 	}
-	if h.view > 0 { // a new leader owes a header at once, but may have to wait for certificates
-		owed = h.viewSince.Add(s.env.Timing.Grace)
+	began := owed
+	if h.view < pbft.SealViews {
+		due, wait := s.owed(pace)
+		began, owed = env.Latest(began, due), env.Latest(owed, due.Add(wait))
+	} else if h.active || second {
+		stages++
 	}
-	return env.Latest(owed, h.viewSince).Add(s.patience())
+	// The wait for a slot is part of the tenure, since a leader can lengthen it by sealing slowly. So is most of an idle
+	// log's pause, since a censored bundle waits through that unseen.
+	tenure := s.env.Timing.Tenure
+	left := max(tenure-began.Sub(h.turnSince), tenure*3/5)
+	if h.view < pbft.SealViews { // a tenure is the leader's, and does not begin anew with each height that it wastes
+		left = min(left, max(tenure-s.conduct.spent()-s.conduct.debt, s.env.Timing.Seal+2*s.env.Timing.Spread))
+	}
+	return began.Add(min(owed.Sub(began)+s.backoff(stages*s.env.Timing.Height), left))
+}
+
+// owed returns when the first round is due whose header somebody waits for, and how long its slots may then be waited for.
+func (s *Sealer) owed(pace *pacemaker.Pacemaker) (due time.Time, wait time.Duration) {
+	if s.open.number == 1 { // there is no timetable yet
+		return s.open.since.Add(s.env.Timing.Heartbeat), 0
+	}
+	round := pace.Refill()
+	if first, found := s.parts.Slots.FirstWork(s.env.Round()); found {
+		round = min(round, first)
+	}
+	return pace.Due(round), s.env.Timing.Owed
+}
+
+// Worried reports whether the seal is well on its way to being overdue, or its leader is to go.
+func (s *Sealer) Worried() bool {
+	return s.condemned() || s.env.Await(s.Overdue().Add(-s.env.Timing.Height/3))
 }
 
 // losePatience returns whether the leader is silent, slow, unfair or lying, and sets the timer for that.
@@ -198,7 +257,7 @@ func (r *rollCall) step(s *Sealer, fedUp bool) {
 		return
 	}
 	// A deposed leader that lingers is complained of again at once, and what has just been heard still holds then.
-	if e.Now.Sub(r.until) > 2*e.Timing.Seal || !s.conduct.deposed(s.open) && r.until.Before(s.open.viewSince) {
+	if e.Now.Sub(r.until) > 2*e.Timing.Seal || !s.conduct.deposed(s.open) && r.until.Before(s.open.turnSince) {
 		r.since = e.Now
 	}
 	r.until = e.Now
@@ -247,7 +306,7 @@ func (s *Sealer) OnAlive(from ledger.ValidatorID, m *wire.Alive) {
 		return
 	}
 	repeated := e.Now.Sub(s.rollCall.heard[m.Successor]) < e.Timing.Seal/2
-	worried := s.condemned() || s.Overdue().Sub(e.Now) < s.patience()/2
+	worried := s.condemned() || s.Overdue().Sub(e.Now) < e.Timing.Height/2
 	if repeated {
 		return
 	}

@@ -35,6 +35,7 @@ type Fetcher interface {
 	NeedHeader(*proof.Certificate)
 	WantsHeader(*proof.Header) bool
 	GotHeader(digest canon.Hash)
+	ForgetWants()
 }
 
 // Committee is this validator's seat in the current epoch.
@@ -70,7 +71,6 @@ type Sealer struct {
 	rejoiners []rejoiner
 	// listeningSince is since when committees could have got their slots to this validator, as leader, in time.
 	listeningSince time.Time
-	caution        caution
 
 	open *height
 }
@@ -82,12 +82,11 @@ type height struct {
 	replica *pbft.Replica
 	// secondTries is how many this validator has seen called.
 	secondTries int
-	// backlog is the most bytes of unsealed batches that this validator held when a view began or its draft came.
-	backlog int
+	hurried     bool // some committee has an overdue bundle
 
 	view      uint32
 	active    bool
-	viewSince time.Time
+	turnSince time.Time   // when its leader was called, or this validator could first vote
 	draft     *wire.Draft // the leader's, in this view
 	draftAt   time.Time
 	accepted  bool // in this view and since this start
@@ -112,7 +111,8 @@ type candidate struct {
 	header   proof.Header
 	closings proof.Closings
 	digest   canon.Hash
-	checked  bool // its choices are good
+	seenAt   time.Time // zero if it was fetched, recovered or locked
+	checked  bool      // its choices are good
 	// saved and endorsementSaved say what the write-ahead log has of it.
 	saved, endorsementSaved bool
 }
@@ -152,7 +152,7 @@ func New(parts Parts, recovered *wal.Live) *Sealer {
 func (s *Sealer) beginHeight(recovered *wal.Live) {
 	now, at, number := s.env.Now, s.env.Log.Epoch(), s.env.Log.Height()+1
 	h := &height{
-		number: number, since: now, viewSince: now,
+		number: number, since: now, turnSince: now,
 		candidates: map[canon.Hash]*candidate{}, endorsements: map[canon.Hash]*proof.Certificate{},
 	}
 	h.replica = s.env.NewReplica(pbft.Config{
@@ -176,20 +176,17 @@ func (s *Sealer) beginHeight(recovered *wal.Live) {
 		}
 	}
 	s.open = h
-	s.noteBacklog()
 	s.tree.Begin(h.replica)
 }
 
 // Sealed judges the leader by a block, and opens the next height. The grids must be those after the block.
 func (s *Sealer) Sealed(summary *env.Summary, recovered *wal.Live) {
 	header, wasVoting := &summary.Block.Header, s.open.replica.Voting
-	s.conduct.judge(s.env, s.parts.Pace, summary, s.open)
-	s.caution.observe(summary.Block, s.open.secondTries)
+	s.conduct.judge(s.env, s.parts.Pace, s.parts.Slots, summary, s.open)
 	// A successor that has sealed its forerunner's header is alive, whether or not it spoke at the roll call.
 	s.rollCall.note(s.env, s.open.replica.Leader(summary.Block.Seal.View))
 	s.rejoiners = slices.DeleteFunc(s.rejoiners, func(r rejoiner) bool { return header.Proposer != s.env.Self || header.Hailed.Has(r.nonce) })
-	// Slots that fell due beyond the window, or whose news went to another leader, are nobody's fault.
-	if header.Proposer != s.env.Self || s.parts.Pace.Round() > summary.Before.Horizon(s.env.Params) {
+	if header.Proposer != s.env.Self { // slots whose news went to another leader are nobody's fault
 		s.listeningSince = s.env.Now
 	}
 	s.beginHeight(recovered)
@@ -199,7 +196,7 @@ func (s *Sealer) Sealed(summary *env.Summary, recovered *wal.Live) {
 // SetVoting says whether this validator may vote on the open height. Nobody is to blame for the time in which it could not.
 func (s *Sealer) SetVoting(voting bool) {
 	if voting && !s.open.replica.Voting {
-		s.open.viewSince, s.listeningSince = s.env.Now, s.env.Now
+		s.open.turnSince, s.listeningSince = s.env.Now, s.env.Now
 	}
 	s.open.replica.Voting = voting
 }
@@ -227,15 +224,20 @@ func (s *Sealer) Status() Status {
 
 func (s *Sealer) leader() ledger.ValidatorID { return s.open.replica.Leader(s.open.view) }
 
-// Neighbours returns whom this validator needs as the seal's leader, now or at the start of the next epoch, and
+// SeenAt returns when this validator first had a header of the open height as a fresh draft, or the zero time. For its
+// own header that is when it composed it, so the log's clock comes round to its leader's.
+func (s *Sealer) SeenAt(header *proof.Header) time.Time {
+	if c := s.open.candidates[header.Hash()]; c != nil {
+		return c.seenAt
+	}
+	return time.Time{}
+}
+
+// Neighbours returns whom this validator needs as the seal's leader, in this epoch and the next, and
 // whether that has changed since the last call.
 func (s *Sealer) Neighbours() (ids []ledger.ValidatorID, changed bool) {
-	for _, g := range s.parts.Grids.All() {
-		leader := g.Plan.Succession[0]
-		if g == s.parts.Grids.Current {
-			leader = s.leader()
-		}
-		if leader == s.env.Self {
+	if s.leader() == s.env.Self {
+		for _, g := range s.parts.Grids.All() {
 			s.tree.Prepare(g)
 			ids = append(ids, s.tree.Neighbours(g.Plan.Epoch)...)
 		}
@@ -397,7 +399,8 @@ func (s *Sealer) noticeView() {
 		s.env.Event("seal_view", "height %d enters view %d", h.number, view)
 		if view/pbft.SealViews != h.view/pbft.SealViews {
 			h.refuted, h.abandoned = false, nil
-			s.listeningSince = s.env.Now
+			h.turnSince, s.listeningSince = s.env.Now, s.env.Now
+			s.parts.Fetcher.ForgetWants()
 		}
 		h.secondTries += int(view % pbft.SealViews)
 		h.draft, h.shown, h.accepted = nil, nil, false
@@ -405,10 +408,7 @@ func (s *Sealer) noticeView() {
 		maps.DeleteFunc(h.candidates, func(_ canon.Hash, c *candidate) bool { return !c.saved })
 		s.tree.Begin(h.replica)
 	}
-	if active {
-		s.noteBacklog()
-	}
-	h.view, h.active, h.viewSince = view, active, s.env.Now
+	h.view, h.active = view, active
 }
 
 // Relay sends the votes, sums and certificates that are due. It is light, and others wait for it.
@@ -430,7 +430,7 @@ func (s *Sealer) Step() (*chain.Committed, env.Timeline) {
 	s.retryIfWithheld()
 	fedUp := s.losePatience()
 	s.rollCall.step(s, fedUp)
-	s.env.Wake(h.replica.Tick(s.env.Now, fedUp, s.env.Timing.Skip, s.rollCall.absent(s.env)))
+	s.env.Wake(h.replica.Tick(s.env.Now, fedUp, s.backoff(s.env.Timing.Skip), s.rollCall.absent(s.env)))
 	s.flush()
 	return nil, h.timeline
 }
@@ -499,7 +499,7 @@ func (s *Sealer) flush() {
 		s.tree.Announce(&wire.NewView{NewView: *out.NewView}, proof.Statement{})
 	}
 	// One that has long been complaining in vain stops relying on its row.
-	desperate := s.env.Now.Sub(h.viewSince) > 4*s.env.Timing.Seal+s.env.Timing.Heartbeat
+	desperate := s.env.Now.Sub(s.Overdue()) > 2*s.env.Timing.Height
 	for _, vote := range out.Votes {
 		s.tree.SendVote(vote, desperate)
 	}

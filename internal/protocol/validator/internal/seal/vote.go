@@ -42,9 +42,8 @@ func (s *Sealer) onDraft(from ledger.ValidatorID, m *wire.Draft) error {
 	}
 	s.noteDraft(m)
 	h.shown, h.shownByLeader = m.Prepared, from == s.leader()
-	h.add(&m.Candidate)
-	if h.replica.Lock(h.number) == nil {
-		s.parts.Pace.SawTime(time.Unix(0, m.Header.Time))
+	if c := h.add(&m.Candidate); c.seenAt.IsZero() && h.replica.Lock(h.number) == nil {
+		c.seenAt = s.env.Now
 	}
 	return nil
 }
@@ -52,7 +51,6 @@ func (s *Sealer) onDraft(from ledger.ValidatorID, m *wire.Draft) error {
 func (s *Sealer) noteDraft(m *wire.Draft) {
 	h, g := s.open, s.parts.Grids.Current
 	h.draft, h.draftAt = m, s.env.Now
-	s.noteBacklog()
 	if h.timeline.Drafted.IsZero() {
 		h.timeline.Drafted = s.env.Now
 	}
@@ -78,7 +76,8 @@ func (s *Sealer) consider() {
 		h.refuted = true
 		delete(h.candidates, c.digest)
 	}
-	if !ready {
+	// A leader could otherwise date a header ahead, and pass over slots before they had a batch to leave out.
+	if !ready || !vouched && h.number > 1 && !s.env.Await(s.parts.Pace.Due(c.header.Round).Add(-s.env.Timing.Grace)) {
 		return
 	}
 	// A header that a quorum has prepared has its endorsement. Its committees may have died since, so they are not
@@ -172,6 +171,10 @@ func (s *Sealer) execute(c *candidate, vouched bool) (ready bool, err error) {
 		return false, nil
 	}
 	block, err := state.Execute(c.header, c.closings, batches)
+	if errors.Is(err, ledger.ErrBroken) { // the proposer is not to blame
+		s.env.Stop(err)
+		return false, nil
+	}
 	if err == nil && block.Header != c.header {
 		err = errors.New("executing it gives another header")
 	}
@@ -184,6 +187,9 @@ func (s *Sealer) checkChoices(c *candidate, vouched bool) error {
 	}
 	if c.header.Proposer != s.leader() {
 		return errors.New("it names another proposer")
+	}
+	if c.header.Round > s.lastClosable() { // or it could pass over bookings, and leave no batch out for anyone to see
+		return errors.New("it closes a round that is not open")
 	}
 	blames := slices.ContainsFunc(c.closings, func(slot proof.Closing) bool { return slot.State == proof.Withheld })
 	if blames && s.open.view%pbft.SealViews == 0 { // a second try counts against its leader, so no bench is free
@@ -228,10 +234,10 @@ func (s *Sealer) Anticipate() bool {
 // about as long after the open header as that was after the last, and a certificate takes about two spreads.
 func (s *Sealer) likelyInNextHeader(round, executed uint64) bool {
 	at, open := s.env.Log.Epoch(), s.parts.State.Open()
-	if open == nil || round > s.env.Horizon() || executed < at.Plan.LastRound && round > at.Plan.LastRound {
+	if open == nil || round > s.parts.Pace.Gate() || executed < at.Plan.LastRound && round > at.Plan.LastRound {
 		return false
 	}
 	interval := min(time.Duration(open.Header.Time-s.parts.State.Time()), s.env.Timing.Seal/2)
 	composed := time.Unix(0, open.Header.Time).Add(interval)
-	return at.Due(s.env.Params, round).Add(s.parts.Pace.Spread() * 9 / 4).Before(composed)
+	return at.Due(s.env.Params, round).Add(s.env.Timing.Spread * 9 / 4).Before(composed)
 }

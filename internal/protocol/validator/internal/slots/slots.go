@@ -70,8 +70,7 @@ type Store struct {
 	env       *env.Env
 	rounds    map[uint64][]Slot            // each by lane
 	batches   map[canon.Hash]*ledger.Batch // by digest
-	bytes     int
-	unchecked []*ledger.Bundle // held, and waiting to have their signatures checked together
+	unchecked []*ledger.Bundle             // held, and waiting to have their signatures checked together
 }
 
 // New returns an empty store.
@@ -96,9 +95,6 @@ func (s *Store) slot(round uint64, committee uint16) *Slot {
 
 // Batch returns the batch with a digest, or nil.
 func (s *Store) Batch(digest canon.Hash) *ledger.Batch { return s.batches[digest] }
-
-// Bytes returns the size of all batches.
-func (s *Store) Bytes() int { return s.bytes }
 
 // Fits reports whether a batch is one that the statement's slot could hold, and has its digest.
 func (s *Store) Fits(batch *ledger.Batch, slot *proof.Statement) bool {
@@ -136,7 +132,6 @@ func (s *Store) Hold(digest canon.Hash, batch *ledger.Batch) bool {
 func (s *Store) Recover(digest canon.Hash, batch *ledger.Batch) {
 	if s.batches[digest] == nil {
 		s.batches[digest] = batch
-		s.bytes += batch.Size()
 	}
 }
 
@@ -149,6 +144,16 @@ func (s *Store) Certify(c *proof.Certificate) {
 	if batch := s.batches[c.Digest]; slot.Proposed == nil && batch != nil && Names(&c.Statement, batch) {
 		slot.Proposed, slot.ProposedAt = batch, s.env.Now
 	}
+}
+
+// Superseded reports whether a certificate's committee is known to have gone on to a later view, and so cannot commit it.
+func (s *Store) Superseded(c *proof.Certificate) bool {
+	for _, lanes := range s.rounds {
+		if other := lanes[s.env.Params.Lane(int(c.Committee))].Certificate; other != nil && other.Instance == c.Instance && other.View > c.View {
+			return true
+		}
+	}
+	return s.env.Log.Epoch().View(c.Instance) > c.View
 }
 
 // Pass notes that a slot's leader has nothing to order.
@@ -204,10 +209,8 @@ func (s *Store) Sealed(summary *env.Summary) {
 	maps.DeleteFunc(s.rounds, func(round uint64, _ []Slot) bool { return round <= sealed })
 	maps.DeleteFunc(s.batches, func(_ canon.Hash, b *ledger.Batch) bool { return b.Round <= sealed })
 	bundles := 0
-	s.bytes = 0
 	for _, batch := range s.batches {
 		bundles += len(batch.Bundles)
-		s.bytes += batch.Size()
 	}
 	// The oldest that are still unchecked were of batches that were left out.
 	s.unchecked = slices.DeleteFunc(s.unchecked, (*ledger.Bundle).Checked)

@@ -15,7 +15,7 @@ func TestBatchesThatLostAreNotKeptForChecking(t *testing.T) {
 	s.Hold(lost.Digest(), lost)
 	s.Hold(next.Digest(), next)
 	s.Sealed(&env.Summary{Block: &proof.Block{Sealed: proof.Sealed{Header: proof.Header{Round: 1}}}})
-	if len(s.unchecked) != 1 || s.unchecked[0] != next.Bundles[0] || s.Bytes() != next.Size() {
+	if len(s.unchecked) != 1 || s.unchecked[0] != next.Bundles[0] || s.Batch(lost.Digest()) != nil || s.Batch(next.Digest()) != next {
 		t.Error("its bundles outlive its round")
 	}
 }

@@ -64,18 +64,23 @@ func (s *Spreader) GotHeader(digest canon.Hash) {
 	s.wants = slices.DeleteFunc(s.wants, func(w *want) bool { return w.Committee == proof.Fleet && w.Digest == digest })
 }
 
+// ForgetWants ends all fetching. Wants come from one leader's draft, and must not outlive its turn.
+func (s *Spreader) ForgetWants() { s.wants = nil }
+
+// maxAsked bounds the wants that are asked for at a time, and so what a draft of batches that nobody holds can cost.
+const maxAsked = 16
+
 // Fetch asks for what is still wanted.
 func (s *Spreader) Fetch(sealLeader ledger.ValidatorID) {
 	s.wants = slices.DeleteFunc(s.wants, func(w *want) bool { return w.Committee != proof.Fleet && s.slots.Batch(w.Digest) != nil })
-	for _, w := range s.wants {
-		if !s.env.Await(w.next) {
+	for i, w := range s.wants {
+		if i >= maxAsked && w.Committee != proof.Fleet || !s.env.Await(w.next) {
 			continue
 		}
 		if len(w.asked) >= len(w.holders) {
 			w.asked = nil
 		}
-		// This validator's row has other sources than its column, and needs no handshake.
-		asked := []ledger.ValidatorID{s.peers.Choose(s.grids.Current.Row(), w.asked...)}
+		asked := []ledger.ValidatorID{s.firstToAsk(w)}
 		if w.tries > 0 || w.Committee == proof.Fleet {
 			asked = append(asked, s.peers.ChooseBy(w.holders, s.peers.Connected, slices.Concat(w.asked, asked)...))
 		}
@@ -90,6 +95,19 @@ func (s *Spreader) Fetch(sealLeader ledger.ValidatorID) {
 		w.tries++
 		w.next = s.env.After(s.env.Timing.Fetch << min(w.tries, 4))
 	}
+}
+
+// firstToAsk returns one that has lately supplied a batch of the same committee, since a leader that leaves some members out
+// tends to leave out the same. Otherwise it is one of this validator's row, which has other sources, and needs no handshake.
+func (s *Spreader) firstToAsk(w *want) ledger.ValidatorID {
+	if w.Committee != proof.Fleet {
+		for _, id := range s.route(w.Instance).suppliers {
+			if !slices.Contains(w.asked, id) && !s.peers.Away(id) {
+				return id
+			}
+		}
+	}
+	return s.peers.Choose(s.grids.Current.Row(), w.asked...)
 }
 
 // Fetching reports whether something has had to be asked for, and has not come yet.
@@ -127,8 +145,7 @@ func (s *Spreader) OnBatch(from ledger.ValidatorID, batch *ledger.Batch) {
 	}
 	s.env.Event("batch_fetched", "committee %d, round %d from validator %d", batch.Committee, batch.Round, from)
 	r := s.route(w.Instance)
-	r.misses++
-	if r.misses >= maxMisses && !s.grids.Current.Sits(s.env.Self, int(batch.Committee)) {
-		s.peers.Distrust(r.source)
-	}
+	s.missed[w.Digest] = miss{r.source, batch.Round}
+	others := slices.DeleteFunc(r.suppliers, func(id ledger.ValidatorID) bool { return id == from })
+	r.suppliers = slices.Insert(others[:min(len(others), 1)], 0, from)
 }

@@ -5,8 +5,10 @@
 package spread
 
 import (
+	"maps"
 	"slices"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/grid"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/peers"
@@ -28,6 +30,13 @@ type Spreader struct {
 
 	routes []*routes // one for each grid
 	wants  []*want
+	missed map[canon.Hash]miss // unsealed batches that have been fetched
+}
+
+// miss is a source's failure to pass on a round's batch.
+type miss struct {
+	id    ledger.ValidatorID
+	round uint64
 }
 
 // routes is how batches come and go in one epoch.
@@ -41,20 +50,39 @@ type routes struct {
 
 type route struct {
 	source      ledger.ValidatorID
-	misses      int
+	misses      int // sealed batches in a row that had to be fetched
 	subscribers []ledger.ValidatorID
+	// suppliers are the last two who had a batch that did not come by itself, the latest first.
+	suppliers []ledger.ValidatorID
 }
 
 // New starts with the usual routes of the present grids.
 func New(e *env.Env, p *peers.Peers, grids *grid.Set, store *slots.Store) *Spreader {
-	s := &Spreader{env: e, peers: p, grids: grids, slots: store}
+	s := &Spreader{env: e, peers: p, grids: grids, slots: store, missed: map[canon.Hash]miss{}}
 	s.followGrids()
 	return s
 }
 
-// Sealed forgets what a block has made useless.
-func (s *Spreader) Sealed(*env.Summary) {
-	s.wants = slices.DeleteFunc(s.wants, func(w *want) bool { return w.Committee == proof.Fleet || w.Sequence <= s.env.Round() })
+// Sealed judges sources by a block, and forgets what it has made useless. Only sealed batches count, so a source cannot
+// clear its record with junk, and a leader of the seal cannot spoil it by naming batches that nobody was sent.
+func (s *Spreader) Sealed(summary *env.Summary) {
+	for i := range summary.Block.Slots {
+		slot := &summary.Block.Slots[i]
+		if !slot.HasBatch() || slices.Contains(slot.Members, s.env.Self) {
+			continue
+		}
+		r := s.route(proof.Instance{Committee: slot.Committee, Term: summary.Block.Header.Epoch})
+		switch source, missed := s.missed[slot.Digest]; {
+		case !missed:
+			r.misses = 0
+		case source.id == r.source:
+			if r.misses++; r.misses >= maxMisses {
+				s.peers.Distrust(r.source)
+			}
+		}
+	}
+	maps.DeleteFunc(s.missed, func(_ canon.Hash, m miss) bool { return m.round <= s.env.Round() })
+	s.ForgetWants()
 	s.followGrids()
 }
 
@@ -92,8 +120,8 @@ func (s *Spreader) Subscribers(instance proof.Instance) []ledger.ValidatorID {
 // OnProposal takes the proposal of a committee other than this validator's, for a slot in the window.
 func (s *Spreader) OnProposal(from ledger.ValidatorID, m *wire.Proposal) error {
 	g, r, c := s.grids.Of(m.Term), s.route(m.Instance), int(m.Committee)
-	slot, known := s.slots.Get(m.Sequence, c), m.View == s.env.Log.Epoch().View(m.Instance)
-	held := slot.Offer(m.View)
+	slot, view := s.slots.Get(m.Sequence, c), s.env.Log.Epoch().View(m.Instance)
+	held, known := slot.Offer(m.View), m.View == view
 	switch {
 	case m.Fragment != nil:
 		return env.ErrMalformed
@@ -101,6 +129,8 @@ func (s *Spreader) OnProposal(from ledger.ValidatorID, m *wire.Proposal) error {
 		return nil
 	case from != r.source && (len(slot.Offers) > 0 || !known):
 		return nil // any member can sign for some far view, and would have the whole fleet store junk
+	case !known && held == nil && slices.ContainsFunc(slot.Offers, func(o *wire.Proposal) bool { return o.View != view }):
+		return nil // and so can a source, which gets one such offer for a slot
 	}
 	leader := g.Plan.Committees[c].Leader(m.View)
 	if !s.slots.Fits(m.Batch, &m.Statement) || !s.env.SignedBy(leader, &m.Statement, m.Signature) {
@@ -111,9 +141,6 @@ func (s *Spreader) OnProposal(from ledger.ValidatorID, m *wire.Proposal) error {
 		return nil
 	}
 	s.slots.Offer(m, known)
-	if from == r.source {
-		r.misses = 0
-	}
 	for _, id := range r.subscribers {
 		if id != from {
 			s.env.Send(id, m)

@@ -76,8 +76,9 @@ func (t *Tree) scheduleSum(g *gathering) {
 	}
 	wait := t.env.Timing.Aggregator / 3
 	switch {
-	case named <= g.sent && g.statement.Phase != proof.Complaint:
-		g.sent = 0 // the row has been asked again, so the last sum may have been lost
+	case named <= g.sent:
+		// The row has been asked again, so the last sum may have been lost. Or a liar repeats itself, to have this
+		// validator spend its allowance with the leader, and so there is no hurry.
 	case named >= reachable:
 		wait = 0
 	case named >= quorum && g.sent < quorum:

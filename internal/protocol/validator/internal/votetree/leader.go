@@ -16,6 +16,8 @@ import (
 const (
 	maxSilent = 2
 	maxLate   = 8
+	// failureMemory is for how many heartbeats one that was replaced does not get its row back for being near.
+	failureMemory = 20
 )
 
 // aggregator is the leader's way into one row.
@@ -26,16 +28,18 @@ const (
 type aggregator struct {
 	id, standby  ledger.ValidatorID
 	provisional  bool // id is the column's member
+	doubted      bool // the standby has been asked, and has not answered
 	silent, late int  // drafts since it last sent votes, and since they last came in time
 }
 
 // question is what the leader has announced and needs votes on.
 type question struct {
-	message wire.Message
-	answer  proof.Statement
-	tries   int
-	next    time.Time
-	quickAt time.Time // when a third of the fleet had answered, or zero
+	message  wire.Message
+	answer   proof.Statement
+	tries    int
+	standbys []ledger.ValidatorID // that it has been sent to
+	next     time.Time
+	quickAt  time.Time // when a third of the fleet had answered, or zero
 }
 
 func (q *question) quick() bool { return !q.quickAt.IsZero() }
@@ -67,7 +71,7 @@ func (t *Tree) chooseStandby(g *grid.Grid, row int, except ...ledger.ValidatorID
 	}
 	free := func(id ledger.ValidatorID) bool { return !busy[g.Machine(id)] }
 	list[row].standby = t.peers.ChooseBy(g.Rows[row], free, append(except, list[row].id)...)
-	t.Rewired = true
+	list[row].doubted, t.Rewired = false, true
 }
 
 // Neighbours returns the aggregators and standbys of an epoch.
@@ -93,6 +97,7 @@ func (t *Tree) promote(row int) {
 func (t *Tree) replace(row int) {
 	old := t.aggregators[t.grids.Current.Plan.Epoch][row].id
 	t.env.Event("aggregator_replaced", "row %d: validator %d", row, old)
+	t.failed[old] = t.env.Now.Add(failureMemory * t.env.Timing.Heartbeat)
 	t.promote(row)
 }
 
@@ -109,6 +114,9 @@ func (t *Tree) reviewAggregators() {
 		a := &t.aggregators[g.Plan.Epoch][row]
 		a.silent++
 		a.late++
+		if a.doubted {
+			t.chooseStandby(g, row, a.standby)
+		}
 		ready := t.peers.Connected(a.standby) && t.fitAndNearby(a.standby)
 		switch {
 		case t.direct(row):
@@ -127,7 +135,7 @@ func (t *Tree) reviewAggregators() {
 }
 
 func (t *Tree) fitAndNearby(id ledger.ValidatorID) bool {
-	return id != t.env.Self && t.peers.Nearby(id) && t.peers.Serves(id)
+	return id != t.env.Self && t.peers.Nearby(id) && t.peers.Serves(id) && t.env.Now.After(t.failed[id])
 }
 
 // Announce sends a message of the leader to the whole fleet. Unless answer has no phase, it awaits such votes.
@@ -158,19 +166,26 @@ func (t *Tree) Announce(m wire.Message, answer proof.Statement) {
 	}
 	t.view.question = nil
 	if answer.Phase != 0 {
-		patience := t.replica.Patience(3 * t.env.Timing.Aggregator)
+		patience := t.backoff(3 * t.env.Timing.Aggregator)
 		t.view.question = &question{message: m, answer: answer, next: t.env.After(patience)}
 	}
+}
+
+func (t *Tree) backoff(d time.Duration) time.Duration {
+	return t.env.Timing.Backoff(d, t.replica.Failures())
 }
 
 // heardFrom notes a sign of life from a validator that may be an aggregator, and returns its entry if it is.
 func (t *Tree) heardFrom(id ledger.ValidatorID) *aggregator {
 	g := t.grids.Current
 	list := t.aggregators[g.Plan.Epoch]
-	if list == nil || list[g.PlaceOf(id).Row].id != id {
+	if list == nil {
 		return nil
 	}
 	a := &list[g.PlaceOf(id).Row]
+	if a.doubted = a.doubted && id != a.standby; id != a.id {
+		return nil
+	}
 	a.silent = 0
 	return a
 }
@@ -178,10 +193,31 @@ func (t *Tree) heardFrom(id ledger.ValidatorID) *aggregator {
 // OnLateVote notes votes for a height that is sealed already.
 func (t *Tree) OnLateVote(from ledger.ValidatorID) { t.heardFrom(from) }
 
+// heedStandby gives a row to its standby if that brings most of the row's votes before the aggregator has. So a row that
+// is only slow keeps an aggregator that works, and none goes to a standby that has not shown itself alive.
+func (t *Tree) heedStandby(from ledger.ValidatorID, vote *pbft.Vote) {
+	g, q := t.grids.Current, t.view.question
+	list, row := t.aggregators[g.Plan.Epoch], g.PlaceOf(from).Row
+	if list == nil || q == nil || vote.Phase != q.answer.Phase || list[row].id == from || !slices.Contains(q.standbys, from) {
+		return
+	}
+	heard, fresh := t.replica.Heard(vote.Phase, t.height()), 0
+	for seat := range vote.Signers.Seats() {
+		if !heard.Has(seat) {
+			fresh++
+		}
+	}
+	if fresh > ledger.Faults(len(g.Rows[row])) {
+		list[row].standby = from // a far one may have been given up just before its answer came
+		t.replace(row)
+	}
+}
+
 // collect takes votes as the leader of their view.
 func (t *Tree) collect(from ledger.ValidatorID, vote *pbft.Vote) error {
 	g := t.grids.Current
 	inTime := vote.Phase == proof.Prepare && t.replica.Highest(t.height()) == nil
+	t.heedStandby(from, vote)
 	a := t.heardFrom(from)
 	if a != nil && inTime && vote.Signers.Count()+1 >= ledger.Quorum(len(g.Rows[g.PlaceOf(from).Row])) {
 		a.late = 0
@@ -189,7 +225,7 @@ func (t *Tree) collect(from ledger.ValidatorID, vote *pbft.Vote) error {
 	err := t.replica.Collect(from, vote)
 	q := t.view.question
 	if q != nil && !q.quick() && 3*t.replica.Heard(q.answer.Phase, t.height()).Count() >= len(t.replica.Group.Members) {
-		q.quickAt, q.next = t.env.Now, t.env.Now.Add(t.replica.Patience(t.env.Timing.Aggregator))
+		q.quickAt, q.next = t.env.Now, t.env.Now.Add(t.backoff(t.env.Timing.Aggregator))
 	}
 	return err
 }
@@ -208,7 +244,7 @@ func (t *Tree) chase() {
 		return
 	}
 	q.tries++
-	q.next = t.env.After(t.replica.Patience(t.env.Timing.Aggregator) << min(q.tries-1, 4))
+	q.next = t.env.After(t.backoff(t.env.Timing.Aggregator) << min(q.tries-1, 4))
 	g, fleet, heard := t.grids.Current, t.replica.Group, t.replica.Heard(q.answer.Phase, t.height())
 	lack := fleet.Quorum() - heard.Count()
 	var missing []ledger.ValidatorID
@@ -222,10 +258,12 @@ func (t *Tree) chase() {
 			continue
 		}
 		if short && !t.direct(row) {
-			t.env.SendDurably(t.aggregators[g.Plan.Epoch][row].standby, &wire.Relay{Inner: q.message})
-			if q.quick() { // otherwise the whole fleet is slow, and handshakes would only add to that
-				t.replace(row)
+			a := &t.aggregators[g.Plan.Epoch][row]
+			if a.doubted && q.quick() || t.peers.Away(a.standby) { // if the whole fleet is slow, handshakes would only add to that
+				t.chooseStandby(g, row, a.standby)
 			}
+			a.doubted, q.standbys = q.quick(), append(q.standbys, a.standby)
+			t.env.SendDurably(a.standby, &wire.Relay{Inner: q.message})
 			if q.tries == 1 {
 				continue
 			}
@@ -236,8 +274,11 @@ func (t *Tree) chase() {
 			missing = append(missing, silent...)
 		}
 	}
-	// Each direct question may cost a handshake, so ask only a few times as many as are needed.
+	// Each direct question may cost a handshake, so ask only a few times as many as are needed, and first those
+	// who are known to vote.
 	t.env.Random.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
+	unproven := slices.DeleteFunc(slices.Clone(missing), t.peers.Signed)
+	missing = append(slices.DeleteFunc(missing, func(id ledger.ValidatorID) bool { return !t.peers.Signed(id) }), unproven...)
 	t.ask(missing[:min(len(missing), 4*max(lack, 1)*q.tries, 32<<min(q.tries, 4))], q)
 	t.env.Event("votes_chased", "height %d, try %d: %d heard", t.height(), q.tries, heard.Count())
 }

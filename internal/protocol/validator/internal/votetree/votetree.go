@@ -8,6 +8,7 @@ package votetree
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
@@ -30,7 +31,8 @@ type Tree struct {
 	replica *pbft.Replica // of the open height
 	// aggregators has, by epoch, those that this validator would use as leader.
 	aggregators map[uint64][]aggregator
-	relayed     uint64 // the last seal passed to the row
+	failed      map[ledger.ValidatorID]time.Time // those that it has replaced, and until when that counts
+	relayed     uint64                           // the last seal passed to the row
 	// Rewired is set when Neighbours has changed. The caller clears it.
 	Rewired bool
 
@@ -44,13 +46,14 @@ type viewState struct {
 	row      *pbft.Tally // as an aggregator
 	asked    []proof.Statement
 	gathered []*gathering
+	passedAt map[proof.Statement]time.Time // when each question last went to the row
 
 	question *question // as the leader
 }
 
 // New returns a tree that has no height yet.
 func New(e *env.Env, p *peers.Peers, grids *grid.Set) *Tree {
-	return &Tree{env: e, peers: p, grids: grids, aggregators: map[uint64][]aggregator{}}
+	return &Tree{env: e, peers: p, grids: grids, aggregators: map[uint64][]aggregator{}, failed: map[ledger.ValidatorID]time.Time{}}
 }
 
 // Begin starts a height, or another view of the same one.
@@ -82,6 +85,9 @@ func (t *Tree) OnQuestion(from ledger.ValidatorID, answer proof.Statement, relay
 		return
 	}
 	if relay {
+		if !t.mayPassOn(answer) {
+			return
+		}
 		from = t.env.Self
 		t.sendToRow(t.env.Send, checked)
 		t.expect(answer)
@@ -95,6 +101,19 @@ func (t *Tree) OnQuestion(from ledger.ValidatorID, answer proof.Statement, relay
 	if vote := t.replica.Vote(answer.Phase, t.height()); vote != nil { // it has been asked again
 		t.env.SendDurably(from, &wire.Vote{Vote: *vote})
 	}
+}
+
+// mayPassOn spaces out the repeats of a question. Each costs this validator some of its allowance with the row, and the
+// row some of theirs with it, and their committee needs both.
+func (t *Tree) mayPassOn(answer proof.Statement) bool {
+	if t.env.Now.Before(t.view.passedAt[answer].Add(t.env.Timing.Aggregator / 2)) {
+		return false
+	}
+	if t.view.passedAt == nil {
+		t.view.passedAt = map[proof.Statement]time.Time{}
+	}
+	t.view.passedAt[answer] = t.env.Now
+	return true
 }
 
 // RelaySeal passes a seal to the row, once.

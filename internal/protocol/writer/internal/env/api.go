@@ -28,11 +28,13 @@ var (
 	ErrUnknownAccount = errors.New("the account has not been opened")
 	// ErrForgotten says that a key is older than the horizon, so that it is not known whether it was logged.
 	ErrForgotten = errors.New("the key is older than the horizon")
-	// ErrUndatedKey and ErrFutureKey say why a client with a horizon has refused a request as ErrInvalid.
+	// ErrUndatedKey and ErrFutureKey say why a client has refused a request as ErrInvalid.
 	ErrUndatedKey = errors.New("with a horizon, a key must be a version 7 UUID")
 	ErrFutureKey  = errors.New("the key is dated in the future, so some clock is wrong")
 	// ErrWrongKey says that the log gives the processor a long-term key that the Writer does not hold.
 	ErrWrongKey = errors.New("the processor's long-term key is another")
+	// ErrBroken ends a Writer that has found one of its own invariants not to hold.
+	ErrBroken = errors.New("the client has a bug, for this should always hold")
 	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
 	ErrUnavailable = errors.New("no validator that was asked holds that part of the log")
 )
@@ -41,7 +43,7 @@ var (
 type Config struct {
 	Founding  *ledger.Roster // as genesis gives it
 	Processor ledger.ProcessorID
-	Key       *keys.Private // the processor's long-term key; see also Writer.AddKey
+	Key       keys.Signer // the processor's long-term key; see also Writer.AddKey
 	Scheme    keys.Scheme
 	Index     Index
 	// Seed must be secret, and new at every start. Generation keys, nonces and choices derive from it.
@@ -53,7 +55,7 @@ type Config struct {
 	// Feed, if not nil, asks for News of every block after that cursor, with the payments made to the
 	// processor. The zero cursor stands for genesis.
 	Feed *Cursor
-	// Horizon, if not zero, is how long after its date a key is still answered for. See package logged.
+	// Horizon, if not zero, is how long after its date a key is still answered for. See pending/logged.go.
 	Horizon time.Duration
 	// FeedMaySkip lets a feed that is further behind than the horizon skip blocks. See News.Start.
 	FeedMaySkip bool
@@ -88,7 +90,7 @@ const (
 	Pending   Status = iota // it is not known to be logged, and may yet be
 	Committed               // it holds a final position
 	Conflict                // its key is logged with other contents, or its chain has a key that is logged
-	Forgotten               // its key is older than the horizon: it may have been logged, and is not submitted
+	Forgotten               // its key, or one of its chain, is older than the horizon: it may have been logged, and is not submitted
 )
 
 func (s Status) String() string {
@@ -123,6 +125,21 @@ type Balances struct {
 	Amounts []int64 // what can be spent; -1 for an account that had not been opened
 	Held    []int64 // what open holds have set aside
 	Frozen  []bool
+	// Embargoed says of a frozen account that the authority has frozen it, so that the processor cannot undo that.
+	Embargoed []bool
+}
+
+// Totals are the sums over a processor's accounts at one position.
+type Totals struct {
+	Position    uint64
+	Total, Held ledger.Money
+}
+
+// Holds are some of the holds from or to a processor that were open at one position.
+type Holds struct {
+	Position uint64
+	Holds    []ledger.Hold
+	More     bool
 }
 
 // Reply ends a read. Unless Err is set, it has the field that the read asked for.
@@ -132,6 +149,8 @@ type Reply struct {
 	Result   Result
 	Entry    *ledger.Entry // with a lookup's Result, if the index has all of it
 	Balances Balances
+	Totals   Totals
+	Holds    Holds
 	Receipt  *proof.Receipt
 	Profile  []byte
 }
@@ -164,7 +183,7 @@ type Effects struct {
 	Neighbours []ledger.ValidatorID
 	// Events are for logs and metrics.
 	Events []Event
-	// Fatal, if not nil, ends the Writer: its key is wrong, or its index could not even be emptied.
+	// Fatal, if not nil, ends the Writer: its key is wrong, its index could not even be emptied, or it is broken.
 	Fatal error
 }
 

@@ -24,6 +24,7 @@ type Env struct {
 	Out    Effects
 
 	secrets  *rand.ChaCha8
+	broken   error // the first invariant that was found not to hold
 	deadline time.Time
 	spare    []Answer // the buffer of the last Effects, for the next but one
 }
@@ -42,9 +43,23 @@ func (e *Env) BeginStep(now time.Time) { e.Now, e.deadline = now, now.Add(5*e.Un
 
 // EndStep hands over the effects so far, and the time of the next Step.
 func (e *Env) EndStep() (Effects, time.Time) {
+	if e.broken != nil {
+		for i := range e.Out.Answers {
+			e.Out.Answers[i].Result = Result{Key: e.Out.Answers[i].Key, Status: Pending}
+		}
+		e.Out = Effects{Answers: e.Out.Answers, Events: e.Out.Events, Fatal: e.broken}
+	}
 	effects := e.Out
 	e.Out, e.spare = Effects{Answers: e.spare[:0]}, effects.Answers
 	return effects, e.deadline
+}
+
+// Check ends the Writer unless an invariant holds. Nothing that a validator or a caller does may make it fail, so a
+// failure is a bug, and whatever this Step was about to send or answer is withheld. Another Writer can safely go on.
+func (e *Env) Check(holds bool, invariant string) {
+	if !holds && e.broken == nil {
+		e.broken = fmt.Errorf("%w: %s", ErrBroken, invariant)
+	}
 }
 
 // Await asks for a Step at time t. It returns true if there is no need, because t has come.

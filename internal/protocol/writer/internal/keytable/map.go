@@ -46,6 +46,9 @@ func (m *Map[V]) find(key ledger.Key) (cell int, number uint32) {
 	return 0, 0
 }
 
+// Len returns the number of keys.
+func (m *Map[V]) Len() int { return m.table.used }
+
 // Get returns a key's value.
 func (m *Map[V]) Get(key ledger.Key) (value V, found bool) {
 	_, number := m.find(key)

@@ -17,6 +17,9 @@ import (
 //   - Once one of its keys is logged, it can never be. Its logged keys then get their records' answers, as any
 //     retry does, and its other keys get Conflict and stay free.
 //
+// A key beyond the horizon also keeps its chain out of the queue. But it may be free, and another Writer may log the
+// chain yet. So the chain's other keys then get Forgotten too: Conflict says never.
+//
 // A key is therefore not certain to be logged just because it is pending as part of a chain. So whatever meets
 // such a key, and any chain that meets a pending key, is parked with its contents until that key is answered.
 
@@ -63,33 +66,42 @@ func (s *Set) submitChain(chain []ledger.Entry, waiters []Waiter) {
 	records, broken := s.findChain(chain)
 	for i := range chain {
 		switch {
-		case !broken:
+		case broken == env.Pending:
 			s.enqueue(&chain[i], waiters[i])
 		case records[i].Position != 0:
 			s.tell(waiters[i], &records[i])
 		default:
-			s.tellBroken(waiters[i], chain[i].Key)
+			s.tellBroken(waiters[i], chain[i].Key, broken)
 		}
 	}
 }
 
-// findChain returns the record of each key, which is zero if it is not logged, and whether any is. While the
-// index is not ready it cannot tell the two apart, and says that none is: the queue will be checked again.
-func (s *Set) findChain(chain []ledger.Entry) (records []env.Record, broken bool) {
+// findChain returns the record of each key, which is zero if it is not logged, and the status that such keys get:
+// Pending, if the chain may be queued. So it is while the index is not ready, since the queue will be checked again.
+func (s *Set) findChain(chain []ledger.Entry) (records []env.Record, broken env.Status) {
 	records = make([]env.Record, len(chain))
 	for i := range chain {
 		record, found := s.keys.Find(chain[i].Key)
-		if found {
-			records[i], broken = record, true
+		if !found {
+			continue
+		}
+		records[i] = record
+		if !record.Forgotten() {
+			broken = env.Conflict
+		} else if broken == env.Pending {
+			broken = env.Forgotten
 		}
 	}
-	return records, broken && s.keys.Ready()
+	if !s.keys.Ready() {
+		return records, env.Pending
+	}
+	return records, broken
 }
 
-// tellBroken answers for a key that is not logged, in a chain that never can be.
-func (s *Set) tellBroken(w Waiter, key ledger.Key) {
+// tellBroken answers for a key that is not logged, in a chain that is not submitted.
+func (s *Set) tellBroken(w Waiter, key ledger.Key, status env.Status) {
 	s.waiters--
-	s.env.Out.Answers = append(s.env.Out.Answers, w.answer(env.Result{Key: key, Status: env.Conflict}))
+	s.env.Out.Answers = append(s.env.Out.Answers, w.answer(env.Result{Key: key, Status: status}))
 }
 
 // deduplicateChain puts a chain back in the queue, or answers for all that is left of it.
@@ -102,12 +114,12 @@ func (s *Set) deduplicateChain(chain []ledger.Entry, waiters []Waiter) {
 		key := chain[i].Key
 		first, pending := s.firstWaiter(key)
 		switch {
-		case !broken:
+		case broken == env.Pending:
 			s.queue.add(&chain[i], waiters[i])
 		case records[i].Position != 0:
 			s.Answer(&records[i])
 		case pending && first == waiters[i]:
-			s.tellBroken(first, key)
+			s.tellBroken(first, key, broken)
 			s.settle(key)
 		}
 	}

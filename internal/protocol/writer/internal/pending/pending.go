@@ -1,5 +1,13 @@
 // Package pending holds the entries that have been submitted and not answered, and gives each exactly one answer.
 // It is what keeps an idempotency key from being queued twice, or queued once it is logged.
+//
+// Its invariants are these, and the first three are checked as it runs:
+//
+//   - The index is given every block after its cursor, once and in order.
+//   - An entry of the Writer's own bundle is logged with the contents of the waiter that it was cut for.
+//   - Every waiter is answered once, so that when none is left, no key is pending and nothing is parked.
+//   - A key is queued only if it is not pending, and is bundled only if the index, at a current head, lacks it.
+//   - Committed and Conflict rest on a record of the log, and so are final. Forgotten promises nothing.
 package pending
 
 import (
@@ -7,9 +15,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/head"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/keytable"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/logged"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -19,8 +26,8 @@ import (
 // held and the queue is checked, the converse holds too, and none of those keys is logged.
 type Set struct {
 	env  *env.Env
-	head *head.Head
-	keys *logged.Keys
+	head *follow.Head
+	keys *Keys
 
 	first keytable.Map[Waiter]
 	// again has later waiters for a pending key. One with other contents also waits for the log: until then
@@ -36,10 +43,12 @@ type Set struct {
 
 	queue     Entries
 	unchecked bool // the queue may have entries whose keys are logged
+	// randomKeys is set once AnyRandom has held.
+	randomKeys bool
 }
 
-// New returns an empty Set.
-func New(e *env.Env, h *head.Head, keys *logged.Keys) *Set {
+// NewSet returns an empty Set.
+func NewSet(e *env.Env, h *follow.Head, keys *Keys) *Set {
 	return &Set{
 		env: e, head: h, keys: keys, first: keytable.NewMap[Waiter](e.Config.Seed),
 		again: map[ledger.Key][]Waiter{}, parked: map[ledger.Key][]parked{},
@@ -76,7 +85,8 @@ func (s *Set) Submit(request uint64, entries []ledger.Entry) error {
 	if s.Len()+len(entries) > s.env.Config.MaxPending {
 		return env.ErrOverloaded
 	}
-	if s.env.Config.Horizon > 0 && !s.ripe(latestDate(entries)) {
+	s.randomKeys = s.randomKeys || AnyRandom(entries)
+	if !s.ripe(entries) {
 		s.early.hold(request, entries)
 	} else {
 		s.accept(request, entries)
@@ -92,6 +102,8 @@ func (s *Set) Step() {
 	}
 	s.deduplicate()
 	s.resubmitReleased()
+	idle := s.first.Len() == len(s.answered) && len(s.again) == 0 && len(s.parked) == 0
+	s.env.Check(s.waiters > 0 || s.waiters == 0 && idle, "every waiter is answered once")
 }
 
 // accept answers the entries whose keys are logged, and queues the others.
@@ -178,12 +190,17 @@ func (s *Set) ExpectAnswers(entries int) {
 func (s *Set) Answer(record *env.Record) {
 	first, pending := s.firstWaiter(record.Key)
 	if pending {
-		s.AnswerKnown(first, record)
+		s.answer(first, record)
 	}
 }
 
-// AnswerKnown is Answer for a pending key whose first waiter is at hand, which spares a miss of the cache.
-func (s *Set) AnswerKnown(first Waiter, record *env.Record) {
+// AnswerOwn is Answer for an entry of the Writer's own bundle. Its first waiter is at hand, which spares a miss of the cache.
+func (s *Set) AnswerOwn(first Waiter, record *env.Record) {
+	s.env.Check(first.contents == record.Contents, "an entry is logged as it was submitted")
+	s.answer(first, record)
+}
+
+func (s *Set) answer(first Waiter, record *env.Record) {
 	s.settle(record.Key)
 	s.tell(first, record)
 	again, found := s.again[record.Key]

@@ -54,6 +54,9 @@ func (q *Entries) measure(limit int) (size, count int) {
 // Sendable reports whether there are entries to bundle, all of which are known not to be logged.
 func (s *Set) Sendable() bool { return len(s.queue.Waiters) > 0 && !s.unchecked && s.keys.Ready() }
 
+// Queued returns the bytes of the entries that wait for a bundle.
+func (s *Set) Queued() int { return len(s.queue.Payload) }
+
 // Fills reports whether the queue would fill a bundle of the given size.
 func (s *Set) Fills(limit int) bool {
 	return len(s.queue.Waiters) >= ledger.MaxEntries || len(s.queue.Payload) >= limit

@@ -3,16 +3,22 @@ package reads
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/nonces"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/sources"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// MaxAccounts is the most accounts in one read of balances.
-const MaxAccounts = 1024
+// maxAccounts is the most accounts in one read of balances.
+const maxAccounts = 1024
+
+// maxHolds is the most holds in one read.
+const maxHolds = 10_000
+
+// restPerHold spaces lists of holds, each of which passes over all that are open, so that they cannot hold up payments.
+const restPerHold = 100 * time.Nanosecond
 
 // Balances asks for balances at one position, no lower than minPosition.
 func (rs *Reads) Balances(request uint64, asked []ledger.Account, minPosition uint64) {
@@ -21,8 +27,8 @@ func (rs *Reads) Balances(request uint64, asked []ledger.Account, minPosition ui
 		return
 	}
 	asked = slices.Clone(asked)
-	rs.parts.Mirror.Want()
-	var ticket nonces.Ticket
+	rs.mirror.want()
+	var ticket follow.Ticket
 	step := func() (env.Reply, bool) {
 		mirror, position := rs.awaitMirror(&ticket), rs.parts.Head.Cursor().Position
 		if mirror == nil || position < minPosition {
@@ -35,20 +41,54 @@ func (rs *Reads) Balances(request uint64, asked []ledger.Account, minPosition ui
 
 func balancesOf(mirror *accounts.Mirror, asked []ledger.Account, position uint64) env.Balances {
 	n := len(asked)
-	b := env.Balances{Position: position, Amounts: make([]int64, n), Held: make([]int64, n), Frozen: make([]bool, n)}
+	b := env.Balances{
+		Position: position, Amounts: make([]int64, n), Held: make([]int64, n), Frozen: make([]bool, n), Embargoed: make([]bool, n),
+	}
 	for i, account := range asked {
 		b.Amounts[i] = -1
 		if mirror.Opened(account.Index) {
 			balance := mirror.Balance(account.Index)
 			b.Amounts[i], b.Held[i], b.Frozen[i] = balance.Available, balance.Held, balance.Frozen
+			b.Embargoed[i] = mirror.Embargoed(account.Index)
 		}
 	}
 	return b
 }
 
+// Totals asks for the sums over the processor's accounts. Every header commits to them, so they need no mirror.
+func (rs *Reads) Totals(request, minPosition uint64) {
+	var ticket follow.Ticket
+	step := func() (env.Reply, bool) {
+		present, at := rs.awaitPresent(&ticket), rs.parts.Head.Cursor()
+		totals := env.Totals{Position: at.Position, Total: at.Tip.Total, Held: at.Tip.Held}
+		return env.Reply{Totals: totals}, present && at.Position >= minPosition
+	}
+	rs.begin(&read{request: request, step: step})
+}
+
+// Holds asks for the first open holds after a position.
+func (rs *Reads) Holds(request, after uint64, limit int, minPosition uint64) {
+	if limit < 1 || limit > maxHolds {
+		rs.refuse(request, fmt.Errorf("%w: a read takes 1 to %d holds, not %d", env.ErrInvalid, maxHolds, limit))
+		return
+	}
+	rs.mirror.want()
+	var ticket follow.Ticket
+	step := func() (env.Reply, bool) {
+		mirror, position := rs.awaitMirror(&ticket), rs.parts.Head.Cursor().Position
+		if mirror == nil || position < minPosition || !rs.env.Await(rs.nextList) {
+			return env.Reply{}, false
+		}
+		rs.nextList = rs.env.Now.Add(time.Duration(mirror.OpenHolds()) * restPerHold)
+		holds := mirror.Holds(after, limit+1)
+		return env.Reply{Holds: env.Holds{Position: position, Holds: holds[:min(len(holds), limit)], More: len(holds) > limit}}, true
+	}
+	rs.begin(&read{request: request, step: step})
+}
+
 func (rs *Reads) checkAccounts(asked []ledger.Account) error {
-	if len(asked) == 0 || len(asked) > MaxAccounts {
-		return fmt.Errorf("%w: a read takes 1 to %d accounts, not %d", env.ErrInvalid, MaxAccounts, len(asked))
+	if len(asked) == 0 || len(asked) > maxAccounts {
+		return fmt.Errorf("%w: a read takes 1 to %d accounts, not %d", env.ErrInvalid, maxAccounts, len(asked))
 	}
 	for _, account := range asked {
 		if account.Processor != rs.env.Config.Processor {
@@ -59,47 +99,36 @@ func (rs *Reads) checkAccounts(asked []ledger.Account) error {
 }
 
 // awaitMirror returns the mirror once it speaks for the present. Until then it works towards that, and returns nil.
-//
-// After a silence the Writer may have been paused or cut off, and the log may be far ahead. So a read then
-// waits for a nonce of its own, whose ticket it keeps, unless the log is seen to be standing still.
-func (rs *Reads) awaitMirror(ticket *nonces.Ticket) *accounts.Mirror {
-	p := &rs.parts
-	if !p.Head.Current() {
+func (rs *Reads) awaitMirror(ticket *follow.Ticket) *accounts.Mirror {
+	if !rs.awaitPresent(ticket) {
 		return nil
 	}
-	mayBeBehind := rs.silent() || !p.Nonces.Reached(rs.afterSilence)
-	if mayBeBehind && !rs.logStandsStill() {
+	return rs.mirror.catchUp()
+}
+
+// awaitPresent reports whether the head speaks for the present, and otherwise works towards that.
+//
+// A head that is not near the present may be far behind the log: the Writer may have been paused, cut off or fed
+// slowly. A read then waits for a nonce of its own, whose ticket it keeps. That is so even if the log has only
+// stalled, since nothing but a validator's word could tell the two apart.
+func (rs *Reads) awaitPresent(ticket *follow.Ticket) bool {
+	p := &rs.parts
+	if !p.Head.Current() {
+		return false
+	}
+	if !p.Present.Near() {
 		if *ticket == 0 {
 			*ticket = p.Nonces.Take()
 		}
 		if !p.Nonces.Reached(*ticket) {
-			p.Sources.RefreshClaims()
-			return nil
+			return false
 		}
 	}
-	return p.Mirror.CatchUp()
+	return true
 }
 
-// OnBlock notes the end of a silence. The head is about to move.
-func (rs *Reads) OnBlock() {
-	if rs.parts.Head.Current() && rs.silent() {
-		rs.afterSilence = rs.parts.Nonces.Next()
-	}
-}
+// OnBlock takes the block that the head is about to move to.
+func (rs *Reads) OnBlock(n env.News) { rs.mirror.onBlock(n) }
 
-// Restart forgets past silences, since the head must reach the present again in any case.
-func (rs *Reads) Restart() { rs.afterSilence = 0 }
-
-func (rs *Reads) silent() bool {
-	return rs.env.Now.Sub(rs.parts.Head.LearntAt()) > rs.env.LongestSilence()
-}
-
-// logStandsStill reports whether a source has said, lately and in the midst of a silence, that it has no later
-// block. A liar can thus cause an old answer, which states its position, but no false one.
-func (rs *Reads) logStandsStill() bool {
-	h, silence := rs.parts.Head, rs.env.LongestSilence()
-	return slices.ContainsFunc(rs.parts.Sources.Claims(), func(claim sources.Claim) bool {
-		lately := claim.HeardAt.Sub(h.LearntAt()) > silence && rs.env.Now.Sub(claim.HeardAt) <= silence
-		return lately && claim.Routes != nil && claim.Routes.Height == h.Cursor().Height
-	})
-}
+// Restart forgets the mirror, since the head has gone back.
+func (rs *Reads) Restart() { rs.mirror.restart() }

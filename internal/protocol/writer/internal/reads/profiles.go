@@ -8,8 +8,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/fetch"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/nonces"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -27,8 +26,8 @@ type pageCache struct {
 type profileRead struct {
 	reads   *Reads
 	account ledger.Account
-	ticket  nonces.Ticket
-	page    fetch.Fetch // it has no question until the mirror has been consulted
+	ticket  follow.Ticket
+	page    follow.Fetch // it has no question until the mirror has been consulted
 }
 
 // Profile asks for the profile of one of the processor's own accounts.
@@ -37,7 +36,7 @@ func (rs *Reads) Profile(request uint64, account ledger.Account) {
 		rs.refuse(request, err)
 		return
 	}
-	rs.parts.Mirror.Want()
+	rs.mirror.want()
 	q := &profileRead{reads: rs, account: account}
 	rs.begin(&read{request: request, step: q.step, asking: &q.page.Request})
 }
@@ -76,17 +75,17 @@ func pageOf(account ledger.Account) wire.PageID {
 	return wire.PageID{Book: uint16(account.Processor.Book()), Number: account.Index / ledger.ProfilePage}
 }
 
-func (rs *Reads) fetchPage(id wire.PageID, count int, hash canon.Hash) fetch.Fetch {
-	return fetch.Fetch{
+func (rs *Reads) fetchPage(id wire.PageID, count int, hash canon.Hash) follow.Fetch {
+	return follow.Fetch{
 		Patience: rs.env.Unit,
 		First:    rs.pages.giver,
 		Question: func(request uint64) wire.Message {
 			return &wire.GetPage{Request: request, ID: id, Count: uint16(count)}
 		},
-		Accept: fetch.Expect(func(page *wire.Page) error {
+		Accept: follow.Expect(func(page *wire.Page) error {
 			// The hash passes over empty profiles, so it does not vouch for the length.
 			if page.ID != id || len(page.Profiles) != count || page.Hash() != hash {
-				return fetch.ErrWrongAnswer
+				return follow.ErrWrongAnswer
 			}
 			rs.pages.keep(page)
 			return nil

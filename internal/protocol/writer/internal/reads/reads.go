@@ -1,21 +1,21 @@
 // Package reads answers look-ups, and requests for receipts, balances and profiles.
 //
-// Each answer is at or after the head, which is at or after everything that the Writer has reported. None rests on
-// a validator's word: a receipt is verified, balances come from the mirror of the processor's own accounts, and
-// profiles are checked against that mirror's hashes.
+// Its invariants are these:
+//
+//   - Balances are read from a mirror that stands at the head's height.
+//   - Each answer is at or after the head, which is at or after everything that the Writer has reported.
+//   - None rests on a validator's word: a receipt is verified, and profiles are checked against the mirror's hashes.
+//   - "Not found" is said only once a nonce that is younger than the question has been sealed. So is a balance, unless
+//     the head is near the present.
 package reads
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/fetch"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/head"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/logged"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/mirror"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/nonces"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/sources"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -24,37 +24,40 @@ const Max = 4096
 
 // Parts is what reads are answered from.
 type Parts struct {
-	Head    *head.Head
-	Nonces  *nonces.Nonces
-	Sources *sources.Sources
-	Fetcher *fetch.Fetcher
-	Keys    *logged.Keys
+	Head    *follow.Head
+	Nonces  *follow.Nonces
+	Present *follow.Present
+	Sources *follow.Sources
+	Fetcher *follow.Fetcher
+	Keys    *pending.Keys
 	Pending *pending.Set
-	Mirror  *mirror.Keeper
 }
 
 // Reads is the questions that have no reply yet. A read keeps trying until it is cancelled.
 type Reads struct {
-	env   *env.Env
-	parts Parts
+	env    *env.Env
+	parts  Parts
+	mirror *mirror
 
 	open []*read
 	// archives have lately given receipts from blocks that others had pruned.
 	archives []ledger.ValidatorID
 	pages    pageCache
-	// afterSilence is the first nonce that is younger than the end of the last long silence.
-	afterSilence nonces.Ticket
+	// nextList is the time before which no holds are listed.
+	nextList time.Time
 }
 
 // read is one question. Its step is called at every Step.
 type read struct {
 	request uint64
 	step    func() (reply env.Reply, done bool)
-	asking  *fetch.Request // nil if it never asks a validator
+	asking  *follow.Request // nil if it never asks a validator
 }
 
 // New returns Reads with none under way.
-func New(e *env.Env, parts Parts) *Reads { return &Reads{env: e, parts: parts} }
+func New(e *env.Env, parts Parts) *Reads {
+	return &Reads{env: e, parts: parts, mirror: newMirror(e, parts.Head, parts.Sources, parts.Fetcher)}
+}
 
 func (rs *Reads) begin(r *read) {
 	if len(rs.open) >= Max {
@@ -73,8 +76,9 @@ func (rs *Reads) Cancel(request uint64) {
 	rs.open = slices.DeleteFunc(rs.open, func(r *read) bool { return r.request == request })
 }
 
-// Step replies to the reads that can be answered.
+// Step fetches what the mirror lacks, and replies to the reads that can be answered.
 func (rs *Reads) Step() {
+	rs.mirror.step()
 	rs.open = slices.DeleteFunc(rs.open, func(r *read) bool {
 		reply, done := r.step()
 		if done {
@@ -86,17 +90,18 @@ func (rs *Reads) Step() {
 }
 
 // Requests yields the reads' requests to validators.
-func (rs *Reads) Requests(yield func(*fetch.Request) bool) {
+func (rs *Reads) Requests(yield func(*follow.Request) bool) {
 	for _, r := range rs.open {
 		if r.asking != nil && !yield(r.asking) {
 			return
 		}
 	}
+	rs.mirror.requests(yield)
 }
 
 // Lookup asks what became of a key.
 func (rs *Reads) Lookup(request uint64, key ledger.Key) {
-	var ticket nonces.Ticket
+	var ticket follow.Ticket
 	var searched uint64
 	p := &rs.parts
 	step := func() (env.Reply, bool) {

@@ -6,8 +6,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/fetch"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/nonces"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -28,8 +27,8 @@ type receiptRead struct {
 	reads    *Reads
 	env      *env.Env
 	position uint64
-	ticket   nonces.Ticket
-	request  fetch.Request
+	ticket   follow.Ticket
+	request  follow.Request
 
 	unasked []ledger.ValidatorID // in this pass
 	passes  int

@@ -1,0 +1,23 @@
+package client
+
+import "time"
+
+// steadyClock starts at the machine's time, and from there counts only the time that passes. A step of the machine's
+// clock does not move it, so all that the writer has learnt of how the log's clock relates to its own stays true.
+type steadyClock struct{ start time.Time }
+
+func (c steadyClock) now() time.Time { return c.at(time.Now()) }
+
+// at converts a reading of the machine's clock. Sub goes by the monotonic part of both readings.
+func (c steadyClock) at(reading time.Time) time.Time {
+	return c.start.Round(0).Add(reading.Sub(c.start))
+}
+
+// LogTime returns the latest that the log's clock can be showing now, give or take the validators' skew. Set against
+// Progress.Time, or the time of the last News, it says how far behind those may be. It does not depend on this machine's
+// clock being right, and no validator can hold it back. It is not known until the client has reached the present.
+func (c *Client) LogTime() (now time.Time, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.clock.now().Add(c.lead), c.leadKnown
+}

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Validators keep no old payments, so it is the payee's client that keeps the returns of one within its amount. Any
+// number of clients may be at it at once, so they take turns by the one thing that they all agree on: a key is logged
+// once. The turns of a payment have keys that follow from its position, and each return is chained to a claim of the
+// first that is free. Whoever gets a turn has therefore seen the outcome of every earlier one.
+
+// ErrNotReturnable refuses a return. It never says why, nor what is at the position: the caller may have no right to know.
+var ErrNotReturnable = errors.New("a return names a payment to this processor that is no return itself, goes back to the " +
+	"account that paid, is not a hold, and with all earlier returns is no more than was paid")
+
+// Payment is money that has reached its payee: a posted transfer, or the acceptance of a hold.
+type Payment struct {
+	Position uint64
+	From, To ledger.Account
+	Amount   int64
+}
+
+// PaymentOf returns the payment that a logged entry made, if it made one. A return is not a payment.
+func PaymentOf(l *ledger.Logged) (Payment, bool) {
+	if l.Position == 0 { // the zero value, which stands for no entry, reads as a posted transfer
+		return Payment{}, false
+	}
+	if l.Outcome == ledger.Posted && l.Kind == ledger.Accept {
+		return Payment{l.Position, l.Hold.From, l.Hold.To, l.Hold.Amount}, true
+	}
+	return Payment{l.Position, l.From, l.To, l.Amount}, l.Outcome == ledger.Posted && l.Kind == ledger.Transfer && l.Returns == 0
+}
+
+// Return makes the transfer that gives back all or part of the payment, for Returns.Commit.
+func (p Payment) Return(key ledger.Key, amount int64) ledger.Entry {
+	return ledger.Entry{Key: key, From: p.To, To: p.From, Amount: amount, Returns: p.Position}
+}
+
+// Return gives back all or part of the payment to the processor at a position.
+func (c *Client) Return(ctx context.Context, key ledger.Key, position uint64, amount int64) (Result, error) {
+	returns := Returns{Client: c}
+	paid, err := returns.at(ctx, position)
+	if err != nil {
+		return Result{Key: key}, err
+	}
+	payment, _ := PaymentOf(&paid)
+	results, err := returns.Commit(ctx, payment.Return(key, amount))
+	if len(results) == 0 {
+		return Result{Key: key}, err
+	}
+	return results[0], err
+}
+
+// Returns commits transfers that have the field Returns. Client.Commit would log them unchecked and uncounted.
+type Returns struct {
+	Client *Client
+	// Known, if not nil, returns the entry at a position from the caller's own record of the feed. Validators are asked
+	// for any that it lacks.
+	Known func(position uint64) (ledger.Logged, bool)
+}
+
+// at returns the entry at a position, or nothing if the log has not come so far.
+func (r Returns) at(ctx context.Context, position uint64) (ledger.Logged, error) {
+	if r.Known != nil {
+		if l, found := r.Known(position); found {
+			return l, nil
+		}
+	}
+	receipt, err := r.Client.ReceiptAt(ctx, position)
+	if errors.Is(err, ErrNotFound) {
+		return ledger.Logged{}, nil
+	}
+	if err != nil {
+		return ledger.Logged{}, err
+	}
+	return ledger.Logged{
+		Entry: receipt.Entry, Position: position, Time: receipt.Time, Outcome: receipt.Outcome, Hold: receipt.Hold,
+	}, nil
+}
+
+// tally is what is known of one payment's returns.
+type tally struct {
+	Payment
+	time  int64
+	turns uint64 // that are taken
+	left  int64  // after those
+}
+
+// turn returns the key of a turn. It has the payment's date, so a client with a horizon knows when it has forgotten one.
+func (t *tally) turn(n uint64) ledger.Key {
+	sum := canon.Sum("return", binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, t.Position), n))
+	return ledger.DatedKey(time.Unix(0, t.time), [16]byte(sum[:]))
+}
+
+// Check reports the first of the entries that is a return and could never be logged, whatever else has been returned.
+func (r Returns) Check(ctx context.Context, entries []ledger.Entry) (index int, err error) {
+	_, index, err = r.tallies(ctx, entries)
+	return index, err
+}
+
+func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies map[uint64]*tally, index int, err error) {
+	tallies = map[uint64]*tally{}
+	for i := range entries {
+		e := &entries[i]
+		if e.Returns == 0 {
+			continue
+		}
+		if tallies[e.Returns] == nil {
+			paid, err := r.at(ctx, e.Returns)
+			if err != nil {
+				return nil, i, err
+			}
+			payment, isPayment := PaymentOf(&paid)
+			if !isPayment || payment.To.Processor != r.Client.options.Processor {
+				return nil, i, ErrNotReturnable
+			}
+			tallies[e.Returns] = &tally{Payment: payment, time: paid.Time, left: payment.Amount}
+		}
+		if t := tallies[e.Returns]; e.From != t.To || e.To != t.From || e.Amount > t.Amount || e.HoldUntil != 0 {
+			return nil, i, ErrNotReturnable
+		}
+	}
+	return tallies, 0, nil
+}
+
+// Commit is Client.Commit for one return, or for one chain that has some. With ErrNotReturnable, none of it is logged.
+// The return of a payment that is older than the horizon is Forgotten, since its earlier returns may be.
+func (r Returns) Commit(ctx context.Context, chain ...ledger.Entry) ([]Result, error) {
+	for i := range chain {
+		if chain[i].Linked != (i+1 < len(chain)) {
+			return nil, fmt.Errorf("%w: the entries must be one chain", ErrInvalid)
+		}
+	}
+	tallies, _, err := r.tallies(ctx, chain)
+	if err != nil {
+		return nil, err
+	}
+	if len(tallies) == 0 { // what names no payment would be logged as a plain transfer, of any amount
+		return nil, ErrNotReturnable
+	}
+	for {
+		claimed, err := withClaims(chain, tallies)
+		if err != nil {
+			return nil, err
+		}
+		all, err := r.Client.Commit(ctx, claimed...)
+		if len(all) == 0 {
+			return nil, err
+		}
+		var results []Result
+		firstClaims := map[uint64]Result{} // by payment
+		for i := range claimed {
+			if claimed[i].Kind != ledger.Claim {
+				results = append(results, all[i])
+			} else if _, later := firstClaims[claimed[i+1].Returns]; !later {
+				firstClaims[claimed[i+1].Returns] = all[i]
+			}
+		}
+		if slices.ContainsFunc(results, func(r Result) bool { return r.Position != 0 || r.Status == Forgotten }) {
+			return results, err // a key of its own is logged, now or before, or it cannot be told
+		}
+		if err != nil {
+			return allPending(results), err
+		}
+		maps.DeleteFunc(firstClaims, func(_ uint64, claim Result) bool { return claim.Position == 0 })
+		if len(firstClaims) == 0 { // only if something else has been logged under the key of a later turn
+			return results, nil
+		}
+		for position, claim := range firstClaims {
+			if err := r.count(ctx, tallies[position], claim); err != nil {
+				return allPending(results), err
+			}
+		}
+	}
+}
+
+func allPending(results []Result) []Result {
+	for i := range results {
+		results[i].Status = Pending
+	}
+	return results
+}
+
+// withClaims puts the claim of a payment's next turn before each return.
+func withClaims(chain []ledger.Entry, tallies map[uint64]*tally) (claimed []ledger.Entry, err error) {
+	ahead := map[uint64]tally{}
+	for _, e := range chain {
+		if e.Returns != 0 {
+			t, again := ahead[e.Returns]
+			if !again {
+				t = *tallies[e.Returns]
+			}
+			if e.Amount > t.left {
+				return nil, ErrNotReturnable
+			}
+			claimed = append(claimed, ledger.Entry{Kind: ledger.Claim, Key: t.turn(t.turns), Linked: true})
+			t.turns, t.left = t.turns+1, t.left-e.Amount
+			ahead[e.Returns] = t
+		}
+		claimed = append(claimed, e)
+	}
+	return claimed, nil
+}
+
+// count takes in a turn that another return has had. That return is the entry after its claim.
+func (r Returns) count(ctx context.Context, t *tally, claim Result) error {
+	if claim.Outcome == ledger.Posted {
+		returned, err := r.at(ctx, claim.Position+1)
+		if err != nil {
+			return err
+		}
+		if returned.Position == 0 {
+			return fmt.Errorf("%w: position %d", ErrUnavailable, claim.Position+1)
+		}
+		if returned.Returns == t.Position {
+			t.left -= min(returned.Amount, t.left)
+		}
+	}
+	t.turns++
+	return nil
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// maxGarbage is how much may gather in a gateway between collections, unless that is under a fifth of its live heap.
+const maxGarbage = 128 << 20
+
+// limitGarbage keeps the collector from letting a large heap double, as it would by default. Nearly all of a gateway's is
+// balances and keys, which are never garbage and cost nothing to scan. An operator's own GOGC is left alone.
+func limitGarbage(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for ticks, set := time.Tick(time.Second), 100; ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		metrics.Read(live)
+		percent := int(min(max(100*maxGarbage/(live[0].Value.Uint64()+1), 20), 100))
+		if percent/10 != set/10 { // each change stops the world
+			set = percent
+			debug.SetGCPercent(percent)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package env
+
+import "time"
+
+// Deadlines is every answer to "when is it too late?" for one step. The pacemaker makes it from the configured Timing
+// and one estimate of the fleet's pace, and no other part stretches a time.
+type Deadlines struct {
+	Timing // in proportion to the pace
+	// Spread is how long after its round is due a batch usually comes.
+	Spread time.Duration
+	// Fence is how long after its round is due a slot may be fenced.
+	Fence time.Duration
+	// LongFence is the same for a slot whose batch has come. Everyone has paid for that, so it may take longer than a seal does.
+	LongFence time.Duration
+	// Owed is how long after a round is due its seal is owed. It is a little short of LongFence, which few slots need.
+	Owed time.Duration
+	// Height is how long a seal may take once it is owed.
+	Height time.Duration
+	// Tenure is the longest that a leader can use by being slow, however many have failed before it. Only a validator's own
+	// lateness stretches it.
+	Tenure time.Duration
+}
+
+// Backoff stretches a time by half for each further leader that has failed in a row, in case the pace has missed something.
+// They may all have been liars, so it stays within a tenure.
+func (d Deadlines) Backoff(t time.Duration, failures int) time.Duration {
+	const mostHalves = 10
+	return min(t+t*time.Duration(min(max(failures-1, 0), mostHalves))/2, d.Tenure)
+}

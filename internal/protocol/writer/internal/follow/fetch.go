@@ -1,0 +1,144 @@
+package follow
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// ErrWrongAnswer refuses an answer to another question than the one that was asked.
+var ErrWrongAnswer = errors.New("it is not what was asked for")
+
+// Fetcher numbers a Writer's requests, and chooses whom to ask.
+type Fetcher struct {
+	env     *env.Env
+	peers   *Peers
+	sources *Sources
+
+	last uint64 // the number of the last request
+}
+
+// NewFetcher returns a Fetcher that has asked nothing.
+func NewFetcher(e *env.Env, p *Peers, s *Sources) *Fetcher {
+	return &Fetcher{env: e, peers: p, sources: s}
+}
+
+// Request is one question, which may be put to many validators. Its owner keeps it, and offers it every answer.
+type Request struct {
+	number  uint64
+	awaited []ledger.ValidatorID // who have been asked and have not answered
+	answers []Answer             // that have not been taken
+}
+
+// Answer is what a validator said. The message is nil if the link broke instead.
+type Answer struct {
+	From    ledger.ValidatorID
+	Message wire.Message
+}
+
+// Number returns what the request's messages and their answers carry.
+func (r *Request) Number() uint64 { return r.number }
+
+// Awaited returns how many validators have been asked and have not answered.
+func (r *Request) Awaited() int { return len(r.awaited) }
+
+// Hear notes an answer. Each validator that was asked is heard once, and no other at all.
+func (r *Request) Hear(from ledger.ValidatorID, m wire.Message) {
+	i := slices.Index(r.awaited, from)
+	if i >= 0 {
+		r.awaited, r.answers = slices.Delete(r.awaited, i, i+1), append(r.answers, Answer{from, m})
+	}
+}
+
+// TakeAnswers returns the answers since it was last called.
+func (r *Request) TakeAnswers() []Answer {
+	answers := r.answers
+	r.answers = nil
+	return answers
+}
+
+// Open gives a request its number.
+func (f *Fetcher) Open(r *Request) {
+	f.last++
+	r.number, r.awaited = f.last, nil
+}
+
+// Ask sends a validator the message of an open request.
+func (f *Fetcher) Ask(r *Request, id ledger.ValidatorID, m wire.Message) {
+	if !slices.Contains(r.awaited, id) {
+		r.awaited = append(r.awaited, id)
+	}
+	f.env.Send(id, m)
+}
+
+// Fetch asks one validator after another for something that proves itself, until one of them gives it.
+// Whoever has been asked may still answer after the next has been.
+type Fetch struct {
+	Request
+	Question func(request uint64) wire.Message
+	// Accept verifies an answer, and takes it in if it is right.
+	Accept func(wire.Message) error
+	// Patience is how long a validator has at first, before another is asked as well.
+	Patience time.Duration
+	// First, if not nil, is the validator to begin with.
+	First *ledger.ValidatorID
+
+	asked   int
+	askedAt time.Time
+}
+
+// maxAsks is how many validators are asked for one thing before it seems that nobody has it.
+const maxAsks = 12
+
+// Stuck reports whether so many have been asked that it would be better to ask for something else.
+func (x *Fetch) Stuck() bool { return x.asked > maxAsks }
+
+// Step takes a fetch's answers, and asks another validator if it is time. Once an answer has been accepted, it
+// returns who gave it.
+func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
+	for _, answer := range x.TakeAnswers() {
+		_, refused := answer.Message.(*wire.Refusal)
+		if refused || answer.Message == nil {
+			continue
+		}
+		err := x.Accept(answer.Message)
+		if err == nil {
+			return answer.From, true
+		}
+		f.env.Event("false_answer", "from validator %d: %v", answer.From, err)
+	}
+	wait := f.env.Unit / 8 // after a refusal or a lie
+	if x.Awaited() > 0 {
+		wait = x.Patience << min(x.asked/4, 3)
+	}
+	if !f.env.Await(x.askedAt.Add(wait)) {
+		return 0, false
+	}
+	// The sources are passed over, since a large answer would hold up their updates.
+	to := f.peers.Pick(append(f.sources.IDs(), x.awaited...)...)
+	if x.asked == 0 {
+		f.Open(&x.Request)
+		if x.First != nil {
+			to = *x.First
+		}
+	}
+	f.Ask(&x.Request, to, x.Question(x.number))
+	x.asked, x.askedAt = x.asked+1, f.env.Now
+	f.env.WakeAfter(x.Patience)
+	return 0, false
+}
+
+// Expect turns a check of one kind of answer into one that refuses all other kinds.
+func Expect[M wire.Message](accept func(M) error) func(wire.Message) error {
+	return func(m wire.Message) error {
+		answer, ok := m.(M)
+		if !ok {
+			return ErrWrongAnswer
+		}
+		return accept(answer)
+	}
+}

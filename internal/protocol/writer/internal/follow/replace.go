@@ -1,0 +1,98 @@
+package follow
+
+import (
+	"slices"
+	"time"
+)
+
+// paceSamples is how many updates a source has to show that it is as quick as the other.
+const paceSamples = 16
+
+// Step replaces sources that are silent, lagging or slow. Since the slower of the two keeps giving way to a
+// random one, a Writer comes to follow validators that are near it and not busy. Working says that the Writer
+// has something to get logged.
+func (ss *Sources) Step(working bool) {
+	for _, s := range slices.Clone(ss.list) {
+		ss.review(s)
+	}
+	busy := working || ss.nonces.Awaited()
+	if busy && !ss.busy {
+		ss.quietSince = ss.env.Now
+	}
+	ss.busy = busy
+	patience := ss.env.LongestSilence()
+	if busy {
+		patience = 5 * ss.env.Unit << min(ss.failures, 1)
+	}
+	if len(ss.list) > 0 && ss.env.Await(ss.quietSince.Add(patience)) {
+		ss.quietSince, ss.failures = ss.env.Now, ss.failures+1
+		ss.trialAt = ss.env.Now
+		ss.dropAll("no seal has come") // if the network has stalled, nothing is lost
+	}
+	wanted := SourceCount + min(ss.failures, 1) // with a third of the fleet silent, one new pair in nine would be too
+	if len(ss.list) < wanted && ss.env.Await(ss.nextPick) {
+		ss.nextPick = ss.env.Now.Add(ss.env.Unit / 4) // so that a fleet that is all down is not dialled in a tight loop
+		for tries := 0; len(ss.list) < wanted && tries < 8; tries++ {
+			ss.addRandom()
+		}
+	}
+}
+
+// StepTrial follows a third validator now and then, with work or without, and sooner if bundles or nonces are slow. Two
+// sources that hold updates back in step would otherwise pass for a slow network. It returns true if a trial began.
+func (ss *Sources) StepTrial(troubled bool) (began bool) {
+	length := (paceSamples + 4) * ss.env.Unit
+	if len(ss.list) > SourceCount {
+		if ss.env.Await(ss.trialAt.Add(length)) {
+			ss.Drop(ss.list[SourceCount].id, "it is no quicker than the others")
+		}
+		return false
+	}
+	interval := 8 * length
+	if ss.head.Current() && (troubled || ss.nonces.overdue()) { // in history every nonce is slow, and a third stream costs much
+		interval = length
+	}
+	urgent := ss.busy && ss.head.Current() // then the first trial need not wait
+	if ss.paused || len(ss.list) < SourceCount || !urgent && !ss.env.Await(ss.openedAt.Add(interval)) ||
+		!ss.env.Await(ss.trialAt.Add(interval)) {
+		return false
+	}
+	ss.trialAt = ss.env.Now
+	ss.addRandom()
+	return true
+}
+
+func (ss *Sources) addRandom() {
+	id := ss.peers.Pick(ss.IDs()...)
+	if ss.find(id) != nil {
+		return
+	}
+	s := &source{id: id, height: ss.head.Cursor().Height}
+	ss.list = append(ss.list, s)
+	ss.follow(s)
+	ss.nonces.repeat(id)
+	ss.env.WakeAfter(ss.openingPatience())
+}
+
+func (ss *Sources) openingPatience() time.Duration { return 3 * ss.env.Unit << min(ss.failures, 3) }
+
+// review drops a source that serves badly.
+func (ss *Sources) review(s *source) {
+	unit := ss.env.Unit
+	if s.height >= s.owed {
+		s.owed, s.owedSince = ss.head.Cursor().Height, ss.env.Now
+	}
+	switch {
+	case !s.heard && ss.env.Await(s.asked.Add(ss.openingPatience())):
+		ss.Drop(s.id, "it does not answer")
+	case s.height < s.owed && ss.env.Await(s.owedSince.Add(5*unit)):
+		ss.Drop(s.id, "it lags")
+	case !ss.head.Newest().Has(s.id):
+		ss.Drop(s.id, "it has left the fleet")
+	case s.samples < paceSamples && s.lateness <= 2*unit: // too soon to tell
+	case ss.head.Current() && s.lateness/time.Duration(s.samples) > unit/16:
+		ss.Drop(s.id, "it is slower than the other")
+	default:
+		s.lateness, s.samples = 0, 0
+	}
+}

@@ -1,0 +1,157 @@
+package follow
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+)
+
+const (
+	// firstStride is how many blocks before the present a seek first looks.
+	firstStride = 64
+	// A seek ends once it would save less than one in this many of the blocks that are to be read.
+	slack = 16
+)
+
+// Seek looks for a recent block that is older than all that a horizon needs, so that following can start
+// there and not at genesis. It goes back from the present in doubling strides, and then bisects.
+//
+// Every header that it uses is sealed, and the horizon is counted back from one of them. The present height is only
+// the sources' word, and this machine's clock may be wrong. Those can make following start too early, which costs time,
+// but not too late, which would have a feed skip blocks that are wanted.
+type Seek struct {
+	env     *env.Env
+	sources *Sources
+	fetcher *Fetcher
+	// A block will do if it is older than the present by the retention. The present is by this machine's clock until
+	// the first probe is answered, and then no later than that header.
+	present   int64
+	retention time.Duration
+
+	head   uint64     // as the sources claim; zero until they have
+	young  uint64     // the lowest height that is thought to be too young
+	old    env.Cursor // the highest that is known to be old enough; at first, genesis
+	stride uint64
+
+	probe    *Fetch // nil between two
+	answered bool   // some probe has been, so head is no great lie
+}
+
+// NewSeek begins a search for a block that is at least so old.
+func NewSeek(e *env.Env, s *Sources, f *Fetcher, retention time.Duration) *Seek {
+	return &Seek{env: e, sources: s, fetcher: f, present: e.Now.UnixNano(), retention: retention}
+}
+
+// Requests yields the request that is under way, if there is one.
+func (s *Seek) Requests(yield func(*Request) bool) {
+	if s.probe != nil {
+		yield(&s.probe.Request)
+	}
+}
+
+// Step goes on with the search, and returns the block's cursor once it is done.
+func (s *Seek) Step() (at env.Cursor, done bool) {
+	if s.probe != nil {
+		_, answered := s.fetcher.Step(s.probe)
+		if !answered {
+			s.doubtHead()
+			return at, false
+		}
+		s.probe, s.answered = nil, true
+	}
+	if s.young == 0 {
+		head, known := s.claimedHead()
+		if !known {
+			return at, false
+		}
+		s.head, s.young, s.stride = head, head+1, firstStride
+	}
+	gap := s.young - s.old.Height
+	switch {
+	case gap <= max(1, (s.head-s.old.Height)/slack):
+		s.env.Event("sought", "height %d of %d is older than the horizon", s.old.Height, s.head)
+		return s.old, true
+	case !s.answered:
+		s.askFor(s.head)
+	case s.old.Height == 0 && s.stride < gap:
+		s.askFor(s.young - s.stride)
+		s.stride *= 2
+	default:
+		s.askFor(s.old.Height + gap/2)
+	}
+	s.fetcher.Step(s.probe)
+	return at, false
+}
+
+// claimedHead returns the greater of the sources' heights, once all have given one.
+func (s *Seek) claimedHead() (head uint64, known bool) {
+	claims := s.sources.claims()
+	for _, claim := range claims {
+		if claim == nil {
+			return 0, false
+		}
+		head = max(head, min(claim.Height, noHeight))
+	}
+	return head, len(claims) > 0
+}
+
+// doubtHead starts again with other sources if nobody has the first block that was asked for.
+func (s *Seek) doubtHead() {
+	if !s.answered && s.probe.Stuck() {
+		s.sources.dropAll("nobody has the blocks that it claims")
+		s.probe, s.young = nil, 0
+	}
+}
+
+func (s *Seek) askFor(height uint64) {
+	question := func(request uint64) wire.Message {
+		return &wire.GetUpdates{Request: request, Processor: s.env.Config.Processor, From: height, Count: 1}
+	}
+	accept := Expect(func(answer *wire.Updates) error {
+		at, err := s.verify(answer, height)
+		if err != nil {
+			return err
+		}
+		if !s.answered {
+			s.present = min(s.present, at.Time)
+		}
+		if at.Time <= s.present-int64(s.retention) {
+			s.old = at
+		} else {
+			s.young = height
+		}
+		return nil
+	})
+	s.probe = &Fetch{Question: question, Accept: accept, Patience: 2 * s.env.Unit}
+}
+
+// verify returns the cursor at a height. As with a receipt, the seal may be by the fleet of any roster that the
+// operators have approved, and the sources supply the approvals.
+func (s *Seek) verify(answer *wire.Updates, height uint64) (env.Cursor, error) {
+	if len(answer.Updates) != 1 || answer.Updates[0].Header.Height != height {
+		return env.Cursor{}, ErrWrongAnswer
+	}
+	u, config := answer.Updates[0], &s.env.Config
+	inner, err := u.Cursor(config.Processor)
+	if err != nil {
+		return env.Cursor{}, err
+	}
+	err = errors.New("no source has shown the roster that sealed it")
+	for _, claim := range s.sources.claims() {
+		if claim == nil {
+			continue
+		}
+		roster, failure := config.Founding.Follow(config.Scheme, claim.Amendments)
+		if failure != nil {
+			continue
+		}
+		err = u.Verify(config.Scheme, chain.RosterOf(roster, &u.Header))
+		if err == nil {
+			break
+		}
+	}
+	return env.CursorAt(inner, &u.Header), err
+}

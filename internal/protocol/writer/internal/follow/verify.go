@@ -1,0 +1,133 @@
+package follow
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// OnUpdate adds an update to its source's run. If the run can wait no longer, it returns what Verify would.
+func (ss *Sources) OnUpdate(from ledger.ValidatorID, u *proof.Update) []env.News {
+	s := ss.find(from)
+	if s == nil || ss.paused {
+		return nil
+	}
+	s.heard = true
+	end, height := ss.end(s), u.Header.Height
+	if height <= end.Height {
+		ss.onDuplicate(s, height)
+		return nil
+	}
+	if height > end.Height+1 {
+		ss.followAgain(s)
+		return nil
+	}
+	next, err := ss.check(end, u)
+	if err != nil {
+		ss.Drop(from, err.Error())
+		ss.head.doubt(from)
+		return nil
+	}
+	news := env.News{Update: u, Cursor: next}
+	if ss.credits && LacksCredits(end, news) {
+		if !ss.env.Now.Before(s.creditsFrom) {
+			ss.Drop(from, "it leaves out the payments to the processor")
+		}
+		return nil
+	}
+	if len(s.run) == 0 {
+		s.runSince, s.runBytes = ss.env.Now, 0
+	}
+	s.height, s.samples = height, s.samples+1
+	s.run, s.runBytes = append(s.run, news), s.runBytes+u.Size()
+	// A seal vouches for the headers before it only if its own roster is known to be right.
+	if len(s.run) >= maxRunUpdates || s.runBytes >= maxRunBytes || next.Roster != end.Roster {
+		return ss.verifyRun(s)
+	}
+	return nil
+}
+
+// check verifies all of an update but its signatures, and returns the cursor after it.
+func (ss *Sources) check(at env.Cursor, u *proof.Update) (env.Cursor, error) {
+	inner, err := u.Check(at.Cursor, ss.env.Config.Processor, ss.env.Config.Feed != nil)
+	if err != nil {
+		return at, err
+	}
+	if u.Header.Roster != at.Roster {
+		return at, fmt.Errorf("%w: header %d is of another roster than the one before names", proof.ErrInvalid, u.Header.Height)
+	}
+	return env.CursorAt(inner, &u.Header), nil
+}
+
+// LacksCredits reports whether an update was cut without the payments that its block made to the processor.
+func LacksCredits(before env.Cursor, n env.News) bool {
+	return len(n.Update.Credits) == 0 && n.Cursor.Tip.Credits != before.Tip.Credits
+}
+
+// onDuplicate notes how much later than the other this source was. Nothing in the update is used.
+func (ss *Sources) onDuplicate(s *source, height uint64) {
+	at, remembered := ss.head.Cursor().Height, uint64(len(ss.arrivals))
+	if height > s.height && height <= at && at-height < remembered {
+		s.lateness += min(ss.env.Now.Sub(ss.arrivals[height%remembered]), ss.env.Unit)
+		s.samples++
+	}
+	s.height = max(s.height, height)
+}
+
+// Verify returns the sealed blocks that a source has brought, which follow the head's cursor. The caller learns
+// them, calling Arrived for each, and then calls Trim. History may wait a little, so that one seal covers more of it.
+func (ss *Sources) Verify(id ledger.ValidatorID) []env.News {
+	s := ss.find(id)
+	if s == nil || len(s.run) == 0 {
+		return nil
+	}
+	history := !ss.head.Current() && s.routes != nil && s.height < s.routes.Height
+	if history && !ss.env.Await(s.runSince.Add(ss.env.Unit)) {
+		return nil
+	}
+	return ss.verifyRun(s)
+}
+
+// verifyRun checks a run's signatures. In the present that is every seal and endorsement, which completes
+// each receipt; in history it is the last update's.
+func (ss *Sources) verifyRun(s *source) []env.News {
+	run := s.run
+	s.run = nil
+	if !ss.adoptRoster(s) {
+		ss.followAgain(s)
+		return nil
+	}
+	unproven := run
+	if !ss.head.Current() {
+		unproven = run[len(run)-1:]
+	}
+	for _, n := range unproven {
+		if err := n.Update.Verify(ss.env.Config.Scheme, ss.head.Roster()); err != nil {
+			ss.Drop(s.id, err.Error())
+			return nil
+		}
+	}
+	ss.quietSince, ss.failures = ss.env.Now, 0
+	return run
+}
+
+// Arrived notes when a block was learnt, to compare the other source with.
+func (ss *Sources) Arrived(height uint64) { ss.arrivals[height%uint64(len(ss.arrivals))] = ss.env.Now }
+
+// Trim takes from each source's run what has been learnt from the other.
+func (ss *Sources) Trim() {
+	at := ss.head.Cursor()
+	for _, s := range slices.Clone(ss.list) {
+		for len(s.run) > 0 && s.run[0].Cursor.Height <= at.Height {
+			if s.run[0].Cursor.Height == at.Height && s.run[0].Cursor != *at {
+				ss.Drop(s.id, "it sent a header that was not sealed")
+				break
+			}
+			s.runBytes -= s.run[0].Update.Size()
+			s.run = s.run[1:]
+		}
+	}
+}

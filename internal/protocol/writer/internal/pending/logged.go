@@ -1,0 +1,154 @@
+package pending
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// A Writer with a horizon forgets old keys, and still logs no key twice. It can, because it takes only keys that
+// carry a date, and keeps two rules, both by the log's own clock:
+//
+//  1. It bundles no key that is dated more than KeyLead after the last header that it has verified (horizon.go).
+//     So a key can only be in a block whose time is later than its date less KeyLead.
+//  2. Its index has every key that was logged after some block, the floor. A key that the index lacks is taken to be
+//     new only if, by rule 1, it cannot be in the floor or before it. Otherwise the answer is Forgotten.
+//
+// So wrong clocks, at the application, the Writer or a validator, can have keys refused but never repeated. Rule 1
+// must have held for every earlier writer of the processor, so Writers without a horizon keep it too.
+
+// KeyLead is part of the protocol between a processor's writers: all must use the same.
+const KeyLead = 10 * time.Second
+
+// Retention returns how much of the log must be remembered for a horizon. Zero means all of it, in both.
+func Retention(horizon time.Duration) time.Duration {
+	if horizon == 0 {
+		return 0
+	}
+	return horizon + KeyLead
+}
+
+// Keys says which of a processor's idempotency keys are in the log. It is the only user of the Index, to which it
+// adds a write buffer of one block.
+//
+// An error of the index is only recorded. Keys is then not Ready, and finds nothing, until the Writer has called
+// Discard and has learnt the log again. So a look-up never restarts the Writer under its caller's feet.
+type Keys struct {
+	env   *env.Env
+	head  *follow.Head
+	index env.Index
+
+	cursor env.Cursor // how far the index is, with the buffer
+	// buffer has the last block's records. If unflushed, the index is yet to be given them: that can wait until
+	// the answers have left, but not until the index is next used.
+	buffer    []env.Record
+	unflushed bool
+	failure   error
+}
+
+// NewKeys takes over the configured index.
+func NewKeys(e *env.Env, h *follow.Head) *Keys {
+	return &Keys{env: e, head: h, index: e.Config.Index, cursor: e.Config.Index.Cursor()}
+}
+
+// Cursor returns how far the index is. It may be from an earlier run, and so old or of another log.
+func (k *Keys) Cursor() env.Cursor { return k.cursor }
+
+// Ready reports whether a key that Find does not find is really not logged, as of the head.
+func (k *Keys) Ready() bool { return k.head.Current() && k.failure == nil }
+
+// Failure returns the error for which the index must be discarded, or nil.
+func (k *Keys) Failure() error { return k.failure }
+
+// BeginBlock empties the buffer, and makes room for so many records. The last block's must have been flushed.
+func (k *Keys) BeginBlock(records int) { k.buffer = env.RoomFor(k.buffer[:0], records) }
+
+// Add puts one of the block's records in the buffer.
+func (k *Keys) Add(record *env.Record) { k.buffer = append(k.buffer, *record) }
+
+// EndBlock keeps the buffer for the index, unless that has the block already.
+func (k *Keys) EndBlock(at env.Cursor) {
+	if at.Height > k.cursor.Height {
+		k.env.Check(at.Height == k.cursor.Height+1 && !k.unflushed, "the index is given every block")
+		k.cursor, k.unflushed = at, true
+	}
+}
+
+// Flush gives the index the last block's records.
+func (k *Keys) Flush() {
+	if !k.unflushed || k.failure != nil {
+		return
+	}
+	k.unflushed = false
+	k.failure = k.index.Put(k.buffer, k.cursor)
+	if k.failure == nil && k.env.Config.Horizon > 0 {
+		k.index.Forget(Retention(k.env.Config.Horizon))
+	}
+}
+
+// Warm readies the cache for Find of the entries' keys.
+func (k *Keys) Warm(entries []ledger.Entry) {
+	index, warms := k.index.(interface{ Warm(ledger.Key) })
+	if !warms {
+		return
+	}
+	for i := range entries {
+		index.Warm(entries[i].Key)
+	}
+}
+
+// Find looks a key up, after a Flush. A key that is beyond the horizon is found too, with a Forgotten record, since
+// it must be treated like one that is logged. A miss means nothing unless Keys is Ready afterwards.
+func (k *Keys) Find(key ledger.Key) (record env.Record, found bool) {
+	if !k.Ready() {
+		return env.Record{}, false
+	}
+	k.Flush()
+	if k.failure == nil {
+		record, found, k.failure = k.index.Get(key)
+	}
+	switch {
+	case k.failure != nil:
+		return env.Record{}, false
+	case !found && k.env.Config.Horizon > 0 && k.forgotten(key):
+		return env.ForgottenRecord(key), true
+	}
+	return record, found
+}
+
+// forgotten reports whether a key that the index lacks may have been logged even so, or is older than the horizon.
+// The second keeps answers from depending on how much a particular index happens to hold.
+func (k *Keys) forgotten(key ledger.Key) bool {
+	date, dated := key.Date()
+	floor, oldest := k.index.Floor(), k.head.Cursor().Time-int64(k.env.Config.Horizon)
+	return !dated || date < oldest || floor.Height > 0 && date < floor.Time+int64(KeyLead)
+}
+
+// ReachesBack reports whether the index has all that the horizon needs at the head.
+func (k *Keys) ReachesBack() bool {
+	floor, horizon := k.index.Floor(), k.env.Config.Horizon
+	return floor.Height == 0 || horizon > 0 && floor.Time <= k.head.Cursor().Time-int64(Retention(horizon))
+}
+
+// SkipTo empties the index and has it start at a cursor, unless it is beyond that.
+func (k *Keys) SkipTo(at env.Cursor) {
+	if k.cursor.Height >= at.Height {
+		return
+	}
+	if err := k.index.StartAt(at); err != nil {
+		k.env.Out.Fatal = err
+	}
+	k.cursor = at
+}
+
+// Discard resets the index. The log must then be learnt again from Cursor.
+func (k *Keys) Discard(reason error) {
+	k.env.Event("index_discarded", "%v", reason)
+	if err := k.index.Reset(); err != nil {
+		k.env.Out.Fatal = fmt.Errorf("emptying the index of keys: %w (because: %w)", err, reason)
+	}
+	k.cursor, k.unflushed, k.failure = k.index.Cursor(), false, nil
+}

@@ -1,0 +1,301 @@
+package send
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// UsualPayload is the size at which a bundle is cut without waiting for its slot. Small bundles make even batches.
+	UsualPayload = 24 << 10
+	// leastPayload is the least to which leaders' shares can bring that down.
+	leastPayload = 4 << 10
+	// AlarmAfter is how many slots must be sealed without a bundle before a whole committee is told of it.
+	AlarmAfter = 3
+)
+
+// Outbox cuts bundles from the queue of pending entries, and keeps sending each until it is logged. Within
+// a generation an entry goes into one bundle only, and a retry is the same bytes again.
+type Outbox struct {
+	env     *env.Env
+	head    *follow.Head
+	routes  *Routes
+	pending *pending.Set
+
+	parcels []*parcel      // by ascending number
+	last    uint64         // the highest number taken
+	booked  map[place]load // the sum of the parcels in each slot
+
+	lastCut      uint64 // the round of the last bundle that was not full
+	lastCutAt    time.Time
+	lastCutGated bool
+	nextCut      time.Time // for the entries in the queue, or zero
+	alarmedAt    uint64    // the sealed round at the last alarm
+	troubled     bool
+}
+
+type place struct {
+	round     uint64
+	committee int
+}
+
+type load struct{ work, size int }
+
+// parcel is a bundle on its way. It is booked for one slot at a time, and moves on only when that slot's leader has
+// refused it or the slot is sealed. So it is not ordered twice, and no timer is needed.
+type parcel struct {
+	bundle  *ledger.Bundle
+	waiters []pending.Waiter // the first of each entry
+
+	slot     Slot // none while it waits for one
+	cutAt    time.Time
+	sentAt   time.Time
+	refused  uint64 // the last round whose leader did not take it
+	late     int    // leaders that said it came too late, or found no room
+	failures int    // slots that were sealed without it
+}
+
+// NewOutbox returns an empty Outbox.
+func NewOutbox(e *env.Env, h *follow.Head, r *Routes, p *pending.Set) *Outbox {
+	return &Outbox{env: e, head: h, routes: r, pending: p, booked: map[place]load{}}
+}
+
+// Troubled reports whether a bundle has failed or been slow since ForgetTrouble.
+func (o *Outbox) Troubled() bool { return o.troubled }
+
+// ForgetTrouble notes that something has been done about it.
+func (o *Outbox) ForgetTrouble() { o.troubled = false }
+
+// recall ends the generation's bundles, and puts their entries back in the queue.
+func (o *Outbox) recall() {
+	var unlogged pending.Entries
+	for _, f := range o.parcels {
+		if f.bundle.ID.Number != 0 {
+			unlogged.Extend(pending.Entries{Payload: f.bundle.Payload, Waiters: f.waiters})
+		}
+	}
+	o.pending.PutBack(unlogged)
+	*o = *NewOutbox(o.env, o.head, o.routes, o.pending)
+}
+
+// NextBundle returns a time before which a caller loses little by holding submissions back.
+func (o *Outbox) NextBundle() time.Time {
+	soon := o.env.Now.Add(o.env.Params.Round / 4)
+	if soon.Before(o.nextCut) {
+		return soon // so that a burst is bundled as it comes, and not all at the last moment
+	}
+	return o.nextCut
+}
+
+// Aim returns the next slot after a round that has room for a bundle, or for a small one if that is nil.
+func (o *Outbox) Aim(id ledger.BundleID, after uint64, bundle *ledger.Bundle) Slot {
+	quota := int(o.head.Newest().Quota(id.Processor).BatchWork)
+	even := sync.OnceValue(o.evenLoad)
+	return o.routes.Aim(o.env.Now, id, after, func(s Slot) bool {
+		var with load
+		if bundle != nil {
+			with = load{bundle.Work(), bundle.Size()}
+		}
+		booked := o.booked[place{s.Round, s.Committee}]
+		// A seal opens many slots at once, and a backlog travels quicker through many leaders than through a few.
+		if s.Gated && booked.size > even() {
+			return false
+		}
+		return booked.size == 0 || booked.work+with.work <= quota && booked.size+max(with.size, leastPayload) <= s.Share
+	})
+}
+
+// evenLoad returns how many bytes each slot of a flight would have, if all that waits for the gate were spread over them.
+func (o *Outbox) evenLoad() int {
+	waiting := o.pending.Queued()
+	for _, f := range o.parcels {
+		if f.slot.Round == 0 || f.slot.Round > o.routes.schedule.Gate(o.routes.sealedRound()) {
+			waiting += f.bundle.Size()
+		}
+	}
+	return waiting / (int(o.env.Params.Wave) * int(min(uint64(o.routes.schedule.Flight), o.routes.reach())))
+}
+
+// move gives a parcel another slot, or none.
+func (o *Outbox) move(f *parcel, to Slot) {
+	add := func(s Slot, sign int) {
+		at := place{s.Round, s.Committee}
+		l := load{o.booked[at].work + sign*f.bundle.Work(), o.booked[at].size + sign*f.bundle.Size()}
+		if o.booked[at] = l; l.size == 0 || s.Round == 0 {
+			delete(o.booked, at)
+		}
+	}
+	add(f.slot, -1)
+	add(to, 1)
+	f.slot = to
+}
+
+// Cut makes bundles from the queue: full ones at once, and the rest once in each round, just in time for its
+// slot. So a transfer waits for its bundle and for its round at the same time. The signer is nil unless the Writer
+// holds the generation.
+func (o *Outbox) Cut(signer *ledger.BundleSigner) {
+	o.nextCut = time.Time{}
+	for signer != nil && o.pending.Sendable() && o.mayCut() {
+		id, limit := signer.ID(o.last+1), o.bundleLimit()
+		if !o.pending.Fills(limit) {
+			next := o.Aim(id, o.lastCut, nil)
+			if next.Gated { // each bundle costs every validator a signature, so they slow down with the rounds
+				next.CutAt = o.lastCutAt.Add(o.routes.roundTime())
+			}
+			if next.Round == 0 || !o.env.Await(next.CutAt) {
+				o.nextCut = next.CutAt
+				return
+			}
+			o.lastCut, o.lastCutAt, o.lastCutGated = next.Round, o.env.Now, next.Gated
+		}
+		taken := o.pending.Take(limit)
+		bundle, err := signer.Sign(id.Number, taken.Payload)
+		if err != nil { // Submit checked every entry
+			o.env.Out.Fatal = fmt.Errorf("cutting bundle %d: %w", id.Number, err)
+			return
+		}
+		o.last = id.Number
+		o.Send(bundle, taken.Waiters)
+	}
+}
+
+// mayCut reports whether the next number is within the window, and the last bundle has found a slot.
+func (o *Outbox) mayCut() bool {
+	if len(o.parcels) == 0 {
+		return true
+	}
+	return o.last+1 < o.parcels[0].bundle.ID.Number+ledger.BundleWindow && o.parcels[len(o.parcels)-1].slot.Round != 0
+}
+
+// bundleLimit returns the most payload for a bundle. When many are in flight, the numbers that are left must last. When
+// slots are short of room, it is so small that every processor's fits.
+func (o *Outbox) bundleLimit() int {
+	const label = 512 // at most
+	limit := UsualPayload
+	if len(o.parcels) > 0 && o.last > o.parcels[0].bundle.ID.Number+ledger.BundleWindow/16 {
+		limit *= 2
+	}
+	return max(min(limit, o.routes.usualShare()-label), leastPayload)
+}
+
+// Send books a signed bundle, and keeps it until it is logged or recalled.
+func (o *Outbox) Send(bundle *ledger.Bundle, waiters []pending.Waiter) {
+	f := &parcel{bundle: bundle, waiters: waiters, cutAt: o.env.Now}
+	o.parcels = append(o.parcels, f)
+	o.book(f)
+}
+
+// book sends a bundle to the leader of the next slot that it can reach, and returns whether there is one.
+func (o *Outbox) book(f *parcel) bool {
+	o.move(f, o.Aim(f.bundle.ID, f.refused, f.bundle))
+	f.sentAt = o.env.Now
+	if f.slot.Round != 0 {
+		o.env.Send(f.slot.Leader, &wire.Submit{Round: f.slot.Round, Bundles: []*ledger.Bundle{f.bundle}})
+	}
+	return f.slot.Round != 0
+}
+
+// Resend books again the bundles that have no slot, oldest first.
+func (o *Outbox) Resend() {
+	var full [ledger.MaxCommittees]bool // by lane
+	for _, f := range o.parcels {
+		lane := o.env.Params.LaneOf(f.bundle.ID, 0)
+		if f.slot.Round == 0 && !full[lane] {
+			full[lane] = !o.book(f) && f.refused == 0
+		}
+	}
+}
+
+// OnBooking takes a leader's answer.
+func (o *Outbox) OnBooking(from ledger.ValidatorID, m *wire.Booking) {
+	i := slices.IndexFunc(o.parcels, func(f *parcel) bool { return f.bundle.ID.Number == m.Number })
+	if i < 0 {
+		return
+	}
+	f := o.parcels[i]
+	if f.slot.Round == 0 || f.slot.Round != m.Round || f.slot.Leader != from {
+		return
+	}
+	o.routes.onBooking(f.slot, f.sentAt, m)
+	if m.Booked {
+		return
+	}
+	excused := m.Slack < 0 || m.Full
+	if excused {
+		f.late++
+	} else {
+		o.routes.avoid(from)
+	}
+	if !excused || f.late > AlarmAfter { // or a censor need only say that everything comes too late
+		o.noteFailure(f)
+	}
+	o.env.Event("bundle_refused", "bundle %d by committee %d in round %d, with %v to spare",
+		m.Number, f.slot.Committee, m.Round, m.Slack)
+	f.refused = m.Round
+	o.move(f, Slot{})
+}
+
+// Confirm forgets a logged bundle and returns its waiters, or nil if it was not in flight.
+func (o *Outbox) Confirm(bundle *ledger.Bundle) []pending.Waiter {
+	i := slices.IndexFunc(o.parcels, func(f *parcel) bool { return f.bundle.Label == bundle.Label })
+	if i < 0 {
+		return nil
+	}
+	waiters := o.parcels[i].waiters
+	o.troubled = o.troubled || o.env.Now.Sub(o.parcels[i].sentAt) > 3*o.env.Unit
+	o.move(o.parcels[i], Slot{})
+	o.parcels = slices.Delete(o.parcels, i, i+1)
+	return waiters
+}
+
+// CloseSlots frees the bundles whose slots a block has closed without them. Those that it logged are confirmed first.
+func (o *Outbox) CloseSlots(sealed *proof.Sealed) {
+	h := &sealed.Header
+	// If others' batches were ordered, and this committee was not fenced, its leader has chosen to leave the bundle out.
+	healthy := h.Endorsers != 0 && sealed.Seal.View == 0
+	if o.lastCutGated { // the timetable may have slipped, and new bundles need not wait behind those from the stall
+		o.lastCut, o.lastCutGated = 0, false
+	}
+	for _, f := range o.parcels {
+		f.refused = 0
+		if f.slot.Round == 0 || f.slot.Round > h.Round {
+			continue
+		}
+		if healthy && !h.Stalled.Has(f.slot.Committee) {
+			o.routes.avoid(f.slot.Leader)
+		}
+		o.env.Event("bundle_moved", "bundle %d from committee %d in round %d",
+			f.bundle.ID.Number, f.slot.Committee, f.slot.Round)
+		o.noteFailure(f)
+		o.move(f, Slot{})
+	}
+}
+
+// noteFailure counts a slot that a bundle was in time for, and did not get. If that keeps happening to the oldest,
+// every member of the committee is told. They pass it to their leader, and replace the leader if it still leaves the
+// bundle out. Under overload everything fails, so this is done for one bundle, a few times in a window.
+func (o *Outbox) noteFailure(f *parcel) {
+	f.failures++
+	o.troubled = true
+	alarmedLately := o.alarmedAt != 0 && o.routes.sealedRound() < o.alarmedAt+o.env.Params.Window/4
+	// A slow leader of the seal makes failures few and far between, so half a window of them is enough too.
+	overdue := f.failures >= AlarmAfter || o.env.Now.Sub(f.cutAt) > time.Duration(o.env.Params.Window)*o.env.Params.Round/2
+	if f != o.parcels[0] || !overdue || alarmedLately {
+		return
+	}
+	o.alarmedAt = o.routes.sealedRound()
+	o.env.Event("overdue", "bundle %d at committee %d", f.bundle.ID.Number, f.slot.Committee)
+	m := &wire.Submit{Bundles: []*ledger.Bundle{f.bundle}}
+	for _, id := range f.slot.Plan.Committees[f.slot.Committee].Members {
+		o.env.Send(id, m)
+	}
+}

@@ -1,0 +1,110 @@
+// Package disk is what a validator's store needs of a file system, so that tests can put one in its place that
+// fails, or loses power.
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
+)
+
+// FS is a file system. A name that was made, changed or removed is durable only after SyncDir of its folder.
+type FS interface {
+	// Create opens a file for writing, and empties it if it exists.
+	Create(path string) (File, error)
+	// Edit opens a file for reading and writing, and makes it if need be.
+	Edit(path string) (File, error)
+	// Open opens a file for reading.
+	Open(path string) (File, error)
+	Rename(from, to string) error
+	Remove(path string) error
+	MkdirAll(path string) error
+	SyncDir(path string) error
+	// List returns the names in a folder, in any order.
+	List(path string) ([]string, error)
+	Stat(path string) (fs.FileInfo, error)
+	// Lock fails if anyone holds the lock at this path, in this process or another. Closing it, or dying, lets it go.
+	Lock(path string) (io.Closer, error)
+	// Space returns how many bytes may still be written under a path, and the size of its disk.
+	Space(path string) (free, total uint64, err error)
+}
+
+// File is an open file. What was written is durable only after SyncData.
+type File interface {
+	io.ReaderAt
+	io.Writer
+	io.WriterAt
+	io.Closer
+	Stat() (fs.FileInfo, error)
+	// SyncData makes the contents and the length durable.
+	SyncData() error
+	// Prefetch advises that a range will soon be read.
+	Prefetch(offset, length int64)
+	// Uncache advises that the durable start of the file, or all of it if length is 0, need not stay in memory.
+	Uncache(length int64)
+}
+
+// OS is the operating system's file system.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+type osFile struct {
+	*os.File
+	fd int
+}
+
+func open(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, flags, 0o666) // the folder keeps others out
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file, int(file.Fd())}, nil
+}
+
+func (osFS) Create(path string) (File, error)      { return open(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }
+func (osFS) Edit(path string) (File, error)        { return open(path, os.O_RDWR|os.O_CREATE) }
+func (osFS) Open(path string) (File, error)        { return open(path, os.O_RDONLY) }
+func (osFS) Rename(from, to string) error          { return os.Rename(from, to) }
+func (osFS) Remove(path string) error              { return os.Remove(path) }
+func (osFS) MkdirAll(path string) error            { return os.MkdirAll(path, 0o700) }
+func (osFS) Stat(path string) (fs.FileInfo, error) { return os.Stat(path) }
+
+func (osFS) SyncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (osFS) List(path string) ([]string, error) {
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	return dir.Readdirnames(0)
+}
+
+func (osFS) Lock(path string) (io.Closer, error) {
+	lock := flock.New(path)
+	if free, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !free {
+		return nil, errors.New("the lock is held")
+	}
+	return lock, nil
+}
+
+func (osFS) Space(path string) (free, total uint64, err error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(path, &stat); err != nil {
+		return 0, 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return stat.Bavail * blockBytes(&stat), stat.Blocks * blockBytes(&stat), nil
+}

@@ -1,0 +1,20 @@
+//go:build nopkcs11
+
+package hsm
+
+import (
+	"errors"
+
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+// libraries refuses everything: a statically linked program cannot load a library.
+type libraries struct{}
+
+var errStatic = errors.New("this program is statically linked, and cannot load an HSM's library: " +
+	"use the one in the Debian package, or build it from source")
+
+func newLibraries() device                         { return libraries{} }
+func (libraries) generate(uri) error               { return errStatic }
+func (libraries) public(uri) (keys.Public, error)  { return keys.Public{}, errStatic }
+func (libraries) sign(uri, []byte) ([]byte, error) { return nil, errStatic }

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+)
+
+// serve answers with the bodies in turn, and then hangs up on all. A body that is a Code is sent as a problem,
+// and one that is a header as a pending status.
+func serve(t *testing.T, bodies ...any) string {
+	var served atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		i := int(served.Add(1)) - 1
+		if i >= len(bodies) {
+			panic(http.ErrAbortHandler)
+		}
+		switch body := bodies[i].(type) {
+		case Code:
+			w.WriteHeader(Statuses[body])
+			fmt.Fprintf(w, `{"code": %q, "status": %d}`, body, Statuses[body])
+		case http.Header:
+			maps.Copy(w.Header(), body)
+			fmt.Fprint(w, "PDNG")
+		case func(*http.Request) string:
+			fmt.Fprint(w, body(r))
+		default:
+			fmt.Fprint(w, body)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestATransferGoesToAStandbyOnlyIfItsGatewayIsAtFault(t *testing.T) {
+	const (
+		committed = `{"results": [{"key": "1", "status": "committed"}]}`
+		pending   = `{"results": [{"key": "1", "status": "pending"}]}`
+		behind    = `{"results": [{"key": "1", "status": "pending"}], "behind": true}`
+	)
+	for name, c := range map[string]struct {
+		first, standby []any
+		want           string
+	}{
+		"down":                    {nil, []any{committed}, "committed"},
+		"learning":                {[]any{Learning}, []any{committed}, "committed"},
+		"behind":                  {[]any{behind}, []any{committed}, "committed"},
+		"both behind":             {[]any{behind}, []any{behind}, "pending"},
+		"behind, and then denied": {[]any{behind}, []any{Unauthenticated}, "pending"},
+		"down, and then denied":   {nil, []any{Unauthenticated}, "in doubt"},
+		"slow":                    {[]any{pending}, []any{committed}, "pending"},
+		"busy":                    {[]any{Overloaded}, []any{committed}, "overloaded"},
+	} {
+		caller := Caller{URL: serve(t, c.first...), Standbys: []string{serve(t, c.standby...)}}
+		results, err := caller.Transfer(t.Context(), Transfer{})
+		got := "in doubt"
+		if problem := (*Problem)(nil); errors.As(err, &problem) {
+			got = string(problem.Code)
+		} else if err == nil {
+			got = string(results[0].Status)
+		}
+		if got != c.want {
+			t.Errorf("%s: got %s (%v), want %s", name, got, err, c.want)
+		}
+	}
+}
+
+func TestAMessageGoesToAStandbyIfItsGatewayIsBehind(t *testing.T) {
+	behind := http.Header{"Tidewater-Behind": {"true"}}
+	for name, c := range map[string]struct {
+		first, standby []any
+		want           string
+	}{
+		"behind":                {[]any{behind}, []any{"ACSC"}, "ACSC"},
+		"behind, and then down": {[]any{behind}, nil, "PDNG"},
+		"both behind":           {[]any{behind}, []any{behind}, "PDNG"},
+		"slow":                  {[]any{"PDNG"}, []any{"ACSC"}, "PDNG"},
+	} {
+		caller := Caller{URL: serve(t, c.first...), Standbys: []string{serve(t, c.standby...)}}
+		if got, _, err := caller.Exchange(t.Context(), "/", []byte("<Document/>")); string(got) != c.want || err != nil {
+			t.Errorf("%s: got %s (%v), want %s", name, got, err, c.want)
+		}
+	}
+}
+
+func TestEventsGoOnAtWhicheverGatewayIsCurrent(t *testing.T) {
+	next := func(r *http.Request) string {
+		return fmt.Sprintf("data: {\"position\": %s1}\n\n: it is behind\n\n", r.URL.Query().Get("after"))
+	}
+	first := func(*http.Request) string { return "data: {\"position\": 1}\n\n" }
+	caller := Caller{URL: serve(t, first, Unavailable), Standbys: []string{serve(t, next, next)}}
+	var seen []uint64
+	err := caller.Events(t.Context(), 0, func(e Event) bool {
+		seen = append(seen, e.Position)
+		return true
+	})
+	if !slices.Equal(seen, []uint64{1, 11, 111}) || err == nil {
+		t.Errorf("it saw %v, and ended with %v once both were down", seen, err)
+	}
+}

@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file serves statements as camt.053. One in JSON follows what an account can spend. One in ISO 20022 follows what is
+// booked, which is that together with what the account's holds have set aside.
+
+const statementsPath = "/v1/iso20022/statements/"
+
+// xmlPage is an xmlAnswer that may have a sequel.
+type xmlPage struct {
+	ContentType string `header:"Content-Type" hidden:"true"`
+	Link        string `header:"Link" doc:"Leads to the next page, with rel=next, unless this is the last."`
+	Body        []byte
+}
+
+type statementMessageInput struct {
+	StatementQuery
+	Page int `query:"page" default:"1" minimum:"1" maximum:"99999" doc:"The number to give this page. The Link header sets it."`
+}
+
+func (g *gateway) statementMessage(ctx context.Context, in *statementMessageInput) (*xmlPage, error) {
+	p, err := g.periodOf(ctx, &in.StatementQuery)
+	if err != nil {
+		return nil, err
+	}
+	page, opening, err := g.bookings(ctx, p, in.Limit)
+	if err != nil {
+		return nil, err
+	}
+	// A period that is not over yet is shown as far as the log has come.
+	end := min(cmp.Or(p.before, p.logTime), p.logTime)
+	statement := iso20022.Statement{
+		Account: p.account, Page: in.Page, Last: !page.More, Opening: opening,
+		From: timeOf(min(cmp.Or(p.since, end), end)), To: timeOf(end),
+	}
+	if len(page.Lines) > 0 {
+		first, last := timeOf(page.Lines[0].Time), timeOf(page.Lines[len(page.Lines)-1].Time)
+		if p.since == 0 || in.After > 0 {
+			statement.From = first
+		}
+		if page.More || last.After(statement.To) {
+			statement.To = last
+		}
+	}
+	for i := range page.Lines {
+		line, err := g.entryOf(ctx, &page.Lines[i], p.last)
+		if err != nil {
+			return nil, err
+		}
+		if line != nil {
+			statement.Lines = append(statement.Lines, *line)
+		}
+	}
+
+	out := &xmlPage{ContentType: xmlType}
+	if page.More {
+		out.Link = in.nextPage(p.account, page.Through)
+	}
+	out.Body, err = g.scheme.Statement(&statement, time.Now())
+	if errors.Is(err, iso20022.ErrTooLarge) {
+		return nil, api.Problemf(api.Inexpressible, "%v; read this statement in JSON", err)
+	}
+	return out, err
+}
+
+// bookings returns a period's first payments and holds, and the booked balance before them.
+func (g *gateway) bookings(ctx context.Context, p period, limit int) (page history.Statement, opening int64, err error) {
+	start := min(p.after, p.last)
+	now, err := g.client.Balances(ctx, start, p.account)
+	if err == nil {
+		err = g.history.Await(ctx, now.Position)
+	}
+	if err != nil {
+		return page, 0, err
+	}
+	page.Through = p.last
+	for _, part := range []struct {
+		read    func(account uint32, after uint64, limit int, anchor history.Anchor) (history.Statement, error)
+		balance int64
+		shown   []ledger.Outcome
+	}{
+		{g.history.AnchoredStatement, now.Amounts[0], []ledger.Outcome{ledger.Posted}},
+		{g.history.HeldStatement, now.Held[0], []ledger.Outcome{ledger.Posted, ledger.Held}},
+	} {
+		some := history.Statement{Through: start, More: true}
+		for some.More && len(some.Lines) == 0 {
+			some, err = part.read(p.account.Index, some.Through, limit, history.Anchor{Position: now.Position, Balance: part.balance})
+			if err != nil {
+				return page, 0, err
+			}
+		}
+		if len(some.Lines) > 0 { // otherwise nothing has changed since the start
+			part.balance = some.Lines[0].Balance - some.Lines[0].Change
+		}
+		opening += part.balance
+		page.Through, page.More = min(page.Through, some.Through), page.More || some.More
+		page.Lines = append(page.Lines, slices.DeleteFunc(some.Lines, func(l history.Line) bool {
+			return !slices.Contains(part.shown, l.Outcome)
+		})...)
+	}
+	page.Lines = slices.DeleteFunc(page.Lines, func(l history.Line) bool { return l.Position > page.Through })
+	slices.SortFunc(page.Lines, func(a, b history.Line) int { return cmp.Compare(a.Position, b.Position) })
+	if len(page.Lines) > limit {
+		page.Lines, page.Through, page.More = page.Lines[:limit], page.Lines[limit-1].Position, true
+	}
+	page.More = page.More && page.Through < p.last
+	return page, opening, nil
+}
+
+// entryOf returns nil for a hold that had ended by a position, since its acceptance is the entry, if there is one.
+func (g *gateway) entryOf(ctx context.Context, line *history.Line, last uint64) (*iso20022.Line, error) {
+	entry := &iso20022.Line{Position: line.Position, Time: line.Time, Change: line.Change, Open: line.Outcome == ledger.Held}
+	if entry.Open {
+		end, _, err := g.history.End(line.Position, 0)
+		if err != nil || end.Position != 0 && end.Position <= last {
+			return nil, err
+		}
+		entry.Change = -line.Amount
+	}
+	transfer, err := g.transferOf(ctx, &line.Event)
+	if err != nil {
+		return nil, err
+	}
+	payment, err := g.paymentOf(&transfer)
+	if err != nil {
+		return nil, err
+	}
+	entry.Payment = *payment
+	return entry, nil
+}
+
+func (in *statementMessageInput) nextPage(account ledger.Account, after uint64) string {
+	query := url.Values{
+		"after": {strconv.FormatUint(after, 10)}, "limit": {strconv.Itoa(in.Limit)}, "page": {strconv.Itoa(in.Page + 1)},
+	}
+	for name, value := range map[string]string{"since": in.Since, "before": in.Before} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return fmt.Sprintf(`<%s%s?%s>; rel="next"`, statementsPath, account, query.Encode())
+}

@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+)
+
+// A gateway is either current or says that it is not. It is current if the last sealed header in its history is recent
+// by the log's own clock. That blocks keep coming is not enough, since they may be old ones. Whatever tells a caller
+// that there is nothing more, such as a silent stream or the last page of a statement, must ask here first.
+
+// pollEvery is how often a call that waits for the history's time looks again. On an idle log nothing else wakes it.
+const pollEvery = 20 * time.Millisecond
+
+// maxLag is how far behind a current gateway may be. Even an idle network seals a header in a fifth of that.
+func (g *gateway) maxLag() time.Duration { return max(10*time.Second, 50*g.Genesis.Params.Round) }
+
+// lag returns the most by which the history is behind the log. That is not known until the present has been reached.
+func (g *gateway) lag() (lag time.Duration, known bool) {
+	now, known := g.client.LogTime()
+	return max(0, now.Sub(time.Unix(0, g.history.Cursor().Time))), known
+}
+
+// isLearning reports whether the gateway is still comparing its folder with the log, or rebuilding it from there.
+func (g *gateway) isLearning() bool {
+	return g.client.Progress().State == client.Learning || g.history.Rebuilding()
+}
+
+// checkCurrent returns a problem unless the gateway is current.
+func (g *gateway) checkCurrent() *api.Problem {
+	lag, known := g.lag()
+	if !known || g.isLearning() {
+		return learning()
+	}
+	if lag > g.maxLag() {
+		return api.Problemf(api.Unavailable, "this gateway may be %v behind the log: it is catching up or cut off from the "+
+			"validators, or the log is stalled; the console shows which. Ask again, or ask another", lag.Round(time.Second))
+	}
+	return nil
+}
+
+// awaitPeriod returns once the history can speak for the time before end, which is zero for no end. It must have all of
+// a period that may be over, and for any other it must be current.
+func (g *gateway) awaitPeriod(ctx context.Context, end int64) error {
+	for {
+		now, known := g.client.LogTime()
+		over := end != 0 && known && end <= now.UnixNano()
+		if over && g.history.Cursor().Time >= end || !over && g.checkCurrent() == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (g *gateway) ready(context.Context, *struct{}) (*answer[string], error) {
+	if p := g.wrongKey(); p != nil {
+		return nil, p
+	}
+	if p := g.checkCurrent(); p != nil {
+		return nil, p
+	}
+	return &answer[string]{"ready"}, nil
+}

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// consumer does something each time that a stream has sent it text.
+type consumer struct {
+	*httptest.ResponseRecorder
+	meanwhile func()
+}
+
+func (c consumer) Flush() { c.meanwhile() }
+
+// The event that ends a hold takes its reference from the hold's own, which may lie in a damaged file.
+func TestAStreamSkipsNothingIfItMeetsDamageHalfWayThroughAPage(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	n, dir := testnet.New(testnet.Shape{}), t.TempDir()
+	sealer := n.Sealer()
+	w, payments := sealer.Writer(0), make([]ledger.Entry, eventsAtOnce)
+	for i := range payments {
+		payments[i] = testnet.Transfer(uint64(i), fmt.Sprint("0:", i%2), fmt.Sprint("0:", 1-i%2), 1)
+	}
+	hold := payments[0]
+	hold.HoldUntil = testnet.Start.Add(time.Hour).UnixNano()
+	held := sealer.Seal(w.Bundle(hold)).Header.Position
+	after := sealer.Seal(w.Bundle(payments...)).Header.Position
+	sealer.Seal(w.Bundle(payments[0], ledger.Entry{Kind: ledger.Accept, Resolves: held}), w.Bundle(payments...))
+
+	g := &gateway{Config: Config{Genesis: n.Genesis, Logger: slog.New(slog.DiscardHandler)}}
+	token, grant, err := tokens.New("consumer", tokens.Read)
+	check(err)
+	tokenFile := filepath.Join(t.TempDir(), "tokens")
+	check(os.WriteFile(tokenFile, []byte(grant.Line()), 0o600))
+	g.tokens, err = tokens.Open(tokenFile)
+	check(err)
+	g.client, err = client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0]}) // it reaches nobody, so each stream ends
+	check(err)
+	defer g.client.Close()
+	g.history, err = history.Open(dir, history.Options{
+		Genesis: n.Genesis, Logger: g.Logger, Pace: logcache.Pace{Records: eventsAtOnce, Interval: time.Hour},
+	})
+	check(err)
+	defer g.history.Close()
+	feed := func() {
+		for g.history.Rebuilding() || int(g.history.Cursor().Height) < len(sealer.Blocks) {
+			block := sealer.Blocks[min(int(g.history.Cursor().Height), len(sealer.Blocks)-1)]
+			news := &client.News{Update: proof.NewProver(block).Update(0, true)}
+			news.Cursor.Height, news.Cursor.Position, news.Cursor.Header = block.Header.Height, block.Header.Position, block.Header.Hash()
+			if err, rewind := g.history.Append(news), new(*client.Rewind); !errors.As(err, rewind) {
+				check(err)
+			}
+		}
+	}
+	feed()
+	files, err := filepath.Glob(filepath.Join(dir, "*.part"))
+	check(err)
+	file, err := os.OpenFile(files[0], os.O_WRONLY, 0)
+	check(err)
+	_, err = file.WriteAt([]byte("rot"), 20)
+	check(errors.Join(err, file.Close()))
+
+	metDamage := false
+	for last := after + 2 + eventsAtOnce; after < last; {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/events", nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		c := consumer{httptest.NewRecorder(), func() { metDamage = metDamage || g.history.Rebuilding(); feed() }}
+		g.stream(request, c, after)
+		ids := regexp.MustCompile(`(?m)^id: (\d+)$`).FindAllStringSubmatch(c.Body.String(), -1)
+		if len(ids) == 0 {
+			t.Fatalf("there are no events after %d", after)
+		}
+		for _, id := range ids {
+			if after++; id[1] != fmt.Sprint(after) {
+				t.Fatalf("event %s came in place of %d", id[1], after)
+			}
+		}
+	}
+	if !metDamage {
+		t.Error("it met no damage, so the test shows nothing")
+	}
+}

@@ -1,0 +1,68 @@
+package iso20022
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Every account has an IBAN: XT, two check digits, five digits for the processor and ten for the index. ISO 3166 leaves
+// XT to private use, so no bank's own IBAN can be mistaken for one of these, and pay whoever happens to have its digits.
+const ibanCountry = "XT"
+
+var (
+	ibanForm    = regexp.MustCompile(`^[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}$`)
+	ownIBANForm = regexp.MustCompile(`^` + ibanCountry + `[0-9]{2}([0-9]{5})([0-9]{10})$`)
+)
+
+// IBAN returns an account's IBAN.
+func IBAN(a ledger.Account) string {
+	const countryAndZeros = "332900" // XT00, with each letter counted from A = 10
+	number, remainder := fmt.Sprintf("%05d%010d", a.Processor, a.Index), 0
+	for _, digit := range number + countryAndZeros {
+		remainder = (10*remainder + int(digit-'0')) % 97
+	}
+	return fmt.Sprintf("%s%02d%s", ibanCountry, 98-remainder, number)
+}
+
+// accountOf reads an account of the ledger, as its IBAN or as processor:index. Any other account is not one, and no fault.
+func accountOf(n node) (account ledger.Account, ours bool) {
+	iban, other := n.at("Id/IBAN"), n.at("Id/Othr/Id")
+	if iban.present() && other.present() {
+		n.failf("give the account in one way only")
+	}
+	text := iban.optional()
+	if len(text) < len(ibanCountry) || text[:len(ibanCountry)] != ibanCountry {
+		account, err := ledger.ParseAccount(other.optional())
+		return account, err == nil
+	}
+	if parts := ownIBANForm.FindStringSubmatch(text); parts != nil {
+		processor, _ := strconv.ParseUint(parts[1], 10, 16) // one that is too large fails the comparison below
+		index, _ := strconv.ParseUint(parts[2], 10, 32)
+		account = ledger.Account{Processor: ledger.ProcessorID(processor), Index: uint32(index)}
+	}
+	if IBAN(account) != text {
+		iban.rejectf(WrongAccount, "this IBAN has the wrong length or check digits")
+	}
+	return account, true
+}
+
+// settlementAccount returns the account that pays or is paid for a party, Dbtr or Cdtr. It is the party's own if the
+// ledger has that. A bank that keeps its customers' accounts itself gives its own account here, as their agent's.
+func settlementAccount(transaction node, party string) ledger.Account {
+	account, ours := accountOf(transaction.at(party + "Acct"))
+	if !ours {
+		account, ours = accountOf(transaction.at(party + "AgtAcct"))
+	}
+	if !ours {
+		transaction.at(party+"Acct").rejectf(WrongAccount,
+			"give an account of the ledger here or in %sAgtAcct: an IBAN that begins with %s, or processor:index", party, ibanCountry)
+	}
+	return account
+}
+
+func accountElement(name string, a ledger.Account) *element {
+	return leaf(name+"/Id/Othr/Id", a.String())
+}

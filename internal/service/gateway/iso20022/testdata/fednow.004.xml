@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<FedNowIncoming xmlns="urn:fednow:incoming:v001"><FedNowIncomingMessage><FedNowPaymentReturn>
+  <AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.02">
+    <Fr><FIId><FinInstnId><ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>021000002</MmbId></ClrSysMmbId></FinInstnId></FIId></Fr>
+    <To><FIId><FinInstnId><ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>011000001</MmbId></ClrSysMmbId></FinInstnId></FIId></To>
+    <BizMsgIdr>H-pacs.004.001.10</BizMsgIdr><MsgDefIdr>pacs.004.001.10</MsgDefIdr>
+    <CreDt>2026-03-02T09:30:00+01:00</CreDt>
+  </AppHdr>
+  <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10"><PmtRtr>
+    <GrpHdr><MsgId>202603020110000010000003</MsgId><CreDtTm>2026-03-02T04:30:00-05:00</CreDtTm>
+      <NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd><ClrSys><Cd>FDN</Cd></ClrSys></SttlmInf></GrpHdr>
+    <TxInf>
+      <OrgnlGrpInf><OrgnlMsgId>202603020110000010000001</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>
+      <OrgnlEndToEndId>Order 9</OrgnlEndToEndId><OrgnlTxId>FN-TX-1</OrgnlTxId><OrgnlUETR>7b9e4f10-22ad-4e03-8c6d-5a0f93d1e7b4</OrgnlUETR>
+      <OrgnlIntrBkSttlmAmt Ccy="EUR">12.50</OrgnlIntrBkSttlmAmt><RtrdIntrBkSttlmAmt Ccy="EUR">12.50</RtrdIntrBkSttlmAmt>
+      <IntrBkSttlmDt>2026-03-02</IntrBkSttlmDt><RtrRsnInf><Rsn><Cd>DUPL</Cd></Rsn><AddtlInf>Paid by mistake</AddtlInf></RtrRsnInf>
+    </TxInf>
+  </PmtRtr></Document>
+</FedNowPaymentReturn></FedNowIncomingMessage></FedNowIncoming>

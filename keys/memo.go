@@ -1,0 +1,100 @@
+package keys
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"errors"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+)
+
+// MemoPublic is an X25519 public key, to which other processors encrypt the memos of their entries.
+type MemoPublic [32]byte
+
+// MemoPrivate is the secret behind a MemoPublic.
+//
+// A memo is encrypted under a secret that its two parties share. So its sender can read it again, from the log alone,
+// and nobody can pass another's memo off as its own.
+type MemoPrivate struct{ key *ecdh.PrivateKey }
+
+// MemoOverhead is how much longer a memo is than its text: a nonce and a tag.
+const MemoOverhead = 12 + 16
+
+// ErrUnreadable says that a memo was not made by these two keys for this context, or was changed.
+var ErrUnreadable = errors.New("the memo cannot be read with this key")
+
+// MemoFromSeed derives a memo key from 32 secret bytes.
+func MemoFromSeed(seed [32]byte) *MemoPrivate {
+	key, _ := ecdh.X25519().NewPrivateKey(seed[:]) // any 32 bytes are a key
+	return &MemoPrivate{key}
+}
+
+// Public returns the key that goes into the roster.
+func (k *MemoPrivate) Public() MemoPublic { return MemoPublic(k.key.PublicKey().Bytes()) }
+
+// Encrypt makes a memo that only k and the other party can read, and only with the same context. It fails for a key
+// of small order, which would let everyone read.
+func (k *MemoPrivate) Encrypt(other MemoPublic, context canon.Hash, text []byte) ([]byte, error) {
+	shared, err := k.cipher(other, context)
+	if err != nil {
+		return nil, err
+	}
+	return shared.Seal(nil, nil, text, nil), nil
+}
+
+// Decrypt returns the text of a memo from or to the other party.
+func (k *MemoPrivate) Decrypt(other MemoPublic, context canon.Hash, memo []byte) ([]byte, error) {
+	shared, err := k.cipher(other, context)
+	if err != nil {
+		return nil, ErrUnreadable
+	}
+	text, err := shared.Open(nil, nil, memo, nil)
+	if err != nil {
+		return nil, ErrUnreadable
+	}
+	return text, nil
+}
+
+// cipher has a key for each context, so that random nonces never come near to repeating under one.
+func (k *MemoPrivate) cipher(other MemoPublic, context canon.Hash) (cipher.AEAD, error) {
+	public, _ := ecdh.X25519().NewPublicKey(other[:]) // likewise
+	secret, err := k.key.ECDH(public)
+	if err != nil {
+		return nil, err
+	}
+	key, err := hkdf.Key(sha256.New, secret, nil, string(context[:]), 32)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+// Code implements canon.Value. A party without a key takes no bytes for one.
+func (p *MemoPublic) Code(c *canon.Codec) {
+	var key []byte
+	if *p != (MemoPublic{}) {
+		key = p[:]
+	}
+	canon.Bytes(c, &key, len(p))
+	if !c.Decoded() {
+		return
+	}
+	var read MemoPublic
+	if n := copy(read[:], key); n > 0 && (n < len(read) || read == MemoPublic{}) {
+		c.Fail("a memo key is 32 bytes that are not all zero, or is left out")
+	}
+	*p = read
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (p MemoPublic) MarshalText() ([]byte, error) { return canon.Hex(p[:]).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *MemoPublic) UnmarshalText(text []byte) error { return canon.ParseHex(p[:], text) }

@@ -1,0 +1,262 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// A message is what was said of a payment in ISO 20022, and what came back.
+type message struct {
+	Family string `json:"family"` // pacs.008, pacs.002 or pacs.004; or empty, for the payee's fetching it
+	UETR   string `json:"uetr"`
+	From   string `json:"from"`
+	To     string `json:"to"`
+	Amount int64  `json:"amount"`           // of the payment or the return
+	ID     string `json:"id,omitempty"`     // a payment's TxId, or a return's RtrId
+	Text   string `json:"text,omitempty"`   // the payer's name, or the reason of a refusal
+	Says   string `json:"says,omitempty"`   // an answer's status
+	Latest int64  `json:"latest,omitempty"` // when the payment's time is up
+	Rival  bool   `json:"rival,omitempty"`  // its TxId is that of a payment that is logged
+
+	Got reply `json:"got"`
+}
+
+type reply struct {
+	Status string `json:"status,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	Text   string `json:"text,omitempty"`
+	UETR   string `json:"uetr,omitempty"`
+	Amount string `json:"amount,omitempty"`
+}
+
+// schemeTerms are what genesis says of messages.
+type schemeTerms struct {
+	Currency  string
+	TimeLimit time.Duration `json:"time_limit_ns"`
+}
+
+func (s schemeTerms) amount(units int64) string {
+	digits := int(s.Currency[4] - '0')
+	text := fmt.Sprintf("%0*d", digits+1, units)
+	if digits == 0 {
+		return text
+	}
+	return text[:len(text)-digits] + "." + text[len(text)-digits:]
+}
+
+func (s schemeTerms) xml(m *message) []byte {
+	money := fmt.Sprintf(`Ccy=%q>%s`, s.Currency[:3], s.amount(m.Amount))
+	var version, body, transaction string
+	switch m.Family {
+	case "pacs.008":
+		version, body, transaction = "08", "FIToFICstmrCdtTrf", fmt.Sprintf(
+			`<CdtTrfTxInf><PmtId><EndToEndId>%s</EndToEndId><TxId>%[1]s</TxId><UETR>%s</UETR></PmtId><IntrBkSttlmAmt %s</IntrBkSttlmAmt>`+
+				`<AccptncDtTm>%s</AccptncDtTm><Dbtr><Nm>%s</Nm></Dbtr><DbtrAcct><Id><Othr><Id>%s</Id></Othr></Id></DbtrAcct>`+
+				`<CdtrAcct><Id><Othr><Id>%s</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>`,
+			m.ID, m.UETR, money, stamp(m.Latest-int64(s.TimeLimit)), m.Text, m.From, m.To)
+	case "pacs.002":
+		version, body, transaction = "10", "FIToFIPmtStsRpt", fmt.Sprintf(
+			`<TxInfAndSts><OrgnlUETR>%s</OrgnlUETR><TxSts>%s</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>%s</AddtlInf></StsRsnInf></TxInfAndSts>`,
+			m.UETR, m.Says, m.Text)
+	default:
+		version, body, transaction = "09", "PmtRtr", fmt.Sprintf(
+			`<TxInf><RtrId>%s</RtrId><OrgnlUETR>%s</OrgnlUETR><RtrdIntrBkSttlmAmt %s</RtrdIntrBkSttlmAmt></TxInf>`, m.ID, m.UETR, money)
+	}
+	return fmt.Appendf(nil, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:%s.001.%s"><%s><GrpHdr><MsgId>%d</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>%s</%[3]s></Document>`,
+		m.Family, version, body, time.Now().UnixNano(), transaction)
+}
+
+var xmlLeaf = regexp.MustCompile(`<(\w+)[^>]*>([^<\n]+)</`)
+
+// message sends m or, if it has no family, fetches the first message after a position.
+func (g *gateway) message(ctx context.Context, terms schemeTerms, m message, after uint64, wait time.Duration) *op {
+	o, path, body := &op{Kind: opMessage, Message: &m, After: after}, fmt.Sprint("/v1/iso20022/messages?wait=", wait), []byte(nil)
+	if m.Family == "" {
+		path += fmt.Sprint("&after=", after)
+	} else {
+		body = terms.xml(&m)
+	}
+	return g.call(ctx, o, path, body, func(body []byte) error {
+		said := map[string]string{}
+		for _, leaf := range xmlLeaf.FindAllStringSubmatch(string(body), -1) {
+			said[leaf[1]] = leaf[2]
+		}
+		o.Position, _ = strconv.ParseUint(said["ClrSysRef"], 10, 64) // a status may have none
+		m.Got = reply{Status: said["TxSts"], Reason: said["Cd"], Text: said["Nm"] + said["AddtlInf"], UETR: said["UETR"]}
+		if amount := said["IntrBkSttlmAmt"]; amount != terms.amount(m.Amount) {
+			m.Got.Amount = amount // kept only if it is wrong
+		}
+		return nil
+	})
+}
+
+// insist repeats a message until the answer is final or, if logged is set, has a position.
+func (c *client) insist(ctx context.Context, m message, after uint64, logged bool) *op {
+	wait := gatewayWait
+	if logged && m.Family != "" {
+		wait /= 8
+	}
+	for {
+		g := c.writer()
+		o := g.message(ctx, c.terms, m, after, wait)
+		if status := o.Message.Got.Status; status == "ACSC" || status == "RJCT" || logged && o.Position != 0 {
+			return o
+		}
+		if c.turnFrom(g, o); !sleep(ctx, 200*time.Millisecond) {
+			return o
+		}
+	}
+}
+
+// payInstantly draws a whole instant payment to the client's partner, and plays both sides. The partner also sees the hold
+// among its events, and may answer it in JSON first.
+func (c *client) payInstantly(ctx context.Context) func() {
+	newUETR := func() string {
+		return fmt.Sprintf("%08x-0000-4000-8000-%012x", c.rng.Uint32(), c.counter.Add(1)&(1<<48-1))
+	}
+	payee, left := c.partner, time.Second<<c.rng.IntN(4)
+	payment := message{
+		Family: "pacs.008", UETR: newUETR(), From: c.account(c.processor), To: c.account(payee.processor), Amount: 3 + c.rng.Int64N(30),
+		ID: fmt.Sprint("T", c.counter.Add(1)), Text: fmt.Sprint("Payer ", c.rng.Uint32()), Latest: time.Now().Add(left).UnixNano(),
+	}
+	rival, fetch, answer, back := payment, payment, payment, payment
+	rival.UETR, rival.Rival, fetch.Family = newUETR(), true, ""
+	answer.Family, answer.Says, answer.Text = "pacs.002", []string{"ACSP", "ACSP", "ACSP", "RJCT"}[c.rng.IntN(4)], "Not "+payment.ID
+	back.Family, back.Amount = "pacs.004", payment.Amount*2/3+1 // so only one of two fits
+	return func() {
+		sent := c.insist(ctx, payment, 0, true)
+		if sent.Position == 0 {
+			return
+		}
+		c.insist(ctx, rival, 0, false)
+		if sent.Message.Got.Status != "RJCT" {
+			payee.insist(ctx, fetch, sent.Position-1, true)
+			payee.insist(ctx, answer, 0, false)
+		}
+		if c.insist(ctx, payment, 0, false).Message.Got.Status != "ACSC" {
+			return
+		}
+		inParallel(2, 2, func(i int) {
+			back := back
+			back.ID = fmt.Sprint(payment.ID, "R", i)
+			payee.insist(ctx, back, 0, false)
+		})
+	}
+}
+
+// judgeMessage holds what a gateway said in ISO 20022 against the log.
+func (j *judge) judgeMessage(o *op) {
+	m, got := o.Message, o.Message.Got
+	hold, logged := j.log.byName[name{processorOf(m.From), m.UETR}]
+	end := j.log.endOf[hold.Position]
+	paid := end.Kind == "accept"
+	switch {
+	case m.Family == "":
+		if got.Text == "" && j.lostMemoKey(o) {
+			got.Text = m.Text
+		}
+		right := o.Position == hold.Position && got == reply{Text: m.Text, UETR: m.UETR}
+		j.check(ruleInstant, o, right, "it delivered %+v at %d, for %+v and %v", got, o.Position, *m, hold)
+	case got.Status == "PDNG":
+	case m.Rival:
+		j.check(ruleInstant, o, got.Status == "RJCT" && got.Reason == "AM05" && !logged, "a used TxId got %+v, and the log has %v", got, hold)
+	case m.Family == "pacs.004":
+		j.judgeReturnMessage(o, end)
+	default:
+		over := logged && (hold.Outcome != "held" || end.Position != 0)
+		right := over && o.Position == hold.Position && got.Status == map[bool]string{true: "ACSC", false: "RJCT"}[paid]
+		j.check(ruleInstant, o, right, "it said %+v at %d, but the log has %v and %v", got, o.Position, hold, end)
+		j.check(ruleInstant, o, got.Reason != "NARR" || got.Text == "Not "+m.ID || hold.Outcome != "held", "the reason came as %q", got.Text)
+	}
+}
+
+// lostMemoKey reports whether the op's processor had been given a new key by then. It cannot read what was sent to its old one.
+func (j *judge) lostMemoKey(o *op) bool {
+	return slices.ContainsFunc(j.ops[:o.line], func(earlier *op) bool {
+		return earlier.Kind == opShutOut && earlier.Processor == o.Processor
+	})
+}
+
+func (j *judge) judgeReturnMessage(o *op, accepted entry) {
+	m, e := o.Message, j.log.byPosition[o.Position]
+	if m.Got.Reason == "AM09" {
+		j.check(ruleReturns, o, j.log.exceeds(accepted.Position, m.Amount), "a return of %d was refused, which fits", m.Amount)
+		return
+	}
+	right := e.Returns == accepted.Position && amountOf(e) == m.Amount && (e.Outcome == "posted") == (m.Got.Status == "ACSC")
+	j.check(ruleInstant, o, right && o.Position != 0, "it said %+v, but the log has %v", m.Got, e)
+}
+
+// sentAsMessage reports whether an entry is what one of a payment's messages asked for. They are listed by its EndToEndId.
+func (j *judge) sentAsMessage(e entry, messages map[string][]*message) bool {
+	id := e.Reference
+	if e.Hold != 0 {
+		id = j.log.byPosition[e.Hold].Reference
+	}
+	for _, m := range messages[id] {
+		switch m.Family {
+		case "pacs.008":
+			if e.Key == m.UETR && e.From == m.From && e.To == m.To && amountOf(e) == m.Amount && instant(e.HoldUntil) <= m.Latest && e.HoldUntil != "" {
+				return true
+			}
+		case "pacs.002":
+			if e.Hold != 0 && e.Kind == map[string]string{"ACSP": "accept", "RJCT": "refuse"}[m.Says] {
+				return true
+			}
+		case "pacs.004":
+			if e.Returns != 0 && e.From == m.To && e.To == m.From && amountOf(e) == m.Amount {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (j *judge) messagesByPayment() map[string][]*message {
+	ids, messages := map[string]string{}, map[string][]*message{}
+	for _, o := range j.ops {
+		if m := o.Message; m != nil && !m.Rival && o.Status/100 != 4 && o.Status != http.StatusServiceUnavailable {
+			if m.Family == "pacs.008" {
+				ids[m.UETR] = m.ID
+			}
+			messages[ids[m.UETR]] = append(messages[ids[m.UETR]], m)
+		}
+	}
+	return messages
+}
+
+// judgeRefusedReturns requires no return to be paid by messages that were all told, at some time, that they are too much.
+// The sum of the returns cannot show that, since a retry's own amount is in it.
+func (j *judge) judgeRefusedReturns(e entry, messages []*message) {
+	refused := map[string]bool{} // by RtrId
+	for _, m := range messages {
+		if m.Family == "pacs.004" && m.Amount == amountOf(e) {
+			refused[m.ID] = refused[m.ID] || m.Got.Reason == "AM09"
+		}
+	}
+	right := len(refused) == 0 || slices.Contains(slices.Collect(maps.Values(refused)), false)
+	j.check(ruleReturns, nil, right, "%v is paid, though each of its messages was refused", e)
+}
+
+// exceeds reports whether an amount is more than the returns in the whole log have left of a payment.
+func (r *replay) exceeds(position uint64, amount int64) bool {
+	payment := r.event(r.byPosition[position])
+	return payment.Outcome != "posted" || payment.Returns != 0 || r.returned[position]+amount > amountOf(payment)
+}
+
+// judgeReturns requires each return to go back the way that its payment came, and all of them to add up to no more than it.
+func (j *judge) judgeReturns() {
+	for _, e := range j.history {
+		if e.Returns != 0 && e.Outcome == "posted" {
+			payment := j.log.event(j.log.byPosition[e.Returns])
+			right := e.From == payment.To && e.To == payment.From && !j.log.exceeds(e.Returns, 0)
+			j.check(ruleReturns, nil, right, "%v is among returns of %d in all, of %v", e, j.log.returned[e.Returns], payment)
+		}
+	}
+}

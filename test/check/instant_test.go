@@ -1,0 +1,41 @@
+package main
+
+// addMessages tells of the two holds of addPayments in ISO 20022. The first was accepted, and the second lapsed.
+func (s *story) addMessages(add func(string, op)) {
+	tell := func(name, family, uetr string, position uint64, got reply) {
+		m := &message{Family: family, UETR: uetr, From: "0:0", To: "1:0", Amount: 11, ID: "order", Text: "Ada", Got: got}
+		add(name, op{Kind: opMessage, Gateway: "a", Message: m, Position: position})
+	}
+	tell("paid", "pacs.008", "20", 8, reply{Status: "ACSC"})
+	tell("lapsed", "pacs.002", "21", 9, reply{Status: "RJCT", Reason: "AB05"})
+	tell("delivered", "", "20", 8, reply{UETR: "20", Text: "Ada"})
+	tell("too large a return", "pacs.004", "20", 0, reply{Status: "RJCT", Reason: "AM09"})
+	tell("rival", "pacs.008", "99", 0, reply{Status: "RJCT", Reason: "AM05"})
+	s.named["rival"].Message.Rival = true
+}
+
+var messageDoctorings = map[string]map[string]func(*story){
+	ruleInstant: {
+		"settled, and not paid": func(s *story) { s.named["lapsed"].Message.Got.Status = "ACSC" },
+		"rejected, and paid":    func(s *story) { s.named["paid"].Message.Got.Status = "RJCT" },
+		"another's position":    func(s *story) { s.named["paid"].Position = 9 },
+		"a lost name":           func(s *story) { s.named["delivered"].Message.Got.Text = "" },
+		"another amount":        func(s *story) { s.named["delivered"].Message.Got.Amount = "500" },
+		"a TxId used twice":     func(s *story) { s.named["rival"].Message.UETR = "21" },
+		"a return of nothing":   func(s *story) { s.named["too large a return"].Message.Got = reply{Status: "ACSC"} },
+	},
+	ruleReturns: {
+		"refused, though it fits": func(s *story) { s.named["too large a return"].Message.Amount = 10 },
+		"a retry refused for its own amount": func(s *story) {
+			o := s.named["pay back"]
+			s.at(4).Amount, o.Transfers[0].Amount = "40", "40"
+			o.Status, o.Code, o.Results = 400, "not_returnable", nil
+		},
+		"a message refused for its own amount": func(s *story) {
+			s.at(4).Amount, s.at(4).Reference = "11", "order"
+			s.named["too large a return"].Message.ID = "back"
+		},
+		"more than was paid": func(s *story) { s.at(4).Amount = "61" },
+		"to another account": func(s *story) { s.at(4).To = "0:2" },
+	},
+}
