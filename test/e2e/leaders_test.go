@@ -94,7 +94,11 @@ func TestDeadCommitteeIsFencedAndOthersStandIn(t *testing.T) {
 	height := n.Status(0).Height
 	killed := time.Now()
 	n.Kill(members...)
-	Eventually(t, "the committee to be stalled", func() bool { return currentPlan(n).Committees[dead].Stalled })
+	// One that dies between its prepare and its commit is benched first, and a benched committee's slots are not fenced.
+	Eventually(t, "the committee to be stalled", func() bool {
+		c := currentPlan(n).Committees[dead]
+		return c.Stalled && !c.Benched
+	})
 	survivor := n.Find("a survivor that knows it", func(s *status) bool { return slices.Contains(s.Stalled, dead) })
 	until := n.Status(survivor.ID).Round + n.Genesis.Params.Window
 	n.Find("a whole window to be sealed without it", func(s *status) bool { return s.Round >= until && slices.Contains(s.Stalled, dead) })
@@ -116,6 +120,16 @@ func TestDeadCommitteeIsFencedAndOthersStandIn(t *testing.T) {
 
 func (tr *traffic) awaitEveryCommittee() {
 	tr.n.t.Helper()
+	before, _ := tr.answered()
+	defer func() {
+		if answers, waiting := tr.answered(); tr.n.t.Failed() {
+			counts := map[[2]int]int{}
+			for _, a := range answers[len(before):] {
+				counts[[2]int{int(a.entry.From.Processor), int(a.Committee)}]++
+			}
+			tr.n.t.Logf("receipts by [processor committee]: %v; %d transfers wait", counts, waiting)
+		}
+	}()
 	for c := range uint8(tr.n.Genesis.Params.Committees) {
 		tr.await(fmt.Sprint("a receipt from committee ", c), func(a attempt) bool { return a.Committee == c })
 	}

@@ -57,14 +57,26 @@ func startTraffic(n *Network, connect func(*Network, ledger.ProcessorID) committ
 		tr.committers = append(tr.committers, connect(n, ledger.ProcessorID(p)))
 	}
 	ctx, cancel := context.WithCancel(n.t.Context())
+	send := func(batches ...[]ledger.Entry) {
+		for _, batch := range batches {
+			if tr.send(batch); also != nil {
+				also(tr, batch)
+			}
+		}
+	}
 	var sending sync.WaitGroup
 	sending.Go(func() {
+		// A writer's lanes take turns, and so do the waves. If it cuts a bundle in every round, the two stay in step,
+		// and it never meets some of the committees. So processor 0 sends in bursts, at irregular times.
+		var held [][]ledger.Entry
+		var release time.Time
 		for ; ctx.Err() == nil; time.Sleep(trafficInterval) {
-			for p := range tr.committers {
-				batch := tr.batch(ledger.ProcessorID(p))
-				if tr.send(batch); also != nil {
-					also(tr, batch)
-				}
+			for p := 1; p < len(tr.committers); p++ {
+				send(tr.batch(ledger.ProcessorID(p)))
+			}
+			if held = append(held, tr.batch(0)); time.Now().After(release) {
+				send(held...)
+				held, release = nil, time.Now().Add(mathrand.N(3*n.Genesis.Params.Round))
 			}
 		}
 	})
