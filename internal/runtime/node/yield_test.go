@@ -34,6 +34,8 @@ func TestAYieldLetsWaitingMessagesIn(t *testing.T) {
 		if received.Load() < sent {
 			late++
 		}
+		// All the turns fit into one slice of the system's time. A reader that has lost its core must spoil only one.
+		eventually(t, "the message is read", func() bool { return received.Load() == sent })
 	}
 	if late > messages/2 {
 		t.Errorf("%d of %d messages were still unread after a yield", late, messages)
