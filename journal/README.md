@@ -118,3 +118,8 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Who must check a certificate](checking-certificates.md): two thirds of the fleet checked each.
 - [The index of keys](key-index.md): pages of records in memory, and Pebble on disk.
 - [A hostile review of the protocol](protocol-review.md): five readings of the first core: many stalls, and no fork.
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix, the test and the cost.
+
