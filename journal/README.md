@@ -123,3 +123,4 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 
 One file for each: how it showed, its cause, the fix, the test and the cost.
 
+- [H3: a writer kept sending to a dead committee](bug-h3-dead-committee-and-its-stand-in.md): it counted slots, and so could pass the dead committee twice and its stand-in never.

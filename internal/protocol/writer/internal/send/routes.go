@@ -168,10 +168,11 @@ func (r *Routes) Aim(now time.Time, id ledger.BundleID, after uint64, hasRoom fu
 		return Slot{}
 	}
 	var fallback, suspected Slot
-	passed, detour := uint64(0), 0
+	var passed proof.Committees // not slots: one leader may be out of reach for longer than a cycle, and another not
+	detour := 0
 	gate := r.schedule.Gate(r.sealed)
 	first := max(after, r.sealed, min(gate, r.schedule.RoundAt(r.params, now.Add(-r.usualOffset()-latest)))) + 1
-	for round := first; round <= gate+r.reach() && passed < r.params.Cycle() && detour <= maxDetour; round++ {
+	for round := first; round <= gate+r.reach() && uint64(passed.Count()) < r.params.Cycle() && detour <= maxDetour; round++ {
 		s := r.slotAt(round, id)
 		if s.Round == 0 {
 			break
@@ -179,7 +180,7 @@ func (r *Routes) Aim(now time.Time, id ledger.BundleID, after uint64, hasRoom fu
 		if !s.Gated && now.After(s.CutAt.Add(Margin/2)) || round <= r.leaders[s.Leader].closed || !hasRoom(s) {
 			continue
 		}
-		passed++
+		passed = passed.With(s.Committee)
 		switch {
 		case r.peers.Down(s.Leader) || r.stalled.Has(s.Committee):
 			fallback = firstOf(fallback, s)
