@@ -32,8 +32,10 @@ type Config struct {
 // Retention says what a validator may prune. With no archives it keeps, and backfills, the whole log.
 type Retention struct {
 	Archives []ledger.ValidatorID // validators that keep everything
-	Copies   int                  // how many of them must show that they hold a block; 2 if zero
+	Copies   int                  // the fewest of them that must show that they hold a block; 2 if zero
 	Keep     time.Duration        // the least stretch of recent log to keep even so
+	// AcceptRiskOfLoss makes Copies enough, although that many archives may all be faulty.
+	AcceptRiskOfLoss bool
 }
 
 func (r Retention) prunes() bool { return len(r.Archives) > 0 }
@@ -48,7 +50,7 @@ func (r Retention) copies() int {
 // Check reports why validator self could never prune safely under r.
 func (r Retention) Check(self ledger.ValidatorID) error {
 	switch distinct := slices.Compact(slices.Sorted(slices.Values(r.Archives))); {
-	case !r.prunes() && (r.Copies != 0 || r.Keep != 0):
+	case !r.prunes() && (r.Copies != 0 || r.Keep != 0 || r.AcceptRiskOfLoss):
 		return errors.New("retention needs archives: a validator prunes only what they hold")
 	case r.Keep < 0:
 		return errors.New("the time to keep blocks for cannot be negative")

@@ -59,7 +59,8 @@ func TestDefaults(t *testing.T) {
 
 func TestWrittenFileReadsBack(t *testing.T) {
 	path := found(t)
-	s, err := resolve(path, "peers=2=a:1,3=[::1]:2", "retention.archives=4,5", "http=:80", "log.format=json", "threads=3")
+	s, err := resolve(path, "peers=2=a:1,3=[::1]:2", "retention.archives=4,5", "retention.accept_risk_of_loss=true",
+		"http=:80", "log.format=json", "threads=3")
 	must(t, err)
 	must(t, s.Write(path))
 	got, err := config.Load(path)

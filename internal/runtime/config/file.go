@@ -49,7 +49,8 @@ func (n *Node) settings() []setting {
 		{"timing.resume", &t.Resume, "After a start, the wait for the fleet to move before trusting the journal. Default: 40 units."},
 		{"timing.skew", &t.Skew, "How far a header's time may be from this machine's clock. Default: 1.5s, or four rounds if that is longer."},
 		{"retention.archives", &n.Retention.Archives, "Validators that keep the whole log. This one prunes only what they show that they hold.\nDefault: none, and it keeps everything."},
-		{"retention.copies", &n.Retention.Copies, "How many of the archives must hold a block before it is pruned. Default: 2."},
+		{"retention.copies", &n.Retention.Copies, "The fewest archives that must hold a block before it is pruned. They must also be more than may be faulty,\nand belong to more operators than may be. Default: 2."},
+		{"retention.accept_risk_of_loss", &n.Retention.AcceptRiskOfLoss, "Prune once retention.copies archives hold a block, however few that is. If they lie or lose their disks,\ncommitted blocks are gone for good. Default: false."},
 		{"retention.keep", &n.Retention.Keep, "How much of the recent log to keep even so, such as \"72h\". Default: what the checkpoints need."},
 	}
 }
@@ -127,6 +128,8 @@ func (n *Node) set(name, text string) (err error) {
 		*value = list
 	case *int:
 		*value, err = strconv.Atoi(text)
+	case *bool:
+		*value, err = strconv.ParseBool(text)
 	case *uint64:
 		*value, err = strconv.ParseUint(text, 10, 64)
 	case *time.Duration:
