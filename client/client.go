@@ -106,9 +106,7 @@ func Open(options Options) (*Client, error) {
 	c.inbox.room, c.inbox.filled, c.inbox.heaped = options.MaxPending, make(chan struct{}, 1), make(chan struct{}, 1)
 	c.running, c.stop = context.WithCancelCause(context.Background())
 	c.roster.Store(config.Founding)
-	c.pool = mesh.NewPool(mesh.PoolOptions{
-		Roster: config.Founding, Key: options.Key, Receive: c.receive, Link: c.link, Outdated: c.stop, Log: options.Logger,
-	})
+	c.pool = mesh.NewPool(mesh.PoolOptions{Roster: config.Founding, Key: options.Key, Receive: c.receive, Link: c.link, Log: options.Logger})
 	l := newLoop(c, config)
 	if options.NextKey != nil {
 		l.addKey(options.NextKey)

@@ -38,7 +38,6 @@ func cases(s *testnet.Sealer, transfer, lapse *proof.Receipt) []byte {
 	f.forgeSlots()
 	f.forgeAmendments()
 	f.addRareEntries(s)
-	f.switchProtocol(s)
 	var lines bytes.Buffer
 	for _, c := range f.cases {
 		lines.Write(append(must(json.Marshal(c)), '\n'))
@@ -270,50 +269,6 @@ func (f *forger) addRareEntries(s *testnet.Sealer) {
 			}
 		})
 	}
-}
-
-// switchProtocol takes the story to version 4, and adds receipts from each kind of short header.
-func (f *forger) switchProtocol(s *testnet.Sealer) {
-	writer := s.Writer(0)
-	pay := func(key uint64) *proof.Receipt {
-		block := s.Seal(writer.Bundle(testnet.Transfer(key, "0:0", "1:0", 1)))
-		return must(proof.NewProver(block).Receipt(block.Header.Position, s.State.Roster().Amendments))
-	}
-	switchTo := func(version ledger.Protocol) *ledger.Amendment { // the story has raised the threshold, and re-keyed operator 3
-		a := &ledger.Amendment{Previous: s.State.Books().Pending.Hash, Protocol: version}
-		_, fourth := f.Party("next operator key")
-		for id, key := range append(f.Operators[:3:3], fourth) {
-			a.Approvals = append(a.Approvals, ledger.Approval{Operator: uint16(id), Signature: key.Sign(a.Terms())})
-		}
-		return a
-	}
-	s.Seal(writer.Bundle(ledger.Entry{Kind: ledger.Amend, Key: ledger.KeyOf(51), Body: canon.Encode(switchTo(ledger.ShortHeaders))}))
-	for s.State.Roster().Hash != s.State.Books().Pending.Hash {
-		s.EndEpoch()
-	}
-	opening, usual := pay(52), pay(53)
-	after := s.State.Roster()
-	before := after.After(len(after.Amendments) - 1)
-	f.add("version 4, in the header that opens its epoch", "", opening, func(*proof.Evidence) {})
-	f.add("version 4, with both rare fields left out of the bytes", "", usual, func(*proof.Evidence) {})
-	f.add("version 4, naming another roster as the next", "", usual, func(e *proof.Evidence) {
-		e.Header.NextRoster = canon.Hash{1}
-		f.reseal(after, e)
-	})
-	f.add("version 3 under a roster of version 4", "roster", usual, func(e *proof.Evidence) {
-		e.Header.Version = ledger.FirstProtocol
-		f.reseal(after, e)
-	})
-	f.add("version 4 under a roster of version 3", "roster", usual, func(e *proof.Evidence) {
-		e.Header.Roster, e.Amendments = before.Hash, before.Amendments
-		f.reseal(before, e)
-	})
-	f.add("a switch back to version 3", "roster", usual, func(e *proof.Evidence) {
-		back, forged := switchTo(ledger.FirstProtocol), *after
-		forged.Hash = canon.SumOf("amendment", back)
-		e.Header.Version, e.Header.Roster, e.Amendments = ledger.FirstProtocol, forged.Hash, append(e.Amendments, back)
-		f.reseal(&forged, e)
-	})
 }
 
 func TestTheLedgerJudgesEachCaseAsItIsMarked(t *testing.T) {

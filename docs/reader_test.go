@@ -66,7 +66,7 @@ var layouts = map[string]string{
 	"Change": "id:2 :Validator", "QuotaChange": "processor:2 :Quota", "OperatorKey": "id:2 key:hex",
 	"Quota": "new_accounts:4 profile_bytes:8 open_holds:4 frozen_accounts:4 costly_entries:4 batch_work:4 hold_seconds:4",
 	"Terms": "previous:hex validators:*Change processors:*Party auditors:*Party quotas:*QuotaChange operators:*OperatorKey threshold:2 " +
-		"suspensions:*Suspension processor_keys:*ProcessorKey protocol:1",
+		"suspensions:*Suspension processor_keys:*ProcessorKey",
 	"Suspension": "processor:2 suspended:bool", "ProcessorKey": "processor:2 :Party",
 	"Approval": "operator:2 signature:hex", "Amendment": ":Terms approvals:*Approval",
 	"BundleID": "processor:2 generation:8 number:8", "Label": "id:BundleID writer:hex grant:hex count:2 root:hex signature:hex",

@@ -47,7 +47,6 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [The scheme is in charge](governing.md): suspensions and new keys act at once, a payee may have as many holds as remain free, and totals are in the tips.
 - [Checkpoints that are not still pictures](fuzzy-checkpoints.md): copy a few chunks after each block, and let whoever restores add the later changes.
 - [Founding and amending without a trusted party](founding-and-amending.md): genesis is a function of the members' descriptors, and an amendment is signed offline.
-- [Switching the protocol's version](upgrades.md): the version is part of the roster, and a program that is too old is shown the proof and stops.
 
 ## The validator
 
@@ -118,6 +117,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Who must check a certificate](checking-certificates.md): two thirds of the fleet checked each.
 - [The index of keys](key-index.md): pages of records in memory, and Pebble on disk.
 - [A hostile review of the protocol](protocol-review.md): five readings of the first core: many stalls, and no fork.
+- [Switching the protocol's version](upgrades.md): an amendment switched it, and a program that was too old was shown the proof. It was taken out.
 
 ## Bugs
 

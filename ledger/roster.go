@@ -29,9 +29,8 @@ type Roster struct {
 	Processors []Party       // by ID, with the keys that they joined with, or that an amendment has given them
 	Authority  Party         // likewise
 	Auditors   []Party
-	Operators  []Party  // by ID, with their present keys
-	Threshold  uint16   // operators who must approve the next amendment
-	Protocol   Protocol // of the blocks that it seals
+	Operators  []Party // by ID, with their present keys
+	Threshold  uint16  // operators who must approve the next amendment
 
 	quotas    map[ProcessorID]Quota // those that amendments have set
 	suspended []bool                // by book; as long as needed so far
@@ -41,7 +40,7 @@ type Roster struct {
 // NewRoster returns the founding roster.
 func NewRoster(g *Genesis) *Roster {
 	r := &Roster{Genesis: g, Network: g.Hash(), Seed: g.seed(), Validators: g.Validators, Auditors: g.Auditors}
-	r.Hash, r.Operators, r.Threshold, r.Authority, r.Protocol = r.Network, g.Operators, g.Threshold, g.Authority, FirstProtocol
+	r.Hash, r.Operators, r.Threshold, r.Authority = r.Network, g.Operators, g.Threshold, g.Authority
 	for _, p := range g.Processors {
 		r.Processors = append(r.Processors, p.Party)
 	}
@@ -157,9 +156,7 @@ type Amendment struct {
 	// Suspensions and ProcessorKeys take effect as soon as the amendment is logged.
 	Suspensions   []Suspension   `json:"suspensions,omitempty"`
 	ProcessorKeys []ProcessorKey `json:"processor_keys,omitempty"`
-	// Protocol, unless it is zero, is the version to switch to.
-	Protocol  Protocol   `json:"protocol,omitzero"`
-	Approvals []Approval `json:"approvals"`
+	Approvals     []Approval     `json:"approvals"`
 }
 
 // Suspension suspends a processor, or reinstates it.
@@ -232,7 +229,6 @@ func (a *Amendment) codeTerms(c *canon.Codec) {
 		canon.U16(c, &k.Processor)
 		k.Party.Code(c)
 	})
-	canon.U8(c, &a.Protocol)
 }
 
 // Terms is the hash that operators sign.
@@ -278,9 +274,6 @@ func (r *Roster) Preview(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 		}
 	}
 	next.listFleet()
-	if err := next.switchProtocol(a.Protocol); err != nil {
-		return nil, err
-	}
 	if err := next.amendRules(a); err != nil {
 		return nil, err
 	}

@@ -1,21 +1,19 @@
 package proof
 
 import (
-	"bytes"
-
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
+
+// FormatVersion is the version of headers, and so of the log and of receipts.
+const FormatVersion = 3
 
 // Header sums up the next few rounds. Once it is sealed, they are committed.
 //
 // The proposer chooses only how many rounds it covers, how their slots are closed, Time and Hailed.
 // Everything else follows from execution.
 type Header struct {
-	// Version is the protocol of the roster that seals it. In JSON it is the receipt's.
-	Version ledger.Protocol `json:"-"`
-
 	Height   uint64     `json:"height"`
 	Previous canon.Hash `json:"previous"` // the header before, or genesis
 	Epoch    uint64     `json:"epoch"`
@@ -95,17 +93,14 @@ func (p *Checkpoint) Code(c *canon.Codec) {
 
 // Code implements canon.Value.
 func (h *Header) Code(c *canon.Codec) {
-	canon.U8(c, &h.Version)
-	if err := h.Version.Known(); err != nil {
-		c.Fail("a header: %w", err)
-	}
+	canon.Version(c, FormatVersion)
 	canon.U64(c, &h.Height)
 	h.Previous.Code(c)
 	canon.U64(c, &h.Epoch)
 	canon.U64(c, &h.Round)
 	canon.U64(c, &h.Time)
 	canon.U16(c, &h.Proposer)
-	h.codeRare(c, h.Reveal[:], noReveal[:])
+	c.Fixed(h.Reveal[:])
 	canon.U64(c, &h.Position)
 	h.Closings.Code(c)
 	canon.U64(c, &h.Endorsers)
@@ -115,30 +110,10 @@ func (h *Header) Code(c *canon.Codec) {
 	h.Nonces.Code(c)
 	h.Lapses.Code(c)
 	h.Roster.Code(c)
-	h.codeRare(c, h.NextRoster[:], h.Roster[:])
+	h.NextRoster.Code(c)
 	h.Schedule.Code(c)
 	h.Checkpoint.Code(c)
 	canon.String(c, (*string)(&h.Hailed), ledger.MaxNonces*len(ledger.Nonce{}))
-}
-
-var noReveal keys.VoteSignature
-
-// codeRare codes a field that nearly always has one usual value. A short header has a flag in its place then.
-func (h *Header) codeRare(c *canon.Codec, field, usual []byte) {
-	if h.Version < ledger.ShortHeaders {
-		c.Fixed(field)
-		return
-	}
-	present := !bytes.Equal(field, usual)
-	canon.Bool(c, &present)
-	if present {
-		c.Fixed(field)
-	} else if c.Reading() {
-		copy(field, usual)
-	}
-	if present && bytes.Equal(field, usual) {
-		c.Fail("a header spells out a field that it must leave out")
-	}
 }
 
 // Hash is what the fleet votes on.
@@ -188,8 +163,6 @@ func (s *Sealed) Claims(roster *ledger.Roster) ([]keys.Claim, error) {
 	switch {
 	case h.Roster != roster.Hash:
 		return nil, invalid("header %d belongs to another network or roster", h.Height)
-	case h.Version != roster.Protocol:
-		return nil, invalid("header %d is of version %d, but its roster's is %d", h.Height, h.Version, roster.Protocol)
 	case s.Seal.Statement != h.Statement(Commit, s.Seal.View):
 		return nil, invalid("the seal is not for header %d", h.Height)
 	case h.EndorsedBy(s.Endorsement) != (h.Endorsers != 0) || h.Endorsers == 0 && s.Endorsement != nil:

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"io"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 // receiptJSON puts a transfer in plain sight, any other kind of entry under "entry", and an attested balance
 // at the top.
 type receiptJSON struct {
-	Version  ledger.Protocol `json:"version"`
+	Version  int             `json:"version"`
 	Transfer *entryJSON      `json:"transfer,omitempty"`
 	Entry    *entryJSON      `json:"entry,omitempty"`
 	Resolved *holdJSON       `json:"resolved,omitempty"`
@@ -100,7 +99,7 @@ func orZero[T any](p *T) (value T) {
 // MarshalJSON implements json.Marshaler.
 func (r *Receipt) MarshalJSON() ([]byte, error) {
 	j := receiptJSON{
-		Version: r.Proof.Header.Version, Position: r.Position, Outcome: r.Outcome, Time: timestamp(r.Time), Proof: r.Proof,
+		Version: FormatVersion, Position: r.Position, Outcome: r.Outcome, Time: timestamp(r.Time), Proof: r.Proof,
 	}
 	if r.Entry.Kind == ledger.Transfer {
 		j.Transfer = showEntry(&r.Entry)
@@ -121,17 +120,9 @@ func (r *Receipt) MarshalJSON() ([]byte, error) {
 // repeated or spelt in another case is refused.
 func (r *Receipt) UnmarshalJSON(data []byte) error {
 	var j receiptJSON
-	var first struct{ Version ledger.Protocol } // alone, since the rest of a later version may be anything
-	if json.Unmarshal(data, &first) == nil && first.Version > ledger.LatestProtocol {
-		return fmt.Errorf("%w: %w", invalid("the receipt cannot be checked"), first.Version.Known())
-	}
 	if err := json.Unmarshal(data, &j); err != nil {
 		return invalid("%v", err)
 	}
-	if err := j.Version.Known(); err != nil {
-		return invalid("%v", err)
-	}
-	j.Proof.Header.Version = j.Version
 	h := orZero(j.Resolved)
 	*r = Receipt{
 		Entry:    cmp.Or(j.Transfer, j.Entry, new(entryJSON)).entry(),
@@ -144,7 +135,7 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	if !bytes.Equal(normalJSON(data), normalJSON(again)) || countTokens(data) != countTokens(again) {
-		return invalid("the receipt is not in the form of version %d", j.Version)
+		return invalid("the receipt is not in the form of version %d", FormatVersion)
 	}
 	return nil
 }

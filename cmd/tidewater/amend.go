@@ -36,14 +36,13 @@ type amendProposeCommand struct {
 	RekeyProcessor []string                      `placeholder:"FILE" help:"A descriptor with just the name and the new key of a processor, or of the authority."`
 	RekeyOperator  []string                      `placeholder:"FILE" help:"A descriptor with just an operator's name and its new key."`
 	Threshold      uint16                        `help:"Operators who must approve the amendments after this one."`
-	Protocol       ledger.Protocol               `placeholder:"VERSION" help:"The version of the protocol to switch to, once every program knows it."`
 	Out            string                        `default:"proposal.json" placeholder:"FILE" help:"Where to write the proposal."`
 }
 
 func (c *amendProposeCommand) changes(roster *ledger.Roster) (changes founding.Changes, err error) {
 	changes = founding.Changes{
 		Remove: c.Remove, RemoveAuditors: c.RemoveAuditor, Threshold: c.Threshold, Quotas: map[ledger.ProcessorID]ledger.Quota{},
-		Suspend: c.Suspend, Reinstate: c.Reinstate, Protocol: c.Protocol,
+		Suspend: c.Suspend, Reinstate: c.Reinstate,
 		Move: map[ledger.ValidatorID]founding.Place{}, Rekey: map[ledger.ValidatorID]founding.Member{},
 	}
 	for id, place := range c.Move {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -155,5 +156,20 @@ func TestPaceLeavesHalfTheMachine(t *testing.T) {
 	got := []time.Duration{paceFor(28, 32), paceFor(120, 32), paceFor(28, 2), paceFor(960, 32)}
 	if want := []time.Duration{50 * time.Millisecond, 50 * time.Millisecond, 75 * time.Millisecond, 175 * time.Millisecond}; !slices.Equal(got, want) {
 		t.Errorf("rounds of %v, not %v", got, want)
+	}
+}
+
+// The genesis was made by the program of ce3d5c5.
+func TestAnOlderLedgerIsRefusedAndLeftAlone(t *testing.T) {
+	d := Dir(t.TempDir())
+	if err := errors.Join(os.CopyFS(string(d), os.DirFS("testdata/older")), os.WriteFile(d.manifest(), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Start(t.Context(), Options{Dir: d})
+	if err == nil || !strings.Contains(err.Error(), "version 2, but this program reads version 3") {
+		t.Errorf("starting it gave %v", err)
+	}
+	if files, _ := os.ReadDir(string(d)); len(files) != 2 || !exists(d.manifest()) {
+		t.Errorf("the folder was changed, and now has %v", files)
 	}
 }

@@ -54,6 +54,11 @@ func Start(ctx context.Context, options Options) (*Local, error) {
 	if err := options.Shape.check(); err != nil && !exists(options.Dir.Genesis()) {
 		return nil, err
 	}
+	if exists(options.Dir.Genesis()) && !exists(options.Dir.unfinished()) {
+		if _, err := options.Dir.ReadGenesis(); err != nil { // before anything is written: it may be an older program's
+			return nil, err
+		}
+	}
 	if err := os.MkdirAll(string(options.Dir), 0o755); err != nil {
 		return nil, err
 	}

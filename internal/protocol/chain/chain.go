@@ -3,7 +3,6 @@
 package chain
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -141,8 +140,7 @@ func (s *State) Claims(h *proof.Header) []keys.Claim {
 //
 // An error that is ledger.ErrBroken is this validator's own fault, and it must stop. Any other is the proposer's.
 func (s *State) Execute(h proof.Header, closings proof.Closings, batches []*ledger.Batch) (*proof.Block, error) {
-	h.Version = s.Roster().Protocol
-	if err := cmp.Or(h.Version.Known(), s.CheckChoices(&h, closings)); err != nil {
+	if err := s.CheckChoices(&h, closings); err != nil {
 		return nil, err
 	}
 	slots := make([]proof.Filled, len(closings))

@@ -202,12 +202,3 @@ func (m *Receipt) Code(c *canon.Codec) {
 	canon.U64(c, &m.Request)
 	canon.Required(c, &m.Receipt)
 }
-
-// Outdated tells a peer that the network has switched to a protocol that its program does not know. The programs that it
-// is for are old ones, so its frame must never change.
-type Outdated struct {
-	Amendments []*ledger.Amendment // from genesis, up to the one that switched
-}
-
-// Code implements canon.Value.
-func (m *Outdated) Code(c *canon.Codec) { ledger.CodeAmendments(c, &m.Amendments) }

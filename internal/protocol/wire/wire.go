@@ -28,7 +28,7 @@ var kinds = []Message{
 	16: (*Hurry)(nil),
 	// From clients, and between validators too.
 	20: (*Submit)(nil), 21: (*Hello)(nil), 22: (*GetBlocks)(nil), 23: (*Blocks)(nil), 24: (*Refusal)(nil),
-	25: (*Booking)(nil), 29: (*Outdated)(nil),
+	25: (*Booking)(nil),
 	// Between clients and validators.
 	30: (*Follow)(nil), 31: (*Routes)(nil), 32: (*Update)(nil), 35: (*GetReceipt)(nil), 36: (*Receipt)(nil),
 	37: (*GetUpdates)(nil), 38: (*Updates)(nil),

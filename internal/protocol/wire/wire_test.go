@@ -41,7 +41,7 @@ func nested(t testing.TB) []Message {
 		&Proposal{Batch: batch}, draft, &Vote{report}, newView, &Relay{Inner: draft}, &Relay{Inner: newView}, &Relay{Inner: &Certified{b.Seal}},
 		&Found{Batch: batch, Candidate: &candidate}, &Status{Head: &b.Sealed, Amendments: amendments, Prepared: &b.Seal},
 		&Submit{Bundles: batch.Bundles}, &Blocks{Blocks: []*proof.Block{b}}, &Refusal{Detail: "why"},
-		&Outdated{Amendments: amendments}, &Routes{Amendments: amendments, Schedule: schedule}, &Update{*proof.NewProver(b).Update(batch.Bundles[0].ID.Processor, true)},
+		&Routes{Amendments: amendments, Schedule: schedule}, &Update{*proof.NewProver(b).Update(batch.Bundles[0].ID.Processor, true)},
 		&Receipt{Receipt: receipt}, &Manifest{Manifest: manifest},
 		&Page{Profiles: [][]byte{nil, {1}}}, &Holdings{Head: &b.Sealed, Amendments: amendments},
 	}

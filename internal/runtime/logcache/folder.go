@@ -119,7 +119,9 @@ func (f *Folder) list() ([]*Part, error) {
 		part, err := readPart(path)
 		var damage *Damage
 		switch {
-		case errors.As(err, &damage):
+		case errors.As(err, &damage) && !damage.Part.owner.Network.IsZero() && damage.Part.owner.Network != f.owner.Network:
+			foreign++ // its last page is sound, so it may only be in an older program's format
+		case damage != nil:
 			f.log.Warn("deleting a damaged file; its blocks will be read from the log again", "error", err)
 			f.remove(path)
 		case err != nil:

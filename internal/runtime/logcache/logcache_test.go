@@ -130,3 +130,15 @@ func TestTheChainIsTheFurthestThatLinksUp(t *testing.T) {
 		}
 	}
 }
+
+// The file is a gateway's at ce3d5c5. Its last page is sound and names another network, but the rest of it no longer decodes.
+func TestAnOlderNetworksFileIsLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS("testdata")))
+	_, chain := open(t, dir, 0)
+	files, err := os.ReadDir(dir)
+	must(t, err)
+	if len(chain) != 0 || len(files) != 2 { // it and the lock
+		t.Errorf("the chain has %d parts, and the folder has %v", len(chain), files)
+	}
+}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // A connection carries two lanes. In the prompt lane, a frame follows its 32-bit length. In the bulk
@@ -42,8 +41,7 @@ type conn struct {
 	socket   *socket
 	tls      *tls.Conn
 	key      keys.Public
-	knows    ledger.Protocol // the latest version that the other side says its program knows
-	dialled  bool            // by this side
+	dialled  bool // by this side
 	since    time.Time
 	// owed counts the bulk answers that this side has asked for.
 	owed atomic.Int32

@@ -51,18 +51,15 @@ type hub struct {
 	below      func(wire.Peer) bool // whether this end's ID is lower than the peer's
 	receive    func(from wire.Peer, m wire.Message, size int)
 	admitFrame func(closed <-chan struct{}, from wire.Peer, size int) error
-	outdated   func(error)
-	validates  bool // this end is a validator
 
-	ctx          context.Context
-	cancel       context.CancelFunc
-	news         news
-	meter        meter
-	budget       budget   // of large frames that nobody asked for
-	asked        budget   // of answers
-	shunned      sync.Map // keys.Public, for as long as it is kept out
-	complaints   rate.Sometimes
-	outdatedOnce sync.Once
+	ctx        context.Context
+	cancel     context.CancelFunc
+	news       news
+	meter      meter
+	budget     budget   // of large frames that nobody asked for
+	asked      budget   // of answers
+	shunned    sync.Map // keys.Public, for as long as it is kept out
+	complaints rate.Sometimes
 
 	mu     sync.Mutex
 	roster *ledger.Roster
@@ -98,12 +95,11 @@ func validatorsOf(roster *ledger.Roster) map[keys.Public]wire.Peer {
 
 // setMembers says whose each key is, and closes the connections of those that it leaves out.
 func (h *hub) setMembers(roster *ledger.Roster, members map[keys.Public]wire.Peer) {
-	h.checkProtocol(roster)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.roster, h.members = roster, members
 	for c, l := range h.conns {
-		if !h.owns(l.peer, c.key) || h.outdatedNotice(c) != nil { // the next connection will begin with the notice
+		if !h.owns(l.peer, c.key) {
 			go c.close()
 		}
 	}
@@ -253,7 +249,7 @@ func (h *hub) attach(l *link, c *conn) {
 		return
 	}
 	h.links[l.peer], h.conns[c] = l, l
-	l.adopt(c, h.outdatedNotice(c))
+	l.adopt(c)
 }
 
 // forget is a reader's last act.

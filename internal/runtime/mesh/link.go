@@ -183,8 +183,8 @@ func (l *link) retire(c *conn) {
 
 // adopt takes on a new connection, and starts to read it. When two validators dial each other at once,
 // both keep the connection that the lower one made. Otherwise the newer wins: the peer would not have
-// dialled if it still had the older. A notice goes first, since the peer will hang up at what it cannot read.
-func (l *link) adopt(c *conn, notice *wire.Outdated) {
+// dialled if it still had the older.
+func (l *link) adopt(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.socket.gather()
@@ -199,10 +199,6 @@ func (l *link) adopt(c *conn, notice *wire.Outdated) {
 	}
 	l.conn, l.down, l.used = c, false, c.since
 	l.queue.expire(l.hub, c.since)
-	if notice != nil {
-		l.queue.expire(l.hub, c.since.Add(2*stale))
-		l.queue.push(l.hub, newQueued(notice, c.since), l.queueLimit())
-	}
 	l.hub.news.tell(l.peer, true)
 	l.proceed(0)
 }
@@ -220,9 +216,6 @@ func (l *link) read(c *conn) {
 		}
 		h.meter.count(m, In, len(frame))
 		l.touch()
-		if notice, ok := m.(*wire.Outdated); ok {
-			return h.onOutdated(l.peer, notice)
-		}
 		h.receive(l.peer, m, len(frame))
 		return nil
 	})

@@ -42,11 +42,8 @@ type Options struct {
 	// Link hears of every new connection, and of a peer becoming unreachable. A client never comes back
 	// as the same wire.Peer.
 	Link func(peer wire.Peer, up bool)
-	// Outdated, if not nil, hears once that the network has switched to a protocol that this program does not know.
-	// It must not block.
-	Outdated func(error)
-	Idle     time.Duration // after which an unused connection closes; optional
-	Log      *slog.Logger  // optional
+	Idle time.Duration // after which an unused connection closes; optional
+	Log  *slog.Logger  // optional
 }
 
 // Mesh is a validator's connections. It is safe for concurrent use.
@@ -70,7 +67,6 @@ func New(o Options) *Mesh {
 	}
 	m := &Mesh{self: o.Self, listener: o.Listener, lobby: newLobby(), hub: hub{
 		addresses: o.Addresses, log: o.Log, receive: o.Receive, admitFrame: o.Admit, news: news{listener: o.Link},
-		outdated: o.Outdated, validates: true,
 		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
 		asked:  budget{limit: arrivingAnswers * bulkLimit(params)},
 		limits: func(role wire.Role) limits { return byRole[role] },

@@ -21,10 +21,7 @@ type PoolOptions struct {
 	// Link, if not nil, hears of every new connection, which knows of no earlier Follow, and of a
 	// validator becoming unreachable. It may call Send.
 	Link func(id ledger.ValidatorID, up bool)
-	// Outdated, if not nil, hears once that the network has switched to a protocol that this program does not know.
-	// It must not block.
-	Outdated func(error)
-	Log      *slog.Logger // optional
+	Log  *slog.Logger // optional
 }
 
 // Pool is a client's connections to validators. It is safe for concurrent use.
@@ -34,7 +31,7 @@ type Pool struct{ hub }
 func NewPool(o PoolOptions) *Pool {
 	limit := bulkLimit(o.Roster.Genesis.Params)
 	p := &Pool{hub{
-		addresses: o.Addresses, log: o.Log, outdated: o.Outdated, queueBytes: 16 << 20, budget: budget{limit: 4 * limit},
+		addresses: o.Addresses, log: o.Log, queueBytes: 16 << 20, budget: budget{limit: 4 * limit},
 		limits:  func(wire.Role) limits { return limits{prompt: limit, bulk: limit} },
 		below:   func(wire.Peer) bool { return true },
 		receive: func(from wire.Peer, m wire.Message, _ int) { o.Receive(ledger.ValidatorID(from.ID), m) },

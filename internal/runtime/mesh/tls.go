@@ -17,7 +17,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
@@ -36,11 +35,11 @@ var (
 
 // newTLS returns the settings of both sides. A certificate is only an envelope for a key: TLS proves
 // that the peer holds it, and the sealed state says whose it is. The protocol name binds the handshake
-// to one network. The serial number is the latest version of the protocol that this program knows.
+// to one network.
 func newTLS(network canon.Hash, key keys.Signer) *tls.Config {
 	// Nobody checks the certificate's own signature, so any key can make it, and an HSM need not be reached for it.
 	private, issuer := tlsSigner{key}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	template := &x509.Certificate{SerialNumber: big.NewInt(int64(ledger.LatestProtocol))}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), issuer)
 	if err != nil {
 		panic(fmt.Sprintf("a fixed template and an Ed25519 key always make a certificate: %v", err))
@@ -81,7 +80,7 @@ func handshake(s *socket, base *tls.Config, dialled bool, check func(keys.Public
 		if !ok {
 			return errStranger
 		}
-		c.key, c.knows = keys.Public(key), ledger.Protocol(state.PeerCertificates[0].SerialNumber.Uint64())
+		c.key = keys.Public(key)
 		return check(c.key)
 	}
 	if c.tls = tls.Server(s, config); dialled {

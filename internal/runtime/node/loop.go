@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -70,10 +69,6 @@ func (l *loop) turn() (deadline time.Time) {
 	}
 	effects, deadline := l.core.Step(now)
 	l.metrics.turn.Observe(time.Since(began).Seconds())
-	if errors.Is(effects.Fatal, ledger.ErrOutdated) {
-		l.stop(effects.Fatal)
-		return deadline
-	}
 	if effects.Fatal != nil {
 		l.stop(fmt.Errorf("stopping, since this validator's state contradicts the sealed log: %w", effects.Fatal))
 		return deadline
@@ -112,7 +107,7 @@ func (l *loop) carryOut(e *catchup.Effects) {
 	for _, event := range e.Events {
 		l.note(now, event)
 	}
-	status := &Status{ID: l.setup.ID, Status: l.core.Status(), LatestProtocol: ledger.LatestProtocol}
+	status := &Status{ID: l.setup.ID, Status: l.core.Status()}
 	if old := l.status.Swap(status); old == nil || old.Current != status.Current {
 		l.feed.setCurrent(status.Current)
 	}

@@ -154,7 +154,7 @@ func (n *node) start() (Core, error) {
 	n.history.start(n)
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
-		Addresses: n.setup.Addresses, Receive: n.receive, Admit: n.quotas.admit, Link: n.link, Outdated: n.stop, Log: n.log,
+		Addresses: n.setup.Addresses, Receive: n.receive, Admit: n.quotas.admit, Link: n.link, Log: n.log,
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,

@@ -16,8 +16,6 @@ import (
 type Status struct {
 	ID ledger.ValidatorID `json:"id"`
 	catchup.Status
-	// LatestProtocol is the latest version that this validator's program knows.
-	LatestProtocol ledger.Protocol `json:"latest_protocol"`
 }
 
 // Block sums up a sealed block. /blocks?after=H answers with a list of the recent ones, oldest first.

@@ -4,11 +4,8 @@ package release
 import (
 	"runtime"
 	"runtime/debug"
-	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // version is set by the linker in a release: -ldflags "-X <this package>.version=v1.2.3".
@@ -30,8 +27,6 @@ func Version() string {
 func Metric() prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidewater_build_info", Help: "Always 1. The labels say which build is running.",
-		ConstLabels: prometheus.Labels{
-			"version": Version(), "go_version": runtime.Version(), "latest_protocol": strconv.Itoa(int(ledger.LatestProtocol)),
-		},
+		ConstLabels: prometheus.Labels{"version": Version(), "go_version": runtime.Version()},
 	}, func() float64 { return 1 })
 }

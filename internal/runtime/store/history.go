@@ -10,9 +10,6 @@ func (s *Store) keepBlocks(blocks []*proof.Block) error {
 	var entries []entry
 	for i, b := range blocks {
 		if !s.blocks.holds(b.Header.Height) {
-			if err := s.protocol.raise(b.Header.Version); err != nil {
-				return err
-			}
 			if err := s.beginHistory(); err != nil {
 				return err
 			}

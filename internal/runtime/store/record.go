@@ -9,9 +9,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// formatVersion is that of segments and of their indexes. It must rise with that of anything in them but a
-// header, which has protocolMark: a record that does not decode is taken for damage, and a segment without a sound block is deleted.
-const formatVersion = 3
+// formatVersion is that of segments and of their indexes. It must rise with that of anything in them:
+// a record that does not decode is taken for damage, and a segment without a sound block is deleted.
+const formatVersion = 4
 
 // start is the body of a segment's first frame.
 type start struct {

@@ -3,7 +3,6 @@
 //	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one
 //	checkpoints/  chunks and manifests, and the latest bookmark
 //	profiles/     one file for each book
-//	protocol      the latest version of any header here, once the network has switched
 //
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
@@ -51,7 +50,6 @@ type Store struct {
 	prepare      func(balances [][]int64)
 	lock         io.Closer
 
-	protocol    protocolMark
 	blocks      *catalog
 	wal         walHead
 	history     *writer // for fetched blocks; nil until there are some
@@ -107,9 +105,6 @@ func open(path string, options Options, create bool) (*Store, error) {
 }
 
 func (s *Store) recover(root folder, create bool) (err error) {
-	if err := s.protocol.open(root); err != nil {
-		return err
-	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {
 		return err
 	}

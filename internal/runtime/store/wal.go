@@ -64,9 +64,6 @@ func (s *Store) Append(records ...wal.Record) error {
 		return err
 	}
 	for _, record := range records {
-		if err := s.protocol.raise(versionOf(record)); err != nil {
-			return s.fail(err)
-		}
 		if sealed, ok := record.(*wal.Sealed); ok {
 			if err := s.appendBlock(sealed); err != nil {
 				return s.fail(err)

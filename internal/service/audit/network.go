@@ -28,8 +28,7 @@ type Network struct {
 	Patience time.Duration
 	Scheme   keys.Scheme // of seals and amendments
 
-	pool   *mesh.Pool
-	usable context.Context // ends, with the reason, if this program is too old for the network
+	pool *mesh.Pool
 
 	mu       sync.Mutex
 	roster   *ledger.Roster
@@ -52,11 +51,7 @@ func Dial(genesis *ledger.Genesis, key *keys.Private, addresses map[ledger.Valid
 		Patience: DefaultPatience, Scheme: keys.BLS,
 		roster: ledger.NewRoster(genesis), calls: map[uint64]*call{}, down: map[ledger.ValidatorID]bool{},
 	}
-	usable, outdated := context.WithCancelCause(context.Background())
-	n.usable = usable
-	n.pool = mesh.NewPool(mesh.PoolOptions{
-		Roster: n.roster, Key: key, Addresses: addresses, Receive: n.receive, Link: n.link, Outdated: outdated,
-	})
+	n.pool = mesh.NewPool(mesh.PoolOptions{Roster: n.roster, Key: key, Addresses: addresses, Receive: n.receive, Link: n.link})
 	return n
 }
 
@@ -127,8 +122,6 @@ func (n *Network) wait(ctx context.Context, c *call, timeout time.Duration) (*wi
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-n.usable.Done():
-			return nil, context.Cause(n.usable)
 		case <-expired:
 			return failed(errNoAnswer)
 		case <-redialled:

@@ -95,8 +95,6 @@ func (r *remote) Height(ctx context.Context) (uint64, error) {
 		height, err := r.sample(ctx)
 		if err == nil || ctx.Err() != nil {
 			return height, ctx.Err()
-		} else if outdated := context.Cause(r.network.usable); outdated != nil {
-			return 0, outdated
 		} else if time.Now().After(deadline) {
 			return 0, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
@@ -176,9 +174,6 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 		err := r.fetch(ctx, height)
 		if err == nil || ctx.Err() != nil {
 			return ctx.Err()
-		}
-		if outdated := context.Cause(r.network.usable); outdated != nil {
-			return outdated
 		}
 		r.turnTo(r.current)
 		refusal := new(wire.Refusal)

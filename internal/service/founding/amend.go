@@ -30,8 +30,6 @@ type Changes struct {
 	Suspend, Reinstate []ledger.ProcessorID
 	// Threshold, unless it is zero, is how many operators must approve the amendments after this one.
 	Threshold uint16
-	// Protocol, unless it is zero, is the version to switch to.
-	Protocol ledger.Protocol
 }
 
 // Place is where a validator runs.
@@ -179,8 +177,7 @@ func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The log would take any version, and stop for good at one that no program knows.
-	if err := cmp.Or(after.Protocol.Known(), checkAddresses(after)); err != nil {
+	if err := checkAddresses(after); err != nil {
 		return nil, err
 	}
 	r := &Review{Terms: p.Amendment.Terms(), Before: before, After: after}

@@ -247,16 +247,3 @@ func TestProposeRefuses(t *testing.T) {
 		wantError(t, err, want)
 	}
 }
-
-func TestNobodyProposesOrApprovesAProtocolThatItsProgramDoesNotKnow(t *testing.T) {
-	_, descriptors := founders(t)
-	g := must(Assemble(charter, descriptors))
-	proposal := must(Propose(ledger.NewRoster(g), Changes{Protocol: ledger.LatestProtocol}))
-	if effects := must(proposal.Review(g)).Effects; len(effects) != 1 || !strings.HasPrefix(effects[0], "switch the protocol") {
-		t.Errorf("effects: %q", effects)
-	}
-	proposal.Amendment.Protocol++
-	if _, err := proposal.Review(g); !errors.Is(err, ledger.ErrOutdated) {
-		t.Error(err)
-	}
-}

@@ -37,7 +37,7 @@ func ParseQuota(quota ledger.Quota, bounds string) (ledger.Quota, error) {
 
 // changeRules adds the changes of quotas, of operators' keys and of the threshold to an amendment.
 func (c *Changes) changeRules(a *ledger.Amendment, roster *ledger.Roster) error {
-	a.Threshold, a.Protocol = c.Threshold, c.Protocol
+	a.Threshold = c.Threshold
 	for _, p := range slices.Sorted(maps.Keys(c.Quotas)) {
 		a.Quotas = append(a.Quotas, ledger.QuotaChange{Processor: p, Quota: c.Quotas[p]})
 	}
@@ -127,9 +127,6 @@ func (r *Review) describeRules() {
 		if operator.Key != r.Before.Operators[id].Key {
 			r.say("re-key operator %q, to key %x", operator.Name, operator.Key)
 		}
-	}
-	if r.After.Protocol != r.Before.Protocol {
-		r.say("switch the protocol from version %d to %d, for good: every program that does not know it will stop", r.Before.Protocol, r.After.Protocol)
 	}
 	if r.After.Threshold != r.Before.Threshold {
 		r.say("require %d approvals of later amendments, in place of %d", r.After.Threshold, r.Before.Threshold)

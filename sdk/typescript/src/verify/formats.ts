@@ -24,9 +24,7 @@ import {
 } from "./codec.js";
 
 export const GENESIS_VERSION = 3;
-/** The versions of the protocol that this package knows. A network is founded with the first. */
-export const FIRST_PROTOCOL = 3;
-export const LATEST_PROTOCOL = 4;
+export const HEADER_VERSION = 3;
 
 const publicKey = fixed(32);
 const signature = fixed(64);
@@ -102,7 +100,6 @@ const terms = {
   threshold: unlessEmpty(u16, 0n),
   suspensions: listUnlessEmpty(struct({ processor: u16, suspended: bool })),
   processor_keys: listUnlessEmpty(struct({ processor: u16, ...party })),
-  protocol: unlessEmpty(u8, 0n),
 };
 export const Terms = struct(terms);
 
@@ -171,7 +168,7 @@ export const Certificate = struct({ ...statement, signers: bytes, signature: vot
 export type Certificate = Value<typeof Certificate>;
 
 /** All of a header but its `version`, which is the receipt's. */
-const headerFields = {
+export const Header = struct({
   height: u64,
   previous: hash,
   epoch: u64,
@@ -192,23 +189,8 @@ const headerFields = {
   schedule: hash,
   checkpoint: struct({ height: u64, root: hash }),
   hailed: unlessEmpty(bytes, ""),
-};
-export const Header = struct(headerFields);
+});
 export type Header = Value<typeof Header>;
-
-const ShortHeader = struct({ ...headerFields, reveal: option(voteSignature), next_roster: option(hash) });
-
-/** From version 4, the bytes leave out two fields where they have their usual values. JSON always has them. */
-export function encodeHeader(header: Header, version: number): Uint8Array {
-  if (version === FIRST_PROTOCOL) {
-    return Header.encode(header);
-  }
-  return ShortHeader.encode({
-    ...header,
-    reveal: /^0+$/.test(header.reveal) ? undefined : header.reveal,
-    next_roster: header.next_roster === header.roster ? undefined : header.next_roster,
-  });
-}
 
 export const Slot = struct({ round: u64, committee: u16, state: u8, view: u32, digest: hash, members: list(u16) });
 export type Slot = Value<typeof Slot>;

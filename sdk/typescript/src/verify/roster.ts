@@ -1,6 +1,6 @@
 // Who may vote and who may amend: "Genesis and the roster" in docs/formats.md.
 import { digest, type Hex } from "./codec.js";
-import { Amendment, FIRST_PROTOCOL, Genesis, Terms, type Validator } from "./formats.js";
+import { Amendment, Genesis, Terms, type Validator } from "./formats.js";
 import { demand } from "./invalid.js";
 import { signedBy, VoteKey } from "./signatures.js";
 
@@ -12,7 +12,6 @@ export interface Roster {
   readonly validators: readonly (VoteKey | undefined)[];
   readonly operators: readonly Hex[];
   readonly threshold: number;
-  readonly protocol: number;
 }
 
 export function found(genesis: Genesis, checkPossession: boolean): Roster {
@@ -23,7 +22,6 @@ export function found(genesis: Genesis, checkPossession: boolean): Roster {
     validators: genesis.validators.map((validator, id) => keyOf(validator, id, checkPossession)),
     operators: genesis.operators.map((operator) => operator.key),
     threshold: genesis.threshold,
-    protocol: FIRST_PROTOCOL,
   };
 }
 
@@ -69,9 +67,7 @@ function amend(roster: Roster, amendment: Amendment, hash: Hex): Roster {
   const threshold = amendment.threshold || roster.threshold;
   const isMajority = 2 * threshold > operators.length && threshold <= operators.length;
   demand(isMajority, "roster", `the threshold must be a majority of the ${operators.length} operators`);
-  demand(amendment.protocol === 0 || amendment.protocol > roster.protocol, "roster", "the protocol can only go up");
-  const protocol = amendment.protocol || roster.protocol;
-  return { network: roster.network, hash, validators, operators, threshold, protocol };
+  return { network: roster.network, hash, validators, operators, threshold };
 }
 
 function checkApprovals(roster: Roster, amendment: Amendment): void {

@@ -1,15 +1,7 @@
 import type { Balance, Claims, Transfer } from "../types.js";
 import { checkClaims, claimsOf } from "./claims.js";
-import { u8, u64 } from "./codec.js";
-import {
-  EntryProof,
-  FIRST_PROTOCOL,
-  Genesis,
-  GENESIS_VERSION,
-  LapseProof,
-  LATEST_PROTOCOL,
-  type Proof,
-} from "./formats.js";
+import { u64 } from "./codec.js";
+import { EntryProof, Genesis, GENESIS_VERSION, HEADER_VERSION, LapseProof, type Proof } from "./formats.js";
 import { checkInclusion } from "./inclusion.js";
 import { demand } from "./invalid.js";
 import { parseObject, type Json } from "./json.js";
@@ -55,11 +47,9 @@ export class Verifier {
    */
   verify(receipt: string): Claims {
     const json = parseObject(receipt);
-    const version = u8.read(json.get("version"), "version");
-    const known = version >= FIRST_PROTOCOL && version <= LATEST_PROTOCOL;
-    demand(known, "form", `for this package, a receipt must be of version ${FIRST_PROTOCOL} to ${LATEST_PROTOCOL}`);
+    demand(json.get("version") === BigInt(HEADER_VERSION), "form", `a receipt must be of version ${HEADER_VERSION}`);
     const proof = readProof(json.get("proof"));
-    const claims = claimsOf(proof, u64.read(json.get("position"), "position"), version);
+    const claims = claimsOf(proof, u64.read(json.get("position"), "position"));
     json.delete("proof");
     checkClaims(json, claims, "receipt");
     checkInclusion(proof);
@@ -67,7 +57,6 @@ export class Verifier {
     const history = follow(this.founding, proof.amendments, this.history);
     const roster = history.at(-1) ?? this.founding;
     demand(proof.header.roster === roster.hash, "roster", "the header belongs to another network or roster");
-    demand(version === roster.protocol, "roster", `the roster is of version ${roster.protocol}, not ${version}`);
     checkVotes(proof, roster);
     if (history.length > this.history.length) {
       this.history = history;

@@ -1,7 +1,7 @@
 // The seal and the endorsement: "Votes" in docs/formats.md.
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { digest, u8, type Hex } from "./codec.js";
-import { encodeHeader, Statement, type Certificate, type Header, type Proof, type Slot } from "./formats.js";
+import { digest, u8 } from "./codec.js";
+import { Header, HEADER_VERSION, Statement, type Certificate, type Proof, type Slot } from "./formats.js";
 import { demand } from "./invalid.js";
 import type { Roster } from "./roster.js";
 import { votedBy, type VoteKey } from "./signatures.js";
@@ -22,15 +22,14 @@ export function quorum(n: number): number {
 
 export function checkVotes(proof: Proof, roster: Roster): void {
   const { header, seal, endorsement } = proof;
-  const hash = digest("header", u8.encode(roster.protocol), encodeHeader(header, roster.protocol));
-  demand(isVote(seal, header, hash, COMMIT, 0n), "votes", "the seal is not the fleet's commit vote for the header");
+  demand(isVote(seal, header, COMMIT, 0n), "votes", "the seal is not the fleet's commit vote for the header");
   checkCertificate(seal, "seal", roster);
 
   let endorsers: Signers = new Map();
   if (header.endorsers === 0n) {
     demand(endorsement === undefined, "votes", "a header with no ordered slot has no endorsement");
   } else {
-    const endorses = endorsement !== undefined && isVote(endorsement, header, hash, PREPARE, header.endorsers);
+    const endorses = endorsement !== undefined && isVote(endorsement, header, PREPARE, header.endorsers);
     demand(endorses, "votes", "the endorsement is missing, or is not for the header and its committees");
     endorsers = checkCertificate(endorsement, "endorsement", roster);
   }
@@ -40,14 +39,14 @@ export function checkVotes(proof: Proof, roster: Roster): void {
 }
 
 /** A certificate may be of any view. */
-function isVote(certificate: Certificate, header: Header, hash: Hex, phase: number, endorsers: bigint): boolean {
+function isVote(certificate: Certificate, header: Header, phase: number, endorsers: bigint): boolean {
   return (
     certificate.committee === FLEET &&
     certificate.term === header.height &&
     certificate.sequence === header.height &&
     certificate.phase === phase &&
     certificate.endorsers === endorsers &&
-    certificate.digest === hash
+    certificate.digest === digest("header", u8.encode(HEADER_VERSION), Header.encode(header))
   );
 }
 
