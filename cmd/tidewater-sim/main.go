@@ -74,6 +74,11 @@ func (c *command) sweep(scenario func(uint64) sim.Scenario) (passed bool) {
 	sim.Sweep(c.Seed, c.Seeds, c.Workers, scenario, func(r sim.Result) bool {
 		if summary.Add(r); r.Failure != "" {
 			fmt.Printf("FAIL --scenario %s --seed %d (%v) at %v: %s\n", r.Scenario, r.Seed, r.Shape, r.Simulated.Round(time.Millisecond), r.Failure)
+		} else if r.Listed != nil {
+			note, err := r.Listed.Note(r.Missed)
+			if fmt.Println(note); err != nil {
+				fmt.Fprintln(os.Stderr, err)
+			}
 		}
 		return summary.Failures < c.MaxFailures
 	})

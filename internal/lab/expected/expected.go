@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 )
 
 // reportVariable names a file that gets a line for each listed test that runs. go test hides what passing tests say.
@@ -18,6 +19,7 @@ type failure struct {
 	limit  string
 	reason string
 	// varies is set if the outcome depends on a real clock, so that one pass does not show the failure to be gone.
+	// That is so of every rule of test/check, whatever its entry says.
 	varies bool
 }
 
@@ -52,7 +54,7 @@ func judge(list []failure, test string, met bool, measured string) (note string,
 			continue
 		case !met:
 			note = fmt.Sprintf("expected failure: %s: %s. Limit: %s. Reason: %s.", test, measured, f.limit, f.reason)
-		case f.varies:
+		case f.varies || strings.HasPrefix(test, "check/"):
 			note = fmt.Sprintf("passed this time: %s: %s. Limit: %s.", test, measured, f.limit)
 		default:
 			note = fmt.Sprintf("passes now: %s: %s. Take it off the list in internal/lab/expected.", test, measured)

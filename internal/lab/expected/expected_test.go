@@ -8,8 +8,10 @@ import (
 	"testing"
 )
 
+const root = "../../.."
+
 func TestOnlyAListedMissIsExcused(t *testing.T) {
-	list := []failure{{test: "TestFixed"}, {test: "TestTimed", varies: true}}
+	list := []failure{{test: "TestFixed"}, {test: "TestTimed", varies: true}, {test: "check/rule"}}
 	for _, c := range []struct {
 		test       string
 		met, fails bool
@@ -22,6 +24,7 @@ func TestOnlyAListedMissIsExcused(t *testing.T) {
 		{test: "TestFixed", met: true, fails: true, reported: "passes now"},
 		{test: "TestTimed", reported: "expected failure"},
 		{test: "TestTimed", met: true, reported: "passed this time"},
+		{test: "check/rule", met: true, reported: "passed this time"},
 	} {
 		path := filepath.Join(t.TempDir(), "report")
 		t.Setenv(reportVariable, path)
@@ -33,28 +36,50 @@ func TestOnlyAListedMissIsExcused(t *testing.T) {
 	}
 }
 
-func TestEachEntryNamesATestAndGivesItsLimitAndReason(t *testing.T) {
-	var tests strings.Builder
-	err := filepath.WalkDir("../../..", func(path string, _ fs.DirEntry, _ error) error { // other tests' files come and go
+// testFiles returns the source of every file of tests, by its path from the module's root.
+func testFiles(t *testing.T) map[string]string {
+	files := map[string]string{}
+	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error { // other tests' files come and go
 		if !strings.HasSuffix(path, "_test.go") {
 			return nil
 		}
 		source, err := os.ReadFile(path)
-		tests.Write(source)
+		files[strings.TrimPrefix(filepath.ToSlash(path), root+"/")] = string(source)
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	seen := map[string]bool{}
+	return files
+}
+
+func TestEachEntryNamesATestAndGivesItsLimitAndReason(t *testing.T) {
+	files, seen := testFiles(t), map[string]bool{}
 	for _, f := range failures {
 		top, _, _ := strings.Cut(f.test, "/")
-		if top != "check" && !strings.Contains(tests.String(), "func "+top+"(") {
+		found := top == "check"
+		for path, source := range files {
+			if !strings.Contains(source, "func "+top+"(") {
+				continue
+			}
+			if found = true; !f.varies && (strings.HasPrefix(path, "test/e2e/") || strings.Contains(source, `/test/e2e"`)) {
+				t.Errorf("%s runs real processes, and so may pass by luck: its entry must say that it varies", f.test)
+			}
+		}
+		if !found {
 			t.Errorf("there is no test %s", top)
 		}
 		if f.limit == "" || f.reason == "" || seen[f.test] {
 			t.Errorf("%s is listed twice, or without its limit and reason", f.test)
 		}
 		seen[f.test] = true
+	}
+}
+
+func TestEachSeedNamesABugOfTheJournal(t *testing.T) {
+	for _, s := range Seeds {
+		if accounts, _ := filepath.Glob(root + "/journal/bug-" + strings.ToLower(s.Bug) + "-*.md"); len(accounts) == 0 {
+			t.Errorf("seed %s %d names the bug %q, which has no file in the journal", s.Scenario, s.Number, s.Bug)
+		}
 	}
 }

@@ -115,7 +115,7 @@ func (w *world) falsified(c *proof.Certificate) *proof.Certificate {
 	}
 	forged, group := *c, w.referee.groupOf(c.Instance)
 	named := slices.Collect(c.Endorsers.All())
-	if len(named) == 0 || group.Members == nil || named[len(named)-1] >= w.shape.Committees || w.chance(0.4) {
+	if len(named) == 0 || c.Committee != proof.Fleet || group.Members == nil || named[len(named)-1] >= w.shape.Committees || w.chance(0.4) {
 		forged.Signature = w.byID[0].config.Voter.Sign(c.Digest)
 		w.result.Events["certificate with a false signature"]++
 		return &forged

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Liars sit so that no committee of one lane commits anything, and the last of them cannot be benched. That may hold up
@@ -34,6 +35,17 @@ func TestALaneThatWithholdsItsCommitsStopsNoOther(t *testing.T) {
 		})
 		if w.result.Failure != "" || w.result.Events["second_try"] == 0 {
 			t.Errorf("seed %d, after %d second tries: %s", seed, w.result.Events["second_try"], w.result.Failure)
+		}
+	}
+}
+
+// Another liar may put endorsers into a committee's certificate, whose term is an epoch and not a height.
+func TestALiarCanFalsifyACommitteesCertificateThatNamesEndorsers(t *testing.T) {
+	w := quietWorld(1, Shape{Committees: 2, Size: 4, Window: 48, EpochRounds: 1200})
+	garbled := &proof.Certificate{Statement: proof.Statement{Phase: proof.Prepare, Endorsers: 1}}
+	for range 20 {
+		if w.falsified(garbled).Signature == garbled.Signature {
+			t.Fatal("the certificate is unchanged")
 		}
 	}
 }

@@ -43,6 +43,16 @@ func requireOnTarget(t *testing.T, missed []Result) {
 	expected.Require(t, len(runs) == 0, "%d runs missed the target for waits %q", len(runs), runs[:min(len(runs), 5)])
 }
 
+// The sweeps may never meet a seed that is listed.
+func TestListedSeeds(t *testing.T) {
+	for _, s := range expected.Seeds {
+		t.Run(fmt.Sprint(s.Scenario, "-", s.Number), func(t *testing.T) {
+			t.Parallel()
+			requirePassed(t, Run(s.Number, named(t, s.Scenario), Options{}))
+		})
+	}
+}
+
 func TestACartelCannotStretchAWait(t *testing.T) {
 	requireOnTarget(t, sweep(t, 40, only(t, "cartel")).offTarget)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -44,7 +45,7 @@ func (w *world) waited(from uint64, since time.Duration) Censorship {
 // checkCensorship holds a bundle to the bound.
 func (w *world) checkCensorship(a *awaited) {
 	wait := w.waited(a.height, a.since)
-	if wait.Wait > wait.Bound {
+	if wait.Wait > wait.Bound && w.result.Listed == nil {
 		w.fail("censorship: bundle %v has waited %v since block %d, and the bound is %v", a.bundle.ID, wait.Wait, a.height, wait.Bound)
 	}
 	if wait.compare(w.result.Censorship) > 0 {
@@ -52,6 +53,11 @@ func (w *world) checkCensorship(a *awaited) {
 	}
 	if wait.Bound = w.target() + time.Duration(wait.Epochs)*beat; wait.compare(w.result.OffTarget) > 0 {
 		w.result.OffTarget = wait
+	}
+	if r := &w.result; r.Listed != nil {
+		if worst := slices.MaxFunc([]Censorship{r.Censorship, r.OffTarget}, Censorship.compare); worst.share() > 1 {
+			r.Missed = fmt.Sprintf("a bundle waited %v, and may wait %v", worst.Wait.Round(ms), worst.Bound)
+		}
 	}
 }
 
@@ -122,9 +128,15 @@ func (w *world) checkProgress() {
 // await runs until nothing is missing.
 func (w *world) await(what string, missing func() string) {
 	for deadline := w.now + w.patience(); missing() != ""; w.runFor(beat) {
-		if w.now > deadline {
-			w.fail("no progress in %s: %s", what, missing())
+		if w.now <= deadline {
+			continue
 		}
+		stall := fmt.Sprintf("no progress in %s: %s", what, missing())
+		if w.result.Listed == nil || !w.result.Listed.Stalls {
+			w.fail("%s", stall)
+		}
+		w.result.Missed = stall
+		panic(knownStall{})
 	}
 }
 

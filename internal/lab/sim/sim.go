@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 // Scenario is a family of runs.
@@ -58,16 +59,25 @@ type Result struct {
 	Censorship Censorship
 	// OffTarget is the same against the target, which allows nothing for liars that lead the seal. To miss it fails no run.
 	OffTarget Censorship
+	// Listed is the run's entry among the expected failures, if it has one. Missed then says which wait was too long.
+	Listed *expected.Seed
+	Missed string
 }
 
 // violation ends a run.
 type violation string
+
+// knownStall ends a run that is listed as one that stalls.
+type knownStall struct{}
 
 // Run plays one seed of a scenario.
 func Run(seed uint64, scenario Scenario, options Options) Result {
 	random := rand.New(rand.NewPCG(seed, 0x7469646577617465))
 	w := newWorld(seed, scenario.shape(random), random, options)
 	w.result.Scenario = scenario.Name
+	if entry, listed := expected.ListedSeed(scenario.Name, seed); listed {
+		w.result.Listed = &entry
+	}
 	w.guard(func() {
 		scenario.plot(w)
 		w.begin()
@@ -85,7 +95,7 @@ func Run(seed uint64, scenario Scenario, options Options) Result {
 func (w *world) guard(play func()) {
 	defer func() {
 		switch cause := recover().(type) {
-		case nil:
+		case nil, knownStall:
 			return
 		case violation:
 			w.result.Failure = string(cause)

@@ -30,6 +30,11 @@ func requirePassed(t *testing.T, r Result) {
 	t.Helper()
 	if r.Failure != "" {
 		t.Errorf("%s\nto see it: go run ./cmd/tidewater-sim --scenario %s --seed %d --trace", r.Failure, r.Scenario, r.Seed)
+	} else if r.Listed != nil {
+		note, err := r.Listed.Note(r.Missed)
+		if t.Log(note); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

@@ -38,7 +38,7 @@ type Summary struct {
 	scenarios map[string]*tally
 	reached   map[string]int // runs with each event
 	censored  Result         // the run that came closest to the censorship bound
-	offTarget []Result       // the runs that missed the target for waits
+	offTarget []Result       // the runs that missed the target for waits, and are not listed
 	slowest   []Result       // to recover, worst first
 	epochs    uint64         // the most epoch changes that such a run's worst bundle waited through
 }
@@ -74,7 +74,7 @@ func (s *Summary) Add(r Result) {
 	if r.Censorship.compare(s.censored.Censorship) > 0 {
 		s.censored = r
 	}
-	if r.OffTarget.share() > 1 {
+	if r.OffTarget.share() > 1 && r.Listed == nil {
 		s.offTarget = append(s.offTarget, r)
 	}
 	s.slowest = append(s.slowest, r)
