@@ -17,13 +17,15 @@ func WriteJSON(path string, value any, mode os.FileMode) error {
 	return WriteFile(path, append(data, '\n'), mode)
 }
 
-// WriteFile replaces a file in one step.
+// WriteFile replaces a file in one step. The file has the mode from the first, whatever the umask.
 func WriteFile(path string, data []byte, mode os.FileMode) error {
 	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
-	_, err = draft.Write(data)
+	if err = draft.Chmod(mode); err == nil {
+		_, err = draft.Write(data)
+	}
 	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net"
 	"net/http"
 	"strings"
 
@@ -17,18 +16,6 @@ import (
 // isPublic reports whether a path needs no token. Those say nothing of any payment.
 func isPublic(path string) bool {
 	return path == "/healthz" || path == "/readyz" || path == "/metrics" || strings.HasPrefix(path, "/openapi")
-}
-
-// connKey finds a request's connection in its context.
-type connKey struct{}
-
-// admit checks that a request has a token. A connection that has shown one is no longer a stranger's.
-func (g *gateway) admit(r *http.Request) bool {
-	if g.tokens.Find(r.Header.Get("Authorization")) == nil {
-		return false
-	}
-	g.strangers.Excuse(r.Context().Value(connKey{}).(net.Conn))
-	return true
 }
 
 // authorize checks that a request's token has a scope, by the token file as it is now.

@@ -320,14 +320,20 @@ func testDocument(t *testing.T, c *api.Caller) {
 	}
 }
 
-func testTLS(t *testing.T, n network) {
+// certificate writes one for this machine, and its key.
+func certificate(t *testing.T) (cert, key string) {
 	source := httptest.NewTLSServer(nil) // only for its certificate
 	source.Close()
 	private, err := x509.MarshalPKCS8PrivateKey(source.TLS.Certificates[0].PrivateKey)
 	must(t, err)
-	cert, key := filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
+	cert, key = filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
 	must(t, os.WriteFile(cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}), 0o600))
 	must(t, os.WriteFile(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600))
+	return cert, key
+}
+
+func testTLS(t *testing.T, n network) {
+	cert, key := certificate(t)
 	g := n.another(t, &n.Gateways[1], "--standby", "--tls-cert", cert, "--tls-key", key)
 	args := []string{"balance", "1:499", "--url", strings.Replace(g.URL, "http", "https", 1), "--token", g.Token}
 	e2e.Eventually(t, "a balance over TLS", func() bool { return e2e.Run(t, append(args, "--ca", cert)...).Code == 0 })

@@ -44,14 +44,11 @@ func (g *gateway) events(_ context.Context, in *eventsInput) (*huma.StreamRespon
 	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		r, w := humago.Unwrap(ctx)
-		if !g.streams.TryAcquire(1) {
-			refuse(w, api.Problemf(api.Overloaded, "%d streams are open; close one", maxStreams))
-			return
-		}
-		defer g.streams.Release(1)
-		w.Header().Set("Content-Type", "text/event-stream")
-		w.Header().Set("Cache-Control", "no-store")
-		g.stream(r, w, after)
+		g.callers.using(streams, w, r, func() {
+			w.Header().Set("Content-Type", "text/event-stream")
+			w.Header().Set("Cache-Control", "no-store")
+			g.stream(r, w, after)
+		})
 	}}, nil
 }
 

@@ -16,17 +16,16 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
@@ -36,12 +35,12 @@ import (
 
 // Bounds on what callers can make a gateway hold. Beyond them, the answer is 429.
 const (
-	DefaultMaxPending = 1 << 19         // entries accepted and not yet committed
-	maxRequests       = 1 << 15         // being served
-	maxConnections    = 2 * maxRequests // beyond this one, callers wait to be accepted
-	maxStrangers      = 4096            // connections that have shown no token; beyond this one, the quietest is closed
-	maxUploads        = 128             // bodies being read
-	maxStreams        = 256             // of events
+	DefaultMaxPending = 1 << 19 // entries accepted and not yet committed
+	maxConnections    = 1 << 16 // or fewer, by the limit on descriptors
+	maxStrangers      = 4096    // connections that have shown no token; beyond this one, the quietest is closed
+	maxUploads        = 128     // bodies of one token that are being read
+	maxReads          = 4096    // as many as the client takes
+	maxStreams        = 512     // of events
 )
 
 const (
@@ -82,20 +81,16 @@ type gateway struct {
 	rotations *rotations
 	metrics   *metrics
 	tokens    *tokens.Set
-	strangers *connlimit.List
+	callers   *callers
 	keyError  atomic.Pointer[error] // set while validators refuse the key
 
-	requests, uploads, streams *semaphore.Weighted
+	running sync.RWMutex // each handler holds it for reading
 }
 
 // Run serves on the listener until ctx ends or the gateway's disk fails.
 func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	g := &gateway{
-		Config: c, network: c.Genesis.Hash(), scheme: iso20022.SchemeOf(c.Genesis),
-		requests: semaphore.NewWeighted(maxRequests),
-		uploads:  semaphore.NewWeighted(maxUploads), streams: semaphore.NewWeighted(maxStreams), strangers: connlimit.New(maxStrangers),
-	}
+	g := &gateway{Config: c, network: c.Genesis.Hash(), scheme: iso20022.SchemeOf(c.Genesis)}
 	g.tokens, err = tokens.Open(c.TokenFile)
 	if err != nil {
 		return fmt.Errorf("the token file: %w", err)
@@ -142,7 +137,9 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	if !c.Standby {
 		go g.client.Acquire(ctx) //nolint:errcheck // it only saves the first transfer from doing so
 	}
-	return g.serve(ctx, netutil.LimitListener(listener, maxConnections))
+	limit := connectionLimit()
+	g.callers = newCallers(g.tokens, limit)
+	return g.serve(ctx, netutil.LimitListener(listener, limit))
 }
 
 // serve returns only once no handler runs, since they use the stores.
@@ -152,9 +149,12 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) 
 		Handler: g.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
 		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn), ConnState: g.strangers.Note,
+		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn), ConnState: g.callers.note,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 	}
+	// Only HTTP/1 has one request on a connection, so that a bound on connections bounds all that they hold.
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
 	go g.watch(ctx)
 	failed := make(chan error, 1)
 	go func() {
@@ -176,5 +176,6 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) 
 	if server.Shutdown(grace) != nil {
 		err = errors.Join(err, server.Close())
 	}
-	return errors.Join(err, g.requests.Acquire(context.Background(), maxRequests))
+	g.running.Lock() // for good
+	return err
 }

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/release"
@@ -39,8 +41,15 @@ func newMetrics(g *gateway) *metrics {
 	entries := with.NewCounterVec(prometheus.CounterOpts{
 		Name: "tidewater_gateway_entries_total", Help: "Well-formed entries, by the answer that they got.",
 	}, []string{"status"})
+	// Strangers may ask, so they take turns on one core, and none holds a compressor's megabyte.
+	var turn sync.Mutex
+	inTurn := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		turn.Lock()
+		defer turn.Unlock()
+		return registry.Gather()
+	})
 	m := &metrics{
-		handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		handler: promhttp.HandlerFor(inTurn, promhttp.HandlerOpts{DisableCompression: true}),
 		refused: entries.WithLabelValues("refused"),
 		wait: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidewater_gateway_wait_seconds", Help: "From submitting a request to its last verified receipt, or to its deadline.",

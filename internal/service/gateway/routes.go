@@ -101,20 +101,23 @@ func (g *gateway) handler() http.Handler {
 	mux.HandleFunc("GET /debug/pprof/profile", g.guarded(tokens.Administer, pprof.Profile))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { unrouted(mux, w, r) })
 
+	route := func(w http.ResponseWriter, r *http.Request) {
+		if p := normalizeQuery(r); p != nil {
+			refuse(w, p)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case !isPublic(r.URL.Path) && !g.admit(r):
-			refuse(w, unauthenticated())
-		case !g.requests.TryAcquire(1):
-			refuse(w, api.Problemf(api.Overloaded,
-				"%d requests are being served; put more transfers in fewer requests", maxRequests))
-		default:
-			defer g.requests.Release(1)
-			if p := normalizeQuery(r); p != nil {
-				refuse(w, p)
-				return
-			}
-			mux.ServeHTTP(w, r)
+		if !g.running.TryRLock() {
+			refuse(w, problemOf(client.ErrClosed))
+			return
+		}
+		defer g.running.RUnlock()
+		if isPublic(r.URL.Path) {
+			route(w, r)
+		} else {
+			g.callers.serve(w, r, route)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -47,12 +48,17 @@ func receive[T any](g *gateway, in *upload, parse func(io.Reader) (T, *api.Probl
 	}
 	turn, cancel := context.WithTimeout(r.Context(), readTimeout/2)
 	defer cancel()
-	if g.uploads.Acquire(turn, 1) != nil {
+	uploads := callerOf(r).uploads
+	if uploads.Acquire(turn, 1) != nil {
 		return value, api.Problemf(api.Overloaded,
-			"%d other bodies are still arriving; send this again shortly", maxUploads)
+			"%d other bodies of this token are still arriving; send this again shortly", maxUploads)
 	}
-	defer g.uploads.Release(1)
-	return parse(http.MaxBytesReader(nil, r.Body, api.MaxBody))
+	defer uploads.Release(1)
+	value, p = parse(http.MaxBytesReader(nil, r.Body, api.MaxBody))
+	if p == nil && g.tokens.Find(r.Header.Get("Authorization")) == nil { // it was revoked while the body came
+		p = unauthenticated()
+	}
+	return value, p
 }
 
 // submitter returns the handler that takes a form.
@@ -89,6 +95,9 @@ func isPending(r client.Result) bool { return r.Status == client.Pending }
 
 // commit submits all of the entries or none. Those that have no answer when ctx ends are pending.
 func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.Result, error) {
+	if err := ctx.Err(); errors.Is(err, context.Canceled) { // its token may have been revoked while it waited
+		return nil, err
+	}
 	if slices.ContainsFunc(entries, isReturn) {
 		return g.commitWithReturns(ctx, entries)
 	}

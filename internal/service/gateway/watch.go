@@ -39,7 +39,7 @@ func (g *gateway) watch(ctx context.Context) {
 			g.keyError.Store(&keyErr)
 		}
 
-		tokenErr, trouble := g.tokens.Reload(), g.trouble(started)
+		tokenErr, trouble := g.callers.reload(), g.trouble(started)
 		if tokenErr == nil && trouble == nil {
 			reminded = time.Time{}
 			continue

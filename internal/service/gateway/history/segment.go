@@ -73,9 +73,14 @@ func (l *layout) Code(c *canon.Codec) {
 	canon.U64(c, &l.balances)
 }
 
+// scans bounds the files that readers have open, so that they leave descriptors for saving. No scan runs inside another.
+var scans = make(chan struct{}, 32)
+
 // scan visits the pages of one of the segment's lists, from the first that may hold a key, for as long as visit
 // returns true. It reports whether visit wants more. A page's data is valid only during its visit.
 func (s *segment) scan(l list, from pageKey, visit func(page) bool) (more bool, err error) {
+	scans <- struct{}{}
+	defer func() { <-scans }()
 	r, err := s.Open()
 	if err != nil {
 		return false, err

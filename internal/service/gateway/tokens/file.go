@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -62,11 +64,17 @@ func named(name string) func(line string) bool {
 // token could bring back another that was being revoked. The file holds no secret, so a gateway that runs as
 // another user may read it.
 func edit(path string, change func(lines []string) ([]string, error)) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil { // or only the link would be replaced
+		path = target
+	}
 	lock := flock.New(path + ".lock")
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		return fmt.Errorf("%s has other hard links, which would keep its tokens as they are; make them symbolic links", path)
+	}
 	old, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -126,5 +134,8 @@ func (s *Set) Find(header string) *Grant {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil
 	}
-	return (*s.grants.Load())[sha256.Sum256([]byte(strings.TrimSpace(token)))]
+	return s.ByHash(sha256.Sum256([]byte(strings.TrimSpace(token))))
 }
+
+// ByHash returns the grant of the token with a hash, or nil.
+func (s *Set) ByHash(hash [sha256.Size]byte) *Grant { return (*s.grants.Load())[hash] }

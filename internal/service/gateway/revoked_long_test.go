@@ -1,0 +1,118 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+// thief has one more token of gateway 0, and speaks HTTP by hand.
+type thief struct {
+	network
+	t     *testing.T
+	token string
+}
+
+func (n network) thief(t *testing.T, scopes string) thief {
+	added := e2e.Run(t, "token", "add", "stolen", "--scopes", scopes, "--token-file", n.Dir.GatewayGrants(0)).Must(t)
+	th := thief{n, t, strings.TrimSpace(added.Stdout)}
+	e2e.Eventually(t, "the token to work", func() bool { return th.status() == http.StatusOK })
+	return th
+}
+
+// begin opens a connection, and sends the head of a request.
+func (th thief) begin(call string, length int) net.Conn {
+	c, err := net.Dial("tcp", strings.TrimPrefix(th.Gateways[0].URL, "http://"))
+	must(th.t, err)
+	th.t.Cleanup(func() { c.Close() })
+	fmt.Fprintf(c, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", call, th.token, length)
+	return c
+}
+
+// statusOn returns the status of the next answer, or zero if the connection ends first.
+func statusOn(c net.Conn) int {
+	_ = c.SetDeadline(time.Now().Add(e2e.Patience))
+	response, err := http.ReadResponse(bufio.NewReader(c), nil)
+	if err != nil {
+		return 0
+	}
+	return response.StatusCode
+}
+
+func (th thief) status() int {
+	c := th.begin("GET /v1/status", 0)
+	defer c.Close()
+	return statusOn(c)
+}
+
+func (th thief) revoke() {
+	e2e.Run(th.t, "token", "revoke", "stolen", "--token-file", th.Dir.GatewayGrants(0)).Must(th.t)
+	e2e.Eventually(th.t, "the revocation", func() bool { return th.status() == http.StatusUnauthorized })
+}
+
+// The thief opens its requests while its token is good, and they are still open when it is revoked.
+func TestARevokedTokenCannotFinishARequest(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	owner := callerOf(&n.Gateways[0])
+	paid := pay(t, owner, transfer(1, "0:1", "1:1", 5))[0]
+	th := n.thief(t, "read,pay")
+	const body = `{"transfers": [{"key": "2", "from": "0:7", "to": "1:9", "amount": "100000"}]}`
+	open := map[string]net.Conn{
+		"a payment": th.begin("POST /v1/transfers?wait=2m", len(body)),
+		"a message": th.begin(fmt.Sprint("GET ", messages, "?wait=2m&after=", paid.Position), 0),
+		"a balance": th.begin(fmt.Sprint("GET /v1/accounts/0:1?wait=2m&min_position=", paid.Position+100), 0),
+	}
+	th.revoke()
+	_, _ = io.WriteString(open["a payment"], body)
+	var incoming []api.Transfer
+	for key := range uint64(100) {
+		incoming = append(incoming, transfer(key, "1:1", "0:1", 1))
+	}
+	pay(t, callerOf(&n.Gateways[1]), incoming...)
+	for what, c := range open {
+		if statusOn(c) == http.StatusOK {
+			t.Errorf("a revoked token got %s", what)
+		}
+	}
+	refused(t, owner, "GET", "/v1/transfers/2?wait=2m", nil, api.UnknownKey, "key")
+}
+
+func TestOneTokenLeavesRoomForTheOthers(t *testing.T) {
+	t.Parallel()
+	const descriptors = 2000
+	n := start(t)
+	g := &n.Gateways[0]
+	g.Command = slices.Concat([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d; exec "$@"`, descriptors), "sh"}, g.Command)
+	n.Restart(&g.Process)
+	awaitPath(t, callerOf(g), "/readyz")
+	th := n.thief(t, "read,pay")
+	for range 200 { // bodies that never come
+		th.begin("POST /v1/transfers", 100)
+	}
+	for _, call := range []string{"GET /v1/events", "GET /v1/status"} {
+		status := http.StatusOK
+		for held := 0; status == http.StatusOK && held < descriptors; held++ {
+			status = statusOn(th.begin(call, 0))
+		}
+		want(t, "the answer to one more "+call, status, http.StatusTooManyRequests)
+	}
+
+	owner := &api.Caller{URL: g.URL, Token: g.Token, HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	results, err := owner.Transfer(t.Context(), transfer(1, "0:1", "1:1", 5))
+	must(t, err)
+	want(t, "results", len(results), 1)
+	want(t, "another token's stream", statusOn(thief{n, t, g.Token}.begin("GET /v1/events", 0)), http.StatusOK)
+	th.revoke() // which takes a descriptor too
+}

@@ -1,0 +1,16 @@
+# S1: a stranger stopped payments at a gateway with TLS
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** Without a token, 140 connections asked for `/openapi.json` 250 times each, and read no answer. Every payment then got 429.
+
+**Cause.** TLS turned HTTP/2 on, so the bound on strangers' connections did not bound their requests. Those took the same places as payments.
+
+**Fix.** A gateway serves only HTTP/1. Requests no longer have a pool that strangers share: each has its connection, and strangers' connections
+have a room of their own (`gateway/callers.go`). `/metrics` is gathered for one caller at a time and is not compressed, since a compressor
+would be held for as long as its answer is unread. That last part comes from reading, and no test shows it.
+
+**Test.** `TestAStrangerCannotStopPaymentsOverHTTP2`, on real processes. Before the fix the stranger held 35,000 requests, and the payment was refused.
+
+**Cost.** A client or proxy that insists on HTTP/2 is refused, and concurrent requests need a connection each. A stranger can still use a
+gateway's processor for TLS handshakes, and hold up to 64 KiB of headers on each of 4,096 connections.

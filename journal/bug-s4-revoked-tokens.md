@@ -1,0 +1,22 @@
+# S4: a revoked token still worked, and one token could end the gateway
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** Three requests were opened before a revocation. After it, one sent its body and paid, one was given a message, and one a balance.
+Under umask 077, `token revoke` left a file that a gateway of another user cannot read. Through a link it changed only that name. Both times it said "revoked".
+With 2,000 descriptors, one token opened connections until the gateway exited.
+
+**Cause.** A token was checked only when its request began. The file's mode was subject to the umask. The bound on connections ignored the
+limit on descriptors, and no bound was for each token.
+
+**Fix.** Every connection belongs to the token that it showed last (`gateway/callers.go`). When a token is revoked or loses a scope, its open requests are
+cancelled and their connections closed, and its idle ones count as strangers'. The token is also checked once the body has come.
+A token may have as many connections, reads and streams as remain free, and has places for bodies of its own. Connections take at most seven
+eighths of the descriptors, and readers of the history 32. The token file gets its mode before it gets its name. A symbolic link is followed, and
+a file with other hard links is refused.
+
+**Tests.** `TestARevokedTokenCannotFinishARequest` and `TestOneTokenLeavesRoomForTheOthers` on real processes; `TestARevocationLeavesTheFileReadable`
+and `TestARevocationHoldsUnderEveryNameOrFails`. All four failed before.
+
+**Cost.** One token can have 2,048 reads under way, where it could have 4,096, and with 65,536 descriptors about 26,600 requests, where it could have 32,768.
+Each request takes one more lock. The command cannot see a copy of the file, such as one that is mounted by itself in a container: mount its folder.
