@@ -126,3 +126,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H3: a writer kept sending to a dead committee](bug-h3-dead-committee-and-its-stand-in.md): it counted slots, and so could pass the dead committee twice and its stand-in never.
 - [S1: a stranger stopped payments at a gateway with TLS](bug-s1-strangers-over-http2.md): only HTTP/1 is served.
 - [S4: a revoked token still worked](bug-s4-revoked-tokens.md): a revocation ends what is open, and each token has a share.
+- [D1: a wiped validator dropped blocks that no archive held](bug-d1-wiped-validator-dropped-blocks.md): backfill stopped at the retention, whatever the archives had shown.
+- [D2: two archives were all the history](bug-d2-two-archives-were-all-the-history.md): a block is now pruned only when more hold it than may be faulty.

@@ -79,5 +79,5 @@ to 1.2 s. Every answer matched the audit. At full size it took more work: see [t
 | Hashing all of it with a nonce | 6.4 MB/s for each of up to 958 validators | Too much |
 | Saying so, and producing two blocks chosen at random | Two blocks for each validator and checkpoint | Chosen |
 
-Two samples catch gross loss, not a careful liar; against that there is only the second archive. A validator that itself prunes
+Two samples catch gross loss, not a careful liar; against that, [more must answer than may be faulty](bug-d2-two-archives-were-all-the-history.md). A validator that itself prunes
 claims nothing, so two cannot each rely on the other.

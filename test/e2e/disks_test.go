@@ -157,3 +157,35 @@ func TestPrunedLogIsAuditedFromArchives(t *testing.T) {
 	n.Kill(&n.Validators[0].Process) // which leaves the refilled archive as the only one
 	checkAgainstAudit(n, tr.finish())
 }
+
+// Nobody has pruned, since one of the two archives is down. So a wiped validator must fetch the whole log again.
+func TestAWipedValidatorFetchesWhatItsArchivesLack(t *testing.T) {
+	t.Parallel()
+	n := Start(t, append([]string{"--committees", "1", "--committee-size", "7"}, frequentCheckpoints...)...)
+	archive, v := &n.Validators[1], &n.Validators[6]
+	n.Kill(&archive.Process)
+	awaitEpochs(n, v, 3)
+	v.Command = append(v.Command, "--set", "retention.archives=0,1", "--set", "retention.accept_risk_of_loss=true")
+	n.Wipe(&v.Process)
+	n.Restart(&v.Process)
+	awaitWhole(n, v)
+	checkServesTheLog(n, v)
+}
+
+// Two of seven may be faulty, so the log must outlive two archives.
+func TestTheLogOutlivesAsManyArchivesAsMayBeFaulty(t *testing.T) {
+	t.Parallel()
+	n := Start(t, append([]string{"--committees", "1", "--committee-size", "7"}, frequentCheckpoints...)...)
+	tr := startTraffic(n, viaLibrary, nil)
+	for id := 2; id < len(n.Validators); id++ {
+		v := &n.Validators[id]
+		v.Command = append(v.Command, "--set", "retention.archives=0,1", "--set", "segment_kib=32")
+		n.Restart(&v.Process)
+		awaitWhole(n, v)
+	}
+	last := &n.Validators[6]
+	Eventually(t, "a decision on pruning", func() bool { return logged(last, "too_few_archives")+logged(last, "pruned a segment") > 0 })
+	awaitEpochs(n, last, 2)
+	n.Wipe(&n.Validators[0].Process, &n.Validators[1].Process)
+	checkAgainstAudit(n, tr.finish())
+}

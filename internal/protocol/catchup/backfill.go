@@ -71,13 +71,21 @@ func (b *backfill) step(r *Replica, now time.Time) {
 
 func idle(f *fetcher) bool { return f == nil || f.open == 0 }
 
-func (b *backfill) sweepBlocks(r *Replica) {
-	var holes []Span
-	b.missingBlocks = 0
-	for _, hole := range r.disk.Holes() {
-		if hole = (Span{max(hole.First, r.keepFrom()), min(hole.Last, r.height())}); hole.First <= hole.Last {
-			holes, b.missingBlocks = append(holes, hole), b.missingBlocks+hole.Last-hole.First+1
+func within(bounds Span, spans []Span) (inside []Span) {
+	for _, span := range spans {
+		if span = (Span{max(span.First, bounds.First), min(span.Last, bounds.Last)}); span.First <= span.Last {
+			inside = append(inside, span)
 		}
+	}
+	return inside
+}
+
+func (b *backfill) sweepBlocks(r *Replica) {
+	wanted := Span{r.fetchFrom(), r.height()}
+	holes := within(wanted, r.disk.Holes())
+	b.holes, b.missingBlocks = within(wanted, b.holes), 0
+	for _, hole := range holes {
+		b.missingBlocks += hole.Last - hole.First + 1
 	}
 	if len(b.holes) > 0 || !idle(b.blocks) {
 		return

@@ -277,7 +277,8 @@ func TestPrunesOnlyWhatArchivesShow(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, sealed().top(), catchup.Config{Retention: catchup.Retention{Archives: []ledger.ValidatorID{1, 2, 3}, Keep: c.keep}})
+			retention := catchup.Retention{Archives: []ledger.ValidatorID{1, 2, 3}, Keep: c.keep, AcceptRiskOfLoss: true}
+			w := newWorld(t, sealed().top(), catchup.Config{Retention: retention})
 			w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
 				return c.archives[peer-1](peer, request, answer)
 			}

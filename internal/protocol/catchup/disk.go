@@ -26,6 +26,8 @@ type Disk interface {
 	Height() uint64
 	// Holes returns the heights from 1 to Height whose blocks are not held, in ascending order.
 	Holes() []Span
+	// Pruned returns the highest PruneBelow that the disk has acted on, in this process or an earlier one.
+	Pruned() uint64
 	// Checkpoints returns the From and Height of each complete checkpoint, oldest first.
 	Checkpoints() []Span
 	// PageHash returns the running hash of the profiles held for a page; zero if there are none.

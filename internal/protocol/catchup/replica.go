@@ -86,6 +86,7 @@ func newReplica(now time.Time, config Config, disk Disk, state *chain.State, rec
 // run starts a validator on a state.
 func (r *Replica) run(now time.Time, state *chain.State) {
 	r.head, r.books, r.backfill = state.Head(), state.Books(), backfill{from: state.Height()}
+	r.pruner.next = now // what the archives hold says how much there is to backfill
 	live := r.live
 	live.Records = slices.Clone(live.Records)
 	r.core = r.start(now, r.config.Config, state, live)
@@ -104,7 +105,8 @@ func (r *Replica) height() uint64 {
 	return r.head.Header.Height
 }
 
-// Receive handles a message from an authenticated peer, other than those for Serve.
+// Receive handles a message from an authenticated peer, other than those for Serve. Of those it must still be shown an
+// archive's GetBlocks, before that is answered.
 func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
 	if p, ok := m.(*wire.Proposal); ok && from.Role == wire.Validator {
 		r.pacer.traffic.add(now, p.Size())
@@ -113,6 +115,10 @@ func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
 		if from.Role == wire.Validator {
 			r.receiveAnswer(now, ledger.ValidatorID(from.ID), request, m)
 		}
+		return
+	}
+	if fetch, ok := m.(*wire.GetBlocks); ok && from.Role == wire.Validator {
+		r.pruner.sawFetch(r, ledger.ValidatorID(from.ID), fetch.From)
 		return
 	}
 	if ask, ok := m.(*wire.GetHoldings); ok {

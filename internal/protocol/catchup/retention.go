@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,7 +10,8 @@ import (
 )
 
 // samples is how many blocks an archive must produce to be believed. That catches one that has lost much
-// of what it claims. Against one that lies with care, the defence is that there are several.
+// of what it claims. No question catches one that lies with care, since it can delete a block after any answer.
+// Against those, the defence is that more archives must answer than may be faulty: see suffice.
 const samples = 2
 
 // pruner decides what may be deleted. About once for each checkpoint it asks every archive what it holds,
@@ -33,7 +35,13 @@ type inquiry struct {
 	shown   int
 }
 
-// keepFrom returns the lowest height that this validator means to hold.
+// fetchFrom returns the lowest height that this validator must fetch if it lacks it. It may do without a block only
+// if enough archives have shown it that block, or each lost disk would leave the log a copy short, and at last with none.
+func (r *Replica) fetchFrom() uint64 {
+	return min(r.keepFrom(), max(r.pruner.below, r.disk.Pruned(), 1))
+}
+
+// keepFrom returns the lowest height that this validator holds whatever the archives show.
 func (r *Replica) keepFrom() uint64 {
 	if !r.config.Retention.prunes() {
 		return 1
@@ -78,6 +86,11 @@ func (p *pruner) begin(r *Replica) {
 	if p.inquiries, p.below = nil, max(p.below, 1); len(held) == 0 || held[0].First == p.settled || r.keepFrom() <= p.below {
 		return
 	}
+	if roster := r.books.Roster; !r.config.Retention.suffice(roster, r.config.Retention.Archives) {
+		r.note("too_few_archives", "nothing is pruned, since these archives could all be faulty: name %d of the fleet, of %d operators, "+
+			"or set retention.accept_risk_of_loss", ledger.Faults(len(roster.Fleet))+1, ledger.Faults(operatorsOf(roster, roster.Fleet))+1)
+		return
+	}
 	p.oldest, p.target = held[0].First, r.keepFrom()
 	for _, archive := range r.config.Retention.Archives {
 		p.inquiries = append(p.inquiries, &inquiry{archive: archive, request: r.ask(archive, getHoldings)})
@@ -110,20 +123,50 @@ func (p *pruner) receive(r *Replica, from ledger.ValidatorID, request uint64, m 
 	}
 }
 
-func (p *pruner) conclude(r *Replica) {
-	var shown []uint64
-	for _, q := range p.inquiries {
-		if q.shown == samples && r.books.Roster.Has(q.archive) {
-			shown = append(shown, q.through)
+// sawFetch ends the questioning of an archive that asks for a block that it has claimed.
+func (p *pruner) sawFetch(r *Replica, from ledger.ValidatorID, height uint64) {
+	p.inquiries = slices.DeleteFunc(p.inquiries, func(q *inquiry) bool {
+		fetches := q.archive == from && q.sample > 0 && height <= q.through
+		if fetches {
+			r.note("archive_failed", "validator %d asked for block %d, which it claims to hold", from, height)
 		}
-	}
-	copies := r.config.Retention.copies()
-	if slices.Sort(shown); len(shown) < copies || shown[len(shown)-copies] < p.below {
+		return fetches
+	})
+}
+
+// conclude allows pruning up to the highest block that enough archives have shown.
+func (p *pruner) conclude(r *Replica) {
+	shown := slices.DeleteFunc(slices.Clone(p.inquiries), func(q *inquiry) bool { return q.shown < samples || q.through < p.below })
+	slices.SortStableFunc(shown, func(a, b *inquiry) int { return cmp.Compare(b.through, a.through) })
+	var holders []ledger.ValidatorID
+	for _, q := range shown {
+		if holders = append(holders, q.archive); !r.config.Retention.suffice(r.books.Roster, holders) {
+			continue
+		}
+		if p.below = q.through + 1; p.below == p.target {
+			p.settled = p.oldest
+		}
+		r.effects.Keep.PruneBelow = p.below
+		r.note("prune", "below block %d, which %d archives hold", p.below, len(holders))
 		return
 	}
-	if p.below = shown[len(shown)-copies] + 1; p.below == p.target {
-		p.settled = p.oldest
+}
+
+// suffice reports whether a block is safe with these holders alone. Any third of the fleet may be faulty, and an
+// operator's validators may fail together, so one of the holders is honest only if they are too many for either.
+func (r Retention) suffice(roster *ledger.Roster, holders []ledger.ValidatorID) bool {
+	holders = slices.DeleteFunc(slices.Clone(holders), func(id ledger.ValidatorID) bool { return !roster.Has(id) })
+	if len(holders) < r.copies() {
+		return false
 	}
-	r.effects.Keep.PruneBelow = p.below
-	r.note("prune", "below block %d, which %d archives hold", p.below, copies)
+	return r.AcceptRiskOfLoss ||
+		len(holders) > ledger.Faults(len(roster.Fleet)) && operatorsOf(roster, holders) > ledger.Faults(operatorsOf(roster, roster.Fleet))
+}
+
+func operatorsOf(roster *ledger.Roster, validators []ledger.ValidatorID) int {
+	operators := map[uint16]bool{}
+	for _, id := range validators {
+		operators[roster.Validators[id].Operator] = true
+	}
+	return len(operators)
 }

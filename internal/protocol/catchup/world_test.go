@@ -170,7 +170,11 @@ func (d slowDisk) Backlog() int { return *d.backlog }
 
 // newWorld starts the replica at a height, among peers that are at the top.
 func newWorld(t *testing.T, height uint64, config catchup.Config) *world {
-	w := &world{past: sealed(), t: t, now: testnet.Start, conduct: honest, events: map[string]int{}}
+	return sealed().world(t, height, config)
+}
+
+func (p *past) world(t *testing.T, height uint64, config catchup.Config) *world {
+	w := &world{past: p, t: t, now: testnet.Start, conduct: honest, events: map[string]int{}}
 	w.peers, _ = w.past.disk(t, w.top())
 	var state *chain.State
 	w.disk, state = w.past.disk(t, height)

@@ -16,6 +16,7 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -207,10 +208,17 @@ func (n *node) receive(from wire.Peer, m wire.Message, size int) {
 		n.followers.follow(n, from, follow)
 		time.Sleep(breather)
 	} else if request, ok := served(m); ok {
+		if _, fetches := m.(*wire.GetBlocks); fetches && n.isArchive(from) {
+			n.inbox.put(input{from: from, message: m, size: size}) // an archive must not fetch what it is asked to show
+		}
 		n.history.queue(from, request, m)
 	} else {
 		n.inbox.put(input{from: from, message: m, size: size, cost: n.precheck(m)})
 	}
+}
+
+func (n *node) isArchive(peer wire.Peer) bool {
+	return peer.Role == wire.Validator && slices.Contains(n.setup.Retention.Archives, ledger.ValidatorID(peer.ID))
 }
 
 // precheck checks the signatures of a message's bundles if a thread is spare, and says how long that took.

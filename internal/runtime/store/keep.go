@@ -176,6 +176,9 @@ func (s *Store) keepCommitted(c *chain.Committed) error {
 	return s.checkpoints.saveBookmark(c.Bookmark)
 }
 
+// Pruned implements catchup.Disk.
+func (s *Store) Pruned() uint64 { return s.pruned.value.Load() }
+
 // prune spares the blocks that any checkpoint needs, whatever it is told.
 func (s *Store) prune(height uint64) error {
 	held := s.Checkpoints()
@@ -183,6 +186,9 @@ func (s *Store) prune(height uint64) error {
 		return nil
 	}
 	height = min(height, held[0].First)
+	if err := s.pruned.set(max(height, s.Pruned())); err != nil {
+		return err
+	}
 	if s.history != nil && s.history.summary.below(height) {
 		if err := s.endHistory(); err != nil {
 			return err

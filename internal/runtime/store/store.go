@@ -3,6 +3,7 @@
 //	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one
 //	checkpoints/  chunks and manifests, and the latest bookmark
 //	profiles/     one file for each book
+//	pruned        the height below which blocks are gone on purpose, once some are
 //
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
@@ -50,6 +51,7 @@ type Store struct {
 	prepare      func(balances [][]int64)
 	lock         io.Closer
 
+	pruned      mark
 	blocks      *catalog
 	wal         walHead
 	history     *writer // for fetched blocks; nil until there are some
@@ -105,6 +107,9 @@ func open(path string, options Options, create bool) (*Store, error) {
 }
 
 func (s *Store) recover(root folder, create bool) (err error) {
+	if err := s.pruned.open(root, "pruned"); err != nil {
+		return err
+	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {
 		return err
 	}

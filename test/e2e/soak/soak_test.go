@@ -50,7 +50,10 @@ var (
 		"--committees", "2", "--committee-size", "4", "--reserves", "1", "--round", "50ms", "--epoch", "10s", "--checkpoint-epochs", "2",
 		"--processors", fmt.Sprint(processors), "--accounts", fmt.Sprint(processors * accounts), "--opening-balance", fmt.Sprint(openingBalance),
 	}
-	retention = []string{"--set", "retention.archives=0,1,2", "--set", "retention.keep=2m", "--set", "segment_kib=2048"}
+	retention = []string{
+		"--set", "retention.archives=0,1,2", "--set", "retention.accept_risk_of_loss=true", "--set", "retention.keep=2m",
+		"--set", "segment_kib=2048",
+	}
 )
 
 func TestNothingGrowsUnderLoadAndFaults(t *testing.T) {

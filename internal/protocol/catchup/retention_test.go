@@ -1,0 +1,129 @@
+package catchup_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func ids(all ...ledger.ValidatorID) []ledger.ValidatorID { return all }
+
+func silent(peers ...ledger.ValidatorID) conduct {
+	return func(peer ledger.ValidatorID, _, answer wire.Message) (wire.Message, time.Duration) {
+		if slices.Contains(peers, peer) {
+			return nil, 0
+		}
+		return answer, prompt
+	}
+}
+
+// Five of the 18 validators may be faulty.
+func TestByDefaultMoreMustHoldABlockThanMayBeFaulty(t *testing.T) {
+	for name, c := range map[string]struct {
+		retention catchup.Retention
+		down      []ledger.ValidatorID
+		prunes    bool
+	}{
+		"two":              {retention: catchup.Retention{Archives: ids(1, 2)}},
+		"two, at a risk":   {retention: catchup.Retention{Archives: ids(1, 2), AcceptRiskOfLoss: true}, prunes: true},
+		"five":             {retention: catchup.Retention{Archives: ids(1, 2, 3, 4, 5), Copies: 5}},
+		"six":              {retention: catchup.Retention{Archives: ids(1, 2, 3, 4, 5, 6)}, prunes: true},
+		"six, one down":    {retention: catchup.Retention{Archives: ids(1, 2, 3, 4, 5, 6)}, down: ids(4)},
+		"one is no member": {retention: catchup.Retention{Archives: ids(1, 2, 3, 4, 5, 99)}},
+		"more are wanted":  {retention: catchup.Retention{Archives: ids(1, 2, 3, 4, 5, 6, 7), Copies: 7}, down: ids(4)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sealed().top(), catchup.Config{Retention: c.retention})
+			w.conduct = silent(c.down...)
+			w.pass(time.Minute)
+			if warned := w.events["too_few_archives"] > 0; w.pruneBelow > 0 != c.prunes || warned != (!c.prunes && c.down == nil) {
+				t.Fatalf("pruned below %d, with events %v", w.pruneBelow, w.events)
+			}
+		})
+	}
+}
+
+// Validators 1 to 3 are more than the two that may be faulty, but they have one operator.
+func TestOneOperatorsArchivesAreNotEnough(t *testing.T) {
+	sealer := testnet.New(testnet.Shape{Committees: 1, Size: 7, Edit: func(g *ledger.Genesis) {
+		everyEpoch(g)
+		g.Validators[2].Operator, g.Validators[3].Operator = 1, 1
+	}}).Sealer()
+	for range 5 {
+		sealer.EndEpoch()
+	}
+	p := pastOf(t, sealer)
+	for _, archives := range [][]ledger.ValidatorID{{1, 2, 3}, {1, 2, 4}} {
+		w := p.world(t, p.top(), catchup.Config{Retention: catchup.Retention{Archives: archives}})
+		if w.pass(time.Minute); w.pruneBelow > 0 != slices.Contains(archives, 4) {
+			t.Errorf("with archives %v it pruned below %d", archives, w.pruneBelow)
+		}
+	}
+}
+
+func TestAnArchiveThatFetchesWhatItIsAskedForDoesNotCount(t *testing.T) {
+	w := newWorld(t, sealed().top(), catchup.Config{Retention: catchup.Retention{Archives: ids(1, 2), AcceptRiskOfLoss: true}})
+	w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		if _, sample := request.(*wire.GetBlocks); sample && peer == 2 {
+			w.replica.Receive(w.now, wire.ToValidator(peer), request)
+		}
+		return answer, prompt
+	}
+	if w.pass(time.Minute); w.pruneBelow > 0 || w.events["archive_failed"] == 0 {
+		t.Fatalf("pruned below %d, with events %v", w.pruneBelow, w.events)
+	}
+}
+
+func TestAWipedValidatorFetchesWhatTooFewArchivesShow(t *testing.T) {
+	config := catchup.Config{Retention: catchup.Retention{Archives: ids(1, 2), AcceptRiskOfLoss: true}}
+	for _, down := range [][]ledger.ValidatorID{{1, 2}, {1}} {
+		w := newWorld(t, 0, config)
+		w.conduct = silent(down...)
+		w.restore(w.top(), time.Minute)
+		w.complete(time.Minute) // and so holds every block
+	}
+
+	w := newWorld(t, 0, config)
+	w.restore(w.top(), time.Minute)
+	w.until("completion", time.Minute, func() bool { return w.replica.Status().Complete })
+	if len(w.disk.Holes()) == 0 {
+		t.Error("it holds what both archives have shown")
+	}
+}
+
+// Otherwise a restart beside an archive that is down would fill its disk with the whole log.
+func TestARestartDoesNotFetchWhatWasPruned(t *testing.T) {
+	config := catchup.Config{Retention: catchup.Retention{Archives: ids(1, 2), AcceptRiskOfLoss: true}}
+	w := newWorld(t, sealed().top(), config)
+	w.until("pruning", time.Minute, func() bool { return len(w.disk.Holes()) > 0 })
+	w.conduct, w.asked = silent(1, 2), nil
+	w.start(config, w.core().state)
+	if w.pass(time.Minute); count[*wire.GetBlocks](w.asked) > 0 || !w.replica.Status().Complete {
+		t.Fatalf("%d requests for blocks: %+v", count[*wire.GetBlocks](w.asked), w.replica.Status())
+	}
+}
+
+func everyEpoch(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }
+
+// pastOf replays what a sealer has made.
+func pastOf(t *testing.T, sealer *testnet.Sealer) *past {
+	p := &past{Network: sealer.Network, balances: map[uint64][][]int64{}, committed: make([]chain.Committed, 1)}
+	follower := chain.New(p.Roster, p.Scheme)
+	for _, b := range sealer.Blocks {
+		c, err := follower.Replay(b)
+		must(t, err)
+		if p.committed = append(p.committed, c); c.Manifest != nil {
+			for _, book := range follower.AllBalances() {
+				p.balances[c.Manifest.Height] = append(p.balances[c.Manifest.Height], slices.Clone(book))
+			}
+		}
+	}
+	return p
+}

@@ -1,0 +1,20 @@
+# D2: two archives were all the history
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** Five of seven validators pruned, both archives were wiped, and block 1 was gone. Seven must tolerate two faults.
+
+**Cause.** Two copies were enough, whatever the fleet's size. Two liars would have done too: they could fetch the sampled blocks from the asker.
+
+**Fix.** The holders must be more validators than may be faulty, and belong to more operators than may be. Counting operators alone was
+not enough: the guarantees allow any 319 of 960 to lie, and those could be one archive of each of 20 operators. With too few archives named, a validator keeps
+everything and logs `too_few_archives`. The old rule takes `retention.accept_risk_of_loss`.
+
+An archive that asks the questioner for a block that it has claimed does not count. One that fetches it elsewhere cannot be told from one that holds it.
+No question could do that for good, since a liar may hold a block until all have pruned it. Such an archive is one of the faulty, and the rule asks for one more than all of those.
+
+**Tests.** `TestByDefaultMoreMustHoldABlockThanMayBeFaulty`, `TestOneOperatorsArchivesAreNotEnough` and `TestAnArchiveThatFetchesWhatItIsAskedForDoesNotCount`.
+On real processes, `TestTheLogOutlivesAsManyArchivesAsMayBeFaulty`.
+
+**Cost.** By default a third of the fleet keeps the whole log. At full size each pruning validator then questions 320 archives for each checkpoint, which has not been measured.
+A configuration with two archives stops pruning in a fleet of seven or more.
