@@ -128,3 +128,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S4: a revoked token still worked](bug-s4-revoked-tokens.md): a revocation ends what is open, and each token has a share.
 - [D1: a wiped validator dropped blocks that no archive held](bug-d1-wiped-validator-dropped-blocks.md): backfill stopped at the retention, whatever the archives had shown.
 - [D2: two archives were all the history](bug-d2-two-archives-were-all-the-history.md): a block is now pruned only when more hold it than may be faulty.
+- [S2: a proposer slipped its own keys into a proposal](bug-s2-keys-slipped-into-a-proposal.md): nothing tied a proposal's keys to their descriptors, and some were not shown.
+- [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them.

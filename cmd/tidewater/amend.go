@@ -83,7 +83,7 @@ func membersIn(files []string) (members []founding.Member, err error) {
 }
 
 func (c *amendProposeCommand) Run(ctx context.Context, out *output) error {
-	roster, err := rosterFlags{Genesis: c.Genesis, Status: c.Status}.latest(ctx)
+	roster, inForce, err := rosterFlags{Genesis: c.Genesis, Status: c.Status}.latestAndInForce(ctx)
 	if err != nil {
 		return err
 	}
@@ -98,6 +98,10 @@ func (c *amendProposeCommand) Run(ctx context.Context, out *output) error {
 	review, err := proposal.Review(roster.Genesis)
 	if err != nil {
 		return err
+	}
+	// It may come into force together with those that are pending. Only here, with a validator to ask, is that known.
+	if err := founding.CheckQuorum(roster.After(inForce), review.After); err != nil {
+		return fmt.Errorf("%w, counting the pending amendments; wait until those are in force, and their validators vote", err)
 	}
 	if err := founding.Write(c.Out, proposal); err != nil {
 		return err
@@ -127,9 +131,10 @@ func (f proposalFlags) read() (*founding.Proposal, *founding.Review, error) {
 func printReview(out *output, r *founding.Review, last string) error {
 	g, before, after := r.Before.Genesis, len(r.Before.Fleet), len(r.After.Fleet)
 	return out.print(r, "Amendment %d of %q will:\n  %s\nA seal needs %d of %d validators now, and will need %d of %d.\n"+
+		"%d validators stay as they are. Approve only while %d of those are voting.\n"+
 		"%d of %d operators must approve the terms %s\n%s",
 		len(r.After.Amendments), g.Name, strings.Join(r.Effects, "\n  "), ledger.Quorum(before), before, ledger.Quorum(after), after,
-		r.Before.Threshold, len(r.Before.Operators), r.Terms, last)
+		founding.Staying(r.Before, r.After), ledger.Quorum(after), r.Before.Threshold, len(r.Before.Operators), r.Terms, last)
 }
 
 type amendShowCommand struct{ proposalFlags }

@@ -19,15 +19,22 @@ type rosterFlags struct {
 // latest returns the roster after every logged amendment, in force or not. Amendments prove themselves,
 // so the status port can at worst leave out the newest.
 func (f rosterFlags) latest(ctx context.Context) (*ledger.Roster, error) {
+	roster, _, err := f.latestAndInForce(ctx)
+	return roster, err
+}
+
+// latestAndInForce also says how many of its amendments are in force.
+func (f rosterFlags) latestAndInForce(ctx context.Context) (*ledger.Roster, int, error) {
 	genesis, err := config.LoadGenesis(f.Genesis)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var plan node.Plan
 	if f.Status != "" {
 		if err := node.Get(ctx, f.Status, "/plan", &plan); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return ledger.NewRoster(genesis).Follow(keys.BLS, slices.Concat(plan.Amendments, plan.Pending))
+	roster, err := ledger.NewRoster(genesis).Follow(keys.BLS, slices.Concat(plan.Amendments, plan.Pending))
+	return roster, len(plan.Amendments), err
 }

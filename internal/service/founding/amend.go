@@ -41,6 +41,8 @@ type Proposal struct {
 	Version   int                 `json:"version"`
 	History   []*ledger.Amendment `json:"history"`
 	Amendment ledger.Amendment    `json:"amendment"`
+	// Members has the description of each key that the amendment brings, as its owner signed it.
+	Members []Member `json:"members,omitempty"`
 }
 
 // Approval is one operator's signature of a proposal.
@@ -74,6 +76,10 @@ func Propose(roster *ledger.Roster, changes Changes) (*Proposal, error) {
 		return nil, err
 	}
 	p := &Proposal{Version: DescriptorVersion, History: roster.Amendments, Amendment: a}
+	p.Members = slices.Concat(changes.Add, changes.RekeyOperators, changes.RekeyProcessors)
+	for _, id := range slices.Sorted(maps.Keys(changes.Rekey)) {
+		p.Members = append(p.Members, changes.Rekey[id])
+	}
 	if _, err := p.Review(roster.Genesis); err != nil {
 		return nil, err
 	}
@@ -157,7 +163,7 @@ type Review struct {
 	After  *ledger.Roster `json:"-"`
 }
 
-// Review checks that the log would accept the proposal if it were approved. The proposer is not
+// Review checks that the log would accept the proposal if it were approved, and would go on. The proposer is not
 // trusted, so the effects are derived from the very bytes that an approval signs.
 func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 	if p.Version != DescriptorVersion {
@@ -177,14 +183,17 @@ func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkAddresses(after); err != nil {
+	if err := checkChanges(before, after, &p.Amendment); err != nil {
 		return nil, err
+	}
+	if err := p.checkKeys(before, after); err != nil {
+		return nil, err
+	}
+	if err := CheckQuorum(before, after); err != nil {
+		return nil, fmt.Errorf("%w; add, re-key or move fewer at a time", err)
 	}
 	r := &Review{Terms: p.Amendment.Terms(), Before: before, After: after}
-	if err := r.describe(&p.Amendment); err != nil {
-		return nil, err
-	}
-	if len(r.Effects) == 0 {
+	if r.describe(&p.Amendment); len(r.Effects) == 0 {
 		return nil, errors.New("the amendment changes nothing")
 	}
 	return r, nil
@@ -201,38 +210,29 @@ func (p *Proposal) checkSize(before *ledger.Roster) error {
 	return nil
 }
 
-func (r *Review) describe(a *ledger.Amendment) error {
-	changed := map[ledger.ValidatorID]bool{}
+func (r *Review) describe(a *ledger.Amendment) {
 	for _, change := range a.Validators {
-		if changed[change.ID] {
-			return fmt.Errorf("validator %d is changed twice", change.ID)
-		}
-		changed[change.ID] = true
 		r.describeValidator(change.ID, &change.Validator)
 	}
 	for i, p := range a.Processors {
-		r.say("add processor %d, %q, with key %x", len(r.Before.Processors)+i, p.Name, p.Key)
+		r.say("add processor %d, %q, with key %x and memo key %x", len(r.Before.Processors)+i, p.Name, p.Key, p.MemoKey)
 	}
 	for _, p := range a.Auditors {
 		if slices.Contains(r.After.Auditors, p) {
 			r.say("add auditor %q, with key %x", p.Name, p.Key)
 		} else {
-			r.say("remove auditor %q", p.Name)
+			r.say("remove auditor %q, with key %x", p.Name, p.Key)
 		}
 	}
 	r.describeProcessors()
 	r.describeRules()
-	return nil
 }
 
 func (r *Review) describeValidator(id ledger.ValidatorID, v *ledger.Validator) {
 	operators := r.Before.Operators
 	if !r.Before.Has(id) {
-		if v.Removed {
-			r.say("use up the ID %d", id)
-		} else {
-			r.say("add validator %d of %q, in %q at %q, with key %x", id, operators[v.Operator].Name, v.Region, v.Address, v.Identity)
-		}
+		r.say("add validator %d of %q, in %q at %q, with key %x and vote key %x…",
+			id, operators[v.Operator].Name, v.Region, v.Address, v.Identity, v.VoteKey[:16])
 		return
 	}
 	old := &r.Before.Validators[id]
@@ -241,13 +241,10 @@ func (r *Review) describeValidator(id ledger.ValidatorID, v *ledger.Validator) {
 		r.say("remove validator %d of %q", id, owner)
 		return
 	}
-	if v.Operator != old.Operator {
-		r.say("hand validator %d from %q to %q", id, owner, operators[v.Operator].Name)
-	}
 	if v.Region != old.Region || v.Address != old.Address {
 		r.say("move validator %d of %q to %q at %q", id, owner, v.Region, v.Address)
 	}
-	if v.Identity != old.Identity || v.VoteKey != old.VoteKey {
+	if !sameKeys(v, old) {
 		r.say("re-key validator %d of %q, to key %x and vote key %x…", id, owner, v.Identity, v.VoteKey[:16])
 	}
 }

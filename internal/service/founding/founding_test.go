@@ -140,7 +140,7 @@ func TestAmendment(t *testing.T) {
 	proposal := must(Propose(ledger.NewRoster(g), Changes{
 		Add:            []Member{joiner, generate(folders[1], Processor, "new", "")},
 		Remove:         []ledger.ValidatorID{3},
-		Move:           map[ledger.ValidatorID]Place{2: {"east", "cedar:9"}},
+		Move:           map[ledger.ValidatorID]Place{2: {"east", "cedar:1"}},
 		Rekey:          map[ledger.ValidatorID]Member{1: generate(folders[1], Validator, "fresh", "birch:1")},
 		RemoveAuditors: []string{"ash"},
 	}))
@@ -183,7 +183,7 @@ func TestAmendment(t *testing.T) {
 		t.Errorf("the joiner's configuration: %+v", node)
 	}
 
-	proposal.Amendment.Validators[1].Address = "thief:1"
+	proposal.Amendment.Validators[1].Region = "elsewhere"
 	_, err = proposal.Entry(g, approvals)
 	wantError(t, err, "approved another proposal")
 }
@@ -192,17 +192,7 @@ func TestAmendmentOfTheRules(t *testing.T) {
 	folders, descriptors := founders(t)
 	g := must(Assemble(charter, descriptors))
 	enact := func(roster *ledger.Roster, changes Changes, approvers []Folder) (*Review, *ledger.Roster) {
-		proposal := must(Propose(roster, changes))
-		review := must(proposal.Review(g))
-		var approvals []*Approval
-		for _, f := range approvers {
-			approvals = append(approvals, must(review.Approve(must(f.OperatorKey()))))
-		}
-		var logged ledger.Amendment
-		if err := canon.Decode(must(proposal.Entry(g, approvals)).Body, &logged); err != nil {
-			t.Fatal(err)
-		}
-		return review, must(roster.Amend(keys.BLS, &logged))
+		return must(must(Propose(roster, changes)).Review(g)), amended(t, roster, changes, approvers)
 	}
 	fresh := Folder(t.TempDir())
 	review, roster := enact(ledger.NewRoster(g), Changes{

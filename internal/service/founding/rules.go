@@ -96,7 +96,7 @@ func (r *Review) describeProcessors() {
 			r.say("reinstate processor %d, %q, at once", p, party.Name)
 		}
 		if book <= len(r.Before.Processors) && party != r.Before.Party(p) {
-			r.say("hand all accounts of processor %d, %q, to key %x, at once", p, party.Name, party.Key)
+			r.say("hand all accounts of processor %d, %q, to key %x and memo key %x, at once", p, party.Name, party.Key, party.MemoKey)
 		}
 	}
 }

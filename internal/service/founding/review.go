@@ -1,0 +1,151 @@
+package founding
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// The log takes whatever enough operators have signed. The checks here are what they can rely on when they sign.
+
+// checkChanges refuses what Propose would never write, and whose effect a sentence could hide.
+func checkChanges(before, after *ledger.Roster, a *ledger.Amendment) error {
+	changed := map[ledger.ValidatorID]bool{}
+	for _, change := range a.Validators {
+		id, v := change.ID, change.Validator
+		if changed[id] {
+			return fmt.Errorf("validator %d is changed twice", id)
+		}
+		changed[id] = true
+		if !before.Has(id) {
+			if v.Removed {
+				return fmt.Errorf("validator %d is not in the fleet", id)
+			}
+			continue
+		}
+		old := before.Validators[id]
+		switch old.Removed = v.Removed; {
+		case v.Removed && v != old:
+			return fmt.Errorf("validator %d is both changed and removed", id)
+		case v.Operator != old.Operator:
+			return fmt.Errorf("validator %d cannot pass to another operator: remove it, and add a new one", id)
+		case !v.Removed:
+			if err := checkPlace(v.Region, v.Address); err != nil {
+				return err
+			}
+		}
+	}
+	for i, p := range a.Auditors {
+		if slices.Contains(a.Auditors[:i], p) {
+			return fmt.Errorf("auditor %q is changed twice", p.Name)
+		}
+	}
+	for i, p := range a.Processors { // a lost key is replaced by name
+		if slices.ContainsFunc(after.Processors[:len(before.Processors)+i], func(other ledger.Party) bool { return other.Name == p.Name }) {
+			return fmt.Errorf("processor %q has the name of another", p.Name)
+		}
+	}
+	return checkAddresses(after)
+}
+
+// checkKeys makes sure that each key that the amendment brings is new, and comes with its owner's descriptor.
+func (p *Proposal) checkKeys(before, after *ledger.Roster) error {
+	used := keysEverHeld(before)
+	check := func(what string, key keys.Public, describes func(*Member) bool) error {
+		i := slices.IndexFunc(p.Members, func(m Member) bool { return m.Key == key })
+		switch {
+		case i < 0 || !describes(&p.Members[i]):
+			return fmt.Errorf("the owner of %s has not endorsed it as it is proposed", what)
+		case used[key]: // a descriptor never expires, and its key may have been replaced because it was stolen
+			return fmt.Errorf("the key of %s has been used on this network before: make a new one", what)
+		}
+		return p.Members[i].Check()
+	}
+	for _, change := range p.Amendment.Validators {
+		id, v := change.ID, change.Validator
+		if before.Has(id) && sameKeys(&before.Validators[id], &v) {
+			continue
+		}
+		if after.Operators[v.Operator] != before.Operators[v.Operator] {
+			return fmt.Errorf("the amendment replaces the key that endorsed validator %d: re-key its operator first", id)
+		}
+		if err := check(fmt.Sprint("validator ", id), v.Identity, func(m *Member) bool {
+			described, err := m.validator(before.Operators)
+			return err == nil && m.Role == Validator && described == v
+		}); err != nil {
+			return err
+		}
+	}
+	for _, holder := range newHolders(before, after) {
+		if err := check(fmt.Sprintf("%s %q", holder.Role, holder.Name), holder.Key, func(m *Member) bool {
+			return m.Role == holder.Role && m.Party == holder.Party
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sameKeys(a, b *ledger.Validator) bool { return a.Identity == b.Identity && a.VoteKey == b.VoteKey }
+
+// newHolders returns the role, name and keys of everyone but validators who has joined, or has another key.
+func newHolders(before, after *ledger.Roster) (holders []Member) {
+	add := func(role Role, old, now []ledger.Party) {
+		for i, party := range now {
+			if role == Auditor && !slices.Contains(old, party) || role != Auditor && (i >= len(old) || old[i] != party) {
+				holders = append(holders, Member{Role: role, Party: party})
+			}
+		}
+	}
+	add(Operator, before.Operators, after.Operators)
+	add(Processor, before.Processors, after.Processors)
+	add(Authority, []ledger.Party{before.Authority}, []ledger.Party{after.Authority})
+	add(Auditor, before.Auditors, after.Auditors)
+	return holders
+}
+
+// keysEverHeld returns the keys that genesis or an amendment has given out. Vote keys go with their validators' own.
+func keysEverHeld(roster *ledger.Roster) map[keys.Public]bool {
+	first := roster.After(0)
+	held, parties := map[keys.Public]bool{}, slices.Concat(first.Operators, first.Processors, first.Auditors, []ledger.Party{first.Authority})
+	for _, v := range first.Validators {
+		held[v.Identity] = true
+	}
+	for _, a := range roster.Amendments {
+		parties = append(append(parties, a.Processors...), a.Auditors...)
+		for _, k := range a.ProcessorKeys {
+			held[k.Key] = true
+		}
+		for _, operator := range a.Operators {
+			held[operator.Key] = true
+		}
+		for _, change := range a.Validators {
+			held[change.Identity] = true
+		}
+	}
+	for _, party := range parties {
+		held[party.Key] = true
+	}
+	return held
+}
+
+// Staying counts the validators of a later fleet that have the same keys and address in an earlier one.
+func Staying(earlier, later *ledger.Roster) (count int) {
+	for _, id := range later.Fleet {
+		if v := &later.Validators[id]; earlier.Has(id) && sameKeys(&earlier.Validators[id], v) && earlier.Validators[id].Address == v.Address {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckQuorum refuses a later fleet that cannot seal with just the validators that stay as they are. The others must be
+// started anew, and one that starts on an empty disk votes only once the rest have sealed without it.
+func CheckQuorum(earlier, later *ledger.Roster) error {
+	if staying, quorum := Staying(earlier, later), ledger.Quorum(len(later.Fleet)); staying < quorum {
+		return fmt.Errorf("the log would stop: a quorum would be %d, and only %d validators stay as they are", quorum, staying)
+	}
+	return nil
+}

@@ -1,0 +1,20 @@
+# H6: too many joiners stopped the log
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** Three validators were added to four, by the guide. All seven ran and caught up, and nothing was sealed again.
+
+**Cause.** A seal of seven needs five. A joiner starts on an empty disk, so it cannot know that it has never voted, and [waits for its nonce to be sealed](rejoining.md).
+That needed its own vote. To let it vote at once would let any wiped validator vote twice.
+
+**Fix.** `amend` refuses a change unless the validators that keep their keys and addresses make a quorum of the new fleet. Those that are re-keyed or moved
+must be started anew, perhaps on an empty disk, so they do not count. Checking each amendment against the one before is not enough, since all that are
+pending come into force together: one joiner and then two more would pass. So `amend propose` also checks against the roster in force.
+
+**What is left to people.** `show` and `approve` are offline, and cannot tell who is down, or whether the amendment before is in force yet. They say how many
+validators stay, and how many of those must be voting. The ledger takes what a threshold of operators has signed.
+
+**Tests.** `TestAChangeMustLeaveAQuorumAsItIs` and, on real processes, `TestTooManyJoinersAreRefusedAtOnceOrInSteps` fail without the fix.
+`TestTheLogGoesOnWithAsManyJoinersAsAreAccepted` makes the largest change that four validators are allowed, and pays before any joiner is up.
+
+**Cost.** A large change of the fleet takes several amendments, and so several epochs.

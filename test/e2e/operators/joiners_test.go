@@ -1,0 +1,57 @@
+//go:build long
+
+package operators
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+// startWithJoiners starts four validators, and makes the keys of three more. With all of those, a seal would need five.
+func startWithJoiners(t *testing.T, epoch string) (c *changer, keyFiles []string, add [][]string) {
+	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "2", "--gateways", "1", "--accounts", "100", "--epoch", epoch)
+	c = &changer{Network: n, t: t, dir: t.TempDir(), ports: freePorts(t, 6)}
+	for i := range 3 {
+		key, descriptor := c.keygen(0, "validator", fmt.Sprint("joiner", i), "--region", n.Genesis.Validators[0].Region, "--address", c.port())
+		keyFiles, add = append(keyFiles, key), append(add, []string{"--add", descriptor})
+	}
+	return c, keyFiles, add
+}
+
+// The epoch outlasts the test, so what is logged stays pending.
+func TestTooManyJoinersAreRefusedAtOnceOrInSteps(t *testing.T) {
+	t.Parallel()
+	c, _, add := startWithJoiners(t, "30m")
+	refused := func(changes ...[]string) {
+		t.Helper()
+		propose := []string{"amend", "propose", "--status", c.Validators[0].StatusURL, "--out", c.path("try.json")}
+		if result := c.run(append(propose, slices.Concat(changes...)...)...); result.Code != 1 || !strings.Contains(result.Stderr, "the log would stop") {
+			t.Errorf("with %d joiners more: %+v", len(changes), result)
+		}
+	}
+	refused(add...)
+	c.run(c.approve("first", add[0]...)...).Must(t)
+	e2e.Eventually(t, "the amendment to be pending", func() bool { return len(c.plan().Pending) == 1 })
+	refused(add[1:]...)
+}
+
+// Two joiners are the most that four validators can take. The log needs neither, and both come to vote.
+func TestTheLogGoesOnWithAsManyJoinersAsAreAccepted(t *testing.T) {
+	t.Parallel()
+	c, keyFiles, add := startWithJoiners(t, "3s")
+	c.enact(c.approve("grow", slices.Concat(add[:2]...)...), func() {})
+	c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
+	for i, key := range keyFiles[:2] {
+		c.join(ledger.ValidatorID(4+i), key)
+	}
+	for id := range ledger.ValidatorID(6) {
+		c.await(id, "vote", func(s *validator.Status) bool { return s.Voting })
+	}
+	c.approve("last", add[2]...)
+}
