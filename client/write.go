@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -165,13 +167,52 @@ func (c *Client) Amend(ctx context.Context, key ledger.Key, amendment *ledger.Am
 
 // Rotate replaces the processor's long-term key. Store next safely first, and until the result is known
 // open clients with both keys, as Options.Key and Options.NextKey. Such a client may repeat the call.
+//
+// If the rotation is posted, Rotate returns only once this client has become the writer under next. Whoever has stolen the
+// old key may hold the key of a generation too, which signs payments until then. So after an error, repeat the call.
 func (c *Client) Rotate(ctx context.Context, key ledger.Key, next keys.Signer) (Result, error) {
-	var old keys.Signer
-	err := c.call(ctx, func(l *loop) {
-		l.addKey(next)
-		old = l.writer.KeyBefore(next.Public())
-	})
+	result, err := c.logRotation(ctx, key, next)
+	if err == nil && result.Status == Committed && result.Outcome == ledger.Posted {
+		err = c.Acquire(ctx)
+	}
+	return result, err
+}
+
+func (c *Client) logRotation(ctx context.Context, key ledger.Key, next keys.Signer) (Result, error) {
+	unknown := Result{Key: key}
+	if err := c.CheckDates(ledger.Entry{Key: key}); err != nil {
+		return unknown, err
+	}
+	if err := c.call(ctx, func(l *loop) { l.addKey(next) }); err != nil {
+		return unknown, err
+	}
+	result, err := c.Lookup(ctx, key) // it waits for the present, and so for the key that must sign
+	if errors.Is(err, ErrForgotten) {
+		return Result{Key: key, Status: Forgotten}, nil
+	}
+	if errors.Is(err, ErrNotFound) || err == nil && result.Status == Pending {
+		if result, err = c.submitRotation(ctx, key, next); result.Status != Conflict {
+			return result, err
+		}
+	}
 	if err != nil {
+		return unknown, err
+	}
+	// The key is logged. Which key signed that entry does not matter: a rotation to next is this one.
+	logged, err := c.Entry(ctx, key)
+	if err != nil {
+		return unknown, err
+	}
+	result.Status = Conflict
+	if public := next.Public(); logged.Kind == ledger.Rotate && bytes.HasPrefix(logged.Body, public[:]) {
+		result.Status = Committed
+	}
+	return result, nil
+}
+
+func (c *Client) submitRotation(ctx context.Context, key ledger.Key, next keys.Signer) (Result, error) {
+	var old keys.Signer
+	if err := c.call(ctx, func(l *loop) { old = l.writer.KeyBefore(next.Public()) }); err != nil {
 		return Result{Key: key}, err
 	}
 	if old == nil {

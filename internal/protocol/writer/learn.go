@@ -33,7 +33,7 @@ func (w *Writer) learn(n News) (restarted bool) {
 
 	// These compare the block with the head before it.
 	if n.Cursor.Tip.Key != w.head.Cursor().Tip.Key {
-		w.generation.OnRotation()
+		w.generation.OnRotation(n.Cursor.Tip.Key)
 	}
 	w.reads.OnBlock(n)
 

@@ -63,6 +63,18 @@ func LoadLongTermKey(name string, role Role) (*LongTermKey, error) {
 	return &LongTermKey{key, *file}, nil
 }
 
+// ReadPublicKey says which key a file of the role holds or points to. It opens no HSM.
+func ReadPublicKey(path string, role Role) (keys.Public, error) {
+	file, err := readKey(path, role)
+	switch {
+	case err != nil:
+		return keys.Public{}, err
+	case file.URI != "":
+		return file.PublicKey, nil
+	}
+	return file.Private().Public(), nil
+}
+
 // Memo returns a processor's memo key.
 func (k *LongTermKey) Memo() (*keys.MemoPrivate, error) {
 	seed, err := k.memoSeed()

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +12,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -21,21 +26,31 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Names beside the key file. Each is followed by the key of the rotation's entry.
+// Names beside the key file. Each but the lock's is followed by the key of the rotation's entry.
 const (
-	nextSuffix   = ".next-"
-	unusedSuffix = ".unused-"
+	nextSuffix      = ".next-"
+	fromSuffix      = ".from-"      // the public key that the rotation replaces
+	unusedSuffix    = ".unused-"    // a next key that the log does not name
+	displacedSuffix = ".displaced-" // what the key file held, if that was not the key that the rotation replaced
+	lockSuffix      = ".lock"
 )
+
+// lockPatience is how long a gateway waits for another that shares its key file.
+const lockPatience = 10 * time.Second
+
+// errOvertaken ends a rotation whose old key has been replaced by other means.
+var errOvertaken = errors.New("the log has another key than the rotation began with, so that is put aside")
 
 // rotations replaces the processor's key file. A private key cannot be recomputed, so whichever the log
 // may name is on disk at every moment:
 //
-//  1. The next key is synced to FILE.next-KEY, where KEY names the entry.
-//  2. The entry is submitted.
-//  3. Once it is posted, that file is renamed to FILE.
+//  1. The next key is synced to FILE.next-KEY, where KEY names the entry. Before it, FILE.from-KEY says which it replaces.
+//  2. The entry is submitted, unless the log has neither of the two keys any more.
+//  3. If the log then has the next key, that file is renamed to FILE. Otherwise it is put aside.
 //
-// A start that finds the file of step 1 goes on from step 2. It makes the same entry, and so learns its
-// first result. No key is ever deleted but by step 3. For keys in an HSM the files hold URIs, and no key is deleted at all.
+// A start that finds the files of step 1 goes on from step 2, and so learns the entry's first result. Step 3 deletes the
+// key that was replaced, and no other is ever deleted. Gateways may share FILE, so steps 1 and 3 hold a lock. For keys in
+// an HSM the files hold URIs, and no key is deleted at all.
 type rotations struct {
 	file   string
 	first  *config.LongTermKey // the key at the start; its successors are kept as it is
@@ -83,6 +98,17 @@ func (r *rotations) join(key ledger.Key, fresh bool) (*rotation, error) {
 	if r.running != nil && r.running.key == key {
 		return r.running, nil
 	}
+	if hsm.IsURI(r.file) && fresh {
+		return nil, api.Problemf(api.InvalidParameter, "this gateway was given its key as a URI, and has no file in which to name "+
+			"the next; start it with the key file that tidewater keygen --pkcs11 wrote")
+	}
+	if fresh {
+		unlock, err := r.lock()
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+	}
 	saved, next, err := r.unfinished()
 	switch {
 	case err != nil:
@@ -91,9 +117,6 @@ func (r *rotations) join(key ledger.Key, fresh bool) (*rotation, error) {
 		return r.run(key, next), nil
 	case !fresh:
 		return nil, nil
-	case hsm.IsURI(r.file):
-		return nil, api.Problemf(api.InvalidParameter, "this gateway was given its key as a URI, and has no file in which to name "+
-			"the next; start it with the key file that tidewater keygen --pkcs11 wrote")
 	case next != nil:
 		return nil, api.Problemf(api.RotationUnderWay, "the rotation with key %s is not finished; send that again first", saved)
 	}
@@ -103,23 +126,31 @@ func (r *rotations) join(key ledger.Key, fresh bool) (*rotation, error) {
 	return r.run(key, next), nil
 }
 
+// lock keeps other gateways from changing the files.
+func (r *rotations) lock() (unlock func(), err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
+	defer cancel()
+	lock := flock.New(r.file + lockSuffix)
+	if _, err := lock.TryLockContext(ctx, 10*time.Millisecond); err != nil {
+		return nil, fmt.Errorf("locking %s: %w", lock.Path(), err)
+	}
+	return func() { _ = lock.Unlock() }, nil
+}
+
 // run starts step 2. The caller holds mu, or is alone.
 func (r *rotations) run(key ledger.Key, next keys.Signer) *rotation {
 	begun := &rotation{key: key, next: next.Public(), done: make(chan struct{})}
 	r.running = begun
 	go func() {
 		defer close(begun.done)
-		begun.result, begun.err = r.client.Rotate(context.Background(), key, next) // closing the client ends it
-		if begun.result.Status == client.Forgotten {
-			// An earlier life may have sent the entry. Once the client is the writer, that is logged or void.
-			begun.err = r.client.Acquire(context.Background())
+		ctx := context.Background() // closing the client ends it
+		begun.err = r.submit(ctx, begun, next)
+		if begun.err == nil || errors.Is(begun.err, errOvertaken) {
+			begun.err = cmp.Or(r.finish(ctx, begun), begun.err)
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if begun.err == nil {
-			begun.err = r.finish(begun)
-		}
-		if begun.err != nil {
+		if begun.err != nil && r.running == begun {
 			r.running = nil // so that a retry takes it up again
 		}
 		r.log.Info("rotation of the long-term key", "key", key, "status", begun.result.Status, "outcome", begun.result.Outcome, "error", begun.err)
@@ -127,20 +158,126 @@ func (r *rotations) run(key ledger.Key, next keys.Signer) *rotation {
 	return begun
 }
 
-// finish does step 3, or puts aside a key that the log will never name.
-func (r *rotations) finish(done *rotation) error {
-	target := r.path(unusedSuffix, done.key)
-	posted := done.result.Status == client.Committed && done.result.Outcome == ledger.Posted
-	if posted || done.result.Status == client.Forgotten && r.client.Progress().Key == done.next {
-		target = r.file
+// loggedKey returns the long-term key that the log gives the processor, at or after the rotation if that is logged.
+func (r *rotations) loggedKey(ctx context.Context, key ledger.Key) (keys.Public, error) {
+	for {
+		_, err := r.client.Lookup(ctx, key)
+		if errors.Is(err, client.ErrOverloaded) {
+			time.Sleep(watchEvery)
+			continue
+		}
+		if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrForgotten) {
+			return keys.Public{}, err
+		}
+		if at := r.client.Progress(); at.State != client.Learning {
+			return at.Key, nil
+		}
 	}
-	return durable.Rename(r.path(nextSuffix, done.key), target)
+}
+
+// from returns the key that a rotation replaces, if that is on record.
+func (r *rotations) from(key ledger.Key) (from keys.Public, known bool) {
+	text, err := os.ReadFile(r.path(fromSuffix, key))
+	return from, err == nil && json.Unmarshal(text, &from) == nil
+}
+
+// submit does step 2. Signed by a later key, the entry would replace one that nobody has asked to replace.
+func (r *rotations) submit(ctx context.Context, begun *rotation, next keys.Signer) error {
+	from, known := r.from(begun.key)
+	logged, err := r.loggedKey(ctx, begun.key)
+	if err != nil {
+		return err
+	}
+	if known && logged != from && logged != begun.next {
+		return errOvertaken // no key comes back, so an entry that the old one signed cannot post any more
+	}
+	begun.result, err = r.client.Rotate(ctx, begun.key, next)
+	if begun.result.Status == client.Forgotten {
+		// An earlier life may have sent the entry. Once the client is the writer, that is logged or void.
+		return r.client.Acquire(ctx)
+	}
+	return err
+}
+
+// finish does step 3. It goes by what the files hold, since another gateway may have done the step already.
+func (r *rotations) finish(ctx context.Context, done *rotation) error {
+	logged, err := r.loggedKey(ctx, done.key)
+	if err != nil {
+		return err
+	}
+	unlock, err := r.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	next, unused := r.path(nextSuffix, done.key), r.path(unusedSuffix, done.key)
+	switch {
+	case !holds(next, done.next) && logged == done.next && holds(unused, done.next):
+		return r.install(done.key, unused)
+	case !holds(next, done.next) && logged == done.next && !holds(r.file, done.next):
+		return fmt.Errorf("the log has the key %x, but %s no longer holds it", logged, next)
+	case !holds(next, done.next):
+		return nil
+	case logged == done.next:
+		err = r.install(done.key, next)
+	default:
+		err = durable.Rename(next, freeName(unused))
+	}
+	if err == nil {
+		_ = os.Remove(r.path(fromSuffix, done.key)) // it means nothing without the next key
+	}
+	return err
+}
+
+// install renames a file to the key file. Someone may have put another key there, so what it held is kept unless that
+// turns out to be the key that was replaced.
+func (r *rotations) install(key ledger.Key, source string) error {
+	kept := freeName(r.path(displacedSuffix, key))
+	err := os.Link(r.file, kept) // unlike a copy, a link also gets what is written to the file from now on
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		var text []byte
+		if text, err = os.ReadFile(r.file); err == nil {
+			err = durable.WriteFile(kept, text, 0o600)
+		}
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := durable.SyncDir(filepath.Dir(kept)); err != nil {
+		return err
+	}
+	if err := durable.Rename(source, r.file); err != nil {
+		return err
+	}
+	if from, known := r.from(key); known && holds(kept, from) {
+		_ = os.Remove(kept) // if it stays, it is only a key that the log refuses
+	} else if _, err := os.Lstat(kept); err == nil {
+		r.log.Warn("the key file may have held another key than the rotation replaced, so that is kept", "file", kept)
+	}
+	return nil
+}
+
+// holds reports whether a file can be read, and has that key.
+func holds(file string, key keys.Public) bool {
+	found, err := config.ReadPublicKey(file, config.Processor)
+	return err == nil && found == key
+}
+
+// freeName returns the name, or another like it if that is taken.
+func freeName(name string) string {
+	if _, err := os.Lstat(name); err == nil {
+		return name + "-" + rand.Text()
+	}
+	return name
 }
 
 // generate does step 1, so that the file appears whole or not at all.
 func (r *rotations) generate(key ledger.Key) (keys.Signer, error) {
 	next, err := r.first.Successor()
 	if err != nil {
+		return nil, err
+	}
+	if err := durable.WriteJSON(r.path(fromSuffix, key), r.client.Progress().Key, 0o600); err != nil {
 		return nil, err
 	}
 	draft := r.file + ".draft-" + rand.Text()
@@ -184,6 +321,15 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 	case <-ctx.Done():
 		return reply(api.Result{Key: key, Status: api.Pending}), nil
 	case <-r.done:
+		if errors.Is(r.err, errOvertaken) { // it may have posted before that
+			logged, err := g.client.Receipt(ctx, key)
+			if errors.Is(err, client.ErrNotFound) {
+				return nil, api.Problemf(api.InvalidParameter, "%v; send it again to replace the present key", r.err)
+			} else if err != nil {
+				return nil, err
+			}
+			return reply(pastRotation(key, logged)), nil
+		}
 		result := g.resultOf(ledger.Rotate, r.result)
 		if result.Posted() {
 			result.PublicKey = &r.next

@@ -98,11 +98,6 @@ func (c *Generation) KeyBefore(next keys.Public) keys.Signer {
 // Step sends a swap when there is work and the last rival has had its turn.
 func (c *Generation) Step() {
 	at, config := c.head.Cursor(), &c.env.Config
-	// Only an amendment ends a generation without a swap, and it replaces the key that granted that generation.
-	if c.held && at.Tip.Generation > c.swap.ID.Generation && !c.swap.GrantedBy(config.Founding.Network, at.Tip.Key) {
-		c.env.Event("deposed", "an amendment has replaced the long-term key")
-		c.Resign()
-	}
 	c.env.Check(!c.held || c.swap.ID.Generation == at.Tip.Generation, "a generation that is held is the latest")
 	c.wanted = c.wanted && !c.held // not sooner, or a generation that is won and lost at once would go unseen
 	if c.signer != nil || !c.Wanted() || !c.head.Current() || !c.routes.known() || at.Height < c.notBelow {
@@ -149,11 +144,14 @@ func (c *Generation) OnSwap(swap *ledger.Bundle) {
 	c.Resign()
 }
 
-// OnRotation handles a change of the processor's long-term key. A swap that the old key granted can no longer win.
-func (c *Generation) OnRotation() {
-	if !c.held {
-		c.Resign()
+// OnRotation handles a change of the processor's long-term key, by a rotation or an amendment. A swap that the old key
+// granted can no longer win. A generation that it granted must end, since whoever stole the one key may have the other.
+func (c *Generation) OnRotation(next keys.Public) {
+	if c.held {
+		c.env.Event("deposed", "the long-term key has been replaced")
+		c.wanted = c.private(next) != nil
 	}
+	c.Resign()
 }
 
 // Resign gives up the generation, or the swap for it. Entries in unlogged bundles go back to the queue.

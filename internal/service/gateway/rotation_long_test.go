@@ -1,0 +1,131 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+func copyKey(t *testing.T, from, to string) {
+	text, err := os.ReadFile(from)
+	must(t, err)
+	must(t, os.WriteFile(to, text, 0o600))
+}
+
+// keysIn returns the keys in the files that match a pattern.
+func keysIn(pattern string) (found []keys.Public) {
+	files, _ := filepath.Glob(pattern)
+	for _, file := range files {
+		if key, err := config.LoadKey(file); err == nil {
+			found = append(found, key.Public())
+		}
+	}
+	return found
+}
+
+func rotateAt(t *testing.T, g *devnet.Gateway, key uint64) (r api.Result) {
+	must(t, callerOf(g).Post(t.Context(), "/v1/rotations?wait=2m", api.Rotation{Key: ledger.KeyOf(key)}, &r))
+	return r
+}
+
+// A gateway dies between saving its next key and having it logged. The processor rotates at its standby, and then does
+// as the guide says: it copies the key file to the first gateway, and restarts that.
+func TestAnAbandonedRotationLeavesALaterKeyAlone(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	first, file, standbyFile := &n.Gateways[0], n.Dir.ProcessorKey(0), filepath.Join(t.TempDir(), "standby.key")
+	copyKey(t, file, standbyFile)
+	standby := n.another(t, first, "--standby", "--key-file", standbyFile)
+	awaitPath(t, callerOf(standby), "/readyz")
+
+	// The first gateway's entry may be logged before the kill. That rotation is then finished, and another is tried.
+	for {
+		awaitPath(t, callerOf(first), "/readyz")
+		wait := n.Go("rotate-key", "--wait=1s")
+		for end := time.Now().Add(10 * time.Second); len(keysIn(file+".next-*")) == 0 && time.Now().Before(end); {
+			time.Sleep(time.Millisecond)
+		}
+		n.Kill(&first.Process)
+		paid := e2e.Run(t, "transfer", "0:1", "1:1", "1", "--wait=10s", "--url", standby.URL, "--token", standby.Token)
+		wait()
+		if paid.Code == 0 {
+			break
+		}
+		n.Restart(&first.Process)
+		e2e.Eventually(t, "the rotation to end", func() bool { return len(keysIn(file+".next-*")) == 0 })
+		copyKey(t, file, standbyFile)
+		n.Restart(&standby.Process)
+		awaitPath(t, callerOf(standby), "/readyz")
+	}
+
+	later := *rotateAt(t, standby, 1000).PublicKey
+	copyKey(t, standbyFile, file)
+	n.Restart(&first.Process)
+	e2e.Eventually(t, "the abandoned rotation to end", func() bool { return len(keysIn(file+".next-*")) == 0 })
+	if keysIn(file)[0] != later {
+		t.Fatal("the restarted gateway has rotated again, unasked: the backup is void")
+	}
+	pay(t, callerOf(standby), transfer(1001, "0:1", "1:1", 1))
+}
+
+// The operator has put another key in the key file, say for an amendment, and has no copy of it.
+func TestARotationDestroysNoKeyButTheOneThatItReplaces(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	g, file, staged := &n.Gateways[0], n.Dir.ProcessorKey(0), config.NewKey(config.Processor)
+	awaitPath(t, callerOf(g), "/readyz")
+	must(t, os.Remove(file))
+	must(t, staged.Write(file))
+	rotateAt(t, g, 1)
+	last := *rotateAt(t, g, 2).PublicKey
+	if got := keysIn(file + "*"); !slices.Equal(got, []keys.Public{last, staged.Public()}) {
+		t.Errorf("the folder has the keys %x, and not the last and the operator's", got)
+	}
+}
+
+// Two gateways share a key file, and a caller that fails over gives both the same rotation.
+func TestGatewaysThatShareAKeyFileKeepTheLoggedKey(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	file := n.Dir.ProcessorKey(0)
+	both := []*devnet.Gateway{&n.Gateways[0], n.another(t, &n.Gateways[0], "--standby")}
+	for _, g := range both {
+		awaitPath(t, callerOf(g), "/readyz")
+	}
+	// The test holds the lock at first, so that both come to it before either has made a key.
+	lock := flock.New(file + ".lock")
+	must(t, lock.Lock())
+	var calls sync.WaitGroup
+	for _, g := range both {
+		calls.Go(func() { // one of them may be cut off by the other's rotation, and get no result
+			_ = callerOf(g).Post(t.Context(), "/v1/rotations?wait=5s", api.Rotation{Key: ledger.KeyOf(1)}, new(api.Result))
+		})
+	}
+	time.Sleep(2 * time.Second)
+	if !slices.Equal(keysIn(file+"*"), []keys.Public{n.Genesis.Processors[0].Key}) {
+		t.Error("a gateway has changed the files while another held their lock")
+	}
+	must(t, lock.Unlock())
+	calls.Wait()
+	n.Kill(&both[0].Process, &both[1].Process)
+	n.Restart(&both[0].Process)
+	awaitPath(t, callerOf(both[0]), "/readyz")
+	r := rotateAt(t, both[0], 1)
+	if !r.Posted() || !slices.Equal(keysIn(file+"*"), []keys.Public{*r.PublicKey}) {
+		t.Errorf("the rotation gave %+v, and the files hold %x", r, keysIn(file+"*"))
+	}
+}
