@@ -133,3 +133,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D4: an abandoned rotation replaced a newer key](bug-d4-abandoned-rotation.md): a rotation now says which key it replaces, and deletes no other.
 - [S3: a rotation left the generation's key valid](bug-s3-generation-outlives-rotation.md): a rotation succeeds only once a new generation is logged.
 - [W12: a repeated rotation was told conflict](bug-w12-repeated-rotation.md): a logged rotation to the same key is the same rotation.
+- [W10: a return of 0 returned everything](bug-w10-commands.md): zero is refused, and `send` reads its report.
+- [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
+- [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.

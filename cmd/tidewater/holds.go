@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -41,7 +43,8 @@ func (t *logTime) UnmarshalText(text []byte) error {
 	if err != nil {
 		return fmt.Errorf("%q is neither a duration such as 20s nor a time such as 2030-01-31T17:00:00Z", text)
 	}
-	return nil
+	_, err = client.LogTime(t.Time) // the zero time would be left out, and a hold would be paid at once
+	return err
 }
 
 // asFlag returns the flag that gives the same time again, or nothing if there is no time. A retry must use it,
@@ -59,9 +62,38 @@ type termsFlags struct {
 	Deadline  logTime `placeholder:"TIME" help:"Later than this it expires: a duration such as 20s, or an RFC 3339 time."`
 }
 
+// payeeFlag chooses the gateway for a command that names a payment by its position.
+type payeeFlag struct {
+	Processor *ledger.ProcessorID `help:"The payee's processor, in a local network (default: the one that the receipt shows)."`
+}
+
+// receipt fetches the receipt of a position. Without --processor, it asks a local network's gateways until one is a party.
+func (f *payeeFlag) receipt(ctx context.Context, via *gatewayFlags, position uint64) (*proof.Receipt, error) {
+	candidates := []ledger.ProcessorID{0}
+	if f.Processor != nil {
+		candidates[0] = *f.Processor
+	} else if manifest, err := cmp.Or(via.Dir, devnet.DefaultDir).ReadManifest(); err == nil && via.isLocal() {
+		for _, g := range manifest.Gateways {
+			candidates = append(candidates, g.Processor)
+		}
+	}
+	var failure error
+	for _, p := range slices.Compact(candidates) {
+		caller, err := via.caller(p, false)
+		if err != nil {
+			return nil, err
+		}
+		var r proof.Receipt
+		if failure = caller.Get(ctx, fmt.Sprintf("/v1/receipts/%d?wait=%v", position, via.Wait), &r); failure == nil {
+			return &r, nil
+		}
+	}
+	return nil, failure
+}
+
 type resolveCommand struct {
-	Hold      uint64             `arg:"" help:"The hold's position."`
-	Processor ledger.ProcessorID `help:"The payee's processor, in a local network."`
+	Hold uint64 `arg:"" help:"The hold's position."`
+	payeeFlag
 	termsFlags
 	submitFlags
 
@@ -73,7 +105,15 @@ func (c *resolveCommand) Run(ctx context.Context, out *output) error {
 	resolution := api.Resolution{
 		Key: c.key(), Hold: c.Hold, Action: c.action, Reference: c.Reference, Deadline: c.Deadline.Time,
 	}
-	return c.submit(ctx, out, c.Processor, "/v1/resolutions", api.Resolutions{Resolutions: []api.Resolution{resolution}})
+	payee := *cmp.Or(c.Processor, new(ledger.ProcessorID))
+	if c.Processor == nil && c.isLocal() {
+		r, err := c.receipt(ctx, &c.gatewayFlags, c.Hold)
+		if err != nil {
+			return err
+		}
+		payee = r.Entry.To.Processor
+	}
+	return c.submit(ctx, out, payee, "/v1/resolutions", api.Resolutions{Resolutions: []api.Resolution{resolution}})
 }
 
 type freezeCommand struct {
@@ -133,20 +173,19 @@ func (c *holdsCommand) Run(ctx context.Context, out *output) error {
 }
 
 type returnCommand struct {
-	Position  uint64             `arg:"" help:"The payment's position. For a hold, it is that of the acceptance."`
-	Amount    int64              `arg:"" optional:"" help:"Minor units (default: all of it)."`
-	Processor ledger.ProcessorID `help:"The processor that was paid, in a local network."`
+	Position uint64 `arg:"" help:"The payment's position. For a hold, it is that of the acceptance."`
+	Amount   *int64 `arg:"" optional:"" help:"Minor units (default: all of it)."`
+	payeeFlag
 	termsFlags
 	submitFlags
 }
 
 func (c *returnCommand) Run(ctx context.Context, out *output) error {
-	caller, err := c.caller(c.Processor, false)
-	if err != nil {
-		return err
+	if c.Amount != nil && *c.Amount <= 0 {
+		return usagef("the amount must be at least 1; leave it out to return all")
 	}
-	var r proof.Receipt
-	if err := caller.Get(ctx, fmt.Sprintf("/v1/receipts/%d?wait=%v", c.Position, c.Wait), &r); err != nil {
+	r, err := c.receipt(ctx, &c.gatewayFlags, c.Position)
+	if err != nil {
 		return err
 	}
 	payment, paid := client.PaymentOf(&ledger.Logged{Entry: r.Entry, Position: r.Position, Outcome: r.Outcome, Hold: r.Hold})
@@ -155,10 +194,10 @@ func (c *returnCommand) Run(ctx context.Context, out *output) error {
 	}
 	c.times = c.Deadline.asFlag("deadline")
 	transfer := api.Transfer{
-		Key: c.key(), From: payment.To, To: payment.From, Amount: cmp.Or(c.Amount, payment.Amount), Returns: c.Position,
+		Key: c.key(), From: payment.To, To: payment.From, Amount: *cmp.Or(c.Amount, &payment.Amount), Returns: c.Position,
 		Reference: c.Reference, Deadline: c.Deadline.Time,
 	}
-	return c.submit(ctx, out, c.Processor, "/v1/transfers", api.Transfers{Transfers: []api.Transfer{transfer}})
+	return c.submit(ctx, out, *cmp.Or(c.Processor, &payment.To.Processor), "/v1/transfers", api.Transfers{Transfers: []api.Transfer{transfer}})
 }
 
 type chainCommand struct {

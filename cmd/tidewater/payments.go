@@ -41,6 +41,8 @@ type gatewayFlags struct {
 	Wait  time.Duration `default:"30s" help:"How long to wait for an answer; up to 2m."`
 }
 
+func (f *gatewayFlags) isLocal() bool { return f.URL == "" || f.Dir != "" }
+
 // caller returns the way to a processor's gateway. With orAny, any gateway of a local network will do.
 func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, error) {
 	caller := &api.Caller{URL: f.URL, Token: f.Token, HTTP: &http.Client{Timeout: f.Wait + 10*time.Second}}
@@ -52,7 +54,7 @@ func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, er
 		}
 		caller.HTTP.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}}
 	}
-	if f.URL != "" && f.Dir == "" {
+	if !f.isLocal() {
 		if f.Token == "" {
 			return nil, usagef("--url needs --token or TIDEWATER_TOKEN")
 		}

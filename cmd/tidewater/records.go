@@ -42,7 +42,7 @@ func (c *statementCommand) Run(ctx context.Context, out *output) error {
 	}
 	query := url.Values{"since": {c.Since}, "before": {c.Before}, "limit": {"1000"}, "wait": {c.Wait.String()}}
 	if c.Camt {
-		return printXML(ctx, out, caller, fmt.Sprintf("/v1/iso20022/statements/%s?%s", c.Account, query.Encode()), nil)
+		return printXML(ctx, out, caller, fmt.Sprintf("/v1/iso20022/statements/%s?%s", c.Account, query.Encode()))
 	}
 	whole := api.Statement{Account: c.Account, Lines: []api.Line{}, More: true}
 	for whole.More {
@@ -162,7 +162,11 @@ func (c *sendCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	return printXML(ctx, out, caller, "/v1/iso20022/messages?wait="+c.Wait.String(), message)
+	report, _, err := caller.Exchange(ctx, "/v1/iso20022/messages?wait="+c.Wait.String(), message)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(out.print(map[string]any{"documents": []string{string(report)}}, "%s", report), iso20022.Unmet(message, report))
 }
 
 type receiveCommand struct {
@@ -196,10 +200,10 @@ func (c *ibanCommand) Run(out *output) error {
 }
 
 // printXML prints each page of a gateway's answer.
-func printXML(ctx context.Context, out *output, caller *api.Caller, path string, request []byte) error {
+func printXML(ctx context.Context, out *output, caller *api.Caller, path string) error {
 	var documents []string
 	for path != "" {
-		document, next, err := caller.Exchange(ctx, path, request)
+		document, next, err := caller.Exchange(ctx, path, nil)
 		if err != nil {
 			return err
 		}

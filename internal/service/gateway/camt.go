@@ -34,6 +34,7 @@ type statementMessageInput struct {
 }
 
 func (g *gateway) statementMessage(ctx context.Context, in *statementMessageInput) (*xmlPage, error) {
+	in.MinPosition = max(in.MinPosition, in.After) // so that the period's logTime is no earlier than the page's start
 	p, err := g.periodOf(ctx, &in.StatementQuery)
 	if err != nil {
 		return nil, err
@@ -56,6 +57,8 @@ func (g *gateway) statementMessage(ctx context.Context, in *statementMessageInpu
 		if page.More || last.After(statement.To) {
 			statement.To = last
 		}
+	} else if err := g.dateEmptyPage(&statement, &page, p.since == 0 || in.After > 0); err != nil {
+		return nil, err
 	}
 	for i := range page.Lines {
 		line, err := g.entryOf(ctx, &page.Lines[i], p.last)
@@ -76,6 +79,24 @@ func (g *gateway) statementMessage(ctx context.Context, in *statementMessageInpu
 		return nil, api.Problemf(api.Inexpressible, "%v; read this statement in JSON", err)
 	}
 	return out, err
+}
+
+// dateEmptyPage narrows a page without lines to the times at which its one balance is sure to be true. Lines may come after it,
+// and unless it starts at its period's since, they may have come before it.
+func (g *gateway) dateEmptyPage(s *iso20022.Statement, page *history.Statement, startsLater bool) error {
+	if page.More {
+		next, _, err := g.history.Events(page.Through, 1)
+		if err != nil {
+			return err
+		}
+		if len(next) > 0 && timeOf(next[0].Time).Before(s.To) {
+			s.To = timeOf(next[0].Time)
+		}
+	}
+	if startsLater || s.To.Before(s.From) {
+		s.From = s.To
+	}
+	return nil
 }
 
 // bookings returns a period's first payments and holds, and the booked balance before them.

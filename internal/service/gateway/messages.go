@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -77,6 +79,10 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 	if fault != nil {
 		return nil, api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
 	}
+	if p := g.authorize(in.request, tokens.Read); p != nil && asks(message) {
+		p.Detail = "with only pay, a message must name each payment by its own UETR, and not just ask for a status: " + p.Detail
+		return nil, p
+	}
 	if message.Family == iso20022.StatusReport && g.checkCurrent() != nil { // its payments' time runs out while it waits here
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, recheckEvery)
@@ -100,6 +106,14 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 		report.Behind = "true"
 	}
 	return report, nil
+}
+
+// asks reports whether a message could be used to read. Anyone can guess a position, and the statuses would then tell which
+// guesses at that payment are right. A payment's own UETR is known only to those who were told of it.
+func asks(m *iso20022.Message) bool {
+	return m.Family != iso20022.CreditTransfer && slices.ContainsFunc(m.Transactions, func(t iso20022.Transaction) bool {
+		return t.Fault == nil && (t.Original.UETR == ledger.Key{} || m.Family == iso20022.StatusReport && t.Entry.Kind == 0)
+	})
 }
 
 // exchange is one message on its way. Its methods return an error only if nothing has been submitted. After that, whatever
@@ -157,34 +171,36 @@ func (x *exchange) pay(ctx context.Context) error {
 // note gives a payment or a return the status of its result.
 //
 // One that is sent again always meets a conflict, since its memo has a fresh nonce, and its hold may be counted from another
-// moment. The digest in the logged memo then tells whether it is the same transaction.
+// moment. The digest in the logged memo then tells whether it is the same transaction. Without it, no final status is sure.
 func (x *exchange) note(ctx context.Context, i int, result client.Result) {
 	t := &x.transactions[i]
+	logged := t.Entry
 	if result.Status == client.Conflict && result.Position != 0 {
 		result.Status = client.Committed
-		logged, known := x.contents(ctx, result)
-		if !known {
+		var known bool
+		if logged, known = x.contents(ctx, result); !known {
 			return
 		}
-		if !x.isSame(t, &logged) {
+		sent := t.Entry
+		sent.Memo, sent.HoldUntil, sent.Deadline = logged.Memo, logged.HoldUntil, logged.Deadline
+		details, read := x.decrypt(&logged, x.Processor, logged.To.Processor)
+		if !sent.Equal(&logged) || logged.Memo == "" || read && details.Digest != t.Details.Digest {
 			result.Status = client.Conflict
+		} else if !read {
+			x.statuses[i] = iso20022.Undecided(fmt.Sprintf("this identifier is logged at position %d, with a memo that this gateway's key "+
+				"cannot read, so it cannot tell whether that is the same transaction; look that position up", result.Position))
+			return
 		}
 	}
-	switch result.Status {
-	case client.Conflict:
+	switch {
+	case result.Status == client.Conflict:
 		x.reject(i, iso20022.Duplicate, "this identifier names another transaction")
-	case client.Committed:
+	case result.Status != client.Committed:
+	case logged.Deadline == iso20022.Void:
+		x.statuses[i] = iso20022.TooEarly()
+	default:
 		x.statuses[i] = iso20022.StatusOf(result.Position, result.Outcome, result.Time, iso20022.Details{})
 	}
-}
-
-// isSame reports whether an entry was logged for a transaction. If its memo was made with a key that has been lost since,
-// what is in the clear must do.
-func (x *exchange) isSame(t *iso20022.Transaction, logged *ledger.Entry) bool {
-	sent := t.Entry
-	sent.Memo, sent.HoldUntil = logged.Memo, logged.HoldUntil
-	details, read := x.decrypt(logged, x.Processor, logged.To.Processor)
-	return sent.Equal(logged) && logged.Memo != "" && (!read || details.Digest == t.Details.Digest)
 }
 
 // answer accepts or refuses each hold that is still open. The status that it gives is the payment's, however that came
@@ -205,6 +221,7 @@ func (x *exchange) answer(ctx context.Context) error {
 			answering = append(answering, i)
 		}
 	}
+	answering = x.withoutContradictions(answering)
 	// An answer can fail and leave its hold open, as it does while a party is suspended. Its key is then spent, so an answer
 	// that comes after that takes the next.
 	began := x.client.Progress().Position
@@ -231,6 +248,25 @@ func (x *exchange) answer(ctx context.Context) error {
 	}
 	x.awaitEnds(ctx, undecided...)
 	return nil
+}
+
+// withoutContradictions rejects the answers to any hold that is both accepted and refused, and returns the others.
+func (x *exchange) withoutContradictions(answering []int) []int {
+	kinds, contradicted := map[uint64]ledger.Kind{}, map[uint64]bool{}
+	for _, i := range answering {
+		hold, kind := x.statuses[i].Position, x.transactions[i].Entry.Kind
+		if earlier, again := kinds[hold]; again && earlier != kind {
+			contradicted[hold] = true
+		}
+		kinds[hold] = kind
+	}
+	return slices.DeleteFunc(answering, func(i int) bool {
+		if !contradicted[x.statuses[i].Position] {
+			return false
+		}
+		x.statuses[i] = iso20022.Contradiction()
+		return true
+	})
 }
 
 // answerEntry has the same key for every copy of an answer, so that repeating one adds nothing to the log.

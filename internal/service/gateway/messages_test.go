@@ -56,6 +56,9 @@ func playInstantPayments(t *testing.T) [][]byte {
 			"schemes": b.testSchemes, "refusal": b.testRefusal, "time limit": b.testTimeLimit, "bad transactions": b.testBadTransactions,
 			"identifiers": b.testIdentifiers, "returns": b.testReturns, "one UETR from two payers": b.testOneUETRFromTwoPayers,
 			"lies": b.testLies, "statements": b.testStatements, "returns of what was not paid": b.testReturnsOfWhatWasNotPaid,
+			"two payments named": b.testTwoPaymentsNamed, "contradictions": b.testContradictions, "another zone": b.testAnotherZone,
+			"an unreadable memo": b.testUnreadableMemo, "only pay": b.testOnlyPay, "dates of balances": b.testDatesOfBalances,
+			"exit codes": b.testExitCodes,
 		} {
 			parts.Go(func() { t.Run(name, test) })
 		}

@@ -60,7 +60,8 @@ func (g *gateway) periodOf(ctx context.Context, in *StatementQuery) (period, err
 		return period{}, unopened(account, progress.Position).At("account")
 	}
 
-	found := period{account, since, before, uint64(in.After), math.MaxUint64, g.history.Cursor().Time}
+	at := g.history.Cursor()
+	found := period{account, since, before, uint64(in.After), math.MaxUint64, at.Time}
 	if since != 0 {
 		start, err := g.history.PositionBefore(since)
 		if err != nil {
@@ -73,7 +74,7 @@ func (g *gateway) periodOf(ctx context.Context, in *StatementQuery) (period, err
 		found.last, err = g.history.PositionBefore(before)
 	}
 	if since > found.logTime { // whatever is appended meanwhile may still be earlier
-		found.last = found.after
+		found.last = at.Position
 	}
 	return found, err
 }

@@ -53,8 +53,10 @@ func accountOf(n node) (account ledger.Account, ours bool) {
 // ledger has that. A bank that keeps its customers' accounts itself gives its own account here, as their agent's.
 func settlementAccount(transaction node, party string) ledger.Account {
 	account, ours := accountOf(transaction.at(party + "Acct"))
-	if !ours {
-		account, ours = accountOf(transaction.at(party + "AgtAcct"))
+	if agents, agentsIsOurs := accountOf(transaction.at(party + "AgtAcct")); !ours {
+		account, ours = agents, agentsIsOurs
+	} else if agentsIsOurs && agents != account {
+		transaction.at(party+"AgtAcct").rejectf(WrongAccount, "%sAcct is another account of the ledger; give only the one that is meant", party)
 	}
 	if !ours {
 		transaction.at(party+"Acct").rejectf(WrongAccount,

@@ -127,6 +127,10 @@ func (r *reader) read(body node, transactionName string, transaction func(node) 
 	r.body, r.header = body, body.at("GrpHdr")
 	r.header.at("MsgId").required()
 	r.ID = identifier(r.header.at("MsgId"))
+	// A transaction may have been paid under another header. So a fault of this one refuses the message, and rejects nothing.
+	carried.copyOf(r.header)
+	r.header.at("CreDtTm").optional()
+	refuseGroupReturn(r.header)
 	nodes := body.all(transactionName)
 	if len(nodes) == 0 && r.Family == StatusReport { // the status of a whole message, which had one payment
 		nodes = body.all("OrgnlGrpInfAndSts")
@@ -152,6 +156,9 @@ func (r *reader) read(body node, transactionName string, transaction func(node) 
 		}
 		if fault == nil && len(t.Details.Encode()) > maxDetails {
 			fault = &Fault{Code: badFormat, Reason: fmt.Sprintf("names, addresses and texts take at most %d bytes in all", maxDetails)}
+			if own := (Details{root: carried.copyOf(node{n.element, "", new(*Fault)})}); len(own.Encode()) <= maxDetails {
+				r.header.failf("with MsgId and PmtTpInf from here, %s", fault.Reason)
+			}
 		}
 		if t.Fault = fault; fault == nil {
 			taken[t.Entry.Key], taken[t.Claim] = true, true
@@ -206,14 +213,21 @@ func (r *reader) creditTransfer(n node) Transaction {
 		t.Claim = ledger.Key{}
 	}
 	t.Entry.HoldUntil = r.holdUntil(n)
+	if r.isEarly(n) {
+		t.Entry.Deadline = Void
+	}
 	t.Details = r.details(n, "MsgId", "PmtTpInf")
 	return t
 }
 
-func (r *reader) paymentReturn(n node) Transaction {
-	if group := n.at("GrpRtr").or(r.header.at("GrpRtr")); slices.Contains([]string{"true", "1"}, strings.TrimSpace(group.optional())) {
+func refuseGroupReturn(n node) {
+	if group := n.at("GrpRtr"); slices.Contains([]string{"true", "1"}, strings.TrimSpace(group.optional())) {
 		group.failf("return each payment by itself")
 	}
+}
+
+func (r *reader) paymentReturn(n node) Transaction {
+	refuseGroupReturn(n)
 	t := r.original(n, "OrgnlGrpInf")
 	if position, given := positionIn(n.at("OrgnlClrSysRef").optional(), ""); given {
 		t.Original.Positions = append(t.Original.Positions, position)
@@ -221,6 +235,9 @@ func (r *reader) paymentReturn(n node) Transaction {
 	t.Transaction = identifier(n.at("RtrId"))
 	t.Entry = ledger.Entry{
 		Key: r.key("RtrId", t.Transaction), Amount: r.amount(n.at("RtrdIntrBkSttlmAmt")), Deadline: r.deadline(n),
+	}
+	if r.isEarly(n) {
+		t.Entry.Deadline = Void
 	}
 	t.Details = r.details(n)
 	return t
@@ -243,6 +260,9 @@ func (r *reader) answer(n node) Transaction {
 	kind, known := answers[strings.TrimSpace(status.required())]
 	if !known {
 		status.failf("accept with ACSP, or refuse with RJCT")
+	}
+	if all := answers[strings.TrimSpace(group.at("GrpSts").optional())]; kind != 0 && all != 0 && kind != all {
+		status.failf("GrpSts says the opposite")
 	}
 	if t.Entry.Kind = kind; kind != ledger.Refuse {
 		return t
@@ -367,6 +387,8 @@ func (r *reader) number(n node) int64 {
 	return units
 }
 
+const widestZone = 14 * 60 * 60 // seconds from UTC
+
 // parseTime reads a date and time. One without a zone is in UTC.
 func parseTime(text string) (t time.Time, valid bool) {
 	t, err := time.Parse(time.RFC3339, strings.TrimSpace(text))
@@ -374,7 +396,6 @@ func parseTime(text string) (t time.Time, valid bool) {
 		t, err = time.Parse(time.RFC3339, strings.TrimSpace(text)+"Z")
 	}
 	_, offset := t.Zone()
-	const widestZone = 14 * 60 * 60
 	return t, err == nil && t.Unix() > 0 && t.UTC().Year() < 2262 && max(offset, -offset) <= widestZone
 }
 
@@ -397,23 +418,39 @@ func (r *reader) settlementDate(n node) node {
 	return n.at("IntrBkSttlmDt").or(r.header.at("IntrBkSttlmDt"))
 }
 
-// today returns the sender's date. Its message shows which zone that is in.
-func (r *reader) today(n node) string {
-	zone := time.UTC
-	if stamped, valid := parseTime(n.at("AccptncDtTm").or(r.header.at("CreDtTm")).optional()); valid {
-		_, offset := stamped.Zone()
-		zone = time.FixedZone("", offset)
+// today returns the date in the zone of a time stamp. Without one it is UTC's.
+func (r *reader) today(stamp node) string {
+	offset := 0
+	if stamped, valid := parseTime(stamp.optional()); valid {
+		_, offset = stamped.Zone()
 	}
-	return r.now.In(zone).Format(time.DateOnly)
+	return r.dateAt(offset)
+}
+
+func (r *reader) dateAt(offset int) string {
+	return r.now.In(time.FixedZone("", offset)).Format(time.DateOnly)
+}
+
+// Void is the Deadline of a transaction whose date has come somewhere, but not in the zone of its message's header. Another
+// copy, under another header, may have been paid or be on its way. Only the log can tell, so the transaction is submitted in a
+// form that cannot be paid: whichever copy takes the key decides for all.
+const Void = 1
+
+// isEarly reports whether the settlement date has not come in the sender's zone, which its message shows.
+func (r *reader) isEarly(n node) bool {
+	return strings.TrimSpace(r.settlementDate(n).optional()) > r.today(n.at("AccptncDtTm").or(r.header.at("CreDtTm")))
 }
 
 // deadline returns the earlier of the times by which a transaction asks to be settled or rejected, or zero.
 // The ledger settles at once, so a request to wait is refused: ignoring it would pay too soon.
 func (r *reader) deadline(n node) (deadline int64) {
-	dateNode := r.settlementDate(n)
+	dateNode, latest := r.settlementDate(n), r.dateAt(widestZone) // under any header
+	if accepted := n.at("AccptncDtTm"); accepted.present() {
+		latest = r.today(accepted)
+	}
 	date := strings.TrimSpace(dateNode.optional())
-	if _, err := time.Parse(time.DateOnly, date); dateNode.present() && (err != nil || date > r.today(n)) {
-		dateNode.rejectf(wrongDate, "the ledger settles at once, so give a date that is no later than %s", r.today(n))
+	if _, err := time.Parse(time.DateOnly, date); dateNode.present() && (err != nil || date > latest) {
+		dateNode.rejectf(wrongDate, notToday)
 	}
 	request := n.at("SttlmTmReq")
 	if request.at("FrTm").present() || request.at("CLSTm").present() {
@@ -432,3 +469,5 @@ func (r *reader) deadline(n node) (deadline int64) {
 	}
 	return deadline
 }
+
+const notToday = "the ledger settles at once, so give a date that is no later than today"

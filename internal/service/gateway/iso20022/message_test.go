@@ -169,8 +169,9 @@ func TestTomorrowIsJudgedInTheSendersZone(t *testing.T) {
 		"2026-03-03T05:00:00Z": false, "2026-03-03T19:00:00+23:00": false,
 	} {
 		message := strings.NewReplacer("2026-03-02T09:30:00Z", created, "<SttlmInf>", "<IntrBkSttlmDt>2026-03-03</IntrBkSttlmDt><SttlmInf>")
-		if fault := read(t, message.Replace(sample(t, "pacs.008")), evening)[0].Fault; (fault == nil) != settles {
-			t.Errorf("tomorrow's payment, made at %s, gave %v", created, fault)
+		got := read(t, message.Replace(sample(t, "pacs.008")), evening)[0]
+		if (got.Fault == nil && got.Entry.Deadline != Void) != settles {
+			t.Errorf("tomorrow's payment, made at %s, gave %+v and %v", created, got.Entry, got.Fault)
 		}
 	}
 }
@@ -296,4 +297,20 @@ func FuzzRead(f *testing.F) {
 			t.Fatalf("the report is faulty: %v", fault)
 		}
 	})
+}
+
+// A transaction may have been paid under another header, so a fault that comes of the header must not reject it.
+func TestAFaultOfTheHeaderRejectsNoTransaction(t *testing.T) {
+	long := strings.Repeat(tagged("Ustrd", strings.Repeat("a", 140)), 12)
+	for name, message := range map[string]string{
+		"a bad type": strings.Replace(sample(t, "pacs.008"), "<SttlmInf>", "<PmtTpInf><SvcLvl><Cd>TOO LONG</Cd></SvcLvl></PmtTpInf><SttlmInf>", 1),
+		"no time":    strings.Replace(sample(t, "sepa.004"), "2026-03-02T12:00:00", "", 1),
+		"a group":    strings.Replace(sample(t, "pacs.004"), "<SttlmInf>", "<GrpRtr>true</GrpRtr><SttlmInf>", 1),
+		"too much to carry": strings.NewReplacer("<Ustrd>", long+"<Ustrd>", "<SttlmInf>",
+			tagged("PmtTpInf", strings.Repeat(tagged("SvcLvl", tagged("Prtry", strings.Repeat("a", 35))), 8))+"<SttlmInf>").Replace(sample(t, "pacs.008")),
+	} {
+		if read, fault := scheme.Read([]byte(message), now); fault == nil {
+			t.Errorf("%s: the message is taken, and its first transaction has the fault %v", name, read.Transactions[0].Fault)
+		}
+	}
 }

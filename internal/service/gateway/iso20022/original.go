@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,9 +17,10 @@ type Original struct {
 	UETR      ledger.Key // zero if it is not given, or is a stand-in
 	Positions []uint64   // of its transfer, or of the end of its hold
 
-	endToEnd, transaction string
-	amount                int64
-	from, to              *ledger.Account
+	instruction, endToEnd, transaction string
+	amounts                            []int64
+	accounts                           map[string][]ledger.Account // by party: Dbtr or Cdtr
+	customers                          map[string][]string         // likewise, the accounts that a bank keeps itself
 }
 
 // deliveryPrefix and a position make the MsgId of a message that is delivered. So an answer in a version that has no UETR
@@ -37,33 +39,58 @@ func (r *reader) original(n node, groupName string) Transaction {
 		identifier(n.at("OrgnlInstrId")), identifier(n.at("OrgnlEndToEndId")), identifier(n.at("OrgnlTxId")), uetr(n.at("OrgnlUETR")),
 	}}
 	o := &t.Original
-	o.endToEnd, o.transaction = provided(t.EndToEnd), provided(t.Transaction)
+	o.instruction, o.endToEnd, o.transaction = provided(t.Instruction), provided(t.EndToEnd), provided(t.Transaction)
 	if t.UETR != "" {
 		o.UETR = ledger.Key(uuid.MustParse(t.UETR))
 	}
 	if position, isStandIn := r.positionOf(o.UETR); isStandIn {
 		o.UETR, o.Positions = ledger.Key{}, []uint64{position}
 	}
-	group := n.at("OrgnlGrpInf").or(r.body.at(groupName))
-	if position, given := positionIn(group.at("OrgnlMsgId").optional(), deliveryPrefix); given {
-		o.Positions = append(o.Positions, position)
+	for _, group := range []node{n.at("OrgnlGrpInf"), r.body.at(groupName)} {
+		id := node{group.element, group.path, n.fault}.at("OrgnlMsgId")
+		if position, given := positionIn(id.optional(), deliveryPrefix); given {
+			o.Positions = append(o.Positions, position)
+		}
 	}
 	reference := n.at("OrgnlTxRef")
-	if amount := n.at("OrgnlIntrBkSttlmAmt").or(reference.at("IntrBkSttlmAmt")); amount.present() {
-		o.amount = r.amount(amount)
+	for _, amount := range []node{n.at("OrgnlIntrBkSttlmAmt"), reference.at("IntrBkSttlmAmt")} {
+		if amount.present() {
+			o.amounts = append(o.amounts, r.amount(amount))
+		}
 	}
-	if from, ours := accountOf(reference.at("DbtrAcct")); ours {
-		o.from = &from
-	}
-	if to, ours := accountOf(reference.at("CdtrAcct")); ours {
-		o.to = &to
+	o.accounts, o.customers = map[string][]ledger.Account{}, map[string][]string{}
+	for _, sides := range [][2]string{{"Dbtr", "Cdtr"}, {"Cdtr", "Dbtr"}} { // in a return's own chain they change sides
+		party, inChain := sides[0], sides[1]
+		o.noteAccounts(party, reference.at(party+"Acct"), reference.at(party+"AgtAcct"))
+		o.noteAccounts(party, n.at("RtrChain/"+inChain+"Acct"), n.at("RtrChain/"+inChain+"AgtAcct"))
 	}
 	return t
 }
 
-// Fits reports whether a payment, which UETR and Positions have led to, is as the transaction describes it.
+func (o *Original) noteAccounts(party string, own, agents node) {
+	if account, ours := accountOf(own); ours {
+		o.accounts[party] = append(o.accounts[party], account)
+	} else if own.present() {
+		o.customers[party] = append(o.customers[party], accountText(own))
+	}
+	if account, ours := accountOf(agents); ours {
+		o.accounts[party] = append(o.accounts[party], account)
+	}
+}
+
+func accountText(n node) string { return n.at("Id/IBAN").or(n.at("Id/Othr/Id")).optional() }
+
+// Fits reports whether a payment, which UETR and Positions have led to, is as the transaction describes it. An identifier
+// that the payment is not known to have does not fit: it may be another's.
 func (o *Original) Fits(p *Payment) bool {
-	differ := func(given, known string) bool { return given != "" && provided(known) != "" && given != known }
-	return !differ(o.endToEnd, p.endToEnd()) && !differ(o.transaction, p.Details.text("PmtId/TxId")) &&
-		(o.amount == 0 || o.amount == p.Amount) && (o.from == nil || *o.from == p.From) && (o.to == nil || *o.to == p.To)
+	fits := func(given, known string) bool { return given == "" || given == known }
+	isParty := func(party string, account ledger.Account) bool {
+		return allAre(o.accounts[party], account) && allAre(o.customers[party], accountText(p.Details.at(party+"Acct")))
+	}
+	return fits(o.instruction, p.Details.text("PmtId/InstrId")) && fits(o.endToEnd, p.endToEnd()) &&
+		fits(o.transaction, p.Details.text("PmtId/TxId")) && allAre(o.amounts, p.Amount) && isParty("Dbtr", p.From) && isParty("Cdtr", p.To)
+}
+
+func allAre[T comparable](given []T, known T) bool {
+	return !slices.ContainsFunc(given, func(each T) bool { return each != known })
 }

@@ -3,6 +3,8 @@ package iso20022
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -63,6 +65,21 @@ func Rejection(f *Fault) Status {
 	return Status{code: rejected, reasons: []*element{branch("StsRsnInf", parts...)}}
 }
 
+// TooEarly is the status of a transaction that was logged as Void.
+func TooEarly() Status {
+	return Rejection(&Fault{Code: wrongDate, Reason: notToday + ", and a new identifier"})
+}
+
+// Contradiction is the status of an answer whose message also has the opposite one.
+func Contradiction() Status {
+	return Rejection(&Fault{Code: badFormat, Reason: "the message both accepts and refuses this payment; send one answer"})
+}
+
+// Undecided is a pending status that has a reason.
+func Undecided(reason string) Status {
+	return Status{reasons: Rejection(&Fault{Code: narrative, Reason: reason}).reasons}
+}
+
 // StatusOf returns the status of the transaction at a position. The outcome and the time are of its transfer or, once a
 // hold has ended, of that end. A refusal's details have its reasons.
 func StatusOf(position uint64, outcome ledger.Outcome, time int64, refusal Details) Status {
@@ -104,4 +121,29 @@ func (m *Message) Report(statuses []Status, now time.Time) []byte {
 		parts = append(parts, branch("TxInfAndSts", status...))
 	}
 	return document("pacs.002.001.10", branch("FIToFIPmtStsRpt", parts...))
+}
+
+// Unmet returns an error unless a report says that all is as its message asked: every payment is settled, but for those that
+// it refused, which have been rejected.
+func Unmet(message, report []byte) error {
+	sent, fault := new(Scheme).Read(message, time.Now())
+	refuses := func(i int) bool {
+		return fault == nil && i < len(sent.Transactions) && sent.Transactions[i].Entry.Kind == ledger.Refuse
+	}
+	top, unread := readTree(report)
+	if unread != nil || len(top.find("TxInfAndSts")) == 0 {
+		return errors.New("the report cannot be read; send the same again")
+	}
+	var unmet []error
+	for i, e := range top.find("TxInfAndSts") {
+		n := node{e, "", new(*Fault)}
+		// Only a status of the payment itself has its position.
+		switch status := n.at("TxSts").optional(); {
+		case status == pending:
+			unmet = append(unmet, fmt.Errorf("transaction %d is pending; send the same again", i+1))
+		case refuses(i) && (status != rejected || !n.at("ClrSysRef").present()), !refuses(i) && status != settled:
+			unmet = append(unmet, fmt.Errorf("transaction %d did not take effect: its status is %s", i+1, status))
+		}
+	}
+	return errors.Join(unmet...)
 }

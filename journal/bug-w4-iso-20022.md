@@ -1,0 +1,26 @@
+# W4: ISO 20022 moved the wrong money
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** Another currency was settled. A return went to the payer of another payment. A second payment under a used `TxId` got `ACSC`, or was paid twice with a UETR
+added. A payment was returned three times. Tomorrow's payment settled today.
+
+**What was mended already.** Each of those cases, as first seen. `TestInstantPayments` shows them on real processes: "bad transactions" for the currency,
+"returns", "identifiers", and now "another zone" for tomorrow's payment.
+
+**What was left**, each seen on real processes unless it says otherwise:
+
+- A return whose position led to a payment without identifiers was paid, whatever other payment its `OrgnlEndToEndId` or `OrgnlTxId` named.
+  `OrgnlInstrId`, customers' and agents' accounts, `RtrChain` and a second original amount were not compared at all. Now all that is said must be known to fit.
+- Of two accounts of the ledger for one party, one was chosen. So was one of two answers that contradict each other. Both are now rejected, and nothing is submitted.
+- If the first transaction's memo could not be read, as after the loss of a key, any other with the same identifier, accounts and amount got `ACSC`.
+  Neither final status is sure there, so it is now `PDNG`, with the position to look up.
+- A transaction that had been paid got `RJCT DT01` when it came again under a header with a more westerly zone. Looking its key up first is not enough, since the other copy
+  may still wait at another gateway. So one that is early only by its header is logged with a deadline that has passed, and whichever copy takes the key decides for all.
+- Other faults of a header rejected its transactions, which may have been paid under another. They now refuse the message (in a test of the reader).
+
+**Tests.** The parts "two payments named", "contradictions", "an unreadable memo" and "another zone" of `TestInstantPayments`, and
+`TestAFaultOfTheHeaderRejectsNoTransaction`. All failed before.
+
+**Cost.** A bank that invents an `OrgnlTxId` for a payment without one gets `NOOR`. A transaction that is dated tomorrow can use up its identifier. After a memo key has been replaced,
+an older payment that is sent again stays `PDNG`. No format changes.
