@@ -136,3 +136,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W10: a return of 0 returned everything](bug-w10-commands.md): zero is refused, and `send` reads its report.
 - [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
 - [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.
+- [D3: two audits on one export](bug-d3-two-audits-one-export.md): locks, a note of the owner, and checksums.
+- [S8: keys that end or slow every audit](bug-s8-keys-that-slow-an-audit.md): a repeat is reported, and no processor can choose where its keys are filed.

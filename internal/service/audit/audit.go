@@ -119,6 +119,11 @@ type auditor struct {
 // Run audits the log. If the log is wrong, the error is a *Fault. If it is right, but a processor has used a key twice,
 // the report and the exports are whole, and come with ErrRepeatedKeys.
 func Run(ctx context.Context, o Options) (_ *Report, err error) {
+	held, err := lockFiles(o.State, o.Files)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, held.close()) }()
 	a, err := open(o)
 	if err != nil {
 		return nil, err
@@ -160,10 +165,10 @@ func open(o Options) (*auditor, error) {
 	}
 	a.report = Report{Network: a.founding.Network, Totals: saved.Totals, ResumedAt: saved.Totals.Position, Repeats: saved.Repeats}
 	a.net, a.authorityNamed = saved.Net, saved.AuthorityNamed
-	if a.keys, err = openKeyLog(o.State, saved.Keys); err != nil {
+	if a.keys, err = openKeyLog(o.State, saved.Keys, saved.KeySalt); err != nil {
 		return nil, err
 	}
-	if a.exports, err = openExports(o.Files, saved.Lengths); err != nil {
+	if a.exports, err = openExports(o.Files, saved.Exports); err != nil {
 		return nil, errors.Join(err, a.keys.close())
 	}
 	return a, nil

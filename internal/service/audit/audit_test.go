@@ -130,7 +130,7 @@ func repeatsIn(t testing.TB, k *keyLog) (positions []uint64) {
 func TestKeyLogIsExactAcrossTablesAndFiles(t *testing.T) {
 	const count = 1_000_000 // enough to spill every shard to disk
 	for _, repeat := range []uint64{0, 1, count / 2, count} {
-		k, err := openKeyLog(t.TempDir(), nil)
+		k, err := openKeyLog(t.TempDir(), nil, newKeySalt())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"strconv"
@@ -27,27 +28,35 @@ type Files struct {
 // SealsOf returns the name of the file that has the seals of a raw log.
 func SealsOf(raw string) string { return raw + ".seals" }
 
-// lengths says how long the growing files are.
-type lengths struct{ History, Entries, Raw, Seals int64 }
+// extent is how much has been written to a file, and its checksum.
+type extent struct {
+	Length int64
+	CRC    uint32
+}
+
+var crcTable = crc32.MakeTable(crc32.Castagnoli)
+
+// extents describes the growing files.
+type extents struct{ History, Entries, Raw, Seals extent }
 
 // exports writes the Files.
 type exports struct {
 	history, entries, raw, seals *output
 	balances                     string
 	position                     uint64  // the last one recorded
-	atPosition                   lengths // after the block that holds it
+	atPosition                   extents // after the block that holds it
 	scratch                      []byte
 }
 
-// openExports starts the files, or continues them from the given lengths.
-func openExports(files Files, at lengths) (*exports, error) {
+// openExports starts the files, or continues them from the given extents.
+func openExports(files Files, at extents) (*exports, error) {
 	e := &exports{balances: files.Balances}
 	var errs [4]error
-	if e.history, errs[0] = openOutput(files.History, at.History); at.History == 0 {
+	if e.history, errs[0] = openOutput(files.History, at.History); at.History.Length == 0 {
 		e.history.write([]byte("position,key,from,to,amount,outcome\n"))
 	}
 	e.entries, errs[3] = openOutput(files.Entries, at.Entries)
-	if at.Entries == 0 {
+	if at.Entries.Length == 0 {
 		e.entries.write([]byte(entriesHeading))
 	}
 	if files.Raw != "" {
@@ -92,7 +101,7 @@ func (e *exports) block(b *proof.Block, position uint64) error {
 		e.record(e.seals, canon.Func(b.CodeVotes))
 	}
 	if position > e.position {
-		e.position, e.atPosition = position, e.lengths()
+		e.position, e.atPosition = position, e.extents()
 	}
 	return errors.Join(e.history.flush(), e.entries.flush(), e.raw.flush(), e.seals.flush())
 }
@@ -104,8 +113,8 @@ func (e *exports) record(o *output, v canon.Value) {
 	o.write(e.scratch)
 }
 
-func (e *exports) lengths() lengths {
-	return lengths{e.history.size(), e.entries.size(), e.raw.size(), e.seals.size()}
+func (e *exports) extents() extents {
+	return extents{e.history.extent(), e.entries.extent(), e.raw.extent(), e.seals.extent()}
 }
 
 func (e *exports) sync() error {
@@ -117,11 +126,11 @@ func (e *exports) sync() error {
 // the raw log depends on that position alone.
 func (e *exports) finish(balances [][]int64, withAuthority, trim bool) error {
 	if trim {
-		if err := errors.Join(e.raw.cut(e.atPosition.Raw), e.seals.cut(e.atPosition.Seals)); err != nil {
+		if err := errors.Join(e.raw.cut(e.atPosition.Raw.Length), e.seals.cut(e.atPosition.Seals.Length)); err != nil {
 			return err
 		}
 	}
-	o, err := openOutput(e.balances, 0)
+	o, err := openOutput(e.balances, extent{})
 	if o == nil {
 		return err
 	}
@@ -146,13 +155,13 @@ func (e *exports) close() error {
 // output is a file that grows. A nil one takes everything and keeps nothing. A failed write shows at
 // the next flush.
 type output struct {
-	file   *os.File
-	buffer *bufio.Writer
-	length int64
+	file    *os.File
+	buffer  *bufio.Writer
+	written extent
 }
 
-// openOutput keeps the first bytes of a file, and writes after them.
-func openOutput(path string, keep int64) (*output, error) {
+// openOutput keeps the first bytes of a file, if they are the ones that it had, and writes after them.
+func openOutput(path string, keep extent) (*output, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -160,11 +169,31 @@ func openOutput(path string, keep int64) (*output, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &output{file: file, buffer: bufio.NewWriterSize(file, 1<<20), length: keep}
-	if err := o.cut(keep); err != nil {
+	o := &output{file: file, buffer: bufio.NewWriterSize(file, 1<<20), written: keep}
+	if err = checkStart(path, keep); err == nil {
+		err = o.cut(keep.Length)
+	}
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return o, nil
+}
+
+func checkStart(path string, want extent) error {
+	if info, err := os.Stat(path); err != nil || want.Length == 0 || !info.Mode().IsRegular() {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum := crc32.New(crcTable)
+	length, err := io.Copy(sum, io.LimitReader(file, want.Length))
+	if err == nil && (extent{length, sum.Sum32()}) != want {
+		err = fmt.Errorf("%s has been cut or changed since the audit was saved", path)
+	}
+	return err
 }
 
 // cut shortens a flushed file. A pipe is left as it is.
@@ -177,7 +206,7 @@ func (o *output) cut(length int64) error {
 		return err
 	}
 	if info.Size() < length {
-		return fmt.Errorf("%s is shorter than when the audit was saved", o.file.Name())
+		return fmt.Errorf("%s is shorter than what the audit has written to it", o.file.Name())
 	}
 	_, err = o.file.Seek(length, io.SeekStart)
 	return errors.Join(err, o.file.Truncate(length))
@@ -186,15 +215,15 @@ func (o *output) cut(length int64) error {
 func (o *output) write(data []byte) {
 	if o != nil {
 		n, _ := o.buffer.Write(data) // the buffer remembers an error
-		o.length += int64(n)
+		o.written = extent{o.written.Length + int64(n), crc32.Update(o.written.CRC, crcTable, data[:n])}
 	}
 }
 
-func (o *output) size() int64 {
+func (o *output) extent() extent {
 	if o == nil {
-		return 0
+		return extent{}
 	}
-	return o.length
+	return o.written
 }
 
 func (o *output) flush() error {

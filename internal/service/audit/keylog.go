@@ -3,6 +3,9 @@ package audit
 import (
 	"bufio"
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,13 +34,25 @@ type scopedKey [2 + len(ledger.Key{})]byte
 
 const keyRecord = len(scopedKey{}) + 8
 
+// keySalt is the secret by which keys are dealt to files. A file takes time in the square of the distinct keys that it has, so
+// no processor may know which keys share one.
+type keySalt [16]byte
+
+func newKeySalt() (salt keySalt) {
+	_, _ = rand.Read(salt[:]) // it cannot fail
+	return salt
+}
+
 // keyLog finds repeated keys exactly, in memory that does not grow with the log. It deals keys to files
-// by a hash, so that equal keys meet in one file. A check loads a file's new keys into a table, a
+// by a keyed hash, so that equal keys meet in one file. A check loads a file's new keys into a table, a
 // tableful at a time, and reads the file's earlier keys past it.
 type keyLog struct {
 	dir       string
 	temporary bool
 	table     int64
+	salt      keySalt
+	dealer    cipher.Block // AES under the salt
+	dealt     ledger.Key   // its last result; a local variable would be allocated each time
 	shards    [keyShards]keyShard
 	err       error // the first failure to write
 }
@@ -52,8 +67,11 @@ type keyShard struct {
 
 // openKeyLog resumes from the counts that sync returned, or starts afresh if there are none. Without a
 // state folder it uses a temporary one.
-func openKeyLog(state string, counts []int64) (k *keyLog, err error) {
-	k = &keyLog{dir: filepath.Join(state, "keys"), temporary: state == "", table: keyTable}
+func openKeyLog(state string, counts []int64, salt keySalt) (k *keyLog, err error) {
+	k = &keyLog{dir: filepath.Join(state, "keys"), temporary: state == "", table: keyTable, salt: salt}
+	if k.dealer, err = aes.NewCipher(salt[:]); err != nil {
+		return nil, err
+	}
 	if k.temporary {
 		k.dir, err = os.MkdirTemp("", "tidewater-audit-")
 	} else {
@@ -69,9 +87,9 @@ func openKeyLog(state string, counts []int64) (k *keyLog, err error) {
 }
 
 func (k *keyLog) add(p ledger.ProcessorID, key ledger.Key, position uint64) {
-	const odd = 0x9e3779b97f4a7c15 // keys chosen to share a shard cost a check time, and nothing else
-	mixed := (binary.BigEndian.Uint64(key[:])*odd + binary.BigEndian.Uint64(key[8:]) + uint64(p)<<32) * odd
-	s := &k.shards[mixed>>56]
+	k.dealt = key
+	k.dealer.Encrypt(k.dealt[:], k.dealt[:])
+	s := &k.shards[k.dealt[0]]
 	s.buffer = append(binary.BigEndian.AppendUint16(s.buffer, uint16(p)), key[:]...)
 	if s.buffer = binary.BigEndian.AppendUint64(s.buffer, position); len(s.buffer) >= keyBuffer && k.err == nil {
 		k.err = s.flush(false)
@@ -134,29 +152,35 @@ func (k *keyLog) check(found func(ledger.ProcessorID, Repeat)) error {
 }
 
 // check fills the table with the first position of each new key. Only if that is not always its own does it read the
-// new keys again, to say which they are.
+// new keys again, to say which they are. Repeats take no room in the table, so a flood of one key adds no pass.
 func (s *keyShard) check(table map[scopedKey]uint64, size int64, report func(key scopedKey, first, position uint64)) error {
 	for s.checked < s.count() {
-		end, repeated := min(s.checked+size, s.count()), false
+		end, repeated := s.checked, false
 		clear(table)
-		fresh := s.scan(s.checked, end, func(key scopedKey, position uint64) {
+		fresh := s.scan(s.checked, s.count(), func(key scopedKey, position uint64) bool {
 			if _, seen := table[key]; seen {
 				repeated = true
-			} else {
+			} else if int64(len(table)) < size {
 				table[key] = position
+			} else {
+				return false
 			}
+			end++
+			return true
 		})
-		old := s.scan(0, s.checked, func(key scopedKey, position uint64) {
+		old := s.scan(0, s.checked, func(key scopedKey, position uint64) bool {
 			if later, seen := table[key]; seen {
 				table[key], repeated = min(position, later), true
 			}
+			return true
 		})
 		err := errors.Join(fresh, old)
 		if err == nil && repeated {
-			err = s.scan(s.checked, end, func(key scopedKey, position uint64) {
+			err = s.scan(s.checked, end, func(key scopedKey, position uint64) bool {
 				if table[key] != position {
 					report(key, table[key], position)
 				}
+				return true
 			})
 		}
 		if err != nil {
@@ -167,8 +191,8 @@ func (s *keyShard) check(table map[scopedKey]uint64, size int64, report func(key
 	return nil
 }
 
-// scan visits the records from one index up to another.
-func (s *keyShard) scan(from, to int64, visit func(key scopedKey, position uint64)) error {
+// scan visits the records from one index up to another, for as long as visit returns true.
+func (s *keyShard) scan(from, to int64, visit func(key scopedKey, position uint64) bool) error {
 	const size = int64(keyRecord)
 	var records io.Reader = bytes.NewReader(s.buffer[max(0, from-s.written)*size:])
 	if from < s.written {
@@ -184,7 +208,9 @@ func (s *keyShard) scan(from, to int64, visit func(key scopedKey, position uint6
 		if _, err := io.ReadFull(records, record[:]); err != nil {
 			return fmt.Errorf("%s is too short: %w", s.path, err)
 		}
-		visit(scopedKey(record[:]), binary.BigEndian.Uint64(record[len(scopedKey{}):]))
+		if !visit(scopedKey(record[:]), binary.BigEndian.Uint64(record[len(scopedKey{}):])) {
+			break
+		}
 	}
 	return nil
 }

@@ -29,12 +29,13 @@ type progress struct {
 	AuthorityNamed bool
 	Net            *netting
 	Keys           []int64
+	KeySalt        keySalt
 	Repeats        []Repeats
-	Lengths        lengths
+	Exports        extents
 	Snapshot       []byte
 }
 
-func (a *auditor) progressPath() string { return filepath.Join(a.State, "progress") }
+func progressIn(state string) string { return filepath.Join(state, "progress") }
 
 // settings describes the options that must not change between runs.
 func (a *auditor) settings() string {
@@ -53,12 +54,12 @@ func (a *auditor) save() error {
 	}
 	head, err := json.Marshal(progress{
 		Settings: a.settings(), Totals: a.report.Totals, AuthorityNamed: a.authorityNamed, Net: a.net,
-		Keys: counts, Repeats: a.report.Repeats, Lengths: a.exports.lengths(), Snapshot: canon.Encode(a.state.Snapshot()),
+		Keys: counts, KeySalt: a.keys.salt, Repeats: a.report.Repeats, Exports: a.exports.extents(), Snapshot: canon.Encode(a.state.Snapshot()),
 	})
 	if err != nil {
 		return err
 	}
-	o, err := openOutput(a.progressPath()+".new", 0)
+	o, err := openOutput(progressIn(a.State)+".new", extent{})
 	if err != nil {
 		return err
 	}
@@ -70,7 +71,7 @@ func (a *auditor) save() error {
 	if err := errors.Join(err, o.sync(), o.close()); err != nil {
 		return err
 	}
-	return durable.Rename(o.file.Name(), a.progressPath())
+	return durable.Rename(o.file.Name(), progressIn(a.State))
 }
 
 // load sets the state to the saved one, or to genesis if there is none.
@@ -78,11 +79,11 @@ func (a *auditor) load() (*progress, error) {
 	var file *os.File
 	err := fs.ErrNotExist
 	if a.State != "" {
-		file, err = os.Open(a.progressPath())
+		file, err = os.Open(progressIn(a.State))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		a.state = chain.New(a.founding, a.Scheme)
-		p := &progress{Totals: Totals{LogHash: LogHash(a.founding.Network, 0)}}
+		p := &progress{Totals: Totals{LogHash: LogHash(a.founding.Network, 0)}, KeySalt: newKeySalt()}
 		if a.Net != nil {
 			p.Net = &netting{Settlement: Settlement{Range: *a.Net}}
 		}
@@ -109,6 +110,9 @@ func (a *auditor) restore(file *os.File) (*progress, error) {
 	head, err := readRecord(r)
 	if err := errors.Join(err, json.Unmarshal(head, &p), canon.Decode(p.Snapshot, &snapshot)); err != nil {
 		return nil, err
+	}
+	if p.KeySalt == (keySalt{}) {
+		return nil, errors.New("it was begun by an older program, which kept no checksums of its exports")
 	}
 	if p.Settings != a.settings() {
 		return nil, fmt.Errorf("it was begun with %s, and not with %s", p.Settings, a.settings())
