@@ -65,8 +65,6 @@ type Client struct {
 
 	requests atomic.Uint64 // numbers reads
 	roster   atomic.Pointer[ledger.Roster]
-	// randomKeys is set once a key has been submitted that is neither a UUID nor a number of 64 bits.
-	randomKeys atomic.Bool
 
 	mu       sync.Mutex
 	progress Progress

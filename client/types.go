@@ -140,8 +140,7 @@ var (
 	ErrForgotten = writer.ErrForgotten
 	// ErrUndatedKey comes with ErrInvalid from a client with a horizon, for a key that is not a version 7 UUID.
 	ErrUndatedKey = writer.ErrUndatedKey
-	// ErrFutureKey comes with ErrInvalid, for a version 7 UUID that is dated over 10 s ahead of the log. Without a
-	// horizon, one that is over a day ahead is taken for a random key, and after random keys, one that is two minutes ahead.
+	// ErrFutureKey comes with ErrInvalid from a client with a horizon, for a key that is dated over 10 s ahead of the log.
 	ErrFutureKey = writer.ErrFutureKey
 	// ErrPending says that a key has no receipt yet.
 	ErrPending = errors.New("the entry is still pending")

@@ -39,14 +39,14 @@ const skew = 2 * time.Second
 // CheckDates returns the error, if any, with which Submit would refuse the entries for the dates in their keys. It goes
 // by the log's clock or, until that is known, by this machine's.
 func (c *Client) CheckDates(entries ...ledger.Entry) error {
-	now, known := c.LogTime()
-	if !known && c.options.Horizon == 0 {
-		return nil // a key from the future then waits for its time
+	if c.options.Horizon == 0 {
+		return nil
 	}
+	now, known := c.LogTime()
 	if !known {
 		now = time.Now()
 	}
-	return writer.CheckDates(entries, c.options.Horizon, c.randomKeys.Load() || writer.AnyRandom(entries), now.Add(skew))
+	return writer.CheckDates(entries, now.Add(skew))
 }
 
 // Acquire makes the client the processor's writer without waiting for work, and returns once it is.
@@ -89,11 +89,7 @@ func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Re
 	if c.running.Err() != nil {
 		return c.closed()
 	}
-	err := c.inbox.put(entries, answer)
-	if err == nil && !c.randomKeys.Load() && writer.AnyRandom(entries) { // the writer will have seen them too
-		c.randomKeys.Store(true)
-	}
-	return err
+	return c.inbox.put(entries, answer)
 }
 
 // Commit submits entries of any kind and waits for their results, in order. If ctx ends or the client

@@ -138,3 +138,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.
 - [D3: two audits on one export](bug-d3-two-audits-one-export.md): locks, a note of the owner, and checksums.
 - [S8: keys that end or slow every audit](bug-s8-keys-that-slow-an-audit.md): a repeat is reported, and no processor can choose where its keys are filed.
+- [W1: one key was posted twice, by gateways with different horizons](bug-w1-a-key-posted-twice.md): the processor's tip now bounds the dates of keys that were logged early.

@@ -30,11 +30,27 @@ type Tip struct {
 	Key        keys.Public // its long-term key, which a client that starts in the middle of the log must be told
 	Total      Money       // the sum of its accounts' available balances
 	Held       Money       // the sum of the open holds on its accounts
+	Ahead      Ahead       // the dates of its keys that were logged before their time
 }
+
+// hasAhead is added to an encoded Tip's generation, which never comes near it, if Ahead follows. Few tips have one.
+const hasAhead = 1 << 63
 
 // Code implements canon.Value.
 func (t *Tip) Code(c *canon.Codec) {
-	canon.U64(c, &t.Generation)
+	first := t.Generation
+	if t.Ahead != (Ahead{}) {
+		first |= hasAhead
+	}
+	canon.U64(c, &first)
+	if c.Reading() {
+		t.Generation, t.Ahead = first&^hasAhead, Ahead{}
+	}
+	if first&hasAhead != 0 {
+		if t.Ahead.Code(c); t.Ahead == (Ahead{}) {
+			c.Fail("a tip announces dates, and has none")
+		}
+	}
 	canon.U32(c, &t.Accounts)
 	t.Bundles.Code(c)
 	t.Credits.Code(c)

@@ -22,6 +22,7 @@ type parsed struct {
 func (s *State) executeAll(b *Bundle, result *Result) {
 	p, rest := b.ID.Processor, b.Payload
 	s.quota, s.resolutions = s.draft.Quota(p), s.resolutions[:0]
+	ahead := &s.draft.Of(p).Ahead
 	for first := 0; first < int(b.Count); first += stride {
 		entries := s.entries[:min(stride, int(b.Count)-first)]
 		for i := range entries {
@@ -31,6 +32,7 @@ func (s *State) executeAll(b *Bundle, result *Result) {
 		s.warm(entries)
 		for i := range entries {
 			e := &entries[i]
+			ahead.note(e.Key, &s.clock)
 			if (e.Linked || len(s.chain) > 0) && s.link(e, result) {
 				continue
 			}

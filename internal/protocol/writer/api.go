@@ -62,8 +62,6 @@ const (
 	DefaultMaxPending = env.DefaultMaxPending
 	// MaxReads bounds the reads that are under way.
 	MaxReads = reads.Max
-	// KeyLead is how far ahead of the log's time a key may be dated.
-	KeyLead = pending.KeyLead
 	// MinHorizon leaves a key time to travel from the application to the Writer.
 	MinHorizon = time.Second
 )
@@ -94,13 +92,9 @@ func CheckEntries(processor ledger.ProcessorID, entries []ledger.Entry) error {
 	return pending.Check(processor, entries)
 }
 
-// AnyRandom reports whether some transfer's key is neither a UUID nor a number of 64 bits.
-func AnyRandom(entries []ledger.Entry) bool { return pending.AnyRandom(entries) }
-
-// CheckDates reports why a client should refuse the entries at once, if the log's time is no later than now. Random says
-// whether AnyRandom has held for any entries that it was given.
-func CheckDates(entries []ledger.Entry, horizon time.Duration, random bool, now time.Time) error {
-	return pending.CheckDates(entries, horizon, random, now)
+// CheckDates reports why a client with a horizon should refuse the entries at once, if the log's time is no later than now.
+func CheckDates(entries []ledger.Entry, now time.Time) error {
+	return pending.CheckDates(entries, now)
 }
 
 // State is what a Writer can do at present.

@@ -30,18 +30,26 @@ func (u *user) settle(entries ...ledger.Entry) []Result {
 
 // Writers come and go with any horizons, wrong clocks and old or empty indexes, and are given new keys of any date
 // and old ones again, with the same or other contents.
-func TestNoKeyIsLoggedTwiceWhateverIsForgotten(t *testing.T) {
+func TestNoKeyIsLoggedTwiceWhateverIsForgotten(t *testing.T) { testForgetting(t, false) }
+
+// Every fourth has no horizon, and logs keys up to a minute before their dates.
+func TestNoKeyIsLoggedTwiceAmongWritersWithAndWithoutAHorizon(t *testing.T) { testForgetting(t, true) }
+
+func testForgetting(t *testing.T, mixed bool) {
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		w := newWorld(t, testnet.Shape{})
 		indexes := []Index{NewMemoryIndex(1)}
 		var sent []ledger.Entry
 		first, counts := map[ledger.Key]Result{}, map[Status]int{}
-		for range 16 {
+		for turn := range 16 {
 			if random.IntN(2) == 0 {
 				indexes = append(indexes, NewMemoryIndex(1))
 			}
 			horizon := time.Duration(1+random.IntN(20)) * time.Second
+			if mixed && turn%4 == 1 {
+				horizon = 0
+			}
 			u := w.start(withHorizon(horizon), withIndex(indexes[len(indexes)-1-random.IntN(min(2, len(indexes)))]))
 			u.env.Now = w.now.Add(time.Duration(random.IntN(3)-1) * time.Minute)
 			u.resume()
@@ -49,6 +57,9 @@ func TestNoKeyIsLoggedTwiceWhateverIsForgotten(t *testing.T) {
 				old := sent
 				for range 5 {
 					lead := time.Duration(random.IntN(25_000)-10_000) * time.Millisecond
+					if horizon == 0 {
+						lead *= 4
+					}
 					sent = append(sent, payDated(w.now.Add(lead), uint64(len(sent))))
 				}
 				batch := append([]ledger.Entry(nil), sent...)
@@ -79,16 +90,10 @@ func TestNoKeyIsLoggedTwiceWhateverIsForgotten(t *testing.T) {
 	}
 }
 
-// Were it logged at once, it would be forgotten by the time that its date made it look new.
+// Were it logged at once, nothing could be forgotten until its date.
 func TestAKeyFromTheFutureWaitsForItsTime(t *testing.T) {
-	for _, horizon := range []time.Duration{time.Second, 0} {
-		t.Run(horizon.String(), func(t *testing.T) { testKeyFromTheFuture(t, horizon) })
-	}
-}
-
-func testKeyFromTheFuture(t *testing.T, horizon time.Duration) {
 	w := newWorld(t, testnet.Shape{})
-	u := w.start(withHorizon(horizon))
+	u := w.start(withHorizon(time.Second))
 	entry := payDated(w.now.Add(time.Minute), 1)
 	results := u.submit(entry)
 	w.run(45 * time.Second)
@@ -100,6 +105,46 @@ func testKeyFromTheFuture(t *testing.T, horizon time.Duration) {
 	w.run(9 * time.Second)
 	if again := w.start(withHorizon(time.Second)).settle(entry); again[0] != results[0] {
 		t.Errorf("a retry got %+v", again[0])
+	}
+}
+
+// A Writer without a horizon logs a key long before its date. When that comes, it is sent again to two with a horizon: one
+// that has followed the log all along, and one that starts with nothing.
+func TestAKeyThatWasLoggedBeforeItsDateIsNotLoggedAgain(t *testing.T) {
+	const horizon, day = 5 * time.Second, 24 * time.Hour
+	for _, lead := range []time.Duration{2 * time.Minute, 2 * day, 20 * 365 * day} {
+		t.Run(lead.String(), func(t *testing.T) {
+			w := newWorld(t, testnet.Shape{})
+			standby := w.start(withHorizon(horizon))
+			w.run(time.Minute)
+			date := w.now.Add(lead)
+			entry, distant := payDated(date, 1), payDated(w.now.AddDate(200, 0, 0), 2)
+			first := w.start()
+			want := first.commit(entry, distant)[0]
+			w.stop(first)
+			w.run(time.Minute)
+			w.leap(date.Add(-50 * time.Second))
+			w.run(50 * time.Second)
+
+			fresh := w.start(withHorizon(horizon))
+			for i, u := range []*user{fresh, standby} {
+				got := u.settle(entry, payDated(w.now, uint64(3+i)))
+				if got[0] != want || got[1].Status != Committed {
+					t.Fatalf("the first answer was %+v. A retry and a new key got %+v", want, got)
+				}
+			}
+
+			// Once the date has passed they forget again, unless the log can no longer bound the dates to come.
+			w.run(time.Minute)
+			for _, u := range []*user{fresh, standby} {
+				if forgot := u.env.Config.Index.Floor().Time > date.UnixNano(); forgot != (lead < 365*day) {
+					t.Errorf("whether it has forgotten the key is %v", forgot)
+				}
+				if discards := u.events["index_discarded"]; discards > 1 || discards > 0 && lead < 365*day {
+					t.Errorf("it read the log again %d times", discards)
+				}
+			}
+		})
 	}
 }
 

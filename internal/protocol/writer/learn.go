@@ -53,7 +53,7 @@ func (w *Writer) learn(n News) (restarted bool) {
 		return true
 	}
 	arriving := present && !w.head.Current()
-	if arriving && !w.keys.ReachesBack() {
+	if (arriving || w.head.Current()) && !w.keys.ReachesBack() {
 		w.discardIndex(errors.New("it does not reach back as far as it must"))
 		return true
 	}

@@ -17,7 +17,7 @@ func (w *Writer) resume() {
 	retention := pending.Retention(config.Horizon)
 	stale := func(at Cursor) bool { return at.Time < w.env.Now.Add(-retention-retention/4).UnixNano() }
 	if retention > 0 && (stale(w.keys.Cursor()) || config.FeedMaySkip && stale(from)) {
-		w.restart(Cursor{}, follow.NewSeek(w.env, w.sources, w.fetcher, retention))
+		w.restart(Cursor{}, follow.NewSeek(w.env, w.sources, w.fetcher, retention, w.keys.Owes))
 	} else {
 		w.restart(from, nil)
 	}

@@ -168,7 +168,10 @@ func (w *world) tick() {
 	}
 }
 
-func (w *world) dueRound() uint64 { return uint64(w.now.Sub(testnet.Start) / round) }
+func (w *world) dueRound() uint64 { return uint64(w.now.Sub(w.Start) / round) }
+
+// leap moves every clock on to a time, as if the log had stalled until then.
+func (w *world) leap(to time.Time) { w.Start, w.now = w.Start.Add(to.Sub(w.now)), to }
 
 func (w *world) sealRound() {
 	next := w.State.Epoch().Round + 1

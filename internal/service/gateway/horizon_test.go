@@ -36,11 +36,6 @@ func TestAGatewayWithAHorizonTakesOnlyRecentDatedKeys(t *testing.T) {
 		refused(t, c, "POST", "/v1/rotations", strings.NewReader(fmt.Sprintf(`{"key": "%s"}`, key)), code, "")
 	}
 
-	// Were this logged at once, a gateway with a horizon would have forgotten it by its date, and would log it again.
-	early := fmt.Sprintf(`{"transfers": [{"key": "%s", "from": "0:1", "to": "1:1", "amount": "1"}]}`, keyDated(time.Now().Add(time.Hour)))
-	awaitPath(t, callerOf(&n.Gateways[0]), "/readyz")
-	refused(t, callerOf(&n.Gateways[0]), "POST", "/v1/transfers", strings.NewReader(early), api.FutureKey, "")
-
 	command := []string{"transfer", "0:1", "1:1", "10", "--url", g.URL, "--token", g.Token}
 	e2e.Run(t, command...).Must(t) // with a fresh key of its own
 	if result := e2e.Run(t, append(command, "--key", old.Key.String())...); !strings.Contains(result.Stdout, "forgotten") {
@@ -52,17 +47,16 @@ func TestAGatewayWithAHorizonTakesOnlyRecentDatedKeys(t *testing.T) {
 	}
 }
 
-func TestARandomKeyIsNotTakenForOneFromTheFuture(t *testing.T) {
+// Any 128 bits are a key there, and some look like a date in the future.
+func TestWithoutAHorizonAKeyMayHaveAnyDate(t *testing.T) {
 	t.Parallel()
-	c := callerOf(&start(t).Gateways[0])
+	c, now := callerOf(&start(t).Gateways[0]), time.Now()
 	awaitPath(t, c, "/readyz")
-	for _, key := range []ledger.Key{{0: 0xc3, 15: 1}, keyDated(time.Now().Add(time.Hour))} {
+	for _, key := range []ledger.Key{keyDated(now.Add(time.Minute)), keyDated(now.Add(time.Hour)), keyDated(now.AddDate(100, 0, 0)), {0: 0xc3, 15: 1}} {
 		payment := transfer(0, "0:1", "1:1", 5)
 		payment.Key = key
 		if results := pay(t, c, payment); !results[0].Posted() {
 			t.Errorf("key %v got %+v", key, results)
 		}
 	}
-	early := fmt.Sprintf(`{"transfers": [{"key": "%s", "from": "0:1", "to": "1:1", "amount": "1"}]}`, keyDated(time.Now().Add(time.Minute)))
-	refused(t, c, "POST", "/v1/transfers", strings.NewReader(early), api.FutureKey, "")
 }

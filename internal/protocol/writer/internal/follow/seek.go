@@ -30,6 +30,7 @@ type Seek struct {
 	// the first probe is answered, and then no later than that header.
 	present   int64
 	retention time.Duration
+	owes      func(at env.Cursor, now int64) bool // a block will not do if keys up to it are still needed
 
 	head   uint64     // as the sources claim; zero until they have
 	young  uint64     // the lowest height that is thought to be too young
@@ -41,8 +42,8 @@ type Seek struct {
 }
 
 // NewSeek begins a search for a block that is at least so old.
-func NewSeek(e *env.Env, s *Sources, f *Fetcher, retention time.Duration) *Seek {
-	return &Seek{env: e, sources: s, fetcher: f, present: e.Now.UnixNano(), retention: retention}
+func NewSeek(e *env.Env, s *Sources, f *Fetcher, retention time.Duration, owes func(env.Cursor, int64) bool) *Seek {
+	return &Seek{env: e, sources: s, fetcher: f, present: e.Now.UnixNano(), retention: retention, owes: owes}
 }
 
 // Requests yields the request that is under way, if there is one.
@@ -118,7 +119,7 @@ func (s *Seek) askFor(height uint64) {
 		if !s.answered {
 			s.present = min(s.present, at.Time)
 		}
-		if at.Time <= s.present-int64(s.retention) {
+		if at.Time <= s.present-int64(s.retention) && !s.owes(at, s.present) {
 			s.old = at
 		} else {
 			s.young = height

@@ -2,7 +2,6 @@ package pending
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -11,47 +10,23 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// No Writer bundles a key that is dated more than KeyLead after the head. logged.go says why. Requests that would break
-// that rule wait here: until the Writer is current, and while the log is stalled.
+// A Writer with a horizon bundles no key that is dated more than ledger.KeyLead after the head. logged.go says why. Requests
+// that would break that rule wait here: until the Writer is current, and while the log is stalled.
 
-// A Writer without a horizon takes any 128 bits, and one random key in 64 has the form of a version 7 UUID, with any date
-// up to the year 10889. So a key counts as dated there only up to farthestDate ahead, which covers a wrong time zone. One
-// random key in 200 million falls within that. So for a processor that is seen to use random keys, which no Writer with a
-// horizon takes, the limit is farthestAmongRandom: one in 150 billion.
-const (
-	farthestDate        = 24 * time.Hour
-	farthestAmongRandom = 2 * time.Minute
-)
-
-// AnyRandom reports whether some transfer's key is neither a UUID nor a number of 64 bits, like three in four random ones.
-// Other entries say nothing of the application, since a gateway makes some of their keys from hashes.
-func AnyRandom(entries []ledger.Entry) bool {
-	for i := range entries {
-		if key := &entries[i].Key; entries[i].Kind == ledger.Transfer && key[8]>>6 != 2 && binary.BigEndian.Uint64(key[:8]) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// premature reports whether a key may not be bundled at some time of the log.
-func premature(key ledger.Key, horizon time.Duration, random bool, now int64) bool {
+// premature reports whether a key is dated too far after some time of the log.
+func premature(key ledger.Key, now int64) bool {
 	date, dated := key.Date()
-	farthest := farthestDate
-	if random {
-		farthest = farthestAmongRandom
-	}
-	return dated && date > now+int64(KeyLead) && (horizon > 0 || date <= now+int64(farthest))
+	return dated && date > now+int64(ledger.KeyLead)
 }
 
-// CheckDates reports why a client should refuse the entries at once. Safety does not depend on it: it tells the caller
-// of a mistake, and keeps keys from the future from waiting for long. Random says whether AnyRandom has ever held.
-func CheckDates(entries []ledger.Entry, horizon time.Duration, random bool, now time.Time) error {
+// CheckDates reports why a client with a horizon should refuse the entries at once. Safety does not depend on it: it tells
+// the caller of a mistake, and keeps keys from the future from waiting for long.
+func CheckDates(entries []ledger.Entry, now time.Time) error {
 	for i := range entries {
-		if _, dated := entries[i].Key.Date(); !dated && horizon > 0 {
+		if _, dated := entries[i].Key.Date(); !dated {
 			return fmt.Errorf("%w: entry %d: %w", env.ErrInvalid, i, env.ErrUndatedKey)
 		}
-		if premature(entries[i].Key, horizon, random, now.UnixNano()) {
+		if premature(entries[i].Key, now.UnixNano()) {
 			return fmt.Errorf("%w: entry %d: %w", env.ErrInvalid, i, env.ErrFutureKey)
 		}
 	}
@@ -73,9 +48,12 @@ type earlyRequest struct {
 
 // ripe reports whether all of the entries may be bundled. Until the head is current, its time says nothing.
 func (s *Set) ripe(entries []ledger.Entry) bool {
-	horizon, now, current := s.env.Config.Horizon, s.head.Cursor().Time, s.head.Current()
+	if s.env.Config.Horizon == 0 {
+		return true
+	}
+	now, current := s.head.Cursor().Time, s.head.Current()
 	for i := range entries {
-		if _, dated := entries[i].Key.Date(); dated && (!current || premature(entries[i].Key, horizon, s.randomKeys, now)) {
+		if _, dated := entries[i].Key.Date(); dated && (!current || premature(entries[i].Key, now)) {
 			return false
 		}
 	}

@@ -9,26 +9,24 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// A Writer with a horizon forgets old keys, and still logs no key twice. It can, because it takes only keys that
-// carry a date, and keeps two rules, both by the log's own clock:
+// A Writer with a horizon forgets old keys, and still logs no key twice, whatever other writers have logged. It takes only
+// keys that carry a date, and keeps three rules, all by the log's own clock:
 //
-//  1. It bundles no key that is dated more than KeyLead after the last header that it has verified (horizon.go).
-//     So a key can only be in a block whose time is later than its date less KeyLead.
-//  2. Its index has every key that was logged after some block, the floor. A key that the index lacks is taken to be
-//     new only if, by rule 1, it cannot be in the floor or before it. Otherwise the answer is Forgotten.
+//  1. Its index has every key that was logged after some block, the floor. A key that the index lacks is taken to be new
+//     only if it cannot be in the floor or before it: it is dated ledger.KeyLead or more after the floor, and outside the
+//     ledger.Ahead of the floor's tip. Otherwise the answer is Forgotten.
+//  2. It keeps the floor so low that this never befalls a key within the horizon. If another writer has logged keys before
+//     their dates, that is lower than the horizon alone would need.
+//  3. It logs no key before its date itself (horizon.go), so that it can go on forgetting.
 //
-// So wrong clocks, at the application, the Writer or a validator, can have keys refused but never repeated. Rule 1
-// must have held for every earlier writer of the processor, so Writers without a horizon keep it too.
-
-// KeyLead is part of the protocol between a processor's writers: all must use the same.
-const KeyLead = 10 * time.Second
+// So wrong clocks, at the application, the Writer or a validator, can have keys refused or kept for longer, but never repeated.
 
 // Retention returns how much of the log must be remembered for a horizon. Zero means all of it, in both.
 func Retention(horizon time.Duration) time.Duration {
 	if horizon == 0 {
 		return 0
 	}
-	return horizon + KeyLead
+	return horizon + ledger.KeyLead
 }
 
 // Keys says which of a processor's idempotency keys are in the log. It is the only user of the Index, to which it
@@ -47,6 +45,8 @@ type Keys struct {
 	buffer    []env.Record
 	unflushed bool
 	failure   error
+	// reached is the log's time when the index was last discarded. While it is learnt again, its own cursor is behind that.
+	reached int64
 }
 
 // NewKeys takes over the configured index.
@@ -85,8 +85,17 @@ func (k *Keys) Flush() {
 	k.unflushed = false
 	k.failure = k.index.Put(k.buffer, k.cursor)
 	if k.failure == nil && k.env.Config.Horizon > 0 {
-		k.index.Forget(Retention(k.env.Config.Horizon))
+		retention := Retention(k.env.Config.Horizon)
+		if k.Owes(k.cursor, k.cursor.Time) { // the floor stays where it is
+			retention = max(retention, time.Duration(k.cursor.Time-k.index.Floor().Time+1))
+		}
+		k.index.Forget(retention)
 	}
+}
+
+// Owes reports whether a key that was logged before its date, up to a cursor, may have to be answered for at some time.
+func (k *Keys) Owes(at env.Cursor, now int64) bool {
+	return at.Tip.Ahead.Meets(now-int64(k.env.Config.Horizon), max(now, k.reached)+int64(ledger.KeyLead))
 }
 
 // Warm readies the cache for Find of the entries' keys.
@@ -124,13 +133,14 @@ func (k *Keys) Find(key ledger.Key) (record env.Record, found bool) {
 func (k *Keys) forgotten(key ledger.Key) bool {
 	date, dated := key.Date()
 	floor, oldest := k.index.Floor(), k.head.Cursor().Time-int64(k.env.Config.Horizon)
-	return !dated || date < oldest || floor.Height > 0 && date < floor.Time+int64(KeyLead)
+	return !dated || date < oldest || floor.Height > 0 && date < floor.Time+int64(ledger.KeyLead) ||
+		floor.Tip.Ahead.Meets(date, date)
 }
 
 // ReachesBack reports whether the index has all that the horizon needs at the head.
 func (k *Keys) ReachesBack() bool {
-	floor, horizon := k.index.Floor(), k.env.Config.Horizon
-	return floor.Height == 0 || horizon > 0 && floor.Time <= k.head.Cursor().Time-int64(Retention(horizon))
+	floor, horizon, now := k.index.Floor(), k.env.Config.Horizon, k.head.Cursor().Time
+	return floor.Height == 0 || horizon > 0 && floor.Time <= now-int64(Retention(horizon)) && !k.Owes(floor, now)
 }
 
 // SkipTo empties the index and has it start at a cursor, unless it is beyond that.
@@ -151,4 +161,5 @@ func (k *Keys) Discard(reason error) {
 		k.env.Out.Fatal = fmt.Errorf("emptying the index of keys: %w (because: %w)", err, reason)
 	}
 	k.cursor, k.unflushed, k.failure = k.index.Cursor(), false, nil
+	k.reached = max(k.reached, k.head.Cursor().Time)
 }

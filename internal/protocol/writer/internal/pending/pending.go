@@ -43,8 +43,6 @@ type Set struct {
 
 	queue     Entries
 	unchecked bool // the queue may have entries whose keys are logged
-	// randomKeys is set once AnyRandom has held.
-	randomKeys bool
 }
 
 // NewSet returns an empty Set.
@@ -85,7 +83,6 @@ func (s *Set) Submit(request uint64, entries []ledger.Entry) error {
 	if s.Len()+len(entries) > s.env.Config.MaxPending {
 		return env.ErrOverloaded
 	}
-	s.randomKeys = s.randomKeys || AnyRandom(entries)
 	if !s.ripe(entries) {
 		s.early.hold(request, entries)
 	} else {
