@@ -139,3 +139,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D3: two audits on one export](bug-d3-two-audits-one-export.md): locks, a note of the owner, and checksums.
 - [S8: keys that end or slow every audit](bug-s8-keys-that-slow-an-audit.md): a repeat is reported, and no processor can choose where its keys are filed.
 - [W1: one key was posted twice, by gateways with different horizons](bug-w1-a-key-posted-twice.md): the processor's tip now bounds the dates of keys that were logged early.
+- [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet.

@@ -23,8 +23,8 @@ that is restoring one fresh start. A validator that has already taken a false lo
 and the present one can cause it too, until the validator has heard from the fleet. The same keys could give it a false log then, so the
 stop stays, and its message no longer says which log is false.
 
-**Not closed.** Old blocks that are fetched for the archive are checked by their seals alone, and so are those from which a client with a
-horizon starts. Linking each to the header after it would close that.
+**Not closed.** The blocks from which a client with a horizon starts are checked by their seals alone. So were those that
+a validator backfills, [until later](bug-w8-retired-keys-and-validators.md).
 
 ## Witnesses
 

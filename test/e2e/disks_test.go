@@ -164,11 +164,17 @@ func TestAWipedValidatorFetchesWhatItsArchivesLack(t *testing.T) {
 	n := Start(t, append([]string{"--committees", "1", "--committee-size", "7"}, frequentCheckpoints...)...)
 	archive, v := &n.Validators[1], &n.Validators[6]
 	n.Kill(&archive.Process)
+	tr := startTraffic(n, viaLibrary, nil)
 	awaitEpochs(n, v, 3)
+	Eventually(t, "a log that is too long to replay", func() bool { return replicaStatus(v).Height > 200 })
+	tr.finish()
 	v.Command = append(v.Command, "--set", "retention.archives=0,1", "--set", "retention.accept_risk_of_loss=true")
 	n.Wipe(&v.Process)
 	n.Restart(&v.Process)
 	awaitWhole(n, v)
+	if logged(v, "restore_done") == 0 {
+		t.Fatal("it replayed the log, which shows nothing")
+	}
 	checkServesTheLog(n, v)
 }
 

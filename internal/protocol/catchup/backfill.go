@@ -2,20 +2,17 @@ package catchup
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
 	pageWindow    = 12
 	blockWindow   = 2
-	backfillTries = 8  // then a piece waits for the next sweep
-	queuedSpans   = 32 // tasks made at a time; the holes may be years long
+	backfillTries = 8 // then a piece waits for the next sweep
 	// maxLag is how many sealed blocks the validator may be behind before backfill waits for it.
 	maxLag = 2
 	// pageSweeps is how many heartbeats pass between looks at every page's hash.
@@ -34,7 +31,8 @@ const (
 type backfill struct {
 	from          uint64   // the height at which the validator started
 	blocks, pages *fetcher // nil until needed. Blocks cost computing and pages writing, so neither waits for the other
-	holes         []Span   // of this sweep, that have no task yet
+	holes         []Span   // of this sweep, that have not been begun
+	descent       *descent // into the hole in hand, or nil
 	missingBlocks uint64
 	missingPages  int
 
@@ -53,7 +51,7 @@ func (b *backfill) step(r *Replica, now time.Time) {
 		b.sweepPages(r)
 	}
 	r.wake(b.nextSweep)
-	if b.queueBlocks(r); idle(b.blocks) && idle(b.pages) {
+	if b.descend(r, now); idle(b.blocks) && idle(b.pages) {
 		return
 	}
 	pace := r.pacer.pace(now)
@@ -87,7 +85,11 @@ func (b *backfill) sweepBlocks(r *Replica) {
 	for _, hole := range holes {
 		b.missingBlocks += hole.Last - hole.First + 1
 	}
-	if len(b.holes) > 0 || !idle(b.blocks) {
+	if b.descent != nil && b.descent.hole.First < wanted.First { // the archives have shown more since
+		b.descent.abandon()
+		b.descent = nil
+	}
+	if len(b.holes) > 0 || b.descent != nil {
 		return
 	}
 	if b.holes = holes; len(holes) == 0 {
@@ -98,26 +100,18 @@ func (b *backfill) sweepBlocks(r *Replica) {
 	}
 }
 
-// queueBlocks goes newest first, since those are the blocks that clients and peers ask for.
-func (b *backfill) queueBlocks(r *Replica) {
-	most := uint64(taskBlocks)
-	if r.pacer.traffic.rate > presumedRate { // such blocks are large, and slots follow each other closely
-		most = 1
-	}
-	for len(b.holes) > 0 && b.blocks.open < queuedSpans {
-		hole := &b.holes[len(b.holes)-1]
-		span := Span{hole.Last - min(hole.Last-hole.First, most-1), hole.Last}
-		if hole.Last = span.First - 1; hole.Last < hole.First {
-			b.holes = slices.Delete(b.holes, len(b.holes)-1, len(b.holes))
+// descend works on the newest hole, since those are the blocks that clients and peers ask for. One that cannot be
+// filled waits for the next sweep.
+func (b *backfill) descend(r *Replica, now time.Time) {
+	for b.descent == nil || !b.descent.step(now) {
+		if b.descent = nil; len(b.holes) == 0 {
+			return
 		}
-		b.blocks.add(blocksTask(span, func(block *proof.Block) error {
-			b.blocks.cost += blockWeight*BlockSize(block) + blockToll
-			if err := r.verify(block); err != nil {
-				return err
-			}
-			r.effects.Keep.Blocks = append(r.effects.Keep.Blocks, block)
-			return nil
-		}))
+		last := len(b.holes) - 1
+		if b.descent, b.holes = newDescent(r, b.blocks, b.holes[last]), b.holes[:last]; b.descent == nil {
+			r.wake(now) // one read of the disk in a step
+			return
+		}
 	}
 }
 

@@ -35,8 +35,8 @@ type Disk interface {
 	// Backlog returns how many bytes of Keep still wait to be written.
 	Backlog() int
 
-	// These may wait for the disk. A Replica calls them only while no validator runs, to resume a
-	// download.
+	// These may wait for the disk. A Replica calls them while no validator runs, to resume a
+	// download. Otherwise it reads only the blocks on either side of a hole.
 
 	// Block returns the block at a height.
 	Block(height uint64) (*proof.Block, error)
@@ -57,6 +57,10 @@ type Keep struct {
 	// Committed is Effects.Committed, for its checkpoints and the profiles that it opens.
 	Committed []chain.Committed
 
+	// Restoring says that a restoration begins. Only the checkpoint vouches for the Blocks from here on, so they are
+	// deleted if Restoring comes again, or the process ends, before Restored.
+	Restoring bool
+
 	// These have been fetched from peers, and verified.
 	Blocks []*proof.Block
 	Pages  []*wire.Page
@@ -71,5 +75,5 @@ type Keep struct {
 
 // Empty reports whether there is nothing to do.
 func (k *Keep) Empty() bool {
-	return len(k.Committed)+len(k.Blocks)+len(k.Pages)+len(k.Chunks) == 0 && k.Restored == nil && k.PruneBelow == 0
+	return len(k.Committed)+len(k.Blocks)+len(k.Pages)+len(k.Chunks) == 0 && !k.Restoring && k.Restored == nil && k.PruneBelow == 0
 }

@@ -57,6 +57,8 @@ type fetcher struct {
 	tries   int // failures after which a task is dropped; zero for never
 	meter   meter
 	cost    int // what the answer in hand counts for; its task adds to this
+	// answering is who sent the answer in hand.
+	answering *source
 
 	queue    []*task
 	attempts []*attempt // oldest first
@@ -166,14 +168,14 @@ func (f *fetcher) receive(now time.Time, from ledger.ValidatorID, request uint64
 	}
 	done, err := false, errUseless
 	if _, refused := m.(*wire.Refusal); !refused {
+		f.answering = a.source
 		done, err = a.task.accept(m)
 	}
 	f.meter.settle(f.cost, a.prepaid)
 	f.cost, a.prepaid = 0, 0
 	if err != nil {
 		if f.fail(now, a); !errors.Is(err, errUseless) {
-			a.source.resting = now.Add(shunning * f.replica.config.Timing.Seal)
-			f.replica.note("false_source", "validator %d: %v", from, err)
+			f.shun(now, a.source, err)
 		}
 		return
 	}
@@ -184,6 +186,11 @@ func (f *fetcher) receive(now time.Time, from ledger.ValidatorID, request uint64
 	} else if !a.overdue {
 		f.queue = append(f.queue, a.task)
 	}
+}
+
+func (f *fetcher) shun(now time.Time, liar *source, err error) {
+	liar.resting = now.Add(shunning * f.replica.config.Timing.Seal)
+	f.replica.note("false_source", "validator %d: %v", liar.id, err)
 }
 
 // unreachable gives up on a source's requests at once.

@@ -5,12 +5,14 @@
 // first, since voting needs nothing else; profiles, older blocks and repairs follow while it votes.
 //
 // No source is trusted. A sealed header names the manifest; the manifest names every chunk and every
-// block of the scan; the books name every page of profiles; and any other block carries its seal.
+// block of the scan; the books name every page of profiles; and any other block is
+// named by the one above it. A seal alone would not do, since old blocks are sealed with keys that may since have been stolen.
 //
 // The package is pure: it has no goroutine or clock, reads only through Disk, and writes only by Effects.
 package catchup
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -217,7 +219,7 @@ func (r *Replica) stepCore(now time.Time) {
 		r.head, r.books = &head, last.Books
 	}
 	ahead := effects.Ahead
-	effects.Ahead = nil
+	effects.Ahead, effects.Fatal = nil, cmp.Or(effects.Fatal, r.effects.Fatal)
 	effects.Send = append(effects.Send, r.effects.Send...)
 	effects.Events = append(effects.Events, r.effects.Events...)
 	r.effects.Effects, r.effects.Keep.Committed = effects, effects.Committed
@@ -263,7 +265,12 @@ func (r *Replica) note(kind, format string, args ...any) {
 	r.effects.Events = append(r.effects.Events, validator.Event{Kind: kind, Detail: fmt.Sprintf(format, args...)})
 }
 
-// verify checks a block that is not above the head.
+// errAstray says that the log which the fleet now seals does not pass through a block that this validator holds.
+func errAstray(height uint64) error {
+	return fmt.Errorf("two logs differ at block %d, one of them sealed with retired keys; if that recurs, start this validator on an empty disk", height)
+}
+
+// verify checks that a block is whole, and sealed by the roster that it names. That does not make it a block of this log.
 func (r *Replica) verify(b *proof.Block) error {
 	if err := b.Check(); err != nil {
 		return err

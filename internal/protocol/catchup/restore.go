@@ -38,13 +38,15 @@ type restoration struct {
 	newest   *chain.Head
 	newer    int  // how many it has seen
 	retired  bool // a later roster than the one that sealed the target has been heard from
+	// sides has, for each peer that has shown a head since, whether that was of a rival history of amendments.
+	sides map[ledger.ValidatorID]bool
 }
 
 func newRestoration(r *Replica, now time.Time, head *chain.Head) *restoration {
 	target := head.Header.Checkpoint
 	s := &restoration{
 		replica: r, target: target, newest: head, progressed: now, nextPoll: now.Add(r.config.Timing.Seal),
-		pieces: newFetcher(r, restoreWindow, 0), heads: newFetcher(r, 1, 0),
+		pieces: newFetcher(r, restoreWindow, 0), heads: newFetcher(r, 1, 0), sides: map[ledger.ValidatorID]bool{},
 	}
 	s.pieces.add(&task{
 		request: func(number uint64) wire.Message { return &wire.GetManifest{Request: number, Height: target.Height} },
@@ -65,6 +67,8 @@ func (s *restoration) acceptManifest(m wire.Message) (bool, error) {
 func (s *restoration) step(now time.Time) {
 	r := s.replica
 	switch {
+	case r.effects.Fatal != nil:
+		return
 	case s.retired && r.core == nil && s.newest.Header.Checkpoint.Height <= r.height():
 		s.watch(now) // its validator is gone, and it needs a checkpoint to start the next from
 		return
@@ -121,6 +125,11 @@ func (s *restoration) stopValidator() {
 func (s *restoration) begin() (err error) {
 	r := s.replica
 	r.note("restore_begun", "checkpoint %d: %d chunks and %d blocks", s.target.Height, len(s.manifest.Chunks), len(s.manifest.Headers))
+	m, own := s.manifest, r.height()
+	if own > 0 && m.From <= own && own-m.From < uint64(len(m.Headers)) && m.Headers[own-m.From] != r.head.Header.Hash() {
+		return errAstray(own)
+	}
+	r.effects.Keep.Restoring = true
 	if r.config.Collect != nil {
 		r.config.Collect()
 	}
@@ -187,6 +196,9 @@ func (s *restoration) takeBlock(b *proof.Block) error {
 	if err := s.building.AddBlock(b); err != nil {
 		return err
 	}
+	if r := s.replica; r.head != nil && b.Header.Height == r.height()+1 && b.Header.Previous != r.head.Header.Hash() {
+		r.effects.Fatal = errAstray(r.height())
+	}
 	s.pieces.cost += BlockSize(b)
 	keep := &s.replica.effects.Keep
 	keep.Blocks = append(keep.Blocks, b)
@@ -209,14 +221,37 @@ func (s *restoration) acceptHead(m wire.Message) (bool, error) {
 	answer, ok := m.(*wire.Holdings)
 	if !ok {
 		return false, errWrongKind
-	} else if answer.Head == nil || answer.Head.Header.Roster == s.newest.Roster.Hash && !s.isNewer(answer.Head) {
+	} else if answer.Head == nil {
 		return true, nil
 	}
-	head, err := chain.VerifyHead(s.replica.config.Scheme, s.newest.Roster, answer.Head, answer.Amendments)
+	r, from := s.replica, s.heads.answering.id
+	if answer.Head.Header.Roster == s.newest.Roster.Hash && !s.isNewer(answer.Head) {
+		s.sides[from] = false
+		return true, nil
+	}
+	head, rival, err := chain.WeighHead(r.config.Scheme, r.books, s.newest.Roster, answer.Head, answer.Amendments)
 	if head != nil {
-		s.see(head)
+		if s.sides[from] = rival; rival {
+			s.countRivals()
+		} else {
+			s.see(head)
+		}
 	}
 	return err == nil, err
+}
+
+// countRivals stops the replica if most of those it has heard from are of another history. Its validator may be gone, so it
+// cannot replay the log to see which is true. One rival is not enough, or a thief could end every restoration.
+func (s *restoration) countRivals() {
+	rivals := 0
+	for _, rival := range s.sides {
+		if rival {
+			rivals++
+		}
+	}
+	if rivals > 1 && 2*rivals > len(s.sides) {
+		s.replica.effects.Fatal = errors.New("peers show two histories of amendments, one of them approved with retired keys; start this validator again")
+	}
 }
 
 func (s *restoration) isNewer(head *proof.Sealed) bool {

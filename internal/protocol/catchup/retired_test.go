@@ -1,6 +1,8 @@
 package catchup_test
 
 import (
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -22,23 +24,43 @@ const victim, liar, loot = 0, 3, 1_000_000_000
 type theft struct {
 	t                     *testing.T
 	truth, lie            *past
-	amendments            []*ledger.Amendment
+	amendments, forged    []*ledger.Amendment
 	own, honest, liarsOwn *store.Store
 	replica               *catchup.Replica
 	now                   time.Time
 	fatal                 error
 }
 
+// rekey logs an amendment that gives the four validators the keys from a number on.
+func rekey(s *testnet.Sealer, first int, amendment ledger.Amendment) []chain.Committed {
+	for _, id := range s.Network.Roster.Fleet {
+		described, _, _ := s.Network.Validator(first + int(id))
+		amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: described})
+	}
+	writer := s.Network.Writer(0, 1)
+	swapped := s.Commit(testnet.Content{Bundles: []*ledger.Bundle{writer.Swap}})
+	bundle := writer.Bundle(s.Network.Approve(s.Network.Roster, ledger.KeyOf(1), &amendment))
+	return []chain.Committed{swapped, s.Commit(testnet.Content{Bundles: []*ledger.Bundle{bundle}})}
+}
+
 func newTheft(t *testing.T, upToDate bool) *theft {
-	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }})
+	if upToDate {
+		return newTheftOf(t, math.MaxUint64, false)
+	}
+	return newTheftOf(t, 0, false)
+}
+
+// newTheftOf gives the victim so many true blocks. With operators, the liar has their old keys too, and approves a fleet of its own.
+func newTheftOf(t *testing.T, height uint64, operators bool) *theft {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, Edit: everyEpoch})
 	truth := &past{Network: n, committed: make([]chain.Committed, 1)}
 	sealer, follower := n.Sealer(), chain.New(n.Roster, n.Scheme)
 	var amendment ledger.Amendment
-	for _, id := range n.Roster.Fleet {
-		described, _, _ := n.Validator(4 + int(id))
-		amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: described})
+	for id := range n.Roster.Operators {
+		party, _ := n.Party(fmt.Sprint("new operator ", id))
+		amendment.Operators = append(amendment.Operators, ledger.OperatorKey{ID: uint16(id), Key: party.Key})
 	}
-	sealer.Seal(sealer.Writer(0).Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &amendment)))
+	rekey(sealer, 4, amendment)
 	for range 4 {
 		sealer.EndEpoch()
 	}
@@ -53,12 +75,16 @@ func newTheft(t *testing.T, upToDate bool) *theft {
 
 	lie, forger := &past{Network: n, committed: make([]chain.Committed, 1)}, n.Sealer()
 	lie.committed = append(lie.committed, forger.Begin())
+	if operators {
+		lie.committed = append(lie.committed, rekey(forger, 8, ledger.Amendment{})...)
+	}
 	forger.State.AllBalances()[ledger.ProcessorID(1).Book()][7] = loot
 	for lie.top() < 2*truth.top() {
 		lie.committed = append(lie.committed, forger.Commit(testnet.Content{}))
 	}
 
 	w := &theft{t: t, truth: truth, lie: lie, amendments: follower.Roster().Amendments, now: time.Unix(0, follower.Time())}
+	w.forged = forger.State.Roster().Amendments
 	w.honest, _ = truth.disk(t, truth.top())
 	w.liarsOwn, _ = lie.disk(t, 0)
 	for _, c := range lie.committed[1:] {
@@ -68,8 +94,8 @@ func newTheft(t *testing.T, upToDate bool) *theft {
 	must(t, w.liarsOwn.Flush())
 
 	var live wal.Live
-	if upToDate {
-		live = wal.Live{Floor: &wal.Floor{}, Height: truth.top()}
+	if height > 0 {
+		live = wal.Live{Floor: &wal.Floor{}, Height: min(height, truth.top())}
 	}
 	var state *chain.State
 	w.own, state = truth.disk(t, live.Height)
@@ -105,7 +131,7 @@ func (w *theft) usually(e wire.Envelope) wire.Message {
 		return &wire.Status{Nonce: m.Nonce, Head: w.truth.head(w.truth.top()), Amendments: w.amendments}
 	case *wire.GetHoldings:
 		if e.To.ID == liar {
-			return &wire.Holdings{Request: m.Request, Head: w.lie.head(w.lie.top())}
+			return &wire.Holdings{Request: m.Request, Head: w.lie.head(w.lie.top()), Amendments: w.forged}
 		}
 		return &wire.Holdings{Request: m.Request, Head: w.truth.head(w.truth.top()), Amendments: w.amendments}
 	}
@@ -125,7 +151,11 @@ func (w *theft) eclipsed(e wire.Envelope) wire.Message {
 }
 
 func (w *theft) showLie() {
-	w.replica.Receive(w.now, wire.ToValidator(liar), &wire.Status{Head: w.lie.head(w.lie.top())})
+	w.replica.Receive(w.now, wire.ToValidator(liar), &wire.Status{Head: w.lie.head(w.lie.top()), Amendments: w.forged})
+}
+
+func (w *theft) showTruth() {
+	w.replica.Receive(w.now, wire.ToValidator(1), &wire.Status{Head: w.truth.head(w.truth.top()), Amendments: w.amendments})
 }
 
 func (w *theft) requireTheTrueLog() {
@@ -138,6 +168,11 @@ func (w *theft) requireTheTrueLog() {
 	if status := w.replica.Status(); status.Height != w.truth.top() || status.KnownHeight != status.Height || balance == loot {
 		w.t.Errorf("the true log has %d blocks; the victim is at height %d of %d, and its disk gives account 1:7 a balance of %d",
 			w.truth.top(), status.Height, status.KnownHeight, balance)
+	}
+	for height := uint64(1); height <= w.own.Height(); height++ {
+		if b, err := w.own.Block(height); err == nil && (height > w.truth.top() || b.Header != w.truth.head(height).Header) {
+			w.t.Errorf("its block %d is false", height)
+		}
 	}
 }
 
@@ -155,7 +190,7 @@ func TestRetiredKeysCannotReplaceARunningValidatorsState(t *testing.T) {
 func TestAnEmptyDiskTakesTheLogOfTheLaterRoster(t *testing.T) {
 	t.Run("after the truth", func(t *testing.T) {
 		w := newTheft(t, false)
-		w.replica.Receive(w.now, wire.ToValidator(1), &wire.Status{Head: w.truth.head(w.truth.top()), Amendments: w.amendments})
+		w.showTruth()
 		w.showLie()
 		w.run(30*time.Second, w.usually)
 		w.requireTheTrueLog()
@@ -192,4 +227,164 @@ func TestAValidatorStopsWhenItLearnsThatRetiredKeysSignedItsLog(t *testing.T) {
 	if w.fatal == nil || !strings.Contains(w.fatal.Error(), "retired keys") {
 		t.Errorf("it ended with %v", w.fatal)
 	}
+}
+
+// The liar gives the blocks of its checkpoint, and withholds the chunks until the truth has come out.
+func TestAnAbandonedRestorationLeavesNoBlocks(t *testing.T) {
+	w := newTheft(t, false)
+	w.showLie()
+	w.run(30*time.Second, func(e wire.Envelope) wire.Message {
+		if _, chunk := e.Message.(*wire.GetChunk); chunk {
+			return &wire.Refusal{Request: requestOf(e.Message)}
+		}
+		return w.eclipsed(e)
+	})
+	if must(t, w.own.Flush()); w.own.Height() <= w.truth.top() {
+		t.Fatal("it has stored no block of the lie")
+	}
+	w.run(60*time.Second, w.honestly)
+	w.requireTheTrueLog()
+}
+
+// checkpointOnly is eclipsed by a liar that has no validators' keys but its own fleet's, and so no blocks to replay.
+func (w *theft) checkpointOnly(e wire.Envelope) wire.Message {
+	if answer := w.eclipsed(e); catchup.Fetched(answer) {
+		return answer
+	}
+	return nil
+}
+
+// honestly has the liar silent.
+func (w *theft) honestly(e wire.Envelope) wire.Message {
+	if e.To.ID == liar {
+		return nil
+	}
+	return w.usually(e)
+}
+
+// For a while only the liar answers its requests for the next blocks, which it has sealed with the retired keys.
+func TestAValidatorThatKnowsItsRosterIsRetiredReplaysNoneOfItsBlocks(t *testing.T) {
+	w := newTheft(t, false)
+	w.showTruth()
+	w.run(30*time.Second, func(e wire.Envelope) wire.Message {
+		if _, fetches := e.Message.(*wire.GetBlocks); fetches {
+			return w.eclipsed(e)
+		}
+		return nil
+	})
+	w.run(60*time.Second, w.honestly)
+	w.requireTheTrueLog()
+}
+
+// Whatever it replays from then on may be forged, so it must not answer clients.
+func TestAValidatorThatKnowsItsRosterIsRetiredIsNotCurrent(t *testing.T) {
+	w := newTheftOf(t, 2, false)
+	level := func(e wire.Envelope) wire.Message {
+		if m, greets := e.Message.(*wire.Hello); greets {
+			return &wire.Status{Nonce: m.Nonce, Head: w.truth.head(2)}
+		}
+		return nil
+	}
+	if w.run(4*w.timing().Resume, level); !w.replica.Status().Current {
+		t.Fatal("it has not resumed")
+	}
+	w.showTruth()
+	if w.run(time.Second, level); w.replica.Status().Current {
+		t.Error("it is still current")
+	}
+}
+
+// It took a few false blocks before it heard of the retirement. No true checkpoint may be put on top of them.
+func TestFalseBlocksBelowATrueCheckpointStopTheValidator(t *testing.T) {
+	truth := newTheft(t, false).truth
+	checkpoint := truth.committed[truth.head(truth.top()).Header.Checkpoint.Height].Manifest
+	for _, taken := range []uint64{3, checkpoint.From - 1, checkpoint.From} {
+		sealer := truth.Sealer()
+		for sealer.State.Height() < taken {
+			sealer.Seal()
+		}
+		w := pastOf(t, sealer).world(t, taken, catchup.Config{})
+		w.past = truth
+		w.peers, _ = truth.disk(t, truth.top())
+		w.core().out.Ahead, w.mayStop = w.verified(truth.top()), true
+		w.until("a stop", time.Minute, func() bool { return w.fatal != nil })
+		if !strings.Contains(w.fatal.Error(), fmt.Sprintf("differ at block %d,", taken)) {
+			t.Errorf("after %d false blocks it ended with %v", taken, w.fatal)
+		}
+	}
+}
+
+// The liar need not show a false head. It forges blocks where a true checkpoint's ancestors belong, and answers first.
+func TestBackfillTakesOnlyAncestorsOfTheHead(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
+	sealer, thieves := n.Sealer(), n.Sealer()
+	rekey(sealer, 4, ledger.Amendment{})
+	for range 80 {
+		sealer.Seal()
+		thieves.Seal()
+	}
+	p := pastOf(t, sealer)
+	for _, every := range []uint64{1, 5} {
+		w := p.world(t, 0, catchup.Config{})
+		w.restore(w.top(), time.Minute)
+		w.conduct = func(peer ledger.ValidatorID, _, answer wire.Message) (wire.Message, time.Duration) {
+			m, ok := answer.(*wire.Blocks)
+			if !ok || peer != liar {
+				return answer, prompt
+			}
+			for i, b := range m.Blocks {
+				if b.Header.Height%every == 0 {
+					m.Blocks[i] = thieves.Blocks[b.Header.Height-1]
+				}
+			}
+			return m, prompt / 10
+		}
+		if w.complete(time.Minute); w.events["false_source"] == 0 {
+			t.Error("the liar was never found out")
+		}
+	}
+}
+
+func TestRetiredOperatorsKeysConvinceNoValidatorThatHearsTheTruth(t *testing.T) {
+	t.Run("their replacement is logged, and not yet in force", func(t *testing.T) {
+		const logged = 3
+		w := newTheftOf(t, logged, true)
+		w.showLie()
+		if w.run(30*time.Second, w.checkpointOnly); w.fatal != nil || w.replica.Status().KnownHeight != logged {
+			t.Fatalf("%+v, %v", w.replica.Status(), w.fatal)
+		}
+	})
+	t.Run("an empty disk hears the lie first", func(t *testing.T) {
+		w := newTheftOf(t, 0, true)
+		w.showLie()
+		w.run(time.Second, w.checkpointOnly)
+		w.showTruth()
+		w.run(60*time.Second, w.usually)
+		w.requireTheTrueLog()
+	})
+	t.Run("an empty disk hears the truth first", func(t *testing.T) {
+		w := newTheftOf(t, 0, true)
+		w.showTruth()
+		w.showLie()
+		w.run(60*time.Second, w.usually)
+		w.requireTheTrueLog()
+	})
+	t.Run("while it restores the lie", func(t *testing.T) {
+		w := newTheftOf(t, 0, true)
+		w.showLie()
+		noChunks := func(others func(wire.Envelope) wire.Message) func(wire.Envelope) wire.Message {
+			return func(e wire.Envelope) wire.Message {
+				if _, chunk := e.Message.(*wire.GetChunk); chunk {
+					return nil
+				}
+				return others(e)
+			}
+		}
+		if w.run(30*time.Second, noChunks(w.checkpointOnly)); w.replica.Status().MissingChunks == 0 {
+			t.Fatal("it has not begun on the lie")
+		}
+		if w.run(60*time.Second, noChunks(w.usually)); w.fatal == nil || !strings.Contains(w.fatal.Error(), "retired keys") {
+			t.Errorf("it ended with %v", w.fatal)
+		}
+	})
 }

@@ -159,6 +159,8 @@ type world struct {
 	asked      []wire.Envelope
 	events     map[string]int
 	pruneBelow uint64
+	mayStop    bool
+	fatal      error
 }
 
 type slowDisk struct {
@@ -206,8 +208,11 @@ func (w *world) step() {
 		w.now = w.deadline
 	}
 	effects, deadline := w.replica.Step(w.now)
-	if w.deadline = deadline; deadline.IsZero() {
+	if w.deadline = deadline; deadline.IsZero() && effects.Fatal == nil {
 		w.t.Fatal("a step set no deadline")
+	}
+	if w.mayStop {
+		w.fatal, effects.Fatal = effects.Fatal, nil
 	}
 	must(w.t, errors.Join(effects.Fatal, w.disk.Append(effects.Save...), w.disk.Keep(effects.Keep), w.disk.Flush()))
 	w.pruneBelow = max(w.pruneBelow, effects.Keep.PruneBelow)

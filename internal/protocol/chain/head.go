@@ -46,3 +46,49 @@ func retired(known *ledger.Roster, h *proof.Header) bool {
 func (h *Head) Retires(roster *ledger.Roster) bool {
 	return len(h.Roster.Amendments) > len(roster.Amendments)
 }
+
+// WeighHead is VerifyHead for a validator with these books, which may have heard of a later roster than theirs.
+//
+// Operators' keys are retired too, and with a threshold of those a thief can approve a fleet of its own. The books expose
+// that if they have another amendment in its place, in force or not. If they end before it, the thief's head is as
+// good as the true one: a head that verifies, but is not of the history that was heard of, is returned as a rival.
+func WeighHead(
+	scheme keys.Scheme, books *ledger.Books, heard *ledger.Roster, sealed *proof.Sealed, amendments []*ledger.Amendment,
+) (head *Head, rival bool, err error) {
+	head, err = VerifyHead(scheme, heard, sealed, amendments)
+	if err != nil && len(heard.Amendments) > len(books.Pending.Amendments) {
+		if other, _ := VerifyHead(scheme, books.Roster, sealed, amendments); other != nil {
+			head, rival, err = other, true, nil
+		}
+	}
+	if head != nil && Forked(head.Roster, books.Pending) {
+		return nil, false, rejected("the roster that sealed block %d is not of the logged amendments", sealed.Header.Height)
+	}
+	return head, rival, err
+}
+
+// Common returns how many amendments two rosters of one network share.
+func Common(a, b *ledger.Roster) int {
+	n := min(len(a.Amendments), len(b.Amendments))
+	for a, b = a.After(n), b.After(n); n > 0 && a.Hash != b.Hash; a, b = a.After(n), b.After(n) {
+		n--
+	}
+	return n
+}
+
+// Forked reports whether neither roster comes from the other.
+func Forked(a, b *ledger.Roster) bool {
+	return Common(a, b) < min(len(a.Amendments), len(b.Amendments))
+}
+
+// Outlives reports whether so many of an earlier roster's vote keys have left the head's that, with the liars among the
+// rest, they could seal a block.
+func (h *Head) Outlives(earlier *ledger.Roster) bool {
+	gone, n := 0, len(earlier.Fleet)
+	for _, id := range earlier.Fleet {
+		if !h.Roster.Has(id) || h.Roster.Validators[id].VoteKey != earlier.Validators[id].VoteKey {
+			gone++
+		}
+	}
+	return gone+ledger.Faults(n) >= ledger.Quorum(n)
+}

@@ -69,7 +69,7 @@ func (v *Validator) Status() Status {
 	at, sealing := v.state.Epoch(), v.sealer.Status()
 	s := Status{
 		Position: v.state.Books().Position, Height: v.state.Height(), Round: at.Round, Epoch: at.Plan.Epoch,
-		Committee: -1, LeadsSeal: sealing.Leading, Voting: sealing.Voting, Current: v.rejoiner.Current(),
+		Committee: -1, LeadsSeal: sealing.Leading, Voting: sealing.Voting, Current: v.rejoiner.Current() && !v.syncer.Outlived(),
 		SealView: sealing.View, KnownHeight: v.syncer.Known(), PooledBytes: v.pool.Size(),
 		Stalled: slices.AppendSeq([]int{}, at.Stalled().All()),
 	}

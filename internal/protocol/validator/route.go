@@ -245,11 +245,9 @@ func (v *Validator) onStatus(from ledger.ValidatorID, m *wire.Status) error {
 	height, own := uint64(0), v.state.Height()
 	if m.Head != nil {
 		height = m.Head.Header.Height
-		restore, err := v.syncer.OnHead(from, m)
-		if err != nil {
+		if err := v.syncer.OnHead(from, m); err != nil {
 			return err
 		}
-		v.ahead = cmp.Or(restore, v.ahead)
 	}
 	switch height {
 	case own:

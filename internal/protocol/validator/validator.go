@@ -59,7 +59,6 @@ type Validator struct {
 	triedAt    present // when the early messages were last tried
 	neighbours neighbours
 	connected  []ledger.ValidatorID // the last neighbours
-	ahead      *chain.Head          // for the next Effects
 	yielded    bool                 // the last Step put off its heavy work
 }
 
@@ -127,9 +126,10 @@ func (v *Validator) Step(now time.Time) (effects Effects, deadline time.Time) {
 		v.connected = slices.Clone(neighbours)
 	}
 
+	ahead := v.syncer.Restore()
 	effects = e.TakeEffects()
 	v.rejoiner.Saved(effects.Save)
-	effects.Neighbours, effects.Ahead, v.ahead = neighbours, v.ahead, nil
+	effects.Neighbours, effects.Ahead = neighbours, ahead
 	if committed != nil {
 		effects.Committed, effects.Timelines = []chain.Committed{*committed}, []Timeline{timeline}
 	}

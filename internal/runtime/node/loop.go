@@ -153,7 +153,7 @@ func levelOf(event string) slog.Level {
 		"block_fetched", "header_fetched", "header_lags", "source_changed", "votes_chased":
 		return slog.LevelDebug
 	case "archive_failed", "batch_refused", "censorship_suspected", "clock_skew", "equivocation", "false_source",
-		"header_refused", "journal_old", "peer_shunned", "too_few_archives":
+		"header_refused", "journal_old", "peer_shunned", "rival_rosters", "too_few_archives":
 		return slog.LevelWarn
 	}
 	return slog.LevelInfo

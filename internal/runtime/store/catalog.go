@@ -209,6 +209,24 @@ func (c *catalog) prune(height uint64) error {
 	return nil
 }
 
+// dropHistory deletes, durably, the segments of fetched blocks from a number on.
+func (c *catalog) dropHistory(first uint64) error {
+	c.mu.Lock()
+	doomed := slices.DeleteFunc(slices.Clone(c.segments), func(g *segment) bool { return g.series != historySeries || g.number < first })
+	c.mu.Unlock()
+	for _, g := range doomed {
+		if err := c.delete(g); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	if c.height = 0; len(c.runs) > 0 {
+		c.height = c.runs[len(c.runs)-1].Last
+	}
+	c.mu.Unlock()
+	return c.dir.sync()
+}
+
 // index returns a segment's entries, from the segment itself if its index is damaged.
 func (c *catalog) index(g *segment) ([]entry, error) {
 	c.mu.Lock()

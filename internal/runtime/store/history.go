@@ -26,6 +26,30 @@ func (s *Store) keepBlocks(blocks []*proof.Block) error {
 	return nil
 }
 
+// beginTentative sets apart the blocks that are fetched from now on, in place of any that were set apart before.
+func (s *Store) beginTentative() error {
+	if err := s.endHistory(); err != nil {
+		return err
+	}
+	if err := s.dropTentative(); err != nil {
+		return err
+	}
+	return s.tentative.set(s.blocks.nextNumber())
+}
+
+// dropTentative deletes the blocks of a restoration that was not finished. They may be of a log that retired keys made
+// up, and nothing would tell them from true ones once another checkpoint had been restored above them.
+func (s *Store) dropTentative() error {
+	first := s.tentative.value.Load()
+	if first == 0 {
+		return nil
+	}
+	if err := s.blocks.dropHistory(first); err != nil {
+		return err
+	}
+	return s.tentative.set(0)
+}
+
 func (s *Store) beginHistory() (err error) {
 	if s.history == nil {
 		if s.history, err = newWriter(s.blocks.dir, s.blocks.nextNumber(), historySeries, new(wal.Live)); err == nil {

@@ -134,6 +134,11 @@ func (s *Store) writeHeld(k *catchup.Keep) error {
 			return err
 		}
 	}
+	if k.Restoring {
+		if err := s.beginTentative(); err != nil {
+			return err
+		}
+	}
 	if err := s.keepBlocks(k.Blocks); err != nil {
 		return err
 	}
@@ -146,6 +151,9 @@ func (s *Store) writeHeld(k *catchup.Keep) error {
 		return err
 	}
 	if k.Restored != nil {
+		if err := s.tentative.set(0); err != nil {
+			return err
+		}
 		if err := s.keepCommitted(k.Restored); err != nil {
 			return err
 		}

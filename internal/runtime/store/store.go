@@ -4,6 +4,7 @@
 //	checkpoints/  chunks and manifests, and the latest bookmark
 //	profiles/     one file for each book
 //	pruned        the height below which blocks are gone on purpose, once some are
+//	tentative     the first segment of a restoration that has not finished
 //
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
@@ -52,6 +53,7 @@ type Store struct {
 	lock         io.Closer
 
 	pruned      mark
+	tentative   mark
 	blocks      *catalog
 	wal         walHead
 	history     *writer // for fetched blocks; nil until there are some
@@ -111,6 +113,12 @@ func (s *Store) recover(root folder, create bool) (err error) {
 		return err
 	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {
+		return err
+	}
+	if err := s.tentative.open(root, "tentative"); err != nil {
+		return err
+	}
+	if err := s.dropTentative(); err != nil {
 		return err
 	}
 	if s.checkpoints, err = openCheckpoints(root); err != nil {

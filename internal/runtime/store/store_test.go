@@ -100,6 +100,23 @@ func TestBlocksInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestOnlyAFinishedRestorationKeepsItsBlocks(t *testing.T) {
+	s, fs := told(), created(t)
+	store := s.start(t, fs)
+	must(t, store.Keep(catchup.Keep{Blocks: s.blocks[3:5]}))
+	must(t, store.Keep(catchup.Keep{Restoring: true, Blocks: s.blocks[20:25]}))
+	must(t, errors.Join(store.Keep(catchup.Keep{Restoring: true, Blocks: s.blocks[10:15]}), store.Flush()))
+	if holes := store.Holes(); store.Height() != 14 || !slices.Equal(holes, []catchup.Span{{First: 1, Last: 2}, {First: 5, Last: 9}}) {
+		t.Errorf("in the second restoration: height %d, holes %v", store.Height(), holes)
+	}
+	must(t, store.Close())
+	store = s.start(t, fs)
+	defer store.Close()
+	if store.Height() != 4 {
+		t.Errorf("after a restart: height %d, holes %v", store.Height(), store.Holes())
+	}
+}
+
 func TestPruningSparesWhatCheckpointsNeed(t *testing.T) {
 	s := told()
 	fs := s.written(t)

@@ -33,6 +33,14 @@ type Syncer struct {
 
 	known uint64      // the highest height proved to be sealed
 	later *chain.Head // sealed by the latest roster that it has heard from, while its own log has not got to that roster
+	// outlived means that later has outlived the roster of its own log.
+	outlived bool
+	// disputed, unless it is zero, is the number of an amendment of which it has heard two versions. No head counts until its
+	// own log has that amendment.
+	disputed int
+	// restore is a head whose checkpoint is wanted, once restoreAt has come.
+	restore   *chain.Head
+	restoreAt time.Time
 
 	hint   ledger.ValidatorID // who seemed to be ahead
 	hintAt time.Time          // since when, or zero
@@ -70,6 +78,9 @@ func (s *Syncer) CatchingUp() bool { return s.eager }
 // It may well be current: its nonce can be sealed long before its replay gets there.
 func (s *Syncer) Replaying() bool { return s.replaying && s.eager }
 
+// Outlived reports whether keys that are known to be retired could seal the next block of its log.
+func (s *Syncer) Outlived() bool { return s.outlived }
+
 // SawSeal notes a verified seal.
 func (s *Syncer) SawSeal(height uint64) { s.known = max(s.known, height) }
 
@@ -89,7 +100,7 @@ func (s *Syncer) Sealed(*env.Summary) {
 
 // Replay commits the next fetched block and returns it, or returns nil.
 func (s *Syncer) Replay() *chain.Committed {
-	if len(s.queue) == 0 || !s.env.Await(s.rested) {
+	if len(s.queue) == 0 || s.mustRestore(s.later) || !s.env.Await(s.rested) {
 		return nil
 	}
 	f, before := s.queue[0], s.env.Round()
@@ -217,46 +228,76 @@ func (s *Syncer) farBehind() uint64 {
 	return 8*accounts>>21 + s.env.Params.EpochRounds
 }
 
-// OnHead takes a peer's head, and returns it if the validator should restore its checkpoint.
-func (s *Syncer) OnHead(from ledger.ValidatorID, m *wire.Status) (restore *chain.Head, err error) {
+// OnHead takes a peer's head.
+func (s *Syncer) OnHead(from ledger.ValidatorID, m *wire.Status) error {
 	height, own, roster := m.Head.Header.Height, s.state.Height(), s.state.Roster()
+	if s.disputed > len(s.state.Books().Pending.Amendments) {
+		s.SuspectLag(from)
+		return nil
+	}
 	if s.later != nil {
 		roster = s.later.Roster
 	}
 	if m.Head.Header.Roster == roster.Hash && (height <= own || height <= s.known && s.refused == 0) {
-		return nil, nil
+		return nil
 	}
-	head, err := chain.VerifyHead(s.env.Scheme, roster, m.Head, m.Amendments)
+	head, rival, err := chain.WeighHead(s.env.Scheme, s.state.Books(), roster, m.Head, m.Amendments)
 	if head == nil {
-		return nil, err
+		return err
+	}
+	if rival {
+		s.disputed = chain.Common(roster, head.Roster) + 1
+		s.later, s.outlived, s.restore, s.known, s.eager = nil, false, nil, 0, true
+		s.env.Event("rival_rosters", "two versions of amendment %d have sealed heads, so it replays the log to see which was logged", s.disputed)
+		return nil
 	}
 	if head.Retires(roster) {
-		s.later, s.known = head, 0 // what the earlier rosters have sealed may be false
+		if s.later == nil && len(head.Roster.Amendments) > len(s.state.Books().Pending.Amendments) {
+			s.restoreAt = s.env.Now.Add(s.env.Timing.Resume) // time for other peers to show a rival
+		}
+		s.later, s.restore, s.known = head, nil, 0 // what the earlier rosters have sealed may be false
 		s.compareRosters()
 	}
 	if height <= own {
-		return nil, nil
+		return nil
 	}
 	s.SawSeal(height)
-	if height == own+1 {
+	if height == own+1 && !s.mustRestore(head) {
 		s.SuspectLag(from)
-		return nil, nil
+		return nil
 	}
 	s.eager = true
-	if checkpoint := head.Header.Checkpoint.Height; checkpoint > own+s.farBehind() || checkpoint > own && s.refused >= maxRefusals {
-		return head, nil
+	checkpoint := head.Header.Checkpoint.Height
+	if checkpoint > own+s.farBehind() || checkpoint > own && s.refused >= maxRefusals || s.mustRestore(head) {
+		s.restore = head
 	}
-	return nil, nil
+	return nil
+}
+
+// mustRestore reports whether a head's checkpoint is the only sure way forward. The blocks up to it may be forged.
+func (s *Syncer) mustRestore(head *chain.Head) bool {
+	return s.outlived && head.Header.Checkpoint.Height > s.state.Height()
+}
+
+// Restore returns, once, a head whose checkpoint the validator should restore, or nil.
+func (s *Syncer) Restore() (head *chain.Head) {
+	if s.restore != nil && s.env.Await(s.restoreAt) {
+		head, s.restore = s.restore, nil
+	}
+	return head
 }
 
 // compareRosters stops a validator whose log a later roster contradicts. Retired keys have led it astray, or are trying to.
 func (s *Syncer) compareRosters() {
 	switch {
 	case s.later == nil:
+	case chain.Forked(s.later.Roster, s.state.Books().Pending): // its amendments were never logged
+		s.later, s.restore, s.known = nil, nil, 0
 	case !s.later.Retires(s.state.Roster()):
 		s.later = nil
 	case s.later.Header.Height <= s.state.Height():
 		s.env.Stop(fmt.Errorf("two rosters have sealed block %d, one of them with retired keys; if that recurs, start this validator on an empty disk",
 			s.later.Header.Height))
 	}
+	s.outlived = s.later != nil && s.later.Outlives(s.state.Roster())
 }

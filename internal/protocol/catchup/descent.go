@@ -1,0 +1,132 @@
+package catchup
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// A descent plans no more while it has so many stretches, or bytes that wait for a stretch above them.
+const maxStretches, maxWaitingBytes = 16, 32 << 20
+
+// descent fills a hole from the top down. It keeps a block only if the block above names it, so all that it keeps are
+// ancestors of the head. Stretches are fetched side by side, and wait in memory for their turn.
+type descent struct {
+	replica *Replica
+	fetcher *fetcher
+
+	hole      Span       // what has not been kept yet
+	want      canon.Hash // of the block at hole.Last
+	stretches []*stretch // consecutive, from hole.Last down
+	waiting   int        // bytes in them
+}
+
+// stretch is a task, with the blocks that it has brought so far.
+type stretch struct {
+	Span
+	task    *task
+	blocks  []*proof.Block // from First on
+	sources []*source      // of each
+}
+
+// newDescent returns nil if the block above the hole cannot be read. That is then a hole too.
+func newDescent(r *Replica, f *fetcher, hole Span) *descent {
+	d := &descent{replica: r, fetcher: f, hole: hole}
+	if hole.Last == r.height() {
+		d.want = r.head.Header.Hash()
+		return d
+	}
+	above, err := r.disk.Block(hole.Last + 1)
+	if err != nil {
+		return nil
+	}
+	d.want = above.Header.Previous
+	return d
+}
+
+// step keeps what it can, and plans more. It reports false once the hole is filled, or given up for now.
+func (d *descent) step(now time.Time) bool {
+	for len(d.stretches) > 0 && d.stretches[0].task.done {
+		top := d.stretches[0]
+		if top.First+uint64(len(top.blocks)) <= top.Last || d.replica.effects.Fatal != nil { // nobody has given it
+			d.abandon()
+			return false
+		}
+		if d.link(now, top) {
+			d.stretches[0], d.stretches = nil, d.stretches[1:]
+		}
+	}
+	d.plan()
+	return len(d.stretches) > 0
+}
+
+// link keeps a whole stretch's blocks, down to the first false one. From there on it has them fetched again.
+func (d *descent) link(now time.Time, s *stretch) (whole bool) {
+	r := d.replica
+	for i := len(s.blocks) - 1; i >= 0; i-- {
+		b := s.blocks[i]
+		if b.Header.Hash() != d.want {
+			d.fetcher.shun(now, s.sources[i], fmt.Errorf("block %d is sealed, but is not the one that the next names", b.Header.Height))
+			for _, dropped := range s.blocks {
+				d.waiting -= BlockSize(dropped)
+			}
+			d.fetch(s, Span{s.First, b.Header.Height})
+			return false
+		}
+		if below := b.Header.Height - 1; b.Header.Height == d.hole.First && d.contradicts(below, b.Header.Previous) {
+			r.effects.Fatal = errAstray(below) // and the hole stays, so that a restart finds the same
+			s.blocks = nil
+			return false
+		}
+		r.effects.Keep.Blocks = append(r.effects.Keep.Blocks, b)
+		s.blocks, d.waiting = s.blocks[:i], d.waiting-BlockSize(b)
+		d.hole.Last, d.want = b.Header.Height-1, b.Header.Previous
+	}
+	return true
+}
+
+// contradicts reports whether the disk has another block at a height.
+func (d *descent) contradicts(height uint64, hash canon.Hash) bool {
+	b, err := d.replica.disk.Block(height)
+	return err == nil && b.Header.Hash() != hash
+}
+
+func (d *descent) plan() {
+	most := uint64(taskBlocks)
+	if d.replica.pacer.traffic.rate > presumedRate { // such blocks are large, and slots follow each other closely
+		most = 1
+	}
+	next := d.hole.Last
+	if n := len(d.stretches); n > 0 {
+		next = d.stretches[n-1].First - 1
+	}
+	for next >= d.hole.First && len(d.stretches) < maxStretches && d.waiting < maxWaitingBytes {
+		s := new(stretch)
+		d.fetch(s, Span{next - min(next-d.hole.First, most-1), next})
+		d.stretches, next = append(d.stretches, s), s.First-1
+	}
+}
+
+func (d *descent) fetch(s *stretch, span Span) {
+	f := d.fetcher
+	*s = stretch{Span: span}
+	s.task = blocksTask(span, func(b *proof.Block) error {
+		f.cost += blockWeight*BlockSize(b) + blockToll
+		if err := d.replica.verify(b); err != nil { // the seal is stored and served too
+			return err
+		}
+		s.blocks, s.sources, d.waiting = append(s.blocks, b), append(s.sources, f.answering), d.waiting+BlockSize(b)
+		return nil
+	})
+	f.add(s.task)
+}
+
+func (d *descent) abandon() {
+	for _, s := range d.stretches {
+		if !s.task.done {
+			d.fetcher.close(s.task)
+		}
+	}
+}

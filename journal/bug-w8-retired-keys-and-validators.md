@@ -1,0 +1,25 @@
+# W8 and W13: retired keys misled validators
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** One liar with a quorum of retired keys put 15 forged blocks into a wiped validator's log, which then said `complete`.
+That such keys replaced a running validator's state was [mended already](retired-keys-and-witnesses.md), and `TestRetiredKeysCannotReplaceARunningValidatorsState` shows it.
+Looking for the class found the other rows below. Each has a test, in `catchup/retired_test.go`, that failed first.
+
+| What retired keys could do | Fix |
+|---|---|
+| Forge old blocks, of which backfill checked only the seals | A hole is filled from the top down, and a block is kept only if the one above names it |
+| Leave the blocks of a false checkpoint on disk, when its restoration was given up | Those blocks are tentative. The store deletes them unless the restoration finishes |
+| Keep false blocks, taken earlier, under a true checkpoint | Where the two logs meet, their hashes are compared, and the validator stops |
+| Feed blocks to a validator that was behind, and had seen the later roster's head | Once the retired keys and f liars make a quorum, it is not current, and restores a checkpoint if there is one above it |
+| Operators' keys: approve a false fleet, while their replacement was logged but not in force | A head must agree with every logged amendment |
+| Operators' keys: capture an empty disk by answering first, after which it shunned the honest | It waits 2 s before it restores under a roster that it has not logged. If it hears two histories, it replays the log until that has the disputed amendment. If its restoration has begun, it stops once most peers show the other |
+
+**What no validator can do.** A thief with both a threshold of old operators' keys and a quorum of the same time's validators' keys can make a log
+that is as valid, byte for byte, as the true one. A validator whose own log ends before the two part has nothing to choose by. Nor has one that hears only the thief
+until it has restored: the true log then looks to it just as the thief's does to the fleet. So destroy old keys of both kinds.
+
+**Cost.** Backfill reads the block on either side of each hole on the protocol's goroutine, and holds up to 16 stretches in memory. A restoration that a crash cuts short
+fetches its blocks again, though not its chunks. An empty disk waits 2 s longer in a network that has had amendments. A validator that is behind when over a third of the fleet
+is re-keyed may restore where it used to replay. A thief with old operators' keys can make an empty disk replay the log up to their replacement.
+The data folder has one more small file. The model in `spec/roster.m` does not have these rules.
