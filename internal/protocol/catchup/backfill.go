@@ -17,12 +17,10 @@ const (
 	maxLag = 2
 	// pageSweeps is how many heartbeats pass between looks at every page's hash.
 	pageSweeps = 10
-	// A block is checked on the protocol's goroutine, so it counts against the pace as its size times
-	// blockWeight, plus blockToll for its seal. By default that allows 16 MiB or 128 blocks a second.
-	blockWeight = 32
-	blockToll   = 4 << 20
-	// blockShare makes up for some of that weight, so that old blocks come at a quarter of a slower pace.
-	blockShare = blockWeight / 4
+	// A block is checked on the protocol's goroutine, so blocks may take only this fraction of the highest pace, and
+	// a small one counts as blockToll, for its seal. By default that allows 32 MiB or 128 blocks a second.
+	blockFraction = 16
+	blockToll     = 256 << 10
 )
 
 // backfill fetches the profiles and blocks that a running validator lacks, whether it never had them or
@@ -63,7 +61,7 @@ func (b *backfill) step(r *Replica, now time.Time) {
 		pace = min(pace, r.pacer.allowance(now)) // whatever the machine can spare goes to the profiles first
 	}
 	if !idle(b.blocks) {
-		b.blocks.step(now, min(blockShare*pace, r.pacer.limit))
+		b.blocks.step(now, min(pace, r.pacer.limit/blockFraction))
 	}
 }
 
@@ -96,6 +94,7 @@ func (b *backfill) sweepBlocks(r *Replica) {
 		b.blocks = nil // the next will know the roster of its time
 	} else if b.blocks == nil {
 		b.blocks = newFetcher(r, blockWindow, backfillTries)
+		b.blocks.scouts = true // with retention, only the archives have old blocks
 		r.note("backfill", "%d blocks", b.missingBlocks)
 	}
 }

@@ -113,7 +113,7 @@ func (d *descent) fetch(s *stretch, span Span) {
 	f := d.fetcher
 	*s = stretch{Span: span}
 	s.task = blocksTask(span, func(b *proof.Block) error {
-		f.cost += blockWeight*BlockSize(b) + blockToll
+		f.cost += max(BlockSize(b), blockToll)
 		if err := d.replica.verify(b); err != nil { // the seal is stored and served too
 			return err
 		}

@@ -21,6 +21,10 @@ const (
 	shunning = 600
 	// futility is how many failures in a row suggest that nobody has what is wanted, and slow the asking.
 	futility = 32
+	// maxPatience, in seal timeouts, is as far as slow answers can stretch the wait for the next.
+	maxPatience = 40
+	// maxScouts is how many requests to other sources may be under way beside the window.
+	maxScouts = 4
 )
 
 var (
@@ -47,6 +51,7 @@ type attempt struct {
 	sent    time.Time
 	prepaid int
 	overdue bool // the task has gone back to the queue, but the first good answer still counts
+	scout   bool // it is overdue from the start, so its task never waits for it
 }
 
 // fetcher gets tasks done by many sources at once.
@@ -55,8 +60,10 @@ type fetcher struct {
 	sources *sources
 	window  int // requests at a time, overdue ones apart
 	tries   int // failures after which a task is dropped; zero for never
-	meter   meter
-	cost    int // what the answer in hand counts for; its task adds to this
+	// scouts is for what few peers may have, so that all of those that serve may be crawling.
+	scouts bool
+	meter  meter
+	cost   int // what the answer in hand counts for; its task adds to this
 	// answering is who sent the answer in hand.
 	answering *source
 
@@ -76,12 +83,47 @@ func (f *fetcher) add(t *task) { f.queue, f.open = append(f.queue, t), f.open+1 
 
 // patience follows the typical answer, and doubles while nothing comes at all: the slow link may be ours.
 func (f *fetcher) patience() time.Duration {
-	return max(f.replica.config.Timing.Seal, 8*f.sources.typical) << min(f.late/(2*f.window+2), 5)
+	seal := f.replica.config.Timing.Seal
+	return min(max(seal, 8*f.sources.typical), maxPatience*seal) << min(f.late/(2*f.window+2), 5)
+}
+
+// scout asks the source that has been left alone for longest, once in each seal timeout. How well the others serve has no
+// say in that, so no liar can keep the fetcher from finding a better source.
+func (f *fetcher) scout(now time.Time) {
+	r, under := f.replica, 0
+	var wanted *task // the one that is needed last, so that a slow link seldom carries it twice
+	for _, a := range f.attempts {
+		if a.scout {
+			under++
+		} else if !a.task.done {
+			wanted = a.task
+		}
+	}
+	if f.hasWork() {
+		wanted = f.queue[len(f.queue)-1]
+	}
+	if wanted == nil || wanted.done || under >= maxScouts {
+		return
+	}
+	if f.sources.explored.IsZero() {
+		f.sources.explored = now // the window has the first try
+	}
+	if !f.sources.mayExplore(now, r.config.Timing.Seal) {
+		r.wake(f.sources.explored.Add(r.config.Timing.Seal))
+	} else if peer := f.sources.pick(now, false, true); peer != nil {
+		f.attempts = append(f.attempts, &attempt{
+			task: wanted, number: r.ask(peer.id, wanted.request), source: peer, sent: now, prepaid: f.meter.prepay(), overdue: true, scout: true,
+		})
+		r.wake(now.Add(r.config.Timing.Seal))
+	}
 }
 
 // step gives overdue tasks to others, and sends what it can at a pace. At zero it sends nothing.
 func (f *fetcher) step(now time.Time, pace int) {
 	r, waiting := f.replica, f.expire(now)
+	if f.scouts && pace > 0 && r.disk.Backlog() <= maxBacklog && !f.meter.holds(r, now, pace) {
+		f.scout(now)
+	}
 	for pace > 0 && waiting < f.window && f.hasWork() && !f.meter.holds(r, now, pace) {
 		if next := f.lastSent.Add(time.Duration(min(f.failures-futility, 25)) * r.config.Timing.Fetch); f.failures > futility && now.Before(next) {
 			r.wake(next)
@@ -92,7 +134,8 @@ func (f *fetcher) step(now time.Time, pace int) {
 			return
 		}
 		t := f.queue[0]
-		peer := f.sources.pick(now, t.failures > 0, r.config.Timing.Seal)
+		retry := t.failures > 0
+		peer := f.sources.pick(now, retry, !retry && !f.scouts && f.sources.mayExplore(now, r.config.Timing.Seal))
 		if peer == nil {
 			if at, ok := f.sources.nextRested(now); ok {
 				r.wake(at)
@@ -122,15 +165,19 @@ func (f *fetcher) expire(now time.Time) (waiting int) {
 			}
 			a.overdue, f.late = true, f.late+1
 		}
+		limit := 4 * patience
+		if a.scout {
+			limit = patience
+		}
 		switch {
 		case !a.overdue:
 			waiting++
 			f.replica.wake(a.sent.Add(patience))
-		case surplus > 0 || now.Sub(a.sent) >= 4*patience:
+		case surplus > 0 || now.Sub(a.sent) >= limit:
 			a.source.busy, surplus = a.source.busy-1, surplus-1
 			return true
 		default:
-			f.replica.wake(a.sent.Add(4 * patience))
+			f.replica.wake(a.sent.Add(limit))
 		}
 		return false
 	})

@@ -69,12 +69,16 @@ func (s *sources) expected(peer *source) time.Duration {
 	return cost * time.Duration(peer.busy+1)
 }
 
+func (s *sources) mayExplore(now time.Time, interval time.Duration) bool {
+	return now.Sub(s.explored) >= interval
+}
+
 // pick returns nil if no source is free. A task that has failed before is not risked on a stranger: it
 // goes to a source that has just served or, failing that, to any at random, since a whole region may be
-// down. For others, once in each interval it takes the source that it has left alone for longest, since
-// those that it knows may all be slow.
-func (s *sources) pick(now time.Time, retry bool, interval time.Duration) (best *source) {
-	explore, start := !retry && now.Sub(s.explored) >= interval, 0
+// down. To explore, it takes the source that it has left alone for longest, since those that it knows may
+// all be slow.
+func (s *sources) pick(now time.Time, retry, explore bool) (best *source) {
+	start := 0
 	better := func(peer *source) bool { return s.expected(peer) < s.expected(best) }
 	if explore {
 		better = func(peer *source) bool { return peer.asked.Before(best.asked) }

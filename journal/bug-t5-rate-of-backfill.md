@@ -1,0 +1,15 @@
+# T5: old blocks came at a quarter of the rate in the guide
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** By reading. The guide to a lost disk gives about 18 MiB/s beside a log of 200,000 transfers a second. Old blocks came at under 4.5.
+
+**Cause.** A block counted as 32 times its size, and 4 MiB for its seal, against eight times the pace.
+
+**Fix.** A block counts as its size, or 256 KiB if it is smaller, against the pace itself. Since blocks are checked on the protocol's goroutine,
+they still get at most a sixteenth of the highest pace: 32 MiB or 128 blocks a second.
+
+**Test.** `TestOldBlocksComeAtTheGuidesRate` measures 19 MiB/s in simulated time, beside batches at that log's rate.
+
+**Cost.** Beside a busy log, a validator that backfills spends four times as much of its processor on it, for a quarter as long, and so do its sources.
+That has not been measured at full size.
