@@ -142,3 +142,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet.
 - [L8: slow liars kept a wiped archive from its history](bug-l8-crawlers-and-a-wiped-archive.md): it asked only those that had served, and its patience had no limit.
 - [T5: old blocks came at a quarter of the rate in the guide](bug-t5-rate-of-backfill.md): they were charged 32 times their size against eight times the pace.
+- [S5: a token did more than its scopes allow](bug-s5-scopes.md): naming a payment by its position in a message takes `read`.
+- [S5a: memos were encrypted to a key that had been replaced](bug-s5a-former-memo-key.md): only the present key is used.
+- [S6: holds that lapse filled a payee's gateway](bug-s6-lapsed-holds.md): the tail is bounded in bytes too.
+- [S6a: a message that could not read the history took a core](bug-s6a-waiting-without-a-pause.md): it pauses.
+- [S9: one silent payee stopped a payer's holds to everyone](bug-s9-silent-payee.md): it can take half at most.
+- [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.

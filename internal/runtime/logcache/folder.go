@@ -25,6 +25,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -63,7 +64,9 @@ type Folder struct {
 	dir   string
 	owner Owner
 	log   *slog.Logger
-	lock  *flock.Flock
+
+	mu   sync.Mutex
+	lock *flock.Flock
 }
 
 // Open opens or creates a folder, and returns the chain of parts that reaches furthest. It deletes the owner's
@@ -71,17 +74,9 @@ type Folder struct {
 //
 // The chain starts at genesis or, if retention is not zero, anywhere that is at least that far in the past.
 func Open(dir string, owner Owner, retention time.Duration, log *slog.Logger) (*Folder, []*Part, error) {
-	err := os.MkdirAll(dir, 0o700)
-	if err != nil {
+	f := &Folder{dir: dir, owner: owner, log: log}
+	if err := f.claim(); err != nil {
 		return nil, nil, err
-	}
-	f := &Folder{dir: dir, owner: owner, log: log, lock: flock.New(filepath.Join(dir, "lock"))}
-	locked, err := f.lock.TryLock()
-	if err != nil {
-		return nil, nil, fmt.Errorf("locking %s: %w", dir, err)
-	}
-	if !locked {
-		return nil, nil, fmt.Errorf("%s is in use by another process", dir)
 	}
 	parts, err := f.list()
 	if err != nil {
@@ -95,6 +90,35 @@ func Open(dir string, owner Owner, retention time.Duration, log *slog.Logger) (*
 	}
 	f.Remove(slices.DeleteFunc(parts, func(part *Part) bool { return chained[part] })...)
 	return f, chain, nil
+}
+
+// claim makes the folder and locks it, unless that is done. It has to be done again if somebody has emptied the folder.
+func (f *Folder) claim() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	path := filepath.Join(f.dir, "lock")
+	if f.lock != nil {
+		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+		return err
+	}
+	lock := flock.New(path)
+	locked, err := lock.TryLock()
+	if err != nil {
+		return fmt.Errorf("locking %s: %w", f.dir, err)
+	}
+	if !locked {
+		return fmt.Errorf("%s is in use by another process", f.dir)
+	}
+	if f.lock != nil {
+		f.log.Warn("the folder has been emptied; what it held will be read from the log again when it is needed", "dir", f.dir)
+		_ = f.lock.Close() // of a file that is gone
+	}
+	f.lock = lock
+	return nil
 }
 
 // Close releases the folder.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -140,5 +141,18 @@ func TestAnOlderNetworksFileIsLeftAlone(t *testing.T) {
 	must(t, err)
 	if len(chain) != 0 || len(files) != 2 { // it and the lock
 		t.Errorf("the chain has %d parts, and the folder has %v", len(chain), files)
+	}
+}
+
+func TestAFolderThatIsEmptiedIsMadeAndLockedAgain(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "cache")
+	f, _ := open(t, dir, 0)
+	_, err := f.Write(at(0, 0), at(0, 1), new(writer.Cursor), func(*Draft) error { return os.RemoveAll(dir) })
+	if !errors.As(err, new(*Damage)) {
+		t.Errorf("a part that was deleted while it was written gave %v", err)
+	}
+	write(t, f, at(0, 0), at(0, 1), []byte("again"))
+	if _, _, err := Open(dir, f.owner, 0, f.log); err == nil {
+		t.Error("the new folder is not locked")
 	}
 }

@@ -193,14 +193,29 @@ func (d *Draft) endPage(number int64) {
 }
 
 // Write makes a part, which appears in the folder whole and synced or not at all. The function fill writes the
-// contents and describes them in layout, which is encoded once it has returned.
+// contents and describes them in layout, which is encoded once it has returned. If the folder is emptied
+// meanwhile, the error is Damage to the new part.
 func (f *Folder) Write(from, to writer.Cursor, layout canon.Value, fill func(*Draft) error) (*Part, error) {
 	name := fmt.Sprintf("%012d-%012d-%s%s", from.Height, to.Height, strings.ToLower(rand.Text()), partSuffix)
 	part := newPart(filepath.Join(f.dir, name))
 	part.From, part.To, part.owner = from, to, f.owner
-	file, err := os.OpenFile(part.path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	err := f.create(part, layout, fill)
+	if errors.Is(err, fs.ErrNotExist) && !errors.As(err, new(*Damage)) {
+		err = &Damage{part, err}
+	}
 	if err != nil {
 		return nil, err
+	}
+	return part, nil
+}
+
+func (f *Folder) create(part *Part, layout canon.Value, fill func(*Draft) error) error {
+	if err := f.claim(); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(part.path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
 	}
 	err = part.write(file, layout, fill)
 	if err == nil {
@@ -212,9 +227,8 @@ func (f *Folder) Write(from, to writer.Cursor, layout canon.Value, fill func(*Dr
 	}
 	if err != nil {
 		f.remove(file.Name())
-		return nil, err
 	}
-	return part, nil
+	return err
 }
 
 func (p *Part) write(file io.Writer, layout canon.Value, fill func(*Draft) error) error {

@@ -74,7 +74,7 @@ func testBadBodies(t *testing.T, c *api.Caller) {
 		{second(`"1:1"`, `"0:1"`), api.SameAccount, "transfers[1].to"},
 		{second(`"0:1"`, `"1:2"`), api.ForeignAccount, "transfers[1].from"},
 		{`{"transfers":[` + strings.Repeat(good+",", api.MaxEntries) + good + `]}`, api.TooLarge, "transfers"},
-		{`{"transfers":[` + good + `]}` + strings.Repeat(" ", 8*api.MaxBody), api.TooLarge, ""},
+		{`{"transfers":[` + good + `]}` + strings.Repeat(" ", 2*api.MaxBody), api.TooLarge, ""},
 	} {
 		refused(t, c, "POST", "/v1/transfers", strings.NewReader(bad.body), bad.code, bad.field)
 		refused(t, c, "POST", "/v1/transfers", io.MultiReader(strings.NewReader(bad.body)), bad.code, bad.field) // chunked

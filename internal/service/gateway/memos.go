@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -30,7 +31,12 @@ func (g *gateway) wrongMemoKey() *api.Problem {
 // encrypt gives an entry its memo. If the other party has no sound key, the memo is for this processor alone, which still
 // needs it to know the transaction again.
 func (g *gateway) encrypt(e *ledger.Entry, other ledger.ProcessorID, details *iso20022.Details) {
-	for _, key := range append(g.client.Roster().MemoKeys(other), g.memoKey.Public()) {
+	g.encryptTo(e, g.client.Roster().MemoKeys(other), details)
+}
+
+// encryptTo takes the other party's keys from the present one back. A former key is never used, since it may have been stolen.
+func (g *gateway) encryptTo(e *ledger.Entry, known []keys.MemoPublic, details *iso20022.Details) {
+	for _, key := range append(slices.Clip(known[:min(len(known), 1)]), g.memoKey.Public()) {
 		if memo, err := g.memoKey.Encrypt(key, g.memoContext(g.Processor, e.Key), details.Encode()); err == nil {
 			e.Memo = ledger.Memo(memo)
 			return

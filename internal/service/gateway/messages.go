@@ -214,7 +214,7 @@ func (x *exchange) answer(ctx context.Context) error {
 			continue
 		}
 		x.statuses[i], payers[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{}), payment.Processor
-		x.lookForEnd(i, 0)
+		_, _ = x.lookForEnd(i, 0) // if that fails, the log itself tells that the hold has ended
 		if x.statuses[i].Final() || t.Entry.Kind == 0 {
 			undecided = append(undecided, i)
 		} else {
@@ -306,27 +306,34 @@ func (g *gateway) catchUp(ctx context.Context) error {
 }
 
 // lookForEnd gives a transaction the status of its hold's end, if that lies after a position. It returns how far it looked.
-func (x *exchange) lookForEnd(i int, after uint64) (through uint64) {
+func (x *exchange) lookForEnd(i int, after uint64) (through uint64, err error) {
 	hold := x.statuses[i].Position
 	if x.statuses[i].Final() {
-		return math.MaxUint64
+		return math.MaxUint64, nil
 	}
-	end, through, _ := x.history.End(hold, after) // a history that is being rebuilt has it later
+	end, through, err := x.history.End(hold, after)
 	if end.Position == 0 {
-		return through
+		return through, err
 	}
 	reasons, _ := x.decrypt(&end.Entry, end.Hold.To.Processor, end.Hold.From.Processor)
 	x.statuses[i] = iso20022.StatusOf(hold, end.Outcome, end.Time, reasons)
-	return math.MaxUint64
+	return math.MaxUint64, nil
 }
 
 // awaitEnds waits until the hold of every transaction has ended, apart from some.
 func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
 	for after := uint64(0); ; {
-		through := uint64(math.MaxUint64)
+		through, failed := uint64(math.MaxUint64), false
 		for i := range x.open {
 			if x.statuses[i].Position != 0 && !slices.Contains(except, i) {
-				through = min(through, x.lookForEnd(i, after))
+				looked, err := x.lookForEnd(i, after)
+				through, failed = min(through, looked), failed || err != nil
+			}
+		}
+		if failed { // the history has what it could not read, so Await would return at once
+			select {
+			case <-time.After(recheckEvery):
+			case <-ctx.Done():
 			}
 		}
 		if through == math.MaxUint64 || ctx.Err() != nil || x.history.Await(ctx, through+1) != nil {

@@ -12,7 +12,7 @@ import (
 
 // Limits on one request.
 const (
-	MaxBody    = 4 << 20 // bytes
+	MaxBody    = 16 << 20 // bytes: a KiB for each entry, which has room for every field but a memo
 	MaxEntries = 16384
 )
 

@@ -2,7 +2,7 @@
 // makes each account's statement from them.
 //
 // It is a cache of the log, kept as a chain of files in the manner of package logcache. Recent events and their
-// postings are in memory, in the tail. When a million postings have gathered, the tail is written as a segment, with
+// postings are in memory, in the tail. When a million postings or 64 MiB have gathered, the tail is written as a segment, with
 // an index by account, so a statement costs one search for each segment that it spans. Some segments also have a
 // copy of the running balances. In between, the tail's events are saved in small pieces, so that a crash loses
 // only seconds. Memory is about one segment, and eight bytes for each account in use.
@@ -26,7 +26,11 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-const segmentPostings = 1 << 20
+const (
+	segmentPostings = 1 << 20
+	// recordBytes of events weigh as much as a posting, so that another processor's long memos fill a segment sooner.
+	recordBytes = 64
+)
 
 // ErrRebuilding says that the history cannot answer until it has been compared with the log, or read from it again.
 var ErrRebuilding = errors.New("the history of events is being rebuilt from the log")
@@ -55,7 +59,8 @@ type Store struct {
 
 	// Only Append uses these.
 	next      view       // what will be published
-	sinceCopy int        // postings since the last copy of the balances
+	sinceCopy int        // the weight of what has come since the last copy of the balances
+	tailBytes int        // of the tail's events
 	pieces    []*segment // hold the start of the tail
 	saving    *save      // nil unless one is under way
 	savedAt   time.Time
@@ -219,12 +224,15 @@ func (s *Store) Append(news *client.News) error {
 
 // addToTail applies a chunk's events to the running balances, and keeps them with their postings.
 func (s *Store) addToTail(chunk page) {
-	s.next.chunks = append(s.next.chunks, chunk)
+	s.next.chunks, s.tailBytes = append(s.next.chunks, chunk), s.tailBytes+len(chunk.data)
 	readChunk(chunk.data, func(e *Event) bool {
 		s.next.postings = s.post(s.next.postings, e)
 		return true
 	})
 }
+
+// tailSize returns the tail's weight, to compare with the pace.
+func (s *Store) tailSize() int { return max(len(s.next.postings), s.tailBytes/recordBytes) }
 
 // failed notes damage that a read has met, for the next Append to deal with, and returns the reader's error.
 func (s *Store) failed(err error) error {

@@ -32,6 +32,7 @@ func (s *Store) postHold(postings []posting, e *Event) []posting {
 			s.sinceCopy++
 		}
 	})
+	s.sinceCopy++ // for others' holds too, which change no balance here and yet must be forgotten in time
 	if e.EndsHold() {
 		return append(postings, posting{position: e.Position, account: endList(e.Hold.Position)})
 	}

@@ -16,6 +16,7 @@ const maxPieces = 64
 // save is a segment, or a piece of the tail, that is being written in the background.
 type save struct {
 	postings int // how many of the tail's it takes, if it is indexed
+	bytes    int // of their events
 	done     chan struct{}
 	// Set before done is closed.
 	segment segment
@@ -24,11 +25,11 @@ type save struct {
 
 // saveIfDue keeps the disk up with the tail. It waits only if a second segment fills before the first is written.
 func (s *Store) saveIfDue() error {
-	err := s.endSave(len(s.next.postings) >= 2*s.pace.Records)
+	err := s.endSave(s.tailSize() >= 2*s.pace.Records)
 	if err != nil || s.saving != nil {
 		return err
 	}
-	if len(s.next.postings) >= s.pace.Records || time.Since(s.savedAt) >= s.pace.Interval {
+	if s.tailSize() >= s.pace.Records || time.Since(s.savedAt) >= s.pace.Interval {
 		s.beginSave()
 	}
 	return nil
@@ -37,7 +38,7 @@ func (s *Store) saveIfDue() error {
 // beginSave starts to write a segment if the tail is full, and otherwise a piece with what is not on disk yet.
 func (s *Store) beginSave() {
 	v, from := s.next, s.next.tailStart()
-	indexed := len(v.postings) >= s.pace.Records
+	indexed := s.tailSize() >= s.pace.Records
 	if !indexed && len(s.pieces) > 0 && len(s.pieces) < maxPieces {
 		from = s.pieces[len(s.pieces)-1].To
 	}
@@ -46,9 +47,10 @@ func (s *Store) beginSave() {
 	}
 	var balances []byte
 	if indexed && s.sinceCopy >= s.balances.size() { // so the copies cost no more than the postings do
+		s.balances.page(0) // an empty copy would pass for none
 		balances, s.sinceCopy = s.balances.encode(), 0
 	}
-	job := &save{postings: len(v.postings), done: make(chan struct{})}
+	job := &save{postings: len(v.postings), bytes: s.tailBytes, done: make(chan struct{})}
 	s.saving, s.savedAt = job, time.Now()
 	go func() {
 		defer close(job.done)
@@ -79,6 +81,9 @@ func (s *Store) endSave(wait bool) error {
 	}
 	<-job.done
 	s.saving = nil
+	if errors.As(job.err, new(*logcache.Damage)) { // the file was deleted under it, and the tail still has all that it held
+		return nil
+	}
 	if job.err != nil {
 		return job.err
 	}
@@ -94,6 +99,7 @@ func (s *Store) endSave(wait bool) error {
 	v.segments = append(v.segments, saved)
 	v.chunks = slices.Clone(v.chunks[v.chunksUpTo(saved.To.Position):])
 	v.postings = append(make([]posting, 0, len(v.postings)), v.postings[job.postings:]...)
+	s.tailBytes -= job.bytes
 	s.publish()
 	return nil
 }
@@ -161,7 +167,7 @@ func (s *Store) restore(chain, damaged []*logcache.Part) error {
 
 // load rebuilds what is kept in memory: the balances, from their last copy and the events since, and the tail.
 func (s *Store) load(chain []*logcache.Part) error {
-	s.next, s.pieces = view{}, nil
+	s.next, s.pieces, s.tailBytes = view{}, nil, 0
 	var copied *segment
 	for i, part := range chain {
 		next := &segment{Part: part}

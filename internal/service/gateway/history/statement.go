@@ -26,6 +26,7 @@ type posting struct {
 
 // post applies an event to the running balances, and appends its postings.
 func (s *Store) post(postings []posting, e *Event) []posting {
+	s.sinceCopy += len(e.Memo) / recordBytes
 	e.Changes(func(account ledger.Account, amount int64) {
 		if account.Processor == s.processor {
 			postings = append(postings, posting{e.Position, s.balances.add(account.Index, amount), account.Index})

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+func TestNothingIsEncryptedToAKeyThatHasBeenReplaced(t *testing.T) {
+	g, stolen := &gateway{memoKey: keys.MemoFromSeed([32]byte{1: 1})}, keys.MemoFromSeed([32]byte{1: 2})
+	for _, unsound := range []keys.MemoPublic{{}, {1}} { // none, and one of small order
+		var e ledger.Entry
+		g.encryptTo(&e, []keys.MemoPublic{unsound, stolen.Public()}, new(iso20022.Details))
+		_, byThief := stolen.Decrypt(g.memoKey.Public(), g.memoContext(0, e.Key), []byte(e.Memo))
+		_, bySender := g.memoKey.Decrypt(g.memoKey.Public(), g.memoContext(0, e.Key), []byte(e.Memo))
+		if byThief == nil || bySender != nil {
+			t.Errorf("the former key reads the memo with the error %v, and its sender with %v", byThief, bySender)
+		}
+	}
+}
+
+// The history cannot be read because the process has no descriptors, so this test must not run beside others.
+func TestAMessagePausesWhileTheHistoryCannotBeRead(t *testing.T) {
+	n := testnet.New(testnet.Shape{})
+	sealer := n.Sealer()
+	w, hold := sealer.Writer(0), testnet.Transfer(1, "0:1", "1:1", 1)
+	hold.HoldUntil = testnet.Start.Add(time.Hour).UnixNano()
+	held := sealer.Seal(w.Bundle(hold)).Header.Position
+	for key := range uint64(10) { // enough to be sure that a file has been written
+		sealer.Seal(w.Bundle(testnet.Transfer(2+key, "0:1", "0:2", 1)))
+	}
+	store, err := history.Open(t.TempDir(), history.Options{
+		Genesis: n.Genesis, Logger: slog.New(slog.DiscardHandler), Pace: logcache.Pace{Records: 1},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, block := range sealer.Blocks {
+		news := &client.News{Update: proof.NewProver(block).Update(0, true)}
+		news.Cursor.Height, news.Cursor.Position, news.Cursor.Header = block.Header.Height, block.Header.Position, block.Header.Hash()
+		err = errors.Join(err, store.Append(news))
+	}
+	var limit syscall.Rlimit
+	// Closing ends the last save. What has been saved can still be read.
+	if err := errors.Join(err, store.Close(), syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit),
+		syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max})); err != nil {
+		t.Fatal(err)
+	}
+	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)
+	if _, _, err := store.End(held, 0); !errors.Is(err, syscall.EMFILE) {
+		t.Fatalf("a read gives %v, so the test shows nothing", err)
+	}
+
+	x := &exchange{gateway: &gateway{history: store}, transactions: make([]iso20022.Transaction, 1), statuses: []iso20022.Status{{Position: held}}}
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	x.awaitEnds(ctx)
+	runtime.ReadMemStats(&after)
+	if made := after.Mallocs - before.Mallocs; made > 5000 {
+		t.Errorf("it made %d allocations while it waited", made)
+	}
+}

@@ -1,0 +1,18 @@
+# S5: a token did more than its scopes allow
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** With only `pay`, the error `not_returnable` stated any incoming payment's amount and accounts. With only `read`, a proof at a standby deposed the writer.
+
+**What was mended already.** Both. The error says nothing of the payment, and a proof needs `pay` too.
+
+**What was left.** With only `pay`, a pacs.002 or pacs.004 could name any payment to the processor by its position, or by the UETR that is made from that.
+The status told how it had ended, and whether a guess at its amount or accounts was right.
+
+**Fix.** Without `read`, every answer and return in a message must give the payment's own UETR, and none may only ask for a status. Otherwise the message gets 403,
+whatever the log holds, and nothing is submitted.
+
+**Tests.** The part "only pay" of `TestInstantPayments` failed before. `TestReadingAtAStandbyDeposesNobody` and the part "scopes" of `TestCalls` show the rest. All are on real processes.
+
+**Cost.** A payee that answers in a version without UETRs, or is given a UETR that is made from a position, needs both scopes in one token.
+A token that may pay still learns from the outcomes of its own transfers, such as `insufficient_funds`, and from whether a return in JSON is taken.

@@ -1,0 +1,15 @@
+# S6: holds that lapse filled a payee's gateway
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** Another processor offered holds that lapsed at once. They stayed in the payee's memory without bound, and its horizon forgot none.
+
+**Cause.** The history's tail was written out after a million postings, and such holds made none. They have since been given two each, which bounded the tail,
+but only at a million memos of 2 KiB. Nor did they count towards a copy of the balances, without which no file can be forgotten.
+
+**Fix.** The tail is also full at 64 MiB. Holds and memos count towards the next copy, and that is never empty.
+
+**Test.** `TestHoldsThatLapseDoNotFillThePayeesMemory`, with a real folder and sealed blocks. Before, memos took nearly twenty times the room of a segment, and nothing was forgotten.
+The attack was not run again on real processes.
+
+**Cost.** Events of over 64 bytes make segments with fewer postings, so a search passes over more files. A gateway without a horizon still keeps every event on its disk.

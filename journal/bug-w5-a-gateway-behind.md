@@ -1,0 +1,18 @@
+# W5: a gateway that was behind answered as if it were not
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** A gateway that was cut off, fed slowly, newly wiped or beside a stalled minority gave old balances, silent streams and incomplete statements, with 200.
+
+**Cause.** It took blocks that kept coming, or a validator's word, for a sign that it was current.
+
+**Fix.** It was mended already. A client bounds the log's time by its last sealed nonce (`follow/present.go`), and whatever says that there is nothing more asks
+that bound first (`gateway/current.go`).
+
+**Tests.** `TestAGatewayThatHasLostTheLogSaysSo` on real processes. In the writer: `TestSlowLiarsCannotHoldAnIdleWriterInThePast`,
+`TestAWriterThatTookLongToLearnKnowsThatItIsBehind` and `TestNoBalanceRestsOnASourcesWordThatTheLogStandsStill`.
+
+**Run again.** Four validators were partitioned with a firewall: gateways were cut off alone, with half of the fleet, and with a minority. None of 4,614 balances was too old,
+none of 203 streams fell silently behind, and all 512 statements of finished periods were whole.
+
+**Cost.** While the log is stalled, balances are not read, and after ten seconds streams end.
