@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// maxGarbage is how much may gather in a gateway between collections, unless that is under a fifth of its live heap.
-const maxGarbage = 128 << 20
+// maxGarbage is how much may gather in a gateway between collections, unless that is under a tenth of its live heap.
+const maxGarbage = 64 << 20
 
 // limitGarbage keeps the collector from letting a large heap double, as it would by default. Nearly all of a gateway's is
 // balances and keys, which are never garbage and cost nothing to scan. An operator's own GOGC is left alone.
@@ -25,7 +25,7 @@ func limitGarbage(ctx context.Context) {
 			return
 		}
 		metrics.Read(live)
-		percent := int(min(max(100*maxGarbage/(live[0].Value.Uint64()+1), 20), 100))
+		percent := int(min(max(100*maxGarbage/(live[0].Value.Uint64()+1), 10), 100))
 		if percent/10 != set/10 { // each change stops the world
 			set = percent
 			debug.SetGCPercent(percent)

@@ -1,6 +1,11 @@
 package history
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+)
 
 const (
 	pageAccounts = 4096
@@ -12,11 +17,28 @@ type balances struct {
 	founded uint32 // the accounts below this index were in genesis,
 	opening int64  // each with this balance
 	pages   map[uint32]*[pageAccounts]int64
+
+	// A copy is written in the background while the balances go on changing. For each page that it has yet to write,
+	// unwritten has what is needed to undo those changes. The copy and add take turns by mu.
+	mu        sync.Mutex
+	unwritten map[uint32][]former
+}
+
+// former is what an account had before a change.
+type former struct {
+	account uint32
+	balance int64
 }
 
 // add changes an account's balance, and returns the new one.
 func (b *balances) add(account uint32, amount int64) int64 {
-	balance := &b.page(account / pageAccounts)[account%pageAccounts]
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	number := account / pageAccounts
+	balance := &b.page(number)[account%pageAccounts]
+	if changes, awaited := b.unwritten[number]; awaited {
+		b.unwritten[number] = append(changes, former{account, *balance})
+	}
 	*balance += amount
 	return *balance
 }
@@ -51,25 +73,39 @@ func (b *balances) page(number uint32) *[pageAccounts]int64 {
 // size returns the number of balances in a copy.
 func (b *balances) size() int { return len(b.pages) * pageAccounts }
 
-// encode returns a copy of the balances: each page's number, and then its balances.
-func (b *balances) encode() []byte {
-	data := make([]byte, 0, len(b.pages)*encodedPage)
-	for number, page := range b.pages {
-		data = binary.BigEndian.AppendUint32(data, number)
-		for _, balance := range page {
-			data = binary.BigEndian.AppendUint64(data, uint64(balance))
-		}
+// beginCopy fixes the moment of a copy, and returns its pages' numbers. No other copy may be under way.
+func (b *balances) beginCopy() []uint32 {
+	b.page(0) // an empty copy would pass for none
+	b.unwritten = make(map[uint32][]former, len(b.pages))
+	for number := range b.pages {
+		b.unwritten[number] = nil
+	}
+	return slices.Collect(maps.Keys(b.pages))
+}
+
+// endCopy is for when the copy has been written, or has failed.
+func (b *balances) endCopy() { b.unwritten = nil }
+
+// appendPage encodes a page as it was at beginCopy: its number, and then its balances.
+func (b *balances) appendPage(data []byte, number uint32) []byte {
+	b.mu.Lock()
+	page, changes := *b.pages[number], b.unwritten[number]
+	delete(b.unwritten, number)
+	b.mu.Unlock()
+	for _, change := range slices.Backward(changes) {
+		page[change.account%pageAccounts] = change.balance
+	}
+	data = binary.BigEndian.AppendUint32(data, number)
+	for _, balance := range &page {
+		data = binary.BigEndian.AppendUint64(data, uint64(balance))
 	}
 	return data
 }
 
-// restore replaces the balances with a copy. An empty one stands for genesis.
-func (b *balances) restore(data []byte) {
-	b.pages = nil
-	for ; len(data) >= encodedPage; data = data[encodedPage:] {
-		page := b.page(binary.BigEndian.Uint32(data))
-		for i := range page {
-			page[i] = int64(binary.BigEndian.Uint64(data[4+8*i:]))
-		}
+// restorePage is the inverse of appendPage.
+func (b *balances) restorePage(data []byte) {
+	page := b.page(binary.BigEndian.Uint32(data))
+	for i := range page {
+		page[i] = int64(binary.BigEndian.Uint64(data[4+8*i:]))
 	}
 }

@@ -45,10 +45,9 @@ func (s *Store) beginSave() {
 	if from.Height == v.Height {
 		return
 	}
-	var balances []byte
+	var copied []uint32
 	if indexed && s.sinceCopy >= s.balances.size() { // so the copies cost no more than the postings do
-		s.balances.page(0) // an empty copy would pass for none
-		balances, s.sinceCopy = s.balances.encode(), 0
+		copied, s.sinceCopy = s.balances.beginCopy(), 0
 	}
 	job := &save{postings: len(v.postings), bytes: s.tailBytes, done: make(chan struct{})}
 	s.saving, s.savedAt = job, time.Now()
@@ -58,8 +57,12 @@ func (s *Store) beginSave() {
 		job.segment.Part, job.err = s.folder.Write(from, v.Cursor, l, func(d *logcache.Draft) error {
 			l.origin, l.events = v.origin, writeList(d, v.chunks[v.chunksUpTo(from.Position):])
 			if indexed {
-				l.indexed, l.postings, l.balances = true, writeList(d, pagesOf(v.postings)), int64(len(balances))
-				d.Append(balances)
+				l.indexed, l.postings, l.balances = true, writeList(d, pagesOf(v.postings)), int64(len(copied))*encodedPage
+			}
+			var data []byte
+			for _, number := range copied {
+				data = s.balances.appendPage(data[:0], number)
+				d.Append(data)
 			}
 			return nil
 		})
@@ -81,6 +84,7 @@ func (s *Store) endSave(wait bool) error {
 	}
 	<-job.done
 	s.saving = nil
+	s.balances.endCopy()
 	if errors.As(job.err, new(*logcache.Damage)) { // the file was deleted under it, and the tail still has all that it held
 		return nil
 	}
@@ -208,17 +212,15 @@ func (s *Store) load(chain []*logcache.Part) error {
 }
 
 // loadBalances brings the balances to the end of the segments, from a segment's copy or, if that is nil, the origin.
-func (s *Store) loadBalances(copied *segment) (err error) {
-	var data []byte
+func (s *Store) loadBalances(copied *segment) error {
+	s.balances.pages = nil
 	var after uint64
 	if copied != nil {
 		after = copied.To.Position
-		data, err = copied.readBalances()
-		if err != nil {
+		if err := copied.readBalances(s.balances.restorePage); err != nil {
 			return err
 		}
 	}
-	s.balances.restore(data)
 	s.sinceCopy = 0
 	var scratch []posting
 	return s.next.scan(after, func(e *Event) bool {

@@ -120,12 +120,20 @@ func (s *segment) scan(l list, from pageKey, visit func(page) bool) (more bool, 
 	return err == nil, err
 }
 
-// readBalances returns the segment's copy of the balances.
-func (s *segment) readBalances() ([]byte, error) {
+// readBalances visits each page of the segment's copy of the balances.
+func (s *segment) readBalances(visit func(page []byte)) error {
 	r, err := s.Open()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer r.Close()
-	return r.Read(new([]byte), s.Size-s.balances, s.balances)
+	var buffer []byte
+	for offset := s.Size - s.balances; offset < s.Size; offset += encodedPage {
+		data, err := r.Read(&buffer, offset, encodedPage)
+		if err != nil {
+			return err
+		}
+		visit(data)
+	}
+	return nil
 }
