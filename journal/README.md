@@ -149,3 +149,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S9: one silent payee stopped a payer's holds to everyone](bug-s9-silent-payee.md): it can take half at most.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [T5: four false sentences about the gateway](bug-t5-sentences-about-the-gateway.md): the size of a request, two commands, an emptied folder, and memory.
+- [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.

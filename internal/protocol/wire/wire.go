@@ -35,6 +35,8 @@ var kinds = []Message{
 	// For catching up and for retention. Clients fetch their own chunks and pages too.
 	40: (*GetManifest)(nil), 41: (*Manifest)(nil), 42: (*GetChunk)(nil), 43: (*Chunk)(nil), 44: (*GetPage)(nil),
 	45: (*Page)(nil), 46: (*GetHoldings)(nil), 47: (*Holdings)(nil),
+	// For a long history of amendments.
+	60: (*Knows)(nil), 61: (*Amendments)(nil), 62: (*Abridged)(nil),
 }
 
 var kindOf = func() map[reflect.Type]uint8 {

@@ -45,6 +45,7 @@ type conn struct {
 	since    time.Time
 	// owed counts the bulk answers that this side has asked for.
 	owed atomic.Int32
+	exchange
 
 	closing sync.Once
 	closed  chan struct{} // by this side
@@ -78,6 +79,9 @@ func encodeInto(room []byte, m wire.Message) []byte {
 func (c *conn) write(frames []queued, piece []byte) error {
 	for i := range frames {
 		c.expect(&frames[i])
+		if err := c.tell(frames[i].history); err != nil {
+			return err
+		}
 		if err := c.put(frames[i].frame); err != nil {
 			return err
 		}

@@ -51,9 +51,11 @@ type hub struct {
 	below      func(wire.Peer) bool // whether this end's ID is lower than the peer's
 	receive    func(from wire.Peer, m wire.Message, size int)
 	admitFrame func(closed <-chan struct{}, from wire.Peer, size int) error
+	validates  bool // this end is a validator
 
 	ctx        context.Context
 	cancel     context.CancelFunc
+	hearsay    hearsay
 	news       news
 	meter      meter
 	budget     budget   // of large frames that nobody asked for
@@ -249,7 +251,7 @@ func (h *hub) attach(l *link, c *conn) {
 		return
 	}
 	h.links[l.peer], h.conns[c] = l, l
-	l.adopt(c)
+	l.adopt(c, h.greeting())
 }
 
 // forget is a reader's last act.

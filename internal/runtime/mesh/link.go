@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
@@ -46,8 +48,9 @@ type link struct {
 
 // parcel is a bulk frame on its way out.
 type parcel struct {
-	rest []byte
-	done chan error
+	rest    []byte
+	history []*ledger.Amendment // that must go before it
+	done    chan error
 }
 
 // post queues a prompt frame. Call flush afterwards.
@@ -129,6 +132,9 @@ func (l *link) drain(c *conn) {
 	for l.conn == c && (l.queue.len() > 0 || len(l.bulk) > 0 || c.socket.gathered() > 0) {
 		frames = l.queue.take(l.hub, frames[:0])
 		first, piece := l.nextPiece()
+		if first != nil && first.history != nil {
+			frames = append(frames, queued{history: first.history})
+		}
 		l.mu.Unlock()
 		err := c.write(frames, piece)
 		l.mu.Lock()
@@ -183,8 +189,8 @@ func (l *link) retire(c *conn) {
 
 // adopt takes on a new connection, and starts to read it. When two validators dial each other at once,
 // both keep the connection that the lower one made. Otherwise the newer wins: the peer would not have
-// dialled if it still had the older.
-func (l *link) adopt(c *conn) {
+// dialled if it still had the older. A greeting goes first, or both sides might send all their amendments before it.
+func (l *link) adopt(c *conn, greeting *wire.Knows) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.socket.gather()
@@ -199,6 +205,9 @@ func (l *link) adopt(c *conn) {
 	}
 	l.conn, l.down, l.used = c, false, c.since
 	l.queue.expire(l.hub, c.since)
+	if greeting != nil {
+		l.queue.pushFirst(l.hub, newQueued(greeting, c.since))
+	}
 	l.hub.news.tell(l.peer, true)
 	l.proceed(0)
 }
@@ -214,10 +223,12 @@ func (l *link) read(c *conn) {
 		if err != nil {
 			return fmt.Errorf("%w: %w", errAbuse, err)
 		}
-		h.meter.count(m, In, len(frame))
-		l.touch()
-		h.receive(l.peer, m, len(frame))
-		return nil
+		whole, err := h.unabridge(l.peer, c, m)
+		h.meter.count(cmp.Or(whole, m), In, len(frame))
+		if l.touch(); whole != nil {
+			h.receive(l.peer, whole, len(frame))
+		}
+		return err
 	})
 	if errors.Is(err, errAbuse) {
 		h.shun(c.key)

@@ -67,6 +67,7 @@ func New(o Options) *Mesh {
 	}
 	m := &Mesh{self: o.Self, listener: o.Listener, lobby: newLobby(), hub: hub{
 		addresses: o.Addresses, log: o.Log, receive: o.Receive, admitFrame: o.Admit, news: news{listener: o.Link},
+		validates:  true,
 		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
 		asked:  budget{limit: arrivingAnswers * bulkLimit(params)},
 		limits: func(role wire.Role) limits { return byRole[role] },
@@ -126,8 +127,9 @@ func (m *Mesh) Stream(ctx context.Context, to wire.Peer, message wire.Message) e
 		return ErrUnreachable
 	}
 	frame := wrappings.Get().(*[]byte)
-	*frame = encodeInto(*frame, message)
-	p := &parcel{rest: *frame, done: make(chan error, 1)}
+	short, history := abridge(message)
+	*frame = encodeInto(*frame, short)
+	p := &parcel{rest: *frame, history: history, done: make(chan error, 1)}
 	m.meter.count(message, Out, len(p.rest)-lengthBytes)
 	c := l.ship(p)
 	if c == nil {

@@ -1,9 +1,11 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
@@ -23,10 +25,13 @@ type queued struct {
 	at      time.Time
 	fetches bool // it asks for a bulk answer
 	payload bool // it is of a kind that carries bundles
+	// history is the amendments that it has been abridged of. They are shared, and count for nothing.
+	history []*ledger.Amendment
 }
 
 func newQueued(m wire.Message, now time.Time) queued {
-	q := queued{frame: encode(m), at: now, fetches: wire.Fetches(m)}
+	short, history := abridge(m)
+	q := queued{frame: encode(short), at: now, fetches: wire.Fetches(m), history: history}
 	switch m.(type) {
 	case *wire.Proposal, *wire.Submit, *wire.Found:
 		q.payload = true
@@ -56,6 +61,11 @@ func (q *queue) push(h *hub, item queued, limit int) {
 		q.pop(h, q.oldest())
 		h.meter.dropped.Add(1)
 	}
+}
+
+func (q *queue) pushFirst(h *hub, item queued) {
+	q.control = slices.Insert(q.control, 0, item)
+	q.account(h, item.size())
 }
 
 func (q *queue) expire(h *hub, now time.Time) {
@@ -90,9 +100,10 @@ func (q *queue) take(h *hub, taken []queued) []queued {
 	return taken
 }
 
-// takeWithin moves the next frames to the end of taken for as long as they fit in a number of bytes.
+// takeWithin moves the next frames to the end of taken for as long as they fit in a number of bytes, and need no
+// amendments sent before them.
 func (q *queue) takeWithin(h *hub, taken []queued, room int) []queued {
-	for q.len() > 0 && (*q.next())[0].size() <= room {
+	for q.len() > 0 && (*q.next())[0].size() <= room && (*q.next())[0].history == nil {
 		taken = append(taken, q.pop(h, q.next()))
 		room -= taken[len(taken)-1].size()
 	}
