@@ -45,6 +45,28 @@ func cases(s *testnet.Sealer, transfer, lapse *proof.Receipt) []byte {
 	return lines.Bytes()
 }
 
+// retired returns two forgeries by the founders' keys that are valid from genesis. The first is sealed by the founding fleet at a
+// height where it was no longer in force. The second has an amendment that was never logged.
+func retired(s *testnet.Sealer, transfer *proof.Receipt) (byValidators, byOperators json.RawMessage) {
+	f := &forger{Network: s.Network}
+	f.add("", "", transfer, func(e *proof.Evidence) {
+		e.Header.Height = s.State.Height() + 1
+		f.reseal(f.Roster, e)
+	})
+	f.add("", "", transfer, func(e *proof.Evidence) {
+		a := &ledger.Amendment{}
+		for id := range f.Roster.Fleet {
+			v, _, _ := f.Validator(100 + id)
+			a.Validators = append(a.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
+		}
+		f.Approve(f.Roster, ledger.Key{}, a)
+		roster := must(f.Roster.Amend(keys.BLS, a))
+		e.Amendments, e.Header.Roster, e.Header.NextRoster = roster.Amendments, roster.Hash, roster.Hash
+		f.reseal(roster, e)
+	})
+	return f.cases[0].Receipt, f.cases[1].Receipt
+}
+
 // add records a copy of a receipt, with edited evidence.
 func (f *forger) add(name, fails string, original *proof.Receipt, edit func(*proof.Evidence)) {
 	f.restate(name, fails, original, func(r *proof.Receipt) { edit(&r.Proof) })

@@ -146,7 +146,9 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 	})
 	history, answer := s.State.Roster().Amendments, s.Blocks[len(s.Blocks)-2].Header.Position+1
 	transfer := must(proof.NewProver(busy).Receipt(rejected, history))
+	byValidators, byOperators := retired(s, transfer)
 	for name, value := range map[string]any{
+		"retired-validators.json": byValidators, "retired-operators.json": byOperators,
 		"genesis.json": s.Network.Genesis, "receipt-transfer.json": transfer, "steps.json": steps(transfer, report),
 		"receipt-amended.json": must(proof.NewProver(amended).Receipt(amended.Header.Position, history)),
 		"receipt-embargo.json": must(proof.NewProver(amended).Receipt(amended.Header.Position-3, history)),

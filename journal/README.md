@@ -150,3 +150,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [T5: four false sentences about the gateway](bug-t5-sentences-about-the-gateway.md): the size of a request, two commands, an emptied folder, and memory.
 - [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.
+- [W6: one liar chose where an audit ended](bug-w6-where-an-audit-ends.md): it now takes a quorum, and no roster that is shown replaces another.
+- [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.
+- [W8: retired keys convinced an audit](bug-w8-retired-keys-and-audits.md): what it reads must lead to the latest roster that it hears of.
+- [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt, but for receipts of a former fleet's own time.
+- [W9: TypeScript balances went backwards](bug-w9-typescript-positions.md): statements, receipts and proofs now raise the least position of later reads.
+- [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.
+- [L8: a slow liar kept an audit from ending](bug-l8-slow-liars-and-an-audit.md): validators take turns of equal time.
+- [T5: `--follow` did not outlast an outage that it started in](bug-t5-an-outage-at-the-start-of-follow.md): it now waits.

@@ -352,6 +352,18 @@ func (r *Roster) Follow(scheme keys.Scheme, history []*Amendment) (*Roster, erro
 	return r, nil
 }
 
+// Retrace returns the roster that a history from genesis gives. Unlike Follow, it does not take r's own amendments to be the
+// logged ones: anyone can put an amendment's approvals in another order, and that twin is valid, with another hash.
+// It checks only the amendments that r does not share.
+func (r *Roster) Retrace(scheme keys.Scheme, history []*Amendment) (*Roster, error) {
+	for r = r.After(len(history)); r.parent != nil; r = r.parent {
+		if last := history[len(r.Amendments)-1]; last != nil && canon.SumOf("amendment", last) == r.Hash {
+			break
+		}
+	}
+	return r.Follow(scheme, history)
+}
+
 // CodeAmendments codes a history of amendments.
 func CodeAmendments(c *canon.Codec, history *[]*Amendment) {
 	canon.List(c, history, MaxAmendments, canon.Required[Amendment])

@@ -151,7 +151,7 @@ func auditText(r *audit.Report) string {
 	fmt.Fprintf(w, "The log of %s %s.\n", strings.Join(r.Sources, " and "), verdict)
 	fmt.Fprintf(w, "position\t%d (block %d, epoch %d)\n", r.Position, r.Height, r.Epoch)
 	if r.ResumedAt > 0 {
-		fmt.Fprintf(w, "resumed at\t%d\n", r.ResumedAt)
+		fmt.Fprintf(w, "resumed at\t%d (validators were not asked again for what came before)\n", r.ResumedAt)
 	}
 	fmt.Fprintf(w, "transfers\t%d, of which %d posted\n", r.Transfers, r.Posted)
 	fmt.Fprintf(w, "outstanding\t%s (issued %s, redeemed %s)\n", r.Outstanding, r.Issued, r.Redeemed)

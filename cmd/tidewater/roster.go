@@ -17,7 +17,8 @@ type rosterFlags struct {
 }
 
 // latest returns the roster after every logged amendment, in force or not. Amendments prove themselves,
-// so the status port can at worst leave out the newest.
+// so the status port can at worst leave out the newest, or end with an approved one that is not in the log. What follows
+// such a roster is refused when it is submitted.
 func (f rosterFlags) latest(ctx context.Context) (*ledger.Roster, error) {
 	roster, _, err := f.latestAndInForce(ctx)
 	return roster, err

@@ -20,6 +20,7 @@ func init() {
 
 type verifyCommand struct {
 	Genesis string `required:"" placeholder:"FILE" help:"The network's genesis.json."`
+	Known   string `placeholder:"FILE" help:"A recent receipt that you trust, from your own gateway. Keys that have left the roster cannot contradict it."`
 	Receipt string `arg:"" help:"The receipt's JSON file."`
 }
 
@@ -45,22 +46,40 @@ type verified struct {
 	LogHash   canon.Hash         `json:"log_hash"`
 }
 
+// readReceipt returns a receipt that is valid from genesis.
+func readReceipt(path string, founding *ledger.Roster) (*proof.Receipt, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r := new(proof.Receipt)
+	if err = json.Unmarshal(data, r); err == nil {
+		err = r.Verify(keys.BLS, founding)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}
+
 func (c *verifyCommand) Run(out *output) error {
 	genesis, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
 		return err
 	}
-	data, err := os.ReadFile(c.Receipt)
+	founding := ledger.NewRoster(genesis)
+	r, err := readReceipt(c.Receipt, founding)
 	if err != nil {
 		return err
 	}
-	var r proof.Receipt
-	if err := json.Unmarshal(data, &r); err != nil {
-		return fmt.Errorf("%s: %w", c.Receipt, err)
-	}
-	founding := ledger.NewRoster(genesis)
-	if err := r.Verify(keys.BLS, founding); err != nil {
-		return fmt.Errorf("%s: %w", c.Receipt, err)
+	if c.Known != "" {
+		known, err := readReceipt(c.Known, founding)
+		if err != nil {
+			return err
+		}
+		if err := known.Landmark().Agrees(r.Landmark()); err != nil {
+			return fmt.Errorf("%s contradicts %s: %w", c.Receipt, c.Known, err)
+		}
 	}
 	if err := genesis.CheckPossession(keys.BLS); err != nil {
 		return fmt.Errorf("genesis: %w", err)

@@ -40,6 +40,22 @@ func TestAuditorsGuide(t *testing.T) {
 	}
 }
 
+func TestRetiredKeysCannotContradictAKnownReceipt(t *testing.T) {
+	t.Parallel()
+	vector := func(name string) string { return filepath.Join(Root(), "docs", "vectors", name) }
+	genesis, known := "--genesis="+vector("genesis.json"), "--known="+vector("receipt-amended.json")
+	for _, name := range []string{"retired-validators.json", "retired-operators.json"} {
+		Run(t, "verify", genesis, vector(name)).Must(t) // genesis alone cannot tell
+		if r := Run(t, "verify", genesis, known, vector(name)); r.Code != 1 || !strings.Contains(r.Stderr, "contradicts") {
+			t.Errorf("%s: %+v", name, r)
+		}
+	}
+	for _, name := range []string{"receipt-transfer.json", "receipt-amended.json", "receipt-lapse.json"} {
+		Run(t, "verify", genesis, known, vector(name)).Must(t)
+	}
+	Run(t, "verify", genesis, "--known", vector("receipt-transfer.json"), vector("receipt-amended.json")).Must(t)
+}
+
 func TestVerifyAndAuditThePublishedVectors(t *testing.T) {
 	t.Parallel()
 	vector := func(name string) string { return filepath.Join(Root(), "docs", "vectors", name) }

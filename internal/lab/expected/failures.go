@@ -2,6 +2,12 @@ package expected
 
 // failures is the list. A fix takes its entries off it.
 var failures = []failure{
+	{
+		test:   "TestAFormerFleetCannotForgeAReceiptOfItsOwnTime",
+		limit:  "it is refused",
+		reason: "W13: no header commits to all earlier ones, so a receipt has no path to a later roster's seal",
+	},
+
 	// The table of faults.
 	{
 		test:   "TestFaultTable/the_leader_of_the_seal_dies_ten_times/later",

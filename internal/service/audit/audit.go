@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,11 +32,12 @@ type Options struct {
 	Scheme  keys.Scheme // keys.BLS if nil
 	// Sources are copies of the log, which must all agree.
 	Sources []Source
-	// Until, if not nil, is the position to stop at. Otherwise the audit stops at the height that the
-	// sources had when it began or, with Follow, when its context ends.
+	// Until, if not nil, is the position to stop at. Otherwise the audit stops at a height that the
+	// log had after it began or, with Follow, when its context ends.
 	Until  *uint64
 	Follow bool
-	// Patience is how long to wait for Until, once at the end of the log. Zero means DefaultPatience.
+	// Patience is how long to wait, at the end of the log, for Until or for a quorum to confirm that end. It is also the time
+	// between a follower's surveys. Zero means DefaultPatience.
 	Patience time.Duration
 	// State is a folder in which to save progress, and from which to resume.
 	State string
@@ -105,6 +107,9 @@ type auditor struct {
 	founding *ledger.Roster
 	state    *chain.State
 	report   Report
+	network  *Network // of the sources, unless all are files
+	reading  []Source // those that have not ended
+	began    bool     // the sources have been found, and have what an earlier run checked
 	keys     *keyLog
 	exports  *exports
 	net      *netting
@@ -139,7 +144,10 @@ func Run(ctx context.Context, o Options) (_ *Report, err error) {
 	if err := a.settle(); err != nil {
 		return nil, err
 	}
-	if stopped != nil && !(o.Follow && o.Until == nil && ctx.Err() != nil) {
+	if o.Follow && o.Until == nil && a.began && ctx.Err() != nil && errors.Is(stopped, ctx.Err()) {
+		stopped = a.endFollowing()
+	}
+	if stopped != nil {
 		return nil, fmt.Errorf("the audit stopped after position %d: %w", a.report.Position, stopped)
 	}
 	return a.finish()
@@ -158,7 +166,12 @@ func open(o Options) (*auditor, error) {
 	if err := checkGenesis(o.Genesis, o.Scheme); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	a := &auditor{Options: o, founding: ledger.NewRoster(o.Genesis), settleDue: time.Now().Add(settleEvery)}
+	a := &auditor{Options: o, founding: ledger.NewRoster(o.Genesis), reading: slices.Clone(o.Sources), settleDue: time.Now().Add(settleEvery)}
+	for _, source := range o.Sources {
+		if r, ok := source.(*remote); ok {
+			a.network = r.network
+		}
+	}
 	saved, err := a.load()
 	if err != nil {
 		return nil, err
@@ -194,16 +207,3 @@ func (a *auditor) close() error { return errors.Join(a.keys.close(), a.exports.c
 
 // done reports whether the audit has reached Until.
 func (a *auditor) done() bool { return a.Until != nil && a.report.Position >= *a.Until }
-
-// replay takes in the log. A source that serves a bad block gets the chance to find another copy.
-func (a *auditor) replay(ctx context.Context) error {
-	for !a.done() {
-		err := a.pipeline(ctx)
-		fault := new(Fault)
-		if !errors.As(err, &fault) || fault.source == nil || !fault.source.Reject(fault.Origin) {
-			return err
-		}
-		a.report.Warnings = append(a.report.Warnings, fault.Error())
-	}
-	return nil
-}

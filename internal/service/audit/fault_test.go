@@ -186,7 +186,7 @@ func TestComparingCopies(t *testing.T) {
 	s, fork := history(testnet.Shape{}, 5), history(testnet.Shape{}, 2)
 	o := options(s)
 	o.Sources = append(o.Sources, memory{"resealed", resealed(s)}, memory{"short", s.Blocks[:3]})
-	if r := run(t, o); r.Height != 3 || len(r.Warnings) != 1 || !strings.HasPrefix(r.Warnings[0], "short ends") {
+	if r := run(t, o); r.Height != s.State.Height() || len(r.Warnings) != 1 || !strings.HasPrefix(r.Warnings[0], "short ends at height 3") {
 		t.Errorf("got %+v", r)
 	}
 	o.Sources[2] = memory{"fork", fork.Blocks}

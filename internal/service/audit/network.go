@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// ErrUnavailable marks a block that no validator would serve in time.
+// ErrUnavailable marks a block that no validator would serve in time, or an end of the log that too few would confirm.
 var ErrUnavailable = errors.New("the log is unavailable")
 
 var (
@@ -21,88 +22,147 @@ var (
 	errNoAnswer = errors.New("it does not answer")
 )
 
-// Network is an auditor's connections to validators.
+// Network is an auditor's connections to validators. One audit uses it at a time.
+//
+// Approved amendments need not be the logged ones. So no roster that a validator shows replaces another: each only adds to
+// those who can be asked.
 type Network struct {
 	// Patience is how long a source waits for a block that a validator is restoring, or cannot be asked
 	// for. It waits a quarter as long for a validator that is merely behind.
 	Patience time.Duration
 	Scheme   keys.Scheme // of seals and amendments
 
-	pool *mesh.Pool
+	key       *keys.Private
+	addresses map[ledger.ValidatorID]string
 
 	mu       sync.Mutex
-	roster   *ledger.Roster
+	longest  *ledger.Roster // of all that were shown; it saves checking their amendments again
+	pools    []*mesh.Pool   // one for each roster that had new contacts
+	contacts map[contact]*line
 	requests uint64
 	calls    map[uint64]*call
-	down     map[ledger.ValidatorID]bool // the pool tells of an outage once, not at each dial that fails
+	heard
 }
 
-// call is a GetBlocks on its way.
+// contact is a validator as some roster describes it.
+type contact struct {
+	id       ledger.ValidatorID
+	identity keys.Public
+	address  string
+}
+
+func (c contact) String() string { return fmt.Sprint("validator ", c.id) }
+
+// line is the way to a contact.
+type line struct {
+	pool   *mesh.Pool
+	latest int    // the most amendments of any roster that has the contact
+	down   bool   // the pool tells of an outage once, not at each dial that fails
+	routes uint64 // the call that waits for its Routes, which carry no number
+}
+
+// call is a request on its way.
 type call struct {
-	wire.GetBlocks
-	to     ledger.ValidatorID
-	answer chan wire.Message // gets one message, or nil if the connection breaks
+	wire.GetBlocks // only its number, if the call is for Routes
+	to             contact
+	answer         chan wire.Message // gets one message, or nil if the connection breaks
 }
 
 // Dial prepares connections under an auditor's key. Addresses, if any, are used in
 // place of those in the roster.
 func Dial(genesis *ledger.Genesis, key *keys.Private, addresses map[ledger.ValidatorID]string) *Network {
 	n := &Network{
-		Patience: DefaultPatience, Scheme: keys.BLS,
-		roster: ledger.NewRoster(genesis), calls: map[uint64]*call{}, down: map[ledger.ValidatorID]bool{},
+		Patience: DefaultPatience, Scheme: keys.BLS, key: key, addresses: addresses,
+		longest: ledger.NewRoster(genesis), contacts: map[contact]*line{}, calls: map[uint64]*call{},
 	}
-	n.pool = mesh.NewPool(mesh.PoolOptions{Roster: n.roster, Key: key, Addresses: addresses, Receive: n.receive, Link: n.link})
+	n.learn(n.longest)
 	return n
 }
 
 // Close breaks every connection.
-func (n *Network) Close() { n.pool.Close() }
+func (n *Network) Close() {
+	n.mu.Lock()
+	pools := n.pools
+	n.mu.Unlock()
+	for _, pool := range pools {
+		pool.Close()
+	}
+}
 
 // Sources returns the log of each validator named. If none is, it returns one source that reads from
-// whoever has the blocks, and leaves a validator that is down, behind, has pruned or serves bad ones.
+// whoever has the blocks, and leaves a validator that is down, behind, slow, has pruned or serves bad ones.
 func (n *Network) Sources(validators ...ledger.ValidatorID) (sources []Source) {
 	if len(validators) == 0 {
-		return []Source{&remote{network: n}}
+		return []Source{newRemote(n)}
 	}
 	for _, id := range validators {
-		sources = append(sources, &remote{network: n, pinned: true, current: id})
+		r := newRemote(n)
+		r.pinned, r.current.id = true, id
+		sources = append(sources, r)
 	}
 	return sources
 }
 
-// learn takes a later roster, so that validators can be found after they join or move.
+func (n *Network) contactIn(roster *ledger.Roster, id ledger.ValidatorID) contact {
+	v := &roster.Validators[id]
+	return contact{id, v.Identity, cmp.Or(n.addresses[id], v.Address)}
+}
+
+// learn adds a roster's fleet to the contacts, so that validators can be found after they join or move.
 func (n *Network) learn(roster *ledger.Roster) {
 	n.mu.Lock()
-	later := len(roster.Amendments) > len(n.roster.Amendments)
-	if later {
-		n.roster = roster
+	defer n.mu.Unlock()
+	if len(roster.Amendments) > len(n.longest.Amendments) {
+		n.longest = roster
 	}
-	n.mu.Unlock()
-	if later {
-		n.pool.SetRoster(roster)
+	var pool *mesh.Pool
+	for _, id := range roster.Fleet {
+		c := n.contactIn(roster, id)
+		if n.contacts[c] == nil {
+			if len(n.contacts) >= maxContacts {
+				return
+			}
+			if pool == nil {
+				pool = mesh.NewPool(mesh.PoolOptions{
+					Roster: roster, Key: n.key, Addresses: n.addresses,
+					Receive: func(from ledger.ValidatorID, m wire.Message) { n.receive(n.contactIn(roster, from), m) },
+					Link:    func(id ledger.ValidatorID, up bool) { n.link(n.contactIn(roster, id), up) },
+				})
+				n.pools = append(n.pools, pool)
+			}
+			n.contacts[c] = &line{pool: pool}
+		}
+		n.contacts[c].latest = max(n.contacts[c].latest, len(roster.Amendments))
 	}
 }
 
-func (n *Network) current() *ledger.Roster {
+// maxContacts bounds the validators that replaced operators' keys can make up. A survey fails once there are so many.
+const maxContacts = 4 * ledger.MaxValidators
+
+// ask sends a request for blocks, which the caller must forget in the end.
+func (n *Network) ask(to contact, from uint64, count uint32) *call {
+	c, l := n.newCall(to, from, count)
+	l.pool.Send(&c.GetBlocks, to.id)
+	return c
+}
+
+// askRoutes asks for a validator's height and amendments. Following from the far future gets nothing else.
+func (n *Network) askRoutes(to contact) *call {
+	c, l := n.newCall(to, 0, 0)
+	n.mu.Lock()
+	l.routes = c.Request
+	n.mu.Unlock()
+	l.pool.Send(&wire.Follow{From: Unknown}, to.id)
+	return c
+}
+
+func (n *Network) newCall(to contact, from uint64, count uint32) (*call, *line) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.roster
-}
-
-// askRoster asks validators for the amendments so far. Following from the far future gets nothing else.
-func (n *Network) askRoster(ids []ledger.ValidatorID) {
-	n.pool.Send(&wire.Follow{From: Unknown}, ids...)
-}
-
-// ask sends a request, which the caller must forget in the end.
-func (n *Network) ask(to ledger.ValidatorID, from uint64, count uint32) *call {
-	n.mu.Lock()
 	n.requests++
 	c := &call{wire.GetBlocks{Request: n.requests, From: from, Count: count}, to, make(chan wire.Message, 1)}
 	n.calls[c.Request] = c
-	n.mu.Unlock()
-	n.pool.Send(&c.GetBlocks, to)
-	return c
+	return c, n.contacts[to]
 }
 
 func (n *Network) forget(calls ...*call) {
@@ -114,14 +174,15 @@ func (n *Network) forget(calls ...*call) {
 }
 
 // wait returns the answer to a call, and forgets it. A refusal is returned as the error.
-func (n *Network) wait(ctx context.Context, c *call, timeout time.Duration) (*wire.Blocks, error) {
+func wait[M wire.Message](ctx context.Context, n *Network, c *call, timeout time.Duration) (M, error) {
 	defer n.forget(c)
-	failed := func(err error) (*wire.Blocks, error) { return nil, fmt.Errorf("validator %d: %w", c.to, err) }
+	var none M
+	failed := func(err error) (M, error) { return none, fmt.Errorf("%s: %w", c.to, err) }
 	expired, redialled := time.After(timeout), time.After(redialWait)
 	for {
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return none, ctx.Err()
 		case <-expired:
 			return failed(errNoAnswer)
 		case <-redialled:
@@ -129,14 +190,12 @@ func (n *Network) wait(ctx context.Context, c *call, timeout time.Duration) (*wi
 				return failed(errNoLink)
 			}
 		case m := <-c.answer:
-			switch m := m.(type) {
-			case *wire.Blocks:
-				return m, nil
-			case *wire.Refusal:
-				return failed(m)
-			default:
-				return failed(errNoLink)
+			if answer, ok := m.(M); ok {
+				return answer, nil
+			} else if refusal, ok := m.(*wire.Refusal); ok {
+				return failed(refusal)
 			}
+			return failed(errNoLink)
 		}
 	}
 }
@@ -144,38 +203,36 @@ func (n *Network) wait(ctx context.Context, c *call, timeout time.Duration) (*wi
 // redialWait is how long a call waits for a validator that was down to connect after all.
 const redialWait = 300 * time.Millisecond
 
-func (n *Network) isDown(id ledger.ValidatorID) bool {
+func (n *Network) isDown(c contact) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.down[id]
+	return n.contacts[c].down
 }
 
-func (n *Network) receive(from ledger.ValidatorID, m wire.Message) {
+func (n *Network) receive(from contact, m wire.Message) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	var request uint64
 	switch m := m.(type) {
 	case *wire.Blocks:
 		request = m.Request
 	case *wire.Refusal:
-		request = m.Request
-	case *wire.Routes: // amendments prove themselves
-		if roster, err := n.current().Follow(n.Scheme, m.Amendments); err == nil {
-			n.learn(roster)
-		}
+		request = cmp.Or(m.Request, n.contacts[from].routes)
+	case *wire.Routes:
+		request = n.contacts[from].routes
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	if c := n.calls[request]; c != nil && c.to == from {
 		delete(n.calls, request)
 		c.answer <- m
 	}
 }
 
-func (n *Network) link(id ledger.ValidatorID, up bool) {
+func (n *Network) link(to contact, up bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.down[id] = !up
+	n.contacts[to].down = !up
 	for request, c := range n.calls {
-		if !up && c.to == id {
+		if !up && c.to == to {
 			delete(n.calls, request)
 			c.answer <- nil
 		}

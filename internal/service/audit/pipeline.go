@@ -33,9 +33,6 @@ type Source interface {
 	fmt.Stringer
 }
 
-// follower is a Source that wants each new roster. It may be told while it is in use.
-type follower interface{ follow(*ledger.Roster) }
-
 // Unknown is the height of a source that must be read to its end.
 const Unknown = math.MaxUint64
 
@@ -58,13 +55,8 @@ type job struct {
 	checked chan struct{}
 }
 
-// pipeline takes in blocks from the state's height on, until the end or the first error.
-func (a *auditor) pipeline(ctx context.Context) error {
-	a.announceRoster()
-	goal, err := a.goal(ctx)
-	if err != nil {
-		return err
-	}
+// pipeline takes in blocks from the state's height on, until the goal or the first error.
+func (a *auditor) pipeline(ctx context.Context, goal uint64) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -101,55 +93,27 @@ func (a *auditor) pipeline(ctx context.Context) error {
 			a.Progress(Progress{Height: a.state.Height(), Position: a.report.Position, Goal: goal % Unknown})
 		}
 	}
-	return a.explain(ended, goal)
+	return ended
 }
 
 func (a *auditor) announceRoster() {
-	for _, source := range a.Sources {
-		if f, ok := source.(follower); ok {
-			f.follow(a.state.Roster())
-		}
+	if a.network != nil {
+		a.network.learn(a.state.Roster())
 	}
-}
-
-// goal returns the highest height that a source claims.
-func (a *auditor) goal(ctx context.Context) (goal uint64, err error) {
-	for _, source := range a.Sources {
-		height, err := source.Height(ctx)
-		if err != nil {
-			return 0, err
-		}
-		goal = max(goal, height)
-	}
-	return goal, nil
 }
 
 // shortLog marks a source that has no next block.
-type shortLog struct{ Source }
+type shortLog struct{ index int } // in auditor.reading
 
-func (s shortLog) Error() string { return fmt.Sprintf("the log of %s ends there", s.Source) }
+func (shortLog) Error() string { return "a log ends there" }
 
-// explain says whether the way in which reading ended is an error.
-func (a *auditor) explain(ended error, goal uint64) error {
-	var short shortLog
-	switch {
-	case a.done():
-		return nil
-	case !errors.As(ended, &short):
-		return ended
-	case a.Until != nil:
-		problem := fmt.Sprintf("it is missing: the log ends before position %d", *a.Until)
-		return &Fault{Position: a.report.Position + 1, Origin: short.String(), Problem: problem}
-	case goal != Unknown:
-		warning := fmt.Sprintf("%s ends at height %d, though others claim height %d", short.Source, a.state.Height(), goal)
-		a.report.Warnings = append(a.report.Warnings, warning)
-	}
-	return nil
-}
+// errSurveyDue interrupts a follower's reading.
+var errSurveyDue = errors.New("it is time to ask all validators again")
 
 // read hands over each height's copies in order.
 func (a *auditor) read(ctx context.Context, from, goal uint64, handle func(*job)) error {
 	var giveUp time.Time
+	surveyDue := time.Now().Add(a.Patience)
 	for height := from; ctx.Err() == nil; height++ {
 		if height > goal && !a.Follow {
 			if a.Until == nil {
@@ -159,15 +123,18 @@ func (a *auditor) read(ctx context.Context, from, goal uint64, handle func(*job)
 			if giveUp.IsZero() {
 				giveUp = time.Now().Add(a.Patience)
 			} else if time.Now().After(giveUp) {
-				return shortLog{a.Sources[0]}
+				return shortLog{0}
 			}
 		}
 		j, last := &job{checked: make(chan struct{})}, false
-		for _, source := range a.Sources {
-			block, err := a.await(ctx, source, height)
-			if errors.Is(err, io.EOF) {
-				return shortLog{source}
-			} else if err != nil && !errors.Is(err, canon.ErrMalformed) {
+		for i, source := range a.reading {
+			block, err := source.Block(ctx, height)
+			switch {
+			case a.Follow && (errors.Is(err, io.EOF) || errors.Is(err, ErrUnavailable)):
+				return errSurveyDue
+			case errors.Is(err, io.EOF):
+				return shortLog{i}
+			case err != nil && !errors.Is(err, canon.ErrMalformed):
 				return err
 			}
 			j.copies = append(j.copies, served{source: source, origin: source.Origin(), block: block, err: err, cut: err != nil})
@@ -175,22 +142,11 @@ func (a *auditor) read(ctx context.Context, from, goal uint64, handle func(*job)
 		}
 		if handle(j); last {
 			return nil
+		} else if a.Follow && height >= goal && time.Now().After(surveyDue) {
+			return errSurveyDue
 		}
 	}
 	return ctx.Err()
-}
-
-// await gets a block. A follower outlasts any outage of the network.
-func (a *auditor) await(ctx context.Context, source Source, height uint64) (*proof.Block, error) {
-	for {
-		block, err := source.Block(ctx, height)
-		if !a.Follow || !errors.Is(err, io.EOF) && !errors.Is(err, ErrUnavailable) {
-			return block, err
-		}
-		if err := sleep(ctx, pollEvery); err != nil {
-			return nil, err
-		}
-	}
 }
 
 // verifyAhead does the work of verify early, unless the roster is about to change.
@@ -262,7 +218,9 @@ func (a *auditor) execute(j *job) error {
 	}
 	if _, first.err = a.state.Replay(first.block); first.err != nil {
 		fault := a.locate(first)
-		fault.source = nil // the fleet sealed this block, so another copy would excuse nothing
+		if first.block.Header.Previous == a.state.HeadHash() || !a.retired(j.roster) {
+			fault.source = nil // the fleet sealed this block, so another copy would excuse nothing
+		}
 		return fault
 	}
 	return a.record(first.block)

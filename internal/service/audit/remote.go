@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,39 +9,56 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
 	pollEvery   = 100 * time.Millisecond
-	sampleSize  = 8               // validators asked for their height
-	sampleWait  = time.Second     // for the last of them
 	lagWait     = 2 * time.Second // before leaving a validator that has no next block
 	answerWait  = 4 * time.Second // for an answer; it doubles whenever that is not enough
+	turnWait    = 3 * time.Second // for the blocks of one turn, in all
 	inFlight    = 3               // requests to one validator
 	firstBlocks = 8               // in a request, until answers show how many fit
+	blockToll   = 32 << 10        // what a block counts for in a turn, beside its bytes
 )
 
 var errBehind = errors.New("it has no such block yet")
 
 // remote is a Source that asks one validator at a time.
+//
+// Validators take turns of equal waiting time. Every other turn is a trial of someone else, and the rest go to whoever served
+// the most in its last turn. So a slow liar has no more time than anyone, and no speed is too low for an honest link.
 type remote struct {
 	network  *Network
-	pinned   bool
-	current  ledger.ValidatorID
-	rejected []string             // origins
-	left     []ledger.ValidatorID // since all last had a turn
+	pinned   bool               // to the ID of current
+	current  contact            // it has no identity until one is chosen
+	origins  map[string]contact // who last served under each name
+	rejected map[contact]bool
+	left     map[contact]bool // since all last had a turn
 
-	calls   []*call // for consecutive ranges, in order
-	count   uint32  // blocks in a request
-	claimed uint64  // the current validator's height
-	slow    int     // doublings of answerWait
+	trial  bool
+	waited time.Duration // in this turn
+	served int           // bytes, in this turn
+	speeds map[contact]float64
+
+	calls   []*call         // for consecutive ranges, in order
+	count   uint32          // blocks in a request
+	claimed uint64          // the current validator's height
+	slow    map[contact]int // doublings of answerWait
 
 	blocks []*proof.Block // fetched and not yet taken, from height on
 	height uint64
+}
+
+func newRemote(n *Network) *remote {
+	return &remote{
+		network: n, count: firstBlocks, origins: map[string]contact{}, rejected: map[contact]bool{}, left: map[contact]bool{},
+		speeds: map[contact]float64{}, slow: map[contact]int{},
+	}
 }
 
 func (r *remote) String() string {
@@ -52,107 +68,70 @@ func (r *remote) String() string {
 	return "the network"
 }
 
-func (r *remote) Origin() string { return originOf(r.current) }
-
-func originOf(id ledger.ValidatorID) string { return fmt.Sprint("validator ", id) }
+func (r *remote) Origin() string { return r.current.String() }
 
 func (r *remote) Reject(origin string) bool {
-	r.rejected = append(r.rejected, origin)
-	return !r.pinned && r.moveOn()
-}
-
-// candidates returns the fleet but for those rejected.
-func (r *remote) candidates() []ledger.ValidatorID {
-	return slices.DeleteFunc(slices.Clone(r.network.current().Fleet), func(id ledger.ValidatorID) bool {
-		return slices.Contains(r.rejected, originOf(id))
-	})
+	if r.pinned {
+		return false
+	}
+	r.rejected[r.origins[origin]] = true
+	delete(r.speeds, r.origins[origin])
+	return r.moveOn()
 }
 
 // moveOn turns to another validator, if there is one, and to each before any has a second turn. The order
 // is random: neighbouring IDs tend to share an operator or a machine, and so to be silent together.
 func (r *remote) moveOn() bool {
-	candidates := r.candidates()
+	candidates := slices.DeleteFunc(r.network.candidates(), func(c contact) bool { return r.rejected[c] || r.pinned && c.id != r.current.id })
 	if len(candidates) == 0 {
 		return false
 	}
-	r.left = append(r.left, r.current)
-	fresh := slices.DeleteFunc(slices.Clone(candidates), func(id ledger.ValidatorID) bool { return slices.Contains(r.left, id) })
+	r.left[r.current] = true
+	fresh := slices.DeleteFunc(slices.Clone(candidates), func(c contact) bool { return r.left[c] })
 	if len(fresh) == 0 {
-		r.left, fresh = nil, candidates
+		clear(r.left)
+		fresh = candidates
 	}
 	r.turnTo(fresh[rand.IntN(len(fresh))])
 	return true
 }
 
-func (r *remote) turnTo(id ledger.ValidatorID) {
+func (r *remote) turnTo(c contact) {
+	if c != r.current {
+		r.count, r.served = firstBlocks, 0
+	}
 	r.network.forget(r.calls...)
-	r.current, r.calls, r.blocks, r.claimed = id, nil, nil, 0
+	r.current, r.calls, r.blocks, r.claimed = c, nil, nil, 0
 }
 
-// Height asks a few validators, so that one that is behind does not pass for the end of the log.
-func (r *remote) Height(ctx context.Context) (uint64, error) {
-	for deadline := time.Now().Add(r.network.Patience); ; {
-		height, err := r.sample(ctx)
-		if err == nil || ctx.Err() != nil {
-			return height, ctx.Err()
-		} else if time.Now().After(deadline) {
-			return 0, fmt.Errorf("%w: %w", ErrUnavailable, err)
+// endTurnIfDue is called between answers.
+func (r *remote) endTurnIfDue() {
+	if r.pinned || r.waited < turnWait {
+		return
+	}
+	if delete(r.speeds, r.current); r.served > 0 {
+		r.speeds[r.current] = float64(r.served) / r.waited.Seconds()
+	}
+	r.waited, r.served, r.trial = 0, 0, !r.trial
+	fastest := r.current
+	for c, speed := range r.speeds {
+		if speed > r.speeds[fastest] {
+			fastest = c
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
-			return 0, err
-		}
+	}
+	if r.trial || len(r.speeds) == 0 {
+		r.moveOn()
+	} else if fastest != r.current {
+		r.turnTo(fastest)
 	}
 }
 
-func (r *remote) sample(ctx context.Context) (_ uint64, err error) {
-	ids := r.candidates()
-	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	if ids = ids[:min(len(ids), sampleSize)]; r.pinned {
-		ids = append(ids, r.current)
+// Height returns that of the leading head which the audit's surveys have found.
+func (r *remote) Height(context.Context) (uint64, error) {
+	if leading, _ := r.network.provedHeads(); leading != nil {
+		return leading.height, nil
 	}
-	r.network.askRoster(ids)
-	var calls []*call
-	for _, id := range ids {
-		calls = append(calls, r.network.ask(id, Unknown, 1))
-	}
-	var claims []claim
-	deadline := time.Now().Add(sampleWait)
-	for _, c := range calls {
-		if answer, failure := r.network.wait(ctx, c, max(time.Until(deadline), 10*time.Millisecond)); failure != nil {
-			err = failure
-		} else {
-			claims = append(claims, claim{c.to, min(answer.Height, Unknown-1)})
-		}
-	}
-	if len(claims) == 0 {
-		return 0, err
-	}
-	best := r.believe(ctx, claims)
-	if !r.pinned {
-		r.turnTo(best.by)
-	}
-	return best.height, nil
-}
-
-// claim is what a validator says its height is.
-type claim struct {
-	by     ledger.ValidatorID
-	height uint64
-}
-
-// believe returns the highest claim that is close to all the others, or that a seal bears out. A network
-// seals for ever, so an audit that made for a false height would never end.
-func (r *remote) believe(ctx context.Context, claims []claim) claim {
-	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.height, a.height) })
-	lowest, window := claims[len(claims)-1].height, r.network.current().Genesis.Params.Window
-	return claims[slices.IndexFunc(claims, func(c claim) bool {
-		if c.height-lowest <= window {
-			return true
-		}
-		answer, err := r.network.wait(ctx, r.network.ask(c.by, c.height, 1), answerWait)
-		return err == nil && len(answer.Blocks) > 0 && answer.Blocks[0].Header.Height == c.height &&
-			answer.Blocks[0].Verify(r.network.Scheme, chain.RosterOf(r.network.current(), &answer.Blocks[0].Header)) == nil
-	})]
+	return 0, nil
 }
 
 func (r *remote) Block(ctx context.Context, height uint64) (*proof.Block, error) {
@@ -160,6 +139,7 @@ func (r *remote) Block(ctx context.Context, height uint64) (*proof.Block, error)
 		if err := r.insist(ctx, height); err != nil {
 			return nil, err
 		}
+		r.origins[r.Origin()] = r.current
 	}
 	block := r.blocks[0]
 	r.blocks[0] = nil
@@ -169,29 +149,51 @@ func (r *remote) Block(ctx context.Context, height uint64) (*proof.Block, error)
 
 // insist fetches blocks from a height on, trying for as long as there is hope.
 func (r *remote) insist(ctx context.Context, height uint64) error {
-	began, arrived, pruned := time.Now(), time.Now(), 0
-	for {
+	leading, _ := r.network.provedHeads()
+	exists := leading != nil && height <= leading.height
+	if leading != nil && !r.pinned && r.current == (contact{}) {
+		r.turnTo(leading.by)
+	}
+	began, arrived := time.Now(), time.Now()
+	pruned, lacking := map[contact]bool{}, map[contact]bool{}
+	for asked := time.Now(); ; {
+		r.endTurnIfDue()
 		err := r.fetch(ctx, height)
+		r.waited, asked = r.waited+time.Since(asked), time.Now()
 		if err == nil || ctx.Err() != nil {
+			for _, b := range r.blocks {
+				r.served += blockToll + catchup.BlockSize(b)
+			}
 			return ctx.Err()
 		}
+		if exists && height == leading.height && !r.pinned && !r.rejected[leading.by] {
+			r.turnTo(leading.by) // a liar may be alone in having this block, and have shown it only once
+			r.blocks, r.height = []*proof.Block{leading.block}, height
+			return nil
+		}
 		r.turnTo(r.current)
+		delete(r.speeds, r.current)
 		refusal := new(wire.Refusal)
-		refused := errors.As(err, &refusal)
+		gone := errors.As(err, &refusal) && refusal.Reason == wire.Gone
 		behind := errors.Is(err, errBehind)
+		if behind {
+			lacking[r.current] = true
+		}
+		// An honest validator must be among those who say that the log has ended.
+		ended := r.pinned || !exists && len(lacking) > ledger.Faults(len(r.network.candidates()))
 		switch waited := time.Since(began); {
-		case refused && refusal.Reason == wire.Gone && !r.pinned && pruned < 2*len(r.network.current().Fleet):
-			began, pruned = time.Now(), pruned+1 // an archive may be the last to be asked
+		case gone && !r.pinned && !pruned[r.current]:
+			began, pruned[r.current] = time.Now(), true // an archive may be the last to be asked
 			r.moveOn()
 			continue
-		case behind && waited > r.network.Patience/4:
+		case behind && ended && waited > r.network.Patience/4:
 			return io.EOF
 		case waited > r.network.Patience:
 			return fmt.Errorf("%w: block %d: %w", ErrUnavailable, height, err)
 		case errors.Is(err, errNoAnswer):
-			r.slow = min(r.slow+1, 3)
+			r.slow[r.current] = min(r.slow[r.current]+1, 3)
 		}
-		if !r.pinned && (!behind || time.Since(arrived) > lagWait) {
+		if !behind || exists || time.Since(arrived) > lagWait {
 			r.moveOn()
 			arrived = time.Now()
 		}
@@ -203,8 +205,8 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 
 // fetch waits for the answer that starts at a height, and keeps later requests in flight.
 func (r *remote) fetch(ctx context.Context, height uint64) error {
-	if r.count == 0 {
-		r.count = firstBlocks
+	if r.current.identity == (keys.Public{}) && !r.moveOn() {
+		return fmt.Errorf("%s: it is not on the roster", r)
 	}
 	switch {
 	case len(r.calls) == 0 || r.calls[0].From < height:
@@ -223,13 +225,13 @@ func (r *remote) fetch(ctx context.Context, height uint64) error {
 	}
 	c := r.calls[0]
 	r.calls = r.calls[1:]
-	answer, err := r.network.wait(ctx, c, answerWait<<r.slow)
+	answer, err := wait[*wire.Blocks](ctx, r.network, c, answerWait<<r.slow[r.current])
 	if err != nil {
 		return err
 	}
 	got := uint32(len(answer.Blocks))
 	if got == 0 {
-		return fmt.Errorf("validator %d: %w", c.to, errBehind)
+		return fmt.Errorf("%s: %w", c.to, errBehind)
 	} else if got >= r.count {
 		r.count = min(r.count+r.count/4+1, wire.MaxBlocks)
 	} else if got < c.Count && height+uint64(got) <= answer.Height {
@@ -238,6 +240,3 @@ func (r *remote) fetch(ctx context.Context, height uint64) error {
 	r.blocks, r.height, r.claimed = answer.Blocks, height, answer.Height
 	return nil
 }
-
-// follow implements follower.
-func (r *remote) follow(roster *ledger.Roster) { r.network.learn(roster) }

@@ -54,8 +54,12 @@ func serve(t *testing.T, s *testnet.Sealer, key *keys.Private, servers ...*serve
 			Self: ledger.ValidatorID(id), Key: s.Network.Identities[id], Books: s.State.Books(), Listener: listener,
 			Link: func(wire.Peer, bool) {},
 			Receive: func(from wire.Peer, request wire.Message, _ int) {
-				if request, ok := request.(*wire.GetBlocks); ok {
+				switch request := request.(type) {
+				case *wire.GetBlocks:
 					m.Send(wire.Envelope{To: from, Message: servers[id].answer(request)})
+				case *wire.Follow:
+					height := max(servers[id].held.Load(), servers[id].boast)
+					m.Send(wire.Envelope{To: from, Message: &wire.Routes{Height: height, Schedule: s.State.Epoch().Schedule}})
 				}
 			},
 		})
@@ -75,6 +79,14 @@ func holding(blocks []*proof.Block, oldest, held int) *server {
 	return s
 }
 
+// withLaggards adds validators that hold one block, so that a quorum of the eight can say where the log ends.
+func withLaggards(s *testnet.Sealer, count int, servers ...*server) []*server {
+	for range count {
+		servers = append(servers, holding(s.Blocks, 1, 1))
+	}
+	return servers
+}
+
 func TestAnyValidatorWillDo(t *testing.T) {
 	t.Parallel()
 	s := history(testnet.Shape{}, 100)
@@ -82,7 +94,7 @@ func TestAnyValidatorWillDo(t *testing.T) {
 	lies[30].Seal.Signature[0]++
 	// Only the liar claims the full height at first, and nobody else has the whole log.
 	pruned := holding(s.Blocks, 50, all-1)
-	network := serve(t, s, s.Network.Auditor, nil, holding(lies, 1, all), pruned, nil, holding(s.Blocks, 1, 60))
+	network := serve(t, s, s.Network.Auditor, withLaggards(s, 3, nil, holding(lies, 1, all), pruned, nil, holding(s.Blocks, 1, 60))...)
 	o := options(s)
 	o.Sources = network.Sources()
 	o.Progress = func(p Progress) {
@@ -104,7 +116,7 @@ func TestAPinnedValidatorIsWaitedFor(t *testing.T) {
 	t.Parallel()
 	s := history(testnet.Shape{}, 30)
 	restoring := holding(s.Blocks, 10, 20)
-	network := serve(t, s, s.Network.Auditor, holding(s.Blocks, 1, len(s.Blocks)), restoring)
+	network := serve(t, s, s.Network.Auditor, withLaggards(s, 4, holding(s.Blocks, 1, len(s.Blocks)), restoring)...)
 	o := options(s)
 	o.Sources, network.Patience = network.Sources(1), time.Second
 	if _, err := Run(t.Context(), o); !errors.Is(err, ErrUnavailable) {
@@ -154,7 +166,7 @@ func TestAFalseHeightDoesNotKeepAnAuditGoing(t *testing.T) {
 	liar := holding(s.Blocks, 1, len(s.Blocks))
 	liar.boast = 1 << 60
 	o := options(s)
-	o.Sources = serve(t, s, s.Network.Auditor, holding(s.Blocks, 1, len(s.Blocks)), liar).Sources()
+	o.Sources = serve(t, s, s.Network.Auditor, withLaggards(s, 5, holding(s.Blocks, 1, len(s.Blocks)), liar)...).Sources()
 	o.Progress = func(p Progress) {
 		if p.Goal != s.State.Height() { // a live network seals for ever, so no other end would come
 			t.Fatalf("the goal is height %d", p.Goal)
@@ -166,10 +178,10 @@ func TestAFalseHeightDoesNotKeepAnAuditGoing(t *testing.T) {
 // Were validators asked in order of ID, a silent machine or operator would cost a timeout for each of its own.
 func TestEachValidatorHasATurnInNoFixedOrder(t *testing.T) {
 	s := history(testnet.Shape{Committees: 4, Size: 8}, 1)
-	r := &remote{network: serve(t, s, s.Network.Auditor)}
-	asked := []ledger.ValidatorID{r.current}
+	r := newRemote(serve(t, s, s.Network.Auditor))
+	var asked []ledger.ValidatorID
 	for len(asked) < len(s.Network.Roster.Fleet) && r.moveOn() {
-		asked = append(asked, r.current)
+		asked = append(asked, r.current.id)
 	}
 	if slices.IsSorted(asked) || !slices.Equal(slices.Sorted(slices.Values(asked)), s.Network.Roster.Fleet) {
 		t.Errorf("asked %v", asked)

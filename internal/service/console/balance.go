@@ -36,7 +36,7 @@ type tally struct {
 // The amount is -1 for an account that had not been opened at that position.
 func (r *reader) balance(ctx context.Context, roster *ledger.Roster, height uint64, account ledger.Account) (amount int64, position uint64, err error) {
 	r.pool.SetRoster(roster)
-	block, err := r.block(ctx, roster, height)
+	block, roster, err := r.block(ctx, roster, height)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -63,7 +63,7 @@ func (r *reader) fromCheckpoint(ctx context.Context, roster *ledger.Roster, seal
 	var manifest *chain.Manifest
 	err := r.ask(ctx, roster.Fleet, hedge,
 		func(request uint64) wire.Message { return &wire.GetManifest{Request: request, Height: sealed.Height} },
-		func(m wire.Message) bool {
+		func(_ ledger.ValidatorID, m wire.Message) bool {
 			if a, ok := m.(*wire.Manifest); ok && a.Manifest.Checkpoint() == sealed {
 				manifest = a.Manifest
 			}
@@ -87,7 +87,7 @@ func (r *reader) fromCheckpoint(ctx context.Context, roster *ledger.Roster, seal
 		func(request uint64) wire.Message {
 			return &wire.GetChunk{Request: request, From: manifest.From, Index: uint32(index)}
 		},
-		func(m wire.Message) bool {
+		func(_ ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Chunk)
 			if !ok || !manifest.Holds(index, a.Data) {
 				return false
@@ -105,13 +105,17 @@ func (r *reader) advance(ctx context.Context, roster *ledger.Roster, t *tally, c
 	span := accounts.Span{Processor: t.account.Processor, After: t.height, Count: count}
 	return r.ask(ctx, roster.Fleet, updatesHedge,
 		func(request uint64) wire.Message { return span.Request(request) },
-		func(m wire.Message) bool {
+		func(_ ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Updates)
 			if !ok {
 				return false
 			}
 			updates, err := span.Verify(keys.BLS, roster, a.Updates)
 			if err != nil || updates[0].Header.Previous != t.header {
+				return false
+			}
+			last := &updates[len(updates)-1].Header
+			if r.admit(&proof.Landmark{Header: *last, Amendments: chain.RosterOf(roster, last).Amendments}, true) != nil {
 				return false
 			}
 			for _, u := range updates {

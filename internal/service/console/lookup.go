@@ -102,7 +102,7 @@ func (c *Console) findTotals(r *http.Request) (any, error) {
 	var height uint64
 	c.with(func(p *picture) { roster, height = p.roster, p.height })
 	c.reader.pool.SetRoster(roster)
-	block, err := c.reader.block(r.Context(), roster, height)
+	block, roster, err := c.reader.block(r.Context(), roster, height)
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +121,9 @@ func (c *Console) checkReceipt(r *http.Request) (any, error) {
 	err := json.NewDecoder(r.Body).Decode(&receipt)
 	if err == nil {
 		err = receipt.Verify(keys.BLS, c.founding)
+	}
+	if err == nil {
+		err = c.reader.admit(receipt.Landmark(), false) // whoever gave it to the asker may have forged it
 	}
 	if err != nil {
 		return nil, refuse(http.StatusUnprocessableEntity, "not a valid receipt of this network: %w", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -31,6 +32,10 @@ type reader struct {
 	pool     *mesh.Pool
 	requests atomic.Uint64
 	waiting  sync.Map // request number → chan answer
+	routes   sync.Map // has each routesCall, since Routes carry no number
+
+	mu    sync.Mutex
+	known *proof.Landmark // the lowest header of the latest roster that has sealed an answer
 }
 
 type answer struct {
@@ -59,18 +64,78 @@ func (r *reader) receive(from ledger.ValidatorID, m wire.Message) {
 		request = m.Request
 	case *wire.Refusal:
 		request = m.Request
+	case *wire.Routes:
+		r.routes.Range(func(key, _ any) bool {
+			if call := key.(routesCall); call.to == from {
+				offer(call.answers, answer{from, m})
+			}
+			return true
+		})
 	}
 	if answers, ok := r.waiting.Load(request); ok {
-		select {
-		case answers.(chan answer) <- answer{from, m}:
-		default:
+		offer(answers.(chan answer), answer{from, m})
+	}
+}
+
+func offer(answers chan answer, a answer) {
+	select {
+	case answers <- a:
+	default:
+	}
+}
+
+// routesCall is a look-up's wait for one validator's Routes.
+type routesCall struct {
+	to      ledger.ValidatorID
+	answers chan answer
+}
+
+// sealerOf returns the roster that a header names. The one that a status port showed may be the twin of the logged one, or
+// never have been logged. So if that does not lead to it, the header's sender is asked for its own amendments.
+func (r *reader) sealerOf(ctx context.Context, h *proof.Header, shown *ledger.Roster, from ledger.ValidatorID) *ledger.Roster {
+	roster := chain.RosterOf(shown, h)
+	if roster.Hash == h.Roster {
+		return roster
+	}
+	call := routesCall{from, make(chan answer, 1)}
+	r.routes.Store(call, nil)
+	defer r.routes.Delete(call)
+	r.pool.Send(&wire.Follow{From: math.MaxUint64}, from) // from the far future, which gets nothing but Routes
+	select {
+	case <-ctx.Done():
+	case <-time.After(updatesHedge):
+	case a := <-call.answers:
+		if theirs, err := shown.Retrace(keys.BLS, a.message.(*wire.Routes).Amendments); err == nil {
+			return chain.RosterOf(theirs, h)
 		}
 	}
+	return roster
+}
+
+// admit refuses a sealed header that contradicts what was verified before, as one by keys that have left the roster does.
+// One that is remembered can only make later ones be refused.
+func (r *reader) admit(l *proof.Landmark, remember bool) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.known == nil {
+		if remember {
+			r.known = l
+		}
+		return nil
+	}
+	if err := r.known.Agrees(l); err != nil {
+		return err
+	}
+	ours, theirs := len(r.known.Amendments), len(l.Amendments)
+	if remember && (theirs > ours || theirs == ours && l.Header.Height < r.known.Header.Height) {
+		r.known = l
+	}
+	return nil
 }
 
 // ask puts a question to some validators in random order, to more of them as time passes, until accept
 // is content. It hears at most one answer from each.
-func (r *reader) ask(ctx context.Context, ids []ledger.ValidatorID, patience time.Duration, question func(request uint64) wire.Message, accept func(wire.Message) bool) error {
+func (r *reader) ask(ctx context.Context, ids []ledger.ValidatorID, patience time.Duration, question func(request uint64) wire.Message, accept func(ledger.ValidatorID, wire.Message) bool) error {
 	request, answers := r.requests.Add(1), make(chan answer, maxAsked)
 	r.waiting.Store(request, answers)
 	defer r.waiting.Delete(request)
@@ -93,7 +158,7 @@ func (r *reader) ask(ctx context.Context, ids []ledger.ValidatorID, patience tim
 		case a := <-answers:
 			if refusal, refused := a.message.(*wire.Refusal); refused {
 				why = refusal
-			} else if owing[a.from] && accept(a.message) {
+			} else if owing[a.from] && accept(a.from, a.message) {
 				return nil
 			}
 			delete(owing, a.from)
@@ -106,8 +171,9 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 	r.pool.SetRoster(roster)
 	err = r.ask(ctx, roster.Fleet, hedge,
 		func(request uint64) wire.Message { return &wire.GetReceipt{Request: request, Position: position} },
-		func(m wire.Message) bool {
-			if a, ok := m.(*wire.Receipt); ok && a.Receipt.Position == position && a.Receipt.Verify(keys.BLS, r.founding) == nil {
+		func(_ ledger.ValidatorID, m wire.Message) bool {
+			a, ok := m.(*wire.Receipt)
+			if ok && a.Receipt.Position == position && a.Receipt.Verify(keys.BLS, r.founding) == nil && r.admit(a.Receipt.Landmark(), true) == nil {
 				receipt = a.Receipt
 			}
 			return receipt != nil
@@ -115,16 +181,21 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 	return receipt, err
 }
 
-func (r *reader) block(ctx context.Context, roster *ledger.Roster, height uint64) (block *proof.Block, err error) {
-	err = r.ask(ctx, roster.Fleet, hedge,
+// block returns a verified block, and the roster that sealed it.
+func (r *reader) block(ctx context.Context, shown *ledger.Roster, height uint64) (block *proof.Block, roster *ledger.Roster, err error) {
+	err = r.ask(ctx, shown.Fleet, hedge,
 		func(request uint64) wire.Message { return &wire.GetBlocks{Request: request, From: height, Count: 1} },
-		func(m wire.Message) bool {
-			if a, ok := m.(*wire.Blocks); ok && len(a.Blocks) > 0 {
-				if b := a.Blocks[0]; b.Header.Height == height && b.Verify(keys.BLS, chain.RosterOf(roster, &b.Header)) == nil && b.Check() == nil {
-					block = b
-				}
+		func(from ledger.ValidatorID, m wire.Message) bool {
+			a, ok := m.(*wire.Blocks)
+			if !ok || len(a.Blocks) == 0 || a.Blocks[0].Header.Height != height {
+				return false
+			}
+			b := a.Blocks[0]
+			sealer := r.sealerOf(ctx, &b.Header, shown, from)
+			if b.Verify(keys.BLS, sealer) == nil && b.Check() == nil && r.admit(&proof.Landmark{Header: b.Header, Amendments: sealer.Amendments}, true) == nil {
+				block, roster = b, sealer
 			}
 			return block != nil
 		})
-	return block, err
+	return block, roster, err
 }

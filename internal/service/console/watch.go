@@ -113,9 +113,11 @@ func (c *Console) read(ctx context.Context, source int) error {
 	if err := c.getJSON(ctx, source, "/plan", &plan); err != nil {
 		return err
 	}
-	roster, err := known.roster.Follow(keys.BLS, plan.Amendments)
+	roster, err := known.roster.Retrace(keys.BLS, plan.Amendments) // an earlier source may have shown a twin
 	if err != nil {
 		return err
+	} else if len(roster.Amendments) < len(known.roster.Amendments) {
+		roster = known.roster
 	}
 	c.with(func(p *picture) { p.setPlan(plan, roster) })
 	return nil

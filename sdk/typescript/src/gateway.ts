@@ -123,6 +123,8 @@ export class Gateway {
     let page: api.Statement;
     do {
       page = await this.read(`${accountPath(account)}/statement`, { ...period, after, ...this.fresh() }, options);
+      // next_after is a position of the log, unless it only repeats the one that was asked for.
+      this.saw({ position: page.next_after > (after ?? 0) ? page.next_after : 0 });
       yield* page.lines;
       after = page.next_after;
     } while (page.more);
@@ -134,17 +136,17 @@ export class Gateway {
 
   /** Fetches the receipt of one of this processor's keys, as text for a Verifier and for your records. */
   receipt(key: string, options?: CallOptions): Promise<string> {
-    return this.get(`/v1/transfers/${encodeURIComponent(key)}/receipt`, { wait: this.transport.wait }, options, String);
+    return this.proof(`/v1/transfers/${encodeURIComponent(key)}/receipt`, { wait: this.transport.wait }, options);
   }
 
   /** Fetches the receipt of any entry to which this processor is a party, such as an event's. */
   receiptAt(position: number, options?: CallOptions): Promise<string> {
-    return this.get(`/v1/receipts/${position}`, { wait: this.transport.wait }, options, String);
+    return this.proof(`/v1/receipts/${position}`, { wait: this.transport.wait }, options);
   }
 
   /** Fetches a new proof of an account's balance, as text for a Verifier. */
   balanceProof(account: string, options?: CallOptions): Promise<string> {
-    return this.get(`${accountPath(account)}/proof`, this.fresh(), options, String);
+    return this.proof(`${accountPath(account)}/proof`, this.fresh(), options);
   }
 
   /**
@@ -194,13 +196,22 @@ export class Gateway {
     return answer;
   }
 
+  private proof(path: string, query: Query, options: CallOptions | undefined): Promise<string> {
+    return this.get(path, query, options, (text) => {
+      this.saw(JSON.parse(text));
+      return text;
+    });
+  }
+
   private async get<T>(path: string, query: Query, options: CallOptions | undefined, read: (body: string) => T) {
     const call = new Watchdog(options?.signal);
     call.arm(this.timeoutMs);
     try {
       for (let failures = 0; ; failures++) {
         try {
-          return await this.transport.exchange({ path, query }, call.signal, read);
+          // Other calls may have seen a later position since the last attempt.
+          const latest = "min_position" in query ? { ...query, ...this.fresh() } : query;
+          return await this.transport.exchange({ path, query: latest }, call.signal, read);
         } catch (error) {
           const failure = error as Failure;
           if (failure.passing) {

@@ -131,6 +131,32 @@ test("transfers that are pending go to a standby only if their gateway says that
   assert.equal(first.requests.length, 2);
 });
 
+const waysToSeePosition9: [string, object, (gateway: Gateway) => Promise<unknown>][] = [
+  ["a statement", { lines: [{ position: 9 }], next_after: 9 }, (gateway) => gateway.statement("0:0").next()],
+  ["an empty statement", { lines: [], next_after: 9 }, (gateway) => gateway.statement("0:0").next()],
+  ["a receipt", { position: 9 }, (gateway) => gateway.receipt("1")],
+  ["a receipt by position", { position: 9 }, (gateway) => gateway.receiptAt(9)],
+  ["a proof of the balance", { position: 9 }, (gateway) => gateway.balanceProof("0:0")],
+];
+for (const [name, answer, see] of waysToSeePosition9) {
+  test(`a balance from the standby is no older than ${name} before it`, async (t) => {
+    const first = await serve(t, json(answer), hangUp);
+    const standby = await serve(t, json({ position: 9 }));
+    const gateway = first.connect({ url: [first.url, standby.url] });
+    await see(gateway);
+    await gateway.balance("0:0");
+    assert.equal(standby.requests[0]!.url.searchParams.get("min_position"), "9");
+  });
+}
+
+test("a statement after a position that the log has not reached holds up no later read", async (t) => {
+  const { requests, connect } = await serve(t, json({ lines: [], next_after: 1000 }), json({ position: 9 }));
+  const gateway = connect();
+  await gateway.statement("0:0", { after: 1000 }).next();
+  await gateway.balance("0:0");
+  assert.equal(requests[1]!.url.searchParams.get("min_position"), "0");
+});
+
 const event = (position: number) => `id: ${position}\ndata: {"position":${position},"reference":"café"}\n\n`;
 
 test("events resume after a cut, a silence and a refusal, with no gap and no repeat", async (t) => {

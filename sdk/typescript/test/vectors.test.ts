@@ -9,7 +9,7 @@ const folder = new URL("../../../../docs/vectors/", import.meta.url);
 const vector = (name: string) => readFileSync(new URL(name, folder), "utf8");
 const receipts = readdirSync(folder).filter((name) => name.startsWith("receipt-"));
 
-// One verifier serves every test, so that what it remembers of rosters is put to the test as well.
+// One verifier serves nearly every test, so that what it remembers of rosters is put to the test as well.
 const verifier = new Verifier(vector("genesis.json"));
 
 function refuses(run: () => unknown, check?: Check, what?: string): void {
@@ -43,8 +43,21 @@ for (const line of vector("cases.jsonl").trimEnd().split("\n")) {
     if (fails) {
       refuses(() => verifier.verify(receipt), fails);
     } else {
-      assert.deepEqual(verifier.verify(receipt), claimsIn(receipt));
+      // A valid case may be of another history than the published receipts, which the shared verifier has seen.
+      const fresh = new Verifier(vector("genesis.json"), { possessionChecked: true });
+      assert.deepEqual(fresh.verify(receipt), claimsIn(receipt));
     }
+  });
+}
+
+for (const name of ["retired-validators.json", "retired-operators.json"]) {
+  test(`${name} convinces only a verifier that has not seen the true log`, () => {
+    const fresh = () => new Verifier(vector("genesis.json"), { possessionChecked: true });
+    assert.deepEqual(fresh().verify(vector(name)), claimsIn(vector(name)));
+    const informed = fresh();
+    informed.verify(vector("receipt-amended.json"));
+    refuses(() => informed.verify(vector(name)), "roster");
+    assert.deepEqual(informed.verify(vector("receipt-transfer.json")), claimsIn(vector("receipt-transfer.json")));
   });
 }
 

@@ -1,7 +1,15 @@
 import type { Balance, Claims, Transfer } from "../types.js";
 import { checkClaims, claimsOf } from "./claims.js";
 import { u64 } from "./codec.js";
-import { EntryProof, Genesis, GENESIS_VERSION, HEADER_VERSION, LapseProof, type Proof } from "./formats.js";
+import {
+  EntryProof,
+  Genesis,
+  GENESIS_VERSION,
+  HEADER_VERSION,
+  LapseProof,
+  type Header,
+  type Proof,
+} from "./formats.js";
 import { checkInclusion } from "./inclusion.js";
 import { demand } from "./invalid.js";
 import { parseObject, type Json } from "./json.js";
@@ -20,13 +28,16 @@ export interface VerifierOptions {
 export type ProvedBalance = Balance & Pick<Claims, "time">;
 
 /**
- * Checks receipts and proofs of balances offline, trusting only genesis. Every method takes JSON as text, because
+ * Checks receipts and proofs of balances offline, trusting only genesis, and refuses those that contradict the
+ * rosters of earlier ones. Every method takes JSON as text, because
  * parsing it first would hide repeated fields. It returns what is proved, or throws InvalidProof.
  */
 export class Verifier {
   private readonly founding: Roster;
   /** The rosters of the longest history of amendments that a valid receipt has had. */
   private history: Roster[] = [];
+  /** The lowest header that the last of those rosters is known to have sealed. */
+  private landmark?: Header;
 
   /** Takes the text of genesis.json. Get that from the network's operators, and never along with a receipt. */
   constructor(genesis: string, options: VerifierOptions = {}) {
@@ -58,10 +69,25 @@ export class Verifier {
     const roster = history.at(-1) ?? this.founding;
     demand(proof.header.roster === roster.hash, "roster", "the header belongs to another network or roster");
     checkVotes(proof, roster);
-    if (history.length > this.history.length) {
-      this.history = history;
-    }
+    this.compare(history, proof.header);
     return claims;
+  }
+
+  /**
+   * Keys that have left the roster can sign a history that is valid from genesis. So a receipt must also agree with
+   * the latest roster of those before it. Only that roster and later ones can change what is remembered.
+   */
+  private compare(history: Roster[], header: Header): void {
+    const shared = Math.min(history.length, this.history.length);
+    const sameLog = history[shared - 1]?.hash === this.history[shared - 1]?.hash;
+    demand(sameLog, "roster", "its amendments are not those of a receipt that was verified before");
+    const known = this.landmark;
+    if (known && history.length < this.history.length) {
+      const earlier = header.height < known.height && header.position <= known.position;
+      demand(earlier && header.time_ns < known.time_ns, "roster", "it is sealed by a roster that had been replaced");
+    } else if (!known || history.length > this.history.length || header.height < known.height) {
+      [this.history, this.landmark] = [history, header];
+    }
   }
 
   /** Checks that a receipt is valid, and is for exactly this transfer. Its outcome says whether money moved. */

@@ -1,0 +1,320 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Blocks that are each correct need not be the log. This file checks their two ends: that they go on from what an earlier run
+// saw, and that they reach the end of the log that the present fleet seals.
+
+// ErrTwoLogs says that a log is sealed which is not the one that was read. Keys that have left the roster can do that.
+var ErrTwoLogs = errors.New("two different logs are sealed")
+
+// replay takes in the log. A source that serves a bad block gets the chance to find another copy.
+func (a *auditor) replay(ctx context.Context) error {
+	if err := a.begin(ctx); err != nil {
+		return err
+	}
+	var short []ending
+	defer func() { a.warnOf(short) }()
+	var giveUp time.Time
+	for !a.done() {
+		goal, err := highest(ctx, a.reading)
+		if err == nil {
+			err = a.pipeline(ctx, goal)
+		}
+		var ended shortLog
+		fault := new(Fault)
+		switch {
+		case a.done() && (err == nil || errors.Is(err, errSurveyDue)):
+		case errors.As(err, &fault) && fault.source != nil && fault.source.Reject(fault.Origin):
+			a.report.Warnings = append(a.report.Warnings, fault.Error())
+		case errors.Is(err, errSurveyDue):
+			if err := a.survey(ctx); err != nil {
+				return err
+			}
+		case errors.As(err, &ended) && a.Until != nil:
+			problem := fmt.Sprintf("it is missing: the log ends before position %d", *a.Until)
+			return &Fault{Position: a.report.Position + 1, Origin: a.reading[ended.index].String(), Problem: problem}
+		case errors.As(err, &ended) && len(a.reading) > 1:
+			short = append(short, ending{a.reading[ended.index], a.state.Height()})
+			a.reading = slices.Delete(a.reading, ended.index, ended.index+1)
+		case errors.As(err, &ended) && a.state.Height() < a.reached(ctx):
+			return fmt.Errorf("%w: %s ends at height %d, though the log has reached %d", ErrUnavailable, a.reading[0], a.state.Height(), a.reached(ctx))
+		case err != nil && !errors.As(err, &ended):
+			return err
+		case a.network == nil:
+			return nil
+		case a.confirmed():
+			return a.checkPresent(ctx)
+		case !giveUp.IsZero() && time.Now().After(giveUp):
+			fleet := a.state.Roster().Fleet
+			return fmt.Errorf("%w: only %d of %d validators confirm that it ends at height %d, and it takes %d; an audit up to a given position needs none",
+				ErrUnavailable, a.network.witnesses(a.state.Roster(), a.state.Height()), len(fleet), a.state.Height(), ledger.Quorum(len(fleet)))
+		default:
+			if giveUp.IsZero() {
+				giveUp = time.Now().Add(a.Patience)
+			}
+			if err := a.survey(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return a.checkPresent(ctx)
+}
+
+// highest returns the greatest height that a source claims.
+func highest(ctx context.Context, sources []Source) (goal uint64, err error) {
+	for _, source := range sources {
+		height, err := source.Height(ctx)
+		if err != nil {
+			return 0, err
+		}
+		goal = max(goal, height)
+	}
+	return goal, nil
+}
+
+// reached returns the greatest height that is known of any source, those that have ended included.
+func (a *auditor) reached(ctx context.Context) (most uint64) {
+	for _, source := range a.Sources {
+		if height, err := source.Height(ctx); err == nil && height != Unknown {
+			most = max(most, height)
+		}
+	}
+	return most
+}
+
+// ending is where a source had no next block.
+type ending struct {
+	source Source
+	height uint64
+}
+
+func (a *auditor) warnOf(endings []ending) {
+	for _, e := range endings {
+		if e.height < a.state.Height() {
+			a.report.Warnings = append(a.report.Warnings, fmt.Sprintf("%s ends at height %d, and the rest is from the others", e.source, e.height))
+		}
+	}
+}
+
+// confirmed reports whether the audit has passed every head that was proved, and a quorum of the fleet has said that its log is no longer.
+// Those who sealed a block held the one before, and an honest one of them is in any quorum. So liars and
+// laggards together can hide no more than the last block that was sealed as the audit began.
+func (a *auditor) confirmed() bool {
+	roster, height := a.state.Roster(), a.state.Height()
+	leading, _ := a.network.provedHeads()
+	return (leading == nil || leading.height <= height) && a.network.witnesses(roster, height) >= ledger.Quorum(len(roster.Fleet))
+}
+
+func (a *auditor) begin(ctx context.Context) error {
+	if a.network != nil {
+		a.network.forgetClaims()
+		a.announceRoster()
+		if err := a.survey(ctx); err != nil {
+			return err
+		}
+	}
+	for _, source := range a.Sources {
+		if err := a.checkResumed(ctx, source); err != nil {
+			return err
+		}
+	}
+	a.began = true
+	return nil
+}
+
+func (a *auditor) survey(ctx context.Context) error {
+	if a.began {
+		if err := sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+	if err := a.network.surveyPatiently(ctx, a.Follow); err != nil {
+		return err
+	}
+	_, err := a.compareHeads()
+	return err
+}
+
+// checkResumed makes sure that a source has the log that an earlier run checked. A file is read again from its start.
+// Of a validator only the last of those blocks is asked, since it may have pruned the others.
+func (a *auditor) checkResumed(ctx context.Context, source Source) error {
+	last := a.state.Height()
+	claimed, err := source.Height(ctx)
+	if last == 0 || err != nil {
+		return err
+	}
+	height, before := last, &proof.Header{}
+	if claimed == Unknown {
+		height = 1
+	}
+	for height <= last {
+		b, err := source.Block(ctx, height)
+		switch {
+		case a.Follow && (errors.Is(err, io.EOF) || errors.Is(err, ErrUnavailable)):
+			if err := a.survey(ctx); err != nil {
+				return err
+			}
+			continue
+		case errors.Is(err, io.EOF):
+			return fmt.Errorf("%w: %s has no block %d, though an earlier run checked %d", ErrUnavailable, source, height, last)
+		case err != nil && !errors.Is(err, canon.ErrMalformed):
+			return err
+		case err == nil:
+			err = a.checkAgain(b, height, before)
+		}
+		if err == nil {
+			height, before = height+1, &b.Header
+			continue
+		}
+		fault := &Fault{Position: before.Position + 1, Height: height, Origin: source.Origin(), Problem: err.Error()}
+		if errors.Is(err, ErrTwoLogs) {
+			return fmt.Errorf("%s: %w", fault.Origin, err)
+		} else if !source.Reject(fault.Origin) {
+			return fault
+		}
+		a.report.Warnings = append(a.report.Warnings, fault.Error())
+	}
+	return nil
+}
+
+// checkAgain checks a block at a height that was executed in an earlier run. The header before it is empty unless it was read too.
+func (a *auditor) checkAgain(b *proof.Block, height uint64, before *proof.Header) error {
+	h := &b.Header
+	if h.Height != height || before.Height > 0 && h.Previous != before.Hash() {
+		return errors.New("it does not follow the block before")
+	}
+	if err := errors.Join(b.Check(), b.Verify(a.Scheme, chain.RosterOf(a.state.Roster(), h))); err != nil {
+		return err
+	}
+	switch {
+	case height < a.state.Height() || h.Hash() == a.state.HeadHash():
+		return nil
+	case h.Roster == a.state.Head().Header.Roster:
+		return fmt.Errorf("%w: its block %d is not the one that an earlier run checked", ErrTwoLogs, height)
+	}
+	return errors.New("it is not the block that an earlier run checked, and is sealed by another roster")
+}
+
+// compareHeads sets the heads that validators have proved against one another, and against the last block that was read. If the
+// leading one is sealed by a later roster than that block, it is returned: nothing shows yet that retired keys did not seal the block.
+//
+// A head that the latest roster has retired is ignored. Of two rosters that part ways, either may be the true one, so that is an error.
+func (a *auditor) compareHeads() (ahead *head, err error) {
+	leading, heads := a.network.provedHeads()
+	if leading == nil {
+		return nil, nil
+	}
+	var own *proof.Landmark
+	if last := a.state.Head(); last != nil {
+		own = &proof.Landmark{Header: last.Header, Amendments: chain.RosterOf(a.state.Roster(), &last.Header).Amendments}
+	}
+	latest := own
+	if own == nil || len(leading.roster.Amendments) > len(own.Amendments) {
+		latest, ahead = leading.landmark(), leading
+	}
+	for _, h := range heads {
+		if h.roster.Hash != latest.Header.Roster && !replaced(h.roster.Amendments, latest.Amendments) {
+			return nil, fmt.Errorf("%w: %s shows one under roster %s, and the other is under roster %s, with other amendments",
+				ErrTwoLogs, h.by, h.roster.Hash, latest.Header.Roster)
+		}
+	}
+	if own == nil {
+		return nil, nil
+	} else if ahead != nil && latest.Agrees(own) != nil {
+		return nil, a.retiredKeys(ahead)
+	}
+	return ahead, nil
+}
+
+// retired reports whether a later roster is known to have been in force.
+func (a *auditor) retired(roster *ledger.Roster) bool {
+	if a.network == nil {
+		return false
+	}
+	leading, _ := a.network.provedHeads()
+	return leading != nil && replaced(roster.Amendments, leading.roster.Amendments)
+}
+
+// replaced reports whether a later history goes on from an earlier one, or from its twin.
+func replaced(earlier, later []*ledger.Amendment) bool {
+	n := len(earlier)
+	return n < len(later) && (n == 0 || earlier[n-1].Terms() == later[n-1].Terms())
+}
+
+func (a *auditor) retiredKeys(ahead *head) error {
+	return fmt.Errorf("%w: block %d was read under a former roster, and does not lead to block %d of %s; discard the exports and the saved progress",
+		ErrTwoLogs, a.state.Height(), ahead.height, ahead.by)
+}
+
+// checkPresent makes sure that the last block belongs to the log of the latest roster. If an earlier one sealed it, that
+// takes the chain of headers from there to the first block that the latest has sealed.
+func (a *auditor) checkPresent(ctx context.Context) error {
+	if a.network == nil {
+		return nil
+	}
+	ahead, err := a.compareHeads()
+	if ahead == nil {
+		return err
+	}
+	source := newRemote(a.network)
+	for {
+		first, suspect, err := a.chainTo(ctx, source, ahead)
+		switch {
+		case err != nil:
+			return fmt.Errorf("a former roster sealed it, and the blocks that lead from there to the present one are needed: %w", err)
+		case suspect == "" && first == a.state.HeadHash():
+			return nil
+		case suspect == "" || !source.Reject(suspect):
+			return a.retiredKeys(ahead)
+		}
+	}
+}
+
+// chainTo reads on until a block is sealed by a head's roster, and returns the hash that this chain has in place of the audit's
+// last header. If the blocks are no such chain, it names who served the one that broke it.
+func (a *auditor) chainTo(ctx context.Context, source *remote, to *head) (first canon.Hash, suspect string, err error) {
+	var before canon.Hash
+	for height := a.state.Height() + 1; height <= to.height; height++ {
+		b, err := source.Block(ctx, height)
+		if err != nil {
+			return first, "", err
+		}
+		h := &b.Header
+		if height == a.state.Height()+1 {
+			first = h.Previous
+		} else if h.Previous != before {
+			break
+		}
+		if before = h.Hash(); h.Height != height || b.Verify(a.Scheme, chain.RosterOf(to.roster, h)) != nil {
+			break
+		} else if h.Roster == to.roster.Hash {
+			return first, "", nil
+		}
+	}
+	return first, source.Origin(), nil
+}
+
+// endFollowing judges a follower that was interrupted, and can ask nobody any more.
+func (a *auditor) endFollowing() error {
+	if a.network == nil {
+		return nil
+	}
+	ahead, err := a.compareHeads()
+	if ahead != nil {
+		return errors.New("it was interrupted before it reached a block of the present roster")
+	}
+	return err
+}

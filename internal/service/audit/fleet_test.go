@@ -1,0 +1,165 @@
+package audit_test
+
+import (
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
+	"github.com/tidewater-ledger/tidewater/internal/service/audit"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// reply is how a validator answers an auditor: with what, and after how long.
+type reply func(wire.Message) (wire.Message, time.Duration)
+
+// honestly serves a log as a real validator does, from 30 ms away.
+func honestly(s *testnet.Sealer, blocks []*proof.Block) reply {
+	return func(request wire.Message) (wire.Message, time.Duration) {
+		const away = 30 * time.Millisecond
+		height := uint64(len(blocks))
+		roster := s.Network.Roster
+		if height > 0 {
+			roster = chain.RosterOf(s.State.Roster(), &blocks[height-1].Header)
+		}
+		switch m := request.(type) {
+		case *wire.Follow:
+			return &wire.Routes{Height: height, Amendments: roster.Amendments, Schedule: s.State.Epoch().Schedule}, away
+		case *wire.GetBlocks:
+			answer := &wire.Blocks{Request: m.Request, Height: height}
+			if m.From <= height {
+				answer.Blocks = blocks[m.From-1 : min(height, m.From-1+uint64(m.Count))]
+			}
+			return answer, away
+		}
+		return nil, 0
+	}
+}
+
+// notCurrent is the reply of a validator that has not reached the present.
+func notCurrent(request wire.Message) (wire.Message, time.Duration) {
+	refusal := &wire.Refusal{Reason: wire.Lagging}
+	if m, ok := request.(*wire.GetBlocks); ok {
+		refusal.Request = m.Request
+	}
+	return refusal, 0
+}
+
+// fleet runs every validator over real connections. Each answers by its reply, and the last reply is also that of the rest.
+func fleet(t *testing.T, s *testnet.Sealer, replies ...reply) *audit.Network {
+	addresses := map[ledger.ValidatorID]string{}
+	for id, identity := range s.Network.Identities {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		addresses[ledger.ValidatorID(id)] = listener.Addr().String()
+		answer := replies[min(id, len(replies)-1)]
+		var m *mesh.Mesh
+		m = mesh.New(mesh.Options{
+			Self: ledger.ValidatorID(id), Key: identity, Books: s.State.Books(), Listener: listener, Link: func(wire.Peer, bool) {},
+			Receive: func(from wire.Peer, request wire.Message, _ int) {
+				message, delay := answer(request)
+				select {
+				case <-t.Context().Done():
+				case <-time.After(delay):
+					if message != nil {
+						m.Send(wire.Envelope{To: from, Message: message})
+					}
+				}
+			},
+		})
+		go m.Serve()
+		t.Cleanup(m.Close)
+	}
+	network := audit.Dial(s.Network.Genesis, s.Network.Auditor, addresses)
+	network.Scheme = s.Network.Scheme
+	t.Cleanup(network.Close)
+	return network
+}
+
+// payments returns a log of so many blocks of transfers. Logs with different seeds share their genesis.
+func payments(seed uint64, blocks int) (*testnet.Sealer, *testnet.Traffic) {
+	s := testnet.New(testnet.Shape{}).Sealer()
+	traffic := s.Traffic(seed)
+	for range blocks {
+		s.Seal(traffic.Transfers(1, 5)...)
+	}
+	return s, traffic
+}
+
+func auditOf(s *testnet.Sealer, sources ...audit.Source) audit.Options {
+	return audit.Options{Genesis: s.Network.Genesis, Scheme: s.Network.Scheme, Sources: sources}
+}
+
+func networkOf(t *testing.T, s *testnet.Sealer, blocks []*proof.Block) audit.Source {
+	return fleet(t, s, honestly(s, blocks)).Sources()[0]
+}
+
+func mustAudit(t *testing.T, o audit.Options) *audit.Report {
+	t.Helper()
+	report, err := audit.Run(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+// rawOf exports blocks as a raw log, and returns its path.
+func rawOf(t *testing.T, s *testnet.Sealer, blocks []*proof.Block) string {
+	o := auditOf(s, networkOf(t, s, blocks))
+	o.Files.Raw = filepath.Join(t.TempDir(), "log.raw")
+	mustAudit(t, o)
+	return o.Files.Raw
+}
+
+func fileOf(t *testing.T, path string) audit.Source {
+	file, err := audit.OpenFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { file.Close() })
+	return file
+}
+
+// amend logs an amendment, and seals transfers until it is in force and for some blocks more.
+func amend(s *testnet.Sealer, traffic *testnet.Traffic, a *ledger.Amendment, blocks int) {
+	s.Seal(traffic.Writer(0).Bundle(s.Network.Approve(s.State.Roster(), traffic.Key(), a)))
+	s.EndEpoch()
+	s.EndEpoch()
+	for range blocks {
+		s.Seal(traffic.Transfers(1, 5)...)
+	}
+}
+
+// newVoteKeys replaces every validator's vote key, with those that are numbered from one on.
+func newVoteKeys(s *testnet.Sealer, from int) *ledger.Amendment {
+	a := &ledger.Amendment{}
+	for id, v := range s.Network.Genesis.Validators {
+		fresh, _, _ := s.Network.Validator(from + id)
+		v.VoteKey, v.Possession = fresh.VoteKey, fresh.Possession
+		a.Validators = append(a.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
+	}
+	return a
+}
+
+func mustSeeAll(t *testing.T, s *testnet.Sealer, o audit.Options) {
+	t.Helper()
+	if report := mustAudit(t, o); report.LogHash != audit.LogHash(s.State.HeadHash(), s.State.Books().Position) {
+		t.Fatalf("the log has position %d, but the audit passed with %+v", s.State.Books().Position, report)
+	}
+}
+
+func mustFail(t *testing.T, o audit.Options) error {
+	t.Helper()
+	report, err := audit.Run(t.Context(), o)
+	if err == nil {
+		t.Fatalf("the audit passed with %+v", report)
+	}
+	return err
+}

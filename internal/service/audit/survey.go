@@ -1,0 +1,226 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// A survey asks every validator where its log ends. A claim that the log is long counts only with a sealed block, since a network
+// seals for ever, and an audit that made for a false height would never end. A claim that it is short counts only among a quorum.
+
+// firstProofs is how many of the validators that show one roster are at first asked to prove their claims.
+const firstProofs = 8
+
+// heard is what validators have said since the audit began.
+type heard struct {
+	lowest map[contact]uint64   // each one's lowest claim
+	heads  map[canon.Hash]*head // the highest that each roster was shown to have sealed
+	// leading is the head of the latest roster. Retired keys can seal a log of any length, so a higher one does not lead.
+	leading *head
+}
+
+// claim is what a validator says of its log.
+type claim struct {
+	by     contact
+	height uint64
+	roster *ledger.Roster
+}
+
+// head is a claim that a block bears out. Its roster is the one that sealed the block.
+type head struct {
+	claim
+	block *proof.Block
+}
+
+func (h *head) landmark() *proof.Landmark {
+	return &proof.Landmark{Header: h.block.Header, Amendments: h.roster.Amendments}
+}
+
+// beats reports whether a claim has a later roster than a head, or as late a one and a greater height.
+func (c *claim) beats(h *head) bool {
+	if h == nil {
+		return c.height > 0
+	}
+	ours, theirs := len(c.roster.Amendments), len(h.roster.Amendments)
+	return ours > theirs || ours == theirs && c.height > h.height
+}
+
+func (n *Network) forgetClaims() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.heard = heard{lowest: map[contact]uint64{}, heads: map[canon.Hash]*head{}}
+}
+
+// provedHeads returns the leading head, which is nil if no validator has shown a block, and all of them.
+func (n *Network) provedHeads() (*head, []*head) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.leading, slices.Collect(maps.Values(n.heads))
+}
+
+// survey fails with ErrUnavailable if no validator answers, or if none shows a block that it claims.
+func (n *Network) survey(ctx context.Context) error {
+	claims, err := n.gather(ctx)
+	if err != nil {
+		return err
+	}
+	var proving errgroup.Group
+	for _, alike := range claims { // each roster on its own, or one could hide another
+		proving.Go(func() error { return n.prove(ctx, alike) })
+	}
+	err = proving.Wait()
+	if leading, _ := n.provedHeads(); err != nil && leading == nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return ctx.Err()
+}
+
+// gather asks all contacts, and then those that their answers add. It returns the claims by the roster that they show.
+func (n *Network) gather(ctx context.Context) (map[canon.Hash][]claim, error) {
+	var mu sync.Mutex // also lets only the first who shows an amendment cost its check
+	claims, asked, failure := map[canon.Hash][]claim{}, map[contact]bool{}, errNoAnswer
+	for {
+		n.mu.Lock()
+		fresh := slices.DeleteFunc(slices.Collect(maps.Keys(n.contacts)), func(c contact) bool { return asked[c] })
+		n.mu.Unlock()
+		switch {
+		case len(asked)+len(fresh) >= maxContacts:
+			return nil, errors.New("the rosters that validators show have too many members: operators' former keys may have made them up")
+		case len(fresh) == 0 && len(claims) == 0:
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, failure)
+		case len(fresh) == 0:
+			return claims, nil
+		}
+		var asking sync.WaitGroup
+		for _, to := range fresh {
+			asked[to] = true
+			asking.Go(func() {
+				routes, err := wait[*wire.Routes](ctx, n, n.askRoutes(to), answerWait)
+				mu.Lock()
+				defer mu.Unlock()
+				var c claim
+				if err == nil {
+					c, err = n.noteClaim(to, routes)
+				}
+				if err != nil {
+					failure = err
+					return
+				}
+				claims[c.roster.Hash] = append(claims[c.roster.Hash], c)
+			})
+		}
+		if asking.Wait(); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (n *Network) noteClaim(by contact, routes *wire.Routes) (claim, error) {
+	n.mu.Lock()
+	known := n.longest
+	n.mu.Unlock()
+	roster, err := known.Retrace(n.Scheme, routes.Amendments)
+	if err != nil {
+		return claim{}, fmt.Errorf("%s: %w", by, err)
+	}
+	n.learn(roster)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if before, ok := n.lowest[by]; !ok || routes.Height < before {
+		n.lowest[by] = routes.Height
+	}
+	return claim{by, min(routes.Height, Unknown-1), roster}, nil
+}
+
+// prove finds the best of some claims that a block bears out. It tries them at random, in waves that double, so that
+// honest validators send few blocks, and any number of silent liars cost few timeouts. It returns why one of them failed, if any did.
+func (n *Network) prove(ctx context.Context, claims []claim) (failure error) {
+	rand.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
+	for size := firstProofs; len(claims) > 0 && ctx.Err() == nil; size *= 2 {
+		n.mu.Lock()
+		best := n.heads[claims[0].roster.Hash]
+		n.mu.Unlock()
+		claims = slices.DeleteFunc(claims, func(c claim) bool { return !c.beats(best) })
+		wave := claims[:min(size, len(claims))]
+		var asking errgroup.Group
+		for _, c := range wave {
+			asking.Go(func() error { return n.proveOne(ctx, c) })
+		}
+		failure, claims = cmp.Or(asking.Wait(), failure), claims[len(wave):]
+	}
+	return failure
+}
+
+func (n *Network) proveOne(ctx context.Context, c claim) error {
+	answer, err := wait[*wire.Blocks](ctx, n, n.ask(c.by, c.height, 1), answerWait)
+	if err != nil {
+		return err
+	} else if len(answer.Blocks) == 0 {
+		return fmt.Errorf("%s: %w", c.by, errBehind)
+	}
+	b := answer.Blocks[0]
+	if c.roster = chain.RosterOf(c.roster, &b.Header); b.Header.Height != c.height || b.Verify(n.Scheme, c.roster) != nil {
+		return fmt.Errorf("%s: no seal bears out its height", c.by)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	h := &head{c, b}
+	if c.beats(n.heads[c.roster.Hash]) {
+		n.heads[c.roster.Hash] = h
+	}
+	if c.beats(n.leading) {
+		n.leading = h
+	}
+	return nil
+}
+
+// witnesses counts the validators of a roster whose logs, at some time since the audit began, went no further than a height.
+func (n *Network) witnesses(roster *ledger.Roster, height uint64) (count int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, id := range roster.Fleet {
+		if claimed, ok := n.lowest[n.contactIn(roster, id)]; ok && claimed <= height {
+			count++
+		}
+	}
+	return count
+}
+
+// candidates returns the contacts that no roster in force is known to have replaced.
+func (n *Network) candidates() (all []contact) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for c, l := range n.contacts {
+		if n.leading == nil || l.latest >= len(n.leading.roster.Amendments) {
+			all = append(all, c)
+		}
+	}
+	return all
+}
+
+// surveyPatiently repeats a survey until somebody answers. If forever is set, it outlasts any outage.
+func (n *Network) surveyPatiently(ctx context.Context, forever bool) error {
+	for deadline := time.Now().Add(n.Patience); ; {
+		if err := n.survey(ctx); !errors.Is(err, ErrUnavailable) || !forever && time.Now().After(deadline) {
+			return err
+		}
+		if err := sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package proof
+
+import "github.com/tidewater-ledger/tidewater/ledger"
+
+// Landmark is a header whose seal has been verified, with the amendments that made the roster that sealed it.
+//
+// Keys that have left the roster can sign a history that is valid from genesis. Whoever has a landmark of the true log can
+// refuse all of that history that contradicts it.
+type Landmark struct {
+	Header     Header
+	Amendments []*ledger.Amendment
+}
+
+// Landmark returns that of a receipt, which must have been verified.
+func (r *Receipt) Landmark() *Landmark { return &Landmark{r.Proof.Header, r.Proof.Amendments} }
+
+// Agrees returns an error if two landmarks cannot be of one log: their amendments part ways, or the earlier roster has sealed
+// something that does not come before what the later one has.
+func (l *Landmark) Agrees(other *Landmark) error {
+	early, late := l, other
+	if len(early.Amendments) > len(late.Amendments) {
+		early, late = late, early
+	}
+	a, b, shared := &early.Header, &late.Header, len(early.Amendments)
+	switch {
+	case shared == len(late.Amendments) && a.Roster == b.Roster:
+		return nil
+	case shared == len(late.Amendments) || a.Roster != late.Amendments[shared].Previous:
+		return invalid("its amendments are not those of the log that is known")
+	case a.Height >= b.Height || a.Position > b.Position || a.Time >= b.Time:
+		return invalid("header %d is sealed by a roster that had been replaced by header %d", a.Height, b.Height)
+	}
+	return nil
+}
