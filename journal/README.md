@@ -158,3 +158,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.
 - [L8: a slow liar kept an audit from ending](bug-l8-slow-liars-and-an-audit.md): validators take turns of equal time.
 - [T5: `--follow` did not outlast an outage that it started in](bug-t5-an-outage-at-the-start-of-follow.md): it now waits.
+- [H1: a restart forgot the proof of its view](bug-h1-views-after-a-restart.md): the complaints that opened a view are saved, and shown.
+- [H9: timeouts stayed long after healing](bug-h9-slow-after-healing.md): no doubling, and a call for an older view is answered.
+- [H10: clocks that were all fast stop the log (open)](bug-h10-fast-clocks.md): still open, since any fix breaks a promise about time.
+- [L1: whoever passed on a NewView could add to it](bug-l1-unsigned-new-view.md): its leader signs it.
+- [L2: a hidden seal kept a restarted validator from voting](bug-l2-hidden-seal.md): the seal is kept until its height opens.
+- [L6: vote keys that cancel stopped view changes](bug-l6-keys-that-cancel.md): such votes are dropped.
+- [S11w: a full watch made each overdue bundle costly](bug-s11w-costly-watch.md): their work is added up once.
+- [W3: forty liars made a restored backup vote twice](bug-w3-backup-votes-twice.md): resuming takes a quorum of witnesses.
+- [L3: leaders chose their successors](bug-l3-forged-attendance.md): one line of leaders, which no leader's word changes.
+- [L4: six ways in which a liar's word stopped or slowed the log](bug-l4-words-that-moved-others.md): only sealed facts and a validator's own measures move its timers.
+- [S10: one processor deposed honest leaders](bug-s10-framed-leaders.md): a repeat that a leader could not know of excuses it.

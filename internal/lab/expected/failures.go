@@ -7,6 +7,11 @@ var failures = []failure{
 		limit:  "it is refused",
 		reason: "W13: no header commits to all earlier ones, so a receipt has no path to a later roster's seal",
 	},
+	{
+		test:   "TestTheLogGoesOnAfterClocksThatWereAllFast",
+		limit:  "3 blocks",
+		reason: "H10: a header's time must grow, and be near the voters' clocks",
+	},
 
 	// The table of faults.
 	{

@@ -140,6 +140,7 @@ func (a *ambush) proposeRival(sequence uint64) {
 	a.coalition.backed[rival.Digest] = true
 	a.note(liar.host, "stale report used", describeStatement(&rival))
 	newView := &wire.NewView{NewView: pbft.NewView{View: 1, Reports: slices.Clone(a.reports)}}
+	liar.signNewView(newView)
 	for _, m := range a.machines {
 		liar.tell(m.id, newView)
 		liar.tell(m.id, liar.propose(rival, batch))

@@ -92,7 +92,7 @@ func falseEndorser(m *machine) {
 			for _, report := range inner.Reports {
 				n.Reports = append(n.Reports, w.falsifiedReport(report))
 			}
-			return rewrapped(message, &wire.NewView{NewView: n})
+			return rewrapped(message, m.signNewView(&wire.NewView{NewView: n}))
 		}
 		return message
 	})

@@ -240,7 +240,12 @@ func (m *machine) doctor(n *wire.NewView) wire.Message {
 			doctored.Reports[i].Prepared = nil
 		}
 	}
-	return doctored
+	return m.signNewView(doctored)
+}
+
+func (m *machine) signNewView(n *wire.NewView) *wire.NewView {
+	n.Signature = m.config.Identity.Sign(n.Message(m.w.founding.Network))
+	return n
 }
 
 // forgetful reports that it prepared nothing, and perhaps that later rounds are sealed than are.

@@ -29,6 +29,8 @@ var Scenarios = []Scenario{
 	{"everything", 100, small, everything},
 	{"many-committees", 140, wide, anything},
 	{"no-slack", 10, medium, withoutSlack},
+	{"outages", 15, longOutage, stagedOutage},
+	{"aggregators", 10, manyRows, lyingAggregators},
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
 	{"shards", 12, cuttable, sharded},

@@ -106,6 +106,9 @@ func (a *author) complete(m, original wire.Message) bool {
 		old, _ := original.(*wire.Certified)
 		return old != nil && old.Statement == m.Statement || a.completeCertificate(&m.Certificate)
 	case *wire.NewView:
+		if leader := a.w.leaderOf(m.Instance, m.View); leader != nil && leader.faulty && !a.edited("Signature") {
+			leader.signNewView(m)
+		}
 		return original != nil
 	}
 	return true

@@ -47,14 +47,18 @@ func staleReporter(m *machine) {
 		if len(vote.Prepared) > 0 && vote.Prepared[0].Digest != oldest.Digest {
 			m.w.note(m.host, "first try reported against a later lock", describeStatement(&oldest.Statement))
 		}
-		report := vote.Vote
-		report.Prepared = []*proof.Certificate{oldest}
-		report.Digest = canon.SumOf("report", canon.Func(func(c *canon.Codec) {
-			canon.U64(c, &report.Base)
-			oldest.Statement.Code(c)
-		}))
-		return m.sign(report)
+		return m.sign(reporting(vote.Vote, oldest))
 	})
+}
+
+// reporting returns a report of the seal, unsigned, with another certificate in it.
+func reporting(report pbft.Vote, prepared *proof.Certificate) pbft.Vote {
+	report.Prepared = []*proof.Certificate{prepared}
+	report.Digest = canon.SumOf("report", canon.Func(func(c *canon.Codec) {
+		canon.U64(c, &report.Base)
+		prepared.Statement.Code(c)
+	}))
+	return report
 }
 
 // oldestLock returns nil if the liars can complete no prepare certificate of a height.

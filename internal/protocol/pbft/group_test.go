@@ -61,6 +61,7 @@ func (g *group) viewOf(seat uint32) uint32 { return seat * g.config.stride() }
 func (g *group) restart(seat int) *Replica {
 	config := g.config
 	config.Self, config.Voter = ledger.ValidatorID(seat), g.secrets.Voters[seat]
+	config.Identity = g.secrets.Identities[seat]
 	g.replicas[seat] = New(config, base, g.promises[seat])
 	g.replicas[seat].Voting = true
 	return g.replicas[seat]

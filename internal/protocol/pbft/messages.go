@@ -2,6 +2,7 @@ package pbft
 
 import (
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -40,10 +41,23 @@ type NewView struct {
 	proof.Instance
 	View    uint32
 	Reports []Vote
+	// Signature is the view's leader's, of Message. Other reports could lock another digest, so without it
+	// whoever passes a NewView on could turn members against an honest leader's proposal.
+	Signature keys.Signature
+}
+
+// Message is the hash that the view's leader signs, with its identity key.
+func (n *NewView) Message(network canon.Hash) canon.Hash {
+	return canon.Sum("new-view", network[:], canon.Encode(canon.Func(n.codeSigned)))
 }
 
 // Code implements canon.Value.
 func (n *NewView) Code(c *canon.Codec) {
+	n.codeSigned(c)
+	c.Fixed(n.Signature[:])
+}
+
+func (n *NewView) codeSigned(c *canon.Codec) {
 	canon.U16(c, &n.Committee)
 	canon.U64(c, &n.Term)
 	canon.U32(c, &n.View)
@@ -55,4 +69,5 @@ type Promises struct {
 	View     uint32               // it will not vote in a lower one
 	Accepted []proof.Statement    // its prepare votes
 	Prepared []*proof.Certificate // the certificates behind its commit votes
+	Summons  *proof.Certificate   // the last f+1 complaints that it has obeyed, or nil
 }

@@ -102,7 +102,7 @@ func TestAPrepareCertificateWithoutACommitteeCountsNowhere(t *testing.T) {
 		g.restart(1)
 		g.summon(2, []int{1})
 		for where, err := range map[string]error{
-			"by itself": g.restart(12).Certified(c.certificate), "in a report": g.replicas[1].Collect(0, report), "in a NewView": g.restart(12).NewView(n),
+			"by itself": g.restart(12).Certified(c.certificate), "in a report": g.replicas[1].Collect(0, report), "in a NewView": g.restart(12).NewView(g.signed(n)),
 		} {
 			if (err == nil) != c.valid {
 				t.Errorf("a certificate with %s, %s: %v", name, where, err)

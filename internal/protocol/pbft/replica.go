@@ -11,9 +11,10 @@
 //   - Complain. A member that has lost patience asks the next leader to begin its view, then the one
 //     after, and so on. It goes on voting meanwhile.
 //   - Report. On f+1 complaints, which it takes an honest member to reach, everyone leaves all lower
-//     views and reports its prepare certificates to the leader that collected them.
-//   - NewView. A quorum's reports activate the view, and lock each sequence number to the digest of
-//     its highest reported certificate.
+//     views and reports its prepare certificates to the leader that collected them. It keeps those complaints on its
+//     disk, since it can never go back, and only they can bring the others to where it is.
+//   - NewView. A quorum's reports, which the view's leader has chosen and signed, activate the view, and lock each
+//     sequence number to the digest of its highest reported certificate.
 //
 // If a digest was decided, a quorum holds its prepare certificate; that quorum shares an honest member
 // with every later quorum of reports; so, by induction on views, every later view locks that digest.
@@ -54,6 +55,7 @@ type Config struct {
 	Window   uint64 // how many sequence numbers may be open
 	Scheme   keys.Scheme
 	Voter    keys.Voter
+	Identity *keys.Private // signs this member's NewViews
 	// Plan, for the seal only, has the committees whose quorums a prepare certificate may have to include.
 	Plan *proof.Plan
 }
@@ -90,6 +92,7 @@ type Output struct {
 	Accepted []proof.Statement
 	Prepared []*proof.Certificate
 	Entered  []proof.Statement
+	Summons  *proof.Certificate // goes before Entered
 	// Votes go to the leader of their view, even if that is this member.
 	Votes []*Vote
 	// Certified and NewView are this leader's to announce to every member.
@@ -118,6 +121,7 @@ type Replica struct {
 	locks   map[uint64]*proof.Certificate // from that NewView
 	newView *NewView
 	summons *proof.Certificate // the complaints that opened the view
+	called  *proof.Certificate // the last f+1 complaints, which outlast a restart and a second try
 	report  *Vote
 
 	failures   int // changes of leader since the last decision
@@ -137,7 +141,7 @@ type slot struct {
 func New(config Config, base uint64, promises Promises) *Replica {
 	r := &Replica{
 		Config: config, seat: config.Group.Seat(config.Self), base: base, slots: map[uint64]*slot{},
-		tally: NewTally(config.Group, config.Scheme), view: promises.View,
+		tally: NewTally(config.Group, config.Scheme), view: promises.View, called: promises.Summons,
 		proven: map[proof.Statement]*proof.Certificate{},
 	}
 	for _, statement := range promises.Accepted {
@@ -146,6 +150,9 @@ func New(config Config, base uint64, promises Promises) *Replica {
 	for _, certificate := range promises.Prepared {
 		s := r.slot(certificate.Sequence)
 		s.seen, s.prepared, r.view = certificate, certificate, max(r.view, certificate.View)
+	}
+	if r.called != nil { // a member that was not voting has made no promise
+		r.view = max(r.view, r.called.View)
 	}
 	r.active = r.view == 0
 	r.Advance(base)
@@ -370,7 +377,9 @@ func (r *Replica) learn(c *proof.Certificate) {
 		r.slot(c.Sequence).decided, r.failures = c, 0
 	default:
 		r.enter(c.View)
-		r.summons = c
+		if r.summons = c; c.View%r.stride() == 0 {
+			r.called, r.out.Summons = c, c
+		}
 	}
 }
 

@@ -115,7 +115,9 @@ func (t *Tally) Sum(statement proof.Statement, threshold int, enough func(proof.
 			return c.sum
 		}
 		if !t.sift(c) {
-			return nil
+			// Each part is true and their sum is not, so their keys add up to zero. Only liars can arrange that.
+			// Their votes can never be used, and must not pass for votes that have come.
+			t.remove(c, func(p *part) bool { return covers(signers, p.vote.Signers) })
 		}
 	}
 	return nil

@@ -194,6 +194,7 @@ func (r *Replica) collectReport(from ledger.ValidatorID, vote *Vote) error {
 		}
 	}
 	if r.reporters(n) >= r.Group.Quorum() { // unless forgeries have just been thrown out
+		n.Signature = r.Identity.Sign(n.Message(r.Group.Roster.Network))
 		r.out.NewView = n
 		r.begin(n)
 	}
@@ -208,12 +209,15 @@ func (r *Replica) reporters(n *NewView) int {
 	return all.Count()
 }
 
-// NewView takes in a NewView from anyone.
+// NewView takes in a NewView that its leader has signed, from anyone.
 func (r *Replica) NewView(n *NewView) error {
 	if n.View < r.view || n.View == r.view && r.active {
 		return nil
 	}
 	if n.Instance != r.Instance || len(n.Reports) > 2*len(r.Group.Members) {
+		return ErrMisplaced
+	}
+	if roster := r.Group.Roster; !roster.Validators[r.Leader(n.View)].Identity.Verify(n.Message(roster.Network), n.Signature) {
 		return ErrMisplaced
 	}
 	for i := range n.Reports {
@@ -290,3 +294,13 @@ func (r *Replica) begin(n *NewView) {
 // ViewProof returns what would bring another member into this view: its NewView, or else the complaints
 // that opened it. Both are nil in view 0 and after a restart.
 func (r *Replica) ViewProof() (*NewView, *proof.Certificate) { return r.newView, r.summons }
+
+// Called returns the last f+1 complaints that the member has obeyed, in any life, or nil. They bring another member
+// near its view from any distance. Otherwise that one would have to time out in every view between.
+func (r *Replica) Called() *proof.Certificate { return r.called }
+
+// Beyond reports whether the member can prove a view after the given one. Two members that answer only such views cannot
+// answer each other for ever.
+func (r *Replica) Beyond(view uint32) bool {
+	return view < r.view && (r.newView != nil || r.called != nil && view < r.called.View)
+}

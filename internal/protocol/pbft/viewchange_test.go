@@ -79,13 +79,34 @@ func TestTheHighestCertificateAboveTheFloorLocks(t *testing.T) {
 	n := &NewView{View: 2, Reports: []Vote{
 		*g.report(2, base, prepared(0, digestA), 0), *g.report(2, base, prepared(1, digestB), 1), *g.report(2, base-1, prepared(0, digestA), 2),
 	}}
-	if g.must(g.replicas[3].NewView(n)); !g.replicas[3].Permits(next, digestB) || g.replicas[3].Permits(next, digestA) {
+	if g.must(g.replicas[3].NewView(g.signed(n))); !g.replicas[3].Permits(next, digestB) || g.replicas[3].Permits(next, digestA) {
 		t.Error("the certificate of the higher view does not lock")
 	}
 	n.Reports[1] = *g.report(2, next, nil, 1) // it has forgotten the round, since that is sealed
-	if g.must(g.replicas[0].NewView(n)); g.replicas[0].Permits(next, digestA) || !g.replicas[0].Permits(next+1, digestA) {
+	if g.must(g.replicas[0].NewView(g.signed(n))); g.replicas[0].Permits(next, digestA) || !g.replicas[0].Permits(next+1, digestA) {
 		t.Error("a round that a reporter has forgotten is open, or the next is not")
 	}
+}
+
+// signed has a NewView signed by the leader of its view, whatever is in it.
+func (g *group) signed(n *NewView) *NewView {
+	n.Signature = g.secrets.Identities[g.config.Leader(n.View)].Sign(n.Message(g.config.Group.Roster.Network))
+	return n
+}
+
+func TestOnlyItsLeaderChoosesTheReportsOfANewView(t *testing.T) {
+	g := newGroup(t, 4)
+	n := g.signed(&NewView{View: 2, Reports: []Vote{*g.report(2, base, nil, 1, 2, 3)}})
+	added := *n
+	added.Reports = []Vote{*g.report(2, base, []*proof.Certificate{g.certify(about(proof.Prepare, 0, digestA))}, 0), n.Reports[0]}
+	if g.replicas[3].NewView(&added) == nil {
+		t.Error("a report was added to the leader's")
+	}
+	added.Signature = g.secrets.Identities[0].Sign(added.Message(g.config.Group.Roster.Network))
+	if g.replicas[3].NewView(&added) == nil {
+		t.Error("another member signed in the leader's place")
+	}
+	g.must(g.replicas[3].NewView(n))
 }
 
 func TestDoctoredNewViewsAreRefused(t *testing.T) {
@@ -106,7 +127,7 @@ func TestDoctoredNewViewsAreRefused(t *testing.T) {
 		n := &NewView{View: 2, Reports: []Vote{with(g.certify(prepare)), *g.report(2, base, nil, 1, 2)}}
 		doctor(n.Reports)
 		r := g.restart(3)
-		err := r.NewView(n)
+		err := r.NewView(g.signed(n))
 		if view, _ := r.View(); (err == nil) != (name == "") || (view == 2) != (name == "") {
 			t.Errorf("%q: view %d, %v", name, view, err)
 		}
@@ -183,7 +204,7 @@ func TestAPaddedNewViewCostsAFewChecks(t *testing.T) {
 		n.Reports = append(n.Reports, *rest)
 		r := g.restart(63)
 		r.Window, r.Scheme = 1, scheme
-		if err := r.NewView(n); err == nil || scheme.claims > 4 {
+		if err := r.NewView(g.signed(n)); err == nil || scheme.claims > 4 {
 			t.Errorf("%s: %d checks, %v", name, scheme.claims, err)
 		}
 	}
@@ -210,7 +231,7 @@ func TestOldCertificatesCannotPadANewView(t *testing.T) {
 	rest.Signature[0]++
 	n.Reports = append(n.Reports, *rest)
 	g.replicas[29].Scheme = scheme
-	if err := g.replicas[29].NewView(n); err == nil || scheme.claims > 10 {
+	if err := g.replicas[29].NewView(g.signed(n)); err == nil || scheme.claims > 10 {
 		t.Errorf("nine liars cost %d checks, %v", scheme.claims, err)
 	}
 }
@@ -235,7 +256,7 @@ func TestAReportVouchesOnlyForItsOwnWindow(t *testing.T) {
 		r := g.replicas[3]
 		g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestA))))
 		g.commit(3)
-		g.must(r.NewView(&NewView{View: 1, Reports: []Vote{*g.report(1, base, nil, 0, 1), *g.report(1, reported, nil, 2)}}))
+		g.must(r.NewView(g.signed(&NewView{View: 1, Reports: []Vote{*g.report(1, base, nil, 0, 1), *g.report(1, reported, nil, 2)}})))
 		if r.Permits(next, digestB) == keeps || !r.Permits(next, digestA) {
 			t.Errorf("with a report from round %d, it may prepare another digest: %t", reported, r.Permits(next, digestB))
 		}

@@ -227,3 +227,25 @@ func TestBundlesOfAnotherLaneKeepOutNoneThatIsOwed(t *testing.T) {
 		t.Error("it has left out the bundle that its members watch")
 	}
 }
+
+// One more overdue bundle must cost little, however many of its processor's are watched. Each time is the least of a
+// hundred, so that a busy machine does not count.
+func TestAFullWatchDoesNotMakeEachBundleCostly(t *testing.T) {
+	fleet := newFleet(1, 4, func(g *ledger.Genesis) { g.Quota.BatchWork = 2 * ledger.MaxBatchBytes })
+	s, w := voting(t, fleet, follower(fleet, 0)), fleet.Writer(0)
+	least := func(bundles int) time.Duration {
+		took := time.Hour
+		for range bundles {
+			b := owned(fleet, w, 0, 1)
+			began := time.Now()
+			s.submit(0, b)
+			took = min(took, time.Since(began))
+		}
+		return took
+	}
+	empty := least(100)
+	least(2100)
+	if full := least(100); full > 20*empty {
+		t.Errorf("a bundle takes %v with a full watch, and %v with an empty one", full, empty)
+	}
+}

@@ -369,7 +369,13 @@ func (s *trial) enterView(committee int, view uint32, locks ...*proof.Certificat
 	}))
 	instance, others := s.instance(committee), s.others(committee)
 	report.Certificate = *s.signed(proof.Statement{Instance: instance, Phase: proof.Report, View: view, Digest: digest}, others...)
-	s.hear(others[0], &wire.NewView{NewView: pbft.NewView{Instance: instance, View: view, Reports: []pbft.Vote{report}}})
+	n := pbft.NewView{Instance: instance, View: view, Reports: []pbft.Vote{report}}
+	leader := s.state.Epoch().SealLeaderAfter(view / pbft.SealViews)
+	if committee != proof.Fleet {
+		leader = s.committeeOf(instance).Leader(view)
+	}
+	n.Signature = s.fleet.Network.Identities[leader].Sign(n.Message(s.state.Roster().Network))
+	s.hear(others[0], &wire.NewView{NewView: n})
 }
 
 // drafted returns a header as the seal's present leader would sign it, and that leader.

@@ -137,6 +137,9 @@ func (v *Validator) Step(now time.Time) (effects Effects, deadline time.Time) {
 }
 
 func (v *Validator) stepRejoin() {
+	if seal := v.syncer.TakeSeal(); seal != nil {
+		_ = v.sealer.OnSeal(seal) // it is checked again, under the roster of its height
+	}
 	sealing := v.sealer.Status()
 	if sealing.Seal != nil {
 		v.syncer.SawSeal(sealing.Seal.Term)

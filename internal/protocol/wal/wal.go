@@ -43,6 +43,9 @@ type Prepared struct{ proof.Certificate }
 // Entered is a promise not to vote below the statement's view in its instance.
 type Entered struct{ proof.Statement }
 
+// Summoned is the f+1 complaints that opened a view.
+type Summoned struct{ proof.Certificate }
+
 // Candidate is a header that was voted for.
 type Candidate struct{ wire.Candidate }
 
@@ -103,6 +106,8 @@ func settles(h *proof.Header, record Record) bool {
 		return passed(&r.Statement)
 	case *Entered:
 		return over(r.Instance)
+	case *Summoned:
+		return over(r.Instance)
 	case *Candidate:
 		return r.Header.Height <= h.Height
 	case *Batch:
@@ -126,6 +131,10 @@ func (l *Live) Promises(instance proof.Instance) (p pbft.Promises) {
 		case *Entered:
 			if r.Instance == instance {
 				p.View = max(p.View, r.View)
+			}
+		case *Summoned:
+			if r.Instance == instance {
+				p.Summons = &r.Certificate
 			}
 		}
 	}

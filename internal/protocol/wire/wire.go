@@ -14,7 +14,7 @@ import (
 )
 
 // version is that of the message formats.
-const version = 4
+const version = 5
 
 // Message is any of this package's pointer types that kinds lists.
 type Message interface{ canon.Value }

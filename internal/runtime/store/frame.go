@@ -41,6 +41,7 @@ const (
 	kindPrepared
 	kindEntered
 	kindCandidate
+	kindSummoned
 )
 
 // extent locates a frame, header included. The zero extent is no frame.

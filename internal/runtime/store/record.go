@@ -43,6 +43,8 @@ func kindOf(record wal.Record) kind {
 		return kindEntered
 	case *wal.Candidate:
 		return kindCandidate
+	case *wal.Summoned:
+		return kindSummoned
 	}
 	return 0
 }
@@ -70,6 +72,8 @@ func newBody(k kind) canon.Value {
 		return new(wal.Entered)
 	case kindCandidate:
 		return new(wal.Candidate)
+	case kindSummoned:
+		return new(wal.Summoned)
 	}
 	return nil
 }

@@ -41,6 +41,8 @@ type Syncer struct {
 	// restore is a head whose checkpoint is wanted, once restoreAt has come.
 	restore   *chain.Head
 	restoreAt time.Time
+	// seal is that of the highest head shown. Nobody else need have it, or ever show it again.
+	seal *proof.Certificate
 
 	hint   ledger.ValidatorID // who seemed to be ahead
 	hintAt time.Time          // since when, or zero
@@ -83,6 +85,14 @@ func (s *Syncer) Outlived() bool { return s.outlived }
 
 // SawSeal notes a verified seal.
 func (s *Syncer) SawSeal(height uint64) { s.known = max(s.known, height) }
+
+// TakeSeal returns the seal of the next block, once, if a peer showed it when that was further ahead.
+func (s *Syncer) TakeSeal() (seal *proof.Certificate) {
+	if s.seal != nil && s.seal.Term == s.state.Height()+1 {
+		seal, s.seal = s.seal, nil
+	}
+	return seal
+}
 
 // SuspectLag notes that a peer has sent something for a later height.
 func (s *Syncer) SuspectLag(ahead ledger.ValidatorID) {
@@ -261,7 +271,9 @@ func (s *Syncer) OnHead(from ledger.ValidatorID, m *wire.Status) error {
 	if height <= own {
 		return nil
 	}
-	s.SawSeal(height)
+	if s.SawSeal(height); height == s.known {
+		s.seal = &m.Head.Seal
+	}
 	if height == own+1 && !s.mustRestore(head) {
 		s.SuspectLag(from)
 		return nil

@@ -123,7 +123,7 @@ func (m *Member) Receive(from ledger.ValidatorID, message wire.Message) error {
 	case *wire.Vote:
 		return m.onVote(from, &message.Vote)
 	case *wire.Certified:
-		return m.replica.Certified(&message.Certificate)
+		return m.env.TakeCertificate(from, m.replica, &message.Certificate)
 	case *wire.NewView:
 		return m.replica.NewView(&message.NewView)
 	case *wire.Behind:

@@ -139,6 +139,9 @@ func (e *Env) SavePromises(out *pbft.Output) {
 	for _, certificate := range out.Prepared {
 		e.Save(&wal.Prepared{Certificate: *certificate})
 	}
+	if out.Summons != nil {
+		e.Save(&wal.Summoned{Certificate: *out.Summons})
+	}
 	for _, statement := range out.Entered {
 		e.Save(&wal.Entered{Statement: statement})
 	}
@@ -183,13 +186,25 @@ func (e *Env) Accuse(evidence Equivocation) {
 
 // NewReplica starts this validator's part in an instance of PBFT, bound by the votes that its disk holds.
 func (e *Env) NewReplica(config pbft.Config, base uint64, recovered *wal.Live) *pbft.Replica {
-	config.Self, config.Scheme, config.Voter = e.Self, e.Scheme, e.Voter
+	config.Self, config.Scheme, config.Voter, config.Identity = e.Self, e.Scheme, e.Voter, e.Identity
 	return pbft.New(config, base, recovered.Promises(config.Instance))
+}
+
+// TakeCertificate hands a replica a certificate. One that calls an older view is answered with the present one, since
+// that view's leader may wait for this member in vain.
+func (e *Env) TakeCertificate(from ledger.ValidatorID, r *pbft.Replica, c *proof.Certificate) error {
+	if c.Phase == proof.Complaint && r.Beyond(c.View) {
+		e.TellView(from, r)
+	}
+	return r.Certified(c)
 }
 
 // TellView brings a member that is in an older view into a replica's.
 func (e *Env) TellView(to ledger.ValidatorID, r *pbft.Replica) {
 	newView, complaints := r.ViewProof()
+	if called := r.Called(); newView == nil && called != nil && called != complaints {
+		e.Send(to, &wire.Certified{Certificate: *called})
+	}
 	if newView != nil {
 		e.Send(to, &wire.NewView{NewView: *newView})
 	} else if complaints != nil {

@@ -213,8 +213,9 @@ func (p *Pool) CheckInvariants() error {
 			return fmt.Errorf("bundles are booked for round %d, outside the window", round)
 		}
 	}
+	work := map[ledger.ProcessorID]int{}
 	for _, w := range p.watched {
-		if p.watchedWork(w.ID.Processor) > int(p.env.Log.Books().Quota(w.ID.Processor).BatchWork) {
+		if work[w.ID.Processor] += w.Work(); work[w.ID.Processor] > int(p.env.Log.Books().Quota(w.ID.Processor).BatchWork) {
 			return fmt.Errorf("processor %d has more watched bundles than fit in a batch", w.ID.Processor)
 		}
 	}

@@ -110,9 +110,11 @@ func (p *Pool) Watch(b *ledger.Bundle) {
 		p.remind(w, ageOfTurn)
 	}
 	p.watched = slices.Insert(p.watched, at, w)
+	excess := p.watchedWork(processor) - int(books.Quota(processor).BatchWork)
 	for _, owed := range [...]bool{false, true} { // those of other lanes go first, since other members may not have them
-		for i := len(p.watched) - 1; i >= 0 && p.watchedWork(processor) > int(books.Quota(processor).BatchWork); i-- {
+		for i := len(p.watched) - 1; i >= 0 && excess > 0; i-- {
 			if id := p.watched[i].ID; id.Processor == processor && p.owns(id, p.env.Log.Epoch().Plan.Epoch) == owed {
+				excess -= p.watched[i].Work()
 				p.watched = slices.Delete(p.watched, i, i+1)
 			}
 		}

@@ -273,7 +273,7 @@ func (s *Sealer) Receive(from ledger.ValidatorID, m wire.Message, number uint64)
 	case *wire.Draft:
 		answer, err = m.Header.Statement(proof.Prepare, m.View), s.onDraft(from, m)
 	case *wire.Certified:
-		answer, err = answerTo(m.Statement), h.replica.Certified(&m.Certificate)
+		answer, err = answerTo(m.Statement), s.env.TakeCertificate(from, h.replica, &m.Certificate)
 	case *wire.NewView:
 		answer.View, err = m.View, h.replica.NewView(&m.NewView)
 	default:

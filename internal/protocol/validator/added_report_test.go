@@ -1,0 +1,66 @@
+package validator_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// spreadLiars returns f members of each committee, spread evenly over the columns. The seal's leader is among them.
+func spreadLiars(plan *proof.Plan) (liars []ledger.ValidatorID) {
+	size := len(plan.Committees[0].Members)
+	f := ledger.Faults(size)
+	for shift := 0; !slices.Contains(liars, plan.Succession[0]); shift++ {
+		liars = nil
+		for c, committee := range plan.Committees {
+			for i := range f {
+				liars = append(liars, committee.Members[(shift+c*f+i)%size])
+			}
+		}
+	}
+	return liars
+}
+
+// A liar that leads the seal keeps one prepare certificate to itself. From then on liars cast no prepare or commit. When one
+// of them passes an honest leader's NewView to its row, it adds the first liar's report, which has that certificate. The row
+// is then locked to another header than the leader's, in view after view.
+func TestAReportAddedToANewViewCannotStopTheLog(t *testing.T) {
+	for _, doctored := range []bool{false, true} {
+		t.Run(fmt.Sprint("doctored=", doctored), func(t *testing.T) {
+			r := newRig(t, riggedNetwork(testnet.Shape{Seed: *rigSeed, Committees: *rigCommittees, Size: *rigSize}))
+			for _, id := range spreadLiars(r.plan) {
+				r.members[id].liar = true
+			}
+			first, height := r.plan.Succession[0], r.height()+1
+			var hidden *proof.Certificate
+			r.lie = func(_, _ ledger.ValidatorID, message wire.Message) wire.Message {
+				switch m := inner(message).(type) {
+				case *wire.Certified:
+					if m.Committee == proof.Fleet && m.Term == height && m.Phase == proof.Prepare {
+						hidden = cmp.Or(hidden, &m.Certificate)
+						return nil
+					}
+				case *wire.Vote:
+					if m.Committee == proof.Fleet && m.Term == height && (len(m.Prepared) > 0 || m.Phase <= proof.Commit && m.View > 0) {
+						return nil
+					}
+				case *wire.NewView:
+					if doctored && hidden != nil && m.Committee == proof.Fleet && m.Term == height {
+						changed := *m
+						changed.Reports = append([]pbft.Vote{r.report(first, r.network.Voters[first], m.View, hidden)}, m.Reports...)
+						return &changed
+					}
+				}
+				return message
+			}
+			r.mustGoOn(r.bound())
+		})
+	}
+}

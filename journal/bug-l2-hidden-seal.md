@@ -1,0 +1,15 @@
+# L2: a hidden seal kept a restarted validator from voting
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** One validator of four lied, and another restarted. Nothing was sealed in three simulated hours.
+
+**Cause.** A lying leader showed a true seal only to the restarted validator, which was two or more blocks behind. That kept the height and threw away the seal. It would resume only
+at that height, which no honest validator had.
+
+**Fix.** It keeps the seal of the highest head that it is shown, and uses it when that height opens. One is enough: a quorum held the height before, so that can be fetched. Memory is enough too, since
+a restart forgets the height with it.
+
+**Test.** `TestAHeadThatNobodyServesCannotKeepAValidatorFromVoting`, in which three blocks now take 2.5 s.
+
+**Cost.** None.

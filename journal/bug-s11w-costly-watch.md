@@ -1,0 +1,14 @@
+# S11w: a full watch made each overdue bundle costly
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** Long outages in the simulator spent three quarters of their time in one function of the mempool.
+
+**Cause.** To make room among a processor's watched bundles, a member added up their work again for each one that it looked at. With the largest quota, one more small bundle then took
+12 ms of its loop, against 0.04 ms. Any processor could do that to a whole committee.
+
+**Fix.** The sum is made once.
+
+**Test.** `TestAFullWatchDoesNotMakeEachBundleCostly`.
+
+**Cost.** None.
