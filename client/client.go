@@ -23,6 +23,9 @@
 // Every answer rests on the fleet's seals, and none on any validator's word. For balances and profiles the
 // client keeps a mirror of its processor's own accounts, which it builds from the latest sealed checkpoint
 // and the verified entries after it. It cannot read another processor's accounts.
+//
+// Keys that have left the roster do not convince a client that has seen them leave. Options.Landmark carries that
+// over a restart.
 package client
 
 import (
@@ -62,15 +65,19 @@ type Client struct {
 	inputs  chan func(*loop)
 	inbox   inbox
 	feed    chan delivery
+	// feedStuck is replaced once it has been closed and the feed has moved again.
+	feedStuck atomic.Pointer[chan struct{}]
 
 	requests atomic.Uint64 // numbers reads
 	roster   atomic.Pointer[ledger.Roster]
+	landmark atomic.Pointer[Landmark]
 
 	mu       sync.Mutex
 	progress Progress
 	// lead, once it is known, is the most by which the log's clock is ahead of the client's.
 	lead      time.Duration
 	leadKnown bool
+	undos     []func(*loop) // see undo
 
 	running context.Context
 	stop    context.CancelCauseFunc
@@ -91,6 +98,9 @@ func Open(options Options) (*Client, error) {
 	}
 	config.Horizon, config.FeedMaySkip = options.Horizon, options.FeedMaySkip && options.Feed != nil
 	rand.Read(config.Seed[:])
+	if err := options.Landmark.configure(&config); err != nil {
+		options.Logger.Warn("the landmark is damaged, or of another network", "error", err)
+	}
 	if options.Feed != nil {
 		config.Feed = &options.FeedFrom
 	}
@@ -100,11 +110,15 @@ func Open(options Options) (*Client, error) {
 	}
 
 	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan delivery, feedBacklog), done: make(chan struct{})}
+	c.feedStuck.Store(new(make(chan struct{})))
 	c.clock = steadyClock{time.Now()}
 	c.inbox.room, c.inbox.filled, c.inbox.heaped = options.MaxPending, make(chan struct{}, 1), make(chan struct{}, 1)
 	c.running, c.stop = context.WithCancelCause(context.Background())
-	c.roster.Store(config.Founding)
-	c.pool = mesh.NewPool(mesh.PoolOptions{Roster: config.Founding, Key: options.Key, Receive: c.receive, Link: c.link, Log: options.Logger})
+	c.roster.Store(cmp.Or(config.Known, config.Founding))
+	if config.Known != nil {
+		c.landmark.Store(newLandmark(config.Known, config.KnownSince))
+	}
+	c.pool = mesh.NewPool(mesh.PoolOptions{Roster: cmp.Or(config.Reach, c.Roster()), Key: options.Key, Receive: c.receive, Link: c.link, Log: options.Logger})
 	l := newLoop(c, config)
 	if options.NextKey != nil {
 		l.addKey(options.NextKey)
@@ -195,20 +209,49 @@ func (c *Client) KeyError() error {
 // Roster returns the latest roster that the client has seen come into force.
 func (c *Client) Roster() *ledger.Roster { return c.roster.Load() }
 
-// post hands an input to the loop.
+// post hands a caller's input to the loop.
 func (c *Client) post(ctx context.Context, input func(*loop)) error {
 	select {
 	case c.inputs <- input:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	case <-c.stuck():
+		return ErrFeedStuck
 	case <-c.running.Done():
 		return c.closed()
 	}
 }
 
-// tell is post for an input that nobody waits on, and that does not matter once the client has stopped.
-func (c *Client) tell(input func(*loop)) { _ = c.post(context.Background(), input) }
+// await waits for what the loop makes of an input that has been posted.
+func await[T any](ctx context.Context, c *Client, answer <-chan T) (value T, err error) {
+	select {
+	case value = <-answer:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	case <-c.stuck():
+		return value, ErrFeedStuck
+	case <-c.running.Done():
+		return value, c.closed()
+	}
+}
+
+// undo has the loop forget an input whose caller has given up. It does not wait, since the loop may be waiting for the
+// feed. There is at most one for each input that was posted, so they are bounded too.
+func (c *Client) undo(input func(*loop)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.undos = append(c.undos, input)
+}
+
+// tell hands the loop an input that nobody waits on, and that does not matter once the client has stopped.
+func (c *Client) tell(input func(*loop)) {
+	select {
+	case c.inputs <- input:
+	case <-c.running.Done():
+	}
+}
 
 func (c *Client) receive(from ledger.ValidatorID, m wire.Message) {
 	arrived := c.clock.now() // how long the loop takes says nothing of the validator

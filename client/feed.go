@@ -3,7 +3,37 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 )
+
+// feedPatience is how long one call of Options.Feed may hold the client up before those who wait for the client are told.
+// The feed itself may be among them, and nothing else would end its wait.
+const feedPatience = 5 * time.Second
+
+// stuck returns a channel that is closed once the feed has held the client up for too long.
+func (c *Client) stuck() <-chan struct{} { return *c.feedStuck.Load() }
+
+// offer waits for room in the feed. It returns false if the client has stopped.
+func (l *loop) offer(d delivery) bool {
+	select {
+	case l.feed <- d:
+		return true
+	default:
+	}
+	patience := time.NewTimer(feedPatience)
+	defer patience.Stop()
+	for {
+		select {
+		case l.feed <- d:
+			return true
+		case <-l.running.Done():
+			return false
+		case <-patience.C: // at most once
+			close(*l.feedStuck.Load())
+			defer l.feedStuck.Store(new(make(chan struct{})))
+		}
+	}
+}
 
 // delivery is a block's news on its way to Options.Feed.
 type delivery struct {

@@ -20,6 +20,8 @@ type loop struct {
 	index  writer.Index
 	keys   []keys.Public
 
+	neighbours []ledger.ValidatorID
+
 	rewinds   int // how often the feed has gone back
 	mail      mail
 	submitted uint64 // numbers submissions
@@ -47,8 +49,15 @@ func (l *loop) run() {
 		case <-timer.C:
 		case <-l.running.Done():
 		}
+		l.mu.Lock()
+		undos := l.undos // what they undo was posted before them, so it has been run by the time that they are
+		l.undos = nil
+		l.mu.Unlock()
 		for range len(l.inputs) {
 			(<-l.inputs)(l)
+		}
+		for _, undo := range undos {
+			undo(l)
 		}
 		l.takeMail()
 		effects, deadline := l.writer.Step(l.clock.now())
@@ -85,12 +94,18 @@ func (l *loop) takeMail() {
 
 func (l *loop) apply(effects *writer.Effects) {
 	if effects.Roster != nil {
-		l.pool.SetRoster(effects.Roster)
 		l.roster.Store(effects.Roster)
+		l.landmark.Store(newLandmark(effects.Roster, effects.Since))
+	}
+	if effects.Reach != nil {
+		l.pool.SetRoster(effects.Reach)
 	}
 	l.send(effects.Send)
 	if effects.Neighbours != nil {
-		l.pool.Keep(effects.Neighbours)
+		l.neighbours = effects.Neighbours
+	}
+	if effects.Neighbours != nil || effects.Reach != nil { // a schedule may name validators before the roster has come
+		l.pool.Keep(l.neighbours)
 	}
 	l.publish(Progress(l.writer.Progress()))
 	l.answer(effects.Answers)
@@ -101,9 +116,7 @@ func (l *loop) apply(effects *writer.Effects) {
 		}
 	}
 	for _, news := range effects.News {
-		select {
-		case l.feed <- delivery{news, l.rewinds}:
-		case <-l.running.Done():
+		if !l.offer(delivery{news, l.rewinds}) {
 			return
 		}
 	}

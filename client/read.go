@@ -111,16 +111,13 @@ func (c *Client) read(ctx context.Context, begin func(w *writer.Writer, request 
 	if err != nil {
 		return writer.Reply{}, err
 	}
-	select {
-	case reply := <-replied:
-		return reply, reply.Err
-	case <-ctx.Done():
-		c.tell(func(l *loop) {
+	reply, err := await(ctx, c, replied)
+	if err != nil {
+		c.undo(func(l *loop) {
 			delete(l.readers, request)
 			l.writer.Cancel(request)
 		})
-		return writer.Reply{}, ctx.Err()
-	case <-c.running.Done():
-		return writer.Reply{}, c.closed()
+		return reply, err
 	}
+	return reply, reply.Err
 }

@@ -21,6 +21,8 @@ type Options struct {
 	// NextKey, if not nil, is the key of a rotation that may or may not have been logged. The client uses
 	// whichever of the two the log says.
 	NextKey keys.Signer
+	// Landmark, if not nil, is an earlier client's. Without it, the client must find a founding validator as genesis has it.
+	Landmark *Landmark
 	// Index holds the processor's logged keys; package diskindex has one that keeps them on disk. Once Open has
 	// succeeded, the client owns the index and closes it. The default is in memory, takes about 80 bytes a key,
 	// and is learnt from the log at every start.
@@ -34,6 +36,7 @@ type Options struct {
 	// one goroutine. Store each News.Cursor together with what you make of it, and pass the last as
 	// FeedFrom at the next start. If that cursor is of another log, the feed starts again at height 1.
 	// A feed that falls far behind holds the client up; one that returns an error other than a *Rewind stops it.
+	// So a feed should use Submit, which never waits. A call that does wait, such as Accept, may end with ErrFeedStuck.
 	Feed     func(*News) error
 	FeedFrom Cursor
 	// Horizon, if not zero, lets the client forget keys that are older, which bounds its index and the time to
@@ -152,6 +155,9 @@ var (
 	ErrForeignAccount = writer.ErrForeignAccount
 	// ErrWrongKey stops a client that needs the processor's long-term key and finds that it has another.
 	ErrWrongKey = writer.ErrWrongKey
+	// ErrFeedStuck ends a wait, as a deadline would, because one call of Options.Feed has held the client up for 5 s.
+	// Entries that were submitted stay so.
+	ErrFeedStuck = errors.New("the client is waiting for Options.Feed, which must not wait for the client: use Submit there")
 	// ErrClosed says that the client has stopped. If it failed, the error also wraps the cause.
 	ErrClosed = errors.New("the client is closed")
 )

@@ -59,17 +59,12 @@ func (c *Client) Acquire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	select {
-	case <-acquired:
-		return nil
-	case <-ctx.Done():
-		c.tell(func(l *loop) {
+	if _, err = await(ctx, c, acquired); err != nil {
+		c.undo(func(l *loop) {
 			l.acquirers = slices.DeleteFunc(l.acquirers, func(other chan struct{}) bool { return other == acquired })
 		})
-		return ctx.Err()
-	case <-c.running.Done():
-		return c.closed()
 	}
+	return err
 }
 
 // Submit accepts all of the entries or none, and returns at once without keeping the slice. Entries are
@@ -92,8 +87,8 @@ func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Re
 	return c.inbox.put(entries, answer)
 }
 
-// Commit submits entries of any kind and waits for their results, in order. If ctx ends or the client
-// stops first, it returns an error along with the results, of which the unanswered are Pending. With any
+// Commit submits entries of any kind and waits for their results, in order. If ctx ends, the client
+// stops or its feed is stuck first, it returns an error along with the results, of which the unanswered are Pending. With any
 // other error nothing was submitted, and there are no results.
 func (c *Client) Commit(ctx context.Context, entries ...ledger.Entry) ([]Result, error) {
 	results, left, answered := make([]Result, len(entries)), len(entries), make(chan struct{})
@@ -119,10 +114,13 @@ func (c *Client) Commit(ctx context.Context, entries ...ledger.Entry) ([]Result,
 		}
 		return results, nil
 	case <-ctx.Done():
-		mu.Lock()
-		defer mu.Unlock()
-		return slices.Clone(results), ctx.Err()
+		err = ctx.Err()
+	case <-c.stuck():
+		err = ErrFeedStuck
 	}
+	mu.Lock()
+	defer mu.Unlock()
+	return slices.Clone(results), err
 }
 
 func (c *Client) commitOne(ctx context.Context, entry ledger.Entry) (Result, error) {
@@ -227,10 +225,6 @@ func (c *Client) call(ctx context.Context, input func(*loop)) error {
 	if err := c.post(ctx, func(l *loop) { input(l); close(ran) }); err != nil {
 		return err
 	}
-	select {
-	case <-ran:
-		return nil
-	case <-c.running.Done():
-		return c.closed()
-	}
+	_, err := await(ctx, c, ran)
+	return err
 }

@@ -169,3 +169,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [L3: leaders chose their successors](bug-l3-forged-attendance.md): one line of leaders, which no leader's word changes.
 - [L4: six ways in which a liar's word stopped or slowed the log](bug-l4-words-that-moved-others.md): only sealed facts and a validator's own measures move its timers.
 - [S10: one processor deposed honest leaders](bug-s10-framed-leaders.md): a repeat that a leader could not know of excuses it.
+- [W8 and W13: keys that had left the roster convinced a client](bug-w8-retired-keys-client.md): a seal with a retired key in it needs a chain of hashes.
+- [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
+- [L5: one liar crashed a client at an amendment](bug-l5-schedule-before-roster.md): a schedule may name validators that cannot be dialled yet.
+- [H8: calls hung while the feed was behind](bug-h8-stuck-feed.md): no call waits for the loop after its context has ended.
+- [L8: two slow liars kept a gateway learning](bug-l8-slow-sources-learning.md): trials of a third source are short and frequent in history.
+- [T5: a gateway with a horizon took no amendment](bug-t5-horizon-amendments.md): the command turns to a dated key.

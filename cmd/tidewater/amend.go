@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -197,12 +198,25 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 	}
 	var answer api.Results
 	request := api.Amendments{Amendments: []api.Amendment{{Key: entry.Key, Amendment: entry.Body}}}
-	if err := caller.Post(ctx, "/v1/amendments?wait="+c.Wait.String(), request, &answer); err != nil {
+	post := func() error { return caller.Post(ctx, "/v1/amendments?wait="+c.Wait.String(), request, &answer) }
+	// The key is a hash, which a gateway with a horizon refuses or takes for a date. An amendment applies once under any key.
+	err = post()
+	refusal := new(api.Problem)
+	dated := errors.As(err, &refusal) && (refusal.Code == api.UndatedKey || refusal.Code == api.FutureKey) ||
+		len(answer.Results) == 1 && answer.Results[0].Status == api.Forgotten
+	if dated {
+		request.Amendments[0].Key, answer = client.NewKey(), api.Results{}
+		err = post()
+	}
+	if err != nil {
 		return fmt.Errorf("%w; it is safe to repeat the command", err)
 	}
 	switch {
 	case len(answer.Results) != 1 || answer.Results[0].Status == api.Pending:
 		return errors.New("the amendment may yet commit; repeat the command to find out")
+	case answer.Results[0].Outcome == ledger.Invalid.String() && dated:
+		return errors.New("the log refused the amendment this time: it is logged already, which a validator's /plan shows, " +
+			"or the roster has changed since it was proposed, or a key in it has been used")
 	case answer.Results[0].Outcome == ledger.Invalid.String():
 		return errors.New("the log refused the amendment: the roster has changed since it was proposed, or a key in it has been used")
 	case answer.Results[0].Outcome == ledger.OverQuota.String():

@@ -18,6 +18,8 @@ type (
 	Config = env.Config
 	// Cursor is a place in the log from which following can resume.
 	Cursor = env.Cursor
+	// Mark names a header.
+	Mark = env.Mark
 	// Effects is the work that inputs have left for the caller.
 	Effects = env.Effects
 	// Event is something that a Writer did or noticed.

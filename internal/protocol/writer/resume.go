@@ -31,14 +31,26 @@ func (w *Writer) lowerCursor() Cursor {
 	return w.keys.Cursor()
 }
 
-// restart has every part start afresh from a cursor. If it is given a seek, no block is asked for until that has ended.
+// restart has every part start afresh from a cursor. If it is given a seek, or needs a trace, no block is
+// followed until that has ended.
 func (w *Writer) restart(at Cursor, search *follow.Seek) {
-	w.seek = search
+	w.seek, w.trace = search, nil
 	w.head.Restart(at)
+	if search == nil && w.head.NeedsTrace() {
+		w.trace = w.fetcher.NewTrace()
+	}
 	w.generation.Resign()
 	w.nonces.Restart()
 	w.reads.Restart()
-	w.sources.Restart(search != nil)
+	w.sources.Restart(search != nil || w.trace != nil)
+}
+
+// stepTrace begins to follow once the blocks that retired keys have sealed can be told from false ones.
+func (w *Writer) stepTrace() {
+	if w.trace != nil && w.trace.Step() {
+		w.trace = nil
+		w.sources.Restart(false)
+	}
 }
 
 // stepSeek moves the index and the feed up to the block that a seek has found, and follows from there.

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -79,6 +80,9 @@ type user struct {
 	sent    []wire.Envelope
 	events  map[string]int
 	fatal   error
+
+	dials, known *ledger.Roster
+	knownSince   Mark
 }
 
 type stream struct {
@@ -203,6 +207,9 @@ func (u *user) step() {
 			u.world.Fatalf("entry %d of request %d was answered twice", a.Index, a.Request)
 		}
 		u.results[a.Request][a.Index] = a.Result
+	}
+	if u.dials = cmp.Or(effects.Reach, u.dials); effects.Roster != nil {
+		u.known, u.knownSince = effects.Roster, effects.Since
 	}
 	for _, r := range effects.Replies {
 		u.replies[r.Request] = r

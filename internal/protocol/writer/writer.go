@@ -45,7 +45,8 @@ type Writer struct {
 	outbox     *send.Outbox
 	generation *send.Generation
 	reads      *reads.Reads
-	seek       *follow.Seek // nil unless following is yet to begin
+	seek       *follow.Seek  // nil unless following is yet to begin
+	trace      *follow.Trace // likewise, after any seek
 
 	feed       feed
 	neighbours neighbours
@@ -98,7 +99,7 @@ func (w *Writer) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 		w.onAnswer(from, m.Request, m)
 	case *wire.Refusal:
 		if m.Request == 0 {
-			w.sources.Drop(from, m.Error())
+			w.sources.OnRefusal(from, m)
 		} else {
 			w.onAnswer(from, m.Request, m)
 		}
@@ -133,6 +134,9 @@ func (w *Writer) eachRequest(visit func(*follow.Request)) {
 	if w.seek != nil {
 		w.seek.Requests(each)
 	}
+	if w.trace != nil {
+		w.trace.Requests(each)
+	}
 }
 
 // Step acts on the inputs so far and on the time. Call it after one or more inputs, and at the deadline
@@ -145,6 +149,7 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.keys.Flush()
 	w.restartIfIndexFailed()
 	w.stepSeek()
+	w.stepTrace()
 	for _, id := range w.sources.IDs() {
 		w.learnRun(w.sources.Verify(id))
 	}
@@ -158,6 +163,7 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.restartIfIndexFailed()
 
 	// Keep the updates coming.
+	w.peers.Step()
 	w.sources.Step(w.generation.Wanted())
 	if w.sources.StepTrial(w.outbox.Troubled()) {
 		w.outbox.ForgetTrouble()

@@ -162,6 +162,9 @@ func (h *hub) keep(ids []ledger.ValidatorID, spread time.Duration) {
 	kept, added := map[*link]bool{}, 0
 	for _, id := range ids {
 		l := h.linkTo(wire.ToValidator(id))
+		if l == nil { // a client can know a schedule before its roster
+			continue
+		}
 		if kept[l] = true; !l.isKept() {
 			added++
 		}

@@ -119,8 +119,9 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
+	landmark := g.loadLandmark()
 	g.client, err = client.Open(client.Options{
-		Genesis: c.Genesis, Processor: c.Processor, Key: watched(key, c.Logger), NextKey: next,
+		Genesis: c.Genesis, Processor: c.Processor, Key: watched(key, c.Logger), NextKey: next, Landmark: landmark,
 		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Accounts: true,
 		Feed: g.history.Append, FeedFrom: g.history.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, Logger: c.Logger,
 	})
@@ -128,6 +129,8 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		return errors.Join(err, index.Close())
 	}
 	defer func() { err = errors.Join(err, g.client.Close()) }()
+
+	defer g.keepLandmark(landmark)()
 
 	g.metrics = newMetrics(g)
 	g.rotations.client = g.client

@@ -162,7 +162,7 @@ func (r *rotations) run(key ledger.Key, next keys.Signer) *rotation {
 func (r *rotations) loggedKey(ctx context.Context, key ledger.Key) (keys.Public, error) {
 	for {
 		_, err := r.client.Lookup(ctx, key)
-		if errors.Is(err, client.ErrOverloaded) {
+		if errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrFeedStuck) {
 			time.Sleep(watchEvery)
 			continue
 		}

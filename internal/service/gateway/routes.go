@@ -167,7 +167,7 @@ func problemOf(err error) *api.Problem {
 		return api.Problemf(api.NotReturnable, "%v", err)
 	case errors.Is(err, client.ErrInvalid):
 		return api.Problemf(api.InvalidParameter, "%v", err)
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, client.ErrFeedStuck):
 		return api.Problemf(api.Unavailable,
 			"no verified answer came in time, because this gateway is behind, or the log is stalled or has not reached "+
 				"that position; ask again, or ask another")

@@ -59,7 +59,25 @@ type Config struct {
 	Horizon time.Duration
 	// FeedMaySkip lets a feed that is further behind than the horizon skip blocks. See News.Start.
 	FeedMaySkip bool
+	// Known, if not nil, is a roster that an earlier run saw in force after the header KnownSince.
+	Known      *ledger.Roster
+	KnownSince Mark
+	// Reach, if not nil, says whom to dial until the log has named a roster that is as late. It is not believed.
+	Reach *ledger.Roster
 }
+
+// Mark names a header.
+type Mark struct {
+	Height   uint64     `json:"height"`
+	Position uint64     `json:"position"`
+	Header   canon.Hash `json:"header"`
+}
+
+// MarkOf returns a header's Mark.
+func MarkOf(h *proof.Header) Mark { return Mark{h.Height, h.Position, h.Hash()} }
+
+// Mark returns that of the header before the cursor.
+func (at *Cursor) Mark() Mark { return Mark{at.Height, at.Position, at.Header} }
 
 // Cursor is a place in the log from which following can resume. The zero value stands for genesis.
 type Cursor struct {
@@ -177,8 +195,11 @@ type Effects struct {
 	// News continues the feed, by ascending height and without gaps. If the feed's cursor turns out to
 	// be of another log, the feed starts again at height 1.
 	News []News
-	// Roster, if not nil, has come into force. It gives the validators' addresses.
+	// Roster, if not nil, has come into force, and was so after the header Since.
 	Roster *ledger.Roster
+	Since  Mark
+	// Reach, if not nil, gives the validators' addresses and keys from now on.
+	Reach *ledger.Roster
 	// Neighbours, if not nil, replaces the set of validators to stay connected to.
 	Neighbours []ledger.ValidatorID
 	// Events are for logs and metrics.

@@ -27,6 +27,9 @@ func NewFetcher(e *env.Env, p *Peers, s *Sources) *Fetcher {
 	return &Fetcher{env: e, peers: p, sources: s}
 }
 
+// KnowsWhoAnswers reports whether the validator that a number names is the one that has it in the newest roster.
+func (f *Fetcher) KnowsWhoAnswers() bool { return f.peers.Roster() == f.peers.head.Newest() }
+
 // Request is one question, which may be put to many validators. Its owner keeps it, and offers it every answer.
 type Request struct {
 	number  uint64
@@ -89,6 +92,7 @@ type Fetch struct {
 
 	asked   int
 	askedAt time.Time
+	last    ledger.ValidatorID
 }
 
 // maxAsks is how many validators are asked for one thing before it seems that nobody has it.
@@ -112,14 +116,19 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 		f.env.Event("false_answer", "from validator %d: %v", answer.From, err)
 	}
 	wait := f.env.Unit / 8 // after a refusal or a lie
-	if x.Awaited() > 0 {
+	if x.Awaited() > 0 && (!x.Stuck() || slices.Contains(x.awaited, x.last)) {
 		wait = x.Patience << min(x.asked/4, 3)
 	}
 	if !f.env.Await(x.askedAt.Add(wait)) {
 		return 0, false
 	}
-	// The sources are passed over, since a large answer would hold up their updates.
-	to := f.peers.Pick(append(f.sources.IDs(), x.awaited...)...)
+	// The sources are passed over, since a large answer would hold up their updates. But it may be that only they have it,
+	// or only one that could not be reached when it was asked.
+	var except []ledger.ValidatorID
+	if !x.Stuck() {
+		except = append(f.sources.IDs(), x.awaited...)
+	}
+	to := f.peers.Pick(except...)
 	if x.asked == 0 {
 		f.Open(&x.Request)
 		if x.First != nil {
@@ -127,7 +136,7 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 		}
 	}
 	f.Ask(&x.Request, to, x.Question(x.number))
-	x.asked, x.askedAt = x.asked+1, f.env.Now
+	x.asked, x.askedAt, x.last = x.asked+1, f.env.Now, to
 	f.env.WakeAfter(x.Patience)
 	return 0, false
 }

@@ -1,10 +1,12 @@
 package follow
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -24,10 +26,17 @@ type Head struct {
 
 	roster *ledger.Roster
 	newest *ledger.Roster
+	since  env.Mark // a header after which newest was in force
+
+	// These are what past.go knows of headers, apart from their seals.
+	marks []env.Mark            // by height
+	guide map[uint64]canon.Hash // from a Trace, until the cursor has come to since
 }
 
 // NewHead returns a Head that needs a Restart.
-func NewHead(e *env.Env) *Head { return &Head{env: e, newest: e.Config.Founding} }
+func NewHead(e *env.Env) *Head {
+	return &Head{env: e, newest: cmp.Or(e.Config.Known, e.Config.Founding), since: e.Config.KnownSince}
+}
 
 // Cursor returns the place of the last verified header, or else the place that following began from.
 func (h *Head) Cursor() *env.Cursor { return &h.cursor }
@@ -42,7 +51,7 @@ func (h *Head) Current() bool { return h.current }
 // Roster returns the roster that the cursor names or, until that is adopted, an ancestor of it.
 func (h *Head) Roster() *ledger.Roster { return h.roster }
 
-// Newest returns the latest roster that was ever adopted.
+// Newest returns the latest roster that is known to have been in force.
 func (h *Head) Newest() *ledger.Roster { return h.newest }
 
 // Restart goes to a stored cursor, which may be old or of another log. The zero cursor stands for genesis.
@@ -51,13 +60,17 @@ func (h *Head) Restart(at env.Cursor) {
 	if at.Height == 0 {
 		at = env.Cursor{Cursor: proof.Cursor{Header: founding.Network}, Roster: founding.Network}
 	}
-	*h = Head{env: h.env, cursor: at, proved: at.Height == 0, roster: founding, newest: h.newest}
+	*h = Head{env: h.env, cursor: at, proved: at.Height == 0, roster: founding, newest: h.newest, since: h.since}
 }
 
 // Advance moves to the next block, which is sealed.
 func (h *Head) Advance(n env.News) {
 	h.env.Check(n.Cursor.Height == h.cursor.Height+1 && n.Update.Header.Previous == h.cursor.Header, "each block follows the head")
 	h.cursor, h.header, h.proved = n.Cursor, n.Update.Header, true
+	h.mark(h.cursor.Mark())
+	if h.cursor.Height >= h.since.Height {
+		h.guide = nil
+	}
 }
 
 // BecomeCurrent records that the present has been reached.
@@ -97,8 +110,10 @@ func (h *Head) adoptRoster(amendments []*ledger.Amendment) error {
 		roster = next
 	}
 	h.roster = roster
-	if len(roster.Amendments) > len(h.newest.Amendments) {
-		h.newest, h.env.Out.Roster = roster, roster
+	// Keys that have not been retired have led here. So if they contradict the newest roster, that was of another log.
+	if h.proved && roster.Hash != h.newest.Hash && (h.current || !descends(h.newest, roster)) {
+		h.newest, h.since = roster, h.cursor.Mark()
+		h.env.Out.Roster, h.env.Out.Since = roster, h.since
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ type Peers struct {
 
 	down    map[ledger.ValidatorID]bool
 	shunned map[ledger.ValidatorID]time.Time // until when others are preferred
+	hints
 }
 
 // NewPeers returns Peers that have nothing against anyone.
@@ -39,7 +40,7 @@ func (p *Peers) shun(id ledger.ValidatorID) { p.shunned[id] = p.env.Now.Add(50 *
 
 // Pick returns a random validator other than those given. It tries for one that has not failed lately.
 func (p *Peers) Pick(except ...ledger.ValidatorID) ledger.ValidatorID {
-	fleet := p.head.Newest().Fleet
+	fleet := p.Roster().Fleet
 	var id ledger.ValidatorID
 	for try := range 32 {
 		id = fleet[p.env.Random.IntN(len(fleet))]

@@ -42,6 +42,9 @@ func (ss *Sources) Step(working bool) {
 // sources that hold updates back in step would otherwise pass for a slow network. It returns true if a trial began.
 func (ss *Sources) StepTrial(troubled bool) (began bool) {
 	length := (paceSamples + 4) * ss.env.Unit
+	if !ss.head.Current() && ss.failures == 0 {
+		return ss.stepLearningTrial(8 * length)
+	}
 	if len(ss.list) > SourceCount {
 		if ss.env.Await(ss.trialAt.Add(length)) {
 			ss.Drop(ss.list[SourceCount].id, "it is no quicker than the others")
@@ -58,6 +61,39 @@ func (ss *Sources) StepTrial(troubled bool) (began bool) {
 		return false
 	}
 	ss.trialAt = ss.env.Now
+	ss.addRandom()
+	return true
+}
+
+// stepLearningTrial is StepTrial in history. Two liars could send the past no quicker than the log grows, and all but a
+// few validators may have pruned it. So trials are short, and follow one another unless the head gains quickly, since a
+// third stream costs much. One that is turned away does not count. Of the three, the least useful goes.
+func (ss *Sources) stepLearningTrial(interval time.Duration) (began bool) {
+	const quickly = 8 // times as fast as the log grows
+	unit := ss.env.Unit
+	if len(ss.list) > SourceCount {
+		if ss.env.Await(ss.trialAt.Add(5 * unit)) {
+			least := ss.list[SourceCount]
+			for _, s := range ss.list[:SourceCount] {
+				if s.led < least.led {
+					least = s
+				}
+			}
+			ss.Drop(least.id, "it is no quicker than the others")
+		}
+		return false
+	}
+	gained, elapsed := time.Duration(ss.head.Cursor().Time-ss.trialHead), ss.env.Now.Sub(ss.trialAt)
+	if elapsed < 5*unit || gained/quickly < elapsed {
+		interval = unit / 4
+	}
+	if ss.paused || len(ss.list) < SourceCount || !ss.nonces.overdue() || !ss.env.Await(ss.trialAt.Add(interval)) {
+		return false
+	}
+	ss.trialAt, ss.trialHead = ss.env.Now, ss.head.Cursor().Time
+	for _, s := range ss.list {
+		s.led = 0
+	}
 	ss.addRandom()
 	return true
 }
@@ -87,7 +123,7 @@ func (ss *Sources) review(s *source) {
 		ss.Drop(s.id, "it does not answer")
 	case s.height < s.owed && ss.env.Await(s.owedSince.Add(5*unit)):
 		ss.Drop(s.id, "it lags")
-	case !ss.head.Newest().Has(s.id):
+	case !ss.peers.Roster().Has(s.id):
 		ss.Drop(s.id, "it has left the fleet")
 	case s.samples < paceSamples && s.lateness <= 2*unit: // too soon to tell
 	case ss.head.Current() && s.lateness/time.Duration(s.samples) > unit/16:

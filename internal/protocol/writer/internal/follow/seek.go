@@ -129,8 +129,9 @@ func (s *Seek) askFor(height uint64) {
 	s.probe = &Fetch{Question: question, Accept: accept, Patience: 2 * s.env.Unit}
 }
 
-// verify returns the cursor at a height. As with a receipt, the seal may be by the fleet of any roster that the
-// operators have approved, and the sources supply the approvals.
+// verify returns the cursor at a height. The seal may be by the fleet of a roster that was made from the newest by
+// approved amendments, which the sources supply. It may be by a former fleet too, at a height that it could have sealed:
+// if its keys have been retired, a Trace comes before anything is learnt from there.
 func (s *Seek) verify(answer *wire.Updates, height uint64) (env.Cursor, error) {
 	if len(answer.Updates) != 1 || answer.Updates[0].Header.Height != height {
 		return env.Cursor{}, ErrWrongAnswer
@@ -140,12 +141,16 @@ func (s *Seek) verify(answer *wire.Updates, height uint64) (env.Cursor, error) {
 	if err != nil {
 		return env.Cursor{}, err
 	}
+	head := s.sources.head
+	if u.Header.Height > head.since.Height && u.Header.Roster != head.newest.Hash && head.HasBeen(u.Header.Roster) {
+		return env.Cursor{}, errRetired
+	}
 	err = errors.New("no source has shown the roster that sealed it")
 	for _, claim := range s.sources.claims() {
 		if claim == nil {
 			continue
 		}
-		roster, failure := config.Founding.Follow(config.Scheme, claim.Amendments)
+		roster, failure := head.newest.Follow(config.Scheme, claim.Amendments)
 		if failure != nil {
 			continue
 		}

@@ -41,6 +41,7 @@ type Sources struct {
 	failures   int       // timeouts since the last verified update
 	openedAt   time.Time // of the last Restart
 	trialAt    time.Time // when a third source was last tried
+	trialHead  int64     // the head's time then
 	staleSince time.Time // since when the last header has named a schedule that no source has given, or zero
 	// arrivals has, at its height modulo the length, when each recent update was verified.
 	arrivals [16]time.Time
@@ -67,6 +68,7 @@ type source struct {
 	owedSince time.Time
 	lateness  time.Duration // summed over samples, behind the other source
 	samples   int
+	led       int // blocks that it was the first to prove, since the last trial began
 }
 
 // NewSources returns Sources that follow nobody until their first Step.
@@ -178,11 +180,22 @@ func (ss *Sources) OnLink(id ledger.ValidatorID, up bool) {
 	}
 }
 
+// OnRefusal drops a source that has ended its stream. If it has pruned the next block, it may know who else to ask.
+func (ss *Sources) OnRefusal(from ledger.ValidatorID, m *wire.Refusal) {
+	if s := ss.find(from); s != nil && s.routes != nil && m.Reason == wire.Gone && !ss.paused {
+		ss.peers.offerHint(s.routes.Amendments)
+	}
+	ss.Drop(from, m.Error())
+}
+
 // OnRoutes takes a source's claim.
 func (ss *Sources) OnRoutes(from ledger.ValidatorID, m *wire.Routes) {
 	s := ss.find(from)
 	if s == nil {
 		return
+	}
+	if ss.paused && s.routes == nil {
+		ss.peers.offerHint(m.Amendments)
 	}
 	s.heard, s.routes, s.scheduleHash = true, m, m.Schedule.Hash()
 	at := ss.head.Cursor().Height

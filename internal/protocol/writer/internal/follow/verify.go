@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -43,8 +44,9 @@ func (ss *Sources) OnUpdate(from ledger.ValidatorID, u *proof.Update) []env.News
 	}
 	s.height, s.samples = height, s.samples+1
 	s.run, s.runBytes = append(s.run, news), s.runBytes+u.Size()
+	_, inGuide := ss.head.guide[height]
 	// A seal vouches for the headers before it only if its own roster is known to be right.
-	if len(s.run) >= maxRunUpdates || s.runBytes >= maxRunBytes || next.Roster != end.Roster {
+	if len(s.run) >= maxRunUpdates || s.runBytes >= maxRunBytes || inGuide || ss.head.guide == nil && next.Roster != end.Roster {
 		return ss.verifyRun(s)
 	}
 	return nil
@@ -81,7 +83,7 @@ func (ss *Sources) onDuplicate(s *source, height uint64) {
 // them, calling Arrived for each, and then calls Trim. History may wait a little, so that one seal covers more of it.
 func (ss *Sources) Verify(id ledger.ValidatorID) []env.News {
 	s := ss.find(id)
-	if s == nil || len(s.run) == 0 {
+	if s == nil || len(s.run) == 0 || ss.head.guide != nil { // with a guide, OnUpdate ends every run
 		return nil
 	}
 	history := !ss.head.Current() && s.routes != nil && s.height < s.routes.Height
@@ -100,18 +102,37 @@ func (ss *Sources) verifyRun(s *source) []env.News {
 		ss.followAgain(s)
 		return nil
 	}
-	unproven := run
-	if !ss.head.Current() {
-		unproven = run[len(run)-1:]
+	if err := ss.prove(run); err != nil {
+		ss.Drop(s.id, err.Error())
+		return nil
 	}
-	for _, n := range unproven {
-		if err := n.Update.Verify(ss.env.Config.Scheme, ss.head.Roster()); err != nil {
-			ss.Drop(s.id, err.Error())
-			return nil
-		}
-	}
+	s.led += len(run)
 	ss.quietSince, ss.failures = ss.env.Now, 0
 	return run
+}
+
+var errRetired = errors.New("it sent a header that only retired keys vouch for")
+
+func (ss *Sources) prove(run []env.News) error {
+	head, last := ss.head, run[len(run)-1]
+	if head.guide != nil {
+		if head.guide[last.Cursor.Height] != last.Cursor.Header {
+			return errRetired
+		}
+		return nil
+	}
+	if !head.Current() {
+		run = run[len(run)-1:]
+	}
+	for _, n := range run {
+		if err := n.Update.Verify(ss.env.Config.Scheme, head.Roster()); err != nil {
+			return err
+		}
+	}
+	if !descends(head.Roster(), head.Newest()) && !head.Vouches(&last.Update.Sealed) {
+		return errRetired
+	}
+	return nil
 }
 
 // Arrived notes when a block was learnt, to compare the other source with.

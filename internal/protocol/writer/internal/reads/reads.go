@@ -5,6 +5,7 @@
 //   - Balances are read from a mirror that stands at the head's height.
 //   - Each answer is at or after the head, which is at or after everything that the Writer has reported.
 //   - None rests on a validator's word: a receipt is verified, and profiles are checked against the mirror's hashes.
+//     A seal with a retired key in it is not enough for a receipt.
 //   - "Not found" is said only once a nonce that is younger than the question has been sealed. So is a balance, unless
 //     the head is near the present.
 package reads
@@ -52,6 +53,7 @@ type read struct {
 	request uint64
 	step    func() (reply env.Reply, done bool)
 	asking  *follow.Request // nil if it never asks a validator
+	search  *follow.Search  // nil unless it needs one
 }
 
 // New returns Reads with none under way.
@@ -94,6 +96,13 @@ func (rs *Reads) Requests(yield func(*follow.Request) bool) {
 	for _, r := range rs.open {
 		if r.asking != nil && !yield(r.asking) {
 			return
+		}
+		if r.search != nil {
+			for request := range r.search.Requests {
+				if !yield(request) {
+					return
+				}
+			}
 		}
 	}
 	rs.mirror.requests(yield)

@@ -1,0 +1,257 @@
+package follow
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Keys that have left the roster may be anyone's by now, and can seal a false block at any height. So a seal that
+// one of them has signed proves nothing. Such a block is believed if a chain of hashes leads to it from a later one
+// that is believed. That chain is fetched backwards, so that each answer proves itself.
+
+const (
+	// markEvery blocks, the head remembers a header from which a Walk can start, up to maxMarks of them.
+	markEvery = 128
+	maxMarks  = 1 << 20
+	// A Trace notes a header after at most so many updates or bytes, which is what a source must send before it is believed.
+	guideUpdates = 16
+	guideBytes   = 256 << 10
+)
+
+// descends reports whether a roster is the other, or was made from it by amendments.
+func descends(roster, from *ledger.Roster) bool {
+	return roster.After(len(from.Amendments)).Hash == from.Hash
+}
+
+// former returns the roster with a hash, if that is the newest or one before it, and otherwise nil.
+func (h *Head) former(hash canon.Hash) *ledger.Roster {
+	if hash == h.newest.Hash {
+		return h.newest
+	}
+	i := slices.IndexFunc(h.newest.Amendments, func(a *ledger.Amendment) bool { return a.Previous == hash })
+	if i < 0 {
+		return nil
+	}
+	return h.newest.After(i)
+}
+
+// HasBeen reports whether the roster with a hash has been in force. One that operators have approved need not have
+// been, and operators' keys that were replaced can approve anything.
+func (h *Head) HasBeen(roster canon.Hash) bool { return h.former(roster) != nil }
+
+// retired reports whether the key with which a validator voted under a roster has left the newest.
+func (h *Head) retired(roster *ledger.Roster, id ledger.ValidatorID) bool {
+	return !h.newest.Has(id) || h.newest.Validators[id].VoteKey != roster.Validators[id].VoteKey
+}
+
+// Vouches reports whether a seal that has been verified proves its header: its roster has been in force, and none of
+// its signers has been retired since.
+func (h *Head) Vouches(s *proof.Sealed) bool {
+	roster := h.former(s.Header.Roster)
+	if roster == nil {
+		return false
+	}
+	for seat := range s.Seal.Signers.Seats() {
+		if h.retired(roster, roster.Fleet[seat]) {
+			return false
+		}
+	}
+	return true
+}
+
+// NeedsTrace reports whether any key that may have sealed a block after the cursor is known to have been retired.
+func (h *Head) NeedsTrace() bool {
+	from := h.former(h.cursor.Roster)
+	if from == nil || h.cursor.Height >= h.since.Height {
+		return false
+	}
+	for n := len(from.Amendments); n < len(h.newest.Amendments); n++ {
+		roster := h.newest.After(n)
+		if slices.ContainsFunc(roster.Fleet, func(id ledger.ValidatorID) bool { return h.retired(roster, id) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// mark remembers some of the headers that are known to be of the log.
+func (h *Head) mark(m env.Mark) {
+	if m.Height%markEvery != 0 || len(h.marks) == maxMarks {
+		return
+	}
+	i, found := slices.BinarySearchFunc(h.marks, m, func(a, b env.Mark) int { return cmp.Compare(a.Height, b.Height) })
+	if !found {
+		h.marks = slices.Insert(h.marks, i, m)
+	}
+}
+
+// around returns the height of a known header before a position, and the lowest known header that is at or after it.
+func (h *Head) around(position uint64) (before uint64, after env.Mark) {
+	i, _ := slices.BinarySearchFunc(h.marks, position, func(m env.Mark, p uint64) int { return cmp.Compare(m.Position, p) })
+	if i > 0 {
+		before = h.marks[i-1].Height
+	}
+	after = h.cursor.Mark()
+	if i < len(h.marks) {
+		after = h.marks[i]
+	}
+	if h.since.Position >= position && h.since.Height < after.Height {
+		after = h.since
+	}
+	return before, after
+}
+
+var errNotLinked = errors.New("these are not the blocks before the header that is known")
+
+// walk goes down the log from a header that is believed.
+type walk struct {
+	env     *env.Env
+	head    *Head
+	fetcher *Fetcher
+
+	at     env.Mark // the lowest header that has been reached
+	length int      // of the next span
+	fetch  *Fetch   // nil between two
+
+	// Few validators may have old blocks, so one that has is asked again. It may be a slow liar, so not for ever.
+	server      *ledger.ValidatorID
+	serverSince time.Time
+}
+
+// Requests yields the request that is under way, if there is one.
+func (w *walk) Requests(yield func(*Request) bool) {
+	if w.fetch != nil {
+		yield(&w.fetch.Request)
+	}
+}
+
+// step goes on towards a height. It gives visit each block that it passes, with the last position before that block.
+func (w *walk) step(floor uint64, visit func(u *proof.Update, before uint64)) {
+	if w.fetch == nil {
+		w.ask(floor, visit)
+	}
+	from, done := w.fetcher.Step(w.fetch)
+	if !done {
+		return
+	}
+	if w.server == nil || *w.server != from {
+		w.server, w.serverSince = &from, w.env.Now
+	} else if w.env.Now.Sub(w.serverSince) > 150*w.env.Unit {
+		w.server = nil
+	}
+	w.fetch = nil
+	w.env.WakeAfter(time.Millisecond)
+}
+
+func (w *walk) ask(floor uint64, visit func(*proof.Update, uint64)) {
+	config, top := &w.env.Config, w.at
+	count := min(top.Height-floor, uint64(cmp.Or(w.length, accounts.MaxSpan)))
+	span := accounts.Span{Processor: config.Processor, After: top.Height - count, Count: int(count)}
+	accept := Expect(func(answer *wire.Updates) error {
+		updates, err := span.Verify(config.Scheme, w.head.Newest(), answer.Updates)
+		switch {
+		case err != nil:
+			return err
+		case len(updates) < span.Count: // they did not fit in one answer, and the first few prove nothing
+			w.length = len(updates)
+			return nil
+		case updates[len(updates)-1].Header.Hash() != top.Header:
+			return errNotLinked
+		}
+		w.at, w.length = env.Mark{}, min(span.Count+span.Count/4+1, accounts.MaxSpan)
+		if span.After > 0 {
+			w.at = env.MarkOf(&answer.Updates[0].Header)
+		}
+		for i, u := range slices.Backward(updates) {
+			before := w.at.Position
+			if i > 0 {
+				before = updates[i-1].Header.Position
+			}
+			visit(u, before)
+		}
+		return nil
+	})
+	question := func(request uint64) wire.Message { return span.Request(request) }
+	w.fetch = &Fetch{Question: question, Accept: accept, Patience: 3 * w.env.Unit, First: w.server}
+}
+
+// Search finds the header under which the log has a position. The position must not be beyond the head.
+type Search struct {
+	walk
+	position uint64
+	found    canon.Hash
+}
+
+// NewSearch begins a Search with a validator that claims to have the block.
+func (f *Fetcher) NewSearch(position uint64, first ledger.ValidatorID) *Search {
+	head := f.peers.head
+	_, at := head.around(position)
+	return &Search{walk: walk{env: f.env, head: head, fetcher: f, at: at, server: &first, serverSince: f.env.Now}, position: position}
+}
+
+// Step goes on with the search, and returns the header's hash once it is done. The head must be current.
+func (s *Search) Step() (header canon.Hash, done bool) {
+	floor, known := s.head.around(s.position)
+	if s.fetch == nil && known.Height < s.at.Height { // another Search has come further
+		s.at = known
+	}
+	s.step(floor, func(u *proof.Update, before uint64) {
+		m := env.MarkOf(&u.Header)
+		s.head.mark(m)
+		if before < s.position && s.position <= m.Position {
+			s.found = m.Header
+		}
+	})
+	return s.found, s.found != canon.Hash{}
+}
+
+// Far reports whether the search has many answers to go before it comes to a height.
+func (s *Search) Far(height uint64) bool { return s.at.Height > height+4*accounts.MaxSpan }
+
+// Stuck reports whether it seems that no validator has the blocks.
+func (s *Search) Stuck() bool {
+	return s.fetch != nil && s.fetch.asked > maxAsks+4*len(s.head.Newest().Fleet)
+}
+
+// Trace walks from where the newest roster began down to the head's cursor, before following begins there. It leaves
+// the head a guide: the hashes of enough headers that no source need be believed for its seals on that stretch.
+type Trace struct {
+	walk
+	guide          map[uint64]canon.Hash
+	updates, bytes int // passed since the last that is in the guide
+}
+
+// NewTrace begins a Trace for a head that needs one.
+func (f *Fetcher) NewTrace() *Trace {
+	head := f.peers.head
+	f.env.Event("tracing", "keys have been retired between heights %d and %d, so those blocks are read twice", head.cursor.Height, head.since.Height)
+	return &Trace{
+		walk:  walk{env: f.env, head: head, fetcher: f, at: head.since},
+		guide: map[uint64]canon.Hash{head.since.Height: head.since.Header},
+	}
+}
+
+// Step goes on with the trace, and returns true once the head has its guide.
+func (t *Trace) Step() (done bool) {
+	floor := t.head.cursor.Height
+	t.step(floor, func(u *proof.Update, _ uint64) {
+		t.updates, t.bytes = t.updates+1, t.bytes+u.Size()
+		if t.updates >= guideUpdates || t.bytes >= guideBytes {
+			t.guide[u.Header.Height], t.updates, t.bytes = u.Header.Hash(), 0, 0
+		}
+	})
+	if t.at.Height > floor {
+		return false
+	}
+	t.head.guide = t.guide
+	return true
+}
