@@ -175,3 +175,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H8: calls hung while the feed was behind](bug-h8-stuck-feed.md): no call waits for the loop after its context has ended.
 - [L8: two slow liars kept a gateway learning](bug-l8-slow-sources-learning.md): trials of a third source are short and frequent in history.
 - [T5: a gateway with a horizon took no amendment](bug-t5-horizon-amendments.md): the command turns to a dated key.
+- [T1: four tests failed now and then](bug-t1-tests-that-failed-by-luck.md): each was wrong, and is replaced by one as strict.
+- [T2: limits on time were loosened](bug-t2-loosened-limits.md): they are restored, and the misses are listed. Still open.
+- [T3: the tests missed planted bugs and most faults](bug-t3-what-the-tests-missed.md): new scenarios catch them, and CI tries every fault.
+- [T5: buckets are not by a hash](bug-t5-buckets.md): the sentence was wrong, and the program is right.

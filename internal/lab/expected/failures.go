@@ -62,6 +62,16 @@ var failures = []failure{
 		reason: "a member's earlier nonces may go first, each with a grace",
 	},
 	{
+		test:   "TestALeaderThatLeavesOutAnOverdueBundleIsReplaced/after_work",
+		limit:  "5 turns",
+		reason: "only a leader that was idle is blamed so soon",
+	},
+	{
+		test:   "TestEachTimeoutEarnsItsPlace/hardly_any_grace",
+		limit:  "a p99 half as long again without the grace",
+		reason: "a grace of 10 ms costs a healthy fleet little",
+	},
+	{
 		test:   "TestOnlyAFenceJustBeforeExcusesASuspicion",
 		limit:  "a warning within 1 round",
 		reason: "a fence counts as two strikes",

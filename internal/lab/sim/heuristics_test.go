@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -112,6 +113,7 @@ func TestEachTimeoutEarnsItsPlace(t *testing.T) {
 		name, stress string
 		retime       func(*timing)
 	}{
+		{"hardly any grace", "healthy", func(t *timing) { t.Grace = 10 * ms }},
 		{"no fences", "frozen committee leader", func(t *timing) { t.Grace = 2 * time.Second }},
 		{"no complaints of the seal", "frozen seal leader", func(t *timing) { t.Seal = 3 * time.Second }},
 		{"no skipping of successors", "16 frozen seal leaders", func(t *timing) { t.Skip = 5 * time.Second }},
@@ -126,9 +128,10 @@ func TestEachTimeoutEarnsItsPlace(t *testing.T) {
 			trial.retime = c.retime
 			without := play(t, trial).Wait(0.99, 0, trial.Duration)
 			t.Logf("%s: the p99 goes from %s to %s", c.stress, inMilliseconds(usual), inMilliseconds(without))
-			if usual == Forever || without < usual*3/2 {
-				t.Error("the timeout makes too little difference")
+			if usual == Forever {
+				t.Fatal("with the usual timeouts, transfers have no answer")
 			}
+			expected.Require(t, without >= usual*3/2, "without it the p99 is %s, against %s", inMilliseconds(without), inMilliseconds(usual))
 		})
 	}
 }

@@ -52,6 +52,13 @@ func TestALeaderThatLeavesOutAnOverdueBundleIsReplaced(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) { expected.Require(t, turns <= 5, "it complains after %d turns", turns) })
 	}
+	t.Run("after work", func(t *testing.T) {
+		turns := usualTurns(t)
+		if most := 9; turns > most {
+			t.Errorf("it complains after %d turns, and the known miss explains only %d", turns, most)
+		}
+		expected.Require(t, turns <= 5, "it complains after %d turns", turns)
+	})
 }
 
 // The bundle may have been in the fenced batch, so the operator is not warned until the leader leaves it out again.

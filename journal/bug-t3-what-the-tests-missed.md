@@ -1,0 +1,23 @@
+# T3: the tests missed planted bugs and most faults
+
+Date: 2027-01-05. Commit: 0305e46. Status: current.
+
+**How it showed.** Three bugs of safety, once planted, passed every test and 1,000 seeds. CI tried four of the independent check's faults. Seed 120166 of `many-committees` panicked.
+
+**The planted bugs.** Each acts only after a rare sequence of events, which no scenario arranged. Three scenarios now do, and `TestPlantedBugs` plants the bugs in every run of CI.
+
+| Bug | Scenario | Caught by seed |
+|---|---|---|
+| A new view prefers the first try's header to a later lock | `two-locks` | 1, as a fork |
+| A validator whose nonce came in a header does not wait out its window | `hailed` | 3 |
+| After a view change, an endorsement's signature, its committees, or a receipt's endorsement is not checked | `late-forgeries` | 11, 12 and 1 |
+
+**The panic** was in a liar of the simulator. Given a committee's certificate that names endorsers, it took the epoch for a height, and looked for block −1. It now only spoils such a certificate's signature.
+`TestALiarCanFalsifyACommitteesCertificateThatNamesEndorsers` panics without that. The seed passes, though it plays another run by now.
+
+**The independent check.** CI runs all of its faults, in two halves and an overload. It has rules for returns, instant payments, stale reads and a scheme's amendments.
+
+**Still not checked there:** gateways of one processor with and without a horizon, rotation of keys, amendments of validators, retention, liars among an audit's sources, and hostile clients.
+[Its list](../test/check/PROMISES.md#not-checked-here) has the rest. Those have tests of their own, which share code with the system.
+
+**Cost.** None to the system.
