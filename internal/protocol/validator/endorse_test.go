@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -350,6 +351,31 @@ func TestADeposedLeaderDoesNotKeepTheSealByItsLockedHeader(t *testing.T) {
 		s.hear(s.draft(s.fleet.Execute(idle(s.fleet, 1))))
 		if s.run(0); s.preparedHeader() != keeps || (s.vote(proof.Fleet, proof.Complaint) == nil) != keeps {
 			t.Errorf("after a seal in view %d, it voted for the same leader: %t", view, s.preparedHeader())
+		}
+	}
+}
+
+// One header is sealed in its first view, and again after three changes of leader. Voters pass over those leaders only if they
+// hold the later seal, so that one must reach them all.
+func TestVotersComeToAgreeOnWhoHasHadATurn(t *testing.T) {
+	const later = 3 * pbft.SealViews
+	for name, c := range map[string]struct {
+		view            uint32
+		forged, deposes bool
+	}{"a later seal": {view: later, deposes: true}, "a second try's": {view: 1}, "a forged one": {view: later, forged: true}} {
+		s, block := voter(t, testnet.Content{})
+		s.hear(s.draft(block))
+		s.seal(&block.Header)
+		other := s.signed(block.Header.Statement(proof.Commit, c.view))
+		if c.forged {
+			forged(other)
+		}
+		s.sent = nil
+		s.hear(s.others(s.committee())[0], &wire.Certified{Certificate: *other})
+		s.run(2 * s.config.Timing.Skip)
+		passedOn := slices.ContainsFunc(sentOf[*wire.Certified](s), func(m *wire.Certified) bool { return m.Statement == other.Statement })
+		if complains := s.vote(proof.Fleet, proof.Complaint) != nil; complains != c.deposes || passedOn != c.deposes {
+			t.Errorf("%s: it complains: %t, and passes that seal on: %t", name, complains, passedOn)
 		}
 	}
 }

@@ -42,6 +42,15 @@ type conduct struct {
 	// passed is how many leaders, from that one on, had their turns before the last seal. They get no second one, or each
 	// liar of a row could leave a locked header and so bring the rest of the row back.
 	passed uint32
+	last   lastSeal
+}
+
+// lastSeal is the latest seal that a voter knows of its last block. One header can be sealed in several views.
+type lastSeal struct {
+	replica  *pbft.Replica // of its height
+	proposer ledger.ValidatorID
+	seal     *proof.Certificate
+	shown    bool
 }
 
 // wrong is a batch that was left out, a height that took more than one view, or a header that lags the timetable.
@@ -105,9 +114,42 @@ func (c *conduct) judge(e *env.Env, pace *pacemaker.Pacemaker, held *slots.Store
 		}
 		c.time(e, pace, held, s.Block, h)
 	}
-	c.passed = 0
-	for turn := view / pbft.SealViews; turn > 0 && s.Before.SealLeaderAfter(turn) != header.Proposer; turn-- {
-		c.lingers, c.passed = header.Height+1, c.passed+1
+	c.last = lastSeal{replica: h.replica, proposer: header.Proposer}
+	c.countPassed(&s.Block.Seal)
+}
+
+// countPassed takes in a seal of the last block.
+func (c *conduct) countPassed(seal *proof.Certificate) {
+	c.passed, c.last.seal, c.last.shown = 0, seal, false
+	for turn := seal.View / pbft.SealViews; turn > 0 && c.last.replica.Leader(turn*pbft.SealViews) != c.last.proposer; turn-- {
+		c.lingers, c.passed = seal.Term+1, c.passed+1
+	}
+}
+
+// onLaterSeal takes another seal of the last block, if that has passed more leaders.
+func (c *conduct) onLaterSeal(seal *proof.Certificate) error {
+	known := c.last.seal
+	if known == nil || seal.Instance != known.Instance || seal.Phase != proof.Commit || seal.View/pbft.SealViews <= known.View/pbft.SealViews {
+		return nil
+	}
+	if err := c.last.replica.VerifyQuorum(seal); err != nil {
+		return err
+	}
+	c.countPassed(seal)
+	return nil
+}
+
+// showLastSeal tells the neighbours why this voter passes over leaders, if its complaints have not been heard at once.
+// Voters that hold an earlier seal would vote for those leaders. Those that do not could then be too few to depose them, and too
+// many to do without, so each would take a whole tenure.
+func (s *Sealer) showLastSeal() {
+	c := &s.conduct
+	if c.passed == 0 || c.last.shown || !c.deposed(s.open) || !s.env.Await(s.open.turnSince.Add(s.env.Timing.Skip)) {
+		return
+	}
+	c.last.shown = true
+	for _, id := range s.parts.Grids.Current.Near {
+		s.env.Send(id, &wire.Certified{Certificate: *c.last.seal})
 	}
 }
 

@@ -258,8 +258,7 @@ func (s *Sealer) Receive(from ledger.ValidatorID, m wire.Message, number uint64)
 		s.onFuture(from, m)
 		return env.ErrEarly
 	case number < s.open.number:
-		s.onPast(from, m, relayed)
-		return nil
+		return s.onPast(from, m, relayed)
 	}
 	h := s.open
 	var answer proof.Statement // what the message asks for
@@ -339,7 +338,7 @@ func (s *Sealer) onFuture(from ledger.ValidatorID, m wire.Message) {
 }
 
 // onPast looks at a message for a height that is sealed.
-func (s *Sealer) onPast(from ledger.ValidatorID, m wire.Message, relayed bool) {
+func (s *Sealer) onPast(from ledger.ValidatorID, m wire.Message, relayed bool) error {
 	switch m := m.(type) {
 	case *wire.Vote:
 		s.tree.OnLateVote(from)
@@ -347,7 +346,9 @@ func (s *Sealer) onPast(from ledger.ValidatorID, m wire.Message, relayed bool) {
 		if head := s.env.Log.Head(); relayed && head != nil && m.Statement == head.Seal.Statement {
 			s.tree.RelaySeal(&head.Seal)
 		}
+		return s.conduct.onLaterSeal(&m.Certificate)
 	}
+	return nil
 }
 
 // OnSeal takes the seal of the open height from a peer's status.
@@ -429,6 +430,7 @@ func (s *Sealer) Step() (*chain.Committed, env.Timeline) {
 	}
 	s.retryIfWithheld()
 	fedUp := s.losePatience()
+	s.showLastSeal()
 	s.rollCall.step(s, fedUp)
 	s.env.Wake(h.replica.Tick(s.env.Now, fedUp, s.backoff(s.env.Timing.Skip), s.rollCall.absent(s.env)))
 	s.flush()
