@@ -179,3 +179,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [T2: limits on time were loosened](bug-t2-loosened-limits.md): they are restored, and the misses are listed. Still open.
 - [T3: the tests missed planted bugs and most faults](bug-t3-what-the-tests-missed.md): new scenarios catch them, and CI tries every fault.
 - [T5: buckets are not by a hash](bug-t5-buckets.md): the sentence was wrong, and the program is right.
+- [L7: full batches gave a censor 16 times as long](bug-l7-full-batches.md): each processor excuses a leader once.

@@ -235,6 +235,37 @@ func TestSpentAndForgedBundlesExcuseNoCensor(t *testing.T) {
 	}
 }
 
+// Others fill every batch. An honest leader serves each of them once before it gets to the overdue bundle. A censor has the
+// same few fill its batches again and again.
+func TestAFullBatchExcusesALeaderOnlyOnceForEachProcessor(t *testing.T) {
+	const perBatch, batches = 4, 15
+	for name, fillers := range map[string]int{"in turn": perBatch * batches, "the same": perBatch} {
+		fleet := testnet.New(testnet.Shape{Committees: 1, Size: 4, Processors: 1 + fillers, EpochRounds: 3000}).Sealer()
+		fleet.Begin()
+		var writers []*testnet.Writer
+		for p := range ledger.ProcessorID(1 + fillers) {
+			writers = append(writers, fleet.Writer(p))
+		}
+		s, next := voting(t, fleet, follower(fleet, 0)), 0
+		fill := func() {
+			var content testnet.Content
+			for range perBatch {
+				content.Bundles, next = append(content.Bundles, bulky(fleet, writers[1+next%fillers], 0)), next+1
+			}
+			s.sealed(content)
+		}
+		fill()
+		s.submit(0, bulky(fleet, writers[0], 0))
+		s.sent = nil
+		for range max(usualTurns(t)+2, batches) {
+			fill()
+		}
+		if complains := s.voted(proof.Complaint); complains != (fillers == perBatch) {
+			t.Errorf("with processors that are %s, it complains: %t", name, complains)
+		}
+	}
+}
+
 // A processor rotates its key because it may be stolen. The thief must not go on filling its share, or
 // taking the place of its next swap.
 func TestARetiredKeyGetsNothingPooled(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // A watched bundle ages by ageOfTurn with each of its committee's slots that is sealed without it, or by 1 if that
-// batch was full before every processor had had a turn.
+// batch was full of processors whose turns could have come first.
 const (
 	ageOfTurn = 16
 	// censoredAge is when members complain. The writer's own copy should reach the leader for the first turn, and
@@ -38,6 +38,19 @@ type watched struct {
 type clock struct {
 	after uint64 // the last round that may have been proposed before that leader could have it
 	age   int
+	// overtakers have had their turn in a full batch meanwhile. An honest leader serves all others before it serves them again.
+	overtakers []ledger.ProcessorID
+}
+
+// overtake notes the processors of some full batches, and returns by how much a turn that they took ages what was left out.
+func (c *clock) overtake(batches [][]ledger.ProcessorID) (step int) {
+	step = ageOfTurn
+	for _, processors := range batches {
+		if !slices.ContainsFunc(processors, func(p ledger.ProcessorID) bool { return slices.Contains(c.overtakers, p) }) {
+			step, c.overtakers = 1, append(c.overtakers, processors...)
+		}
+	}
+	return step
 }
 
 func (p *Pool) startClock() clock { return clock{after: p.pace.Reached()} }
@@ -177,7 +190,8 @@ func (p *Pool) settleWatched(s *env.Summary) {
 	if p.noteIdleness(s); len(p.watched) == 0 && len(p.arrears) == 0 {
 		return
 	}
-	ordered, step := map[ledger.BundleID]bool{}, ageOfTurn
+	var full [][]ledger.ProcessorID
+	ordered := map[ledger.BundleID]bool{}
 	lowest := map[ledger.ProcessorID]ledger.BundleID{} // of each processor's that this committee has dealt with
 	for i := range s.Block.Slots {
 		slot := &s.Block.Slots[i]
@@ -192,8 +206,8 @@ func (p *Pool) settleWatched(s *env.Summary) {
 				lowest[b.ID.Processor] = b.ID
 			}
 		}
-		if own && fullOfFirstTurns(slot) {
-			step = 1
+		if processors := fullOfFirstTurns(slot); own && processors != nil {
+			full = append(full, processors)
 		}
 	}
 	p.watched = slices.DeleteFunc(p.watched, func(w *watched) bool {
@@ -220,13 +234,13 @@ func (p *Pool) settleWatched(s *env.Summary) {
 		behindAnother := before != nil && before.ID.Processor == w.ID.Processor
 		switch before = w; {
 		case behindAnother || anyServed && compareIDs(served, w.ID) < 0:
-			w.age = 0
+			w.age, w.overtakers = 0, nil
 		case w.age == 0 && p.arrears[w.ID.Processor] > 0:
 			p.remind(w, p.arrears[w.ID.Processor])
 		case p.idle && w.age > 0 && turn > w.soon: // a block may cover many such turns, and no load excuses them
-			p.remind(w, step*int(1+(turn-max(w.soon, s.Before.Round)-1)/p.env.Params.Cycle()))
+			p.remind(w, ageOfTurn*int(1+(turn-max(w.soon, s.Before.Round)-1)/p.env.Params.Cycle()))
 		case turn > w.after:
-			p.remind(w, step)
+			p.remind(w, w.overtake(full))
 		}
 	}
 }
@@ -242,19 +256,21 @@ func (p *Pool) dropRevoked() {
 	}
 }
 
-// fullOfFirstTurns reports whether a slot's logged bundles filled it, with no processor among them twice.
-func fullOfFirstTurns(slot *proof.Filled) bool {
+// fullOfFirstTurns returns the processors whose logged bundles filled a slot, with none of them twice, or else nil.
+func fullOfFirstTurns(slot *proof.Filled) (processors []ledger.ProcessorID) {
 	const largest = ledger.MaxPayload + 256
-	size, seen := 0, map[ledger.ProcessorID]bool{}
+	size := 0
 	for i, b := range slot.Bundles() {
 		if slot.Results[i].Skip != ledger.NotSkipped {
 			continue
 		}
-		if seen[b.ID.Processor] {
-			return false
+		if slices.Contains(processors, b.ID.Processor) {
+			return nil
 		}
-		size += b.Size()
-		seen[b.ID.Processor] = true
+		size, processors = size+b.Size(), append(processors, b.ID.Processor)
 	}
-	return len(seen) == ledger.MaxBundles || size+largest > LeastRoom
+	if len(processors) < ledger.MaxBundles && size+largest <= LeastRoom {
+		return nil
+	}
+	return processors
 }
