@@ -115,7 +115,7 @@ func (n *Network) gather(ctx context.Context) (map[canon.Hash][]claim, error) {
 				defer mu.Unlock()
 				var c claim
 				if err == nil {
-					c, err = n.noteClaim(to, routes)
+					c, err = n.noteClaim(to, routes, claims)
 				}
 				if err != nil {
 					failure = err
@@ -130,10 +130,17 @@ func (n *Network) gather(ctx context.Context) (map[canon.Hash][]claim, error) {
 	}
 }
 
-func (n *Network) noteClaim(by contact, routes *wire.Routes) (claim, error) {
+// noteClaim checks a validator's amendments, unless an earlier claim had them. The longest roster alone would not save that,
+// since it may be a liar's.
+func (n *Network) noteClaim(by contact, routes *wire.Routes, earlier map[canon.Hash][]claim) (claim, error) {
 	n.mu.Lock()
 	known := n.longest
 	n.mu.Unlock()
+	if count := len(routes.Amendments); count > 0 {
+		if alike := earlier[canon.SumOf("amendment", routes.Amendments[count-1])]; len(alike) > 0 {
+			known = alike[0].roster
+		}
+	}
 	roster, err := known.Retrace(n.Scheme, routes.Amendments)
 	if err != nil {
 		return claim{}, fmt.Errorf("%s: %w", by, err)
