@@ -10,7 +10,10 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 have a room of their own (`gateway/callers.go`). `/metrics` is gathered for one caller at a time and is not compressed, since a compressor
 would be held for as long as its answer is unread. That last part comes from reading, and no test shows it.
 
-**Test.** `TestAStrangerCannotStopPaymentsOverHTTP2`, on real processes. Before the fix the stranger held 35,000 requests, and the payment was refused.
+In HTTP/1 a stranger could still send heads of 13,000 short lines, and 1,000 connections took 1.1 GB. A head now has about 256 lines at most (`gateway/heads.go`).
 
-**Cost.** A client or proxy that insists on HTTP/2 is refused, and concurrent requests need a connection each. A stranger can still use a
+**Tests.** `TestStrangersCannotMultiplyTheirHeadsInMemory`, which failed before, and
+`TestAStrangerCannotStopPaymentsOverHTTP2`, on real processes. Before the fix the stranger held 35,000 requests, and the payment was refused.
+
+**Cost.** A client or proxy that insists on HTTP/2 is refused, and concurrent requests need a connection each. Failed TLS handshakes are no longer logged or explained. A stranger can still use a
 gateway's processor for TLS handshakes, and hold up to 64 KiB of headers on each of 4,096 connections.

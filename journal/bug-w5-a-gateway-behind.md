@@ -13,6 +13,6 @@ that bound first (`gateway/current.go`).
 `TestAWriterThatTookLongToLearnKnowsThatItIsBehind` and `TestNoBalanceRestsOnASourcesWordThatTheLogStandsStill`.
 
 **Run again.** Four validators were partitioned with a firewall: gateways were cut off alone, with half of the fleet, and with a minority. None of 4,614 balances was too old,
-none of 203 streams fell silently behind, and all 512 statements of finished periods were whole.
+none of 203 streams fell silently behind, and all 512 statements of finished periods were whole. That run's judge did not know claims, so it says nothing of the amounts.
 
 **Cost.** While the log is stalled, balances are not read, and after ten seconds streams end.

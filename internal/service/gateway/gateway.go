@@ -152,22 +152,22 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) 
 		Handler: g.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
 		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn), ConnState: g.callers.note,
+		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn),
+		ConnState: func(c net.Conn, state http.ConnState) {
+			c.(*headConn).note(state)
+			g.callers.note(c, state)
+		},
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 	}
-	// Only HTTP/1 has one request on a connection, so that a bound on connections bounds all that they hold.
-	server.Protocols = new(http.Protocols)
-	server.Protocols.SetHTTP1(true)
+	if g.Certificate != nil {
+		// Only HTTP/1 has one request on a connection, so that a bound on connections bounds all that they hold.
+		listener = tls.NewListener(listener, &tls.Config{
+			Certificates: []tls.Certificate{*g.Certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"},
+		})
+	}
 	go g.watch(ctx)
 	failed := make(chan error, 1)
-	go func() {
-		if g.Certificate == nil {
-			failed <- server.Serve(listener)
-			return
-		}
-		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{*g.Certificate}, MinVersion: tls.VersionTLS12}
-		failed <- server.ServeTLS(listener, "", "")
-	}()
+	go func() { failed <- server.Serve(headListener{listener}) }()
 	select {
 	case err = <-failed:
 	case <-g.client.Done():

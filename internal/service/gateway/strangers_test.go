@@ -42,3 +42,22 @@ func TestStrangersCannotHoldAllConnections(t *testing.T) {
 	}
 	ask(caller, g.Token)
 }
+
+// Each line of a head takes a hundred bytes once it is parsed, however short it is.
+func TestStrangersCannotMultiplyTheirHeadsInMemory(t *testing.T) {
+	t.Parallel()
+	g := &start(t).Gateways[0]
+	ask := func(lines int) (status int) {
+		c, err := net.Dial("tcp", strings.TrimPrefix(g.URL, "http://"))
+		must(t, err)
+		defer c.Close()
+		head := []byte("GET /healthz HTTP/1.1\r\nHost: a\r\n")
+		for i := range lines {
+			head = fmt.Appendf(head, "%x:\n", i)
+		}
+		_, _ = c.Write(append(head, '\n')) // it may be cut short
+		return statusOn(c)
+	}
+	want(t, "a head of 200 lines is answered", ask(200), http.StatusOK)
+	want(t, "one of 10,000 is", ask(10_000) == http.StatusOK, false)
+}
