@@ -14,7 +14,7 @@ An archive that asks the questioner for a block that it has claimed does not cou
 No question could do that for good, since a liar may hold a block until all have pruned it. Such an archive is one of the faulty, and the rule asks for one more than all of those.
 
 **Tests.** `TestByDefaultMoreMustHoldABlockThanMayBeFaulty`, `TestOneOperatorsArchivesAreNotEnough` and `TestAnArchiveThatFetchesWhatItIsAskedForDoesNotCount`.
-On real processes, `TestTheLogOutlivesAsManyArchivesAsMayBeFaulty`.
+`TestTheCoreSeesAnArchivesRequestsForBlocks` covers the node's part. On real processes, `TestTheLogOutlivesAsManyArchivesAsMayBeFaulty`.
 
 **Cost.** By default a third of the fleet keeps the whole log. At full size each pruning validator then questions 320 archives for each checkpoint, which has not been measured.
 A configuration with two archives stops pruning in a fleet of seven or more.

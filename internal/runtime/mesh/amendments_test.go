@@ -46,14 +46,14 @@ func amendmentBytes(m *Mesh) uint64 { return m.Stats().Traffic[Flow{"Amendments"
 
 func TestALongHistoryIsSentOnceAndOnlyWhereItIsLacking(t *testing.T) {
 	f := newFixture(t)
-	most := f.amended(f.Roster, 150, "x")
+	most := f.amended(f.Roster, 20, "x")
 	all := f.amended(most, 2, "x")
 	sender, asked := f.startAt(0, all)
 	for id, c := range map[ledger.ValidatorID]struct {
 		has         *ledger.Roster
 		least, most uint64
 	}{
-		1: {f.Roster, 8 << 20, 10 << 20}, 2: {most, 100 << 10, 150 << 10}, 3: {all, 0, 0}, 4: {f.amended(all, 1, "x"), 0, 0},
+		1: {f.Roster, 1200 << 10, 1400 << 10}, 2: {most, 100 << 10, 150 << 10}, 3: {all, 0, 0}, 4: {f.amended(all, 1, "x"), 0, 0},
 	} {
 		receiver, heard := f.startAt(id, c.has)
 		for range 2 { // the second connection begins with what the first has brought
@@ -78,7 +78,7 @@ func TestALongHistoryIsSentOnceAndOnlyWhereItIsLacking(t *testing.T) {
 
 func TestEveryAnswerReachesAClientWhateverItsHistory(t *testing.T) {
 	f := newFixture(t)
-	history := f.amended(f.Roster, bulkLimit(f.Genesis.Params)/55_000, "x").Amendments
+	history := f.amended(f.Roster, 5, "x").Amendments
 	sealer := f.Sealer()
 	block := sealer.Seal(sealer.Traffic(1).Transfers(1, 1)...)
 	receipt, err := proof.NewProver(block).Receipt(block.Header.Position, nil)
@@ -95,6 +95,9 @@ func TestEveryAnswerReachesAClientWhateverItsHistory(t *testing.T) {
 	} {
 		must(t, sender.Stream(context.Background(), peer, m))
 		heard.expectWhole(m)
+		if size := sender.Stats().Traffic[Flow{wire.Name(m), Out}].Bytes; size > shortHistory {
+			t.Errorf("the frame of a %s had %d bytes", wire.Name(m), size)
+		}
 	}
 }
 

@@ -114,7 +114,7 @@ func freeAddresses(t *testing.T) (addresses [2]string) {
 
 func start(t *testing.T, options Options) *fixture { return startWith(t, options, 0) }
 
-func startWith(t *testing.T, options Options, historyMiB int) *fixture {
+func startWith(t *testing.T, options Options, historyMiB int, archives ...ledger.ValidatorID) *fixture {
 	key, addresses := config.NewKey(config.Validator), freeAddresses(t)
 	f := &fixture{
 		t: t, stopped: make(chan error, 1),
@@ -127,7 +127,7 @@ func startWith(t *testing.T, options Options, historyMiB int) *fixture {
 	f.setup = &config.Setup{Founding: f.Roster, Secrets: key, Node: config.Node{
 		DataDir: t.TempDir(), Listen: addresses[0], HTTP: addresses[1], Timing: validator.DefaultTiming(time.Minute),
 	}}
-	f.setup.HistoryMiB = historyMiB
+	f.setup.HistoryMiB, f.setup.Retention.Archives = historyMiB, archives
 	must(t, Create(f.setup))
 	options.Wrap = func(Core, validator.Config) Core { return f.puppet }
 	ctx, cancel := context.WithCancel(context.Background())

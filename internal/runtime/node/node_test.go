@@ -265,3 +265,16 @@ func TestAValidatorThatCastsNoVotesStillSyncs(t *testing.T) {
 		t.Errorf("nothing was synced until %d bytes had been written", size)
 	}
 }
+
+// The core must know if an archive fetches the blocks that it is asked to show.
+func TestTheCoreSeesAnArchivesRequestsForBlocks(t *testing.T) {
+	f := startWith(t, Options{}, 0, 2)
+	f.commit(testnet.Content{})
+	for id := range 2 {
+		f.connect(f.Identities[1+id]).Send(&wire.GetBlocks{From: 1, Count: 1}, 0)
+	}
+	d := await(t, f.received)
+	if _, fetches := d.message.(*wire.GetBlocks); !fetches || d.from != wire.ToValidator(2) {
+		t.Fatalf("it saw a %s from %v", wire.Name(d.message), d.from)
+	}
+}
