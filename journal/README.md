@@ -180,3 +180,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [T3: the tests missed planted bugs and most faults](bug-t3-what-the-tests-missed.md): new scenarios catch them, and CI tries every fault.
 - [T5: buckets are not by a hash](bug-t5-buckets.md): the sentence was wrong, and the program is right.
 - [L7: full batches gave a censor 16 times as long](bug-l7-full-batches.md): each processor excuses a leader once.
+- [S7: TLS key updates, and questions about holdings, stalled validators](bug-s7-key-updates-and-questions.md): quotas saw only frames, and only those of clients.
+- [S11: three lesser costs had no ration](bug-s11-costs-without-a-ration.md): answers that are never read, batches asked for by number, and forged bundles that a member passes on.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -407,5 +408,34 @@ func TestTheSealsLeaderCannotMakeAnAggregatorSpendItsAllowance(t *testing.T) {
 	}
 	if copies := len(sentOf[*wire.Draft](s)) / len(except(s.others(0), leader)); copies < 2 || copies > 8 {
 		t.Errorf("a draft that was repeated for 200 ms went to each member %d times", copies)
+	}
+}
+
+// A member passes on overdue bundles to its leader, and each costs a signature check or two.
+func TestAMemberPaysForTheForgedBundlesThatItPassesOn(t *testing.T) {
+	s, w := watcher(t)
+	liar, honest := s.others(0)[0], s.others(0)[1]
+	passOn := func(from ledger.ValidatorID, w *testnet.Writer, count int) (checked int) {
+		for i := range count {
+			// As if it had come over the network, so that nothing about it is known yet.
+			m, err := wire.Decode(wire.Append(nil, &wire.Submit{Bundles: []*ledger.Bundle{w.Bundle(testnet.Transfer(uint64(i), "0:1", "1:1", 1))}}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if s.hear(from, m); m.(*wire.Submit).Bundles[0].Checked() {
+				checked++
+			}
+		}
+		return checked
+	}
+	forger := s.fleet.Network.WriterWith(0, 2, keys.Generate())
+	if checked := passOn(liar, forger, 500); checked == 0 || checked > 40 {
+		t.Errorf("%d forged bundles of one member were checked in one instant", checked)
+	}
+	if checked := passOn(honest, w, 500); checked != 500 {
+		t.Errorf("only %d of another member's 500 true bundles were looked at", checked)
+	}
+	if s.run(time.Second); passOn(liar, w, 1) != 1 {
+		t.Error("a second later, the first member is still not heard")
 	}
 }

@@ -74,6 +74,19 @@ func (v *Validator) onSubmit(from wire.Peer, m *wire.Submit) {
 	}
 }
 
+// onPassedOn takes the overdue bundles that a member sends to its leader. One that the pool has not looked at costs nothing.
+func (v *Validator) onPassedOn(from ledger.ValidatorID, bundles []*ledger.Bundle) {
+	for _, b := range bundles {
+		if !v.peers.MayPassOn(from) {
+			return
+		}
+		v.pool.Watch(b)
+		if books := v.state.Books(); b.Checked() && !books.Spent(b.ID) && !books.Genuine(b) {
+			v.peers.PassedOnForgery(from)
+		}
+	}
+}
+
 // timeBatch shows the pacemaker a batch that has come the usual way, even one that is too late to be of use.
 func (v *Validator) timeBatch(from ledger.ValidatorID, m wire.Message) {
 	p, isProposal := m.(*wire.Proposal)
@@ -203,7 +216,7 @@ func (v *Validator) onService(from ledger.ValidatorID, m wire.Message) error {
 		}
 	case *wire.Submit:
 		if isMember && m.Round == 0 {
-			v.onSubmit(wire.ToValidator(from), m)
+			v.onPassedOn(from, m.Bundles)
 		}
 	case *wire.Hello:
 		if !m.Forwarded {

@@ -64,6 +64,7 @@ type exchange struct {
 	knows atomic.Pointer[wire.Knows] // the other side's word
 	told  int                        // how many the other side has; for the writer alone
 	heard *ledger.Roster             // what its pieces come to; for the reader alone
+	pay   func(size int) error       // if not nil, it is asked before each piece is written
 }
 
 // tell writes what the other side lacks of a history. Its word may come meanwhile, and saves the rest.
@@ -71,7 +72,13 @@ func (c *conn) tell(history []*ledger.Amendment) error {
 	for c.skipKnown(history); c.told < len(history); c.skipKnown(history) {
 		rest := history[c.told:]
 		piece := &wire.Amendments{Skipped: uint32(c.told), Piece: rest[:max(1, fitting(rest, historyPiece))]}
-		if err := c.put(encode(piece)); err != nil {
+		frame := encode(piece)
+		if c.pay != nil {
+			if err := c.pay(len(frame)); err != nil {
+				return err
+			}
+		}
+		if err := c.put(frame); err != nil {
 			return err
 		}
 		c.told += len(piece.Piece)

@@ -147,15 +147,16 @@ type limits struct {
 
 // reader cuts a connection's bytes into frames.
 type reader struct {
-	conn   *conn
-	in     io.Reader
-	limits limits
-	budget *budget
-	asked  *budget              // takes its place for bulk frames that this side has asked for
-	admit  func(size int) error // if not nil, it is asked before each prompt frame is read
-	length [lengthBytes]byte
-	prompt arriving
-	bulk   arriving
+	conn    *conn
+	in      io.Reader
+	records *records // that carry in
+	limits  limits
+	budget  *budget
+	asked   *budget              // takes its place for bulk frames that this side has asked for
+	admit   func(size int) error // if not nil, it is asked before each prompt frame is read
+	length  [lengthBytes]byte
+	prompt  arriving
+	bulk    arriving
 }
 
 // arriving is a frame that is not whole yet.
@@ -222,6 +223,7 @@ func (r *reader) next() (*arriving, error) {
 
 func (r *reader) readLength() (uint32, error) {
 	_, err := io.ReadFull(r.in, r.length[:])
+	r.records.repay(recordBytes)
 	return binary.BigEndian.Uint32(r.length[:]), err
 }
 

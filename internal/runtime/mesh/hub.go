@@ -51,6 +51,7 @@ type hub struct {
 	below      func(wire.Peer) bool // whether this end's ID is lower than the peer's
 	receive    func(from wire.Peer, m wire.Message, size int)
 	admitFrame func(closed <-chan struct{}, from wire.Peer, size int) error
+	admitPiece func(closed <-chan struct{}, to wire.Peer, size int) error
 	validates  bool // this end is a validator
 
 	ctx        context.Context
@@ -254,6 +255,9 @@ func (h *hub) attach(l *link, c *conn) {
 		return
 	}
 	h.links[l.peer], h.conns[c] = l, l
+	if h.admitPiece != nil {
+		c.pay = func(size int) error { return h.admitPiece(c.closed, l.peer, size) }
+	}
 	l.adopt(c, h.greeting())
 }
 

@@ -214,7 +214,7 @@ func (l *link) adopt(c *conn, greeting *wire.Knows) {
 
 func (l *link) read(c *conn) {
 	h := l.hub
-	r := reader{conn: c, in: c.tls, limits: h.limits(l.peer.Role), budget: &h.budget, asked: &h.asked}
+	r := reader{conn: c, in: c, records: &c.socket.records, limits: h.limits(l.peer.Role), budget: &h.budget, asked: &h.asked}
 	if h.admitFrame != nil && l.peer.Role != wire.Validator {
 		r.admit = func(size int) error { return h.admitFrame(c.closed, l.peer, size) }
 	}

@@ -39,6 +39,9 @@ type Options struct {
 	// Admit, if not nil, is called before a client's frame is read, and may wait until closed is. An error ends
 	// the connection.
 	Admit func(closed <-chan struct{}, from wire.Peer, size int) error
+	// Tell is the same for each piece of a long history of amendments that is written to any peer. One can ask for all of
+	// that again with each new connection.
+	Tell func(closed <-chan struct{}, to wire.Peer, size int) error
 	// Link hears of every new connection, and of a peer becoming unreachable. A client never comes back
 	// as the same wire.Peer.
 	Link func(peer wire.Peer, up bool)
@@ -66,7 +69,7 @@ func New(o Options) *Mesh {
 		wire.Auditor:   {prompt: freeBytes},
 	}
 	m := &Mesh{self: o.Self, listener: o.Listener, lobby: newLobby(), hub: hub{
-		addresses: o.Addresses, log: o.Log, receive: o.Receive, admitFrame: o.Admit, news: news{listener: o.Link},
+		addresses: o.Addresses, log: o.Log, receive: o.Receive, admitFrame: o.Admit, admitPiece: o.Tell, news: news{listener: o.Link},
 		validates:  true,
 		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
 		asked:  budget{limit: arrivingAnswers * bulkLimit(params)},

@@ -28,6 +28,7 @@ type socket struct {
 	in        *[bufferBytes]byte
 	unread    []byte
 	readErr   error
+	records   records
 	tryRead   func(fd uintptr) bool // made once, to spare an allocation for each read
 
 	// Once the connection is established, Write only gathers bytes for flush. So nobody waits for the peer
@@ -59,7 +60,17 @@ func newSocket(c *net.TCPConn, patience time.Duration) (*socket, error) {
 	return s, nil
 }
 
+// Read gives out no more than the rest of one TLS record, or of its header.
 func (s *socket) Read(p []byte) (int, error) {
+	if err := s.records.check(); err != nil {
+		return 0, err
+	}
+	n, err := s.read(p[:min(len(p), s.records.room())])
+	s.records.count(p[:n])
+	return n, err
+}
+
+func (s *socket) read(p []byte) (int, error) {
 	if s.allowance == 0 {
 		return 0, errors.New("the handshake is too long")
 	} else if s.allowance > 0 {

@@ -115,7 +115,7 @@ func (c *conn) awaitWelcome() (wire.Peer, error) {
 }
 
 func (c *conn) begin() error {
-	c.since = time.Now()
+	c.since, c.socket.records.debt = time.Now(), 0 // the handshake's records have bounds of their own
 	return c.socket.SetDeadline(time.Time{})
 }
 

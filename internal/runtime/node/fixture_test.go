@@ -115,12 +115,17 @@ func freeAddresses(t *testing.T) (addresses [2]string) {
 func start(t *testing.T, options Options) *fixture { return startWith(t, options, 0) }
 
 func startWith(t *testing.T, options Options, historyMiB int, archives ...ledger.ValidatorID) *fixture {
+	return startEdited(t, options, historyMiB, archives, func(*ledger.Genesis) {})
+}
+
+func startEdited(t *testing.T, options Options, historyMiB int, archives []ledger.ValidatorID, edit func(*ledger.Genesis)) *fixture {
 	key, addresses := config.NewKey(config.Validator), freeAddresses(t)
 	f := &fixture{
 		t: t, stopped: make(chan error, 1),
 		puppet: &puppet{effects: make(chan catchup.Effects), received: make(chan delivery, 64)},
 		Network: testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
 			g.Validators[0].Identity, g.Validators[0].Address = key.Public(), addresses[0]
+			edit(g)
 		}}),
 	}
 	f.sealer = f.Sealer()

@@ -16,8 +16,9 @@ import (
 const (
 	// So many requests may wait for one connection, and for all that hold one key. More are refused as Busy.
 	maxRequests, maxRequestsOfKey = 256, 1024
-	// So many answers, of up to some megabytes each, may be in memory at once: in all, and for one key.
-	maxAnswers, maxAnswersOfKey = 12, 2
+	// So many answers, of up to some megabytes each, may be in memory at once: in all, for all keys that are
+	// heavy, and for one key. So those who read slowly or never leave some places to the rest, however many they are.
+	maxAnswers, maxHeavyAnswers, maxAnswersOfKey = 16, 12, 2
 	// An answer is given up, with its connection, after this long.
 	answerTimeout = time.Minute
 	// On a single thread, reading rests for restFactor times as long as it has worked, counting sendTime for each
@@ -29,8 +30,8 @@ const (
 // keys in turn, each within its quota.
 type historyServer struct {
 	*node
-	work    chan struct{} // a token for each goroutine that is reading the disk or building proofs
-	answers *places
+	work                  chan struct{} // a token for each goroutine that is reading the disk or building proofs
+	answers, heavyAnswers *places
 
 	// With one thread there is one token of work, whose holder alone uses these.
 	oneThread     bool
@@ -56,6 +57,7 @@ func served(m wire.Message) (uint64, bool) {
 func (s *historyServer) start(n *node) {
 	s.node, s.queues, s.oneThread = n, map[wire.Peer][]request{}, runtime.GOMAXPROCS(0) == 1
 	s.work, s.answers = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), newPlaces(maxAnswers)
+	s.heavyAnswers = newPlaces(maxHeavyAnswers)
 }
 
 func (s *historyServer) queue(from wire.Peer, number uint64, m wire.Message) {
@@ -101,13 +103,20 @@ func (s *historyServer) serve(to wire.Peer, r request) error {
 	if to.Role != wire.Validator && s.feed.awaitCurrent(s.ctx) == nil {
 		return s.answer(s.ctx, to, refusal(r.number, errNotCurrent))
 	}
-	// The key's own line comes first, so that it has only a few requests in the line that all keys share.
-	lines, d := []*places{s.quotas.of(to).answers, s.answers}, new(departure)
-	for _, line := range lines {
+	// The key's own line comes first, so that it has only a few requests in the lines that keys share. A receipt is
+	// small enough to need no other, and so never waits for another key to read.
+	_, small := r.message.(*wire.GetReceipt)
+	quota, d := s.quotas.of(to), new(departure)
+	var lines []*places
+	for _, line := range []*places{quota.answers, s.heavyAnswers, s.answers} {
+		if line != quota.answers && small || line == s.heavyAnswers && !quota.heavy(time.Now()) {
+			continue
+		}
 		if err := line.take(s.ctx); err != nil {
 			return err
 		}
 		defer line.release(d)
+		lines = append(lines, line)
 	}
 	disk, err := s.beginReading(s.ctx, to)
 	if err != nil {
@@ -122,7 +131,9 @@ func (s *historyServer) serve(to wire.Peer, r request) error {
 	for _, line := range lines {
 		line.depart(d)
 	}
-	return s.answer(ctx, to, answer)
+	err = s.answer(ctx, to, answer)
+	quota.held(time.Now(), time.Since(d.since))
+	return err
 }
 
 // beginWork takes one of the few places for heavy work, and then gives way for a moment if the loop or

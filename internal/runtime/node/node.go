@@ -155,7 +155,7 @@ func (n *node) start() (Core, error) {
 	n.history.start(n)
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
-		Addresses: n.setup.Addresses, Receive: n.receive, Admit: n.quotas.admit, Link: n.link, Log: n.log,
+		Addresses: n.setup.Addresses, Receive: n.receive, Admit: n.quotas.admit, Tell: n.quotas.tell, Link: n.link, Log: n.log,
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
@@ -246,11 +246,11 @@ func (n *node) link(peer wire.Peer, up bool) {
 
 // send hands messages to the mesh or, if they are for this validator, to the inbox.
 func (n *node) send(envelopes []wire.Envelope) {
-	others := make([]wire.Envelope, 0, len(envelopes))
+	others, now := make([]wire.Envelope, 0, len(envelopes)), time.Now()
 	for _, e := range envelopes {
 		if e.To == n.self {
 			n.inbox.putOwn(input{from: n.self, message: e.Message})
-		} else {
+		} else if e.Message = n.quotas.ration(now, e.To, e.Message); e.Message != nil {
 			others = append(others, e)
 		}
 	}

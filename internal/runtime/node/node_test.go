@@ -194,7 +194,7 @@ func TestPeersThatAskAndDoNotReadStarveNobody(t *testing.T) {
 	f := start(t, Options{})
 	f.current.Store(true)
 	f.pay(64, ledger.MaxEntries)
-	for range maxAnswers + 1 {
+	for range maxHeavyAnswers + 1 {
 		hog := f.connect(f.Auditor)
 		for range 16 {
 			hog.Send(&wire.GetBlocks{From: 1, Count: wire.MaxBlocks}, 0)
@@ -204,6 +204,7 @@ func TestPeersThatAskAndDoNotReadStarveNobody(t *testing.T) {
 	eventually(t, "all hogs have asked", func() bool { return f.shows(`tidewater_messages_total{direction="in",kind="GetBlocks"} 208`) })
 	eventually(t, "a hog loses its connection", func() bool { return !f.shows(`tidewater_connections{role="auditor"} 13`) })
 	ask[*wire.Receipt](f.connect(f.Processors[0]), &wire.GetReceipt{Position: 1})
+	ask[*wire.Updates](f.connect(f.Processors[0]), &wire.GetUpdates{From: 1, Count: 1})
 }
 
 func TestOperatorsPort(t *testing.T) {

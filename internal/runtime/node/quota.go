@@ -12,10 +12,10 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Each key has three quotas, which all its connections share: for what it sends, for the updates that it
-// follows, and for what it has read from the past. They are apart so that copying old blocks never delays a
+// Each key has four quotas, which all its connections share: for what it sends, for the updates that it follows, for
+// what it has read from the past, and for the core's answers that list the amendments. They are apart so that copying old blocks never delays a
 // processor's own payments. Work is counted in bytes, as in ledger.Bundle.Work, and not in time, which on a
-// crowded machine is mostly other people's. Whoever is over a quota waits.
+// crowded machine is mostly other people's. Whoever is over a quota waits, or for the last, asks again.
 const (
 	// quotaBurst is the most that a quota can save up.
 	quotaBurst = 16 << 20
@@ -34,6 +34,14 @@ const (
 	defaultHistoryRate, busyLog, historyCredit = 128 << 20, 1 << 20, 2
 	// requestWork is the least that a request for the past counts for.
 	requestWork = 32 << 10
+
+	// A few bytes ask for Holdings or a Status, which the loop encodes outside its fair queue. Each counts for the most
+	// amendments that the mesh leaves in a message, so a key gets 512 at once, and then 64 a second.
+	listingRate, listingWork = 2 << 20, 32 << 10
+
+	// For each second that its answers take to leave, a key owes heldFactor seconds, up to maxOwed. It is heavy while it
+	// owes more than lightOwed. So a light key holds a place for a hundredth of the time, beyond a first quarter of a second.
+	heldFactor, lightOwed, maxOwed = 100, 25 * time.Second, 10 * time.Minute
 )
 
 // bucket is a token bucket that can be overdrawn, since the cost of a read is known only afterwards.
@@ -82,12 +90,13 @@ func (b *bucket) await(cancel <-chan struct{}, rate float64, work int) error {
 
 // quota is what one key has used.
 type quota struct {
-	sent, followed, history bucket
-	answers                 *places
+	sent, followed, history, listed bucket
+	answers                         *places
 
 	mu      sync.Mutex
 	updates [2 * recentBlocks]updateCount // by height
 	waiting int                           // requests for the past
+	clearAt time.Time                     // when it will owe nothing for the places that it has held
 }
 
 type updateCount struct {
@@ -116,6 +125,20 @@ func (q *quota) reserve(requests int) bool {
 	}
 	q.waiting += requests
 	return true
+}
+
+// held notes how long one of the key's answers has taken to leave.
+func (q *quota) held(now time.Time, length time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.clearAt = now.Add(min(max(0, q.clearAt.Sub(now))+heldFactor*length, maxOwed))
+}
+
+// heavy reports whether the key's answers have lately been slow to leave.
+func (q *quota) heavy(now time.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.clearAt.Sub(now) > lightOwed
 }
 
 // quotas has a quota for each member that has needed one. The roster bounds their number.
@@ -188,4 +211,26 @@ func (qs *quotas) received(from wire.Peer, m wire.Message) {
 		work += max(0, bundle.Work()-bundle.Size())
 	}
 	qs.of(from).sent.add(work)
+}
+
+// ration returns what to send in place of one of the core's messages, which is nearly always that message. One who is
+// over its quota is refused Holdings. It gets no Status, which it must ask for again as if the network had lost that.
+func (qs *quotas) ration(now time.Time, to wire.Peer, m wire.Message) wire.Message {
+	var instead wire.Message
+	switch m := m.(type) {
+	case *wire.Holdings:
+		instead = &wire.Refusal{Request: m.Request, Reason: wire.Busy, Detail: "too many questions"}
+	case *wire.Status:
+	default:
+		return m
+	}
+	if qs.of(to).listed.take(now, listingRate, listingWork) > 0 {
+		return instead
+	}
+	return m
+}
+
+// tell waits until a piece of a long history of amendments may be written. It is part of the past like any other.
+func (qs *quotas) tell(closed <-chan struct{}, to wire.Peer, size int) error {
+	return qs.of(to).history.await(closed, qs.historyRate(time.Now()), size)
 }

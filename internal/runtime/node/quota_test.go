@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -167,6 +170,7 @@ func TestOneKeyCannotTakeEveryPlaceForAnswers(t *testing.T) {
 	eventually(t, "all hogs have asked", func() bool { return f.shows(`{direction="in",kind="GetBlocks"} 128`) })
 	eventually(t, "the key has its share", func() bool { return f.shows("tidewater_answers_in_memory 2\n") })
 	ask[*wire.Receipt](f.connect(f.Processors[0]), &wire.GetReceipt{Position: 1})
+	ask[*wire.Updates](f.connect(f.Processors[0]), &wire.GetUpdates{From: 1, Count: 1})
 }
 
 func TestAKeyThatReconnectsLeavesBoundedRequestsBehind(t *testing.T) {
@@ -182,5 +186,114 @@ func TestAKeyThatReconnectsLeavesBoundedRequestsBehind(t *testing.T) {
 	}
 	if accepted != maxRequestsOfKey {
 		t.Errorf("%d requests of one key are waiting", accepted)
+	}
+}
+
+// amend brings so many amendments of about 50 KB into force, and returns them.
+func (f *fixture) amend(count int) []*ledger.Amendment {
+	auditors := make([]ledger.Party, 180) // they come and go
+	for i := range auditors {
+		auditors[i] = ledger.Party{Name: strings.Repeat("a", 255), Key: keys.Generate().Public()}
+	}
+	writer, state := f.Writer(0, 1), f.sealer.State
+	f.commit(testnet.Content{Bundles: []*ledger.Bundle{writer.Swap}})
+	for i := range uint64(count) {
+		entry := f.Approve(state.Books().Pending, ledger.KeyOf(1+i), &ledger.Amendment{Auditors: auditors})
+		f.commit(testnet.Content{Bundles: []*ledger.Bundle{writer.Bundle(entry)}})
+	}
+	if len(state.Books().Pending.Amendments) != count {
+		f.t.Fatal("the amendments were not logged")
+	}
+	for len(state.Roster().Amendments) < count {
+		f.commit(testnet.Content{})
+	}
+	return state.Roster().Amendments
+}
+
+// The core answers every question, and a question is a few bytes. Whoever has asked less than a burst is answered in full.
+func TestAnswersThatListTheAmendmentsAreRationed(t *testing.T) {
+	t.Parallel()
+	f := start(t, Options{})
+	for i, answer := range []wire.Message{&wire.Holdings{}, &wire.Status{}} {
+		greedy, honest := ledger.ValidatorID(1+2*i), ledger.ValidatorID(2+2*i)
+		// Each answer is read before the next is made, so that no queue drops any.
+		answered := func(id ledger.ValidatorID, questions int) (answers int) {
+			p := f.connect(f.Identities[id])
+			p.Send(&wire.Hello{}, 0)
+			await(t, f.received) // so the node knows of the connection
+			for range questions {
+				to := wire.ToValidator(id)
+				f.do(validator.Effects{Send: []wire.Envelope{{To: to, Message: answer}, {To: to, Message: &wire.Presence{}}}})
+				for m := ""; m != "Presence"; {
+					if m = wire.Name(await(t, p.inbox)); m == wire.Name(answer) {
+						answers++
+					}
+				}
+			}
+			return answers
+		}
+		const burst = quotaBurst / listingWork
+		began := time.Now()
+		got := answered(greedy, 2*burst)
+		if allowed := burst + 1 + int(listingRate/listingWork*time.Since(began).Seconds()); got > allowed {
+			t.Errorf("%s: one validator got %d answers, and its quota allows %d", wire.Name(answer), got, allowed)
+		}
+		if got := answered(honest, 100); got != 100 {
+			t.Errorf("%s: another validator got %d answers of 100", wire.Name(answer), got)
+		}
+	}
+}
+
+// Each new connection begins with a client that knows only genesis.
+func TestALongHistoryOfAmendmentsIsPaidForEachTime(t *testing.T) {
+	t.Parallel()
+	const rate = 1 << 20
+	f := startWith(t, Options{}, rate>>20)
+	f.current.Store(true)
+	size := int64(len(wire.Append(nil, &wire.Holdings{Amendments: f.amend(14)})))
+	var got atomic.Int64
+	var asking sync.WaitGroup
+	t.Cleanup(asking.Wait)
+	began := time.Now()
+	asking.Go(func() {
+		for t.Context().Err() == nil {
+			ctx, done := context.WithTimeout(t.Context(), patience)
+			pool := mesh.NewPool(mesh.PoolOptions{
+				Roster: f.Roster, Key: f.Auditor, Link: func(_ ledger.ValidatorID, up bool) {
+					if !up {
+						done()
+					}
+				},
+				Receive: func(_ ledger.ValidatorID, m wire.Message) {
+					if _, ok := m.(*wire.Routes); ok {
+						got.Add(size)
+					}
+					done()
+				},
+			})
+			pool.Send(&wire.Follow{From: 1}, 0)
+			<-ctx.Done()
+			pool.Close()
+		}
+	})
+	checkRationed(t, began, &got, rate+historyCredit*size, size)
+	ask[*wire.Routes](f.connect(f.Processors[0]), &wire.Follow{From: 1 << 40})
+}
+
+// A gateway that fetches receipts all day holds each place for an instant. One that has been heavy is forgiven in time.
+func TestOnlyAKeyThatHoldsPlacesForLongIsHeavy(t *testing.T) {
+	var q quota
+	now := time.Now()
+	for range 100_000 {
+		now = now.Add(20 * time.Millisecond)
+		if q.held(now, 100*time.Microsecond); q.heavy(now) {
+			t.Fatal("a key that reads at once is heavy")
+		}
+	}
+	for range 1000 {
+		q.held(now, answerPatience)
+	}
+	if !q.heavy(now.Add(time.Minute)) || q.heavy(now.Add(maxOwed)) {
+		t.Errorf("a key that does not read is heavy until %v later", q.clearAt.Sub(now))
 	}
 }

@@ -34,6 +34,7 @@ const (
 	forProposals
 	forServices
 	forAnswers
+	forForgeries
 )
 
 // answeredBatches is how many batches of the largest size a peer may fetch in one period.
@@ -109,6 +110,17 @@ func (p *Peers) Admit(from wire.Peer, m wire.Message) bool {
 // Affords charges a validator for the bytes of an answer, and returns whether to send it.
 func (p *Peers) Affords(id ledger.ValidatorID, bytes int) bool {
 	return p.charge(wire.ToValidator(id), forAnswers, bytes*(allowance/answeredBatches)/int(p.env.Params.BatchBytes))
+}
+
+// MayPassOn reports whether to look at a bundle that a member has passed on. True ones are free, since to drop one
+// could make an honest leader look like a censor.
+func (p *Peers) MayPassOn(id ledger.ValidatorID) bool {
+	return p.charge(wire.ToValidator(id), forForgeries, 0)
+}
+
+// PassedOnForgery charges a member for a bundle that is not genuine. It may be honest, and not know of a rotation yet.
+func (p *Peers) PassedOnForgery(id ledger.ValidatorID) {
+	p.charge(wire.ToValidator(id), forForgeries, costOfRequest)
 }
 
 func (p *Peers) charge(from wire.Peer, kind, cost int) bool {
