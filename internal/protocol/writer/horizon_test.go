@@ -232,3 +232,28 @@ func TestAChainWithAForgottenKeyIsNotSubmittedAndIsNoConflict(t *testing.T) {
 		t.Errorf("with a key that is taken, the results are %+v", results)
 	}
 }
+
+// The Writer has to learn the log again, as after damage to its index. Meanwhile a leader holds its bundle, whose keys pass the horizon.
+func TestWhatTheWritersOwnBundleMayYetLogIsNotCalledForgotten(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		w := newWorld(t, testnet.Shape{EpochRounds: 1000})
+		u := w.start(withHorizon(time.Second))
+		u.reach(Writing)
+		w.stalled = true
+		old, other := payDated(w.now, 1), payDated(w.now.Add(5*time.Second), 2)
+		old.Linked = linked
+		results := u.submit(old, other)
+		w.until("it is booked", func() bool { return len(w.booked) > 0 })
+		held := w.booked[0].bundle
+		w.booked = nil
+		u.discardIndex(errors.New("it is damaged"))
+		w.run(2 * time.Second)
+		w.stalled = false
+		w.until("it is answered", func() bool { return results[0].Status != Pending })
+		w.pool = append(w.pool, held)
+		w.run(time.Second)
+		if _, logged := w.logged()[old.Key]; logged != (results[0].Status == Committed) {
+			t.Errorf("it was called %v; logged: %v; linked: %v", results[0].Status, logged, linked)
+		}
+	}
+}

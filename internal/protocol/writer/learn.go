@@ -87,7 +87,9 @@ func (w *Writer) learnEntries(u *proof.Update) {
 		for _, p := range u.Slots[i].Bundles {
 			waiters := w.outbox.Confirm(p.Bundle)
 			if p.Bundle.ID.Number == 0 {
-				w.generation.OnSwap(p.Bundle)
+				if w.generation.OnSwap(p.Bundle); w.generation.Held() {
+					w.pending.Voided()
+				}
 				continue
 			}
 			w.env.Check(len(waiters) == int(p.Bundle.Count) || waiters == nil && !w.generation.Held(),

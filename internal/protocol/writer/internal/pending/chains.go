@@ -110,6 +110,9 @@ func (s *Set) deduplicateChain(chain []ledger.Entry, waiters []Waiter) {
 		return
 	}
 	records, broken := s.findChain(chain)
+	if broken == env.Forgotten && s.recalled {
+		broken = env.Pending
+	}
 	for i := range chain {
 		key := chain[i].Key
 		first, pending := s.firstWaiter(key)

@@ -43,6 +43,9 @@ type Set struct {
 
 	queue     Entries
 	unchecked bool // the queue may have entries whose keys are logged
+	// recalled says that the queue may have entries whose bundles can still be logged. Forgotten says that an entry was
+	// not submitted, so none is given it until a swap has voided those.
+	recalled bool
 }
 
 // NewSet returns an empty Set.

@@ -79,9 +79,12 @@ func (s *Set) Take(limit int) (front Entries) {
 func (s *Set) PutBack(unlogged Entries) {
 	if len(unlogged.Waiters) > 0 {
 		unlogged.Extend(s.queue)
-		s.queue = unlogged
+		s.queue, s.recalled = unlogged, true
 	}
 }
+
+// Voided notes that no bundle whose entries were put back can be logged any more.
+func (s *Set) Voided() { s.recalled = false }
 
 // Recheck notes that the queue may have entries whose keys are logged. Nothing is Sendable until the next Step.
 func (s *Set) Recheck() { s.unchecked = true }
@@ -108,7 +111,7 @@ func (s *Set) deduplicate() {
 			continue
 		}
 		record, found := s.keys.Find(entry.Key)
-		if found {
+		if found && (!record.Forgotten() || !s.recalled) {
 			s.Answer(&record)
 		} else {
 			s.queue.add(entry, old.Waiters[i])
