@@ -12,6 +12,16 @@ var failures = []failure{
 		limit:  "3 blocks",
 		reason: "H10: a header's time must grow, and be near the voters' clocks",
 	},
+	{
+		test:   "TestABacklogDrainsThroughAVeryNarrowLink",
+		limit:  "the bound, and five times what the link needs",
+		reason: "H2: at 0.5 Mbit/s, a full bundle takes longer to send than a slot can be booked ahead",
+	},
+	{
+		test:   "TestALeaderThatOrdersTheFewestOverdueBundlesIsReplaced",
+		limit:  "the bound",
+		reason: "L7: members expect only a processor's lowest overdue bundle of their leader",
+	},
 
 	// The table of faults.
 	{

@@ -31,6 +31,7 @@ var Scenarios = []Scenario{
 	{"no-slack", 10, medium, withoutSlack},
 	{"outages", 15, longOutage, stagedOutage},
 	{"aggregators", 10, manyRows, lyingAggregators},
+	{"narrow-link", 15, withUsualWindow, narrowLink},
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
 	{"shards", 12, cuttable, sharded},

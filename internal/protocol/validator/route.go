@@ -72,6 +72,9 @@ func (v *Validator) onSubmit(from wire.Peer, m *wire.Submit) {
 			v.env.Reply(from, &wire.Booking{Number: b.ID.Number, Round: m.Round})
 		}
 	}
+	if m.Round == 0 && from.Role == wire.Processor && m.Heavy() { // its writer paces its alarms by this
+		v.env.Reply(from, &wire.Booking{Number: m.Bundles[0].ID.Number})
+	}
 }
 
 // onPassedOn takes the overdue bundles that a member sends to its leader. One that the pool has not looked at costs nothing.

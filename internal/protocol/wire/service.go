@@ -31,7 +31,17 @@ func (m *Submit) Code(c *canon.Codec) {
 	canon.List(c, &m.Bundles, MaxSubmitted, canon.Required[ledger.Bundle])
 }
 
+// Heavy reports whether a copy for each member of a committee could be a burden on the sender's link.
+func (m *Submit) Heavy() bool {
+	size := 0
+	for _, b := range m.Bundles {
+		size += b.Size()
+	}
+	return size > 1<<10
+}
+
 // Booking tells a writer whether a bundle is in time for the slot that it was submitted for. It is only a hint.
+// With no round, it says that a heavy Submit of overdue bundles has come, and names the first.
 type Booking struct {
 	Number, Round uint64
 	Booked        bool

@@ -1,5 +1,6 @@
 // Package send gets pending entries into the log. Generation makes the Writer its processor's only one, Outbox signs
-// entries into bundles and keeps sending each, and Routes chooses their slots.
+// entries into bundles and keeps sending each, and Routes chooses their slots. Beside those, way.go keeps the Outbox from
+// flooding its own link, and alarm.go tells a committee of bundles that its leader leaves out.
 //
 // Its invariants are these, and the first two are checked as it runs:
 //

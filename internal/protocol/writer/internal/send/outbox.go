@@ -19,8 +19,6 @@ const (
 	UsualPayload = 24 << 10
 	// leastPayload is the least to which leaders' shares can bring that down.
 	leastPayload = 4 << 10
-	// AlarmAfter is how many slots must be sealed without a bundle before a whole committee is told of it.
-	AlarmAfter = 3
 )
 
 // Outbox cuts bundles from the queue of pending entries, and keeps sending each until it is logged. Within
@@ -30,6 +28,7 @@ type Outbox struct {
 	head    *follow.Head
 	routes  *Routes
 	pending *pending.Set
+	way     *way
 
 	parcels []*parcel      // by ascending number
 	last    uint64         // the highest number taken
@@ -39,7 +38,7 @@ type Outbox struct {
 	lastCutAt    time.Time
 	lastCutGated bool
 	nextCut      time.Time // for the entries in the queue, or zero
-	alarmedAt    uint64    // the sealed round at the last alarm
+	alarm        alarm
 	troubled     bool
 }
 
@@ -59,14 +58,16 @@ type parcel struct {
 	slot     Slot // none while it waits for one
 	cutAt    time.Time
 	sentAt   time.Time
-	refused  uint64 // the last round whose leader did not take it
-	late     int    // leaders that said it came too late, or found no room
-	failures int    // slots that were sealed without it
+	sent     *copied // the last
+	refused  uint64  // the last round whose leader did not take it
+	late     int     // leaders that said it came too late, or found no room
+	failures int     // slots that were sealed without it
+	alarmed  bool
 }
 
 // NewOutbox returns an empty Outbox.
 func NewOutbox(e *env.Env, h *follow.Head, r *Routes, p *pending.Set) *Outbox {
-	return &Outbox{env: e, head: h, routes: r, pending: p, booked: map[place]load{}}
+	return &Outbox{env: e, head: h, routes: r, pending: p, way: newWay(e), booked: map[place]load{}}
 }
 
 // Troubled reports whether a bundle has failed or been slow since ForgetTrouble.
@@ -84,7 +85,7 @@ func (o *Outbox) recall() {
 		}
 	}
 	o.pending.PutBack(unlogged)
-	*o = *NewOutbox(o.env, o.head, o.routes, o.pending)
+	*o = Outbox{env: o.env, head: o.head, routes: o.routes, pending: o.pending, way: o.way, booked: map[place]load{}}
 }
 
 // NextBundle returns a time before which a caller loses little by holding submissions back.
@@ -104,6 +105,9 @@ func (o *Outbox) Aim(id ledger.BundleID, after uint64, bundle *ledger.Bundle) Sl
 		var with load
 		if bundle != nil {
 			with = load{bundle.Work(), bundle.Size()}
+			if !o.way.admits(s, with.size) || !s.Gated && o.env.Now.Add(o.way.lead(s)).After(s.CutAt.Add(Margin/2)) {
+				return false
+			}
 		}
 		booked := o.booked[place{s.Round, s.Committee}]
 		// A seal opens many slots at once, and a backlog travels quicker through many leaders than through a few.
@@ -168,12 +172,28 @@ func (o *Outbox) Cut(signer *ledger.BundleSigner) {
 	}
 }
 
-// mayCut reports whether the next number is within the window, and the last bundle has found a slot.
+// mayCut reports whether the next number is within the window, and some lane's last bundle has found a slot. So a lane that
+// takes nothing does not hold up the others while the numbers last. Full bundles are also cut for an alarm to carry.
 func (o *Outbox) mayCut() bool {
-	if len(o.parcels) == 0 {
-		return true
+	if len(o.parcels) > 0 && o.last+1 >= o.parcels[0].bundle.ID.Number+ledger.BundleWindow {
+		return false
 	}
-	return o.last+1 < o.parcels[0].bundle.ID.Number+ledger.BundleWindow && o.parcels[len(o.parcels)-1].slot.Round != 0
+	var full proof.Committees // by lane
+	var waiting [ledger.MaxCommittees]int
+	fills := o.pending.Fills(o.bundleLimit())
+	for _, f := range slices.Backward(o.parcels) {
+		lane := o.env.Params.LaneOf(f.bundle.ID, 0)
+		if f.slot.Round != 0 && !full.Has(lane) {
+			return true
+		}
+		if waiting[lane] += f.bundle.Size(); waiting[lane] > o.alarmRoom(lane) || !fills {
+			full = full.With(lane)
+		}
+		if full.Count() == int(o.env.Params.Wave) {
+			return false
+		}
+	}
+	return true
 }
 
 // bundleLimit returns the most payload for a bundle. When many are in flight, the numbers that are left must last. When
@@ -199,6 +219,7 @@ func (o *Outbox) book(f *parcel) bool {
 	o.move(f, o.Aim(f.bundle.ID, f.refused, f.bundle))
 	f.sentAt = o.env.Now
 	if f.slot.Round != 0 {
+		f.sent = o.way.send(f.slot, f.bundle)
 		o.env.Send(f.slot.Leader, &wire.Submit{Round: f.slot.Round, Bundles: []*ledger.Bundle{f.bundle}})
 	}
 	return f.slot.Round != 0
@@ -206,6 +227,7 @@ func (o *Outbox) book(f *parcel) bool {
 
 // Resend books again the bundles that have no slot, oldest first.
 func (o *Outbox) Resend() {
+	o.way.expire()
 	var full [ledger.MaxCommittees]bool // by lane
 	for _, f := range o.parcels {
 		lane := o.env.Params.LaneOf(f.bundle.ID, 0)
@@ -217,6 +239,11 @@ func (o *Outbox) Resend() {
 
 // OnBooking takes a leader's answer.
 func (o *Outbox) OnBooking(from ledger.ValidatorID, m *wire.Booking) {
+	if m.Round == 0 {
+		o.alarm.onHeard(from, m.Number, o.env.Now, o.env.Unit)
+		return
+	}
+	o.way.onAnswer(from, m.Number, m.Round, !m.Booked && !m.Full)
 	i := slices.IndexFunc(o.parcels, func(f *parcel) bool { return f.bundle.ID.Number == m.Number })
 	if i < 0 {
 		return
@@ -251,6 +278,9 @@ func (o *Outbox) Confirm(bundle *ledger.Bundle) []pending.Waiter {
 		return nil
 	}
 	waiters := o.parcels[i].waiters
+	if !o.parcels[i].alarmed {
+		o.alarm.served[o.env.Params.LaneOf(bundle.ID, 0)] += bundle.Size()
+	}
 	o.troubled = o.troubled || o.env.Now.Sub(o.parcels[i].sentAt) > 3*o.env.Unit
 	o.move(o.parcels[i], Slot{})
 	o.parcels = slices.Delete(o.parcels, i, i+1)
@@ -262,6 +292,7 @@ func (o *Outbox) CloseSlots(sealed *proof.Sealed) {
 	h := &sealed.Header
 	// If others' batches were ordered, and this committee was not fenced, its leader has chosen to leave the bundle out.
 	healthy := h.Endorsers != 0 && sealed.Seal.View == 0
+	o.alarmIfKeptBack()
 	if o.lastCutGated { // the timetable may have slipped, and new bundles need not wait behind those from the stall
 		o.lastCut, o.lastCutGated = 0, false
 	}
@@ -275,27 +306,8 @@ func (o *Outbox) CloseSlots(sealed *proof.Sealed) {
 		}
 		o.env.Event("bundle_moved", "bundle %d from committee %d in round %d",
 			f.bundle.ID.Number, f.slot.Committee, f.slot.Round)
+		o.way.onMiss(f.sent)
 		o.noteFailure(f)
 		o.move(f, Slot{})
-	}
-}
-
-// noteFailure counts a slot that a bundle was in time for, and did not get. If that keeps happening to the oldest,
-// every member of the committee is told. They pass it to their leader, and replace the leader if it still leaves the
-// bundle out. Under overload everything fails, so this is done for one bundle, a few times in a window.
-func (o *Outbox) noteFailure(f *parcel) {
-	f.failures++
-	o.troubled = true
-	alarmedLately := o.alarmedAt != 0 && o.routes.sealedRound() < o.alarmedAt+o.env.Params.Window/4
-	// A slow leader of the seal makes failures few and far between, so half a window of them is enough too.
-	overdue := f.failures >= AlarmAfter || o.env.Now.Sub(f.cutAt) > time.Duration(o.env.Params.Window)*o.env.Params.Round/2
-	if f != o.parcels[0] || !overdue || alarmedLately {
-		return
-	}
-	o.alarmedAt = o.routes.sealedRound()
-	o.env.Event("overdue", "bundle %d at committee %d", f.bundle.ID.Number, f.slot.Committee)
-	m := &wire.Submit{Bundles: []*ledger.Bundle{f.bundle}}
-	for _, id := range f.slot.Plan.Committees[f.slot.Committee].Members {
-		o.env.Send(id, m)
 	}
 }

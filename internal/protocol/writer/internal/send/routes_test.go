@@ -27,8 +27,6 @@ func fourCommittees(stalled proof.Committees) (r *Routes, due time.Time) {
 	return r, due
 }
 
-func anySlot(Slot) bool { return true }
-
 // A leader's time is learnt only from its answers. So if one late answer kept bundles from it, that would last.
 func TestADeadCommitteesStandInIsUsedAfterOneLateAnswer(t *testing.T) {
 	const standIn, dead = 0, 2 // both of lane 0
