@@ -186,3 +186,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee. Open below 2 Mbit/s.
 - [L7: a leader that ordered only overdue bundles held up a backlog](bug-l7-only-overdue-bundles.md): alarms now carry the backlog. Open for a leader that takes the fewest.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
+- [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): open.

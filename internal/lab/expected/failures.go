@@ -8,6 +8,11 @@ var failures = []failure{
 		reason: "W13: no header commits to all earlier ones, so a receipt has no path to a later roster's seal",
 	},
 	{
+		test:   "TestOneLiarWithRetiredKeysCannotDeceiveANewWriter",
+		limit:  "no false block",
+		reason: "W8c: a client follows its quickest source, and does not first ask the fleet which keys have been retired",
+	},
+	{
 		test:   "TestTheLogGoesOnAfterClocksThatWereAllFast",
 		limit:  "3 blocks",
 		reason: "H10: a header's time must grow, and be near the voters' clocks",

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -149,6 +150,23 @@ func TestRetiredKeysFeedNoFalsePast(t *testing.T) {
 			u.commit(payDated(w.now, 1))
 		})
 	}
+}
+
+// The Writer has nothing but genesis. Its first source has the retired keys, and is quicker than the honest one.
+func TestOneLiarWithRetiredKeysCannotDeceiveANewWriter(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	w.replaceFleet(8)
+	forgery := forge(t, false, w.State.Height())
+	u := w.start(func(c *Config) { c.Feed = &Cursor{} })
+	w.until("it has sources", func() bool { return len(u.sources.IDs()) > 1 })
+	liar := u.sources.IDs()[0]
+	w.mail = nil
+	for _, block := range forgery.Blocks {
+		w.post(liar, u, &wire.Update{Update: *proof.NewProver(block).Update(0, true)})
+	}
+	w.until("its feed has news", func() bool { return len(u.news) > 2 })
+	deceived := u.news[2].Update.Header != w.Blocks[2].Header
+	expected.Require(t, !deceived, "the feed was given a false block: %v", deceived)
 }
 
 // Validators 6 and 7 are the archives, and have moved. The Writer has nothing but genesis. Two liars show an
