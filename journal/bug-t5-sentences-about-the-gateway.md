@@ -14,9 +14,9 @@ deletion in mid-write. What was deleted is read from the log again when it is ne
 
 **Eight bytes an account.** A gateway with 20 million accounts took 34 to 47 bytes for each. A heap profile shows that the mirror does take eight (144 MB). The statements' running balances take
 eight more, and the rest was a whole copy of those at each save and start, and garbage. A copy is now written and read a page at a time, with a note of what
-changed meanwhile, and garbage is held to 64 MiB in place of 128. `TestACopyOfTheBalancesTakesNoMemoryOfItsOwn` failed before, with 8 and 16 bytes an account.
+changed meanwhile. The index of a segment is written likewise, and garbage is held to 48 MiB in place of 128. `TestACopyOfTheBalancesTakesNoMemoryOfItsOwn` failed before, with 8 and 16 bytes an account.
 
-Paid at 200,000 transfers a second for a minute, on three cores with its four validators, that gateway had 0.59 GB at the end before this, and 0.51 GB after. Its peak fell from 0.61 to 0.55 GB
+Paid at 200,000 transfers a second for a minute, on three cores with its four validators, that gateway had 0.54 to 0.59 GB once it was warm, and now has 0.48 to 0.53. Its peak fell from 0.61 to 0.55 GB
 (one run each). So the whole process still takes about 25 bytes an account at that size: sixteen, and some 200 MB that do not depend on the accounts.
 To do without the running balances, every page of a statement would have to add up all later lines, so they stay. The costs are a lock for each posting, and more collections.
 The files are as before.

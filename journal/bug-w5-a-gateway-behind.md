@@ -14,5 +14,6 @@ that bound first (`gateway/current.go`).
 
 **Run again.** Four validators were partitioned with a firewall: gateways were cut off alone, with half of the fleet, and with a minority. None of 4,614 balances was too old,
 none of 203 streams fell silently behind, and all 512 statements of finished periods were whole. That run's judge did not know claims, so it says nothing of the amounts.
+A gateway with 20 million accounts was wiped beside 200,000 transfers a second and read at once. In two runs, no balance was more than 1.1 s old.
 
 **Cost.** While the log is stalled, balances are not read, and after ten seconds streams end.

@@ -9,7 +9,7 @@ import (
 )
 
 // maxGarbage is how much may gather in a gateway between collections, unless that is under a tenth of its live heap.
-const maxGarbage = 64 << 20
+const maxGarbage = 48 << 20
 
 // limitGarbage keeps the collector from letting a large heap double, as it would by default. Nearly all of a gateway's is
 // balances and keys, which are never garbage and cost nothing to scan. An operator's own GOGC is left alone.

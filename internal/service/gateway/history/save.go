@@ -55,7 +55,7 @@ func (s *Store) beginSave() {
 		defer close(job.done)
 		l := &job.segment.layout
 		job.segment.Part, job.err = s.folder.Write(from, v.Cursor, l, func(d *logcache.Draft) error {
-			l.origin, l.events = v.origin, writeList(d, v.chunks[v.chunksUpTo(from.Position):])
+			l.origin, l.events = v.origin, writeList(d, slices.Values(v.chunks[v.chunksUpTo(from.Position):]))
 			if indexed {
 				l.indexed, l.postings, l.balances = true, writeList(d, pagesOf(v.postings)), int64(len(copied))*encodedPage
 			}

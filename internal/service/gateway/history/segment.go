@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"iter"
 	"sort"
 
 	"github.com/klauspost/compress/s2"
@@ -33,10 +34,9 @@ type list struct {
 
 const directoryEntry = 4 + 8 + 8 + 4
 
-func writeList(d *logcache.Draft, pages []page) list {
-	directory := make([]byte, 0, len(pages)*directoryEntry)
-	var packed []byte
-	for _, p := range pages {
+func writeList(d *logcache.Draft, pages iter.Seq[page]) list {
+	var directory, packed []byte
+	for p := range pages {
 		packed = s2.Encode(packed[:cap(packed)], p.data)
 		directory = binary.BigEndian.AppendUint32(directory, p.last.account)
 		directory = binary.BigEndian.AppendUint64(directory, p.last.position)
@@ -44,7 +44,7 @@ func writeList(d *logcache.Draft, pages []page) list {
 		directory = binary.BigEndian.AppendUint32(directory, uint32(len(packed)))
 		d.Append(packed)
 	}
-	l := list{directory: d.Size(), pages: int64(len(pages))}
+	l := list{directory: d.Size(), pages: int64(len(directory) / directoryEntry)}
 	d.Append(directory)
 	return l
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
@@ -39,26 +40,29 @@ func (s *Store) post(postings []posting, e *Event) []posting {
 	return postings
 }
 
-// pagesOf makes an index of postings, by account and then position.
-func pagesOf(postings []posting) []page {
+// pagesOf makes an index of postings, by account and then position. A page's data is valid only until the next.
+func pagesOf(postings []posting) iter.Seq[page] {
 	order := make([]uint64, len(postings)) // readers share postings, and plain numbers sort fastest
 	for i, p := range postings {
 		order[i] = uint64(p.account)<<32 | uint64(i)
 	}
 	slices.Sort(order)
-	var pages []page
-	for some := range slices.Chunk(order, pagePostings) {
-		var p posting
-		data := make([]byte, 0, len(some)*postingBytes)
-		for _, i := range some {
-			p = postings[uint32(i)]
-			data = binary.BigEndian.AppendUint32(data, p.account)
-			data = binary.BigEndian.AppendUint64(data, p.position)
-			data = binary.BigEndian.AppendUint64(data, uint64(p.balance))
+	return func(yield func(page) bool) {
+		var data []byte
+		for some := range slices.Chunk(order, pagePostings) {
+			var p posting
+			data = data[:0]
+			for _, i := range some {
+				p = postings[uint32(i)]
+				data = binary.BigEndian.AppendUint32(data, p.account)
+				data = binary.BigEndian.AppendUint64(data, p.position)
+				data = binary.BigEndian.AppendUint64(data, uint64(p.balance))
+			}
+			if !yield(page{pageKey{p.account, p.position}, data}) {
+				return
+			}
 		}
-		pages = append(pages, page{pageKey{p.account, p.position}, data})
 	}
-	return pages
 }
 
 // Line is an event as it affected one account.
