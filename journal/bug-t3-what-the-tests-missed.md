@@ -16,8 +16,10 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 `TestALiarCanFalsifyACommitteesCertificateThatNamesEndorsers` panics without that. The seed passes, though it plays another run by now.
 
 **The independent check.** CI runs all of its faults, in two halves and an overload. It has rules for returns, instant payments, stale reads and a scheme's amendments.
+Its rule on stale reads allows 20 s, and no fault cut a gateway off for so long. The fault `marooned` now does: with W5 planted again, the rule failed 106 times.
+The fault `staged` is a blackout in three steps. Before H1 was mended, nothing was committed within 60 s of it. And one audit is now stopped half way and resumed, and must give the same exports as the others.
 
 **Still not checked there:** gateways of one processor with and without a horizon, rotation of keys, amendments of validators, retention, liars among an audit's sources, and hostile clients.
 [Its list](../test/check/PROMISES.md#not-checked-here) has the rest. Those have tests of their own, which share code with the system.
 
-**Cost.** None to the system.
+**Cost.** None to the system. The second half of the check takes about a minute longer.

@@ -92,8 +92,15 @@ func collectAudits(ctx context.Context, o *options, n *network, favoured []int) 
 	top, _ := summarise(n.statuses(ctx))
 	fmt.Printf("auditing %d validators up to position %d\n", len(audits), top.Position)
 	inParallel(len(audits), 4, func(i int) {
-		if err := audits[i].run(ctx, n, dir, top.Position, o.patience.String()); err != nil {
-			audits[i].Failure = err.Error()
+		// The last audit stops half way and is resumed, which must change nothing in its exports.
+		ends, flags := []uint64{top.Position}, []string{"--patience", o.patience.String()}
+		if i == len(audits)-1 {
+			ends, flags = []uint64{top.Position/2 + 1, top.Position}, append(flags, "--state", filepath.Join(dir, "state"))
+		}
+		for _, until := range ends {
+			if err := audits[i].run(ctx, n, dir, until, flags); err != nil {
+				audits[i].Failure = err.Error()
+			}
 		}
 	})
 	kept := map[string]bool{} // one copy of each different log
@@ -113,14 +120,15 @@ func exportPath(dir string, validator int, export string) string {
 	return filepath.Join(dir, fmt.Sprintf("validator-%d.%s", validator, export))
 }
 
-func (a *audit) run(ctx context.Context, n *network, dir string, until uint64, patience string) error {
-	args := []string{"audit", "--dir", n.dir, "--validator", strconv.Itoa(a.Validator), "--until", fmt.Sprint(until), "--patience", patience}
+func (a *audit) run(ctx context.Context, n *network, dir string, until uint64, flags []string) error {
+	args := append([]string{"audit", "--dir", n.dir, "--validator", strconv.Itoa(a.Validator), "--until", fmt.Sprint(until)}, flags...)
 	for _, export := range exports {
 		args = append(args, "--"+export, exportPath(dir, a.Validator, export))
 	}
 	if err := n.tidewater(ctx, a, args...); err != nil {
 		return err
 	}
+	a.Exports = ""
 	for _, export := range exports {
 		file, err := os.Open(exportPath(dir, a.Validator, export))
 		if err != nil {

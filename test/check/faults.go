@@ -24,6 +24,8 @@ var faults = map[string]func(*fleet, context.Context) error{
 	"rolling":    (*fleet).restartInTurn,
 	"blackout":   (*fleet).blackOut,
 	"amnesia":    (*fleet).blackOutAndForget,
+	"staged":     (*fleet).blackOutInStages,
+	"marooned":   (*fleet).maroonGateways,
 	"cut":        (*fleet).cutOffSome,
 	"split":      (*fleet).split,
 	"liars":      (*fleet).corruptOperators,
@@ -237,6 +239,48 @@ func (f *fleet) blackOutAndForget(ctx context.Context) error {
 	}))
 }
 
+// blackOutInStages stops the log, and then kills the survivors in two more steps, so that three groups stop in three views
+// of the seal. A quorum returns, but of no group the f+1 that could leave its view by themselves.
+func (f *fleet) blackOutInStages(ctx context.Context) error {
+	const stage = 15 * time.Second // after 5 s, the groups are still near enough to meet by complaining
+	ids, tolerated := f.rng.Perm(len(f.validators)), f.tolerated()
+	first, last := len(ids)-(len(ids)+tolerated)/2, len(ids)-tolerated-1
+	var returning []int
+	for i, group := range [][]int{ids[:first], ids[first:last], ids[last:]} {
+		if i > 0 {
+			sleep(ctx, stage)
+		}
+		f.rec.fault("kill, in stages: %v", group)
+		kill(f.processes(group)...)
+		returning = append(returning, group[:min(len(group), tolerated)]...)
+	}
+	f.rec.fault("start only %v", returning)
+	if err := each(f.processes(returning), (*process).start); err != nil {
+		return err
+	}
+	f.awaitCommit(ctx, "after a blackout in stages, before the last return", false)
+	return each(f.validators, (*process).start)
+}
+
+// maroonGateways cuts one gateway of each processor off from every validator, while clients go on reading from it and the
+// log grows. No other fault lasts long enough to show a gateway that passes off the past as the present.
+func (f *fleet) maroonGateways(ctx context.Context) error {
+	if f.firewall == nil {
+		return errNoNamespace
+	}
+	f.gatewayFaults.Lock() // a gateway that is started meanwhile knows that it is behind
+	defer f.gatewayFaults.Unlock()
+	var gateways, validators side
+	for id, v := range f.validators {
+		validators.add(v, f.net.genesis.Validators[id].Address)
+	}
+	for _, c := range f.clients {
+		gateways.add(c.gateways[1-c.current.Load()].process, "")
+	}
+	f.rec.fault("cut one gateway of each processor off from all validators")
+	return f.whileCut(gateways, validators, false, func() { sleep(ctx, maxLag+4*time.Second) })
+}
+
 // partition puts ids and every second gateway on one side, and calls during. Clients still reach all gateways.
 func (f *fleet) partition(ids []int, both bool, during func()) error {
 	var these, others side
@@ -253,10 +297,15 @@ func (f *fleet) partition(ids []int, both bool, during func()) error {
 		others.add(c.gateways[1-which].process, "")
 	}
 	f.rec.fault("cut off %v (both ways: %t)", ids, both)
+	return f.whileCut(these, others, both, during)
+}
+
+// whileCut keeps a cut in place for as long as a call lasts.
+func (f *fleet) whileCut(these, others side, both bool, call func()) error {
 	if err := f.firewall.cut(these, others, both); err != nil {
 		return err
 	}
-	during()
+	call()
 	if !f.firewall.dropped() {
 		return errors.New("the firewall dropped nothing")
 	}

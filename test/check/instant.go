@@ -35,6 +35,9 @@ type reply struct {
 	Amount string `json:"amount,omitempty"`
 }
 
+// undecided reports whether a gateway said that it cannot read the memo that is logged under this identifier, and never will.
+func (r reply) undecided() bool { return r.Status == "PDNG" && r.Reason == "NARR" }
+
 // schemeTerms are what genesis says of messages.
 type schemeTerms struct {
 	Currency  string
@@ -96,7 +99,7 @@ func (g *gateway) message(ctx context.Context, terms schemeTerms, m message, aft
 	})
 }
 
-// insist repeats a message until the answer is final or, if logged is set, has a position.
+// insist repeats a message until the answer is final or undecided or, if logged is set, has a position.
 func (c *client) insist(ctx context.Context, m message, after uint64, logged bool) *op {
 	wait := gatewayWait
 	if logged && m.Family != "" {
@@ -105,7 +108,7 @@ func (c *client) insist(ctx context.Context, m message, after uint64, logged boo
 	for {
 		g := c.writer()
 		o := g.message(ctx, c.terms, m, after, wait)
-		if status := o.Message.Got.Status; status == "ACSC" || status == "RJCT" || logged && o.Position != 0 {
+		if got := o.Message.Got; got.Status == "ACSC" || got.Status == "RJCT" || got.undecided() || logged && o.Position != 0 {
 			return o
 		}
 		if c.turnFrom(g, o); !sleep(ctx, 200*time.Millisecond) {
@@ -158,11 +161,14 @@ func (j *judge) judgeMessage(o *op) {
 	paid := end.Kind == "accept"
 	switch {
 	case m.Family == "":
-		if got.Text == "" && j.lostMemoKey(o) {
+		if got.Text == "" && j.keyReplacedAt(o) > 0 {
 			got.Text = m.Text
 		}
 		right := o.Position == hold.Position && got == reply{Text: m.Text, UETR: m.UETR}
 		j.check(ruleInstant, o, right, "it delivered %+v at %d, for %+v and %v", got, o.Position, *m, hold)
+	case got.undecided():
+		right := m.Family != "pacs.002" && logged && hold.Position <= j.keyReplacedAt(o)
+		j.check(ruleInstant, o, right, "it cannot read its own memo, though its key has not been replaced since %v", hold)
 	case got.Status == "PDNG":
 	case m.Rival:
 		j.check(ruleInstant, o, got.Status == "RJCT" && got.Reason == "AM05" && !logged, "a used TxId got %+v, and the log has %v", got, hold)
@@ -176,11 +182,15 @@ func (j *judge) judgeMessage(o *op) {
 	}
 }
 
-// lostMemoKey reports whether the op's processor had been given a new key by then. It cannot read what was sent to its old one.
-func (j *judge) lostMemoKey(o *op) bool {
-	return slices.ContainsFunc(j.ops[:o.line], func(earlier *op) bool {
-		return earlier.Kind == opShutOut && earlier.Processor == o.Processor
-	})
+// keyReplacedAt gives the position at which the op's processor had last been given a new key, or 0. It cannot read what was
+// encrypted to its old one.
+func (j *judge) keyReplacedAt(o *op) (position uint64) {
+	for _, earlier := range j.ops[:o.line] {
+		if earlier.Kind == opShutOut && earlier.Processor == o.Processor {
+			position = earlier.After
+		}
+	}
+	return position
 }
 
 func (j *judge) judgeReturnMessage(o *op, accepted entry) {

@@ -16,13 +16,14 @@ func (s *story) addMessages(add func(string, op)) {
 
 var messageDoctorings = map[string]map[string]func(*story){
 	ruleInstant: {
-		"settled, and not paid": func(s *story) { s.named["lapsed"].Message.Got.Status = "ACSC" },
-		"rejected, and paid":    func(s *story) { s.named["paid"].Message.Got.Status = "RJCT" },
-		"another's position":    func(s *story) { s.named["paid"].Position = 9 },
-		"a lost name":           func(s *story) { s.named["delivered"].Message.Got.Text = "" },
-		"another amount":        func(s *story) { s.named["delivered"].Message.Got.Amount = "500" },
-		"a TxId used twice":     func(s *story) { s.named["rival"].Message.UETR = "21" },
-		"a return of nothing":   func(s *story) { s.named["too large a return"].Message.Got = reply{Status: "ACSC"} },
+		"settled, and not paid":   func(s *story) { s.named["lapsed"].Message.Got.Status = "ACSC" },
+		"rejected, and paid":      func(s *story) { s.named["paid"].Message.Got.Status = "RJCT" },
+		"another's position":      func(s *story) { s.named["paid"].Position = 9 },
+		"a lost name":             func(s *story) { s.named["delivered"].Message.Got.Text = "" },
+		"another amount":          func(s *story) { s.named["delivered"].Message.Got.Amount = "500" },
+		"a TxId used twice":       func(s *story) { s.named["rival"].Message.UETR = "21" },
+		"undecided, with its key": func(s *story) { s.named["paid"].Message.Got = reply{Status: "PDNG", Reason: "NARR"} },
+		"a return of nothing":     func(s *story) { s.named["too large a return"].Message.Got = reply{Status: "ACSC"} },
 	},
 	ruleReturns: {
 		"refused, though it fits": func(s *story) { s.named["too large a return"].Message.Amount = 10 },
