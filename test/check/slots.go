@@ -115,7 +115,7 @@ func (c *cursor) since(rest []byte) []byte { return rest[:len(rest)-len(c.rest)]
 
 // readSlots takes what follows the header of the last block, and that block's votes.
 func (e *evidence) readSlots(body, votes []byte) error {
-	const tipSize, holdSize = 140, 36
+	const restOfTip, holdSize = 132, 36
 	v := &cursor{rest: votes}
 	var endorsement certificate
 	v.certificate() // the seal
@@ -124,7 +124,12 @@ func (e *evidence) readSlots(body, votes []byte) error {
 	}
 	c := &cursor{rest: body}
 	c.list(func() { e.slots = append(e.slots, c.slot(len(e.blocks)-1, endorsement)) })
-	c.take(c.u32() * tipSize)
+	c.list(func() {
+		if generation := c.u64(); generation>>63 == 1 {
+			c.take(8 + 8) // the dates of keys that were logged early
+		}
+		c.take(restOfTip)
+	})
 	lapses := c.u32()
 	c.take(lapses * holdSize)
 	e.blocks[len(e.blocks)-1].lapses = lapses
