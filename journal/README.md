@@ -183,7 +183,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S7: TLS key updates, and questions about holdings, stalled validators](bug-s7-key-updates-and-questions.md): quotas saw only frames, and only those of clients.
 - [S11: three lesser costs had no ration](bug-s11-costs-without-a-ration.md): answers that are never read, batches asked for by number, and forged bundles that a member passes on.
 - [W2: a chain was refused, and then posted](bug-w2-conflict-and-then-posted.md): a forgotten key is no conflict, and what a writer's own bundle may yet log is not called forgotten.
-- [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee. Open below 2 Mbit/s.
+- [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee.
 - [L7: a leader that ordered only overdue bundles held up a backlog](bug-l7-only-overdue-bundles.md): alarms now carry the backlog. Open for a leader that takes the fewest.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
 - [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): open.

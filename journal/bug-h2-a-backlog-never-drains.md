@@ -12,15 +12,15 @@ member, could fill such a link too.
 delay showed. The limit grows again with prompt answers. One bundle at a time may go beyond the limits, and committees take turns at that. Members now acknowledge an alarm of over 1 KiB, and the writer
 paces its alarms by when most have done so. A lane that takes nothing no longer stops bundles being cut for the others.
 
+That was not enough at 1 Mbit/s, where a full bundle takes about as long to send as a slot can be booked ahead, and cannot be cut again. So while nobody answers in 300 ms, the bundle that goes beyond the limits is
+handed to the leader without a slot, and is waited for. In the simulator a backlog then drained at 0.25, 0.5, 1 and 2 Mbit/s, at 1 × 4, 8 × 4, 32 × 4 and 1 × 30, in two to five and a half times what the link needs.
+
 One limit for the whole writer was tried before, and let liars throttle honest lanes. Here a leader can narrow only its own committee's way.
 
 **Tests.** In the simulator, `TestABacklogDrainsThroughANarrowLink`, `TestABacklogDrainsBesideTheSteadyLoad` (which takes three quarters of the link), `TestLeadersThatCallEverythingLateDoNotThrottleOtherLanes`,
 `TestLiarsCannotKeepOtherLanesNarrow` and the scenario `narrow-link` all fail without the fix. On real processes, once each: after a freeze behind 10 Mbit/s the longest wait was 4.9 s; with a backlog of 960,000
 at 1 × 4 it was 1.7 s; and with a quorum that came and went, 2.4 s.
 
-**Cost.** `wire.Booking` has a new use, with no round. The first flood is still sent once, so a backlog took about twice what a link of 10 Mbit/s needs, and three times at 2 Mbit/s. While a limit holds and bundles
-queue, they are booked up to 200 ms further ahead. If most members do not acknowledge a large alarm, the next waits for up to four windows. With lying leaders that answer slowly, and a cut of a second, the waits came back
-to normal one to four seconds later than before.
-
-**Still open.** At 1 Mbit/s a backlog took from five to over ten times what the link needs, and at 0.5 Mbit/s `TestABacklogDrainsThroughAVeryNarrowLink` is expected to fail. A full bundle then takes about as long to send as a slot can be booked
-ahead, and cannot be cut again once it is signed. A fix would hand such a bundle to the leader without a slot.
+**Cost.** `wire.Booking` has a new use, with no round. The first flood is still sent once, so a backlog took about twice what a link of 10 Mbit/s needs, and three times at 2 Mbit/s. For 3 s after a slow answer
+under a limit, bundles that queue are booked up to 400 ms further ahead; `TestWaitsAreAsBeforeOnceTheLinkIsWide` shows that this ends. If most members do not acknowledge a large alarm, the next waits for up to four windows. With lying leaders that answer slowly, and a cut of a second, the waits came back
+to normal one to four seconds later than before. A lone leader that answers slowly can put off the alarm for a large bundle by a tenure.

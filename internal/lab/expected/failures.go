@@ -18,11 +18,6 @@ var failures = []failure{
 		reason: "H10: a header's time must grow, and be near the voters' clocks",
 	},
 	{
-		test:   "TestABacklogDrainsThroughAVeryNarrowLink",
-		limit:  "the bound, and five times what the link needs",
-		reason: "H2: at 0.5 Mbit/s, a full bundle takes longer to send than a slot can be booked ahead",
-	},
-	{
 		test:   "TestALeaderThatOrdersTheFewestOverdueBundlesIsReplaced",
 		limit:  "the bound",
 		reason: "L7: members expect only a processor's lowest overdue bundle of their leader",

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 )
 
@@ -21,6 +20,7 @@ func TestABacklogDrainsThroughANarrowLink(t *testing.T) {
 		{"1x4, as fast as a validator reads from a client in debt", Shape{Committees: 1, Size: 4}, 4 << 20, 400_000},
 		{"32x4, 10 Mbit", Shape{Committees: 32, Size: 4, Computers: 8}, 10e6 / 8, 200_000},
 		{"1x30, 2 Mbit, where one alarm takes seconds", Shape{Committees: 1, Size: 30}, 2e6 / 8, 60_000},
+		{"8x4, 0.5 Mbit, where no slot can be reached", Shape{Committees: 8, Size: 4}, 5e5 / 8, 20_000},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -53,15 +53,6 @@ func TestABacklogDrainsBesideTheSteadyLoad(t *testing.T) {
 				h.fail("%d transfers wait, where %d come in a second", h.payer.waiting, 20*each)
 			}
 		}
-	})
-}
-
-func TestABacklogDrainsThroughAVeryNarrowLink(t *testing.T) {
-	playTimed(t, 1, Shape{Committees: 8, Size: 4}, func(h *timed) {
-		const rate = 500_000 / 8
-		allowed := h.bound(0) + 5*time.Duration(h.pileUp(rate, 20_000))*time.Second/rate
-		h.runFor(allowed)
-		expected.Require(t, h.payer.waiting == 0, "%d transfers are unanswered after %v", h.payer.waiting, allowed)
 	})
 }
 
@@ -122,6 +113,29 @@ func TestLeadersThatCallEverythingLateDoNotThrottleOtherLanes(t *testing.T) {
 		}
 		if h.payer.waiting > each*times/3 {
 			h.fail("a quarter of the leaders lie, and %d of %d transfers are unanswered", h.payer.waiting, each*times)
+		}
+	})
+}
+
+// The link is narrow for two seconds. Once it is wide again, that must soon cost nothing.
+func TestWaitsAreAsBeforeOnceTheLinkIsWide(t *testing.T) {
+	playTimed(t, 1, Shape{Committees: 8, Size: 4}, func(h *timed) {
+		waiting := func(rounds int) (sum int) {
+			for range rounds {
+				h.pay(2500)
+				h.runFor(50 * ms)
+				sum += h.payer.waiting
+			}
+			return sum / rounds
+		}
+		waiting(20)
+		before := waiting(40)
+		h.payer.uplink = &uplink{rate: 2e6 / 8}
+		waiting(40)
+		h.payer.uplink.rate *= 1000
+		waiting(120)
+		if after := waiting(40); after > before*5/4 {
+			h.fail("%d transfers wait at a time, where %d did before", after, before)
 		}
 	})
 }

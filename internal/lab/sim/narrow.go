@@ -19,7 +19,7 @@ func withUsualWindow(random *rand.Rand) Shape {
 // the link some seconds. After the healing, that must drain in a few times as long.
 func narrowLink(w *world) {
 	const needs, memoBytes = 4 * time.Second, 2000
-	c, rate := w.clients[0], pick(w.random, 3_000_000, 10_000_000)/8
+	c, rate := w.clients[0], pick(w.random, 1_000_000, 3_000_000, 10_000_000)/8
 	c.uplink = &uplink{rate: rate}
 	w.storm(processFaults, networkFaults)
 	submitted := false

@@ -32,6 +32,7 @@ type alarm struct {
 	spare  int // how many of those need not answer
 
 	quietUntil time.Time
+	crawlUntil time.Time                 // the same, while the way crawls
 	room       int                       // for the bundles of the next
 	served     [ledger.MaxCommittees]int // by lane: the bytes that have been logged since, without an alarm
 }
@@ -62,6 +63,7 @@ func anySlot(Slot) bool { return true }
 func (o *Outbox) raiseAlarm(f *parcel, at Slot) {
 	last := &o.alarm
 	lately := last.sealed != 0 && o.routes.sealedRound() < last.sealed+o.env.Params.Window/4 || o.env.Now.Before(last.quietUntil)
+	lately = lately || o.way.crawls() && o.env.Now.Before(last.crawlUntil)
 	if f != o.parcels[0] || !o.overdue(f) || lately {
 		return
 	}
@@ -77,7 +79,9 @@ func (o *Outbox) raiseAlarm(f *parcel, at Slot) {
 		sealed: o.routes.sealedRound(), sentAt: o.env.Now, number: f.bundle.ID.Number, size: size,
 		silent: slices.Clone(members), spare: (len(members) - 1) / 2, quietUntil: o.env.Now.Add(pause),
 	}
-	if !m.Heavy() {
+	if m.Heavy() {
+		last.crawlUntil = o.env.Now.Add(alarmShare * pause)
+	} else {
 		last.room = leastPayload
 	}
 }
@@ -120,7 +124,8 @@ func (o *Outbox) gatherOverdue(oldest *parcel) (bundles []*ledger.Bundle, size i
 }
 
 // onHeard takes a member's word that it has an alarm. Once most have, their time shows what the link can bear.
-func (a *alarm) onHeard(from ledger.ValidatorID, number uint64, now time.Time, unit time.Duration) {
+func (o *Outbox) onHeard(from ledger.ValidatorID, number uint64) {
+	a, now, unit := &o.alarm, o.env.Now, o.env.Unit
 	i := slices.Index(a.silent, from)
 	if i < 0 || number != a.number {
 		return
@@ -129,8 +134,9 @@ func (a *alarm) onHeard(from ledger.ValidatorID, number uint64, now time.Time, u
 		return
 	}
 	took := now.Sub(a.sentAt)
-	if next := a.sentAt.Add(alarmShare * took); next.Before(a.quietUntil) {
-		a.quietUntil = next
+	o.way.noteDelay(took)
+	if a.crawlUntil = a.sentAt.Add(alarmShare * took); a.crawlUntil.Before(a.quietUntil) {
+		a.quietUntil = a.crawlUntil
 	}
 	a.silent, a.room = nil, min(int(int64(a.size)*int64(unit)/int64(max(took, unit/4))), mostAlarmed)
 }

@@ -220,7 +220,7 @@ func (o *Outbox) book(f *parcel) bool {
 	f.sentAt = o.env.Now
 	if f.slot.Round != 0 {
 		f.sent = o.way.send(f.slot, f.bundle)
-		o.env.Send(f.slot.Leader, &wire.Submit{Round: f.slot.Round, Bundles: []*ledger.Bundle{f.bundle}})
+		o.env.Send(f.slot.Leader, &wire.Submit{Round: f.sent.round, Bundles: []*ledger.Bundle{f.bundle}})
 	}
 	return f.slot.Round != 0
 }
@@ -239,11 +239,11 @@ func (o *Outbox) Resend() {
 
 // OnBooking takes a leader's answer.
 func (o *Outbox) OnBooking(from ledger.ValidatorID, m *wire.Booking) {
+	o.way.onAnswer(from, m.Number, m.Round, m.Round != 0 && !m.Booked && !m.Full)
 	if m.Round == 0 {
-		o.alarm.onHeard(from, m.Number, o.env.Now, o.env.Unit)
+		o.onHeard(from, m.Number)
 		return
 	}
-	o.way.onAnswer(from, m.Number, m.Round, !m.Booked && !m.Full)
 	i := slices.IndexFunc(o.parcels, func(f *parcel) bool { return f.bundle.ID.Number == m.Number })
 	if i < 0 {
 		return
@@ -298,7 +298,7 @@ func (o *Outbox) CloseSlots(sealed *proof.Sealed) {
 	}
 	for _, f := range o.parcels {
 		f.refused = 0
-		if f.slot.Round == 0 || f.slot.Round > h.Round {
+		if f.slot.Round == 0 || f.slot.Round > h.Round || o.way.awaits(f.sent) {
 			continue
 		}
 		if healthy && !h.Stalled.Has(f.slot.Committee) {

@@ -8,12 +8,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
+// small is the size below which a bundle floods nothing.
+const small = UsualPayload / 2
+
 // These are counted in Units.
 const (
 	// probeTime is how long an unanswered probe keeps back the next.
 	probeTime = 3
+	// crawlTime is the same at most, while the way crawls. A lone leader that feigns that gains no more than a tenure.
+	crawlTime = 12
+	// queueTime is for how long a slow answer is taken to mean a queue.
+	queueTime = 15
 	// lostTime is when a copy that has had no answer is taken to have left the way.
-	lostTime = 25
+	lostTime = 150
 )
 
 // way keeps the Writer from flooding its own connections. They may carry less than leaders would take. A queue on them
@@ -26,15 +33,22 @@ const (
 // Many committees may share a link that has room for only a few bundles, so a room can be less than one. Beyond the rooms,
 // one bundle at a time may go as a probe, which is how such a room grows again. Committees take turns at that, or liars could
 // have every probe.
+//
+// A link can be so narrow that a full bundle takes longer than a slot can be booked ahead. If nobody answers quickly, the way
+// crawls: a probe then goes to the leader as an overdue bundle, which has no slot to miss, and is waited for.
 type way struct {
 	env *env.Env
 
 	unanswered map[ledger.ValidatorID]*copies
-	rooms      map[int]int // by committee; one that is absent has no limit
+	rooms      map[int]int                     // by committee; one that is absent has no limit
+	slowAt     [ledger.MaxCommittees]time.Time // when one that has a limit last answered slowly
 
 	probes  []*copied // the recent ones that are unanswered
 	probing time.Time // when there last were any
 	turn    int       // the committee that has the first claim to the next
+
+	quickest   time.Duration // of the recent answers, so that one honest validator is enough to keep it low
+	quickestAt time.Time
 }
 
 // copies is what has been sent to one leader, oldest first.
@@ -73,18 +87,41 @@ func (w *way) fits(s Slot, size int) bool {
 	return !narrow || w.carrying(s.Leader)+size <= room
 }
 
-// mayProbe reports whether a bundle may go beyond a committee's room. Small ones can flood nothing, and go several at a time.
+// mayProbe reports whether a bundle may go beyond a committee's room. Small ones go several at a time.
 func (w *way) mayProbe(committee, size int) bool {
-	const small = UsualPayload / 2
 	bytes := 0
 	for _, p := range w.probes {
 		bytes += p.size
 	}
 	if bytes >= small {
-		w.env.Await(w.probes[0].sentAt.Add(probeTime * w.env.Unit))
+		w.env.Await(w.probes[0].sentAt.Add(w.patience()))
 		return false
 	}
 	return size < small || committee == w.turn || w.env.Await(w.probing.Add(w.env.Unit/4))
+}
+
+// noteDelay takes in how long some validator took to answer.
+func (w *way) noteDelay(took time.Duration) {
+	if took <= w.quickest || w.env.Now.Sub(w.quickestAt) > 2*probeTime*w.env.Unit {
+		w.quickest, w.quickestAt = took, w.env.Now
+	}
+}
+
+func (w *way) crawls() bool {
+	return w.quickest > 3*w.env.Unit/2 && w.env.Now.Sub(w.quickestAt) < lostTime*w.env.Unit
+}
+
+// patience returns how long a probe is waited for.
+func (w *way) patience() time.Duration {
+	if !w.crawls() {
+		return probeTime * w.env.Unit
+	}
+	return min(probeTime*w.quickest, crawlTime*w.env.Unit)
+}
+
+// awaits reports whether a copy that went without a slot may still be on its way to the leader, or from there into the log.
+func (w *way) awaits(sent *copied) bool {
+	return sent.round == 0 && w.env.Now.Sub(sent.sentAt) < w.patience()
 }
 
 // passTurn gives the first claim to the next committee whose room may be too small for a bundle.
@@ -99,17 +136,19 @@ func (w *way) passTurn() {
 
 // lead returns how much sooner than usual a bundle must leave for a slot, because it may have to queue.
 func (w *way) lead(s Slot) time.Duration {
-	if _, narrow := w.rooms[s.Committee]; !narrow {
+	if w.env.Now.Sub(w.slowAt[s.Committee]) > queueTime*w.env.Unit {
 		return 0
 	}
 	bytes := 0
 	for _, c := range w.unanswered {
-		bytes += c.bytes
+		if w.env.Now.Sub(c.list[len(c.list)-1].sentAt) < w.patience() { // or that leader may be dead
+			bytes += c.bytes
+		}
 	}
-	return w.env.Unit * time.Duration(min(bytes/UsualPayload, 2)) / 2
+	return w.env.Unit * time.Duration(min(bytes/UsualPayload, 2))
 }
 
-// send notes that a bundle leaves for a slot.
+// send notes that a bundle leaves for a slot. The copy's round is the one to ask for.
 func (w *way) send(s Slot, b *ledger.Bundle) *copied {
 	sent := &copied{
 		number: b.ID.Number, round: s.Round, committee: s.Committee,
@@ -117,7 +156,9 @@ func (w *way) send(s Slot, b *ledger.Bundle) *copied {
 	}
 	if !w.fits(s, sent.size) {
 		w.probes = append(w.probes, sent)
-		w.passTurn()
+		if w.passTurn(); w.crawls() && sent.size >= small {
+			sent.round = 0
+		}
 	}
 	if w.unanswered[s.Leader] == nil {
 		w.unanswered[s.Leader] = new(copies)
@@ -140,6 +181,7 @@ func (w *way) onAnswer(from ledger.ValidatorID, number, round uint64, late bool)
 	sent := c.list[i]
 	w.drop(from, i+1) // a connection keeps its order
 	took, unit := w.env.Now.Sub(sent.sentAt), w.env.Unit
+	w.noteDelay(took)
 	room, narrow := w.rooms[sent.committee]
 	switch {
 	case took > unit && late:
@@ -150,8 +192,11 @@ func (w *way) onAnswer(from ledger.ValidatorID, number, round uint64, late bool)
 	case !narrow:
 	case took <= unit:
 		w.rooms[sent.committee] = max(room+sent.size/2, sent.through)
-	case took <= 2*unit:
+	case took <= max(2*unit, w.quickest*9/8): // the delay may be distance, and no queue
 		w.rooms[sent.committee] = room + sent.size/8
+	}
+	if took > unit && (narrow || late) {
+		w.slowAt[sent.committee] = w.env.Now
 	}
 }
 
@@ -185,5 +230,5 @@ func (w *way) expire() {
 	if len(w.probes) > 0 {
 		w.probing = w.env.Now
 	}
-	w.probes = slices.DeleteFunc(w.probes, func(p *copied) bool { return p.gone || w.env.Now.Sub(p.sentAt) >= probeTime*w.env.Unit })
+	w.probes = slices.DeleteFunc(w.probes, func(p *copied) bool { return p.gone || w.env.Now.Sub(p.sentAt) >= w.patience() })
 }
