@@ -379,7 +379,7 @@ func (r *logReader) slot(in *input) (closing, leaf []byte) {
 func TestASecondReaderReadsTheLog(t *testing.T) {
 	steps := parse("steps.json")
 	r := &logReader{t: t, network: steps.hex("network"), history: "position,key,from,to,amount,outcome\n"}
-	previous := r.network
+	previous, dated := r.network, make(input, 16)
 	for raw, seals := input(vector("log.raw")), input(vector("log.raw.seals")); len(raw) > 0; {
 		block := input(raw.bytes())
 		start := block
@@ -396,7 +396,11 @@ func TestASecondReaderReadsTheLog(t *testing.T) {
 		}
 		same(t, "the closings", hash("closings", integer(4, uint64(len(closings))), slices.Concat(closings...)), header[123:155])
 		for range block.uint(4) {
-			tips = append(tips, hash("tip", block.take(140)))
+			size := uint64(140)
+			if block[0] >= 0x80 { // near and far follow the generation
+				size, dated = size+16, block[8:24]
+			}
+			tips = append(tips, hash("tip", block.take(size)))
 		}
 		for range block.uint(4) {
 			lapses = append(lapses, hash("lapse", block.take(36)))
@@ -404,6 +408,8 @@ func TestASecondReaderReadsTheLog(t *testing.T) {
 		same(t, "the lapses", merkleRoot(lapses), header[267:299])
 		same(t, "the roots, and what is left", slices.Concat(merkleRoot(slots), merkleRoot(tips), block), header[171:235])
 	}
+	years := []int{time.Unix(0, int64(dated.uint(8))).UTC().Year(), time.Unix(0, int64(dated.uint(8))).UTC().Year()}
+	same(t, "the years of near and far", years, []int{2031, 2050})
 	same(t, "the history", r.history, string(vector("history.csv")))
 	same(t, "the log's hash", hash("log", previous, encode("8", steps["last_position"])), steps.hex("log_hash"))
 }

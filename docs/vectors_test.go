@@ -96,13 +96,16 @@ func holdsAndAnswers(s *testnet.Sealer, zero, one *testnet.Writer) *proof.Block 
 		}),
 	))
 	account := testnet.Account("1:0")
+	ahead := func(years int) ledger.Key { // which its tip notes
+		return ledger.DatedKey(time.Unix(0, now).UTC().AddDate(years, 0, 0), [16]byte{})
+	}
 	return s.Seal(one.Bundle(
 		ledger.Entry{Kind: ledger.Accept, Key: ledger.KeyOf(21), Resolves: first, Reference: "thanks"},
 		ledger.Entry{Kind: ledger.Refuse, Key: ledger.KeyOf(22), Resolves: first + 1},
 		ledger.Entry{Kind: ledger.Accept, Key: ledger.KeyOf(23), Resolves: first + 2},
-		ledger.Entry{Kind: ledger.Freeze, Key: ledger.KeyOf(24), From: account}, testnet.Transfer(25, "1:0", "0:0", 1),
+		ledger.Entry{Kind: ledger.Freeze, Key: ahead(1), From: account}, testnet.Transfer(25, "1:0", "0:0", 1),
 		ledger.Entry{Kind: ledger.Attest, Key: ledger.KeyOf(26), From: account},
-		ledger.Entry{Kind: ledger.Unfreeze, Key: ledger.KeyOf(27), From: account},
+		ledger.Entry{Kind: ledger.Unfreeze, Key: ahead(20), From: account},
 	))
 }
 
@@ -164,6 +167,11 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 	lapse := must(proof.NewProver(answers).Receipt(report.Position, history))
 	if err := os.WriteFile(filepath.Join(dir, "cases.jsonl"), cases(s, transfer, lapse), 0o600); err != nil {
 		t.Fatal(err)
+	}
+	for name, value := range ownTime(s, transfer) {
+		if err := os.WriteFile(filepath.Join(dir, name), append(must(json.MarshalIndent(value, "", "  ")), '\n'), 0o600); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for _, file := range must(os.ReadDir(dir)) {
 		if !bytes.Equal(must(os.ReadFile(filepath.Join(dir, file.Name()))), vector(file.Name())) {

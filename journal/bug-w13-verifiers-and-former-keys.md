@@ -13,11 +13,20 @@ Only keys that were destroyed, or some knowledge later than genesis, can part th
 roster sealed it and it does not come before the landmark. `tidewater verify` takes one as `--known`. The TypeScript verifier and the console keep the lowest header of the
 latest roster that they have verified, which former keys cannot change. The audit is under [W8](bug-w8-retired-keys-and-audits.md).
 
-**Still open.** Two thirds of a former fleet can forge a receipt that lies before the landmark, under the roster that truly was theirs. A receipt has no path to
-a later header, so no rule on present receipts can tell. A fix would have each header commit to all earlier ones, and old receipts be fetched again with that path. That
-changes the header, the checkpoint and the receipt, and was not tried. Meanwhile `tidewater audit --until` gives the true `log_hash` of any position.
+**Fix, for a former fleet's own time.** Its keys can also forge a receipt that lies before the landmark, and nothing in the receipt can show that. So a verifier that knows a later
+roster counts the signers whose keys it has retired. If they are more than their fleet tolerated liars, the seal alone proves nothing. The offline verifiers then refuse the
+receipt as unconfirmed, unless they are given the `log_hash` of its position by an audit or by the user's own gateway. The console asks the present fleet, and believes a header
+that more of it give than may lie. It does so for all its look-ups. Walking the headers, as the Go client does, would not fit in a look-up's ten seconds on a long log.
 
-**Tests.** `TestRetiredKeysCannotContradictAKnownReceipt`, `TestAConsoleThatHasSeenTheLogRefusesAReceiptOfRetiredKeys`, and the same two forgeries in
-`sdk/typescript/test/vectors.test.ts`. `TestAFormerFleetCannotForgeAReceiptOfItsOwnTime` is expected to fail.
+**What the rule leaves.** Up to f retired signers count among their fleet's f liars, so that replacing one validator costs old receipts nothing (O7). With f liars besides, a
+seal still needs an honest vote to commit. By reasoning, that lets them finish the seal of a header that was prepared and then abandoned, and of no other. The Go client refuses that too.
 
-**Cost.** One flag. A TypeScript verifier or a console that is given a forged amendment before any true receipt then refuses true ones, until it is started again.
+**Tests.** `TestRetiredKeysCannotContradictAKnownReceipt`, `TestAFormerFleetCannotForgeAReceiptOfItsOwnTime`, the same forgeries in `sdk/typescript/test/vectors.test.ts`,
+`TestAConsoleThatHasSeenTheLogRefusesAReceiptOfRetiredKeys`, and those of `internal/service/console/retired_test.go`.
+
+**Cost.** Two flags. Once a third of a fleet has been replaced, its true receipts need a `log_hash` at a verifier that knows so; from genesis alone they verify as before.
+The console cannot show them if no more than f validators hold their blocks. A TypeScript verifier or a console that is given a forged amendment before any true receipt then
+refuses true ones, until it is started again.
+
+**Tried by another.** The first fix left the console's look-ups open. One liar with a former fleet's keys could answer for an old position, and a console that had just started took
+its block for the present one. Both broke, and the rule above mends them. The expected failure forged with keys that were still in force, so the test of that name is new.

@@ -32,3 +32,23 @@ func (l *Landmark) Agrees(other *Landmark) error {
 	}
 	return nil
 }
+
+// StandsUnder reports whether a seal that has been verified still proves its header to one who knows a later roster. The roster
+// that sealed it must have led to that one, and no more of its signers' keys may have been retired than its fleet tolerates
+// liars. Retired keys may be anyone's, so otherwise something else must show that the header is of the log.
+func (s *Sealed) StandsUnder(later *ledger.Roster) bool {
+	roster := later
+	for roster.Hash != s.Header.Roster {
+		if len(roster.Amendments) == 0 {
+			return false
+		}
+		roster = roster.After(len(roster.Amendments) - 1)
+	}
+	retired := 0
+	for seat := range s.Seal.Signers.Seats() {
+		if id := roster.Fleet[seat]; !later.Has(id) || later.Validators[id].VoteKey != roster.Validators[id].VoteKey {
+			retired++
+		}
+	}
+	return retired <= ledger.Faults(len(roster.Fleet))
+}

@@ -19,9 +19,10 @@ func init() {
 }
 
 type verifyCommand struct {
-	Genesis string `required:"" placeholder:"FILE" help:"The network's genesis.json."`
-	Known   string `placeholder:"FILE" help:"A recent receipt that you trust, from your own gateway. Keys that have left the roster cannot contradict it."`
-	Receipt string `arg:"" help:"The receipt's JSON file."`
+	Genesis string      `required:"" placeholder:"FILE" help:"The network's genesis.json."`
+	Known   string      `placeholder:"FILE" help:"A recent receipt that you trust, from your own gateway. Keys that have left the roster cannot contradict it."`
+	LogHash *canon.Hash `placeholder:"HASH" help:"The log_hash that an audit until the receipt's position gives. It confirms a receipt whose signers' keys have been retired."`
+	Receipt string      `arg:"" help:"The receipt's JSON file."`
 }
 
 // verified is what a good receipt proves.
@@ -62,6 +63,26 @@ func readReceipt(path string, founding *ledger.Roster) (*proof.Receipt, error) {
 	return r, nil
 }
 
+// compare refuses a receipt that the known one contradicts, or shows to rest on retired keys alone.
+func (c *verifyCommand) compare(r *proof.Receipt, founding *ledger.Roster) error {
+	known, err := readReceipt(c.Known, founding)
+	if err != nil {
+		return err
+	}
+	if err := known.Landmark().Agrees(r.Landmark()); err != nil {
+		return fmt.Errorf("%s contradicts %s: %w", c.Receipt, c.Known, err)
+	}
+	if c.LogHash != nil || len(r.Proof.Amendments) >= len(known.Proof.Amendments) {
+		return nil
+	}
+	later, err := founding.Follow(keys.BLS, known.Proof.Amendments)
+	if err == nil && !r.Proof.StandsUnder(later) {
+		err = fmt.Errorf("%s is unconfirmed: keys that have since been retired sealed it, and could have forged it; "+
+			"give --log-hash from `tidewater audit --until %d`, or from your own gateway's receipt of that position", c.Receipt, r.Position)
+	}
+	return err
+}
+
 func (c *verifyCommand) Run(out *output) error {
 	genesis, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
@@ -72,13 +93,13 @@ func (c *verifyCommand) Run(out *output) error {
 	if err != nil {
 		return err
 	}
+	logHash := audit.LogHash(r.Proof.Header.Hash(), r.Position)
+	if c.LogHash != nil && *c.LogHash != logHash {
+		return fmt.Errorf("%s contradicts --log-hash: it is of another log, or the hash is not of position %d", c.Receipt, r.Position)
+	}
 	if c.Known != "" {
-		known, err := readReceipt(c.Known, founding)
-		if err != nil {
+		if err := c.compare(r, founding); err != nil {
 			return err
-		}
-		if err := known.Landmark().Agrees(r.Landmark()); err != nil {
-			return fmt.Errorf("%s contradicts %s: %w", c.Receipt, c.Known, err)
 		}
 	}
 	if err := genesis.CheckPossession(keys.BLS); err != nil {
@@ -86,7 +107,7 @@ func (c *verifyCommand) Run(out *output) error {
 	}
 	v := verified{
 		Valid: true, Kind: r.Entry.Kind, Key: r.Entry.Key, Processor: r.Processor(), Position: r.Position, Outcome: r.Outcome,
-		Network: founding.Network, LogHash: audit.LogHash(r.Proof.Header.Hash(), r.Position),
+		Network: founding.Network, LogHash: logHash,
 	}
 	v.Time, v.Reference = time.Unix(0, r.Time).UTC(), r.Entry.Reference
 	when := v.Time.Format(time.RFC3339)

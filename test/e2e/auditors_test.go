@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,6 +39,29 @@ func TestAuditorsGuide(t *testing.T) {
 			t.Fatalf("%s\ngave (%v)\n%s\nand not\n%s", step[1], err, output, step[2])
 		}
 	}
+}
+
+func TestAFormerFleetCannotForgeAReceiptOfItsOwnTime(t *testing.T) {
+	t.Parallel()
+	vector := func(name string) string { return filepath.Join(Root(), "docs", "vectors", name) }
+	genesis, known := "--genesis="+vector("genesis.json"), "--known="+vector("rekeyed-all.json")
+	honest, forged := vector("receipt-transfer.json"), vector("retired-own-time.json")
+	var claims struct {
+		Position uint64
+		LogHash  string `json:"log_hash"`
+	}
+	Run(t, "verify", genesis, "--json", forged).Must(t).JSON(t, &claims) // genesis alone cannot tell
+	Run(t, "audit", genesis, "--file", vector("log.raw"), "--until", fmt.Sprint(claims.Position), "--json").Must(t).JSON(t, &claims)
+	for _, receipt := range []string{honest, forged} {
+		if r := Run(t, "verify", genesis, known, receipt); r.Code != 1 || !strings.Contains(r.Stderr, "unconfirmed") {
+			t.Errorf("%s: %+v", receipt, r)
+		}
+	}
+	if r := Run(t, "verify", genesis, known, "--log-hash", claims.LogHash, forged); r.Code != 1 || !strings.Contains(r.Stderr, "contradicts") {
+		t.Errorf("with the log's hash: %+v", r)
+	}
+	Run(t, "verify", genesis, known, "--log-hash", claims.LogHash, honest).Must(t)
+	Run(t, "verify", genesis, "--known", vector("rekeyed-two.json"), honest).Must(t)
 }
 
 func TestRetiredKeysCannotContradictAKnownReceipt(t *testing.T) {

@@ -3,11 +3,6 @@ package expected
 // failures is the list. A fix takes its entries off it.
 var failures = []failure{
 	{
-		test:   "TestAFormerFleetCannotForgeAReceiptOfItsOwnTime",
-		limit:  "it is refused",
-		reason: "W13: no header commits to all earlier ones, so a receipt has no path to a later roster's seal",
-	},
-	{
 		test:   "TestOneLiarWithRetiredKeysCannotDeceiveANewWriter",
 		limit:  "no false block",
 		reason: "W8c: a client follows its quickest source, and does not first ask the fleet which keys have been retired",

@@ -35,10 +35,11 @@ type tally struct {
 // processor's updates. It stops at the given height or, on a busy log, wherever it has come to after catchUp.
 // The amount is -1 for an account that had not been opened at that position.
 func (r *reader) balance(ctx context.Context, roster *ledger.Roster, height uint64, account ledger.Account) (amount int64, position uint64, err error) {
-	r.pool.SetRoster(roster)
-	block, roster, err := r.block(ctx, roster, height)
+	block, sealer, err := r.block(ctx, roster, height)
 	if err != nil {
 		return 0, 0, err
+	} else if roster.After(len(sealer.Amendments)).Hash != sealer.Hash {
+		roster = sealer
 	}
 	t := r.fromGenesis(account)
 	if checkpoint := block.Header.Checkpoint; checkpoint.Height > 0 {
@@ -61,7 +62,7 @@ func (r *reader) fromGenesis(account ledger.Account) tally {
 
 func (r *reader) fromCheckpoint(ctx context.Context, roster *ledger.Roster, sealed proof.Checkpoint, account ledger.Account) (tally, error) {
 	var manifest *chain.Manifest
-	err := r.ask(ctx, roster.Fleet, hedge,
+	err := r.ask(ctx, r.inquire(roster), hedge,
 		func(request uint64) wire.Message { return &wire.GetManifest{Request: request, Height: sealed.Height} },
 		func(_ ledger.ValidatorID, m wire.Message) bool {
 			if a, ok := m.(*wire.Manifest); ok && a.Manifest.Checkpoint() == sealed {
@@ -83,7 +84,7 @@ func (r *reader) fromCheckpoint(ctx context.Context, roster *ledger.Roster, seal
 	if index < 0 {
 		return t, nil
 	}
-	err = r.ask(ctx, roster.Fleet, hedge,
+	err = r.ask(ctx, r.inquire(roster), hedge,
 		func(request uint64) wire.Message {
 			return &wire.GetChunk{Request: request, From: manifest.From, Index: uint32(index)}
 		},
@@ -103,7 +104,8 @@ func (r *reader) fromCheckpoint(ctx context.Context, roster *ledger.Roster, seal
 // advance adds as many of the next blocks as one validator gives.
 func (r *reader) advance(ctx context.Context, roster *ledger.Roster, t *tally, count int) error {
 	span := accounts.Span{Processor: t.account.Processor, After: t.height, Count: count}
-	return r.ask(ctx, roster.Fleet, updatesHedge,
+	q := r.inquire(roster)
+	return r.ask(ctx, q, updatesHedge,
 		func(request uint64) wire.Message { return span.Request(request) },
 		func(_ ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Updates)
@@ -114,8 +116,8 @@ func (r *reader) advance(ctx context.Context, roster *ledger.Roster, t *tally, c
 			if err != nil || updates[0].Header.Previous != t.header {
 				return false
 			}
-			last := &updates[len(updates)-1].Header
-			if r.admit(&proof.Landmark{Header: *last, Amendments: chain.RosterOf(roster, last).Amendments}, true) != nil {
+			last := &updates[len(updates)-1].Sealed
+			if !r.believes(q, last, chain.RosterOf(roster, &last.Header).Amendments) {
 				return false
 			}
 			for _, u := range updates {

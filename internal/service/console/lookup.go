@@ -101,7 +101,6 @@ func (c *Console) findTotals(r *http.Request) (any, error) {
 	var roster *ledger.Roster
 	var height uint64
 	c.with(func(p *picture) { roster, height = p.roster, p.height })
-	c.reader.pool.SetRoster(roster)
 	block, roster, err := c.reader.block(r.Context(), roster, height)
 	if err != nil {
 		return nil, err
@@ -127,6 +126,16 @@ func (c *Console) checkReceipt(r *http.Request) (any, error) {
 	}
 	if err != nil {
 		return nil, refuse(http.StatusUnprocessableEntity, "not a valid receipt of this network: %w", err)
+	}
+	roster, _ := c.present()
+	if receipt.Proof.StandsUnder(c.reader.inquire(roster).roster) {
+		return &receipt, nil
+	}
+	logged, err := c.reader.receipt(r.Context(), roster, receipt.Position)
+	if err != nil {
+		return nil, fmt.Errorf("the receipt is unconfirmed: %w", err)
+	} else if logged.Proof.Header != receipt.Proof.Header {
+		return nil, refuse(http.StatusUnprocessableEntity, "not a valid receipt of this network: the present fleet has another block at its position")
 	}
 	return &receipt, nil
 }

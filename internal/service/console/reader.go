@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
@@ -133,16 +134,49 @@ func (r *reader) admit(l *proof.Landmark, remember bool) error {
 	return nil
 }
 
+// inquiry is one question to the present fleet.
+type inquiry struct {
+	roster    *ledger.Roster
+	witnesses map[canon.Hash]int // for each header whose seal does not stand, how many have given it
+}
+
+// inquire turns to the fleet of the roster that a status port showed, unless that does not lead through the one that is known.
+func (r *reader) inquire(shown *ledger.Roster) *inquiry {
+	r.mu.Lock()
+	known := r.known
+	r.mu.Unlock()
+	if known != nil && shown.After(len(known.Amendments)).Hash != known.Header.Roster {
+		if roster, err := shown.Retrace(keys.BLS, known.Amendments); err == nil {
+			shown = roster
+		}
+	}
+	r.pool.SetRoster(shown)
+	return &inquiry{shown, map[canon.Hash]int{}}
+}
+
+// believes reports whether a verified header is of the log. One that retired keys could have sealed is, once more of the
+// present fleet have given it than may lie. Each validator must be heard only once.
+func (r *reader) believes(q *inquiry, s *proof.Sealed, amendments []*ledger.Amendment) bool {
+	if !s.StandsUnder(q.roster) {
+		hash := s.Header.Hash()
+		if q.witnesses[hash]++; q.witnesses[hash] <= ledger.Faults(len(q.roster.Fleet)) {
+			return false
+		}
+	}
+	return r.admit(&proof.Landmark{Header: s.Header, Amendments: amendments}, true) == nil
+}
+
 // ask puts a question to some validators in random order, to more of them as time passes, until accept
-// is content. It hears at most one answer from each.
-func (r *reader) ask(ctx context.Context, ids []ledger.ValidatorID, patience time.Duration, question func(request uint64) wire.Message, accept func(ledger.ValidatorID, wire.Message) bool) error {
-	request, answers := r.requests.Add(1), make(chan answer, maxAsked)
+// is content. It hears at most one answer from each. It goes beyond maxAsked only to gather witnesses.
+func (r *reader) ask(ctx context.Context, q *inquiry, patience time.Duration, question func(request uint64) wire.Message, accept func(ledger.ValidatorID, wire.Message) bool) error {
+	request, answers := r.requests.Add(1), make(chan answer, len(q.roster.Fleet))
 	r.waiting.Store(request, answers)
 	defer r.waiting.Delete(request)
 
-	ids = slices.Clone(ids)
+	ids := slices.Clone(q.roster.Fleet)
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	ids = ids[:min(len(ids), maxAsked)]
+	spare := ids[min(len(ids), maxAsked):]
+	ids = ids[:len(ids)-len(spare)]
 	m, owing := question(request), map[ledger.ValidatorID]bool{}
 	why := errors.New("too few answered; is the console's key that of an auditor?")
 	for len(ids) > 0 || len(owing) > 0 {
@@ -162,18 +196,24 @@ func (r *reader) ask(ctx context.Context, ids []ledger.ValidatorID, patience tim
 				return nil
 			}
 			delete(owing, a.from)
+			if len(q.witnesses) > 0 {
+				ids, spare = append(ids, spare...), nil
+			}
 		}
+	}
+	if len(q.witnesses) > 0 {
+		why = fmt.Errorf("keys that are not in the roster sealed it, and it takes %d of the present fleet to confirm that", ledger.Faults(len(q.roster.Fleet))+1)
 	}
 	return fmt.Errorf("the validators gave no verified answer: %w", why)
 }
 
 func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position uint64) (receipt *proof.Receipt, err error) {
-	r.pool.SetRoster(roster)
-	err = r.ask(ctx, roster.Fleet, hedge,
+	q := r.inquire(roster)
+	err = r.ask(ctx, q, hedge,
 		func(request uint64) wire.Message { return &wire.GetReceipt{Request: request, Position: position} },
 		func(_ ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Receipt)
-			if ok && a.Receipt.Position == position && a.Receipt.Verify(keys.BLS, r.founding) == nil && r.admit(a.Receipt.Landmark(), true) == nil {
+			if ok && a.Receipt.Position == position && a.Receipt.Verify(keys.BLS, r.founding) == nil && r.believes(q, &a.Receipt.Proof.Sealed, a.Receipt.Proof.Amendments) {
 				receipt = a.Receipt
 			}
 			return receipt != nil
@@ -183,7 +223,8 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 
 // block returns a verified block, and the roster that sealed it.
 func (r *reader) block(ctx context.Context, shown *ledger.Roster, height uint64) (block *proof.Block, roster *ledger.Roster, err error) {
-	err = r.ask(ctx, shown.Fleet, hedge,
+	q := r.inquire(shown)
+	err = r.ask(ctx, q, hedge,
 		func(request uint64) wire.Message { return &wire.GetBlocks{Request: request, From: height, Count: 1} },
 		func(from ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Blocks)
@@ -191,8 +232,8 @@ func (r *reader) block(ctx context.Context, shown *ledger.Roster, height uint64)
 				return false
 			}
 			b := a.Blocks[0]
-			sealer := r.sealerOf(ctx, &b.Header, shown, from)
-			if b.Verify(keys.BLS, sealer) == nil && b.Check() == nil && r.admit(&proof.Landmark{Header: b.Header, Amendments: sealer.Amendments}, true) == nil {
+			sealer := r.sealerOf(ctx, &b.Header, q.roster, from)
+			if b.Verify(keys.BLS, sealer) == nil && b.Check() == nil && r.believes(q, &b.Sealed, sealer.Amendments) {
 				block, roster = b, sealer
 			}
 			return block != nil

@@ -23,6 +23,7 @@ type amended struct {
 	twin      *ledger.Amendment
 	shape     testnet.Shape
 	listeners []*net.TCPListener
+	logs      map[int][]*proof.Block // of the validators that have another than the true one
 }
 
 func newAmended(t *testing.T) *amended {
@@ -62,8 +63,18 @@ func (a *amended) console(t *testing.T, shown ...[]*ledger.Amendment) *Console {
 			Self: ledger.ValidatorID(id), Key: a.Network.Identities[id], Books: a.State.Books(), Listener: listener, Link: func(wire.Peer, bool) {},
 			Receive: func(from wire.Peer, request wire.Message, _ int) {
 				var answer wire.Message = &wire.Routes{Amendments: a.State.Roster().Amendments, Schedule: a.State.Epoch().Schedule}
-				if get, ok := request.(*wire.GetBlocks); ok {
-					answer = &wire.Blocks{Request: get.Request, Blocks: a.Blocks[get.From-1:][:1]}
+				blocks, other := a.logs[id]
+				if !other {
+					blocks = a.Blocks
+				}
+				switch get := request.(type) {
+				case *wire.GetBlocks:
+					answer = &wire.Blocks{Request: get.Request, Blocks: blocks[get.From-1:][:1]}
+				case *wire.GetReceipt:
+					answer = &wire.Refusal{Request: get.Request, Reason: wire.Gone}
+					if receipt := a.receiptIn(blocks, get.Position); receipt != nil {
+						answer = &wire.Receipt{Request: get.Request, Receipt: receipt}
+					}
 				}
 				m.Send(wire.Envelope{To: from, Message: answer})
 			},
@@ -94,6 +105,13 @@ func (a *amended) console(t *testing.T, shown ...[]*ledger.Amendment) *Console {
 		}
 	}
 	return c
+}
+
+func (a *amended) receiptIn(blocks []*proof.Block, position uint64) (receipt *proof.Receipt) {
+	if i := slices.IndexFunc(blocks, func(b *proof.Block) bool { return b.Header.Position >= position }); i >= 0 {
+		receipt, _ = proof.NewProver(blocks[i]).Receipt(position, a.State.Roster().Amendments)
+	}
+	return receipt
 }
 
 func TestATwinAmendmentDoesNotStopLookUps(t *testing.T) {

@@ -2,5 +2,11 @@ export { Gateway, newKey, type CallOptions, type FinalResult } from "./gateway.j
 export { InDoubt, Refusal } from "./errors.js";
 export type { GatewayOptions } from "./transport.js";
 export { InvalidProof, type Check } from "./verify/invalid.js";
-export { Verifier, type ProvedBalance, type VerifierOptions } from "./verify/verifier.js";
+export {
+  logHashOf,
+  Verifier,
+  type ProvedBalance,
+  type VerifierOptions,
+  type VerifyOptions,
+} from "./verify/verifier.js";
 export type * from "./types.js";

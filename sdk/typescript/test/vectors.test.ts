@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
-import { InvalidProof, Verifier, type Check, type Transfer } from "../src/index.js";
+import { InvalidProof, logHashOf, Verifier, type Check, type Transfer } from "../src/index.js";
 import { entryOfRun } from "../src/verify/entries.js";
 import { quorum } from "../src/verify/votes.js";
 
@@ -60,6 +60,22 @@ for (const name of ["retired-validators.json", "retired-operators.json"]) {
     assert.deepEqual(informed.verify(vector("receipt-transfer.json")), claimsIn(vector("receipt-transfer.json")));
   });
 }
+
+test("a receipt of a former fleet's own time needs the log's hash, once the verifier has seen its keys leave", () => {
+  const [honest, forged] = [vector("receipt-transfer.json"), vector("retired-own-time.json")];
+  const informed = new Verifier(vector("genesis.json"), { possessionChecked: true });
+  informed.verify(forged); // genesis alone cannot tell
+  informed.verify(vector("rekeyed-two.json"));
+  assert.deepEqual(informed.verify(honest), claimsIn(honest));
+
+  informed.verify(vector("rekeyed-all.json"));
+  refuses(() => informed.verify(forged), "retired");
+  refuses(() => informed.verify(honest), "retired");
+  const confirmed = { logHash: logHashOf(honest) };
+  refuses(() => informed.verify(forged, confirmed), "subject");
+  assert.equal(informed.verifyTransfer(honest, JSON.parse(honest).transfer, confirmed).outcome, "insufficient_funds");
+  assert.equal(logHashOf(vector("receipt-lapse.json")), JSON.parse(vector("steps.json")).log_hash);
+});
 
 /** A value of the same type that differs as little as it can. */
 function nudged(value: unknown): unknown {

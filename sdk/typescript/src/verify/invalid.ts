@@ -6,6 +6,7 @@ export type Check =
   | "roster" // the header's roster follows from genesis
   | "votes" // a quorum of the fleet sealed and endorsed the header
   | "committee" // a quorum of the slot's committee is in the endorsement
+  | "retired" // the keys that sealed it are still in the roster, or a log hash confirms it
   | "subject"; // the receipt is about what the caller asked for
 
 /** A receipt, or a genesis, that does not prove what it claims. */

@@ -28,7 +28,7 @@ export function signedBy(key: Hex, message: Hex, signature: Hex): boolean {
 export class VoteKey {
   private decompressed?: Point;
 
-  constructor(private readonly compressed: Hex) {}
+  constructor(readonly compressed: Hex) {}
 
   get point(): Point {
     this.decompressed ??= G2.fromHex(this.compressed);

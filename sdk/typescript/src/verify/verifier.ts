@@ -1,21 +1,13 @@
 import type { Balance, Claims, Transfer } from "../types.js";
 import { checkClaims, claimsOf } from "./claims.js";
-import { u64 } from "./codec.js";
-import {
-  EntryProof,
-  Genesis,
-  GENESIS_VERSION,
-  HEADER_VERSION,
-  LapseProof,
-  type Header,
-  type Proof,
-} from "./formats.js";
+import { digest, u8, u64 } from "./codec.js";
+import { EntryProof, Genesis, GENESIS_VERSION, Header, HEADER_VERSION, LapseProof, type Proof } from "./formats.js";
 import { checkInclusion } from "./inclusion.js";
 import { demand } from "./invalid.js";
 import { parseObject, type Json } from "./json.js";
 import { follow, found, type Roster } from "./roster.js";
 import { normalKey, normalTime, withoutLeadingZeros } from "./text.js";
-import { checkVotes } from "./votes.js";
+import { checkVotes, standsUnder } from "./votes.js";
 
 export interface VerifierOptions {
   /**
@@ -23,6 +15,21 @@ export interface VerifierOptions {
    * a genesis file that has passed that check before, here or in `tidewater verify`.
    */
   possessionChecked?: boolean;
+}
+
+export interface VerifyOptions {
+  /**
+   * The hash of the log up to the receipt's position, from someone whom you trust: `tidewater audit --until`, or
+   * `logHashOf` your own gateway's receipt. It confirms a receipt whose signers' keys have been retired.
+   */
+  logHash?: string;
+}
+
+/** Returns the hash of the log up to a receipt's position, as the receipt has it. It verifies nothing. */
+export function logHashOf(receipt: string): string {
+  const json = parseObject(receipt);
+  const header = digest("header", u8.encode(HEADER_VERSION), Header.encode(readProof(json.get("proof")).header));
+  return digest("log", header, u64.encode(u64.read(json.get("position"), "position")));
 }
 
 export type ProvedBalance = Balance & Pick<Claims, "time">;
@@ -56,7 +63,7 @@ export class Verifier {
    * Checks a receipt of any kind. A rejected entry has a valid receipt too, and so has someone else's payment: look
    * at the outcome, and at what the entry is.
    */
-  verify(receipt: string): Claims {
+  verify(receipt: string, { logHash }: VerifyOptions = {}): Claims {
     const json = parseObject(receipt);
     demand(json.get("version") === BigInt(HEADER_VERSION), "form", `a receipt must be of version ${HEADER_VERSION}`);
     const proof = readProof(json.get("proof"));
@@ -69,7 +76,10 @@ export class Verifier {
     const roster = history.at(-1) ?? this.founding;
     demand(proof.header.roster === roster.hash, "roster", "the header belongs to another network or roster");
     checkVotes(proof, roster);
+    demand(logHash === undefined || logHash === logHashOf(receipt), "subject", "it is not of the log with that hash");
     this.compare(history, proof.header);
+    const stands = logHash !== undefined || standsUnder(proof.seal, roster, this.history.at(-1) ?? this.founding);
+    demand(stands, "retired", "keys that have since been retired sealed it, so it needs a logHash to confirm it");
     return claims;
   }
 
@@ -91,8 +101,8 @@ export class Verifier {
   }
 
   /** Checks that a receipt is valid, and is for exactly this transfer. Its outcome says whether money moved. */
-  verifyTransfer(receipt: string, transfer: Transfer): Claims {
-    const claims = this.verify(receipt);
+  verifyTransfer(receipt: string, transfer: Transfer, options?: VerifyOptions): Claims {
+    const claims = this.verify(receipt, options);
     const proved = claims.transfer;
     demand(proved, "subject", "the receipt is not for a transfer");
     const expected = asInReceipt(transfer);
@@ -103,8 +113,8 @@ export class Verifier {
   }
 
   /** Checks the proof of this account's balance. A proof stays valid for ever, so see whether its time will do. */
-  verifyBalance(proof: string, account: string): ProvedBalance {
-    const { account: owner, balance, held, frozen, position, time } = this.verify(proof);
+  verifyBalance(proof: string, account: string, options?: VerifyOptions): ProvedBalance {
+    const { account: owner, balance, held, frozen, position, time } = this.verify(proof, options);
     demand(balance !== undefined && held !== undefined && frozen !== undefined, "subject", "this proves no balance");
     demand(owner === withoutLeadingZeros(account), "subject", `this proves the balance of ${owner}`);
     return { account: owner, balance, held, frozen, position, time };

@@ -16,8 +16,18 @@ type Signers = Map<number, VoteKey>;
 
 /** The least number of n members such that any two quorums share an honest one: 20 of 30, and not 19. */
 export function quorum(n: number): number {
-  const faults = Math.floor((n - 1) / 3);
-  return Math.floor((n + faults) / 2) + 1;
+  return Math.floor((n + faults(n)) / 2) + 1;
+}
+
+function faults(n: number): number {
+  return Math.floor((n - 1) / 3);
+}
+
+/** Whether a later roster has retired no more of a checked seal's signers than their fleet tolerates liars. */
+export function standsUnder(seal: Certificate, roster: Roster, later: Roster): boolean {
+  const signers = [...signersOf(seal, "seal", roster)];
+  const retired = signers.filter(([id, key]) => later.validators[id]?.compressed !== key.compressed);
+  return retired.length <= faults(fleetOf(roster).length);
 }
 
 export function checkVotes(proof: Proof, roster: Roster): void {
@@ -50,9 +60,13 @@ function isVote(certificate: Certificate, header: Header, phase: number, endorse
   );
 }
 
-function checkCertificate(certificate: Certificate, name: string, roster: Roster): Signers {
-  // Bits stand for seats in the fleet. Once a validator has been removed, those differ from numbers.
-  const fleet = roster.validators.flatMap((key, id) => (key === undefined ? [] : [{ id, key }]));
+/** Lists the validators by seat. Once one has been removed, seats differ from numbers. */
+function fleetOf(roster: Roster): { id: number; key: VoteKey }[] {
+  return roster.validators.flatMap((key, id) => (key === undefined ? [] : [{ id, key }]));
+}
+
+function signersOf(certificate: Certificate, name: string, roster: Roster): Signers {
+  const fleet = fleetOf(roster);
   const bits = hexToBytes(certificate.signers);
   demand(bits.length === Math.ceil(fleet.length / 8), "votes", `the ${name} is not by a fleet of ${fleet.length}`);
 
@@ -64,7 +78,12 @@ function checkCertificate(certificate: Certificate, name: string, roster: Roster
       signers.set(member.id, member.key);
     }
   }
-  const needed = quorum(fleet.length);
+  return signers;
+}
+
+function checkCertificate(certificate: Certificate, name: string, roster: Roster): Signers {
+  const signers = signersOf(certificate, name, roster);
+  const needed = quorum(fleetOf(roster).length);
   demand(signers.size >= needed, "votes", `${signers.size} validators signed the ${name}, but ${needed} must`);
 
   const message = digest("vote", roster.network, Statement.encode(certificate));

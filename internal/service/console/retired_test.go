@@ -1,0 +1,79 @@
+package console
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// rekeyed returns a log whose vote keys have all been replaced, and a longer one that the old keys have sealed. Validator 0 serves that.
+func rekeyed(t *testing.T) (*amended, *testnet.Sealer) {
+	a := newAmended(t)
+	change := &ledger.Amendment{}
+	for id, v := range a.Network.Genesis.Validators {
+		fresh, _, _ := a.Network.Validator(100 + id)
+		v.VoteKey, v.Possession = fresh.VoteKey, fresh.Possession
+		change.Validators = append(change.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
+	}
+	a.Seal(a.Writer(0).Bundle(a.Network.Approve(a.State.Roster(), ledger.KeyOf(3), change)))
+	a.EndEpoch()
+	a.EndEpoch()
+	a.Seal()
+	forged := testnet.New(a.shape).Sealer()
+	forged.Seal(forged.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:2", 500)))
+	for forged.State.Height() <= a.State.Height() {
+		forged.Seal()
+	}
+	a.logs = map[int][]*proof.Block{0: forged.Blocks}
+	return a, forged
+}
+
+func check(c *Console, receipt *proof.Receipt) error {
+	text, _ := json.Marshal(receipt)
+	_, err := c.checkReceipt(httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(text)))
+	return err
+}
+
+func TestTheConsoleAsksThePresentFleetAboutAFormerOnesReceipt(t *testing.T) {
+	a, forged := rekeyed(t)
+	c := a.console(t, a.State.Roster().Amendments)
+	if err := check(c, a.receiptIn(forged.Blocks, 2)); err == nil || !strings.Contains(err.Error(), "another block") {
+		t.Errorf("the forgery: %v", err)
+	}
+	if err := check(c, a.receiptIn(a.Blocks, 2)); err != nil {
+		t.Errorf("the true receipt: %v", err)
+	}
+}
+
+func TestALiarWithRetiredKeysIsNoWitnessAlone(t *testing.T) {
+	a, forged := rekeyed(t)
+	a.logs[1], a.logs[2], a.logs[3] = nil, nil, nil // they have pruned
+	c := a.console(t, a.State.Roster().Amendments)
+	if receipt, err := c.reader.receipt(t.Context(), a.State.Roster(), 2); err == nil {
+		t.Errorf("the look-up gave %+v", receipt.Entry)
+	}
+	if err := check(c, a.receiptIn(forged.Blocks, 2)); err == nil {
+		t.Error("the forgery is valid")
+	}
+}
+
+// The liar is asked first in one look-up of four.
+func TestAConsoleThatHasJustStartedTakesNoBlockOfRetiredKeys(t *testing.T) {
+	a, _ := rekeyed(t)
+	r := a.console(t, a.State.Roster().Amendments).reader
+	for range 40 {
+		r.known = nil
+		if b, _, err := r.block(t.Context(), a.State.Roster(), a.State.Height()); err != nil {
+			t.Fatal(err)
+		} else if b.Header.Hash() != a.State.HeadHash() {
+			t.Fatal("it took the forged block")
+		}
+	}
+}
