@@ -15,3 +15,6 @@ The store remembers how far it has pruned, in the file `pruned`. Without that, a
 
 **Cost.** A validator that is wiped while too few archives are up fetches the whole log, which may be more than its disk was meant for. So does one that
 an earlier program pruned, until the archives answer. The data folder has one more small file.
+
+**Tried by another.** On real processes and under load, two of three archives and all four validators that prune lost their disks in turn, with kills while they caught up and blackouts between.
+Each came to be `complete`, and the archives' log had every answered transfer. Nothing broke.

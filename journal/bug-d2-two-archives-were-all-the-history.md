@@ -18,3 +18,6 @@ No question could do that for good, since a liar may hold a block until all have
 
 **Cost.** By default a third of the fleet keeps the whole log. At full size each pruning validator then questions 320 archives for each checkpoint, which has not been measured.
 A configuration with two archives stops pruning in a fleet of seven or more.
+
+**Tried by another.** The run of [D1](bug-d1-wiped-validator-dropped-blocks.md) had three archives of seven under the default rule. Pruning went on, and nothing was lost.
+By reading, the rule holds only when a block is pruned: `amend` does not know who the archives are, so it will remove them, or grow the fleet until they are too few.

@@ -93,16 +93,21 @@ func newTheftOf(t *testing.T, height uint64, operators bool) *theft {
 	}
 	must(t, w.liarsOwn.Flush())
 
+	w.start(height, 4+victim)
+	return w
+}
+
+// start runs the victim on so many true blocks, with the keys of a number.
+func (w *theft) start(height uint64, keys int) {
 	var live wal.Live
 	if height > 0 {
-		live = wal.Live{Floor: &wal.Floor{}, Height: min(height, truth.top())}
+		live = wal.Live{Floor: &wal.Floor{}, Height: min(height, w.truth.top())}
 	}
 	var state *chain.State
-	w.own, state = truth.disk(t, live.Height)
-	_, identity, voter := n.Validator(4 + victim)
-	config := validator.Config{Self: victim, Identity: identity, Voter: voter, Scheme: n.Scheme, Nonce: ledger.Nonce{1}, Timing: w.timing()}
+	w.own, state = w.truth.disk(w.t, live.Height)
+	_, identity, voter := w.truth.Validator(keys)
+	config := validator.Config{Self: victim, Identity: identity, Voter: voter, Scheme: w.truth.Scheme, Nonce: ledger.Nonce{1}, Timing: w.timing()}
 	w.replica = catchup.New(w.now, catchup.Config{Config: config}, w.own, state, live)
-	return w
 }
 
 func (w *theft) timing() validator.Timing {
@@ -387,4 +392,69 @@ func TestRetiredOperatorsKeysConvinceNoValidatorThatHearsTheTruth(t *testing.T) 
 			t.Errorf("it ended with %v", w.fatal)
 		}
 	})
+}
+
+// Nobody lies. Two validators join, and then leave while a third is re-keyed. That outlives the roster in the middle, and not
+// the one at which the victim starts. The log stands still, as it would if it needed the victim's vote.
+func TestAReplayThatComesToAnOutlivedRosterGoesOn(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 60, Edit: everyEpoch})
+	var join, leave ledger.Amendment
+	for id := range ledger.ValidatorID(3) {
+		described, _, _ := n.Validator(4 + int(id))
+		if id == 2 {
+			leave.Validators = append(leave.Validators, ledger.Change{ID: id, Validator: described})
+			break
+		}
+		join.Validators = append(join.Validators, ledger.Change{ID: 4 + id, Validator: described})
+		described.Removed = true
+		leave.Validators = append(leave.Validators, ledger.Change{ID: 4 + id, Validator: described})
+	}
+	sealer := n.Sealer()
+	for i, amendment := range []*ledger.Amendment{&join, &leave} {
+		sealer.Seal(sealer.Writer(0).Bundle(n.Approve(sealer.State.Books().Pending, ledger.KeyOf(uint64(1+i)), amendment)))
+		sealer.EndEpoch()
+	}
+	for len(sealer.State.Roster().Amendments) < 2 {
+		sealer.EndEpoch()
+	}
+	sealer.Seal()
+	truth := pastOf(t, sealer)
+	for own := uint64(5); own < truth.top(); own += 25 {
+		w := &theft{t: t, truth: truth, amendments: sealer.State.Roster().Amendments, now: time.Unix(0, sealer.State.Time())}
+		w.honest, _ = truth.disk(t, truth.top())
+		w.liarsOwn, w.lie, w.forged = w.honest, truth, w.amendments
+		w.start(own, victim)
+		w.run(30*time.Second, w.usually)
+		if status := w.replica.Status(); w.fatal != nil || status.Height != truth.top() {
+			t.Errorf("from height %d of %d: %+v, %v", own, truth.top(), status, w.fatal)
+		}
+	}
+}
+
+// Both rivals are the thief's, and part at an amendment that the true log never comes to. The peers have pruned the middle of the log.
+func TestADisputeEndsOnceTheLogContradictsBothSides(t *testing.T) {
+	const logged = 3
+	w := newTheftOf(t, 0, true)
+	for _, name := range []string{"one", "another"} {
+		forger := w.truth.Sealer()
+		forger.Begin()
+		rekey(forger, 8, ledger.Amendment{})
+		auditor, _ := w.truth.Party(name)
+		second := w.truth.Approve(forger.State.Books().Pending, ledger.KeyOf(2), &ledger.Amendment{Auditors: []ledger.Party{auditor}})
+		for forger.Seal(forger.Writer(1).Bundle(second)); len(forger.State.Roster().Amendments) < 2; {
+			forger.EndEpoch()
+		}
+		forger.Seal()
+		w.replica.Receive(w.now, wire.ToValidator(liar), &wire.Status{Head: forger.State.Head(), Amendments: forger.State.Roster().Amendments})
+	}
+	pruned := w.honest.Checkpoints()[0].First
+	w.run(60*time.Second, func(e wire.Envelope) wire.Message {
+		if m, fetches := e.Message.(*wire.GetBlocks); fetches && m.From <= logged {
+			m.Count = 1
+		} else if fetches && m.From < pruned {
+			return &wire.Refusal{Request: m.Request, Reason: wire.Gone}
+		}
+		return w.honestly(e)
+	})
+	w.requireTheTrueLog()
 }

@@ -35,9 +35,9 @@ type Syncer struct {
 	later *chain.Head // sealed by the latest roster that it has heard from, while its own log has not got to that roster
 	// outlived means that later has outlived the roster of its own log.
 	outlived bool
-	// disputed, unless it is zero, is the number of an amendment of which it has heard two versions. No head counts until its
-	// own log has that amendment.
-	disputed int
+	// disputed, unless it is nil, ends with an amendment of which it has heard two versions. No head counts until its own log
+	// has that amendment, or has parted from those before it: both versions may be a thief's.
+	disputed *ledger.Roster
 	// restore is a head whose checkpoint is wanted, once restoreAt has come.
 	restore   *chain.Head
 	restoreAt time.Time
@@ -241,7 +241,7 @@ func (s *Syncer) farBehind() uint64 {
 // OnHead takes a peer's head.
 func (s *Syncer) OnHead(from ledger.ValidatorID, m *wire.Status) error {
 	height, own, roster := m.Head.Header.Height, s.state.Height(), s.state.Roster()
-	if s.disputed > len(s.state.Books().Pending.Amendments) {
+	if logged := s.state.Books().Pending; s.disputed != nil && len(s.disputed.Amendments) > len(logged.Amendments) && !chain.Forked(s.disputed, logged) {
 		s.SuspectLag(from)
 		return nil
 	}
@@ -256,9 +256,10 @@ func (s *Syncer) OnHead(from ledger.ValidatorID, m *wire.Status) error {
 		return err
 	}
 	if rival {
-		s.disputed = chain.Common(roster, head.Roster) + 1
+		s.disputed = roster.After(chain.Common(roster, head.Roster) + 1)
 		s.later, s.outlived, s.restore, s.known, s.eager = nil, false, nil, 0, true
-		s.env.Event("rival_rosters", "two versions of amendment %d have sealed heads, so it replays the log to see which was logged", s.disputed)
+		s.env.Event("rival_rosters", "two versions of amendment %d have sealed heads, so it replays the log to see which was logged",
+			len(s.disputed.Amendments))
 		return nil
 	}
 	if head.Retires(roster) {
@@ -312,4 +313,7 @@ func (s *Syncer) compareRosters() {
 			s.later.Header.Height))
 	}
 	s.outlived = s.later != nil && s.later.Outlives(s.state.Roster())
+	if s.restore == nil && s.mustRestore(s.later) { // a replay may come to such a roster, and then stops
+		s.restore = s.later
+	}
 }
