@@ -187,3 +187,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [L7: a leader that ordered only overdue bundles held up a backlog](bug-l7-only-overdue-bundles.md): alarms now carry the backlog. Open for a leader that takes the fewest.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
 - [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): open.
+- [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it can be given the roster. Open without that help.

@@ -8,6 +8,12 @@ var failures = []failure{
 		reason: "W8c: a client follows its quickest source, and does not first ask the fleet which keys have been retired",
 	},
 	{
+		test:   "TestALostDiskAfterAllOthersHaveNewKeys/unaided",
+		limit:  "it finds the fleet by itself",
+		reason: "H5v: a validator speaks only to keys that its own log, or its roster.json, has",
+		varies: true,
+	},
+	{
 		test:   "TestTheLogGoesOnAfterClocksThatWereAllFast",
 		limit:  "3 blocks",
 		reason: "H10: a header's time must grow, and be near the voters' clocks",

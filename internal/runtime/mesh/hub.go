@@ -45,6 +45,7 @@ const (
 type hub struct {
 	tls        *tls.Config
 	addresses  map[ledger.ValidatorID]string
+	later      *ledger.Roster // see Options.Later
 	log        *slog.Logger
 	queueBytes int
 	limits     func(wire.Role) limits
@@ -88,10 +89,18 @@ func bulkLimit(p ledger.Params) int {
 	return 4 * max(proof.MaxBlockBytes, int(p.Committees)*int(p.BatchBytes))
 }
 
-func validatorsOf(roster *ledger.Roster) map[keys.Public]wire.Peer {
+// describe returns the key and address by which one of a roster's fleet is to be found now.
+func (h *hub) describe(roster *ledger.Roster, id ledger.ValidatorID) *ledger.Validator {
+	if h.later != nil && len(h.later.Amendments) > len(roster.Amendments) && h.later.Has(id) {
+		return &h.later.Validators[id]
+	}
+	return &roster.Validators[id]
+}
+
+func (h *hub) validatorsOf(roster *ledger.Roster) map[keys.Public]wire.Peer {
 	members := map[keys.Public]wire.Peer{}
 	for _, id := range roster.Fleet {
-		members[roster.Validators[id].Identity] = wire.ToValidator(id)
+		members[h.describe(roster, id).Identity] = wire.ToValidator(id)
 	}
 	return members
 }
@@ -216,7 +225,7 @@ func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
 	if !roster.Has(id) {
 		return nil, errors.New("it has left the fleet")
 	}
-	v := &roster.Validators[id]
+	v := h.describe(roster, id)
 	if err := h.checkShunned(v.Identity); err != nil {
 		return nil, err
 	}

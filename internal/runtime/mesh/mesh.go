@@ -34,6 +34,9 @@ type Options struct {
 	Listener *net.TCPListener
 	// Addresses, if any, are dialled in place of the roster's.
 	Addresses map[ledger.ValidatorID]string
+	// Later, if not nil, gives the keys and addresses of the books' validators until the books have as many amendments.
+	// It adds nobody, since the protocol knows only those of its own roster.
+	Later *ledger.Roster
 	// Receive runs on the goroutine that reads the sender's connection, so blocking holds up only that peer.
 	Receive func(from wire.Peer, m wire.Message, size int)
 	// Admit, if not nil, is called before a client's frame is read, and may wait until closed is. An error ends
@@ -71,6 +74,7 @@ func New(o Options) *Mesh {
 	m := &Mesh{self: o.Self, listener: o.Listener, lobby: newLobby(), hub: hub{
 		addresses: o.Addresses, log: o.Log, receive: o.Receive, admitFrame: o.Admit, admitPiece: o.Tell, news: news{listener: o.Link},
 		validates:  true,
+		later:      o.Later,
 		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
 		asked:  budget{limit: arrivingAnswers * bulkLimit(params)},
 		limits: func(role wire.Role) limits { return byRole[role] },
@@ -91,7 +95,7 @@ func (m *Mesh) SetBooks(books *ledger.Books) {
 	if old := m.books.Swap(books); old != nil && old.Roster.Hash == books.Roster.Hash && slices.EqualFunc(old.Books, books.Books, sameKey) {
 		return
 	}
-	members := validatorsOf(books.Roster)
+	members := m.validatorsOf(books.Roster)
 	for i := range books.Books {
 		members[books.Books[i].Key] = wire.Peer{Role: wire.Processor, ID: uint16(ledger.BookOwner(i))}
 	}
@@ -99,7 +103,7 @@ func (m *Mesh) SetBooks(books *ledger.Books) {
 		members[auditor.Key] = wire.Peer{Role: wire.Auditor, ID: uint16(i)}
 	}
 	if books.Roster.Has(m.self) {
-		delete(members, books.Roster.Validators[m.self].Identity)
+		delete(members, m.describe(books.Roster, m.self).Identity)
 	}
 	m.setMembers(books.Roster, members)
 	m.lobby.expect(books.Roster)

@@ -60,7 +60,7 @@ func (p *Pool) Send(m wire.Message, to ...ledger.ValidatorID) {
 func (p *Pool) Keep(ids []ledger.ValidatorID) { p.keep(ids, 0) }
 
 // SetRoster changes whom the pool dials, and drops validators that were removed or given new keys.
-func (p *Pool) SetRoster(roster *ledger.Roster) { p.setMembers(roster, validatorsOf(roster)) }
+func (p *Pool) SetRoster(roster *ledger.Roster) { p.setMembers(roster, p.validatorsOf(roster)) }
 
 // AddKey gives the pool another key to try where a validator refuses those that it has. A validator cuts
 // a processor's old key off as soon as a rotation is sealed, which may be before the processor hears of it.

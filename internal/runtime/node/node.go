@@ -10,10 +10,12 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -135,6 +137,10 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 // start loads the state, and builds the core and the mesh on it. Only the core keeps the state.
 func (n *node) start() (Core, error) {
 	began := time.Now()
+	later, err := n.laterRoster()
+	if err != nil {
+		return nil, err
+	}
 	state, live, err := n.store.Load(n.setup.Founding, keys.BLS)
 	if err != nil {
 		return nil, fmt.Errorf("loading %s: %w", n.setup.DataDir, err)
@@ -155,7 +161,7 @@ func (n *node) start() (Core, error) {
 	n.history.start(n)
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
-		Addresses: n.setup.Addresses, Receive: n.receive, Admit: n.quotas.admit, Tell: n.quotas.tell, Link: n.link, Log: n.log,
+		Addresses: n.setup.Addresses, Later: later, Receive: n.receive, Admit: n.quotas.admit, Tell: n.quotas.tell, Link: n.link, Log: n.log,
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
@@ -170,6 +176,28 @@ func (n *node) start() (Core, error) {
 		core = n.options.Wrap(core, c)
 	}
 	return core, nil
+}
+
+// laterRoster reads the copy of a /plan that an operator may have put on the disk. Without one, a validator can reach only
+// those whose keys its own log has.
+func (n *node) laterRoster() (*ledger.Roster, error) {
+	path := filepath.Join(n.setup.DataDir, "roster.json")
+	text, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return n.setup.Founding, nil
+	}
+	var plan Plan
+	var roster *ledger.Roster
+	if err == nil {
+		err = json.Unmarshal(text, &plan)
+	}
+	if err == nil {
+		roster, err = n.setup.Founding.Follow(keys.BLS, plan.Amendments)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a copy of this network's /plan: %w", path, err)
+	}
+	return roster, nil
 }
 
 // run returns once the node has stopped and nothing more will be written.

@@ -1,0 +1,54 @@
+//go:build long
+
+package operators
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+// Genesis then has no key by which a peer can be known.
+func TestALostDiskAfterAllOthersHaveNewKeys(t *testing.T) {
+	t.Parallel()
+	c, _ := startMovers(t, "--checkpoint-epochs", "1")
+	votes := func(s *validator.Status) bool { return s.Voting }
+	for id := ledger.ValidatorID(1); id < 4; id++ {
+		old, name := c.Genesis.Validators[id], fmt.Sprint("fresh", id)
+		key, file := c.keygen(old.Operator, "validator", name, "--region", old.Region, "--address", old.Address)
+		c.enact(c.approve(name, "--rekey", fmt.Sprint(id, "=", file)), func() {})
+		c.restartWith(id, "key="+key)
+		c.await(id, "vote with its new key", votes)
+	}
+	plan, lost := c.plan(), &c.Validators[0].Process
+	c.Wipe(lost)
+	c.Restart(lost)
+	c.await(0, "start", func(*validator.Status) bool { return true })
+	t.Run("unaided", func(t *testing.T) {
+		time.Sleep(3 * time.Second)
+		status := c.Status(0)
+		expected.Require(t, status != nil && status.KnownHeight > 0, "it has heard of no block")
+	})
+
+	c.Kill(lost)
+	file := filepath.Join(lost.DataDir, "roster.json")
+	forged := plan
+	forged.Amendments = plan.Amendments[1:]
+	check(t, durable.WriteJSON(file, forged, 0o600))
+	if result := e2e.Run(t, lost.Command[1:]...); result.Code != 1 || !strings.Contains(result.Stderr, "roster.json is not a copy") {
+		t.Errorf("with a false plan: %+v", result)
+	}
+	check(t, durable.WriteJSON(file, plan, 0o600))
+	c.Restart(lost)
+	c.await(0, "vote again", votes)
+	c.Kill(&c.Validators[1].Process) // so that the log needs its vote
+	c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
+}
