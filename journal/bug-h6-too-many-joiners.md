@@ -18,3 +18,7 @@ validators stay, and how many of those must be voting. The ledger takes what a t
 `TestTheLogGoesOnWithAsManyJoinersAsAreAccepted` makes the largest change that four validators are allowed, and pays before any joiner is up.
 
 **Cost.** A large change of the fleet takes several amendments, and so several epochs.
+
+**Tried by another.** On real processes, a proposal of two joiners was made without `amend propose`, on top of one pending joiner. `show` and `approve` took it, and the log stopped once both were in force.
+`show` had asked for five voting validators when there were four. `--trust-journal` on one joiner started the log again, and all seven then voted. This part is open: no rule of the ledger could know
+whether a joiner will be up in time. `TestAnApproverRefusesJoinersThatNeedPendingOnes` is expected to fail.

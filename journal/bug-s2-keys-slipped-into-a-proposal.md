@@ -24,3 +24,6 @@ The ledger checks none of this: it takes what a threshold of operators has signe
 
 **Cost.** A proposal has the new field `members`, and an older one that brings a key is refused. The log's formats are the same. An auditor that was removed needs
 a new key to return, and a new processor cannot have another's name.
+
+**Tried by another.** By reading, each field of an amendment was followed to the sentence that shows it, and none is hidden. A twin or an old history only makes a proposal void.
+A descriptor names no network, so one that an operator signed for another network with the same key is accepted here.

@@ -14,6 +14,11 @@ var failures = []failure{
 		varies: true,
 	},
 	{
+		test:   "TestAnApproverRefusesJoinersThatNeedPendingOnes",
+		limit:  "it is refused",
+		reason: "H6: an approver is offline, and cannot tell whether the joiners before have ever voted",
+	},
+	{
 		test:   "TestTheLogGoesOnAfterClocksThatWereAllFast",
 		limit:  "3 blocks",
 		reason: "H10: a header's time must grow, and be near the voters' clocks",
