@@ -17,3 +17,5 @@ In HTTP/1 a stranger could still send heads of 13,000 short lines, and 1,000 con
 
 **Cost.** A client or proxy that insists on HTTP/2 is refused, and concurrent requests need a connection each. Failed TLS handshakes are no longer logged or explained. A stranger can still use a
 gateway's processor for TLS handshakes, and hold up to 64 KiB of headers on each of 4,096 connections.
+
+**Tried by another.** Its tests and the black-box scenario of tokens were run again. The count of lines was read against pipelined requests, bodies that come with their heads, and trailers. Nothing broke.

@@ -20,3 +20,7 @@ and `TestARevocationHoldsUnderEveryNameOrFails`. All four failed before.
 
 **Cost.** One token can have 2,048 reads under way, where it could have 4,096, and with 65,536 descriptors about 26,600 requests, where it could have 32,768.
 Each request takes one more lock. The command cannot see a copy of the file, such as one that is mounted by itself in a container: mount its folder.
+
+**Tried by another.** The black-box scenario of tokens passed. But nothing bounded the messages in ISO 20022 that one token had waiting, and each kept its whole tree: 5.7 MiB for one
+of 235 KiB. A message now keeps only what is read of it, and a token may have 64 MiB of them under way, beyond which it gets 429. `TestAMessageKeepsNothingThatIsNotRead` and
+`TestOneTokenCannotFillAGatewayWithMessages` failed before. Every caller that now ignores the umask was read: those that write a key or a token give the mode 0600, and the others write nothing secret.

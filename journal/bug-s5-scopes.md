@@ -16,3 +16,6 @@ whatever the log holds, and nothing is submitted.
 
 **Cost.** A payee that answers in a version without UETRs, or is given a UETR that is made from a position, needs both scopes in one token.
 A token that may pay still learns from the outcomes of its own transfers, such as `insufficient_funds`, and from whether a return in JSON is taken.
+
+**Tried by another.** The black-box scenarios found no leak. One of them expects a token with only `pay` to accept by `OrgnlMsgId`, which is the cost above.
+Guesses through returns in JSON were left: to refuse those would take returns from `pay`, and such a token can test guesses at a balance with any transfer.

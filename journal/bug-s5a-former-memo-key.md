@@ -9,3 +9,5 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **Test.** `TestNothingIsEncryptedToAKeyThatHasBeenReplaced`, which fails without the fix. It was not tried on real processes.
 
 **Cost.** None.
+
+**Tried by another.** By reading, and its test was run again. Nothing broke.

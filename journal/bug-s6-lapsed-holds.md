@@ -10,6 +10,8 @@ but only at a million memos of 2 KiB. Nor did they count towards a copy of the b
 **Fix.** The tail is also full at 64 MiB. Holds and memos count towards the next copy, and that is never empty.
 
 **Test.** `TestHoldsThatLapseDoNotFillThePayeesMemory`, with a real folder and sealed blocks. Before, memos took nearly twenty times the room of a segment, and nothing was forgotten.
-The attack was not run again on real processes.
 
 **Cost.** Events of over 64 bytes make segments with fewer postings, so a search passes over more files. A gateway without a horizon still keeps every event on its disk.
+
+**Tried by another.** On real processes, a payee's gateway with a horizon of 5 s was offered 1.7 million holds that lapsed, and then 143,000 with memos of 2,000 bytes.
+It peaked at 202 MB, and its folder stayed under 40 MB. After a kill it started again with 164 MB. Nothing broke.

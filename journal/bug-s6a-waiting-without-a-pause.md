@@ -10,3 +10,5 @@ damage, that was at once, for up to two minutes.
 **Test.** `TestAMessagePausesWhileTheHistoryCannotBeRead` takes all descriptors from a real history. Before, 300 ms of waiting made 400,000 allocations.
 
 **Cost.** After such a failure a final status comes up to a second later.
+
+**Tried by another.** By reading, and its test was run again. Nothing broke.

@@ -10,3 +10,5 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 With a quota of eight, the silent payee got four of sixteen, and holds to another were taken.
 
 **Cost.** One payee has half the quota at most. Several that are silent in turn each halve what is left.
+
+**Tried by another.** Its test on real processes was run again. No variant was tried.

@@ -20,3 +20,6 @@ Paid at 200,000 transfers a second for a minute, on three cores with its four va
 (one run each). So the whole process still takes about 25 bytes an account at that size: sixteen, and some 200 MB that do not depend on the accounts.
 To do without the running balances, every page of a statement would have to add up all later lines, so they stay. The costs are a lock for each posting, and more collections.
 The files are as before.
+
+**Tried by another.** The tests of the large request and of the lost folder were run again, also under the race detector. The copy of the balances was read against changes and
+failures in mid-write. Nothing broke. The memory with 20 million accounts was not measured again.

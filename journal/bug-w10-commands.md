@@ -13,3 +13,5 @@ or is the payment's own `RJCT` where the message refused it (`iso20022.Unmet`).
 **Test.** The part "exit codes" of `TestInstantPayments`, on real processes. It failed before.
 
 **Cost.** A script that ignored rejections now sees exit code 1. The report is printed as before.
+
+**Tried by another.** Its test and the black-box scenario `iso` were run again. The other commands, and the fields of JSON, were read for a zero that passes for "not given". Nothing broke.

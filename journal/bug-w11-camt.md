@@ -14,3 +14,5 @@ its `after`, and a period that has not begun takes its balance and its date from
 **Test.** The part "dates of balances" of `TestInstantPayments`, on real processes. It failed before.
 
 **Cost.** None.
+
+**Tried by another.** Its test and the black-box scenario `iso` were run again, and the paging was read against empty pages, open holds and periods that have not ended. Nothing broke.

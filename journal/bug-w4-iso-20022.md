@@ -24,3 +24,15 @@ added. A payment was returned three times. Tomorrow's payment settled today.
 
 **Cost.** A bank that invents an `OrgnlTxId` for a payment without one gets `NOOR`. A transaction that is dated tomorrow can use up its identifier. After a memo key has been replaced,
 an older payment that is sent again stays `PDNG`. No format changes.
+
+**Tried by another.** The black-box scenarios of ISO 20022 were run again, and the reader was attacked by hand. Four things broke, and are mended:
+
+- An answer that named its payment by `OrgnlClrSysRef` got `NOOR`, and the payment lapsed. Only returns read that element.
+- An answer with the position of one payment and the UETR of another accepted the second. Now a number in `OrgnlClrSysRef` or `ClrSysRef` must name the same payment.
+  The cost is that a bank which puts a number of its own in an answer's `ClrSysRef` gets `NOOR`. The part "answers by position" shows both, and failed before.
+- The stricter comparison brought a wrong answer. Once a payment's memo could not be read, an answer or a return that repeated its `OrgnlTxId` got `RJCT NOOR`, although that
+  very message may have moved the money before the key was replaced. It is now `PDNG`, unless the log itself contradicts it. The part "an unreadable memo" failed before.
+- A copy that was read a second before the sender's midnight got `RJCT DT01` and left its key free, and one that was read a second later could be paid. In the last ten minutes
+  it is now logged as expired too. `TestJustBeforeMidnightOnlyTheLogRejectsTomorrow` failed before; it tests only the reader.
+
+That such a transaction uses up its identifier is what makes its `RJCT` final, so that stays.

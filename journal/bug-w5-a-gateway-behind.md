@@ -17,3 +17,6 @@ none of 203 streams fell silently behind, and all 512 statements of finished per
 A gateway with 20 million accounts was wiped beside 200,000 transfers a second and read at once. In two runs, no balance was more than 1.1 s old.
 
 **Cost.** While the log is stalled, balances are not read, and after ten seconds streams end.
+
+**Tried by another.** A firewall held three gateways to 8, 25 and 60 kB a second for a minute, beside 3,000 transfers a second, and one was wiped meanwhile. Each failed `/readyz` at some point.
+The black-box judge found no old balance in 1,959 checks, no silent stream in 131, and no incomplete statement in 224. Nothing broke.

@@ -42,6 +42,22 @@ func (b *banks) testTwoPaymentsNamed(t *testing.T) {
 	want(t, "the balances", b.balances(t, 120)+", "+b.balances(t, 121), "-9000 9000, -10000 10000")
 }
 
+// testAnswersByPosition names an open hold by its position, first beside the UETR of another and then alone.
+func (b *banks) testAnswersByPosition(t *testing.T) {
+	accept := func(names string) string {
+		return b.send(t, b.payee, message("pacs.002.001.10", "FIToFIPmtStsRpt", tag("TxInfAndSts", names+tag("TxSts", "ACSP")))).statuses()
+	}
+	for i, name := range []string{"OrgnlClrSysRef", "ClrSysRef"} {
+		other := tag("OrgnlUETR", uuid.NewString())
+		position := tag(name, b.begin(t, b.payer, pacs008(credit(122+i, tag("UETR", uuid.NewString()), "1", ""))))
+		itsOwn := tag(name, b.begin(t, b.payer, pacs008(credit(122+i, strings.ReplaceAll(other, "Orgnl", ""), "2", ""))))
+		want(t, name+" of one payment and the UETR of another", accept(other+position), "RJCT NOOR")
+		want(t, name+" alone", accept(position), "ACSC")
+		want(t, "the balances", b.balances(t, 122+i), "-3000 1000")
+		want(t, name+" and the UETR of the same", accept(other+itsOwn), "ACSC")
+	}
+}
+
 func (b *banks) testContradictions(t *testing.T) {
 	twoPayees := credit(125, tag("TxId", "T-125"), "1", account("CdtrAgtAcct", "1:126"))
 	report, _ := b.exchange(t, b.payer, messages+"?wait=5s", []byte(pacs008(twoPayees)))
@@ -92,6 +108,14 @@ func (b *banks) testUnreadableMemo(t *testing.T) {
 	want(t, "the first", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
 	second := pacs008(credit(135, tag("UETR", uetr), "1", "<RmtInf><Ustrd>April</Ustrd></RmtInf>"))
 	want(t, "what may be another payment", b.send(t, b.payer, second).statuses(), "PDNG NARR")
+
+	// What the payee repeats from the memo may have been delivered, and the answer or the return been made, before the loss.
+	repeated := tag("OrgnlTxId", "T-135")
+	want(t, "an answer that repeats the memo", b.send(t, b.payee, pacs002(uetr, "ACSP", repeated)).statuses(), "PDNG NARR")
+	named := tag("OrgnlUETR", uetr) + repeated
+	want(t, "such a return", b.send(t, b.payee, pacs004("R-135", named, "1")).statuses(), "PDNG NARR")
+	want(t, "one that the log contradicts", b.send(t, b.payee, pacs004("R-135", named+tag("OrgnlEndToEndId", "E-1"), "1")).statuses(), "RJCT NOOR")
+	want(t, "the balances", b.balances(t, 135), "-1000 1000")
 }
 
 // testOnlyPay has a token without the scope read try to learn of payments that it has not been told of.

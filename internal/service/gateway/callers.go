@@ -43,9 +43,10 @@ func connectionLimit() int {
 
 // caller is what one token has open.
 type caller struct {
-	grant   *tokens.Grant
-	held    [resources]int
-	uploads *semaphore.Weighted
+	grant    *tokens.Grant
+	held     [resources]int
+	uploads  *semaphore.Weighted
+	messages *semaphore.Weighted // by their bytes
 }
 
 // visit is a connection that has shown a token.
@@ -154,7 +155,7 @@ func (cs *callers) admit(r *http.Request, cancel context.CancelFunc) (*visit, *a
 	}
 	who := cs.byToken[grant.Hash]
 	if who == nil {
-		who = &caller{grant: grant, uploads: semaphore.NewWeighted(maxUploads)}
+		who = &caller{grant: grant, uploads: semaphore.NewWeighted(maxUploads), messages: semaphore.NewWeighted(maxMessageBytes)}
 		cs.byToken[grant.Hash] = who
 	}
 	c := r.Context().Value(connKey{}).(net.Conn)

@@ -118,8 +118,8 @@ func (g *gateway) paymentAt(position uint64) (*iso20022.Payment, error) {
 // to this processor it belongs to the first hold that has it, and any other gets a stand-in. A UETR that is delivered thus
 // names one payment for ever: a second payer can neither catch the answer to the first, nor keep it from being given.
 func (g *gateway) paymentOf(e *history.Event) (*iso20022.Payment, error) {
-	p := &iso20022.Payment{Logged: *e, UETR: g.scheme.StandIn(e.Position)}
-	p.Details, _ = g.decrypt(&e.Entry, e.Processor, e.To.Processor)
+	details, read := g.decrypt(&e.Entry, e.Processor, e.To.Processor)
+	p := &iso20022.Payment{Logged: *e, UETR: g.scheme.StandIn(e.Position), Details: details, Unread: e.Memo != "" && !read}
 	switch {
 	case !g.scheme.IsUETR(e.Key):
 	case e.To.Processor != g.Processor:
@@ -136,7 +136,8 @@ func (g *gateway) paymentOf(e *history.Event) (*iso20022.Payment, error) {
 	return p, nil
 }
 
-// findOriginal returns the one payment to this processor that fits all that a transaction says of it, or nil.
+// findOriginal returns the one payment to this processor that fits all that a transaction says of it, or nil. Its
+// details are still to be compared.
 func (g *gateway) findOriginal(o *iso20022.Original) (*iso20022.Payment, error) {
 	positions := o.Positions
 	if o.UETR != (ledger.Key{}) {
@@ -154,7 +155,7 @@ func (g *gateway) findOriginal(o *iso20022.Original) (*iso20022.Payment, error) 
 		}
 		payment = named
 	}
-	if payment == nil || payment.Kind != ledger.Transfer || payment.To.Processor != g.Processor || !o.Fits(payment) {
+	if payment == nil || payment.Kind != ledger.Transfer || payment.To.Processor != g.Processor || !o.FitsLog(payment) {
 		return nil, nil
 	}
 	return payment, nil

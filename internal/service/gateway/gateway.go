@@ -39,6 +39,7 @@ const (
 	maxConnections    = 1 << 16 // or fewer, by the limit on descriptors
 	maxStrangers      = 4096    // connections that have shown no token; beyond this one, the quietest is closed
 	maxUploads        = 128     // bodies of one token that are being read
+	maxMessageBytes   = 1 << 26 // of one token's messages in ISO 20022, until they are answered
 	maxReads          = 4096    // as many as the client takes
 	maxStreams        = 512     // of events
 )

@@ -71,6 +71,11 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 	if p != nil {
 		return nil, p
 	}
+	room, size := callerOf(in.request).messages, int64(len(data))
+	if !room.TryAcquire(size) {
+		return nil, api.Problemf(api.Overloaded, "this token's messages that await answers take %d MiB; send this again shortly", maxMessageBytes>>20)
+	}
+	defer room.Release(size)
 	if err := g.awaitISO(ctx); err != nil {
 		return nil, err
 	}
@@ -290,10 +295,16 @@ func (x *exchange) original(i int) *iso20022.Payment {
 			payment, err = x.findOriginal(o)
 		}
 	}
-	if payment == nil && err == nil {
+	switch {
+	case err != nil || payment != nil && o.FitsDetails(payment):
+		return payment
+	case payment != nil && payment.Unread: // this very transaction may have taken effect while the memo could be read
+		x.statuses[i] = iso20022.Undecided(fmt.Sprintf("the payment at position %d has a memo that this gateway's key cannot read, so "+
+			"it cannot compare what is said of it here; send this again with only the payment's UETR", payment.Position))
+	default:
 		x.reject(i, iso20022.NoOriginal, "no payment to this processor fits all that is said of it here")
 	}
-	return payment
+	return nil
 }
 
 // catchUp returns once the history has all that was logged before the call. That a key is not in the log is said only

@@ -58,7 +58,7 @@ func playInstantPayments(t *testing.T) [][]byte {
 			"lies": b.testLies, "statements": b.testStatements, "returns of what was not paid": b.testReturnsOfWhatWasNotPaid,
 			"two payments named": b.testTwoPaymentsNamed, "contradictions": b.testContradictions, "another zone": b.testAnotherZone,
 			"an unreadable memo": b.testUnreadableMemo, "only pay": b.testOnlyPay, "dates of balances": b.testDatesOfBalances,
-			"exit codes": b.testExitCodes,
+			"exit codes": b.testExitCodes, "answers by position": b.testAnswersByPosition,
 		} {
 			parts.Go(func() { t.Run(name, test) })
 		}

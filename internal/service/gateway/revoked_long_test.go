@@ -89,6 +89,29 @@ func TestARevokedTokenCannotFinishARequest(t *testing.T) {
 	refused(t, owner, "GET", "/v1/transfers/2?wait=2m", nil, api.UnknownKey, "key")
 }
 
+// Every copy waits for the end of one hold. Without a bound, one token's connections could have tens of gigabytes.
+func TestOneTokenCannotFillAGatewayWithMessages(t *testing.T) {
+	t.Parallel()
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=100", "--currency=TND:3", "--time-limit=90s")}
+	owner := callerOf(&n.Gateways[0])
+	awaitPath(t, owner, "/readyz")
+	th, first := n.thief(t, "read,pay"), make(chan int, 1)
+	padded := pacs008(credit(1, tag("TxId", "T-1"), "1", "")) + strings.Repeat(" ", 1_000_000)
+	for range 80 {
+		c := th.begin("POST "+messages, len(padded))
+		_, _ = io.WriteString(c, padded)
+		go func() {
+			select {
+			case first <- statusOn(c):
+			default:
+			}
+		}()
+	}
+	want(t, "the first answer", <-first, http.StatusTooManyRequests)
+	other, _ := send(t, owner, "POST", messages+"?wait=0s", strings.NewReader(padded))
+	want(t, "another token has room", other.StatusCode != http.StatusTooManyRequests, true)
+}
+
 func TestOneTokenLeavesRoomForTheOthers(t *testing.T) {
 	t.Parallel()
 	const descriptors = 2000

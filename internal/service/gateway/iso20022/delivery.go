@@ -17,15 +17,20 @@ type Payment struct {
 	ledger.Logged
 	UETR    ledger.Key
 	Details Details // none, unless it has a memo that can be read
+	Unread  bool    // it has a memo that cannot
 }
 
 func (p *Payment) position() string { return strconv.FormatUint(p.Position, 10) }
 
 func (p *Payment) uetr() string { return uuid.UUID(p.UETR).String() }
 
+func (p *Payment) showsReference() bool {
+	return p.Reference != "" && utf8.RuneCountInString(p.Reference) <= maxIdentifier
+}
+
 // endToEnd prefers the reference, since that is what receipts and events show.
 func (p *Payment) endToEnd() string {
-	if p.Reference != "" && utf8.RuneCountInString(p.Reference) <= maxIdentifier {
+	if p.showsReference() {
 		return p.Reference
 	}
 	return cmp.Or(p.Details.text("PmtId/EndToEndId"), notProvided)

@@ -113,7 +113,8 @@ func (s *Scheme) Read(data []byte, now time.Time) (*Message, *Fault) {
 	if fault != nil {
 		return nil, fault
 	}
-	return &r.Message, nil
+	message := r.Message // a pointer into the reader would keep the whole tree for as long as the message waits
+	return &message, nil
 }
 
 type reader struct {
@@ -229,9 +230,6 @@ func refuseGroupReturn(n node) {
 func (r *reader) paymentReturn(n node) Transaction {
 	refuseGroupReturn(n)
 	t := r.original(n, "OrgnlGrpInf")
-	if position, given := positionIn(n.at("OrgnlClrSysRef").optional(), ""); given {
-		t.Original.Positions = append(t.Original.Positions, position)
-	}
 	t.Transaction = identifier(n.at("RtrId"))
 	t.Entry = ledger.Entry{
 		Key: r.key("RtrId", t.Transaction), Amount: r.amount(n.at("RtrdIntrBkSttlmAmt")), Deadline: r.deadline(n),
@@ -252,10 +250,7 @@ var answers = map[string]ledger.Kind{
 func (r *reader) answer(n node) Transaction {
 	group := n.at("OrgnlGrpInfAndSts").or(r.body.at("OrgnlGrpInfAndSts"))
 	t := r.original(n, "OrgnlGrpInfAndSts")
-	// A bank may put a reference of its own in ClrSysRef, so that counts only if nothing else names the payment.
-	if position, given := positionIn(n.at("ClrSysRef").optional(), ""); given && t.UETR == "" && t.Original.Positions == nil {
-		t.Original.Positions = []uint64{position}
-	}
+	t.Original.notePosition(n.at("ClrSysRef"), "") // in a return, that would be the return's own
 	status := n.at("TxSts").or(group.at("GrpSts"))
 	kind, known := answers[strings.TrimSpace(status.required())]
 	if !known {
@@ -418,35 +413,37 @@ func (r *reader) settlementDate(n node) node {
 	return n.at("IntrBkSttlmDt").or(r.header.at("IntrBkSttlmDt"))
 }
 
-// today returns the date in the zone of a time stamp. Without one it is UTC's.
-func (r *reader) today(stamp node) string {
-	offset := 0
+// zoneOf returns a time stamp's seconds from UTC. Without a stamp they are zero.
+func zoneOf(stamp node) (offset int) {
 	if stamped, valid := parseTime(stamp.optional()); valid {
 		_, offset = stamped.Zone()
 	}
-	return r.dateAt(offset)
+	return offset
 }
 
 func (r *reader) dateAt(offset int) string {
 	return r.now.In(time.FixedZone("", offset)).Format(time.DateOnly)
 }
 
-// Void is the Deadline of a transaction whose date has come somewhere, but not in the zone of its message's header. Another
-// copy, under another header, may have been paid or be on its way. Only the log can tell, so the transaction is submitted in a
-// form that cannot be paid: whichever copy takes the key decides for all.
+// Void is the Deadline of a transaction that is early only by its message's header, or only by minutes. Another copy, under
+// another header or at another gateway, may have been paid or be on its way. Only the log can tell, so the transaction is
+// submitted in a form that cannot be paid: whichever copy takes the key decides for all.
 const Void = 1
+
+// nearMidnight is more than the seconds for which a copy can wait at a gateway.
+const nearMidnight = 10 * 60
 
 // isEarly reports whether the settlement date has not come in the sender's zone, which its message shows.
 func (r *reader) isEarly(n node) bool {
-	return strings.TrimSpace(r.settlementDate(n).optional()) > r.today(n.at("AccptncDtTm").or(r.header.at("CreDtTm")))
+	return strings.TrimSpace(r.settlementDate(n).optional()) > r.dateAt(zoneOf(n.at("AccptncDtTm").or(r.header.at("CreDtTm"))))
 }
 
 // deadline returns the earlier of the times by which a transaction asks to be settled or rejected, or zero.
 // The ledger settles at once, so a request to wait is refused: ignoring it would pay too soon.
 func (r *reader) deadline(n node) (deadline int64) {
-	dateNode, latest := r.settlementDate(n), r.dateAt(widestZone) // under any header
+	dateNode, latest := r.settlementDate(n), r.dateAt(widestZone+nearMidnight) // under any header
 	if accepted := n.at("AccptncDtTm"); accepted.present() {
-		latest = r.today(accepted)
+		latest = r.dateAt(zoneOf(accepted) + nearMidnight)
 	}
 	date := strings.TrimSpace(dateNode.optional())
 	if _, err := time.Parse(time.DateOnly, date); dateNode.present() && (err != nil || date > latest) {

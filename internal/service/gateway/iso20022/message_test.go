@@ -314,3 +314,39 @@ func TestAFaultOfTheHeaderRejectsNoTransaction(t *testing.T) {
 		}
 	}
 }
+
+// Copies of a transaction may reach two gateways on either side of midnight. The later one is paid unless the earlier has
+// taken its key, so the earlier must not be rejected without that.
+func TestJustBeforeMidnightOnlyTheLogRejectsTomorrow(t *testing.T) {
+	for midnight, stamp := range map[time.Time]string{
+		time.Date(2026, 3, 3, 0, 0, 0, 0, time.UTC):  "<AccptncDtTm>2026-03-03T00:00:00Z</AccptncDtTm>",
+		time.Date(2026, 3, 2, 10, 0, 0, 0, time.UTC): "",
+	} {
+		message := strings.NewReplacer("2026-03-02T09:30:00Z", "2026-03-03T00:00:00+14:00",
+			"<ChrgBr>", "<IntrBkSttlmDt>2026-03-03</IntrBkSttlmDt>"+stamp+"<ChrgBr>").Replace(sample(t, "pacs.008"))
+		before, after := read(t, message, midnight.Add(-time.Second))[0], read(t, message, midnight)[0]
+		if after.Fault != nil || after.Entry.Deadline == Void {
+			t.Errorf("at %v it is not paid: %+v", midnight, after)
+		}
+		if before.Fault != nil || before.Entry.Deadline != Void {
+			t.Errorf("a second before %v it has the deadline %d and the fault %v", midnight, before.Entry.Deadline, before.Fault)
+		}
+	}
+}
+
+// A message may wait for minutes, on each of many connections, and its tree is many times its size.
+func TestAMessageKeepsNothingThatIsNotRead(t *testing.T) {
+	padded := []byte(strings.Replace(sample(t, "pacs.008"), "<ChrgBr>", strings.Repeat("<a/>", 60_000)+"<ChrgBr>", 1))
+	live := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	before := live()
+	message, fault := scheme.Read(padded, now)
+	if kept := live() - before; fault != nil || kept > MaxBytes {
+		t.Errorf("a message of %d KiB keeps %d KiB, with the fault %v", len(padded)>>10, kept>>10, fault)
+	}
+	runtime.KeepAlive(message)
+}

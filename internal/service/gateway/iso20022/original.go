@@ -27,10 +27,12 @@ type Original struct {
 // still names its payment, in OrgnlMsgId.
 const deliveryPrefix = "TIDEWATER-"
 
-func positionIn(text, prefix string) (position uint64, given bool) {
-	digits, prefixed := strings.CutPrefix(strings.TrimSpace(text), prefix)
-	position, err := strconv.ParseUint(digits, 10, 63)
-	return position, prefixed && err == nil
+// notePosition takes an element that has a prefix and a number. Any other text is the bank's own, and names no payment here.
+func (o *Original) notePosition(n node, prefix string) {
+	digits, prefixed := strings.CutPrefix(strings.TrimSpace(n.optional()), prefix)
+	if position, err := strconv.ParseUint(digits, 10, 63); prefixed && err == nil {
+		o.Positions = append(o.Positions, position)
+	}
 }
 
 // original reads the elements that returns and answers share. The message's own part on the payment's group has a name.
@@ -47,11 +49,9 @@ func (r *reader) original(n node, groupName string) Transaction {
 		o.UETR, o.Positions = ledger.Key{}, []uint64{position}
 	}
 	for _, group := range []node{n.at("OrgnlGrpInf"), r.body.at(groupName)} {
-		id := node{group.element, group.path, n.fault}.at("OrgnlMsgId")
-		if position, given := positionIn(id.optional(), deliveryPrefix); given {
-			o.Positions = append(o.Positions, position)
-		}
+		o.notePosition(node{group.element, group.path, n.fault}.at("OrgnlMsgId"), deliveryPrefix)
 	}
+	o.notePosition(n.at("OrgnlClrSysRef"), "")
 	reference := n.at("OrgnlTxRef")
 	for _, amount := range []node{n.at("OrgnlIntrBkSttlmAmt"), reference.at("IntrBkSttlmAmt")} {
 		if amount.present() {
@@ -80,16 +80,21 @@ func (o *Original) noteAccounts(party string, own, agents node) {
 
 func accountText(n node) string { return n.at("Id/IBAN").or(n.at("Id/Othr/Id")).optional() }
 
-// Fits reports whether a payment, which UETR and Positions have led to, is as the transaction describes it. An identifier
-// that the payment is not known to have does not fit: it may be another's.
-func (o *Original) Fits(p *Payment) bool {
-	fits := func(given, known string) bool { return given == "" || given == known }
-	isParty := func(party string, account ledger.Account) bool {
-		return allAre(o.accounts[party], account) && allAre(o.customers[party], accountText(p.Details.at(party+"Acct")))
-	}
-	return fits(o.instruction, p.Details.text("PmtId/InstrId")) && fits(o.endToEnd, p.endToEnd()) &&
-		fits(o.transaction, p.Details.text("PmtId/TxId")) && allAre(o.amounts, p.Amount) && isParty("Dbtr", p.From) && isParty("Cdtr", p.To)
+// FitsLog reports whether a payment, which UETR and Positions have led to, is as the transaction describes it, as far as
+// that can be told without its memo.
+func (o *Original) FitsLog(p *Payment) bool {
+	return allAre(o.amounts, p.Amount) && allAre(o.accounts["Dbtr"], p.From) && allAre(o.accounts["Cdtr"], p.To) &&
+		(!p.showsReference() || fits(o.endToEnd, p.Reference))
 }
+
+// FitsDetails does the rest. An identifier that the payment is not known to have does not fit: it may be another's.
+func (o *Original) FitsDetails(p *Payment) bool {
+	isCustomer := func(party string) bool { return allAre(o.customers[party], accountText(p.Details.at(party+"Acct"))) }
+	return fits(o.instruction, p.Details.text("PmtId/InstrId")) && fits(o.endToEnd, p.endToEnd()) &&
+		fits(o.transaction, p.Details.text("PmtId/TxId")) && isCustomer("Dbtr") && isCustomer("Cdtr")
+}
+
+func fits(given, known string) bool { return given == "" || given == known }
 
 func allAre[T comparable](given []T, known T) bool {
 	return !slices.ContainsFunc(given, func(each T) bool { return each != known })
