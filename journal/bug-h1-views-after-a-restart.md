@@ -17,3 +17,6 @@ one liar defeats it. A liar gains nothing: it could always pass on true complain
 14 seeds of 100 before, and none of 150 after. On real processes, after an outage of 40 s and a restart, the longest wait is now 3.6 s.
 
 **Cost.** A new kind of record in the write-ahead log, and one certificate on disk for each view.
+
+**Tried by another.** With the complaints not saved, four tests fail, and with them not shown, five. The case on real processes passed twice more. By reading, a member that
+enters a view by its NewView or a certificate saves no proof, but a quorum has then reported, and some of those are in any quorum that is up. The fix held.

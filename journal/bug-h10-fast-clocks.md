@@ -17,3 +17,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 A halt is the safer failure. The [operators' guide](../docs/operators.md#clocks-that-were-all-fast) gives two ways out, of which the second makes the choice above a person's.
 
 **Tests.** `TestTheLogGoesOnAfterClocksThatWereAllFast` is expected to fail. `TestTheLogGoesOnOnceClocksHaveReachedItsTime` tries both ways out, in simulated time.
+
+**Tried by another.** Once such a header is sealed, the reasoning holds. The table lacks one way to prevent it: a validator that is running can tell a step of its
+clock from a blackout, by its monotonic clock, and could refuse to follow the step. That would not help one that starts with a wrong clock, as in the test, and a true correction
+would then take a restart. It was not built. The second way out is slow: at the 8% that is tested, a day takes twelve to work off.

@@ -16,3 +16,6 @@ form of that made two validators in a second try answer each other for ever, so 
 of `network 1130` is still not known.
 
 **Cost.** One more message after a stale call.
+
+**Tried by another.** Each of the first two tests fails without its rule. A call is answered before it is verified, but only to its sender, who could always ask with `Behind`.
+Every answer proves a later view than the call's, so no chain of answers is endless. Nothing broke.

@@ -13,3 +13,6 @@ report of it to the leader's NewView. Their rows were then locked to another hea
 scenario `aggregators` failed 79 seeds of 100 before, and none of 150 after.
 
 **Cost.** Messages are at version 5, so validators and clients must be replaced together. A change of view takes one more Ed25519 signature, and each member checks it.
+
+**Tried by another.** Without the check of the signature, the test of the added report fails. By reading, the signature covers the instance, the view and every report, and
+an aggregator passes on only its own verified copy. A liar can still show its hidden certificate to a later leader, which only denies that leader its second try. Nothing broke.

@@ -13,3 +13,6 @@ a restart forgets the height with it.
 **Test.** `TestAHeadThatNobodyServesCannotKeepAValidatorFromVoting`, in which three blocks now take 2.5 s.
 
 **Cost.** None.
+
+**Tried by another.** The test fails without the fix. By reading: a second, higher head makes the first one fetchable; a restoration needs no block beyond its checkpoint, and the
+validator that follows it has forgotten the height; and the header and its endorsement are on the disks of those who committed. Nothing broke.

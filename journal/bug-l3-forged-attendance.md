@@ -11,3 +11,5 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **Tests.** `TestWhoLeadsACommitteeNext`, `TestADeposedLeaderDoesNotComeFirstAgainInShortEpochs` and `TestALeaderThatWasJustDeposedDoesNotBeginTheNextEpoch`.
 
 **Cost.** The next in line may be dead or slow, which costs its committee a slot or two.
+
+**Tried by another.** By reading only: attendance now reaches nothing but the deal of seats, and the line of leaders is drawn from the sealed views and the seed. 1,200 fresh seeds passed.

@@ -18,3 +18,6 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 | A silent source | `TestASourceThatPassesOnNothingIsDropped` |
 
 **Cost.** Timeouts no longer double, so a network on which a height takes over 2 s seals nothing. The seal's leader stays until it is deposed, even if it is in a poor place.
+
+**Tried by another.** The tests are as strict as the attacks that first showed this. Those of offers, hellos and the row of leaders passed with three seeds. One more
+word does move others: a leader that dates its headers wrongly, little by little, leaves that error to its honest successors (L4a).

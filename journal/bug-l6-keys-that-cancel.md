@@ -12,3 +12,6 @@ founding cannot work, since any subset may add up to zero. The liars can send th
 **Test.** `TestVoteKeysThatCancelCannotStopViewChanges`, with real BLS, in which three blocks now take 2 s.
 
 **Cost.** None.
+
+**Tried by another.** The test fails without the fix. Only votes whose keys add up to zero are dropped, so no honest one is. But the class is wider: any sum that has not been checked
+counts as heard until there is a quorum. Forged sums can thus hide which rows are missing, and cost an honest leader its turn (L6a).

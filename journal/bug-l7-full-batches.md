@@ -12,3 +12,6 @@ gains one turn for each batch that it can fill with processors that have had non
 **Test.** `TestAFullBatchExcusesALeaderOnlyOnceForEachProcessor`.
 
 **Cost.** An honest leader whose full batch with that bundle is fenced begins its round again, and is then not excused.
+
+**Tried by another.** The test fails without the fix. By reading, an honest leader takes no more bookings than fit, and begins its next batch with the bundle that did not. So a
+processor that shows its bundle only to the members cannot use the new rule to frame it. Nothing broke.

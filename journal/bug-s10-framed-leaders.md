@@ -11,3 +11,5 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **Test.** `TestAProcessorCannotDeposeHonestLeaders`.
 
 **Cost.** A member keeps the books of the last few blocks.
+
+**Tried by another.** The test is as strict as the attack that first showed this, and passed with three seeds. Nothing broke.

@@ -12,3 +12,6 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **Test.** `TestAFullWatchDoesNotMakeEachBundleCostly`.
 
 **Cost.** None.
+
+**Tried by another.** The fix holds, but its test failed by luck, in 14 runs of 20. It compared a full watch with an empty one, and honest work alone makes that 20 to 30 times
+as long. It now compares with one that is half full: 2 to 7 times as long with the fix, 245 times without it, and the limit is 50.

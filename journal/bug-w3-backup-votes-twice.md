@@ -12,3 +12,6 @@ f+1 witnesses are too few; [the journal](retired-keys-and-witnesses.md#witnesses
 **Tests.** `TestFortyLiarsCannotMakeAnOldDiskVoteTwice`, `TestALargeFleetNeedsAQuorumOfWitnessesToo`, `TestAResumedValidatorStopsVotingWhenItFindsAVoteThatItHasForgotten`, and the model `spec/resume.m`.
 
 **Cost.** After a blackout each validator must reach a quorum, not 40 peers. With 960 validators, after a loss of power that followed other faults, the log stood still for 27 s at ac7b2d9.
+
+**Tried by another.** With 40 witnesses again, the test of the large fleet fails. If a resumed validator stops looking for its votes, the third test fails. By reading, no liar
+can make an honest disk look old, since that takes a verified certificate with its vote. Nothing broke.

@@ -228,7 +228,7 @@ func TestBundlesOfAnotherLaneKeepOutNoneThatIsOwed(t *testing.T) {
 	}
 }
 
-// One more overdue bundle must cost little, however many of its processor's are watched. Each time is the least of a
+// Making room for one more overdue bundle must cost little more than looking through the watch. Each time is the least of a
 // hundred, so that a busy machine does not count.
 func TestAFullWatchDoesNotMakeEachBundleCostly(t *testing.T) {
 	fleet := newFleet(1, 4, func(g *ledger.Genesis) { g.Quota.BatchWork = 2 * ledger.MaxBatchBytes })
@@ -243,9 +243,10 @@ func TestAFullWatchDoesNotMakeEachBundleCostly(t *testing.T) {
 		}
 		return took
 	}
-	empty := least(100)
-	least(2100)
-	if full := least(100); full > 20*empty {
-		t.Errorf("a bundle takes %v with a full watch, and %v with an empty one", full, empty)
+	least(1000)
+	half := least(100)
+	least(1100)
+	if full := least(100); full > 50*half {
+		t.Errorf("a bundle takes %v with a full watch, and %v with one that is half full", full, half)
 	}
 }
