@@ -188,3 +188,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
 - [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): open.
 - [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it can be given the roster. Open without that help.
+- [H2u: half of a leader's uplink cannot be used (open)](bug-h2u-a-leaders-uplink.md): still open; a third can.

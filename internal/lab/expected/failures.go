@@ -29,6 +29,12 @@ var failures = []failure{
 		reason: "L7: members expect only a processor's lowest overdue bundle of their leader",
 	},
 
+	{
+		test:   "TestALoadFlowsOnANarrowerUplink/half",
+		limit:  "1 s",
+		reason: "H2u: a slot's certificates queue behind the next batch",
+	},
+
 	// The table of faults.
 	{
 		test:   "TestFaultTable/the_leader_of_the_seal_dies_ten_times/later",

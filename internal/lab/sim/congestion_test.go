@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -145,6 +146,27 @@ var disturbances = map[string]func(*world) (remedy func()){
 func withEitherSender(t *testing.T, test func(t *testing.T, frugal bool)) {
 	t.Run("frugal", func(t *testing.T) { test(t, true) })
 	t.Run("wasteful", func(t *testing.T) { test(t, false) })
+}
+
+// With shards, the usual load takes a quarter of a leader's uplink. Here it takes more.
+func TestALoadFlowsOnANarrowerUplink(t *testing.T) {
+	for name, share := range map[string]int{"a third": 3, "half": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := congestible(0, true)
+			for _, m := range l.machines {
+				m.uplink.rate = m.uplink.rate * share / 4
+			}
+			l.play(t, func() {
+				l.runFor(5 * time.Second)
+				remedy := disturbances["nothing can be submitted"](l.world)
+				l.runFor(disturbance)
+				remedy()
+				l.runFor(drainLimit)
+				expected.Require(t, l.wait() <= flowing, "the oldest bundle has waited %v", l.wait().Round(ms))
+			})
+		})
+	}
 }
 
 // Bundles grow old in a backlog, while the batches are far from the largest allowed. That is no censorship.
