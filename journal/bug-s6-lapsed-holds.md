@@ -14,4 +14,5 @@ but only at a million memos of 2 KiB. Nor did they count towards a copy of the b
 **Cost.** Events of over 64 bytes make segments with fewer postings, so a search passes over more files. A gateway without a horizon still keeps every event on its disk.
 
 **Tried by another.** On real processes, a payee's gateway with a horizon of 5 s was offered 1.7 million holds that lapsed, and then 143,000 with memos of 2,000 bytes.
-It peaked at 202 MB, and its folder stayed under 40 MB. After a kill it started again with 164 MB. Nothing broke.
+It peaked at 202 MB, and its folder stayed under 40 MB. After a kill it started again with 164 MB. The fix held, but its test failed three runs of four on one busy core,
+since it ended before the saves did. It now also runs waiting for each save, and judges the horizon only then.

@@ -14,8 +14,12 @@ import (
 // but change none of its balances. The payee must still keep only about one segment in memory, and one horizon on disk.
 func TestHoldsThatLapseDoNotFillThePayeesMemory(t *testing.T) {
 	const records = 4000
-	for _, memo := range []int{0, ledger.MaxMemo} {
-		f := newFixture(100, 1)
+	// The log's 140 s pass in a moment here. So what is forgotten is judged only where each save is waited for.
+	for _, c := range []struct {
+		memo    int
+		patient bool
+	}{{0, false}, {0, true}, {ledger.MaxMemo, false}, {ledger.MaxMemo, true}} {
+		f, memo := newFixture(100, 1), c.memo
 		options := f.options(0)
 		options.Horizon, options.Pace = time.Second, logcache.Pace{Records: records, Interval: time.Hour}
 		s, err := Open(t.TempDir(), options)
@@ -36,6 +40,7 @@ func TestHoldsThatLapseDoNotFillThePayeesMemory(t *testing.T) {
 				must(t, s.Append(news))
 			}
 			f.sealer.Blocks = nil
+			must(t, s.endSave(c.patient))
 			held := 0
 			for _, chunk := range s.view().chunks {
 				held += len(chunk.data)
@@ -45,7 +50,7 @@ func TestHoldsThatLapseDoNotFillThePayeesMemory(t *testing.T) {
 		if most > 256*records {
 			t.Errorf("with memos of %d bytes, holds that have lapsed took %d KiB of the payee's memory", memo, most>>10)
 		}
-		if s.Floor() == 0 {
+		if c.patient && s.Floor() == 0 {
 			t.Errorf("with memos of %d bytes, a horizon of 1 s has forgotten nothing in 140 s", memo)
 		}
 		must(t, s.Close())
