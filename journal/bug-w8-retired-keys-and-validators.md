@@ -24,9 +24,10 @@ fetches its blocks again, though not its chunks. An empty disk waits 2 s longer 
 is re-keyed may restore where it used to replay. A thief with old operators' keys can make an empty disk replay the log up to their replacement.
 The data folder has one more small file. The model in `spec/roster.m` does not have these rules.
 
-**Tried by another.** Two things broke, and are mended. With no liar, a replay could come to a roster that the head's had outlived, although the one at which it began was not. It then
+**Tried by another.** Three things broke, and are mended. With no liar, a replay could come to a roster that the head's had outlived, although the one at which it began was not. It then
 stopped, and asked for no checkpoint, so a log that needed its vote stood still until it was restarted (`TestAReplayThatComesToAnOutlivedRosterGoesOn`). And a thief with old operators' keys could show both
 rivals itself, parting at an amendment that the true log never came to. No head then counted again, so the validator had to replay the whole log (`TestADisputeEndsOnceTheLogContradictsBothSides`).
 On real processes, seven validators with retention and under load went through three new keys while one was down, a blackout after which the quorum needed that one, and six lost disks with kills, amendments
 and more blackouts. None stopped, and the audit had all 67,760 transfers. By reading, a liar without retired keys can make no rival and no stop.
+But with each false seal it had an empty disk check every amendment again, on the protocol's goroutine, in search of a rival. Now only those that differ are checked (`TestAFalseSealHasNoAmendmentCheckedAgain`).
 One more cost: a block that nobody has keeps all below it, in the same hole, from being fetched.

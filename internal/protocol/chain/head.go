@@ -57,8 +57,11 @@ func WeighHead(
 ) (head *Head, rival bool, err error) {
 	head, err = VerifyHead(scheme, heard, sealed, amendments)
 	if err != nil && len(heard.Amendments) > len(books.Pending.Amendments) {
-		if other, _ := VerifyHead(scheme, books.Roster, sealed, amendments); other != nil {
-			head, rival, err = other, true, nil
+		// Any liar can get this far, so the amendments that were heard are not checked again.
+		if latest, _ := heard.Retrace(scheme, amendments); latest != nil {
+			if roster := RosterOf(latest, &sealed.Header); sealed.Verify(scheme, roster) == nil {
+				head, rival, err = &Head{sealed, roster}, true, nil
+			}
 		}
 	}
 	if head != nil && Forked(head.Roster, books.Pending) {
