@@ -17,3 +17,6 @@ would have needed the same waiting in the validator, the restoration, the writer
 
 **Cost.** Three new kinds of message, which a network needs once its amendments pass 32 KiB. A party that lacks amendments checks them twice, and holds a second copy. Receipts still hold the whole history, and
 the console takes none of over 4 MiB. The largest history that the ledger allows, of about 400 MB, has not been tried.
+
+**Tried by another.** The case on real processes passed twice on two cores, and the tests in `mesh` pass under the race detector on a starved core and fail without the fix. Twin histories, a greeting that
+is out of date and nested abridgements were followed by reading, and broke nothing. A long history now costs a liar a few bytes to name, which made [a fault of W13's fix](bug-w8-retired-keys-and-validators.md) cheap to use. That is mended.

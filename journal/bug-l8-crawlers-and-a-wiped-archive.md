@@ -17,3 +17,5 @@ It was not run on real processes, since it takes hundreds of peers to hide an ar
 
 **Cost.** Up to four more requests a second while old blocks are fetched, within the same pace. A validator that backfills therefore dials more peers.
 A silent peer holds one of the four places for up to 10 s, so liars can still slow the search, though not stop it.
+
+**Tried by another.** The test fails without the scouts. On real processes two wiped archives of three got their history back under load, among peers that had pruned it, but none of those crawled. Nothing broke.

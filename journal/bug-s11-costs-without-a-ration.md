@@ -31,3 +31,6 @@ To charge for true bundles would let a processor use up honest members' purses, 
 **Test.** `TestAMemberPaysForTheForgedBundlesThatItPassesOn` fails without the fix, and has another member pass on 500 true ones at once.
 
 **Cost.** The grant of a bundle that fails is checked twice.
+
+**Tried by another.** The two tests of answers fail without their fixes, and pass under the race detector on a starved core. By reading, a key that has held a place for 2 s is light again after about three minutes.
+So some two hundred keys that take turns could keep the four spare places full. Others' large answers then wait in line, as all did before, and receipts do not.

@@ -21,3 +21,6 @@ the fix. `TestHonestRecordsOfEverySizeAreNoAbuse` is the honest side. Both cases
 Beside the questions it was 56 ms against 48, and 861 ms with H11 mended but without this ration. Each is one run.
 
 **Cost.** TLS now takes each record from the socket's buffer in two copies, its header and its body; this was not measured. A client with its own TLS must not cut small frames into many records.
+
+**Tried by another.** The tests of the records and of the ration fail without their fixes, and all pass under the race detector on a starved core. The two attacks were not run again on real processes.
+By reading, a validator can still pay for key updates with tiny pieces of a bulk frame. That costs its reader about what any other junk on that one connection does.

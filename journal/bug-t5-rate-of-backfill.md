@@ -13,3 +13,5 @@ they still get at most a sixteenth of the highest pace: 32 MiB or 128 blocks a s
 
 **Cost.** Beside a busy log, a validator that backfills spends four times as much of its processor on it, for a quarter as long, and so do its sources.
 That has not been measured at full size.
+
+**Tried by another.** The test fails if a block counts for four times its size. The rate was not measured on real processes.

@@ -34,3 +34,6 @@ them one by one under load, forgetting one of each. In four runs on an overloade
 
 **Not shown.** The old program is this source with one constant changed, not an earlier release. Messages have one version, so a release that changes one must add a kind, and send it only after the switch.
 The simulator and the independent check run only version 3.
+
+**Tried by another,** after the switching was taken out. Ledgers that the program of ce3d5c5 had written, with checkpoints and indexes, were given to `dev` and to `node`, the second also with a new genesis.
+Each was refused with both versions named, and every file had the same checksum afterwards.
