@@ -16,3 +16,6 @@ has saved progress. The progress has a CRC of each export, so one that anything 
 
 **Cost.** Resuming reads the exports once. The saved progress has a new form, and an older folder is refused. There is a small file beside each
 export that is continued.
+
+**Tried by another.** Beside a real follower, second audits named its folder, its history, a hard and a soft link to that, and its seals. All were refused. After `kill -9`
+the history was continued, and equalled a fresh one. Between runs a hard link does get past the note, and the next resume then refuses the file by its CRC. No row was wrong.

@@ -12,3 +12,5 @@ There is no least speed, which a liar could keep just above, and an honest link 
 **Test.** `TestASlowLiarServesOnlyItsTurn`, with three kinds of liar. It counts the blocks that each is let serve.
 
 **Cost.** Up to half of the waiting goes to trials, and a change of source drops up to two answers that were on their way. That was not measured.
+
+**Tried by another.** By reading, and with a sixth of 120 real validators frozen, which cost an audit 4 s. Nothing broke.

@@ -17,3 +17,5 @@ enough distinct keys, and not after so many records, so repeats add no pass.
 **Tests.** `TestAProcessorCannotChooseWhereItsKeysAreFiled` and `TestAFloodOfOneKeyTakesOnePass`.
 
 **Cost.** One block of AES for each entry, which was not measured. A folder from before the salt is refused.
+
+**Tried by another.** By reading the passes and what a resume keeps, and by the tests under the race detector. Nothing broke.

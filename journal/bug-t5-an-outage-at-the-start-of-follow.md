@@ -11,3 +11,5 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **Tests.** `TestAFollowerThatStartsInAnOutageOutlastsIt` and `TestAFollowerThatHasHeardNobodyCallsNothingCorrect`.
 
 **Cost.** A follower with a key that no validator accepts waits too.
+
+**Tried by another.** By reading, and by the tests under the race detector. An interrupted follower needs no quorum, but claims only the position that it prints. Nothing broke.

@@ -21,3 +21,6 @@ from one that was sealed. `amend propose --status` can be shown a twin, and the 
 
 **Cost.** An audit connects to the whole fleet, where it asked eight, and waits 4 s for any that is silent. Without `--until` it fails if no
 quorum answers. It was not run against 960 validators.
+
+**Tried by another.** On 120 real validators an audit took 0.4 s. With 20 killed and 20 frozen it passed in 4.5 s. With one more frozen it failed, as it should, and
+`--until` still passed. `bench --audit` and `test/check` give `--until`, and the steps for a blackout run no audit. Nothing broke.

@@ -15,3 +15,5 @@ Validators are not asked for the earlier blocks again, since they may have prune
 **Tests.** `TestAResumedAuditDoesNotVouchForALogThatItHasNotSeen` and `TestAShorterFileGetsAWarningAndEndsNoAudit`.
 
 **Cost.** Resuming from a file checks all its seals again, on one core.
+
+**Tried by another.** On a real network's raw log, a resumed audit refused an empty file and one with a changed byte. An empty file beside a validator got its warning. Nothing broke.

@@ -15,3 +15,6 @@ that part ways are an error, since the forged one may be the longer. A follower 
 
 **Cost.** An `--until` before the last amendment also fetches the blocks up to that amendment. A liar who has a quorum of retired keys can make an audit fail, if it is the source
 at the place where its log forks. With former operators' keys it can make every audit fail that hears it, until the auditor gives it a dead `--address`.
+
+**Tried by another.** By reading, and by the tests under the race detector; nothing broke. A liar with former operators' keys can still make an audit fail. Letting the audit's own
+replay outrank that liar's head would be unsound, since a thief of validators' keys as well can make a log that replays.

@@ -11,3 +11,6 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **Test.** Five cases in `sdk/typescript/test/gateway.test.ts`, against scripted HTTP servers, and one for a position that the log has not reached.
 
 **Cost.** A receipt's JSON is parsed once more.
+
+**Tried by another.** With two real gateways, one of them just cut off, the package read a statement, a receipt, a proof or a look-up at the current one, and then a balance
+at the other. Each time it waited, and gave the new balance once the link was back. Nothing broke.

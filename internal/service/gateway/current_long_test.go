@@ -74,6 +74,9 @@ func TestAGatewayThatHasLostTheLogSaysSo(t *testing.T) {
 	if answer.Results[0].Status != api.Pending || !answer.Behind {
 		t.Errorf("a transfer got %+v", answer)
 	}
+	if found := read[api.Lookup](t, c, "/v1/transfers/2"); found.Status != api.Pending || !found.Behind {
+		t.Errorf("its look-up got %+v", found)
+	}
 
 	resume()
 	must(t, c.Events(t.Context(), paid.Position, func(api.Event) bool { return false }))

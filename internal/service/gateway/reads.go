@@ -47,6 +47,7 @@ func (g *gateway) lookUp(ctx context.Context, in *keyInput) (*answer[api.Lookup]
 	entry, known := g.contents(ctx, result)
 	found := api.Lookup{Result: g.resultOf(entry.Kind, result)}
 	found.KeyAsGiven = unlessCanonical(in.Key, result.Key)
+	found.Behind = isPending(result) && g.checkCurrent() != nil
 	if known {
 		found.Transfer, found.Entry = showEntry(&entry)
 	}

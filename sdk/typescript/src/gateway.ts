@@ -77,11 +77,15 @@ export class Gateway {
   /** Says what a key names. Undefined means only that it is not logged now: a copy may still be on its way. */
   async lookUp(key: string, options?: CallOptions): Promise<api.Lookup | undefined> {
     try {
-      return await this.read<api.Lookup>(
-        `/v1/transfers/${encodeURIComponent(key)}`,
-        { wait: this.transport.wait },
-        options,
-      );
+      const path = `/v1/transfers/${encodeURIComponent(key)}`;
+      return await this.get(path, { wait: this.transport.wait }, options, (text) => {
+        const found: api.Lookup = JSON.parse(text);
+        if (found.behind) {
+          throw new Error("still pending at a gateway that is not current"); // which moves on to a standby
+        }
+        this.saw(found);
+        return found;
+      });
     } catch (error) {
       if (error instanceof Refusal && error.code === "unknown_key") {
         return undefined;

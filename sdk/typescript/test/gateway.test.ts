@@ -131,6 +131,14 @@ test("transfers that are pending go to a standby only if their gateway says that
   assert.equal(first.requests.length, 2);
 });
 
+test("a look-up goes to a standby only if its gateway says that it is behind", async (t) => {
+  const first = await serve(t, json(pending("1")), json({ ...pending("1"), behind: true }));
+  const standby = await serve(t, json(committed("1", 7)));
+  const gateway = first.connect({ url: [first.url, standby.url] });
+  assert.deepEqual(await gateway.lookUp("1"), pending("1"));
+  assert.deepEqual(await gateway.lookUp("1"), committed("1", 7));
+});
+
 const waysToSeePosition9: [string, object, (gateway: Gateway) => Promise<unknown>][] = [
   ["a statement", { lines: [{ position: 9 }], next_after: 9 }, (gateway) => gateway.statement("0:0").next()],
   ["an empty statement", { lines: [], next_after: 9 }, (gateway) => gateway.statement("0:0").next()],

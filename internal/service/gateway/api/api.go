@@ -167,6 +167,7 @@ type Lookup struct {
 	Result
 	Transfer *Transfer `json:"transfer,omitzero" doc:"What the key names, if it is committed and a transfer."`
 	Entry    *Entry    `json:"entry,omitzero" doc:"In place of transfer, for any other kind of entry."`
+	Behind   bool      `json:"behind,omitzero" doc:"True if the key is pending and this gateway is not current. Ask your standby, which may have seen it commit."`
 }
 
 // Succeeded reports whether the entry took effect.
