@@ -186,6 +186,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee.
 - [L7: a leader that ordered only overdue bundles held up a backlog](bug-l7-only-overdue-bundles.md): alarms now carry the backlog. Open for a leader that takes the fewest.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
-- [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): open.
+- [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): mended for one liar, open for two.
+- [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md)
 - [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it can be given the roster. Open without that help.
 - [H2u: half of a leader's uplink cannot be used (open)](bug-h2u-a-leaders-uplink.md): still open; a third can.

@@ -9,7 +9,7 @@ With one founder left, one with a horizon took minutes to start.
 
 **Fix.** A gateway saves the roster as `roster.json`, and starts from it. A source that has pruned the next block, or any source during a search, gives a hint: its approved
 amendments say whom to dial, and nothing else (`follow/reach.go`). A liar can show an amendment that was never logged. So a hint lasts 10 s unless the client
-is catching up by it, and the next is drawn at random among the sources since. A request that many have failed to answer now goes to anyone again, since those
+is catching up by it, and the next is drawn at random among the sources of the 10 s after that. A request that many have failed to answer now goes to anyone again, since those
 who could not be reached before may be the only ones to have it.
 
 With an empty folder and no founder at its founding address, a gateway knows no address that answers, and nothing inside it can help. It then takes a copy of `roster.json`,

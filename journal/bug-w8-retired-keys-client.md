@@ -17,7 +17,7 @@ Refusing a roster for positions after its end would not do, since retired keys c
 
 **What is left.** A client that has not seen the keys leave cannot refuse them: one with an empty folder, one that was down meanwhile, or a program that
 stores no landmark and reads the log again. If it hears only the forger, all that it gets is what it would get in a network where those keys were never replaced and that log is true.
-If it hears honest validators too, it could do better, and does not: that is [W8c](bug-w8c-new-clients.md).
+If it hears honest validators too, it can do better: see [W8c](bug-w8c-new-clients.md).
 
 **Tests.** In `internal/protocol/writer`, `TestKeysThatHaveLeftTheRosterForgeNoReceipt` (validators' and operators' keys, old and new positions, running and restarted,
 with the blocks pruned) and `TestRetiredKeysFeedNoFalsePast`. In `client`, `TestALandmarkIsBelievedOnlyIfItIsIntact`, over real connections.

@@ -3,9 +3,9 @@ package expected
 // failures is the list. A fix takes its entries off it.
 var failures = []failure{
 	{
-		test:   "TestOneLiarWithRetiredKeysCannotDeceiveANewWriter",
+		test:   "TestTwoLiarsWithRetiredKeysCannotDeceiveANewWriter",
 		limit:  "no false block",
-		reason: "W8c: a client follows its quickest source, and does not first ask the fleet which keys have been retired",
+		reason: "W8c: a client asks only two validators which keys have been retired, and only at its start",
 	},
 	{
 		test:   "TestALostDiskAfterAllOthersHaveNewKeys/unaided",

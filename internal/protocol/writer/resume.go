@@ -37,7 +37,7 @@ func (w *Writer) restart(at Cursor, search *follow.Seek) {
 	w.seek, w.trace = search, nil
 	w.head.Restart(at)
 	if search == nil && w.head.NeedsTrace() {
-		w.trace = w.fetcher.NewTrace()
+		w.trace = w.fetcher.NewTrace(nil)
 	}
 	w.generation.Resign()
 	w.nonces.Restart()
@@ -45,17 +45,53 @@ func (w *Writer) restart(at Cursor, search *follow.Seek) {
 	w.sources.Restart(search != nil || w.trace != nil)
 }
 
+// stepSurvey lets following begin, unless the survey has found that keys have been retired. It then goes on beside the
+// trace, which a false history could keep going for ever.
+func (w *Writer) stepSurvey() {
+	if w.survey == nil {
+		return
+	}
+	found, done := w.survey.Step()
+	switch {
+	case !done || found != nil && found == w.trace.Claimed():
+	case found != nil && w.seek == nil:
+		w.trace = w.fetcher.NewTrace(found)
+		w.sources.Restart(true)
+	case found != nil: // a seek would believe that roster anyway, and now believes no earlier one
+		w.head.Believe(found)
+		w.endSurvey()
+	case w.survey.Disputed() || w.trace.Claimed() != nil:
+		w.restart(w.lowerCursor(), nil)
+		fallthrough
+	default:
+		w.endSurvey()
+	}
+}
+
+func (w *Writer) endSurvey() {
+	w.survey = nil
+	w.sources.Release()
+}
+
 // stepTrace begins to follow once the blocks that retired keys have sealed can be told from false ones.
 func (w *Writer) stepTrace() {
-	if w.trace != nil && w.trace.Step() {
-		w.trace = nil
-		w.sources.Restart(false)
+	if w.trace == nil || !w.trace.Step() {
+		return
 	}
+	if w.trace.Claimed() != nil {
+		w.endSurvey()
+	}
+	if !w.trace.Proved() {
+		w.restart(w.lowerCursor(), nil)
+		return
+	}
+	w.trace = nil
+	w.sources.Restart(false)
 }
 
 // stepSeek moves the index and the feed up to the block that a seek has found, and follows from there.
 func (w *Writer) stepSeek() {
-	if w.seek == nil {
+	if w.seek == nil || w.survey != nil {
 		return
 	}
 	at, done := w.seek.Step()

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -152,23 +151,6 @@ func TestRetiredKeysFeedNoFalsePast(t *testing.T) {
 	}
 }
 
-// The Writer has nothing but genesis. Its first source has the retired keys, and is quicker than the honest one.
-func TestOneLiarWithRetiredKeysCannotDeceiveANewWriter(t *testing.T) {
-	w := newWorld(t, testnet.Shape{})
-	w.replaceFleet(8)
-	forgery := forge(t, false, w.State.Height())
-	u := w.start(func(c *Config) { c.Feed = &Cursor{} })
-	w.until("it has sources", func() bool { return len(u.sources.IDs()) > 1 })
-	liar := u.sources.IDs()[0]
-	w.mail = nil
-	for _, block := range forgery.Blocks {
-		w.post(liar, u, &wire.Update{Update: *proof.NewProver(block).Update(0, true)})
-	}
-	w.until("its feed has news", func() bool { return len(u.news) > 2 })
-	deceived := u.news[2].Update.Header != w.Blocks[2].Header
-	expected.Require(t, !deceived, "the feed was given a false block: %v", deceived)
-}
-
 // Validators 6 and 7 are the archives, and have moved. The Writer has nothing but genesis. Two liars show an
 // amendment that was approved and never logged, and by which every validator is somewhere else.
 func TestAFalseHintDoesNotHideArchivesThatHaveMoved(t *testing.T) {
@@ -215,5 +197,33 @@ func TestAFalseHintDoesNotHideArchivesThatHaveMoved(t *testing.T) {
 		if w.stop(u); !misled || u.known.Hash != w.State.Roster().Hash {
 			t.Errorf("with the horizon %v: misled for a while: %v; roster %v", horizon, misled, u.known.Hash)
 		}
+	}
+}
+
+// Replaced operators' keys have approved a fleet of the thief's own. One liar shows that as a hint, and all of that fleet
+// then show it again.
+func TestAThiefsFleetCannotKeepAWriterDiallingIt(t *testing.T) {
+	w, thief := newWorld(t, testnet.Shape{}), newWorld(t, testnet.Shape{})
+	thief.replaceFleet(100)
+	w.run(2 * time.Minute)
+	u := w.start()
+	u.step()
+	liar, misled := u.sources.IDs()[0], false
+	for _, id := range w.State.Roster().Fleet {
+		w.delay[id] = 100 * time.Millisecond
+	}
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		dialled := u.dials.Hash == thief.State.Roster().Hash
+		if misled = misled || dialled; from != liar && !dialled {
+			return m
+		}
+		if m, ok := m.(*wire.Routes); ok {
+			m.Amendments = thief.State.Roster().Amendments
+			return m
+		}
+		return &wire.Refusal{Reason: wire.Gone}
+	}
+	if u.reach(Standby); !misled {
+		t.Error("the hint was never taken, so this shows nothing")
 	}
 }

@@ -78,6 +78,7 @@ type user struct {
 	replies map[uint64]Reply
 	news    []News
 	sent    []wire.Envelope
+	asked   []*wire.GetUpdates
 	events  map[string]int
 	fatal   error
 
@@ -241,6 +242,9 @@ func (w *world) post(from ledger.ValidatorID, to *user, m wire.Message) {
 }
 
 func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
+	if question, ok := m.(*wire.GetUpdates); ok {
+		u.asked = append(u.asked, question)
+	}
 	switch m := m.(type) {
 	case *wire.Follow:
 		if u.streams[id] = (&stream{Follow: *m}); m.From == 0 {

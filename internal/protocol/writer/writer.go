@@ -45,8 +45,9 @@ type Writer struct {
 	outbox     *send.Outbox
 	generation *send.Generation
 	reads      *reads.Reads
-	seek       *follow.Seek  // nil unless following is yet to begin
-	trace      *follow.Trace // likewise, after any seek
+	survey     *follow.Survey // nil once the first block may be believed
+	seek       *follow.Seek   // nil unless following is yet to begin
+	trace      *follow.Trace  // likewise, after any seek
 
 	feed       feed
 	neighbours neighbours
@@ -72,6 +73,7 @@ func New(now time.Time, config Config) *Writer {
 		Keys: w.keys, Pending: w.pending,
 	})
 	w.resume()
+	w.survey = w.fetcher.NewSurvey(w.seek != nil)
 	return w
 }
 
@@ -80,6 +82,9 @@ func (w *Writer) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 	w.env.Now = now
 	switch m := m.(type) {
 	case *wire.Routes:
+		if w.survey != nil {
+			w.survey.OnRoutes(from, m)
+		}
 		w.sources.OnRoutes(from, m)
 		w.restartIfRefuted()
 	case *wire.Update:
@@ -131,6 +136,9 @@ func (w *Writer) eachRequest(visit func(*follow.Request)) {
 		return true
 	}
 	w.reads.Requests(each)
+	if w.survey != nil {
+		w.survey.Requests(each)
+	}
 	if w.seek != nil {
 		w.seek.Requests(each)
 	}
@@ -148,6 +156,7 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.pending.Sweep()
 	w.keys.Flush()
 	w.restartIfIndexFailed()
+	w.stepSurvey()
 	w.stepSeek()
 	w.stepTrace()
 	for _, id := range w.sources.IDs() {
@@ -163,7 +172,7 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.restartIfIndexFailed()
 
 	// Keep the updates coming.
-	w.peers.Step()
+	w.peers.Step(w.survey == nil || w.survey.Done()) // or a liar could choose who else is heard
 	w.sources.Step(w.generation.Wanted())
 	if w.sources.StepTrial(w.outbox.Troubled()) {
 		w.outbox.ForgetTrouble()

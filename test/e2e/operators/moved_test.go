@@ -99,3 +99,26 @@ func TestAGatewayWithAHorizonSubmitsAmendments(t *testing.T) {
 		t.Errorf("repeating the command gave %+v", again)
 	}
 }
+
+// The keys of three validators in four have been replaced, which could seal a false log. The gateway has only genesis.
+func TestAWipedGatewayFindsOutThatKeysHaveBeenRetired(t *testing.T) {
+	t.Parallel()
+	c, g := startMovers(t)
+	c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
+	for id := range ledger.ValidatorID(3) {
+		old, name := c.Genesis.Validators[id], fmt.Sprint("fresh-", id)
+		key, descriptor := c.keygen(old.Operator, "validator", name, "--region", old.Region, "--address", old.Address)
+		c.enact(c.approve(name+"-amendment", "--rekey", fmt.Sprint(id, "=", descriptor)), func() {})
+		c.restartWith(id, "key="+key)
+		c.await(id, "vote with its new key", func(s *validator.Status) bool { return s.Voting })
+	}
+	e2e.Eventually(t, "a start that does not take the retired keys' word", func() bool { // a starved one may stop waiting for the seal
+		c.Wipe(&g.Process)
+		c.restartGateway(g)
+		log, _ := os.ReadFile(g.Log)
+		return strings.Contains(string(log), "read twice")
+	})
+	g.Command = append(g.Command, "--horizon", "1h")
+	c.Wipe(&g.Process)
+	c.restartGateway(g)
+}

@@ -112,10 +112,15 @@ func (h *Head) adoptRoster(amendments []*ledger.Amendment) error {
 	h.roster = roster
 	// Keys that have not been retired have led here. So if they contradict the newest roster, that was of another log.
 	if h.proved && roster.Hash != h.newest.Hash && (h.current || !descends(h.newest, roster)) {
-		h.newest, h.since = roster, h.cursor.Mark()
-		h.env.Out.Roster, h.env.Out.Since = roster, h.since
+		h.Believe(&Landmark{roster, h.cursor.Mark()})
 	}
 	return nil
+}
+
+// Believe takes a roster for the newest, and tells the caller.
+func (h *Head) Believe(l *Landmark) {
+	h.newest, h.since = l.roster, l.mark
+	h.env.Out.Roster, h.env.Out.Since = l.roster, l.mark
 }
 
 // LongTermKey returns the key that the log gives the processor, unless it has not joined yet.

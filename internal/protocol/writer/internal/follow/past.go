@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -48,9 +49,9 @@ func (h *Head) former(hash canon.Hash) *ledger.Roster {
 // been, and operators' keys that were replaced can approve anything.
 func (h *Head) HasBeen(roster canon.Hash) bool { return h.former(roster) != nil }
 
-// retired reports whether the key with which a validator voted under a roster has left the newest.
-func (h *Head) retired(roster *ledger.Roster, id ledger.ValidatorID) bool {
-	return !h.newest.Has(id) || h.newest.Validators[id].VoteKey != roster.Validators[id].VoteKey
+// retired reports whether the key with which a validator voted under a roster has left a later one.
+func retired(roster, later *ledger.Roster, id ledger.ValidatorID) bool {
+	return !later.Has(id) || later.Validators[id].VoteKey != roster.Validators[id].VoteKey
 }
 
 // Vouches reports whether a seal that has been verified proves its header: its roster has been in force, and none of
@@ -61,7 +62,7 @@ func (h *Head) Vouches(s *proof.Sealed) bool {
 		return false
 	}
 	for seat := range s.Seal.Signers.Seats() {
-		if h.retired(roster, roster.Fleet[seat]) {
+		if retired(roster, h.newest, roster.Fleet[seat]) {
 			return false
 		}
 	}
@@ -76,7 +77,7 @@ func (h *Head) NeedsTrace() bool {
 	}
 	for n := len(from.Amendments); n < len(h.newest.Amendments); n++ {
 		roster := h.newest.After(n)
-		if slices.ContainsFunc(roster.Fleet, func(id ledger.ValidatorID) bool { return h.retired(roster, id) }) {
+		if slices.ContainsFunc(roster.Fleet, func(id ledger.ValidatorID) bool { return retired(roster, h.newest, id) }) {
 			return true
 		}
 	}
@@ -110,7 +111,10 @@ func (h *Head) around(position uint64) (before uint64, after env.Mark) {
 	return before, after
 }
 
-var errNotLinked = errors.New("these are not the blocks before the header that is known")
+var (
+	errNotLinked  = errors.New("these are not the blocks before the header that is known")
+	errNoHandover = errors.New("a roster follows one that has not sealed the change")
+)
 
 // walk goes down the log from a header that is believed.
 type walk struct {
@@ -121,6 +125,10 @@ type walk struct {
 	at     env.Mark // the lowest header that has been reached
 	length int      // of the next span
 	fetch  *Fetch   // nil between two
+
+	// A walk may start from a header that is not believed yet, and must then show that its roster has been in force.
+	claimed  *Landmark
+	unproved canon.Hash // the roster of the lowest header that has been passed, on which those above it depend
 
 	// Few validators may have old blocks, so one that has is asked again. It may be a slow liar, so not for ever.
 	server      *ledger.ValidatorID
@@ -157,7 +165,11 @@ func (w *walk) ask(floor uint64, visit func(*proof.Update, uint64)) {
 	count := min(top.Height-floor, uint64(cmp.Or(w.length, accounts.MaxSpan)))
 	span := accounts.Span{Processor: config.Processor, After: top.Height - count, Count: int(count)}
 	accept := Expect(func(answer *wire.Updates) error {
-		updates, err := span.Verify(config.Scheme, w.head.Newest(), answer.Updates)
+		roster := w.head.Newest()
+		if w.claimed != nil {
+			roster = w.claimed.roster
+		}
+		updates, err := span.Verify(config.Scheme, roster, answer.Updates)
 		switch {
 		case err != nil:
 			return err
@@ -166,6 +178,9 @@ func (w *walk) ask(floor uint64, visit func(*proof.Update, uint64)) {
 			return nil
 		case updates[len(updates)-1].Header.Hash() != top.Header:
 			return errNotLinked
+		}
+		if err := w.checkHandovers(updates); err != nil {
+			return err
 		}
 		w.at, w.length = env.Mark{}, min(span.Count+span.Count/4+1, accounts.MaxSpan)
 		if span.After > 0 {
@@ -182,6 +197,27 @@ func (w *walk) ask(floor uint64, visit func(*proof.Update, uint64)) {
 	})
 	question := func(request uint64) wire.Message { return span.Request(request) }
 	w.fetch = &Fetch{Question: question, Accept: accept, Patience: 3 * w.env.Unit, First: w.server}
+}
+
+// Proved reports whether the roster of the header that the walk began from is known to have been in force.
+func (w *walk) Proved() bool {
+	return w.claimed == nil || w.unproved == w.head.cursor.Roster || w.head.HasBeen(w.unproved)
+}
+
+// checkHandovers checks that each roster was named in a header that the one before it sealed.
+func (w *walk) checkHandovers(updates []*proof.Update) error {
+	before := w.unproved
+	for _, u := range slices.Backward(updates) {
+		if w.Proved() || u.Header.Roster == w.unproved {
+			continue
+		}
+		if u.Header.NextRoster != w.unproved || u.Sealed.Verify(w.env.Config.Scheme, chain.RosterOf(w.claimed.roster, &u.Header)) != nil {
+			w.unproved = before
+			return errNoHandover
+		}
+		w.unproved = u.Header.Roster
+	}
+	return nil
 }
 
 // Search finds the header under which the log has a position. The position must not be beyond the head.
@@ -230,17 +266,26 @@ type Trace struct {
 	updates, bytes int // passed since the last that is in the guide
 }
 
-// NewTrace begins a Trace for a head that needs one.
-func (f *Fetcher) NewTrace() *Trace {
-	head := f.peers.head
-	f.env.Event("tracing", "keys have been retired between heights %d and %d, so those blocks are read twice", head.cursor.Height, head.since.Height)
-	return &Trace{
-		walk:  walk{env: f.env, head: head, fetcher: f, at: head.since},
-		guide: map[uint64]canon.Hash{head.since.Height: head.since.Header},
+// NewTrace begins a Trace from what a Survey has found or, if that is nil, for a head that needs one.
+func (f *Fetcher) NewTrace(claimed *Landmark) *Trace {
+	w := walk{env: f.env, head: f.peers.head, fetcher: f, at: f.peers.head.since, claimed: claimed}
+	if claimed != nil {
+		w.at, w.unproved = claimed.mark, claimed.roster.Hash
 	}
+	f.env.Event("tracing", "keys have been retired between heights %d and %d, so those blocks are read twice", w.head.cursor.Height, w.at.Height)
+	return &Trace{walk: w, guide: map[uint64]canon.Hash{w.at.Height: w.at.Header}}
 }
 
-// Step goes on with the trace, and returns true once the head has its guide.
+// Claimed returns what NewTrace was given. It may be called on nil.
+func (t *Trace) Claimed() *Landmark {
+	if t == nil {
+		return nil
+	}
+	return t.claimed
+}
+
+// Step goes on with the trace, and returns true once it has come to the cursor. The head then has its guide and any
+// claimed roster, unless that has turned out to be of another log.
 func (t *Trace) Step() (done bool) {
 	floor := t.head.cursor.Height
 	t.step(floor, func(u *proof.Update, _ uint64) {
@@ -252,6 +297,11 @@ func (t *Trace) Step() (done bool) {
 	if t.at.Height > floor {
 		return false
 	}
-	t.head.guide = t.guide
+	if t.Proved() {
+		t.head.guide = t.guide
+		if t.claimed != nil {
+			t.head.Believe(t.claimed)
+		}
+	}
 	return true
 }

@@ -9,7 +9,7 @@ import (
 // The only validators that have the Writer's next block may have been moved, re-keyed or added after that block. So the
 // Writer takes a hint, from the approved amendments that sources show, of whom to dial. That is all that it uses them
 // for, since they need not have been logged. A liar may show such amendments, or too few. So a hint is kept only
-// while the Writer is catching up by it, and otherwise gives way to that of a source that is drawn at random.
+// while the Writer is catching up by it, and otherwise gives way to that of a source that is drawn at random without it.
 
 // hints is the part of Peers that says which roster is dialled.
 type hints struct {
@@ -42,9 +42,9 @@ func (p *Peers) offerHint(amendments []*ledger.Amendment) {
 	}
 }
 
-// Step reviews the hint, and tells the caller if another roster is to be dialled.
-func (p *Peers) Step() {
-	if (p.hint != nil || p.offers > 0) && p.env.Await(p.hintedAt.Add(50*p.env.Unit)) {
+// Step reviews the hint, if it may, and tells the caller if another roster is to be dialled.
+func (p *Peers) Step(mayHint bool) {
+	if mayHint && (p.hint != nil || p.offers > 0) && p.env.Await(p.hintedAt.Add(50*p.env.Unit)) {
 		p.reviewHint()
 	}
 	if roster := p.Roster(); roster != p.told {
@@ -56,11 +56,13 @@ func (p *Peers) reviewHint() {
 	had, offer, newest, headTime := p.hint != nil, p.offer, p.head.Newest(), p.head.Cursor().Time
 	p.offer, p.offers = nil, 0
 	catchingUp := time.Duration(headTime-p.headThen) > p.env.Now.Sub(p.hintedAt)+p.env.LongestSilence()
-	if !had || !catchingUp {
+	switch {
+	case had && catchingUp:
+	case had: // the offers since are from whom the hint named, who may all be a thief's
 		p.hint = nil
-		if len(offer) <= len(newest.Amendments) && !had {
-			return // which cost nothing, so the next offer need not wait
-		}
+	case len(offer) <= len(newest.Amendments):
+		return // which cost nothing, so the next offer need not wait
+	default:
 		if hint, err := newest.Follow(p.env.Config.Scheme, offer); err == nil && hint != newest {
 			p.hint = hint
 		}

@@ -35,6 +35,7 @@ type Sources struct {
 	nextPick time.Time
 	credits  bool // the payments to the processor are asked for too
 	paused   bool // no block is asked for
+	held     bool // blocks gather, and none is verified
 
 	busy       bool      // something waits for a seal
 	quietSince time.Time // of the last verified update, or of the last reason to expect one
@@ -63,6 +64,7 @@ type source struct {
 	run      []env.News
 	runBytes int
 	runSince time.Time
+	spilt    bool // a run could wait no longer while the sources were held, so the stream must begin again
 
 	owed      uint64 // a height that the other source has delivered
 	owedSince time.Time
@@ -71,9 +73,9 @@ type source struct {
 	led       int // blocks that it was the first to prove, since the last trial began
 }
 
-// NewSources returns Sources that follow nobody until their first Step.
+// NewSources returns Sources that follow nobody until their first Step, and bring no block until Release.
 func NewSources(e *env.Env, h *Head, p *Peers, n *Nonces) *Sources {
-	return &Sources{env: e, head: h, peers: p, nonces: n, credits: e.Config.Feed != nil || e.Config.Accounts}
+	return &Sources{env: e, head: h, peers: p, nonces: n, held: true, credits: e.Config.Feed != nil || e.Config.Accounts}
 }
 
 func (ss *Sources) find(id ledger.ValidatorID) *source {
@@ -107,6 +109,17 @@ func (ss *Sources) Restart(paused bool) {
 	for _, s := range ss.list {
 		*s = source{id: s.id}
 		ss.follow(s)
+	}
+}
+
+// Release lets blocks be verified from now on.
+func (ss *Sources) Release() {
+	ss.held = false
+	for _, s := range ss.list {
+		if s.spilt {
+			s.spilt = false
+			ss.follow(s)
+		}
 	}
 }
 

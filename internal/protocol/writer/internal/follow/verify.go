@@ -13,7 +13,7 @@ import (
 // OnUpdate adds an update to its source's run. If the run can wait no longer, it returns what Verify would.
 func (ss *Sources) OnUpdate(from ledger.ValidatorID, u *proof.Update) []env.News {
 	s := ss.find(from)
-	if s == nil || ss.paused {
+	if s == nil || ss.paused || s.spilt {
 		return nil
 	}
 	s.heard = true
@@ -83,7 +83,7 @@ func (ss *Sources) onDuplicate(s *source, height uint64) {
 // them, calling Arrived for each, and then calls Trim. History may wait a little, so that one seal covers more of it.
 func (ss *Sources) Verify(id ledger.ValidatorID) []env.News {
 	s := ss.find(id)
-	if s == nil || len(s.run) == 0 || ss.head.guide != nil { // with a guide, OnUpdate ends every run
+	if s == nil || len(s.run) == 0 || ss.held || ss.head.guide != nil { // with a guide, OnUpdate ends every run
 		return nil
 	}
 	history := !ss.head.Current() && s.routes != nil && s.height < s.routes.Height
@@ -97,7 +97,10 @@ func (ss *Sources) Verify(id ledger.ValidatorID) []env.News {
 // each receipt; in history it is the last update's.
 func (ss *Sources) verifyRun(s *source) []env.News {
 	run := s.run
-	s.run = nil
+	s.run, s.spilt = nil, ss.held
+	if ss.held {
+		return nil
+	}
 	if !ss.adoptRoster(s) {
 		ss.followAgain(s)
 		return nil
