@@ -164,6 +164,7 @@ func (c *Client) Amend(ctx context.Context, key ledger.Key, amendment *ledger.Am
 //
 // If the rotation is posted, Rotate returns only once this client has become the writer under next. Whoever has stolen the
 // old key may hold the key of a generation too, which signs payments until then. So after an error, repeat the call.
+// Commit can log a rotation too, but does not wait for that.
 func (c *Client) Rotate(ctx context.Context, key ledger.Key, next keys.Signer) (Result, error) {
 	result, err := c.logRotation(ctx, key, next)
 	if err == nil && result.Status == Committed && result.Outcome == ledger.Posted {

@@ -17,3 +17,6 @@ A next key with no record of what it replaces, as an earlier program left it, is
 and `TestGatewaysThatShareAKeyFileKeepTheLoggedKey`. The last shows the lock. Four unforced races of two gateways did not lose a key before the fix.
 
 **Cost.** A rotation waits for two more nonces. There are more files beside the key file.
+
+**Tried by another.** A real gateway was killed in 42 rotations: as each file appeared, and at random in between. Some lost their folders too, or were killed again while starting.
+Every repeat gave the logged key, the key file held it, and a payment followed. Nothing broke. A kill can leave a `FILE.draft-*`, or the replaced key as `FILE.displaced-KEY`; the log refuses both.

@@ -19,3 +19,6 @@ or a validator's `/plan` under that name. The second gives only addresses.
 In `internal/protocol/writer`: `TestAFalseHintDoesNotHideArchivesThatHaveMoved`.
 
 **Cost.** A liar with an approved amendment that was never logged can cost a learning client 20 s each time that it is drawn.
+
+**Tried by another.** A thief's fleet could renew its own hint for ever ([H5a](bug-h5a-thiefs-hint.md)). The case of one founder and a horizon had no test that failed without the fix.
+`TestAWriterWithAHorizonStartsFromOneFounder` does, among 28 validators.

@@ -13,3 +13,7 @@ on the log at eight times its pace. Of the three sources, the one that was first
 **Tests.** `TestTwoSlowLiarsCannotHideTheArchives` in `internal/protocol/writer`. `TestTwoSlowLiarsCannotKeepAWriterLearning` is the case without pruning, which the slower trials had mended already.
 
 **Cost.** A writer that learns slowly receives three streams in place of two, and opens a connection every second. Liars can still hold it to eight times the log's pace, for 38 s at a time.
+
+**Tried by another.** Its test fails without the fix. The backward reading that W8 added had the same fault: a liar that gave one block at a time was asked for 30 s, and some of 8 writers
+had not read 313 blocks after two minutes. A validator that gives less than eight times the log's pace now has a second, or twice the time that it took to find, and is then passed over.
+The last of them took 24 s (`TestSlowLiarsCannotHideTheArchivesFromATrace`).

@@ -24,3 +24,6 @@ with the blocks pruned) and `TestRetiredKeysFeedNoFalsePast`. In `client`, `Test
 
 **Cost.** A receipt from before a change of keys takes more requests: up to f+1 of them, or the blocks down to it. A client that has just started gives no receipt while the log is stalled.
 Blocks from before a known change of keys are read twice. The remembered headers take 48 bytes each, up to a million. A gateway's folder has one more file.
+
+**Tried by another.** Each of the two tests of forgeries fails without its part of the fix. Slow liars could hold up the backward reading ([L8](bug-l8-slow-sources-learning.md)).
+Forgeries have still been tried only in simulated time.

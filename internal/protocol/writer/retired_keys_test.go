@@ -227,3 +227,26 @@ func TestAThiefsFleetCannotKeepAWriterDiallingIt(t *testing.T) {
 		t.Error("the hint was never taken, so this shows nothing")
 	}
 }
+
+// All of 28 validators but one have moved. A search for where to start passes over the sources, so it needs a hint.
+func TestAWriterWithAHorizonStartsFromOneFounder(t *testing.T) {
+	w, amendment := newWorld(t, testnet.Shape{Committees: 4, Size: 7}), &ledger.Amendment{}
+	for _, id := range w.State.Roster().Fleet[1:] {
+		v := w.State.Roster().Validators[id]
+		v.Address = fmt.Sprint("elsewhere:", id)
+		amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: v})
+	}
+	w.enact(amendment)
+	w.run(time.Minute)
+	u := w.start(withHorizon(5 * time.Second))
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		if from > 0 && len(u.dials.Amendments) == 0 {
+			u.Link(w.now, from, false)
+			return nil
+		}
+		return m
+	}
+	if took := w.until("it is ready", func() bool { return u.Progress().State == Standby }); took > 15*time.Second {
+		t.Errorf("it took %v", took)
+	}
+}

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -83,5 +84,37 @@ func TestTwoSlowLiarsCannotHideTheArchives(t *testing.T) {
 	}
 	if caught > 0 {
 		t.Errorf("%d of %d Writers had logged nothing after three minutes", caught, runs)
+	}
+}
+
+// The same liars, while a Writer reads the log backwards since keys have been retired. They give a block at a time.
+func TestSlowLiarsCannotHideTheArchivesFromATrace(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 4, Size: 7})
+	before := w.start()
+	w.run(time.Minute)
+	w.replaceFleet(28)
+	w.run(round)
+	w.stop(before)
+	for id := ledger.ValidatorID(19); id < 28; id++ {
+		w.delay[id] = 500 * time.Millisecond
+	}
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		switch answer, ok := m.(*wire.Updates); {
+		case !ok || from < 2:
+		case from >= 19:
+			answer.Updates = answer.Updates[:min(2, len(answer.Updates))]
+		default:
+			return &wire.Refusal{Request: answer.Request, Reason: wire.Gone}
+		}
+		return m
+	}
+	var users []*user
+	for range 8 {
+		users = append(users, w.start(knowing(before)))
+	}
+	w.stalled = true // which saves the test's time
+	took := w.until("all have traced", func() bool { return !slices.ContainsFunc(users, func(u *user) bool { return u.trace != nil }) })
+	if took > time.Minute {
+		t.Errorf("the last of %d Writers took %v to trace %d blocks", len(users), took, before.knownSince.Height)
 	}
 }

@@ -133,6 +133,9 @@ type walk struct {
 	// Few validators may have old blocks, so one that has is asked again. It may be a slow liar, so not for ever.
 	server      *ledger.ValidatorID
 	serverSince time.Time
+	serverFrom  uint64        // the height at that moment
+	search      time.Duration // how long it took to find
+	askedAt     time.Time
 }
 
 // Requests yields the request that is under way, if there is one.
@@ -152,15 +155,24 @@ func (w *walk) step(floor uint64, visit func(u *proof.Update, before uint64)) {
 		return
 	}
 	if w.server == nil || *w.server != from {
-		w.server, w.serverSince = &from, w.env.Now
-	} else if w.env.Now.Sub(w.serverSince) > 150*w.env.Unit {
-		w.server = nil
+		w.server, w.serverSince, w.serverFrom, w.search = &from, w.env.Now, w.at.Height, w.env.Now.Sub(w.askedAt)
+	} else if w.hasHadItsTurn() {
+		w.fetcher.peers.shun(from)
+		w.server, w.length = nil, 0
 	}
 	w.fetch = nil
 	w.env.WakeAfter(time.Millisecond)
 }
 
+// hasHadItsTurn reports whether to look for another server. A slow one is kept only long enough to repay the search.
+func (w *walk) hasHadItsTurn() bool {
+	served := w.env.Now.Sub(w.serverSince)
+	slow := time.Duration(w.serverFrom-w.at.Height)*w.env.Params.Round < quickly*served
+	return served > 150*w.env.Unit || slow && served > max(5*w.env.Unit, 2*w.search)
+}
+
 func (w *walk) ask(floor uint64, visit func(*proof.Update, uint64)) {
+	w.askedAt = w.env.Now
 	config, top := &w.env.Config, w.at
 	count := min(top.Height-floor, uint64(cmp.Or(w.length, accounts.MaxSpan)))
 	span := accounts.Span{Processor: config.Processor, After: top.Height - count, Count: int(count)}
@@ -231,7 +243,7 @@ type Search struct {
 func (f *Fetcher) NewSearch(position uint64, first ledger.ValidatorID) *Search {
 	head := f.peers.head
 	_, at := head.around(position)
-	return &Search{walk: walk{env: f.env, head: head, fetcher: f, at: at, server: &first, serverSince: f.env.Now}, position: position}
+	return &Search{walk: walk{env: f.env, head: head, fetcher: f, at: at, server: &first, serverSince: f.env.Now, serverFrom: at.Height}, position: position}
 }
 
 // Step goes on with the search, and returns the header's hash once it is done. The head must be current.

@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// paceSamples is how many updates a source has to show that it is as quick as the other.
-const paceSamples = 16
+const (
+	// paceSamples is how many updates a source has to show that it is as quick as the other.
+	paceSamples = 16
+	// History comes quickly if it comes this many times as fast as the log grows.
+	quickly = 8
+)
 
 // Step replaces sources that are silent, lagging or slow. Since the slower of the two keeps giving way to a
 // random one, a Writer comes to follow validators that are near it and not busy. Working says that the Writer
@@ -69,7 +73,6 @@ func (ss *Sources) StepTrial(troubled bool) (began bool) {
 // few validators may have pruned it. So trials are short, and follow one another unless the head gains quickly, since a
 // third stream costs much. One that is turned away does not count. Of the three, the least useful goes.
 func (ss *Sources) stepLearningTrial(interval time.Duration) (began bool) {
-	const quickly = 8 // times as fast as the log grows
 	unit := ss.env.Unit
 	if len(ss.list) > SourceCount {
 		if ss.env.Await(ss.trialAt.Add(5 * unit)) {
