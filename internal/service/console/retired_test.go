@@ -7,8 +7,10 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -75,5 +77,31 @@ func TestAConsoleThatHasJustStartedTakesNoBlockOfRetiredKeys(t *testing.T) {
 		} else if b.Header.Hash() != a.State.HeadHash() {
 			t.Fatal("it took the forged block")
 		}
+	}
+}
+
+// It takes 67 of 200, and a look-up otherwise asks only 64.
+func TestALargeFleetGivesEnoughWitnesses(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 50, Edit: func(g *ledger.Genesis) {
+		for id := range g.Validators {
+			g.Validators[id].Address = "127.0.0.1:1"
+		}
+	}})
+	r := newReader(n.Roster, n.Auditor)
+	t.Cleanup(r.pool.Close)
+	go func() {
+		for pause(t.Context(), time.Millisecond) {
+			for _, id := range n.Roster.Fleet {
+				r.receive(id, &wire.Receipt{Request: 1})
+			}
+		}
+	}()
+	q, heard := r.inquire(n.Roster), map[ledger.ValidatorID]bool{}
+	err := r.ask(t.Context(), q, time.Minute, func(uint64) wire.Message { return &wire.GetReceipt{} }, func(from ledger.ValidatorID, _ wire.Message) bool {
+		heard[from] = true
+		return r.believes(q, &proof.Sealed{}, nil)
+	})
+	if err != nil || len(heard) != 67 {
+		t.Errorf("%d witnesses, and %v", len(heard), err)
 	}
 }

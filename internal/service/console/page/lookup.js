@@ -29,7 +29,7 @@ function facts(found) {
     ["Position", `${count(found.position)}, ${found.outcome}`],
     t ? ["Transfer", `${BigInt(t.amount).toLocaleString("en")} from ${t.from} to ${t.to}`] : ["Entry", found.entry.kind],
     ["Key", (t ?? found.entry).key],
-    ["Verified", `committee ${slot.committee} in round ${count(slot.round)}, seal ${count(header.height)}`],
+    ["Verified", `${slot ? `committee ${slot.committee} in round ${count(slot.round)}, ` : ""}seal ${count(header.height)}`],
   ];
 }
 
