@@ -190,3 +190,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md)
 - [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it can be given the roster. Open without that help.
 - [H2u: half of a leader's uplink cannot be used (open)](bug-h2u-a-leaders-uplink.md): still open; a third can.
+- [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): still open; the cost of not answering wrongly.

@@ -35,6 +35,12 @@ var failures = []failure{
 		reason: "H2u: a slot's certificates queue behind the next batch",
 	},
 
+	{
+		test:   "TestInstantPayments/an_unreadable_memo/a_final_status",
+		limit:  "ACSC or RJCT",
+		reason: "W4p: only the lost key could tell whether it is the same transaction",
+	},
+
 	// The table of faults.
 	{
 		test:   "TestFaultTable/the_leader_of_the_seal_dies_ten_times/later",
