@@ -123,71 +123,71 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 
 One file for each: how it showed, its cause, the fix, the test and the cost.
 
-- [H3: a writer kept sending to a dead committee](bug-h3-dead-committee-and-its-stand-in.md): it counted slots, and so could pass the dead committee twice and its stand-in never.
-- [S1: a stranger stopped payments at a gateway with TLS](bug-s1-strangers-over-http2.md): only HTTP/1 is served.
-- [S4: a revoked token still worked](bug-s4-revoked-tokens.md): a revocation ends what is open, and each token has a share.
 - [D1: a wiped validator dropped blocks that no archive held](bug-d1-wiped-validator-dropped-blocks.md): backfill stopped at the retention, whatever the archives had shown.
 - [D2: two archives were all the history](bug-d2-two-archives-were-all-the-history.md): a block is now pruned only when more hold it than may be faulty.
-- [S2: a proposer slipped its own keys into a proposal](bug-s2-keys-slipped-into-a-proposal.md): nothing tied a proposal's keys to their descriptors, and some were not shown.
-- [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them. Open for joiners that are stacked by hand.
-- [D4: an abandoned rotation replaced a newer key](bug-d4-abandoned-rotation.md): a rotation now says which key it replaces, and deletes no other.
-- [S3: a rotation left the generation's key valid](bug-s3-generation-outlives-rotation.md): a rotation succeeds only once a new generation is logged.
-- [W12: a repeated rotation was told conflict](bug-w12-repeated-rotation.md): a logged rotation to the same key is the same rotation.
-- [W10: a return of 0 returned everything](bug-w10-commands.md): zero is refused, and `send` reads its report.
-- [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
-- [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.
 - [D3: two audits on one export](bug-d3-two-audits-one-export.md): locks, a note of the owner, and checksums.
-- [S8: keys that end or slow every audit](bug-s8-keys-that-slow-an-audit.md): a repeat is reported, and no processor can choose where its keys are filed.
-- [W1: one key was posted twice, by gateways with different horizons](bug-w1-a-key-posted-twice.md): the processor's tip now bounds the dates of keys that were logged early.
-- [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet.
+- [D4: an abandoned rotation replaced a newer key](bug-d4-abandoned-rotation.md): a rotation now says which key it replaces, and deletes no other.
+- [H1: a restart forgot the proof of its view](bug-h1-views-after-a-restart.md): the complaints that opened a view are saved, and shown.
+- [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee.
+- [H2u: half of a leader's uplink cannot be used (open)](bug-h2u-a-leaders-uplink.md): still open; a third can.
+- [H3: a writer kept sending to a dead committee](bug-h3-dead-committee-and-its-stand-in.md): it counted slots, and so could pass the dead committee twice and its stand-in never.
+- [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
+- [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md): a hint that has not helped gives way to none.
+- [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it can be given the roster. Open without that help.
+- [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them. Open for joiners that are stacked by hand.
+- [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.
+- [H8: calls hung while the feed was behind](bug-h8-stuck-feed.md): no call waits for the loop after its context has ended.
+- [H9: timeouts stayed long after healing](bug-h9-slow-after-healing.md): no doubling, and a call for an older view is answered.
+- [H10: clocks that were all fast stop the log (open)](bug-h10-fast-clocks.md): still open, since any fix breaks a promise about time.
+- [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
+- [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.
+- [L1: whoever passed on a NewView could add to it](bug-l1-unsigned-new-view.md): its leader signs it.
+- [L2: a hidden seal kept a restarted validator from voting](bug-l2-hidden-seal.md): the seal is kept until its height opens.
+- [L3: leaders chose their successors](bug-l3-forged-attendance.md): one line of leaders, which no leader's word changes.
+- [L4: six ways in which a liar's word stopped or slowed the log](bug-l4-words-that-moved-others.md): only sealed facts and a validator's own measures move its timers.
+- [L5: one liar crashed a client at an amendment](bug-l5-schedule-before-roster.md): a schedule may name validators that cannot be dialled yet.
+- [L6: vote keys that cancel stopped view changes](bug-l6-keys-that-cancel.md): such votes are dropped.
+- [L7: full batches gave a censor 16 times as long](bug-l7-full-batches.md): each processor excuses a leader once.
+- [L7: a leader that ordered only overdue bundles held up a backlog](bug-l7-only-overdue-bundles.md): alarms now carry the backlog. Open for a leader that takes the fewest.
 - [L8: slow liars kept a wiped archive from its history](bug-l8-crawlers-and-a-wiped-archive.md): it asked only those that had served, and its patience had no limit.
-- [T5: old blocks came at a quarter of the rate in the guide](bug-t5-rate-of-backfill.md): they were charged 32 times their size against eight times the pace.
+- [L8: a slow liar kept an audit from ending](bug-l8-slow-liars-and-an-audit.md): validators take turns of equal time.
+- [L8: two slow liars kept a gateway learning](bug-l8-slow-sources-learning.md): trials of a third source are short and frequent in history.
+- [S1: a stranger stopped payments at a gateway with TLS](bug-s1-strangers-over-http2.md): only HTTP/1 is served.
+- [S2: a proposer slipped its own keys into a proposal](bug-s2-keys-slipped-into-a-proposal.md): nothing tied a proposal's keys to their descriptors, and some were not shown.
+- [S3: a rotation left the generation's key valid](bug-s3-generation-outlives-rotation.md): a rotation succeeds only once a new generation is logged.
+- [S4: a revoked token still worked](bug-s4-revoked-tokens.md): a revocation ends what is open, and each token has a share.
 - [S5: a token did more than its scopes allow](bug-s5-scopes.md): naming a payment by its position in a message takes `read`.
 - [S5a: memos were encrypted to a key that had been replaced](bug-s5a-former-memo-key.md): only the present key is used.
 - [S6: holds that lapse filled a payee's gateway](bug-s6-lapsed-holds.md): the tail is bounded in bytes too.
 - [S6a: a message that could not read the history took a core](bug-s6a-waiting-without-a-pause.md): it pauses.
+- [S7: TLS key updates, and questions about holdings, stalled validators](bug-s7-key-updates-and-questions.md): quotas saw only frames, and only those of clients.
+- [S8: keys that end or slow every audit](bug-s8-keys-that-slow-an-audit.md): a repeat is reported, and no processor can choose where its keys are filed.
 - [S9: one silent payee stopped a payer's holds to everyone](bug-s9-silent-payee.md): it can take half at most.
-- [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
-- [T5: four false sentences about the gateway](bug-t5-sentences-about-the-gateway.md): the size of a request, two commands, an emptied folder, and memory.
-- [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.
-- [W6: one liar chose where an audit ended](bug-w6-where-an-audit-ends.md): it now takes a quorum, and no roster that is shown replaces another.
-- [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.
-- [W8: retired keys convinced an audit](bug-w8-retired-keys-and-audits.md): what it reads must lead to the latest roster that it hears of.
-- [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt, but for receipts of a former fleet's own time.
-- [W9: TypeScript balances went backwards](bug-w9-typescript-positions.md): statements, receipts and proofs now raise the least position of later reads.
-- [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.
-- [L8: a slow liar kept an audit from ending](bug-l8-slow-liars-and-an-audit.md): validators take turns of equal time.
-- [T5: `--follow` did not outlast an outage that it started in](bug-t5-an-outage-at-the-start-of-follow.md): it now waits.
-- [H1: a restart forgot the proof of its view](bug-h1-views-after-a-restart.md): the complaints that opened a view are saved, and shown.
-- [H9: timeouts stayed long after healing](bug-h9-slow-after-healing.md): no doubling, and a call for an older view is answered.
-- [H10: clocks that were all fast stop the log (open)](bug-h10-fast-clocks.md): still open, since any fix breaks a promise about time.
-- [L1: whoever passed on a NewView could add to it](bug-l1-unsigned-new-view.md): its leader signs it.
-- [L2: a hidden seal kept a restarted validator from voting](bug-l2-hidden-seal.md): the seal is kept until its height opens.
-- [L6: vote keys that cancel stopped view changes](bug-l6-keys-that-cancel.md): such votes are dropped.
-- [S11w: a full watch made each overdue bundle costly](bug-s11w-costly-watch.md): their work is added up once.
-- [W3: forty liars made a restored backup vote twice](bug-w3-backup-votes-twice.md): resuming takes a quorum of witnesses.
-- [L3: leaders chose their successors](bug-l3-forged-attendance.md): one line of leaders, which no leader's word changes.
-- [L4: six ways in which a liar's word stopped or slowed the log](bug-l4-words-that-moved-others.md): only sealed facts and a validator's own measures move its timers.
 - [S10: one processor deposed honest leaders](bug-s10-framed-leaders.md): a repeat that a leader could not know of excuses it.
-- [W8 and W13: keys that had left the roster convinced a client](bug-w8-retired-keys-client.md): a seal with a retired key in it needs a chain of hashes.
-- [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
-- [L5: one liar crashed a client at an amendment](bug-l5-schedule-before-roster.md): a schedule may name validators that cannot be dialled yet.
-- [H8: calls hung while the feed was behind](bug-h8-stuck-feed.md): no call waits for the loop after its context has ended.
-- [L8: two slow liars kept a gateway learning](bug-l8-slow-sources-learning.md): trials of a third source are short and frequent in history.
-- [T5: a gateway with a horizon took no amendment](bug-t5-horizon-amendments.md): the command turns to a dated key.
+- [S11: three lesser costs had no ration](bug-s11-costs-without-a-ration.md): answers that are never read, batches asked for by number, and forged bundles that a member passes on.
+- [S11w: a full watch made each overdue bundle costly](bug-s11w-costly-watch.md): their work is added up once.
 - [T1: four tests failed now and then](bug-t1-tests-that-failed-by-luck.md): each was wrong, and is replaced by one as strict.
 - [T2: limits on time were loosened](bug-t2-loosened-limits.md): they are restored, and the misses are listed. Still open.
 - [T3: the tests missed planted bugs and most faults](bug-t3-what-the-tests-missed.md): new scenarios catch them, and CI tries every fault.
+- [T5: old blocks came at a quarter of the rate in the guide](bug-t5-rate-of-backfill.md): they were charged 32 times their size against eight times the pace.
+- [T5: four false sentences about the gateway](bug-t5-sentences-about-the-gateway.md): the size of a request, two commands, an emptied folder, and memory.
+- [T5: `--follow` did not outlast an outage that it started in](bug-t5-an-outage-at-the-start-of-follow.md): it now waits.
+- [T5: a gateway with a horizon took no amendment](bug-t5-horizon-amendments.md): the command turns to a dated key.
 - [T5: buckets are not by a hash](bug-t5-buckets.md): the sentence was wrong, and the program is right.
-- [L7: full batches gave a censor 16 times as long](bug-l7-full-batches.md): each processor excuses a leader once.
-- [S7: TLS key updates, and questions about holdings, stalled validators](bug-s7-key-updates-and-questions.md): quotas saw only frames, and only those of clients.
-- [S11: three lesser costs had no ration](bug-s11-costs-without-a-ration.md): answers that are never read, batches asked for by number, and forged bundles that a member passes on.
+- [W1: one key was posted twice, by gateways with different horizons](bug-w1-a-key-posted-twice.md): the processor's tip now bounds the dates of keys that were logged early.
 - [W2: a chain was refused, and then posted](bug-w2-conflict-and-then-posted.md): a forgotten key is no conflict, and what a writer's own bundle may yet log is not called forgotten.
-- [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee.
-- [L7: a leader that ordered only overdue bundles held up a backlog](bug-l7-only-overdue-bundles.md): alarms now carry the backlog. Open for a leader that takes the fewest.
-- [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
-- [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): mended for one liar, open for two.
-- [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md)
-- [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it can be given the roster. Open without that help.
-- [H2u: half of a leader's uplink cannot be used (open)](bug-h2u-a-leaders-uplink.md): still open; a third can.
+- [W3: forty liars made a restored backup vote twice](bug-w3-backup-votes-twice.md): resuming takes a quorum of witnesses.
+- [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
 - [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): still open; the cost of not answering wrongly.
+- [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
+- [W6: one liar chose where an audit ended](bug-w6-where-an-audit-ends.md): it now takes a quorum, and no roster that is shown replaces another.
+- [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.
+- [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet.
+- [W8: retired keys convinced an audit](bug-w8-retired-keys-and-audits.md): what it reads must lead to the latest roster that it hears of.
+- [W8 and W13: keys that had left the roster convinced a client](bug-w8-retired-keys-client.md): a seal with a retired key in it needs a chain of hashes.
+- [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): mended for one liar, open for two.
+- [W9: TypeScript balances went backwards](bug-w9-typescript-positions.md): statements, receipts and proofs now raise the least position of later reads.
+- [W10: a return of 0 returned everything](bug-w10-commands.md): zero is refused, and `send` reads its report.
+- [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.
+- [W12: a repeated rotation was told conflict](bug-w12-repeated-rotation.md): a logged rotation to the same key is the same rotation.
+- [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt, but for receipts of a former fleet's own time.
