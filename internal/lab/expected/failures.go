@@ -39,6 +39,7 @@ var failures = []failure{
 		test:   "TestInstantPayments/at_once/an_unreadable_memo/a_final_status",
 		limit:  "ACSC or RJCT",
 		reason: "W4p: only the lost key could tell whether it is the same transaction",
+		varies: true,
 	},
 
 	// The table of faults.
