@@ -24,3 +24,7 @@ at 1 × 4 it was 1.7 s; and with a quorum that came and went, 2.4 s.
 **Cost.** `wire.Booking` has a new use, with no round. The first flood is still sent once, so a backlog took about twice what a link of 10 Mbit/s needs, and three times at 2 Mbit/s. For 3 s after a slow answer
 under a limit, bundles that queue are booked up to 400 ms further ahead; `TestWaitsAreAsBeforeOnceTheLinkIsWide` shows that this ends. If most members do not acknowledge a large alarm, the next waits for up to four windows. With lying leaders that answer slowly, and a cut of a second, the waits came back
 to normal one to four seconds later than before. A lone leader that answers slowly can put off the alarm for a large bundle by a tenure.
+
+**Tried by another.** The limits took distance for a queue. In the simulator, a writer with a wide link and round trips of 250 to 600 ms was cut off for a second, under 20,000 transfers a second. Its rooms did not
+grow back, and 12 s later from 7 to 14 s of transfers were waiting, where about 1 s did without the limits. An answer is now slow only beyond that leader's own least time, of which up to 800 ms counts; under 1 s then waited.
+A leader that feigns distance widens only its own committee's room. `TestADistantWriterRecoversFromACut` fails without that. The tests of narrow links pass as they were.

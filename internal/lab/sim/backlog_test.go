@@ -139,3 +139,23 @@ func TestWaitsAreAsBeforeOnceTheLinkIsWide(t *testing.T) {
 		}
 	})
 }
+
+// The link is wide, and the fleet far away. A short cut narrows every room, and no answer after it is quick.
+func TestADistantWriterRecoversFromACut(t *testing.T) {
+	for _, trip := range []time.Duration{250 * ms, 600 * ms} {
+		playTimed(t, 1, Shape{Committees: 8, Size: 4}, func(h *timed) {
+			h.payer.detour = trip / 2
+			h.after(2*time.Second, func() {
+				h.after(time.Second, h.sever(func(from, _ *host, _ wire.Message) bool { return from == h.payer.host }))
+			})
+			const each = 1000
+			for range 240 {
+				h.pay(each)
+				h.runFor(50 * ms)
+			}
+			if h.payer.waiting > 40*each {
+				h.fail("with a round trip of %v, %d transfers wait, where %d come in a second", trip, h.payer.waiting, 20*each)
+			}
+		})
+	}
+}

@@ -27,6 +27,8 @@ type host struct {
 	process *process // nil while it is down
 	uplink  *uplink  // nil if sending takes no time
 	cpu     *cpu     // nil if computing takes no time
+	// detour is added to the time of every message from it or to it.
+	detour time.Duration
 	// arrivals has, by receiver, when the last message gets there: a connection keeps its order.
 	arrivals []time.Duration
 }
@@ -111,7 +113,7 @@ func (w *world) carry(from, to *host, m wire.Message) {
 		w.traceMessage("lost", from, to, m)
 		return
 	}
-	at := w.now + oneWay[from.region][to.region] + w.between(0, ms)
+	at := w.now + oneWay[from.region][to.region] + from.detour + to.detour + w.between(0, ms)
 	if w.chance(w.weather.delayed) {
 		at += w.between(0, w.weather.delay)
 	} else {

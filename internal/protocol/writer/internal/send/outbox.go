@@ -306,7 +306,7 @@ func (o *Outbox) CloseSlots(sealed *proof.Sealed) {
 		}
 		o.env.Event("bundle_moved", "bundle %d from committee %d in round %d",
 			f.bundle.ID.Number, f.slot.Committee, f.slot.Round)
-		o.way.onMiss(f.sent)
+		o.way.onMiss(f.slot.Leader, f.sent)
 		o.noteFailure(f)
 		o.move(f, Slot{})
 	}

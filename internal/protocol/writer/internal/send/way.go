@@ -21,6 +21,8 @@ const (
 	queueTime = 15
 	// lostTime is when a copy that has had no answer is taken to have left the way.
 	lostTime = 150
+	// longestTrip is the most of an answer's time that is put down to distance.
+	longestTrip = 4
 )
 
 // way keeps the Writer from flooding its own connections. They may carry less than leaders would take. A queue on them
@@ -28,7 +30,7 @@ const (
 //
 // It goes by how long answers take, on the Writer's own clock. Each committee has a room: the bytes that may be on their way
 // to its leader, unanswered. That has no limit until a bundle is both slow and too late there. So a lying leader can narrow
-// only its own committee's room.
+// only its own committee's room. A leader that is far away is slow only beyond the time of the trip.
 //
 // Many committees may share a link that has room for only a few bundles, so a room can be less than one. Beyond the rooms,
 // one bundle at a time may go as a probe, which is how such a room grows again. Committees take turns at that, or liars could
@@ -42,6 +44,8 @@ type way struct {
 	unanswered map[ledger.ValidatorID]*copies
 	rooms      map[int]int                     // by committee; one that is absent has no limit
 	slowAt     [ledger.MaxCommittees]time.Time // when one that has a limit last answered slowly
+	// trips has how long each leader takes to answer without a queue: the least, since a copy last had the way to itself.
+	trips map[ledger.ValidatorID]time.Duration
 
 	probes  []*copied // the recent ones that are unanswered
 	probing time.Time // when there last were any
@@ -64,11 +68,12 @@ type copied struct {
 	size          int
 	through       int // its size, and that of the copies that were ahead of it
 	sentAt        time.Time
+	alone         bool // nothing else was on its way, to anyone
 	gone          bool // answered, or lost
 }
 
 func newWay(e *env.Env) *way {
-	return &way{env: e, unanswered: map[ledger.ValidatorID]*copies{}, rooms: map[int]int{}}
+	return &way{env: e, unanswered: map[ledger.ValidatorID]*copies{}, rooms: map[int]int{}, trips: map[ledger.ValidatorID]time.Duration{}}
 }
 
 // carrying returns the bytes that are on their way to a validator.
@@ -152,7 +157,7 @@ func (w *way) lead(s Slot) time.Duration {
 func (w *way) send(s Slot, b *ledger.Bundle) *copied {
 	sent := &copied{
 		number: b.ID.Number, round: s.Round, committee: s.Committee,
-		size: b.Size(), through: w.carrying(s.Leader) + b.Size(), sentAt: w.env.Now,
+		size: b.Size(), through: w.carrying(s.Leader) + b.Size(), sentAt: w.env.Now, alone: len(w.unanswered) == 0,
 	}
 	if !w.fits(s, sent.size) {
 		w.probes = append(w.probes, sent)
@@ -180,29 +185,38 @@ func (w *way) onAnswer(from ledger.ValidatorID, number, round uint64, late bool)
 	}
 	sent := c.list[i]
 	w.drop(from, i+1) // a connection keeps its order
-	took, unit := w.env.Now.Sub(sent.sentAt), w.env.Unit
+	took := w.env.Now.Sub(sent.sentAt)
+	if trip, known := w.trips[from]; !known || took < trip || sent.alone {
+		w.trips[from] = min(took, longestTrip*w.env.Unit)
+	}
+	prompt := w.prompt(from)
 	w.noteDelay(took)
 	room, narrow := w.rooms[sent.committee]
 	switch {
-	case took > unit && late:
-		shown := int(int64(sent.through) * int64(unit) / int64(took))
+	case took > prompt && late:
+		shown := int(int64(sent.through) * int64(prompt) / int64(took))
 		if !narrow || shown < room {
 			w.rooms[sent.committee] = shown
 		}
 	case !narrow:
-	case took <= unit:
+	case took <= prompt:
 		w.rooms[sent.committee] = max(room+sent.size/2, sent.through)
-	case took <= max(2*unit, w.quickest*9/8): // the delay may be distance, and no queue
+	case took <= max(prompt+w.env.Unit, w.quickest*9/8):
 		w.rooms[sent.committee] = room + sent.size/8
 	}
-	if took > unit && (narrow || late) {
+	if took > prompt && (narrow || late) {
 		w.slowAt[sent.committee] = w.env.Now
 	}
 }
 
+// prompt returns how long a leader's answer may take without showing a queue.
+func (w *way) prompt(leader ledger.ValidatorID) time.Duration {
+	return max(w.env.Unit, w.trips[leader]+w.env.Unit/2)
+}
+
 // onMiss notes that a copy's slot has been sealed without it.
-func (w *way) onMiss(sent *copied) {
-	if !sent.gone && w.env.Now.Sub(sent.sentAt) > w.env.Unit {
+func (w *way) onMiss(leader ledger.ValidatorID, sent *copied) {
+	if !sent.gone && w.env.Now.Sub(sent.sentAt) > w.prompt(leader) {
 		w.rooms[sent.committee] = 0
 	}
 }
