@@ -148,7 +148,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [L5: one liar crashed a client at an amendment](bug-l5-schedule-before-roster.md): a schedule may name validators that cannot be dialled yet.
 - [L6: vote keys that cancel stopped view changes](bug-l6-keys-that-cancel.md): such votes are dropped.
 - [L7: full batches gave a censor 16 times as long](bug-l7-full-batches.md): each processor excuses a leader once.
-- [L7: a leader that ordered only overdue bundles held up a backlog](bug-l7-only-overdue-bundles.md): alarms now carry the backlog. Open for a leader that takes the fewest.
+- [L7: a leader that ordered only overdue bundles held up a backlog](bug-l7-only-overdue-bundles.md): alarms now carry the backlog, and members expect all of it. Open for loads beyond what they carry.
 - [L8: slow liars kept a wiped archive from its history](bug-l8-crawlers-and-a-wiped-archive.md): it asked only those that had served, and its patience had no limit.
 - [L8: a slow liar kept an audit from ending](bug-l8-slow-liars-and-an-audit.md): validators take turns of equal time.
 - [L8: two slow liars kept a gateway learning](bug-l8-slow-sources-learning.md): trials of a third source are short and frequent in history.

@@ -13,6 +13,14 @@ The leader is still not replaced, since counting alarms against it would let any
 
 **Cost.** Such alarms are larger. They get an eighth of the writer's link.
 
-**Still open.** Members expect only a processor's lowest overdue bundle. A leader that orders no more than that held up 10 transfers a second for 49 s, and 5,000 for 75 s, after 30 s of them.
-`TestALeaderThatOrdersTheFewestOverdueBundlesIsReplaced` is expected to fail. Members could expect all that they watch, but each would first have to send all of it to the leader, so one processor could have thirty
-batches sent to an honest leader after every block. That was not tried.
+**Tried by another.** Members expected only a processor's lowest overdue bundle, and any lower number excused the leader. In the simulator, one that took a bundle for each block stayed in office, and after 20 s of
+10,000 transfers a second the last waited for 29 s. Members now expect all that they watch, up to an alarm's 64 bundles and 256 KiB (`mempool/watch.go`). A lower number excuses the leader only if its batch
+may have been full or was lost, or if the lower numbers that it has ordered meanwhile leave no room in the quota. So that members can judge that from the log, a bundle that is over the quota no longer keeps out a later one.
+That leader is now replaced. One that orders all that it is reminded of had the same load answered 3.7 s after its end.
+
+The tests are `TestALeaderThatOrdersTheFewestOverdueBundlesIsReplaced`, `TestALeaderThatOrdersOnlyWhatItIsRemindedOfHoldsUpNoBacklog`, `TestALowerNumberExcusesALeaderOnlyIfItLeftNoRoom` and
+`TestABundleThatIsOverTheQuotaKeepsOutNoOther`. All fail without it. A processor that gave honest leaders a stream of low numbers, and their members high ones, had none replaced in 46 runs at 1 × 4 and 8 × 4.
+The cost is that a processor which hides bundles from a leader can have each member send it 256 KiB after a turn, and not 96. A leader whose batches are full is sent no more than before.
+
+**Still open.** Members cannot see bookings. A leader that takes none, and obeys every reminder, stays, and 20 s of 30,000 transfers a second took 42 s more (111 s before).
+`TestALeaderThatTakesNoBookingsCannotSlowItsLane` is expected to fail. By the rules, though this was not run, one whose batches look full, with a colluder's bundles or with repeats of the last few rounds', still owes only the lowest.

@@ -22,3 +22,6 @@ years, and the earliest beyond them. A liar gains nothing: the tip is sealed, an
 cannot be executed again if it has such a key. Validators test two bytes of every key. While a noted date is to come, or within the horizon, a gateway with a horizon forgets no keys,
 and an empty one reads the log from that key on. When a date that was over ten years ahead comes, it reads the log again, and keeps all keys from then on. So a processor that
 has used many random 128-bit keys gets no saving from a horizon.
+
+**Tried by another.** On real processes, keys from the future were sent to gateways with and without a horizon, also after a random 128-bit key, and none posted twice. The tip was read against failed chains, drafts that are rewound or
+executed at another time, swaps, replaced keys and processors that join, and the floor against both indexes. Nothing broke.

@@ -15,3 +15,5 @@ A refusal still speaks only of its own request, as [the guide](../docs/processor
 **Tests.** `TestAChainWithAForgottenKeyIsNotSubmittedAndIsNoConflict`, and `TestWhatTheWritersOwnBundleMayYetLogIsNotCalledForgotten`, which fails without the second fix.
 
 **Cost.** In that case the answer waits for one swap.
+
+**Tried by another.** Every way to `conflict`, `forgotten` and "not found" was read against takeovers, parked chains, keys that wait for their dates and a discarded index. None was found by which the same request then posts.

@@ -24,9 +24,9 @@ var failures = []failure{
 		reason: "H10: a header's time must grow, and be near the voters' clocks",
 	},
 	{
-		test:   "TestALeaderThatOrdersTheFewestOverdueBundlesIsReplaced",
+		test:   "TestALeaderThatTakesNoBookingsCannotSlowItsLane",
 		limit:  "the bound",
-		reason: "L7: members expect only a processor's lowest overdue bundle of their leader",
+		reason: "L7: members cannot see bookings, and expect only one batch of overdue bundles at a time",
 	},
 
 	{

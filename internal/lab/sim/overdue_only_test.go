@@ -38,9 +38,44 @@ func TestALeaderThatOrdersOnlyOverdueBundlesHoldsUpNoBacklog(t *testing.T) {
 }
 
 // It takes only the first bundle of an alarm, and those that members then remind it of.
-func TestALeaderThatOrdersTheFewestOverdueBundlesIsReplaced(t *testing.T) {
+func TestALeaderThatOrdersOnlyWhatItIsRemindedOfHoldsUpNoBacklog(t *testing.T) {
 	playTimed(t, 1, Shape{Committees: 1, Size: 4}, func(h *timed) {
 		h.payPastALeaderOfAlarms(1, 1000, 200)
+		h.runFor(h.bound(1))
+		if h.payer.waiting > 0 {
+			h.fail("%d transfers are unanswered", h.payer.waiting)
+		}
+	})
+}
+
+// It takes one overdue bundle for each block, which is all that the lowest number needs.
+func TestALeaderThatOrdersTheFewestOverdueBundlesIsReplaced(t *testing.T) {
+	for _, each := range []int{1, 1000} {
+		playTimed(t, 1, Shape{Committees: 1, Size: 4}, func(h *timed) {
+			at, last := h.referee.head().Epoch, h.referee.height()
+			liar := h.byID[at.Leader(at.Plan, 0)]
+			hear := liar.hear
+			liar.hear = func(from wire.Peer, m wire.Message) {
+				if _, ok := m.(*wire.Submit); ok {
+					if last == h.referee.height() {
+						return
+					}
+					last = h.referee.height()
+				}
+				hear(from, m)
+			}
+			h.payPastALeaderOfAlarms(1, each, 200)
+			if h.requireAnswers(h.bound(1), time.Minute); h.result.Events["committee_view"] == 0 {
+				h.fail("it still leads")
+			}
+		})
+	}
+}
+
+// Alarms and reminders carry about 10,000 transfers a second, and three times as many come.
+func TestALeaderThatTakesNoBookingsCannotSlowItsLane(t *testing.T) {
+	playTimed(t, 1, Shape{Committees: 1, Size: 4}, func(h *timed) {
+		h.payPastALeaderOfAlarms(1, 3000, 100)
 		h.runFor(h.bound(1))
 		expected.Require(t, h.payer.waiting == 0, "%d transfers are unanswered", h.payer.waiting)
 	})

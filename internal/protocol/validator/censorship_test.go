@@ -217,6 +217,54 @@ func TestAProcessorThatFloodsTheLeaderCannotComplainOfIt(t *testing.T) {
 	}
 }
 
+// In each turn the leader orders one of the processor's bundles, with a lower number than the one that is watched.
+func TestALowerNumberExcusesALeaderOnlyIfItLeftNoRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		transfers, others int
+		complains         bool
+	}{
+		"there was room":                 {1, 0, true},
+		"others filled the batch":        {1, 4, false},
+		"a few batches filled the quota": {ledger.MaxEntries / 2, 0, false},
+	} {
+		s, w := watcher(t, withQuotaOf(1))
+		other, late := s.fleet.Network.Writer(1, 1), *w
+		s.sealed(testnet.Content{Bundles: []*ledger.Bundle{other.Swap}})
+		late.Next = 500
+		s.submit(0, bulky(s.fleet, &late, 0))
+		for range 20 {
+			content := testnet.Content{Bundles: []*ledger.Bundle{owned(s.fleet, w, 0, c.transfers)}}
+			for range c.others {
+				content.Bundles = append(content.Bundles, bulky(s.fleet, other, 0))
+			}
+			s.sealed(content)
+		}
+		if complains := s.voted(proof.Complaint); complains != c.complains {
+			t.Errorf("when %s, it complains: %t", name, complains)
+		}
+	}
+}
+
+// Members see only what was ordered, so a bundle that was not must not be the reason for leaving out another.
+func TestABundleThatIsOverTheQuotaKeepsOutNoOther(t *testing.T) {
+	for _, booked := range []bool{false, true} {
+		fleet := newFleet(2, 4, withQuotaOf(1))
+		w := fleet.Writer(0)
+		s := committeeLeader(t, fleet)
+		bundles, over := fitting(fleet, w, s.committee())
+		round := uint64(0)
+		if booked { // and then it even has the same number
+			w.Next, round = over.ID.Number, s.nextSlot()
+		}
+		bundles = append(bundles, owned(fleet, w, s.committee(), 1))
+		s.submit(0, bundles...)
+		s.submit(round, over)
+		if got := s.proposed(s.nextSlot()); !slices.Equal(got, bundles) {
+			t.Errorf("it proposed %d bundles, or the wrong ones (booked: %t)", len(got), booked)
+		}
+	}
+}
+
 // A censor could otherwise excuse itself for free, with the processor's old bundles or with forged ones.
 func TestSpentAndForgedBundlesExcuseNoCensor(t *testing.T) {
 	for _, forge := range []bool{false, true} {

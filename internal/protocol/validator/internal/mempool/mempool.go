@@ -157,12 +157,18 @@ func (p *Pool) inTurns(waiting []*ledger.Bundle, room int) (bundles []*ledger.Bu
 	books := p.env.Log.Books()
 	slices.SortStableFunc(waiting, func(a, b *ledger.Bundle) int { return compareIDs(a.ID, b.ID) })
 	queues := make([][]*ledger.Bundle, len(books.Books))
-	for _, b := range slices.CompactFunc(waiting, func(a, b *ledger.Bundle) bool { return a.ID == b.ID }) {
-		if p.usable(b) { // its key may have been rotated since it was booked
-			queues[b.ID.Processor.Book()] = append(queues[b.ID.Processor.Book()], b)
+	work := make([]int, len(queues))
+	for _, b := range waiting {
+		if !p.usable(b) { // its key may have been rotated since it was booked
+			continue
+		}
+		// One that is over the quota keeps out no other, not even of its own number: members may expect that.
+		book := b.ID.Processor.Book()
+		repeated := len(queues[book]) > 0 && queues[book][len(queues[book])-1].ID == b.ID
+		if !repeated && work[book]+b.Work() <= int(books.Quota(b.ID.Processor).BatchWork) {
+			queues[book], work[book] = append(queues[book], b), work[book]+b.Work()
 		}
 	}
-	work := make([]int, len(queues))
 	for found := true; found; {
 		found = false
 		for i := range queues {
@@ -175,13 +181,7 @@ func (p *Pool) inTurns(waiting []*ledger.Bundle, room int) (bundles []*ledger.Bu
 				p.turn = book
 				return bundles
 			}
-			queues[book] = queues[book][1:]
-			work[book] += b.Work()
-			if work[book] <= int(books.Quota(b.ID.Processor).BatchWork) {
-				bundles = append(bundles, b)
-				room -= b.Size()
-			}
-			found = true
+			queues[book], bundles, room, found = queues[book][1:], append(bundles, b), room-b.Size(), true
 		}
 	}
 	return bundles

@@ -25,6 +25,15 @@ const (
 // members count a batch of this size as full.
 const LeastRoom = 256 << 10
 
+// largestBundle is more than the size of any.
+const largestBundle = ledger.MaxPayload + 256
+
+// Members expect no more of one processor at a time than an alarm holds, since each may send it all to the leader.
+const (
+	mostOwed    = LeastRoom
+	leastCharge = mostOwed / wire.MaxSubmitted // for one bundle
+)
+
 type watched struct {
 	*ledger.Bundle
 	clock
@@ -40,6 +49,9 @@ type clock struct {
 	age   int
 	// overtakers have had their turn in a full batch meanwhile. An honest leader serves all others before it serves them again.
 	overtakers []ledger.ProcessorID
+	// ahead is the work of the processor's lower numbers that the leader has ordered meanwhile, in however many batches.
+	// Until those are sealed they fill its watch, so it may have had to drop this one.
+	ahead int
 }
 
 // overtake notes the processors of some full batches, and returns by how much a turn that they took ages what was left out.
@@ -74,13 +86,21 @@ func (p *Pool) rememberBooks() {
 	p.sealed = slices.DeleteFunc(p.sealed, func(b sealedBooks) bool { return b.gate <= p.env.Round() })
 }
 
+// opening returns the books after the seal that opened a round, or nil if they are not known.
+func (p *Pool) opening(round uint64) *ledger.Books {
+	if i := slices.IndexFunc(p.sealed, func(s sealedBooks) bool { return s.gate >= round }); i >= 0 {
+		return p.sealed[i].Books
+	}
+	return nil
+}
+
 // seemedUsable reports whether an honest leader could have put a bundle in a round's batch ahead of what is watched. It
 // had at least the seal that opened the round, and those from before the watch began, and may have had no later one.
 func (p *Pool) seemedUsable(b *ledger.Bundle, round uint64) bool {
-	opened := slices.IndexFunc(p.sealed, func(s sealedBooks) bool { return s.gate >= round })
+	opened := p.opening(round)
 	first := slices.IndexFunc(p.watched, func(w *watched) bool { return w.ID.Processor == b.ID.Processor })
 	return p.usable(b) ||
-		opened >= 0 && first >= 0 && !p.sealed[opened].Spent(b.ID) && !p.watched[first].since.Spent(b.ID) && p.sealed[opened].Genuine(b)
+		opened != nil && first >= 0 && !opened.Spent(b.ID) && !p.watched[first].since.Spent(b.ID) && opened.Genuine(b)
 }
 
 // Sit tells the pool of this validator's committee and leader. A new leader gets a fresh start. One that stays
@@ -123,14 +143,18 @@ func (p *Pool) Watch(b *ledger.Bundle) {
 		p.remind(w, ageOfTurn)
 	}
 	p.watched = slices.Insert(p.watched, at, w)
-	excess := p.watchedWork(processor) - int(books.Quota(processor).BatchWork)
-	for _, owed := range [...]bool{false, true} { // those of other lanes go first, since other members may not have them
-		for i := len(p.watched) - 1; i >= 0 && excess > 0; i-- {
-			if id := p.watched[i].ID; id.Processor == processor && p.owns(id, p.env.Log.Epoch().Plan.Epoch) == owed {
-				excess -= p.watched[i].Work()
-				p.watched = slices.Delete(p.watched, i, i+1)
+	room := int(books.Quota(processor).BatchWork)
+	for _, owed := range [...]bool{true, false} { // those of other lanes get what is left, since other members may not have them
+		p.watched = slices.DeleteFunc(p.watched, func(w *watched) bool {
+			if w.ID.Processor != processor || p.owns(w.ID, p.env.Log.Epoch().Plan.Epoch) != owed {
+				return false
 			}
-		}
+			if w.Work() > room { // it pushes out no other, or a processor could keep that from its leader for free
+				return true
+			}
+			room -= w.Work()
+			return false
+		})
 	}
 }
 
@@ -213,7 +237,7 @@ func (p *Pool) settleWatched(s *env.Summary) {
 	p.watched = slices.DeleteFunc(p.watched, func(w *watched) bool {
 		gone := ordered[w.ID] || !p.seat.Seated || p.env.Log.Books().Spent(w.ID)
 		if gone && w.age > 0 {
-			p.arrears[w.ID.Processor] = min(w.age, censoredAge-1)
+			p.arrears[w.ID.Processor] = max(p.arrears[w.ID.Processor], min(w.age, censoredAge-1))
 		}
 		return gone
 	})
@@ -222,7 +246,8 @@ func (p *Pool) settleWatched(s *env.Summary) {
 	}
 	p.dropRevoked()
 	turn := p.lastTurn(s)
-	var before *watched
+	taken, crowded := p.ownBatches(s)
+	owed := map[ledger.ProcessorID]int{} // bytes
 	for _, w := range p.watched {
 		if w.proposedIn <= s.Block.Header.Round {
 			w.proposedIn = 0
@@ -231,11 +256,22 @@ func (p *Pool) settleWatched(s *env.Summary) {
 			continue
 		}
 		served, anyServed := lowest[w.ID.Processor]
-		behindAnother := before != nil && before.ID.Processor == w.ID.Processor
-		switch before = w; {
-		case behindAnother || anyServed && compareIDs(served, w.ID) < 0:
-			w.age, w.overtakers = 0, nil
-		case w.age == 0 && p.arrears[w.ID.Processor] > 0:
+		behind := owed[w.ID.Processor] > 0 || anyServed && compareIDs(served, w.ID) < 0
+		if owed[w.ID.Processor] += max(w.Size(), leastCharge); owed[w.ID.Processor] > mostOwed {
+			w.clock = clock{after: w.after}
+			continue
+		}
+		for _, b := range taken[w.ID.Processor] {
+			if compareIDs(b.ID, w.ID) < 0 {
+				w.ahead += b.Work()
+			}
+		}
+		// A lower number excuses the leader only if it may have left no room for this one.
+		overQuota := w.ahead+w.Work() > int(p.env.Log.Books().Quota(w.ID.Processor).BatchWork)
+		switch {
+		case behind && (crowded || overQuota):
+			w.clock = clock{after: w.after}
+		case w.age == 0 && !behind && p.arrears[w.ID.Processor] > 0:
 			p.remind(w, p.arrears[w.ID.Processor])
 		case p.idle && w.age > 0 && turn > w.soon: // a block may cover many such turns, and no load excuses them
 			p.remind(w, ageOfTurn*int(1+(turn-max(w.soon, s.Before.Round)-1)/p.env.Params.Cycle()))
@@ -243,6 +279,28 @@ func (p *Pool) settleWatched(s *env.Summary) {
 			p.remind(w, w.overtake(full))
 		}
 	}
+}
+
+// ownBatches returns, by processor, what this committee ordered in a block, but for what its leader knew to be spent or repeated.
+// It also reports whether a batch may have been full, or was lost.
+func (p *Pool) ownBatches(s *env.Summary) (taken map[ledger.ProcessorID][]*ledger.Bundle, crowded bool) {
+	room, _ := p.limits(LeastRoom)
+	taken, crowded = map[ledger.ProcessorID][]*ledger.Bundle{}, s.LeftOut.Has(p.seat.Committee)
+	for i := range s.Block.Slots {
+		slot, size := &s.Block.Slots[i], 0
+		if int(slot.Committee) != p.seat.Committee {
+			continue
+		}
+		known, seen := p.opening(slot.Round), map[ledger.BundleID]bool{}
+		for _, b := range slot.Bundles() {
+			if !seen[b.ID] && (known == nil || !known.Spent(b.ID)) {
+				seen[b.ID] = true
+				taken[b.ID.Processor], size = append(taken[b.ID.Processor], b), size+b.Size()
+			}
+		}
+		crowded = crowded || !slot.HasBatch() || size+largestBundle > room
+	}
+	return taken, crowded
 }
 
 // dropRevoked checks again the bundles of processors that have rotated their keys.
@@ -258,7 +316,6 @@ func (p *Pool) dropRevoked() {
 
 // fullOfFirstTurns returns the processors whose logged bundles filled a slot, with none of them twice, or else nil.
 func fullOfFirstTurns(slot *proof.Filled) (processors []ledger.ProcessorID) {
-	const largest = ledger.MaxPayload + 256
 	size := 0
 	for i, b := range slot.Bundles() {
 		if slot.Results[i].Skip != ledger.NotSkipped {
@@ -269,7 +326,7 @@ func fullOfFirstTurns(slot *proof.Filled) (processors []ledger.ProcessorID) {
 		}
 		size, processors = size+b.Size(), append(processors, b.ID.Processor)
 	}
-	if len(processors) < ledger.MaxBundles && size+largest <= LeastRoom {
+	if len(processors) < ledger.MaxBundles && size+largestBundle <= LeastRoom {
 		return nil
 	}
 	return processors
