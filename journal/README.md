@@ -191,3 +191,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.
 - [W12: a repeated rotation was told conflict](bug-w12-repeated-rotation.md): a logged rotation to the same key is the same rotation.
 - [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt, but for receipts of a former fleet's own time.
+- [L4a: a leader's false time outlived it](bug-l4a-misdated-headers.md): a successor dates its header by its own clock.
+- [L6a: forged sums hid the rows that a leader lacked](bug-l6a-forged-sums.md): it checks what it has before it goes after the rest.
+- [L9a: the turns of an outage were gone through again](bug-l9a-outage-gone-through-again.md): complaints go straight to the first leader that has had none.

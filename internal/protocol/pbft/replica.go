@@ -107,6 +107,8 @@ type Replica struct {
 	Config
 	// Voting is false while the member may have cast votes that it has forgotten. It then only listens.
 	Voting bool
+	// PassOver is how many of the first leaders it asks nothing of, when it complains.
+	PassOver uint32
 
 	seat  int
 	base  uint64 // sequence numbers up to here are sealed, and forgotten
@@ -427,6 +429,16 @@ func (r *Replica) Heard(phase proof.Phase, sequence uint64) proof.Signers {
 	return r.tally.Heard(func(s proof.Statement) bool {
 		return s.Phase == phase && s.View == r.view && (phase == proof.Report || s.Sequence == sequence)
 	})
+}
+
+// Sift throws out the forgeries among the votes of a phase. They are otherwise found only once they complete a quorum, and until
+// then they hide whose votes are missing.
+func (r *Replica) Sift(phase proof.Phase) {
+	for _, statement := range r.tally.Statements() {
+		if statement.Phase == phase && statement.View == r.view {
+			r.tally.Sum(statement, 1, nil)
+		}
+	}
 }
 
 // prepared returns the certificates behind this member's commit votes, in order.

@@ -76,7 +76,8 @@ func (r *Replica) successor(try int, gone func(ledger.ValidatorID) bool) uint32 
 
 // Successor returns the first view of the n-th leader after the present one, counting from 0.
 func (r *Replica) Successor(n int) uint32 {
-	return (r.view/r.stride() + 1 + uint32(n%len(r.Group.Members))) * r.stride()
+	size := len(r.Group.Members)
+	return (max(r.view/r.stride()+1, min(r.PassOver, uint32(size))) + uint32(n%size)) * r.stride()
 }
 
 // MayRetry reports whether this member leads the seal, and has not used its second view.

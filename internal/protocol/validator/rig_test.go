@@ -36,6 +36,8 @@ type rig struct {
 	posted  int
 	// lie, if not nil, says what a liar sends in place of a message. Nil sends nothing.
 	lie func(from, to ledger.ValidatorID, m wire.Message) wire.Message
+	// spy, if not nil, sees each message just after it has arrived.
+	spy func(from, to ledger.ValidatorID, m wire.Message)
 }
 
 type rigged struct {
@@ -163,7 +165,9 @@ func (r *rig) handle(e rigEvent) {
 		r.send(e.to, e.from, &wire.Blocks{Request: request.Request, Height: height, Blocks: m.blocks[min(request.From-1, height):]})
 	case e.message != nil:
 		m.core.Receive(r.now.Add(m.clock), wire.ToValidator(e.from), e.message)
-		r.wake(e.to, r.now)
+		if r.wake(e.to, r.now); r.spy != nil {
+			r.spy(e.from, e.to, e.message)
+		}
 	case m.wakeAt.Equal(e.at):
 		r.step(e.to)
 	}

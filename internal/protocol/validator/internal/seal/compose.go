@@ -76,6 +76,13 @@ type composition struct {
 func (s *Sealer) compose() *candidate {
 	h, state, at := s.open, s.parts.State, s.env.Log.Epoch()
 	now := max(s.parts.Pace.Now().UnixNano(), state.Time()+1)
+	// A liar may have left the log's clock so far behind that some voters refuse what follows it, or so far ahead that they
+	// vote too late. So a successor goes by its own clock: at once if that is ahead, and otherwise once another has failed.
+	own := s.env.Now.UnixNano()
+	usable := own > state.Time() && at.RoundAt(s.env.Params, s.env.Now) > at.Round
+	if h.view >= pbft.SealViews && (own > now || usable && h.replica.Failures() > 1) {
+		now = own
+	}
 	if h.abandoned != nil { // the log's clock may have been set back since, and its rounds must still be due
 		now = max(now, h.abandoned.time)
 	}

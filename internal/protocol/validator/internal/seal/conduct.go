@@ -332,8 +332,8 @@ func (r *rollCall) absent(e *env.Env) func(ledger.ValidatorID) bool {
 func (s *Sealer) succeeds(id ledger.ValidatorID) bool {
 	order := s.parts.Grids.Current.Plan.Succession
 	place := slices.Index(order, id)
-	distance := (place - slices.Index(order, s.leader()) + len(order)) % len(order)
-	return place >= 0 && distance > 0 && distance <= rollCallers
+	next := s.open.replica.Leader(s.open.replica.Successor(0))
+	return place >= 0 && id != s.leader() && (place-slices.Index(order, next)+len(order))%len(order) < rollCallers
 }
 
 // OnAlive takes a successor's word that it is ready, from itself or from this row's member of its column. That member

@@ -430,6 +430,7 @@ func (s *Sealer) Step() (*chain.Committed, env.Timeline) {
 	}
 	s.retryIfWithheld()
 	fedUp := s.losePatience()
+	h.replica.PassOver = s.conduct.passed // or a long outage would cost a change of view for each turn in it
 	s.showLastSeal()
 	s.rollCall.step(s, fedUp)
 	s.env.Wake(h.replica.Tick(s.env.Now, fedUp, s.backoff(s.env.Timing.Skip), s.rollCall.absent(s.env)))

@@ -244,6 +244,7 @@ func (t *Tree) chase() {
 		return
 	}
 	q.tries++
+	t.replica.Sift(q.answer.Phase)
 	q.next = t.env.After(t.backoff(t.env.Timing.Aggregator) << min(q.tries-1, 4))
 	g, fleet, heard := t.grids.Current, t.replica.Group, t.replica.Heard(q.answer.Phase, t.height())
 	lack := fleet.Quorum() - heard.Count()
