@@ -18,7 +18,7 @@ type failure struct {
 	test   string // as go test prints it, or "check/RULE" for a rule of test/check
 	limit  string
 	reason string
-	// varies is set if the outcome depends on a real clock, so that one pass does not show the failure to be gone.
+	// varies is set if the outcome depends on a real clock or on the luck of one simulated run, so that one pass does not show the failure to be gone.
 	// That is so of every rule of test/check, whatever its entry says.
 	varies bool
 }

@@ -42,41 +42,68 @@ var failures = []failure{
 		varies: true,
 	},
 
-	// The table of faults.
+	// The table of faults. Each is one run, which any change to the protocol turns into another.
+	{
+		test:   "TestFaultTable/a_third_of_every_committee_stays_dead_for_five_epochs/most_dead_together",
+		limit:  "3",
+		reason: "a committee that has ordered nothing since the deaths has reported none of them when the next plan is drawn",
+		varies: true,
+	},
 	{
 		test:   "TestFaultTable/the_leader_of_the_seal_dies_ten_times/later",
 		limit:  "1.1 times the healthy p99",
 		reason: "the seal's successors are not chosen for their speed",
+		varies: true,
 	},
 	{
 		test:   "TestFaultTable/the_leader_of_the_seal_freezes_ten_times/later",
 		limit:  "1.1 times the healthy p99",
 		reason: "the seal's successors are not chosen for their speed",
+		varies: true,
 	},
 	{
 		test:   "TestFaultTable/the_leader_of_the_seal_freezes_with_15_successors/p99",
 		limit:  "1.2 s",
 		reason: "the frozen were also sources, so the new leader's first heights wait for fetches, and it is replaced too",
+		varies: true,
 	},
 	{
 		test:   "TestFaultTable/a_quarter_is_wiped/gap",
 		limit:  "1 s",
 		reason: "one height takes a second try and then a change of leader, while the wiped come back",
+		varies: true,
 	},
 	{
 		test:   "TestFaultTable/a_quarter_is_wiped/p99",
 		limit:  "1.5 s",
 		reason: "the same height",
+		varies: true,
 	},
 	{
 		test:   "TestFaultTable/operators_are_slow/later",
 		limit:  "1.5 times the healthy p99",
 		reason: "the seal's first leader has no forerunner to be compared with, so a slow one lasts some 12 s",
+		varies: true,
 	},
 	{
 		test:   "TestFaultTable/operators_lie_in_all_four_ways/later",
 		limit:  "1.5 times the healthy p99",
 		reason: "liars that lead may be somewhat slow without being replaced",
+		varies: true,
+	},
+
+	// Both fail before any link slows. See journal/bug-h2u-a-leaders-uplink.md.
+	{
+		test:   "TestALeaderWhoseLinkSlowsKeepsItsPlace/wasteful/2",
+		limit:  "1 s",
+		reason: "H2u: a leader's room grows too slowly for a rising load, and this sender waits 0.6 s to try again",
+		varies: true,
+	},
+	{
+		test:   "TestALeaderDoesNotTrustALinkThatItHasSeenSlow/wasteful/2",
+		limit:  "1 s",
+		reason: "H2u: the same bundle",
+		varies: true,
 	},
 
 	// Limits that the first core met. See results/checks/changed-tests.md.

@@ -311,6 +311,7 @@ func drawsSpreadTheDead(t *testing.T, f *Fleet) func(*Report) {
 		}
 		spare := faults(f.trial.Size)
 		within(t, "most dead together", slices.Max(slices.Collect(maps.Values(mostDead))), spare)
+		within(t, "most dead together at worst", slices.Max(slices.Collect(maps.Values(mostDead))), spare+1)
 		within(t, "most dead together in the end", mostDead[5], spare)
 	}
 }

@@ -287,7 +287,7 @@ func TestSpentAndForgedBundlesExcuseNoCensor(t *testing.T) {
 // same few fill its batches again and again.
 func TestAFullBatchExcusesALeaderOnlyOnceForEachProcessor(t *testing.T) {
 	const perBatch, batches = 4, 15
-	for name, fillers := range map[string]int{"in turn": perBatch * batches, "the same": perBatch} {
+	for name, fillers := range map[string]int{"in turn": perBatch * batches, "the same": perBatch, "forged": perBatch * batches} {
 		fleet := testnet.New(testnet.Shape{Committees: 1, Size: 4, Processors: 1 + fillers, EpochRounds: 3000}).Sealer()
 		fleet.Begin()
 		var writers []*testnet.Writer
@@ -298,7 +298,11 @@ func TestAFullBatchExcusesALeaderOnlyOnceForEachProcessor(t *testing.T) {
 		fill := func() {
 			var content testnet.Content
 			for range perBatch {
-				content.Bundles, next = append(content.Bundles, bulky(fleet, writers[1+next%fillers], 0)), next+1
+				b := bulky(fleet, writers[1+next%fillers], 0)
+				if name == "forged" {
+					b.Signature[0]++
+				}
+				content.Bundles, next = append(content.Bundles, b), next+1
 			}
 			s.sealed(content)
 		}
@@ -308,7 +312,7 @@ func TestAFullBatchExcusesALeaderOnlyOnceForEachProcessor(t *testing.T) {
 		for range max(usualTurns(t)+2, batches) {
 			fill()
 		}
-		if complains := s.voted(proof.Complaint); complains != (fillers == perBatch) {
+		if complains := s.voted(proof.Complaint); complains == (name == "in turn") {
 			t.Errorf("with processors that are %s, it complains: %t", name, complains)
 		}
 	}
