@@ -297,9 +297,9 @@ func TestAFullBatchExcusesALeaderOnlyOnceForEachProcessor(t *testing.T) {
 		s, next := voting(t, fleet, follower(fleet, 0)), 0
 		fill := func() {
 			var content testnet.Content
-			for range perBatch {
+			for i := range perBatch {
 				b := bulky(fleet, writers[1+next%fillers], 0)
-				if name == "forged" {
+				if name == "forged" && i > 0 { // with nothing logged, the leader would count as idle
 					b.Signature[0]++
 				}
 				content.Bundles, next = append(content.Bundles, b), next+1
