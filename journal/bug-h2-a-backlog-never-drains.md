@@ -28,3 +28,4 @@ to normal one to four seconds later than before. A lone leader that answers slow
 **Tried by another.** The limits took distance for a queue. In the simulator, a writer with a wide link and round trips of 250 to 600 ms was cut off for a second, under 20,000 transfers a second. Its rooms did not
 grow back, and 12 s later from 7 to 14 s of transfers were waiting, where about 1 s did without the limits. An answer is now slow only beyond that leader's own least time, of which up to 800 ms counts; under 1 s then waited.
 A leader that feigns distance widens only its own committee's room. `TestADistantWriterRecoversFromACut` fails without that. The tests of narrow links pass as they were.
+A further reader read that change for a division by zero, a table without a bound and what a liar gains, and found nothing. It ran no new attack.

@@ -13,3 +13,5 @@ one clock 1.45 s slow, each height took 4.9 s.
 **Test.** `TestALeaderThatMisdatesItsHeadersCannotSpoilItsSuccessors`. The first seal now takes 1.2 s. In the second case heights take 1.3 s for about 25 s, while the log's clock comes back.
 
 **Cost.** None that is known.
+
+**Tried by another.** The change was read for a header whose time does not grow, or whose rounds are not due, and none was found. 400 new seeds of the simulator's mix passed.

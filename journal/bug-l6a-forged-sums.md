@@ -12,3 +12,5 @@ its turn. At 32 × 30 three blocks took 4 s in place of 1.8 s.
 **Test.** `TestForgedSumsCannotHideTheRowsThatALeaderLacks`.
 
 **Cost.** One check of a signature for each such try, and none while votes come in time.
+
+**Tried by another.** The change was read for a sum below a quorum that could later pass for one, and none was found. 60 new seeds of `aggregators` passed.

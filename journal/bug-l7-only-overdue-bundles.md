@@ -21,6 +21,7 @@ That leader is now replaced. One that orders all that it is reminded of had the 
 The tests are `TestALeaderThatOrdersTheFewestOverdueBundlesIsReplaced`, `TestALeaderThatOrdersOnlyWhatItIsRemindedOfHoldsUpNoBacklog`, `TestALowerNumberExcusesALeaderOnlyIfItLeftNoRoom` and
 `TestABundleThatIsOverTheQuotaKeepsOutNoOther`. All fail without it. A processor that gave honest leaders a stream of low numbers, and their members high ones, had none replaced in 46 runs at 1 × 4 and 8 × 4.
 The cost is that a processor which hides bundles from a leader can have each member send it 256 KiB after a turn, and not 96. A leader whose batches are full is sent no more than before.
+A further reader read the rule for all of a processor's overdue bundles for panics on a liar's batch, and found none. 60 new seeds of `stuffers` passed.
 
 **Still open.** Members cannot see bookings. A leader that takes none, and obeys every reminder, stays, and 20 s of 30,000 transfers a second took 42 s more (111 s before).
 `TestALeaderThatTakesNoBookingsCannotSlowItsLane` is expected to fail. By the rules, though this was not run, one whose batches look full, with a colluder's bundles or with repeats of the last few rounds', still owes only the lowest.

@@ -12,3 +12,5 @@ each leader that had had a turn meanwhile: 70 at 10 × 7. At 32 × 7, after an o
 **Test.** `TestAnOutageWithALockedHeaderIsNotGoneThroughAgain`.
 
 **Cost.** None.
+
+**Tried by another.** The change was read for voters that pass over different numbers of leaders, and for complaints beyond the views that are heeded. Nothing was found, and 60 new seeds of `outages` passed.

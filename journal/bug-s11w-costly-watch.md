@@ -15,3 +15,4 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **Tried by another.** The fix holds, but its test failed by luck, in 14 runs of 20. It compared a full watch with an empty one, and honest work alone makes that 20 to 30 times
 as long. It now compares with one that is half full: 2 to 7 times as long with the fix, 245 times without it, and the limit is 50.
+That yardstick misses a cost that grows as the square before the watch is full: with one planted, a bundle took 16 ms and the test passed.

@@ -31,3 +31,4 @@ refuses true ones, until it is started again.
 **Tried by another.** The first fix left the console's look-ups open. One liar with a former fleet's keys could answer for an old position, and a console that had just started took
 its block for the present one. Both broke, and the rule above mends them. The expected failure forged with keys that were still in force, so the test of that name is new.
 On ten real validators, of which six were removed in three steps, a first receipt verified plainly through two steps, and after the third with `--log-hash`. The console confirmed it throughout.
+A further reader gave `tidewater verify` empty, short, long, upper-case and wrong hashes, and each pair of the published receipts and forgeries as known and checked. Nothing broke. It read the console's poll and the TypeScript check, and ran neither.

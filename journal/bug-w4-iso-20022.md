@@ -36,3 +36,4 @@ an older payment that is sent again stays `PDNG`. No format changes.
   it is now logged as expired too. `TestJustBeforeMidnightOnlyTheLogRejectsTomorrow` failed before; it tests only the reader.
 
 That such a transaction uses up its identifier is what makes its `RJCT` final, so that stays.
+A further reader read the changes to answers for a payment that is wrongly named, and for a final status where the memo cannot be read, and found neither. It ran nothing.

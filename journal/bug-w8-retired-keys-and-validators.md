@@ -31,3 +31,4 @@ On real processes, seven validators with retention and under load went through t
 and more blackouts. None stopped, and the audit had all 67,760 transfers. By reading, a liar without retired keys can make no rival and no stop.
 But with each false seal it had an empty disk check every amendment again, on the protocol's goroutine, in search of a rival. Now only those that differ are checked (`TestAFalseSealHasNoAmendmentCheckedAgain`).
 One more cost: a block that nobody has keeps all below it, in the same hole, from being fetched.
+A further reader read those three changes for a false rival, a dispute that never ends and a missing head, and found none. It ran no new attack.

@@ -23,3 +23,5 @@ is expected to fail. On real processes, without a liar, `TestAWipedGatewayFindsO
 
 **Cost.** An ordinary start sends no more messages: 20 healthy seeds of the simulator kept their digests. It waits for its second source, and 5 s if only one validator can be reached. A liar with an approved amendment that was never
 logged can add 5 s. A client without a landmark reads the log twice once a third of a fleet's keys have been replaced.
+
+**Tried by another.** The survey was read for panics, for twins of an amendment, and for answers that a liar gives in an honest validator's place. Nothing was found. No new attack was run.
