@@ -71,6 +71,7 @@ type Client struct {
 	requests atomic.Uint64 // numbers reads
 	roster   atomic.Pointer[ledger.Roster]
 	landmark atomic.Pointer[Landmark]
+	replaced atomic.Bool // see KeyReplaced
 
 	mu       sync.Mutex
 	progress Progress
@@ -94,7 +95,7 @@ func Open(options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, writer.DefaultMaxPending)
 	config := writer.Config{
 		Founding: ledger.NewRoster(options.Genesis), Processor: options.Processor, Key: options.Key, Scheme: keys.BLS,
-		MaxPending: options.MaxPending, Accounts: options.Accounts,
+		MaxPending: options.MaxPending, Accounts: options.Accounts, OutliveKey: options.OutliveKey,
 	}
 	config.Horizon, config.FeedMaySkip = options.Horizon, options.FeedMaySkip && options.Feed != nil
 	rand.Read(config.Seed[:])
@@ -188,6 +189,10 @@ func (c *Client) Progress() Progress {
 	defer c.mu.Unlock()
 	return c.progress
 }
+
+// KeyReplaced reports whether the client has seen the log give the processor a long-term key that it does not hold.
+// Validators may cut it off before it sees that. Then only KeyError tells.
+func (c *Client) KeyReplaced() bool { return c.replaced.Load() }
 
 // KeyError returns ErrWrongKey, with the reason, while some validators refuse the client's key or take it for
 // another's, and none accepts it. That is only their word, so the client goes on trying.

@@ -107,6 +107,7 @@ func (l *loop) apply(effects *writer.Effects) {
 	if effects.Neighbours != nil || effects.Reach != nil { // a schedule may name validators before the roster has come
 		l.pool.Keep(l.neighbours)
 	}
+	l.replaced.Store(l.writer.LacksKey())
 	l.publish(Progress(l.writer.Progress()))
 	l.answer(effects.Answers)
 	for _, reply := range effects.Replies {

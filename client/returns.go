@@ -22,6 +22,10 @@ import (
 var ErrNotReturnable = errors.New("a return names a payment to this processor that is no return itself, goes back to the " +
 	"account that paid, is not a hold, and with all earlier returns is no more than was paid")
 
+// ErrPaymentForgotten refuses a return whose own key is within the horizon, and is not logged. The payment is older, so
+// what has been returned of it is not known. A client that remembers the payment can make the return, with the same key.
+var ErrPaymentForgotten = errors.New("the payment is older than the horizon, so its earlier returns cannot be added up")
+
 // Payment is money that has reached its payee: a posted transfer, or the acceptance of a hold.
 type Payment struct {
 	Position uint64
@@ -101,10 +105,46 @@ func (t *tally) turn(n uint64) ledger.Key {
 	return ledger.DatedKey(time.Unix(0, t.time), [16]byte(sum[:]))
 }
 
-// Check reports the first of the entries that is a return and could never be logged, whatever else has been returned.
+// Check reports the first of the entries that is a return and could never be logged by this client, whatever else has
+// been returned.
 func (r Returns) Check(ctx context.Context, entries []ledger.Entry) (index int, err error) {
-	_, index, err = r.tallies(ctx, entries)
-	return index, err
+	tallies, index, err := r.tallies(ctx, entries)
+	if err != nil || r.Client.options.Horizon == 0 || len(tallies) == 0 {
+		return index, err
+	}
+	if err := r.Client.CheckDates(entries...); err != nil {
+		return 0, nil //nolint:nilerr // that is no fault of a return, and Commit reports it
+	}
+	oldest := r.Client.Progress().Time - int64(r.Client.options.Horizon)
+	isOld := func(e ledger.Entry) bool { return e.Returns != 0 && tallies[e.Returns].time < oldest }
+	for start, end := 0, 0; end < len(entries); end++ {
+		if entries[end].Linked {
+			continue
+		}
+		chain := entries[start : end+1]
+		if i := slices.IndexFunc(chain, isOld); i >= 0 {
+			if _, err := r.lookUpOwn(ctx, chain); err != nil {
+				return start + i, err
+			}
+		}
+		start = end + 1
+	}
+	return 0, nil
+}
+
+// lookUpOwn finds out whether a chain that can get no turn has an answer by its own keys: one of them is logged or
+// pending, or is itself forgotten. Otherwise the error is ErrPaymentForgotten. The index alone would not do, since another
+// client may have answered for the chain a moment ago; a look-up waits for a seal that is younger than itself.
+func (r Returns) lookUpOwn(ctx context.Context, chain []ledger.Entry) (forgotten bool, err error) {
+	for i := range chain {
+		switch _, err := r.Client.Lookup(ctx, chain[i].Key); {
+		case errors.Is(err, ErrForgotten):
+			return true, nil
+		case !errors.Is(err, ErrNotFound):
+			return false, err
+		}
+	}
+	return false, ErrPaymentForgotten
 }
 
 func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies map[uint64]*tally, index int, err error) {
@@ -133,7 +173,7 @@ func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies m
 }
 
 // Commit is Client.Commit for one return, or for one chain that has some. With ErrNotReturnable, none of it is logged.
-// The return of a payment that is older than the horizon is Forgotten, since its earlier returns may be.
+// With ErrPaymentForgotten, this client has submitted none of it.
 func (r Returns) Commit(ctx context.Context, chain ...ledger.Entry) ([]Result, error) {
 	for i := range chain {
 		if chain[i].Linked != (i+1 < len(chain)) {
@@ -165,11 +205,22 @@ func (r Returns) Commit(ctx context.Context, chain ...ledger.Entry) ([]Result, e
 				firstClaims[claimed[i+1].Returns] = all[i]
 			}
 		}
-		if slices.ContainsFunc(results, func(r Result) bool { return r.Position != 0 || r.Status == Forgotten }) {
-			return results, err // a key of its own is logged, now or before, or it cannot be told
+		if slices.ContainsFunc(results, func(r Result) bool { return r.Position != 0 }) {
+			return results, err // a key of its own is logged, now or before
 		}
 		if err != nil {
 			return allPending(results), err
+		}
+		if slices.ContainsFunc(results, func(r Result) bool { return r.Status == Forgotten }) { // perhaps only a turn is
+			switch forgotten, err := r.lookUpOwn(ctx, chain); {
+			case errors.Is(err, ErrPaymentForgotten):
+				return nil, err
+			case err != nil:
+				return allPending(results), err
+			case forgotten:
+				return results, nil
+			}
+			continue // the writer has the answer now, or will wait for it
 		}
 		maps.DeleteFunc(firstClaims, func(_ uint64, claim Result) bool { return claim.Position == 0 })
 		if len(firstClaims) == 0 { // only if something else has been logged under the key of a later turn

@@ -45,6 +45,9 @@ type Options struct {
 	Horizon time.Duration
 	// FeedMaySkip lets a feed that is further behind than the Horizon go on from there. News.Start then says so.
 	FeedMaySkip bool
+	// OutliveKey keeps the client from stopping with ErrWrongKey. Its entries then stay pending, so ask KeyReplaced
+	// before you submit, and give every call a deadline.
+	OutliveKey bool
 	// Logger hears of changes of state and of validators that misbehave. The default discards.
 	Logger *slog.Logger
 }
@@ -153,7 +156,7 @@ var (
 	ErrUnknownAccount = writer.ErrUnknownAccount
 	// ErrForeignAccount refuses a read of another processor's account.
 	ErrForeignAccount = writer.ErrForeignAccount
-	// ErrWrongKey stops a client that needs the processor's long-term key and finds that it has another.
+	// ErrWrongKey stops a client that needs the processor's long-term key and finds that it has another. See Options.OutliveKey.
 	ErrWrongKey = writer.ErrWrongKey
 	// ErrFeedStuck ends a wait, as a deadline would, because one call of Options.Feed has held the client up for 5 s.
 	// Entries that were submitted stay so.

@@ -194,3 +194,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [L4a: a leader's false time outlived it](bug-l4a-misdated-headers.md): a successor dates its header by its own clock.
 - [L6a: forged sums hid the rows that a leader lacked](bug-l6a-forged-sums.md): it checks what it has before it goes after the rest.
 - [L9a: the turns of an outage were gone through again](bug-l9a-outage-gone-through-again.md): complaints go straight to the first leader that has had none.
+- [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the return of an old payment goes by its own key, or is refused.
+- [S3a: a gateway exited when its key had been replaced](bug-s3a-gateway-with-a-replaced-key.md): it stays up, and sends callers to another.

@@ -356,12 +356,7 @@ func (j *judge) judgeResult(o *op, t transfer, r result) {
 		j.check(ruleKept, o, logged && e.transfer == t && e.Position == r.Position && e.Outcome == r.Outcome, "%v got %v, but the log has %v", t, r, e)
 		j.check(ruleTimes, o, r.Time == e.Time, "%v got the time %q, but the log has %v", t, r.Time, e)
 	case "forgotten":
-		date := dateOf(t.Key)
-		given, _ := j.shown[o.Gateway].before(o.Start)
-		if t.Returns != 0 && (!logged || e.Position > given) { // what is forgotten may be its payment's earlier returns
-			date = min(date, instant(j.log.byPosition[t.Returns].Time))
-		}
-		j.checkForgettable(o, date, "key "+t.Key)
+		j.checkForgettable(o, dateOf(t.Key), "key "+t.Key)
 	case "conflict":
 		j.check(ruleConflict, o, logged && e.transfer != t || !logged && j.chainIsTaken(o, t), "%v was a conflict, but the log has %v", t, e)
 	default:

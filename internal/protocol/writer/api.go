@@ -167,6 +167,9 @@ func (w *Writer) Acquire() { w.generation.Acquire() }
 // AddKey gives the Writer another long-term key, which it uses if the log has a rotation to it.
 func (w *Writer) AddKey(key keys.Signer) { w.generation.AddKey(key) }
 
+// LacksKey reports whether the present log gives the processor a long-term key that the Writer does not hold.
+func (w *Writer) LacksKey() bool { return w.generation.LacksKey() }
+
 // KeyBefore returns the long-term key that signs a rotation to next, or nil if the Writer does not have it.
 func (w *Writer) KeyBefore(next keys.Public) keys.Signer { return w.generation.KeyBefore(next) }
 

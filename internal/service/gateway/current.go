@@ -29,8 +29,11 @@ func (g *gateway) isLearning() bool {
 	return g.client.Progress().State == client.Learning || g.history.Rebuilding()
 }
 
-// checkCurrent returns a problem unless the gateway is current.
+// checkCurrent returns a problem unless the gateway is current. One with a wrong key is not, since it cannot follow the log.
 func (g *gateway) checkCurrent() *api.Problem {
+	if p := g.wrongKey(); p != nil {
+		return p
+	}
 	lag, known := g.lag()
 	if !known || g.isLearning() {
 		return learning()
@@ -60,9 +63,6 @@ func (g *gateway) awaitPeriod(ctx context.Context, end int64) error {
 }
 
 func (g *gateway) ready(context.Context, *struct{}) (*answer[string], error) {
-	if p := g.wrongKey(); p != nil {
-		return nil, p
-	}
 	if p := g.checkCurrent(); p != nil {
 		return nil, p
 	}

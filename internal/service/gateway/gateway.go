@@ -84,6 +84,7 @@ type gateway struct {
 	tokens    *tokens.Set
 	callers   *callers
 	keyError  atomic.Pointer[error] // set while validators refuse the key
+	keyGood   keyGood
 
 	running sync.RWMutex // each handler holds it for reading
 }
@@ -124,7 +125,8 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: watched(key, c.Logger), NextKey: next, Landmark: landmark,
 		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Accounts: true,
-		Feed: g.history.Append, FeedFrom: g.history.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, Logger: c.Logger,
+		Feed: g.history.Append, FeedFrom: g.history.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
+		Logger: c.Logger,
 	})
 	if err != nil {
 		return errors.Join(err, index.Close())
@@ -133,6 +135,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 
 	defer g.keepLandmark(landmark)()
 
+	g.keyGood.set(true)
 	g.metrics = newMetrics(g)
 	g.rotations.client = g.client
 	if next != nil {

@@ -221,7 +221,7 @@ func (a group) protect(op *huma.Operation) {
 		for _, scope := range a.also {
 			p = cmp.Or(p, a.gateway.authorize(r, scope))
 		}
-		if p == nil {
+		if onlyReads := a.scope == tokens.Read && a.also == nil; p == nil && !onlyReads {
 			p = a.gateway.wrongKey()
 		}
 		if p != nil {
@@ -245,12 +245,18 @@ func register[I, O any](a group, op huma.Operation, handle func(context.Context,
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, wait)
 			defer cancel()
+			ctx, cancel = a.gateway.keyGood.bound(ctx)
+			defer cancel()
 		}
 		out, err := handle(ctx, in)
-		if err != nil {
-			return nil, problemOf(err)
+		if err == nil {
+			return out, nil
 		}
-		return out, nil
+		p := problemOf(err)
+		if p.Status == http.StatusServiceUnavailable { // then waiting may not mend it
+			p = cmp.Or(a.gateway.wrongKey(), p)
+		}
+		return nil, p
 	})
 }
 

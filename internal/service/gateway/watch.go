@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,6 +17,9 @@ const (
 	// keyPatience is how long validators must have refused the key before the gateway says that it is wrong.
 	// They also refuse it for a moment when it is rotated.
 	keyPatience = 2 * time.Second
+	// keylessWait is how long a call may wait once the key is wrong. Validators then tell the gateway nothing more, so
+	// that is only for what it has already.
+	keylessWait = time.Second
 	remindEvery = 30 * time.Second
 )
 
@@ -38,6 +42,7 @@ func (g *gateway) watch(ctx context.Context) {
 		} else if time.Since(keyAccepted) >= keyPatience {
 			g.keyError.Store(&keyErr)
 		}
+		g.keyGood.set(g.wrongKey() == nil)
 
 		tokenErr, trouble := g.callers.reload(), g.trouble(started)
 		if tokenErr == nil && trouble == nil {
@@ -57,14 +62,43 @@ func (g *gateway) watch(ctx context.Context) {
 	}
 }
 
-// wrongKey returns a problem if validators do not accept the gateway's key as its processor's.
+// wrongKey returns a problem if the log has replaced the gateway's key, or validators do not accept it as its processor's.
 func (g *gateway) wrongKey() *api.Problem {
-	err := g.keyError.Load()
-	if err == nil {
+	var reason any
+	if g.client.KeyReplaced() {
+		reason = "this gateway's key has been rotated away, or replaced by an amendment"
+	} else if err := g.keyError.Load(); err != nil {
+		reason = *err
+	} else {
 		return nil
 	}
-	return api.Problemf(api.WrongKey, "%v; restart the gateway with the present key of processor %d as --key-file",
-		*err, g.Processor)
+	return api.Problemf(api.WrongKey, "%v; use another gateway, and restart this one with the present key of processor %d as --key-file",
+		reason, g.Processor)
+}
+
+// keyGood ends the calls that wait in vain because the key is wrong.
+type keyGood struct {
+	while atomic.Pointer[context.Context] // ends when the key is found to be wrong
+	end   context.CancelFunc              // nil while it is
+}
+
+// set must not be called concurrently with itself.
+func (k *keyGood) set(good bool) {
+	if good && k.end == nil {
+		while, end := context.WithCancel(context.Background())
+		k.end = end
+		k.while.Store(&while)
+	} else if !good && k.end != nil {
+		k.end()
+		k.end = nil
+	}
+}
+
+// bound returns a context that lasts for no more than keylessWait of a wrong key.
+func (k *keyGood) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(*k.while.Load(), func() { time.AfterFunc(keylessWait, cancel) })
+	return ctx, func() { stop(); cancel() }
 }
 
 // trouble says what keeps the gateway from working, unless that is only that it has just started.

@@ -59,6 +59,8 @@ type Config struct {
 	Horizon time.Duration
 	// FeedMaySkip lets a feed that is further behind than the horizon skip blocks. See News.Start.
 	FeedMaySkip bool
+	// OutliveKey has work wait while the Writer lacks the long-term key, instead of ending it with ErrWrongKey.
+	OutliveKey bool
 	// Known, if not nil, is a roster that an earlier run saw in force after the header KnownSince.
 	Known      *ledger.Roster
 	KnownSince Mark

@@ -81,6 +81,12 @@ func (c *Generation) private(public keys.Public) keys.Signer {
 	return nil
 }
 
+// LacksKey reports whether the present log gives the processor a long-term key that the Writer does not hold.
+func (c *Generation) LacksKey() bool {
+	public, joined := c.head.LongTermKey()
+	return joined && c.head.Current() && c.private(public) == nil
+}
+
 // KeyBefore returns the long-term key that signs a rotation to next: the present one or, if that rotation
 // has been logged already, the one that it replaced. It returns nil if neither is known.
 func (c *Generation) KeyBefore(next keys.Public) keys.Signer {
@@ -115,7 +121,9 @@ func (c *Generation) Step() {
 	}
 	longTerm := c.private(public)
 	if longTerm == nil {
-		c.env.Out.Fatal = fmt.Errorf("%w: the log has %x for processor %d", env.ErrWrongKey, public, config.Processor)
+		if !config.OutliveKey {
+			c.env.Out.Fatal = fmt.Errorf("%w: the log has %x for processor %d", env.ErrWrongKey, public, config.Processor)
+		}
 		return
 	}
 	fresh := keys.FromSeed(c.env.Secret())

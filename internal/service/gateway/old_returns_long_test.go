@@ -1,0 +1,65 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"bytes"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+func TestTheReturnOfAnOldPaymentGoesByItsOwnKey(t *testing.T) {
+	t.Parallel()
+	const horizon = 10 * time.Second
+	n := start(t)
+	g := n.another(t, &n.Gateways[1], "--standby", "--horizon="+horizon.String())
+	whole, short := callerOf(&n.Gateways[1]), callerOf(g)
+	awaitPath(t, short, "/readyz")
+	paid := pay(t, callerOf(&n.Gateways[0]), transfer(1, "0:1", "1:1", 100))[0]
+	e2e.Eventually(t, "the payment to pass the horizon", func() bool {
+		return read[api.Health](t, short, "/v1/status").Time.Sub(paid.Time) > horizon
+	})
+	giveBack := func() api.Transfer {
+		back := transfer(0, "1:1", "0:1", 1)
+		back.Key, back.Returns = keyDated(time.Now()), paid.Position
+		return back
+	}
+
+	// The gateway sleeps through the first answer, and wakes to find both the retry and the blocks that it has missed.
+	for range 3 {
+		back := giveBack()
+		n.Pause(&g.Process)
+		for range 3 {
+			other := transfer(0, "1:2", "0:2", 1)
+			other.Key = keyDated(time.Now())
+			pay(t, whole, other)
+		}
+		first := pay(t, whole, back)[0]
+		time.AfterFunc(100*time.Millisecond, func() { n.Signal(syscall.SIGCONT, &g.Process) })
+		if again := pay(t, short, back)[0]; !first.Posted() || again != first {
+			t.Errorf("the return got %+v, and its retry %+v", first, again)
+		}
+	}
+
+	other, fresh := transfer(0, "1:2", "0:2", 1), giveBack()
+	other.Key = keyDated(time.Now())
+	body, err := json.Marshal(api.Transfers{Transfers: []api.Transfer{other, fresh}})
+	must(t, err)
+	refused(t, short, "POST", "/v1/transfers?wait=2m", bytes.NewReader(body), api.BeyondHorizon, "transfers[1].returns")
+	refused(t, whole, "GET", "/v1/transfers/"+other.Key.String()+"?wait=2m", nil, api.UnknownKey, "key")
+	if r := pay(t, whole, fresh)[0]; !r.Posted() {
+		t.Errorf("without a horizon, the refused return got %+v", r)
+	}
+
+	old := giveBack()
+	old.Key = keyDated(time.Now().Add(-time.Hour))
+	if r := pay(t, short, old)[0]; r.Status != api.Forgotten {
+		t.Errorf("a return with an old key got %+v", r)
+	}
+}
