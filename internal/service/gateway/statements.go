@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -56,7 +57,11 @@ func (g *gateway) periodOf(ctx context.Context, in *StatementQuery) (period, err
 	if err := g.history.Await(ctx, max(g.client.Progress().Position, uint64(in.MinPosition))); err != nil {
 		return period{}, err
 	}
-	if progress := g.client.Progress(); account.Index >= progress.Accounts {
+	progress := g.client.Progress()
+	if progress.State == client.Learning { // it has begun again meanwhile, so its count of accounts is an old one
+		return period{}, learning()
+	}
+	if account.Index >= progress.Accounts {
 		return period{}, unopened(account, progress.Position).At("account")
 	}
 
