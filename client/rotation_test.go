@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -38,6 +40,19 @@ func TestRotations(t *testing.T) {
 		rotate(t, c, 1, keys.Generate(), client.Committed)
 		if c.Progress().Generation == before {
 			t.Errorf("the log still takes bundles of generation %d, which the old key granted", before)
+		}
+	})
+
+	// Commit would answer while the old key's generation still signs.
+	t.Run("are refused by Commit", func(t *testing.T) {
+		old := keyOf(t, n, 1)
+		c := open(t, 1, old)
+		entry, err := ledger.Rotation(c.Roster().Network, 1, ledger.KeyOf(9), old, keys.Generate())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if results, err := c.Commit(t.Context(), entry); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "call Rotate") {
+			t.Fatalf("it gave %+v, %v", results, err)
 		}
 	})
 

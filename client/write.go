@@ -74,7 +74,18 @@ func (c *Client) Acquire(ctx context.Context) error {
 //
 // It calls answer once for each entry, with a result that is Pending only if the client stops first. The
 // calls are made on the client's own goroutine, so answer must not block; it may call Submit.
+//
+// It refuses a rotation, which is safe only through Rotate.
 func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Result)) error {
+	for i := range entries {
+		if entries[i].Kind == ledger.Rotate {
+			return fmt.Errorf("%w: entry %d is a rotation; call Rotate, which also ends the old key's generation", ErrInvalid, i)
+		}
+	}
+	return c.submit(entries, answer)
+}
+
+func (c *Client) submit(entries []ledger.Entry, answer func(index int, result Result)) error {
 	if err := writer.CheckEntries(c.options.Processor, entries); err != nil || len(entries) == 0 {
 		return err
 	}
@@ -87,16 +98,20 @@ func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Re
 	return c.inbox.put(entries, answer)
 }
 
-// Commit submits entries of any kind and waits for their results, in order. If ctx ends, the client
+// Commit submits entries, as Submit does, and waits for their results, in order. If ctx ends, the client
 // stops or its feed is stuck first, it returns an error along with the results, of which the unanswered are Pending. With any
 // other error nothing was submitted, and there are no results.
 func (c *Client) Commit(ctx context.Context, entries ...ledger.Entry) ([]Result, error) {
+	return c.commit(ctx, c.Submit, entries)
+}
+
+func (c *Client) commit(ctx context.Context, submit func([]ledger.Entry, func(int, Result)) error, entries []ledger.Entry) ([]Result, error) {
 	results, left, answered := make([]Result, len(entries)), len(entries), make(chan struct{})
 	for i := range entries {
 		results[i].Key = entries[i].Key
 	}
 	var mu sync.Mutex
-	err := c.Submit(entries, func(i int, result Result) {
+	err := submit(entries, func(i int, result Result) {
 		mu.Lock()
 		defer mu.Unlock()
 		results[i] = result
@@ -124,7 +139,7 @@ func (c *Client) Commit(ctx context.Context, entries ...ledger.Entry) ([]Result,
 }
 
 func (c *Client) commitOne(ctx context.Context, entry ledger.Entry) (Result, error) {
-	results, err := c.Commit(ctx, entry)
+	results, err := c.commit(ctx, c.submit, []ledger.Entry{entry})
 	if len(results) == 0 {
 		return Result{Key: entry.Key}, err
 	}
@@ -164,7 +179,6 @@ func (c *Client) Amend(ctx context.Context, key ledger.Key, amendment *ledger.Am
 //
 // If the rotation is posted, Rotate returns only once this client has become the writer under next. Whoever has stolen the
 // old key may hold the key of a generation too, which signs payments until then. So after an error, repeat the call.
-// Commit can log a rotation too, but does not wait for that.
 func (c *Client) Rotate(ctx context.Context, key ledger.Key, next keys.Signer) (Result, error) {
 	result, err := c.logRotation(ctx, key, next)
 	if err == nil && result.Status == Committed && result.Outcome == ledger.Posted {

@@ -21,3 +21,12 @@ A configuration with two archives stops pruning in a fleet of seven or more.
 
 **Tried by another.** The run of [D1](bug-d1-wiped-validator-dropped-blocks.md) had three archives of seven under the default rule. Pruning went on, and nothing was lost.
 By reading, the rule holds only when a block is pruned: `amend` does not know who the archives are, so it will remove them, or grow the fleet until they are too few.
+
+**A change of the fleet.** That is now mended as far as a validator can. What the archives showed counts only for the fleet of that time, which the store keeps in the file `pruned-fleet`.
+When validators join, leave or change operators, each validator asks again at once, fetches what too few show, and is not `complete` before. A new key or address changes nothing.
+The tests are `TestWhatWasPrunedIsFetchedIfTooFewOfANewFleetHoldIt`, `TestWhatWasPrunedStaysSoIfEnoughOfANewFleetHoldIt`, `TestANewKeyDoesNotUndoPruning` and,
+on real processes, `TestPrunedBlocksAreFetchedAgainWhenAnArchiveIsRemoved`. It costs one more small file, and an inquiry by all at once. If too few archives answer, every validator
+that prunes fetches the whole log, and may fill its disk. One faulty archive can cause that, if no more are named than it takes.
+
+**Still open.** The amendment does not wait for the copies, so the blocks are short of holders until they have been fetched. If it removes all archives, nobody is left to fetch from,
+and no validator becomes `complete`. `TestTheLogOutlivesTheRemovalOfAllItsArchives` is expected to fail. To wait, the log would have to say who holds what.

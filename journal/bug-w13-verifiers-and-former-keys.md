@@ -20,6 +20,7 @@ that more of it give than may lie. It does so for all its look-ups. Walking the 
 
 **What the rule leaves.** Up to f retired signers count among their fleet's f liars, so that replacing one validator costs old receipts nothing (O7). With f liars besides, a
 seal still needs an honest vote to commit. By reasoning, that lets them finish the seal of a header that was prepared and then abandoned, and of no other. The Go client refuses that too.
+`TestAFewRetiredKeysCannotFinishAnAbandonedSeal` shows the gap, and is expected to fail.
 
 **Tests.** `TestRetiredKeysCannotContradictAKnownReceipt`, `TestAFormerFleetCannotForgeAReceiptOfItsOwnTime`, the same forgeries in `sdk/typescript/test/vectors.test.ts`,
 `TestAConsoleThatHasSeenTheLogRefusesAReceiptOfRetiredKeys`, and those of `internal/service/console/retired_test.go`.

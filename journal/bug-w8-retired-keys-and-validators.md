@@ -18,6 +18,7 @@ Looking for the class found the other rows below. Each has a test, in `catchup/r
 **What no validator can do.** A thief with both a threshold of old operators' keys and a quorum of the same time's validators' keys can make a log
 that is as valid, byte for byte, as the true one. A validator whose own log ends before the two part has nothing to choose by. Nor has one that hears only the thief
 until it has restored: the true log then looks to it just as the thief's does to the fleet. So destroy old keys of both kinds.
+`TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk` shows it, and is expected to fail.
 
 **Cost.** Backfill reads the block on either side of each hole on the protocol's goroutine, and holds up to 16 stretches in memory. A restoration that a crash cuts short
 fetches its blocks again, though not its chunks. An empty disk waits 2 s longer in a network that has had amendments. A validator that is behind when over a third of the fleet

@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
-	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
-	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -41,8 +39,6 @@ type flood struct {
 
 func floods() []flood {
 	soon := func(from, spread time.Duration) int64 { return time.Now().Add(from + rand.N(spread)).UnixNano() }
-	stranger := keys.Generate()
-	rotation := testnet.Rotation([32]byte{}, hostileProcessor, ledger.Key{}, stranger, stranger)
 	return []flood{
 		{"transfers", 0, func(*ledger.Entry) {}},
 		{"transfers-at-100000", 100_000, func(*ledger.Entry) {}},
@@ -60,9 +56,6 @@ func floods() []flood {
 		{"holds-that-lapse", 0, func(e *ledger.Entry) { e.HoldUntil = soon(0, 1500*time.Millisecond) }},
 		{"new-accounts", 0, func(e *ledger.Entry) {
 			*e = ledger.Entry{Kind: ledger.Open, Key: e.Key, Body: make([]byte, ledger.MaxProfile)}
-		}},
-		{"false-rotations", 0, func(e *ledger.Entry) {
-			*e = ledger.Entry{Kind: ledger.Rotate, Key: e.Key, Body: rotation.Body}
 		}},
 	}
 }

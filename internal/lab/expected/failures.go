@@ -8,6 +8,21 @@ var failures = []failure{
 		reason: "W8c: a client asks only two validators which keys have been retired, and only at its start",
 	},
 	{
+		test:   "TestTheLogOutlivesTheRemovalOfAllItsArchives",
+		limit:  "a validator has block 1",
+		reason: "D2: the log does not say who the archives are, so an amendment does not wait for copies",
+	},
+	{
+		test:   "TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk",
+		limit:  "it takes the true log, or stops",
+		reason: "W8: from genesis, the thief's log is as valid as the true one",
+	},
+	{
+		test:   "TestAFewRetiredKeysCannotFinishAnAbandonedSeal",
+		limit:  "the seal does not stand",
+		reason: "W13: a verifier counts up to f retired signers among their fleet's f liars",
+	},
+	{
 		test:   "TestALostDiskAfterAllOthersHaveNewKeys/unaided",
 		limit:  "it finds the fleet by itself",
 		reason: "H5v: a validator speaks only to keys that its own log, or its roster.json, has",

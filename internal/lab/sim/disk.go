@@ -163,7 +163,7 @@ func (d *disk) restore(founding *ledger.Roster, scheme keys.Scheme, m *chain.Man
 
 func (d *disk) Height() uint64 { return d.height }
 
-func (d *disk) Pruned() uint64 { return 0 }
+func (d *disk) Pruned() (below, fleet uint64) { return 0, 0 }
 
 func (d *disk) Holes() (holes []catchup.Span) {
 	if uint64(len(d.blocks)) == d.height {

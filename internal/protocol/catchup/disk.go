@@ -26,8 +26,8 @@ type Disk interface {
 	Height() uint64
 	// Holes returns the heights from 1 to Height whose blocks are not held, in ascending order.
 	Holes() []Span
-	// Pruned returns the highest PruneBelow that the disk has acted on, in this process or an earlier one.
-	Pruned() uint64
+	// Pruned returns the last PruneFleet that the disk has acted on, in this process or an earlier one, and the highest PruneBelow with it.
+	Pruned() (below, fleet uint64)
 	// Checkpoints returns the From and Height of each complete checkpoint, oldest first.
 	Checkpoints() []Span
 	// PageHash returns the running hash of the profiles held for a page; zero if there are none.
@@ -71,6 +71,8 @@ type Keep struct {
 
 	// PruneBelow, if not zero, allows blocks below that height to be deleted.
 	PruneBelow uint64
+	// PruneFleet names the fleet for which enough archives hold those blocks.
+	PruneFleet uint64
 }
 
 // Empty reports whether there is nothing to do.

@@ -200,6 +200,7 @@ func (r *Replica) Step(now time.Time) (Effects, time.Time) {
 	if r.restoration != nil {
 		r.restoration.step(now)
 	} else {
+		r.pruner.review(r, now)
 		r.backfill.step(r, now)
 		r.pruner.step(r, now)
 	}

@@ -17,7 +17,12 @@ const samples = 2
 // pruner decides what may be deleted. About once for each checkpoint it asks every archive what it holds,
 // and then for a few of those blocks, chosen at random. Nothing is believed from an earlier inquiry: the
 // archive may have lost its disk since.
+//
+// What the archives have shown holds only for the fleet of that time. Another may lack some of them, or tolerate more faults.
 type pruner struct {
+	roster *ledger.Roster // the last that it has seen in force
+	fleet  uint64         // fleetOf that roster
+
 	next    time.Time
 	settled uint64 // the oldest checkpoint's From, when an inquiry last allowed all that it could
 	below   uint64 // what has been allowed so far
@@ -38,7 +43,37 @@ type inquiry struct {
 // fetchFrom returns the lowest height that this validator must fetch if it lacks it. It may do without a block only
 // if enough archives have shown it that block, or each lost disk would leave the log a copy short, and at last with none.
 func (r *Replica) fetchFrom() uint64 {
-	return min(r.keepFrom(), max(r.pruner.below, r.disk.Pruned(), 1))
+	pruned, fleet := r.disk.Pruned()
+	if fleet != r.pruner.fleet {
+		pruned = 0
+	}
+	return min(r.keepFrom(), max(r.pruner.below, pruned, 1))
+}
+
+// fleetOf names a roster's fleet by the number of the last amendment that changed who is in it, or whose they are.
+func fleetOf(roster *ledger.Roster) uint64 {
+	for n := len(roster.Amendments); n > 0; n-- {
+		before := roster.After(n - 1)
+		if !slices.EqualFunc(before.Fleet, roster.Fleet, func(a, b ledger.ValidatorID) bool {
+			return a == b && before.Validators[a].Operator == roster.Validators[b].Operator
+		}) {
+			return uint64(n)
+		}
+		roster = before
+	}
+	return 0
+}
+
+// review forgets what was shown for an earlier fleet. The archives are then asked at once, and backfill fetches what too few show.
+func (p *pruner) review(r *Replica, now time.Time) {
+	if !r.config.Retention.prunes() || p.roster == r.books.Roster {
+		return
+	}
+	p.roster = r.books.Roster
+	if fleet := fleetOf(p.roster); fleet != p.fleet {
+		*p = pruner{roster: p.roster, fleet: fleet, next: now}
+		r.backfill.nextSweep = now
+	}
 }
 
 // keepFrom returns the lowest height that this validator holds whatever the archives show.
@@ -146,7 +181,7 @@ func (p *pruner) conclude(r *Replica) {
 		if p.below = q.through + 1; p.below == p.target {
 			p.settled = p.oldest
 		}
-		r.effects.Keep.PruneBelow = p.below
+		r.effects.Keep.PruneBelow, r.effects.Keep.PruneFleet = p.below, p.fleet
 		r.note("prune", "below block %d, which %d archives hold", p.below, len(holders))
 		return
 	}

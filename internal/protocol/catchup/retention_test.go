@@ -1,13 +1,16 @@
 package catchup_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -108,6 +111,111 @@ func TestARestartDoesNotFetchWhatWasPruned(t *testing.T) {
 	if w.pass(time.Minute); count[*wire.GetBlocks](w.asked) > 0 || !w.replica.Status().Complete {
 		t.Fatalf("%d requests for blocks: %+v", count[*wire.GetBlocks](w.asked), w.replica.Status())
 	}
+}
+
+// amended has validator 0 of six prune what its archives hold. Then an amendment comes into force, and the peers take on a conduct.
+func amended(t *testing.T, amend func(*testnet.Network) ledger.Amendment, archives []ledger.ValidatorID, peers conduct) (*world, catchup.Config) {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 6, EpochRounds: 40, Edit: everyEpoch})
+	sealer := n.Sealer()
+	for range 8 {
+		sealer.EndEpoch()
+	}
+	before, amendment := sealer.State.Height(), amend(n)
+	entry := n.Approve(n.Roster, ledger.KeyOf(1), &amendment)
+	_, err := n.Roster.Amend(n.Scheme, &amendment)
+	must(t, err)
+	for sealer.Seal(sealer.Writer(0).Bundle(entry)); len(sealer.State.Roster().Amendments) == 0; {
+		sealer.Seal()
+	}
+	config := catchup.Config{Retention: catchup.Retention{Archives: archives}}
+	w := pastOf(t, sealer).world(t, before, config)
+	w.until("pruning", time.Minute, func() bool { return len(w.disk.Holes()) > 0 && w.replica.Status().Complete })
+
+	core := w.core()
+	for _, c := range w.committed[before+1:] {
+		_, err := core.state.Replay(c.Block)
+		must(t, err)
+		core.out.Save, core.out.Committed = append(core.out.Save, &wal.Sealed{Block: c.Block}), append(core.out.Committed, c)
+	}
+	w.conduct, w.asked = peers, nil
+	w.step()
+	return w, config
+}
+
+func joining(n *testnet.Network) ledger.Amendment {
+	described, _, _ := n.Validator(6)
+	return ledger.Amendment{Validators: []ledger.Change{{ID: 6, Validator: described}}}
+}
+
+func replacing(leavers ...ledger.ValidatorID) func(*testnet.Network) ledger.Amendment {
+	return func(n *testnet.Network) (a ledger.Amendment) {
+		for _, id := range leavers {
+			described := n.Roster.Validators[id]
+			described.Removed = true
+			a.Validators = append(a.Validators, ledger.Change{ID: id, Validator: described})
+		}
+		for id := 6; id < 6+len(leavers); id++ {
+			described, _, _ := n.Validator(id)
+			a.Validators = append(a.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: described})
+		}
+		return a
+	}
+}
+
+// Two archives are enough for six validators, and too few for seven.
+func TestWhatWasPrunedIsFetchedIfTooFewOfANewFleetHoldIt(t *testing.T) {
+	for name, amend := range map[string]func(*testnet.Network) ledger.Amendment{"the fleet grows": joining, "an archive leaves": replacing(2)} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restart ", restarts), func(t *testing.T) {
+				t.Parallel()
+				w, config := amended(t, amend, ids(1, 2), honest)
+				if restarts {
+					w.start(config, w.core().state)
+				}
+				if w.replica.Status().Complete {
+					t.Error("it is complete, without the blocks that it has pruned")
+				}
+				w.complete(time.Minute) // and so holds every block
+			})
+		}
+	}
+}
+
+func TestWhatWasPrunedStaysSoIfEnoughOfANewFleetHoldIt(t *testing.T) {
+	w, config := amended(t, joining, ids(1, 2, 3), honest)
+	w.until("completion", time.Minute, func() bool { return w.replica.Status().Complete })
+	w.conduct, w.asked = silent(1, 2, 3), nil
+	w.start(config, w.core().state)
+	if w.pass(time.Minute); count[*wire.GetBlocks](w.asked) > 0 || !w.replica.Status().Complete || len(w.disk.Holes()) == 0 {
+		t.Fatalf("%d requests for blocks after a restart, with holes %v: %+v", count[*wire.GetBlocks](w.asked), w.disk.Holes(), w.replica.Status())
+	}
+}
+
+func TestANewKeyDoesNotUndoPruning(t *testing.T) {
+	w, _ := amended(t, func(n *testnet.Network) ledger.Amendment {
+		a := joining(n)
+		a.Validators[0].ID, a.Validators[0].Operator = 1, n.Roster.Validators[1].Operator
+		return a
+	}, ids(1, 2), silent(1))
+	if w.pass(time.Minute); !w.replica.Status().Complete || len(w.disk.Holes()) == 0 {
+		t.Fatalf("it has holes %v: %+v", w.disk.Holes(), w.replica.Status())
+	}
+}
+
+// The other validators have pruned too, and nobody speaks to a removed one.
+func TestTheLogOutlivesTheRemovalOfAllItsArchives(t *testing.T) {
+	w, _ := amended(t, replacing(1, 2), ids(1, 2), func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		if m, ok := request.(*wire.GetBlocks); ok && m.From == 1 {
+			answer = &wire.Refusal{Request: m.Request, Reason: wire.Gone}
+		}
+		return silent(1, 2)(peer, request, answer)
+	})
+	w.pass(time.Minute)
+	_, err := w.disk.Block(1)
+	if err != nil && w.replica.Status().Complete {
+		t.Error("it is complete, although nobody has block 1")
+	}
+	expected.Require(t, err == nil, "its disk says: %v", err)
 }
 
 func everyEpoch(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -393,6 +394,18 @@ func TestRetiredOperatorsKeysConvinceNoValidatorThatHearsTheTruth(t *testing.T) 
 			t.Errorf("it ended with %v", w.fatal)
 		}
 	})
+}
+
+// The thief has the former operators' keys and the former validators', so each block of its log is valid from genesis.
+// The victim hears only the thief at first, and then everyone. It should come to the true log, or stop.
+func TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk(t *testing.T) {
+	w := newTheftOf(t, 0, true)
+	w.showLie()
+	w.run(60*time.Second, w.eclipsed)
+	w.showTruth()
+	w.run(60*time.Second, w.usually)
+	height := w.replica.Status().Height
+	expected.Require(t, w.fatal != nil || height == w.truth.top(), "it runs on at height %d, and the true log has %d blocks", height, w.truth.top())
 }
 
 // Nobody lies. Two validators join, and then leave while a third is re-keyed. That outlives the roster in the middle, and not

@@ -158,7 +158,7 @@ func (s *Store) writeHeld(k *catchup.Keep) error {
 			return err
 		}
 	}
-	return s.prune(k.PruneBelow)
+	return s.prune(k.PruneBelow, k.PruneFleet)
 }
 
 // keepCommitted saves a manifest or a bookmark only when the blocks, chunks and profiles up to it are
@@ -185,16 +185,27 @@ func (s *Store) keepCommitted(c *chain.Committed) error {
 }
 
 // Pruned implements catchup.Disk.
-func (s *Store) Pruned() uint64 { return s.pruned.value.Load() }
+func (s *Store) Pruned() (below, fleet uint64) {
+	fleet = s.prunedFleet.value.Load() // first, since it is written last
+	return s.pruned.value.Load(), fleet
+}
 
 // prune spares the blocks that any checkpoint needs, whatever it is told.
-func (s *Store) prune(height uint64) error {
+func (s *Store) prune(height, fleet uint64) error {
 	held := s.Checkpoints()
 	if height == 0 || len(held) == 0 {
 		return nil
 	}
 	height = min(height, held[0].First)
-	if err := s.pruned.set(max(height, s.Pruned())); err != nil {
+	below, was := s.Pruned()
+	if was != fleet {
+		below = 0
+	}
+	// In this order, so that no crash leaves an earlier fleet's height under the name of this one.
+	if err := s.pruned.set(max(height, below)); err != nil {
+		return err
+	}
+	if err := s.prunedFleet.set(fleet); err != nil {
 		return err
 	}
 	if s.history != nil && s.history.summary.below(height) {

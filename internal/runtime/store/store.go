@@ -4,6 +4,7 @@
 //	checkpoints/  chunks and manifests, and the latest bookmark
 //	profiles/     one file for each book
 //	pruned        the height below which blocks are gone on purpose, once some are
+//	pruned-fleet  the fleet for which that was safe, unless it is the founding one
 //	tentative     the first segment of a restoration that has not finished
 //
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
@@ -53,6 +54,7 @@ type Store struct {
 	lock         io.Closer
 
 	pruned      mark
+	prunedFleet mark
 	tentative   mark
 	blocks      *catalog
 	wal         walHead
@@ -110,6 +112,9 @@ func open(path string, options Options, create bool) (*Store, error) {
 
 func (s *Store) recover(root folder, create bool) (err error) {
 	if err := s.pruned.open(root, "pruned"); err != nil {
+		return err
+	}
+	if err := s.prunedFleet.open(root, "pruned-fleet"); err != nil {
 		return err
 	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {

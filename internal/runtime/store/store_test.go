@@ -129,8 +129,8 @@ func TestPruningSparesWhatCheckpointsNeed(t *testing.T) {
 	if len(holes) != 1 || holes[0].First != 1 || holes[0].Last >= oldest.First || store.state.Height() != s.height() {
 		t.Fatalf("holes %v, checkpoint %v, height %d", holes, oldest, store.state.Height())
 	}
-	if store.Pruned() != oldest.First {
-		t.Fatalf("it remembers pruning below %d, not %d", store.Pruned(), oldest.First)
+	if below, _ := store.Pruned(); below != oldest.First {
+		t.Fatalf("it remembers pruning below %d, not %d", below, oldest.First)
 	}
 	if _, err := store.HeightOf(1); !errors.Is(err, catchup.ErrGone) {
 		t.Fatalf("a pruned position: %v", err)
