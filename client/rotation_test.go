@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -51,7 +53,9 @@ func TestRotations(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if results, err := c.Commit(t.Context(), entry); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "call Rotate") {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if results, err := c.Commit(ctx, entry); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "call Rotate") {
 			t.Fatalf("it gave %+v, %v", results, err)
 		}
 	})
