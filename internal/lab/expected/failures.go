@@ -65,12 +65,6 @@ var failures = []failure{
 		varies: true,
 	},
 	{
-		test:   "TestFaultTable/the_leader_of_the_seal_dies_ten_times/later",
-		limit:  "1.1 times the healthy p99",
-		reason: "the seal's successors are not chosen for their speed",
-		varies: true,
-	},
-	{
 		test:   "TestFaultTable/the_leader_of_the_seal_freezes_ten_times/later",
 		limit:  "1.1 times the healthy p99",
 		reason: "the seal's successors are not chosen for their speed",
@@ -86,18 +80,6 @@ var failures = []failure{
 		test:   "TestFaultTable/the_leader_of_the_seal_freezes_with_15_successors/later",
 		limit:  "1.1 times the healthy p99",
 		reason: "the seal's successors are not chosen for their speed",
-		varies: true,
-	},
-	{
-		test:   "TestFaultTable/a_quarter_is_wiped/gap",
-		limit:  "1 s",
-		reason: "one height takes a second try and then a change of leader, while the wiped come back",
-		varies: true,
-	},
-	{
-		test:   "TestFaultTable/a_quarter_is_wiped/p99",
-		limit:  "1.5 s",
-		reason: "the same height",
 		varies: true,
 	},
 	{
