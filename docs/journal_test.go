@@ -1,5 +1,4 @@
-// Package journal has the test that keeps the journal from passing off the past as the present.
-package journal
+package docs
 
 import (
 	"fmt"
@@ -142,6 +141,7 @@ func (t *tree) staleLines(text string, current bool) (found []string) {
 	return found
 }
 
+// This keeps the journal from passing off the past as the present.
 func TestEntriesAreDatedIndexedAndNameWhatExists(t *testing.T) {
 	tree, err := readTree(os.DirFS(".."))
 	if err != nil || !tree.has("journal/README.md") {
