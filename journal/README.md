@@ -196,3 +196,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [L9a: the turns of an outage were gone through again](bug-l9a-outage-gone-through-again.md): complaints go straight to the first leader that has had none.
 - [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the return of an old payment goes by its own key, or is refused.
 - [S3a: a gateway exited when its key had been replaced](bug-s3a-gateway-with-a-replaced-key.md): it stays up, and sends callers to another.
+- [H4: the log collapsed after a thaw, with slow disks, or with little CPU](bug-h4-collapse-after-a-thaw.md): only a seal opens rounds.
+- [T4: failures had been written into the documents as limits](bug-t4-failures-written-as-limits.md): each is mended, open by name, or within the bound.
+- [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
