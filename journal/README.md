@@ -131,6 +131,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee.
 - [H2u: half of a leader's uplink cannot be used (open)](bug-h2u-a-leaders-uplink.md): still open; a third can.
 - [H3: a writer kept sending to a dead committee](bug-h3-dead-committee-and-its-stand-in.md): it counted slots, and so could pass the dead committee twice and its stand-in never.
+- [H4: the log collapsed after a thaw, with slow disks, or with little CPU](bug-h4-collapse-after-a-thaw.md): only a seal opens rounds.
 - [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
 - [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md): a hint that has not helped gives way to none.
 - [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it can be given the roster. Open without that help.
@@ -145,16 +146,20 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [L2: a hidden seal kept a restarted validator from voting](bug-l2-hidden-seal.md): the seal is kept until its height opens.
 - [L3: leaders chose their successors](bug-l3-forged-attendance.md): one line of leaders, which no leader's word changes.
 - [L4: six ways in which a liar's word stopped or slowed the log](bug-l4-words-that-moved-others.md): only sealed facts and a validator's own measures move its timers.
+- [L4a: a leader's false time outlived it](bug-l4a-misdated-headers.md): a successor dates its header by its own clock.
 - [L5: one liar crashed a client at an amendment](bug-l5-schedule-before-roster.md): a schedule may name validators that cannot be dialled yet.
 - [L6: vote keys that cancel stopped view changes](bug-l6-keys-that-cancel.md): such votes are dropped.
+- [L6a: forged sums hid the rows that a leader lacked](bug-l6a-forged-sums.md): it checks what it has before it goes after the rest.
 - [L7: full batches gave a censor 16 times as long](bug-l7-full-batches.md): each processor excuses a leader once.
 - [L7: a leader that ordered only overdue bundles held up a backlog](bug-l7-only-overdue-bundles.md): alarms now carry the backlog, and members expect all of it. Open for loads beyond what they carry.
 - [L8: slow liars kept a wiped archive from its history](bug-l8-crawlers-and-a-wiped-archive.md): it asked only those that had served, and its patience had no limit.
 - [L8: a slow liar kept an audit from ending](bug-l8-slow-liars-and-an-audit.md): validators take turns of equal time.
 - [L8: two slow liars kept a gateway learning](bug-l8-slow-sources-learning.md): trials of a third source are short and frequent in history.
+- [L9a: the turns of an outage were gone through again](bug-l9a-outage-gone-through-again.md): complaints go straight to the first leader that has had none.
 - [S1: a stranger stopped payments at a gateway with TLS](bug-s1-strangers-over-http2.md): only HTTP/1 is served.
 - [S2: a proposer slipped its own keys into a proposal](bug-s2-keys-slipped-into-a-proposal.md): nothing tied a proposal's keys to their descriptors, and some were not shown.
 - [S3: a rotation left the generation's key valid](bug-s3-generation-outlives-rotation.md): a rotation succeeds only once a new generation is logged.
+- [S3a: a gateway exited when its key had been replaced](bug-s3a-gateway-with-a-replaced-key.md): it stays up, and sends callers to another.
 - [S4: a revoked token still worked](bug-s4-revoked-tokens.md): a revocation ends what is open, and each token has a share.
 - [S5: a token did more than its scopes allow](bug-s5-scopes.md): naming a payment by its position in a message takes `read`.
 - [S5a: memos were encrypted to a key that had been replaced](bug-s5a-former-memo-key.md): only the present key is used.
@@ -169,6 +174,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [T1: four tests failed now and then](bug-t1-tests-that-failed-by-luck.md): each was wrong, and is replaced by one as strict.
 - [T2: limits on time were loosened](bug-t2-loosened-limits.md): they are restored, and the misses are listed. Still open.
 - [T3: the tests missed planted bugs and most faults](bug-t3-what-the-tests-missed.md): new scenarios catch them, and CI tries every fault.
+- [T4: failures had been written into the documents as limits](bug-t4-failures-written-as-limits.md): each is mended, open by name, or within the bound.
 - [T5: old blocks came at a quarter of the rate in the guide](bug-t5-rate-of-backfill.md): they were charged 32 times their size against eight times the pace.
 - [T5: four false sentences about the gateway](bug-t5-sentences-about-the-gateway.md): the size of a request, two commands, an emptied folder, and memory.
 - [T5: `--follow` did not outlast an outage that it started in](bug-t5-an-outage-at-the-start-of-follow.md): it now waits.
@@ -176,10 +182,12 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [T5: buckets are not by a hash](bug-t5-buckets.md): the sentence was wrong, and the program is right.
 - [W1: one key was posted twice, by gateways with different horizons](bug-w1-a-key-posted-twice.md): the processor's tip now bounds the dates of keys that were logged early.
 - [W2: a chain was refused, and then posted](bug-w2-conflict-and-then-posted.md): a forgotten key is no conflict, and what a writer's own bundle may yet log is not called forgotten.
+- [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the return of an old payment goes by its own key, or is refused.
 - [W3: forty liars made a restored backup vote twice](bug-w3-backup-votes-twice.md): resuming takes a quorum of witnesses.
 - [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
 - [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): still open; the cost of not answering wrongly.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
+- [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
 - [W6: one liar chose where an audit ended](bug-w6-where-an-audit-ends.md): it now takes a quorum, and no roster that is shown replaces another.
 - [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.
 - [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet.
@@ -191,11 +199,3 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.
 - [W12: a repeated rotation was told conflict](bug-w12-repeated-rotation.md): a logged rotation to the same key is the same rotation.
 - [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt, but for receipts of a former fleet's own time.
-- [L4a: a leader's false time outlived it](bug-l4a-misdated-headers.md): a successor dates its header by its own clock.
-- [L6a: forged sums hid the rows that a leader lacked](bug-l6a-forged-sums.md): it checks what it has before it goes after the rest.
-- [L9a: the turns of an outage were gone through again](bug-l9a-outage-gone-through-again.md): complaints go straight to the first leader that has had none.
-- [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the return of an old payment goes by its own key, or is refused.
-- [S3a: a gateway exited when its key had been replaced](bug-s3a-gateway-with-a-replaced-key.md): it stays up, and sends callers to another.
-- [H4: the log collapsed after a thaw, with slow disks, or with little CPU](bug-h4-collapse-after-a-thaw.md): only a seal opens rounds.
-- [T4: failures had been written into the documents as limits](bug-t4-failures-written-as-limits.md): each is mended, open by name, or within the bound.
-- [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
