@@ -167,7 +167,9 @@ func (s *Syncer) Ask(sealedAt, overdue time.Time) {
 	}
 	s.request++
 	s.asked = append(s.asked[max(0, len(s.asked)-3):], peer)
-	s.next, s.hintAt = s.env.After(s.env.Timing.Retry()<<min(1+s.failures, 4)), time.Time{}
+	// A validator that has been frozen is late, which stretches its retries, and its first requests go to dead connections.
+	patience := min(s.env.Timing.Retry()<<min(1+s.failures, 4), max(s.env.Timing.Retry(), 2*s.env.Timing.Heartbeat))
+	s.next, s.hintAt = s.env.After(patience), time.Time{}
 	s.failures++ // until it answers
 	s.env.Send(peer, &wire.GetBlocks{Request: s.request, From: s.nextHeight(), Count: wire.MaxBlocks})
 }
