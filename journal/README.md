@@ -142,6 +142,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H10: clocks that were all fast stop the log (open)](bug-h10-fast-clocks.md): still open, since any fix breaks a promise about time.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
 - [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.
+- [H12: thawed validators were slow to give their committee its quorum (partly open)](bug-h12-slow-after-a-long-freeze.md): they ask again sooner. Their replay can still pass the bound.
 - [L1: whoever passed on a NewView could add to it](bug-l1-unsigned-new-view.md): its leader signs it.
 - [L2: a hidden seal kept a restarted validator from voting](bug-l2-hidden-seal.md): the seal is kept until its height opens.
 - [L3: leaders chose their successors](bug-l3-forged-attendance.md): one line of leaders, which no leader's word changes.
@@ -155,6 +156,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [L8: slow liars kept a wiped archive from its history](bug-l8-crawlers-and-a-wiped-archive.md): it asked only those that had served, and its patience had no limit.
 - [L8: a slow liar kept an audit from ending](bug-l8-slow-liars-and-an-audit.md): validators take turns of equal time.
 - [L8: two slow liars kept a gateway learning](bug-l8-slow-sources-learning.md): trials of a third source are short and frequent in history.
+- [L9: with short epochs, liars held a transfer for minutes](bug-l9-short-epochs.md): lines of leaders last across epochs, and voters agree on who has had a turn.
 - [L9a: the turns of an outage were gone through again](bug-l9a-outage-gone-through-again.md): complaints go straight to the first leader that has had none.
 - [S1: a stranger stopped payments at a gateway with TLS](bug-s1-strangers-over-http2.md): only HTTP/1 is served.
 - [S2: a proposer slipped its own keys into a proposal](bug-s2-keys-slipped-into-a-proposal.md): nothing tied a proposal's keys to their descriptors, and some were not shown.

@@ -13,6 +13,6 @@ old, it is `forgotten`. Otherwise the request is refused with 410 `beyond_horizo
 **What is not possible.** The new return cannot be made there. The gateway may have forgotten the payment's claims, so it could log one twice, and the returns could then add up to more than was paid.
 To find them it would have to read the log from the payment on, which is the cost that a horizon is there to bound.
 
-**Test.** `TestTheReturnOfAnOldPaymentGoesByItsOwnKey`, on real processes. The judge of `test/check` no longer excuses `forgotten` by the payment's age.
+**Test.** `TestTheReturnOfAnOldPaymentGoesByItsOwnKey`, on real processes, whose part "a new one is made" is expected to fail. The judge of `test/check` no longer excuses `forgotten` by the payment's age.
 
 **Cost.** The refusal waits a round or two for each key of the chain. It refuses the whole request, as `not_returnable` does, so the other transfers must be sent without that return.

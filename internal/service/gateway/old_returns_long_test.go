@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -56,6 +57,11 @@ func TestTheReturnOfAnOldPaymentGoesByItsOwnKey(t *testing.T) {
 	if r := pay(t, whole, fresh)[0]; !r.Posted() {
 		t.Errorf("without a horizon, the refused return got %+v", r)
 	}
+
+	t.Run("a new one is made", func(t *testing.T) {
+		results, err := short.Transfer(t.Context(), giveBack())
+		expected.Require(t, err == nil && results[0].Posted(), "it got %v", err)
+	})
 
 	old := giveBack()
 	old.Key = keyDated(time.Now().Add(-time.Hour))
