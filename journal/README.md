@@ -143,6 +143,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
 - [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.
 - [H12: thawed validators were slow to give their committee its quorum (partly open)](bug-h12-slow-after-a-long-freeze.md): they ask again sooner. Their replay can still pass the bound.
+- [H13: a wiped archive fell behind while it fetched old blocks (open)](bug-h13-backfill-on-a-starved-machine.md): still open.
 - [L1: whoever passed on a NewView could add to it](bug-l1-unsigned-new-view.md): its leader signs it.
 - [L2: a hidden seal kept a restarted validator from voting](bug-l2-hidden-seal.md): the seal is kept until its height opens.
 - [L3: leaders chose their successors](bug-l3-forged-attendance.md): one line of leaders, which no leader's word changes.
