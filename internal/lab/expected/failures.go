@@ -56,6 +56,12 @@ var failures = []failure{
 		reason: "W4p: only the lost key could tell whether it is the same transaction",
 		varies: true,
 	},
+	{
+		test:   "TestMessagesFollowThePublishedSchemas/at_once/an_unreadable_memo/a_final_status",
+		limit:  "ACSC or RJCT",
+		reason: "W4p: only the lost key could tell whether it is the same transaction",
+		varies: true,
+	},
 
 	{
 		test:   "TestAThawedValidatorSoonAsksAgainForBlocks/within_the_bound",
