@@ -72,6 +72,8 @@ type Client struct {
 	roster   atomic.Pointer[ledger.Roster]
 	landmark atomic.Pointer[Landmark]
 	replaced atomic.Bool // see KeyReplaced
+	roll     atomic.Pointer[roll]
+	rollTurn chan struct{} // holds a token while the roll is called
 
 	mu       sync.Mutex
 	progress Progress
@@ -112,7 +114,7 @@ func Open(options Options) (*Client, error) {
 
 	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan delivery, feedBacklog), done: make(chan struct{})}
 	c.feedStuck.Store(new(make(chan struct{})))
-	c.clock = steadyClock{time.Now()}
+	c.clock, c.rollTurn = steadyClock{time.Now()}, make(chan struct{}, 1)
 	c.inbox.room, c.inbox.filled, c.inbox.heaped = options.MaxPending, make(chan struct{}, 1), make(chan struct{}, 1)
 	c.running, c.stop = context.WithCancelCause(context.Background())
 	c.roster.Store(cmp.Or(config.Known, config.Founding))
@@ -259,6 +261,9 @@ func (c *Client) tell(input func(*loop)) {
 }
 
 func (c *Client) receive(from ledger.ValidatorID, m wire.Message) {
+	if r := c.roll.Load(); r != nil && r.hear(from, m) {
+		return
+	}
 	arrived := c.clock.now() // how long the loop takes says nothing of the validator
 	c.tell(func(l *loop) { l.writer.Receive(arrived, from, m) })
 }

@@ -135,7 +135,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
 - [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md): a hint that has not helped gives way to none.
 - [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it can be given the roster. Open without that help.
-- [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them. Open for joiners that are stacked by hand.
+- [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them. `amend submit` now asks who votes.
 - [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.
 - [H8: calls hung while the feed was behind](bug-h8-stuck-feed.md): no call waits for the loop after its context has ended.
 - [H9: timeouts stayed long after healing](bug-h9-slow-after-healing.md): no doubling, and a call for an older view is answered.

@@ -28,5 +28,13 @@ The tests are `TestWhatWasPrunedIsFetchedIfTooFewOfANewFleetHoldIt`, `TestWhatWa
 on real processes, `TestPrunedBlocksAreFetchedAgainWhenAnArchiveIsRemoved`. It costs one more small file, and an inquiry by all at once. If too few archives answer, every validator
 that prunes fetches the whole log, and may fill its disk. One faulty archive can cause that, if no more are named than it takes.
 
-**Still open.** The amendment does not wait for the copies, so the blocks are short of holders until they have been fetched. If it removes all archives, nobody is left to fetch from,
-and no validator becomes `complete`. `TestTheLogOutlivesTheRemovalOfAllItsArchives` is expected to fail. To wait, the log would have to say who holds what.
+**Waiting for the copies.** That left the blocks short of holders until they had been fetched, and with none if the amendment removed every archive. Now `amend submit` [calls the roll](bug-h6-too-many-joiners.md).
+If validators join or leave, it refuses unless those of the new fleet that prune nothing, and hold every block up to the latest checkpoint, would be enough to prune by.
+That checkpoint is the highest that more validators name than may lie. A validator that prunes does not count, whatever it holds, since it may delete that before the amendment is in force.
+From when the amendment is logged, archives must suffice for the coming fleet too before anything more is pruned.
+
+A liar that claims the log is one of the faulty, and the rule asks for one more than all of those. A silent archive delays an amendment only until another validator has been made one.
+`--accept-risk-of-loss` skips the check, and so does a program that sends the approved entry itself: the log does not say who holds what.
+
+The tests are `TestTheRunningFleetMustBearAnAmendment`, `TestNothingIsPrunedOnTheWordOfArchivesThatAreLeaving` and, on real processes, `TestTheLogOutlivesTheRemovalOfAllItsArchives`.
+It costs a fleet that runs with `retention.accept_risk_of_loss` the flag at each such amendment.

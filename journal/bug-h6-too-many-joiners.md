@@ -11,7 +11,7 @@ That needed its own vote. To let it vote at once would let any wiped validator v
 must be started anew, perhaps on an empty disk, so they do not count. Checking each amendment against the one before is not enough, since all that are
 pending come into force together: one joiner and then two more would pass. So `amend propose` also checks against the roster in force.
 
-**What is left to people.** `show` and `approve` are offline, and cannot tell who is down, or whether the amendment before is in force yet. They say how many
+**Offline.** `show` and `approve` are offline, and cannot tell who is down, or whether the amendment before is in force yet. They say how many
 validators stay, and how many of those must be voting. The ledger takes what a threshold of operators has signed.
 
 **Tests.** `TestAChangeMustLeaveAQuorumAsItIs` and, on real processes, `TestTooManyJoinersAreRefusedAtOnceOrInSteps` fail without the fix.
@@ -20,5 +20,16 @@ validators stay, and how many of those must be voting. The ledger takes what a t
 **Cost.** A large change of the fleet takes several amendments, and so several epochs.
 
 **Tried by another.** On real processes, a proposal of two joiners was made without `amend propose`, on top of one pending joiner. `show` and `approve` took it, and the log stopped once both were in force.
-`show` had asked for five voting validators when there were four. `--trust-journal` on one joiner started the log again, and all seven then voted. This part is open: no rule of the ledger could know
-whether a joiner will be up in time. `TestAnApproverRefusesJoinersThatNeedPendingOnes` is expected to fail.
+`show` had asked for five voting validators when there were four. `--trust-journal` on one joiner started the log again, and all seven then voted.
+The same happened with three amendments of one joiner each, which were all in force before any joiner ran.
+
+**The roll.** Neither an offline approver nor a rule of the ledger can know who is up. So `amend submit` has its gateway ask every validator (`client/roll.go`), with two requests that
+validators already answered. One counts if it has rejoined since its start, and has the gateway's last block. A quorum of the new fleet must count, and keep their keys and addresses
+through all pending amendments and this one (`founding/readiness.go`). Other amendments, such as a suspension, ask nobody.
+
+A liar that keeps silent counts as down. It can hold up only a change after which the log would need its vote, and never its own removal or replacement. One that answers and then
+does not vote is a fault like any other, and so is a joiner until it votes: together they must stay within what the new fleet tolerates. A validator whose clock is wrong answers too.
+`--accept-risk-of-stall` skips the check, and so does a program that sends the approved entry itself.
+
+Its tests are `TestJoinersThatNeedEarlierOnesWaitUntilThoseVote` and, on real processes, `TestAJoinerIsRefusedUntilThoseBeforeItVote` and `TestAFleetCanReplaceAValidatorThatItHasLost`.
+It costs the gateway a connection to every validator for a minute, and `submit` 3 s if any is silent. A refusal comes only after `--wait`. The gateway's API has one more call.

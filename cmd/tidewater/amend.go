@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -18,7 +19,7 @@ func init() {
 		Propose amendProposeCommand `cmd:"" help:"Write a proposal. Anyone may."`
 		Show    amendShowCommand    `cmd:"" help:"Check a proposal, and say what it would do."`
 		Approve amendApproveCommand `cmd:"" help:"Sign a proposal, as one operator. It needs no network."`
-		Submit  amendSubmitCommand  `cmd:"" help:"Log an approved proposal through a gateway. Most changes take effect with the next epoch to be drawn."`
+		Submit  amendSubmitCommand  `cmd:"" help:"Log an approved proposal through a gateway, if the running fleet can bear it. Most changes take effect with the next epoch to be drawn."`
 	}{})
 }
 
@@ -177,6 +178,50 @@ type amendSubmitCommand struct {
 	proposalFlags
 	Approvals []string `arg:"" help:"The operators' approvals."`
 	gatewayFlags
+	AcceptRiskOfStall bool `help:"Submit although too few of the new fleet are voting. The log may then stop."`
+	AcceptRiskOfLoss  bool `help:"Submit although too few of the new fleet keep the whole log. Old blocks may then be lost for good."`
+}
+
+// A call of the roll waits rollWait for validators that are silent. The next comes after rollPause.
+const rollWait, rollPause = 3 * time.Second, 500 * time.Millisecond
+
+// awaitFleet calls the roll until the fleet can bear the amendment, or the wait is over.
+func (c *amendSubmitCommand) awaitFleet(ctx context.Context, caller *api.Caller, review *founding.Review) error {
+	readiness := founding.Readiness{Review: review, AcceptStall: c.AcceptRiskOfStall, AcceptLoss: c.AcceptRiskOfLoss}
+	if !readiness.Matters() {
+		return nil
+	}
+	for end := time.Now().Add(c.Wait); ; time.Sleep(rollPause) {
+		var fleet api.Fleet
+		err := caller.Post(ctx, "/v1/roll-calls?wait="+rollWait.String(), struct{}{}, &fleet)
+		if problem := new(api.Problem); err != nil && (!errors.As(err, &problem) || !problem.Passing()) {
+			return err
+		}
+		if err == nil {
+			inForce := review.Before.After(max(fleet.Amendments, 0))
+			if inForce.Hash != fleet.Roster {
+				return nil // the amendment is logged already, or never can be, and the log says which
+			}
+			present := make([]client.Presence, len(fleet.Present))
+			for i, p := range fleet.Present {
+				present[i] = client.Presence(p)
+			}
+			err = readiness.Check(inForce, present)
+		}
+		if err == nil || !time.Now().Before(end) {
+			return withRemedies(err)
+		}
+	}
+}
+
+func withRemedies(err error) error {
+	if errors.Is(err, founding.ErrStall) {
+		err = fmt.Errorf("%w\nWait until more vote, or remove or replace those that are lost; --accept-risk-of-stall overrides this", err)
+	}
+	if errors.Is(err, founding.ErrLoss) {
+		err = fmt.Errorf("%w\nRun more validators without retention, until they are complete; --accept-risk-of-loss overrides this", err)
+	}
+	return err
 }
 
 func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
@@ -195,6 +240,9 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 	caller, err := c.caller(0, true)
 	if err != nil {
 		return err
+	}
+	if err := c.awaitFleet(ctx, caller, review); err != nil {
+		return fmt.Errorf("nothing was sent this time: %w", err)
 	}
 	var answer api.Results
 	request := api.Amendments{Amendments: []api.Amendment{{Key: entry.Key, Amendment: entry.Body}}}

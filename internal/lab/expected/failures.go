@@ -8,11 +8,6 @@ var failures = []failure{
 		reason: "W8c: a client asks only two validators which keys have been retired, and only at its start",
 	},
 	{
-		test:   "TestTheLogOutlivesTheRemovalOfAllItsArchives",
-		limit:  "a validator has block 1",
-		reason: "D2: the log does not say who the archives are, so an amendment does not wait for copies",
-	},
-	{
 		test:   "TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk",
 		limit:  "it takes the true log, or stops",
 		reason: "W8: from genesis, the thief's log is as valid as the true one",
@@ -27,11 +22,6 @@ var failures = []failure{
 		limit:  "it finds the fleet by itself",
 		reason: "H5v: a validator speaks only to keys that its own log, or its roster.json, has",
 		varies: true,
-	},
-	{
-		test:   "TestAnApproverRefusesJoinersThatNeedPendingOnes",
-		limit:  "it is refused",
-		reason: "H6: an approver is offline, and cannot tell whether the joiners before have ever voted",
 	},
 	{
 		test:   "TestTheLogGoesOnAfterClocksThatWereAllFast",

@@ -11,7 +11,7 @@ import (
 
 // samples is how many blocks an archive must produce to be believed. That catches one that has lost much
 // of what it claims. No question catches one that lies with care, since it can delete a block after any answer.
-// Against those, the defence is that more archives must answer than may be faulty: see suffice.
+// Against those, the defence is that more archives must answer than may be faulty: see Suffice.
 const samples = 2
 
 // pruner decides what may be deleted. About once for each checkpoint it asks every archive what it holds,
@@ -121,7 +121,7 @@ func (p *pruner) begin(r *Replica) {
 	if p.inquiries, p.below = nil, max(p.below, 1); len(held) == 0 || held[0].First == p.settled || r.keepFrom() <= p.below {
 		return
 	}
-	if roster := r.books.Roster; !r.config.Retention.suffice(roster, r.config.Retention.Archives) {
+	if roster := r.books.Roster; !r.config.Retention.Suffice(roster, r.config.Retention.Archives) {
 		r.note("too_few_archives", "nothing is pruned, since these archives could all be faulty: name %d of the fleet, of %d operators, "+
 			"or set retention.accept_risk_of_loss", ledger.Faults(len(roster.Fleet))+1, ledger.Faults(operatorsOf(roster, roster.Fleet))+1)
 		return
@@ -169,13 +169,15 @@ func (p *pruner) sawFetch(r *Replica, from ledger.ValidatorID, height uint64) {
 	})
 }
 
-// conclude allows pruning up to the highest block that enough archives have shown.
+// conclude allows pruning up to the highest block that enough archives have shown. They must be enough for the fleet
+// that is to come too: whoever submitted its amendment could look only at what had been pruned by then.
 func (p *pruner) conclude(r *Replica) {
 	shown := slices.DeleteFunc(slices.Clone(p.inquiries), func(q *inquiry) bool { return q.shown < samples || q.through < p.below })
 	slices.SortStableFunc(shown, func(a, b *inquiry) int { return cmp.Compare(b.through, a.through) })
 	var holders []ledger.ValidatorID
 	for _, q := range shown {
-		if holders = append(holders, q.archive); !r.config.Retention.suffice(r.books.Roster, holders) {
+		holders = append(holders, q.archive)
+		if !r.config.Retention.Suffice(r.books.Roster, holders) || !r.config.Retention.Suffice(r.books.Pending, holders) {
 			continue
 		}
 		if p.below = q.through + 1; p.below == p.target {
@@ -187,9 +189,9 @@ func (p *pruner) conclude(r *Replica) {
 	}
 }
 
-// suffice reports whether a block is safe with these holders alone. Any third of the fleet may be faulty, and an
+// Suffice reports whether a block is safe with these holders alone. Any third of the fleet may be faulty, and an
 // operator's validators may fail together, so one of the holders is honest only if they are too many for either.
-func (r Retention) suffice(roster *ledger.Roster, holders []ledger.ValidatorID) bool {
+func (r Retention) Suffice(roster *ledger.Roster, holders []ledger.ValidatorID) bool {
 	holders = slices.DeleteFunc(slices.Clone(holders), func(id ledger.ValidatorID) bool { return !roster.Has(id) })
 	if len(holders) < r.copies() {
 		return false

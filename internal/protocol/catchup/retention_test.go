@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -202,8 +201,8 @@ func TestANewKeyDoesNotUndoPruning(t *testing.T) {
 	}
 }
 
-// The other validators have pruned too, and nobody speaks to a removed one.
-func TestTheLogOutlivesTheRemovalOfAllItsArchives(t *testing.T) {
+// Operators have accepted the risk. The other validators have pruned too, and nobody speaks to a removed one.
+func TestNobodyIsCompleteAfterTheRemovalOfAllArchives(t *testing.T) {
 	w, _ := amended(t, replacing(1, 2), ids(1, 2), func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
 		if m, ok := request.(*wire.GetBlocks); ok && m.From == 1 {
 			answer = &wire.Refusal{Request: m.Request, Reason: wire.Gone}
@@ -211,11 +210,30 @@ func TestTheLogOutlivesTheRemovalOfAllItsArchives(t *testing.T) {
 		return silent(1, 2)(peer, request, answer)
 	})
 	w.pass(time.Minute)
-	_, err := w.disk.Block(1)
-	if err != nil && w.replica.Status().Complete {
+	if w.replica.Status().Complete {
 		t.Error("it is complete, although nobody has block 1")
 	}
-	expected.Require(t, err == nil, "its disk says: %v", err)
+}
+
+// The amendment is logged, and not yet in force.
+func TestNothingIsPrunedOnTheWordOfArchivesThatAreLeaving(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 6, EpochRounds: 40, Edit: everyEpoch})
+	sealer := n.Sealer()
+	for range 8 {
+		sealer.EndEpoch()
+	}
+	amendment := replacing(1, 2)(n)
+	sealer.Seal(sealer.Writer(0).Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &amendment)))
+	if books := sealer.State.Books(); len(books.Pending.Amendments) != 1 || len(books.Roster.Amendments) != 0 {
+		t.Fatal("the amendment is not pending")
+	}
+	past := pastOf(t, sealer)
+	for prunes, archives := range map[bool][]ledger.ValidatorID{false: ids(1, 2, 3), true: ids(1, 2, 3, 4)} {
+		w := past.world(t, sealer.State.Height(), catchup.Config{Retention: catchup.Retention{Archives: archives}})
+		if w.pass(time.Minute); w.pruneBelow > 0 != prunes {
+			t.Errorf("with archives %v, it pruned below %d", archives, w.pruneBelow)
+		}
+	}
 }
 
 func everyEpoch(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -176,19 +175,4 @@ func TestAChangeMustLeaveAQuorumAsItIs(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-}
-
-// Three join six, and one more before those have voted. A seal of ten needs seven. The proposer has not asked a validator what is pending.
-func TestAnApproverRefusesJoinersThatNeedPendingOnes(t *testing.T) {
-	folders, descriptors := founders(t)
-	var joiners []Member
-	for i := range 4 {
-		joiners = append(joiners, generate(folders[0], Validator, fmt.Sprint("new", i), fmt.Sprint("new:", 1+i)))
-	}
-	pending := amended(t, ledger.NewRoster(must(Assemble(charter, descriptors))), Changes{Add: joiners[:3]}, folders)
-	proposal, err := Propose(pending, Changes{Add: joiners[3:]})
-	if err == nil {
-		_, err = reviewFile(t, proposal, pending.Genesis)
-	}
-	expected.Require(t, err != nil, "the proposal passes review")
 }

@@ -134,11 +134,16 @@ func keysEverHeld(roster *ledger.Roster) map[keys.Public]bool {
 // Staying counts the validators of a later fleet that have the same keys and address in an earlier one.
 func Staying(earlier, later *ledger.Roster) (count int) {
 	for _, id := range later.Fleet {
-		if v := &later.Validators[id]; earlier.Has(id) && sameKeys(&earlier.Validators[id], v) && earlier.Validators[id].Address == v.Address {
+		if stays(earlier, later, id) {
 			count++
 		}
 	}
 	return count
+}
+
+func stays(earlier, later *ledger.Roster, id ledger.ValidatorID) bool {
+	v := &later.Validators[id]
+	return earlier.Has(id) && sameKeys(&earlier.Validators[id], v) && earlier.Validators[id].Address == v.Address
 }
 
 // CheckQuorum refuses a later fleet that cannot seal with just the validators that stay as they are. The others must be

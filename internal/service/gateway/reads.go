@@ -237,6 +237,19 @@ func (g *gateway) status(context.Context, *struct{}) (*answer[api.Health], error
 	}}, nil
 }
 
+// callRoll needs a current gateway, since validators count as keeping up if they have what it has.
+func (g *gateway) callRoll(ctx context.Context, _ *Deadline) (*answer[api.Fleet], error) {
+	if p := g.checkCurrent(); p != nil {
+		return nil, p
+	}
+	roster, present := g.client.CallRoll(ctx)
+	fleet := api.Fleet{Amendments: len(roster.Amendments), Roster: roster.Hash, Present: make([]api.Presence, len(present))}
+	for i, p := range present {
+		fleet.Present[i] = api.Presence(p)
+	}
+	return &answer[api.Fleet]{fleet}, nil
+}
+
 func (g *gateway) alive(context.Context, *struct{}) (*answer[string], error) {
 	return &answer[string]{"alive"}, nil
 }

@@ -68,6 +68,10 @@ func (g *gateway) routes(r router) {
 		"Destroy money (the clearing authority only)", g.submitter(redemptionForm))
 	post[api.Amendments](administer, "/v1/amendments", "amend",
 		"Log changes of the roster that the operators have approved", g.submitter(amendmentForm))
+	register(administer, huma.Operation{
+		Method: http.MethodPost, Path: "/v1/roll-calls", OperationID: "callRoll",
+		Summary: "Ask every validator whether it votes, and keeps the whole log, before an amendment changes the fleet",
+	}, g.callRoll)
 
 	get(public, "/healthz", "isAlive", "Succeed if the gateway runs", g.alive)
 	get(public, "/readyz", "isReady",

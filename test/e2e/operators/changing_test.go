@@ -87,6 +87,18 @@ func (c *changer) enact(submit []string, meanwhile func()) {
 	e2e.Eventually(c.t, "the amendment to come into force", func() bool { return len(c.plan().Amendments) > before })
 }
 
+// refused submits an amendment until it is refused for a reason. A starved machine may give other reasons first.
+func (c *changer) refused(submit []string, reason error) {
+	c.t.Helper()
+	e2e.Eventually(c.t, "the refusal", func() bool {
+		result := c.run(append(slices.Clip(submit), "--wait", "1s")...)
+		if !strings.Contains(result.Stderr, "nothing was sent") {
+			c.t.Fatalf("it was submitted, although %v: %+v", reason, result)
+		}
+		return strings.Contains(result.Stderr, reason.Error())
+	})
+}
+
 // keepReceipt saves the receipt of a transfer that is made now, which must show the present roster.
 func (c *changer) keepReceipt(l *load) {
 	c.t.Helper()

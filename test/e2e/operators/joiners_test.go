@@ -3,12 +3,14 @@
 package operators
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -54,4 +56,30 @@ func TestTheLogGoesOnWithAsManyJoinersAsAreAccepted(t *testing.T) {
 		c.await(id, "vote", func(s *validator.Status) bool { return s.Voting })
 	}
 	c.approve("last", add[2]...)
+}
+
+// Two have joined four, and have never run. With a third, a seal would need one of them.
+func TestAJoinerIsRefusedUntilThoseBeforeItVote(t *testing.T) {
+	t.Parallel()
+	c, keyFiles, add := startWithJoiners(t, "3s")
+	c.enact(c.approve("grow", slices.Concat(add[:2]...)...), func() {})
+	last := c.approve("last", add[2]...)
+	c.refused(last, founding.ErrStall)
+	c.join(4, keyFiles[0])
+	c.enact(last, func() {})
+	var first uint64
+	c.await(0, "seal as one of seven", func(s *validator.Status) bool {
+		first = cmp.Or(first, s.Height)
+		return s.Height > first+2
+	})
+}
+
+// With one of four lost, the fleet cannot grow, since a seal of five needs four. It can replace that one.
+func TestAFleetCanReplaceAValidatorThatItHasLost(t *testing.T) {
+	t.Parallel()
+	c, _, add := startWithJoiners(t, "3s")
+	c.Kill(&c.Validators[3].Process)
+	c.refused(c.approve("grow", add[0]...), founding.ErrStall)
+	c.enact(c.approve("replace", append(add[0], "--remove", "3")...), func() {})
+	c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
 }

@@ -127,6 +127,20 @@ type Amendment struct {
 	Amendment canon.Hex  `json:"amendment" doc:"Its canonical bytes, in hexadecimal."`
 }
 
+// Fleet is the answer of POST /v1/roll-calls.
+type Fleet struct {
+	Amendments int        `json:"amendments" doc:"How many are in force."`
+	Roster     canon.Hash `json:"roster" doc:"The hash of the roster that they make."`
+	Present    []Presence `json:"present" doc:"The validators that said, within the wait, that they vote and keep up."`
+}
+
+// Presence is one validator's own word, which nothing proves.
+type Presence struct {
+	Validator  ledger.ValidatorID `json:"validator"`
+	Checkpoint uint64             `json:"checkpoint" doc:"The height of its latest checkpoint."`
+	Archived   uint64             `json:"archived" doc:"The height up to which it keeps every block; zero if it prunes."`
+}
+
 // Rotation is the body of POST /v1/rotations.
 type Rotation struct {
 	Key ledger.Key `json:"key" doc:"Your name for this rotation. It shares one space with the keys of transfers."`

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Presence is what a validator says of itself. Unlike all other answers, it is only that validator's word.
+type Presence struct {
+	Validator ledger.ValidatorID `json:"validator"`
+	// Checkpoint is the height of the latest one in its log. Nobody has pruned a later block.
+	Checkpoint uint64 `json:"checkpoint"`
+	// Archived is the height up to which it holds every block, and will go on doing so. It is zero if it prunes.
+	Archived uint64 `json:"archived"`
+}
+
+// roll is a call of the roll that is under way. Each validator is asked two things, under one number.
+type roll struct {
+	request uint64
+	changed chan struct{}
+
+	mu       sync.Mutex
+	holdings map[ledger.ValidatorID]Presence // of those that have reached height
+	current  map[ledger.ValidatorID]bool
+	height   uint64
+}
+
+// CallRoll asks the whole fleet who is taking part: who has rejoined since its start, and so votes, and has every block
+// that the client had. It is for those who are about to amend the fleet. It returns the roster that it went by, and those
+// who said so before ctx ended. Calls take turns.
+func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence) {
+	select {
+	case c.rollTurn <- struct{}{}:
+		defer func() { <-c.rollTurn }()
+	case <-ctx.Done():
+		return c.Roster(), nil
+	}
+	roster, r := c.Roster(), &roll{
+		request: rand.Uint64(), changed: make(chan struct{}, 1), height: c.Progress().Height,
+		holdings: map[ledger.ValidatorID]Presence{}, current: map[ledger.ValidatorID]bool{},
+	}
+	c.roll.Store(r)
+	defer c.roll.Store(nil)
+	c.pool.Send(&wire.GetHoldings{Request: r.request}, roster.Fleet...)
+	// A validator refuses a client even no updates until it has rejoined.
+	c.pool.Send(&wire.GetUpdates{Request: r.request, Processor: c.options.Processor}, roster.Fleet...)
+	for {
+		present := r.present(roster)
+		if len(present) == len(roster.Fleet) || ctx.Err() != nil || c.running.Err() != nil {
+			return roster, present
+		}
+		select {
+		case <-r.changed:
+		case <-ctx.Done():
+		case <-c.running.Done():
+		}
+	}
+}
+
+// hear reports whether m answers the roll.
+func (r *roll) hear(from ledger.ValidatorID, m wire.Message) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if h, ok := m.(*wire.Holdings); ok && h.Request == r.request {
+		if h.Head != nil && h.Head.Header.Height >= r.height {
+			r.holdings[from] = Presence{from, h.Head.Header.Checkpoint.Height, h.Archived}
+		}
+	} else if u, ok := m.(*wire.Updates); ok && u.Request == r.request {
+		r.current[from] = true
+	} else {
+		return false
+	}
+	select {
+	case r.changed <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (r *roll) present(roster *ledger.Roster) (present []Presence) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range roster.Fleet {
+		if p, ok := r.holdings[id]; ok && r.current[id] {
+			present = append(present, p)
+		}
+	}
+	return present
+}

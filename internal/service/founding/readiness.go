@@ -1,0 +1,88 @@
+package founding
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// What an amendment would put at risk, with the fleet as it is now.
+var (
+	ErrStall = errors.New("the log could stop")
+	ErrLoss  = errors.New("old blocks could be lost")
+)
+
+// Readiness judges whether the running fleet can bear an amendment, which no offline review can tell.
+//
+// It goes by validators' own word. One that falsely says that it votes, or holds the log, is among the faulty for whom
+// the counts allow. One that keeps silent counts as down: it may be removed or replaced without its help, and
+// any other validator can be made an archive in its place.
+type Readiness struct {
+	Review                  *Review
+	AcceptStall, AcceptLoss bool
+
+	// needed is the height up to which blocks may have been pruned. It is set once, so that a busy archive can reach it.
+	needed *uint64
+}
+
+// Matters reports whether there is anything to judge.
+func (r *Readiness) Matters() bool {
+	before, after := r.Review.Before, r.Review.After
+	return !r.AcceptStall && !slices.Equal(before.Validators, after.Validators) || !r.AcceptLoss && !slices.Equal(before.Fleet, after.Fleet)
+}
+
+// Check takes a call of the roll under the roster in force. The amendment may come into force together with all that
+// are pending, so it counts only validators that stay as they are through those too.
+func (r *Readiness) Check(inForce *ledger.Roster, present []client.Presence) error {
+	before, after := r.Review.Before, r.Review.After
+	var errs []error
+	var absent []ledger.ValidatorID
+	voting := 0
+	for _, id := range after.Fleet {
+		if stays(inForce, after, id) && stays(before, after, id) && slices.ContainsFunc(present, func(p client.Presence) bool { return p.Validator == id }) {
+			voting++
+		} else {
+			absent = append(absent, id)
+		}
+	}
+	if quorum := ledger.Quorum(len(after.Fleet)); voting < quorum && !r.AcceptStall {
+		errs = append(errs, fmt.Errorf("%w: a seal would need %d validators, and only %d of the new fleet are voting now (not %v)",
+			ErrStall, quorum, voting, absent))
+	}
+	if !r.AcceptLoss && !slices.Equal(before.Fleet, after.Fleet) {
+		errs = append(errs, r.checkArchives(inForce, present))
+	}
+	return errors.Join(errs...)
+}
+
+// checkArchives asks of the new fleet what validators ask of the present one before they prune.
+func (r *Readiness) checkArchives(inForce *ledger.Roster, present []client.Presence) error {
+	if r.needed == nil {
+		if quorum := ledger.Quorum(len(inForce.Fleet)); len(present) < quorum {
+			return fmt.Errorf("%w: only %d validators said what they hold, and it takes %d", ErrLoss, len(present), quorum)
+		}
+		var heights []uint64
+		for _, p := range present {
+			heights = append(heights, p.Checkpoint)
+		}
+		slices.Sort(heights)
+		// Liars can move this neither above nor below all honest answers.
+		r.needed = &heights[len(heights)-1-ledger.Faults(len(inForce.Fleet))]
+	}
+	after := r.Review.After
+	var holders []ledger.ValidatorID
+	for _, p := range present {
+		if after.Has(p.Validator) && p.Archived >= *r.needed {
+			holders = append(holders, p.Validator)
+		}
+	}
+	if *r.needed > 0 && !(catchup.Retention{}).Suffice(after, holders) {
+		return fmt.Errorf("%w: of the new fleet only %v keep the whole log, and all of those could be faulty: it takes %d validators, "+
+			"of a third of the operators", ErrLoss, holders, ledger.Faults(len(after.Fleet))+1)
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package founding
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// roll reads a letter for each validator: a for an archive, p for one that prunes, h for an archive with a hole, and - for silence.
+// The liars 0 and 9 prune, and claim no checkpoint or one far ahead.
+func roll(letters string) (present []client.Presence) {
+	for id, letter := range letters {
+		p, ok := map[rune]client.Presence{
+			'a': {Checkpoint: 50, Archived: 50}, 'p': {Checkpoint: 50}, 'h': {Checkpoint: 50, Archived: 49}, '0': {}, '9': {Checkpoint: 999},
+		}[letter]
+		if p.Validator = ledger.ValidatorID(id); ok {
+			present = append(present, p)
+		}
+	}
+	return present
+}
+
+// Six validators have three operators. Four of them seal, and two archives do. Of seven, five seal, and it takes three archives.
+func TestTheRunningFleetMustBearAnAmendment(t *testing.T) {
+	folders, descriptors := founders(t)
+	roster := ledger.NewRoster(must(Assemble(charter, descriptors)))
+	joiner := []Member{generate(folders[0], Validator, "new", "new:1")}
+	type ids = []ledger.ValidatorID
+	join, move := Changes{Add: joiner}, Changes{Move: map[ledger.ValidatorID]Place{0: {Address: "a:1"}}}
+	replace := Changes{Add: joiner, Remove: ids{0}}
+	for name, c := range map[string]struct {
+		changes     Changes
+		roll        string
+		stall, loss bool
+	}{
+		"one joins":                          {join, "aaappp", false, false},
+		"one joins, and one is silent":       {join, "aaapp-", false, false},
+		"one joins, and two are silent":      {join, "aaap--", true, false},
+		"one joins two archives":             {join, "aapppp", false, true},
+		"nothing can have been pruned":       {join, "000000", false, false},
+		"a lost one is replaced":             {replace, "-aapp-", false, false},
+		"a voter is replaced":                {replace, "paap--", true, false},
+		"an archive is replaced":             {replace, "aapppp", false, true},
+		"a silent archive is replaced":       {replace, "-apppp", false, true},
+		"a spare archive is replaced":        {replace, "aaappp", false, false},
+		"the spare is still being filled":    {replace, "aahppp", false, true},
+		"a liar hides the checkpoint":        {replace, "aapp0-", false, true},
+		"a liar makes up a later checkpoint": {replace, "paap9-", false, false},
+		"an archive moves":                   {move, "aapppp", false, false},
+		"a voter moves":                      {move, "aapp--", true, false},
+	} {
+		review := must(must(Propose(roster, c.changes)).Review(roster.Genesis))
+		for _, r := range []Readiness{{Review: review}, {Review: review, AcceptStall: true}, {Review: review, AcceptLoss: true}} {
+			var err error
+			if r.Matters() {
+				err = r.Check(roster, roll(c.roll))
+			}
+			if errors.Is(err, ErrStall) != (c.stall && !r.AcceptStall) || errors.Is(err, ErrLoss) != (c.loss && !r.AcceptLoss) {
+				t.Errorf("%s, accepting a stall %v and a loss %v: %v", name, r.AcceptStall, r.AcceptLoss, err)
+			}
+		}
+	}
+	if r := (Readiness{Review: must(must(Propose(roster, Changes{Suspend: []ledger.ProcessorID{0}})).Review(roster.Genesis))}); r.Matters() {
+		t.Error("a suspension waits for the roll")
+	}
+}
+
+// Three join six, and one more before those have voted. A seal of ten needs seven. The proposer has not asked a validator what is pending.
+func TestJoinersThatNeedEarlierOnesWaitUntilThoseVote(t *testing.T) {
+	folders, descriptors := founders(t)
+	var joiners []Member
+	for i := range 4 {
+		joiners = append(joiners, generate(folders[0], Validator, fmt.Sprint("new", i), fmt.Sprint("new:", 1+i)))
+	}
+	first := ledger.NewRoster(must(Assemble(charter, descriptors)))
+	second := amended(t, first, Changes{Add: joiners[:3]}, folders)
+	review := must(reviewFile(t, must(Propose(second, Changes{Add: joiners[3:]})), second.Genesis))
+	for name, c := range map[string]struct {
+		inForce *ledger.Roster
+		roll    string
+		want    error
+	}{
+		"they are pending":  {first, "aaaaaa", ErrStall},
+		"they are in force": {second, "aaaaaa---", ErrStall},
+		"one of them votes": {second, "aaaaaa-a-", nil},
+	} {
+		if err := (&Readiness{Review: review}).Check(c.inForce, roll(c.roll)); !errors.Is(err, c.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
