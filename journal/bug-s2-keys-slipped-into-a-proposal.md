@@ -26,4 +26,8 @@ The ledger checks none of this: it takes what a threshold of operators has signe
 a new key to return, and a new processor cannot have another's name.
 
 **Tried by another.** By reading, each field of an amendment was followed to the sentence that shows it, and none is hidden. A twin or an old history only makes a proposal void.
-A descriptor names no network, so one that an operator signed for another network with the same key is accepted here.
+
+**Another network's descriptors.** A descriptor named no network. So a validator that an operator had endorsed for a trial network, with the same key, passed review here as that operator's.
+So did any other role's descriptor, and its owner, if asked, would have known the key as its own. Now `keygen --genesis` signs the network's hash into the descriptor, and `Review` requires it.
+`TestAKeyThatWasMadeForAnotherNetworkIsRefused` fails without that, for every role. It costs one more flag, and a key that was made without it must be made again. Founders' descriptors are as they were.
+Whoever holds a key other than a validator's can still describe it anew, in any name and for any network, so those must still be checked with their owners.

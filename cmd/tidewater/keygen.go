@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -17,6 +19,7 @@ type keygenCommand struct {
 
 	Dir            string `default:"." help:"The folder for the key. A validator's needs operator.key in it."`
 	Descriptor     string `placeholder:"FILE" help:"The descriptor to add to (default: descriptor.json in the folder)."`
+	Genesis        string `placeholder:"FILE" help:"The network that the key is to join by an amendment. Founders leave it out."`
 	PKCS11         string `name:"pkcs11" placeholder:"URI" help:"Keep an operator's, a processor's or the authority's key in an HSM. Name a token to make a key there, or a key to use it."`
 	Region         string `help:"A validator's region."`
 	Address        string `placeholder:"HOST:PORT" help:"Where others reach a validator."`
@@ -27,9 +30,17 @@ type keygenCommand struct {
 func (c *keygenCommand) Run(out *output) error {
 	folder := founding.Folder(c.Dir)
 	descriptor := cmp.Or(c.Descriptor, folder.Descriptor())
+	var network canon.Hash
+	if c.Genesis != "" {
+		genesis, err := config.LoadGenesis(c.Genesis)
+		if err != nil {
+			return err
+		}
+		network = genesis.Hash()
+	}
 	m, err := folder.Generate(founding.Member{
 		Role: founding.Role(c.Role), Party: ledger.Party{Name: c.Name}, Region: c.Region, Address: c.Address,
-		Accounts: c.Accounts, OpeningBalance: c.OpeningBalance,
+		Accounts: c.Accounts, OpeningBalance: c.OpeningBalance, Network: network,
 	}, descriptor, c.PKCS11)
 	if err != nil {
 		return err

@@ -72,7 +72,7 @@ func (f *fleet) replaceKey(ctx context.Context, dir string, through *gateway) er
 	defer f.gatewayFaults.Unlock()
 	name, robbed := fmt.Sprint("processor-", robbedID), f.clients[robbedID].gateways
 	gateways := []*process{robbed[0].process, robbed[1].process}
-	err := f.net.tidewater(ctx, new(any), "keygen", "processor", name, "--dir", dir)
+	err := f.net.tidewater(ctx, new(any), "keygen", "processor", name, "--dir", dir, "--genesis", f.net.genesisPath())
 	if err != nil {
 		return err
 	}

@@ -62,6 +62,9 @@ func byRole(descriptors []*Descriptor) (map[Role][]Member, error) {
 			return nil, err
 		}
 		for _, m := range d.Members {
+			if !m.Network.IsZero() {
+				return nil, fmt.Errorf("%s %q was made to join another network", m.Role, m.Name)
+			}
 			members[m.Role] = append(members[m.Role], m)
 		}
 	}

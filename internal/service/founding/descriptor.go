@@ -40,6 +40,8 @@ type Descriptor struct {
 type Member struct {
 	Role Role `json:"role"`
 	ledger.Party
+	// Network is the one that the key may join by an amendment. A founder's is zero, since genesis is made from it.
+	Network canon.Hash `json:"network,omitzero"`
 
 	// For a validator only.
 	Region     string             `json:"region,omitzero"`
@@ -72,6 +74,9 @@ func (m *Member) hash() canon.Hash {
 		c.Fixed(m.Operator[:])
 		canon.U32(c, &m.Accounts)
 		canon.U64(c, &m.OpeningBalance)
+		if !m.Network.IsZero() {
+			m.Network.Code(c)
+		}
 	}))
 }
 

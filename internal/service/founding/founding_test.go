@@ -35,12 +35,22 @@ func wantError(t *testing.T, err error, text string) {
 	}
 }
 
-func generate(f Folder, role Role, name, address string) Member {
-	m := Member{Role: role, Party: ledger.Party{Name: name}}
-	if role == Validator {
-		m.Region, m.Address = "west", address
+// generate makes a founder's key.
+var generate = generator(canon.Hash{})
+
+// joining returns what makes keys for amendments of the founders' network.
+func joining(descriptors []*Descriptor) func(Folder, Role, string, string) Member {
+	return generator(must(Assemble(charter, descriptors)).Hash())
+}
+
+func generator(network canon.Hash) func(Folder, Role, string, string) Member {
+	return func(f Folder, role Role, name, address string) Member {
+		m := Member{Role: role, Party: ledger.Party{Name: name}, Network: network}
+		if role == Validator {
+			m.Region, m.Address = "west", address
+		}
+		return must(f.Generate(m, f.Descriptor(), ""))
 	}
-	return must(f.Generate(m, f.Descriptor(), ""))
 }
 
 // founders makes three operators with two validators each. The first is also a processor, an auditor
@@ -135,6 +145,7 @@ func TestAssembleRefuses(t *testing.T) {
 
 func TestAmendment(t *testing.T) {
 	folders, descriptors := founders(t)
+	generate := joining(descriptors)
 	g := must(Assemble(charter, descriptors))
 	joiner := generate(folders[0], Validator, "three", "ash:3")
 	proposal := must(Propose(ledger.NewRoster(g), Changes{
@@ -190,6 +201,7 @@ func TestAmendment(t *testing.T) {
 
 func TestAmendmentOfTheRules(t *testing.T) {
 	folders, descriptors := founders(t)
+	generate := joining(descriptors)
 	g := must(Assemble(charter, descriptors))
 	enact := func(roster *ledger.Roster, changes Changes, approvers []Folder) (*Review, *ledger.Roster) {
 		return must(must(Propose(roster, changes)).Review(g)), amended(t, roster, changes, approvers)
@@ -220,6 +232,7 @@ func TestAmendmentOfTheRules(t *testing.T) {
 
 func TestProposeRefuses(t *testing.T) {
 	folders, descriptors := founders(t)
+	generate := joining(descriptors)
 	roster := ledger.NewRoster(must(Assemble(charter, descriptors)))
 	type ids = []ledger.ValidatorID
 	for want, changes := range map[string]Changes{

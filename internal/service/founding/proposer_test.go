@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -39,6 +40,7 @@ func amended(t *testing.T, roster *ledger.Roster, changes Changes, approvers []F
 // The proposer holds no key of the network. It is sent true descriptors, and edits the proposal that they make.
 func TestAProposerCannotSlipAnythingIn(t *testing.T) {
 	folders, descriptors := founders(t)
+	generate := joining(descriptors)
 	g := must(Assemble(charter, descriptors))
 	fresh, thief := Folder(t.TempDir()), Folder(t.TempDir())
 	voter, stolen := keys.NewVoter([32]byte{1}), generate(thief, Processor, "ash", "").Party
@@ -99,6 +101,7 @@ func TestAProposerCannotSlipAnythingIn(t *testing.T) {
 // A descriptor never expires, and the key in an old one may have been replaced because it was stolen.
 func TestAKeyThatWasReplacedCannotComeBack(t *testing.T) {
 	folders, descriptors := founders(t)
+	generate := joining(descriptors)
 	founding, fresh := ledger.NewRoster(must(Assemble(charter, descriptors))), Folder(t.TempDir())
 	operator, ash, birch := generate(fresh, Operator, "birch", ""), descriptors[0].Members, descriptors[1].Members
 	roster := amended(t, founding, Changes{
@@ -121,6 +124,7 @@ func TestAKeyThatWasReplacedCannotComeBack(t *testing.T) {
 // Anyone can make a descriptor in another's name, so approvers must see all that sets it apart from the true one.
 func TestEveryNewKeyIsShown(t *testing.T) {
 	folders, descriptors := founders(t)
+	generate := joining(descriptors)
 	g, fresh := must(Assemble(charter, descriptors)), Folder(t.TempDir())
 	changes := Changes{
 		Add: []Member{
@@ -150,6 +154,7 @@ func TestEveryNewKeyIsShown(t *testing.T) {
 // Of six validators, four seal. Of seven, five do, and of nine, six.
 func TestAChangeMustLeaveAQuorumAsItIs(t *testing.T) {
 	folders, descriptors := founders(t)
+	generate := joining(descriptors)
 	roster := ledger.NewRoster(must(Assemble(charter, descriptors)))
 	var joiners []Member
 	for i := range 4 {
@@ -175,4 +180,34 @@ func TestAChangeMustLeaveAQuorumAsItIs(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+// The owners use the same operator's key on a trial network, whose other keys they guard less. Its descriptors are public.
+func TestAKeyThatWasMadeForAnotherNetworkIsRefused(t *testing.T) {
+	folders, descriptors := founders(t)
+	roster := ledger.NewRoster(must(Assemble(charter, descriptors)))
+	for name, network := range map[string]canon.Hash{"founder": {}, "joiner": {1}} {
+		generate, fresh := generator(network), Folder(t.TempDir())
+		validator := generate(folders[0], Validator, name, "ash:3")
+		for _, changes := range []Changes{
+			{Add: []Member{validator}}, {Rekey: map[ledger.ValidatorID]Member{0: validator}},
+			{Add: []Member{generate(fresh, Processor, "new", "")}}, {Add: []Member{generate(fresh, Auditor, "new", "")}},
+			{RekeyOperators: []Member{generate(fresh, Operator, "birch", "")}},
+			{RekeyProcessors: []Member{generate(fresh, Processor, "ash", "")}}, {RekeyProcessors: []Member{generate(fresh, Authority, "ash", "")}},
+		} {
+			_, err := Propose(roster, changes) // which reviews it as an approver does
+			wantError(t, err, "not made for this network")
+		}
+	}
+
+	// A thief who has the validator's own key can sign for another network, but cannot endorse that.
+	stolen := generator(canon.Hash{1})(folders[0], Validator, "stolen", "ash:3")
+	stolen.Network = roster.Network
+	stolen.Signature = must(config.LoadKey(folders[0].KeyFile(Validator, "stolen"))).Private().Sign(stolen.hash())
+	_, err := Propose(roster, Changes{Add: []Member{stolen}})
+	wantError(t, err, "did not endorse")
+
+	late := &Descriptor{DescriptorVersion, []Member{joining(descriptors)(Folder(t.TempDir()), Auditor, "late", "")}}
+	_, err = Assemble(charter, append(descriptors, late))
+	wantError(t, err, "another network")
 }

@@ -26,6 +26,7 @@ func roll(letters string) (present []client.Presence) {
 // Six validators have three operators. Four of them seal, and two archives do. Of seven, five seal, and it takes three archives.
 func TestTheRunningFleetMustBearAnAmendment(t *testing.T) {
 	folders, descriptors := founders(t)
+	generate := joining(descriptors)
 	roster := ledger.NewRoster(must(Assemble(charter, descriptors)))
 	joiner := []Member{generate(folders[0], Validator, "new", "new:1")}
 	type ids = []ledger.ValidatorID
@@ -71,6 +72,7 @@ func TestTheRunningFleetMustBearAnAmendment(t *testing.T) {
 // Three join six, and one more before those have voted. A seal of ten needs seven. The proposer has not asked a validator what is pending.
 func TestJoinersThatNeedEarlierOnesWaitUntilThoseVote(t *testing.T) {
 	folders, descriptors := founders(t)
+	generate := joining(descriptors)
 	var joiners []Member
 	for i := range 4 {
 		joiners = append(joiners, generate(folders[0], Validator, fmt.Sprint("new", i), fmt.Sprint("new:", 1+i)))

@@ -50,7 +50,7 @@ func checkChanges(before, after *ledger.Roster, a *ledger.Amendment) error {
 	return checkAddresses(after)
 }
 
-// checkKeys makes sure that each key that the amendment brings is new, and comes with its owner's descriptor.
+// checkKeys makes sure that each key that the amendment brings is new, and comes with its owner's descriptor for this network.
 func (p *Proposal) checkKeys(before, after *ledger.Roster) error {
 	used := keysEverHeld(before)
 	check := func(what string, key keys.Public, describes func(*Member) bool) error {
@@ -60,6 +60,8 @@ func (p *Proposal) checkKeys(before, after *ledger.Roster) error {
 			return fmt.Errorf("the owner of %s has not endorsed it as it is proposed", what)
 		case used[key]: // a descriptor never expires, and its key may have been replaced because it was stolen
 			return fmt.Errorf("the key of %s has been used on this network before: make a new one", what)
+		case p.Members[i].Network != before.Network: // an operator may use one key on several, and guard some of them less
+			return fmt.Errorf("the key of %s was not made for this network: make one with keygen --genesis", what)
 		}
 		return p.Members[i].Check()
 	}

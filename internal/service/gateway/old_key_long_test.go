@@ -71,7 +71,7 @@ func TestAGatewayOutlivesAnAmendmentOfItsKey(t *testing.T) {
 	amend := func(args ...string) {
 		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
 	}
-	e2e.Run(t, "keygen", "processor", "processor-0", "--dir", dir).Must(t)
+	e2e.Run(t, "keygen", "processor", "processor-0", "--dir", dir, "--genesis", n.Dir.Genesis()).Must(t)
 	proposal := filepath.Join(dir, "proposal")
 	amend("propose", "--status", n.Validators[0].StatusURL, "--out", proposal, "--rekey-processor", filepath.Join(dir, "descriptor.json"))
 	command := []string{"submit", "--url", n.Gateways[1].URL, "--token", n.Gateways[1].Token, "--wait", "2m", proposal}

@@ -104,7 +104,7 @@ class Operator(Script):
         folder, port = self.path("new-" + name), self.net.free_port()
         os.makedirs(folder)
         shutil.copy(self.path(f"keys/operator-{operator}.key"), folder + "/operator.key")
-        done = self.net.tool("keygen", "validator", name, "--dir", folder, "--region", "local", "--address", f"127.0.0.1:{port}", "--descriptor", folder + "/new.json")
+        done = self.net.tool("keygen", "validator", name, *self.genesis, "--dir", folder, "--region", "local", "--address", f"127.0.0.1:{port}", "--descriptor", folder + "/new.json")
         assert done.returncode == 0, done.stderr
         return folder + "/new.json", f"{folder}/validator-{name}.key", port
 
@@ -1199,7 +1199,7 @@ def iso_scheme(r):
     for p in (1, 0):
         with r.fault(f"replace the key of processor {p}", "O7"):
             folder = s.path(f"new-{p}")
-            r.net.tool("keygen", "processor", f"processor-{p}", "--dir", folder)
+            r.net.tool("keygen", "processor", f"processor-{p}", "--dir", folder, "--genesis", r.net.genesis_file)
             s.enact("--rekey-processor", folder + "/descriptor.json", through=s.c.of[3][0], wait=False)
             for g in s.c.of[p]:
                 g.kill()
@@ -1319,7 +1319,7 @@ def scheme(r):
         thief.start()
         s.claim("P28", until(lambda: "posted" in str(s.get(thief, "/v1/rotations", raw='{"key":"666"}')[1]), 30), "the thief rotates")
         thief.lying = True  # it may exit
-        net.tool("keygen", "processor", "processor-4", "--dir", s.path("new"))
+        net.tool("keygen", "processor", "processor-4", "--dir", s.path("new"), *s.genesis)
         s.enact("--rekey-processor", s.path("new/descriptor.json"), "--reinstate", "4", "--reinstate", "1", wait=False)
         theft = s.answer(thief, [s.transfer(4, 4, 3, 999)], 8)
         s.claim("C3", not theft, f"the old key logged {theft}")

@@ -57,7 +57,7 @@ func (c *changer) keygen(operator uint16, role, name string, flags ...string) (k
 	check(c.t, err)
 	check(c.t, os.Mkdir(c.path("%s", name), 0o700))
 	check(c.t, os.WriteFile(c.path("%s/operator.key", name), key, 0o600))
-	e2e.Run(c.t, append([]string{"keygen", role, name, "--dir", c.path("%s", name)}, flags...)...).Must(c.t)
+	c.run(append([]string{"keygen", role, name, "--dir", c.path("%s", name)}, flags...)...).Must(c.t)
 	return c.path("%s/%s-%s.key", name, role, name), c.path("%s/descriptor.json", name)
 }
 

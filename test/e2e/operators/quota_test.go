@@ -32,7 +32,7 @@ func TestHoldsAndTheirQuotaOutliveLostMemoryAndDisks(t *testing.T) {
 	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "3", "--gateways", "1",
 		"--accounts", "300", "--epoch", "3s", "--checkpoint-epochs", "1")
 	c := &changer{Network: n, t: t, dir: t.TempDir()}
-	e2e.Run(t, "keygen", "operator", n.Genesis.Operators[2].Name, "--dir", c.path("fresh")).Must(t)
+	c.run("keygen", "operator", n.Genesis.Operators[2].Name, "--dir", c.path("fresh")).Must(t)
 	c.enact(c.approve("rules", "--quota", "1=open_holds:4,new_accounts:7", "--threshold", "2",
 		"--rekey-operator", filepath.Join(c.path("fresh"), "descriptor.json")), func() {})
 
