@@ -10,9 +10,15 @@ The guide said to keep a few founding keys. But a stolen key must be replaced, a
 **Fix.** As [a gateway can](bug-h5-stranded-gateway.md), a validator takes a copy of `/plan` as `roster.json`. Until its log has as many amendments, the mesh
 takes keys and addresses from that. The protocol never sees the file, and believes no more than before.
 
-**Still open.** It needs an operator's help. And the file adds nobody to the fleet, since the protocol indexes its own roster by its peers' IDs.
-So one other validator of genesis must remain, under whatever key. To do without either, a stranger would have to prove its place by amendments during the handshake.
+**Without help.** A validator also notes its own log's roster in `roster_file`, which like its key is outside the data folder, and uses that in the same way. So a lost disk needs no operator.
+Retired keys gain nothing: the note has only what this validator's log had, and with it the founding keys of re-keyed peers are no longer heard.
 
-**Test.** `TestALostDiskAfterAllOthersHaveNewKeys`, on real processes. Its part `unaided` is expected to fail.
+**Not done.** A stranger could prove its place by amendments during the handshake. But from genesis, those of operators' retired keys look as good as the true ones. Today such a thief also needs a
+validator's key to be heard ([W8](bug-w8-retired-keys-and-validators.md)), and then it would need none. To be safe, the stranger would have to show each fleet's seal of its handover too, and validators prune those.
 
-**Cost.** A start checks the file's amendments, for as long as the file is there.
+**Still open.** A new validator has no note, nor has one that has lost its whole machine, so those need an operator's help. And either file adds nobody to the fleet, since the protocol indexes its own roster by its peers' IDs.
+So one other validator of genesis must remain, under whatever key.
+
+**Test.** `TestALostDiskAfterAllOthersHaveNewKeys`, on real processes. Its part `with only its key` is expected to fail.
+
+**Cost.** A start checks the file's amendments, for as long as the file is there. A validator writes one small file outside its data folder after each amendment, and warns if it cannot.

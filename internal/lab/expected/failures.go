@@ -18,9 +18,9 @@ var failures = []failure{
 		reason: "W13: a verifier counts up to f retired signers among their fleet's f liars",
 	},
 	{
-		test:   "TestALostDiskAfterAllOthersHaveNewKeys/unaided",
+		test:   "TestALostDiskAfterAllOthersHaveNewKeys/with_only_its_key",
 		limit:  "it finds the fleet by itself",
-		reason: "H5v: a validator speaks only to keys that its own log, or its roster.json, has",
+		reason: "H5v: a validator speaks only to keys that its own log, its roster_file or a roster.json has",
 		varies: true,
 	},
 	{

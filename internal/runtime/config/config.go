@@ -25,6 +25,7 @@ type Node struct {
 	Genesis    string
 	Key        string
 	DataDir    string
+	RosterFile string
 	Listen     string
 	HTTP       string
 	Peers      []string
@@ -59,6 +60,7 @@ func (n Node) Resolve() (*Setup, error) {
 		return nil, err
 	}
 	s := &Setup{Node: n, Founding: ledger.NewRoster(genesis)}
+	s.RosterFile = cmp.Or(n.RosterFile, n.Key+".roster")
 	if s.Secrets, err = LoadKey(n.Key, Validator); err != nil {
 		return nil, err
 	}
@@ -89,7 +91,7 @@ func (s *Setup) checkPaths() error {
 	if err != nil {
 		return err
 	}
-	for _, file := range []string{s.Key, s.Genesis} {
+	for _, file := range []string{s.Key, s.Genesis, s.RosterFile} {
 		if path, _ := filepath.Abs(file); strings.HasPrefix(path, dir+string(filepath.Separator)) {
 			return fmt.Errorf("%s is inside data_dir, where a lost disk would take it", file)
 		}

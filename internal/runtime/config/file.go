@@ -31,6 +31,7 @@ func (n *Node) settings() []setting {
 		{"genesis", &n.Genesis, "The genesis file. Relative paths start at this file's folder."},
 		{"key", &n.Key, "The validator's key file, which only its owner may read."},
 		{"data_dir", &n.DataDir, "Where the journal, log and checkpoints go. It holds no keys."},
+		{"roster_file", &n.RosterFile, "Where it notes who its peers are, to find them again if data_dir is lost. Default: the key's path and \".roster\"."},
 		{"listen", &n.Listen, "The address for validators, processors and auditors. Default: the one in genesis."},
 		{"http", &n.HTTP, "The address for status, health, metrics and profiles. It asks for no credential and shows\nno ledger contents; keep it on a private network. Default: none."},
 		{"peers", &n.Peers, "Addresses to dial in place of those in the roster, each as \"id=host:port\"."},
@@ -71,7 +72,7 @@ func Load(path string, overrides ...string) (Node, error) {
 	if err != nil {
 		return n, err
 	}
-	for _, p := range []*string{&n.Genesis, &n.Key, &n.DataDir} {
+	for _, p := range []*string{&n.Genesis, &n.Key, &n.DataDir, &n.RosterFile} {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(dir, *p)
 		}

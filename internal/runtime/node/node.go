@@ -10,12 +10,10 @@ package node
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -86,6 +84,7 @@ type node struct {
 	evidence  evidence
 	metrics   *metrics
 	pacer     gcPacer
+	noted     int // the amendments in the roster file; for watch alone, once that runs
 
 	status    atomic.Pointer[Status] // nil until the first step; the fields above are set by then
 	busySince atomic.Int64           // Unix nanoseconds at which the loop's turn began; zero while it waits
@@ -176,28 +175,6 @@ func (n *node) start() (Core, error) {
 		core = n.options.Wrap(core, c)
 	}
 	return core, nil
-}
-
-// laterRoster reads the copy of a /plan that an operator may have put on the disk. Without one, a validator can reach only
-// those whose keys its own log has.
-func (n *node) laterRoster() (*ledger.Roster, error) {
-	path := filepath.Join(n.setup.DataDir, "roster.json")
-	text, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return n.setup.Founding, nil
-	}
-	var plan Plan
-	var roster *ledger.Roster
-	if err == nil {
-		err = json.Unmarshal(text, &plan)
-	}
-	if err == nil {
-		roster, err = n.setup.Founding.Follow(keys.BLS, plan.Amendments)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s is not a copy of this network's /plan: %w", path, err)
-	}
-	return roster, nil
 }
 
 // run returns once the node has stopped and nothing more will be written.

@@ -3,15 +3,20 @@
 package operators
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -29,10 +34,24 @@ func TestALostDiskAfterAllOthersHaveNewKeys(t *testing.T) {
 		c.await(id, "vote with its new key", votes)
 	}
 	plan, lost := c.plan(), &c.Validators[0].Process
+	setup, err := config.Load(lost.Command[slices.Index(lost.Command, "--config")+1])
+	check(t, err)
+	noted := setup.Key + ".roster"
+	e2e.Eventually(t, "the roster to be noted", func() bool {
+		var file node.Plan
+		text, _ := os.ReadFile(noted)
+		return json.Unmarshal(text, &file) == nil && len(file.Amendments) == 3
+	})
 	c.Wipe(lost)
 	c.Restart(lost)
+	c.await(0, "vote, unaided", votes)
+
+	// The whole machine is lost. A damaged note is as good as none, and does not keep it from starting.
+	c.Wipe(lost)
+	check(t, os.WriteFile(noted, []byte("{"), 0o600))
+	c.Restart(lost)
 	c.await(0, "start", func(*validator.Status) bool { return true })
-	t.Run("unaided", func(t *testing.T) {
+	t.Run("with only its key", func(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		status := c.Status(0)
 		expected.Require(t, status != nil && status.KnownHeight > 0, "it has heard of no block")

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// A validator speaks only to the keys of a roster, and an empty disk has only genesis. It cannot take a later one from a
+// stranger, since operators' retired keys can approve anything. So it notes the roster of its own log outside that disk.
+
+// history is the part of a Plan that says who is in the fleet.
+type history struct {
+	Amendments []*ledger.Amendment `json:"amendments"`
+}
+
+// laterRoster says whom to speak to until the log has caught up. A copy of /plan that an operator has put on the disk
+// comes first, and then the validator's own note.
+func (n *node) laterRoster() (*ledger.Roster, error) {
+	noted, err := n.readRoster(n.setup.RosterFile)
+	if err == nil {
+		n.noted = len(noted.Amendments)
+	} else if noted = n.setup.Founding; !errors.Is(err, os.ErrNotExist) {
+		n.log.Warn("roster_file is damaged, or of another network, and is ignored", "file", n.setup.RosterFile, "error", err)
+	}
+	path := filepath.Join(n.setup.DataDir, "roster.json")
+	given, err := n.readRoster(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return noted, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%s is not a copy of this network's /plan: %w", path, err)
+	}
+	if len(given.Amendments) < n.noted && noted.After(len(given.Amendments)).Hash == given.Hash {
+		return noted, nil // the copy is only older
+	}
+	return given, nil
+}
+
+func (n *node) readRoster(path string) (*ledger.Roster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var h history
+	if err := json.Unmarshal(text, &h); err != nil {
+		return nil, err
+	}
+	return n.setup.Founding.Follow(keys.BLS, h.Amendments)
+}
+
+// noteRoster never goes back to an earlier roster, as a log does that is being fetched again.
+func (n *node) noteRoster(now time.Time, failing *trouble) {
+	amendments := n.feed.latest().books.Roster.Amendments
+	if len(amendments) <= n.noted || !failing.due(now) {
+		return
+	}
+	if err := durable.WriteJSON(n.setup.RosterFile, history{amendments}, 0o600); err != nil {
+		n.log.Warn("the roster cannot be noted, so after a lost disk this validator may need a roster.json", "error", err,
+			"action", "set roster_file to a path that it can write, on another disk than data_dir")
+		return
+	}
+	n.noted = len(amendments)
+	failing.ended()
+}
