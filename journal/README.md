@@ -188,6 +188,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the return of an old payment goes by its own key, or is refused.
 - [W3: forty liars made a restored backup vote twice](bug-w3-backup-votes-twice.md): resuming takes a quorum of witnesses.
 - [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
+- [W4h: a copy of a message was told `PDNG` too soon](bug-w4h-a-copy-pending-too-soon.md): it waits for the history to have the first.
 - [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): still open; the cost of not answering wrongly.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.

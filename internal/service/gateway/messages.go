@@ -183,7 +183,11 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result) {
 	if result.Status == client.Conflict && result.Position != 0 {
 		result.Status = client.Committed
 		var known bool
-		if logged, known = x.contents(ctx, result); !known {
+		// A result comes before its event. Validators get only a moment to say what it was, but the sender has time.
+		if logged, known = x.contents(ctx, result); !known && x.history.Await(ctx, result.Position) == nil {
+			logged, known = x.contents(ctx, result)
+		}
+		if !known {
 			return
 		}
 		sent := t.Entry

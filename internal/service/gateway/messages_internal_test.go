@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -48,11 +49,7 @@ func TestAMessagePausesWhileTheHistoryCannotBeRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, block := range sealer.Blocks {
-		news := &client.News{Update: proof.NewProver(block).Update(0, true)}
-		news.Cursor.Height, news.Cursor.Position, news.Cursor.Header = block.Header.Height, block.Header.Position, block.Header.Hash()
-		err = errors.Join(err, store.Append(news))
-	}
+	err = appendAll(store, sealer.Blocks)
 	var limit syscall.Rlimit
 	// Closing ends the last save. What has been saved can still be read.
 	if err := errors.Join(err, store.Close(), syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit),
@@ -74,4 +71,51 @@ func TestAMessagePausesWhileTheHistoryCannotBeRead(t *testing.T) {
 	if made := after.Mallocs - before.Mallocs; made > 5000 {
 		t.Errorf("it made %d allocations while it waited", made)
 	}
+}
+
+// No validator answers, and the history gets the first copy's block only after they have been given up on.
+func TestACopyOfAMessageWaitsForTheHistoryToHaveTheFirst(t *testing.T) {
+	t.Parallel()
+	n := testnet.New(testnet.Shape{BLS: true, Edit: func(g *ledger.Genesis) {
+		for id := range g.Validators {
+			g.Validators[id].Address = "127.0.0.1:1"
+		}
+	}})
+	sealer, first := n.Sealer(), testnet.Transfer(1, "0:1", "1:1", 1)
+	position := sealer.Seal(sealer.Writer(0).Bundle(first)).Header.Position
+	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	store, err := history.Open(t.TempDir(), history.Options{Genesis: n.Genesis, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+
+	x := &exchange{
+		gateway: &gateway{client: c, history: store}, statuses: make([]iso20022.Status, 1),
+		transactions: []iso20022.Transaction{{Entry: testnet.Transfer(1, "0:1", "1:1", 2)}},
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var noting sync.WaitGroup
+	noting.Go(func() { x.note(ctx, 0, client.Result{Key: first.Key, Status: client.Conflict, Position: position}) })
+	time.Sleep(contentsWait * 3 / 2)
+	if err := appendAll(store, sealer.Blocks); err != nil {
+		t.Error(err)
+	}
+	if noting.Wait(); !x.statuses[0].Final() {
+		t.Errorf("its status is %+v", x.statuses[0])
+	}
+}
+
+func appendAll(store *history.Store, blocks []*proof.Block) (err error) {
+	for _, block := range blocks {
+		news := &client.News{Update: proof.NewProver(block).Update(0, true)}
+		news.Cursor.Height, news.Cursor.Position, news.Cursor.Header = block.Header.Height, block.Header.Position, block.Header.Hash()
+		err = errors.Join(err, store.Append(news))
+	}
+	return err
 }
