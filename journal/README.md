@@ -175,6 +175,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S11: three lesser costs had no ration](bug-s11-costs-without-a-ration.md): answers that are never read, batches asked for by number, and forged bundles that a member passes on.
 - [S11w: a full watch made each overdue bundle costly](bug-s11w-costly-watch.md): their work is added up once.
 - [T1: four tests failed now and then](bug-t1-tests-that-failed-by-luck.md): each was wrong, and is replaced by one as strict.
+- [T1p: tests could give one port to two processes](bug-t1p-ports-taken-twice.md): a port that looks free may belong to a process that is down.
 - [T2: limits on time were loosened](bug-t2-loosened-limits.md): they are restored, and the misses are listed. Still open.
 - [T3: the tests missed planted bugs and most faults](bug-t3-what-the-tests-missed.md): new scenarios catch them, and CI tries every fault.
 - [T4: failures had been written into the documents as limits](bug-t4-failures-written-as-limits.md): each is mended, open by name, or within the bound.

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -40,7 +41,7 @@ func newGateway(n *network, rec *recorder, out string, processor int, suffix str
 	if err != nil {
 		return nil, err
 	}
-	address, err := freeAddress()
+	address, err := n.freeAddress()
 	if err != nil {
 		return nil, err
 	}
@@ -57,11 +58,19 @@ func newGateway(n *network, rec *recorder, out string, processor int, suffix str
 // Gateways listen below the ephemeral range, so that no connection takes the port while one is down.
 var nextPort = 12000 + rand.IntN(6000)
 
-func freeAddress() (address string, err error) {
-	for range 1000 {
+// freeAddress passes over the validators' addresses, which look free while they are down, as all are before a local run.
+func (n *network) freeAddress() (address string, err error) {
+	taken := slices.Clone(n.admin)
+	for _, v := range n.genesis.Validators {
+		taken = append(taken, v.Address)
+	}
+	for range 1000 + len(taken) {
 		nextPort++
+		if address = fmt.Sprintf("127.0.0.1:%d", nextPort); slices.Contains(taken, address) {
+			continue
+		}
 		var l net.Listener
-		if l, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", nextPort)); err == nil {
+		if l, err = net.Listen("tcp", address); err == nil {
 			return l.Addr().String(), l.Close()
 		}
 	}

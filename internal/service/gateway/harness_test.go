@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -42,10 +41,9 @@ func transfer(key uint64, from, to string, amount int64) api.Transfer {
 
 // another starts a second gateway for the same processor, with a disk of its own.
 func (n network) another(t testing.TB, g *devnet.Gateway, flags ...string) *devnet.Gateway {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	addresses, err := devnet.ClaimPorts(n.Dir, 1) // one that stays free while the gateway is down
 	must(t, err)
-	address := listener.Addr().String()
-	must(t, listener.Close())
+	address := addresses[0]
 	second := &devnet.Gateway{Processor: g.Processor, URL: "http://" + address, Token: g.Token}
 	second.DataDir, second.Log = t.TempDir(), strings.TrimSuffix(g.Log, ".log")+"-"+address+".log"
 	second.Command = slices.Concat(g.Command, []string{"--listen", address, "--data-dir", second.DataDir}, flags) // the last of a flag wins
