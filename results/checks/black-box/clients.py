@@ -51,6 +51,8 @@ class Clients:
     def call(self, g, op, path, items=None, token=None, wait=2, raw=None, **notes):
         body = raw or items and json.dumps({op: items})
         t0 = now()
+        if raw:  # before it is sent, since the log may have it though no answer ever comes
+            self.record.write("sent", p=g.processor, path=path, body=raw if isinstance(raw, str) else raw.decode())
         url = g.url + path + (("&" if "?" in path else "?") + f"wait={wait}s" if wait else "")
         status, headers, text = fetch(url, "POST" if body else "GET", body, token or g.token, (wait or 2) + 8)
         self.last.answered = now()

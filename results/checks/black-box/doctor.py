@@ -73,6 +73,24 @@ DOCTORS = {
 }
 
 
+def unasked(**fields):
+    """Adds an entry that moves no money."""
+    def falsify(record, log, exports):
+        log.append(row(log, kind="transfer", outcome="insufficient_funds", linked="", returns="") | {"position": len(log) + 1, "time": log[-1]["time"], "key": "1"} | fields)
+    return falsify
+
+
+def second_claim(record, log, exports):
+    """A transfer before a return's claim becomes a claim too."""
+    n = next(n for n, e in enumerate(log) if e["kind"] == "claim" and not log[n - 1]["linked"] and not log[n - 2]["linked"])
+    log[n - 1] = log[n] | {"position": n, "key": "1"}
+
+
+SENDERS = [("an ISO 20022 payment that nobody sent is logged", unasked(reference="iso-1")), ("a return has a claim too many", second_claim),
+           ("a rotation that nobody asked for is logged", unasked(kind="rotate")), ("an amendment that nobody submitted is logged", unasked(kind="amend")),
+           ("a balance is attested unasked", unasked(kind="attest", **{"from": "3:1"}))]
+
+
 def main(folder):
     """Give it a run of the scenario calm."""
     sound = pickle.dumps(judge.load(folder))
@@ -80,7 +98,7 @@ def main(folder):
         print("this record is not sound to begin with:", " ".join(already))
         return 1
     missed = 0
-    for promise, (what, falsify) in DOCTORS.items():
+    for promise, (what, falsify) in [*DOCTORS.items(), *(("B8", x) for x in SENDERS)]:
         copy = pickle.loads(sound)
         falsify(*copy)
         broken = judge.Judge(*copy).verdict()["broken"]

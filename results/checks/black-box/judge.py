@@ -5,6 +5,7 @@ import csv
 import functools
 import json
 import os
+import re
 import time
 import uuid
 from collections import Counter, defaultdict
@@ -32,6 +33,15 @@ def number(key):
 
 def owner(account):
     return int(account.split(":")[0]) if account else None
+
+
+def tag(name, xml):
+    found = re.search(f"<{name}(?: [^>]*)?>([^<]*)<", str(xml))
+    return found and found[1]
+
+
+def cents(text):
+    return int(text.replace(".", ""))
 
 
 def contents(kind, x):
@@ -81,6 +91,7 @@ class Judge:
         self.accounts = Counter({p: s["accounts"] for p in range(s["processors"])} | {65535: 1})
         self.by_key, self.events, self.opened = {}, defaultdict(list), {}
         self.suspended, self.embargoed, self.frozen, self.returned = set(), set(), set(), Counter()
+        self.returns = defaultdict(list)
         self.decrees = {x["position"]: x for x in self.lines["decree"]}  # what each amendment was proposed to do
         self.lives, self.moves = {}, defaultdict(list)  # each hold's end; each processor's sums
         for n, e in enumerate(log):
@@ -144,7 +155,7 @@ class Judge:
         outcomes = [e["outcome"] for e in chain]
         if not self.check("G10", all(e["kind"] == "transfer" and e["processor"] == chain[0]["processor"] for e in chain), say):
             return
-        if all(o in MOVED for o in outcomes):
+        if len(chain) == 1 or all(o in MOVED for o in outcomes):
             return [self.execute(e) for e in chain]
         spent = Counter()
         for e in chain:
@@ -165,6 +176,7 @@ class Judge:
             if e["returns"] and outcome in MOVED:
                 paid = self.entry(int(e["returns"]))
                 self.returned[e["returns"]] += amount
+                self.returns[int(e["returns"])].append(e)
                 self.check("P23 P25 I5", paid and paid["outcome"] == "posted" == outcome and not paid["returns"] and (paid["from"], paid["to"]) == (e["to"], e["from"])
                            and self.returned[e["returns"]] <= int(paid["amount"]), lambda: f"{self.returned[e['returns']]} in all was returned by {e} of {paid}")
             if outcome == "posted":
@@ -280,7 +292,7 @@ class Judge:
         return e and (e["position"], e["outcome"], e["ns"]) == (answer.get("position"), answer.get("outcome"), nanos(answer.get("time")))
 
     def submissions(self):
-        first_sent, offered, refused, answered, answered_at = {}, set(), {}, {}, {}
+        first_sent, offered, refused, answered = {}, set(), {}, {}
         cuts = [f["t0"] for f in self.lines["fault"] if "B2" in f["ids"]]
         for c in sorted((c for c in self.calls if c["items"]), key=lambda c: c["t0"]):
             items, p = c["items"], c["p"]
@@ -291,7 +303,9 @@ class Judge:
             if c["status"] == 410:  # a key within the horizon gets the same answers as without one, and a logged key its first
                 young = [key for key, _ in names if not self.too_old(c, (key[1] >> 80) / 1000)]
                 self.check("P18", not young, lambda: f"410 for {items}, whose key is within the horizon", c)
-                self.check("G1", not young or not all(key in answered and answered_at[key] < c["t0"] for key, _ in names), lambda: f"410 for {items}, which was committed", c)
+                if self.log is not None:
+                    logged = [e["position"] for e in (self.by_key.get(key) for key, _ in names) if e and e["position"] <= self.known(c["t0"])[1]]
+                    self.check("G1", not logged, lambda: f"410 for a request whose keys were logged at {logged}: {items}", c)
             begin = 0
             for n, ((key, want), r) in enumerate(zip(names, results)):
                 begin = begin if n and items[n - 1].get("linked") else n
@@ -304,7 +318,6 @@ class Judge:
                     refused[key, want] = c, status
                 if status == "committed":
                     before = answered.setdefault(key, r)
-                    answered_at.setdefault(key, c["t"])
                     if before is not r:
                         self.check("G1 B5", before["position"] == r["position"], f"key {r['key']} was committed at {before['position']} and at {r['position']}", c)
                     for q in self.lines["no-quorum"]:
@@ -327,12 +340,13 @@ class Judge:
                 elif status == "conflict":
                     chain = [(self.by_key.get(k), w) for k, w in names[begin:end + 1]]
                     there = [x for x, _ in chain if x]
-                    whole = len(there) == len(chain) and all(contents(x["kind"], x) == w and x["position"] == there[0]["position"] + m for m, (x, w) in enumerate(chain))
+                    whole = len(there) == len(chain) and all(contents(x["kind"], x) == w for x, w in chain)
+                    whole = whole and there == [x for x in self.log[there[0]["position"] - 1:there[-1]["position"]] if x["kind"] != "claim"]
                     whole = whole and not self.joined(there[0])
                     back = sum((Counter({x["returns"]: int(x["amount"])}) for x in items[begin:end + 1] if "returns" in x), Counter())
                     if not there and back:  # the claim in a return's chain is taken, by a logged return that leaves too little
-                        taken = any(0 < self.returned[str(at)] > int(self.entry(at)["amount"]) - back[at] for at in back)
-                        self.check("P1 P23", taken, f"{items[n]} got conflict, but no logged return made it too much", c)
+                        taken = any(0 < self.returned_by(at, c["t"]) > int(self.entry(at)["amount"]) - back[at] for at in back)
+                        self.check("P1", taken, f"{items[n]} got conflict, but no logged return made it too much", c)
                         continue
                     self.check("P1" + " P22" * (end > begin), there and not whole,
                                lambda: f"key {r['key']} got conflict, but " + (f"exactly this is logged at {e['position']}, {e['outcome']}" if whole else "it is not in the log"), c)
@@ -342,16 +356,80 @@ class Judge:
             if (key, want) not in offered:
                 e = self.by_key.get(key)
                 self.check({"refused": "P2", "conflict": "P1", "forgotten": "P18"}[status], not e or contents(e["kind"], e) != want, lambda: f"{status}, but logged: {e}", c)
-        answers = {(x["reference"], x["action"]) for x in self.lines["iso-answer"]}
-        for key, e in self.by_key.items():
-            if e["kind"] == "claim":  # only in front of a return, or of a payment in ISO 20022; that entry is judged in its turn
-                then = next((x for x in self.log[e["position"]:e["position"] + 4] if x["kind"] != "claim"), None)
-                self.check("B8", e["linked"] and then and (then["returns"] or then["reference"].startswith("iso")), lambda: f"nobody sent {e}")
-            elif e["kind"] in ("accept", "refuse") and (key, contents(e["kind"], e)) not in offered and (self.entry(int(e["hold"])) or e)["reference"].startswith("iso"):
-                self.check("B8 I2", (self.entry(int(e["hold"]))["reference"], e["kind"]) in answers, lambda: f"no pacs.002 asked for {e}")
-            elif e["kind"] not in ("attest", "rotate", "amend") and not e["reference"].startswith("iso"):
-                name = key, contents(e["kind"], e)
-                self.check("B8", name in offered or name in refused, lambda: f"nobody sent {e}")
+        self.senders(offered | set(refused))
+
+    def messages(self):
+        """What ISO 20022 messages asked for. Each name of a transaction is good for one entry."""
+        payments, returns, answers = defaultdict(dict), defaultdict(set), set()
+        for x in self.lines["sent"]:
+            for n, text in enumerate(re.findall("<CdtTrfTxInf>.*?</CdtTrfTxInf>", x["body"])):
+                accounts, uetr, txid = re.findall("<Othr><Id>([^<]*)", text), tag("UETR", text), tag("TxId", text)
+                terms = x["p"], *accounts, cents(tag("IntrBkSttlmAmt", text)), tag("EndToEndId", text)
+                if 'Ccy="EUR"' in text:
+                    payments[terms][number(uetr) if uetr else txid or (tag("MsgId", x["body"]), n)] = bool(uetr and txid)
+            for text in re.findall("<TxInf>.*?</TxInf>", x["body"]):
+                if 'Ccy="EUR"' in text:
+                    returns[x["p"], cents(tag("RtrdIntrBkSttlmAmt", text)), tag("OrgnlEndToEndId", text)].add(tag("RtrId", text))
+            answers |= {(x["p"], "refuse" if status == "RJCT" else "accept") for status in re.findall("<TxSts>(AC..|RJCT)", x["body"])}
+        return payments, returns, answers
+
+    def senders(self, sent):
+        """B8: every entry with a key was asked for, by its own processor. Where the gateway makes the key, one request gives one entry."""
+        payments, returns, answers = self.messages()
+        answered = {(x["reference"], x["action"]) for x in self.lines["iso-answer"]}
+        rotations = {(x["p"], number(json.loads(x["body"])["key"])) for x in self.lines["sent"] if x["path"] == "/v1/rotations"}
+        proofs = Counter((c["p"], c["path"].split("/")[3]) for c in self.calls if c["path"].endswith("/proof"))
+        keys, amendments, claims, due = {key for key, _ in sent}, len(self.lines["amendment"]), [], 0
+        for e in self.log:
+            kind, p, key = e["kind"], e["processor"], number(e["key"])
+            if kind in ("generation", "lapse"):
+                continue
+            if kind == "claim":
+                claims.append(e)
+                ok = e["linked"] and (p, key) not in keys
+            elif ((p, key), contents(kind, e)) in sent:
+                ok = True
+            elif kind == "transfer" and e["returns"]:
+                names = returns[p, int(e["amount"]), (self.entry(int(e["returns"])) or e)["reference"] or self.held_as(int(e["returns"]))]
+                ok = names and names.pop()
+            elif kind == "transfer":
+                names = payments[p, e["from"], e["to"], int(e["amount"]), e["reference"]]
+                name = key if key in names else next((x for x in names if not isinstance(x, int)), None)
+                ok = name is not None and (e["hold_until"] or e["outcome"] == "expired")
+                due += names.pop(name, 0)  # a TxId beside a UETR takes a claim
+            elif kind in ("accept", "refuse"):
+                ok = (p, kind) in answers and ((self.entry(int(e["hold"])) or e)["reference"], kind) in answered
+            elif kind == "attest":
+                proofs[p, e["from"]] -= 1
+                ok = proofs[p, e["from"]] >= 0
+            elif kind == "amend":
+                amendments -= 1
+                ok = amendments >= 0
+            else:
+                ok = kind == "rotate" and (p, key) in rotations
+            self.check("B8", ok, lambda: f"nobody sent {e}")
+            due += bool(e["returns"])
+            if not e["linked"]:
+                if claims:
+                    self.check("B8", len(claims) <= due, lambda: f"nobody sent {claims[0]}: its chain has {len(claims)} claims, and needs {due}")
+                claims, due = [], 0
+
+    def held_as(self, position):
+        """The reference of the hold that was accepted at a position."""
+        e = self.entry(position)
+        return e and e["hold"] and self.entry(int(e["hold"]))["reference"]
+
+    def rotations(self):
+        """N3: when a rotation is answered as posted, the generation from before it has ended."""
+        for c in self.calls:
+            if c["path"] == "/v1/rotations" and c["status"] == 200 and "posted" in str(c["answer"]):
+                at = self.position_in(c)
+                self.check("B1", (self.entry(at) or {}).get("kind") == "rotate" and self.log[at - 1]["outcome"] == "posted", f"{c['answer']} is not in the log", c)
+                then = next((e for e in self.log[at:] if e["kind"] == "generation" and e["processor"] == c["p"]), None)
+                self.check("N3", then and then["ns"] / 1e9 < c["t"], lambda: f"the rotation at {at} was answered before the next generation, {then}", c)
+
+    def returned_by(self, position, t):
+        return sum(int(e["amount"]) for e in self.returns[position] if e["ns"] / 1e9 < t)
 
     def joined(self, e):
         """Whether a transfer is linked to this entry from before. Claims are the gateway's own."""
@@ -391,6 +469,13 @@ class Judge:
         self.not_back(c, query, a["position"])
         age = self.moving(min(self.first_seen(a["position"] + 1), c["t0"]), c["t0"])
         self.check("G5", age <= STALE + SKEW, f"200 with a balance at {a['position']}, which had been out of date for {age:.0f} s", c)
+
+    def unopened(self, c):
+        """An account that this gateway has told of, or that genesis has, is never called unknown."""
+        if c["status"] in (400, 404) and c["path"].startswith("/v1/accounts/") and c["answer"].get("code") == "unknown_account":
+            account = c["path"].split("/")[3].split("?")[0]
+            at = 0 if int(account.split(":")[1]) < self.start["accounts"] else next((n for n, a in self.opened.items() if a == account), float("inf"))
+            self.check("P16 P27", at > self.known(c["t0"], c["gw"])[1], f"{c['path']} gave {c['answer']}", c)
 
     def totals(self, c, query):
         if c["status"] == 200:
@@ -566,10 +651,12 @@ class Judge:
         if self.log is not None:
             for c in self.calls:
                 rule = getattr(self, c["op"]) if c["op"] in ("lookup", "receipt", "statement", "totals", "open_holds") or c["op"] == "balance" and c["status"] == 200 else None
+                self.unopened(c)
                 if rule:
                     rule(c, dict(parse_qsl(urlsplit(c["path"]).query)))
             self.streams()
             self.instant_payments()
+            self.rotations()
         self.progress()
         for c in self.lines["claim"]:
             self.check(c["id"], c["ok"], c["what"], c)

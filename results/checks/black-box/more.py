@@ -1,4 +1,5 @@
 """Scenarios for the requests and faults behind the known bugs. Each has a small fleet of its own, under the usual clients."""
+import contextlib
 import glob
 import json
 import os
@@ -16,6 +17,7 @@ import xml.etree.ElementTree
 from urllib.parse import urlsplit
 
 from clients import QUIET, dated_key, stamp
+from judge import cents, tag
 from net import Process, fetch, now, tolerated, until
 from scenarios import each, power_cut, scenario
 from scripts import Script, message
@@ -196,9 +198,9 @@ def roster(r):
         s.claim("O7", s.pays(g), f"the wiped {g.name} pays after the changes")
 
 
-def in_force(s):
+def in_force(s, at=None):
     time.sleep(1)
-    until(lambda: not json.loads(fetch(s.r.all[0].url.removesuffix("status") + "plan")[2])["pending"], 15)
+    until(lambda: not json.loads(fetch((at or s.r.all[0]).url.removesuffix("status") + "plan")[2])["pending"], 15)
 
 
 def start_joiners(s, new):
@@ -412,6 +414,100 @@ def wipe_in_turn(s, archives, down=2):
         r.ruined = True
 
 
+@scenario(epoch="3s", shape="1x4", rate=LIGHT)
+def refetch(r):
+    """D2: one of two archives is replaced by a newcomer, while those that prune meet a second fault. Then the other archive loses its disk."""
+    s, net = Operator(r), r.net
+    first, second, kept = r.all[:3]
+
+    def away(amend):
+        first.kill()
+        amend()
+        time.sleep(3 * s.epoch)
+        first.start()
+
+    def killed(amend):
+        amend()
+        for _ in range(4):
+            second.kill()
+            second.start()
+            time.sleep(r.rng.uniform(0.1, 0.8))
+        power_cut(r)
+
+    def restored(amend):
+        first.kill()
+        first.backup()
+        first.start()
+        amend()
+        until(lambda: not has_pruned(s, first), 30)
+        first.roll_back(merge=r.rng.random() < 0.5)
+        first.start()
+
+    def unmarked(amend):
+        second.kill()
+        amend()
+        marks = glob.glob(second.data + "/**/pruned-fleet", recursive=True)
+        assert marks, "no file says for which fleet the blocks were pruned"
+        each(marks, os.remove)
+        second.start()
+    for n, second_fault in enumerate(r.rng.sample([away, killed, restored, unmarked], 4)):
+        gone, what = r.all[3], f"an archive was removed ({second_fault.__name__})"
+        assert retain(s, [kept, gone]) and until(lambda: has_pruned(s, first) and has_pruned(s, second), 40, 1), "nothing was pruned"
+        with r.fault("add a validator", "O7"):
+            descriptor, key, port = s.new_keys(f"new-{n}", net.genesis["validators"][3]["operator"])
+            s.enact("--add", descriptor)
+            r.all.append(s.joiner(f"new-{n}", key, port))
+        until(lambda: complete(r.all[-1]), 60)
+
+        def amend():
+            s.enact("--remove", str(gone.id))
+            gone.lying = True  # it keeps running, and may exit
+            net.validators.remove(gone)
+            net.processes.remove(gone)
+        with r.fault(what, "O7", "B2"):
+            second_fault(amend)
+            each(r.all + net.gateways, Process.start)
+            time.sleep(1)
+            for v in (first, second):
+                done = until(lambda: v.back and complete(v), 60, 0.02)
+                s.claim("N2", done, f"after {what}, {v.name} is complete within 60 s")
+                s.claim("N2", not done or not has_pruned(s, v), f"after {what}, {v.name} says complete without the first block, which one archive of four validators is named for")
+        gone.kill()
+        r.archives = [kept]
+    with r.fault("wipe the other archive and the last newcomer in turn", "O2", "B2"):
+        for v in (kept, r.all[3]):
+            v.wipe()
+            v.start()
+            s.claim("N2", until(lambda: complete(v), 60), f"the wiped {v.name} is complete within 60 s")
+    r.ruined = not history_is_whole(s, ["B2", "N2"], "four archives were removed and the fifth was wiped")
+
+
+@scenario(epoch="3s", shape="1x4", rate=LIGHT)
+def outgrown(r):
+    """D2: the fleet grows to seven, for which two archives are too few. One that prunes is wiped meanwhile, and an archive is down at first."""
+    s = Operator(r)
+    pruning, archives = r.all[:2], r.all[2:]
+    assert retain(s, archives) and until(lambda: all(has_pruned(s, v) for v in pruning), 40, 1), "nothing was pruned"
+    for name in ("a", "b", "c"):
+        with r.fault(f"add the validator {name}", "O7"):
+            descriptor, key, port = s.new_keys(name, r.rng.randrange(4))
+            s.enact("--add", descriptor, wait=name != "c")
+            if name == "c":
+                pruning[0].wipe()
+                pruning[0].start()
+                in_force(s, pruning[1])
+                archives[0].kill()
+                time.sleep(s.epoch)
+            r.all.append(s.joiner(name, key, port))
+    for v in pruning:
+        s.claim("N2", until(lambda: complete(v), 60, 0.02) and not has_pruned(s, v), f"in a fleet of seven with two archives, {v.name} is complete with the first block")
+    with r.fault("wipe both archives", "O2", "B2"):
+        each(archives, Process.wipe)
+    r.archives = pruning + archives
+    s.claim("N2", until(lambda: all(map(complete, archives)), 60), "the wiped archives are complete within 60 s")
+    r.ruined = not history_is_whole(s, ["B2", "N2"], "the fleet grew and both archives were wiped")
+
+
 # Outages.
 
 @scenario(shape="1x4", rate=LIGHT)
@@ -542,6 +638,154 @@ def old_standby(r):
         told = s.answer(standby, [s.transfer(4, 62, 3, 1)], 8)
         s.claim("P28", not told, f"the replaced key paid: {told}")
         dismiss(r, standby)
+
+
+@scenario(shape="1x4", rate=LIGHT)
+def replaced_key(r):
+    """S3a: a standby of a busy processor keeps the old key, and is frozen, restarted or wiped. The usual clients go on using it."""
+    s = Bank(r)
+    main, standby = s.c.of[1]
+    key, its_key = main.flag("--key-file"), s.path("standby.key")
+    rotation = lambda g, name: str(s.get(g, "/v1/rotations", raw=json.dumps({"key": str(name)}))[1])
+    set_flag(standby, "--key-file", its_key)
+    for n, how in enumerate(r.rng.sample(["writing", "frozen", "restarted", "wiped"], 4)):
+        with r.fault("the standby is given the present key", "P28"):
+            standby.kill()
+            shutil.copy(key, its_key)
+            standby.start()
+            s.claim("P28", s.pays(standby), "a standby that is given the new key pays, on its old folder")
+        with r.fault(f"a rotation, beside a standby with the old key that is {how}", "P17", "P28"):
+            old, sent = read(its_key), [s.transfer(1, 62, 3, 1) for _ in range(30)]
+            senders = [r.record.spawn(lambda m=m, t=t: time.sleep(m / 20) or s.c.post(standby, "transfers", [t], wait=5)) for m, t in enumerate(sent)]
+            if how == "frozen":
+                standby.pause()
+            s.claim("P28", until(lambda: "posted" in rotation(main, 810 + n), 30), "a rotation posts")
+            standby.resume()
+            if how in ("restarted", "wiped"):
+                standby.kill() if how == "restarted" else standby.wipe()
+                standby.start()
+            with r.span("dark", gateways=[standby.name]):
+                time.sleep(2)
+                account, paid = f"1:{QUIET + 62}", s.answer(s.payer, [s.transfer(0, 62, 1, 3)])[0]["position"]
+                told = s.together(lambda: s.answer(standby, [s.transfer(1, 62, 3, 1)], 4), lambda: s.answer(standby, [s.transfer(1, 62, 0, 1, returns=paid)], 4),
+                                  lambda: s.get(standby, f"/v1/accounts/{account}/proof")[0] == 200, lambda: "posted" in rotation(standby, 820 + n),
+                                  lambda: s.send([standby], pacs008(account, f"0:{QUIET + 62}", f"iso-{n}", uetr=uuid.uuid4()), 4)[0])
+                s.claim("P28", not any(told), f"the replaced key was answered: {told}")
+                s.claim("P28", read(its_key) == old, "a rotation at a standby with a replaced key changed its key file")
+                time.sleep(9)
+            each(senders, lambda t: t.join())
+            s.claim("B9", s.answer(main, sent), "what the standby had taken is answered at the other gateway")
+            standby.kill()
+            shutil.copy(key, its_key)
+
+
+@scenario(epoch="4s", shape="1x4", rate=LIGHT)
+def rival_keys(r):
+    """S3a: two gateways rotate at once, each with a key file of its own. Then one is given a new key before the log is."""
+    s = Operator(r)
+    both = s.c.of[1]
+    files = [both[0].flag("--key-file"), s.path("standby.key")]
+    rotation = lambda g, name: str(s.get(g, "/v1/rotations", raw=json.dumps({"key": str(name)}), wait=5)[1])
+    set_flag(both[1], "--key-file", files[1])
+    won = 0
+    for n in range(4):
+        with r.fault("the loser is given the winner's key", "P28"):
+            both[1 - won].kill()
+            shutil.copy(files[won], files[1 - won])
+            both[1 - won].start()
+            s.claim("P28", all(s.pays(g) for g in both), "both gateways pay with the key that won")
+        with r.fault("two gateways rotate at once", "P28"):
+            names = [840 + 2 * n, 840 + 2 * n + n % 2]  # every other time under one key
+            each([r.record.spawn(rotation, g, name) for g, name in zip(both, names)], lambda t: t.join())
+            if n >= 2:
+                each(both, Process.kill)
+                each(both, Process.start)
+            until(lambda: any("posted" in rotation(g, name) for g, name in zip(both, names)), 30)
+            told, pays = [rotation(g, name) for g, name in zip(both, names)], [s.pays(g, 6) for g in both]
+            s.note(f"two rotations at once got {told}, and then the gateways paid: {pays}")
+            s.claim("P28", sum(pays) == 1 and ["posted" in x for x in told] == pays, f"two rotations at once got {told}, and then the gateways paid: {pays}")
+            won = pays.index(True)
+    with r.fault("gateways have a new key before an amendment gives it to the processor", "O7"):
+        r.net.tool("keygen", "processor", "processor-1", "--dir", s.path("new"))
+        for g in both:
+            g.kill()
+            set_flag(g, "--key-file", s.path("new/processor-processor-1.key"))
+            g.start()
+        s.claim("C3", not s.answer(both[0], [s.transfer(1, 4, 3, 1)], 5), "a key paid before the log had it")
+        s.enact("--rekey-processor", s.path("new/descriptor.json"))
+        s.claim("C3", all(s.pays(g) for g in both), "gateways that had the new key early pay without a restart")
+
+
+@scenario(shape="1x4", rate=0)
+def rotation_gap(r):
+    """S3: a rotation is cut short and repeated, with no payment that would take a new generation. The judge looks for that generation."""
+    s = Operator(r)
+    g = s.c.of[4][0]
+    s.c.busy = False
+    g.command.append("--standby")
+    for n in range(12):
+        how = ["killed", "wiped", "stalled"][n % 3]
+        rotation = lambda: str(s.get(g, "/v1/rotations", raw=json.dumps({"key": str(830 + n)}))[1])
+        with r.fault(f"a gateway is {how} as soon as its rotation is logged", "P28"):
+            s.pays(g)
+            r.record.spawn(rotation)
+            files = set(glob.glob(g.flag("--key-file") + "*"))
+            until(lambda: set(glob.glob(g.flag("--key-file") + "*")) - files, 5, 0.001)
+            time.sleep(r.rng.uniform(0.1, 0.7))
+            if how == "stalled":
+                each(r.all, Process.pause)
+                rotation()
+            g.wipe() if how == "wiped" else g.kill()
+            each(r.all, Process.resume)
+            g.start()
+            s.claim("P28", until(lambda: "posted" in rotation(), 30, 0.01), "a rotation finishes after a crash")
+    s.c.busy = True
+
+
+@scenario(shape="1x4", rate=LIGHT)
+def relearn(r):
+    """W5a: the folders of running gateways are emptied and damaged, while their accounts are read without a pause."""
+    s, going = Operator(r), [True]
+    gateways = [s.payer, s.c.of[2][1]]
+    with r.fault("gateways save more often", "P16"):
+        for g in gateways:
+            g.kill()
+            g.command = [c for c in g.command if c not in ("--save-every", "2s")] + ["--save-every", "100ms"]
+
+    def reader(g, n):
+        rng, p = s.c.rng("relearn", g.name, n), g.processor
+        opened = s.settle(g, [{"key": dated_key(rng, now()), "profile": "customer"}], "accounts")[0]["account"]
+        while going:
+            account, after = rng.choice([opened, f"{p}:1", f"{p}:{QUIET}"]), max(0, s.c.high[p] - 300)
+            op, path = rng.choice([("statement", f"/v1/accounts/{account}/statement?after={after}")] * 5 + [("balance", f"/v1/accounts/{account}"),
+                                  ("script", f"/v1/accounts/{account}/profile")] + [("script", f"/v1/iso20022/statements/{account}?limit=1")] * (not g.horizon))
+            status, answer = s.c.call(g, op, path, wait=1)
+            if op == "script":
+                s.claim("P16", status in (0, 200, 503), f"{path} gave {status} {str(answer)[:200]}")
+            time.sleep(0 if status == 200 else 0.01)
+    threads = [r.record.spawn(reader, g, n) for g in gateways for n in range(3)]
+    time.sleep(3)
+    with r.fault("empty and damage the folders of running gateways", "P16", "P19"):
+        for n in range(40):
+            g = gateways[n % 2]
+            until(lambda: fetch(g.url + "/readyz")[0] == 200, 20, 0.05)
+            files, how = [os.path.join(d, x) for d, _, names in os.walk(g.data) for x in names], r.rng.choice(["empty", "empty", "delete", "cut", "flip"])
+            r.record.write("gateway-fault", name=how)
+            for name in files if how == "empty" else r.rng.sample(files, len(files) // 2):
+                with contextlib.suppress(OSError):  # the gateway replaces files meanwhile
+                    if how in ("empty", "delete"):
+                        os.remove(name)
+                        continue
+                    with open(name, "r+b") as f:
+                        f.seek(r.rng.randrange(f.seek(0, 2) + 1))
+                        f.truncate() if how == "cut" else f.write(b"\x55\xaa")
+            if n % 10 == 9:
+                each(r.all[:2], Process.pause)
+                time.sleep(2)
+                each(r.all[:2], Process.resume)
+            time.sleep(r.rng.uniform(0.3, 1))
+    going.clear()
+    each(threads, lambda t: t.join())
 
 
 def connect(g):
@@ -761,15 +1005,6 @@ def audit_fork(r):
 
 # ISO 20022.
 
-def tag(name, xml):
-    found = re.search(f"<{name}(?: [^>]*)?>([^<]*)<", str(xml))
-    return found and found[1]
-
-
-def cents(text):
-    return int(text.replace(".", ""))
-
-
 def pacs008(payer, payee, reference, amount=10, uetr=None, txid=None, currency="EUR", day="", limit=None, name="Ada"):
     account = lambda side, a: f"<{side}Acct><Id><Othr><Id>{a}</Id></Othr></Id></{side}Acct>"
     return message("008", f"<CdtTrfTxInf><PmtId><EndToEndId>{reference}</EndToEndId>" + (f"<TxId>{txid}</TxId>" if txid else "") + (f"<UETR>{uetr}</UETR>" if uetr else "")
@@ -931,7 +1166,8 @@ def iso(r):
     done = r.net.tool("return", paid, 0, "--reference", "iso-zero", *s.at(b))
     expect("P23", (done.returncode != 0, s.balance(b, 14)), (True, 1700), "tidewater return POSITION 0")
     with open(s.path("poor.xml"), "w") as f:
-        f.write(order(15, "iso-k", uetr=new(), amount=5000))
+        f.write(poor := order(15, "iso-k", uetr=new(), amount=5000))
+    r.record.write("sent", p=0, path="/v1/iso20022/messages", body=poor)
     done = r.net.tool("send", s.path("poor.xml"), *s.at(a))
     expect("N5", ("RJCT" in done.stdout, done.returncode != 0), (True, True), "tidewater send prints RJCT, and does not exit 0")
 
@@ -1138,6 +1374,10 @@ def returns(r):
     going.clear()
     s.claim("B9", until(lambda: not any(t.is_alive() for t in threads), 60), "every return has an answer within 60 s")
 
+    # A chain gives back too much by itself, beside a sound transfer. No key is taken, so that is no conflict.
+    at = s.answer(s.payer, [s.transfer(0, 21, 2, 10)])[0]["position"]
+    s.settle(s.c.of[2][0], [s.transfer(2, 21, 0, 6, returns=at, linked=True), s.transfer(2, 21, 0, 6, returns=at), s.transfer(2, 21, 0, 1)])
+
     # A payment grows older than a gateway's horizon. The keys of its returns do not.
     none, short, _ = s.c.of[2]
     at = s.answer(s.payer, [s.transfer(0, 20, 2, 10)])[0]["position"]
@@ -1145,6 +1385,56 @@ def returns(r):
     logged = [s.transfer(2, 20, 0, 1, returns=at)]
     first, again, new = s.answer(none, logged), s.settle(short, logged), s.settle(short, [s.transfer(2, 20, 0, 1, returns=at)])
     s.note(f"the return of an old payment: {first}; again, with a horizon: {again}; a new one, with a horizon: {new}")
+
+
+@scenario(shape="1x4", rate=LIGHT)
+def old_returns(r):
+    """W2r: returns of old payments are logged, and sent again at once to a gateway with a horizon that has just met a fault."""
+    s = Operator(r)
+    none, short, long = s.c.of[2]
+    pay = lambda: s.answer(s.payer, [s.transfer(0, 20, 2, 10)])[0]["position"]
+    ahead = lambda amount=1, **more: s.transfer(2, 20, 0, amount, key=dated_key(s.rng, now() + 8), **more)  # so it is young for 13 s
+    faults = r.rng.sample(["frozen", "killed", "wiped", "rolled back", "cut off", "stalled"], 6)
+    payments = [[pay() for _ in range(4)] for _ in faults]
+    short.backup()
+    time.sleep(12)
+    for how, (a, b, c, d) in zip(faults, payments):
+        if how == "cut off" and not r.net.isolated:
+            continue
+        with r.fault(f"returns are logged while a gateway with a horizon is {how}", "P19", "P16"):
+            {"frozen": short.pause, "killed": short.kill, "wiped": short.wipe, "rolled back": short.roll_back,
+             "cut off": lambda: r.net.partition([short]), "stalled": short.pause}[how]()
+            requests = [[ahead(10, returns=a)], [ahead(linked=True), ahead(returns=b)], [ahead(returns=c, linked=True), ahead(2, returns=c)],
+                        [ahead(returns=d, deadline=stamp(now() - 1))]]
+            for items in requests:
+                s.answer(r.rng.choice([none, none, long]) if how == faults[0] else none, items)
+            if how == "stalled":
+                each(r.all, Process.pause)
+            short.resume()
+            short.start()
+            requests += [requests[0] + [ahead()], [{**requests[0][0], "amount": "9"}], [{**requests[1][0]}, ahead(returns=b)]]
+            again = [r.record.spawn(s.settle, short, items) for items in requests]
+            time.sleep(3)
+        each(again, lambda t: t.join(30))
+
+    # A transfer is paid, and is sent again beside a new return of an old payment.
+    paid = [ahead()]
+    s.settle(short, paid)
+    s.settle(short, paid + [ahead(returns=payments[0][3])])
+
+    # The payment passes the horizon while its return waits, at a gateway that may be killed.
+    for kill in (False, True):
+        with r.fault("a return waits while its payment grows old", "P19"):
+            at = pay()
+            s.pays(short)
+            each(r.all, Process.pause)
+            requests = [[ahead(6, returns=at)], [ahead(), ahead(6, returns=at)]]
+            waiting = [r.record.spawn(s.settle, short, items) for items in requests]
+            time.sleep(7)
+            if kill:
+                short.kill()
+        each(waiting, lambda t: t.join(30))
+        s.note(f"returns that waited while their payment grew old: {[s.settle(g, items) for g in (short, none) for items in requests]}")
 
 
 @scenario(epoch="4s", shape="1x4", rate=LIGHT)

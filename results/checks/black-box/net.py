@@ -294,6 +294,8 @@ class Network:
         return until(lambda: next((v for v, s in self.seen.items() if s["leads_seal"]), None), 10)
 
     def tool(self, *args, timeout=300):
+        if args[:2] == ("amend", "submit"):
+            self.record.write("amendment")
         try:
             return subprocess.run([self.binary, *map(str, args)], capture_output=True, text=True, timeout=timeout)
         except subprocess.TimeoutExpired:

@@ -536,7 +536,7 @@ def play(name, args, folder):
             follower = subprocess.Popen([args.binary, "audit", "--dir", net.dir, "--follow", "--state", os.path.join(net.dir, "audit"),
                                          "--history", os.path.join(folder, "followed.csv")], stdout=log, stderr=log)
         time.sleep(2)
-        r.clients.start(rate or args.rate)
+        r.clients.start(args.rate if rate is None else rate)
         time.sleep(6)
         try:
             faults(r)
