@@ -25,8 +25,9 @@ func TestNothingIsEncryptedToAKeyThatHasBeenReplaced(t *testing.T) {
 	for _, unsound := range []keys.MemoPublic{{}, {1}} { // none, and one of small order
 		var e ledger.Entry
 		g.encryptTo(&e, []keys.MemoPublic{unsound, stolen.Public()}, new(iso20022.Details))
-		_, byThief := stolen.Decrypt(g.memoKey.Public(), g.memoContext(0, e.Key), []byte(e.Memo))
-		_, bySender := g.memoKey.Decrypt(g.memoKey.Public(), g.memoContext(0, e.Key), []byte(e.Memo))
+		encrypted := []byte(e.Memo[:len(e.Memo)-iso20022.FingerprintSize])
+		_, byThief := stolen.Decrypt(g.memoKey.Public(), g.memoContext(0, e.Key), encrypted)
+		_, bySender := g.memoKey.Decrypt(g.memoKey.Public(), g.memoContext(0, e.Key), encrypted)
 		if byThief == nil || bySender != nil {
 			t.Errorf("the former key reads the memo with the error %v, and its sender with %v", byThief, bySender)
 		}
