@@ -9,22 +9,22 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Validators keep no old payments, so it is the payee's client that keeps the returns of one within its amount. Any
 // number of clients may be at it at once, so they take turns by the one thing that they all agree on: a key is logged
 // once. The turns of a payment have keys that follow from its position, and each return is chained to a claim of the
-// first that is free. Whoever gets a turn has therefore seen the outcome of every earlier one.
+// first that is free. Whoever gets a turn has therefore seen the outcome of every earlier one. A client with a horizon
+// may have forgotten the turns of an old payment, and then searches the log for them.
 
 // ErrNotReturnable refuses a return. It never says why, nor what is at the position: the caller may have no right to know.
 var ErrNotReturnable = errors.New("a return names a payment to this processor that is no return itself, goes back to the " +
 	"account that paid, is not a hold, and with all earlier returns is no more than was paid")
-
-// ErrPaymentForgotten refuses a return whose own key is within the horizon, and is not logged. The payment is older, so
-// what has been returned of it is not known. A client that remembers the payment can make the return, with the same key.
-var ErrPaymentForgotten = errors.New("the payment is older than the horizon, so its earlier returns cannot be added up")
 
 // Payment is money that has reached its payee: a posted transfer, or the acceptance of a hold.
 type Payment struct {
@@ -108,34 +108,14 @@ func (t *tally) turn(n uint64) ledger.Key {
 // Check reports the first of the entries that is a return and could never be logged by this client, whatever else has
 // been returned.
 func (r Returns) Check(ctx context.Context, entries []ledger.Entry) (index int, err error) {
-	tallies, index, err := r.tallies(ctx, entries)
-	if err != nil || r.Client.options.Horizon == 0 || len(tallies) == 0 {
-		return index, err
-	}
-	if err := r.Client.CheckDates(entries...); err != nil {
-		return 0, nil //nolint:nilerr // that is no fault of a return, and Commit reports it
-	}
-	oldest := r.Client.Progress().Time - int64(r.Client.options.Horizon)
-	isOld := func(e ledger.Entry) bool { return e.Returns != 0 && tallies[e.Returns].time < oldest }
-	for start, end := 0, 0; end < len(entries); end++ {
-		if entries[end].Linked {
-			continue
-		}
-		chain := entries[start : end+1]
-		if i := slices.IndexFunc(chain, isOld); i >= 0 {
-			if _, err := r.lookUpOwn(ctx, chain); err != nil {
-				return start + i, err
-			}
-		}
-		start = end + 1
-	}
-	return 0, nil
+	_, index, err = r.tallies(ctx, entries)
+	return index, err
 }
 
-// lookUpOwn finds out whether a chain that can get no turn has an answer by its own keys: one of them is logged or
-// pending, or is itself forgotten. Otherwise the error is ErrPaymentForgotten. The index alone would not do, since another
-// client may have answered for the chain a moment ago; a look-up waits for a seal that is younger than itself.
-func (r Returns) lookUpOwn(ctx context.Context, chain []ledger.Entry) (forgotten bool, err error) {
+// recall is for a chain that has met a forgotten key. It reports whether that is one of the chain's own. If not, the chain is
+// to be tried again: either it has an answer by its own keys, or the log has now been searched for its turns. The index alone
+// would not do for the first, since another client may have answered a moment ago; a look-up waits for a younger seal.
+func (r Returns) recall(ctx context.Context, chain []ledger.Entry, forgotten map[uint64]*tally) (own bool, err error) {
 	for i := range chain {
 		switch _, err := r.Client.Lookup(ctx, chain[i].Key); {
 		case errors.Is(err, ErrForgotten):
@@ -144,7 +124,19 @@ func (r Returns) lookUpOwn(ctx context.Context, chain []ledger.Entry) (forgotten
 			return false, err
 		}
 	}
-	return false, ErrPaymentForgotten
+	var searches errgroup.Group
+	for _, t := range forgotten {
+		// Every retry asks for the same keys, and so joins a search that is under way. No chain needs more than half of them.
+		turns := make([]ledger.Key, writer.MaxRecalled)
+		for n := range turns {
+			turns[n] = t.turn(t.turns - t.turns%(writer.MaxRecalled/2) + uint64(n))
+		}
+		searches.Go(func() error {
+			_, err := r.Client.read(ctx, func(w *writer.Writer, request uint64) { w.Recall(request, turns) })
+			return err
+		})
+	}
+	return false, searches.Wait()
 }
 
 func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies map[uint64]*tally, index int, err error) {
@@ -173,7 +165,7 @@ func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies m
 }
 
 // Commit is Client.Commit for one return, or for one chain that has some. With ErrNotReturnable, none of it is logged.
-// With ErrPaymentForgotten, this client has submitted none of it.
+// If a payment is older than the horizon, it waits until the log since then has been read.
 func (r Returns) Commit(ctx context.Context, chain ...ledger.Entry) ([]Result, error) {
 	for i := range chain {
 		if chain[i].Linked != (i+1 < len(chain)) {
@@ -197,12 +189,18 @@ func (r Returns) Commit(ctx context.Context, chain ...ledger.Entry) ([]Result, e
 			return nil, err
 		}
 		var results []Result
-		firstClaims := map[uint64]Result{} // by payment
+		firstClaims, forgotten := map[uint64]Result{}, map[uint64]*tally{} // by payment
 		for i := range claimed {
 			if claimed[i].Kind != ledger.Claim {
 				results = append(results, all[i])
-			} else if _, later := firstClaims[claimed[i+1].Returns]; !later {
-				firstClaims[claimed[i+1].Returns] = all[i]
+				continue
+			}
+			payment := claimed[i+1].Returns
+			if _, later := firstClaims[payment]; !later {
+				firstClaims[payment] = all[i]
+			}
+			if all[i].Status == Forgotten {
+				forgotten[payment] = tallies[payment]
 			}
 		}
 		if slices.ContainsFunc(results, func(r Result) bool { return r.Position != 0 }) {
@@ -211,16 +209,14 @@ func (r Returns) Commit(ctx context.Context, chain ...ledger.Entry) ([]Result, e
 		if err != nil {
 			return allPending(results), err
 		}
-		if slices.ContainsFunc(results, func(r Result) bool { return r.Status == Forgotten }) { // perhaps only a turn is
-			switch forgotten, err := r.lookUpOwn(ctx, chain); {
-			case errors.Is(err, ErrPaymentForgotten):
-				return nil, err
+		if slices.ContainsFunc(all, func(r Result) bool { return r.Status == Forgotten }) {
+			switch own, err := r.recall(ctx, chain, forgotten); {
 			case err != nil:
 				return allPending(results), err
-			case forgotten:
+			case own:
 				return results, nil
 			}
-			continue // the writer has the answer now, or will wait for it
+			continue
 		}
 		maps.DeleteFunc(firstClaims, func(_ uint64, claim Result) bool { return claim.Position == 0 })
 		if len(firstClaims) == 0 { // only if something else has been logged under the key of a later turn

@@ -1,18 +1,22 @@
 # W2r: a return with a young key was `forgotten`, because its payment was old
 
-Date: 2027-01-05. Commit: 0305e46. Status: current.
+Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** A return was committed at a gateway without a horizon. Its retry, seconds later at one with a horizon, got `forgotten`. So did a new return of that payment.
 
 **Cause.** A return is chained to a claim whose key has the payment's date, and a chain with a forgotten key is `forgotten` at once. The return's own key was sought only in
 the index, which had yet to get the block that the other gateway had answered from.
 
-**Fix.** Such a chain now goes by its own keys, with a lookup, which waits for a seal that is younger than itself. If one is logged or pending, the chain gets that answer. If one is
-old, it is `forgotten`. Otherwise the request is refused with 410 `beyond_horizon`, before any of it is submitted. If the payment passes the horizon after that check, and other parts of the request are submitted, the return stays `pending`.
+**Fix.** Such a chain first goes by its own keys, with a lookup, which waits for a seal that is younger than itself. If one is logged or pending, the chain gets that answer. If one is
+old, it is `forgotten`. A first fix refused any other with 410, which still broke the promise that a young key gets the same answers with a horizon as without.
 
-**What is not possible.** The new return cannot be made there. The gateway may have forgotten the payment's claims, so it could log one twice, and the returns could then add up to more than was paid.
-To find them it would have to read the log from the payment on, which is the cost that a horizon is there to bound.
+Now the writer searches the log for the keys of the payment's turns (`pending/recall.go`, `reads/recalls.go`). It walks back from its head by hashes, until a block shows that no key of that date can be
+in it or before it. The search covers the log up to where it began, and the index covers it after its floor. A turn counts as free only while those two meet. If the floor has moved on, the blocks between are read too.
+The turns then work as without a horizon, so a claim is logged once, and returns add up to no more than was paid.
 
-**Test.** `TestTheReturnOfAnOldPaymentGoesByItsOwnKey`, on real processes, whose part "a new one is made" is expected to fail. The judge of `test/check` no longer excuses `forgotten` by the payment's age.
+**Tests.** `TestTheReturnOfAnOldPaymentGoesByItsOwnKey`, on real processes, has a gateway with an empty folder add up a return from before its horizon. It fails without the fix. In the writer:
+`TestRecalledKeysAreAnsweredForAndNeverLoggedTwice` and `TestSearchesAreSharedAndBoundedAndOutlastTheirCallers`. The judge of `test/check` excuses neither `forgotten` nor 410 by the payment's age.
+The black-box scenario `returns` was run again.
 
-**Cost.** The refusal waits a round or two for each key of the chain. It refuses the whole request, as `not_returnable` does, so the other transfers must be sent without that return.
+**Cost.** Such a return waits while the processor's part of the log is read, back to the payment. That is long for an old payment of a busy processor, and was not measured. It stays `pending` if no validator has those blocks.
+A writer walks at most four times at once, each for all who were waiting, and keeps at most 512 searches of 4 KiB and the turns found. They are lost at a restart. No format changes.

@@ -92,19 +92,13 @@ func (j *judge) dateAfter(position uint64) int64 {
 	return j.blocks[min(j.blockOf(position+1), len(j.blocks)-1)].time
 }
 
-// judgeGone takes a 410, which is right only for a key, the start of a range, or the payment of a new return, beyond the horizon.
+// judgeGone takes a 410, which is right only for a key, or the start of a range, beyond the horizon.
 func (j *judge) judgeGone(o *op) {
 	switch {
 	case o.Key != "":
 		j.checkForgettable(o, dateOf(o.Key), "key "+o.Key)
 	case o.Kind == opEvents || o.Kind == opStatement:
 		j.checkForgettable(o, max(o.Since, j.dateAfter(o.After)), fmt.Sprint("what follows position ", o.After))
-	case o.Kind == opSubmit && o.Transfers[0].Returns != 0:
-		t := o.Transfers[0].canonical()
-		j.checkForgettable(o, instant(j.log.byPosition[t.Returns].Time), fmt.Sprint("the payment at position ", t.Returns))
-		e, logged := j.log.byName[name{o.Processor, t.Key}]
-		known, line := j.shown[""].before(o.Start)
-		j.check(ruleHorizon, o, !logged || e.Position > known, "410 for %v, after line %d had shown position %d", e, line, known)
 	default:
 		j.check(ruleHorizon, o, false, "410 %s, for what has no horizon", o.Code)
 	}

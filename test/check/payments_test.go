@@ -66,9 +66,6 @@ func (s *story) addPayments(add func(string, op)) {
 	forgotten := []result{{Key: old.Key, Status: "forgotten"}}
 	add("forgotten", op{Kind: opSubmit, Gateway: "a", Horizon: horizon, Transfers: []transfer{old}, Results: forgotten})
 	add("gone", op{Kind: opEvents, Gateway: "a", Horizon: horizon, After: 3, Status: 410, Code: "beyond_horizon"})
-	late := transfer{"98", "1:0", "0:0", "1", terms{Returns: 15}}
-	add("late return", op{Kind: opSubmit, Gateway: "a", Processor: 1, Horizon: time.Millisecond, Transfers: []transfer{late},
-		Status: 410, Code: "beyond_horizon"})
 	add("floor", op{Kind: opHorizon, Horizon: horizon, After: 7})
 }
 
@@ -129,7 +126,11 @@ var paymentDoctorings = map[string]map[string]func(*story){
 			s.at(4).Key, o.Processor = new(client).keyOf(time.Unix(0, int64(o.Start))), 1
 			o.Transfers[0], o.Results[0].Key = s.at(4).transfer, s.at(4).Key
 		},
-		"a young payment":   func(s *story) { s.named["late return"].Horizon = time.Hour },
+		"a return of an old payment": func(s *story) {
+			o := s.named["gone"]
+			o.Kind, o.Processor, o.Horizon = opSubmit, 1, time.Millisecond
+			o.Transfers = []transfer{{"98", "1:0", "0:0", "1", terms{Returns: 15}}}
+		},
 		"a young key":       func(s *story) { s.named["forgotten"].Horizon = time.Minute },
 		"without a horizon": func(s *story) { s.named["forgotten"].Horizon = 0 },
 		"recent events":     func(s *story) { s.named["gone"].After = 17 },

@@ -167,7 +167,7 @@ func (o *op) shown() uint64 {
 
 // open gives the transfers of a submission that have no final answer yet. A chain is always repeated whole.
 func (o *op) open() (transfers []transfer) {
-	if o.Code == "not_returnable" || o.Code == "beyond_horizon" {
+	if o.Code == "not_returnable" {
 		return nil
 	}
 	if o.Status != http.StatusOK || len(o.Results) != len(o.Transfers) {

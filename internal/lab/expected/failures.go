@@ -53,13 +53,6 @@ var failures = []failure{
 		reason: "H12: its lateness stretches its timers, and each lost request still costs 2 s",
 	},
 
-	{
-		test:   "TestTheReturnOfAnOldPaymentGoesByItsOwnKey/a_new_one_is_made",
-		limit:  "it is posted",
-		reason: "W2r: the gateway may have forgotten the payment's earlier returns",
-		varies: true,
-	},
-
 	// The table of faults. Each is one run, which any change to the protocol turns into another.
 	{
 		test:   "TestFaultTable/a_third_of_every_committee_stays_dead_for_five_epochs/most_dead_together",

@@ -64,6 +64,8 @@ const (
 	DefaultMaxPending = env.DefaultMaxPending
 	// MaxReads bounds the reads that are under way.
 	MaxReads = reads.Max
+	// MaxRecalled bounds the keys of one Recall.
+	MaxRecalled = pending.MaxRecalled
 	// MinHorizon leaves a key time to travel from the application to the Writer.
 	MinHorizon = time.Second
 )
@@ -176,6 +178,11 @@ func (w *Writer) KeyBefore(next keys.Public) keys.Signer { return w.generation.K
 // Lookup asks what became of a key: it is Committed, or Pending here, or ErrNotFound, or ErrForgotten. Like every
 // read, it ends with one Reply unless it is cancelled.
 func (w *Writer) Lookup(request uint64, key ledger.Key) { w.reads.Lookup(request, key) }
+
+// Recall has the log searched for up to MaxRecalled keys that have one date, from the head back to that date. For a while
+// after its Reply they are answered for, and submitted, as without a horizon. If one is Forgotten again, ask again: only the
+// blocks since are read. The search goes on if it is cancelled. Its error is ErrUnavailable if nobody has those blocks.
+func (w *Writer) Recall(request uint64, keys []ledger.Key) { w.reads.Recall(request, keys) }
 
 // Receipt asks for the verified receipt of a position, whoever's entry holds it.
 func (w *Writer) Receipt(request, position uint64) { w.reads.Receipt(request, position) }

@@ -95,10 +95,7 @@ func (w *Writer) learnEntries(u *proof.Update) {
 			w.env.Check(len(waiters) == int(p.Bundle.Count) || waiters == nil && !w.generation.Held(),
 				"only the holder's bundles are logged, each with a waiter for every entry")
 			p.Result.Each(p.Bundle, func(l *ledger.Logged) {
-				record := Record{
-					Key: l.Key, Contents: env.ContentsOf(&l.Entry), Time: u.Header.Time,
-					Position: l.Position, Outcome: l.Outcome, Opened: l.Opened, Committee: uint8(u.Slots[i].Committee),
-				}
+				record := env.RecordOf(l, u.Header.Time, uint8(u.Slots[i].Committee))
 				w.keys.Add(&record)
 				if waiters != nil {
 					w.pending.AnswerOwn(waiters[l.Position-p.Result.First], &record)

@@ -19,9 +19,6 @@ func horizonProblem(err error) *api.Problem {
 	case errors.Is(err, client.ErrForgotten):
 		return api.Problemf(api.BeyondHorizon, "the key is undated or older than this gateway's horizon, and may or may not "+
 			"have been logged; ask a gateway that has no horizon, or an audit").At("key")
-	case errors.Is(err, client.ErrPaymentForgotten):
-		return api.Problemf(api.BeyondHorizon, "%v, and this call has submitted nothing; send the return, with the same "+
-			"key, to a gateway that has a longer horizon or none", err)
 	case errors.Is(err, client.ErrUndatedKey):
 		return api.Problemf(api.UndatedKey, "%v, which carries the time when it was made", err)
 	case errors.Is(err, client.ErrFutureKey):

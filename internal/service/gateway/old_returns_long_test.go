@@ -10,7 +10,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -23,6 +22,9 @@ func TestTheReturnOfAnOldPaymentGoesByItsOwnKey(t *testing.T) {
 	whole, short := callerOf(&n.Gateways[1]), callerOf(g)
 	awaitPath(t, short, "/readyz")
 	paid := pay(t, callerOf(&n.Gateways[0]), transfer(1, "0:1", "1:1", 100))[0]
+	most := transfer(2, "1:1", "0:1", 95)
+	most.Returns = paid.Position
+	earlier := pay(t, whole, most)[0]
 	e2e.Eventually(t, "the payment to pass the horizon", func() bool {
 		return read[api.Health](t, short, "/v1/status").Time.Sub(paid.Time) > horizon
 	})
@@ -48,20 +50,31 @@ func TestTheReturnOfAnOldPaymentGoesByItsOwnKey(t *testing.T) {
 		}
 	}
 
-	other, fresh := transfer(0, "1:2", "0:2", 1), giveBack()
-	other.Key = keyDated(time.Now())
-	body, err := json.Marshal(api.Transfers{Transfers: []api.Transfer{other, fresh}})
-	must(t, err)
-	refused(t, short, "POST", "/v1/transfers?wait=2m", bytes.NewReader(body), api.BeyondHorizon, "transfers[1].returns")
-	refused(t, whole, "GET", "/v1/transfers/"+other.Key.String()+"?wait=2m", nil, api.UnknownKey, "key")
-	if r := pay(t, whole, fresh)[0]; !r.Posted() {
-		t.Errorf("without a horizon, the refused return got %+v", r)
-	}
-
-	t.Run("a new one is made", func(t *testing.T) {
-		results, err := short.Transfer(t.Context(), giveBack())
-		expected.Require(t, err == nil && results[0].Posted(), "it got %v", err)
+	// This gateway has never seen the block of the earlier return, which is older than all that it reads at its start.
+	e2e.Eventually(t, "the earlier return to be out of reach", func() bool {
+		return read[api.Health](t, short, "/v1/status").Time.Sub(earlier.Time) > horizon*5/2
 	})
+	late := callerOf(n.another(t, &n.Gateways[1], "--standby", "--horizon="+horizon.String()))
+	awaitPath(t, late, "/readyz")
+	refuse := func(c *api.Caller, amount int64) {
+		t.Helper()
+		back := giveBack()
+		back.Amount = amount
+		body, err := json.Marshal(api.Transfers{Transfers: []api.Transfer{back}})
+		must(t, err)
+		refused(t, c, "POST", "/v1/transfers?wait=2m", bytes.NewReader(body), api.NotReturnable, "transfers[0].returns")
+	}
+	refuse(late, 3)
+	t.Run("a new one is made", func(t *testing.T) {
+		for _, c := range []*api.Caller{late, short} {
+			if r := pay(t, c, giveBack())[0]; !r.Posted() {
+				t.Errorf("it got %+v", r)
+			}
+		}
+	})
+	for _, c := range []*api.Caller{late, short, whole} {
+		refuse(c, 1)
+	}
 
 	old := giveBack()
 	old.Key = keyDated(time.Now().Add(-time.Hour))

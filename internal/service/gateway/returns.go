@@ -26,8 +26,7 @@ func isReturn(e ledger.Entry) bool { return e.Returns != 0 }
 
 // commitWithReturns is commit for entries of which some are returns. Each chain that has one waits for its payment's turn,
 // and only then is it known whether enough is left to return. If it is not, and the request cannot be refused whole any
-// more, the chain is a conflict: a key that it needs is taken, and it was not submitted. If its payment has passed the horizon
-// meanwhile, it stays pending, and the retry is refused.
+// more, the chain is a conflict: a key that it needs is taken, and it was not submitted.
 func (g *gateway) commitWithReturns(ctx context.Context, entries []ledger.Entry) ([]client.Result, error) {
 	if err := g.client.CheckDates(entries...); err != nil {
 		return nil, err
@@ -76,7 +75,7 @@ func (g *gateway) commitWithReturns(ctx context.Context, entries []ledger.Entry)
 	}
 	if !slices.Contains(refusals, nil) {
 		g.metrics.refused.Add(float64(len(entries)))
-		if errors.Is(refusals[0], client.ErrNotReturnable) || errors.Is(refusals[0], client.ErrPaymentForgotten) {
+		if errors.Is(refusals[0], client.ErrNotReturnable) {
 			return nil, problemOf(refusals[0]).At(transferForm.at(slices.IndexFunc(entries, isReturn), "returns"))
 		}
 		return nil, refusals[0]

@@ -76,6 +76,14 @@ func ContentsOf(e *ledger.Entry) (c Contents) {
 	return c
 }
 
+// RecordOf returns the record of an entry that a committee ordered, in a block of some time.
+func RecordOf(l *ledger.Logged, time int64, committee uint8) Record {
+	return Record{
+		Key: l.Key, Contents: ContentsOf(&l.Entry), Time: time,
+		Position: l.Position, Outcome: l.Outcome, Opened: l.Opened, Committee: committee,
+	}
+}
+
 // forgottenPosition marks the stand-in for the record of a key that may have been forgotten.
 const forgottenPosition = math.MaxUint64
 

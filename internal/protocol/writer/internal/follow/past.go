@@ -266,8 +266,8 @@ func (s *Search) Step() (header canon.Hash, done bool) {
 func (s *Search) Far(height uint64) bool { return s.at.Height > height+4*accounts.MaxSpan }
 
 // Stuck reports whether it seems that no validator has the blocks.
-func (s *Search) Stuck() bool {
-	return s.fetch != nil && s.fetch.asked > maxAsks+4*len(s.head.Newest().Fleet)
+func (w *walk) Stuck() bool {
+	return w.fetch != nil && w.fetch.asked > maxAsks+4*len(w.head.Newest().Fleet)
 }
 
 // Trace walks from where the newest roster began down to the head's cursor, before following begins there. It leaves

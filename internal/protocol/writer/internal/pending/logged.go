@@ -14,7 +14,7 @@ import (
 //
 //  1. Its index has every key that was logged after some block, the floor. A key that the index lacks is taken to be new
 //     only if it cannot be in the floor or before it: it is dated ledger.KeyLead or more after the floor, and outside the
-//     ledger.Ahead of the floor's tip. Otherwise the answer is Forgotten.
+//     ledger.Ahead of the floor's tip. Otherwise the answer is Forgotten, unless the log has been searched for it (recall.go).
 //  2. It keeps the floor so low that this never befalls a key within the horizon. If another writer has logged keys before
 //     their dates, that is lower than the horizon alone would need.
 //  3. It logs no key before its date itself (horizon.go), so that it can go on forgetting.
@@ -47,6 +47,8 @@ type Keys struct {
 	failure   error
 	// reached is the log's time when the index was last discarded. While it is learnt again, its own cursor is behind that.
 	reached int64
+
+	recalls []*Recall // from the least recently asked for
 }
 
 // NewKeys takes over the configured index.
@@ -123,7 +125,7 @@ func (k *Keys) Find(key ledger.Key) (record env.Record, found bool) {
 	case k.failure != nil:
 		return env.Record{}, false
 	case !found && k.env.Config.Horizon > 0 && k.forgotten(key):
-		return env.ForgottenRecord(key), true
+		return k.findRecalled(key)
 	}
 	return record, found
 }

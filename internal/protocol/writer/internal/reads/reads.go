@@ -46,6 +46,10 @@ type Reads struct {
 	pages    pageCache
 	// nextList is the time before which no holds are listed.
 	nextList time.Time
+
+	recalls  map[*pending.Recall]*recall // that have not ended
+	unserved []*recall                   // by any review yet
+	reviews  []*review
 }
 
 // read is one question. Its step is called at every Step.
@@ -58,7 +62,10 @@ type read struct {
 
 // New returns Reads with none under way.
 func New(e *env.Env, parts Parts) *Reads {
-	return &Reads{env: e, parts: parts, mirror: newMirror(e, parts.Head, parts.Sources, parts.Fetcher)}
+	return &Reads{
+		env: e, parts: parts, mirror: newMirror(e, parts.Head, parts.Sources, parts.Fetcher),
+		recalls: map[*pending.Recall]*recall{},
+	}
 }
 
 func (rs *Reads) begin(r *read) {
@@ -81,6 +88,7 @@ func (rs *Reads) Cancel(request uint64) {
 // Step fetches what the mirror lacks, and replies to the reads that can be answered.
 func (rs *Reads) Step() {
 	rs.mirror.step()
+	rs.stepReviews()
 	rs.open = slices.DeleteFunc(rs.open, func(r *read) bool {
 		reply, done := r.step()
 		if done {
@@ -102,6 +110,13 @@ func (rs *Reads) Requests(yield func(*follow.Request) bool) {
 				if !yield(request) {
 					return
 				}
+			}
+		}
+	}
+	for _, v := range rs.reviews {
+		for request := range v.Requests {
+			if !yield(request) {
+				return
 			}
 		}
 	}

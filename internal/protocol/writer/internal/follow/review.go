@@ -1,0 +1,20 @@
+package follow
+
+import "github.com/tidewater-ledger/tidewater/proof"
+
+// Review reads the processor's blocks again, from the head backwards. It can go on while the head is restarted.
+type Review struct{ walk }
+
+// NewReview begins a Review. The head must be current.
+func (f *Fetcher) NewReview() *Review {
+	head := f.peers.head
+	return &Review{walk{env: f.env, head: head, fetcher: f, at: head.cursor.Mark()}}
+}
+
+// Step gives visit the next blocks, if they have come. None is at the floor or below it. The floor must be below Height.
+func (r *Review) Step(floor uint64, visit func(*proof.Update)) {
+	r.step(floor, func(u *proof.Update, _ uint64) { visit(u) })
+}
+
+// Height returns that of the highest block that has not been visited.
+func (r *Review) Height() uint64 { return r.at.Height }
