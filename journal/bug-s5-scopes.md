@@ -15,7 +15,10 @@ whatever the log holds, and nothing is submitted.
 **Tests.** The part "only pay" of `TestInstantPayments` failed before. `TestReadingAtAStandbyDeposesNobody` and the part "scopes" of `TestCalls` show the rest. All are on real processes.
 
 **Cost.** A payee that answers in a version without UETRs, or is given a UETR that is made from a position, needs both scopes in one token.
-A token that may pay still learns from the outcomes of its own transfers, such as `insufficient_funds`, and from whether a return in JSON is taken.
+A token that may pay still learns from the outcomes of its own transfers, such as `insufficient_funds`, or `unknown_hold` for an answer.
 
 **Tried by another.** The black-box scenarios found no leak. One of them expects a token with only `pay` to accept by `OrgnlMsgId`, which is the cost above.
-Guesses through returns in JSON were left: to refuse those would take returns from `pay`, and such a token can test guesses at a balance with any transfer.
+
+**Returns in JSON** were left at first. On real processes, a token with only `pay` sent returns whose deadline had passed. One with a payment's accounts and at most its amount was logged as `expired`,
+and any other got `not_returnable`. So it could find each payment's accounts and amount without moving money. Any return that can post tells as much, so a request with one now needs `read` too,
+and otherwise gets 403 before the log is consulted. The part "only pay" failed before. The cost is that a token with only `pay` can return a payment only in a pacs.004, by its UETR.

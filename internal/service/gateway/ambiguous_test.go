@@ -138,6 +138,14 @@ func (b *banks) testOnlyPay(t *testing.T) {
 	} {
 		refused(t, c, "POST", messages, strings.NewReader(guess), api.MissingScope, "Authorization")
 	}
+	// A return that has expired moves nothing, and would be logged only if the guess were no more than was paid.
+	for _, guess := range []string{
+		`"from": "1:140", "to": "0:140", "amount": "7"`, `"from": "1:140", "to": "0:140", "amount": "8"`, `"from": "1:141", "to": "0:140", "amount": "1"`,
+	} {
+		body := fmt.Sprintf(`{"transfers": [{"key": "1401", %s, "returns": %d, "deadline": "2020-01-01T00:00:00Z"}]}`, guess, plain)
+		refused(t, c, "POST", "/v1/transfers?wait=2m", strings.NewReader(body), api.MissingScope, "Authorization")
+	}
+	refused(t, b.payee, "GET", "/v1/transfers/1401?wait=2m", nil, api.UnknownKey, "key")
 	want(t, "an answer by UETR", b.send(t, c, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
 	want(t, "a return by UETR", b.send(t, c, pacs004("R-140", tag("OrgnlUETR", uetr), "1")).statuses(), "ACSC")
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -73,6 +74,13 @@ func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[api
 		entries := make([]ledger.Entry, len(drafts))
 		for i := range drafts {
 			entries[i] = drafts[i].Entry
+		}
+		// Anyone can guess a position, and whether a return is taken tells if its accounts and amount fit that payment.
+		if slices.ContainsFunc(entries, isReturn) {
+			if p := g.authorize(in.request, tokens.Read); p != nil {
+				p.Detail = "a return names its payment by position, so pay alone is not enough: " + p.Detail
+				return nil, p
+			}
 		}
 		if p := g.complete(ctx, f, entries); p != nil {
 			return nil, p
