@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -158,6 +159,29 @@ func TestStrangersCannotFillTheLobby(t *testing.T) {
 	talker := silent[maxHandshakes]
 	_, _ = talker.Write(bytes.Repeat(record, 5))
 	awaitClosed(t, talker)
+}
+
+// A fresh key costs nothing to make, so it must get no quota, queue or answer of its own.
+func TestFreshKeysThatNeverReadLeaveNothingBehind(t *testing.T) {
+	const strangers = 200
+	f := newFixture(t)
+	m, heard := f.start(0)
+	for range strangers {
+		c, err := tls.Dial("tcp", f.Roster.Validators[0].Address, newTLS(f.Roster.Network, keys.Generate()))
+		must(t, err) // the dialler's side of a handshake ends before its key is judged
+		defer c.Close()
+		_, _ = c.Write(encode(&wire.GetBlocks{From: 1, Count: 1}))
+	}
+	eventually(t, "all are refused", func() bool { return m.Stats().Refused == strangers })
+	m.lobby.mu.Lock()
+	waiting := m.lobby.count
+	m.lobby.mu.Unlock()
+	if s := m.Stats(); waiting != 0 || s.Connections != [3]int{} || s.QueuedBytes != 0 || len(heard.inbox) > 0 {
+		t.Errorf("%d are waiting, %d messages were delivered, and the mesh has %+v", waiting, len(heard.inbox), s)
+	}
+	p, _ := f.pool(f.Roster, f.Processors[0], nil)
+	p.Send(note(1), 0)
+	heard.expect(1)
 }
 
 func TestHandshakesFromOneHostAreRationed(t *testing.T) {

@@ -33,8 +33,8 @@ const (
 
 var errRationed = errors.New("too many handshakes from one host")
 
-// lobby holds the connections that have not proved a key. When it is full, the host with the most loses
-// its oldest, so strangers who hold connections open cannot keep anyone else out.
+// lobby holds the connections that have not proved a key. When it is full, one of them is closed,
+// so strangers who hold connections open cannot keep anyone else out.
 type lobby struct {
 	mu     sync.Mutex
 	byHost map[netip.Addr][]*net.TCPConn
@@ -141,15 +141,33 @@ func (l *lobby) enter(c *net.TCPConn) error {
 	if l.count++; l.count <= maxHandshakes {
 		return nil
 	}
-	var most []*net.TCPConn
-	for _, waiting := range l.byHost {
+	loser := l.loser()
+	_ = loser.Close()
+	l.remove(loser)
+	return nil
+}
+
+// loser returns the oldest connection of the host with the most. Members' hosts are spared while others have half of the lobby,
+// since strangers with one connection at each of many hosts would leave a member with the most. They are spared no longer than
+// that, or liars could keep out a member at a new address.
+func (l *lobby) loser() *net.TCPConn {
+	var most, mostOfStrangers []*net.TCPConn
+	strangers := 0
+	for host, waiting := range l.byHost {
 		if len(waiting) > len(most) {
 			most = waiting
 		}
+		if l.own[host] != nil {
+			continue
+		}
+		if strangers += len(waiting); len(waiting) > len(mostOfStrangers) {
+			mostOfStrangers = waiting
+		}
 	}
-	_ = most[0].Close()
-	l.remove(most[0])
-	return nil
+	if strangers > maxHandshakes/2 {
+		return mostOfStrangers[0]
+	}
+	return most[0]
 }
 
 func (l *lobby) leave(c *net.TCPConn) {
