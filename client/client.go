@@ -25,7 +25,8 @@
 // and the verified entries after it. It cannot read another processor's accounts.
 //
 // Keys that have left the roster do not convince a client that has seen them leave. Options.Landmark carries that
-// over a restart. Without one, a client learns of them only if one of the first two validators that it hears is honest.
+// over a restart. Without one, a client learns of them from any one honest validator that answers. If that is too late,
+// it stops with ErrFalseLog.
 package client
 
 import (

@@ -158,6 +158,9 @@ var (
 	ErrForeignAccount = writer.ErrForeignAccount
 	// ErrWrongKey stops a client that needs the processor's long-term key and finds that it has another. See Options.OutliveKey.
 	ErrWrongKey = writer.ErrWrongKey
+	// ErrFalseLog stops a client which finds that retired keys have given it a false log. What it has answered may be
+	// wrong, so store its Landmark, and ask the next client again. It also stops one that cannot tell which of two logs is true.
+	ErrFalseLog = writer.ErrFalseLog
 	// ErrFeedStuck ends a wait, as a deadline would, because one call of Options.Feed has held the client up for 5 s.
 	// Entries that were submitted stay so.
 	ErrFeedStuck = errors.New("the client is waiting for Options.Feed, which must not wait for the client: use Submit there")

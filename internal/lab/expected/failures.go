@@ -3,9 +3,9 @@ package expected
 // failures is the list. A fix takes its entries off it.
 var failures = []failure{
 	{
-		test:   "TestTwoLiarsWithRetiredKeysCannotDeceiveANewWriter",
+		test:   "TestAWriterThatHearsOnlyTheThiefIsNotDeceived",
 		limit:  "no false block",
-		reason: "W8c: a client asks only two validators which keys have been retired, and only at its start",
+		reason: "W8c: it hears just what it would if the keys had never been replaced",
 	},
 	{
 		test:   "TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk",
@@ -15,7 +15,7 @@ var failures = []failure{
 	{
 		test:   "TestAFewRetiredKeysCannotFinishAnAbandonedSeal",
 		limit:  "the seal does not stand",
-		reason: "W13: a verifier counts up to f retired signers among their fleet's f liars",
+		reason: "W13: an offline verifier counts up to f retired signers among their fleet's f liars",
 	},
 	{
 		test:   "TestALostDiskAfterAllOthersHaveNewKeys/with_only_its_key",

@@ -49,7 +49,7 @@ func (w *costedWriter) start() {
 	secrets, processor := w.fleet.secrets, ledger.ProcessorID(w.peer.ID)
 	config := writer.Config{
 		Founding: secrets.Roster, Processor: processor, Key: secrets.Processors[processor],
-		Scheme: meteredScheme{secrets.Scheme, &w.meter}, Index: writer.NewMemoryIndex(1),
+		Scheme: meteredScheme{secrets.Scheme, &w.meter}, Index: writer.NewMemoryIndex(1), SourcesOnly: true,
 	}
 	for i := range config.Seed {
 		config.Seed[i] = byte(w.random.Uint32())

@@ -82,6 +82,7 @@ var (
 	ErrFutureKey      = env.ErrFutureKey
 	ErrWrongKey       = env.ErrWrongKey
 	ErrBroken         = env.ErrBroken
+	ErrFalseLog       = env.ErrFalseLog
 	ErrUnavailable    = env.ErrUnavailable
 )
 

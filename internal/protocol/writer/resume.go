@@ -1,6 +1,8 @@
 package writer
 
 import (
+	"fmt"
+
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -53,8 +55,14 @@ func (w *Writer) stepSurvey() {
 	}
 	found, done := w.survey.Step()
 	switch {
-	case !done || found != nil && found == w.trace.Claimed():
+	case !done || found != nil && found == w.trace.Claimed() && !w.survey.Disputed():
+	case found != nil && w.survey.Disputed():
+		w.turnTo(found)
+		w.endSurvey()
 	case found != nil && w.seek == nil:
+		if w.noteTaken() {
+			w.restart(*w.head.Cursor(), nil)
+		}
 		w.trace = w.fetcher.NewTrace(found)
 		w.sources.Restart(true)
 	case found != nil: // a seek would believe that roster anyway, and now believes no earlier one
@@ -70,7 +78,53 @@ func (w *Writer) stepSurvey() {
 
 func (w *Writer) endSurvey() {
 	w.survey = nil
+	if !w.env.Config.SourcesOnly {
+		w.watch = w.fetcher.NewWatch(w.canvass)
+	}
 	w.sources.Release()
+}
+
+// stepWatch looks out for keys that have been retired unseen, and has blocks wait for a new survey after a long silence.
+func (w *Writer) stepWatch() {
+	if w.watch == nil {
+		return
+	}
+	if found := w.watch.Watch(); found != nil {
+		w.turnTo(found)
+	} else if w.sources.CutOff() {
+		w.survey, w.watch = w.fetcher.NewSurvey(w.canvass, false), nil
+		w.sources.Hold()
+	}
+}
+
+// turnTo believes a roster that has been proved. A false cursor from an earlier run is given up, as any is. But if this
+// Writer has learnt false blocks it may have answered from them, and must stop.
+func (w *Writer) turnTo(proved *follow.Landmark) {
+	learnt := w.noteTaken()
+	w.head.Believe(proved)
+	switch {
+	case w.seek != nil:
+		w.resume()
+	case !w.head.Astray():
+		w.restart(*w.head.Cursor(), nil)
+	default:
+		if w.restart(Cursor{}, nil); learnt {
+			w.stopAstray()
+		}
+	}
+}
+
+// noteTaken remembers the head, and returns true, if a block has been learnt since the last restart.
+func (w *Writer) noteTaken() (learnt bool) {
+	if learnt = w.head.Header().Height > 0; learnt {
+		w.taken = w.head.Cursor().Mark()
+	}
+	return learnt
+}
+
+func (w *Writer) stopAstray() {
+	w.env.Stop(fmt.Errorf("%w: a later fleet's log does not have header %d, so answers since the client started may be wrong",
+		ErrFalseLog, w.taken.Height))
 }
 
 // stepTrace begins to follow once the blocks that retired keys have sealed can be told from false ones.
@@ -84,6 +138,9 @@ func (w *Writer) stepTrace() {
 	if !w.trace.Proved() {
 		w.restart(w.lowerCursor(), nil)
 		return
+	}
+	if w.trace.Refutes(w.taken) {
+		w.stopAstray()
 	}
 	w.trace = nil
 	w.sources.Restart(false)

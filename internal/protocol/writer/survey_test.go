@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -194,6 +193,7 @@ func TestANewWriterWeighsWhatItsSourcesShow(t *testing.T) {
 func TestTwoLiarsWithRetiredKeysCannotDeceiveANewWriter(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	w.replaceFleet(8)
-	deceived := w.startAmongLiars(2, falseWorld(t, func(*world) {}), 0, false)
-	expected.Require(t, !deceived, "the feed was given a false block: %v", deceived)
+	if w.startAmongLiars(2, falseWorld(t, func(*world) {}), 0, false) {
+		t.Error("the feed was given a false block")
+	}
 }

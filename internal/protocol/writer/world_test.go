@@ -50,6 +50,9 @@ type world struct {
 	interval map[ledger.ValidatorID]time.Duration
 	// clockError is how far the Writers' clocks are ahead of the validators'.
 	clockError time.Duration
+	// elsewhere, if not nil, gives the world whose log a validator serves. A twin is given every nonce that this one is.
+	elsewhere func(ledger.ValidatorID) *world
+	twin      *world
 }
 
 type booking struct {
@@ -168,9 +171,16 @@ func (w *world) tick() {
 			u.step()
 		}
 		for id := range ledger.ValidatorID(len(w.State.Roster().Validators)) {
-			w.feed(u, id)
+			w.of(id).feed(u, id)
 		}
 	}
+}
+
+func (w *world) of(id ledger.ValidatorID) *world {
+	if w.elsewhere == nil {
+		return w
+	}
+	return w.elsewhere(id)
 }
 
 func (w *world) dueRound() uint64 { return uint64(w.now.Sub(w.Start) / round) }
@@ -219,7 +229,8 @@ func (u *user) step() {
 		u.events[e.Kind]++
 	}
 	for _, e := range effects.Send {
-		u.world.serve(u, ledger.ValidatorID(e.To.ID), u.world.copyOf(e.Message))
+		id := ledger.ValidatorID(e.To.ID)
+		u.world.of(id).serve(u, id, u.world.copyOf(e.Message))
 	}
 	u.news, u.sent, u.fatal = append(u.news, effects.News...), append(u.sent, effects.Send...), effects.Fatal
 }
@@ -252,7 +263,9 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 		}
 	case *wire.Hello:
 		if !slices.Contains(w.nonces, m.Nonce) && len(w.nonces) < ledger.MaxNonces {
-			w.nonces = append(w.nonces, m.Nonce)
+			if w.nonces = append(w.nonces, m.Nonce); w.twin != nil {
+				w.twin.nonces = slices.Clone(w.nonces)
+			}
 		}
 	case *wire.Submit:
 		w.order(u, id, m)

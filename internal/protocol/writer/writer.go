@@ -16,6 +16,7 @@
 package writer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -45,9 +46,14 @@ type Writer struct {
 	outbox     *send.Outbox
 	generation *send.Generation
 	reads      *reads.Reads
-	survey     *follow.Survey // nil once the first block may be believed
+	canvass    *follow.Canvass
+	survey     *follow.Survey // nil while blocks may be believed
+	watch      *follow.Survey // takes its place then
 	seek       *follow.Seek   // nil unless following is yet to begin
 	trace      *follow.Trace  // likewise, after any seek
+
+	// taken is the last header that had been learnt when keys were found to have been retired. A trace must come to it.
+	taken Mark
 
 	feed       feed
 	neighbours neighbours
@@ -73,7 +79,8 @@ func New(now time.Time, config Config) *Writer {
 		Keys: w.keys, Pending: w.pending,
 	})
 	w.resume()
-	w.survey = w.fetcher.NewSurvey(w.seek != nil)
+	w.canvass = follow.NewCanvass(e, w.peers, w.sources)
+	w.survey = w.fetcher.NewSurvey(w.canvass, w.seek != nil)
 	return w
 }
 
@@ -82,8 +89,8 @@ func (w *Writer) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 	w.env.Now = now
 	switch m := m.(type) {
 	case *wire.Routes:
-		if w.survey != nil {
-			w.survey.OnRoutes(from, m)
+		if s := cmp.Or(w.survey, w.watch); w.canvass.OnRoutes(from) && s != nil {
+			s.OnRoutes(from, m)
 		}
 		w.sources.OnRoutes(from, m)
 		w.restartIfRefuted()
@@ -104,6 +111,7 @@ func (w *Writer) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 		w.onAnswer(from, m.Request, m)
 	case *wire.Refusal:
 		if m.Request == 0 {
+			w.canvass.OnRefusal(from)
 			w.sources.OnRefusal(from, m)
 		} else {
 			w.onAnswer(from, m.Request, m)
@@ -114,6 +122,7 @@ func (w *Writer) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 // Link is a hint that the connection to a validator has just been made, or has broken or been refused.
 func (w *Writer) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 	w.env.Now = now
+	w.canvass.OnLink(peer, up)
 	w.sources.OnLink(peer, up)
 	w.peers.Link(peer, up)
 	if !up {
@@ -136,8 +145,8 @@ func (w *Writer) eachRequest(visit func(*follow.Request)) {
 		return true
 	}
 	w.reads.Requests(each)
-	if w.survey != nil {
-		w.survey.Requests(each)
+	if s := cmp.Or(w.survey, w.watch); s != nil {
+		s.Requests(each)
 	}
 	if w.seek != nil {
 		w.seek.Requests(each)
@@ -156,6 +165,7 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	w.pending.Sweep()
 	w.keys.Flush()
 	w.restartIfIndexFailed()
+	w.stepWatch()
 	w.stepSurvey()
 	w.stepSeek()
 	w.stepTrace()

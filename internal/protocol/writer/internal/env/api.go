@@ -35,6 +35,8 @@ var (
 	ErrWrongKey = errors.New("the processor's long-term key is another")
 	// ErrBroken ends a Writer that has found one of its own invariants not to hold.
 	ErrBroken = errors.New("the client has a bug, for this should always hold")
+	// ErrFalseLog ends a Writer that has followed a log which retired keys sealed, or cannot tell such a log from the true one.
+	ErrFalseLog = errors.New("keys that have left the roster have sealed a false log")
 	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
 	ErrUnavailable = errors.New("no validator that was asked holds that part of the log")
 )
@@ -66,6 +68,9 @@ type Config struct {
 	KnownSince Mark
 	// Reach, if not nil, says whom to dial until the log has named a roster that is as late. It is not believed.
 	Reach *ledger.Roster
+	// SourcesOnly asks only the first two sources which keys have been retired, and only at the start. It is for
+	// simulations in which nobody has such keys.
+	SourcesOnly bool
 }
 
 // Mark names a header.
@@ -206,7 +211,7 @@ type Effects struct {
 	Neighbours []ledger.ValidatorID
 	// Events are for logs and metrics.
 	Events []Event
-	// Fatal, if not nil, ends the Writer: its key is wrong, its index could not even be emptied, or it is broken.
+	// Fatal, if not nil, ends the Writer: its key is wrong, its index could not even be emptied, its log is false, or it is broken.
 	Fatal error
 }
 

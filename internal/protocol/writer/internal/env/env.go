@@ -4,6 +4,7 @@ package env
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -24,7 +25,7 @@ type Env struct {
 	Out    Effects
 
 	secrets  *rand.ChaCha8
-	broken   error // the first invariant that was found not to hold
+	broken   error // the first reason to stop, such as an invariant that does not hold
 	deadline time.Time
 	spare    []Answer // the buffer of the last Effects, for the next but one
 }
@@ -47,7 +48,11 @@ func (e *Env) EndStep() (Effects, time.Time) {
 		for i := range e.Out.Answers {
 			e.Out.Answers[i].Result = Result{Key: e.Out.Answers[i].Key, Status: Pending}
 		}
-		e.Out = Effects{Answers: e.Out.Answers, Events: e.Out.Events, Fatal: e.broken}
+		out := Effects{Answers: e.Out.Answers, Events: e.Out.Events, Fatal: e.broken}
+		if errors.Is(e.broken, ErrFalseLog) { // so that the next Writer is not deceived again
+			out.Roster, out.Since = e.Out.Roster, e.Out.Since
+		}
+		e.Out = out
 	}
 	effects := e.Out
 	e.Out, e.spare = Effects{Answers: e.spare[:0]}, effects.Answers
@@ -57,10 +62,13 @@ func (e *Env) EndStep() (Effects, time.Time) {
 // Check ends the Writer unless an invariant holds. Nothing that a validator or a caller does may make it fail, so a
 // failure is a bug, and whatever this Step was about to send or answer is withheld. Another Writer can safely go on.
 func (e *Env) Check(holds bool, invariant string) {
-	if !holds && e.broken == nil {
-		e.broken = fmt.Errorf("%w: %s", ErrBroken, invariant)
+	if !holds {
+		e.Stop(fmt.Errorf("%w: %s", ErrBroken, invariant))
 	}
 }
+
+// Stop ends the Writer, and withholds whatever this Step was about to send or answer.
+func (e *Env) Stop(reason error) { e.broken = cmp.Or(e.broken, reason) }
 
 // Await asks for a Step at time t. It returns true if there is no need, because t has come.
 func (e *Env) Await(t time.Time) (come bool) {

@@ -34,16 +34,7 @@ func descends(roster, from *ledger.Roster) bool {
 }
 
 // former returns the roster with a hash, if that is the newest or one before it, and otherwise nil.
-func (h *Head) former(hash canon.Hash) *ledger.Roster {
-	if hash == h.newest.Hash {
-		return h.newest
-	}
-	i := slices.IndexFunc(h.newest.Amendments, func(a *ledger.Amendment) bool { return a.Previous == hash })
-	if i < 0 {
-		return nil
-	}
-	return h.newest.After(i)
-}
+func (h *Head) former(hash canon.Hash) *ledger.Roster { return among(h.newest, hash) }
 
 // HasBeen reports whether the roster with a hash has been in force. One that operators have approved need not have
 // been, and operators' keys that were replaced can approve anything.
@@ -67,6 +58,11 @@ func (h *Head) Vouches(s *proof.Sealed) bool {
 		}
 	}
 	return true
+}
+
+// Astray reports whether the newest roster alone shows the cursor to be of another log. The cursor must not be later.
+func (h *Head) Astray() bool {
+	return !h.HasBeen(h.cursor.Roster) || h.cursor.Height >= h.since.Height && h.cursor.Roster != h.newest.Hash
 }
 
 // NeedsTrace reports whether any key that may have sealed a block after the cursor is known to have been retired.
@@ -295,6 +291,9 @@ func (t *Trace) Claimed() *Landmark {
 	}
 	return t.claimed
 }
+
+// Refutes reports whether a trace that is done has come to another header at the height of one.
+func (t *Trace) Refutes(m env.Mark) bool { return m.Height > 0 && t.at.Height == m.Height && t.at != m }
 
 // Step goes on with the trace, and returns true once it has come to the cursor. The head then has its guide and any
 // claimed roster, unless that has turned out to be of another log.

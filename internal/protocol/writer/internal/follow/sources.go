@@ -20,6 +20,8 @@ const (
 	maxRunBytes   = 8 << 20
 	// noHeight is beyond every log. Following from there brings a source's Routes and nothing else.
 	noHeight = 1 << 62
+	// After cutOffAfter units without a block, the fleet is surveyed again.
+	cutOffAfter = 50
 )
 
 // Sources follows two validators at once, and believes neither. Each block's update proves, against its
@@ -39,6 +41,7 @@ type Sources struct {
 
 	busy       bool      // something waits for a seal
 	quietSince time.Time // of the last verified update, or of the last reason to expect one
+	flowedAt   time.Time // of the last verified update, Restart or Release
 	failures   int       // timeouts since the last verified update
 	openedAt   time.Time // of the last Restart
 	trialAt    time.Time // when a third source was last tried
@@ -105,16 +108,28 @@ func (ss *Sources) claims() (claims []*wire.Routes) {
 
 // Restart opens the streams from the head's new cursor. If paused, they bring claims and no blocks.
 func (ss *Sources) Restart(paused bool) {
-	ss.paused, ss.quietSince, ss.openedAt = paused, ss.env.Now, ss.env.Now
+	ss.paused, ss.quietSince, ss.flowedAt, ss.openedAt = paused, ss.env.Now, ss.env.Now, ss.env.Now
 	for _, s := range ss.list {
 		*s = source{id: s.id}
 		ss.follow(s)
 	}
 }
 
+// CutOff reports whether no block has come for so long that the fleet's keys may have changed unseen. It waits until
+// a hint has been given up, since a Survey reviews none, and a false one may lead to nobody.
+func (ss *Sources) CutOff() bool {
+	return !ss.paused && ss.peers.hint == nil && ss.env.Await(ss.flowedAt.Add(cutOffAfter*ss.env.Unit))
+}
+
+// Hold lets no block be verified until Release, and has the sources show their amendments again.
+func (ss *Sources) Hold() {
+	ss.held = true
+	ss.Restart(false)
+}
+
 // Release lets blocks be verified from now on.
 func (ss *Sources) Release() {
-	ss.held = false
+	ss.held, ss.flowedAt = false, ss.env.Now
 	for _, s := range ss.list {
 		if s.spilt {
 			s.spilt = false

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,30 +11,39 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// surveyPatience is how many units a Survey waits for a second validator, and for a seal.
-const surveyPatience = 25
+// These are in units.
+const (
+	// surveyPatience is how long a Survey waits for a second validator, and for each answer about a claim.
+	surveyPatience = 25
+	// provingPatience is how long it waits for all claims to be proved, when they must be.
+	provingPatience = 150
+)
 
-// Survey finds out, before a Writer believes its first block, whether keys have been retired that it has not seen leave.
-// A liar that has those keys shows no such amendment, so two validators are heard. As a rule they show nothing that
-// matters, and no message is sent.
+// Survey finds out whether keys have been retired that the Writer has not seen leave. A liar that has those keys shows
+// no such amendment, so the whole fleet is heard, and one honest validator is enough. Blocks wait for a Survey when the
+// Writer starts, and after it has been cut off. At all other times one keeps watch, and holds nothing up.
 //
 // Approved amendments need not have been logged, so whoever shows them must also give a header that their fleet has
 // sealed. Of two such rosters the later wins. Replaced operators' keys can make one too, so a Trace checks the winner.
+// If anything speaks against a sealed roster, be it a rival or the Writer's own log, its claim must be proved first.
 type Survey struct {
 	env     *env.Env
 	head    *Head
 	fetcher *Fetcher
+	canvass *Canvass
 	seeking bool // a Seek is to follow, which believes any approved roster
 
-	heard   []ledger.ValidatorID // the first two
-	heardAt time.Time            // when the last of them was
-	checked *ledger.Roster       // the last that was shown, so that the same amendments are not checked again
-	claims  []*claim             // that have no seal yet
-	wary    bool                 // some claim has mattered, so all are asked for seals
+	heard     []ledger.ValidatorID // the first two
+	until     time.Time            // when it stops waiting, once one has been heard
+	canvassed bool
+	checked   *ledger.Roster // the last that was shown, so that the same amendments are not checked again
+	claims    []*claim       // at most one for each validator
+	wary      bool           // some claim has mattered, so all are asked for seals
+	proving   bool           // and for their handovers
 
-	best     *Landmark
-	disputed bool
-	spoken   bool
+	// best has the latest rosters that are sealed or, once proving, that are proved. None begins with another.
+	best   []*Landmark
+	spoken bool
 }
 
 // Landmark is a roster, and a header after which it is in force.
@@ -42,19 +52,16 @@ type Landmark struct {
 	mark   env.Mark
 }
 
-// claim is a validator's word that a roster, later than the newest, is in force after a height.
-type claim struct {
-	Request
-	by     ledger.ValidatorID
-	roster *ledger.Roster
-	height uint64
-
-	askedAt, until time.Time
+// NewSurvey returns a Survey that has heard nobody.
+func (f *Fetcher) NewSurvey(c *Canvass, seeking bool) *Survey {
+	return &Survey{env: f.env, head: f.peers.head, fetcher: f, canvass: c, seeking: seeking}
 }
 
-// NewSurvey returns a Survey that has heard nobody.
-func (f *Fetcher) NewSurvey(seeking bool) *Survey {
-	return &Survey{env: f.env, head: f.peers.head, fetcher: f, seeking: seeking}
+// NewWatch returns a Survey on which to call Watch, and not Step.
+func (f *Fetcher) NewWatch(c *Canvass) *Survey {
+	s := f.NewSurvey(c, false)
+	s.wary, s.proving = true, true
+	return s
 }
 
 // Requests yields the requests that are under way.
@@ -66,29 +73,42 @@ func (s *Survey) Requests(yield func(*Request) bool) {
 	}
 }
 
-// OnRoutes takes what a new source shows, before Sources is given it.
+// OnRoutes takes what a validator has been asked to show.
 func (s *Survey) OnRoutes(from ledger.ValidatorID, m *wire.Routes) {
-	if source := s.fetcher.sources.find(from); source == nil || source.routes != nil {
-		return
-	}
 	if len(s.heard) < SourceCount && !slices.Contains(s.heard, from) {
-		s.heard, s.heardAt = append(s.heard, from), s.env.Now
+		s.heard = append(s.heard, from)
+		s.waitFor(surveyPatience)
 	}
 	newest := s.head.newest
-	if len(m.Amendments) <= len(newest.Amendments) || s.covered(m.Amendments) {
+	if len(m.Amendments) == 0 || begins(newest.Amendments, m.Amendments) ||
+		slices.ContainsFunc(s.claims, func(c *claim) bool { return c.by == from }) {
 		return
 	}
 	roster, err := cmp.Or(s.checked, newest).Retrace(s.env.Config.Scheme, m.Amendments)
-	if err != nil || !descends(roster, newest) {
+	if err != nil || !s.isNews(roster) {
 		return
 	}
 	s.checked, s.wary = roster, s.wary || s.matters(roster)
-	s.claims = append(s.claims, &claim{by: from, roster: roster, height: m.Height})
+	s.claims = append(s.claims, &claim{by: from, roster: roster, height: m.Height, reached: fork(roster, newest)})
 }
 
-// covered reports whether amendments add nothing to those that have been sealed.
-func (s *Survey) covered(amendments []*ledger.Amendment) bool {
-	return s.best != nil && begins(s.best.roster.Amendments, amendments)
+func (s *Survey) waitFor(units time.Duration) {
+	if until := s.env.Now.Add(units * s.env.Unit); until.After(s.until) {
+		s.until = until
+	}
+}
+
+// isNews reports whether a roster is later than the newest, or would show that to be of a false log. Keys that the
+// Writer has seen leave can make neither.
+func (s *Survey) isNews(roster *ledger.Roster) bool {
+	newest := s.head.newest
+	return !begins(newest.Amendments, roster.Amendments) &&
+		(descends(roster, newest) || explains(roster, newest) && !explains(newest, roster))
+}
+
+// covered reports whether a roster adds nothing to the best.
+func (s *Survey) covered(roster *ledger.Roster) bool {
+	return slices.ContainsFunc(s.best, func(l *Landmark) bool { return begins(l.roster.Amendments, roster.Amendments) })
 }
 
 // begins reports whether a history begins with another, which is not empty. Anyone can put the approvals of the last
@@ -98,21 +118,13 @@ func begins(history, with []*ledger.Amendment) bool {
 	return last < len(history) && history[last].Terms() == with[last].Terms()
 }
 
-// matters reports whether the keys that have left on the way to a roster could deceive the Writer, with the help of
-// as many liars as are tolerated.
+// matters reports whether the keys that have left on the way to a roster could deceive the Writer.
 func (s *Survey) matters(roster *ledger.Roster) bool {
 	for r := roster; r.Hash != s.head.newest.Hash && r.Hash != s.head.cursor.Roster && len(r.Amendments) > 0; {
 		if s.seeking && len(r.Amendments[len(r.Amendments)-1].Operators) > 0 {
 			return true
 		}
-		r = r.After(len(r.Amendments) - 1)
-		forgers := ledger.Faults(len(r.Fleet))
-		for _, id := range r.Fleet {
-			if retired(r, roster, id) {
-				forgers++
-			}
-		}
-		if forgers >= ledger.Quorum(len(r.Fleet)) {
+		if r = r.After(len(r.Amendments) - 1); outlived(r, roster) {
 			return true
 		}
 	}
@@ -122,59 +134,86 @@ func (s *Survey) matters(roster *ledger.Roster) bool {
 // Step goes on with the survey. Once it is done, it returns the latest roster that has been sealed, if that matters.
 // It may be stepped further, and then weighs those who are heard later too.
 func (s *Survey) Step() (found *Landmark, done bool) {
-	if s.wary {
-		s.claims = slices.DeleteFunc(s.claims, s.stepClaim)
-		s.claims = slices.DeleteFunc(s.claims, func(c *claim) bool { return s.covered(c.roster.Amendments) })
+	if len(s.heard) == 0 {
+		return nil, false
 	}
-	// Only one validator may be left where the Writer can find it, and liars may keep making claims.
-	s.spoken = s.spoken || len(s.heard) == SourceCount && (!s.wary || len(s.claims) == 0) ||
-		len(s.heard) > 0 && s.env.Await(s.heardAt.Add(surveyPatience*s.env.Unit))
-	if s.spoken && s.best != nil && !s.disputed && s.best.mark.Height > s.head.cursor.Height && s.matters(s.best.roster) {
-		found = s.best
+	if !s.canvassed { // only now, since until a first answer it may be that nobody can be reached
+		s.canvassed = true
+		s.canvass.askAll()
 	}
-	return found, s.spoken
+	busy := s.stepClaims()
+	if !s.proving && (len(s.best) > 1 || len(s.best) == 1 && s.contradictsHead(s.best[0])) {
+		s.env.Event("rosters_disputed", "a roster that has sealed a header contradicts another, or the stored log")
+		s.proving, s.spoken, s.best = true, false, nil
+		s.waitFor(provingPatience)
+		busy = s.stepClaims()
+	}
+	// Only one validator may be left where the Writer can find it, and liars may draw their claims out.
+	s.spoken = s.spoken || s.canvass.done() && (len(s.heard) == SourceCount && !busy || s.env.Await(s.until))
+	if !s.spoken {
+		return nil, false
+	}
+	return s.winner(), true
+}
+
+// Watch asks one validator after another, and returns a roster that matters once it has been proved.
+func (s *Survey) Watch() *Landmark {
+	s.canvass.askNext()
+	s.claims = slices.DeleteFunc(s.claims, func(c *claim) bool { return c.failed || !s.isNews(c.roster) || !s.matters(c.roster) })
+	s.best = nil
+	s.stepClaims()
+	return s.winner()
 }
 
 // Done reports what Step last did.
 func (s *Survey) Done() bool { return s.spoken }
 
-// Disputed reports whether two histories have been sealed, of which neither begins with the other. That takes
-// operators' approval of both, and only the log can say which is true.
-func (s *Survey) Disputed() bool { return s.disputed }
+// Disputed reports whether claims have had to be proved. What has been found then needs no Trace to check it. If nothing
+// has been, only the log can say which history is true.
+func (s *Survey) Disputed() bool { return s.proving }
 
-// stepClaim returns true once a claim has its seal, or has had its time.
-func (s *Survey) stepClaim(c *claim) (over bool) {
-	if c.Number() == 0 {
-		s.fetcher.Open(&c.Request)
-		c.until = s.env.Now.Add(surveyPatience * s.env.Unit)
+// stepClaims returns true while some claim may yet add to the best.
+func (s *Survey) stepClaims() (busy bool) {
+	if !s.wary {
+		return false
 	}
-	for _, answer := range c.TakeAnswers() {
-		m, ok := answer.Message.(*wire.Updates)
-		if !ok || len(m.Updates) != 1 {
+	open := func(c *claim) bool { return !c.failed && !s.covered(c.roster) }
+	for _, c := range s.claims {
+		if !open(c) {
 			continue
 		}
-		sealed := &m.Updates[0].Sealed
-		if sealed.Header.Roster != c.roster.Hash { // the fleet before has sealed its last
-			c.height++
-		} else if sealed.Verify(s.env.Config.Scheme, c.roster) == nil {
-			s.weigh(&Landmark{c.roster, env.MarkOf(&sealed.Header)})
-			return true
+		if c.step(s.fetcher, s.proving); c.proved() || c.sealed != nil && !s.proving {
+			s.best = slices.DeleteFunc(s.best, func(l *Landmark) bool { return begins(c.roster.Amendments, l.roster.Amendments) })
+			s.best = append(s.best, c.sealed)
 		}
 	}
-	if c.Awaited() == 0 && s.env.Await(c.askedAt.Add(s.env.Unit)) {
-		c.askedAt = s.env.Now
-		s.fetcher.Ask(&c.Request, c.by, &wire.GetUpdates{Request: c.Number(), Processor: s.env.Config.Processor, From: c.height, Count: 1})
-	}
-	return s.env.Await(c.until)
+	return slices.ContainsFunc(s.claims, open)
 }
 
-func (s *Survey) weigh(l *Landmark) {
-	switch {
-	case s.covered(l.roster.Amendments):
-	case s.best == nil || begins(l.roster.Amendments, s.best.roster.Amendments):
-		s.best = l
-	default:
-		s.disputed = true
-		s.env.Event("rosters_disputed", "validators show two histories of amendments, and both are sealed")
+// contradictsHead reports whether the Writer's own log, or its roster, must be false if a landmark is true.
+func (s *Survey) contradictsHead(l *Landmark) bool {
+	at := &s.head.cursor
+	return !descends(l.roster, s.head.newest) ||
+		at.Height >= l.mark.Height && at.Roster != l.roster.Hash && among(l.roster, at.Roster) != nil
+}
+
+// winner returns the best roster, if it matters. Where proved histories part, one fleet has sealed two handovers, so its
+// keys have been retired in the true history. If that leaves no one history, nothing can tell them apart.
+func (s *Survey) winner() *Landmark {
+	possible := slices.DeleteFunc(slices.Clone(s.best), func(l *Landmark) bool {
+		return slices.ContainsFunc(s.best, func(rival *Landmark) bool { return rival != l && !explains(l.roster, rival.roster) })
+	})
+	if len(s.best) > 1 && len(possible) != 1 {
+		s.env.Stop(fmt.Errorf("%w: validators prove two histories of amendments, so start from a landmark of the true one", env.ErrFalseLog))
 	}
+	if len(possible) != 1 || !s.matters(possible[0].roster) {
+		return nil
+	}
+	// A stored cursor may name a roster that is not known yet, and that may be later than all of these.
+	l, at := possible[0], &s.head.cursor
+	placed := among(l.roster, at.Roster) != nil || s.head.HasBeen(at.Roster)
+	if s.proving && placed || !s.proving && l.mark.Height > at.Height {
+		return l
+	}
+	return nil
 }

@@ -110,7 +110,7 @@ func (ss *Sources) verifyRun(s *source) []env.News {
 		return nil
 	}
 	s.led += len(run)
-	ss.quietSince, ss.failures = ss.env.Now, 0
+	ss.quietSince, ss.flowedAt, ss.failures = ss.env.Now, ss.env.Now, 0
 	return run
 }
 
