@@ -1,6 +1,6 @@
 # W13: former keys forged receipts for the verifiers
 
-Date: 2027-01-05. Commit: 0305e46. Status: current.
+Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** A threshold of the founding operators' former keys approved an amendment that was never logged, and its fleet sealed a false receipt.
 `tidewater verify` and the TypeScript verifier accepted it, and TypeScript did so even after a true one. A former fleet's keys could likewise seal any later position.
@@ -20,7 +20,15 @@ that more of it give than may lie. It does so for all its look-ups. Walking the 
 
 **What the rule leaves.** Up to f retired signers count among their fleet's f liars, so that replacing one validator costs old receipts nothing (O7). With f liars besides, a
 seal still needs an honest vote to commit. By reasoning, that lets them finish the seal of a header that was prepared and then abandoned, and of no other. The Go client refuses that too.
-`TestAFewRetiredKeysCannotFinishAnAbandonedSeal` shows the gap, and is expected to fail.
+So does the console now: it asks the present fleet unless the signers whose keys are still in force make a quorum by themselves (`TestTheConsoleRefusesASealThatOneRetiredKeyHasFinished`).
+So after even one key has been replaced, most older blocks need f+1 validators that hold them. The console asks 16 at a time; that has not been timed at 960.
+
+**Offline, that gap cannot be closed.** It is outside the fault model: if liars and stolen keys of one fleet are at most f together, every valid seal is of the log, so the forgery takes f+1.
+And take two worlds in which validator 2 of four has been re-keyed, and a verifier has genesis, a later receipt, and a receipt R that 0, 1 and 2 have sealed. In A, R is true. In B, only 0 voted to commit R's header, another
+was sealed, and 1 has since added its own vote and that of the stolen key. R has the same bytes in both, since votes are deterministic. The later receipts differ only in hashes and signatures over headers that the verifier
+lacks: a header names only the one before it, so nothing that the verifier can compute relates them to R. It must accept R in A, since older receipts still verify after an amendment, and so it accepts R in B.
+The console's rule would refuse R in both. As a seal has little more than a quorum's votes, that would refuse most true receipts from before any one replacement. What parts the two is more input, which is what
+`--log-hash` is. `TestAFewRetiredKeysCannotFinishAnAbandonedSeal` shows the gap, and is expected to fail.
 
 **Tests.** `TestRetiredKeysCannotContradictAKnownReceipt`, `TestAFormerFleetCannotForgeAReceiptOfItsOwnTime`, the same forgeries in `sdk/typescript/test/vectors.test.ts`,
 `TestAConsoleThatHasSeenTheLogRefusesAReceiptOfRetiredKeys`, and those of `internal/service/console/retired_test.go`.

@@ -20,6 +20,10 @@ that is as valid, byte for byte, as the true one. A validator whose own log ends
 until it has restored: the true log then looks to it just as the thief's does to the fleet. So destroy old keys of both kinds.
 `TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk` shows it, and is expected to fail.
 
+That argument has been checked again. Each log retires the keys that sealed the other's handover, so swapping the names "true" and "false" gives a world with the same messages, and no rule can choose. Nor does counting
+peers, since the thief's fleet can be as large. A validator could *stop* on hearing a proved rival, as a [new client](bug-w8c-new-clients.md) does. That would not take back what it served meanwhile. And by the same symmetry the thief
+could then stop every true validator that has restored since the logs part, again at each restart, and so in time the whole ledger. So it does not.
+
 **Cost.** Backfill reads the block on either side of each hole on the protocol's goroutine, and holds up to 16 stretches in memory. A restoration that a crash cuts short
 fetches its blocks again, though not its chunks. An empty disk waits 2 s longer in a network that has had amendments. A validator that is behind when over a third of the fleet
 is re-keyed may restore where it used to replay. A thief with old operators' keys can make an empty disk replay the log up to their replacement.

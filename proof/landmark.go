@@ -37,18 +37,34 @@ func (l *Landmark) Agrees(other *Landmark) error {
 // that sealed it must have led to that one, and no more of its signers' keys may have been retired than its fleet tolerates
 // liars. Retired keys may be anyone's, so otherwise something else must show that the header is of the log.
 func (s *Sealed) StandsUnder(later *ledger.Roster) bool {
+	fleet, kept, retired := s.signersUnder(later)
+	return kept > 0 && retired <= ledger.Faults(fleet)
+}
+
+// StandsWithoutRetiredKeys is stricter than StandsUnder: the signers whose keys the later roster still has must be a quorum.
+// Then the header is of the log even if as many lie as are tolerated, and hold every retired key as well. Most true seals
+// fail this after one key has been replaced, so it is for a verifier that can ask the present fleet instead.
+func (s *Sealed) StandsWithoutRetiredKeys(later *ledger.Roster) bool {
+	fleet, kept, _ := s.signersUnder(later)
+	return kept > 0 && kept >= ledger.Quorum(fleet)
+}
+
+// signersUnder returns the size of the fleet that made a seal, and how many signers' keys a later roster has kept and has
+// retired. All are zero if that fleet has not led to the later one.
+func (s *Sealed) signersUnder(later *ledger.Roster) (fleet, kept, retired int) {
 	roster := later
 	for roster.Hash != s.Header.Roster {
 		if len(roster.Amendments) == 0 {
-			return false
+			return 0, 0, 0
 		}
 		roster = roster.After(len(roster.Amendments) - 1)
 	}
-	retired := 0
 	for seat := range s.Seal.Signers.Seats() {
-		if id := roster.Fleet[seat]; !later.Has(id) || later.Validators[id].VoteKey != roster.Validators[id].VoteKey {
+		if id := roster.Fleet[seat]; later.Has(id) && later.Validators[id].VoteKey == roster.Validators[id].VoteKey {
+			kept++
+		} else {
 			retired++
 		}
 	}
-	return retired <= ledger.Faults(len(roster.Fleet))
+	return len(roster.Fleet), kept, retired
 }

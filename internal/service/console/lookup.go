@@ -128,7 +128,7 @@ func (c *Console) checkReceipt(r *http.Request) (any, error) {
 		return nil, refuse(http.StatusUnprocessableEntity, "not a valid receipt of this network: %w", err)
 	}
 	roster, _ := c.present()
-	if receipt.Proof.StandsUnder(c.reader.inquire(roster).roster) {
+	if receipt.Proof.StandsWithoutRetiredKeys(c.reader.inquire(roster).roster) {
 		return &receipt, nil
 	}
 	logged, err := c.reader.receipt(r.Context(), roster, receipt.Position)

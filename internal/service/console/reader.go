@@ -154,10 +154,10 @@ func (r *reader) inquire(shown *ledger.Roster) *inquiry {
 	return &inquiry{shown, map[canon.Hash]int{}}
 }
 
-// believes reports whether a verified header is of the log. One that retired keys could have sealed is, once more of the
+// believes reports whether a verified header is of the log. One whose seal needs a retired key is, once more of the
 // present fleet have given it than may lie. Each validator must be heard only once.
 func (r *reader) believes(q *inquiry, s *proof.Sealed, amendments []*ledger.Amendment) bool {
-	if !s.StandsUnder(q.roster) {
+	if !s.StandsWithoutRetiredKeys(q.roster) {
 		hash := s.Header.Hash()
 		if q.witnesses[hash]++; q.witnesses[hash] <= ledger.Faults(len(q.roster.Fleet)) {
 			return false
@@ -165,6 +165,9 @@ func (r *reader) believes(q *inquiry, s *proof.Sealed, amendments []*ledger.Amen
 	}
 	return r.admit(&proof.Landmark{Header: s.Header, Amendments: amendments}, true) == nil
 }
+
+// witnessesAtOnce are asked side by side, since a large fleet must give hundreds in the time of one look-up.
+const witnessesAtOnce = 16
 
 // ask puts a question to some validators in random order, to more of them as time passes, until accept
 // is content. It hears at most one answer from each. It goes beyond maxAsked only to gather witnesses.
@@ -180,7 +183,7 @@ func (r *reader) ask(ctx context.Context, q *inquiry, patience time.Duration, qu
 	m, owing := question(request), map[ledger.ValidatorID]bool{}
 	why := errors.New("too few answered; is the console's key that of an auditor?")
 	for len(ids) > 0 || len(owing) > 0 {
-		if len(ids) > 0 {
+		for more := len(ids) > 0; more; more = len(ids) > 0 && len(q.witnesses) > 0 && len(owing) < witnessesAtOnce {
 			owing[ids[0]] = true
 			r.pool.Send(m, ids[0])
 			ids = ids[1:]

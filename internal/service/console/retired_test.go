@@ -105,3 +105,34 @@ func TestALargeFleetGivesEnoughWitnesses(t *testing.T) {
 		t.Errorf("%d witnesses, and %v", len(heard), err)
 	}
 }
+
+// Only validator 2 voted to commit a header that was then abandoned. Validator 0 lies, and has the key that 1 has since retired.
+func TestTheConsoleRefusesASealThatOneRetiredKeyHasFinished(t *testing.T) {
+	a := newAmended(t)
+	v := a.Network.Genesis.Validators[1]
+	fresh, _, _ := a.Network.Validator(101)
+	v.VoteKey, v.Possession = fresh.VoteKey, fresh.Possession
+	a.Seal(a.Writer(0).Bundle(a.Network.Approve(a.State.Roster(), ledger.KeyOf(3), &ledger.Amendment{Validators: []ledger.Change{{ID: 1, Validator: v}}})))
+	a.EndEpoch()
+	a.EndEpoch()
+	a.Seal()
+
+	abandoned := testnet.New(a.shape).Sealer()
+	abandoned.Seal(abandoned.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:2", 500)))
+	forged, honest := a.receiptIn(abandoned.Blocks, 2), a.receiptIn(a.Blocks, 2)
+	for _, r := range []*proof.Receipt{forged, honest} {
+		seal := proof.Certificate{Statement: r.Proof.Seal.Statement, Signers: proof.NewSigners(4)}
+		for seat := range 3 {
+			seal.Signers.Add(seat)
+		}
+		a.Network.Sign(proof.FleetOf(a.Network.Roster), &seal)
+		r.Proof.Seal = seal
+	}
+	c := a.console(t, a.State.Roster().Amendments)
+	if err := check(c, forged); err == nil || !strings.Contains(err.Error(), "another block") {
+		t.Errorf("the abandoned header: %v", err)
+	}
+	if err := check(c, honest); err != nil {
+		t.Errorf("the true receipt, with the same signers: %v", err)
+	}
+}
