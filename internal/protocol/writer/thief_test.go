@@ -59,6 +59,16 @@ func (x *theft) start(edits ...func(*Config)) {
 	w.delay[x.honest] = 300 * time.Millisecond
 }
 
+// oneLiar swaps the parts: the thief answers only for the validator that was the honest one.
+func (x *theft) oneLiar() {
+	x.truth.elsewhere = func(id ledger.ValidatorID) *world {
+		if id == x.honest {
+			return x.lie
+		}
+		return x.truth
+	}
+}
+
 func unless(lost bool, m wire.Message) wire.Message {
 	if lost {
 		return nil
@@ -222,12 +232,8 @@ func TestAThiefCannotStopAWriterThatIsOnTheTrueLog(t *testing.T) {
 			x.start()
 			x.truth.elsewhere, x.noThief = nil, true
 			x.requireTruth()
-			x.noThief, x.truth.elsewhere = false, func(id ledger.ValidatorID) *world {
-				if id == x.honest {
-					return x.lie
-				}
-				return x.truth
-			}
+			x.noThief = false
+			x.oneLiar()
 			x.run(time.Minute)
 			if x.requireTruth(); x.u.events["current"] != 1 {
 				t.Error("it started afresh")
@@ -252,12 +258,7 @@ func TestALiarHoldsUpAStartOnlyForAWhile(t *testing.T) {
 			c.lie(x.lie)
 			x.lie.stalled, x.lie.now = true, x.truth.now
 			x.start()
-			x.truth.elsewhere = func(id ledger.ValidatorID) *world {
-				if id == x.honest {
-					return x.lie
-				}
-				return x.truth
-			}
+			x.oneLiar()
 			x.lie.delay[x.honest] = c.delay
 			began := x.truth.now
 			if x.requireTruth(); x.truth.now.Sub(began) > c.most {
@@ -275,4 +276,16 @@ func TestAWriterThatHearsOnlyTheThiefIsNotDeceived(t *testing.T) {
 	x.start()
 	x.run(30 * time.Second)
 	expected.Require(t, !x.deceived(), "the feed was given a false block: %v", x.deceived())
+}
+
+func TestFormerOperatorsCannotDelayAWriterThatHasSeenThemLeave(t *testing.T) {
+	x := newTheft(t)
+	before := x.truth.start()
+	x.part((*world).replaceOperators, (*world).usurp)
+	x.truth.stop(before)
+	x.start(knowing(before))
+	x.oneLiar()
+	if x.requireTruth(); x.u.events["rosters_disputed"] > 0 {
+		t.Error("it waited for their proof")
+	}
 }

@@ -102,9 +102,14 @@ func (s *Survey) waitFor(units time.Duration) {
 // Writer has seen leave can make neither.
 func (s *Survey) isNews(roster *ledger.Roster) bool {
 	newest := s.head.newest
-	return !begins(newest.Amendments, roster.Amendments) &&
-		(descends(roster, newest) || explains(roster, newest) && !explains(newest, roster))
+	if begins(newest.Amendments, roster.Amendments) {
+		return false
+	}
+	since := newest.Amendments[len(fork(roster, newest).Amendments):]
+	return len(since) == 0 || explains(roster, newest) && !explains(newest, roster) && !slices.ContainsFunc(since, changesOperators)
 }
+
+func changesOperators(a *ledger.Amendment) bool { return len(a.Operators) > 0 }
 
 // covered reports whether a roster adds nothing to the best.
 func (s *Survey) covered(roster *ledger.Roster) bool {
@@ -121,7 +126,7 @@ func begins(history, with []*ledger.Amendment) bool {
 // matters reports whether the keys that have left on the way to a roster could deceive the Writer.
 func (s *Survey) matters(roster *ledger.Roster) bool {
 	for r := roster; r.Hash != s.head.newest.Hash && r.Hash != s.head.cursor.Roster && len(r.Amendments) > 0; {
-		if s.seeking && len(r.Amendments[len(r.Amendments)-1].Operators) > 0 {
+		if s.seeking && changesOperators(r.Amendments[len(r.Amendments)-1]) {
 			return true
 		}
 		if r = r.After(len(r.Amendments) - 1); outlived(r, roster) {
