@@ -58,7 +58,7 @@ func (n *node) readRoster(path string) (*ledger.Roster, error) {
 // noteRoster never goes back to an earlier roster, as a log does that is being fetched again.
 func (n *node) noteRoster(now time.Time, failing *trouble) {
 	amendments := n.feed.latest().books.Roster.Amendments
-	if len(amendments) <= n.noted || !failing.due(now) {
+	if n.setup.RosterFile == "" || len(amendments) <= n.noted || !failing.due(now) {
 		return
 	}
 	if err := durable.WriteJSON(n.setup.RosterFile, history{amendments}, 0o600); err != nil {
