@@ -19,7 +19,18 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 Its rule on stale reads allows 20 s, and no fault cut a gateway off for so long. The fault `marooned` now does: with W5 planted again, the rule failed 106 times.
 The fault `staged` is a blackout in three steps. Before H1 was mended, nothing was committed within 60 s of it. And one audit is now stopped half way and resumed, and must give the same exports as the others.
 
-**Still not checked there:** gateways of one processor with and without a horizon, rotation of keys, amendments of validators, retention, liars among an audit's sources, and hostile clients.
-[Its list](../test/check/PROMISES.md#not-checked-here) has the rest. Those have tests of their own, which share code with the system.
+**Still not checked there,** but by these tests, which CI runs on real processes. They share code with the system, and do not mix their subject with the check's other faults.
+[Its list](../test/check/PROMISES.md#not-checked-here) has the rest.
+
+| Subject | Tests |
+|---|---|
+| One processor's gateways with and without a horizon | `gateway`: `TestAKeyIsLoggedOnceAmongGatewaysWithAndWithoutAHorizon`, `TestTheReturnOfAnOldPaymentGoesByItsOwnKey` |
+| Rotation of keys | `gateway`: `TestRotationUnderLoadAndCrashes`, `TestAStandbyOutlivesARotation`, `TestAnAbandonedRotationLeavesALaterKeyAlone`, `TestGatewaysThatShareAKeyFileKeepTheLoggedKey`. `client`: `TestRotations` |
+| Amendments of validators | `e2e/operators`: `TestTheRosterChangesUnderLoad`, `TestALostDiskAfterAllOthersHaveNewKeys`, `TestAGatewayStartsAfterTheFoundersHaveMoved`, `TestTheLogGoesOnWithAsManyJoinersAsAreAccepted` |
+| Retention | `e2e`: `TestPrunedLogIsAuditedFromArchives`, `TestAWipedValidatorFetchesWhatItsArchivesLack`, `TestTheLogOutlivesAsManyArchivesAsMayBeFaulty`. `e2e/operators`: `TestPrunedBlocksAreFetchedAgainWhenAnArchiveIsRemoved` |
+| Liars among an audit's sources | `e2e`: `TestAnAuditPassesOverAValidatorThatServesFalseBlocks`. Liars that end an audit early, slow it or use retired keys are played in `internal/service/audit`, over real connections but in one process |
+| Hostile clients | `e2e`: `TestFloodsNeitherStarveNorSwellAValidator`, `TestOneThreadOutlastsASiege`. `gateway`: `TestOneTokenLeavesRoomForTheOthers`, `TestStrangersCannotHoldAllConnections` |
+
+The first test of the first row, and that of the false blocks, were added for this. The one fails with W1 planted again, and the other if an audit gives up at a false block.
 
 **Cost.** None to the system. The second half of the check takes about a minute longer.
