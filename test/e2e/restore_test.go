@@ -130,23 +130,14 @@ func writeHistory(t testing.TB, disk *store.Store, keys *testnet.Network, accoun
 	}
 }
 
-func freeAddresses(t testing.TB, n int) (addresses []string) {
-	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		noError(t, err)
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses
-}
-
 func prepareRestore(t testing.TB, sources string, shape restoreShape) *restoring {
 	r := &restoring{Network: &Network{t: t, Manifest: new(devnet.Manifest)}, original: filepath.Join(sources, "original")}
 	noError(t, store.Create(r.original, store.Options{}))
 	disk, err := store.Open(r.original, store.Options{})
 	noError(t, err)
 	hashes, home := importProfiles(t, disk, shape.profiled, shape.accounts), t.TempDir()
-	addresses := freeAddresses(t, 8)
+	addresses, err := devnet.ClaimPorts(devnet.Dir(t.TempDir()), 8)
+	noError(t, err)
 	r.keys = testnet.New(testnet.Shape{
 		Committees: 1, Processors: shape.processors, Accounts: shape.accounts, EpochRounds: shape.epochRounds, BLS: true,
 		Edit: func(g *ledger.Genesis) {
