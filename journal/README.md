@@ -124,6 +124,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 One file for each: how it showed, its cause, the fix, the test and the cost.
 
 - [D1: a wiped validator dropped blocks that no archive held](bug-d1-wiped-validator-dropped-blocks.md): backfill stopped at the retention, whatever the archives had shown.
+- [D1a: one block that nobody had kept all older ones from being fetched](bug-d1a-one-lost-block.md): backfill now goes on below it, where a seal is proof enough.
 - [D2: two archives were all the history](bug-d2-two-archives-were-all-the-history.md): a block is now pruned only when more hold it than may be faulty.
 - [D3: two audits on one export](bug-d3-two-audits-one-export.md): locks, a note of the owner, and checksums.
 - [D4: an abandoned rotation replaced a newer key](bug-d4-abandoned-rotation.md): a rotation now says which key it replaces, and deletes no other.
@@ -143,7 +144,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
 - [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.
 - [H12: thawed validators were slow to give their committee its quorum (partly open)](bug-h12-slow-after-a-long-freeze.md): they ask again sooner. Their replay can still pass the bound.
-- [H13: a wiped archive fell behind while it fetched old blocks (open)](bug-h13-backfill-on-a-starved-machine.md): still open.
+- [H13: a wiped archive fell behind while it fetched old blocks](bug-h13-backfill-on-a-starved-machine.md): old blocks now get the less of its time, the later new ones come.
 - [L1: whoever passed on a NewView could add to it](bug-l1-unsigned-new-view.md): its leader signs it.
 - [L2: a hidden seal kept a restarted validator from voting](bug-l2-hidden-seal.md): the seal is kept until its height opens.
 - [L3: leaders chose their successors](bug-l3-forged-attendance.md): one line of leaders, which no leader's word changes.

@@ -27,12 +27,14 @@ const (
 // found them damaged. It sweeps over all that should be held, again and again, so it needs no memory of
 // why something is missing, and a restart loses nothing.
 type backfill struct {
-	from          uint64   // the height at which the validator started
-	blocks, pages *fetcher // nil until needed. Blocks cost computing and pages writing, so neither waits for the other
-	holes         []Span   // of this sweep, that have not been begun
-	descent       *descent // into the hole in hand, or nil
+	from          uint64     // the height at which the validator started
+	blocks, pages *fetcher   // nil until needed. Blocks cost computing and pages writing, so neither waits for the other
+	roster        canon.Hash // whose fleet is asked for blocks
+	holes         []Span     // of this sweep, that have not been begun
+	descent       *descent   // into the hole in hand, or nil
 	missingBlocks uint64
 	missingPages  int
+	yielding      yielding
 
 	swept      bool
 	nextSweep  time.Time
@@ -53,7 +55,7 @@ func (b *backfill) step(r *Replica, now time.Time) {
 		return
 	}
 	pace := r.pacer.pace(now)
-	if status := r.core.Status(); status.KnownHeight > status.Height+maxLag {
+	if status := r.core.Status(); status.KnownHeight > status.Height+maxLag || b.yielding.rests(r, now) {
 		pace = 0
 	}
 	if !idle(b.pages) {
@@ -91,9 +93,9 @@ func (b *backfill) sweepBlocks(r *Replica) {
 		return
 	}
 	if b.holes = holes; len(holes) == 0 {
-		b.blocks = nil // the next will know the roster of its time
-	} else if b.blocks == nil {
-		b.blocks = newFetcher(r, blockWindow, backfillTries)
+		b.blocks = nil
+	} else if b.blocks == nil || b.roster != r.books.Roster.Hash {
+		b.blocks, b.roster = newFetcher(r, blockWindow, backfillTries), r.books.Roster.Hash
 		b.blocks.scouts = true // with retention, only the archives have old blocks
 		r.note("backfill", "%d blocks", b.missingBlocks)
 	}

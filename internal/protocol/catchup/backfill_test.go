@@ -2,13 +2,17 @@ package catchup_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // All but two of 960 validators prune, and one of the two loses its disk. The other is honest and prompt. Nine liars
@@ -95,4 +99,172 @@ func TestOldBlocksComeAtTheGuidesRate(t *testing.T) {
 	} else {
 		t.Log(summary)
 	}
+}
+
+// The machine is so slow that the validator needs four fifths of it for new blocks, and could check 25 old ones in a second if it did
+// nothing else. It hears of no block before it gets to that one, since the proof waits among its unread messages.
+func TestOldBlocksYieldToNewOnesOnAStarvedMachine(t *testing.T) {
+	const old, oldCost, interval, newCost = 300, 40 * time.Millisecond, 400 * time.Millisecond, 320 * time.Millisecond
+	sealer := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch}).Sealer()
+	for sealer.Begin(); sealer.State.Height() < old+800; {
+		sealer.Seal()
+	}
+	p := pastOf(t, sealer)
+	for name, clockError := range map[string]time.Duration{"with a true clock": 0, "with a clock that is a minute fast": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			before := *p
+			before.committed = p.committed[:old+1]
+			w := before.world(t, 0, catchup.Config{})
+			w.restore(old, time.Minute)
+			w.checking = oldCost
+			core, sealedAt, worst := w.core(), w.now, time.Duration(0)
+			took := w.until("completion", 5*time.Minute, func() bool {
+				// As in a node, a step commits one block at most, and the answers that have come are read between steps.
+				if !w.now.Before(sealedAt) {
+					c := p.committed[core.state.Height()+1]
+					_, err := core.state.Replay(c.Block)
+					must(t, err)
+					w.now = w.now.Add(newCost)
+					worst = max(worst, w.now.Sub(sealedAt))
+					dated := *c.Block
+					dated.Header.Time = sealedAt.Add(-clockError).UnixNano()
+					core.out.Save = []wal.Record{&wal.Sealed{Block: c.Block}}
+					c.Block, sealedAt = &dated, sealedAt.Add(interval)
+					core.out.Committed = []chain.Committed{c}
+					w.deadline = w.now
+				} else if sealedAt.Before(w.deadline) {
+					w.deadline = sealedAt
+				}
+				return w.replica.Status().Complete
+			})
+			if t.Logf("the old blocks took %v, and a new one waited %v at most", took, worst); worst > core.config.Timing.Skew {
+				t.Error("that is too long to vote on the next")
+			}
+		})
+	}
+}
+
+// lacking is the conduct of peers that have all lost the same blocks.
+func lacking(lost ...catchup.Span) conduct {
+	return func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		m, ok := answer.(*wire.Blocks)
+		if !ok {
+			return answer, prompt
+		}
+		i := slices.IndexFunc(m.Blocks, func(b *proof.Block) bool {
+			return slices.ContainsFunc(lost, func(s catchup.Span) bool { return s.First <= b.Header.Height && b.Header.Height <= s.Last })
+		})
+		if i == 0 {
+			return refuse(peer, request, answer)
+		} else if i > 0 {
+			m.Blocks = m.Blocks[:i]
+		}
+		return m, prompt
+	}
+}
+
+// settlesOn waits until the disk has these holes, and checks that it keeps them, and that all else is the true log.
+func (w *world) settlesOn(holes ...catchup.Span) {
+	w.t.Helper()
+	for end := w.now.Add(20 * time.Minute); !slices.Equal(w.disk.Holes(), holes) && w.now.Before(end); {
+		w.step()
+	}
+	if w.pass(2 * time.Minute); !slices.Equal(w.disk.Holes(), holes) || w.replica.Status().Complete {
+		w.t.Fatalf("it has the holes %v, not %v: %+v", w.disk.Holes(), holes, w.replica.Status())
+	}
+	for height := range w.disk.Height() {
+		if b, err := w.disk.Block(height + 1); err == nil && b.Header != w.head(height+1).Header {
+			w.t.Fatalf("its block %d is false", height+1)
+		}
+	}
+}
+
+func TestBlocksThatNobodyHasHoldUpNoOthers(t *testing.T) {
+	for name, lost := range map[string][]catchup.Span{
+		"one":        {{First: 37, Last: 37}},
+		"the first":  {{First: 1, Last: 1}},
+		"two gaps":   {{First: 5, Last: 20}, {First: 24, Last: 45}},
+		"nearly all": {{First: 2, Last: 45}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 0, catchup.Config{})
+			w.restore(w.top(), time.Minute)
+			w.conduct = lacking(lost...)
+			w.settlesOn(lost...)
+			w.conduct = honest // whoever had them was only down
+			w.complete(5 * time.Minute)
+		})
+	}
+}
+
+// Block 10 is lost, and was sealed before some of the four validators got new keys. A liar has the old ones.
+func TestBelowALostBlockASealCountsOnlyAsFarAsItsKeysDo(t *testing.T) {
+	for rekeyed, hole := range map[int]catchup.Span{
+		1: {First: 9, Last: 10}, // the header of 9 could be an abandoned one, but names the true 8
+		2: {First: 1, Last: 10}, // two old keys and the liar's own are a quorum
+	} {
+		t.Run(fmt.Sprint(rekeyed, " new keys"), func(t *testing.T) {
+			t.Parallel()
+			n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
+			sealer, thieves := n.Sealer(), n.Sealer()
+			thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
+			for sealer.Begin(); sealer.State.Height() < 12; thieves.Seal() {
+				sealer.Seal()
+			}
+			var amendment ledger.Amendment
+			for id := range rekeyed {
+				described, _, _ := n.Validator(4 + id)
+				amendment.Validators = append(amendment.Validators, ledger.Change{ID: ledger.ValidatorID(1 + id), Validator: described})
+			}
+			sealer.Seal(sealer.Writer(0).Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &amendment)))
+			for sealer.State.Height() < 80 {
+				sealer.Seal()
+			}
+			w := pastOf(t, sealer).world(t, 0, catchup.Config{})
+			w.restore(w.top(), time.Minute)
+			w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+				if m, ok := answer.(*wire.Blocks); ok && rekeyed > 1 && peer == liar {
+					for i, b := range m.Blocks {
+						if b.Header.Height < 10 {
+							m.Blocks[i] = thieves.Blocks[b.Header.Height-1]
+						}
+					}
+				}
+				return lacking(catchup.Span{First: 10, Last: 10})(peer, request, answer)
+			}
+			w.settlesOn(hole)
+		})
+	}
+}
+
+// The hole outlasts an amendment, and then only the validator that has joined has its blocks.
+func TestANewValidatorIsAskedForABlockThatNobodyHad(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 6, EpochRounds: 12, Edit: everyEpoch})
+	sealer := n.Sealer()
+	for range 8 {
+		sealer.EndEpoch()
+	}
+	before, amendment := *pastOf(t, sealer), joining(n)
+	for sealer.Seal(sealer.Writer(0).Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &amendment))); len(sealer.State.Roster().Amendments) == 0; {
+		sealer.Seal()
+	}
+	lost := catchup.Span{First: 1, Last: 1}
+	w := before.world(t, 0, catchup.Config{})
+	w.restore(w.top(), time.Minute)
+	w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		if peer == 6 {
+			return answer, prompt
+		}
+		return lacking(lost)(peer, request, answer)
+	}
+	w.settlesOn(lost)
+	core := w.core()
+	for _, b := range sealer.Blocks[core.state.Height():] {
+		c, err := core.state.Replay(b)
+		must(t, err)
+		core.out.Save, core.out.Committed = append(core.out.Save, &wal.Sealed{Block: b}), append(core.out.Committed, c)
+	}
+	w.until("completion", 5*time.Minute, func() bool { return w.replica.Status().Complete })
 }

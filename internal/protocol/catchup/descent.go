@@ -2,9 +2,12 @@ package catchup
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -13,12 +16,14 @@ const maxStretches, maxWaitingBytes = 16, 32 << 20
 
 // descent fills a hole from the top down. It keeps a block only if the block above names it, so all that it keeps are
 // ancestors of the head. Stretches are fetched side by side, and wait in memory for their turn.
+//
+// A block that nobody gives breaks that chain. The descent then leaps over it, and goes on from one whose seal is proof enough.
 type descent struct {
 	replica *Replica
 	fetcher *fetcher
 
 	hole      Span       // what has not been kept yet
-	want      canon.Hash // of the block at hole.Last
+	want      canon.Hash // of the block at hole.Last; zero after a leap
 	stretches []*stretch // consecutive, from hole.Last down
 	waiting   int        // bytes in them
 }
@@ -50,16 +55,68 @@ func newDescent(r *Replica, f *fetcher, hole Span) *descent {
 func (d *descent) step(now time.Time) bool {
 	for len(d.stretches) > 0 && d.stretches[0].task.done {
 		top := d.stretches[0]
-		if top.First+uint64(len(top.blocks)) <= top.Last || d.replica.effects.Fatal != nil { // nobody has given it
+		given := top.First+uint64(len(top.blocks)) > top.Last
+		switch {
+		case d.replica.effects.Fatal != nil:
 			d.abandon()
 			return false
-		}
-		if d.link(now, top) {
+		case !given && top.First < top.Last:
+			d.split(top)
+		case !given:
+			d.leap()
+		case d.want.IsZero():
+			d.land(top.blocks[0])
+		case d.link(now, top):
 			d.stretches[0], d.stretches = nil, d.stretches[1:]
 		}
 	}
 	d.plan()
 	return len(d.stretches) > 0
+}
+
+// split asks for the top stretch's blocks one by one. An answer ends at the first that its source lacks, and those above may be there.
+func (d *descent) split(top *stretch) {
+	d.drop(top)
+	var singles []*stretch
+	for height := top.Last; height >= top.First; height-- {
+		singles = append(singles, new(stretch))
+		d.fetch(singles[len(singles)-1], Span{height, height})
+	}
+	d.stretches = slices.Replace(d.stretches, 0, 1, singles...)
+}
+
+// leap leaves the top block for the next sweep, and tries the one below it. If that is lacking too, it tries any lower one at random.
+// So a sweep crosses even a long gap in a few leaps, and sweep after sweep tries every block.
+func (d *descent) leap() {
+	d.abandon()
+	if d.hole.Last--; d.want.IsZero() && d.hole.Last > d.hole.First {
+		d.hole.Last -= d.replica.random.Uint64N(d.hole.Last - d.hole.First + 1)
+	}
+	d.want, d.stretches, d.waiting = canon.Hash{}, nil, 0
+}
+
+// suspects returns how many of the keys that could seal a block may by now be a liar's or a thief's, and how many there are.
+func (d *descent) suspects(b *proof.Block) (suspects, fleet int) {
+	present := d.replica.books.Roster
+	sealers := chain.RosterOf(present, &b.Header)
+	return chain.KeysGone(sealers, present) + ledger.Faults(len(present.Fleet)), len(sealers.Fleet)
+}
+
+// land takes the block that a leap has come to. An honest validator has signed it, so the block that it names is of this log.
+// Its own header may be one that was prepared and then abandoned, unless the suspects are too few to finish such a seal.
+func (d *descent) land(b *proof.Block) {
+	if suspects, fleet := d.suspects(b); suspects <= ledger.Faults(fleet) {
+		d.want = b.Header.Hash()
+		return
+	}
+	d.drop(d.stretches[0])
+	d.hole.Last, d.want, d.stretches = b.Header.Height-1, b.Header.Previous, nil
+}
+
+func (d *descent) drop(s *stretch) {
+	for _, b := range s.blocks {
+		d.waiting -= BlockSize(b)
+	}
 }
 
 // link keeps a whole stretch's blocks, down to the first false one. From there on it has them fetched again.
@@ -69,9 +126,7 @@ func (d *descent) link(now time.Time, s *stretch) (whole bool) {
 		b := s.blocks[i]
 		if b.Header.Hash() != d.want {
 			d.fetcher.shun(now, s.sources[i], fmt.Errorf("block %d is sealed, but is not the one that the next names", b.Header.Height))
-			for _, dropped := range s.blocks {
-				d.waiting -= BlockSize(dropped)
-			}
+			d.drop(s)
 			d.fetch(s, Span{s.First, b.Header.Height})
 			return false
 		}
@@ -94,15 +149,18 @@ func (d *descent) contradicts(height uint64, hash canon.Hash) bool {
 }
 
 func (d *descent) plan() {
-	most := uint64(taskBlocks)
+	most, stretches := uint64(taskBlocks), maxStretches
 	if d.replica.pacer.traffic.rate > presumedRate { // such blocks are large, and slots follow each other closely
 		most = 1
+	}
+	if d.want.IsZero() {
+		most, stretches = 1, 1
 	}
 	next := d.hole.Last
 	if n := len(d.stretches); n > 0 {
 		next = d.stretches[n-1].First - 1
 	}
-	for next >= d.hole.First && len(d.stretches) < maxStretches && d.waiting < maxWaitingBytes {
+	for next >= d.hole.First && len(d.stretches) < stretches && d.waiting < maxWaitingBytes {
 		s := new(stretch)
 		d.fetch(s, Span{next - min(next-d.hole.First, most-1), next})
 		d.stretches, next = append(d.stretches, s), s.First-1
@@ -116,6 +174,9 @@ func (d *descent) fetch(s *stretch, span Span) {
 		f.cost += max(BlockSize(b), blockToll)
 		if err := d.replica.verify(b); err != nil { // the seal is stored and served too
 			return err
+		}
+		if suspects, fleet := d.suspects(b); d.want.IsZero() && suspects >= ledger.Quorum(fleet) {
+			return errUseless // it may be true, but cannot be told from a forgery
 		}
 		s.blocks, s.sources, d.waiting = append(s.blocks, b), append(s.sources, f.answering), d.waiting+BlockSize(b)
 		return nil

@@ -7,6 +7,7 @@
 // No source is trusted. A sealed header names the manifest; the manifest names every chunk and every
 // block of the scan; the books name every page of profiles; and any other block is
 // named by the one above it. A seal alone would not do, since old blocks are sealed with keys that may since have been stolen.
+// Only below a block that nobody gives does a seal count, and only if too few of its keys have been retired to forge it.
 //
 // The package is pure: it has no goroutine or clock, reads only through Disk, and writes only by Effects.
 package catchup
@@ -110,6 +111,7 @@ func (r *Replica) height() uint64 {
 // Receive handles a message from an authenticated peer, other than those for Serve. Of those it must still be shown an
 // archive's GetBlocks, before that is answered.
 func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
+	r.backfill.yielding.count(now)
 	if p, ok := m.(*wire.Proposal); ok && from.Role == wire.Validator {
 		r.pacer.traffic.add(now, p.Size())
 	}
@@ -165,6 +167,7 @@ func (r *Replica) fetchers() []*fetcher {
 }
 
 func (r *Replica) receiveAnswer(now time.Time, from ledger.ValidatorID, request uint64, m wire.Message) {
+	r.backfill.yielding.checking = now
 	for _, f := range r.fetchers() {
 		f.receive(now, from, request, m)
 	}
@@ -181,6 +184,7 @@ func (r *Replica) CheckInvariants() error {
 
 // Link is as for a validator.
 func (r *Replica) Link(now time.Time, peer ledger.ValidatorID, up bool) {
+	r.backfill.yielding.count(now)
 	if r.links[peer] = up; r.core != nil {
 		r.core.Link(now, peer, up)
 	}
@@ -193,6 +197,7 @@ func (r *Replica) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 
 // Step is as for a validator.
 func (r *Replica) Step(now time.Time) (Effects, time.Time) {
+	r.backfill.yielding.count(now)
 	r.deadline = time.Time{}
 	if r.core != nil {
 		r.stepCore(now)
@@ -218,6 +223,7 @@ func (r *Replica) stepCore(now time.Time) {
 		last := effects.Committed[len(effects.Committed)-1]
 		head := last.Block.Sealed // a copy, so that it does not keep the batches alive
 		r.head, r.books = &head, last.Books
+		r.backfill.yielding.sawCommit(now, &head.Header)
 	}
 	ahead := effects.Ahead
 	effects.Ahead, effects.Fatal = nil, cmp.Or(effects.Fatal, r.effects.Fatal)

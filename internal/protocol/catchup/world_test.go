@@ -148,6 +148,8 @@ type world struct {
 	now     time.Time
 	peers   *store.Store
 	conduct conduct
+	// checking is how long the replica takes over each block that it is sent.
+	checking time.Duration
 
 	disk    *store.Store
 	backlog int // what the disk says that it has
@@ -202,8 +204,13 @@ func (w *world) core() *puppet { return w.puppets[len(w.puppets)-1] }
 func (w *world) step() {
 	if len(w.deliveries) > 0 && !w.deliveries[0].at.After(w.deadline) {
 		d := w.deliveries[0]
-		w.now, w.deliveries = d.at, w.deliveries[1:]
+		if w.deliveries = w.deliveries[1:]; d.at.After(w.now) {
+			w.now = d.at
+		}
 		w.replica.Receive(w.now, d.from, d.m)
+		if m, ok := d.m.(*wire.Blocks); ok {
+			w.now = w.now.Add(time.Duration(len(m.Blocks)) * w.checking)
+		}
 	} else if w.deadline.After(w.now) {
 		w.now = w.deadline
 	}
