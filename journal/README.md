@@ -140,7 +140,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.
 - [H8: calls hung while the feed was behind](bug-h8-stuck-feed.md): no call waits for the loop after its context has ended.
 - [H9: timeouts stayed long after healing](bug-h9-slow-after-healing.md): no doubling, and a call for an older view is answered.
-- [H10: clocks that were all fast stop the log (open)](bug-h10-fast-clocks.md): still open, since any fix breaks a promise about time.
+- [H10: clocks that were all fast stop the log (open)](bug-h10-fast-clocks.md): still open, with a proof that any fix breaks a promise about time.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
 - [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.
 - [H12: thawed validators were slow to give their committee its quorum (partly open)](bug-h12-slow-after-a-long-freeze.md): they ask again sooner. Their replay can still pass the bound.

@@ -1,23 +1,31 @@
 # H10: clocks that were all fast stop the log (open)
 
-Date: 2027-01-05. Commit: 0305e46. Status: current.
+Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it shows.** All validators' clocks are a day fast for 5 s, and are then put right. Nothing is sealed for a day. No answer is wrong.
 
 **Cause.** A header's time must be later than the last one's, and within 1.5 s of a voter's clock. Once a quorum has sealed a time in the future, no header can be both.
 
-**Why it is open.** Both rules are promises, so any fix breaks one. These were weighed, and none was built:
+**No rule keeps both promises.** The bound (G3) promises a seal within B whenever honest clocks agree with one another. G6 promises that a header's time grows, and is within 1.5 s of an honest clock.
+Let all clocks read t + D for as long as B, and then t again. They always agree.
 
-| Way | What it breaks |
-|---|---|
-| Let the time go back | Entries that have expired would come before their deadlines again. Statements by date, and horizons, search by a time that only grows |
-| Go on from the last header's time, a little slower than a clock | For as long as that takes, every deadline and hold of a processor with a true clock has passed already, and a gateway with a horizon calls each new key `forgotten` |
-| Refuse a header that is long after the last | A blackout looks just the same |
+1. By G3 a header is sealed while they are fast. By G6 its time is at least t + D − 1.5 s.
+2. By G6 the next header's time is later, so no honest clock allows it before it reads t + D − 3 s.
+3. By G3 that header is sealed within B of the correction, when the clocks read t + 2B at most.
 
-A halt is the safer failure. The [operators' guide](../docs/operators.md#clocks-that-were-all-fast) gives two ways out, of which the second makes the choice above a person's.
+So for D over 2B + 3 s one promise breaks, whatever validators know or do. A monotonic clock shows that there was a step, but not which side of it was right. The only choice is which promise to break.
+
+**What was tried.** The first two were built as trials, and run for two minutes of simulated time in the test's fleet of four. For the third, only its effect on the clocks was played.
+
+| Way | What happened | What it breaks |
+|---|---|---|
+| Voters accept the least step past the parent, whatever their clocks say | 114 blocks, and no round: a header may close only rounds that are due at its own time. The test would pass, and no transfer could commit | G6, and still G3. Unless it is kept for parents that are far ahead, a lying leader can also stop the time at will |
+| A validator that starts far behind the last header takes that header's time for its clock | 186 blocks, all dated a day ahead | G6, for good unless it is slowed; at 8% a day takes twelve. Meanwhile every payment with a deadline under a day is finally `expired`, such holds end at once, and a horizon under a day makes new keys `forgotten`. Validators no longer vote by their own clocks, which is all that bounds a lying leader's dates |
+| A running validator ignores steps of its clock | All clocks were 10 s slow and were put right. Each restart took the true time, and with two of four restarted nothing was sealed | G6 after each true correction, so that payments post after their real deadlines; and then the rolling restart (O1). It does nothing for clocks that are fast at the start |
+| Refuse a header that is long after the last | Not built | A blackout looks just the same (O4) |
+| Let the time go back | Not built | Entries that have expired would come before their deadlines again. Statements by date, and horizons, search by a time that only grows |
+
+Each of those makes final results by a false time, with nobody's consent, or stops the log although every clock is right. A halt does neither, so it stays. The [operators' guide](../docs/operators.md#clocks-that-were-all-fast) gives two ways out.
+Its second is the second row above, chosen by people who know which clocks were right.
 
 **Tests.** `TestTheLogGoesOnAfterClocksThatWereAllFast` is expected to fail. `TestTheLogGoesOnOnceClocksHaveReachedItsTime` tries both ways out, in simulated time.
-
-**Tried by another.** Once such a header is sealed, the reasoning holds. The table lacks one way to prevent it: a validator that is running can tell a step of its
-clock from a blackout, by its monotonic clock, and could refuse to follow the step. That would not help one that starts with a wrong clock, as in the test, and a true correction
-would then take a restart. It was not built. The second way out is slow: at the 8% that is tested, a day takes twelve to work off.
