@@ -706,7 +706,7 @@ def rival_keys(r):
             s.claim("P28", sum(pays) == 1 and ["posted" in x for x in told] == pays, f"two rotations at once got {told}, and then the gateways paid: {pays}")
             won = pays.index(True)
     with r.fault("gateways have a new key before an amendment gives it to the processor", "O7"):
-        r.net.tool("keygen", "processor", "processor-1", "--dir", s.path("new"))
+        r.net.tool("keygen", "processor", "processor-1", "--dir", s.path("new"), *s.genesis)
         for g in both:
             g.kill()
             set_flag(g, "--key-file", s.path("new/processor-processor-1.key"))
