@@ -21,3 +21,5 @@ It wipes fewer validators than before, since it stops at one that is not `comple
 | After | 903 | 12 | 7 s | about 85 s |
 
 **Cost.** A late validator gets its old blocks and profiles more slowly: half as fast in that run, and up to sixteen times slower. So does one beside a log that has stalled. No format changes.
+
+**Not explained.** In one run of a draft of this fix, on a machine that was far busier still, the eight running validators changed views for 65 s and sealed nothing, which broke the bound. It went on after the backfill had ended. No other run showed it.
