@@ -75,12 +75,13 @@ func contradicts(at Cursor, present bool, stored Cursor) bool {
 
 // learnEntries answers for a block's entries, and records their keys.
 func (w *Writer) learnEntries(u *proof.Update) {
-	count := 0
+	count, bytes := 0, 0
 	for i := range u.Slots {
 		for _, p := range u.Slots[i].Bundles {
-			count += int(p.Bundle.Count)
+			count, bytes = count+int(p.Bundle.Count), bytes+p.Bundle.Size()
 		}
 	}
+	w.generation.OnLogged(bytes)
 	w.keys.BeginBlock(count)
 	w.pending.ExpectAnswers(count)
 	for i := range u.Slots {

@@ -35,6 +35,8 @@ type world struct {
 	pool   []*ledger.Bundle // for the next round, whoever owns it
 	nonces []ledger.Nonce
 
+	// drag is how much of each tick the timetable slips by, as in a fleet that does not keep up.
+	drag    time.Duration
 	stalled bool  // nothing is sealed
 	fenced  []int // committees whose slots are
 	// censors means that leaders drop what they have booked. Bundles then count only if they reach another member.
@@ -154,7 +156,7 @@ func (w *world) until(what string, done func() bool) time.Duration {
 }
 
 func (w *world) tick() {
-	w.now = w.now.Add(tick)
+	w.now, w.Start = w.now.Add(tick), w.Start.Add(w.drag)
 	for !w.stalled && w.State.Epoch().Round < w.dueRound() {
 		w.sealRound()
 	}

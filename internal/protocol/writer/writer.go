@@ -174,6 +174,7 @@ func (w *Writer) Step(now time.Time) (effects Effects, deadline time.Time) {
 	}
 	if schedule := w.sources.AdoptRoutes(w.routes.ScheduleHash()); schedule != nil {
 		w.routes.Adopt(schedule, w.head.Header().Schedule)
+		w.env.Slowness = max(w.routes.RoundTime()/w.env.Params.Round, 1)
 	}
 
 	// Answer what the log has settled.

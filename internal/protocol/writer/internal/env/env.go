@@ -19,10 +19,13 @@ type Env struct {
 	Config Config
 	Params ledger.Params
 	// Unit measures all patience: a round, but not less than a wide-area network needs.
-	Unit   time.Duration
-	Random *rand.Rand
-	Now    time.Time
-	Out    Effects
+	Unit time.Duration
+	// Slowness is how many times longer than the timetable's a round takes at present, going by the sealed schedule.
+	// Asking a second validator for something that the first is still working on makes a slow fleet slower, so it waits that much longer.
+	Slowness time.Duration
+	Random   *rand.Rand
+	Now      time.Time
+	Out      Effects
 
 	secrets  *rand.ChaCha8
 	broken   error // the first reason to stop, such as an invariant that does not hold
@@ -34,7 +37,7 @@ type Env struct {
 func New(now time.Time, config Config) *Env {
 	config.MaxPending = cmp.Or(config.MaxPending, DefaultMaxPending)
 	e := &Env{Config: config, Params: config.Founding.Genesis.Params, Now: now, secrets: rand.NewChaCha8(config.Seed)}
-	e.Unit = max(e.Params.Round, 200*time.Millisecond)
+	e.Unit, e.Slowness = max(e.Params.Round, 200*time.Millisecond), 1
 	e.Random = rand.New(rand.NewChaCha8(e.Secret()))
 	return e
 }

@@ -117,7 +117,7 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 	}
 	wait := f.env.Unit / 8 // after a refusal or a lie
 	if x.Awaited() > 0 && (!x.Stuck() || slices.Contains(x.awaited, x.last)) {
-		wait = x.Patience << min(x.asked/4, 3)
+		wait = x.Patience * max(1<<min(x.asked/4, 3), f.env.Slowness)
 	}
 	if !f.env.Await(x.askedAt.Add(wait)) {
 		return 0, false

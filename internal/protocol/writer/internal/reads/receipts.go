@@ -92,7 +92,7 @@ func (q *receiptRead) step() (env.Reply, bool) {
 	more = min(more, maxAskedAtOnce-q.request.Awaited(), len(q.unasked))
 	wait := q.env.Unit / 8 // after any other refusal
 	if q.request.Awaited() > 0 {
-		wait = q.env.Unit << min((q.asked-len(q.gone))/4, 3)
+		wait = q.env.Unit * max(1<<min((q.asked-len(q.gone))/4, 3), q.env.Slowness)
 	}
 	if more <= 0 && q.env.Await(q.askedAt.Add(wait)) {
 		if len(q.unasked) == 0 && !q.beginPass() {

@@ -16,6 +16,10 @@ import (
 // Counting seals rather than time lets duelling writers both progress however slow the network is.
 const Tenure = 2
 
+// LongestTenure is how many it gets at most, if it has a backlog and the fleet is slow. A swap voids the bundles that are on
+// their way, which the fleet has paid for, and the next writer's take two seals to follow. Frequent swaps would waste half of it.
+const LongestTenure = 5 * Tenure
+
 // Generation makes a Writer its processor's one writer, by a compare-and-swap in the log.
 //
 // A Writer holds the generation only from seeing its own swap logged. At that point every earlier bundle is either in
@@ -39,6 +43,7 @@ type Generation struct {
 	// After a rival's swap, the next waits for a height. A Writer that the rival deposed or beat then waits
 	// for a random time too, so that of several such none always wins.
 	lost      bool
+	rivalAt   uint64 // the height of its swap
 	notBelow  uint64
 	notBefore time.Time
 }
@@ -148,8 +153,16 @@ func (c *Generation) OnSwap(swap *ledger.Bundle) {
 	if c.held {
 		c.env.Event("deposed", "another writer took generation %d", swap.ID.Generation)
 	}
-	c.notBelow, c.lost = c.head.Cursor().Height+Tenure, c.lost || c.signer != nil
+	c.rivalAt = c.head.Cursor().Height
+	c.notBelow, c.lost = c.rivalAt+Tenure, c.lost || c.signer != nil
 	c.Resign()
+}
+
+// OnLogged takes the bytes of the processor's bundles in a block, and lengthens the turn of a rival that is busy.
+func (c *Generation) OnLogged(bytes int) {
+	if c.notBelow != 0 && c.env.Slowness > 1 && bytes >= UsualPayload {
+		c.notBelow = min(c.head.Cursor().Height+Tenure, c.rivalAt+LongestTenure)
+	}
 }
 
 // OnRotation handles a change of the processor's long-term key, by a rotation or an amendment. A swap that the old key

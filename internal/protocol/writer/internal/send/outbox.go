@@ -153,7 +153,7 @@ func (o *Outbox) Cut(signer *ledger.BundleSigner) {
 		if !o.pending.Fills(limit) {
 			next := o.Aim(id, o.lastCut, nil)
 			if next.Gated { // each bundle costs every validator a signature, so they slow down with the rounds
-				next.CutAt = o.lastCutAt.Add(o.routes.roundTime())
+				next.CutAt = o.lastCutAt.Add(o.routes.RoundTime())
 			}
 			if next.Round == 0 || !o.env.Await(next.CutAt) {
 				o.nextCut = next.CutAt

@@ -134,8 +134,8 @@ func (r *Routes) usualOffset() time.Duration {
 // usualShare returns how many bytes a typical leader takes of a processor for one slot.
 func (r *Routes) usualShare() int { return cmp.Or(r.share, int(r.params.BatchBytes)) }
 
-// roundTime returns about how long a round takes at present. It is longer than the timetable's when the fleet is slow.
-func (r *Routes) roundTime() time.Duration {
+// RoundTime returns about how long a round takes at present. It is longer than the timetable's when the fleet is slow.
+func (r *Routes) RoundTime() time.Duration {
 	return r.params.Round * time.Duration(epoch.MostFlight(r.params)) / time.Duration(max(r.schedule.Flight, 1))
 }
 

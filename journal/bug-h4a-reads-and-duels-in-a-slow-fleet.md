@@ -1,0 +1,30 @@
+# H4a: a slow fleet spent its time on repeated questions and void bundles
+
+Date: 2027-01-05. Commit: f94e435. Status: current.
+
+**How it showed.** The fault `overload` of `test/check` left 17 of the flood's requests unanswered after two minutes, in a run of CI that was a third slower than usual. It had failed once
+before, with 22, and that was wrongly put down to a shared core. With the same seed it failed again at will, when the validators' core also served a busy disk or half of it was taken away.
+
+**Cause.** There were two, and neither was the flood itself: two of the three processors had all their answers 12 s after it.
+
+1. A writer asked another validator for a receipt every 200 ms, and for old updates every 600 ms, until one answered. Each of them read and hashed whole blocks, also after the answer had come.
+   So the slower the fleet, the more it was asked. In a profile, these reads had 39% of the core and the protocol 14%, and a height took 4 s.
+2. The third processor writes through two gateways at once. Each took the generation two seals after the other. A swap voids the bundles that are on their way, and in a slow fleet
+   those fill the next two blocks. So about half of the heights logged nothing of its backlog.
+
+**Fix.** The sealed schedule says how much slower than the timetable the fleet is (`Slowness`, at most ten by default).
+
+1. A writer waits that much longer before it asks a second validator the same thing. The reads then had 7% of the core.
+2. While the fleet is slow, a writer that is logging a backlog keeps its turn for up to ten seals.
+
+A liar can make the fleet seem slow only by leading the seal slowly, which voters allow only so far. It gains that a read from a silent validator is repeated after 2 s, not 0.2 s.
+
+| With half of the validators' core taken away; one run each | Unanswered after 120 s |
+|---|---|
+| f94e435 | 61 |
+| With the first fix | 8 |
+| With both | 0; the last answer came after 63 s |
+
+**Test.** `TestASlowFleetIsNotAskedTheSameThingTwice` and `TestABusyRivalKeepsItsTurnForAWhileInASlowFleet`. The fault `overload` is unchanged.
+
+**Cost.** In a slow fleet, a silent validator delays a read for longer, and the second of two duelling gateways may wait eight more seals.
