@@ -1,17 +1,24 @@
 # H12: thawed validators were slow to give their committee its quorum (partly open)
 
-Date: 2027-01-05. Commit: 0305e46. Status: current.
+Date: 2027-01-05. Commit: f94e435. Status: current.
 
-**How it showed.** On real processes at 3 × 4, with no stand-ins, two members of one committee were frozen for 80 s. After the thaw, its transfers waited 5.4, about 11, and 14.8 s in three runs, against 6.6 s allowed.
-At 0305e46 one run took 6.7 s.
+**How it showed.** On real processes at 3 × 4, with no stand-ins, two members of one committee were frozen for 80 s. After the thaw, its transfers waited 8.0 to 12.6 s in four runs at f94e435,
+against 6.6 s allowed. At 0305e46 one run took 6.7 s.
 
-**Cause.** There are two. A thawed validator's first requests for blocks are often lost. It is late, which stretches its timers eightfold, and it doubled them on top of that: 2 s, then 4, then 8. And it replays
-about 300 blocks a second, while a log with overdue bundles makes 20 a second.
+**Cause.** There are two.
 
-**Fix.** It asks again within 2 s, which is the most that it waits when it is not late.
+1. A thawed validator's first requests for blocks go to connections that its peers have closed, or to itself. It is late, which stretches its timers eightfold, so each of those cost 2 s.
+2. It replayed about 300 blocks a second, checking each one's signatures apart, and 1,600 were waiting.
 
-**Still open.** With that, a long freeze can still pass the bound: the replay alone takes over 5 s in that case. Checking only the last seal of each answer would shorten it, and was not tried.
+**Fix.** It asks again as soon as the connection that it used breaks, and never asks itself while it is behind. It checks the signatures of sixteen blocks together, and so replays about 500 a second.
+A liar that breaks its connection only makes it ask someone else sooner. In four runs of the same case, the longest wait was 3.0 to 4.8 s.
 
-**Test.** `TestAThawedValidatorSoonAsksAgainForBlocks`, which took 23 s before and takes 10 s now. Its part "within the bound" is expected to fail.
+**What was tried first.** A cap of 2 s on the wait between requests helped in a simulated test, and showed no clear gain on real processes. It is still there.
+Checking only the last seal of each answer would be quicker, but a liar could then have false seals stored, and served in receipts.
 
-**Cost.** On a very slow link it may ask for the same blocks more often.
+**Still open.** A replay takes about a twenty-fifth of the time that was missed. So if a committee without a stand-in needs members that were frozen for several minutes, the bound is passed.
+A request that is lost with no break of its connection still costs 2 s.
+
+**Test.** `TestARequestForBlocksIsRepeatedWhenItsConnectionBreaks`, `TestEverySealOfAnAnswerIsChecked`, and `TestAThawedValidatorSoonAsksAgainForBlocks`, whose part "within the bound" is expected to fail.
+
+**Cost.** On a very slow link it may ask for the same blocks more often. One false seal costs it the true blocks of the same answer.

@@ -67,3 +67,46 @@ func TestOnlyAVerifiedHeadSendsAValidatorToACheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestEverySealOfAnAnswerIsChecked(t *testing.T) {
+	const length = 40
+	for _, spoilt := range []int{0, 1, 15, 16, 17, length - 1, -1} {
+		fleet := newFleet(3, 4)
+		s := voting(t, fleet, follower(fleet, 0))
+		before := s.state.Height()
+		var answer []*proof.Block
+		for i := range length {
+			block := *fleet.Seal()
+			if i == spoilt {
+				forged(&block.Seal)
+			}
+			answer = append(answer, &block)
+		}
+		peer, request := s.asked()
+		s.checks.calls = 0
+		s.hear(peer, &wire.Blocks{Request: request.Request, Height: fleet.State.Height(), Blocks: answer})
+		s.run(0)
+		taken := int(s.state.Height() - before)
+		if spoilt >= 0 && (taken > spoilt || !slices.Equal(s.shunned(), []ledger.ValidatorID{peer})) {
+			t.Errorf("with seal %d forged, it took %d blocks, and shuns %v", spoilt, taken, s.shunned())
+		}
+		if spoilt < 0 && (taken != length || s.checks.calls > length/8) {
+			t.Errorf("it took %d true blocks, with %d checks of signatures", taken, s.checks.calls)
+		}
+	}
+}
+
+func TestARequestForBlocksIsRepeatedWhenItsConnectionBreaks(t *testing.T) {
+	fleet := newFleet(1, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	peer, _ := s.asked()
+	for range 40 {
+		s.syncer.SuspectLag(peer)
+		broke := s.now
+		s.Link(s.now, peer, false)
+		s.Link(s.now, peer, true)
+		if peer, _ = s.asked(); peer == s.config.Self || s.now.Sub(broke) > 16*s.timing().Fetch {
+			t.Fatalf("it asked validator %d after %v, and is validator %d", peer, s.now.Sub(broke), s.config.Self)
+		}
+	}
+}

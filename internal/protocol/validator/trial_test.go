@@ -38,11 +38,11 @@ type trial struct {
 
 type countingScheme struct {
 	keys.Scheme
-	claims int
+	calls, claims int
 }
 
 func (s *countingScheme) Verify(claims ...keys.Claim) bool {
-	s.claims += len(claims)
+	s.calls, s.claims = s.calls+1, s.claims+len(claims)
 	return s.Scheme.Verify(claims...)
 }
 

@@ -95,6 +95,9 @@ func New(now time.Time, config Config, state *chain.State, recovered wal.Live) *
 func (v *Validator) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 	v.env.Now = now
 	v.peers.Link(peer, up)
+	if !up {
+		v.syncer.OnBreak(peer)
+	}
 }
 
 // Step acts on the inputs so far and on the time. Call it after one or more inputs, and at the deadline

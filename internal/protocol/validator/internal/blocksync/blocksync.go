@@ -21,6 +21,9 @@ const (
 	maxQueued = 2
 	// maxRefusals is how many peers in a row must lack the next block before a checkpoint is restored instead.
 	maxRefusals = 3
+	// verifiedTogether is how many blocks' signatures are checked at once. Those checks are most of a long replay, for which
+	// a committee may be waiting, and together they take a third of the time.
+	verifiedTogether = 16
 )
 
 // Syncer is one validator's catching up.
@@ -57,12 +60,13 @@ type Syncer struct {
 	refused  int // answers in a row that the blocks are gone
 
 	rested time.Time // before which no further block is replayed
-	queue  []fetched // consecutive, not yet verified
+	queue  []fetched // consecutive
 }
 
 type fetched struct {
 	*proof.Block
-	from ledger.ValidatorID
+	from   ledger.ValidatorID
+	signed bool // by a quorum of the roster that it names
 }
 
 // New returns a syncer for the state that is the Env's Log.
@@ -117,7 +121,7 @@ func (s *Syncer) Replay() *chain.Committed {
 	s.env.Wake(s.env.Now)
 	err := f.Check()
 	if err == nil {
-		err = f.Verify(s.env.Scheme, s.state.Roster())
+		err = s.verifyNext()
 	}
 	if err != nil {
 		s.queue = nil
@@ -135,6 +139,31 @@ func (s *Syncer) Replay() *chain.Committed {
 		s.rested = s.env.Now.Add(s.pause(f.Block, f.Header.Round-before))
 	}
 	return &done
+}
+
+// verifyNext checks that the log's roster has sealed the next block. It checks the signatures of some that follow with it,
+// if they name that roster and came from the same peer, which is then to blame for any that is wrong.
+func (s *Syncer) verifyNext() error {
+	next, roster := s.queue[0], s.state.Roster()
+	claims, err := next.Claims(roster)
+	if err != nil || next.signed {
+		return err
+	}
+	run := s.queue[:1]
+	for _, f := range s.queue[1:min(len(s.queue), verifiedTogether)] {
+		more, err := f.Claims(roster)
+		if err != nil || f.from != next.from {
+			break
+		}
+		claims, run = append(claims, more...), s.queue[:len(run)+1]
+	}
+	if err := proof.VerifyClaims(s.env.Scheme, claims...); err != nil {
+		return err
+	}
+	for i := range run {
+		run[i].signed = true
+	}
+	return nil
 }
 
 // pause holds a long replay to the pace of all catching up. Whatever that is, blocks are replayed three times as
@@ -163,6 +192,9 @@ func (s *Syncer) Ask(sealedAt, overdue time.Time) {
 		peer = s.peers.Any()
 	} else if s.hintAt.IsZero() || s.failures > 0 || s.eager {
 		// A different peer each time, so that one that crawls slows only its own share.
+		peer = s.peers.Choose(s.grids.Current.Near, s.asked...)
+	}
+	if peer == s.env.Self && (s.eager || !s.hintAt.IsZero()) { // it is behind, and has no request to waste
 		peer = s.peers.Choose(s.grids.Current.Near, s.asked...)
 	}
 	s.request++
@@ -199,7 +231,7 @@ func (s *Syncer) OnBlocks(from ledger.ValidatorID, m *wire.Blocks) {
 	useful := false
 	for _, block := range m.Blocks {
 		if block.Header.Height == s.nextHeight() {
-			s.queue, useful = append(s.queue, fetched{block, from}), true
+			s.queue, useful = append(s.queue, fetched{Block: block, from: from}), true
 		}
 	}
 	if m.Request != s.request {
@@ -227,6 +259,14 @@ func (s *Syncer) OnRefusal(from ledger.ValidatorID, m *wire.Refusal) {
 	if m.Reason == wire.Gone {
 		s.refused++
 		s.env.Send(from, &wire.Hello{})
+	}
+}
+
+// OnBreak takes word that the connection to a peer has broken, and with it any request. A thawed validator finds all of them so.
+func (s *Syncer) OnBreak(peer ledger.ValidatorID) {
+	soon := s.env.Now.Add(s.env.Timing.Fetch << min(max(s.failures-3, 0), 4))
+	if s.failures > 0 && peer == s.asked[len(s.asked)-1] && soon.Before(s.next) {
+		s.next = soon
 	}
 }
 
