@@ -4,10 +4,21 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
+
+// ChangesValidators reports whether e is an amendment that adds, removes, moves or re-keys a validator.
+func ChangesValidators(e *ledger.Entry) bool {
+	if e.Kind != ledger.Amend {
+		return false
+	}
+	var a ledger.Amendment
+	return canon.Decode(e.Body, &a) == nil && len(a.Validators) > 0
+}
 
 // Presence is what a validator says of itself. Unlike all other answers, it is only that validator's word.
 type Presence struct {
@@ -17,6 +28,10 @@ type Presence struct {
 	// Archived is the height up to which it holds every block, and will go on doing so. It is zero if it prunes.
 	Archived uint64 `json:"archived"`
 }
+
+// rollPause follows each call of the roll. Its requests come out of the key's quota at every validator, as do those
+// that payments wait for.
+const rollPause = 500 * time.Millisecond
 
 // roll is a call of the roll that is under way. Each validator is asked two things, under one number.
 type roll struct {
@@ -31,13 +46,13 @@ type roll struct {
 
 // CallRoll asks the whole fleet who is taking part: who has rejoined since its start, and so votes, and has every block
 // that the client had. It is for those who are about to amend the fleet. It returns the roster that it went by, and those
-// who said so before ctx ended. Calls take turns.
-func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence) {
+// who said so before ctx ended. Calls take turns, two a second at most. One that gets no turn returns ctx's error.
+func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, error) {
 	select {
 	case c.rollTurn <- struct{}{}:
-		defer func() { <-c.rollTurn }()
+		defer time.AfterFunc(rollPause, func() { <-c.rollTurn })
 	case <-ctx.Done():
-		return c.Roster(), nil
+		return nil, nil, ctx.Err()
 	}
 	roster, r := c.Roster(), &roll{
 		request: rand.Uint64(), changed: make(chan struct{}, 1), height: c.Progress().Height,
@@ -51,7 +66,7 @@ func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence) {
 	for {
 		present := r.present(roster)
 		if len(present) == len(roster.Fleet) || ctx.Err() != nil || c.running.Err() != nil {
-			return roster, present
+			return roster, present, nil
 		}
 		select {
 		case <-r.changed:

@@ -48,6 +48,9 @@ type Options struct {
 	// OutliveKey keeps the client from stopping with ErrWrongKey. Its entries then stay pending, so ask KeyReplaced
 	// before you submit, and give every call a deadline.
 	OutliveKey bool
+	// AcceptAmendmentRisks lets the client submit amendments of validators. Such a one stops the log if too few of the new
+	// fleet are voting, and loses old blocks if too few keep them. The log checks neither, so ask CallRoll first.
+	AcceptAmendmentRisks bool
 	// Logger hears of changes of state and of validators that misbehave. The default discards.
 	Logger *slog.Logger
 }

@@ -75,7 +75,7 @@ func (c *Client) Acquire(ctx context.Context) error {
 // It calls answer once for each entry, with a result that is Pending only if the client stops first. The
 // calls are made on the client's own goroutine, so answer must not block; it may call Submit.
 //
-// It refuses a rotation, which is safe only through Rotate.
+// It refuses a rotation, which is safe only through Rotate, and an amendment of validators without Options.AcceptAmendmentRisks.
 func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Result)) error {
 	for i := range entries {
 		if entries[i].Kind == ledger.Rotate {
@@ -88,6 +88,12 @@ func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Re
 func (c *Client) submit(entries []ledger.Entry, answer func(index int, result Result)) error {
 	if err := writer.CheckEntries(c.options.Processor, entries); err != nil || len(entries) == 0 {
 		return err
+	}
+	for i := range entries {
+		if ChangesValidators(&entries[i]) && !c.options.AcceptAmendmentRisks {
+			return fmt.Errorf("%w: entry %d changes validators, which could stop the log or lose old blocks; "+
+				"use tidewater amend submit, which asks the fleet first, or set Options.AcceptAmendmentRisks", ErrInvalid, i)
+		}
 	}
 	if err := c.CheckDates(entries...); err != nil {
 		return err
@@ -169,7 +175,7 @@ func (c *Client) Redeem(ctx context.Context, key ledger.Key, amount int64) (Resu
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Redeem, Key: key, From: own, To: own, Amount: amount})
 }
 
-// Amend logs a change of the roster that operators have approved.
+// Amend logs a change of the roster that operators have approved. See Options.AcceptAmendmentRisks.
 func (c *Client) Amend(ctx context.Context, key ledger.Key, amendment *ledger.Amendment) (Result, error) {
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Amend, Key: key, Body: canon.Encode(amendment)})
 }

@@ -34,7 +34,11 @@ That checkpoint is the highest that more validators name than may lie. A validat
 From when the amendment is logged, archives must suffice for the coming fleet too before anything more is pruned.
 
 A liar that claims the log is one of the faulty, and the rule asks for one more than all of those. A silent archive delays an amendment only until another validator has been made one.
-`--accept-risk-of-loss` skips the check, and so does a program that sends the approved entry itself: the log does not say who holds what.
+`--accept-risk-of-loss` skips the check. The log cannot make it, since it does not say who holds what.
 
 The tests are `TestTheRunningFleetMustBearAnAmendment`, `TestNothingIsPrunedOnTheWordOfArchivesThatAreLeaving` and, on real processes, `TestTheLogOutlivesTheRemovalOfAllItsArchives`.
 It costs a fleet that runs with `retention.accept_risk_of_loss` the flag at each such amendment.
+
+**Tried by another, the roll.** `submit` fixed the checkpoint at its first call, even if there was none yet. If it then waited for voters past the first checkpoint, it counted no archives at all.
+`TestArchivesAreCountedOnceTheFirstCheckpointHasCome` shows that, and it is mended. A program that sends the entry itself [must now accept the risk](bug-h6-too-many-joiners.md) too.
+A move is not checked, since a lost region's validators must be moved: an archive that starts anew on an empty disk is a lost disk, and the guide now says so.

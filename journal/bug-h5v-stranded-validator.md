@@ -22,3 +22,6 @@ So one other validator of genesis must remain, under whatever key.
 **Test.** `TestALostDiskAfterAllOthersHaveNewKeys`, on real processes. Its part `with only its key` is expected to fail.
 
 **Cost.** A start checks the file's amendments, for as long as the file is there. A validator writes one small file outside its data folder after each amendment, and warns if it cannot.
+
+**Tried by another.** On real processes, validators that had joined, been re-keyed or been moved by the guide each wrote their note. `roster_file` could name the validator's key or genesis,
+which the first note would have replaced. That is now refused (`TestRefusals`). The systemd unit's variable overrides the setting, and the guide now says so.

@@ -29,7 +29,16 @@ through all pending amendments and this one (`founding/readiness.go`). Other ame
 
 A liar that keeps silent counts as down. It can hold up only a change after which the log would need its vote, and never its own removal or replacement. One that answers and then
 does not vote is a fault like any other, and so is a joiner until it votes: together they must stay within what the new fleet tolerates. A validator whose clock is wrong answers too.
-`--accept-risk-of-stall` skips the check, and so does a program that sends the approved entry itself.
+`--accept-risk-of-stall` skips the check.
 
 Its tests are `TestJoinersThatNeedEarlierOnesWaitUntilThoseVote` and, on real processes, `TestAJoinerIsRefusedUntilThoseBeforeItVote` and `TestAFleetCanReplaceAValidatorThatItHasLost`.
 It costs the gateway a connection to every validator for a minute, and `submit` 3 s if any is silent. A refusal comes only after `--wait`. The gateway's API has one more call.
+
+**Tried by another, the roll.** Every kind of change of a validator was made by the guide on real processes, one through the authority's gateway, and submitted twice. No honest one was refused. Two things broke.
+
+A program that sent the approved entry itself asked nobody, and was not told. A gateway cannot judge the roll, since it does not know the pending amendments. So it now refuses a change of validators
+unless the request has `accept_risks`, which `submit` sets after its check. The Go client refuses one without `Options.AcceptAmendmentRisks`. As with the flags, whoever holds enough approvals
+can still choose the risk. The test is `TestNoWayRoundTheRollIsOpenByDefault`, on real processes. It costs such programs that one field.
+
+After 4,000 roll calls with a token of `administer`, a payment waited 6 s, since they had used up the processor's quota at every validator. Calls are now half a second apart (`TestRollCallsArePaced`),
+and the same payment took 0.1 s. One that gets no turn is answered 429, where it used to say that nobody was present.

@@ -31,3 +31,6 @@ a new key to return, and a new processor cannot have another's name.
 So did any other role's descriptor, and its owner, if asked, would have known the key as its own. Now `keygen --genesis` signs the network's hash into the descriptor, and `Review` requires it.
 `TestAKeyThatWasMadeForAnotherNetworkIsRefused` fails without that, for every role. It costs one more flag, and a key that was made without it must be made again. Founders' descriptors are as they were.
 Whoever holds a key other than a validator's can still describe it anew, in any name and for any network, so those must still be checked with their owners.
+
+**Tried by another, again.** By the guide, on real processes, keys that were made with `--genesis` were taken for a new validator, processor and auditor, and for a re-keyed validator and operator.
+A validator's that was made without it was refused, with the remedy. Nothing broke.

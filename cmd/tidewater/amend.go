@@ -245,7 +245,7 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 		return fmt.Errorf("nothing was sent this time: %w", err)
 	}
 	var answer api.Results
-	request := api.Amendments{Amendments: []api.Amendment{{Key: entry.Key, Amendment: entry.Body}}}
+	request := api.Amendments{Amendments: []api.Amendment{{Key: entry.Key, Amendment: entry.Body, AcceptRisks: client.ChangesValidators(&entry)}}}
 	post := func() error { return caller.Post(ctx, "/v1/amendments?wait="+c.Wait.String(), request, &answer) }
 	// The key is a hash, which a gateway with a horizon refuses or takes for a date. An amendment applies once under any key.
 	err = post()

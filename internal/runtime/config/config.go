@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -94,6 +95,13 @@ func (s *Setup) checkPaths() error {
 	for _, file := range []string{s.Key, s.Genesis, s.RosterFile} {
 		if path, _ := filepath.Abs(file); strings.HasPrefix(path, dir+string(filepath.Separator)) {
 			return fmt.Errorf("%s is inside data_dir, where a lost disk would take it", file)
+		}
+	}
+	if noted, err := os.Stat(s.RosterFile); err == nil {
+		for _, file := range []string{s.Key, s.Genesis} {
+			if other, err := os.Stat(file); err == nil && os.SameFile(noted, other) {
+				return fmt.Errorf("roster_file would overwrite %s", file)
+			}
 		}
 	}
 	return nil

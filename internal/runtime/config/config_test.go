@@ -108,8 +108,14 @@ func TestRefusals(t *testing.T) {
 		_, err := resolve(path, override)
 		wantError(t, err, reason)
 	}
+	setup, err := resolve(path)
+	must(t, err)
+	for _, file := range []string{setup.Key, setup.Genesis} {
+		_, err := resolve(path, "roster_file="+file)
+		wantError(t, err, "would overwrite")
+	}
 	must(t, os.WriteFile(path, []byte("[log]\nlevle = 'info'"), 0o644))
-	_, err := config.Load(path)
+	_, err = config.Load(path)
 	wantError(t, err, `no setting "log.levle"`)
 }
 

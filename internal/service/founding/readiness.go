@@ -25,8 +25,8 @@ type Readiness struct {
 	Review                  *Review
 	AcceptStall, AcceptLoss bool
 
-	// needed is the height up to which blocks may have been pruned. It is set once, so that a busy archive can reach it.
-	needed *uint64
+	// needed is the height up to which blocks may have been pruned. Once above zero it stays, so that a busy archive can reach it.
+	needed uint64
 }
 
 // Matters reports whether there is anything to judge.
@@ -61,7 +61,7 @@ func (r *Readiness) Check(inForce *ledger.Roster, present []client.Presence) err
 
 // checkArchives asks of the new fleet what validators ask of the present one before they prune.
 func (r *Readiness) checkArchives(inForce *ledger.Roster, present []client.Presence) error {
-	if r.needed == nil {
+	if r.needed == 0 {
 		if quorum := ledger.Quorum(len(inForce.Fleet)); len(present) < quorum {
 			return fmt.Errorf("%w: only %d validators said what they hold, and it takes %d", ErrLoss, len(present), quorum)
 		}
@@ -71,16 +71,16 @@ func (r *Readiness) checkArchives(inForce *ledger.Roster, present []client.Prese
 		}
 		slices.Sort(heights)
 		// Liars can move this neither above nor below all honest answers.
-		r.needed = &heights[len(heights)-1-ledger.Faults(len(inForce.Fleet))]
+		r.needed = heights[len(heights)-1-ledger.Faults(len(inForce.Fleet))]
 	}
 	after := r.Review.After
 	var holders []ledger.ValidatorID
 	for _, p := range present {
-		if after.Has(p.Validator) && p.Archived >= *r.needed {
+		if after.Has(p.Validator) && p.Archived >= r.needed {
 			holders = append(holders, p.Validator)
 		}
 	}
-	if *r.needed > 0 && !(catchup.Retention{}).Suffice(after, holders) {
+	if r.needed > 0 && !(catchup.Retention{}).Suffice(after, holders) {
 		return fmt.Errorf("%w: of the new fleet only %v keep the whole log, and all of those could be faulty: it takes %d validators, "+
 			"of a third of the operators", ErrLoss, holders, ledger.Faults(len(after.Fleet))+1)
 	}

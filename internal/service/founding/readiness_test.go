@@ -69,6 +69,20 @@ func TestTheRunningFleetMustBearAnAmendment(t *testing.T) {
 	}
 }
 
+// The first checkpoint comes, and blocks are pruned, while submit waits for voters.
+func TestArchivesAreCountedOnceTheFirstCheckpointHasCome(t *testing.T) {
+	folders, descriptors := founders(t)
+	roster := ledger.NewRoster(must(Assemble(charter, descriptors)))
+	changes := Changes{Add: []Member{joining(descriptors)(folders[0], Validator, "new", "new:1")}, Remove: []ledger.ValidatorID{0}}
+	r := Readiness{Review: must(must(Propose(roster, changes)).Review(roster.Genesis))}
+	if err := r.Check(roster, roll("0000--")); !errors.Is(err, ErrStall) {
+		t.Fatalf("at first: %v", err)
+	}
+	if err := r.Check(roster, roll("aapppp")); !errors.Is(err, ErrLoss) {
+		t.Errorf("then: %v", err)
+	}
+}
+
 // Three join six, and one more before those have voted. A seal of ten needs seven. The proposer has not asked a validator what is pending.
 func TestJoinersThatNeedEarlierOnesWaitUntilThoseVote(t *testing.T) {
 	folders, descriptors := founders(t)

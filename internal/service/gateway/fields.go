@@ -23,6 +23,8 @@ var (
 	actionField    = field{"action", false, readAction}
 	accountField   = field{"account", false, fromField.read}
 	frozenField    = field{"frozen", false, readFrozen}
+
+	acceptRisksField = field{"accept_risks", true, func(e *draft, t jsontext.Token) *api.Problem { return readBool(&e.acceptRisks, t) }}
 )
 
 func readReference(e *draft, t jsontext.Token) *api.Problem {

@@ -31,7 +31,8 @@ type form struct {
 // draft is an entry as a request gave it.
 type draft struct {
 	ledger.Entry
-	keyAsGiven string // empty if the key was written the canonical way
+	keyAsGiven  string // empty if the key was written the canonical way
+	acceptRisks bool   // of an amendment of validators
 }
 
 type field struct {
@@ -60,7 +61,7 @@ var (
 	}}
 	issueForm      = &form{"issues", ledger.Issue, []field{keyField, toField, amountField, referenceField}}
 	redemptionForm = &form{"redemptions", ledger.Redeem, []field{keyField, amountField, referenceField}}
-	amendmentForm  = &form{"amendments", ledger.Amend, []field{keyField, {name: "amendment", read: readAmendment}}}
+	amendmentForm  = &form{"amendments", ledger.Amend, []field{keyField, {name: "amendment", read: readAmendment}, acceptRisksField}}
 	openingForm    = &form{"accounts", ledger.Open, []field{keyField, {"profile", true, readProfile}, {"profile_hex", true, readHexProfile}}}
 )
 

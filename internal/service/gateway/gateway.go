@@ -126,7 +126,8 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		Genesis: c.Genesis, Processor: c.Processor, Key: watched(key, c.Logger), NextKey: next, Landmark: landmark,
 		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Accounts: true,
 		Feed: g.history.Append, FeedFrom: g.history.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
-		Logger: c.Logger,
+		AcceptAmendmentRisks: true, // each request must accept them for itself
+		Logger:               c.Logger,
 	})
 	if err != nil {
 		return errors.Join(err, index.Close())

@@ -242,7 +242,10 @@ func (g *gateway) callRoll(ctx context.Context, _ *Deadline) (*answer[api.Fleet]
 	if p := g.checkCurrent(); p != nil {
 		return nil, p
 	}
-	roster, present := g.client.CallRoll(ctx)
+	roster, present, err := g.client.CallRoll(ctx)
+	if err != nil {
+		return nil, api.Problemf(api.Overloaded, "other roll calls took all of the wait; ask again")
+	}
 	fleet := api.Fleet{Amendments: len(roster.Amendments), Roster: roster.Hash, Present: make([]api.Presence, len(present))}
 	for i, p := range present {
 		fleet.Present[i] = api.Presence(p)

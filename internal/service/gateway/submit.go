@@ -74,6 +74,11 @@ func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[api
 		entries := make([]ledger.Entry, len(drafts))
 		for i := range drafts {
 			entries[i] = drafts[i].Entry
+			// The gateway cannot judge a roll call, since it knows nothing of the pending amendments that this one may follow.
+			if client.ChangesValidators(&entries[i]) && !drafts[i].acceptRisks {
+				return nil, api.Problemf(api.MissingField, "a change of validators could stop the log or lose old blocks; "+
+					"use tidewater amend submit, which asks the fleet first, or set this to true").At(f.at(i, acceptRisksField.name))
+			}
 		}
 		// Anyone can guess a position, and whether a return is taken tells if its accounts and amount fit that payment.
 		if slices.ContainsFunc(entries, isReturn) {

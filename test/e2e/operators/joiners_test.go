@@ -4,13 +4,20 @@ package operators
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -82,4 +89,45 @@ func TestAFleetCanReplaceAValidatorThatItHasLost(t *testing.T) {
 	c.refused(c.approve("grow", add[0]...), founding.ErrStall)
 	c.enact(c.approve("replace", append(add[0], "--remove", "3")...), func() {})
 	c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
+}
+
+// With one of four lost, a fifth would stop the log. A program sends that amendment itself, and asks nobody.
+func TestNoWayRoundTheRollIsOpenByDefault(t *testing.T) {
+	t.Parallel()
+	c, _, add := startWithJoiners(t, "30m")
+	c.Kill(&c.Validators[3].Process)
+	submit := c.approve("grow", add[0]...)
+	proposal, err := founding.Read[founding.Proposal](c.path("grow.json"))
+	check(t, err)
+	approvals, err := founding.ReadAll[founding.Approval](submit[len(submit)-int(c.Genesis.Threshold):])
+	check(t, err)
+	entry, err := proposal.Entry(c.Genesis, approvals)
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+
+	caller := &api.Caller{URL: c.Gateways[0].URL, Token: c.Gateways[0].Token}
+	request := api.Amendments{Amendments: []api.Amendment{{Key: entry.Key, Amendment: entry.Body}}}
+	err = caller.Post(ctx, "/v1/amendments", request, new(api.Results))
+	if p := new(api.Problem); !errors.As(err, &p) || p.Field != "amendments[0].accept_risks" {
+		t.Errorf("the gateway: %v", err)
+	}
+
+	key, err := config.LoadLongTermKey(c.Dir.ProcessorKey(1), config.Processor)
+	check(t, err)
+	direct, err := client.Open(client.Options{Genesis: c.Genesis, Processor: 1, Key: key})
+	check(t, err)
+	defer direct.Close()
+	var amendment ledger.Amendment
+	check(t, canon.Decode(entry.Body, &amendment))
+	if _, err := direct.Amend(ctx, entry.Key, &amendment); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("Amend: %v", err)
+	}
+	if _, err := direct.Commit(ctx, entry); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("Commit: %v", err)
+	}
+	if len(c.plan().Pending) != 0 {
+		t.Fatal("it was logged")
+	}
+	c.run(append(submit, "--accept-risk-of-stall")...).Must(t)
 }

@@ -123,8 +123,9 @@ type Amendments struct {
 
 // Amendment changes the roster at the next epoch. Its approvals give it force, so any processor may send it.
 type Amendment struct {
-	Key       ledger.Key `json:"key"`
-	Amendment canon.Hex  `json:"amendment" doc:"Its canonical bytes, in hexadecimal."`
+	Key         ledger.Key `json:"key"`
+	Amendment   canon.Hex  `json:"amendment" doc:"Its canonical bytes, in hexadecimal."`
+	AcceptRisks bool       `json:"accept_risks,omitzero" doc:"Required to change validators, which can stop the log or lose old blocks. tidewater amend submit sets it once a roll call has shown that the fleet can bear the change."`
 }
 
 // Fleet is the answer of POST /v1/roll-calls.
