@@ -191,7 +191,7 @@ func TestBlocksThatNobodyHasHoldUpNoOthers(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 0, catchup.Config{})
 			w.restore(w.top(), time.Minute)
-			w.conduct = lacking(lost...)
+			w.conduct, w.sealing = lacking(lost...), true
 			w.settlesOn(lost...)
 			w.conduct = honest // whoever had them was only down
 			w.complete(5 * time.Minute)
@@ -234,6 +234,7 @@ func TestBelowALostBlockASealCountsOnlyAsFarAsItsKeysDo(t *testing.T) {
 				}
 				return lacking(catchup.Span{First: 10, Last: 10})(peer, request, answer)
 			}
+			w.sealing = true
 			w.settlesOn(hole)
 		})
 	}
@@ -267,4 +268,36 @@ func TestANewValidatorIsAskedForABlockThatNobodyHad(t *testing.T) {
 		core.out.Save, core.out.Committed = append(core.out.Save, &wal.Sealed{Block: b}), append(core.out.Committed, c)
 	}
 	w.until("completion", 5*time.Minute, func() bool { return w.replica.Status().Complete })
+}
+
+// The validator is cut off while it fetches old blocks, and three of the four then get new keys. A liar has the old ones.
+// It withholds the next block, so that the validator leaps, and forges those below.
+func TestAValidatorThatIsCutOffLeapsOntoNoForgery(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
+	sealer, thieves := n.Sealer(), n.Sealer()
+	thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
+	for sealer.Begin(); sealer.State.Height() < 80; thieves.Seal() {
+		sealer.Seal()
+	}
+	w := pastOf(t, sealer).world(t, 0, catchup.Config{})
+	w.restore(w.top(), time.Minute)
+	hole, retired := w.disk.Holes()[0], w.now.Add(time.Minute)
+	w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		m, ok := answer.(*wire.Blocks)
+		if !ok {
+			return answer, prompt
+		} else if peer != liar || w.now.Before(retired) {
+			return nil, 0
+		}
+		for i, b := range m.Blocks {
+			if b.Header.Height < hole.Last {
+				m.Blocks[i] = thieves.Blocks[b.Header.Height-1]
+			}
+		}
+		return lacking(catchup.Span{First: hole.Last, Last: hole.Last})(peer, request, m)
+	}
+	w.pass(30 * time.Minute)
+	w.settlesOn(hole)
+	w.conduct = honest
+	w.complete(5 * time.Minute)
 }

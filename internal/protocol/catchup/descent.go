@@ -65,7 +65,9 @@ func (d *descent) step(now time.Time) bool {
 		case !given:
 			d.leap()
 		case d.want.IsZero():
-			d.land(top.blocks[0])
+			if !d.land(now, top.blocks[0]) {
+				return false
+			}
 		case d.link(now, top):
 			d.stretches[0], d.stretches = nil, d.stretches[1:]
 		}
@@ -104,13 +106,20 @@ func (d *descent) suspects(b *proof.Block) (suspects, fleet int) {
 
 // land takes the block that a leap has come to. An honest validator has signed it, so the block that it names is of this log.
 // Its own header may be one that was prepared and then abandoned, unless the suspects are too few to finish such a seal.
-func (d *descent) land(b *proof.Block) {
-	if suspects, fleet := d.suspects(b); suspects <= ledger.Faults(fleet) {
+//
+// It refuses the block unless the head is of the present. A validator that is cut off cannot know which keys have been retired.
+func (d *descent) land(now time.Time, b *proof.Block) bool {
+	timing, age := &d.replica.config.Timing, now.Sub(time.Unix(0, d.replica.head.Header.Time))
+	switch suspects, fleet := d.suspects(b); {
+	case age.Abs() > timing.Heartbeat+2*timing.Skew || suspects >= ledger.Quorum(fleet): // the roster may be newer than the answer
+		return false
+	case suspects <= ledger.Faults(fleet):
 		d.want = b.Header.Hash()
-		return
+	default:
+		d.drop(d.stretches[0])
+		d.hole.Last, d.want, d.stretches = b.Header.Height-1, b.Header.Previous, nil
 	}
-	d.drop(d.stretches[0])
-	d.hole.Last, d.want, d.stretches = b.Header.Height-1, b.Header.Previous, nil
+	return true
 }
 
 func (d *descent) drop(s *stretch) {

@@ -110,3 +110,41 @@ func TestARequestForBlocksIsRepeatedWhenItsConnectionBreaks(t *testing.T) {
 		}
 	}
 }
+
+// One answer spans an amendment. The blocks after it count only under the new roster, though the old keys can seal others.
+func TestSealsThatAreCheckedTogetherEndWithTheirRoster(t *testing.T) {
+	for _, forge := range []bool{false, true} {
+		fleet := newFleet(1, 7, inEpochsOf(24))
+		n, self := fleet.Network, follower(fleet, 0)
+		s := voting(t, fleet, self)
+		before := s.state.Height()
+		var amendment ledger.Amendment
+		for i, id := range []ledger.ValidatorID{7, 8, (self + 1) % 7} {
+			described, _, _ := n.Validator(7 + i)
+			amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: described})
+		}
+		fleet.Seal(fleet.Writer(0).Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &amendment)))
+		for len(fleet.State.Roster().Amendments) == 0 {
+			fleet.Seal()
+		}
+		want := fleet.State.Height()
+		for range 8 {
+			block := fleet.Seal()
+			if !forge {
+				want++
+				continue
+			}
+			block.Header.Roster = n.Roster.Hash
+			block.Seal = *s.signed(block.Header.Statement(proof.Commit, 0))
+			block.Endorsement = s.signed(block.Header.Statement(proof.Prepare, 0))
+			if err := block.Sealed.Verify(n.Scheme, n.Roster); err != nil {
+				t.Fatal(err)
+			}
+		}
+		peer, request := s.asked()
+		s.hear(peer, &wire.Blocks{Request: request.Request, Height: fleet.State.Height(), Blocks: fleet.Blocks[before:]})
+		if s.run(0); s.state.Height() != want || (len(s.shunned()) > 0) != forge {
+			t.Errorf("it is at height %d, not %d, and shuns %v (forged: %t)", s.state.Height(), want, s.shunned(), forge)
+		}
+	}
+}
