@@ -216,7 +216,7 @@ func TestAWipedValidatorGetsAllButTheBlocksThatNobodyHas(t *testing.T) {
 	}
 
 	n.Wipe(&v.Process)
-	for _, missing := range []uint64{45, 44, 20, 2} { // before the first leap, after it, and likewise the second
+	for _, missing := range []uint64{45, 44, 20, 2} { // so that the kills come between the leaps
 		n.Restart(&v.Process)
 		Eventually(t, fmt.Sprint("no more than ", missing, " blocks to be missing"), func() bool {
 			status := replicaStatus(v)

@@ -31,6 +31,7 @@ type theft struct {
 	replica               *catchup.Replica
 	now                   time.Time
 	fatal                 error
+	noted                 *ledger.Roster
 }
 
 // rekey logs an amendment that gives the four validators the keys from a number on.
@@ -109,6 +110,7 @@ func (w *theft) start(height uint64, keys int) {
 	w.own, state = w.truth.disk(w.t, live.Height)
 	_, identity, voter := w.truth.Validator(keys)
 	config := validator.Config{Self: victim, Identity: identity, Voter: voter, Scheme: w.truth.Scheme, Nonce: ledger.Nonce{1}, Timing: w.timing()}
+	config.Noted = w.noted
 	w.replica = catchup.New(w.now, catchup.Config{Config: config}, w.own, state, live)
 }
 
@@ -406,6 +408,42 @@ func TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk(t *testing.T) {
 	w.run(60*time.Second, w.usually)
 	height := w.replica.Status().Height
 	expected.Require(t, w.fatal != nil || height == w.truth.top(), "it runs on at height %d, and the true log has %d blocks", height, w.truth.top())
+}
+
+// The same thief, but the victim has lost only its disk, and not its note of the roster.
+func TestBothKindsOfRetiredKeysCannotMisleadAValidatorThatNotedTheRoster(t *testing.T) {
+	wiped := func(t *testing.T) *theft {
+		w := newTheftOf(t, 0, true)
+		w.noted = w.truth.committed[w.truth.top()].Books.Roster
+		w.start(0, 4+victim)
+		return w
+	}
+	mustStop := func(w *theft) {
+		if w.fatal == nil || !strings.Contains(w.fatal.Error(), "roster_file") {
+			w.t.Errorf("it ended with %v: %+v", w.fatal, w.replica.Status())
+		}
+	}
+	t.Run("by a head", func(t *testing.T) {
+		w := wiped(t)
+		w.showLie()
+		w.run(20*time.Second, w.eclipsed)
+		w.showTruth()
+		w.run(60*time.Second, w.usually)
+		w.requireTheTrueLog()
+	})
+	t.Run("by blocks", func(t *testing.T) {
+		w := wiped(t)
+		w.replica.Receive(w.now, wire.ToValidator(liar), &wire.Status{Head: w.lie.head(2)}) // from before its amendment
+		w.run(60*time.Second, w.eclipsed)
+		mustStop(w)
+	})
+	t.Run("by a state that it has restored", func(t *testing.T) {
+		w := wiped(t)
+		w.truth = w.lie
+		w.start(4, 4+victim)
+		w.run(time.Second, func(wire.Envelope) wire.Message { return nil })
+		mustStop(w)
+	})
 }
 
 // Nobody lies. Two validators join, and then leave while a third is re-keyed. That outlives the roster in the middle, and not

@@ -22,6 +22,9 @@ type Config struct {
 	// TrustJournal is an operator's word that an empty or damaged write-ahead log hides no vote that matters.
 	// The validator then resumes after a blackout as if that log were intact.
 	TrustJournal bool
+	// Noted, if not nil, is a roster that its own log had in force, on a disk that may since have been lost.
+	// It takes no log that contradicts that.
+	Noted *ledger.Roster
 	// Pace, if not nil, returns how many bytes of missed blocks it may replay in a second.
 	Pace func(now time.Time) int
 }

@@ -136,7 +136,7 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 // start loads the state, and builds the core and the mesh on it. Only the core keeps the state.
 func (n *node) start() (Core, error) {
 	began := time.Now()
-	later, err := n.laterRoster()
+	later, noted, err := n.laterRoster()
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +164,7 @@ func (n *node) start() (Core, error) {
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
-		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal,
+		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal, Noted: noted,
 	}
 	rand.Read(c.Nonce[:])
 	replica := catchup.Config{

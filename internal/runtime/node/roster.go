@@ -22,9 +22,9 @@ type history struct {
 }
 
 // laterRoster says whom to speak to until the log has caught up. A copy of /plan that an operator has put on the disk
-// comes first, and then the validator's own note.
-func (n *node) laterRoster() (*ledger.Roster, error) {
-	noted, err := n.readRoster(n.setup.RosterFile)
+// comes first, and then the validator's own note. Only the note binds the protocol, since the copy may be a liar's.
+func (n *node) laterRoster() (later, noted *ledger.Roster, err error) {
+	noted, err = n.readRoster(n.setup.RosterFile)
 	if err == nil {
 		n.noted = len(noted.Amendments)
 	} else if noted = n.setup.Founding; !errors.Is(err, os.ErrNotExist) {
@@ -33,14 +33,14 @@ func (n *node) laterRoster() (*ledger.Roster, error) {
 	path := filepath.Join(n.setup.DataDir, "roster.json")
 	given, err := n.readRoster(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return noted, nil
+		return noted, noted, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("%s is not a copy of this network's /plan: %w", path, err)
+		return nil, nil, fmt.Errorf("%s is not a copy of this network's /plan: %w", path, err)
 	}
 	if len(given.Amendments) < n.noted && noted.After(len(given.Amendments)).Hash == given.Hash {
-		return noted, nil // the copy is only older
+		return noted, noted, nil // the copy is only older
 	}
-	return given, nil
+	return given, noted, nil
 }
 
 func (n *node) readRoster(path string) (*ledger.Roster, error) {

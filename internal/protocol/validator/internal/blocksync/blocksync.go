@@ -3,6 +3,7 @@
 package blocksync
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -33,6 +34,9 @@ type Syncer struct {
 	grids *grid.Set
 	state *chain.State
 	pace  func(time.Time) int // in bytes a second; nil for no limit
+
+	// noted is a roster that its log once had, until it has that again. From genesis alone, a thief's amendments look as good.
+	noted *ledger.Roster
 
 	known uint64      // the highest height proved to be sealed
 	later *chain.Head // sealed by the latest roster that it has heard from, while its own log has not got to that roster
@@ -70,8 +74,10 @@ type fetched struct {
 }
 
 // New returns a syncer for the state that is the Env's Log.
-func New(e *env.Env, p *peers.Peers, grids *grid.Set, state *chain.State, pace func(time.Time) int) *Syncer {
-	return &Syncer{env: e, peers: p, grids: grids, state: state, pace: pace}
+func New(e *env.Env, p *peers.Peers, grids *grid.Set, state *chain.State, noted *ledger.Roster, pace func(time.Time) int) *Syncer {
+	s := &Syncer{env: e, peers: p, grids: grids, state: state, noted: noted, pace: pace}
+	s.compareNote()
+	return s
 }
 
 // Known returns the highest height that is proved to be sealed.
@@ -109,6 +115,7 @@ func (s *Syncer) SuspectLag(ahead ledger.ValidatorID) {
 func (s *Syncer) Sealed(*env.Summary) {
 	s.hintAt, s.replaying = time.Time{}, s.replaying && s.eager
 	s.queue = slices.DeleteFunc(s.queue, func(f fetched) bool { return f.Header.Height <= s.state.Height() })
+	s.compareNote()
 	s.compareRosters()
 }
 
@@ -297,6 +304,9 @@ func (s *Syncer) OnHead(from ledger.ValidatorID, m *wire.Status) error {
 	if head == nil {
 		return err
 	}
+	if s.noted != nil && chain.Forked(head.Roster, s.noted) {
+		return fmt.Errorf("the roster that sealed block %d contradicts the one in roster_file", height)
+	}
 	if rival {
 		s.disputed = roster.After(chain.Common(roster, head.Roster) + 1)
 		s.later, s.outlived, s.restore, s.known, s.eager = nil, false, nil, 0, true
@@ -340,6 +350,18 @@ func (s *Syncer) Restore() (head *chain.Head) {
 		head, s.restore = s.restore, nil
 	}
 	return head
+}
+
+// compareNote stops a validator whose log has other amendments than it once had.
+func (s *Syncer) compareNote() {
+	switch logged := s.state.Books().Pending; {
+	case s.noted == nil:
+	case chain.Forked(logged, s.noted):
+		s.env.Stop(errors.New("the log's amendments contradict those in roster_file, so retired keys have made one of the two; " +
+			"start this validator on an empty disk, and delete that file only if its peers' /plan contradicts it too"))
+	case len(logged.Amendments) >= len(s.noted.Amendments):
+		s.noted = nil
+	}
 }
 
 // compareRosters stops a validator whose log a later roster contradicts. Retired keys have led it astray, or are trying to.
