@@ -22,6 +22,14 @@ Nothing names the block that such a leap comes to, so its seal must do. The *sus
 The last row is a limit on purpose: a validator that took such a block could serve a thief's receipts. A liar that withholds a block gains only a leap, and the next sweep asks again.
 
 **Tests.** `TestBlocksThatNobodyHasHoldUpNoOthers`, `TestBelowALostBlockASealCountsOnlyAsFarAsItsKeysDo` and `TestANewValidatorIsAskedForABlockThatNobodyHad`, all in simulated time. Each fails without the fix.
-It was not tried on real processes.
 
 **Cost.** A sweep over a hole that cannot be filled makes more requests before it gives up. No format changes.
+
+**Tried by another.** The leap let retired keys store false blocks. It counted suspects by the validator's own roster, however old. A validator that was cut off while it fetched old blocks, and while keys were replaced,
+took 71 forged blocks from one liar, which only had to withhold the block above them. Below a block that was really lost, nothing would ever have exposed them. Now a leap ends only while the head is within 4 s of the
+validator's clock (`TestAValidatorThatIsCutOffLeapsOntoNoForgery`, which failed first). A thief can still forge a fresh head for it too, but the true log exposes that one. This rests on the clock, and no leap ends beside a stalled log.
+
+So a block below a lost one is not chained to the head. It is kept on the strength of a seal that was checked while enough of its keys were in force. The link is checked when the gap closes.
+By reading, `complete` and what an archive claims both go by the disk's holes, so a leap cannot make either pass a missing block.
+On four real validators, with two blocks damaged on every disk, a wiped one was killed between its leaps. It ended with every other block true, and never said `complete`
+(`TestAWipedValidatorGetsAllButTheBlocksThatNobodyHas`). No liar took part in that.

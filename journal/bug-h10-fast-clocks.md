@@ -29,3 +29,7 @@ Each of those makes final results by a false time, with nobody's consent, or sto
 Its second is the second row above, chosen by people who know which clocks were right.
 
 **Tests.** `TestTheLogGoesOnAfterClocksThatWereAllFast` is expected to fail. `TestTheLogGoesOnOnceClocksHaveReachedItsTime` tries both ways out, in simulated time.
+
+**Tried by another.** The proof holds, by reading, if steps 1 and 3 each have a bundle that is first sent then. So no rule mends all of H10. It says nothing of clocks that are fast for less than B, or by less than 2B + 3 s.
+The test's 5 s are just under its fleet's B of 5.6 s. A validator that did not vote for some seconds after its clock had stepped forward would outlast such a case. But it could not see a clock that is
+fast when it starts, as the test's are, and its pause would come out of the bound at every true correction. That was not built.

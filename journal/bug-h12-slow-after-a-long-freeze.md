@@ -22,3 +22,7 @@ A request that is lost with no break of its connection still costs 2 s.
 **Test.** `TestARequestForBlocksIsRepeatedWhenItsConnectionBreaks`, `TestEverySealOfAnAnswerIsChecked`, and `TestAThawedValidatorSoonAsksAgainForBlocks`, whose part "within the bound" is expected to fail.
 
 **Cost.** On a very slow link it may ask for the same blocks more often. One false seal costs it the true blocks of the same answer.
+
+**Tried by another.** Nothing broke. One answer spanned an amendment that grew the fleet and replaced a key, once with true blocks and once with the old fleet's seals after the change
+(`TestSealsThatAreCheckedTogetherEndWithTheirRoster`). By reading, signatures that are checked together have random weights, so false ones cannot cancel, and a peer is blamed only for its own blocks.
+Broken connections cannot make it ask more often than every 25 ms, and that wait doubles from the fourth. The long freeze was not run again.

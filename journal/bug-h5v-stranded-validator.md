@@ -11,7 +11,7 @@ The guide said to keep a few founding keys. But a stolen key must be replaced, a
 takes keys and addresses from that. The protocol never sees the file, and believes no more than before.
 
 **Without help.** A validator also notes its own log's roster in `roster_file`, which like its key is outside the data folder, and uses that in the same way. So a lost disk needs no operator.
-Retired keys gain nothing: the note has only what this validator's log had, and with it the founding keys of re-keyed peers are no longer heard.
+Retired keys gain nothing: the note has only what this validator's log had, and with it the founding keys of re-keyed peers are no longer heard. The validator also takes no log that contradicts it ([W8](bug-w8-retired-keys-and-validators.md)).
 
 **Not done.** A stranger could prove its place by amendments during the handshake. But from genesis, those of operators' retired keys look as good as the true ones. Today such a thief also needs a
 validator's key to be heard ([W8](bug-w8-retired-keys-and-validators.md)), and then it would need none. To be safe, the stranger would have to show each fleet's seal of its handover too, and validators prune those.

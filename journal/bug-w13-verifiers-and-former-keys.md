@@ -41,3 +41,6 @@ refuses true ones, until it is started again.
 its block for the present one. Both broke, and the rule above mends them. The expected failure forged with keys that were still in force, so the test of that name is new.
 On ten real validators, of which six were removed in three steps, a first receipt verified plainly through two steps, and after the third with `--log-hash`. The console confirmed it throughout.
 A further reader gave `tidewater verify` empty, short, long, upper-case and wrong hashes, and each pair of the published receipts and forgeries as known and checked. Nothing broke. It read the console's poll and the TypeScript check, and ran neither.
+
+**The arguments, checked by another.** Both hold, by reading, with one exception to the second. If R is of the old roster's last block and the known receipt of the very next, the known header names the true one,
+and the verifiers do not compare the two. That would save one block at each amendment, and the argument stands for every other.

@@ -18,3 +18,5 @@ at the place where its log forks. With former operators' keys it can make every 
 
 **Tried by another.** By reading, and by the tests under the race detector; nothing broke. A liar with former operators' keys can still make an audit fail. Letting the audit's own
 replay outrank that liar's head would be unsound, since a thief of validators' keys as well can make a log that replays.
+
+A further reader agrees that an audit which hears two logs that both replay can only fail, by the [symmetry](bug-w8-retired-keys-and-validators.md) that holds for validators.

@@ -37,3 +37,8 @@ and more blackouts. None stopped, and the audit had all 67,760 transfers. By rea
 But with each false seal it had an empty disk check every amendment again, on the protocol's goroutine, in search of a rival. Now only those that differ are checked (`TestAFalseSealHasNoAmendmentCheckedAgain`).
 One more cost: a block that nobody has keeps all below it, in the same hole, from being fetched.
 A further reader read those three changes for a false rival, a dispute that never ends and a missing head, and found none. It ran no new attack.
+
+**The argument, checked by another.** It holds for a validator that knows only genesis. It did not hold for one that has lost its disk and kept its `roster_file` ([H5v](bug-h5v-stranded-validator.md)).
+That one has something to choose by, but only its mesh read the file, and it restored the thief's balances. Now it refuses a head whose amendments contradict the note, and stops if its own log's do
+(`TestBothKindsOfRetiredKeysCannotMisleadAValidatorThatNotedTheRoster`, in simulated time, and `TestTheProtocolIsGivenTheNotedRoster`). So the thief can stop such a validator by feeding it blocks, but not keep it on a false fleet.
+A false log without an amendment still misleads it until it hears the true head, as before. The cost is that a validator that has noted a thief's roster refuses the true log until the file is deleted.

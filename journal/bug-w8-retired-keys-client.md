@@ -27,3 +27,5 @@ Blocks from before a known change of keys are read twice. The remembered headers
 
 **Tried by another.** Each of the two tests of forgeries fails without its part of the fix. Slow liars could hold up the backward reading ([L8](bug-l8-slow-sources-learning.md)).
 Forgeries have still been tried only in simulated time.
+
+What is left was read again by another. The argument holds; it is that of [W8c](bug-w8c-new-clients.md).

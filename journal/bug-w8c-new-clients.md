@@ -35,3 +35,5 @@ On real processes there are the black-box scenario `retired` and, without a liar
 **Cost.** A start dials every validator once, and so does each 10 s of a stall; that has not been measured at 960. A running client keeps about a dozen more connections. A start, or the end of a stall of over 10 s, takes 2 s longer if any
 validator is silent, and 5 s if only one can be reached. A client without a landmark reads the log twice once a third of a fleet's keys have been replaced. No format changes. The simulator has no thief, so its
 clients do all this only in the runs that add and remove validators (`Config.SourcesOnly`), and its other seeds play as before.
+
+**The argument, checked by another.** It holds, by reading: the client must answer in A, where one of four is down, and its input in B is the same. It covers only a client that has nothing from after the keys left.
