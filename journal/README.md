@@ -192,8 +192,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W3: forty liars made a restored backup vote twice](bug-w3-backup-votes-twice.md): resuming takes a quorum of witnesses.
 - [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
 - [W4h: a copy of a message was told `PDNG` too soon](bug-w4h-a-copy-pending-too-soon.md): it waits for the history to have the first.
-- [W4p: a message that was sent again after a lost key stayed pending](bug-w4p-pending-after-a-lost-key.md): a memo ends with a fingerprint that needs no key.
-- [W4q: an answer that repeats a lost memo stays pending (open)](bug-w4q-an-answer-after-a-lost-key.md): still open; leave out what it repeats.
+- [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): still open; the cost of not answering wrongly.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
 - [W6: one liar chose where an audit ended](bug-w6-where-an-audit-ends.md): it now takes a quorum, and no roster that is shown replaces another.

@@ -23,7 +23,7 @@ added. A payment was returned three times. Tomorrow's payment settled today.
 `TestAFaultOfTheHeaderRejectsNoTransaction`. All failed before.
 
 **Cost.** A bank that invents an `OrgnlTxId` for a payment without one gets `NOOR`. A transaction that is dated tomorrow can use up its identifier. After a memo key has been replaced,
-an older payment that was sent again stayed `PDNG`, until [W4p](bug-w4p-pending-after-a-lost-key.md) was mended. No format changes.
+an older payment that is sent again stays `PDNG`. No format changes.
 
 **Tried by another.** The black-box scenarios of ISO 20022 were run again, and the reader was attacked by hand. Four things broke, and are mended:
 

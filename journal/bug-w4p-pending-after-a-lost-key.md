@@ -1,19 +1,20 @@
-# W4p: a message that was sent again after a lost key stayed pending
+# W4p: a message that is sent again after a lost key stays pending (open)
 
 Date: 2027-01-05. Commit: f94e435. Status: current.
 
-**How it showed.** A processor's key was replaced by an amendment. It sent an older pacs.008 or pacs.004 again, and got `PDNG NARR` for ever, although the first had a final status.
+**How it shows.** A processor's key is replaced by an amendment. It sends an older pacs.008 or pacs.004 again, and gets `PDNG NARR` for ever, although the first had a final status.
+So does an answer or a return that repeats something from an older memo, such as `OrgnlTxId`.
 
-**Cause.** This came with [the fix of W4](bug-w4-iso-20022.md). The digest that tells the same transaction from another with its identifier was inside a memo that the new key cannot read.
+**Cause.** This came with [the fix of W4](bug-w4-iso-20022.md). Names and texts are in a memo that the new key cannot read, so the gateway cannot tell the same transaction from another with its identifier.
+The old answer was `ACSC`, which may be false. That was worse, so the fix stays.
 
-**Fix.** A memo ends with a fingerprint in clear: a hash of that digest, the network, the sender and the entry's key. The same transaction gets its first status, and any other `AM05`.
-A return that repeats something from its payment's unreadable memo gets those answers too, if its own key is logged. What is left is [W4q](bug-w4q-an-answer-after-a-lost-key.md).
+**A fix that was undone.** Each memo ended with a hash of the whole transaction, in clear. That gave the final statuses.
 
-**Why in clear.** A gateway with a new key and an empty folder knows nothing that a validator does not. So any test by which it knows a transaction again lets a validator test a guess.
-To keep digests or former keys in the folder would fail with an empty one, and to ask for the old key fails when that is lost.
+**Tried by another.** The hash broke the promise that validators and auditors cannot read a memo. A guess had to be right in every element, but few elements are secret. The log has the UETR, the `EndToEndId`,
+the amount and the ledger's accounts. The hold's end gives `AccptncDtTm` away, and a bank's layout is known to all whom it has paid. What is left can be tried offline, for ever, since the log keeps every memo.
+With the guide's own example and the rest known, the debtor's name was found among 100,000 candidates in 40 s, on one busy core and without any key. A leak is worse than a `PDNG`.
 
-**Tests.** `TestMessagesKeepTheirStatusesAfterKeysAreReplaced` replaces both parties' keys and folders on real processes, and fails without the fix. So does the part "an unreadable memo" of `TestInstantPayments`.
-The judge of `test/check` no longer excuses `PDNG NARR`. The black-box scenario `iso-scheme` was run again.
+**Why it is open.** A gateway with a new key and an empty folder knows nothing that a validator does not. So any test by which it knows a transaction again lets a validator test a guess.
+A shorter hash would still narrow the guesses, and would sometimes give a false `ACSC`. Only a secret that outlives the key would do, such as the former memo key where it was stolen and not lost. That was not built.
 
-**Cost.** Some privacy: whoever reads the log can confirm a guess of all of a transaction's elements at once. One random element rules that out, as [the guide](../docs/iso20022.md#what-the-other-party-reads-and-validators-do-not) says.
-Memos are 16 bytes longer, and those without a fingerprint cannot be read. No release has written any.
+**Tests.** The part "an unreadable memo" of `TestInstantPayments`, whose "a final status" is expected to fail. `TestAMemoConfirmsNoGuessOfItsDetails` fails with the hash.

@@ -35,7 +35,7 @@ type reply struct {
 	Amount string `json:"amount,omitempty"`
 }
 
-// undecided reports whether a gateway said that it cannot compare a message with a memo, and never will.
+// undecided reports whether a gateway said that it cannot read the memo that is logged under this identifier, and never will.
 func (r reply) undecided() bool { return r.Status == "PDNG" && r.Reason == "NARR" }
 
 // schemeTerms are what genesis says of messages.
@@ -167,7 +167,8 @@ func (j *judge) judgeMessage(o *op) {
 		right := o.Position == hold.Position && got == reply{Text: m.Text, UETR: m.UETR}
 		j.check(ruleInstant, o, right, "it delivered %+v at %d, for %+v and %v", got, o.Position, *m, hold)
 	case got.undecided():
-		j.check(ruleInstant, o, false, "it is left undecided, though it repeats nothing from the memo of %v", hold)
+		right := m.Family != "pacs.002" && logged && hold.Position <= j.keyReplacedAt(o)
+		j.check(ruleInstant, o, right, "it cannot read its own memo, though its key has not been replaced since %v", hold)
 	case got.Status == "PDNG":
 	case m.Rival:
 		j.check(ruleInstant, o, got.Status == "RJCT" && got.Reason == "AM05" && !logged, "a used TxId got %+v, and the log has %v", got, hold)

@@ -41,9 +41,15 @@ var failures = []failure{
 	},
 
 	{
-		test:   "TestMessagesKeepTheirStatusesAfterKeysAreReplaced/an_answer_that_repeats_the_memo",
-		limit:  "ACSC",
-		reason: "W4q: only the lost key could tell whether its OrgnlTxId is that payment's",
+		test:   "TestInstantPayments/at_once/an_unreadable_memo/a_final_status",
+		limit:  "ACSC or RJCT",
+		reason: "W4p: only the lost key could tell whether it is the same transaction",
+		varies: true,
+	},
+	{
+		test:   "TestMessagesFollowThePublishedSchemas/at_once/an_unreadable_memo/a_final_status",
+		limit:  "ACSC or RJCT",
+		reason: "W4p: only the lost key could tell whether it is the same transaction",
 		varies: true,
 	},
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -107,7 +108,9 @@ func (b *banks) testUnreadableMemo(t *testing.T) {
 	pay(t, b.payer, first)
 	want(t, "the first", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
 	second := pacs008(credit(135, tag("UETR", uetr), "1", "<RmtInf><Ustrd>April</Ustrd></RmtInf>"))
-	want(t, "another payment", b.send(t, b.payer, second).statuses(), "RJCT AM05")
+	status := b.send(t, b.payer, second).statuses()
+	want(t, "what may be another payment", status, "PDNG NARR")
+	t.Run("a final status", func(t *testing.T) { expected.Require(t, !strings.HasPrefix(status, "PDNG"), "it is %s", status) })
 
 	// What the payee repeats from the memo may have been delivered, and the answer or the return been made, before the loss.
 	repeated := tag("OrgnlTxId", "T-135")

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -20,20 +19,6 @@ func (g *gateway) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.H
 	return canon.Sum("memo", g.network[:], binary.BigEndian.AppendUint16(nil, uint16(sender)), key[:])
 }
 
-// fingerprint ends a memo, in clear. A gateway may have nothing but the log and a key that is newer than the memo, and must
-// still tell a transaction that is sent again from another with its identifier. Any test that it can make, a validator can
-// make too. So this covers the whole transaction and no part by itself: a guess is confirmed only if all of it is right.
-func (g *gateway) fingerprint(key ledger.Key, details *iso20022.Details) string {
-	context := g.memoContext(g.Processor, key)
-	sum := canon.Sum("memo-fingerprint", context[:], details.Digest[:])
-	return string(sum[:iso20022.FingerprintSize])
-}
-
-// madeFrom reports whether one of this processor's entries was made from the transaction that has these details.
-func (g *gateway) madeFrom(e *ledger.Entry, details *iso20022.Details) bool {
-	return strings.HasSuffix(string(e.Memo), g.fingerprint(e.Key, details))
-}
-
 // wrongMemoKey returns a problem if other processors could not read this gateway's memos, nor it theirs.
 func (g *gateway) wrongMemoKey() *api.Problem {
 	if known := g.client.Roster().MemoKeys(g.Processor); len(known) > 0 && known[0] == g.memoKey.Public() {
@@ -43,8 +28,8 @@ func (g *gateway) wrongMemoKey() *api.Problem {
 		"use the file that tidewater keygen or rotate-key wrote, or have an amendment replace the key", g.Processor)
 }
 
-// encrypt gives an entry its memo. If the other party has no sound key, the memo is for this processor alone, whose
-// statements show it.
+// encrypt gives an entry its memo. If the other party has no sound key, the memo is for this processor alone, which still
+// needs it to know the transaction again.
 func (g *gateway) encrypt(e *ledger.Entry, other ledger.ProcessorID, details *iso20022.Details) {
 	g.encryptTo(e, g.client.Roster().MemoKeys(other), details)
 }
@@ -53,7 +38,7 @@ func (g *gateway) encrypt(e *ledger.Entry, other ledger.ProcessorID, details *is
 func (g *gateway) encryptTo(e *ledger.Entry, known []keys.MemoPublic, details *iso20022.Details) {
 	for _, key := range append(slices.Clip(known[:min(len(known), 1)]), g.memoKey.Public()) {
 		if memo, err := g.memoKey.Encrypt(key, g.memoContext(g.Processor, e.Key), details.Encode()); err == nil {
-			e.Memo = ledger.Memo(string(memo) + g.fingerprint(e.Key, details))
+			e.Memo = ledger.Memo(memo)
 			return
 		}
 	}
@@ -62,8 +47,7 @@ func (g *gateway) encryptTo(e *ledger.Entry, known []keys.MemoPublic, details *i
 // decrypt returns the details in the memo of an entry between two processors, of which this is one. A memo that cannot be
 // read holds up no payment: its sender may lie, and a key may have been lost since.
 func (g *gateway) decrypt(e *ledger.Entry, sender, receiver ledger.ProcessorID) (details iso20022.Details, read bool) {
-	length := len(e.Memo) - iso20022.FingerprintSize
-	if length <= 0 {
+	if e.Memo == "" {
 		return details, false
 	}
 	candidates := g.client.Roster().MemoKeys(sender)
@@ -71,7 +55,7 @@ func (g *gateway) decrypt(e *ledger.Entry, sender, receiver ledger.ProcessorID) 
 		candidates = append(g.client.Roster().MemoKeys(receiver), g.memoKey.Public())
 	}
 	for _, key := range candidates {
-		text, err := g.memoKey.Decrypt(key, g.memoContext(sender, e.Key), []byte(e.Memo[:length]))
+		text, err := g.memoKey.Decrypt(key, g.memoContext(sender, e.Key), []byte(e.Memo))
 		if !errors.Is(err, keys.ErrUnreadable) {
 			details, err = iso20022.DecodeDetails(text)
 			return details, err == nil

@@ -176,7 +176,7 @@ func (x *exchange) pay(ctx context.Context) error {
 // note gives a payment or a return the status of its result.
 //
 // One that is sent again always meets a conflict, since its memo has a fresh nonce, and its hold may be counted from another
-// moment. The logged memo's fingerprint then tells whether it is the same transaction, whatever key this gateway has.
+// moment. The digest in the logged memo then tells whether it is the same transaction. Without it, no final status is sure.
 func (x *exchange) note(ctx context.Context, i int, result client.Result) {
 	t := &x.transactions[i]
 	logged := t.Entry
@@ -192,8 +192,13 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result) {
 		}
 		sent := t.Entry
 		sent.Memo, sent.HoldUntil, sent.Deadline = logged.Memo, logged.HoldUntil, logged.Deadline
-		if !sent.Equal(&logged) || !x.madeFrom(&logged, &t.Details) {
+		details, read := x.decrypt(&logged, x.Processor, logged.To.Processor)
+		if !sent.Equal(&logged) || logged.Memo == "" || read && details.Digest != t.Details.Digest {
 			result.Status = client.Conflict
+		} else if !read {
+			x.statuses[i] = iso20022.Undecided(fmt.Sprintf("this identifier is logged at position %d, with a memo that this gateway's key "+
+				"cannot read, so it cannot tell whether that is the same transaction; look that position up", result.Position))
+			return
 		}
 	}
 	switch {
@@ -213,8 +218,8 @@ func (x *exchange) answer(ctx context.Context) error {
 	var answering, undecided []int
 	payers := map[int]ledger.ProcessorID{}
 	for i, t := range x.open {
-		payment, fits := x.original(i)
-		if !fits {
+		payment := x.original(i)
+		if payment == nil {
 			continue
 		}
 		x.statuses[i], payers[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{}), payment.Processor
@@ -285,9 +290,8 @@ func (x *exchange) answerEntry(i int, payer ledger.ProcessorID, attempt uint64) 
 	return e
 }
 
-// original returns the payment that a transaction names. Unless that fits, the transaction is rejected or stays pending.
-// A payment is given even so if only its memo, which cannot be read, could tell.
-func (x *exchange) original(i int) (payment *iso20022.Payment, fits bool) {
+// original returns the payment that a transaction names. If it returns nil, the transaction is rejected or stays pending.
+func (x *exchange) original(i int) *iso20022.Payment {
 	o := &x.transactions[i].Original
 	payment, err := x.findOriginal(o)
 	if payment == nil && err == nil { // another gateway may have delivered what this one has not heard of yet
@@ -296,17 +300,15 @@ func (x *exchange) original(i int) (payment *iso20022.Payment, fits bool) {
 		}
 	}
 	switch {
-	case err != nil:
-	case payment != nil && o.FitsDetails(payment):
-		return payment, true
+	case err != nil || payment != nil && o.FitsDetails(payment):
+		return payment
 	case payment != nil && payment.Unread: // this very transaction may have taken effect while the memo could be read
 		x.statuses[i] = iso20022.Undecided(fmt.Sprintf("the payment at position %d has a memo that this gateway's key cannot read, so "+
 			"it cannot compare what is said of it here; send this again with only the payment's UETR", payment.Position))
-		return payment, false
 	default:
 		x.reject(i, iso20022.NoOriginal, "no payment to this processor fits all that is said of it here")
 	}
-	return nil, false
+	return nil
 }
 
 // catchUp returns once the history has all that was logged before the call. That a key is not in the log is said only
@@ -358,13 +360,12 @@ func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
 
 // giveBack logs each return. Those of one payment take turns, as they would if they came in separate messages.
 func (x *exchange) giveBack(ctx context.Context) error {
-	byPayment, unsure := map[uint64][]int{}, map[int]bool{}
+	byPayment := map[uint64][]int{}
 	for i, t := range x.open {
-		payment, fits := x.original(i)
+		payment := x.original(i)
 		if payment == nil {
 			continue
 		}
-		unsure[i] = !fits
 		paid, err := x.paidAt(payment)
 		if err != nil {
 			continue
@@ -382,9 +383,6 @@ func (x *exchange) giveBack(ctx context.Context) error {
 	for _, indexes := range byPayment {
 		payments.Go(func() {
 			for _, i := range indexes {
-				if unsure[i] && !x.isLogged(ctx, x.transactions[i].Entry.Key) { // it may get its first answer, but moves no money
-					continue
-				}
 				results, err := x.returns().Commit(ctx, x.transactions[i].Entry)
 				if errors.Is(err, client.ErrNotReturnable) {
 					x.reject(i, iso20022.NotReturnable, err.Error())
@@ -396,11 +394,6 @@ func (x *exchange) giveBack(ctx context.Context) error {
 	}
 	payments.Wait()
 	return nil
-}
-
-func (g *gateway) isLogged(ctx context.Context, key ledger.Key) bool {
-	result, err := g.client.Lookup(ctx, key)
-	return err == nil && result.Status == client.Committed
 }
 
 // paidAt returns the event that ended a payment: its own, unless it is a hold. That of an open hold is zero.

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -66,27 +65,20 @@ func TestAStandbyOutlivesARotation(t *testing.T) {
 
 func TestAGatewayOutlivesAnAmendmentOfItsKey(t *testing.T) {
 	t.Parallel()
-	n := start(t)
+	n, dir := start(t), t.TempDir()
 	c := callerOf(&n.Gateways[0])
 	earlier := pay(t, c, transfer(1, "0:1", "1:1", 1))[0]
-	n.replaceKey(t, 0, &n.Gateways[1])
-	payUntilShutOut(t, c, 100, earlier)
-}
-
-// replaceKey has the operators hand a processor's accounts to a new key, and returns its file.
-func (n network) replaceKey(t *testing.T, processor int, through *devnet.Gateway) string {
-	dir, name := t.TempDir(), fmt.Sprint("processor-", processor)
 	amend := func(args ...string) {
 		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
 	}
-	e2e.Run(t, "keygen", "processor", name, "--dir", dir, "--genesis", n.Dir.Genesis()).Must(t)
+	e2e.Run(t, "keygen", "processor", "processor-0", "--dir", dir, "--genesis", n.Dir.Genesis()).Must(t)
 	proposal := filepath.Join(dir, "proposal")
 	amend("propose", "--status", n.Validators[0].StatusURL, "--out", proposal, "--rekey-processor", filepath.Join(dir, "descriptor.json"))
-	command := []string{"submit", "--url", through.URL, "--token", through.Token, "--wait", "2m", proposal}
+	command := []string{"submit", "--url", n.Gateways[1].URL, "--token", n.Gateways[1].Token, "--wait", "2m", proposal}
 	for operator := range int(n.Genesis.Threshold) {
 		command = append(command, fmt.Sprint(proposal, "-", operator))
 		amend("approve", proposal, "--key", n.Dir.OperatorKey(operator), "--out", command[len(command)-1])
 	}
 	amend(command...)
-	return filepath.Join(dir, "processor-"+name+".key")
+	payUntilShutOut(t, c, 100, earlier)
 }

@@ -129,10 +129,8 @@ const (
 	detailsVersion = 1
 	// padding hides the exact length of a name. The text of a memo is a multiple of it.
 	padding = 64
-	// FingerprintSize is how many bytes of a memo follow what is encrypted. They are made from the digest.
-	FingerprintSize = 16
-	// maxDetails leaves room in a memo for encryption and the fingerprint.
-	maxDetails = (ledger.MaxMemo - keys.MemoOverhead - FingerprintSize) / padding * padding
+	// maxDetails leaves room in a memo for encryption.
+	maxDetails = (ledger.MaxMemo - keys.MemoOverhead) / padding * padding
 )
 
 // Encode returns the text of a memo: the version, the digest, the elements, and zeros.
