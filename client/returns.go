@@ -105,8 +105,8 @@ func (t *tally) turn(n uint64) ledger.Key {
 	return ledger.DatedKey(time.Unix(0, t.time), [16]byte(sum[:]))
 }
 
-// Check reports the first of the entries that is a return and could never be logged by this client, whatever else has
-// been returned.
+// Check reports the first of the entries that is a return and could never be logged by this client, whatever has
+// been returned outside its chain.
 func (r Returns) Check(ctx context.Context, entries []ledger.Entry) (index int, err error) {
 	_, index, err = r.tallies(ctx, entries)
 	return index, err
@@ -141,8 +141,12 @@ func (r Returns) recall(ctx context.Context, chain []ledger.Entry, forgotten map
 
 func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies map[uint64]*tally, index int, err error) {
 	tallies = map[uint64]*tally{}
+	inChain := map[uint64]int64{} // what the chain so far returns of each payment
 	for i := range entries {
 		e := &entries[i]
+		if i > 0 && !entries[i-1].Linked {
+			clear(inChain)
+		}
 		if e.Returns == 0 {
 			continue
 		}
@@ -157,9 +161,10 @@ func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies m
 			}
 			tallies[e.Returns] = &tally{Payment: payment, time: paid.Time, left: payment.Amount}
 		}
-		if t := tallies[e.Returns]; e.From != t.To || e.To != t.From || e.Amount > t.Amount || e.HoldUntil != 0 {
+		if t := tallies[e.Returns]; e.From != t.To || e.To != t.From || e.Amount > t.Amount-inChain[e.Returns] || e.HoldUntil != 0 {
 			return nil, i, ErrNotReturnable
 		}
+		inChain[e.Returns] += e.Amount
 	}
 	return tallies, 0, nil
 }

@@ -189,6 +189,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W1: one key was posted twice, by gateways with different horizons](bug-w1-a-key-posted-twice.md): the processor's tip now bounds the dates of keys that were logged early.
 - [W2: a chain was refused, and then posted](bug-w2-conflict-and-then-posted.md): a forgotten key is no conflict, and what a writer's own bundle may yet log is not called forgotten.
 - [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the log is searched for an old payment's earlier returns.
+- [W2s: a chain that returned too much got `conflict`](bug-w2s-a-chain-that-returns-too-much.md): it is added up, and refused, before anything is submitted.
+- [W2t: a retry that had been paid was refused whole](bug-w2t-a-paid-retry-was-refused.md): it is answered for each entry.
 - [W3: forty liars made a restored backup vote twice](bug-w3-backup-votes-twice.md): resuming takes a quorum of witnesses.
 - [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
 - [W4h: a copy of a message was told `PDNG` too soon](bug-w4h-a-copy-pending-too-soon.md): it waits for the history to have the first.

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"context"
-
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -11,7 +9,7 @@ import (
 // only the log can say whether its processor joins, and its account is opened, first.
 
 // complete fills in the accounts that a form implies, and checks the entries.
-func (g *gateway) complete(ctx context.Context, f *form, entries []ledger.Entry) *api.Problem {
+func (g *gateway) complete(f *form, entries []ledger.Entry) *api.Problem {
 	if (f.kind == ledger.Issue || f.kind == ledger.Redeem) && g.Processor != ledger.Authority {
 		return api.Problemf(api.NotAuthority, "only the clearing authority may %s money; use its gateway", f.kind)
 	}
@@ -31,13 +29,7 @@ func (g *gateway) complete(ctx context.Context, f *form, entries []ledger.Entry)
 			return p.At(f.at(i, p.Field))
 		}
 	}
-	if p := checkChains(f, entries); p != nil {
-		return p
-	}
-	if i, err := g.returns().Check(ctx, entries); err != nil {
-		return problemOf(err).At(f.at(i, "returns"))
-	}
-	return nil
+	return checkChains(f, entries)
 }
 
 func (g *gateway) checkEntry(e *ledger.Entry) *api.Problem {

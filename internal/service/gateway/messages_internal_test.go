@@ -53,6 +53,14 @@ func TestAMemoConfirmsNoGuessOfItsDetails(t *testing.T) {
 	}
 }
 
+func TestNoFinalRefusalCoversAPartThatMayHaveBeenPaid(t *testing.T) {
+	for _, passing := range []error{client.ErrOverloaded, client.ErrUnavailable} {
+		if got := refusalOf([]error{client.ErrNotReturnable, passing, client.ErrNotReturnable}); !errors.Is(got, passing) {
+			t.Errorf("with %v, the request gets %v", passing, got)
+		}
+	}
+}
+
 // The history cannot be read because the process has no descriptors, so this test must not run beside others.
 func TestAMessagePausesWhileTheHistoryCannotBeRead(t *testing.T) {
 	n := testnet.New(testnet.Shape{})

@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -81,4 +83,39 @@ func TestTheReturnOfAnOldPaymentGoesByItsOwnKey(t *testing.T) {
 	if r := pay(t, short, old)[0]; r.Status != api.Forgotten {
 		t.Errorf("a return with an old key got %+v", r)
 	}
+}
+
+// The gateway must ask validators what the return's payment was, and none of them answers.
+func TestARetryIsNotRefusedBecauseItsPaymentCannotBeRead(t *testing.T) {
+	t.Parallel()
+	const horizon = 3 * time.Second
+	n := start(t)
+	whole := callerOf(&n.Gateways[1])
+	paid := pay(t, callerOf(&n.Gateways[0]), transfer(1, "0:1", "1:1", 100))[0]
+	e2e.Eventually(t, "the payment to be out of reach", func() bool {
+		return read[api.Health](t, whole, "/v1/status").Time.Sub(paid.Time) > horizon+ledger.KeyLead+3*time.Second
+	})
+	short := callerOf(n.another(t, &n.Gateways[1], "--standby", "--horizon="+horizon.String()))
+	awaitPath(t, short, "/readyz")
+
+	dated := time.Now().Add(ledger.KeyLead / 2) // so that the keys stay within the horizon for longer
+	request := []api.Transfer{transfer(0, "1:2", "0:2", 1), transfer(0, "1:1", "0:1", 60), transfer(0, "1:1", "0:1", 60)}
+	for i := range request {
+		request[i].Key = keyDated(dated)
+	}
+	request[1].Returns, request[2].Returns = paid.Position, paid.Position
+	first := pay(t, whole, request[:2]...)
+	read[api.Balance](t, short, "/v1/accounts/1:1?min_position=%d", max(first[0].Position, first[1].Position))
+	for i := range n.Validators {
+		n.Kill(&n.Validators[i].Process)
+	}
+	e2e.Eventually(t, "the first answers", func() bool {
+		var again api.Results
+		must(t, short.Post(t.Context(), "/v1/transfers?wait=2s", api.Transfers{Transfers: request}, &again))
+		if status := again.Results[2].Status; status != api.Pending && status != api.Forgotten {
+			t.Fatalf("the return that nobody has taken got %+v", again.Results[2])
+		}
+		tooSlow := read[api.Health](t, short, "/v1/status").Time.Sub(dated) > horizon // the machine was: the keys may be forgotten
+		return slices.Equal(again.Results[:2], first) || tooSlow
+	})
 }

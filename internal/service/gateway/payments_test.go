@@ -304,6 +304,12 @@ func (p parties) testReturns(t *testing.T) {
 			t.Errorf("%+v gave %v", bad, err)
 		}
 	}
+	// A chain that is too much by itself is refused whole. As a conflict, it would say that a key is taken.
+	tooMuch := []api.Transfer{back(609, "1:60", 50, paid[0].Position), back(610, "1:60", 7, paid[0].Position), transfer(611, "1:60", "0:61", 1)}
+	tooMuch[0].Linked = true
+	refusal := p.payee.Post(t.Context(), "/v1/transfers?wait=2m", api.Transfers{Transfers: tooMuch}, new(api.Results))
+	want(t, "a chain of 50 and 7", fmt.Sprint(refusal), fmt.Sprintf("transfers[1].returns: %v (not_returnable)", client.ErrNotReturnable))
+
 	returned := pay(t, p.payee, back(601, "1:60", 20, paid[0].Position), back(602, "1:60", 9, accepted.Position))
 	want(t, "the returns", outcomesOf(returned), "posted posted")
 	for _, e := range eventsOf(t, p.payer, "0:60", accepted.Position, 2) {

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +25,79 @@ func (g *gateway) returns() client.Returns {
 }
 
 func isReturn(e ledger.Entry) bool { return e.Returns != 0 }
+
+// checkReturns leaves a quarter of the wait for refuseIfNew.
+func (g *gateway) checkReturns(ctx context.Context, entries []ledger.Entry) (index int, err error) {
+	if end, ends := ctx.Deadline(); ends {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(end)/4*3)
+		defer cancel()
+	}
+	return g.returns().Check(ctx, entries)
+}
+
+// refuseIfNew is for a request whose payments cannot be read now, though they may have been for an earlier copy. A refusal says
+// that nothing was submitted, so it is given only if no key is logged or pending. Otherwise a chain gets its first answer, if it
+// has one, and is pending if not. Nothing is submitted.
+func (g *gateway) refuseIfNew(ctx context.Context, entries []ledger.Entry, refusal error) ([]client.Result, error) {
+	if err := g.client.CheckDates(entries...); err != nil {
+		return nil, err
+	}
+	results := make([]client.Result, len(entries))
+	var known atomic.Bool
+	var group errgroup.Group
+	group.SetLimit(returnsAtOnce)
+	for start, end := range chains(entries) {
+		group.Go(func() error {
+			status := client.Pending
+			for _, e := range entries[start:end] {
+				result, err := g.client.Lookup(ctx, e.Key)
+				if !errors.Is(err, client.ErrNotFound) {
+					known.Store(true) // or it may be
+				}
+				if errors.Is(err, client.ErrForgotten) {
+					status = client.Forgotten
+				}
+				// A chain with a logged key is never submitted, so this needs no claims.
+				if err == nil && result.Status == client.Committed {
+					if answers, _ := g.client.Commit(ctx, entries[start:end]...); copy(results[start:end], answers) > 0 {
+						return nil
+					}
+				}
+			}
+			for i := start; i < end; i++ {
+				results[i] = client.Result{Key: entries[i].Key, Status: status}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // they return no errors
+	if !known.Load() {
+		return nil, refusal
+	}
+	return results, nil
+}
+
+// chains yields where each chain starts and ends. An entry that is not linked to another is a chain of one.
+func chains(entries []ledger.Entry) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for start, i := 0, 0; i < len(entries); i++ {
+			if entries[i].Linked {
+				continue
+			}
+			if !yield(start, i+1) {
+				return
+			}
+			start = i + 1
+		}
+	}
+}
+
+// refusalOf chooses among the refusals of all of a request's parts. Only ErrNotReturnable shows that a part is not logged, and
+// it is final. So any other comes first: that part may have been paid, and must be sent again.
+func refusalOf(refusals []error) error {
+	return refusals[max(0, slices.IndexFunc(refusals, func(err error) bool { return !errors.Is(err, client.ErrNotReturnable) }))]
+}
 
 // commitWithReturns is commit for entries of which some are returns. Each chain that has one waits for its payment's turn,
 // and only then is it known whether enough is left to return. If it is not, and the request cannot be refused whole any
@@ -75,10 +150,14 @@ func (g *gateway) commitWithReturns(ctx context.Context, entries []ledger.Entry)
 	}
 	if !slices.Contains(refusals, nil) {
 		g.metrics.refused.Add(float64(len(entries)))
-		if errors.Is(refusals[0], client.ErrNotReturnable) {
-			return nil, problemOf(refusals[0]).At(transferForm.at(slices.IndexFunc(entries, isReturn), "returns"))
+		switch refusal := refusalOf(refusals); {
+		case errors.Is(refusal, client.ErrNotReturnable):
+			return nil, problemOf(refusal).At(transferForm.at(slices.IndexFunc(entries, isReturn), "returns"))
+		case errors.Is(refusal, client.ErrOverloaded): // look-ups would add to the load
+			return nil, refusal
+		default:
+			return g.refuseIfNew(ctx, entries, refusal)
 		}
-		return nil, refusals[0]
 	}
 	g.metrics.answered(results, time.Since(start))
 	return results, nil

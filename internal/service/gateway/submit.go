@@ -87,7 +87,7 @@ func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[api
 				return nil, p
 			}
 		}
-		if p := g.complete(ctx, f, entries); p != nil {
+		if p := g.complete(f, entries); p != nil {
 			return nil, p
 		}
 		results, err := g.commit(ctx, entries)
@@ -108,10 +108,18 @@ func isPending(r client.Result) bool { return r.Status == client.Pending }
 
 // commit submits all of the entries or none. Those that have no answer when ctx ends are pending.
 func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.Result, error) {
+	hasReturns := slices.ContainsFunc(entries, isReturn)
+	if hasReturns {
+		if i, err := g.checkReturns(ctx, entries); errors.Is(err, client.ErrNotReturnable) { // so no copy has been submitted either
+			return nil, problemOf(err).At(transferForm.at(i, "returns"))
+		} else if err != nil {
+			return g.refuseIfNew(ctx, entries, problemOf(err).At(transferForm.at(i, "returns")))
+		}
+	}
 	if err := ctx.Err(); errors.Is(err, context.Canceled) { // its token may have been revoked while it waited
 		return nil, err
 	}
-	if slices.ContainsFunc(entries, isReturn) {
+	if hasReturns {
 		return g.commitWithReturns(ctx, entries)
 	}
 	start := time.Now()
