@@ -37,3 +37,9 @@ validator is silent, and 5 s if only one can be reached. A client without a land
 clients do all this only in the runs that add and remove validators (`Config.SourcesOnly`), and its other seeds play as before.
 
 **The argument, checked by another.** It holds, by reading: the client must answer in A, where one of four is down, and its input in B is the same. It covers only a client that has nothing from after the keys left.
+
+**Tried by another.** 150 random runs mixed honest amendments, stalls, cut-offs, slow and silent validators, and restarts with and without an index, a landmark or a horizon. In half of them two liars showed
+short histories and twins. No client stopped or was stranded. The scenario `retired` held. Two things broke with 960 validators in the writer's test world, where 360 keys had been replaced.
+Liars without any keys, by showing a shorter history between honest answers, had a new client check 65,880 proofs of possession and not 1,080. A survey now checks each once
+(`TestLiarsCannotHaveTheSameKeysCheckedAgainAndAgain`). And with no liar, every step hashed two amendments for each validator's claim, for as long as the trace lasted: that start took 5 s of a core, and now takes 0.7 s
+(`TestAStepDoesNotWeighEveryClaimAgain`). A start sent about two messages to each validator. What the connections cost on real sockets at that size is still not measured.

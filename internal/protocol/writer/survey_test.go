@@ -197,3 +197,60 @@ func TestTwoLiarsWithRetiredKeysCannotDeceiveANewWriter(t *testing.T) {
 		t.Error("the feed was given a false block")
 	}
 }
+
+// largeRekeyed returns a fleet of 120, in which two amendments have each replaced a quarter of the keys.
+func largeRekeyed(t *testing.T) *world {
+	w := newWorld(t, testnet.Shape{Committees: 30})
+	for first := 0; first < 60; first += 30 {
+		amendment := &ledger.Amendment{}
+		for id := first; id < first+30; id++ {
+			v, _, _ := w.Network.Validator(1000 + id)
+			amendment.Validators = append(amendment.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
+		}
+		w.enact(amendment)
+	}
+	return w
+}
+
+type countedPossessions struct {
+	keys.Scheme
+	count *int
+}
+
+func (s countedPossessions) Possessed(key keys.VoteKey, proof keys.VoteSignature) bool {
+	*s.count++
+	return s.Scheme.Possessed(key, proof)
+}
+
+// A proof of possession costs a pairing, and the Writer does nothing else meanwhile. These lies need no key.
+func TestLiarsCannotHaveTheSameKeysCheckedAgainAndAgain(t *testing.T) {
+	for name, lie := range map[string]func(m *wire.Routes){
+		"a shorter history": func(m *wire.Routes) { m.Amendments = m.Amendments[:1] },
+		"a twin":            func(m *wire.Routes) { slices.Reverse(m.Amendments[1].Approvals) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, count := largeRekeyed(t), 0
+			w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+				if routes, ok := m.(*wire.Routes); ok && from%4 == 0 {
+					lie(routes)
+				}
+				return m
+			}
+			u := w.start(func(c *Config) { c.Scheme = countedPossessions{c.Scheme, &count} })
+			w.until("the survey has found the roster", func() bool { return u.trace != nil })
+			if count > 3*60 { // a source's hint is checked too
+				t.Errorf("%d proofs were checked for 60 keys", count)
+			}
+		})
+	}
+}
+
+// The survey goes on for as long as the trace. To compare two rosters, it encodes and hashes an amendment of each.
+func TestAStepDoesNotWeighEveryClaimAgain(t *testing.T) {
+	w := largeRekeyed(t)
+	u := w.start()
+	w.until("the survey has found the roster", func() bool { return u.trace != nil })
+	if n := testing.AllocsPerRun(10, func() { u.survey.Step() }); n >= 120 {
+		t.Errorf("a step made %v allocations for 120 claims", n)
+	}
+}

@@ -26,8 +26,8 @@ type claim struct {
 	reached   *ledger.Roster
 	low, high uint64
 
-	askedAt, until time.Time
-	failed         bool
+	askedAt, until  time.Time
+	failed, covered bool
 }
 
 func (c *claim) proved() bool { return c.sealed != nil && c.reached == c.roster }

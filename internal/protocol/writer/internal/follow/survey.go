@@ -1,13 +1,13 @@
 package follow
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -36,14 +36,30 @@ type Survey struct {
 	heard     []ledger.ValidatorID // the first two
 	until     time.Time            // when it stops waiting, once one has been heard
 	canvassed bool
-	checked   *ledger.Roster // the last that was shown, so that the same amendments are not checked again
-	claims    []*claim       // at most one for each validator
-	wary      bool           // some claim has mattered, so all are asked for seals
-	proving   bool           // and for their handovers
+	checked   *ledger.Roster // the longest that was shown, so that the same amendments are not checked again
+	scheme    provenKeys
+	claims    []*claim // at most one for each validator
+	wary      bool     // some claim has mattered, so all are asked for seals
+	proving   bool     // and for their handovers
 
 	// best has the latest rosters that are sealed or, once proving, that are proved. None begins with another.
 	best   []*Landmark
 	spoken bool
+}
+
+// provenKeys checks each proof of possession once. Every liar may show an amendment's twin, which has the same keys.
+type provenKeys struct {
+	keys.Scheme
+	known map[keys.VoteKey]keys.VoteSignature
+}
+
+// Possessed implements keys.Scheme.
+func (p provenKeys) Possessed(key keys.VoteKey, proof keys.VoteSignature) bool {
+	if known, ok := p.known[key]; (!ok || known != proof) && !p.Scheme.Possessed(key, proof) {
+		return false
+	}
+	p.known[key] = proof
+	return true
 }
 
 // Landmark is a roster, and a header after which it is in force.
@@ -54,7 +70,8 @@ type Landmark struct {
 
 // NewSurvey returns a Survey that has heard nobody.
 func (f *Fetcher) NewSurvey(c *Canvass, seeking bool) *Survey {
-	return &Survey{env: f.env, head: f.peers.head, fetcher: f, canvass: c, seeking: seeking}
+	scheme := provenKeys{f.env.Config.Scheme, map[keys.VoteKey]keys.VoteSignature{}}
+	return &Survey{env: f.env, head: f.peers.head, fetcher: f, canvass: c, seeking: seeking, checked: f.peers.head.newest, scheme: scheme}
 }
 
 // NewWatch returns a Survey on which to call Watch, and not Step.
@@ -84,12 +101,20 @@ func (s *Survey) OnRoutes(from ledger.ValidatorID, m *wire.Routes) {
 		slices.ContainsFunc(s.claims, func(c *claim) bool { return c.by == from }) {
 		return
 	}
-	roster, err := cmp.Or(s.checked, newest).Retrace(s.env.Config.Scheme, m.Amendments)
+	roster, err := longer(s.checked, newest).Retrace(s.scheme, m.Amendments)
 	if err != nil || !s.isNews(roster) {
 		return
 	}
-	s.checked, s.wary = roster, s.wary || s.matters(roster)
+	s.checked, s.wary = longer(s.checked, roster), s.wary || s.matters(roster)
 	s.claims = append(s.claims, &claim{by: from, roster: roster, height: m.Height, reached: fork(roster, newest)})
+}
+
+// longer returns the roster with more amendments, or else the second.
+func longer(a, b *ledger.Roster) *ledger.Roster {
+	if len(a.Amendments) > len(b.Amendments) {
+		return a
+	}
+	return b
 }
 
 func (s *Survey) waitFor(units time.Duration) {
@@ -111,9 +136,18 @@ func (s *Survey) isNews(roster *ledger.Roster) bool {
 
 func changesOperators(a *ledger.Amendment) bool { return len(a.Operators) > 0 }
 
-// covered reports whether a roster adds nothing to the best.
-func (s *Survey) covered(roster *ledger.Roster) bool {
-	return slices.ContainsFunc(s.best, func(l *Landmark) bool { return begins(l.roster.Amendments, roster.Amendments) })
+// covered reports whether a claim adds nothing to the best. It stays so until the best are forgotten, and every Step
+// asks this of a whole fleet's claims, so that is noted.
+func (s *Survey) covered(c *claim) bool {
+	c.covered = c.covered || slices.ContainsFunc(s.best, func(l *Landmark) bool { return begins(l.roster.Amendments, c.roster.Amendments) })
+	return c.covered
+}
+
+func (s *Survey) forgetBest() {
+	s.best = nil
+	for _, c := range s.claims {
+		c.covered = false
+	}
 }
 
 // begins reports whether a history begins with another, which is not empty. Anyone can put the approvals of the last
@@ -149,7 +183,8 @@ func (s *Survey) Step() (found *Landmark, done bool) {
 	busy := s.stepClaims()
 	if !s.proving && (len(s.best) > 1 || len(s.best) == 1 && s.contradictsHead(s.best[0])) {
 		s.env.Event("rosters_disputed", "a roster that has sealed a header contradicts another, or the stored log")
-		s.proving, s.spoken, s.best = true, false, nil
+		s.proving, s.spoken = true, false
+		s.forgetBest()
 		s.waitFor(provingPatience)
 		busy = s.stepClaims()
 	}
@@ -165,7 +200,7 @@ func (s *Survey) Step() (found *Landmark, done bool) {
 func (s *Survey) Watch() *Landmark {
 	s.canvass.askNext()
 	s.claims = slices.DeleteFunc(s.claims, func(c *claim) bool { return c.failed || !s.isNews(c.roster) || !s.matters(c.roster) })
-	s.best = nil
+	s.forgetBest()
 	s.stepClaims()
 	return s.winner()
 }
@@ -182,7 +217,7 @@ func (s *Survey) stepClaims() (busy bool) {
 	if !s.wary {
 		return false
 	}
-	open := func(c *claim) bool { return !c.failed && !s.covered(c.roster) }
+	open := func(c *claim) bool { return !c.failed && !s.covered(c) }
 	for _, c := range s.claims {
 		if !open(c) {
 			continue
