@@ -21,7 +21,7 @@ that more of it give than may lie. It does so for all its look-ups. Walking the 
 **What the rule leaves.** Up to f retired signers count among their fleet's f liars, so that replacing one validator costs old receipts nothing (O7). With f liars besides, a
 seal still needs an honest vote to commit. By reasoning, that lets them finish the seal of a header that was prepared and then abandoned, and of no other. The Go client refuses that too.
 So does the console now: it asks the present fleet unless the signers whose keys are still in force make a quorum by themselves (`TestTheConsoleRefusesASealThatOneRetiredKeyHasFinished`).
-So after even one key has been replaced, most older blocks need f+1 validators that hold them. The console asks 16 at a time; that has not been timed at 960.
+So after even one key has been replaced, most older blocks need f+1 validators that hold them. The console asks 16 at a time.
 
 **Offline, that gap cannot be closed.** It is outside the fault model: if liars and stolen keys of one fleet are at most f together, every valid seal is of the log, so the forgery takes f+1.
 And take two worlds in which validator 2 of four has been re-keyed, and a verifier has genesis, a later receipt, and a receipt R that 0, 1 and 2 have sealed. In A, R is true. In B, only 0 voted to commit R's header, another
@@ -44,3 +44,7 @@ A further reader gave `tidewater verify` empty, short, long, upper-case and wron
 
 **The arguments, checked by another.** Both hold, by reading, with one exception to the second. If R is of the old roster's last block and the known receipt of the very next, the known header names the true one,
 and the verifiers do not compare the two. That would save one block at each amendment, and the argument stands for every other.
+
+A third reader found no way past the console's stricter rule, but broke its poll at 960, on a simulated clock. Silent validators kept their places among the 16, and every witness's receipt was verified with all its amendments.
+Either alone kept a true receipt from its 320 witnesses for more than a look-up's ten seconds. Now one that has had its time gives up its place, and only the first and the deciding answer are verified
+(`TestALargeFleetGivesItsWitnessesInTheTimeOfALookUp`).

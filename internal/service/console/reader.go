@@ -31,6 +31,7 @@ const (
 type reader struct {
 	founding *ledger.Roster
 	pool     *mesh.Pool
+	send     func(wire.Message, ...ledger.ValidatorID) // the pool's
 	requests atomic.Uint64
 	waiting  sync.Map // request number → chan answer
 	routes   sync.Map // has each routesCall, since Routes carry no number
@@ -47,6 +48,7 @@ type answer struct {
 func newReader(founding *ledger.Roster, key *keys.Private) *reader {
 	r := &reader{founding: founding}
 	r.pool = mesh.NewPool(mesh.PoolOptions{Roster: founding, Key: key, Receive: r.receive})
+	r.send = r.pool.Send
 	return r
 }
 
@@ -101,7 +103,7 @@ func (r *reader) sealerOf(ctx context.Context, h *proof.Header, shown *ledger.Ro
 	call := routesCall{from, make(chan answer, 1)}
 	r.routes.Store(call, nil)
 	defer r.routes.Delete(call)
-	r.pool.Send(&wire.Follow{From: math.MaxUint64}, from) // from the far future, which gets nothing but Routes
+	r.send(&wire.Follow{From: math.MaxUint64}, from) // from the far future, which gets nothing but Routes
 	select {
 	case <-ctx.Done():
 	case <-time.After(updatesHedge):
@@ -166,6 +168,17 @@ func (r *reader) believes(q *inquiry, s *proof.Sealed, amendments []*ledger.Amen
 	return r.admit(&proof.Landmark{Header: s.Header, Amendments: amendments}, true) == nil
 }
 
+// seconds counts a witness whose word is all that is needed, and reports whether it has: the header has been verified, and
+// this one will not decide. Checking a receipt means checking all its amendments, which is too slow to do hundreds of times.
+func (q *inquiry) seconds(h *proof.Header) bool {
+	hash := h.Hash()
+	if n := q.witnesses[hash]; n == 0 || n >= ledger.Faults(len(q.roster.Fleet)) {
+		return false
+	}
+	q.witnesses[hash]++
+	return true
+}
+
 // witnessesAtOnce are asked side by side, since a large fleet must give hundreds in the time of one look-up.
 const witnessesAtOnce = 16
 
@@ -182,16 +195,20 @@ func (r *reader) ask(ctx context.Context, q *inquiry, patience time.Duration, qu
 	ids = ids[:len(ids)-len(spare)]
 	m, owing := question(request), map[ledger.ValidatorID]bool{}
 	why := errors.New("too few answered; is the console's key that of an auditor?")
+	// Those who have had their time are not among the witnesses that are asked at once, or the silent would take every place.
+	awaited, overdue := map[ledger.ValidatorID]bool{}, time.NewTicker(patience)
+	defer overdue.Stop()
 	for len(ids) > 0 || len(owing) > 0 {
-		for more := len(ids) > 0; more; more = len(ids) > 0 && len(q.witnesses) > 0 && len(owing) < witnessesAtOnce {
-			owing[ids[0]] = true
-			r.pool.Send(m, ids[0])
+		for more := len(ids) > 0; more; more = len(ids) > 0 && len(q.witnesses) > 0 && len(awaited) < witnessesAtOnce {
+			owing[ids[0]], awaited[ids[0]] = true, true
+			r.send(m, ids[0])
 			ids = ids[1:]
 		}
 		select {
 		case <-ctx.Done():
 			ids, owing = nil, nil
-		case <-time.After(patience):
+		case <-overdue.C:
+			clear(awaited)
 		case a := <-answers:
 			if refusal, refused := a.message.(*wire.Refusal); refused {
 				why = refusal
@@ -199,8 +216,11 @@ func (r *reader) ask(ctx context.Context, q *inquiry, patience time.Duration, qu
 				return nil
 			}
 			delete(owing, a.from)
+			delete(awaited, a.from)
 			if len(q.witnesses) > 0 {
 				ids, spare = append(ids, spare...), nil
+			} else {
+				overdue.Reset(patience)
 			}
 		}
 	}
@@ -216,7 +236,10 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 		func(request uint64) wire.Message { return &wire.GetReceipt{Request: request, Position: position} },
 		func(_ ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Receipt)
-			if ok && a.Receipt.Position == position && a.Receipt.Verify(keys.BLS, r.founding) == nil && r.believes(q, &a.Receipt.Proof.Sealed, a.Receipt.Proof.Amendments) {
+			if !ok || a.Receipt.Position != position || q.seconds(&a.Receipt.Proof.Header) {
+				return false
+			}
+			if a.Receipt.Verify(keys.BLS, r.founding) == nil && r.believes(q, &a.Receipt.Proof.Sealed, a.Receipt.Proof.Amendments) {
 				receipt = a.Receipt
 			}
 			return receipt != nil
@@ -231,7 +254,7 @@ func (r *reader) block(ctx context.Context, shown *ledger.Roster, height uint64)
 		func(request uint64) wire.Message { return &wire.GetBlocks{Request: request, From: height, Count: 1} },
 		func(from ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Blocks)
-			if !ok || len(a.Blocks) == 0 || a.Blocks[0].Header.Height != height {
+			if !ok || len(a.Blocks) == 0 || a.Blocks[0].Header.Height != height || q.seconds(&a.Blocks[0].Header) {
 				return false
 			}
 			b := a.Blocks[0]

@@ -2,13 +2,16 @@ package console
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -104,6 +107,32 @@ func TestALargeFleetGivesEnoughWitnesses(t *testing.T) {
 	if err != nil || len(heard) != 67 {
 		t.Errorf("%d witnesses, and %v", len(heard), err)
 	}
+}
+
+// The clock is not a real one. Each answer takes a new connection's round trips, and each check that of a long history of amendments.
+func TestALargeFleetGivesItsWitnessesInTheTimeOfALookUp(t *testing.T) {
+	roster := testnet.New(testnet.Shape{Committees: 32, Size: 30}).Roster
+	synctest.Test(t, func(t *testing.T) {
+		r, q := &reader{}, &inquiry{roster, map[canon.Hash]int{}}
+		r.send = func(m wire.Message, to ...ledger.ValidatorID) {
+			if silent := to[0]%4 == 0; !silent {
+				time.AfterFunc(100*time.Millisecond, func() { r.receive(to[0], m) })
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), lookupTimeout)
+		defer cancel()
+		heard, s := 0, &proof.Sealed{}
+		err := r.ask(ctx, q, hedge, func(request uint64) wire.Message { return &wire.Receipt{Request: request} }, func(ledger.ValidatorID, wire.Message) bool {
+			if heard++; q.seconds(&s.Header) {
+				return false
+			}
+			time.Sleep(100 * time.Millisecond)
+			return r.believes(q, s, nil)
+		})
+		if err != nil || heard != 320 {
+			t.Errorf("%d witnesses, and %v", heard, err)
+		}
+	})
 }
 
 // Only validator 2 voted to commit a header that was then abandoned. Validator 0 lies, and has the key that 1 has since retired.
