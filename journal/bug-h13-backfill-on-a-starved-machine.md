@@ -25,4 +25,4 @@ It wipes fewer validators than before, since it stops at one that is not `comple
 **Not explained.** In one run of a draft of this fix, on a machine that was far busier still, the eight running validators changed views for 65 s and sealed nothing, which broke the bound. It went on after the backfill had ended. No other run showed it.
 
 **Tried by another.** By reading, and by taking the rest out, which fails the test. Nothing broke. A rest is 16 s at most, runs by the monotonic clock, and holds up neither a restoration nor a vote.
-An answer that nobody asked for counts as checking too, but only for the moment that it takes to drop it. The starved scenario was not run again.
+An answer that nobody asked for counts as checking too, but only for the moment that it takes to drop it. The scenario, with its seed and two busy loops on its core, broke no promise. It stopped wiping early again, at a validator that was not `complete` in time.
