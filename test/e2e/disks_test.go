@@ -10,10 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 var frequentCheckpoints = []string{"--epoch", "3s", "--checkpoint-epochs", "1", "--gateways", "0", "--processors", "2"}
@@ -197,74 +194,4 @@ func TestTheLogOutlivesAsManyArchivesAsMayBeFaulty(t *testing.T) {
 	awaitEpochs(n, last, 2)
 	n.Wipe(&n.Validators[0].Process, &n.Validators[1].Process)
 	checkAgainstAudit(n, tr.finish())
-}
-
-// Two blocks are damaged on every disk. A wiped validator must still get all the others, however often it is killed meanwhile.
-func TestAWipedValidatorGetsAllButTheBlocksThatNobodyHas(t *testing.T) {
-	t.Parallel()
-	n := Start(t, append([]string{"--committees", "1", "--committee-size", "4"}, frequentCheckpoints...)...)
-	v, lost := &n.Validators[3], []uint64{20, 45}
-	tr := startTraffic(n, viaLibrary, nil)
-	awaitEpochs(n, v, 3)
-	Eventually(t, "a log that is too long to replay", func() bool { return replicaStatus(v).Height > 150 })
-	tr.finish()
-	truth := storedHeaders(n, v)
-	for _, height := range lost {
-		for id := range v.ID {
-			flipEach(t, &n.Validators[id], canon.Encode(truth[height]))
-		}
-	}
-
-	n.Wipe(&v.Process)
-	for _, missing := range []uint64{45, 44, 20, 2} { // so that the kills come between the leaps
-		n.Restart(&v.Process)
-		Eventually(t, fmt.Sprint("no more than ", missing, " blocks to be missing"), func() bool {
-			status := replicaStatus(v)
-			if status.Complete {
-				t.Fatalf("it is complete: %+v", status)
-			}
-			return status.MissingBlocks > 0 && status.MissingBlocks <= missing
-		})
-		t.Logf("it is killed while it lacks %d blocks", replicaStatus(v).MissingBlocks)
-	}
-	held := storedHeaders(n, v)
-	for height, want := range truth {
-		if got := held[height]; (got == nil) != slices.Contains(lost, height) || got != nil && *got != *want {
-			t.Errorf("its block %d is %+v", height, got)
-		}
-	}
-}
-
-// storedHeaders kills a validator, and returns the headers on its disk by height.
-func storedHeaders(n *Network, v *devnet.Validator) map[uint64]*proof.Header {
-	n.t.Helper()
-	n.Kill(&v.Process)
-	disk, err := store.Open(v.DataDir, store.Options{})
-	noError(n.t, err)
-	defer disk.Close()
-	headers := map[uint64]*proof.Header{}
-	for height := range disk.Height() {
-		if b, err := disk.Block(height + 1); err == nil {
-			headers[height+1] = &b.Header
-		}
-	}
-	return headers
-}
-
-// flipEach damages every copy of some bytes in the log of a validator, which may be running.
-func flipEach(t *testing.T, v *devnet.Validator, text []byte) {
-	t.Helper()
-	paths, _ := filepath.Glob(filepath.Join(v.DataDir, "log/*"))
-	for _, path := range paths {
-		data, err := os.ReadFile(path)
-		noError(t, err)
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		noError(t, err)
-		for at := bytes.Index(data, text); at >= 0; at = bytes.Index(data, text) {
-			data[at] ^= 0xff
-			_, err := file.WriteAt(data[at:at+1], int64(at))
-			noError(t, err)
-		}
-		noError(t, file.Close())
-	}
 }

@@ -24,6 +24,11 @@ var failures = []failure{
 		varies: true,
 	},
 	{
+		test:   "TestABlockThatNobodyHasHoldsUpNoOthers/below_it",
+		limit:  "only the lost block is missing",
+		reason: "D1a: a block is kept only if the one above it names it",
+	},
+	{
 		test:   "TestTheLogGoesOnAfterClocksThatWereAllFast",
 		limit:  "3 blocks",
 		reason: "H10: a header's time must grow, and be near the voters' clocks",

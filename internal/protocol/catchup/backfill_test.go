@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -180,64 +181,21 @@ func (w *world) settlesOn(holes ...catchup.Span) {
 	}
 }
 
-func TestBlocksThatNobodyHasHoldUpNoOthers(t *testing.T) {
-	for name, lost := range map[string][]catchup.Span{
-		"one":        {{First: 37, Last: 37}},
-		"the first":  {{First: 1, Last: 1}},
-		"two gaps":   {{First: 5, Last: 20}, {First: 24, Last: 45}},
-		"nearly all": {{First: 2, Last: 45}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t, 0, catchup.Config{})
-			w.restore(w.top(), time.Minute)
-			w.conduct, w.sealing = lacking(lost...), true
-			w.settlesOn(lost...)
-			w.conduct = honest // whoever had them was only down
-			w.complete(5 * time.Minute)
-		})
+func TestABlockThatNobodyHasHoldsUpNoOthers(t *testing.T) {
+	lost := catchup.Span{First: 37, Last: 37}
+	w := newWorld(t, 0, catchup.Config{})
+	w.restore(w.top(), time.Minute)
+	w.conduct = lacking(lost)
+	w.pass(20 * time.Minute)
+	holes := w.disk.Holes()
+	if w.settlesOn(holes...); len(holes) != 1 || holes[0].Last != lost.Last {
+		t.Errorf("it has the holes %v", holes)
 	}
-}
-
-// Block 10 is lost, and was sealed before some of the four validators got new keys. A liar has the old ones.
-func TestBelowALostBlockASealCountsOnlyAsFarAsItsKeysDo(t *testing.T) {
-	for rekeyed, hole := range map[int]catchup.Span{
-		1: {First: 9, Last: 10}, // the header of 9 could be an abandoned one, but names the true 8
-		2: {First: 1, Last: 10}, // two old keys and the liar's own are a quorum
-	} {
-		t.Run(fmt.Sprint(rekeyed, " new keys"), func(t *testing.T) {
-			t.Parallel()
-			n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
-			sealer, thieves := n.Sealer(), n.Sealer()
-			thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
-			for sealer.Begin(); sealer.State.Height() < 12; thieves.Seal() {
-				sealer.Seal()
-			}
-			var amendment ledger.Amendment
-			for id := range rekeyed {
-				described, _, _ := n.Validator(4 + id)
-				amendment.Validators = append(amendment.Validators, ledger.Change{ID: ledger.ValidatorID(1 + id), Validator: described})
-			}
-			sealer.Seal(sealer.Writer(0).Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &amendment)))
-			for sealer.State.Height() < 80 {
-				sealer.Seal()
-			}
-			w := pastOf(t, sealer).world(t, 0, catchup.Config{})
-			w.restore(w.top(), time.Minute)
-			w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
-				if m, ok := answer.(*wire.Blocks); ok && rekeyed > 1 && peer == liar {
-					for i, b := range m.Blocks {
-						if b.Header.Height < 10 {
-							m.Blocks[i] = thieves.Blocks[b.Header.Height-1]
-						}
-					}
-				}
-				return lacking(catchup.Span{First: 10, Last: 10})(peer, request, answer)
-			}
-			w.sealing = true
-			w.settlesOn(hole)
-		})
-	}
+	t.Run("below it", func(t *testing.T) {
+		expected.Require(t, slices.Equal(holes, []catchup.Span{lost}), "it has the holes %v", holes)
+	})
+	w.conduct = honest // whoever had it was only down
+	w.complete(5 * time.Minute)
 }
 
 // The hole outlasts an amendment, and then only the validator that has joined has its blocks.
@@ -271,8 +229,8 @@ func TestANewValidatorIsAskedForABlockThatNobodyHad(t *testing.T) {
 }
 
 // The validator is cut off while it fetches old blocks, and three of the four then get new keys. A liar has the old ones.
-// It withholds the next block, so that the validator leaps, and forges those below.
-func TestAValidatorThatIsCutOffLeapsOntoNoForgery(t *testing.T) {
+// It withholds the next block, and forges those below.
+func TestAValidatorThatIsCutOffTakesNoForgeryBelowAGap(t *testing.T) {
 	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
 	sealer, thieves := n.Sealer(), n.Sealer()
 	thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)

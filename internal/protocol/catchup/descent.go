@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
-	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -16,14 +14,12 @@ const maxStretches, maxWaitingBytes = 16, 32 << 20
 
 // descent fills a hole from the top down. It keeps a block only if the block above names it, so all that it keeps are
 // ancestors of the head. Stretches are fetched side by side, and wait in memory for their turn.
-//
-// A block that nobody gives breaks that chain. The descent then leaps over it, and goes on from one whose seal is proof enough.
 type descent struct {
 	replica *Replica
 	fetcher *fetcher
 
 	hole      Span       // what has not been kept yet
-	want      canon.Hash // of the block at hole.Last; zero after a leap
+	want      canon.Hash // of the block at hole.Last
 	stretches []*stretch // consecutive, from hole.Last down
 	waiting   int        // bytes in them
 }
@@ -57,17 +53,11 @@ func (d *descent) step(now time.Time) bool {
 		top := d.stretches[0]
 		given := top.First+uint64(len(top.blocks)) > top.Last
 		switch {
-		case d.replica.effects.Fatal != nil:
+		case d.replica.effects.Fatal != nil || !given && top.First == top.Last:
 			d.abandon()
 			return false
-		case !given && top.First < top.Last:
-			d.split(top)
 		case !given:
-			d.leap()
-		case d.want.IsZero():
-			if !d.land(now, top.blocks[0]) {
-				return false
-			}
+			d.split(top)
 		case d.link(now, top):
 			d.stretches[0], d.stretches = nil, d.stretches[1:]
 		}
@@ -85,41 +75,6 @@ func (d *descent) split(top *stretch) {
 		d.fetch(singles[len(singles)-1], Span{height, height})
 	}
 	d.stretches = slices.Replace(d.stretches, 0, 1, singles...)
-}
-
-// leap leaves the top block for the next sweep, and tries the one below it. If that is lacking too, it tries any lower one at random.
-// So a sweep crosses even a long gap in a few leaps, and sweep after sweep tries every block.
-func (d *descent) leap() {
-	d.abandon()
-	if d.hole.Last--; d.want.IsZero() && d.hole.Last > d.hole.First {
-		d.hole.Last -= d.replica.random.Uint64N(d.hole.Last - d.hole.First + 1)
-	}
-	d.want, d.stretches, d.waiting = canon.Hash{}, nil, 0
-}
-
-// suspects returns how many of the keys that could seal a block may by now be a liar's or a thief's, and how many there are.
-func (d *descent) suspects(b *proof.Block) (suspects, fleet int) {
-	present := d.replica.books.Roster
-	sealers := chain.RosterOf(present, &b.Header)
-	return chain.KeysGone(sealers, present) + ledger.Faults(len(present.Fleet)), len(sealers.Fleet)
-}
-
-// land takes the block that a leap has come to. An honest validator has signed it, so the block that it names is of this log.
-// Its own header may be one that was prepared and then abandoned, unless the suspects are too few to finish such a seal.
-//
-// It refuses the block unless the head is of the present. A validator that is cut off cannot know which keys have been retired.
-func (d *descent) land(now time.Time, b *proof.Block) bool {
-	timing, age := &d.replica.config.Timing, now.Sub(time.Unix(0, d.replica.head.Header.Time))
-	switch suspects, fleet := d.suspects(b); {
-	case age.Abs() > timing.Heartbeat+2*timing.Skew || suspects >= ledger.Quorum(fleet): // the roster may be newer than the answer
-		return false
-	case suspects <= ledger.Faults(fleet):
-		d.want = b.Header.Hash()
-	default:
-		d.drop(d.stretches[0])
-		d.hole.Last, d.want, d.stretches = b.Header.Height-1, b.Header.Previous, nil
-	}
-	return true
 }
 
 func (d *descent) drop(s *stretch) {
@@ -158,18 +113,15 @@ func (d *descent) contradicts(height uint64, hash canon.Hash) bool {
 }
 
 func (d *descent) plan() {
-	most, stretches := uint64(taskBlocks), maxStretches
+	most := uint64(taskBlocks)
 	if d.replica.pacer.traffic.rate > presumedRate { // such blocks are large, and slots follow each other closely
 		most = 1
-	}
-	if d.want.IsZero() {
-		most, stretches = 1, 1
 	}
 	next := d.hole.Last
 	if n := len(d.stretches); n > 0 {
 		next = d.stretches[n-1].First - 1
 	}
-	for next >= d.hole.First && len(d.stretches) < stretches && d.waiting < maxWaitingBytes {
+	for next >= d.hole.First && len(d.stretches) < maxStretches && d.waiting < maxWaitingBytes {
 		s := new(stretch)
 		d.fetch(s, Span{next - min(next-d.hole.First, most-1), next})
 		d.stretches, next = append(d.stretches, s), s.First-1
@@ -183,9 +135,6 @@ func (d *descent) fetch(s *stretch, span Span) {
 		f.cost += max(BlockSize(b), blockToll)
 		if err := d.replica.verify(b); err != nil { // the seal is stored and served too
 			return err
-		}
-		if suspects, fleet := d.suspects(b); d.want.IsZero() && suspects >= ledger.Quorum(fleet) {
-			return errUseless // it may be true, but cannot be told from a forgery
 		}
 		s.blocks, s.sources, d.waiting = append(s.blocks, b), append(s.sources, f.answering), d.waiting+BlockSize(b)
 		return nil

@@ -16,9 +16,3 @@ func NewWith(now time.Time, config Config, disk Disk, state *chain.State, live w
 	start func(time.Time, validator.Config, *chain.State, wal.Live) Core) *Replica {
 	return newReplica(now, config, disk, state, live, start)
 }
-
-// DateHead stands in for a block that has just been sealed, and changes nothing else.
-func (r *Replica) DateHead(now time.Time) {
-	head := *r.head
-	head.Header.Time, r.head = now.UnixNano(), &head
-}

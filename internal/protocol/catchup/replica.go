@@ -7,7 +7,6 @@
 // No source is trusted. A sealed header names the manifest; the manifest names every chunk and every
 // block of the scan; the books name every page of profiles; and any other block is
 // named by the one above it. A seal alone would not do, since old blocks are sealed with keys that may since have been stolen.
-// Only below a block that nobody gives does a seal count, and only if too few of its keys have been retired to forge it.
 //
 // The package is pure: it has no goroutine or clock, reads only through Disk, and writes only by Effects.
 package catchup

@@ -150,8 +150,6 @@ type world struct {
 	conduct conduct
 	// checking is how long the replica takes over each block that it is sent.
 	checking time.Duration
-	// sealing keeps the replica's head at the present, as beside a log that goes on.
-	sealing bool
 
 	disk    *store.Store
 	backlog int // what the disk says that it has
@@ -215,9 +213,6 @@ func (w *world) step() {
 		}
 	} else if w.deadline.After(w.now) {
 		w.now = w.deadline
-	}
-	if w.sealing {
-		w.replica.DateHead(w.now)
 	}
 	effects, deadline := w.replica.Step(w.now)
 	if w.deadline = deadline; deadline.IsZero() && effects.Fatal == nil {

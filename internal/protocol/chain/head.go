@@ -87,16 +87,11 @@ func Forked(a, b *ledger.Roster) bool {
 // Outlives reports whether so many of an earlier roster's vote keys have left the head's that, with the liars among the
 // rest, they could seal a block.
 func (h *Head) Outlives(earlier *ledger.Roster) bool {
-	n := len(earlier.Fleet)
-	return KeysGone(earlier, h.Roster)+ledger.Faults(n) >= ledger.Quorum(n)
-}
-
-// KeysGone returns how many of an earlier roster's vote keys a later one lacks.
-func KeysGone(earlier, later *ledger.Roster) (gone int) {
+	gone, n := 0, len(earlier.Fleet)
 	for _, id := range earlier.Fleet {
-		if !later.Has(id) || later.Validators[id].VoteKey != earlier.Validators[id].VoteKey {
+		if !h.Roster.Has(id) || h.Roster.Validators[id].VoteKey != earlier.Validators[id].VoteKey {
 			gone++
 		}
 	}
-	return gone
+	return gone+ledger.Faults(n) >= ledger.Quorum(n)
 }
