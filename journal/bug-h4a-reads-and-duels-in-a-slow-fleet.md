@@ -15,7 +15,7 @@ before, with 22, and that was wrongly put down to a shared core. With the same s
 **Fix.** The sealed schedule says how much slower than the timetable the fleet is (`Slowness`, at most ten by default).
 
 1. A writer waits that much longer before it asks a second validator the same thing. The reads then had 7% of the core.
-2. While the fleet is slow, a writer that is logging a backlog keeps its turn for up to ten seals.
+2. While the fleet is slow, a writer keeps its turn for three seals, and for up to ten if it is logging a backlog.
 
 A liar can make the fleet seem slow only by leading the seal slowly, which voters allow only so far. It gains that a read from a silent validator is repeated after 2 s, not 0.2 s.
 
@@ -23,7 +23,8 @@ A liar can make the fleet seem slow only by leading the seal slowly, which voter
 |---|---|
 | f94e435 | 61 |
 | With the first fix | 8 |
-| With both | 0; the last answer came after 63 s |
+| With both, but two seals in place of three | 0; the last answer came after 63 s |
+| With both; two runs | 0; after 46 and 52 s |
 
 **Test.** `TestASlowFleetIsNotAskedTheSameThingTwice` and `TestABusyRivalKeepsItsTurnForAWhileInASlowFleet`. The fault `overload` is unchanged.
 

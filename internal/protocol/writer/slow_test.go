@@ -54,7 +54,7 @@ func TestABusyRivalKeepsItsTurnForAWhileInASlowFleet(t *testing.T) {
 		turn    uint64
 	}{
 		"busy":             {true, 2000, send.LongestTenure},
-		"with little work": {true, 1, send.Tenure},
+		"with little work": {true, 1, send.Tenure + 1},
 		"in a quick fleet": {false, 2000, send.Tenure},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -70,7 +70,7 @@ func TestABusyRivalKeepsItsTurnForAWhileInASlowFleet(t *testing.T) {
 			u.submit(pay(1, 1))
 			key := uint64(100)
 			w.until("it sends its swap", func() bool {
-				if len(w.pool) == 0 {
+				if len(w.pool) == 0 && (!c.slow || w.State.Height() >= swapped+send.Tenure) { // its bundles wait behind the void ones
 					w.pool, key = append(w.pool, rival.Bundle(payments(key, c.entries)...)), key+uint64(c.entries)
 				}
 				return len(u.submitted()) > 0

@@ -155,13 +155,16 @@ func (c *Generation) OnSwap(swap *ledger.Bundle) {
 	}
 	c.rivalAt = c.head.Cursor().Height
 	c.notBelow, c.lost = c.rivalAt+Tenure, c.lost || c.signer != nil
+	if c.env.Slowness > 1 { // the rounds that were open are full of void bundles, so a backlog shows a seal later
+		c.notBelow++
+	}
 	c.Resign()
 }
 
 // OnLogged takes the bytes of the processor's bundles in a block, and lengthens the turn of a rival that is busy.
 func (c *Generation) OnLogged(bytes int) {
 	if c.notBelow != 0 && c.env.Slowness > 1 && bytes >= UsualPayload {
-		c.notBelow = min(c.head.Cursor().Height+Tenure, c.rivalAt+LongestTenure)
+		c.notBelow = min(max(c.notBelow, c.head.Cursor().Height+Tenure), c.rivalAt+LongestTenure)
 	}
 }
 
