@@ -13,3 +13,6 @@ and at most 1,024 connections wait for that. But in a test of the lobby, silent 
 `TestFreshKeysThatNeverReadLeaveNothingBehind` shows the bound, and passed before. All use real sockets in one process.
 
 **Cost.** None. A member whose host the validator has not seen yet still competes with strangers for its first handshake.
+
+**Tried by another.** The first test fails without the fix, and all three passed five times under the race detector on busy cores. By reading, members' hosts that hold half of the lobby bring the old rule back,
+under which the host with the most loses. Nothing broke.

@@ -22,3 +22,5 @@ A token that may pay still learns from the outcomes of its own transfers, such a
 **Returns in JSON** were left at first. On real processes, a token with only `pay` sent returns whose deadline had passed. One with a payment's accounts and at most its amount was logged as `expired`,
 and any other got `not_returnable`. So it could find each payment's accounts and amount without moving money. Any return that can post tells as much, so a request with one now needs `read` too,
 and otherwise gets 403 before the log is consulted. The part "only pay" failed before. The cost is that a token with only `pay` can return a payment only in a pacs.004, by its UETR.
+
+**Tried by another,** for returns in JSON. The test fails without the fix. By reading, the refusal comes before the log is consulted, wherever in a request the return stands. Nothing broke.

@@ -20,3 +20,9 @@ The black-box scenario `returns` was run again.
 
 **Cost.** Such a return waits while the processor's part of the log is read, back to the payment. That is long for an old payment of a busy processor, and was not measured. It stays `pending` if no validator has those blocks.
 A writer walks at most four times at once, each for all who were waiting, and keeps at most 512 searches of 4 KiB and the turns found. They are lost at a restart. No format changes.
+
+**Tried by another.** Nothing returned more than was paid. On real processes, eight callers raced to return six old payments through two gateways with different horizons, which were killed ten times and
+wiped four times, with a validator down. Each payment was returned exactly, also one whose 140 turns took two searches. With five of seven validators pruned and both archives down, a new return got 503,
+and with one archive back it was added up rightly. `TestALiarCannotHideAKeyFromASearch` doctors the answers in four ways. By reading, the cost is bounded in memory and in requests under way, but not in time:
+four long searches make others wait, and a payment needs one search for each 128 of its returns. Two wrong answers nearby are [W2s](bug-w2s-a-chain-that-returns-too-much.md) and [W2t](bug-w2t-a-paid-retry-was-refused.md).
+The test on real processes failed once in five runs under the race detector, since it did not wait for the timer that wakes its gateway. Now it does.

@@ -22,3 +22,5 @@ The guide now says that a refusal speaks only of its own call.
 The scenario was run again with that seed.
 
 **Cost.** Reading a payment may take three quarters of the wait. In a stall, a new request whose payment cannot be read gets `pending`, and not 503, since nobody can say that its keys are new.
+
+With pruned validators and no archive, the retry of a transfer and a return got both first answers, and a new return got 503. That was run once, on real processes.

@@ -13,3 +13,5 @@ that a lookup allows them. In the failing run that was traced, three such reques
 **Test.** `TestACopyOfAMessageWaitsForTheHistoryToHaveTheFirst`, which fails without the fix. The test that showed it is unchanged.
 
 **Cost.** None.
+
+**Tried by another.** The test fails without the fix, and passed five times under the race detector on busy cores. By reading, the new wait ends with the sender's, and holds no lock. Nothing broke.

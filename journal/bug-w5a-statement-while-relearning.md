@@ -12,3 +12,5 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 the validators, and only then does the history get that position. Without the fix it gives the very error above.
 
 **Cost.** None.
+
+**Tried by another.** The test gives that error without the fix, and passed five times under the race detector on busy cores. Nothing broke.

@@ -1,12 +1,17 @@
 package writer
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 func (u *user) recall(entries ...ledger.Entry) (request uint64) {
@@ -87,5 +92,55 @@ func TestSearchesAreSharedAndBoundedAndOutlastTheirCallers(t *testing.T) {
 	}
 	if err := u.reply(u.recall(payDated(date, most))).Err; err != nil {
 		t.Errorf("once the others had ended, a search got %v", err)
+	}
+}
+
+// A search that missed a logged key would let it be logged again, and so let a payment be returned twice.
+func TestALiarCannotHideAKeyFromASearch(t *testing.T) {
+	for name, lie := range map[string]func(*wire.Updates){
+		"no bundles": func(m *wire.Updates) {
+			for _, u := range m.Updates {
+				u.Slots = nil
+			}
+		},
+		"no such block": func(m *wire.Updates) {
+			m.Updates = slices.DeleteFunc(m.Updates, func(u *proof.Update) bool { return len(u.Slots) > 0 })
+		},
+		"an early time": func(m *wire.Updates) { m.Updates[len(m.Updates)/2].Header.Time = 1 },
+		"nothing":       func(m *wire.Updates) { m.Updates = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, testnet.Shape{})
+			w.run(20 * time.Second)
+			entry := payDated(w.now, 0)
+			first := w.start().commit(entry)[0]
+			w.run(30 * time.Second)
+			u := w.start(withHorizon(time.Second))
+			u.reach(Standby)
+
+			lies := 0
+			w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+				if updates, ok := m.(*wire.Updates); ok {
+					before := canon.Encode(updates)
+					if lie(updates); !bytes.Equal(before, canon.Encode(updates)) {
+						lies++
+					}
+				}
+				return m
+			}
+			if err := u.reply(u.recall(entry)).Err; !errors.Is(err, ErrUnavailable) || lies == 0 {
+				t.Errorf("after %d lies the search got %v", lies, err)
+			}
+			if r := u.settle(entry)[0]; r.Status != Forgotten {
+				t.Errorf("after a search that failed, the key got %+v", r)
+			}
+			w.tamper = nil
+			if err := u.reply(u.recall(entry)).Err; err != nil {
+				t.Fatal(err)
+			}
+			if r := u.settle(entry)[0]; r != first {
+				t.Errorf("the key got %+v, and at first %+v", r, first)
+			}
+		})
 	}
 }

@@ -46,10 +46,12 @@ func TestTheReturnOfAnOldPaymentGoesByItsOwnKey(t *testing.T) {
 			pay(t, whole, other)
 		}
 		first := pay(t, whole, back)[0]
-		time.AfterFunc(100*time.Millisecond, func() { n.Signal(syscall.SIGCONT, &g.Process) })
+		woken := make(chan struct{})
+		time.AfterFunc(100*time.Millisecond, func() { n.Signal(syscall.SIGCONT, &g.Process); close(woken) })
 		if again := pay(t, short, back)[0]; !first.Posted() || again != first {
 			t.Errorf("the return got %+v, and its retry %+v", first, again)
 		}
+		<-woken // the race detector cannot see that the answer came after the signal
 	}
 
 	// This gateway has never seen the block of the earlier return, which is older than all that it reads at its start.
