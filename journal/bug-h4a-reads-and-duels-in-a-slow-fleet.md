@@ -32,4 +32,4 @@ A liar can make the fleet seem slow only by leading the seal slowly, which voter
 
 **Tried by another.** Both tests fail without their fixes. A turn ends ten seals after its swap whatever is logged, and a dead holder logs nothing, so a failover is bounded. Two busy writers and one with little work
 duelled for 600 seals in the writer's test world, slowed tenfold, and none was starved. But there the second fix never came into play: each seal closed one round, so a new holder's first bundles came three seals
-after its swap, and the rival had sent its own after two. With a first turn of three seals it did. Then the busy writers had two thirds more answers, and the longest wait was 72 seals where it had been 97. That change was not kept, since it was not tried on real processes.
+after its swap, and the rival had sent its own after two. With a first turn of three seals it did. Then the busy writers had two thirds more answers, and the longest wait was 72 seals where it had been 97. That change was then tried on real processes, and is now part of the fix.
