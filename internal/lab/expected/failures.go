@@ -29,6 +29,11 @@ var failures = []failure{
 		reason: "D1a: a block is kept only if the one above it names it",
 	},
 	{
+		test:   "TestALoggedKeyConfirmsNoGuessOfATxId",
+		limit:  "no guess is confirmed",
+		reason: "S5b: a gateway with a new key and an empty folder must derive the same key, so anyone can",
+	},
+	{
 		test:   "TestTheLogGoesOnAfterClocksThatWereAllFast",
 		limit:  "3 blocks",
 		reason: "H10: a header's time must grow, and be near the voters' clocks",
