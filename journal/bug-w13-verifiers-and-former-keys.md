@@ -48,3 +48,6 @@ and the verifiers do not compare the two. That would save one block at each amen
 A third reader found no way past the console's stricter rule, but broke its poll at 960, on a simulated clock. Silent validators kept their places among the 16, and every witness's receipt was verified with all its amendments.
 Either alone kept a true receipt from its 320 witnesses for more than a look-up's ten seconds. Now one that has had its time gives up its place, and only the first and the deciding answer are verified
 (`TestALargeFleetGivesItsWitnessesInTheTimeOfALookUp`).
+
+A fourth found that this passed over a seal that needs no witnesses. A liar that first gave the true header under a seal with a retired key could so fail the look-up of a block that few validators hold.
+Such a seal is now verified whenever it comes (`TestASealThatStandsNeedsNoWitnessesAfterOneThatDoesNot`).

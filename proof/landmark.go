@@ -50,7 +50,7 @@ func (s *Sealed) StandsWithoutRetiredKeys(later *ledger.Roster) bool {
 }
 
 // signersUnder returns the size of the fleet that made a seal, and how many signers' keys a later roster has kept and has
-// retired. All are zero if that fleet has not led to the later one.
+// retired. All are zero if that fleet has not led to the later one, or lacks a signer's seat.
 func (s *Sealed) signersUnder(later *ledger.Roster) (fleet, kept, retired int) {
 	roster := later
 	for roster.Hash != s.Header.Roster {
@@ -60,6 +60,9 @@ func (s *Sealed) signersUnder(later *ledger.Roster) (fleet, kept, retired int) {
 		roster = roster.After(len(roster.Amendments) - 1)
 	}
 	for seat := range s.Seal.Signers.Seats() {
+		if seat >= len(roster.Fleet) {
+			return 0, 0, 0
+		}
 		if id := roster.Fleet[seat]; later.Has(id) && later.Validators[id].VoteKey == roster.Validators[id].VoteKey {
 			kept++
 		} else {

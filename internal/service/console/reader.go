@@ -169,10 +169,11 @@ func (r *reader) believes(q *inquiry, s *proof.Sealed, amendments []*ledger.Amen
 }
 
 // seconds counts a witness whose word is all that is needed, and reports whether it has: the header has been verified, and
-// this one will not decide. Checking a receipt means checking all its amendments, which is too slow to do hundreds of times.
-func (q *inquiry) seconds(h *proof.Header) bool {
-	hash := h.Hash()
-	if n := q.witnesses[hash]; n == 0 || n >= ledger.Faults(len(q.roster.Fleet)) {
+// this one will not decide, by the count or by its own seal.
+// Checking a receipt means checking all its amendments, which is too slow to do hundreds of times.
+func (q *inquiry) seconds(s *proof.Sealed) bool {
+	hash := s.Header.Hash()
+	if n := q.witnesses[hash]; n == 0 || n >= ledger.Faults(len(q.roster.Fleet)) || s.StandsWithoutRetiredKeys(q.roster) {
 		return false
 	}
 	q.witnesses[hash]++
@@ -236,7 +237,7 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 		func(request uint64) wire.Message { return &wire.GetReceipt{Request: request, Position: position} },
 		func(_ ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Receipt)
-			if !ok || a.Receipt.Position != position || q.seconds(&a.Receipt.Proof.Header) {
+			if !ok || a.Receipt.Position != position || q.seconds(&a.Receipt.Proof.Sealed) {
 				return false
 			}
 			if a.Receipt.Verify(keys.BLS, r.founding) == nil && r.believes(q, &a.Receipt.Proof.Sealed, a.Receipt.Proof.Amendments) {
@@ -254,7 +255,7 @@ func (r *reader) block(ctx context.Context, shown *ledger.Roster, height uint64)
 		func(request uint64) wire.Message { return &wire.GetBlocks{Request: request, From: height, Count: 1} },
 		func(from ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Blocks)
-			if !ok || len(a.Blocks) == 0 || a.Blocks[0].Header.Height != height || q.seconds(&a.Blocks[0].Header) {
+			if !ok || len(a.Blocks) == 0 || a.Blocks[0].Header.Height != height || q.seconds(&a.Blocks[0].Sealed) {
 				return false
 			}
 			b := a.Blocks[0]

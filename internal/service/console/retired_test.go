@@ -123,7 +123,7 @@ func TestALargeFleetGivesItsWitnessesInTheTimeOfALookUp(t *testing.T) {
 		defer cancel()
 		heard, s := 0, &proof.Sealed{}
 		err := r.ask(ctx, q, hedge, func(request uint64) wire.Message { return &wire.Receipt{Request: request} }, func(ledger.ValidatorID, wire.Message) bool {
-			if heard++; q.seconds(&s.Header) {
+			if heard++; q.seconds(s) {
 				return false
 			}
 			time.Sleep(100 * time.Millisecond)
@@ -163,5 +163,32 @@ func TestTheConsoleRefusesASealThatOneRetiredKeyHasFinished(t *testing.T) {
 	}
 	if err := check(c, honest); err != nil {
 		t.Errorf("the true receipt, with the same signers: %v", err)
+	}
+}
+
+// Few validators may hold an old block. A liar gives it first, under a seal that needs a retired key.
+func TestASealThatStandsNeedsNoWitnessesAfterOneThatDoesNot(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 7})
+	fresh, _, _ := n.Validator(100)
+	present, err := n.Roster.Preview(n.Scheme, &ledger.Amendment{Validators: []ledger.Change{{ID: 0, Validator: fresh}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	sealedBy := func(seats ...int) *proof.Sealed {
+		s := &proof.Sealed{Header: proof.Header{Roster: n.Roster.Hash}, Seal: proof.Certificate{Signers: proof.NewSigners(16)}}
+		for _, seat := range seats {
+			s.Seal.Signers.Add(seat)
+		}
+		return s
+	}
+	r, q := &reader{}, &inquiry{present, map[canon.Hash]int{}}
+	if weak := sealedBy(0, 1, 2, 3, 4); q.seconds(weak) || r.believes(q, weak, nil) {
+		t.Fatal("the liar's seal was enough")
+	}
+	if sound := sealedBy(1, 2, 3, 4, 5); q.seconds(sound) || !r.believes(q, sound, nil) {
+		t.Error("the archive's seal was not enough")
+	}
+	if sealedBy(1, 2, 3, 4, 15).StandsWithoutRetiredKeys(present) {
+		t.Error("a seal stands on a seat that the fleet does not have")
 	}
 }
