@@ -43,3 +43,6 @@ short histories and twins. No client stopped or was stranded. The scenario `reti
 Liars without any keys, by showing a shorter history between honest answers, had a new client check 65,880 proofs of possession and not 1,080. A survey now checks each once
 (`TestLiarsCannotHaveTheSameKeysCheckedAgainAndAgain`). And with no liar, every step hashed two amendments for each validator's claim, for as long as the trace lasted: that start took 5 s of a core, and now takes 0.7 s
 (`TestAStepDoesNotWeighEveryClaimAgain`). A start sent about two messages to each validator. What the connections cost on real sockets at that size is still not measured.
+
+A further reader found that the proofs which a survey remembers had no bound. The watch lasts as long as the client, and a liar with former operators' keys can show it new ones for ever.
+It now keeps 16,384 at most, and checks any others each time (`TestASurveyRemembersOnlySoManyKeys`).

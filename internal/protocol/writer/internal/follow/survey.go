@@ -47,6 +47,9 @@ type Survey struct {
 	spoken bool
 }
 
+// maxProvenKeys bounds what a liar with former operators' keys can have a Survey remember.
+const maxProvenKeys = 4 * ledger.MaxValidators
+
 // provenKeys checks each proof of possession once. Every liar may show an amendment's twin, which has the same keys.
 type provenKeys struct {
 	keys.Scheme
@@ -58,7 +61,9 @@ func (p provenKeys) Possessed(key keys.VoteKey, proof keys.VoteSignature) bool {
 	if known, ok := p.known[key]; (!ok || known != proof) && !p.Scheme.Possessed(key, proof) {
 		return false
 	}
-	p.known[key] = proof
+	if len(p.known) < maxProvenKeys {
+		p.known[key] = proof
+	}
 	return true
 }
 
