@@ -21,3 +21,5 @@ and every stored block is chained to the head.
 `TestAValidatorThatIsCutOffTakesNoForgeryBelowAGap` is the attack on the leap. All are in simulated time.
 
 **Cost.** A sweep over a hole that cannot be filled makes more requests before it gives up. No format changes.
+
+**Tried by another.** By reading, a stretch is split only once, so a descent has at most 23, and each single block is kept only if the one above names it. Without the split, the test's hole reaches three blocks higher.

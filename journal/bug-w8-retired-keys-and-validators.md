@@ -42,3 +42,7 @@ A further reader read those three changes for a false rival, a dispute that neve
 That one has something to choose by, but only its mesh read the file, and it restored the thief's balances. Now it refuses a head whose amendments contradict the note, and stops if its own log's do
 (`TestBothKindsOfRetiredKeysCannotMisleadAValidatorThatNotedTheRoster`, in simulated time, and `TestTheProtocolIsGivenTheNotedRoster`). So the thief can stop such a validator by feeding it blocks, but not keep it on a false fleet.
 A false log without an amendment still misleads it until it hears the true head, as before. The cost is that a validator that has noted a thief's roster refuses the true log until the file is deleted.
+
+**Tried by another, the note.** In simulated time, a true note, ahead of the log or behind it, stopped no validator with an empty disk or a backup from before, during or after the amendment's wait
+(`TestATrueNoteOfTheRosterStopsNoValidator`). By reading, only an amendment that is in force is noted, with its approvals in the logged order, and a note of another genesis is ignored.
+The guide said to delete the note after any false log, which threw away a true one just when it was needed. It now says to compare it first.

@@ -3,6 +3,7 @@ package catchup_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -532,5 +533,27 @@ func TestAFalseSealHasNoAmendmentCheckedAgain(t *testing.T) {
 	_, _, err := chain.WeighHead(countingScheme{w.truth.Scheme, &checked}, books, truth.Roster, &forged, w.amendments)
 	if err == nil || checked > 0 {
 		t.Errorf("it checked %d keys again, and ended with %v", checked, err)
+	}
+}
+
+// Nobody lies. The disk is empty, or a backup from before the amendment was logged, from while it was pending, or from later.
+func TestATrueNoteOfTheRosterStopsNoValidator(t *testing.T) {
+	w := newTheft(t, false)
+	final := w.truth.committed[w.truth.top()].Books.Roster
+	pending := slices.IndexFunc(w.truth.committed[1:], func(c chain.Committed) bool { return c.Books.Pending != c.Books.Roster }) + 1
+	if pending == 0 {
+		t.Fatal("the amendment is never pending")
+	}
+	for _, noted := range []*ledger.Roster{final.After(0), final} {
+		for _, height := range []uint64{0, uint64(pending) - 1, uint64(pending), w.truth.top() - 1} {
+			w.noted = noted
+			w.start(height, 4+victim)
+			w.showTruth()
+			w.run(60*time.Second, w.usually)
+			if w.fatal != nil {
+				t.Errorf("with %d amendments noted and %d blocks: %v", len(noted.Amendments), height, w.fatal)
+			}
+			w.requireTheTrueLog()
+		}
 	}
 }
