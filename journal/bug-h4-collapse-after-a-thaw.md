@@ -23,3 +23,7 @@ and the bound is 25 s.
 Why one run's later waits rose to 5 s was not looked into.
 
 **Cost.** With 960 validators at ac7b2d9, the healthy p99 was 1.0 s where ce3d5c5 had 0.59 s, and after nine deaths in every committee it was 4.9 s where it had been 1.5 s. Both are within the bound. An idle log seals more headers.
+
+On one machine of 32 cores, all the fixes together cost nothing that could be measured. In three alternating runs each, the p99 was 103 to 111 ms at d7805bf, and 106, 109 and (on a busy host) 219 ms at ce3d5c5. The median CPU time was 2% higher, which is within the range.
+
+    tidewater bench --committees 4 --committee-size 7 --processors 14 --accounts 1400000 --gateways 0 --rate 100000 --duration 20s --audit
