@@ -21,20 +21,38 @@ type Config struct {
 	// MaxPace caps fetching, in bytes a second. Old blocks cost more to check, and come slower.
 	MaxPace int
 	// Busy, if not nil, returns the share of the machine's processors that has been in use since it was last called.
+	// With it, profiles came at 95 to 208 MB/s beside a busy log, against 20 at the pace before it. It is off unless given, since
+	// the protocol cannot see its machine. Give it wherever there is one to measure, as a node on Linux does. See
+	// journal/catching-up-under-load.md.
 	Busy func() float64
 	// Collect, if not nil, is called once a state has been dropped and before the next is allocated. A
 	// process passes runtime.GC, so that the next takes the same memory: fresh pages are slow to touch.
+	// Restoring 150 million accounts peaked at 1,371 MiB, and at 1,944 while the old state was still held; the call's own gain was
+	// not measured. It is off unless given, since the collector is the whole process's. Give it in a real node. See
+	// journal/catching-up.md.
 	Collect func()
 	// Prepare, if not nil, is shown the balances of the next state before they are touched, and must not keep them.
+	// A node asks for huge pages with it, whose gain was not measured apart. It is off unless given, since the protocol makes no
+	// system calls. Give it in a real node. See journal/the-loop.md.
 	Prepare func(balances [][]int64)
 }
 
 // Retention says what a validator may prune. With no archives it keeps, and backfills, the whole log.
 type Retention struct {
+	// Naming Archives turns pruning on, which bounds the disk: about 26 MiB after an hour's load, against an archive's 384
+	// (results/an-hour). It is off since a validator that prunes cannot be audited from genesis, and others must keep the log.
+	// Turn it on when the disk would fill, and more validators and operators than may be faulty keep everything. See
+	// journal/an-hour.md and journal/bug-d2-two-archives-were-all-the-history.md.
 	Archives []ledger.ValidatorID // validators that keep everything
 	Copies   int                  // the fewest of them that must show that they hold a block; 2 if zero
-	Keep     time.Duration        // the least stretch of recent log to keep even so
+	// Keep lets this validator serve recent blocks that otherwise only archives would; that gain was not measured. It is zero
+	// since safety rests on the archives, and more takes disk. Set it to the longest absence that clients should make up from
+	// here. No journal entry is about it; journal/catching-up.md has pruning.
+	Keep time.Duration // the least stretch of recent log to keep even so
 	// AcceptRiskOfLoss makes Copies enough, although that many archives may all be faulty.
+	// Fewer validators then keep the whole log, where a third of the fleet must otherwise; the saving was not measured. It is off
+	// since committed blocks are gone for good if those few lie or lose their disks. Turn it on only for a log that you can afford
+	// to lose. See journal/bug-d2-two-archives-were-all-the-history.md.
 	AcceptRiskOfLoss bool
 }
 

@@ -52,6 +52,10 @@ type Config struct {
 	Seed [32]byte
 	// MaxPending bounds the entries that are submitted and unanswered.
 	MaxPending int
+
+	// Accounts, Feed, Horizon, FeedMaySkip and OutliveKey are off by default, and are set from the fields of those names in
+	// client.Options. Known and Reach come from its Landmark. What each gains, why it is off and when to turn it on is said there.
+
 	// Accounts starts the mirror of the processor's accounts at once. Otherwise the first read of one does.
 	Accounts bool
 	// Feed, if not nil, asks for News of every block after that cursor, with the payments made to the
@@ -70,6 +74,9 @@ type Config struct {
 	Reach *ledger.Roster
 	// SourcesOnly asks only the first two sources which keys have been retired, and only at the start. It is for
 	// simulations in which nobody has such keys.
+	// It spares a connection to every validator at a start, and 2 s if one is silent, and lets the simulator's seeds play as
+	// before; the saving in work was not measured. It is off since retired keys could then deceive a new client. Never turn it on
+	// in a real one. See journal/bug-w8c-new-clients.md.
 	SourcesOnly bool
 }
 
