@@ -102,6 +102,7 @@ func run(ctx context.Context, out *output, args []string) error {
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(out),
 	}
+	options = append(options, decimalIntegers()...)
 	slices.SortFunc(subcommands, func(a, b subcommand) int { return strings.Compare(a.name, b.name) })
 	for _, c := range subcommands {
 		options = append(options, kong.DynamicCommand(c.name, c.help, "", c.flags))

@@ -204,4 +204,9 @@ func (b *banks) testExitCodes(t *testing.T) {
 	position("refuse", hold())
 	position("return", position("accept", hold()), "10")
 	want(t, "the balances after the guide's commands", b.balances(t, 152), "-20 20")
+
+	// Zeros in front change no amount and no position, and no other base is read.
+	position("return", "000"+position("accept", "000"+position("transfer", "0:153", "1:153", "0002500", "--hold-until=1h")), "0100")
+	want(t, "an amount in another base", code("transfer", "0:153", "1:153", "0x10"), 2)
+	want(t, "the balances after padded numbers", b.balances(t, 153), "-2400 2400")
 }
