@@ -20,36 +20,63 @@ type Options struct {
 	Key keys.Signer
 	// NextKey, if not nil, is the key of a rotation that may or may not have been logged. The client uses
 	// whichever of the two the log says.
+	// So a client can start after a crash in Rotate; there is no gain to measure. It is nil since there is usually one key. Set it
+	// until the rotation's result is known. No journal entry is about it; journal/bug-d4-abandoned-rotation.md has how a gateway
+	// keeps its next key.
 	NextKey keys.Signer
 	// Landmark, if not nil, is an earlier client's. Without it, the client must find a founding validator as genesis has it.
+	// With it, the client finds validators that have moved, and refuses keys that have left the roster; the gain is in safety, and
+	// was not measured. It is nil since only the caller can store one. Pass the latest at every start. See
+	// journal/bug-w8-retired-keys-client.md.
 	Landmark *Landmark
 	// Index holds the processor's logged keys; package diskindex has one that keeps them on disk. Once Open has
 	// succeeded, the client owns the index and closes it. The default is in memory, takes about 80 bytes a key,
 	// and is learnt from the log at every start.
+	// One on disk spares that learning, and held 150 million keys in 0.8 GB of memory, at 1.5 µs each (journal/proved-caches.md).
+	// It is not the default since it needs a folder, and is a package of its own (journal/light-library.md). Use it when keys
+	// would outgrow memory, or starts take too long.
 	Index Index
 	// MaxPending bounds the entries that are submitted and unanswered. The default is 2^20.
 	MaxPending int
 	// Accounts starts the mirror of the processor's accounts at once, so that the first read of a balance
 	// or a profile need not wait for it. The mirror takes eight bytes of memory for each account.
+	// The gain was not measured apart; a mirror of 2.5 million accounts was ready 1.47 s after a start under load. It is off so that
+	// a client that reads no account pays nothing for the mirror. Turn it on if you will read balances or profiles, as a gateway
+	// does. See journal/verified-reads.md.
 	Accounts bool
 	// Feed, if not nil, gets the News of every block after FeedFrom, empty ones included, in order and on
 	// one goroutine. Store each News.Cursor together with what you make of it, and pass the last as
 	// FeedFrom at the next start. If that cursor is of another log, the feed starts again at height 1.
 	// A feed that falls far behind holds the client up; one that returns an error other than a *Rewind stops it.
 	// So a feed should use Submit, which never waits. A call that does wait, such as Accept, may end with ErrFeedStuck.
+	// It is how a processor learns of payments made to it; that gain was not measured. It is off since the client must then fetch
+	// credits too, and waits for the feed. Set it if you act on incoming payments or holds. No journal entry is about the default;
+	// journal/bug-h8-stuck-feed.md has its risk.
 	Feed     func(*News) error
 	FeedFrom Cursor
 	// Horizon, if not zero, lets the client forget keys that are older, which bounds its index and the time to
 	// learn it. Keys must then be dated, as those of NewKey are, and one that is too old gets the status Forgotten.
 	// Give every entry a deadline well within the horizon, so that its result is final while you can still ask.
+	// After 90 s at 40,000 transfers a second, a gateway with no folder and a horizon of 5 s was ready in about 0.5 s with 37 to
+	// 41 MiB, against 3.5 to 4.0 s and 321 to 336 MiB. No horizon of hours was run. It is off since it refuses undated keys, and
+	// forgets old results. Turn it on when the index or the time to learn it must be bounded, and all your keys are dated. See
+	// journal/forgetting-keys.md.
 	Horizon time.Duration
 	// FeedMaySkip lets a feed that is further behind than the Horizon go on from there. News.Start then says so.
+	// A start then need not read the older blocks; the gain was not measured apart from the Horizon's. It is off since the feed
+	// never sees the payments that it skips. Turn it on if you keep nothing older than the Horizon, as a gateway does. See
+	// journal/forgetting-keys.md, on starting in the middle of the log.
 	FeedMaySkip bool
 	// OutliveKey keeps the client from stopping with ErrWrongKey. Its entries then stay pending, so ask KeyReplaced
 	// before you submit, and give every call a deadline.
+	// A server can so stay up, and say what is wrong; that gain was not measured. It is off since a call without a deadline would
+	// wait for ever. Turn it on in a server that must outlast a rotation made elsewhere, as a gateway does. See
+	// journal/bug-s3a-gateway-with-a-replaced-key.md.
 	OutliveKey bool
 	// AcceptAmendmentRisks lets the client submit amendments of validators. Such a one stops the log if too few of the new
 	// fleet are voting, and loses old blocks if too few keep them. The log checks neither, so ask CallRoll first.
+	// It is off for those risks, and has no gain to measure. Turn it on only in a program that makes that check itself, or has its
+	// callers make it, as a gateway does. See journal/bug-h6-too-many-joiners.md.
 	AcceptAmendmentRisks bool
 	// Logger hears of changes of state and of validators that misbehave. The default discards.
 	Logger *slog.Logger

@@ -42,6 +42,7 @@ type Options struct {
 	Network   canon.Hash // the hash of genesis
 	Processor ledger.ProcessorID
 	// Horizon should be the client's. An index that has forgotten keys is of use only with one.
+	// Zero keeps every key. client.Options.Horizon says what a horizon gains, why it is off and when to turn it on.
 	Horizon time.Duration
 	// Pace says how many recent records may gather in memory, and for how long. The defaults suit any load.
 	Pace Pace

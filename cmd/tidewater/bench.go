@@ -34,9 +34,15 @@ type benchRunCommand struct {
 	Burst    float64       `group:"Load" placeholder:"2" xor:"burst" help:"The rate's factor for half a second in every five. 1 is steady."`
 	Busiest  float64       `group:"Load" placeholder:"SHARE" xor:"busiest" help:"The first processor's share of the rate. The others are then equal."`
 	Surge    time.Duration `group:"Load" placeholder:"AFTER" xor:"surge" help:"Double the load for 10s, this long after the start."`
-	Terms    bool          `group:"Load" help:"Give every transfer a deadline and a reference."`
-	Holds    bool          `group:"Load" help:"Make every transfer a hold, which its payee's processor accepts. The wait ends when the payer sees that."`
-	Via      string        `group:"Load" enum:"library,http" default:"library" help:"Through the client library, or the gateways (http)."`
+	// Terms and Holds gain nothing: they show what those features cost. At 100,000 a second on a crowded machine, p99 was 130 to
+	// 418 ms for plain transfers, 147 to 241 with terms, and 405 to 6,586 with holds, in the least loaded runs, and before
+	// journal/cheap-holds.md. They are off so that the usual figure is of plain transfers. Turn them on if your traffic has them.
+	// See journal/payments-api.md.
+	Terms bool   `group:"Load" help:"Give every transfer a deadline and a reference."`
+	Holds bool   `group:"Load" help:"Make every transfer a hold, which its payee's processor accepts. The wait ends when the payer sees that."`
+	Via   string `group:"Load" enum:"library,http" default:"library" help:"Through the client library, or the gateways (http)."`
+	// The index on disk held 150 million keys in 0.8 GB, where the one in memory takes about 80 bytes a key. It is off as in the
+	// library, since it needs a folder. Turn it on for a run whose keys would not fit in memory. See journal/proved-caches.md.
 	IndexDir string        `group:"Load" help:"Keep the clients' indexes of keys in this folder, not in memory."`
 	Drain    time.Duration `group:"Load" default:"60s" help:"How long to wait for the last answers."`
 	Share    bench.Share   `group:"Load" default:"0/1" placeholder:"I/N" help:"Act for only the processors of load host I of N."`

@@ -19,11 +19,15 @@ func init() { register("console", "Watch a network in a browser.", &consoleComma
 type consoleCommand struct {
 	StatusURLs []string `arg:"" name:"status-url" help:"Validators' status ports, each as URL or ID=URL. One is enough to see the log; only those given can be seen to lag."`
 
-	Genesis   string   `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
-	Listen    string   `default:"127.0.0.1:8480" placeholder:"HOST:PORT" help:"Where to serve the page. It is plain HTTP."`
-	Gateway   []string `placeholder:"URL" help:"Gateways whose waits to show."`
-	KeyFile   string   `and:"lookups" placeholder:"FILE" help:"An auditor's key, for looking up positions and accounts."`
-	TokenFile string   `and:"lookups" placeholder:"FILE" help:"The secret that a browser must give for a look-up."`
+	Genesis string `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
+	Listen  string `default:"127.0.0.1:8480" placeholder:"HOST:PORT" help:"Where to serve the page. It is plain HTTP."`
+	// Only gateways know how long clients wait: in one run the console showed 532 ms, where bench measured 560. It is off since
+	// the roster does not name gateways. Give those whose metrics you can reach. See journal/console.md.
+	Gateway []string `placeholder:"URL" help:"Gateways whose waits to show."`
+	// The key and the token turn on verified look-ups; the gain was not measured. They are off since an auditor's key reads every
+	// account, and the page is plain HTTP. Turn them on only where the key and the token are safe. See journal/console.md.
+	KeyFile   string `and:"lookups" placeholder:"FILE" help:"An auditor's key, for looking up positions and accounts."`
+	TokenFile string `and:"lookups" placeholder:"FILE" help:"The secret that a browser must give for a look-up."`
 }
 
 func (c *consoleCommand) open() (*console.Console, error) {

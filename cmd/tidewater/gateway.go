@@ -21,17 +21,26 @@ import (
 func init() { register("gateway", "Serve one processor's HTTP API.", &gatewayCommand{}) }
 
 type gatewayCommand struct {
-	Genesis    string             `required:"" placeholder:"FILE" help:"The network's genesis."`
-	Processor  ledger.ProcessorID `required:"" placeholder:"N" help:"The processor's number; 65535 for the clearing authority."`
-	KeyFile    string             `required:"" placeholder:"FILE" help:"The processor's long-term key: a file, which a rotation replaces, or a PKCS#11 URI."`
-	TokenFile  string             `required:"" placeholder:"FILE" help:"Who may call, as tidewater token writes it. Changes need no restart."`
-	DataDir    string             `required:"" placeholder:"DIR" help:"Where to keep keys and events. It is a cache of the log, and may be lost."`
-	Listen     string             `default:"127.0.0.1:8700" placeholder:"HOST:PORT" help:"Where to serve."`
-	TLSCert    string             `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate chain."`
-	TLSKey     string             `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
-	Standby    bool               `help:"Follow the log, but become the processor's writer only when given work."`
-	MaxPending int                `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
+	Genesis   string             `required:"" placeholder:"FILE" help:"The network's genesis."`
+	Processor ledger.ProcessorID `required:"" placeholder:"N" help:"The processor's number; 65535 for the clearing authority."`
+	KeyFile   string             `required:"" placeholder:"FILE" help:"The processor's long-term key: a file, which a rotation replaces, or a PKCS#11 URI."`
+	TokenFile string             `required:"" placeholder:"FILE" help:"Who may call, as tidewater token writes it. Changes need no restart."`
+	DataDir   string             `required:"" placeholder:"DIR" help:"Where to keep keys and events. It is a cache of the log, and may be lost."`
+	Listen    string             `default:"127.0.0.1:8700" placeholder:"HOST:PORT" help:"Where to serve."`
+	// TLS keeps tokens and payments from being read on the way; neither that gain nor its cost was measured. It is off since it
+	// needs your certificate, and the default address is loopback. Turn it on whenever --listen is not. No journal entry is about
+	// it.
+	TLSCert string `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate chain."`
+	TLSKey  string `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
+	// A standby took over from a killed writer in 0.38 s at the median and 0.54 s at worst, under a light load. It is off so that
+	// a processor's only gateway is the writer before its first transfer. Turn it on for every gateway of a processor but one. See
+	// journal/gateway.md, on failover.
+	Standby    bool `help:"Follow the log, but become the processor's writer only when given work."`
+	MaxPending int  `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
 
+	// After an hour's load, a folder had 13 MiB with a horizon and 321 without (results/an-hour). With one of 5 s, a lost folder
+	// was rebuilt in about 0.5 s, against 3.5 to 4.0. It is off since it refuses undated keys, and forgets old results and events.
+	// Turn it on when the folder must be bounded, and all your keys are version 7 UUIDs. See journal/forgetting-keys.md.
 	Horizon     time.Duration `placeholder:"24h" help:"Keep keys and events only for this long, which bounds the data folder and the time to rebuild it. Keys must then be version 7 UUIDs (default: for ever)."`
 	SaveEvery   time.Duration `placeholder:"15s" help:"How often to save to the data folder. A crash has the time since read from the log again."`
 	SaveRecords int           `placeholder:"N" help:"Also save when this many keys or statement lines have gathered in memory (default: about a million)."`

@@ -17,9 +17,12 @@ type keygenCommand struct {
 	Role string `arg:"" enum:"operator,validator,processor,auditor,authority" help:"One of ${enum}."`
 	Name string `arg:"" help:"The holder's name."`
 
-	Dir            string `default:"." help:"The folder for the key. A validator's needs operator.key in it."`
-	Descriptor     string `placeholder:"FILE" help:"The descriptor to add to (default: descriptor.json in the folder)."`
-	Genesis        string `placeholder:"FILE" help:"The network that the key is to join by an amendment. Founders leave it out."`
+	Dir        string `default:"." help:"The folder for the key. A validator's needs operator.key in it."`
+	Descriptor string `placeholder:"FILE" help:"The descriptor to add to (default: descriptor.json in the folder)."`
+	Genesis    string `placeholder:"FILE" help:"The network that the key is to join by an amendment. Founders leave it out."`
+	// A key in an HSM cannot be copied; that gain was not measured. A signature takes 420 to 460 µs through SoftHSM, against 24 in
+	// memory. It is off since it needs an HSM, and a program that is not statically linked. Turn it on where a long-term key must
+	// not lie in a file. See journal/hsm.md.
 	PKCS11         string `name:"pkcs11" placeholder:"URI" help:"Keep an operator's, a processor's or the authority's key in an HSM. Name a token to make a key there, or a key to use it."`
 	Region         string `help:"A validator's region."`
 	Address        string `placeholder:"HOST:PORT" help:"Where others reach a validator."`

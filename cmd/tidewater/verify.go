@@ -19,8 +19,14 @@ func init() {
 }
 
 type verifyCommand struct {
-	Genesis string      `required:"" placeholder:"FILE" help:"The network's genesis.json."`
-	Known   string      `placeholder:"FILE" help:"A recent receipt that you trust, from your own gateway. Keys that have left the roster cannot contradict it."`
+	Genesis string `required:"" placeholder:"FILE" help:"The network's genesis.json."`
+	// This refuses receipts that retired keys have forged, which genesis alone cannot; the gain is in safety, and was not
+	// measured. It is off since only you can supply a receipt that you trust. Give one whenever the roster has been amended. See
+	// journal/bug-w13-verifiers-and-former-keys.md.
+	Known string `placeholder:"FILE" help:"A recent receipt that you trust, from your own gateway. Keys that have left the roster cannot contradict it."`
+	// This lets a true receipt pass that --known leaves unconfirmed; the gain was not measured. It is off since the hash must come
+	// from someone whom you trust. Give it when a receipt is refused as unconfirmed. See
+	// journal/bug-w13-verifiers-and-former-keys.md.
 	LogHash *canon.Hash `placeholder:"HASH" help:"The log_hash that an audit until the receipt's position gives. It confirms a receipt whose signers' keys have been retired."`
 	Receipt string      `arg:"" help:"The receipt's JSON file."`
 }

@@ -105,6 +105,9 @@ func parse(mode string, args []string) (*options, error) {
 	all := slices.Sorted(maps.Keys(faults))
 	usual := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == "stuck" })
 	names := flags.String("faults", "", "run: which of "+strings.Join(all, ",")+" (by default all but stuck)")
+	// This tries shards under faults: one such run had 464 large batches, where the usual load makes 29 to 40, and only in
+	// overload. No reason is recorded for its being off. Turn it on after a change to how large batches travel. See
+	// journal/independent-check.md.
 	flags.BoolVar(&o.heavy, "heavy", false, "run: add a load that makes large batches; the default faults are then "+strings.Join(heavyFaults, ","))
 	lies := flags.String("lies", allLies, "run: what liars choose from")
 	short := flags.Bool("short", false, "run: one round of every fault but overload, on 3 × 4")

@@ -15,12 +15,17 @@ var ErrShape = errors.New("unusable shape")
 // Shape is the network that someone asks for. What is nil takes its default when a network is founded,
 // and may be anything when one is resumed.
 type Shape struct {
-	Committees       *int64           `placeholder:"4" help:"Number of committees."`
-	CommitteeSize    *int64           `placeholder:"7" help:"Validators in each committee."`
-	Reserves         *int64           `placeholder:"0" help:"Validators beyond the seats."`
-	Processors       *int64           `placeholder:"4" help:"Number of processors. Each is also an operator."`
-	Accounts         *int64           `placeholder:"100000" help:"Accounts in all, split evenly among processors."`
-	OpeningBalance   *int64           `placeholder:"100000" help:"What each account holds at first."`
+	Committees    *int64 `placeholder:"4" help:"Number of committees."`
+	CommitteeSize *int64 `placeholder:"7" help:"Validators in each committee."`
+	// A draw can seat a reserve in place of a validator that is missing; the gain was not measured. There are none by default,
+	// since each is one more process. Ask for some to try a fleet that is larger than its seats. No journal entry is about it.
+	Reserves       *int64 `placeholder:"0" help:"Validators beyond the seats."`
+	Processors     *int64 `placeholder:"4" help:"Number of processors. Each is also an operator."`
+	Accounts       *int64 `placeholder:"100000" help:"Accounts in all, split evenly among processors."`
+	OpeningBalance *int64 `placeholder:"100000" help:"What each account holds at first."`
+	// Profiles gain nothing here: they make the state as large as a real one, 39.9 GB for 150 million accounts, of which 1.2 are
+	// balances. They are off for that disk, which every validator needs. Turn them on to measure catching up. See
+	// journal/catching-up.md.
 	ProfileBytes     *int64           `placeholder:"0" help:"Give every account a profile of this size, up to 256. Each validator keeps them all on disk."`
 	Currency         *ledger.Currency `placeholder:"EUR:2" help:"What the money is: a code of ISO 4217, and the digits after the decimal point."`
 	TimeLimit        *time.Duration   `placeholder:"20s" help:"How long a payee's processor has to accept an instant payment."`

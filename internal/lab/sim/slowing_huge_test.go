@@ -12,6 +12,9 @@ import (
 // lasts. The seeds take turns, since each needs gigabytes. That is also why it has a tag that CI leaves out:
 //
 //	go test -tags long,huge ./internal/lab/sim -run EveryLinkSlows -timeout 30m -v
+//
+// The tag huge adds this test, which once found three backlogs of six that outlasted 20 s (journal/protocol-review.md).
+// Turn it on after a change to fragments or to pacing.
 func TestALoadFlowsAgainAfterEveryLinkSlows(t *testing.T) { withEitherSender(t, loadFlowsAgain) }
 
 func loadFlowsAgain(t *testing.T, frugal bool) {

@@ -33,6 +33,9 @@ func (n *Node) settings() []setting {
 		{"data_dir", &n.DataDir, "Where the journal, log and checkpoints go. It holds no keys."},
 		{"roster_file", &n.RosterFile, "Where it notes who its peers are, to find them again if data_dir is lost. Default: the key's path and \".roster\"."},
 		{"listen", &n.Listen, "The address for validators, processors and auditors. Default: the one in genesis."},
+		// The status port is what probes, metrics and the console read; the gain was not measured. It is off since it asks for no
+		// credential, and whoever reaches it can blind its metrics. Turn it on for every validator that you watch, on a private
+		// network. See journal/entrance-review.md.
 		{"http", &n.HTTP, "The address for status, health, metrics and profiles. It asks for no credential and shows\nno ledger contents; keep it on a private network. Default: none."},
 		{"peers", &n.Peers, "Addresses to dial in place of those in the roster, each as \"id=host:port\"."},
 		{"threads", &n.Threads, "How many cores to use at once. Default: up to 4. On a machine with fewer cores than validators, 1 is best."},
@@ -49,6 +52,8 @@ func (n *Node) settings() []setting {
 		{"timing.fetch", &t.Fetch, "The wait for a missing batch before asking for it. Default: 1/2 of a unit."},
 		{"timing.resume", &t.Resume, "After a start, the wait for the fleet to move before trusting the journal. Default: 40 units."},
 		{"timing.skew", &t.Skew, "How far a header's time may be from this machine's clock. Default: 1.5s, or four rounds if that is longer."},
+		// Pruning, accept_risk_of_loss and keep are off by default. The fields of catchup.Retention say what each gains, why it is off
+		// and when to turn it on.
 		{"retention.archives", &n.Retention.Archives, "Validators that keep the whole log. This one prunes only what they show that they hold.\nDefault: none, and it keeps everything."},
 		{"retention.copies", &n.Retention.Copies, "The fewest archives that must hold a block before it is pruned. They must also be more than may be faulty,\nand belong to more operators than may be. Default: 2."},
 		{"retention.accept_risk_of_loss", &n.Retention.AcceptRiskOfLoss, "Prune once retention.copies archives hold a block, however few that is. If they lie or lose their disks,\ncommitted blocks are gone for good. Default: false."},

@@ -8,6 +8,10 @@ import (
 	"github.com/tidewater-ledger/tidewater/keys"
 )
 
+// The tag nopkcs11 allows a static program, which needs no C library and so no base for its image; that gain was not measured.
+// It is off since such a program cannot use an HSM. Turn it on only for a static build, as scripts/release does. See
+// journal/releases.md and journal/hsm.md.
+
 // libraries refuses everything: a statically linked program cannot load a library.
 type libraries struct{}
 

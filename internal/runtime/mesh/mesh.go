@@ -36,14 +36,22 @@ type Options struct {
 	Addresses map[ledger.ValidatorID]string
 	// Later, if not nil, gives the keys and addresses of the books' validators until the books have as many amendments.
 	// It adds nobody, since the protocol knows only those of its own roster.
+	// It lets a validator with an empty disk reach peers that have new keys or addresses; the gain was not measured. It is nil
+	// unless there is such a roster. Give it whenever there is, as a node does from roster.json or roster_file. See
+	// journal/bug-h5v-stranded-validator.md.
 	Later *ledger.Roster
 	// Receive runs on the goroutine that reads the sender's connection, so blocking holds up only that peer.
 	Receive func(from wire.Peer, m wire.Message, size int)
 	// Admit, if not nil, is called before a client's frame is read, and may wait until closed is. An error ends
 	// the connection.
+	// With all of a node's quotas, one key's flood raised the others' p99 by 9 to 16%, where that benchmark had failed; this one's
+	// gain was not measured apart. It is nil here since the quotas are the node's. Set it wherever clients may connect. See
+	// journal/request-quotas.md.
 	Admit func(closed <-chan struct{}, from wire.Peer, size int) error
 	// Tell is the same for each piece of a long history of amendments that is written to any peer. One can ask for all of
 	// that again with each new connection.
+	// Its gain was not measured apart. It is nil for the same reason as Admit, and is to be set with it. See
+	// journal/bug-s7-key-updates-and-questions.md.
 	Tell func(closed <-chan struct{}, to wire.Peer, size int) error
 	// Link hears of every new connection, and of a peer becoming unreachable. A client never comes back
 	// as the same wire.Peer.

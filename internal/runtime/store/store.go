@@ -43,6 +43,7 @@ type Options struct {
 	Log          *slog.Logger
 	// Prepare is shown the balances of a state that Load has allocated, before they are touched.
 	// It must not keep them, since Load may drop that state for another.
+	// It is off unless given, and gains what Prepare in catchup.Config does.
 	Prepare func(balances [][]int64)
 }
 

@@ -34,6 +34,7 @@ type Options struct {
 	Sources []Source
 	// Until, if not nil, is the position to stop at. Otherwise the audit stops at a height that the
 	// log had after it began or, with Follow, when its context ends.
+	// Follow and State are off by default: see --follow and --state in cmd/tidewater/audit.go.
 	Until  *uint64
 	Follow bool
 	// Patience is how long to wait, at the end of the log, for Until or for a quorum to confirm that end. It is also the time

@@ -37,6 +37,7 @@ type Config struct {
 	// Gateways are base URLs whose metrics tell how long transfers wait for their receipts.
 	Gateways []string
 	// Auditor is the key with which the console reads the ledger. Without one, there are no look-ups.
+	// It and Gateways are off by default: see --key-file and --gateway in cmd/tidewater/console.go.
 	Auditor *keys.Private
 	// Token is what a browser must present for a look-up.
 	Token  string

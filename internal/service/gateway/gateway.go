@@ -65,8 +65,10 @@ type Config struct {
 	// Pace says how much may gather in memory before it is saved in DataDir. The defaults suit any load.
 	Pace diskindex.Pace
 	// Certificate, if not nil, turns TLS on.
+	// It is off by default: see --tls-cert in cmd/tidewater/gateway.go.
 	Certificate *tls.Certificate
 	// Standby leaves the generation with whoever has it until this gateway is given work.
+	// It is off by default: see --standby in cmd/tidewater/gateway.go.
 	Standby    bool
 	MaxPending int
 	Logger     *slog.Logger

@@ -28,6 +28,8 @@ import (
 )
 
 var (
+	// A length turns the soak on. It shows leaks that short runs cannot: its first hour found two heaps that gained 2 and 6 MiB.
+	// It is off since growth needs twenty minutes to show. Run it before a release. See journal/an-hour.md.
 	length = flag.Duration("length", 0, "how long the load lasts; growth is judged from 20m")
 	out    = flag.String("out", "", "a new folder for the plots, samples, faults, figures and logs")
 	seed   = flag.Uint64("seed", 0, "repeats the faults, though not their timing (default: a fresh one)")

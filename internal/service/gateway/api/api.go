@@ -123,9 +123,11 @@ type Amendments struct {
 
 // Amendment changes the roster at the next epoch. Its approvals give it force, so any processor may send it.
 type Amendment struct {
-	Key         ledger.Key `json:"key"`
-	Amendment   canon.Hex  `json:"amendment" doc:"Its canonical bytes, in hexadecimal."`
-	AcceptRisks bool       `json:"accept_risks,omitzero" doc:"Required to change validators, which can stop the log or lose old blocks. tidewater amend submit sets it once a roll call has shown that the fleet can bear the change."`
+	Key       ledger.Key `json:"key"`
+	Amendment canon.Hex  `json:"amendment" doc:"Its canonical bytes, in hexadecimal."`
+	// AcceptRisks lets a change of validators through, and has no gain to measure. It is off since a gateway cannot judge whether
+	// the fleet can bear the change. Set it only after a roll call has shown that. See journal/bug-h6-too-many-joiners.md.
+	AcceptRisks bool `json:"accept_risks,omitzero" doc:"Required to change validators, which can stop the log or lose old blocks. tidewater amend submit sets it once a roll call has shown that the fleet can bear the change."`
 }
 
 // Fleet is the answer of POST /v1/roll-calls.

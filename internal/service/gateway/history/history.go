@@ -40,6 +40,7 @@ type Options struct {
 	Genesis   *ledger.Genesis
 	Processor ledger.ProcessorID
 	// Horizon, if not zero, is how long events must be kept. The feed may then skip older blocks.
+	// client.Options.Horizon says what a horizon gains, why it is off and when to turn it on.
 	Horizon time.Duration
 	Pace    logcache.Pace
 	Logger  *slog.Logger

@@ -13,6 +13,9 @@ export interface VerifierOptions {
   /**
    * Skips the founding validators' proofs of possession, which are slow to check in a large network. Set it only for
    * a genesis file that has passed that check before, here or in `tidewater verify`.
+   *
+   * With 960 validators it skips about 30 s, and the first receipt then takes 3 s. It is off since a slow start is
+   * noticed, and a rogue key is not. See journal/typescript.md.
    */
   possessionChecked?: boolean;
 }
@@ -21,6 +24,9 @@ export interface VerifyOptions {
   /**
    * The hash of the log up to the receipt's position, from someone whom you trust: `tidewater audit --until`, or
    * `logHashOf` your own gateway's receipt. It confirms a receipt whose signers' keys have been retired.
+   *
+   * That gain was not measured. It is off since only you can say whom you trust. Give it when a receipt is refused as
+   * unconfirmed. See journal/bug-w13-verifiers-and-former-keys.md.
    */
   logHash?: string;
 }
