@@ -211,3 +211,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H4a: a slow fleet spent its time on repeated questions and void bundles](bug-h4a-reads-and-duels-in-a-slow-fleet.md): reads wait in proportion to the fleet's pace, and a busy writer keeps its turn.
 - [S5b: a key in the log confirms a guess of a TxId (open)](bug-s5b-guessing-a-txid.md): a keyed hash would let a resent message pay twice.
 - [W10a: the command line read 0002500 as 1344](bug-w10a-octal-amounts.md): every integer there is decimal now.
+- [S3b: a stolen key paid behind the amendment that replaced it](bug-s3b-spending-behind-the-amendment.md): such an amendment must end its bundle.

@@ -16,6 +16,7 @@ type parsed struct {
 	Entry
 	bytes []byte
 	index uint16 // in its bundle
+	last  bool   // of its bundle
 }
 
 // executeAll executes a bundle's entries, and fills in its result, of which First must be set.
@@ -28,6 +29,7 @@ func (s *State) executeAll(b *Bundle, result *Result) {
 		for i := range entries {
 			n, _, _ := entries[i].read(p, rest)
 			entries[i].bytes, entries[i].index, rest = rest[:n], uint16(first+i), rest[n:]
+			entries[i].last = first+i+1 == int(b.Count)
 		}
 		s.warm(entries)
 		for i := range entries {
@@ -112,7 +114,7 @@ func (s *State) execute(p ProcessorID, e *parsed, result *Result) Outcome {
 	case Rotate:
 		return s.draft.rotate(p, &e.Entry)
 	case Amend:
-		return s.draft.amend(s.scheme, p, e.Body)
+		return s.draft.amend(s.scheme, p, e.Body, e.last)
 	default: // Claim, and Generation, which Apply has done
 		return Posted
 	}

@@ -126,7 +126,10 @@ func (b *Books) unfit(k ProcessorKey) bool {
 }
 
 // amend makes the cheap checks first, so that replaying an amendment that has failed costs little.
-func (b *Books) amend(scheme keys.Scheme, p ProcessorID, body []byte) Outcome {
+//
+// A bundle is admitted whole, and an approved amendment is no secret. So one that replaces its own submitter's key must end its
+// bundle, or whoever has that key could spend behind it. Another processor can still submit an amendment that was refused for that.
+func (b *Books) amend(scheme keys.Scheme, p ProcessorID, body []byte, endsBundle bool) Outcome {
 	if !b.chargeCostly(p) {
 		return OverQuota
 	}
@@ -140,6 +143,8 @@ func (b *Books) amend(scheme keys.Scheme, p ProcessorID, body []byte) Outcome {
 		return Unauthorized
 	case err != nil || slices.ContainsFunc(a.ProcessorKeys, b.unfit):
 		return Invalid
+	case !endsBundle && slices.ContainsFunc(a.ProcessorKeys, func(k ProcessorKey) bool { return k.Processor == p }):
+		return Unauthorized
 	}
 	b.Pending = next
 	for _, k := range a.ProcessorKeys {

@@ -91,6 +91,25 @@ func TestANewKeyShutsOutTheOldOneAndItsWriter(t *testing.T) {
 	}
 }
 
+func TestAThiefCannotSpendBehindTheAmendmentThatReplacesItsKey(t *testing.T) {
+	b := newBank(t)
+	b.log("the suspension", b.amendment(ledger.Amendment{Suspensions: []ledger.Suspension{{Processor: 1, Suspended: true}}}), ledger.Posted)
+	_, next := b.Party("next")
+	party, theft := b.Roster.Party(1), testnet.Transfer(1, "1:1", "0:1", 1000)
+	party.Key = next.Public()
+	approved := b.amendment(ledger.Amendment{
+		Suspensions: []ledger.Suspension{{Processor: 1}}, ProcessorKeys: []ledger.ProcessorKey{{Processor: 1, Party: party}},
+	})
+	b.want(b.other, []ledger.Entry{approved, theft}, ledger.Unauthorized, ledger.Suspended)
+
+	// The attempt has not spent the amendment, and it may end a bundle of the old key's.
+	b.want(b.other, []ledger.Entry{theft, approved}, ledger.Suspended, ledger.Posted)
+	b.expect("the thief's next bundle", b.other.Bundle(theft), ledger.Stale)
+
+	_, third := b.Party("third")
+	b.want(b.w, []ledger.Entry{b.rekey(1, third.Public()), payment}, ledger.Posted, ledger.Posted)
+}
+
 func TestAThiefCannotOutrunANewKeyByRotating(t *testing.T) {
 	b := newBank(t)
 	_, thiefs := b.Party("thief")

@@ -273,6 +273,9 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 			"or the roster has changed since it was proposed, or a key in it has been used")
 	case answer.Results[0].Outcome == ledger.Invalid.String():
 		return errors.New("the log refused the amendment: the roster has changed since it was proposed, or a key in it has been used")
+	case answer.Results[0].Outcome == ledger.Unauthorized.String(): // the approvals have been checked here
+		return errors.New("the log refused the amendment, since it replaces the key of the gateway that sent it, and that " +
+			"gateway wrote more behind it: submit through another processor's gateway")
 	case answer.Results[0].Outcome == ledger.OverQuota.String():
 		return errors.New("this processor has had its quota of costly entries: submit through another processor's gateway")
 	}
