@@ -26,18 +26,15 @@ A liar can make the fleet seem slow only by leading the seal slowly, which voter
 | With both, but two seals in place of three | 0; the last answer came after 63 s |
 | With both; two runs | 0; after 46 and 52 s |
 
-That was not all. With a third of every core taken away, and the rest of CI beside it, the last answer came after 119 s. On a still slower core, receipts again took more time than the protocol, and heights with
-hardly any entries took 4 to 12 s. Questions keep coming however slow the log is, and a validator must not depend on its clients' restraint. So there is a third fix, in `node/respite.go`:
+With a third of every core taken away, and the rest of CI beside it, the last answer came after 119 s. On a core with only 45% of its time left, on a busy machine, the fault still fails: an empty height takes its 28 validators 1.3 s.
 
-3. When the sealed flight has shrunk, and a large read for a processor has taken a validator longer than it would on a processor of its own, it rests from such reads for up to eighteen times the excess. Streams of updates,
-   validators and auditors do not wait.
+**A third fix, which was undone.** In a slow fleet, a validator rested from processors' large reads in proportion to how long they had taken. On that slowest core reads then had 8% of its time, and not 22%, but 50 and 52 requests
+stayed unanswered, against 58 and 60. And an independent tester found that it starved readers. A restarted gateway rebuilds its balances from old blocks, which now came more slowly than the log grew. It gave no balance for two
+minutes, until another processor's load ended. Without the rest that took 15 and 21 s.
 
-On that core reads then had 8% of the validators' time, where they had had 22%. The fault still failed there, with 50 and 52 unanswered against 58 and 60, since an empty height took 1.3 s. That core had 45% of its time left, on a machine
-that was otherwise busy. Nothing here makes 28 validators fit on so little.
+**Test.** `TestASlowFleetIsNotAskedTheSameThingTwice` and `TestABusyRivalKeepsItsTurnForAWhileInASlowFleet`. The fault `overload` is unchanged.
 
-**Test.** `TestReceiptsGiveWayOnlyWhileTheFleetIsSlow`, `TestASlowFleetIsNotAskedTheSameThingTwice` and `TestABusyRivalKeepsItsTurnForAWhileInASlowFleet`. The fault `overload` is unchanged.
-
-**Cost.** In a slow fleet, a silent validator delays a read for longer, and the second of two duelling gateways may wait eight more seals. If the machines are starved too, a validator may leave receipts and balances waiting for 30 s.
+**Cost.** In a slow fleet, a silent validator delays a read for longer, and the second of two duelling gateways may wait eight more seals.
 
 **Tried by another.** Both tests fail without their fixes. A turn ends ten seals after its swap whatever is logged, and a dead holder logs nothing, so a failover is bounded. Two busy writers and one with little work
 duelled for 600 seals in the writer's test world, slowed tenfold, and none was starved. But there the second fix never came into play: each seal closed one round, so a new holder's first bundles came three seals

@@ -32,8 +32,6 @@ type historyServer struct {
 	*node
 	work                  chan struct{} // a token for each goroutine that is reading the disk or building proofs
 	answers, heavyAnswers *places
-	// Receipts rest apart, since a gateway that has just started needs the others. Its stream of updates never rests.
-	receipts, others respite
 
 	// With one thread there is one token of work, whose holder alone uses these.
 	oneThread     bool
@@ -105,18 +103,9 @@ func (s *historyServer) serve(to wire.Peer, r request) error {
 	if to.Role != wire.Validator && s.feed.awaitCurrent(s.ctx) == nil {
 		return s.answer(s.ctx, to, refusal(r.number, errNotCurrent))
 	}
-	_, small := r.message.(*wire.GetReceipt)
-	params, rest := s.setup.Founding.Genesis.Params, &s.others
-	if small {
-		rest = &s.receipts
-	}
-	if to.Role == wire.Processor { // before it has any place that a validator could want
-		if err := rest.await(s.ctx, params, s.feed); err != nil {
-			return err
-		}
-	}
 	// The key's own line comes first, so that it has only a few requests in the lines that keys share. A receipt is
 	// small enough to need no other, and so never waits for another key to read.
+	_, small := r.message.(*wire.GetReceipt)
 	quota, d := s.quotas.of(to), new(departure)
 	var lines []*places
 	for _, line := range []*places{quota.answers, s.heavyAnswers, s.answers} {
@@ -135,9 +124,6 @@ func (s *historyServer) serve(to wire.Peer, r request) error {
 	}
 	answer := s.read(disk, to, r)
 	disk.end()
-	if to.Role == wire.Processor {
-		rest.add(time.Now(), disk.excess, slowness(params, s.feed.latest()))
-	}
 
 	ctx, cancel := context.WithTimeout(s.ctx, answerTimeout)
 	defer cancel()

@@ -26,8 +26,6 @@ type reading struct {
 	quota   *quota
 	working bool
 	stint   int // bytes since it took its place
-	began   time.Time
-	excess  time.Duration // of its crowded stints, over the usual time
 }
 
 // beginReading waits for the peer's quota, and then for its turn. The caller must end the reading.
@@ -41,15 +39,12 @@ func (r *reading) resume() error {
 	if err == nil {
 		err = r.server.beginWork(r.ctx)
 	}
-	r.working, r.stint, r.began = err == nil, 0, time.Now()
+	r.working, r.stint = err == nil, 0
 	return err
 }
 
 func (r *reading) end() {
 	if r.working {
-		if r.stint >= heavyStint {
-			r.excess += max(time.Since(r.began)-crowdedStint, 0)
-		}
 		r.server.endWork(r.stint)
 	}
 	r.working = false
