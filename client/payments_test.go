@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -40,6 +41,14 @@ func testPayments(p *processor) {
 		p.Errorf("returning 30 and 71 of 100 gave %v", err)
 	}
 	expect(ledger.Posted)(c.Return(p.ctx, ledger.KeyOf(5), accepted.Position, 30))
+	cancelled, cancel := context.WithCancel(p.ctx)
+	cancel()
+	if r, err := c.Transfer(cancelled, ledger.KeyOf(98), payer, payee, 1); r.Status != client.Pending || !errors.Is(err, context.Canceled) {
+		p.Errorf("a cancelled call gave %+v and %v", r, err)
+	}
+	if r, err := c.Lookup(p.ctx, ledger.KeyOf(98)); !errors.Is(err, client.ErrNotFound) {
+		p.Errorf("the key of a cancelled call has %+v and %v", r, err)
+	}
 	expect(ledger.Posted)(c.Freeze(p.ctx, ledger.KeyOf(6), payer))
 	expect(ledger.AccountFrozen)(c.Transfer(p.ctx, ledger.KeyOf(7), payer, payee, 1))
 

@@ -107,6 +107,9 @@ func (c *Client) submit(entries []ledger.Entry, answer func(index int, result Re
 // Commit submits entries, as Submit does, and waits for their results, in order. If ctx ends, the client
 // stops or its feed is stuck first, it returns an error along with the results, of which the unanswered are Pending. With any
 // other error nothing was submitted, and there are no results.
+//
+// A ctx that is cancelled already submits nothing. Its results are Pending all the same, since an earlier copy may be logged.
+// A deadline only ends the wait.
 func (c *Client) Commit(ctx context.Context, entries ...ledger.Entry) ([]Result, error) {
 	return c.commit(ctx, c.Submit, entries)
 }
@@ -115,6 +118,9 @@ func (c *Client) commit(ctx context.Context, submit func([]ledger.Entry, func(in
 	results, left, answered := make([]Result, len(entries)), len(entries), make(chan struct{})
 	for i := range entries {
 		results[i].Key = entries[i].Key
+	}
+	if err := ctx.Err(); errors.Is(err, context.Canceled) {
+		return results, err
 	}
 	var mu sync.Mutex
 	err := submit(entries, func(i int, result Result) {

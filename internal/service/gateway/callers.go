@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -111,11 +112,24 @@ func (cs *callers) giveBack(who *caller, what resource) {
 	cs.free[what]++
 }
 
-// The keys of a request's connection and of its caller, in its context.
+// The keys of a request's connection, of its caller, and of its context before any wait was added, in its context.
 type (
 	connKey   struct{}
 	callerKey struct{}
+	wholeKey  struct{}
 )
+
+// brokenOff returns an error if a request may submit no more, as when its token has been revoked. A request whose wait has run
+// out still submits, and ctx.Err goes on naming the deadline, so that alone would hide a later revocation.
+func brokenOff(ctx context.Context) error {
+	if whole, found := ctx.Value(wholeKey{}).(context.Context); found && whole.Err() != nil {
+		return whole.Err()
+	}
+	if err := ctx.Err(); errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
 
 func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
 
@@ -136,7 +150,7 @@ func (cs *callers) serve(w http.ResponseWriter, r *http.Request, next http.Handl
 		defer cs.mu.Unlock()
 		v.cancel = nil
 	}()
-	r = r.WithContext(context.WithValue(ctx, callerKey{}, v.caller))
+	r = r.WithContext(context.WithValue(context.WithValue(ctx, wholeKey{}, ctx), callerKey{}, v.caller))
 	if r.Method == http.MethodPost {
 		next(w, r)
 	} else {

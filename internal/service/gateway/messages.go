@@ -383,6 +383,9 @@ func (x *exchange) giveBack(ctx context.Context) error {
 	for _, indexes := range byPayment {
 		payments.Go(func() {
 			for _, i := range indexes {
+				if brokenOff(ctx) != nil {
+					return
+				}
 				results, err := x.returns().Commit(ctx, x.transactions[i].Entry)
 				if errors.Is(err, client.ErrNotReturnable) {
 					x.reject(i, iso20022.NotReturnable, err.Error())

@@ -133,6 +133,9 @@ func (g *gateway) commitWithReturns(ctx context.Context, entries []ledger.Entry)
 			for j, i := range part {
 				some[j], results[i] = entries[i], client.Result{Key: entries[i].Key, Status: client.Pending}
 			}
+			if brokenOff(ctx) != nil { // most parts have waited for their place
+				return nil
+			}
 			answers, err := commit(ctx, some...)
 			for j, i := range part {
 				if len(answers) > 0 {

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -87,6 +89,37 @@ func TestARevokedTokenCannotFinishARequest(t *testing.T) {
 		}
 	}
 	refused(t, owner, "GET", "/v1/transfers/2?wait=2m", nil, api.UnknownKey, "key")
+}
+
+// Returns are submitted only so many at a time, so most of these are still waiting when the token is revoked.
+func TestARevokedTokenSubmitsNoMoreReturns(t *testing.T) {
+	t.Parallel()
+	const count, atOnce = 1000, 256
+	n := start(t)
+	owner := callerOf(&n.Gateways[0])
+	var payments, returns []api.Transfer
+	for key := range uint64(count) {
+		payments, returns = append(payments, transfer(key, "1:1", "0:1", 1)), append(returns, transfer(key, "0:1", "1:1", 1))
+	}
+	var last uint64
+	for i, paid := range pay(t, callerOf(&n.Gateways[1]), payments...) {
+		returns[i].Returns, last = paid.Position, max(last, paid.Position)
+	}
+	read[api.Statement](t, owner, "/v1/accounts/0:1/statement?min_position=%d", last)
+	body, err := json.Marshal(api.Transfers{Transfers: returns})
+	must(t, err)
+	th, resume := n.thief(t, "read,pay"), n.halt()
+	defer resume()
+	c := th.begin("POST /v1/transfers?wait=2m", len(body))
+	_, _ = c.Write(body)
+	pending := func() int { return read[api.Health](t, owner, "/v1/status").Pending }
+	e2e.Eventually(t, "the first returns, each with its claim", func() bool { return pending() >= 2*atOnce })
+	th.revoke()
+	statusOn(c)
+	resume()
+	pay(t, owner, transfer(count, "0:2", "1:2", 1))
+	e2e.Eventually(t, "what was submitted", func() bool { return pending() == 0 })
+	want(t, "the balance", read[api.Balance](t, owner, "/v1/accounts/0:1").Balance, opening+count-atOnce)
 }
 
 // Every copy waits for the end of one hold. Without a bound, one token's connections could have tens of gigabytes.

@@ -92,7 +92,7 @@ func (r *rotations) unfinished() (key ledger.Key, next keys.Signer, err error) {
 }
 
 // join returns the rotation with this key if it is unfinished, and otherwise, if fresh is set, begins it.
-func (r *rotations) join(key ledger.Key, fresh bool) (*rotation, error) {
+func (r *rotations) join(ctx context.Context, key ledger.Key, fresh bool) (*rotation, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.running != nil && r.running.key == key {
@@ -108,6 +108,9 @@ func (r *rotations) join(key ledger.Key, fresh bool) (*rotation, error) {
 			return nil, err
 		}
 		defer unlock()
+	}
+	if err := brokenOff(ctx); err != nil { // it may have waited for the locks, and nothing stops a rotation that has begun
+		return nil, err
 	}
 	saved, next, err := r.unfinished()
 	switch {
@@ -300,7 +303,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 	if err := g.client.CheckDates(ledger.Entry{Key: key}); err != nil { // before a file is made for it
 		return nil, err
 	}
-	r, err := g.rotations.join(key, false)
+	r, err := g.rotations.join(ctx, key, false)
 	if err != nil {
 		return nil, err
 	}
@@ -313,7 +316,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 		case !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrPending):
 			return nil, err
 		}
-		if r, err = g.rotations.join(key, true); err != nil {
+		if r, err = g.rotations.join(ctx, key, true); err != nil {
 			return nil, err
 		}
 	}

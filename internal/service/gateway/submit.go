@@ -116,7 +116,7 @@ func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.
 			return g.refuseIfNew(ctx, entries, problemOf(err).At(transferForm.at(i, "returns")))
 		}
 	}
-	if err := ctx.Err(); errors.Is(err, context.Canceled) { // its token may have been revoked while it waited
+	if err := brokenOff(ctx); err != nil { // its token may have been revoked while it waited
 		return nil, err
 	}
 	if hasReturns {
