@@ -80,7 +80,7 @@ type Report struct {
 	Epoch  uint64 `json:"epoch"`  // of that block
 	// Outstanding is the opening balances plus Issued minus Redeemed. The balances and Held add up to it.
 	Outstanding ledger.Money `json:"outstanding"`
-	// Suspended has the processors that are suspended after the last block, and Embargoed counts the accounts that the
+	// Suspended has the processors that are suspended at Position, and Embargoed counts the accounts that the
 	// authority then has frozen.
 	Suspended []ledger.ProcessorID `json:"suspended,omitempty"`
 	Embargoed int                  `json:"embargoed,omitzero"`
@@ -117,6 +117,7 @@ type auditor struct {
 	debits   []debit // of the last block
 	// beyond is the last block if it runs past Until: the state has executed more than the report covers.
 	beyond    *proof.Block
+	before    *ledger.Books // as they were before beyond
 	settleDue time.Time
 	// authorityNamed is whether an entry has named an account of the authority, which is listed only then.
 	authorityNamed bool

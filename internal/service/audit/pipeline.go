@@ -216,6 +216,7 @@ func (a *auditor) execute(j *job) error {
 			return err
 		}
 	}
+	before := a.state.Books()
 	if _, first.err = a.state.Replay(first.block); first.err != nil {
 		fault := a.locate(first)
 		if first.block.Header.Previous == a.state.HeadHash() || !a.retired(j.roster) {
@@ -223,7 +224,7 @@ func (a *auditor) execute(j *job) error {
 		}
 		return fault
 	}
-	return a.record(first.block)
+	return a.record(first.block, before)
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

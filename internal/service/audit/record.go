@@ -9,11 +9,11 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// record does an auditor's own work on a block that the state has just executed.
-func (a *auditor) record(b *proof.Block) error {
+// record does an auditor's own work on a block that the state has just executed, given the books as they were before it.
+func (a *auditor) record(b *proof.Block, before *ledger.Books) error {
 	last := b.Header.Position
 	if a.Until != nil && last > *a.Until {
-		last, a.beyond = *a.Until, b
+		last, a.beyond, a.before = *a.Until, b, before
 	}
 	netted := a.net.observe(&b.Header, a.report.Position, last)
 	a.debits = a.debits[:0]
@@ -180,18 +180,48 @@ func (a *auditor) finish() (*Report, error) {
 	if head := a.state.Head(); head != nil {
 		a.report.Height, a.report.Epoch = head.Header.Height, head.Header.Epoch
 	}
-	books := a.state.Books()
-	a.report.Suspended, a.report.Embargoed = nil, 0
-	for i := range books.Books {
-		if a.report.Embargoed += len(books.Books[i].Embargoed); books.Pending.Suspended(ledger.BookOwner(i)) {
-			a.report.Suspended = append(a.report.Suspended, ledger.BookOwner(i))
-		}
-	}
+	a.report.Suspended, a.report.Embargoed = a.sanctions()
 	for _, source := range a.Sources {
 		a.report.Sources = append(a.report.Sources, source.String())
 	}
 	a.report.Net = a.net.settlement()
 	return &a.report, a.repeatError()
+}
+
+// sanctions returns who is suspended at the report's position, and how many accounts are under an embargo.
+// An entry does not say what it replaced, so inside a block this goes forward from the books before that block.
+func (a *auditor) sanctions() (suspended []ledger.ProcessorID, embargoed int) {
+	books := a.state.Books()
+	if a.beyond != nil {
+		books = a.before
+	}
+	amendments, accounts := len(books.Pending.Amendments), map[ledger.Account]bool{}
+	for i := range books.Books {
+		for _, index := range books.Books[i].Embargoed {
+			accounts[ledger.Account{Processor: ledger.BookOwner(i), Index: index}] = true
+		}
+	}
+	if a.beyond != nil {
+		a.beyond.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+			switch {
+			case l.Position > a.report.Position || l.Outcome != ledger.Posted:
+			case l.Kind == ledger.Amend:
+				amendments++
+			case l.Kind == ledger.Embargo:
+				accounts[l.To] = true
+			case l.Kind == ledger.Lift:
+				delete(accounts, l.To)
+			}
+		})
+	}
+	last := a.state.Books()
+	roster := last.Pending.After(amendments)
+	for i := range last.Books {
+		if roster.Suspended(ledger.BookOwner(i)) {
+			suspended = append(suspended, ledger.BookOwner(i))
+		}
+	}
+	return suspended, len(accounts)
 }
 
 // rewind takes balances back to a position inside the last block. It spoils the state that they came from.

@@ -1,0 +1,19 @@
+# W7a: `audit --until` reported the suspensions and embargoes of a later position
+
+Date: 2027-01-06. Commit: d7805bf. Status: current.
+
+**How it showed.** An independent tester of the operator's tools logged five embargoes in one request, and audited up to the first. The report said five.
+An audit up to a payment that posted just before its payee was suspended called that payee suspended.
+
+**Cause.** The state executes whole blocks. Balances were taken back to the position, but these two fields were read from the state.
+
+**Fix.** The audit keeps the books from before the last block, and goes forward through that block's posted embargoes, lifts and amendments, as far as the position.
+Going back would not do: a posted embargo does not say whether the account had one already.
+
+**Other places,** by reading every field of the report and every export. The totals, the repeats, the net positions, `--history` and `--entries` count entry by entry, and stop at the position.
+`--balances` and `outstanding` are taken back, with the accounts that were opened later; a processor that joins has no accounts. `height`, `epoch`, `log_hash` and `--raw`
+are of the block that holds the position, as the guide says. Saved progress is from before that block.
+
+**Test.** `TestSuspensionsAndEmbargoesAreThoseOfTheReportsPosition` stops at every position of four blocks, afresh and resumed, with entries that are refused or change nothing.
+
+**Cost.** None.
