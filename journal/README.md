@@ -145,6 +145,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.
 - [H12: thawed validators were slow to give their committee its quorum (partly open)](bug-h12-slow-after-a-long-freeze.md): they ask again sooner. Their replay can still pass the bound.
 - [H13: a wiped archive fell behind while it fetched old blocks](bug-h13-backfill-on-a-starved-machine.md): old blocks now get the less of its time, the later new ones come.
+- [H14: no audit could read the log until a quorum was back](bug-h14-audit-after-a-blackout.md): a validator that is not current serves its blocks, but not as a witness of the end.
 - [L1: whoever passed on a NewView could add to it](bug-l1-unsigned-new-view.md): its leader signs it.
 - [L2: a hidden seal kept a restarted validator from voting](bug-l2-hidden-seal.md): the seal is kept until its height opens.
 - [L3: leaders chose their successors](bug-l3-forged-attendance.md): one line of leaders, which no leader's word changes.
@@ -198,6 +199,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): still open; the cost of not answering wrongly.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
+- [W5c: after a blackout, the console said that the ledger was empty](bug-w5c-console-after-a-blackout.md): validators show their last blocks, and only a current one says where the log ends.
 - [W6: one liar chose where an audit ended](bug-w6-where-an-audit-ends.md): it now takes a quorum, and no roster that is shown replaces another.
 - [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.
 - [W7a: `audit --until` reported the suspensions and embargoes of a later position](bug-w7a-sanctions-inside-a-block.md): they are worked out up to the position.

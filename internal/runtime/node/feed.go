@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -48,9 +49,14 @@ type recent struct {
 }
 
 func newFeed(state *chain.State) *feed {
-	return &feed{head: &head{
+	f := &feed{head: &head{
 		height: state.Height(), books: state.Books(), epoch: state.Epoch(), at: time.Now(), stale: make(chan struct{}),
 	}}
+	// After a blackout no block may come for long, and these are then all that shows how far the log has got.
+	for _, b := range state.Recent() {
+		f.summaries = append(f.summaries, summarize(time.Unix(0, b.Header.Time), b))
+	}
+	return f
 }
 
 func (f *feed) latest() *head {
@@ -127,6 +133,16 @@ func (h *head) find(height uint64) *recent {
 
 func (h *head) routes() *wire.Routes {
 	return &wire.Routes{Height: h.height, Amendments: h.books.Roster.Amendments, Schedule: h.epoch.Schedule}
+}
+
+// auditorsRoutes has a height only if the validator is current, since an audit takes it for a word on where the log ends.
+// Otherwise it has the greatest that there is, which says that the log may go on for any length.
+func (h *head) auditorsRoutes() *wire.Routes {
+	routes := h.routes()
+	if !h.current {
+		routes.Height = math.MaxUint64
+	}
+	return routes
 }
 
 // reroutes reports whether a client that knows old would send to the wrong place.

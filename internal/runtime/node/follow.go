@@ -84,6 +84,9 @@ func (fs *followers) count() int {
 
 // stream sends updates until it cannot. An auditor has none, and gets only the Routes, for its amendments.
 func (n *node) stream(ctx context.Context, to wire.Peer, request *wire.Follow) error {
+	if to.Role == wire.Auditor {
+		return n.answer(n.ctx, to, n.feed.latest().auditorsRoutes())
+	}
 	var routes *wire.Routes
 	for next := request.From; ctx.Err() == nil; {
 		h := n.feed.awaitCurrent(ctx)
@@ -92,7 +95,7 @@ func (n *node) stream(ctx context.Context, to wire.Peer, request *wire.Follow) e
 		}
 		if h.reroutes(routes) {
 			routes = h.routes()
-			if err := n.answer(n.ctx, to, routes); err != nil || to.Role == wire.Auditor {
+			if err := n.answer(n.ctx, to, routes); err != nil {
 				return err
 			}
 		}

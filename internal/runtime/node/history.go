@@ -98,9 +98,20 @@ func (s *historyServer) attend(peer wire.Peer) {
 	}
 }
 
+// audits reports whether a request is an auditor's for the log itself, which a validator gives even if it is not current:
+// a quorum may never return. Its roster may then be old. But it gives nothing above its own head, and so nothing
+// that was sealed after the auditor left the roster. A checkpoint that it is restoring has no such bound.
+func audits(from wire.Peer, m wire.Message) bool {
+	switch m.(type) {
+	case *wire.GetBlocks, *wire.GetReceipt:
+		return from.Role == wire.Auditor
+	}
+	return false
+}
+
 func (s *historyServer) serve(to wire.Peer, r request) error {
 	// Validators are answered even so: after a blackout nobody is current, and they check all they get.
-	if to.Role != wire.Validator && s.feed.awaitCurrent(s.ctx) == nil {
+	if to.Role != wire.Validator && !audits(to, r.message) && s.feed.awaitCurrent(s.ctx) == nil {
 		return s.answer(s.ctx, to, refusal(r.number, errNotCurrent))
 	}
 	// The key's own line comes first, so that it has only a few requests in the lines that keys share. A receipt is
@@ -170,6 +181,10 @@ func (s *historyServer) endWork(bytes int) {
 func (s *historyServer) read(disk *reading, from wire.Peer, r request) wire.Message {
 	h := s.feed.latest()
 	disk.Disk = overlay{s.store, h}
+	// An answer without blocks would say that the log ends here.
+	if m, ok := r.message.(*wire.GetBlocks); ok && from.Role == wire.Auditor && !h.current && m.From > h.height {
+		return refusal(r.number, errNotCurrent)
+	}
 	if _, ok := r.message.(*wire.GetManifest); ok {
 		disk.charge(manifestWork)
 	}

@@ -175,13 +175,13 @@ func TestReceiptsAndBlocksFromMemoryAndDisk(t *testing.T) {
 	}
 }
 
-func TestOnlyValidatorsAreAnsweredBeforeTheNodeIsCurrent(t *testing.T) {
+func TestClientsAreRefusedBeforeTheNodeIsCurrent(t *testing.T) {
 	f := start(t, Options{})
 	f.pay(2, 1)
 	follower, reader, auditor := f.connect(f.Processors[0]), f.connect(f.Processors[1]), f.connect(f.Auditor)
 	follower.Send(&wire.Follow{From: 1}, 0)
 	reader.Send(&wire.GetReceipt{Position: 1}, 0)
-	auditor.Send(&wire.GetBlocks{From: 1, Count: 1}, 0)
+	auditor.Send(&wire.GetManifest{}, 0)
 	ask[*wire.Blocks](f.connect(f.Identities[1]), &wire.GetBlocks{From: 1, Count: 1})
 	for _, p := range []*peer{follower, reader, auditor} {
 		if got := next[*wire.Refusal](p); got.Reason != wire.Lagging {

@@ -27,7 +27,7 @@ type Block struct {
 	Proposer  ledger.ValidatorID `json:"proposer"`
 	SealView  uint32             `json:"seal_view"`
 	Time      time.Time          `json:"time"`      // the header's
-	Committed time.Time          `json:"committed"` // when this validator learned of the seal
+	Committed time.Time          `json:"committed"` // when this validator learned of the seal; Time, if that was before it started
 	Slots     []Slot             `json:"slots"`
 	Timeline  validator.Timeline `json:"timeline"`
 }

@@ -28,6 +28,15 @@ func (a *auditor) replay(ctx context.Context) error {
 	var short []ending
 	defer func() { a.warnOf(short) }()
 	var giveUp time.Time
+	askAgain := func() error { // where the log ends
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(a.Patience)
+		} else if fleet := a.state.Roster().Fleet; time.Now().After(giveUp) {
+			return fmt.Errorf("%w: only %d of %d validators confirm that it ends at height %d, and it takes %d; an audit up to a position that it has reached needs none",
+				ErrUnavailable, a.network.witnesses(a.state.Roster(), a.state.Height()), len(fleet), a.state.Height(), ledger.Quorum(len(fleet)))
+		}
+		return a.survey(ctx)
+	}
 	for !a.done() {
 		goal, err := highest(ctx, a.reading)
 		if err == nil {
@@ -41,6 +50,11 @@ func (a *auditor) replay(ctx context.Context) error {
 			a.report.Warnings = append(a.report.Warnings, fault.Error())
 		case errors.Is(err, errSurveyDue):
 			if err := a.survey(ctx); err != nil {
+				return err
+			}
+		case errors.As(err, &ended) && ended.waited && a.network != nil && !a.confirmed():
+			// The goal may have come from laggards alone, and the wait have gone on reading old blocks.
+			if err := askAgain(); err != nil {
 				return err
 			}
 		case errors.As(err, &ended) && a.Until != nil:
@@ -57,15 +71,8 @@ func (a *auditor) replay(ctx context.Context) error {
 			return nil
 		case a.confirmed():
 			return a.checkPresent(ctx)
-		case !giveUp.IsZero() && time.Now().After(giveUp):
-			fleet := a.state.Roster().Fleet
-			return fmt.Errorf("%w: only %d of %d validators confirm that it ends at height %d, and it takes %d; an audit up to a given position needs none",
-				ErrUnavailable, a.network.witnesses(a.state.Roster(), a.state.Height()), len(fleet), a.state.Height(), ledger.Quorum(len(fleet)))
 		default:
-			if giveUp.IsZero() {
-				giveUp = time.Now().Add(a.Patience)
-			}
-			if err := a.survey(ctx); err != nil {
+			if err := askAgain(); err != nil {
 				return err
 			}
 		}
@@ -311,6 +318,9 @@ func (a *auditor) chainTo(ctx context.Context, source *remote, to *head) (first 
 func (a *auditor) endFollowing() error {
 	if a.network == nil {
 		return nil
+	}
+	if !a.network.heardCurrent() {
+		return errors.New("it was interrupted before it heard a validator that has reached the present")
 	}
 	ahead, err := a.compareHeads()
 	if ahead != nil {

@@ -103,7 +103,10 @@ func (a *auditor) announceRoster() {
 }
 
 // shortLog marks a source that has no next block.
-type shortLog struct{ index int } // in auditor.reading
+type shortLog struct {
+	index  int  // in auditor.reading
+	waited bool // it has, but the wait for Until, which began at the goal, is over
+}
 
 func (shortLog) Error() string { return "a log ends there" }
 
@@ -123,7 +126,7 @@ func (a *auditor) read(ctx context.Context, from, goal uint64, handle func(*job)
 			if giveUp.IsZero() {
 				giveUp = time.Now().Add(a.Patience)
 			} else if time.Now().After(giveUp) {
-				return shortLog{0}
+				return shortLog{waited: true}
 			}
 		}
 		j, last := &job{checked: make(chan struct{})}, false
@@ -133,7 +136,7 @@ func (a *auditor) read(ctx context.Context, from, goal uint64, handle func(*job)
 			case a.Follow && (errors.Is(err, io.EOF) || errors.Is(err, ErrUnavailable)):
 				return errSurveyDue
 			case errors.Is(err, io.EOF):
-				return shortLog{i}
+				return shortLog{index: i}
 			case err != nil && !errors.Is(err, canon.ErrMalformed):
 				return err
 			}

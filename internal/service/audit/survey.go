@@ -28,7 +28,7 @@ const firstProofs = 8
 
 // heard is what validators have said since the audit began.
 type heard struct {
-	lowest map[contact]uint64   // each one's lowest claim
+	lowest map[contact]uint64   // each one's lowest claim that the log ends
 	heads  map[canon.Hash]*head // the highest that each roster was shown to have sealed
 	// leading is the head of the latest roster. Retired keys can seal a log of any length, so a higher one does not lead.
 	leading *head
@@ -110,12 +110,12 @@ func (n *Network) gather(ctx context.Context) (map[canon.Hash][]claim, error) {
 		for _, to := range fresh {
 			asked[to] = true
 			asking.Go(func() {
-				routes, err := wait[*wire.Routes](ctx, n, n.askRoutes(to), answerWait)
+				routes, held, err := n.hear(ctx, to)
 				mu.Lock()
 				defer mu.Unlock()
 				var c claim
 				if err == nil {
-					c, err = n.noteClaim(to, routes, claims)
+					c, err = n.noteClaim(to, routes, held, claims)
 				}
 				if err != nil {
 					failure = err
@@ -130,9 +130,25 @@ func (n *Network) gather(ctx context.Context) (map[canon.Hash][]claim, error) {
 	}
 }
 
+// hear returns a validator's Routes, and the height of the last block that it holds. One that has not reached the present gives
+// Unknown in its Routes, so it is no witness of the log's end. Its blocks still show how far the log goes, and under which roster.
+func (n *Network) hear(ctx context.Context, from contact) (*wire.Routes, uint64, error) {
+	routes, err := wait[*wire.Routes](ctx, n, n.askRoutes(from), answerWait)
+	if err != nil {
+		return nil, 0, err
+	} else if routes.Height != Unknown {
+		return routes, routes.Height, nil
+	}
+	held, err := wait[*wire.Blocks](ctx, n, n.ask(from, 1, 0), answerWait)
+	if err != nil {
+		return nil, 0, err
+	}
+	return routes, held.Height, nil
+}
+
 // noteClaim checks a validator's amendments, unless an earlier claim had them. The longest roster alone would not save that,
 // since it may be a liar's.
-func (n *Network) noteClaim(by contact, routes *wire.Routes, earlier map[canon.Hash][]claim) (claim, error) {
+func (n *Network) noteClaim(by contact, routes *wire.Routes, held uint64, earlier map[canon.Hash][]claim) (claim, error) {
 	n.mu.Lock()
 	known := n.longest
 	n.mu.Unlock()
@@ -148,10 +164,10 @@ func (n *Network) noteClaim(by contact, routes *wire.Routes, earlier map[canon.H
 	n.learn(roster)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if before, ok := n.lowest[by]; !ok || routes.Height < before {
+	if before, ok := n.lowest[by]; routes.Height != Unknown && (!ok || routes.Height < before) {
 		n.lowest[by] = routes.Height
 	}
-	return claim{by, min(routes.Height, Unknown-1), roster}, nil
+	return claim{by, min(held, Unknown-1), roster}, nil
 }
 
 // prove finds the best of some claims that a block bears out. It tries them at random, in waves that double, so that
@@ -206,6 +222,13 @@ func (n *Network) witnesses(roster *ledger.Roster, height uint64) (count int) {
 		}
 	}
 	return count
+}
+
+// heardCurrent reports whether any validator has said that it has reached the present.
+func (n *Network) heardCurrent() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.lowest) > 0
 }
 
 // candidates returns the contacts that no roster in force is known to have replaced.

@@ -29,7 +29,7 @@ var (
 
 func statusOf(id int, height uint64) *node.Status {
 	s := &node.Status{ID: ledger.ValidatorID(id)}
-	s.Height, s.Voting = height, true
+	s.Height, s.Voting, s.Current = height, true, true
 	return s
 }
 

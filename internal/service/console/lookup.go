@@ -64,10 +64,22 @@ func (c *Console) findPosition(r *http.Request) (any, error) {
 		return nil, refuse(http.StatusBadRequest, "give a position from 1, an account such as 0:17, or a receipt")
 	}
 	roster, last := c.present()
-	if position > last {
+	if position <= last {
+		return c.reader.receipt(r.Context(), roster, position)
+	}
+	// The picture is always a little late, and after an outage it may be far behind. So the validators are asked all the same.
+	ctx, cancel := context.WithTimeout(r.Context(), askTimeout)
+	defer cancel()
+	receipt, err := c.reader.receipt(ctx, roster, position)
+	if err == nil {
+		return receipt, nil
+	}
+	var ends bool
+	c.with(func(p *picture) { last, ends = p.position, p.knowsEnd(time.Now()) })
+	if ends && position > last {
 		return nil, refuse(http.StatusNotFound, "the log ends at position %d", last)
 	}
-	return c.reader.receipt(r.Context(), roster, position)
+	return nil, fmt.Errorf("the console has seen the log up to position %d, and cannot tell whether it ends there: %w", last, err)
 }
 
 func (c *Console) findAccount(r *http.Request) (any, error) {

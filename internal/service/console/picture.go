@@ -150,6 +150,23 @@ func (p *picture) choose() int {
 	return slices.MinFunc(order, func(a, b int) int { return cmp.Compare(rank[p.targets[a].health], rank[p.targets[b].health]) })
 }
 
+// sealedBy returns the last time at which the log is known to have moved, once the source has shown a block. One that has not
+// reached the present shows old blocks, from its disk or its peers', so it counts for no more than their own time.
+func (p *picture) sealedBy(b *node.Block, now time.Time) time.Time {
+	switch {
+	case p.source.Current || b.Time.After(now):
+		return now
+	case b.Time.After(p.advanced):
+		return b.Time
+	}
+	return p.advanced
+}
+
+// knowsEnd reports whether the picture's position is where the log ends, but for the last moments.
+func (p *picture) knowsEnd(now time.Time) bool {
+	return p.source.Current && p.source.Height <= p.height && now.Sub(p.advanced) <= p.patience()
+}
+
 // addBlock takes the summary of a later block than any so far.
 func (p *picture) addBlock(b *node.Block, now time.Time) {
 	if b.Height <= p.height {

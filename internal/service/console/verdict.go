@@ -35,7 +35,7 @@ func (p *picture) judge(v *view, now time.Time) verdict {
 	case now.Sub(p.heard) > p.patience()+askTimeout:
 		return verdict{"bad", "No validator answers."}
 	case p.height == 0:
-		return verdict{"late", "Nothing has been sealed yet."}
+		return verdict{"late", "No validator has shown a sealed block yet."}
 	case quiet > p.patience():
 		return verdict{"bad", fmt.Sprintf("Nothing sealed for %v: %s.", quiet.Round(time.Second), p.whyHalted(v))}
 	}
@@ -102,6 +102,11 @@ func (p *picture) whyHalted(v *view) string {
 	out := v.outOfStep(p.roster.Fleet)
 	if able := v.Head.Fleet - len(v.Laggards); able < v.Head.Quorum {
 		text := fmt.Sprintf("only %d validators can vote, and a seal needs %d", able, v.Head.Quorum)
+		// After a blackout nobody votes until a quorum is back, so those who wait for it are not the cause.
+		if up := v.Head.Fleet - v.count(down); up < v.Head.Quorum && v.count(rejoining) > 0 {
+			text = fmt.Sprintf("only %d validators answer, and a seal needs %d", up, v.Head.Quorum)
+			out = slices.DeleteFunc(out, func(id ledger.ValidatorID) bool { return v.Health[id] != down })
+		}
 		if len(out) > 0 {
 			text += "; " + p.blame(v, out)
 		}
@@ -112,6 +117,16 @@ func (p *picture) whyHalted(v *view) string {
 	}
 	return fmt.Sprintf("the seal is in view %d, and a quorum seems to run; check the links between them, and their clocks",
 		p.source.SealView)
+}
+
+// count returns how many laggards have a health.
+func (v *view) count(h health) (n int) {
+	for _, l := range v.Laggards {
+		if l.Health == h {
+			n++
+		}
+	}
+	return n
 }
 
 // outOfStep returns those of some validators that are known to be down, rejoining or lagging.

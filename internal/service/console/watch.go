@@ -78,7 +78,7 @@ func (c *Console) follow(ctx context.Context) {
 		}
 		c.with(func(p *picture) {
 			quiet := time.Since(p.advanced) > p.patience()/2
-			if err != nil || quiet || !p.source.Voting || p.source.KnownHeight > p.source.Height+p.roster.Genesis.Params.Window {
+			if err != nil || quiet || !p.source.Voting || !p.source.Current || p.source.KnownHeight > p.source.Height+p.roster.Genesis.Params.Window {
 				source = p.choose()
 			}
 		})
@@ -103,7 +103,7 @@ func (c *Console) read(ctx context.Context, source int) error {
 	}
 	c.with(func(p *picture) {
 		for i := range blocks {
-			p.addBlock(&blocks[i], time.Now())
+			p.addBlock(&blocks[i], p.sealedBy(&blocks[i], time.Now()))
 		}
 	})
 	if status.Height < known.height || !known.replan && status.Epoch == known.plan.Epoch {

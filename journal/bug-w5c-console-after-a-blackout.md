@@ -1,0 +1,18 @@
+# W5c: after a blackout, the console said that the ledger was empty
+
+Date: 2027-01-06. Commit: d7805bf. Status: current.
+
+**How it showed.** An independent tester of the operator's tools killed four validators with 22 entries logged, and started two of them and a console.
+It said "Nothing has been sealed yet", and answered a look-up of position 22 with 404, "the log ends at position 0".
+
+**Cause.** `/blocks` listed only what a validator had seen sealed since it started. And the console took the last position that it had heard of for the end of the log.
+
+**Fix.** A validator starts `/blocks` with the last blocks of its loaded state. Blocks from one that is not current count for their own time, and not as a sign that the log moves.
+For a position beyond its picture, the console asks the validators for the receipt all the same, which also finds one that was logged a moment ago. If none comes, the answer is 404 only
+if the console follows a current validator and the log has moved lately, and otherwise 502. The top line blames those who are down, and not those who wait for them.
+
+**Tests.** `TestARestartedValidatorShowsItsLastBlocks`, `TestOldBlocksOfARestartedValidatorAreNoSignThatTheLogMoves`,
+`TestOnlyACurrentValidatorTellsTheConsoleWhereTheLogEnds` and `TestThoseWhoWaitForAQuorumAreNotBlamedForItsLack`.
+
+**Cost.** A 404 takes a round of questions, and 2 s if a validator that is asked is down. An account's look-up still gets 502 until a quorum is back, since it
+needs a checkpoint ([H14](bug-h14-audit-after-a-blackout.md)).
