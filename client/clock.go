@@ -21,3 +21,12 @@ func (c *Client) LogTime() (now time.Time, known bool) {
 	defer c.mu.Unlock()
 	return c.clock.now().Add(c.lead), c.leadKnown
 }
+
+// LogTimeRange returns the earliest that the log's clock can be showing now, and LogTime. They are far apart for a moment
+// if the client has started while the log was stalled. A time limit must not be counted from the later one then.
+func (c *Client) LogTimeRange() (earliest, latest time.Time, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.clock.now()
+	return now.Add(c.leastLead), now.Add(c.lead), c.leadKnown
+}

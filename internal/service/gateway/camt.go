@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -20,6 +21,8 @@ import (
 // booked, which is that together with what the account's holds have set aside.
 
 const statementsPath = "/v1/iso20022/statements/"
+
+const holdsAtOnce = 1000
 
 // xmlPage is an xmlAnswer that may have a sequel.
 type xmlPage struct {
@@ -39,11 +42,16 @@ func (g *gateway) statementMessage(ctx context.Context, in *statementMessageInpu
 	if err != nil {
 		return nil, err
 	}
-	page, opening, err := g.bookings(ctx, p, in.Limit)
+	// A period that is not over yet ends where the log was when its first page was asked for. Whether a hold is open is
+	// judged at that one position, or a payment that is accepted meanwhile would be left out, or be shown twice.
+	p.last = min(p.last, p.logPosition)
+	if p.since <= p.logTime && (p.before == 0 || p.before > p.logTime) {
+		in.Before = timeOf(p.logTime + 1).Format(time.RFC3339Nano)
+	}
+	page, opening, err := g.bookings(ctx, p, uint64(in.After), in.Limit)
 	if err != nil {
 		return nil, err
 	}
-	// A period that is not over yet is shown as far as the log has come.
 	end := min(cmp.Or(p.before, p.logTime), p.logTime)
 	statement := iso20022.Statement{
 		Account: p.account, Page: in.Page, Last: !page.More, Opening: opening,
@@ -99,8 +107,9 @@ func (g *gateway) dateEmptyPage(s *iso20022.Statement, page *history.Statement, 
 	return nil
 }
 
-// bookings returns a period's first payments and holds, and the booked balance before them.
-func (g *gateway) bookings(ctx context.Context, p period, limit int) (page history.Statement, opening int64, err error) {
+// bookings returns a period's first payments and holds, and the booked balance before them. Holds from before the period
+// come first, if they are still open at its end, and are above the position at which the last page ended.
+func (g *gateway) bookings(ctx context.Context, p period, shown uint64, limit int) (page history.Statement, opening int64, err error) {
 	start := min(p.after, p.last)
 	now, err := g.client.Balances(ctx, start, p.account)
 	if err == nil {
@@ -110,6 +119,7 @@ func (g *gateway) bookings(ctx context.Context, p period, limit int) (page histo
 		return page, 0, err
 	}
 	page.Through = p.last
+	var held int64 // at the start
 	for _, part := range []struct {
 		read    func(account uint32, after uint64, limit int, anchor history.Anchor) (history.Statement, error)
 		balance int64
@@ -128,11 +138,24 @@ func (g *gateway) bookings(ctx context.Context, p period, limit int) (page histo
 		if len(some.Lines) > 0 { // otherwise nothing has changed since the start
 			part.balance = some.Lines[0].Balance - some.Lines[0].Change
 		}
-		opening += part.balance
+		opening, held = opening+part.balance, part.balance // the holds' part is the last
 		page.Through, page.More = min(page.Through, some.Through), page.More || some.More
 		page.Lines = append(page.Lines, slices.DeleteFunc(some.Lines, func(l history.Line) bool {
 			return !slices.Contains(part.shown, l.Outcome)
 		})...)
+	}
+	if held > 0 && shown < start && p.since <= p.logTime {
+		older, err := g.olderHolds(ctx, p, held, history.Anchor{Position: now.Position, Balance: now.Held[0]})
+		if err != nil {
+			return page, 0, err
+		}
+		for _, h := range older {
+			if h.Position > shown {
+				// It stands at the period's start, and entryOf finds what else there is to say of it.
+				e := history.Event{Position: h.Position, Time: p.since, Outcome: ledger.Held, Hold: h}
+				page.Lines = append(page.Lines, history.Line{Event: e})
+			}
+		}
 	}
 	page.Lines = slices.DeleteFunc(page.Lines, func(l history.Line) bool { return l.Position > page.Through })
 	slices.SortFunc(page.Lines, func(a, b history.Line) int { return cmp.Compare(a.Position, b.Position) })
@@ -143,23 +166,67 @@ func (g *gateway) bookings(ctx context.Context, p period, limit int) (page histo
 	return page, opening, nil
 }
 
+// olderHolds returns the account's holds that were open throughout a period. All that were open at its start add up to held. Each of
+// those is open still, or has ended since, so the search reads no further than the last such end.
+func (g *gateway) olderHolds(ctx context.Context, p period, held int64, anchor history.Anchor) ([]ledger.Hold, error) {
+	start, open := min(p.after, p.last), map[uint64]ledger.Hold{}
+	for after, more := uint64(0), true; more && after < start; {
+		list, err := g.client.Holds(ctx, p.last, after, holdsAtOnce)
+		if err == nil {
+			err = g.history.Await(ctx, list.Position)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range list.Holds {
+			if after = h.Position; h.Position <= start && h.From == p.account {
+				open[h.Position], held = h, held-h.Amount
+			}
+		}
+		more = list.More
+	}
+	for some := (history.Statement{Through: start, More: true}); some.More && held > 0; {
+		err := ctx.Err()
+		if err == nil {
+			some, err = g.history.HeldStatement(p.account.Index, some.Through, holdsAtOnce, anchor)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for i := range some.Lines {
+			end := &some.Lines[i]
+			if _, counted := open[end.Hold.Position]; counted || !end.EndsHold() || end.Hold.Position > start {
+				continue
+			}
+			if held -= end.Hold.Amount; end.Position > p.last {
+				open[end.Hold.Position] = end.Hold
+			}
+		}
+	}
+	return slices.Collect(maps.Values(open)), nil
+}
+
 // entryOf returns nil for a hold that had ended by a position, since its acceptance is the entry, if there is one.
 func (g *gateway) entryOf(ctx context.Context, line *history.Line, last uint64) (*iso20022.Line, error) {
 	entry := &iso20022.Line{Position: line.Position, Time: line.Time, Change: line.Change, Open: line.Outcome == ledger.Held}
+	find := g.transferOf
 	if entry.Open {
 		end, _, err := g.history.End(line.Position, 0)
 		if err != nil || end.Position != 0 && end.Position <= last {
 			return nil, err
 		}
-		entry.Change = -line.Amount
+		entry.Change, find = -line.Hold.Amount, g.placingOf
 	}
-	transfer, err := g.transferOf(ctx, &line.Event)
+	transfer, err := find(ctx, &line.Event)
 	if err != nil {
 		return nil, err
 	}
 	payment, err := g.paymentOf(&transfer)
 	if err != nil {
 		return nil, err
+	}
+	if entry.Change < 0 {
+		payment.ShowToPayer()
 	}
 	entry.Payment = *payment
 	return entry, nil

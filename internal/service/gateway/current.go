@@ -51,13 +51,32 @@ func (g *gateway) awaitPeriod(ctx context.Context, end int64) error {
 	for {
 		now, known := g.client.LogTime()
 		over := end != 0 && known && end <= now.UnixNano()
-		if over && g.history.Cursor().Time >= end || !over && g.checkCurrent() == nil {
+		// Each header is later than the last, so one of the period's last nanosecond completes it.
+		if over && g.history.Cursor().Time >= end-1 || !over && g.checkCurrent() == nil {
 			return nil
 		}
 		select {
 		case <-time.After(pollEvery):
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+// headerDelay is about the most that a header of a healthy network takes to reach a gateway.
+const headerDelay = 500 * time.Millisecond
+
+// awaitTime returns the log's time, for counting a time limit from. That is at most headerDelay too late, so nothing can be paid long
+// after its limit. It waits while the time could be more than maxLag too early, which would make a payment expire at once.
+func (g *gateway) awaitTime(ctx context.Context) (time.Time, error) {
+	for {
+		if earliest, latest, known := g.client.LogTimeRange(); known && latest.Sub(earliest) <= g.maxLag() {
+			return earliest.Add(min(latest.Sub(earliest), headerDelay)), nil
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return time.Time{}, ctx.Err()
 		}
 	}
 }

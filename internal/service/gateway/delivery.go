@@ -97,7 +97,11 @@ func (g *gateway) returnedBy(e *history.Event) (*iso20022.Payment, error) {
 	if !found || !isPayment || payment.From != e.To || payment.To != e.From || payment.Amount < e.Amount {
 		return nil, err
 	}
-	return g.paymentAt(e.Returns)
+	original, err := g.paymentAt(e.Returns)
+	if original != nil {
+		original.ShowToPayer()
+	}
+	return original, err
 }
 
 // paymentAt returns the transfer at a position, or the hold that ended there. It is nil if the history has neither.

@@ -79,7 +79,10 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 	if err := g.awaitISO(ctx); err != nil {
 		return nil, err
 	}
-	now, _ := g.client.LogTime() // holds lapse by that clock, and not by this machine's
+	now, err := g.awaitTime(ctx) // holds lapse by the log's clock, and not by this machine's
+	if err != nil {
+		return nil, learning()
+	}
 	message, fault := g.scheme.Read(data, now)
 	if fault != nil {
 		return nil, api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)

@@ -59,6 +59,7 @@ func playInstantPayments(t *testing.T) [][]byte {
 			"two payments named": b.testTwoPaymentsNamed, "contradictions": b.testContradictions, "another zone": b.testAnotherZone,
 			"an unreadable memo": b.testUnreadableMemo, "only pay": b.testOnlyPay, "dates of balances": b.testDatesOfBalances,
 			"exit codes": b.testExitCodes, "answers by position": b.testAnswersByPosition,
+			"holds in statements": b.testHoldsInStatements, "identifiers as they were": b.testIdentifiersAsTheyWere,
 		} {
 			parts.Go(func() { t.Run(name, test) })
 		}

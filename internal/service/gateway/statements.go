@@ -28,7 +28,8 @@ type period struct {
 	account       ledger.Account
 	since, before int64  // Unix nanoseconds; zero if not given
 	after, last   uint64 // positions: the lines are above the one, and not above the other
-	logTime       int64  // the history was complete up to this time when the positions were found
+	logTime       int64  // the history was complete up to this time when the positions were found,
+	logPosition   uint64 // and this was its position then
 }
 
 func (g *gateway) periodOf(ctx context.Context, in *StatementQuery) (period, error) {
@@ -66,7 +67,7 @@ func (g *gateway) periodOf(ctx context.Context, in *StatementQuery) (period, err
 	}
 
 	at := g.history.Cursor()
-	found := period{account, since, before, uint64(in.After), math.MaxUint64, at.Time}
+	found := period{account, since, before, uint64(in.After), math.MaxUint64, at.Time, at.Position}
 	if since != 0 {
 		start, err := g.history.PositionBefore(since)
 		if err != nil {
@@ -125,6 +126,11 @@ func (g *gateway) transferOf(ctx context.Context, e *history.Event) (history.Eve
 	if !e.EndsHold() {
 		return *e, nil
 	}
+	return g.placingOf(ctx, e)
+}
+
+// placingOf returns the event that placed e.Hold.
+func (g *gateway) placingOf(ctx context.Context, e *history.Event) (history.Event, error) {
 	hold, found, err := g.history.Event(e.Hold.Position)
 	if found || err != nil {
 		return hold, err

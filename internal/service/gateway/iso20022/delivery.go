@@ -20,6 +20,14 @@ type Payment struct {
 	Unread  bool    // it has a memo that cannot
 }
 
+// ShowToPayer gives a payment the UETR that it was sent with. Its payee may know it by another, also if both are one processor,
+// and a bank that passes a payment on may send it with the stand-in that it was given.
+func (p *Payment) ShowToPayer() {
+	if p.Key == asUETR(p.Key) {
+		p.UETR = p.Key
+	}
+}
+
 func (p *Payment) position() string { return strconv.FormatUint(p.Position, 10) }
 
 func (p *Payment) uetr() string { return uuid.UUID(p.UETR).String() }
@@ -28,10 +36,10 @@ func (p *Payment) showsReference() bool {
 	return p.Reference != "" && utf8.RuneCountInString(p.Reference) <= maxIdentifier
 }
 
-// endToEnd prefers the reference, since that is what receipts and events show.
+// endToEnd prefers the reference, since that is what receipts and events show. An answer repeats it as it was delivered.
 func (p *Payment) endToEnd() string {
 	if p.showsReference() {
-		return p.Reference
+		return asWritten(p.Reference)
 	}
 	return cmp.Or(p.Details.text("PmtId/EndToEndId"), notProvided)
 }

@@ -84,7 +84,7 @@ func accountText(n node) string { return n.at("Id/IBAN").or(n.at("Id/Othr/Id")).
 // that can be told without its memo.
 func (o *Original) FitsLog(p *Payment) bool {
 	return allAre(o.amounts, p.Amount) && allAre(o.accounts["Dbtr"], p.From) && allAre(o.accounts["Cdtr"], p.To) &&
-		(!p.showsReference() || fits(o.endToEnd, p.Reference))
+		(!p.showsReference() || fits(o.endToEnd, p.endToEnd()))
 }
 
 // FitsDetails does the rest. An identifier that the payment is not known to have does not fit: it may be another's.

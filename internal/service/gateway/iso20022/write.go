@@ -59,6 +59,16 @@ func document(definition string, body *element) []byte {
 	return out.Bytes()
 }
 
+// asWritten returns a text as a reader of a message gets it: what XML cannot carry is written as the replacement character.
+func asWritten(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xFFFE || r == 0xFFFF {
+			return '\uFFFD'
+		}
+		return r
+	}, text)
+}
+
 func (e *element) write(out *bytes.Buffer, indent string) {
 	out.WriteString(indent + "<" + e.name.Local)
 	if e.currency != "" {

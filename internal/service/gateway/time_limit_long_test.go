@@ -1,0 +1,49 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+// The first nonce of a gateway that starts in a stall is sealed long after it was made, and makes the log's time seem that much later.
+func TestAGatewayThatStartsInAStallKeepsTheTimeLimit(t *testing.T) {
+	t.Parallel()
+	const limit = 90 * time.Second
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=100", "--currency=TND:3",
+		"--time-limit="+limit.String())}
+	b := &banks{network: n, payer: callerOf(&n.Gateways[0])}
+	awaitPath(t, b.payer, "/readyz")
+	resume := n.halt()
+	n.Kill(&n.Gateways[0].Process)
+	n.Restart(&n.Gateways[0].Process)
+	awaitPath(t, b.payer, "/healthz")
+
+	const payments = 20
+	var senders sync.WaitGroup
+	for i := range payments { // they arrive at different moments of the gateway's polling
+		message := pacs008(credit(i, tag("UETR", uuid.NewString()), "1", ""))
+		senders.Go(func() { b.exchange(t, b.payer, messages+"?wait=10s", []byte(message)) })
+		time.Sleep(303 * time.Millisecond)
+	}
+	resume()
+	senders.Wait()
+
+	var lines []api.Line
+	for i := range payments {
+		e2e.Eventually(t, "the hold", func() bool {
+			lines = read[api.Statement](t, b.payer, "/v1/accounts/0:%d/statement", i).Lines
+			return len(lines) > 0
+		})
+		if lasts := lines[0].HoldUntil.Sub(lines[0].Time); lasts > limit+1500*time.Millisecond {
+			t.Errorf("a hold lasts %v from when it was logged", lasts)
+		}
+	}
+}

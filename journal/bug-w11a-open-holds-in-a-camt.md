@@ -1,0 +1,20 @@
+# W11a: a camt.053 left out open holds, or had a payment twice
+
+Date: 2027-01-06. Commit: d7805bf. Status: current.
+
+**How it showed.** An independent tester of ISO 20022 found three cases, with no fault. The balances and the booked entries were right in each.
+
+1. While a payee accepted holds, about one statement in twenty had 390 entries for 400 payments.
+2. A hold that was accepted between two pages was `PDNG` on the first, and `BOOK` on a later one.
+3. A hold from before the period was missing, although it was still open at the end.
+
+**Cause.** A period that was not over had no last position, so each read of the history saw a later log than the one before. And only the period's own lines were read.
+
+**Fix.** Such a period ends at the position that the history had when the first page was asked for, and the `Link` carries that time as `before`. Older holds come first. They are among those that are open now or have ended since,
+and the search stops once they add up to what the account had set aside at the start.
+
+The payee's statement still has no open holds, since a hold is on the payer's account. The guide now says "on the account". `GET /v1/holds` lists those that a payee has to answer.
+
+**Test.** The part "holds in statements" of `TestInstantPayments`, on real processes. It has the second and third cases. The first is a race with the same cause as the second, and was tried with the tester's script.
+
+**Cost.** Following the links no longer catches up with the log. A statement with `since` reads the processor's open holds, if the account had any then, and the account's later holds as far as the end of the last of those.
