@@ -31,11 +31,19 @@ const missingAfter = 3
 
 // record is how a committee has done.
 type record struct {
-	failed bool // its last slot that was not passed is empty
+	health health
 	// A committee that withholds its commit costs the whole fleet a second try, so it is benched: honest
 	// leaders of the seal leave its slots out. A bench that is earned again soon lasts twice as long.
 	benchedUntil, benchLength uint64 // in rounds
 }
+
+type health uint8
+
+const (
+	working health = iota
+	failed         // its last slot that was not passed is empty
+	stuck          // and so have all been since the last draw
+)
 
 // maxBench is the longest bench, in windows.
 const maxBench = 64
@@ -62,7 +70,7 @@ func (s *State) Benched(committee int) bool { return s.records[committee].benche
 // Stalled returns the committees that have yet to show, with an ordered slot, that they work again.
 func (s *State) Stalled() (set proof.Committees) {
 	for c, r := range s.records {
-		if r.failed {
+		if r.health != working {
 			set = set.With(c)
 		}
 	}
@@ -115,7 +123,11 @@ func (s *State) After(pending *ledger.Roster, h *proof.Header, slots []proof.Fil
 
 func (s *State) observe(params ledger.Params, slot *proof.Filled) {
 	c := int(slot.Committee)
-	s.records[c].failed = !slot.HasBatch() || s.Benched(c)
+	if r := &s.records[c]; slot.HasBatch() && !s.Benched(c) {
+		r.health = working
+	} else {
+		r.health = max(r.health, failed)
+	}
 	switch slot.State {
 	case proof.Ordered:
 		s.Views[c] = max(s.Views[c], slot.View)
@@ -181,7 +193,14 @@ func (s *State) drawIfDue(roster *ledger.Roster) {
 	next := &proof.Plan{
 		Epoch: s.Plan.Epoch + 1, FirstRound: s.Plan.LastRound + 1, LastRound: s.Plan.LastRound + params.EpochRounds,
 	}
-	s.Next = s.staff(next, current.fitted(roster).shuffled(roster, next.Epoch, s.seed, s.absences()), roster)
+	var hopeless proof.Committees
+	for c := range s.Stalled().All() {
+		if s.records[c].health == stuck {
+			hopeless = hopeless.With(c)
+		}
+		s.records[c].health = stuck
+	}
+	s.Next = s.staff(next, current.fitted(roster).shuffled(roster, next.Epoch, s.seed, s.absences(), hopeless), roster)
 }
 
 // staff fills in who sits and who leads in a plan.
@@ -256,7 +275,7 @@ func (s *State) Code(c *canon.Codec) {
 	canon.U32(c, &s.flow.lately)
 	canon.List(c, &s.missed, ledger.MaxValidators, canon.U8)
 	canon.List(c, &s.records, ledger.MaxCommittees, func(c *canon.Codec, r *record) {
-		canon.Bool(c, &r.failed)
+		canon.U8(c, &r.health)
 		canon.U64(c, &r.benchedUntil)
 		canon.U64(c, &r.benchLength)
 	})

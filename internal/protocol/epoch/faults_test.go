@@ -252,3 +252,41 @@ func TestADeposedLeaderDoesNotComeFirstAgainInShortEpochs(t *testing.T) {
 		}
 	}
 }
+
+// Validators that were missing once, or that a leader has called so, are reserves by now. Then a part of the fleet dies that it can
+// do without, but the committees cannot. Nobody reports on anyone any more.
+func TestReservesThatWereOnceMissingMendAStuckCommittee(t *testing.T) {
+	for _, shape := range []testnet.Shape{
+		{Committees: 1, Size: 4, Reserves: 3}, {Committees: 1, Size: 7, Reserves: 6}, {Committees: 2, Size: 4, Reserves: 5},
+		{Committees: 1, Size: 28, Reserves: 3},
+	} {
+		longest := 0
+		for seed := range uint64(40) {
+			shape.Seed, shape.EpochRounds = seed, 48
+			f := newFleet(t, testnet.New(shape).Roster)
+			f.absent = func(id ledger.ValidatorID) bool {
+				return !slices.ContainsFunc(f.Plan.Committees, func(c proof.Committee) bool { return c.Succession[0] == id })
+			}
+			for range 8 {
+				f.turn(f.roster)
+			}
+			each := ledger.Faults(shape.Size) + 1
+			if dead := f.kill(each, seed); seed%2 == 0 { // in the last seats, which a few reserves do not reach at other times
+				clear(dead)
+				for _, c := range f.Plan.Committees {
+					for _, id := range c.Members[shape.Size-each:] {
+						dead[id] = true
+					}
+				}
+			}
+			epochs := 0
+			for f.turn(f.roster); f.Stalled() == 1<<shape.Committees-1; f.turn(f.roster) {
+				if epochs++; epochs > 40 {
+					t.Fatalf("%d × %d with %d reserves, seed %d: nothing is ordered", shape.Committees, shape.Size, shape.Reserves, seed)
+				}
+			}
+			longest = max(longest, epochs)
+		}
+		t.Logf("%d × %d with %d reserves: %d epochs at most", shape.Committees, shape.Size, shape.Reserves, longest)
+	}
+}

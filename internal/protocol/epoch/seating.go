@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Seating is a grid: each row is a committee, and each column is the same seat in every committee.
@@ -96,16 +97,24 @@ func (d *draw) level(s Seating) bool {
 }
 
 // shuffled returns the seating of an epoch. The quarter of the columns that has sat longest is dealt
-// again, so a quarter of every committee moves. Each of those columns also takes in one reserve.
-func (s Seating) shuffled(roster *ledger.Roster, epoch uint64, seed canon.Hash, absent func(ledger.ValidatorID) absence) Seating {
+// again, so a quarter of every committee moves. Each of those columns also takes in one reserve, as far as they go.
+//
+// Nobody reports on reserves, or on a committee that orders nothing, so what the log shows of both may be long out of date.
+// A committee that has been stuck for a whole epoch has nothing to lose, so in time every reserve is tried in every seat of it.
+func (s Seating) shuffled(roster *ledger.Roster, epoch uint64, seed canon.Hash, absent func(ledger.ValidatorID) absence,
+	stuck proof.Committees,
+) Seating {
 	s = s.clone()
 	d := newDraw(roster, newRandom(seed, "seating", epoch), absent)
 	size, quarter := len(s.Committees[0]), int((epoch-1)%4)
-	waiting := len(s.Reserves)
-	for seat := quarter; seat < size; seat += 4 {
-		if waiting > 0 {
-			d.relieve(&s, seat)
-			waiting--
+	columns, first := (size-quarter+3)/4, 0
+	if stuck != 0 && len(s.Reserves) > 0 && len(s.Reserves) < columns {
+		first = int(d.random.Uint64() % uint64(columns))
+	}
+	for i := range columns {
+		seat := quarter + 4*((first+i)%columns)
+		if i < len(s.Reserves) {
+			d.relieve(&s, seat, stuck)
 		}
 		d.deal(s, seat, costStaying)
 	}
@@ -224,14 +233,18 @@ func (d *draw) deal(s Seating, seat int, staying int64) {
 }
 
 // relieve seats the longest-waiting reserve in a column, in place of an absent member if there is one.
-// It stays a reserve if it could only sit where its operator has its share already, or would be one dead too many.
-func (d *draw) relieve(s *Seating, seat int) {
+// It stays a reserve if it could only sit where its operator has its share already, or would be one dead too many
+// in a committee that is not stuck.
+func (d *draw) relieve(s *Seating, seat int, stuck proof.Committees) {
 	reserve := s.Reserves[0]
 	best, bestCost := 0, int64(math.MaxInt64)
 	for c, members := range s.Committees {
 		cost := d.costs(members, seat)(reserve) + int64(d.random.Uint64()%costLuck)
 		if d.traits[members[seat]].absent == present {
 			cost += costStaying
+		}
+		if stuck.Has(c) && cost < costOperator {
+			cost = min(cost, costDead-1)
 		}
 		if cost < bestCost {
 			best, bestCost = c, cost
