@@ -220,3 +220,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W11a: a camt.053 left out open holds, or had a payment twice](bug-w11a-open-holds-in-a-camt.md): all its pages end at one position, and older holds are looked up.
 - [W4u: a payer was shown another UETR, and a true answer got `NOOR`](bug-w4u-identifiers-as-they-were.md): each party is held to the identifiers that it has seen.
 - [H15: the draw never seated reserves that had once been missing](bug-h15-reserves-that-were-once-missing.md): a committee that is stuck for an epoch takes any reserve.
+- [W4r: a return was told `RJCT`, and was then paid](bug-w4r-a-return-before-the-acceptance.md): it is pending while its payment is a hold.

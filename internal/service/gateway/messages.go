@@ -373,6 +373,11 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		if err != nil {
 			continue
 		}
+		// A rejection that is not logged must stay true, since another copy of the return may come after the acceptance.
+		if paid.Position == 0 && t.Entry.Amount <= payment.Amount {
+			x.statuses[i] = iso20022.Undecided("its payment is still a hold; send this again once that has been accepted")
+			continue
+		}
 		if _, isPaid := client.PaymentOf(&paid); !isPaid {
 			x.reject(i, iso20022.NotReturnable, client.ErrNotReturnable.Error())
 			continue

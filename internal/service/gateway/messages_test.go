@@ -347,6 +347,13 @@ func (b *banks) testReturnsOfWhatWasNotPaid(t *testing.T) {
 	want(t, "the refusal", b.send(t, b.payee, pacs002(uetr, "RJCT", "")).statuses(), "RJCT MS03")
 	want(t, "after that", b.send(t, b.payee, pacs004("R-56", tag("OrgnlUETR", uetr), "10")).statuses(), "RJCT AM09")
 	want(t, "the balances", b.balances(t, 55), "0 0")
+
+	uetr = uuid.NewString()
+	b.begin(t, b.payer, pacs008(credit(168, tag("UETR", uetr), "10", "")))
+	early := pacs004("R-168", tag("OrgnlUETR", uetr), "4")
+	want(t, "a return that overtakes the acceptance", b.send(t, b.payee, early).statuses(), "PDNG NARR")
+	want(t, "the acceptance", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
+	want(t, "a later copy of the return", b.send(t, b.payee, early).statuses(), "ACSC")
 }
 
 // testOneUETRFromTwoPayers has a processor get in first with another's UETR, as one could that runs a validator.
