@@ -26,9 +26,15 @@ const scrubPace = 4 << 20
 // else from the newest checkpoint that is sound, or from genesis. It replays up to the first hole, so after
 // damage the state may be below Live.Height. Call it once, before Append or Keep.
 func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State, wal.Live, error) {
+	if s.foreign(founding) {
+		return nil, wal.Live{}, errForeign
+	}
 	state := s.firstState(founding, scheme)
 	s.profiles.setBooks(state.Books())
 	if err := s.replay(state); err != nil {
+		return nil, wal.Live{}, err
+	}
+	if err := s.claim(founding); err != nil {
 		return nil, wal.Live{}, err
 	}
 	if recent := state.Recent(); state.Height() > s.Live().Height { // fetched blocks had outrun the write-ahead log

@@ -2,6 +2,7 @@
 //
 //	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one
 //	checkpoints/  chunks and manifests, and the latest bookmark
+//	network       the first bytes of the hash of the genesis under which it was loaded
 //	profiles/     one file for each book
 //	pruned        the height below which blocks are gone on purpose, once some are
 //	pruned-fleet  the fleet for which that was safe, unless it is the founding one
@@ -54,6 +55,7 @@ type Store struct {
 	prepare      func(balances [][]int64)
 	lock         io.Closer
 
+	network     mark
 	pruned      mark
 	prunedFleet mark
 	tentative   mark
@@ -112,6 +114,9 @@ func open(path string, options Options, create bool) (*Store, error) {
 }
 
 func (s *Store) recover(root folder, create bool) (err error) {
+	if err := s.network.open(root, "network"); err != nil {
+		return err
+	}
 	if err := s.pruned.open(root, "pruned"); err != nil {
 		return err
 	}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// A block does not name its network, and one is replayed only on top of a state. So a pruned log of another network would
+// pass for our own with damaged checkpoints, and its blocks would keep the true ones out.
+
+var errForeign = errors.New("the folder belongs to another network: check data_dir and the genesis, or start on an empty folder")
+
+// markOf is never zero, which stands for no mark. It guards against slips, and not against whoever can write to the disk.
+func markOf(founding *ledger.Roster) uint64 { return binary.BigEndian.Uint64(founding.Network[:]) | 1 }
+
+// foreign reports whether the folder is known to be another network's. Without its mark, a checkpoint tells: a log that
+// has been pruned has one, and replay refuses any other at its first block.
+func (s *Store) foreign(founding *ledger.Roster) bool {
+	if marked := s.network.value.Load(); marked != 0 {
+		return marked != markOf(founding)
+	}
+	for _, span := range s.Checkpoints() {
+		m, err := s.Manifest(span.Last)
+		if err != nil {
+			continue
+		}
+		if len(m.Amendments) > 0 {
+			return m.Amendments[0].Previous != founding.Hash
+		}
+		if b, err := s.Block(span.Last); err == nil {
+			return b.Header.Roster != founding.Hash
+		}
+	}
+	return false
+}
+
+// claim marks the folder as this network's, once it has loaded.
+func (s *Store) claim(founding *ledger.Roster) error {
+	s.keeping.Lock()
+	defer s.keeping.Unlock()
+	return s.fail(s.network.set(markOf(founding)))
+}
