@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** With retention set and both archives down, eight validators were wiped one at a time. Each said `complete`. Nobody
 had pruned, and yet over 770 blocks were gone from every disk.
+An independent review of storage found it.
 
 **Cause.** Backfill fetched only what the validator would keep after pruning. So losing a disk was a way to prune without asking the archives.
 

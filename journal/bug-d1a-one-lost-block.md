@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** By reading, and then in a test. Every peer lacked block 37 of 59. After an hour of simulated time, a wiped validator still lacked blocks 1 to 40.
 So each disk that was replaced took away a copy of blocks that could have been saved. It never said `complete`.
+Who found it was not recorded.
 
 **Cause.** There were three. A hole is filled from the top, since each block is known by the one above it, and a missing block ended that descent. Blocks are asked for eight at a time from the
 lowest, so those just above the missing one never came either. And the list of peers was made once, so one that joined while the hole lasted was never asked.

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Five of seven validators pruned, both archives were wiped, and block 1 was gone. Seven must tolerate two faults.
+An independent review of storage found it.
 
 **Cause.** Two copies were enough, whatever the fleet's size. Two liars would have done too: they could fetch the sampled blocks from the asker.
 

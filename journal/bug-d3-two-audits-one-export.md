@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** An audit with `--until` ran on the folder of one with `--follow`. It cut the history back, and the follower wrote on
 at its own offset. Rows became zeros, and both exited with 0. Two audits with different folders did the same to one export.
+An independent review of money and audits found it.
 
 **Cause.** An audit cuts each export to its saved length, and nothing kept others away. On resuming it compared only lengths.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A gateway was killed in `rotate-key`, before its entry was logged. The processor rotated at its standby, copied that key to the first
 gateway, and restarted it. The gateway signed the old rotation with the new key. The backup was void, and the only copy of the logged key was on the machine that had failed.
+An independent review of changes of roster and keys found it.
 
 **Cause.** The file of the next key did not say which key it replaces. Two more ways to lose a key had the same root, that the steps went by names and not by contents.
 The last step overwrote the key file whatever it held. And, by the code, two gateways that share a key file could each save a next key under one name.

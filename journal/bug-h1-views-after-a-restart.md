@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Nobody lied. After an outage of 240 s and a restart, the log stayed down for 239 s more. After a blackout in three stages, five intact
 validators of seven never sealed again.
+Independent reviews of storage, of consensus and of stalls after healing found it.
 
 **Cause.** While the log stands still, f+1 survivors go through view after view. A validator saved its view, since it may never go back, but not the
 complaints that opened it. After a restart it could bring nobody to where it was, and the others had to time out in every view between.

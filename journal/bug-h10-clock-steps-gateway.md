@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Forward steps of a gateway's clock by 5 s, 30 s and an hour stopped its payments for 11, 24 and 60 s on an idle log. With a horizon, a start with a fast clock dropped all events.
+An independent test of faults and liars on real processes found it.
 
 **Cause.** The writer chose slots, and the place from which to read the log, by the machine's clock.
 

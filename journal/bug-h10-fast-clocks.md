@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it shows.** All validators' clocks are a day fast for 5 s, and are then put right. Nothing is sealed for a day. No answer is wrong.
+An independent review of consensus found it.
 
 **Cause.** A header's time must be later than the last one's, and within 1.5 s of a voter's clock. Once a quorum has sealed a time in the future, no header can be both.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** After 130 large amendments a fleet of four was restarted, and nobody resumed. The ledger takes 4,096. With 41 approvals each, about 2,500 small ones come to that size.
+An independent review of storage found it.
 
 **Cause.** Every `Status` held all amendments since genesis. It passed the limit on a frame, so peers dropped one another. `Holdings`, `Routes`, `Manifest` and `Receipt` had the same fault, a little later.
 

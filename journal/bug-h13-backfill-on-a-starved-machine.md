@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** In the [black-box check's](../results/checks/promise-list.md) scenario `unarchived`, seed 8301, at 32992f0. Ten validators shared one core of a busy machine. Two wiped archives rejoined in 3 s, and then fell
 behind while they fetched 1,033 old blocks. They kept up again after 54 and 63 s, where the check allows 60. Nothing was lost. With two busy loops on that core, the same seed took 63 s at f94e435.
+The independent check of the promises found it.
 
 **Cause.** Old blocks are checked on the protocol's goroutine, at a pace that a starved machine cannot keep, so they took all of its time. Backfill was meant to wait whenever the validator knew of three blocks that it lacked.
 But the proof of those blocks waited among its unread messages: dozens of blocks behind, it knew of none or one.

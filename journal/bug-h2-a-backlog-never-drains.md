@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** After a freeze, 144,000 of 151,000 transfers were still waiting 40 s later behind a link of 10 Mbit/s. In the simulator the writer sent 400 MB in a minute, and got a fifth
 of its 200,000 transfers logged.
+An independent review of stalls after healing found it, as did the independent check of the promises and runs on real machines.
 
 **Cause.** The writer booked all that leaders would take. The bundles queued on its link and missed their slots, and it sent them all again behind the stale copies. Its alarms, with a copy for each
 member, could fill such a link too.

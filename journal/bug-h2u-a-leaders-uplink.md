@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it shows.** In the simulator at 4 × 7, with two seeds and two disturbances each. A steady load that takes a third of each leader's uplink flows, and its backlog drains. At half, waits pass 1 s with no
 disturbance, and were 12 to 26 s after 40 s more. The documents had this as a limit. It is a bug, since the link could carry the load.
+Who found it was not recorded.
 
 **Cause.** As far as [it was traced](shards.md): a slot's certificates queue behind the next batch on the same link, so slots are fenced, and their bytes are sent again.
 

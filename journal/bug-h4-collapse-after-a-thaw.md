@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** At 4 × 30 and 150,000 transfers a second, a thaw of nine members in every committee left 285,000 transfers unanswered 30 s after the load, in one run of two.
+Runs on real machines and the independent check of the promises found it.
 
 **Cause.** The timetable offered slots whatever became of them, and being late made more work.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** The fault `overload` of `test/check` left 17 of the flood's requests unanswered after two minutes, in a run of CI that was a third slower than usual. It had failed once
 before, with 22, and that was wrongly put down to a shared core. With the same seed it failed again at will, when the validators' core also served a busy disk or half of it was taken away.
+CI found it.
 
 **Cause.** There were two, and neither was the flood itself: two of the three processors had all their answers 12 s after it.
 

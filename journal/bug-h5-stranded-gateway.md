@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Once all founders had moved, a restarted gateway found nobody. Once the archives had moved, one that needed old blocks never got them.
 With one founder left, one with a horizon took minutes to start.
+Independent reviews of storage, of changes of roster, and of the client and the gateway found it.
 
 **Cause.** A client dialled the founding roster until it had verified a later one, and could verify that only through validators that it could not reach.
 

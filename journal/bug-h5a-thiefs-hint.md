@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** One liar with replaced operators' keys approved a fleet of its own, and gave that as a [hint](bug-h5-stranded-gateway.md). A client that had only genesis never became ready.
+Who found it was not recorded.
 
 **Cause.** A hint that had not helped gave way to one drawn from the sources since. Those were all of the hinted fleet.
 

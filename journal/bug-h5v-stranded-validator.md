@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Three of four validators were re-keyed, one after another and by the guide. The fourth then lost its disk, and stayed at height 0.
 The guide said to keep a few founding keys. But a stolen key must be replaced, and once the last had been, no disk could be replaced and nobody could join.
+Who first found it was not recorded; the independent check of the promises later showed it too.
 
 **Cause.** The mesh speaks only to the keys of the roster in the validator's own log, and an empty disk has only genesis. `peers` gives addresses, and not keys.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Three validators were added to four, by the guide. All seven ran and caught up, and nothing was sealed again.
+An independent review of security found it.
 
 **Cause.** A seal of seven needs five. A joiner starts on an empty disk, so it cannot know that it has never voted, and [waits for its nonce to be sealed](rejoining.md).
 That needed its own vote. To let it vote at once would let any wiped validator vote twice.

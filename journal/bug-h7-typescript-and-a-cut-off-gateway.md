@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A gateway that was cut off from the validators answered `pending` with 200, which blamed nobody. A payment ended in doubt beside a ready standby.
+An independent review of money and audits found it.
 
 **Fix.** It was mended already. Such a gateway sets `behind` beside pending results, and the package then moves on.
 

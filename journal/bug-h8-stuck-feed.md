@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** With `Options.Feed` 128 blocks behind, reads, `Acquire` and `Rotate` did not return at their deadlines. A feed that called `Accept` after an absence never returned.
+An independent review of the client and the gateway found it.
 
 **Cause.** The client's loop waits for room in the feed. A cancelled call waited for the loop, to be forgotten. `Accept` waits for a block that the loop cannot reach.
 

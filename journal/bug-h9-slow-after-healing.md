@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** `everything 6270` passed the bound on waits, and so did `network 1130` at bd0488f. A partition of four validators, with one death as it healed, cost
 13 to 20 s against a bound of 8 s.
+We found seed 1130 in the simulator, and independent reviews of the code and of stalls after healing found the rest.
 
 **Cause.** Timeouts doubled with each view that was entered, and a lost draft was sent again only when it was too old to vote for. And after a partition, a member in
 a higher view ignored the call of a lower view's leader, who then waited out its turn.

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** With 288 liars of 960 and honest leaders, nothing was sealed in 15 simulated minutes. With one tenure for each leader it still cost 34 s at 10 × 7, against a bound of 10.4 s.
+An independent review of consensus found it.
 
 **Cause.** A NewView had no signature, and the first valid one won. A liar that led the seal once hid a prepare certificate. In every later view, lying aggregators added a
 report of it to the leader's NewView. Their rows were then locked to another header than the leader's.

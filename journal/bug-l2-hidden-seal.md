@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** One validator of four lied, and another restarted. Nothing was sealed in three simulated hours.
+An independent review of consensus found it.
 
 **Cause.** A lying leader showed a true seal only to the restarted validator, which was two or more blocks behind. That kept the height and threw away the seal. It would resume only
 at that height, which no honest validator had.

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Lying leaders reported every honest member as missing. Within seven epochs liars led all eight committees, and censored without end. With true reports, a deposed censor came first again in the next epoch.
+An independent test of faults and liars on real processes found it.
 
 **Cause.** A batch's attendance, which is its leader's word, ranked the next epoch's leaders. And each epoch forgot who had been deposed.
 

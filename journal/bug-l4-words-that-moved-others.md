@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Junk offers stopped all transfers, and a row of lying leaders stopped the log for seven minutes. The other four slowed it, some for good.
+An independent review that attacked the core found it.
 
 **Cause.** Each time, something that a liar merely said moved an honest validator's timer, room or allowance.
 

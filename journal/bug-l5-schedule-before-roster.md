@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A source gave the true schedule without the amendment that added one of its leaders. The client's process panicked.
 Since newcomers go to the back of the line of leaders, this takes an amendment that replaces a whole committee, or leaders that fail.
+An independent review of the client and the gateway found it.
 
 **Cause.** The pool has no link to a validator outside its roster, and used the nil link.
 

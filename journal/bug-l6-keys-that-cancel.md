@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Liars registered the keys k and −k. At 10 × 7 the log stopped for minutes.
+An independent review of consensus found it.
 
 **Cause.** Each of their reports verified, and their sum did not. The leader found no forger and kept them. It counted them as heard, so it never went after the reports that it lacked.
 

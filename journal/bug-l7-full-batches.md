@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** By the documents, and then in a test: a leader whose batches the same few processors filled could leave out an overdue bundle for 48 turns, and not 3.
+Who found it was not recorded.
 
 **Cause.** A full batch with no processor in it twice counted as a sixteenth of a turn, since an honest leader may need that many to get round sixty processors. Nobody checked that it was getting round.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** In the simulator at 1 × 4, a leader ignored bookings and obeyed every alarm. A minute at ten transfers a second took six and a half more.
+An independent review of stalls after healing found it.
 
 **Cause.** An alarm had one bundle, and came a few times in a window. The leader's committee cannot see bookings, so it had no complaint.
 

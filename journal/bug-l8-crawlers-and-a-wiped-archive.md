@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Among 960 simulated peers, one honest archive and nine liars had the old blocks. The liars sent true ones, ever more slowly.
 After 12 hours a wiped archive still lacked 347 of 404 blocks.
+An independent review of storage found it.
 
 **Cause.** Patience was eight times the median answer, which the liars set. A task that had been refused once went only to a source that had served.
 New sources were tried only with fresh tasks, so the liars' pace was also the pace of the search.

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A liar claimed one block more than the others, became the source, and served one true block at a time. Nothing left it.
+An independent review of money and audits found it.
 
 **Cause.** A source was left only when it failed.
 

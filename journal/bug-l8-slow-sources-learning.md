@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Both sources sent true old blocks, slowly. A third was tried every 38 s. Where validators prune, most of those turned the client away,
 and 3 of 8 new writers among 28 validators had logged nothing after three minutes.
+An independent review of the client and the gateway found it.
 
 **Cause.** A trial that brought nothing used up its turn.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** About one seed in 2,500 missed the bound, with epochs of 0.8 s and many liars: `many-committees` 28653, 28054, 105636 and 107057, and `spoilers 110026`. After the first fixes, `many-committees 9900778` still did.
+We found the first seeds in the simulator, and an independent review of consensus found 105636, 107057 and 110026.
 
 **Cause.** Each epoch gave deposed leaders another turn, and an overdue bundle forgot its age. The last seed had another cause. One header had been sealed in two views. Voters who held the later seal passed over the
 leaders between, and the others did not. The first were too few to depose those leaders and too many to do without, so each took a whole tenure.

@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Nobody lied. Half of the fleet lost power just after a header had been prepared. When it was back, that header was sealed, and the next height then went through one view for
 each leader that had had a turn meanwhile: 70 at 10 × 7. At 32 × 7, after an outage of two minutes, that broke the bound of 8 s.
+Who found it was not recorded.
 
 **Cause.** Voters pass over those leaders, but deposed them one at a time.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Without a token, 140 connections asked for `/openapi.json` 250 times each, and read no answer. Every payment then got 429.
+Independent reviews of security and of the gateway found it.
 
 **Cause.** TLS turned HTTP/2 on, so the bound on strangers' connections did not bound their requests. Those took the same places as payments.
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 ## Answers that are never read
 
 **How it showed.** Twenty processors asked for chunks and never read them. A receipt then took 3 to 4 s in place of 4 ms, and validators that catch up wait in the same line.
+An independent review of security found this cost, and an independent review of the core found the two below.
 
 **Cause.** All keys shared 12 places for answers, in order of arrival, and one that is not read keeps its place for 2 s.
 

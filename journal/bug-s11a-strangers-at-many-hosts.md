@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** The question was what many fresh keys cost a validator if they connect and never read. A key that is not on the roster is refused in the handshake, so it gets no quota, queue or answer,
 and at most 1,024 connections wait for that. But in a test of the lobby, silent connections from 2,048 addresses closed both handshakes of a member's host.
+Who found it was not recorded.
 
 **Cause.** A full lobby closed a connection of the host with the most. Strangers with one each left that to be any member with two, and a member with one was as likely to lose as they.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Long outages in the simulator spent three quarters of their time in one function of the mempool.
+Who found it was not recorded.
 
 **Cause.** To make room among a processor's watched bundles, a member added up their work again for each one that it looked at. With the largest quota, one more small bundle then took
 12 ms of its loop, against 0.04 ms. Any processor could do that to a whole committee.

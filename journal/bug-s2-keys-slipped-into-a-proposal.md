@@ -5,6 +5,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **How it showed.** Anyone may propose. A proposer put its own vote keys in place of those in the operators' descriptors, and `amend show` printed
 the very same lines. With twelve added to six, it alone made a false receipt that verified from genesis. A made-up auditor that was listed twice read
 as the removal of the true one.
+An independent review of security found it.
 
 **Cause.** Only `Propose` checked descriptors, and the proposer need not use it. `Review` left vote keys out of its sentences.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A thief who had read a gateway's memory took money after `rotate-key` had succeeded.
+An independent review of changes of roster and keys found it.
 
 **Cause.** Bundles are signed by the key of a generation, and the writer kept its generation through a rotation.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A standby with the old key was sent a transfer just after `rotate-key`, and exited with 1. So did a busy gateway whose key an amendment replaced.
+The independent check of the promises found it.
 
 **Cause.** A writer that needs a generation, and sees another long-term key in the log, stops its client, and the gateway stopped with that. It said `wrong_key` only
 after validators had refused it for two seconds. If they cut it off before it saw the block, a request that it had taken by then waited for all of its `wait`.

@@ -5,6 +5,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **How it showed.** Three requests were opened before a revocation. After it, one sent its body and paid, one was given a message, and one a balance.
 Under umask 077, `token revoke` left a file that a gateway of another user cannot read. Through a link it changed only that name. Both times it said "revoked".
 With 2,000 descriptors, one token opened connections until the gateway exited.
+An independent review of security found it.
 
 **Cause.** A token was checked only when its request began. The file's mode was subject to the umask. The bound on connections ignored the
 limit on descriptors, and no bound was for each token.

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** With only `pay`, the error `not_returnable` stated any incoming payment's amount and accounts. With only `read`, a proof at a standby deposed the writer.
+An independent review of payments found it, and the independent check of the promises found the first part too.
 
 **What was mended already.** Both. The error says nothing of the payment, and a proof needs `pay` too.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Another processor offered holds that lapsed at once. They stayed in the payee's memory without bound, and its horizon forgot none.
+An independent review of the client and the gateway found it.
 
 **Cause.** The history's tail was written out after a million postings, and such holds made none. They have since been given two each, which bounded the tail,
 but only at a million memos of 2 KiB. Nor did they count towards a copy of the balances, without which no file can be forgotten.

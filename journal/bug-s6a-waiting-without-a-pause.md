@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** By reading. A message that waited for a hold's end looked again as soon as the history had a later position. If the read had failed for another reason than
 damage, that was at once, for up to two minutes.
+An independent review of the gateway, the ledger and the client found it.
 
 **Fix.** After a failure it pauses for a second.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A processor sent one small frame on each of 16 connections, with 15 TLS key updates for each byte. With one validator of four down, most
 transfers had no answer in 5 s. And with 216 KB of amendments, a validator that asked the others what they held, 20,000 times a second, made the median wait 3 s or more.
+An independent review of security found it.
 
 **Cause.** Quotas were charged for frames, and a key update is no part of one. A validator's `GetHoldings` passed before the core's purses, and the loop encodes
 answers outside its fair queue. A `Status` lists the amendments too, and its purse allowed 640 a second.

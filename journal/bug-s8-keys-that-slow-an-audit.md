@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** One repeated key ended every audit. And keys that were multiples of one number all went to one of the audit's 256 files,
 whose check takes time in the square of its length.
+An independent test on real processes found the first, and an independent review of money and audits the second.
 
 **The repeated key** was mended already: the audit names the processor and the positions, exits with 1, and gives its results
 (`TestRepeatedKey`, `TestOneProcessorsRepeatsAreBoundedAndHideNoOthers`).

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Once a payee that did not answer had the whole of a payer's quota of holds, a hold to anyone else was `over_quota`.
+An independent review of payments found it.
 
 **Fix.** It was mended already: one payee may have only as many of a payer's holds as remain free.
 

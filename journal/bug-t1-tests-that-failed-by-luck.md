@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** `TestLeadersAreReplaced` waited two minutes for a receipt from committee 1, and failed a whole run of CI.
 `TestDeadCommitteeIsFencedAndOthersStandIn`, `TestAYieldLetsWaitingMessagesIn` and the independent check's `overload` failed more rarely.
+CI found the first, and an independent review of tests that failed now and then traced all four.
 
 **Was the system wrong?** Not by that run's last statuses. Validator 22 led committee 1, in view 0, and voted. No committee was stalled, the killed
 leader's committee was in view 1, and all 27 survivors stood at one height, with 2,429 headers for 2,478 rounds. The run did not record where the writers sent.

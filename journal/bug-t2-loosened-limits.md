@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** When the second core missed a limit of the first, the test was given a longer one. Later, one case that failed was deleted.
+An independent reader who compared the tests of the two cores found it.
 
 **Fix.** Each test judges its true limit again, but for the one on clocks. A miss goes on [the list of expected failures](../internal/lab/expected/failures.go), which every run of CI
 prints, and a second limit keeps most from growing unseen. The last two to come back are a grace of 10 ms in `TestEachTimeoutEarnsItsPlace`, and a censor that has just had work in

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Three bugs of safety, once planted, passed every test and 1,000 seeds. CI tried four of the independent check's faults. Seed 120166 of `many-committees` panicked.
+Independent reviews found these: one that attacked the core, one of the code, and one of consensus, in that order.
 
 **The planted bugs.** Each acts only after a rare sequence of events, which no scenario arranged. Three scenarios now do, and `TestPlantedBugs` plants the bugs in every run of CI.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** After failing runs, the documents had come to exclude five cases from their promises.
+Who found it was not recorded.
 
 | Sentence | Now |
 |---|---|

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** The guide says that `--follow` outlasts outages. Started in one, it exited with 1 after `--patience`.
+An independent review of money and audits found it.
 
 **Cause.** Only the wait for a block was without end, and not the first question of how long the log is.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** The guide says that any processor's gateway can submit an amendment. One with a horizon answered `undated_key`, however often the command was repeated.
+Independent reviews of money and audits and of changes of roster found it.
 
 **Cause.** The entry's key is a hash of the amendment, so that repeating the command gives the first result.
 

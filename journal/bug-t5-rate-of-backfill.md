@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** By reading. The guide to a lost disk gives about 18 MiB/s beside a log of 200,000 transfers a second. Old blocks came at under 4.5.
+An independent review of storage found it.
 
 **Cause.** A block counted as 32 times its size, and 4 MiB for its seal, against eight times the pace.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **16,384 transfers in a request.** With all their terms they were over the 4 MiB of a body, and got 413. A body may now have 16 MiB, which only memos can fill.
 `TestOneRequestHoldsAllItsTransfersWithAllTheirTerms` failed before. The cost is that one request can make a gateway hold four times as much.
+An independent review of money and audits found this and the next, one of the gateway found the third, and independent tests on real processes found the last.
 
 **`accept POSITION` and `return POSITION`** failed as the guide has them, since they went to processor 0's gateway. In a local network they now find the payee by the
 position's receipt. The part "exit codes" of `TestInstantPayments` failed before. It costs a few more calls.

@@ -5,6 +5,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **How it showed.** A gateway without a horizon logged a key that was dated 40 s ahead. When that date came, a gateway with a horizon took the key for new.
 [Refusing such keys](current-gateways.md#keys-from-the-future) narrowed that to keys over a day ahead, or two minutes. It could not close it, since a gateway without a
 horizon must take any 128 bits, and it refused some keys that were valid.
+An independent test on real processes and the independent check of the promises found it.
 
 **Cause.** A writer with a horizon works out from a key's date which blocks could hold it. That rested on every earlier writer's having kept to a rule.
 

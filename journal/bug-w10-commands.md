@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** `tidewater return POSITION 0` paid the whole payment back. `tidewater send` exited with 0 after `RJCT` and after `PDNG`.
 In the same way as the first, `--hold-until 0001-01-01T00:00:00Z` made a plain transfer.
+An independent review of money and audits found it.
 
 **Cause.** Zero stood for "not given". `send` printed its report without reading it.
 

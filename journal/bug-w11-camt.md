@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** An empty last page dated its balance at the period's start. An open hold was `BOOK`, every page had `CLBD`, and the end of a hold lacked its reference.
+Independent reviews of money and audits and of payments found it.
 
 **What was mended already.** The last three. The part "statements" of `TestInstantPayments` shows the first two of them, and the guide's test the reference.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** One rotation failed and the next posted. Repeating that one got `conflict`, so a caller could discard the only valid key.
+An independent review of changes of roster and keys found it.
 
 **Cause.** A repeat had to make the same bytes, and guessed which key had signed the first.
 

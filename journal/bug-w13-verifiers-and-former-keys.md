@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** A threshold of the founding operators' former keys approved an amendment that was never logged, and its fleet sealed a false receipt.
 `tidewater verify` and the TypeScript verifier accepted it, and TypeScript did so even after a true one. A former fleet's keys could likewise seal any later position.
+An independent review of changes of roster and keys found it.
 
 **A verifier that knows only genesis cannot be helped.** Take two worlds with one genesis. In the first, the founders never change their keys, and sign a
 receipt honestly. In the second, they change them, and a thief makes the same bytes with the old ones. The verifier has the same input in both, and must accept it in the first.

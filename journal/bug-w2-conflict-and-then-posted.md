@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A chain with one key beyond a gateway's horizon got `forgotten` and `conflict` there, while a gateway with a longer horizon went on to post it.
+An independent test on real processes and the independent check of the promises found it.
 
 **Cause and fix.** A forgotten key was taken for a logged one. [That was mended already](current-gateways.md#keys-from-the-future): the chain's other keys get `forgotten` too.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** A return was committed at a gateway without a horizon. Its retry, seconds later at one with a horizon, got `forgotten`. So did a new return of that payment.
+The independent check of the promises found it.
 
 **Cause.** A return is chained to a claim whose key has the payment's date, and a chain with a forgotten key is `forgotten` at once. The return's own key was sought only in
 the index, which had yet to get the block that the other gateway had answered from.

@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** In the black-box scenario `returns`, with seed 9417. A request had two linked returns of 10 and 7 of a payment of 10, and a plain transfer. It got `conflict`, `conflict` and `committed`.
 None of the chain's keys was in the log, and no turn of the payment had been taken. No money was lost.
+The independent check of the promises found it.
 
 **Cause.** The check before submission held each return against the payment by itself. The sum was found only later, when the request could no longer be refused whole.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it showed.** In the black-box scenario `old-returns`, with seed 9417. A plain transfer and a return were `pending` during a stall. The transfer was then posted, and the return's payment passed the horizon.
 Each retry got 410, "this call has submitted nothing". An application might have paid again under a new key.
+The independent check of the promises found it.
 
 **Cause.** A request's returns were checked before any of its keys was looked at, by a check whose verdict can change between two copies.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A validator started from a backup while the fleet ran, and for 2 s heard only 40 liars. It resumed, and voted on heights on which it had voted before.
+An independent review that attacked the core found it.
 
 **Cause.** It trusted its disk on the word of 40 peers, and after that ignored the seals that held its forgotten votes.
 

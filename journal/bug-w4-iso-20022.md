@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** Another currency was settled. A return went to the payer of another payment. A second payment under a used `TxId` got `ACSC`, or was paid twice with a UETR
 added. A payment was returned three times. Tomorrow's payment settled today.
+An independent review of payments and the independent check of the promises found it.
 
 **What was mended already.** Each of those cases, as first seen. `TestInstantPayments` shows them on real processes: "bad transactions" for the currency,
 "returns", "identifiers", and now "another zone" for tomorrow's payment.

@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: f94e435. Status: current.
 
 **How it shows.** A processor's key is replaced by an amendment. It sends an older pacs.008 or pacs.004 again, and gets `PDNG NARR` for ever, although the first had a final status.
 So does an answer or a return that repeats something from an older memo, such as `OrgnlTxId`.
+Who first found it was not recorded; the independent check of the promises later showed it too.
 
 **Cause.** This came with [the fix of W4](bug-w4-iso-20022.md). Names and texts are in a memo that the new key cannot read, so the gateway cannot tell the same transaction from another with its identifier.
 The old answer was `ACSC`, which may be false. That was worse, so the fix stays.

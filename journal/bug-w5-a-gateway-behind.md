@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A gateway that was cut off, fed slowly, newly wiped or beside a stalled minority gave old balances, silent streams and incomplete statements, with 200.
+An independent test on real processes, an independent review of payments and the independent check of the promises found it.
 
 **Cause.** It took blocks that kept coming, or a validator's word, for a sign that it was current.
 

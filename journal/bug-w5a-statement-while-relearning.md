@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** `TestAGatewayOutlivesTheLossOfItsFolder` failed once, with "account 0:1 has not been opened, as of position 0".
+That test found it; who ran it was not recorded.
 
 **Cause.** The gateway began to learn the log again between a statement's check that it was current and its look at the number of accounts.
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 **How it showed.** A liar showed a logged amendment with its approvals in another order. That twin is valid, and has another hash. The audit kept
 the first roster that it heard, so honest validators' heights failed their check, and it passed at the liar's. An amendment that was approved and
 never logged cut the audit off from those whom it re-keyed. One late "no such block" ended an audit too. The console kept a twin for good, and its look-ups failed.
+Independent reviews of money and audits, of security and of consensus found it.
 
 **Cause.** Approvals were taken for proof that an amendment is in the log. And the end of the log rested on whoever answered.
 

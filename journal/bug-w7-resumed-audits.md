@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** With `--state`, a network that had lost half of its log was called correct. So were another history, a damaged file and an empty
 one. A shorter file beside a validator ended the audit early, with no warning.
+An independent review of money and audits found it.
 
 **Cause.** A source with no block after the saved one was compared with nothing. A file has no known height, so its end was taken for everyone's.
 

@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** One liar served a log that the founding fleet's former keys had sealed, or one with an amendment by former operators' keys. An audit
 called it correct, although seven validators of eight offered the true one. It did so to the end, with `--until`, with `--follow`, and after it had saved the true log.
+Who found it was not recorded.
 
 **Cause.** Such a log is valid from genesis, and the audit compared it with nothing.
 

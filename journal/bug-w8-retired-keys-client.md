@@ -4,6 +4,7 @@ Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** With a former fleet's keys, one liar gave a running client the receipt of an invented payment, at a position that the client had seen
 the new fleet seal. Replaced operators' keys did the same, by approving a fleet of their own. A client that had to read the log again gave its feed a false past.
+Independent reviews of the client and of changes of roster found it.
 
 **Cause.** A receipt was verified against genesis alone. Following took any seal by the roster that the cursor named, although the client knew a later one.
 

@@ -3,6 +3,7 @@
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
 **How it showed.** A statement showed a payment, and the next balance, from a standby that was behind, did not.
+An independent review of money and audits found it.
 
 **Cause.** Statements, receipts and proofs did not raise the `min_position` of later reads.
 
