@@ -16,3 +16,7 @@ so it cannot tell by itself. If the file is missing or damaged, a checkpoint tel
 
 **Not covered.** A pruned folder that has lost both that file and every checkpoint, and one into which single segments of another network were copied by hand.
 An audit with `--validator` finds those, and wiping mends them.
+
+**Tried by another.** On real processes, a pruned folder was given to a validator of another network with the file `network` intact, missing, empty, with a bit flipped and with bytes added,
+and once with `--trust-journal`, each before and after an amendment. It was refused all 12 times, and each time its own validator then started on it and was complete. No checkpoint
+changed, though opening the folder sometimes changed a segment of the write-ahead log. `node create` refused it too. Nothing was found.

@@ -22,3 +22,8 @@ Checkpoints have no such bound while one is being restored, so they are still re
 `TestALaggardsHeightMakesNoPositionMissing` and `TestRetiredKeysAreFoundOutByAValidatorThatIsNotCurrent`.
 
 **Cost.** No format changes, but that height has a new meaning. A liar that gives it and then stays silent makes a survey 4 s longer.
+
+**Tried by another.** On real processes, `--until` worked after a blackout from a lone laggard, from a laggard or a wiped validator beside a full log, and across an amendment. With none
+of them current, no audit claimed an end. A removed auditor that followed a validator while it caught up got no payment from after the removal. Two things failed, at `2220615`.
+A follower that started in the outage, and then read the live log for 15 s, still failed when interrupted: only a survey counts as hearing a current validator, and the next was a minute away.
+Before this fix it gave its report. And two current validators of four, with the others down, were enough for `--until` to call a position missing, so that does not always take a quorum.

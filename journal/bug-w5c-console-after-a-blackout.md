@@ -16,3 +16,7 @@ if the console follows a current validator and the log has moved lately, and oth
 
 **Cost.** A 404 takes a round of questions, and 2 s if a validator that is asked is down. An account's look-up still gets 502 until a quorum is back, since it
 needs a checkpoint ([H14](bug-h14-audit-after-a-blackout.md)).
+
+**Tried by another.** On real processes, with a lone laggard, a laggard beside a full log, and a wiped validator beside one, positions and totals were right or got 502, and the top line
+named those who were down. One case failed, at `2220615`. A validator that is cut off stays current, and a console that has just started takes its old blocks for movement.
+For its first few seconds it said "Every committee is on time", and gave 404 for a confirmed position that only the dead validators held. After 8 s the answer was 502.

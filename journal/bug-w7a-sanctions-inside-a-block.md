@@ -17,3 +17,7 @@ are of the block that holds the position, as the guide says. Saved progress is f
 **Test.** `TestSuspensionsAndEmbargoesAreThoseOfTheReportsPosition` stops at every position of four blocks, afresh and resumed, with entries that are refused or change nothing.
 
 **Cost.** None.
+
+**Tried by another.** On real processes, three clients logged random embargoes and lifts, some repeated and some of unknown accounts, while four amendments suspended and reinstated
+processors. Audits up to 42 positions, among them those around each amendment, were compared with a model built from the clients' answers. The same audits were then resumed from
+saved progress, against one validator after a blackout. All 84 reports agreed with the model.
