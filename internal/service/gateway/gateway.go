@@ -108,6 +108,9 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		return fmt.Errorf("deriving the memo key: %w", err)
 	}
 	g.rotations = &rotations{file: c.KeyFile, first: key, log: c.Logger}
+	if target, err := filepath.EvalSymlinks(c.KeyFile); err == nil { // or a rotation would replace only the link
+		g.rotations.file = target
+	}
 	rotation, next, err := g.rotations.unfinished()
 	if err != nil {
 		return err

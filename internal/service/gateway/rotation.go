@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -123,10 +124,23 @@ func (r *rotations) join(ctx context.Context, key ledger.Key, fresh bool) (*rota
 	case next != nil:
 		return nil, api.Problemf(api.RotationUnderWay, "the rotation with key %s is not finished; send that again first", saved)
 	}
+	if r.mounted() {
+		return nil, api.Problemf(api.InvalidParameter, "%s is mounted by itself, so the next key could not take its place; "+
+			"mount its folder instead, and start the gateway again", r.file)
+	}
 	if next, err = r.generate(key); err != nil {
 		return nil, fmt.Errorf("saving the next key: %w", err)
 	}
 	return r.run(key, next), nil
+}
+
+// mounted reports whether the key file is a mount point, as a container's often is. Step 3 would then fail, and leave the
+// only copy of the logged key in a folder that may go with the container. No hard link crosses a mount. The caller holds the lock.
+func (r *rotations) mounted() bool {
+	probe := r.file + ".probe"
+	_ = os.Remove(probe) // a crash may have left it
+	defer os.Remove(probe)
+	return errors.Is(os.Link(r.file, probe), syscall.EXDEV)
 }
 
 // lock keeps other gateways from changing the files.

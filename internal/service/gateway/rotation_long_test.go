@@ -129,3 +129,17 @@ func TestGatewaysThatShareAKeyFileKeepTheLoggedKey(t *testing.T) {
 		t.Errorf("the rotation gave %+v, and the files hold %x", r, keysIn(file+"*"))
 	}
 }
+
+func TestARotationReplacesTheFileThatALinkNames(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	file, link := n.Dir.ProcessorKey(0), filepath.Join(t.TempDir(), "link.key")
+	must(t, os.Symlink(file, link))
+	n.Kill(&n.Gateways[0].Process)
+	g := n.another(t, &n.Gateways[0], "--key-file", link)
+	awaitPath(t, callerOf(g), "/readyz")
+	next := *rotateAt(t, g, 1).PublicKey
+	if target, _ := os.Readlink(link); target != file || !slices.Equal(keysIn(file+"*"), []keys.Public{next}) {
+		t.Errorf("the link names %q, and its target holds %x, but the log has %x", target, keysIn(file+"*"), next)
+	}
+}
