@@ -180,7 +180,7 @@ func open(o Options) (*auditor, error) {
 	}
 	a.report = Report{Network: a.founding.Network, Totals: saved.Totals, ResumedAt: saved.Totals.Position, Repeats: saved.Repeats}
 	a.net, a.authorityNamed = saved.Net, saved.AuthorityNamed
-	if a.keys, err = openKeyLog(o.State, saved.Keys, saved.KeySalt); err != nil {
+	if a.keys, err = openKeyLog(o.State, saved.KeyFiles, saved.KeySalt); err != nil {
 		return nil, err
 	}
 	if a.exports, err = openExports(o.Files, saved.Exports); err != nil {

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -60,14 +61,15 @@ type keyLog struct {
 // keyShard is a file of records in order of position, followed by those in the buffer.
 type keyShard struct {
 	path    string
-	written int64 // records in the file
-	checked int64 // records whose repeats have been reported
+	written int64  // records in the file
+	crc     uint32 // of those
+	checked int64  // records whose repeats have been reported
 	buffer  []byte
 }
 
-// openKeyLog resumes from the counts that sync returned, or starts afresh if there are none. Without a
+// openKeyLog resumes from the extents that sync returned, or starts afresh if there are none. Without a
 // state folder it uses a temporary one.
-func openKeyLog(state string, counts []int64, salt keySalt) (k *keyLog, err error) {
+func openKeyLog(state string, saved []extent, salt keySalt) (k *keyLog, err error) {
 	k = &keyLog{dir: filepath.Join(state, "keys"), temporary: state == "", table: keyTable, salt: salt}
 	if k.dealer, err = aes.NewCipher(salt[:]); err != nil {
 		return nil, err
@@ -79,8 +81,9 @@ func openKeyLog(state string, counts []int64, salt keySalt) (k *keyLog, err erro
 	}
 	for i := range k.shards {
 		k.shards[i].path = filepath.Join(k.dir, fmt.Sprintf("%02x", i))
-		if i < len(counts) {
-			k.shards[i].written, k.shards[i].checked = counts[i], counts[i]
+		if i < len(saved) {
+			count := saved[i].Length / int64(keyRecord)
+			k.shards[i].written, k.shards[i].checked, k.shards[i].crc = count, count, saved[i].CRC
 		}
 	}
 	return k, err
@@ -103,7 +106,7 @@ func (s *keyShard) flush(durable bool) error {
 		return err
 	}
 	if _, err = f.WriteAt(s.buffer, s.written*int64(keyRecord)); err == nil {
-		s.written, s.buffer = s.count(), s.buffer[:0]
+		s.written, s.crc, s.buffer = s.count(), crc32.Update(s.crc, crcTable, s.buffer), s.buffer[:0]
 	}
 	if err == nil && durable {
 		err = f.Sync()
@@ -113,16 +116,22 @@ func (s *keyShard) flush(durable bool) error {
 
 func (s *keyShard) count() int64 { return s.written + int64(len(s.buffer)/keyRecord) }
 
-// sync makes all keys durable, and returns how many each shard has.
-func (k *keyLog) sync() ([]int64, error) {
-	counts := make([]int64, keyShards)
+func (s *keyShard) extent() extent { return extent{s.written * int64(keyRecord), s.crc} }
+
+// sync makes all keys durable, and returns what each shard's file holds.
+func (k *keyLog) sync() ([]extent, error) {
 	var syncing errgroup.Group // together, so that the file system can commit them at once
 	for i := range k.shards {
-		if counts[i] = k.shards[i].count(); counts[i] > 0 {
+		if k.shards[i].count() > 0 {
 			syncing.Go(func() error { return k.shards[i].flush(true) })
 		}
 	}
-	return counts, errors.Join(syncing.Wait(), durable.SyncDir(k.dir))
+	err := errors.Join(syncing.Wait(), durable.SyncDir(k.dir))
+	files := make([]extent, keyShards)
+	for i := range k.shards {
+		files[i] = k.shards[i].extent()
+	}
+	return files, err
 }
 
 // check calls found, in no particular order but one at a time, for each entry since the last check whose key its
@@ -154,6 +163,11 @@ func (k *keyLog) check(found func(ledger.ProcessorID, Repeat)) error {
 // check fills the table with the first position of each new key. Only if that is not always its own does it read the
 // new keys again, to say which they are. Repeats take no room in the table, so a flood of one key adds no pass.
 func (s *keyShard) check(table map[scopedKey]uint64, size int64, report func(key scopedKey, first, position uint64)) error {
+	if s.written > 0 && s.checked < s.count() { // damage could hide a repeat, or blame a processor for another's key
+		if err := checkStart(s.path, s.extent()); err != nil {
+			return fmt.Errorf("%w (use another folder to start from genesis)", err)
+		}
+	}
 	for s.checked < s.count() {
 		end, repeated := s.checked, false
 		clear(table)

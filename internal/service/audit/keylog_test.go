@@ -1,7 +1,11 @@
 package audit
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,5 +56,32 @@ func TestAFloodOfOneKeyTakesOnePass(t *testing.T) {
 		}
 	case <-time.After(time.Minute):
 		t.Fatal("the check does not end")
+	}
+}
+
+// One flipped bit gives the saved key of processor 0 to processor 1. Either of them then uses that key.
+func TestDamageToSavedKeysNeitherHidesNorInventsARepeat(t *testing.T) {
+	for p, from := range []string{"0:1", "1:1"} {
+		s, state := testnet.New(testnet.Shape{}).Sealer(), t.TempDir()
+		s.Seal(s.Writer(0).Bundle(testnet.Transfer(7, "0:1", "0:2", 5)))
+		o := options(s)
+		o.State = state
+		run(t, o)
+		files, _ := filepath.Glob(filepath.Join(state, "keys", "*"))
+		record, err := os.ReadFile(files[0])
+		if err != nil || len(files) != 1 {
+			t.Fatal(files, err)
+		}
+		record[1] ^= 1
+		if err := os.WriteFile(files[0], record, 0o600); err != nil {
+			t.Fatal(err)
+		}
+
+		s.Seal(s.Writer(ledger.ProcessorID(p)).Bundle(testnet.Transfer(7, from, "0:2", 5)))
+		o = options(s)
+		o.State = state
+		if _, err := Run(t.Context(), o); err == nil || errors.Is(err, ErrRepeatedKeys) || !strings.Contains(err.Error(), files[0]) {
+			t.Errorf("processor %d used the key, and the audit says: %v", p, err)
+		}
 	}
 }

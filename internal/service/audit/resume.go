@@ -28,7 +28,7 @@ type progress struct {
 	Totals         Totals
 	AuthorityNamed bool
 	Net            *netting
-	Keys           []int64
+	KeyFiles       []extent
 	KeySalt        keySalt
 	Repeats        []Repeats
 	Exports        extents
@@ -48,13 +48,13 @@ func (a *auditor) save() error {
 	if a.State == "" {
 		return nil
 	}
-	counts, err := a.keys.sync()
+	keyFiles, err := a.keys.sync()
 	if err := errors.Join(err, a.exports.sync()); err != nil {
 		return err
 	}
 	head, err := json.Marshal(progress{
 		Settings: a.settings(), Totals: a.report.Totals, AuthorityNamed: a.authorityNamed, Net: a.net,
-		Keys: counts, KeySalt: a.keys.salt, Repeats: a.report.Repeats, Exports: a.exports.extents(), Snapshot: canon.Encode(a.state.Snapshot()),
+		KeyFiles: keyFiles, KeySalt: a.keys.salt, Repeats: a.report.Repeats, Exports: a.exports.extents(), Snapshot: canon.Encode(a.state.Snapshot()),
 	})
 	if err != nil {
 		return err
@@ -111,8 +111,8 @@ func (a *auditor) restore(file *os.File) (*progress, error) {
 	if err := errors.Join(err, json.Unmarshal(head, &p), canon.Decode(p.Snapshot, &snapshot)); err != nil {
 		return nil, err
 	}
-	if p.KeySalt == (keySalt{}) {
-		return nil, errors.New("it was begun by an older program, which kept no checksums of its exports")
+	if p.KeySalt == (keySalt{}) || len(p.KeyFiles) != keyShards {
+		return nil, errors.New("it was begun by an older program, which kept no checksums of its keys")
 	}
 	if p.Settings != a.settings() {
 		return nil, fmt.Errorf("it was begun with %s, and not with %s", p.Settings, a.settings())
