@@ -128,6 +128,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D1f: a validator took another network's pruned folder for its own](bug-d1f-another-networks-folder.md): a folder now names its network.
 - [D2: two archives were all the history](bug-d2-two-archives-were-all-the-history.md): a block is now pruned only when more hold it than may be faulty.
 - [D3: two audits on one export](bug-d3-two-audits-one-export.md): locks, a note of the owner, and checksums.
+- [D3a: parallel runs of `keygen` lost entries of the descriptor](bug-d3a-keys-made-at-once.md): they take turns.
 - [D4: an abandoned rotation replaced a newer key](bug-d4-abandoned-rotation.md): a rotation now says which key it replaces, and deletes no other.
 - [D4a: a rotation left the old key in a linked or mounted key file](bug-d4a-a-linked-or-mounted-key-file.md): a link is followed, and a mount point is refused.
 - [H1: a restart forgot the proof of its view](bug-h1-views-after-a-restart.md): the complaints that opened a view are saved, and shown.

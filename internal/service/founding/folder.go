@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/gofrs/flock"
+
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -43,6 +45,18 @@ func (f Folder) Generate(m Member, descriptorFile, uri string) (Member, error) {
 	if err := m.checkForm(); err != nil {
 		return m, err
 	}
+	if err := os.MkdirAll(string(f), 0o700); err != nil {
+		return m, err
+	}
+	if target, err := filepath.EvalSymlinks(descriptorFile); err == nil { // or only the link would be replaced
+		descriptorFile = target
+	}
+	// Runs take turns, or each would write the descriptor without the other's member.
+	lock := flock.New(descriptorFile + ".lock")
+	if err := lock.Lock(); err != nil {
+		return m, err
+	}
+	defer lock.Close()
 	descriptor, err := Read[Descriptor](descriptorFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		descriptor = &Descriptor{Version: DescriptorVersion}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -91,6 +92,23 @@ func TestSecretsStayPrivate(t *testing.T) {
 	}
 	_, err = f.Generate(Member{Role: Auditor, Party: ledger.Party{Name: "../out"}}, f.Descriptor(), "")
 	wantError(t, err, "a name has")
+}
+
+func TestKeysThatAreMadeAtOnceAreAllDescribed(t *testing.T) {
+	const count = 32
+	f := Folder(filepath.Join(t.TempDir(), "new"))
+	var runs sync.WaitGroup
+	for i := range count {
+		runs.Go(func() {
+			if _, err := f.Generate(Member{Role: Auditor, Party: ledger.Party{Name: fmt.Sprint("a", i)}}, f.Descriptor(), ""); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	runs.Wait()
+	if got := len(must(Read[Descriptor](f.Descriptor())).Members); got != count {
+		t.Errorf("%d of %d keys are described", got, count)
+	}
 }
 
 func TestAnyOrderGivesOneGenesis(t *testing.T) {
