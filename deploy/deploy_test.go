@@ -10,7 +10,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"go.yaml.in/yaml/v2"
@@ -160,6 +162,47 @@ func TestUnitsUseRealFlags(t *testing.T) {
 		// Its flags parse, so it gets as far as looking for its first file.
 		if result := e2e.Run(t, strings.Fields(line)[1:]...); !strings.Contains(result.Stderr, "no such file") {
 			t.Errorf("%s: %s", unit, result.Stderr)
+		}
+	}
+}
+
+// A process that gets SIGABRT ends as it does after a panic, which no input is known to cause.
+func TestUnitsRestartAfterACrash(t *testing.T) {
+	units, _ := filepath.Glob("systemd/*.service")
+	for _, unit := range units {
+		text, err := os.ReadFile(unit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		settings := map[string][]string{}
+		for line := range strings.Lines(string(text)) {
+			name, value, _ := strings.Cut(line, "=")
+			settings[name] = append(settings[name], strings.Fields(value)...)
+		}
+		if !slices.Equal(settings["LimitCORE"], []string{"0"}) {
+			t.Errorf("%s lets a crash write the keys to a core file", unit)
+		}
+		pipe := filepath.Join(t.TempDir(), "genesis")
+		if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		program := exec.Command("sh", "-c", `ulimit -c 0 && exec "$0" amend show "$1" --genesis "$1"`, e2e.Binary(t), pipe)
+		program.Env = append([]string{}, settings["Environment"]...)
+		if err := program.Start(); err != nil {
+			t.Fatal(err)
+		}
+		var writer *os.File
+		e2e.Eventually(t, "the program to wait for its file", func() bool {
+			writer, err = os.OpenFile(pipe, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+			return err == nil
+		})
+		if err := program.Process.Signal(syscall.SIGABRT); err != nil {
+			t.Fatal(err)
+		}
+		_ = program.Wait() // the exit code tells
+		writer.Close()
+		if code := program.ProcessState.ExitCode(); slices.Contains(settings["RestartPreventExitStatus"], strconv.Itoa(code)) {
+			t.Errorf("%s: a crash exits with %d, which is not restarted", unit, code)
 		}
 	}
 }

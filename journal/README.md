@@ -132,6 +132,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D4: an abandoned rotation replaced a newer key](bug-d4-abandoned-rotation.md): a rotation now says which key it replaces, and deletes no other.
 - [D4a: a rotation left the old key in a linked or mounted key file](bug-d4a-a-linked-or-mounted-key-file.md): a link is followed, and a mount point is refused.
 - [H1: a restart forgot the proof of its view](bug-h1-views-after-a-restart.md): the complaints that opened a view are saved, and shown.
+- [H1u: systemd did not restart a process that had crashed](bug-h1u-units-after-a-crash.md): a crash no longer shares the exit code of a refused configuration.
 - [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee.
 - [H2u: half of a leader's uplink cannot be used (open)](bug-h2u-a-leaders-uplink.md): still open; a third can.
 - [H3: a writer kept sending to a dead committee](bug-h3-dead-committee-and-its-stand-in.md): it counted slots, and so could pass the dead committee twice and its stand-in never.
