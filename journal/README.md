@@ -216,6 +216,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W10: a return of 0 returned everything](bug-w10-commands.md): zero is refused, and `send` reads its report.
 - [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.
 - [W12: a repeated rotation was told conflict](bug-w12-repeated-rotation.md): a logged rotation to the same key is the same rotation.
+- [W12a: an amendment that had been refused once was refused for good](bug-w12a-a-refusal-that-stuck.md): the command tries again under a fresh key.
 - [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt. Offline, nothing can refuse an abandoned seal that f+1 faulty keys have finished.
 - [H4a: a slow fleet spent its time on repeated questions and void bundles](bug-h4a-reads-and-duels-in-a-slow-fleet.md): reads wait in proportion to the fleet's pace, and a busy writer keeps its turn.
 - [S5b: a key in the log confirms a guess of a TxId (open)](bug-s5b-guessing-a-txid.md): a keyed hash would let a resent message pay twice.

@@ -253,12 +253,13 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 	var answer api.Results
 	request := api.Amendments{Amendments: []api.Amendment{{Key: entry.Key, Amendment: entry.Body, AcceptRisks: client.ChangesValidators(&entry)}}}
 	post := func() error { return caller.Post(ctx, "/v1/amendments?wait="+c.Wait.String(), request, &answer) }
-	// The key is a hash, which a gateway with a horizon refuses or takes for a date. An amendment applies once under any key.
+	// The key is a hash, which a gateway with a horizon refuses or takes for a date. And a key keeps its first result, though
+	// the log may now take what it refused then. An amendment applies once under any key, so a fresh one is safe.
 	err = post()
 	refusal := new(api.Problem)
-	dated := errors.As(err, &refusal) && (refusal.Code == api.UndatedKey || refusal.Code == api.FutureKey) ||
-		len(answer.Results) == 1 && answer.Results[0].Status == api.Forgotten
-	if dated {
+	again := errors.As(err, &refusal) && (refusal.Code == api.UndatedKey || refusal.Code == api.FutureKey) ||
+		len(answer.Results) == 1 && answer.Results[0].Status != api.Pending && !answer.Results[0].Posted()
+	if again {
 		request.Amendments[0].Key, answer = client.NewKey(), api.Results{}
 		err = post()
 	}
@@ -268,16 +269,14 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 	switch {
 	case len(answer.Results) != 1 || answer.Results[0].Status == api.Pending:
 		return errors.New("the amendment may yet commit; repeat the command to find out")
-	case answer.Results[0].Outcome == ledger.Invalid.String() && dated:
-		return errors.New("the log refused the amendment this time: it is logged already, which a validator's /plan shows, " +
-			"or the roster has changed since it was proposed, or a key in it has been used")
 	case answer.Results[0].Outcome == ledger.Invalid.String():
-		return errors.New("the log refused the amendment: the roster has changed since it was proposed, or a key in it has been used")
+		return errors.New("the log refused the amendment this time: it is logged already, which a validator's /plan shows, " +
+			"or the roster has changed since it was proposed, or a key in it has been used, or it re-keys a processor that is still pending")
 	case answer.Results[0].Outcome == ledger.Unauthorized.String(): // the approvals have been checked here
 		return errors.New("the log refused the amendment, since it replaces the key of the gateway that sent it, and that " +
 			"gateway wrote more behind it: submit through another processor's gateway")
 	case answer.Results[0].Outcome == ledger.OverQuota.String():
-		return errors.New("this processor has had its quota of costly entries: submit through another processor's gateway")
+		return errors.New("this processor has had its quota of costly entries: wait for the next epoch, or submit through another processor's gateway")
 	}
 	return reportResult(out, answer.Results[0], "the same files")
 }
