@@ -286,7 +286,7 @@ func TestRefusalsAndClose(t *testing.T) {
 		want    error
 	}{
 		{[]ledger.Entry{own, anothers}, client.ErrInvalid},
-		{[]ledger.Entry{own, own, own}, client.ErrOverloaded},
+		{[]ledger.Entry{own, own, own}, client.ErrInvalid},
 		{[]ledger.Entry{own, own}, nil},
 		{[]ledger.Entry{own}, client.ErrOverloaded},
 	} {

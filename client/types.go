@@ -36,7 +36,7 @@ type Options struct {
 	// It is not the default since it needs a folder, and is a package of its own (journal/light-library.md). Use it when keys
 	// would outgrow memory, or starts take too long.
 	Index Index
-	// MaxPending bounds the entries that are submitted and unanswered. The default is 2^20.
+	// MaxPending bounds the entries that are submitted and unanswered. The default is 2^20. More in one call are ErrInvalid.
 	MaxPending int
 	// Accounts starts the mirror of the processor's accounts at once, so that the first read of a balance
 	// or a profile need not wait for it. The mirror takes eight bytes of memory for each account.

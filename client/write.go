@@ -89,6 +89,9 @@ func (c *Client) submit(entries []ledger.Entry, answer func(index int, result Re
 	if err := writer.CheckEntries(c.options.Processor, entries); err != nil || len(entries) == 0 {
 		return err
 	}
+	if len(entries) > c.options.MaxPending { // ErrOverloaded would ask for a retry that can never succeed
+		return fmt.Errorf("%w: %d entries are more than the %d that may be pending", ErrInvalid, len(entries), c.options.MaxPending)
+	}
 	for i := range entries {
 		if ChangesValidators(&entries[i]) && !c.options.AcceptAmendmentRisks {
 			return fmt.Errorf("%w: entry %d changes validators, which could stop the log or lose old blocks; "+

@@ -135,6 +135,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H1u: systemd did not restart a process that had crashed](bug-h1u-units-after-a-crash.md): a crash no longer shares the exit code of a refused configuration.
 - [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee.
 - [H2u: half of a leader's uplink cannot be used (open)](bug-h2u-a-leaders-uplink.md): still open; a third can.
+- [H2p: a request beyond `--max-pending` was told to try again for ever](bug-h2p-a-request-that-never-fits.md): it gets 413.
 - [H3: a writer kept sending to a dead committee](bug-h3-dead-committee-and-its-stand-in.md): it counted slots, and so could pass the dead committee twice and its stand-in never.
 - [H4: the log collapsed after a thaw, with slow disks, or with little CPU](bug-h4-collapse-after-a-thaw.md): only a seal opens rounds.
 - [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.

@@ -36,7 +36,7 @@ type gatewayCommand struct {
 	// a processor's only gateway is the writer before its first transfer. Turn it on for every gateway of a processor but one. See
 	// journal/gateway.md, on failover.
 	Standby    bool `help:"Follow the log, but become the processor's writer only when given work."`
-	MaxPending int  `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (default: 524288)."`
+	MaxPending int  `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries, and 413 to one request with more (default: 524288)."`
 
 	// After an hour's load, a folder had 13 MiB with a horizon and 321 without (results/an-hour). With one of 5 s, a lost folder
 	// was rebuilt in about 0.5 s, against 3.5 to 4.0. It is off since it refuses undated keys, and forgets old results and events.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -108,6 +109,10 @@ func isPending(r client.Result) bool { return r.Status == client.Pending }
 
 // commit submits all of the entries or none. Those that have no answer when ctx ends are pending.
 func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.Result, error) {
+	if room := cmp.Or(g.MaxPending, DefaultMaxPending); len(entries) > room { // no wait would help
+		g.metrics.refused.Add(float64(len(entries)))
+		return nil, api.Problemf(api.TooLarge, "this gateway takes at most %d entries at once, by its --max-pending; split the request", room)
+	}
 	hasReturns := slices.ContainsFunc(entries, isReturn)
 	if hasReturns {
 		if i, err := g.checkReturns(ctx, entries); errors.Is(err, client.ErrNotReturnable) { // so no copy has been submitted either
