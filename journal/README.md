@@ -126,6 +126,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D1: a wiped validator dropped blocks that no archive held](bug-d1-wiped-validator-dropped-blocks.md): backfill stopped at the retention, whatever the archives had shown.
 - [D1a: one block that nobody had kept all older ones from being fetched (partly open)](bug-d1a-one-lost-block.md): those above it now come; a way to fetch those below was built, broken and taken out.
 - [D1f: a validator took another network's pruned folder for its own](bug-d1f-another-networks-folder.md): a folder now names its network.
+- [D1r: a restart hid a repaired block behind its damaged copy](bug-d1r-a-repair-hidden-by-a-restart.md): a repair goes into a later segment.
 - [D2: two archives were all the history](bug-d2-two-archives-were-all-the-history.md): a block is now pruned only when more hold it than may be faulty.
 - [D3: two audits on one export](bug-d3-two-audits-one-export.md): locks, a note of the owner, and checksums.
 - [D3a: parallel runs of `keygen` lost entries of the descriptor](bug-d3a-keys-made-at-once.md): they take turns.

@@ -129,6 +129,23 @@ func (c *catalog) holds(height uint64) bool {
 	return c.holder(height) != nil
 }
 
+// listedAfter reports whether a later segment than g was given one of the blocks, even if it has lost it since.
+func (c *catalog) listedAfter(g *segment, blocks []*proof.Block) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, later := range c.segments {
+		if later.number <= g.number {
+			continue
+		}
+		for _, span := range later.summary.heights {
+			if slices.ContainsFunc(blocks, func(b *proof.Block) bool { return span.First <= b.Header.Height && b.Header.Height <= span.Last }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (c *catalog) nextNumber() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()

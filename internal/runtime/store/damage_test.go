@@ -167,3 +167,31 @@ func FuzzRecovery(f *testing.F) {
 		s.survive(t, damaged, healthy.Store)
 	})
 }
+
+// A block was fetched early on, so the segment for fetched blocks is older than the one in which another block then rots.
+func TestARepairOutlastsARestart(t *testing.T) {
+	s, fs := told(), created(t)
+	store := s.start(t, fs)
+	must(t, errors.Join(store.Keep(catchup.Keep{Blocks: s.blocks[1:2]}), store.Flush()))
+	must(t, s.play(store.Store, new(progress)))
+	must(t, store.Flush())
+	store.blocks.mu.Lock()
+	rotten := store.blocks.runs[2]
+	store.blocks.mu.Unlock()
+	entries, err := store.blocks.index(rotten.segment)
+	must(t, err)
+	last, path := entries[len(entries)-1], store.blocks.dir.join(rotten.segment.name())
+	data := readFile(t, fs, path)
+	data[last.at.offset+last.at.length-1] ^= 1
+	writeFile(t, fs, path, data)
+	if _, err := store.Block(last.height); !errors.Is(err, catchup.ErrGone) {
+		t.Fatalf("the damaged block gives %v", err)
+	}
+	must(t, errors.Join(store.Keep(catchup.Keep{Blocks: s.blocks[last.height:][:1]}), store.Close()))
+
+	again := s.start(t, fs)
+	defer again.Close()
+	if holes, _ := s.checkTruth(t, again); holes > 0 {
+		t.Errorf("after a restart, the damaged copy hides the repaired one: %v", again.Holes())
+	}
+}

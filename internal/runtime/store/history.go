@@ -7,6 +7,12 @@ import (
 
 // keepBlocks stores fetched blocks. They count as held only once they are durable.
 func (s *Store) keepBlocks(blocks []*proof.Block) error {
+	// A start believes the last segment that lists a block, so a repair must come after the damaged copy.
+	if s.history != nil && s.blocks.listedAfter(s.history.segment, blocks) {
+		if err := s.endHistory(); err != nil {
+			return err
+		}
+	}
 	var entries []entry
 	for i, b := range blocks {
 		if !s.blocks.holds(b.Header.Height) {
