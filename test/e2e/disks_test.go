@@ -4,10 +4,12 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
@@ -194,4 +196,44 @@ func TestTheLogOutlivesAsManyArchivesAsMayBeFaulty(t *testing.T) {
 	awaitEpochs(n, last, 2)
 	n.Wipe(&n.Validators[0].Process, &n.Validators[1].Process)
 	checkAgainstAudit(n, tr.finish())
+}
+
+// An operator replaces the next disk once the others are complete. So an archive must not say that of blocks that it has not read.
+func TestAnArchiveIsNotCompleteBeforeItHasReadItsLog(t *testing.T) {
+	t.Parallel()
+	n := Start(t, append([]string{"--committees", "1", "--committee-size", "4"}, frequentCheckpoints...)...)
+	v := &n.Validators[1]
+	v.Command = append(v.Command, "--set", "segment_kib=32")
+	n.Restart(&v.Process)
+	tr := startTraffic(n, viaLibrary, nil)
+	var indexes []string
+	Eventually(t, "two finished segments", func() bool {
+		indexes, _ = filepath.Glob(filepath.Join(v.DataDir, "log", "*.index"))
+		return len(indexes) >= 2
+	})
+	awaitEpochs(n, v, 4) // after which no start needs them
+	tr.finish()
+	n.Kill(&v.Process)
+
+	t.Log("a link to itself cannot be opened, which holds the check up for as long as the test likes")
+	segment := strings.TrimSuffix(indexes[1], ".index")
+	data, err := os.ReadFile(segment)
+	noError(t, errors.Join(err, os.Remove(segment), os.Symlink(segment, segment)))
+	n.Restart(&v.Process)
+	Eventually(t, "its votes", func() bool { return replicaStatus(v).Voting })
+	until := replicaStatus(v).Epoch + 2
+	Eventually(t, "two more epochs", func() bool {
+		status := replicaStatus(v)
+		if status.Complete {
+			t.Fatal("it is complete, with a segment that it has not read")
+		}
+		return status.Epoch >= until
+	})
+
+	t.Log("the segment turns out to be cut short, and is repaired by the time that the archive is complete")
+	noError(t, errors.Join(os.WriteFile(segment+".cut", data[:len(data)/4], 0o600), os.Rename(segment+".cut", segment)))
+	if awaitWhole(n, v); logged(v, "a block is damaged") == 0 {
+		t.Fatal("it is complete, and has not found the damage")
+	}
+	checkServesTheLog(n, v)
 }

@@ -108,6 +108,7 @@ func (l *loop) carryOut(e *catchup.Effects) {
 		l.note(now, event)
 	}
 	status := &Status{ID: l.setup.ID, Status: l.core.Status()}
+	status.UncheckedBlocks, status.UncheckedPages = l.store.Unchecked()
 	if old := l.status.Swap(status); old == nil || old.Current != status.Current {
 		l.feed.setCurrent(status.Current)
 	}

@@ -99,6 +99,8 @@ func (r readings) collectStatus(s *Status, gauge sample) {
 	gauge("missing_chunks", "Chunks still to fetch of the checkpoint being restored.", float64(s.MissingChunks))
 	gauge("missing_blocks", "Old blocks still to fetch.", float64(s.MissingBlocks))
 	gauge("missing_profile_pages", "Pages of profiles still to fetch.", float64(s.MissingPages))
+	gauge("unchecked_blocks", "Old blocks still to read back since the start.", float64(s.UncheckedBlocks))
+	gauge("unchecked_profile_pages", "Pages of profiles still to read back since the start.", float64(s.UncheckedPages))
 	h := r.feed.latest()
 	gauge("last_block_timestamp_seconds", "When the last block came.", float64(h.at.UnixMilli())/1e3)
 	for i := range h.epoch.Plan.Committees {

@@ -174,7 +174,7 @@ func (n *node) start() (Core, error) {
 	replica := catchup.Config{
 		Config: c, Retention: n.setup.Retention, Busy: measureBusy(), Collect: runtime.GC, Prepare: n.prepareBalances,
 	}
-	var core Core = catchup.New(time.Now(), replica, n.store, state, live)
+	var core Core = &checked{Core: catchup.New(time.Now(), replica, n.store, state, live), disk: n.store, sweep: c.Timing.Heartbeat}
 	if n.options.Wrap != nil {
 		core = n.options.Wrap(core, c)
 	}

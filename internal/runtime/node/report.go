@@ -16,6 +16,9 @@ import (
 type Status struct {
 	ID ledger.ValidatorID `json:"id"`
 	catchup.Status
+	// These were on the disk at the start, and have not been read back yet. It is not Complete before they have.
+	UncheckedBlocks uint64 `json:"unchecked_blocks"`
+	UncheckedPages  int    `json:"unchecked_profile_pages"`
 }
 
 // Block sums up a sealed block. /blocks?after=H answers with a list of the recent ones, oldest first.

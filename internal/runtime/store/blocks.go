@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -35,6 +36,7 @@ func (c *catalog) block(height uint64) (*proof.Block, error) {
 	if c.holder(height) == g {
 		c.log.Warn("a block is damaged, and will be fetched again", "height", height, "segment", g.name(), "error", err)
 		c.place(catchup.Span{First: height, Last: height}, nil)
+		c.damaged = time.Now()
 	}
 	return nil, fmt.Errorf("block %d: %w", height, catchup.ErrGone)
 }

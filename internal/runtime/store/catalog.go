@@ -7,6 +7,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -34,6 +35,7 @@ type catalog struct {
 	runs     []run // ascending and disjoint
 	cached   []*segment
 	recent   [cachedBlocks]*proof.Block
+	damaged  time.Time // when a block last became a hole
 }
 
 // run is consecutive blocks of one segment.
@@ -75,6 +77,7 @@ func openCatalog(root folder, log *slog.Logger) (*catalog, error) {
 	return c, nil
 }
 
+// learn believes an index, since a start cannot wait for the whole log to be read. The scrub checks it.
 func (c *catalog) learn(g *segment) error {
 	if g.indexed = c.dir.load(g.name()+indexSuffix, &g.summary) == nil; g.indexed {
 		for _, span := range g.summary.heights {

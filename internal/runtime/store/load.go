@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -18,9 +17,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
-
-// scrubPace is how fast a start reads the old log back to find damage, in bytes a second.
-const scrubPace = 4 << 20
 
 // Load returns the latest state that the disk can give, and the write-ahead log. It starts from the bookmark, or
 // else from the newest checkpoint that is sound, or from genesis. It replays up to the first hole, so after
@@ -42,8 +38,7 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 			return nil, wal.Live{}, err
 		}
 	}
-	height, books := s.Height(), state.Books()
-	s.background.Go(func() { s.scrub(height, books) })
+	s.startScrub(state.Books())
 	return state, s.Live(), s.Err()
 }
 
@@ -139,34 +134,6 @@ func (s *Store) ahead(span catchup.Span, network canon.Hash) iter.Seq[*proof.Blo
 				})
 			}
 			if b := <-reading[0]; b == nil || !yield(b) {
-				return
-			}
-		}
-	}
-}
-
-// scrub slowly reads what was on disk at the start, newest first. Reading is what turns damage into a
-// hole, which the replica then repairs, so it need not wait for a reader to come by.
-func (s *Store) scrub(height uint64, books *ledger.Books) {
-	owed := 0
-	rest := func(read int) bool {
-		if owed += read; owed >= scrubPace/4 {
-			select {
-			case <-s.stopped:
-			case <-time.After(time.Duration(owed) * time.Second / scrubPace):
-			}
-			owed = 0
-		}
-		return s.Err() == nil
-	}
-	for ; height > 0 && rest(0); height-- {
-		if b, err := s.Block(height); err == nil {
-			rest(catchup.BlockSize(b))
-		}
-	}
-	for book := range books.Books {
-		for number := range books.Books[book].Profiles {
-			if _, err := s.Page(wire.PageID{Book: uint16(book), Number: uint32(number)}, 0); err == nil && !rest(pageBytes) {
 				return
 			}
 		}

@@ -32,7 +32,7 @@ func (p *profiles) page(id wire.PageID, count int) ([][]byte, error) {
 	data, err := p.read(id, sum.cells)
 	if errors.Is(err, errDamaged) || err == nil && checksum(data) != sum.checksum {
 		p.log.Warn("a page of profiles is damaged, and will be fetched again", "book", id.Book, "page", id.Number)
-		p.setSum(id, pageSum{})
+		p.forget(id)
 		return nil, catchup.ErrGone
 	} else if err != nil {
 		return nil, err
@@ -43,6 +43,27 @@ func (p *profiles) page(id wire.PageID, count int) ([][]byte, error) {
 	}
 	copy(list, cells)
 	return list, nil
+}
+
+func (p *profiles) forget(id wire.PageID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pages[id], p.damaged[id] = pageSum{}, true
+}
+
+// mended reports whether every page that was found damaged is whole again.
+func (p *profiles) mended() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id := range p.damaged {
+		if int(id.Book) < len(p.books.Books) {
+			if hashes := p.books.Books[id.Book].Profiles; int(id.Number) < len(hashes) && p.pages[id].hash != hashes[id.Number] {
+				return false
+			}
+		}
+		delete(p.damaged, id)
+	}
+	return true
 }
 
 // PageHash implements catchup.Disk.

@@ -58,6 +58,8 @@ type profiles struct {
 	mu    sync.Mutex // never held while waiting for the disk
 	pages map[wire.PageID]pageSum
 	books *ledger.Books // after the last block whose profiles are written
+	// damaged has the pages that were found so, until they are seen to be whole again.
+	damaged map[wire.PageID]bool
 }
 
 type pageLine struct {
@@ -84,7 +86,7 @@ func openProfiles(root folder, log *slog.Logger) (*profiles, error) {
 	}
 	p := &profiles{
 		dir: dir, log: log, files: map[uint16]disk.File{}, dirty: map[uint16]bool{},
-		pages: map[wire.PageID]pageSum{}, books: new(ledger.Books),
+		pages: map[wire.PageID]pageSum{}, books: new(ledger.Books), damaged: map[wire.PageID]bool{},
 	}
 	var lines []pageLine
 	if dir.load(pagesName, codePages(&lines)) != nil {

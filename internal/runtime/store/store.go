@@ -64,6 +64,7 @@ type Store struct {
 	history     *writer // for fetched blocks; nil until there are some
 	checkpoints *checkpoints
 	profiles    *profiles
+	scrub       scrub
 	queue       queue
 	keeping     sync.Mutex // held while writing anything but the write-ahead log
 

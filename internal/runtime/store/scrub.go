@@ -1,0 +1,202 @@
+package store
+
+import (
+	"errors"
+	"runtime"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	// The scrub works for scrubBurst and then rests, so that it takes one part in scrubShare of the process's threads, and at
+	// most half of the disk's time. It goes by the time that reading took, and so slows down when either is busy.
+	scrubBurst = 4 * time.Millisecond
+	scrubShare = 8
+	// minScrubPace, in bytes a second, cuts a rest short, so that the scrub ends on a starved machine too.
+	minScrubPace = 4 << 20
+	// scrubRetry is the pause before it returns to what it could not open.
+	scrubRetry = 5 * time.Second
+)
+
+// scrub reads back what was on the disk at the start. Until then only an index says that a block or a page is there,
+// and the files may have been cut short, restored badly or left to rot. Reading turns damage into a hole, which the replica
+// repairs. Nothing of this is remembered across a start, so a start cannot hide damage that an earlier process had found.
+type scrub struct {
+	mu     sync.Mutex
+	begun  bool
+	blocks catchup.Span // covers all that are unread; empty if First is above Last
+	pages  int          // unread
+
+	// For its own goroutine.
+	woke time.Time
+	read int // bytes since then
+}
+
+// Unchecked returns how many blocks, at most, and how many pages of profiles have yet to be read back.
+func (s *Store) Unchecked() (blocks uint64, pages int) {
+	s.scrub.mu.Lock()
+	defer s.scrub.mu.Unlock()
+	if unread := s.scrub.blocks; s.scrub.begun && unread.First <= unread.Last {
+		blocks = unread.Last - unread.First + 1
+	}
+	return blocks, s.scrub.pages
+}
+
+// Checked reports whether all has been read back since Load, no block has been found damaged since a given time, and
+// every damaged page has been replaced. Whether a block that is gone is still wanted is for the replica to say.
+func (s *Store) Checked(since time.Time) bool {
+	s.scrub.mu.Lock()
+	done := s.scrub.begun && s.scrub.blocks.First > s.scrub.blocks.Last && s.scrub.pages == 0
+	s.scrub.mu.Unlock()
+	s.blocks.mu.Lock() // only now, since the scrub records damage before progress
+	quiet := s.blocks.damaged.Before(since)
+	s.blocks.mu.Unlock()
+	return done && quiet && s.profiles.mended()
+}
+
+// Sound returns the height up to which every block is held, and has been written or read back by this process.
+func (s *Store) Sound() uint64 {
+	height := s.Height()
+	s.scrub.mu.Lock()
+	if unread := s.scrub.blocks; !s.scrub.begun {
+		height = 0
+	} else if unread.First <= unread.Last {
+		height = min(height, unread.First-1)
+	}
+	s.scrub.mu.Unlock()
+	if holes := s.Holes(); len(holes) > 0 { // only now, as in Checked
+		height = min(height, holes[0].First-1)
+	}
+	return height
+}
+
+func (s *Store) startScrub(books *ledger.Books) {
+	var pages []wire.PageID
+	for book := range books.Books {
+		for number, hash := range books.Books[book].Profiles {
+			if !hash.IsZero() {
+				pages = append(pages, wire.PageID{Book: uint16(book), Number: uint32(number)})
+			}
+		}
+	}
+	blocks := catchup.Span{First: 1, Last: s.Height()}
+	s.scrub.update(func() { s.scrub.begun, s.scrub.blocks, s.scrub.pages = true, blocks, len(pages) })
+	s.background.Go(func() {
+		for s.Err() == nil {
+			var blockErr, pageErr error
+			s.scrub.woke = time.Now()
+			blocks, blockErr = s.scrubBlocks(blocks)
+			pages, pageErr = s.scrubPages(pages)
+			err := errors.Join(blockErr, pageErr)
+			if err == nil || s.Err() != nil {
+				return
+			}
+			s.log.Warn("part of the disk cannot be read, and this validator is not complete until it can", "error", err)
+			s.pause(scrubRetry)
+		}
+	})
+}
+
+func (c *scrub) update(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+}
+
+// undecided reports whether a read left it open whether the thing is there, as when the process is out of descriptors.
+func undecided(err error) bool {
+	return err != nil && !errors.Is(err, catchup.ErrGone) && !errors.Is(err, catchup.ErrFuture)
+}
+
+// scrubBlocks goes oldest first, since an archive's claim begins at block 1. It returns a span that covers
+// the blocks that it could not read, and why it could not read the first.
+func (s *Store) scrubBlocks(span catchup.Span) (left catchup.Span, failure error) {
+	left = catchup.Span{First: 1}
+	var last *segment
+	for height := span.First; ; height++ {
+		var g *segment
+		if height, g = s.blocks.nextHeld(height); g == nil || height > span.Last {
+			s.scrub.update(func() { s.scrub.blocks = left })
+			return left, failure
+		}
+		if failure == nil {
+			s.scrub.update(func() { s.scrub.blocks.First = height })
+		}
+		if last != nil && last != g {
+			s.blocks.uncache(last)
+		}
+		last = g
+		b, err := s.Block(height)
+		if err == nil {
+			s.scrub.read += catchup.BlockSize(b)
+		} else if undecided(err) {
+			if left.Last = height; failure == nil {
+				left.First, failure = height, err
+			}
+		}
+		if !s.restScrub() {
+			return span, s.Err()
+		}
+	}
+}
+
+// scrubPages returns the pages that it could not read, and why it could not read the last.
+func (s *Store) scrubPages(pages []wire.PageID) (left []wire.PageID, failure error) {
+	for _, id := range pages {
+		if _, err := s.Page(id, 0); undecided(err) {
+			left, failure = append(left, id), err
+		} else {
+			s.scrub.update(func() { s.scrub.pages-- })
+			s.scrub.read += pageBytes
+		}
+		if !s.restScrub() {
+			return pages, s.Err()
+		}
+	}
+	return left, failure
+}
+
+// restScrub rests if that is due, and reports whether to go on.
+func (s *Store) restScrub() bool {
+	if worked := time.Since(s.scrub.woke); worked >= scrubBurst {
+		threads := time.Duration(min(runtime.GOMAXPROCS(0), scrubShare/2))
+		rest := worked * (scrubShare - threads) / threads
+		if s.scrub.read > 0 {
+			rest = min(rest, time.Duration(s.scrub.read)*time.Second/minScrubPace)
+		}
+		s.pause(rest)
+		s.scrub.woke, s.scrub.read = time.Now(), 0
+	}
+	return s.Err() == nil
+}
+
+func (s *Store) pause(d time.Duration) {
+	select {
+	case <-s.stopped:
+	case <-time.After(d):
+	}
+}
+
+// nextHeld returns the first block from a height on that a segment has, and that segment, or nil.
+func (c *catalog) nextHeld(height uint64) (uint64, *segment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := sort.Search(len(c.runs), func(i int) bool { return c.runs[i].Last >= height })
+	if i == len(c.runs) {
+		return 0, nil
+	}
+	return max(height, c.runs[i].First), c.runs[i].segment
+}
+
+// uncache drops a segment from the page cache, which an archive's log would otherwise fill.
+func (c *catalog) uncache(g *segment) {
+	if file, err := c.dir.open(g.name()); err == nil {
+		file.Uncache(0)
+		_ = file.Close()
+	}
+}
