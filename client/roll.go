@@ -26,6 +26,7 @@ type Presence struct {
 	// Checkpoint is the height of the latest one in its log. Nobody has pruned a later block.
 	Checkpoint uint64 `json:"checkpoint"`
 	// Archived is the height up to which it holds every block, and will go on doing so. It is zero if it prunes.
+	// After a start it covers only what the validator has read back from its disk.
 	Archived uint64 `json:"archived"`
 }
 
