@@ -76,6 +76,7 @@ type Client struct {
 	replaced atomic.Bool // see KeyReplaced
 	roll     atomic.Pointer[roll]
 	rollTurn chan struct{} // holds a token while the roll is called
+	past     past
 
 	mu       sync.Mutex
 	progress Progress

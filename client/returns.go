@@ -72,23 +72,42 @@ type Returns struct {
 	Known func(position uint64) (ledger.Logged, bool)
 }
 
+func (r Returns) known(position uint64) (ledger.Logged, bool) {
+	if r.Known == nil {
+		return ledger.Logged{}, false
+	}
+	return r.Known(position)
+}
+
 // at returns the entry at a position, or nothing if the log has not come so far.
 func (r Returns) at(ctx context.Context, position uint64) (ledger.Logged, error) {
-	if r.Known != nil {
-		if l, found := r.Known(position); found {
-			return l, nil
-		}
+	if l, found := r.known(position); found {
+		return l, nil
 	}
-	receipt, err := r.Client.ReceiptAt(ctx, position)
+	return r.fetch(ctx, position)
+}
+
+// fetch is at for a position that is not known, and begins to read the next such.
+func (r Returns) fetch(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
+	l, err := r.Client.EntryAt(ctx, position, next...)
 	if errors.Is(err, ErrNotFound) {
 		return ledger.Logged{}, nil
 	}
-	if err != nil {
-		return ledger.Logged{}, err
+	return l, err
+}
+
+// unknown lists the payments that some entries return, and that validators must be asked for, in the order of their first returns.
+func (r Returns) unknown(entries []ledger.Entry) (positions []uint64) {
+	seen := map[uint64]bool{0: true}
+	for i := range entries {
+		if position := entries[i].Returns; !seen[position] {
+			if _, found := r.known(position); !found {
+				positions = append(positions, position)
+			}
+			seen[position] = true
+		}
 	}
-	return ledger.Logged{
-		Entry: receipt.Entry, Position: position, Time: receipt.Time, Outcome: receipt.Outcome, Hold: receipt.Hold,
-	}, nil
+	return positions
 }
 
 // tally is what is known of one payment's returns.
@@ -142,6 +161,7 @@ func (r Returns) recall(ctx context.Context, chain []ledger.Entry, forgotten map
 func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies map[uint64]*tally, index int, err error) {
 	tallies = map[uint64]*tally{}
 	inChain := map[uint64]int64{} // what the chain so far returns of each payment
+	var ahead []uint64            // the unknown payments that are still to come, once one has been met
 	for i := range entries {
 		e := &entries[i]
 		if i > 0 && !entries[i-1].Linked {
@@ -151,9 +171,15 @@ func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies m
 			continue
 		}
 		if tallies[e.Returns] == nil {
-			paid, err := r.at(ctx, e.Returns)
-			if err != nil {
-				return nil, i, err
+			paid, found := r.known(e.Returns)
+			if !found {
+				if ahead == nil {
+					ahead = r.unknown(entries[i:])
+				}
+				ahead = ahead[slices.Index(ahead, e.Returns)+1:]
+				if paid, err = r.fetch(ctx, e.Returns, ahead...); err != nil {
+					return nil, i, err
+				}
 			}
 			payment, isPayment := PaymentOf(&paid)
 			if !isPayment || payment.To.Processor != r.Client.options.Processor {

@@ -200,6 +200,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the log is searched for an old payment's earlier returns.
 - [W2s: a chain that returned too much got `conflict`](bug-w2s-a-chain-that-returns-too-much.md): it is added up, and refused, before anything is submitted.
 - [W2t: a retry that had been paid was refused whole](bug-w2t-a-paid-retry-was-refused.md): it is answered for each entry.
+- [W2v: many returns of old payments got 503 for ever](bug-w2v-many-returns-of-old-payments.md): each retry gets further.
 - [W3: forty liars made a restored backup vote twice](bug-w3-backup-votes-twice.md): resuming takes a quorum of witnesses.
 - [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
 - [W4h: a copy of a message was told `PDNG` too soon](bug-w4h-a-copy-pending-too-soon.md): it waits for the history to have the first.
@@ -207,6 +208,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
 - [W5c: after a blackout, the console said that the ledger was empty](bug-w5c-console-after-a-blackout.md): validators show their last blocks, and only a current one says where the log ends.
+- [W5b: the ends of old holds held up a stream](bug-w5b-ends-of-old-holds.md): receipts are read side by side and kept, and a stream that is behind says so.
 - [W6: one liar chose where an audit ended](bug-w6-where-an-audit-ends.md): it now takes a quorum, and no roster that is shown replaces another.
 - [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.
 - [W7a: `audit --until` reported the suspensions and embargoes of a later position](bug-w7a-sanctions-inside-a-block.md): they are worked out up to the position.

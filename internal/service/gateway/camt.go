@@ -52,6 +52,13 @@ func (g *gateway) statementMessage(ctx context.Context, in *statementMessageInpu
 	if err != nil {
 		return nil, err
 	}
+	holds, err := g.holdsOf(ctx, page.Lines, func(e *history.Event) uint64 { return e.Hold.Position })
+	if err != nil {
+		return nil, err
+	}
+	if n := len(holds); n < len(page.Lines) {
+		page.Lines, page.Through, page.More = page.Lines[:n], page.Lines[n-1].Position, true
+	}
 	end := min(cmp.Or(p.before, p.logTime), p.logTime)
 	statement := iso20022.Statement{
 		Account: p.account, Page: in.Page, Last: !page.More, Opening: opening,
@@ -69,7 +76,7 @@ func (g *gateway) statementMessage(ctx context.Context, in *statementMessageInpu
 		return nil, err
 	}
 	for i := range page.Lines {
-		line, err := g.entryOf(ctx, &page.Lines[i], p.last)
+		line, err := g.entryOf(&page.Lines[i], &holds[i], p.last)
 		if err != nil {
 			return nil, err
 		}
@@ -207,21 +214,20 @@ func (g *gateway) olderHolds(ctx context.Context, p period, held int64, anchor h
 }
 
 // entryOf returns nil for a hold that had ended by a position, since its acceptance is the entry, if there is one.
-func (g *gateway) entryOf(ctx context.Context, line *history.Line, last uint64) (*iso20022.Line, error) {
+func (g *gateway) entryOf(line *history.Line, hold *history.Event, last uint64) (*iso20022.Line, error) {
 	entry := &iso20022.Line{Position: line.Position, Time: line.Time, Change: line.Change, Open: line.Outcome == ledger.Held}
-	find := g.transferOf
 	if entry.Open {
 		end, _, err := g.history.End(line.Position, 0)
 		if err != nil || end.Position != 0 && end.Position <= last {
 			return nil, err
 		}
-		entry.Change, find = -line.Hold.Amount, g.placingOf
+		entry.Change = -line.Hold.Amount
 	}
-	transfer, err := find(ctx, &line.Event)
-	if err != nil {
-		return nil, err
+	transfer := &line.Event
+	if line.Hold.Position != 0 {
+		transfer = hold
 	}
-	payment, err := g.paymentOf(&transfer)
+	payment, err := g.paymentOf(transfer)
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,9 @@ const (
 	recheckEvery = time.Second      // a silent stream asks so often whether the gateway is still current
 )
 
+const slowHolds = "this stream is behind the log: it needs holds from before this gateway's horizon, and validators are slow to " +
+	"give them. Resume it, best at a gateway that has no horizon"
+
 type eventsInput struct {
 	After       int64  `query:"after" minimum:"0" doc:"Start after this position. The default is the start of the log."`
 	LastEventID string `header:"Last-Event-ID" doc:"Overrides after, because a reconnecting EventSource sends both."`
@@ -56,70 +59,106 @@ func (g *gateway) events(_ context.Context, in *eventsInput) (*huma.StreamRespon
 // own pace, and there is no queue to overflow: a slow consumer loses nothing, and nobody waits for it.
 //
 // Silence says that there are no more events. So a gateway that is not current ends the stream once it has sent all
-// that it has, and the consumer turns to another.
+// that it has, and the consumer turns to another. So does one whose stream falls behind by waiting for old holds.
 func (g *gateway) stream(r *http.Request, w http.ResponseWriter, after uint64) {
 	ctx := r.Context()
 	control, sent := http.NewResponseController(w), time.Time{}
 	var text bytes.Buffer
+	send := func(comment string) bool {
+		if comment != "" {
+			text.WriteString(": " + comment + "\n\n")
+		}
+		sent = time.Now()
+		_ = control.SetWriteDeadline(sent.Add(writeTimeout)) // a failure shows in the write
+		_, err := text.WriteTo(w)
+		return err == nil && control.Flush() == nil
+	}
+	var delay time.Duration // how long it has waited for holds since it last had no more to send
 	for ctx.Err() == nil && g.authorize(r, tokens.Read) == nil {
 		events, through, err := g.history.Events(after, eventsAtOnce)
-		text.Reset()
-		for i := 0; i < len(events) && err == nil; i++ {
-			if err = g.writeEvent(ctx, &text, &events[i]); err != nil {
-				events, through = events[:i], events[i].Position-1 // the rest have not been sent
-			}
+		var unsent []history.Event
+		if err == nil {
+			unsent, err = g.writeEvents(&text, events)
 		}
 		if err != nil && !errors.Is(err, history.ErrRebuilding) {
 			g.Logger.Error("ending a stream of events", "after", after, "error", err)
 			return
 		}
-		behind := g.checkCurrent()
-		last := behind != nil && len(events) < eventsAtOnce
-		if last {
-			text.WriteString(": " + behind.Detail + "\n\n")
-		} else if text.Len() == 0 && time.Since(sent) >= keepAlive {
-			text.WriteString(": waiting\n\n")
+		if after = through; len(unsent) > 0 {
+			after = unsent[0].Position - 1
 		}
-		if text.Len() > 0 {
-			sent = time.Now()
-			_ = control.SetWriteDeadline(sent.Add(writeTimeout)) // a failure shows in the write
-			if _, err := w.Write(text.Bytes()); err != nil || control.Flush() != nil || last {
+		if len(unsent) > 0 && err == nil {
+			if delay > g.maxLag() {
+				send(slowHolds)
 				return
 			}
+			if !send("reading old holds") {
+				return
+			}
+			if err := g.awaitHold(ctx, unsent); err != nil {
+				if ctx.Err() == nil {
+					g.Logger.Error("ending a stream of events", "after", after, "error", err)
+					send(slowHolds)
+				}
+				return
+			}
+			delay += time.Since(sent)
+			continue
 		}
-		after = through
+		if len(events)-len(unsent) < eventsAtOnce {
+			if behind := g.checkCurrent(); behind != nil {
+				send(behind.Detail)
+				return
+			}
+			delay = 0
+		}
+		if text.Len() > 0 && !send("") || time.Since(sent) >= keepAlive && !send("waiting") {
+			return
+		}
 		wait, cancel := context.WithTimeout(ctx, recheckEvery)
 		_ = g.history.Await(wait, after+1) // either way, look again
 		cancel()
 	}
 }
 
-func (g *gateway) writeEvent(ctx context.Context, text *bytes.Buffer, e *history.Event) error {
-	event, err := g.eventOf(ctx, e)
-	if err != nil {
-		return err
+// awaitHold returns once the hold that the first event needs is at hand. It waits no longer than a stream may be silent.
+func (g *gateway) awaitHold(ctx context.Context, events []history.Event) error {
+	positions := make([]uint64, len(events))
+	for i := range events {
+		positions[i] = lendingHold(&events[i])
 	}
-	text.Write(strconv.AppendUint(append(text.AvailableBuffer(), "id: "...), e.Position, 10))
-	text.WriteString("\ndata: ")
-	err = json.MarshalWrite(text, &event)
-	text.WriteString("\n\n")
+	ctx, cancel := context.WithTimeout(ctx, keepAlive)
+	defer cancel()
+	_, err := g.fetchHold(ctx, positions)
 	return err
 }
 
-func (g *gateway) eventOf(ctx context.Context, e *history.Event) (api.Event, error) {
+// writeEvents stops at an error, or at the first event whose hold is not at hand. It returns the events from there on.
+func (g *gateway) writeEvents(text *bytes.Buffer, events []history.Event) (unsent []history.Event, err error) {
+	for i := range events {
+		hold, found, err := g.holdAtHand(lendingHold(&events[i]))
+		if !found {
+			return events[i:], err
+		}
+		event := eventOf(&events[i], &hold)
+		text.Write(strconv.AppendUint(append(text.AvailableBuffer(), "id: "...), event.Position, 10))
+		text.WriteString("\ndata: ")
+		if err := json.MarshalWrite(text, &event); err != nil {
+			return events[i:], err
+		}
+		text.WriteString("\n\n")
+	}
+	return nil, nil
+}
+
+// eventOf takes the hold that lendingHold names.
+func eventOf(e, hold *history.Event) api.Event {
 	event := api.Event{
 		Position: e.Position, Time: timeOf(e.Time), Kind: e.Kind, Key: e.Key, From: e.From, To: e.To, Amount: e.Amount,
-		Outcome: e.Outcome, Reference: e.Reference, HoldUntil: timeOf(e.HoldUntil), Returns: e.Returns,
+		Outcome: e.Outcome, Reference: cmp.Or(e.Reference, hold.Reference), HoldUntil: timeOf(e.HoldUntil), Returns: e.Returns,
 	}
 	if e.EndsHold() {
 		event.From, event.To, event.Amount, event.Hold = e.Hold.From, e.Hold.To, e.Hold.Amount, e.Hold.Position
 	}
-	if e.EndsHold() && e.Reference == "" {
-		hold, err := g.transferOf(ctx, e)
-		if err != nil {
-			return event, err
-		}
-		event.Reference = hold.Reference
-	}
-	return event, nil
+	return event
 }

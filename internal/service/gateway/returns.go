@@ -26,6 +26,11 @@ func (g *gateway) returns() client.Returns {
 
 func isReturn(e ledger.Entry) bool { return e.Returns != 0 }
 
+func (g *gateway) hasFetchedPayment(e ledger.Entry) bool {
+	_, found := g.client.EntryAtHand(e.Returns)
+	return found
+}
+
 // checkReturns leaves a quarter of the wait for refuseIfNew.
 func (g *gateway) checkReturns(ctx context.Context, entries []ledger.Entry) (index int, err error) {
 	if end, ends := ctx.Deadline(); ends {
@@ -38,7 +43,7 @@ func (g *gateway) checkReturns(ctx context.Context, entries []ledger.Entry) (ind
 
 // refuseIfNew is for a request whose payments cannot be read now, though they may have been for an earlier copy. A refusal says
 // that nothing was submitted, so it is given only if no key is logged or pending. Otherwise a chain gets its first answer, if it
-// has one, and is pending if not. Nothing is submitted.
+// has one, and is pending if not. So it is if there is no refusal to give. Nothing is submitted.
 func (g *gateway) refuseIfNew(ctx context.Context, entries []ledger.Entry, refusal error) ([]client.Result, error) {
 	if err := g.client.CheckDates(entries...); err != nil {
 		return nil, err
@@ -72,7 +77,7 @@ func (g *gateway) refuseIfNew(ctx context.Context, entries []ledger.Entry, refus
 		})
 	}
 	_ = group.Wait() // they return no errors
-	if !known.Load() {
+	if !known.Load() && refusal != nil {
 		return nil, refusal
 	}
 	return results, nil

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -109,39 +110,19 @@ func (g *gateway) page(ctx context.Context, p period, limit int) (api.Statement,
 		Account: p.account, NextAfter: max(p.after, min(page.Through, p.last)), More: page.More && page.Through < p.last,
 		AsOf: timeOf(p.logTime),
 	}
-	for i := 0; i < len(page.Lines) && page.Lines[i].Position <= p.last; i++ {
-		line := &page.Lines[i]
-		event, err := g.eventOf(ctx, &line.Event)
-		if err != nil {
-			return api.Statement{}, err
-		}
-		statement.Lines = append(statement.Lines, api.Line{Event: event, Change: line.Change, Balance: line.Balance})
+	lines := slices.DeleteFunc(page.Lines, func(l history.Line) bool { return l.Position > p.last })
+	holds, err := g.holdsOf(ctx, lines, lendingHold)
+	if err != nil {
+		return api.Statement{}, err
+	}
+	if len(holds) < len(lines) {
+		statement.NextAfter, statement.More = lines[len(holds)-1].Position, true
+	}
+	for i := range holds {
+		line := &lines[i]
+		statement.Lines = append(statement.Lines, api.Line{Event: eventOf(&line.Event, &holds[i]), Change: line.Change, Balance: line.Balance})
 	}
 	return statement, nil
-}
-
-// transferOf returns the hold that an event ended, or else the event itself. A hold can outlast the horizon, and then only its
-// receipt still has it.
-func (g *gateway) transferOf(ctx context.Context, e *history.Event) (history.Event, error) {
-	if !e.EndsHold() {
-		return *e, nil
-	}
-	return g.placingOf(ctx, e)
-}
-
-// placingOf returns the event that placed e.Hold.
-func (g *gateway) placingOf(ctx context.Context, e *history.Event) (history.Event, error) {
-	hold, found, err := g.history.Event(e.Hold.Position)
-	if found || err != nil {
-		return hold, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, keepAlive) // a stream has no deadline, and must not fall silent
-	defer cancel()
-	r, err := g.client.ReceiptAt(ctx, e.Hold.Position)
-	if err != nil {
-		return hold, err
-	}
-	return history.Event{Entry: r.Entry, Processor: r.Processor(), Position: r.Position, Time: r.Time, Outcome: r.Outcome}, nil
 }
 
 func (g *gateway) statement(ctx context.Context, in *StatementQuery) (*answer[api.Statement], error) {

@@ -117,6 +117,8 @@ func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.
 	if hasReturns {
 		if i, err := g.checkReturns(ctx, entries); errors.Is(err, client.ErrNotReturnable) { // so no copy has been submitted either
 			return nil, problemOf(err).At(transferForm.at(i, "returns"))
+		} else if errors.Is(err, context.DeadlineExceeded) && slices.ContainsFunc(entries[:i], g.hasFetchedPayment) {
+			return g.refuseIfNew(ctx, entries, nil) // the reading goes on, and a retry gets further
 		} else if err != nil {
 			return g.refuseIfNew(ctx, entries, problemOf(err).At(transferForm.at(i, "returns")))
 		}

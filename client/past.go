@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// This file reads many old entries by position. A receipt takes a round trip, and costs the key a whole block of its quota. So
+// receipts are fetched side by side, all entries of the run that each proves are kept, and a fetch outlives the call that began
+// it: a caller that runs out of time gets further when it asks again. A verified entry is final, so nothing here grows stale.
+
+const (
+	// So many receipts are fetched in the background, each for so long, from among so many of a caller's next positions.
+	fetchesAtOnce, fetchPatience, lookAhead = 32, time.Minute, 1024
+	// A shelf always keeps its latest so many bytes. Those for entries that were asked for suffice for the payments of a gateway's
+	// largest request, with the longest memos. Their neighbours are many more, and have a shelf of their own so as not to displace them.
+	askedBytes, neighbourBytes = 40 << 20, 8 << 20
+	// entryBytes is about what an entry takes besides its text.
+	entryBytes = 384
+)
+
+// shelf keeps the entries that were put last, in up to twice its room.
+type shelf struct {
+	recent, older map[uint64]*ledger.Logged
+	bytes         int // of recent
+}
+
+func (s *shelf) put(l *ledger.Logged, room int) {
+	if s.recent[l.Position] != nil {
+		return
+	}
+	if s.recent == nil || s.bytes >= room {
+		s.older, s.recent, s.bytes = s.recent, map[uint64]*ledger.Logged{}, 0
+	}
+	s.recent[l.Position], s.bytes = l, s.bytes+entryBytes+len(l.Reference)+len(l.Memo)
+}
+
+// past is what a client has read by position, and is reading. Its methods need mu.
+type past struct {
+	mu                sync.Mutex
+	asked, neighbours shelf
+	fetches           []*fetch
+}
+
+type fetch struct {
+	position uint64
+	done     chan struct{}
+	failed   bool // set before done is closed
+}
+
+func (p *past) get(position uint64) *ledger.Logged {
+	for _, kept := range [...]map[uint64]*ledger.Logged{p.asked.recent, p.asked.older, p.neighbours.recent, p.neighbours.older} {
+		if l := kept[position]; l != nil {
+			p.asked.put(l, askedBytes)
+			return l
+		}
+	}
+	return nil
+}
+
+// near returns a fetch whose run may have a position.
+func (p *past) near(position uint64) *fetch {
+	for _, f := range p.fetches {
+		if max(f.position, position)-min(f.position, position) < ledger.RunLength {
+			return f
+		}
+	}
+	return nil
+}
+
+// keep takes a verified receipt, which proves its whole run and the results of its whole bundle. It returns the receipt's own entry.
+func (p *past) keep(r *proof.Receipt) ledger.Logged {
+	plain := func(l ledger.Logged) *ledger.Logged {
+		if !l.EndsHold() {
+			l.Hold = ledger.Hold{}
+		}
+		l.Body = nil
+		return &ledger.Logged{Entry: l.Entry, Processor: r.Processor(), Position: l.Position, Time: l.Time, Outcome: l.Outcome, Hold: l.Hold}
+	}
+	own := plain(ledger.Logged{Entry: r.Entry, Position: r.Position, Time: r.Time, Outcome: r.Outcome, Hold: r.Hold})
+	p.asked.put(own, askedBytes)
+	if e := &r.Proof; e.Lapse == nil {
+		start := (r.Position - e.Result.First) / ledger.RunLength * ledger.RunLength
+		e.Result.EachFrom(uint16(start), e.Header.Time, r.Processor(), e.Run, func(l *ledger.Logged) {
+			p.neighbours.put(plain(*l), neighbourBytes)
+		})
+	}
+	return *own
+}
+
+// EntryAtHand is EntryAt for an entry that the client has kept. It never waits.
+func (c *Client) EntryAtHand(position uint64) (entry ledger.Logged, found bool) {
+	c.past.mu.Lock()
+	defer c.past.mu.Unlock()
+	if l := c.past.get(position); l != nil {
+		return *l, true
+	}
+	return entry, false
+}
+
+// EntryAt returns what the receipt of a position states, without a Body or a Balance, and has the errors of ReceiptAt. If it must
+// ask validators, it also begins to read the positions that the caller will want next. The client keeps up to 96 MiB of such entries.
+func (c *Client) EntryAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
+	for range 3 { // a fetch on either side may turn out to be of another run
+		if l, found := c.EntryAtHand(position); found {
+			return l, nil
+		}
+		f := c.fetchAhead(position, next)
+		if f == nil {
+			break
+		}
+		if _, err := await(ctx, c, f.done); err != nil {
+			return ledger.Logged{}, err
+		}
+		if f.failed {
+			break
+		}
+	}
+	if l, found := c.EntryAtHand(position); found {
+		return l, nil
+	}
+	// So no caller depends on a place that others have taken, and every error answers the caller's own question.
+	return c.fetchEntry(ctx, position)
+}
+
+// fetchAhead fills the free places, and returns a fetch that may bring the first position, if there is one.
+func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
+	p, head := &c.past, c.Progress().Position
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, position := range slices.Concat([]uint64{first}, next[:min(len(next), lookAhead)]) {
+		if len(p.fetches) == fetchesAtOnce {
+			break
+		}
+		if position == 0 || position > head || p.get(position) != nil || p.near(position) != nil {
+			continue
+		}
+		f := &fetch{position: position, done: make(chan struct{})}
+		p.fetches = append(p.fetches, f)
+		go func() {
+			ctx, cancel := context.WithTimeout(c.running, fetchPatience)
+			defer cancel()
+			_, err := c.fetchEntry(ctx, position)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			f.failed, p.fetches = err != nil, slices.DeleteFunc(p.fetches, func(other *fetch) bool { return other == f })
+			close(f.done)
+		}()
+	}
+	return p.near(first)
+}
+
+func (c *Client) fetchEntry(ctx context.Context, position uint64) (ledger.Logged, error) {
+	receipt, err := c.ReceiptAt(ctx, position)
+	if err != nil {
+		return ledger.Logged{}, err
+	}
+	c.past.mu.Lock()
+	defer c.past.mu.Unlock()
+	return c.past.keep(receipt), nil
+}
