@@ -101,7 +101,28 @@ func (c *Client) Profile(ctx context.Context, account ledger.Account) ([]byte, e
 	return reply.Profile, err
 }
 
+// ReadShare is one user's part of the 4,096 reads that a client can have under way. One call may make many at once.
+type ReadShare interface {
+	// Take is called before each read. If it reports false, that read fails with ErrOverloaded.
+	Take() bool
+	// GiveBack is called when a read that Take has allowed is over.
+	GiveBack()
+}
+
+type shareKey struct{}
+
+// WithReadShare returns a context under which every read that a call waits for is charged to a share.
+func WithReadShare(ctx context.Context, share ReadShare) context.Context {
+	return context.WithValue(ctx, shareKey{}, share)
+}
+
 func (c *Client) read(ctx context.Context, begin func(w *writer.Writer, request uint64)) (writer.Reply, error) {
+	if share, charged := ctx.Value(shareKey{}).(ReadShare); charged {
+		if !share.Take() {
+			return writer.Reply{}, ErrOverloaded
+		}
+		defer share.GiveBack()
+	}
 	request, replied := c.requests.Add(1), make(chan writer.Reply, 1)
 	err := c.post(ctx, func(l *loop) {
 		l.takeMail() // so that a key submitted before this call is known

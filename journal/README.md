@@ -174,6 +174,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S3a: a gateway exited when its key had been replaced](bug-s3a-gateway-with-a-replaced-key.md): it stays up, and sends callers to another.
 - [S4: a revoked token still worked](bug-s4-revoked-tokens.md): a revocation ends what is open, and each token has a share.
 - [S4a: revoking a token submitted the rest of its returns](bug-s4a-returns-after-a-revocation.md): a request that is broken off submits no more.
+- [S4b: one token shut out the others' reads by posting returns](bug-s4b-reads-of-submissions.md): a submission's reads count in its token's share.
 - [S5: a token did more than its scopes allow](bug-s5-scopes.md): naming a payment by its position in a message takes `read`.
 - [S5a: memos were encrypted to a key that had been replaced](bug-s5a-former-memo-key.md): only the present key is used.
 - [S6: holds that lapse filled a payee's gateway](bug-s6-lapsed-holds.md): the tail is bounded in bytes too.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
@@ -152,10 +153,29 @@ func (cs *callers) serve(w http.ResponseWriter, r *http.Request, next http.Handl
 	}()
 	r = r.WithContext(context.WithValue(context.WithValue(ctx, wholeKey{}, ctx), callerKey{}, v.caller))
 	if r.Method == http.MethodPost {
-		next(w, r)
+		next(w, r.WithContext(client.WithReadShare(r.Context(), readShare{cs, v.caller})))
 	} else {
 		cs.using(reads, w, r, func() { next(w, r) })
 	}
+}
+
+// readShare charges a submission for each read while that lasts. Any other request makes one at a time, and is charged for one
+// throughout. A submission may make none or hundreds, and mostly waits for something else.
+type readShare struct {
+	*callers
+	who *caller
+}
+
+func (s readShare) Take() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.take(s.who, reads) == nil
+}
+
+func (s readShare) GiveBack() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.giveBack(s.who, reads)
 }
 
 // admit gives a request's connection to its token. The token is looked up under the lock, so a request is either refused

@@ -172,3 +172,26 @@ func TestOneTokenLeavesRoomForTheOthers(t *testing.T) {
 	want(t, "another token's stream", statusOn(thief{n, t, g.Token}.begin("GET /v1/events", 0)), http.StatusOK)
 	th.revoke() // which takes a descriptor too
 }
+
+// The check of each return reads a position that the log has not reached, and waits for a seal that does not come.
+func TestOneTokensReturnsLeaveReadsForTheOthers(t *testing.T) {
+	t.Parallel()
+	const reads, excess = 4096, 100
+	n := start(t)
+	owner := callerOf(&n.Gateways[0])
+	pay(t, owner, transfer(1, "0:1", "1:1", 5))
+	th := n.thief(t, "read,pay")
+	defer n.halt()()
+	const body = `{"transfers": [{"key": "2", "from": "0:1", "to": "1:1", "amount": "1", "returns": 1000000}]}`
+	answered := make(chan int, reads+excess)
+	for range reads + excess {
+		c := th.begin("POST /v1/transfers?wait=2m", len(body))
+		_, _ = io.WriteString(c, body)
+		go func() { answered <- statusOn(c) }()
+	}
+	for range excess { // by then the token has all the reads that it can get
+		<-answered
+	}
+	response, _ := send(t, owner, "GET", "/v1/transfers/1", nil)
+	want(t, "another token's look-up", response.StatusCode, http.StatusOK)
+}
