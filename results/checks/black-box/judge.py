@@ -13,8 +13,9 @@ from urllib.parse import parse_qsl, urlsplit
 
 from net import quorum, tolerated
 
-IDS = [f"{letter}{n}" for letter, count in (("B", 15), ("G", 19), ("P", 30), ("A", 6), ("O", 10), ("I", 12), ("C", 5), ("N", 5)) for n in range(1, count + 1)]
+IDS = [f"{letter}{n}" for letter, count in (("B", 15), ("G", 19), ("P", 30), ("A", 6), ("O", 10), ("I", 12), ("C", 5), ("N", 6)) for n in range(1, count + 1)]
 STALE, SILENT, SKEW, HEALED = 10, 20, 2, 60  # seconds: an old balance, a silent stream, the log's clock, a commit after healing
+TREASURY = "65535:0"
 MOVED = ("posted", "held", "released", "lapsed")
 PAYMENTS = ("transfer", "issue", "redeem", "accept", "refuse", "lapse")
 
@@ -48,7 +49,9 @@ def contents(kind, x):
     """What a key names, from a request, a lookup, a receipt or a row of the log."""
     if kind == "transfer":
         return (kind, x["from"], x["to"], x["amount"], nanos(x.get("deadline")), nanos(x.get("hold_until")), bool(x.get("linked")),
-                int(x.get("returns") or 0), x.get("reference", ""))
+                int(x.get("returns") or 0), x.get("reference", ""), x.get("memo", ""))
+    if kind in ("issue", "redeem"):
+        return kind, x.get("to", TREASURY), x["amount"]
     if kind in ("accept", "refuse"):
         return kind, int(x["hold"])
     if kind in ("embargo", "lift"):
@@ -58,6 +61,7 @@ def contents(kind, x):
 
 def asked(op, x):
     kind = {"transfers": "transfer", "resolutions": x.get("action"), "freezes": "freeze" if x.get("frozen") else "unfreeze", "accounts": "open",
+            "issues": "issue", "redemptions": "redeem",
             "embargoes": "embargo" if x.get("frozen") else "lift"}[op]
     return contents(kind, x)
 
@@ -91,7 +95,7 @@ class Judge:
         self.accounts = Counter({p: s["accounts"] for p in range(s["processors"])} | {65535: 1})
         self.by_key, self.events, self.opened = {}, defaultdict(list), {}
         self.suspended, self.embargoed, self.frozen, self.returned = set(), set(), set(), Counter()
-        self.returns = defaultdict(list)
+        self.returns, self.issued = defaultdict(list), 0
         self.decrees = {x["position"]: x for x in self.lines["decree"]}  # what each amendment was proposed to do
         self.lives, self.moves = {}, defaultdict(list)  # each hold's end; each processor's sums
         for n, e in enumerate(log):
@@ -105,7 +109,8 @@ class Judge:
         while n < len(log):
             if n and log[n]["ns"] != log[n - 1]["ns"] and self.holds:  # a block has ended
                 late = [h for h, hold in self.holds.items() if nanos(hold["hold_until"]) <= log[n - 1]["ns"]]
-                self.check("P20", not late or len(late) > 4096, f"holds {late[:3]} outlived their time")
+                full = n >= 4096 and log[n - 4096]["kind"] == "lapse" and log[n - 4096]["ns"] == log[n - 1]["ns"]  # a block lapses 4,096 at most
+                self.check("P20", not late or full, f"holds {late[:3]} outlived their time")
             end = n
             while log[end]["linked"] and end + 1 < len(log):
                 end += 1
@@ -186,6 +191,13 @@ class Judge:
                 self.move(e, e["from"], -amount, amount)
                 self.holds[e["position"]] = e
                 self.lives[e["position"]] = None
+        elif kind in ("issue", "redeem"):
+            exists = int(e["to"].split(":")[1]) < self.accounts[owner(e["to"])]
+            want = "unknown_account" if not exists else "insufficient_funds" if kind == "redeem" and self.of(TREASURY)[0] < amount else "posted"
+            self.check("B4 G11", e["processor"] == 65535 and outcome == want, say)
+            if outcome == "posted":
+                self.issued += amount if kind == "issue" else -amount
+                self.move(e, e["to"], amount if kind == "issue" else -amount)
         elif kind in ("accept", "refuse", "lapse"):
             hold = self.holds.get(int(e["hold"]))
             due = hold and nanos(hold["hold_until"]) <= e["ns"]
@@ -235,7 +247,7 @@ class Judge:
         result = good[0]["result"]
         self.check("A4", all(int(p["net"]) == net[p["processor"]] for p in result["net"]["processors"]), "the net positions differ from replay")
         total = sum(int(b) for _, b in self.exports["balances"]) + int(result["held"])
-        self.check("G11", total == self.start["opening"] * self.start["accounts"] * self.start["processors"], f"the money adds up to {total}")
+        self.check("G11", total == self.start["opening"] * self.start["accounts"] * self.start["processors"] + self.issued, f"the money adds up to {total}")
 
     # What had been seen, and when.
 
@@ -280,6 +292,7 @@ class Judge:
         for c in self.calls:
             if c["status"] >= 400:
                 self.check("P29", isinstance(c["answer"], dict) and c["answer"].get("code"), f"{c['status']} without a code", c)
+                self.check("P29", c["status"] != 500, f"{c['path']} gave {c['answer']}", c)
             if c["status"] in (429, 503):
                 self.check("P2", c["retry_after"], f"{c['status']} without Retry-After", c)
             if c["wait"] and not self.paused(c["gw"], c["t0"], c["t"]):
@@ -293,6 +306,7 @@ class Judge:
 
     def submissions(self):
         first_sent, offered, refused, answered = {}, set(), {}, {}
+        given, told, self.profiles = {}, {}, {}
         cuts = [f["t0"] for f in self.lines["fault"] if "B2" in f["ids"]]
         for c in sorted((c for c in self.calls if c["items"]), key=lambda c: c["t0"]):
             items, p = c["items"], c["p"]
@@ -306,6 +320,11 @@ class Judge:
                 if self.log is not None:
                     logged = [e["position"] for e in (self.by_key.get(key) for key, _ in names) if e and e["position"] <= self.known(c["t0"])[1]]
                     self.check("G1", not logged, lambda: f"410 for a request whose keys were logged at {logged}: {items}", c)
+            if c["status"] in (400, 403, 404, 409, 422) and c["answer"].get("code") not in ("undated_key", "future_key"):  # those speak of the gateway
+                done = [k in answered and given[k] == w and told[k] < c["t0"] for k, w in names]
+                self.check("G1", not all(done), lambda: f"{c['answer']} for a request that had been committed: {items}", c)
+                if c["answer"].get("code") == "not_returnable" and len(items) == 1 and self.log is not None:
+                    self.check("P23", not self.returnable(c, items[0]), lambda: f"{items[0]} was refused, though it fits its payment and enough was left", c)
             begin = 0
             for n, ((key, want), r) in enumerate(zip(names, results)):
                 begin = begin if n and items[n - 1].get("linked") else n
@@ -318,6 +337,9 @@ class Judge:
                     refused[key, want] = c, status
                 if status == "committed":
                     before = answered.setdefault(key, r)
+                    given[key], told[key] = want, min(c["t"], told.get(key, c["t"]))
+                    if "account" in r:
+                        self.check("P1 P27", self.profiles.setdefault(r["account"], items[n].get("profile", "")) == items[n].get("profile", ""), f"{r} for two profiles", c)
                     if before is not r:
                         self.check("G1 B5", before["position"] == r["position"], f"key {r['key']} was committed at {before['position']} and at {r['position']}", c)
                     for q in self.lines["no-quorum"]:
@@ -343,6 +365,8 @@ class Judge:
                     whole = len(there) == len(chain) and all(contents(x["kind"], x) == w for x, w in chain)
                     whole = whole and there == [x for x in self.log[there[0]["position"] - 1:there[-1]["position"]] if x["kind"] != "claim"]
                     whole = whole and not self.joined(there[0])
+                    if whole and c["op"] == "accounts":  # the export has no profiles, so the one that got `committed` stands for the log's
+                        whole = not any(x["key"] == items[n]["key"] and x != items[n] for o in self.calls if o["op"] == "accounts" and o["p"] == p for x in o["items"])
                     back = sum((Counter({x["returns"]: int(x["amount"])}) for x in items[begin:end + 1] if "returns" in x), Counter())
                     if not there and back:  # the claim in a return's chain is taken, by a logged return that leaves too little
                         taken = any(0 < self.returned_by(at, c["t"]) > int(self.entry(at)["amount"]) - back[at] for at in back)
@@ -427,6 +451,17 @@ class Judge:
                 self.check("B1", (self.entry(at) or {}).get("kind") == "rotate" and self.log[at - 1]["outcome"] == "posted", f"{c['answer']} is not in the log", c)
                 then = next((e for e in self.log[at:] if e["kind"] == "generation" and e["processor"] == c["p"]), None)
                 self.check("N3", then and then["ns"] / 1e9 < c["t"], lambda: f"the rotation at {at} was answered before the next generation, {then}", c)
+
+    def returnable(self, c, x):
+        """Whether a return fits a payment that its processor had seen, beside all that had been returned when it was answered."""
+        paid = self.entry(x["returns"])
+        return (paid and paid["position"] <= self.known(c["t0"])[1] and paid["kind"] in ("transfer", "accept") and paid["outcome"] == "posted" and not paid["returns"]
+                and (paid["from"], paid["to"]) == (x["to"], x["from"]) and not x.get("hold_until")
+                and self.returned_by(paid["position"], c["t"] + SKEW) + int(x["amount"]) <= int(paid["amount"]))
+
+    def profile(self, c, query):
+        if c["status"] == 200 and (want := self.profiles.get(c["answer"]["account"])) is not None:
+            self.check("P27", c["answer"].get("profile", "") == want, f"{c['answer']}, but it was opened with {want}", c)
 
     def returned_by(self, position, t):
         return sum(int(e["amount"]) for e in self.returns[position] if e["ns"] / 1e9 < t)
@@ -528,6 +563,8 @@ class Judge:
             self.check("P4", not e or e["position"] > self.known(c["t0"])[1], lambda: f"404 for {e}, when {self.known(c['t0'])[1]} had been seen", c)
         elif c["status"] == 410:
             self.check("P18", self.too_old(c, (key >> 80) / 1000), "410 for a key within the horizon", c)
+        elif c["status"] == 200 and a.get("status") == "pending":
+            self.check("P4 P5", not e or e["position"] > self.known(c["t0"], c["gw"])[1], lambda: f"pending for {e}, after this gateway gave {self.known(c['t0'], c['gw'])[1]}", c)
         elif c["status"] == 200 and a.get("status") == "committed":
             self.check("P4 G1", self.same(e, a) and ("transfer" not in a or contents("transfer", a["transfer"]) == contents(e["kind"], e)), f"{a}, but the log has {e}", c)
 
@@ -573,6 +610,9 @@ class Judge:
         self.check("P9" + " P19" * bool(self.horizons.get(c["gw"])), true and got == want, lambda: f"{c['path']} differs from the log at {sorted(set(got) ^ set(want))[:4]}", c)
         for x in a["lines"]:
             self.reference(x, c)
+        if not a["more"]:
+            left_out = [at for at, _ in due if at > a["next_after"] and self.log[at - 1]["ns"] <= nanos(a["as_of"])]
+            self.check("P10", not left_out, f"{c['path']} is as of {a['as_of']}, without {left_out[:4]}", c)
         if not a["more"] and since:
             missing = [at for at, _ in due if at > a["next_after"] and self.first_seen(at) < c["t0"] - STALE]
             self.check("P10", not missing, f"{c['path']} says more: false, without {missing[:4]}, which were committed over {STALE} s before", c)
@@ -650,7 +690,7 @@ class Judge:
         self.submissions()
         if self.log is not None:
             for c in self.calls:
-                rule = getattr(self, c["op"]) if c["op"] in ("lookup", "receipt", "statement", "totals", "open_holds") or c["op"] == "balance" and c["status"] == 200 else None
+                rule = getattr(self, c["op"]) if c["op"] in ("lookup", "receipt", "statement", "totals", "open_holds", "profile") or c["op"] == "balance" and c["status"] == 200 else None
                 self.unopened(c)
                 if rule:
                     rule(c, dict(parse_qsl(urlsplit(c["path"]).query)))

@@ -1,4 +1,6 @@
 """A network of real processes, the record, and what can be done to a process."""
+import ctypes
+import functools
 import http.client
 import json
 import os
@@ -45,6 +47,14 @@ def fetch(url, method="GET", body=None, token=None, timeout=2):
         c.close()
 
 
+@functools.cache
+def vdso_clock():
+    """Where clock_gettime is in the vDSO."""
+    with open("/proc/self/maps") as f:
+        begin = int(next(l for l in f if "[vdso]" in l).split("-")[0], 16)
+    return ctypes.cast(ctypes.CDLL("linux-vdso.so.1")["__vdso_clock_gettime"], ctypes.c_void_p).value - begin
+
+
 class Record:
     """One line of JSON for every call, fault and observation."""
 
@@ -79,7 +89,7 @@ class Process:
         self.url, self.token = entry.get("url") or entry["status_url"], entry.get("token")
         self.id, self.processor, self.horizon = entry.get("id"), entry.get("processor"), entry.get("horizon")
         self.child, self.paused, self.cut, self.lying, self.back = None, None, False, False, False
-        self.user = None
+        self.user = self.clock = None
         self.group = 50000 + len(net.processes)  # the firewall tells processes apart by group
         self.log = os.path.join(net.folder, "logs", name + ".log")
         net.processes.append(self)
@@ -97,6 +107,9 @@ class Process:
             self.child = subprocess.Popen((command or self.command) + list(extra), stdout=log, stderr=log, stdin=subprocess.DEVNULL,
                                           env={**os.environ, **self.env}, group=self.group if self.net.isolated else None, user=self.user)
         self.lying, self.back = command is not None, False
+        self.net.lied |= self.lying
+        if self.clock is not None:
+            self.set_clock(self.clock)
         self.note("start " + " ".join(extra))
 
     def kill(self, sig=signal.SIGKILL):
@@ -134,6 +147,25 @@ class Process:
             self.child.send_signal(signal.SIGCONT)
             self.note("SIGCONT")
             self.thawed()
+
+    def set_clock(self, seconds):
+        """Sets this process's wall clock so many whole seconds ahead, now and at each start. Go reads the time in the vDSO, so
+        libfaketime does nothing. This sends the child's own copy of that to a system call and an addition (x86-64 only)."""
+        self.clock = seconds
+        if not self.child:
+            return
+        self.child.send_signal(signal.SIGSTOP)
+        until(lambda: "\nState:\tT" in open(f"/proc/{self.child.pid}/status").read(), 5, 0.001)
+        with open(f"/proc/{self.child.pid}/maps") as f:
+            begin, end = (int(x, 16) for x in next(l for l in f if "[vdso]" in l).split()[0].split("-"))
+        stub = bytes.fromhex("b8e4000000 0f05 85ff 750d 48b9") + seconds.to_bytes(8, "little", signed=True) + bytes.fromhex("48010e c3")
+        entry = begin + vdso_clock()
+        with open(f"/proc/{self.child.pid}/mem", "r+b", buffering=0) as f:
+            os.pwrite(f.fileno(), stub, end - 64)
+            os.pwrite(f.fileno(), b"\xe9" + (end - 64 - entry - 5).to_bytes(4, "little", signed=True), entry)
+        if not self.paused:
+            self.child.send_signal(signal.SIGCONT)
+        self.note(f"clock {seconds:+} s")
 
     def thawed(self):
         if self.paused:
@@ -187,6 +219,7 @@ class Network:
         self.binary, self.folder, self.record = binary, folder, record
         self.dir = os.path.join(folder, "net")
         self.processes, self.hurt, self.seen, self.closed = [], [], {}, False
+        self.lied = False
         self.isolated = bool(os.environ.get("CHECK_ISOLATED"))
         os.makedirs(os.path.join(folder, "logs"))
         if self.isolated:

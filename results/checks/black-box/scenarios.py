@@ -29,6 +29,7 @@ class Run:
     def __init__(self, args, net, clients):
         self.args, self.net, self.clients, self.record = args, net, clients, net.record
         self.rng, self.archives, self.ruined = random.Random(args.seed), None, False
+        self.after = []  # what to undo once all processes have ended
         self.all, self.size = net.validators, net.params["committee_size"]
         self.f, self.spare = tolerated(self.size), len(self.all) - quorum(len(self.all))
 
@@ -451,6 +452,10 @@ def audits(r, follower):
     """Audits the hurt validators and some others to one position, and checks a sample of receipts."""
     net, claim, path = r.net, r.record.claim, lambda name: os.path.join(r.net.folder, name)
     time.sleep(1.5)
+    for v in r.all if not net.lied else []:
+        status, _, text = fetch(v.url.removesuffix("status") + "evidence")
+        if status == 200:
+            claim("N6", not json.loads(text), f"{v.name} has proof of equivocation, though nobody lied: {text[:300]}")
     end = max(s["position"] for s in net.seen.values())
     whole = r.archives or r.all  # one that prunes cannot be audited from genesis
     hurt = list(dict.fromkeys(v for v in net.hurt if v in whole))
@@ -517,7 +522,7 @@ def play(name, args, folder):
         flags |= {"--gateways": 0, "--opening-balance": 100000, **dict(zip(bare[::2], bare[1::2]))}
     record = Record(os.path.join(folder, "record.jsonl"))
     net = Network(args.binary, folder, record, [x for pair in flags.items() for x in pair])
-    follower = None
+    follower = r = None
     try:
         if not bare:
             for g in net.gateways[:3]:
@@ -553,6 +558,7 @@ def play(name, args, folder):
         if follower:
             follower.kill()
         net.close()
+        each(r.after if r else [], lambda undo: undo())
         record.file.close()
         if not os.environ.get("CHECK_KEEP_DATA"):
             shutil.rmtree(net.dir)
