@@ -11,10 +11,16 @@ It said "Nothing has been sealed yet", and answered a look-up of position 22 wit
 For a position beyond its picture, the console asks the validators for the receipt all the same, which also finds one that was logged a moment ago. If none comes, the answer is 404 only
 if the console follows a current validator and the log has moved lately, and otherwise 502. The top line blames those who are down, and not those who wait for them.
 
+**What the first fix got wrong.** Another independent tester, who tried to break it, started a console beside one validator that had been cut off at position 3, with 43 confirmed.
+For 3 s it answered 404 and said "ok". That validator was still current, so its old blocks counted as sealed when the console first saw them. Now a block counts for when its
+source learned of it, and for no more than the console's patience after its header's time. Ages go by the source's clock, which `/status` now gives. By the console's own,
+a fast clock would call a healthy network halted. To discount only a source's first blocks would miss one that is catching up.
+
 **Tests.** `TestARestartedValidatorShowsItsLastBlocks`, `TestOldBlocksOfARestartedValidatorAreNoSignThatTheLogMoves`,
+`TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds`, `TestTheStatusHasTheTimeAtWhichItWasAskedFor`,
 `TestOnlyACurrentValidatorTellsTheConsoleWhereTheLogEnds` and `TestThoseWhoWaitForAQuorumAreNotBlamedForItsLack`.
 
-**Cost.** A 404 takes a round of questions, and 2 s if a validator that is asked is down. An account's look-up still gets 502 until a quorum is back, since it
+**Cost.** `/status` has one more field. A 404 takes a round of questions, and 2 s if a validator that is asked is down. An account's look-up still gets 502 until a quorum is back, since it
 needs a checkpoint ([H14](bug-h14-audit-after-a-blackout.md)).
 
 **Tried by another.** On real processes, with a lone laggard, a laggard beside a full log, and a wiped validator beside one, positions and totals were right or got 502, and the top line

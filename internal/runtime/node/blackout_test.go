@@ -1,8 +1,10 @@
 package node
 
 import (
+	"encoding/json"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -38,4 +40,14 @@ func TestARestartedValidatorShowsItsLastBlocks(t *testing.T) {
 	if n := len(shown); n == 0 || shown[n-1].Height != last.Height || shown[n-1].Position != last.Position {
 		t.Errorf("at height %d it shows %+v", last.Height, shown)
 	}
+}
+
+func TestTheStatusHasTheTimeAtWhichItWasAskedFor(t *testing.T) {
+	f := start(t, Options{})
+	var status Status
+	eventually(t, "it has a status", func() bool {
+		asked := time.Now()
+		_, body := f.get("/status", nil)
+		return json.Unmarshal([]byte(body), &status) == nil && !status.Time.Before(asked)
+	})
 }

@@ -96,7 +96,11 @@ func (n *node) routes() http.Handler {
 	mux, pages := http.NewServeMux(), rate.NewLimiter(pageRate, pageBurst)
 	mux.Handle("GET /healthz", probe(n.healthy))
 	mux.Handle("GET /readyz", probe(n.ready))
-	mux.Handle("GET /status", n.show(func() (any, error) { return n.status.Load(), nil }))
+	mux.Handle("GET /status", n.show(func() (any, error) {
+		status := *n.status.Load()
+		status.Time = time.Now() // and not that of the loop's last step, which may hang
+		return status, nil
+	}))
 	mux.Handle("GET /metrics", rationed(pages, promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{DisableCompression: true})))
 	mux.Handle("GET /plan", rationed(pages, n.show(func() (any, error) { return n.feed.latest().plan(), nil })))
 	mux.Handle("GET /evidence", rationed(pages, n.show(func() (any, error) { return n.evidence.all(n.feed.latest().books.Roster) })))

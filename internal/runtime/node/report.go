@@ -14,7 +14,8 @@ import (
 
 // Status is the answer of /status.
 type Status struct {
-	ID ledger.ValidatorID `json:"id"`
+	ID   ledger.ValidatorID `json:"id"`
+	Time time.Time          `json:"time,omitzero"` // by this validator's clock, which tells how old its blocks are
 	catchup.Status
 	// These were on the disk at the start, and have not been read back yet. It is not Complete before they have.
 	UncheckedBlocks uint64 `json:"unchecked_blocks"`

@@ -111,6 +111,7 @@ type auditor struct {
 	network  *Network // of the sources, unless all are files
 	reading  []Source // those that have not ended
 	began    bool     // the sources have been found, and have what an earlier run checked
+	waited   bool     // the wait for Until is over
 	keys     *keyLog
 	exports  *exports
 	net      *netting
@@ -147,7 +148,7 @@ func Run(ctx context.Context, o Options) (_ *Report, err error) {
 		return nil, err
 	}
 	if o.Follow && o.Until == nil && a.began && ctx.Err() != nil && errors.Is(stopped, ctx.Err()) {
-		stopped = a.endFollowing()
+		stopped = a.endFollowing(ctx)
 	}
 	if stopped != nil {
 		return nil, fmt.Errorf("the audit stopped after position %d: %w", a.report.Position, stopped)

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,9 +32,8 @@ func (a *auditor) replay(ctx context.Context) error {
 	askAgain := func() error { // where the log ends
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(a.Patience)
-		} else if fleet := a.state.Roster().Fleet; time.Now().After(giveUp) {
-			return fmt.Errorf("%w: only %d of %d validators confirm that it ends at height %d, and it takes %d; an audit up to a position that it has reached needs none",
-				ErrUnavailable, a.network.witnesses(a.state.Roster(), a.state.Height()), len(fleet), a.state.Height(), ledger.Quorum(len(fleet)))
+		} else if time.Now().After(giveUp) {
+			return a.unconfirmed()
 		}
 		return a.survey(ctx)
 	}
@@ -52,14 +52,10 @@ func (a *auditor) replay(ctx context.Context) error {
 			if err := a.survey(ctx); err != nil {
 				return err
 			}
-		case errors.As(err, &ended) && ended.waited && a.network != nil && !a.confirmed():
-			// The goal may have come from laggards alone, and the wait have gone on reading old blocks.
-			if err := askAgain(); err != nil {
+		case errors.As(err, &ended) && a.Until != nil:
+			if err := a.endWait(ctx, a.reading[ended.index]); err != nil {
 				return err
 			}
-		case errors.As(err, &ended) && a.Until != nil:
-			problem := fmt.Sprintf("it is missing: the log ends before position %d", *a.Until)
-			return &Fault{Position: a.report.Position + 1, Origin: a.reading[ended.index].String(), Problem: problem}
 		case errors.As(err, &ended) && len(a.reading) > 1:
 			short = append(short, ending{a.reading[ended.index], a.state.Height()})
 			a.reading = slices.Delete(a.reading, ended.index, ended.index+1)
@@ -69,8 +65,11 @@ func (a *auditor) replay(ctx context.Context) error {
 			return err
 		case a.network == nil:
 			return nil
-		case a.confirmed():
+		case a.Until == nil && a.confirmed(a.state.Height()):
 			return a.checkPresent(ctx)
+		case a.waited && a.state.Height() > 0 && a.confirmed(a.state.Height()-1):
+			// The audit has read one block more than a quorum held, so not even the last that was sealed is hidden.
+			return cmp.Or(a.checkPresent(ctx), a.missing(a.reading[0]))
 		default:
 			if err := askAgain(); err != nil {
 				return err
@@ -78,6 +77,34 @@ func (a *auditor) replay(ctx context.Context) error {
 		}
 	}
 	return a.checkPresent(ctx)
+}
+
+// endWait is called when a source has not reached Until in time. A file lacks it for good. Validators may lie or be behind, and what
+// they said before is old by now, so all are asked again where the log ends. The audit then reads that far, without waiting.
+func (a *auditor) endWait(ctx context.Context, short Source) error {
+	if _, ok := short.(*remote); !ok {
+		return a.missing(short)
+	} else if a.waited || a.state.Height() < a.reached(ctx) {
+		return fmt.Errorf("%w: %s has no block %d", ErrUnavailable, short, a.state.Height()+1)
+	}
+	a.waited = true
+	a.network.forgetEnds()
+	return a.survey(ctx)
+}
+
+func (a *auditor) missing(from Source) error {
+	problem := fmt.Sprintf("it is missing: the log ends before position %d", *a.Until)
+	return &Fault{Position: a.report.Position + 1, Origin: from.String(), Problem: problem}
+}
+
+// unconfirmed says why the audit cannot tell where the log ends.
+func (a *auditor) unconfirmed() error {
+	roster, height := a.state.Roster(), a.state.Height()
+	if a.Until != nil && a.confirmed(height) {
+		return fmt.Errorf("%w: no block comes after height %d, and position %d may be in one whose seal few have seen", ErrUnavailable, height, *a.Until)
+	}
+	return fmt.Errorf("%w: only %d of %d validators confirm that it ends at height %d, and it takes %d; an audit up to a position that it has reached needs none",
+		ErrUnavailable, a.network.witnesses(roster, height), len(roster.Fleet), height, ledger.Quorum(len(roster.Fleet)))
 }
 
 // highest returns the greatest height that a source claims.
@@ -116,13 +143,13 @@ func (a *auditor) warnOf(endings []ending) {
 	}
 }
 
-// confirmed reports whether the audit has passed every head that was proved, and a quorum of the fleet has said that its log is no longer.
+// confirmed reports whether the audit has passed every head that was proved, and a quorum of the fleet has said that its log ends by a height.
 // Those who sealed a block held the one before, and an honest one of them is in any quorum. So liars and
-// laggards together can hide no more than the last block that was sealed as the audit began.
-func (a *auditor) confirmed() bool {
-	roster, height := a.state.Roster(), a.state.Height()
+// laggards together can hide no more than the one block above that height, of all that were sealed when they were asked.
+func (a *auditor) confirmed(height uint64) bool {
+	roster := a.state.Roster()
 	leading, _ := a.network.provedHeads()
-	return (leading == nil || leading.height <= height) && a.network.witnesses(roster, height) >= ledger.Quorum(len(roster.Fleet))
+	return (leading == nil || leading.height <= a.state.Height()) && a.network.witnesses(roster, height) >= ledger.Quorum(len(roster.Fleet))
 }
 
 func (a *auditor) begin(ctx context.Context) error {
@@ -314,12 +341,13 @@ func (a *auditor) chainTo(ctx context.Context, source *remote, to *head) (first 
 	return first, source.Origin(), nil
 }
 
-// endFollowing judges a follower that was interrupted, and can ask nobody any more.
-func (a *auditor) endFollowing() error {
+// endFollowing judges a follower that was interrupted. If its surveys have met no current validator, it makes one more, which
+// ends by its own timeouts: the blocks that it has read since may have come from one.
+func (a *auditor) endFollowing(ctx context.Context) error {
 	if a.network == nil {
 		return nil
 	}
-	if !a.network.heardCurrent() {
+	if !a.network.heardCurrent() && (a.network.survey(context.WithoutCancel(ctx)) != nil || !a.network.heardCurrent()) {
 		return errors.New("it was interrupted before it heard a validator that has reached the present")
 	}
 	ahead, err := a.compareHeads()

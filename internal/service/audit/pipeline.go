@@ -102,11 +102,8 @@ func (a *auditor) announceRoster() {
 	}
 }
 
-// shortLog marks a source that has no next block.
-type shortLog struct {
-	index  int  // in auditor.reading
-	waited bool // it has, but the wait for Until, which began at the goal, is over
-}
+// shortLog marks a source that has no next block, or the first source when the wait for Until is over.
+type shortLog struct{ index int } // in auditor.reading
 
 func (shortLog) Error() string { return "a log ends there" }
 
@@ -119,14 +116,14 @@ func (a *auditor) read(ctx context.Context, from, goal uint64, handle func(*job)
 	surveyDue := time.Now().Add(a.Patience)
 	for height := from; ctx.Err() == nil; height++ {
 		if height > goal && !a.Follow {
-			if a.Until == nil {
+			if a.Until == nil || a.waited {
 				return nil
 			}
 			// An idle network seals empty blocks for ever, so the wait for Until needs its own limit.
 			if giveUp.IsZero() {
 				giveUp = time.Now().Add(a.Patience)
 			} else if time.Now().After(giveUp) {
-				return shortLog{waited: true}
+				return shortLog{0}
 			}
 		}
 		j, last := &job{checked: make(chan struct{})}, false
@@ -136,7 +133,7 @@ func (a *auditor) read(ctx context.Context, from, goal uint64, handle func(*job)
 			case a.Follow && (errors.Is(err, io.EOF) || errors.Is(err, ErrUnavailable)):
 				return errSurveyDue
 			case errors.Is(err, io.EOF):
-				return shortLog{index: i}
+				return shortLog{i}
 			case err != nil && !errors.Is(err, canon.ErrMalformed):
 				return err
 			}
@@ -145,8 +142,8 @@ func (a *auditor) read(ctx context.Context, from, goal uint64, handle func(*job)
 		}
 		if handle(j); last {
 			return nil
-		} else if a.Follow && height >= goal && time.Now().After(surveyDue) {
-			return errSurveyDue
+		} else if a.Follow && height >= goal && (time.Now().After(surveyDue) || a.network != nil && !a.network.heardCurrent()) {
+			return errSurveyDue // after an outage, a new block is the sign that validators may be current again
 		}
 	}
 	return ctx.Err()

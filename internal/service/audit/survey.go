@@ -66,6 +66,13 @@ func (n *Network) forgetClaims() {
 	n.heard = heard{lowest: map[contact]uint64{}, heads: map[canon.Hash]*head{}}
 }
 
+// forgetEnds leaves no witness of the log's end. What seals have proved stays true.
+func (n *Network) forgetEnds() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.lowest)
+}
+
 // provedHeads returns the leading head, which is nil if no validator has shown a block, and all of them.
 func (n *Network) provedHeads() (*head, []*head) {
 	n.mu.Lock()

@@ -71,3 +71,33 @@ func TestThoseWhoWaitForAQuorumAreNotBlamedForItsLack(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// A validator stays current when it is cut off. The console has just started, so all that one shows is new to it.
+func TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		clock, made, learned time.Duration // the first from the console's, and the others from that
+		ends                 bool
+	}{
+		"cut off":                 {0, -time.Minute, -time.Minute, false},
+		"catching up":             {0, -time.Minute, 0, false},
+		"a slow seal":             {0, -4 * time.Second, 0, true},
+		"a fast console":          {-time.Hour, 0, 0, true},
+		"cut off, a slow console": {time.Hour, -time.Minute, -time.Minute, false},
+	} {
+		c, err := New(Config{Genesis: small.Genesis, StatusURLs: []string{"zero"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		status := statusOf(0, 20)
+		status.Time = time.Now().Add(test.clock)
+		block := node.Block{Height: 20, Position: 22, Time: status.Time.Add(test.made), Committed: status.Time.Add(test.learned)}
+		c.client.Transport = pages{"/status": status, "/blocks": []node.Block{block}, "/plan": plan}
+		if err := c.read(t.Context(), 0); err != nil {
+			t.Fatal(err)
+		}
+		p := c.picture
+		if verdict := p.view(p.heard).Verdict; p.knowsEnd(p.heard) != test.ends || (verdict.Level == "bad") == test.ends {
+			t.Errorf("%s: it knows the end: %v, and says %v", name, !test.ends, verdict)
+		}
+	}
+}

@@ -221,7 +221,8 @@ func (f *ports) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	height := 1 + uint64(time.Since(f.began)/(200*time.Millisecond))
-	pages := map[string]any{"/status": statusOf(id, height), "/blocks": []node.Block{{Height: height}}, "/plan": node.Plan{Committees: make([]node.Committee, 32)}}
+	blocks := []node.Block{{Height: height, Time: time.Now(), Committed: time.Now()}}
+	pages := map[string]any{"/status": statusOf(id, height), "/blocks": blocks, "/plan": node.Plan{Committees: make([]node.Committee, 32)}}
 	w := httptest.NewRecorder()
 	err := json.NewEncoder(w).Encode(pages[r.URL.Path])
 	return w.Result(), err

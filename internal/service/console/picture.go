@@ -150,16 +150,19 @@ func (p *picture) choose() int {
 	return slices.MinFunc(order, func(a, b int) int { return cmp.Compare(rank[p.targets[a].health], rank[p.targets[b].health]) })
 }
 
-// sealedBy returns the last time at which the log is known to have moved, once the source has shown a block. One that has not
-// reached the present shows old blocks, from its disk or its peers', so it counts for no more than their own time.
+// sealedBy returns the last time at which the log is known to have moved, once the source has shown a block. A block that is new to
+// the console may be old: the source may have been cut off since it was current, or be catching up. So the block counts for when the source
+// learned of it, but for little later than its header's time. Ages are by the source's clock, since the console's may be wrong.
 func (p *picture) sealedBy(b *node.Block, now time.Time) time.Time {
-	switch {
-	case p.source.Current || b.Time.After(now):
-		return now
-	case b.Time.After(p.advanced):
-		return b.Time
+	sealed := b.Time
+	if p.source.Current {
+		sealed = sealed.Add(min(b.Committed.Sub(b.Time), p.patience()))
 	}
-	return p.advanced
+	sealed = now.Add(min(0, sealed.Sub(cmp.Or(p.source.Time, now))))
+	if sealed.Before(p.advanced) {
+		return p.advanced
+	}
+	return sealed
 }
 
 // knowsEnd reports whether the picture's position is where the log ends, but for the last moments.
