@@ -233,3 +233,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W4u: a payer was shown another UETR, and a true answer got `NOOR`](bug-w4u-identifiers-as-they-were.md): each party is held to the identifiers that it has seen.
 - [H15: the draw never seated reserves that had once been missing](bug-h15-reserves-that-were-once-missing.md): a committee that is stuck for an epoch takes any reserve.
 - [W4r: a return was told `RJCT`, and was then paid](bug-w4r-a-return-before-the-acceptance.md): it is pending while its payment is a hold.
+- [W4q: a copy of a large rejected message stayed pending](bug-w4q-a-large-copy-stays-pending.md): its payments are looked up side by side.

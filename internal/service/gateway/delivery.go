@@ -133,7 +133,11 @@ func (g *gateway) paymentOf(e *history.Event) (*iso20022.Payment, error) {
 		if err != nil {
 			return nil, err
 		}
-		if first.Position == e.Position {
+		switch {
+		case first.Position != 0 && first.Position < e.Position:
+		case g.history.Floor() > 0: // the first may be forgotten, so either UETR could be the wrong one
+			p.UETR = ledger.Key{}
+		default:
 			p.UETR = e.Key
 		}
 	}

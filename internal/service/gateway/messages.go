@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -29,6 +31,7 @@ const (
 	xmlType      = "application/xml"
 	// messageWait is the default wait of a message, which outlasts any time limit.
 	messageWait = "2m"
+	notesAtOnce = 16
 )
 
 // xmlAnswer is a handler's XML body.
@@ -169,9 +172,16 @@ func (x *exchange) pay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A copy of a rejected payment costs a question to a validator. One after another, those of a large message outlast any wait.
+	var notes errgroup.Group
+	notes.SetLimit(notesAtOnce)
 	for i := range x.open {
-		x.note(ctx, i, results[places[i]])
+		notes.Go(func() error {
+			x.note(ctx, i, results[places[i]])
+			return nil
+		})
 	}
+	_ = notes.Wait() // they return no errors
 	x.awaitEnds(ctx)
 	return nil
 }

@@ -15,9 +15,9 @@ import (
 // Payment is a logged transfer or hold, with what its party knows of it.
 type Payment struct {
 	ledger.Logged
-	UETR    ledger.Key
-	Details Details // none, unless it has a memo that can be read
-	Unread  bool    // it has a memo that cannot
+	UETR    ledger.Key // zero if a gateway with a horizon cannot tell
+	Details Details    // none, unless it has a memo that can be read
+	Unread  bool       // it has a memo that cannot
 }
 
 // ShowToPayer gives a payment the UETR that it was sent with. Its payee may know it by another, also if both are one processor,

@@ -84,7 +84,7 @@ func (s *Scheme) entry(line *Line) (*element, error) {
 		kind, note = "return", "Returns the payment at position "+strconv.FormatUint(p.Returns, 10)
 	}
 	var uetr string
-	if p.Kind == ledger.Transfer {
+	if p.Kind == ledger.Transfer && p.UETR != (ledger.Key{}) {
 		uetr = p.uetr()
 	}
 	from, _ := p.accounts("Dbtr", p.From)

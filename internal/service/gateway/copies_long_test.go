@@ -1,0 +1,58 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+// Only validators can say what a rejected payment was. Asking them about a thousand in turn would take longer than the longest wait.
+func TestACopyOfALargeRejectedMessageGetsItsFinalStatuses(t *testing.T) {
+	t.Parallel()
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=100", "--currency=TND:3",
+		"--time-limit=90s")}
+	delay, b := n.distance(t), &banks{network: n, payer: callerOf(&n.Gateways[0])}
+	awaitPath(t, b.payer, "/readyz")
+	payments := make([]string, 1000)
+	for i := range payments {
+		payments[i] = credit(1, tag("UETR", uuid.NewString()), "500", "")
+	}
+	message := pacs008(payments...)
+	want(t, "rejections at first", strings.Count(b.send(t, b.payer, message).statuses(), "RJCT AM04"), len(payments))
+	delay.Store(int64(150 * time.Millisecond))
+	want(t, "rejections of the copy", strings.Count(b.send(t, b.payer, message).statuses(), "RJCT AM04"), len(payments))
+}
+
+// A UETR belongs to the first hold that has it, which a gateway with a horizon may have forgotten.
+func TestAGatewayWithAHorizonStatesNoWrongUETR(t *testing.T) {
+	t.Parallel()
+	const horizon = 30 * time.Second
+	n := start(t)
+	b := &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1])}
+	uetr := uuid.NewString()
+	old := b.commit(t, "transfer", "0:1", "1:1", "7", "--hold-until=1h", "--key="+uetr)
+	e2e.Eventually(t, "the hold to be out of reach", func() bool {
+		return read[api.Health](t, b.payee, "/v1/status").Time.Sub(old.Time) > horizon+ledger.KeyLead+3*time.Second
+	})
+	short := callerOf(n.another(t, &n.Gateways[1], "--standby", "--horizon="+horizon.String()))
+	awaitPath(t, short, "/readyz")
+	want(t, "the hold is forgotten", read[api.Health](t, short, "/v1/status").HorizonPosition >= old.Position, true)
+	again := b.commit(t, "transfer", "1:2", "1:1", "8", "--hold-until=1h", "--key="+uetr)
+	b.commit(t, "accept", fmt.Sprint(old.Position), "--processor=1")
+	last := b.commit(t, "accept", fmt.Sprint(again.Position), "--processor=1")
+	path := fmt.Sprintf("/v1/iso20022/statements/1:1?after=%d&min_position=%d", again.Position, last.Position)
+	whole, _ := b.exchange(t, b.payee, path, nil)
+	want(t, "only the first keeps its UETR", strings.Count(whole.all("UETR"), uetr), 1)
+	partial, _ := b.exchange(t, short, path, nil)
+	want(t, "the payments", partial.all("ClrSysRef"), fmt.Sprint(old.Position, again.Position))
+	want(t, "their UETRs", partial.all("UETR"), "")
+}
