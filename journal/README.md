@@ -215,6 +215,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W7a: `audit --until` reported the suspensions and embargoes of a later position](bug-w7a-sanctions-inside-a-block.md): they are worked out up to the position.
 - [W7k: damage to an audit's saved keys hid or invented a repeat](bug-w7k-damaged-keys-of-an-audit.md): each file has a checksum.
 - [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet.
+- [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet. Open for an empty disk that hears only a thief of both kinds.
 - [W8: retired keys convinced an audit](bug-w8-retired-keys-and-audits.md): what it reads must lead to the latest roster that it hears of.
 - [W8 and W13: keys that had left the roster convinced a client](bug-w8-retired-keys-client.md): a seal with a retired key in it needs a chain of hashes.
 - [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): one honest validator is enough now, and nothing can help a client that hears none.
