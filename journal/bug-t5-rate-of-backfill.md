@@ -16,3 +16,6 @@ they still get at most a sixteenth of the highest pace: 32 MiB or 128 blocks a s
 That has not been measured at full size.
 
 **Tried by another.** The test fails if a block counts for four times its size. The rate was not measured on real processes.
+
+**Later.** The independent check of the promises measured it at f9c121b: 1,510 blocks took 12 s, whether they held 4 MiB or 255. Wiped archives that lacked over 6,000 blocks missed its limit of 60 s, and lost nothing.
+The guide had left out the limit of 128 blocks a second, and now has it. We did not raise it: it keeps old blocks from [crowding out new ones](bug-h13-backfill-on-a-starved-machine.md), and lifting it safely means checking them off the protocol's goroutine.
