@@ -95,6 +95,12 @@ func (c *Client) Holds(ctx context.Context, minPosition, after uint64, limit int
 	return Holds(reply.Holds), err
 }
 
+// HoldsOn is Holds for those that have set aside one account's money. Each call of either passes over all open holds.
+func (c *Client) HoldsOn(ctx context.Context, account ledger.Account, minPosition, after uint64, limit int) (Holds, error) {
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.HoldsOn(request, account, after, limit, minPosition) })
+	return Holds(reply.Holds), err
+}
+
 // Profile returns what one of the processor's own accounts was opened with, which may be nothing.
 func (c *Client) Profile(ctx context.Context, account ledger.Account) ([]byte, error) {
 	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Profile(request, account) })

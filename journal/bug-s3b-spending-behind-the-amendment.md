@@ -16,3 +16,5 @@ We did not reject the entries behind it instead. They would still be logged, and
 
 **Cost.** A rule of execution has changed. Replacing a key by amendment came with version 3 of genesis, which no release has had, so the version stays.
 A busy gateway may fail to submit the amendment that replaces its own key.
+
+**Tried by another.** A busy gateway could not replace its own key, also on a repeat. The same files were then posted through the authority's gateway, nothing was logged under the old key afterwards, and the audit passed.

@@ -12,3 +12,5 @@ The API and `tidewater chain` read the same text as decimal. Files of fixed-widt
 **Test.** The part "exit codes" of `TestInstantPayments`, on real processes. It fails without the fix. The tester's script now pays 2500 with each command, and accepts hold 50.
 
 **Cost.** `0x10` and `1_000` are now errors of usage.
+
+**Tried by another.** Padded, signed, empty and overflowing numbers, `1_0` and `1e2`, as amounts, positions, processors, keys and quotas. Nothing broke.

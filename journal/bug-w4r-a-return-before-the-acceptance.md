@@ -12,3 +12,5 @@ The first gateway thawed, and its copy was paid.
 **Test.** The part "returns of what was not paid" of `TestInstantPayments`, on real processes.
 
 **Cost.** The bank must send such a return again to get a final status.
+
+**Tried by another.** Returns before an acceptance, before a refusal and for too much, and 60 races of two copies against the acceptance. Nothing broke. The first tester's script now gets `PDNG`, and then `ACSC`.

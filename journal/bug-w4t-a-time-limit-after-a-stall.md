@@ -8,8 +8,11 @@ acceptance after 62 s was paid.
 **Cause.** The limit was counted from `LogTime`, which is the latest that the log's clock can be showing. It comes from how long a nonce took to be sealed, so after a stall it is too late by the whole stall, until a second nonce is sealed.
 
 **Fix.** The client also keeps the earliest that the log's clock can be showing: the time of a header, plus what has passed since it came. A message is dated at most half a second after that, which also decides whether its settlement day has come.
-It waits while the two bounds are further apart than a current gateway may lag. A leader can move the earlier bound only by the skew that voters allow, and never past the later one.
+If the bounds are further apart than that and a tenth of the limit, the gateway first has a fresh nonce sealed, and waits until they are within 2.5 s. A leader can move the earlier bound only by the skew that voters allow, and never past the later one.
 
-**Test.** `TestAGatewayThatStartsInAStallKeepsTheTimeLimit`, on real processes.
+**Test.** `TestAGatewayThatStartsInAStallKeepsTheTimeLimit` and `TestAGatewayWhoseHeadersHaveAllBeenLateGivesAPaymentItsTime`, on real processes. The tester's longest hold now lasts 20.3 s.
 
-**Cost.** At a gateway that has never had a header within half a second of its time, holds are shorter by the difference. A message may wait for one more nonce after a start.
+**Cost.** At a gateway that has never had a header within half a second of its time, holds are shorter by the difference, which is 2 s at most. A message may wait for one more nonce after a start, and gets 503 at a gateway whose headers have all been over 2.5 s late.
+
+**Tried by another.** The first fix allowed the bounds to be 10 s apart, whatever the limit. A gateway that started behind a backlog then dated payments up to 9.5 s too early, and with a limit of 5 s rejected a quarter of them for good.
+That is why it now asks for a nonce. That tester's script has since had no rejection in 309 payments.

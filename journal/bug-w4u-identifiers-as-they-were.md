@@ -15,3 +15,5 @@ Date: 2027-01-06. Commit: d7805bf. Status: current.
 **Test.** The part "identifiers as they were" of `TestInstantPayments`, and `TestAGatewayWithAHorizonStatesNoWrongUETR`, on real processes.
 
 **Cost.** A transfer between two accounts of one processor can have one UETR in the debit's statement and another in the credit's. With a horizon, a payee's statement has no UETR for most holds.
+
+**Tried by another.** Answers to seventeen awkward references were all taken.

@@ -248,8 +248,9 @@ func (m *Mirror) Embargoed(account uint32) bool { return m.embargoed[account] }
 // OpenHolds returns how many holds are open from or to the processor.
 func (m *Mirror) OpenHolds() int { return len(m.holds) }
 
-// Holds returns the first open holds after a position that are from or to the processor, by position.
-func (m *Mirror) Holds(after uint64, limit int) []ledger.Hold {
+// Holds returns the first open holds after a position that are from or to the processor, by position. If on is not nil,
+// they are only those that have set aside that account's money.
+func (m *Mirror) Holds(on *ledger.Account, after uint64, limit int) []ledger.Hold {
 	var first []ledger.Hold
 	last := uint64(math.MaxUint64) // no hold beyond it can be among them
 	trim := func() {
@@ -259,7 +260,7 @@ func (m *Mirror) Holds(after uint64, limit int) []ledger.Hold {
 		}
 	}
 	for position, hold := range m.holds {
-		if position <= after || position >= last {
+		if position <= after || position >= last || on != nil && hold.From != *on {
 			continue
 		}
 		if first = append(first, hold); len(first) > 2*limit {

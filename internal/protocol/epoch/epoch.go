@@ -195,7 +195,7 @@ func (s *State) drawIfDue(roster *ledger.Roster) {
 	}
 	var hopeless proof.Committees
 	for c := range s.Stalled().All() {
-		if s.records[c].health == stuck {
+		if s.records[c].health == stuck && !s.Benched(c) { // a benched one may well have its quorum
 			hopeless = hopeless.With(c)
 		}
 		s.records[c].health = stuck

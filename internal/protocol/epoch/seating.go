@@ -100,7 +100,7 @@ func (d *draw) level(s Seating) bool {
 // again, so a quarter of every committee moves. Each of those columns also takes in one reserve, as far as they go.
 //
 // Nobody reports on reserves, or on a committee that orders nothing, so what the log shows of both may be long out of date.
-// A committee that has been stuck for a whole epoch has nothing to lose, so in time every reserve is tried in every seat of it.
+// A committee that has been stuck for a whole epoch may stay so for ever otherwise, so in time every reserve is tried in every seat of it.
 func (s Seating) shuffled(roster *ledger.Roster, epoch uint64, seed canon.Hash, absent func(ledger.ValidatorID) absence,
 	stuck proof.Committees,
 ) Seating {

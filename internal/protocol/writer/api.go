@@ -200,7 +200,12 @@ func (w *Writer) Totals(request, minPosition uint64) { w.reads.Totals(request, m
 
 // Holds asks for the first open holds after a position that are from or to the processor, at a position as for Balances.
 func (w *Writer) Holds(request, after uint64, limit int, minPosition uint64) {
-	w.reads.Holds(request, after, limit, minPosition)
+	w.reads.Holds(request, nil, after, limit, minPosition)
+}
+
+// HoldsOn is Holds for those that have set aside one account's money.
+func (w *Writer) HoldsOn(request uint64, account ledger.Account, after uint64, limit int, minPosition uint64) {
+	w.reads.Holds(request, &account, after, limit, minPosition)
 }
 
 // Profile asks for the profile of one of the processor's own accounts.

@@ -150,6 +150,23 @@ func TestReadsAreBounded(t *testing.T) {
 	}
 }
 
+func TestOneListFindsAnAccountsHoldBehindManyOthers(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	u.reach(Writing)
+	holds := payments(1, 100)
+	for i := range holds {
+		holds[i].HoldUntil, holds[i].From.Index = w.now.Add(time.Hour).UnixNano(), 1
+	}
+	last := &holds[len(holds)-1]
+	last.From.Index = 2
+	u.commit(holds...)
+	u.HoldsOn(u.request(), last.From, 0, 10, 0)
+	if got := u.reply(u.requests).Holds; len(got.Holds) != 1 || got.Holds[0].From != last.From || got.More {
+		t.Errorf("the list is %+v", got)
+	}
+}
+
 func TestListsOfHoldsComeInPagesAndOneAtATime(t *testing.T) {
 	const open, page = 900, 400
 	w := newWorld(t, testnet.Shape{})

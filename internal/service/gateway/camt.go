@@ -22,7 +22,7 @@ import (
 
 const statementsPath = "/v1/iso20022/statements/"
 
-const holdsAtOnce = 1000
+const holdsAtOnce = 10_000
 
 // xmlPage is an xmlAnswer that may have a sequel.
 type xmlPage struct {
@@ -177,8 +177,8 @@ func (g *gateway) bookings(ctx context.Context, p period, shown uint64, limit in
 // those is open still, or has ended since, so the search reads no further than the last such end.
 func (g *gateway) olderHolds(ctx context.Context, p period, held int64, anchor history.Anchor) ([]ledger.Hold, error) {
 	start, open := min(p.after, p.last), map[uint64]ledger.Hold{}
-	for after, more := uint64(0), true; more && after < start; {
-		list, err := g.client.Holds(ctx, p.last, after, holdsAtOnce)
+	for after, more := uint64(0), true; more && after < start && held > 0; {
+		list, err := g.client.HoldsOn(ctx, p.account, p.last, after, holdsAtOnce)
 		if err == nil {
 			err = g.history.Await(ctx, list.Position)
 		}
@@ -186,7 +186,7 @@ func (g *gateway) olderHolds(ctx context.Context, p period, held int64, anchor h
 			return nil, err
 		}
 		for _, h := range list.Holds {
-			if after = h.Position; h.Position <= start && h.From == p.account {
+			if after = h.Position; h.Position <= start {
 				open[h.Position], held = h, held-h.Amount
 			}
 		}
@@ -195,7 +195,7 @@ func (g *gateway) olderHolds(ctx context.Context, p period, held int64, anchor h
 	for some := (history.Statement{Through: start, More: true}); some.More && held > 0; {
 		err := ctx.Err()
 		if err == nil {
-			some, err = g.history.HeldStatement(p.account.Index, some.Through, holdsAtOnce, anchor)
+			some, err = g.history.HeldStatement(p.account.Index, some.Through, eventsAtOnce, anchor)
 		}
 		if err != nil {
 			return nil, err

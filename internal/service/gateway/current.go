@@ -67,16 +67,15 @@ func (g *gateway) awaitPeriod(ctx context.Context, end int64) error {
 const headerDelay = 500 * time.Millisecond
 
 // awaitTime returns the log's time, for counting a time limit from. That is at most headerDelay too late, so nothing can be paid long
-// after its limit. It waits while the time could be more than maxLag too early, which would make a payment expire at once.
+// after its limit. Too early a time would make a payment expire for good. So if it could be early by a tenth of the limit, a fresh
+// nonce is sealed first, which makes both bounds as tight as the network allows: a quarter of maxLag, unless it is failing.
 func (g *gateway) awaitTime(ctx context.Context) (time.Time, error) {
-	for {
-		if earliest, latest, known := g.client.LogTimeRange(); known && latest.Sub(earliest) <= g.maxLag() {
+	for doubt := headerDelay + g.scheme.TimeLimit/10; ; doubt = max(doubt, g.maxLag()/4) {
+		if earliest, latest, known := g.client.LogTimeRange(); known && latest.Sub(earliest) <= doubt {
 			return earliest.Add(min(latest.Sub(earliest), headerDelay)), nil
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
-			return time.Time{}, ctx.Err()
+		if err := g.catchUp(ctx); err != nil {
+			return time.Time{}, err
 		}
 	}
 }

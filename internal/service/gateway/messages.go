@@ -84,7 +84,7 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 	}
 	now, err := g.awaitTime(ctx) // holds lapse by the log's clock, and not by this machine's
 	if err != nil {
-		return nil, learning()
+		return nil, err
 	}
 	message, fault := g.scheme.Read(data, now)
 	if fault != nil {

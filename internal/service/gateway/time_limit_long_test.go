@@ -47,3 +47,29 @@ func TestAGatewayThatStartsInAStallKeepsTheTimeLimit(t *testing.T) {
 		}
 	}
 }
+
+// A gateway that has had only late headers since its start, as behind a backlog, takes the log's time to be earlier than it is.
+func TestAGatewayWhoseHeadersHaveAllBeenLateGivesAPaymentItsTime(t *testing.T) {
+	t.Parallel()
+	const limit, lateness = 5 * time.Second, 3500 * time.Millisecond
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=100", "--currency=TND:3",
+		"--time-limit="+limit.String())}
+	delay, b := n.distance(t), &banks{network: n, payer: callerOf(&n.Gateways[0])}
+	pay(t, b.payer, transfer(1, "0:1", "1:1", 1))
+	n.Kill(&n.Gateways[0].Process)
+	delay.Store(int64(lateness))
+	n.Restart(&n.Gateways[0].Process)
+	awaitPath(t, b.payer, "/readyz")
+
+	uetr, sent := uuid.NewString(), time.Now()
+	time.AfterFunc(time.Second, func() { delay.Store(0) })
+	b.begin(t, b.payer, pacs008(credit(2, tag("UETR", uetr), "1", "")))
+	var logged api.Lookup
+	e2e.Eventually(t, "the payment", func() bool {
+		logged = read[api.Lookup](t, b.payer, "/v1/transfers/%s", uetr)
+		return logged.Transfer != nil
+	})
+	if given := logged.Transfer.HoldUntil.Sub(sent); given < limit-2*time.Second {
+		t.Errorf("the payment was given %v from when it was sent", given)
+	}
+}

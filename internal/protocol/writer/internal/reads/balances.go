@@ -66,8 +66,8 @@ func (rs *Reads) Totals(request, minPosition uint64) {
 	rs.begin(&read{request: request, step: step})
 }
 
-// Holds asks for the first open holds after a position.
-func (rs *Reads) Holds(request, after uint64, limit int, minPosition uint64) {
+// Holds asks for the first open holds after a position: all, or those on one account.
+func (rs *Reads) Holds(request uint64, on *ledger.Account, after uint64, limit int, minPosition uint64) {
 	if limit < 1 || limit > maxHolds {
 		rs.refuse(request, fmt.Errorf("%w: a read takes 1 to %d holds, not %d", env.ErrInvalid, maxHolds, limit))
 		return
@@ -80,7 +80,7 @@ func (rs *Reads) Holds(request, after uint64, limit int, minPosition uint64) {
 			return env.Reply{}, false
 		}
 		rs.nextList = rs.env.Now.Add(time.Duration(mirror.OpenHolds()) * restPerHold)
-		holds := mirror.Holds(after, limit+1)
+		holds := mirror.Holds(on, after, limit+1)
 		return env.Reply{Holds: env.Holds{Position: position, Holds: holds[:min(len(holds), limit)], More: len(holds) > limit}}, true
 	}
 	rs.begin(&read{request: request, step: step})
