@@ -38,7 +38,7 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 			return nil, wal.Live{}, err
 		}
 	}
-	s.startScrub(state.Books())
+	s.startScrub()
 	return state, s.Live(), s.Err()
 }
 

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -29,12 +31,8 @@ func (p *profiles) page(id wire.PageID, count int) ([][]byte, error) {
 	if !ahead && sum.hash != hashes[id.Number] {
 		return nil, catchup.ErrGone
 	}
-	data, err := p.read(id, sum.cells)
-	if errors.Is(err, errDamaged) || err == nil && checksum(data) != sum.checksum {
-		p.log.Warn("a page of profiles is damaged, and will be fetched again", "book", id.Book, "page", id.Number)
-		p.forget(id)
-		return nil, catchup.ErrGone
-	} else if err != nil {
+	data, err := p.readChecked(id, sum)
+	if err != nil {
 		return nil, err
 	}
 	cells, list := parseCells(data), make([][]byte, count)
@@ -45,21 +43,63 @@ func (p *profiles) page(id wire.PageID, count int) ([][]byte, error) {
 	return list, nil
 }
 
+// readChecked returns the cells that a sum describes, or forgets the page if they are damaged. The caller holds p.cells.
+func (p *profiles) readChecked(id wire.PageID, sum pageSum) ([]byte, error) {
+	data, err := p.read(id, sum.cells)
+	if errors.Is(err, errDamaged) || err == nil && checksum(data) != sum.checksum {
+		p.log.Warn("a page of profiles is damaged, and will be fetched again", "book", id.Book, "page", id.Number)
+		p.forget(id)
+		return nil, catchup.ErrGone
+	}
+	return data, err
+}
+
+// indexed returns the pages for which the index has cells, in the order of their files.
+func (p *profiles) indexed() (ids []wire.PageID) {
+	p.mu.Lock()
+	for id, sum := range p.pages {
+		if sum.cells > 0 {
+			ids = append(ids, id)
+		}
+	}
+	p.mu.Unlock()
+	slices.SortFunc(ids, func(a, b wire.PageID) int {
+		return cmp.Or(cmp.Compare(a.Book, b.Book), cmp.Compare(a.Number, b.Number))
+	})
+	return ids
+}
+
+// check reads a page back against the index alone. After damage the books may be older than the page, which will
+// still count as held once they have caught up.
+func (p *profiles) check(id wire.PageID) error {
+	p.cells.RLock()
+	defer p.cells.RUnlock()
+	sum, _ := p.sum(id)
+	_, err := p.readChecked(id, sum)
+	return err
+}
+
 func (p *profiles) forget(id wire.PageID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pages[id], p.damaged[id] = pageSum{}, true
 }
 
-// mended reports whether every page that was found damaged is whole again.
+// mended reports whether every page that was found damaged is whole again. One of which the books know nothing
+// yet cannot be fetched, so it does not count until they do.
 func (p *profiles) mended() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for id := range p.damaged {
-		if int(id.Book) < len(p.books.Books) {
-			if hashes := p.books.Books[id.Book].Profiles; int(id.Number) < len(hashes) && p.pages[id].hash != hashes[id.Number] {
-				return false
-			}
+		if int(id.Book) >= len(p.books.Books) {
+			continue
+		}
+		hashes := p.books.Books[id.Book].Profiles
+		if int(id.Number) >= len(hashes) || hashes[id.Number].IsZero() {
+			continue
+		}
+		if p.pages[id].hash != hashes[id.Number] {
+			return false
 		}
 		delete(p.damaged, id)
 	}

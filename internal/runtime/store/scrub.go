@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
@@ -75,15 +74,8 @@ func (s *Store) Sound() uint64 {
 	return height
 }
 
-func (s *Store) startScrub(books *ledger.Books) {
-	var pages []wire.PageID
-	for book := range books.Books {
-		for number, hash := range books.Books[book].Profiles {
-			if !hash.IsZero() {
-				pages = append(pages, wire.PageID{Book: uint16(book), Number: uint32(number)})
-			}
-		}
-	}
+func (s *Store) startScrub() {
+	pages := s.profiles.indexed()
 	blocks := catchup.Span{First: 1, Last: s.Height()}
 	s.scrub.update(func() { s.scrub.begun, s.scrub.blocks, s.scrub.pages = true, blocks, len(pages) })
 	s.background.Go(func() {
@@ -148,7 +140,7 @@ func (s *Store) scrubBlocks(span catchup.Span) (left catchup.Span, failure error
 // scrubPages returns the pages that it could not read, and why it could not read the last.
 func (s *Store) scrubPages(pages []wire.PageID) (left []wire.PageID, failure error) {
 	for _, id := range pages {
-		if _, err := s.Page(id, 0); undecided(err) {
+		if err := s.profiles.check(id); undecided(err) {
 			left, failure = append(left, id), err
 		} else {
 			s.scrub.update(func() { s.scrub.pages-- })

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -128,4 +129,61 @@ func TestADamagedPageCountsUntilItIsReplaced(t *testing.T) {
 			t.Fatal("the page was replaced, and still counts")
 		}
 	})
+}
+
+// A start that falls back to an old state keeps the pages of later ones, and they count as held once it has restored a checkpoint.
+func TestPagesAheadOfTheStateAreReadBack(t *testing.T) {
+	s := told()
+	book := uint16(ledger.ProcessorID(0).Book())
+	for name, c := range map[string]struct {
+		page uint32
+		lost int // the first segment that is gone
+	}{
+		"a page without profiles at genesis": {0, 0},
+		"a page that genesis lacks":          {1, 0},
+		"a page that the replay never meets": {1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fs, id := s.written(t), wire.PageID{Book: book, Number: c.page}
+				healthy := s.start(t, killed(fs))
+				defer healthy.Close()
+				books := healthy.state.Books()
+				profiles, err := healthy.Page(id, int(min(books.Books[book].Accounts-id.First(), ledger.ProfilePage)))
+				must(t, err)
+				for _, path := range list(t, fs, "checkpoints") {
+					must(t, fs.Remove(path))
+				}
+				segment := healthy.blocks.dir.join(healthy.blocks.runs[c.lost].segment.name())
+				must(t, errors.Join(fs.Remove(segment), fs.Remove(segment+indexSuffix)))
+				path := list(t, fs, "profiles")[0]
+				data := readFile(t, fs, path)
+				data[int(c.page)*pageBytes] ^= 1
+				writeFile(t, fs, path, data)
+
+				store := s.start(t, fs)
+				defer store.Close()
+				if hashes := store.state.Books().Books[book].Profiles; int(c.page) < len(hashes) && !hashes[c.page].IsZero() {
+					t.Fatalf("the state at height %d knows the page", store.state.Height())
+				}
+				if scrubbed(); !store.Checked(time.Now()) {
+					t.Error("it waits for a page that it cannot ask for")
+				}
+				restored := &chain.Committed{Block: s.blocks[s.height()], Books: books}
+				must(t, errors.Join(store.Keep(catchup.Keep{Restored: restored}), store.Flush()))
+				for number, hash := range books.Books[book].Profiles {
+					if held := store.PageHash(wire.PageID{Book: book, Number: uint32(number)}) == hash; held == (number == int(c.page)) {
+						t.Errorf("page %d is damaged, and page %d counts as held: %v", c.page, number, held)
+					}
+				}
+				if store.Checked(time.Now()) {
+					t.Error("it vouches for a damaged page")
+				}
+				must(t, errors.Join(store.Keep(catchup.Keep{Pages: []*wire.Page{{ID: id, Profiles: profiles}}}), store.Flush()))
+				if !store.Checked(time.Now()) {
+					t.Error("the page was replaced, and still counts")
+				}
+			})
+		})
+	}
 }
