@@ -36,4 +36,9 @@ If too few other archives are named, the disks that prune grow meanwhile, and on
 **What was weighed and left out.** Comparing each segment's length with its index at the start finds a cut file sooner, but not a flipped bit, so no claim could rest on it.
 Remembering the check across starts, for files whose size and times are unchanged, would spare large archives the wait. But it would vouch for a disk that rotted while it was off, which is this bug again.
 
+**The first fix missed some pages.** An independent tester of the fix damaged a profile together with the checkpoints. The validator started from genesis, restored a checkpoint from its peers,
+and said `complete` with the page still wrong. The scrub had listed the pages of the state that the disk could give, but later pages stay in the index, and count as held once the state has caught up.
+It now lists the pages of the index, and checks each against its own checksum whatever the books say. A damaged page of which the books know nothing yet is remembered, and holds up `complete` from when they do.
+Blocks never had this gap, since their scrub goes by the catalog. `TestPagesAheadOfTheStateAreReadBack` fails without this, and that tester's script passes in all three modes. The only cost is reading those pages.
+
 **What remains.** Damage that comes after a block was read or written is found only by a reader, or at the next start. Against that there are only the other archives.

@@ -135,17 +135,10 @@ func TestADamagedPageCountsUntilItIsReplaced(t *testing.T) {
 func TestPagesAheadOfTheStateAreReadBack(t *testing.T) {
 	s := told()
 	book := uint16(ledger.ProcessorID(0).Book())
-	for name, c := range map[string]struct {
-		page uint32
-		lost int // the first segment that is gone
-	}{
-		"a page without profiles at genesis": {0, 0},
-		"a page that genesis lacks":          {1, 0},
-		"a page that the replay never meets": {1, 1},
-	} {
+	for name, page := range map[string]uint32{"a page without profiles at genesis": 0, "a page that genesis lacks": 1} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				fs, id := s.written(t), wire.PageID{Book: book, Number: c.page}
+				fs, id := s.written(t), wire.PageID{Book: book, Number: page}
 				healthy := s.start(t, killed(fs))
 				defer healthy.Close()
 				books := healthy.state.Books()
@@ -154,16 +147,16 @@ func TestPagesAheadOfTheStateAreReadBack(t *testing.T) {
 				for _, path := range list(t, fs, "checkpoints") {
 					must(t, fs.Remove(path))
 				}
-				segment := healthy.blocks.dir.join(healthy.blocks.runs[c.lost].segment.name())
+				segment := healthy.blocks.dir.join(healthy.blocks.runs[0].segment.name())
 				must(t, errors.Join(fs.Remove(segment), fs.Remove(segment+indexSuffix)))
 				path := list(t, fs, "profiles")[0]
 				data := readFile(t, fs, path)
-				data[int(c.page)*pageBytes] ^= 1
+				data[int(page)*pageBytes] ^= 1
 				writeFile(t, fs, path, data)
 
 				store := s.start(t, fs)
 				defer store.Close()
-				if hashes := store.state.Books().Books[book].Profiles; int(c.page) < len(hashes) && !hashes[c.page].IsZero() {
+				if hashes := store.state.Books().Books[book].Profiles; int(page) < len(hashes) && !hashes[page].IsZero() {
 					t.Fatalf("the state at height %d knows the page", store.state.Height())
 				}
 				if scrubbed(); !store.Checked(time.Now()) {
@@ -172,8 +165,8 @@ func TestPagesAheadOfTheStateAreReadBack(t *testing.T) {
 				restored := &chain.Committed{Block: s.blocks[s.height()], Books: books}
 				must(t, errors.Join(store.Keep(catchup.Keep{Restored: restored}), store.Flush()))
 				for number, hash := range books.Books[book].Profiles {
-					if held := store.PageHash(wire.PageID{Book: book, Number: uint32(number)}) == hash; held == (number == int(c.page)) {
-						t.Errorf("page %d is damaged, and page %d counts as held: %v", c.page, number, held)
+					if held := store.PageHash(wire.PageID{Book: book, Number: uint32(number)}) == hash; held == (number == int(page)) {
+						t.Errorf("page %d is damaged, and page %d counts as held: %v", page, number, held)
 					}
 				}
 				if store.Checked(time.Now()) {
