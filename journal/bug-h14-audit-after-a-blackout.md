@@ -40,3 +40,7 @@ While nothing is sealed, an audit to a position that is not there fails one `--p
 of them current, no audit claimed an end. A removed auditor that followed a validator while it caught up got no payment from after the removal. Two things failed, at `2220615`.
 A follower that started in the outage, and then read the live log for 15 s, still failed when interrupted: only a survey counts as hearing a current validator, and the next was a minute away.
 Before this fix it gave its report. And two current validators of four, with the others down, were enough for `--until` to call a position missing, so that does not always take a quorum.
+
+A third tester tried `0df33ae` on real processes, and found nothing wrong. A position that was not there was called missing while the log moved, also with two of seven validators
+giving false answers. A confirmed one never was: a cut-off validator, alone, named or beside a cut-off liar, gave `the log is unavailable`. Followers that began in a blackout
+gave their report once a quorum was back, and one that was interrupted with every validator frozen or dead failed in 4 s.

@@ -26,3 +26,7 @@ needs a checkpoint ([H14](bug-h14-audit-after-a-blackout.md)).
 **Tried by another.** On real processes, with a lone laggard, a laggard beside a full log, and a wiped validator beside one, positions and totals were right or got 502, and the top line
 named those who were down. One case failed, at `2220615`. A validator that is cut off stays current, and a console that has just started takes its old blocks for movement.
 For its first few seconds it said "Every committee is on time", and gave 404 for a confirmed position that only the dead validators held. After 8 s the answer was 502.
+
+At `0df33ae` a third tester got 502 in that case at once, but found that the answers now depend on the followed validator's clock. With that 10 s or 60 s fast, the console said
+"Nothing sealed" while payments committed: throughout if it had only that URL, and for its first second if it had all four. The commit before said "ok". And when the cut-off
+validator's clock was set back 60 s, a new console again gave 404 for a confirmed position.
