@@ -15,6 +15,7 @@ if the console follows a current validator and the log has moved lately, and oth
 For 3 s it answered 404 and said "ok". That validator was still current, so its old blocks counted as sealed when the console first saw them. Now a block counts for when its
 source learned of it, and for no more than the console's patience after its header's time. Ages go by the source's clock, which `/status` now gives. By the console's own,
 a fast clock would call a healthy network halted. To discount only a source's first blocks would miss one that is catching up.
+A third tester then showed that a source with a fast clock did the same, and that one whose clock had been set back passed for fresh. So the age is now the lesser of the two clocks', and a clock by which the block has yet to be sealed does not count.
 
 **Tests.** `TestARestartedValidatorShowsItsLastBlocks`, `TestOldBlocksOfARestartedValidatorAreNoSignThatTheLogMoves`,
 `TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds`, `TestTheStatusHasTheTimeAtWhichItWasAskedFor`,

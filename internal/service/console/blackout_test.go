@@ -83,6 +83,9 @@ func TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds(t *testing.T) {
 		"a slow seal":             {0, -4 * time.Second, 0, true},
 		"a fast console":          {-time.Hour, 0, 0, true},
 		"cut off, a slow console": {time.Hour, -time.Minute, -time.Minute, false},
+		"a fast source":           {time.Minute, -time.Minute, 0, true},
+		"a slow source":           {-time.Minute, time.Minute, 0, true},
+		"cut off, then set back":  {-2 * time.Minute, time.Minute, time.Minute, false},
 	} {
 		c, err := New(Config{Genesis: small.Genesis, StatusURLs: []string{"zero"}})
 		if err != nil {

@@ -152,17 +152,20 @@ func (p *picture) choose() int {
 
 // sealedBy returns the last time at which the log is known to have moved, once the source has shown a block. A block that is new to
 // the console may be old: the source may have been cut off since it was current, or be catching up. So the block counts for when the source
-// learned of it, but for little later than its header's time. Ages are by the source's clock, since the console's may be wrong.
+// learned of it, but for little later than its header's time. Either the source's clock or the console's may be wrong. So its age is
+// the lesser of theirs, and a clock by which it has yet to be sealed says nothing.
 func (p *picture) sealedBy(b *node.Block, now time.Time) time.Time {
-	sealed := b.Time
+	var delay time.Duration
 	if p.source.Current {
-		sealed = sealed.Add(min(b.Committed.Sub(b.Time), p.patience()))
+		delay = min(b.Committed.Sub(b.Time), p.patience())
 	}
-	sealed = now.Add(min(0, sealed.Sub(cmp.Or(p.source.Time, now))))
-	if sealed.Before(p.advanced) {
-		return p.advanced
+	moved := p.advanced
+	for _, age := range []time.Duration{cmp.Or(p.source.Time, now).Sub(b.Time.Add(delay)), now.Sub(b.Time.Add(max(delay, 0)))} {
+		if sealed := now.Add(-max(age, 0)); age > -p.patience() && sealed.After(moved) {
+			moved = sealed
+		}
 	}
-	return sealed
+	return moved
 }
 
 // knowsEnd reports whether the picture's position is where the log ends, but for the last moments.
