@@ -42,3 +42,8 @@ It now lists the pages of the index, and checks each against its own checksum wh
 Blocks never had this gap, since their scrub goes by the catalog. `TestPagesAheadOfTheStateAreReadBack` fails without this, and that tester's script passes in all three modes. The only cost is reading those pages.
 
 **What remains.** Damage that comes after a block was read or written is found only by a reader, or at the next start. Against that there are only the other archives.
+
+**Tried by another.** An independent tester damaged archives and validators that prune 240 times, under load on real processes: segments, indexes, profiles and checkpoints were flipped, zeroed, cut or deleted,
+and some starts were killed halfway. Each became `complete` again, each archive then passed an audit, and pruning went on. A segment that could not be opened held up `complete`, pruning and a change of the fleet until it could.
+The one find was the pages that the first fix missed. That script passes now, and so did the 107 of those rounds that came after the second fix.
+A validator that prunes does not repair a block that it is allowed to prune, and warns of it at each start until the segment goes. The pace of reading was not measured again.

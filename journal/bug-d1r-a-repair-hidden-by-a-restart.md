@@ -13,3 +13,6 @@ Turning to an older copy when a read fails was rejected: that copy could be of a
 **Test.** `TestARepairOutlastsARestart`.
 
 **Cost.** At most one more small segment for each segment of the write-ahead log. A block that is hidden already is fetched once more.
+
+**Tried by another.** An independent tester damaged blocks of a running archive, on real processes, while an older segment for fetched blocks was open. The damage was in finished segments, in the newest one,
+and in a segment of repairs. An audit brought it to light, and it was repaired. After each of five restarts, by SIGKILL or SIGTERM, no block was found damaged or fetched again. Nothing was found.

@@ -14,3 +14,6 @@ refuses the rotation if that would cross a mount. Writing into a mounted file wa
 **Tests.** `TestARotationReplacesTheFileThatALinkNames` on real processes, and `TestAKeyFileThatIsMountedByItselfIsNotRotated`, which is skipped where the system allows no private mounts.
 
 **Cost.** The target's folder must be writable, and a link that is pointed elsewhere takes a restart. Finish a rotation through a link before upgrading, or move its `.next-` and `.from-` files beside the target, under its name.
+
+**Tried by another.** An independent tester rotated a key eight times through a chain of two relative links, with a standby on the target, and killed the gateway at various moments in seven of them.
+Each time the target had the new key, the link stayed, no stray key was left, and payments went on. A file that was mounted by itself was refused, also when read-only or behind a link. Nothing was found. No HSM was tried.

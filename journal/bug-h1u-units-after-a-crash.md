@@ -13,3 +13,6 @@ Restarting after code 2 was rejected: a wrong PIN would then be tried until the 
 **Test.** `TestUnitsRestartAfterACrash`.
 
 **Cost.** A crash prints the stacks of all goroutines.
+
+**Tried by another.** An independent tester sent SIGABRT, SIGSEGV and SIGQUIT to a validator, a gateway and a console, with the units' `GOTRACEBACK` and limit on core files. Each ended by SIGABRT at once.
+SIGTERM still gave 0, and a missing configuration 2. Nothing was found. This too was without systemd.

@@ -13,3 +13,6 @@ Asking first whether the refusal is an old one was rejected, since that takes a 
 **Test.** `TestAnAmendmentThatWasRefusedCanBeSubmittedAgain` in `test/e2e/operators`.
 
 **Cost.** A first refusal is logged twice, and so takes two of the processor's costly entries for the epoch. After a success under a fresh key, repeating the command says that the amendment may be logged already.
+
+**Tried by another.** An independent tester had a re-keying refused while its processor was pending, and later submitted it three times at once. It was logged once, and the other two runs said that it might be logged already.
+A suspension that was submitted again after the reinstatement, through the same gateway and another, did not apply twice. The first gateway gave its old `posted`. Nothing was found. `over_quota` was not tried.

@@ -12,3 +12,6 @@ In a test, the same damage hid a true repeat, and the audit passed.
 **Test.** `TestDamageToSavedKeysNeitherHidesNorInventsARepeat`.
 
 **Cost.** Each check reads the files once more; that was not measured. A `--state` that was saved without these checksums is refused.
+
+**Tried by another.** An independent tester flipped, cut, deleted and swapped files of saved keys, and deleted their folder. Each resumed audit failed and named a file, also when it was run again.
+Bytes after a file's saved end, and eight interruptions of a follower by SIGKILL or SIGTERM, raised no false alarm. Nothing was found.
