@@ -38,7 +38,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,8 +82,7 @@ type Client struct {
 	// lead, once it is known, is the most by which the log's clock is ahead of the client's.
 	lead      time.Duration
 	leadKnown bool
-	// leastLead is the least, by the header that came soonest after its time.
-	leastLead time.Duration
+	least     leastLead
 	undos     []func(*loop) // see undo
 
 	running context.Context
@@ -118,7 +116,6 @@ func Open(options Options) (*Client, error) {
 	}
 
 	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan delivery, feedBacklog), done: make(chan struct{})}
-	c.leastLead = math.MinInt64
 	c.feedStuck.Store(new(make(chan struct{})))
 	c.clock, c.rollTurn = steadyClock{time.Now()}, make(chan struct{}, 1)
 	c.inbox.room, c.inbox.filled, c.inbox.heaped = options.MaxPending, make(chan struct{}, 1), make(chan struct{}, 1)

@@ -28,5 +28,26 @@ func (c *Client) LogTimeRange() (earliest, latest time.Time, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.clock.now()
-	return now.Add(c.leastLead), now.Add(c.lead), c.leadKnown
+	return now.Add(c.least.lead), now.Add(max(c.lead, c.least.lead)), c.leadKnown
+}
+
+// leastLead is the least by which the log's clock is ahead of the client's: no header comes before its time.
+type leastLead struct {
+	lead time.Duration
+	head int64 // the time of the last header
+}
+
+// note takes the head's time. Either clock may drift, so what earlier headers have shown gives way to the most that the lead
+// can be, and that in turn to the latest header.
+func (l *leastLead) note(head int64, now time.Time, most time.Duration, mostKnown bool) {
+	if head == l.head {
+		return
+	}
+	shown := time.Unix(0, head).Sub(now)
+	if l.head == 0 {
+		l.lead = shown
+	} else if mostKnown {
+		l.lead = min(l.lead, most)
+	}
+	l.lead, l.head = max(l.lead, shown), head
 }

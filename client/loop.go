@@ -152,10 +152,7 @@ func (l *loop) publish(progress Progress) {
 	l.mu.Lock()
 	l.progress = progress
 	l.lead, l.leadKnown = l.writer.Lead()
-	l.leastLead = max(l.leastLead, time.Unix(0, progress.Time).Sub(l.clock.now()))
-	if l.leadKnown {
-		l.leastLead = min(l.leastLead, l.lead)
-	}
+	l.least.note(progress.Time, l.clock.now(), l.lead, l.leadKnown)
 	l.mu.Unlock()
 	if progress.State == Writing {
 		for _, acquired := range l.acquirers {

@@ -6,8 +6,9 @@ Date: 2027-01-06. Commit: d7805bf. Status: current.
 
 **Cause.** To tell a copy from another payment with the same identifier, the gateway reads the logged entry. A rejected one is not in its history, so it asked a validator about each in turn, and always began with the first.
 
-**Fix.** It asks about sixteen at once.
+**Fix.** It reads them as it does [old holds](bug-w5b-ends-of-old-holds.md): side by side, sixteen with each receipt, and kept, so that a retry gets further.
+A first fix only asked about sixteen at once, each with a second's patience. A second tester sent sixteen such messages together, and nearly every question then timed out while it waited for the key's quota.
 
-**Test.** `TestACopyOfALargeRejectedMessageGetsItsFinalStatuses`, on real processes with 150 ms of delay.
+**Test.** `TestACopyOfALargeRejectedMessageGetsItsFinalStatuses`, on real processes with 150 ms of delay, and then 2 s.
 
-**Cost.** Such a message takes up to sixteen of the gateway's reads at a time.
+**Cost.** None beyond that of the entries that are kept.

@@ -8,7 +8,7 @@ acceptance after 62 s was paid.
 **Cause.** The limit was counted from `LogTime`, which is the latest that the log's clock can be showing. It comes from how long a nonce took to be sealed, so after a stall it is too late by the whole stall, until a second nonce is sealed.
 
 **Fix.** The client also keeps the earliest that the log's clock can be showing: the time of a header, plus what has passed since it came. A message is dated at most half a second after that, which also decides whether its settlement day has come.
-If the bounds are further apart than that and a tenth of the limit, the gateway first has a fresh nonce sealed, and waits until they are within 2.5 s. A leader can move the earlier bound only by the skew that voters allow, and never past the later one.
+If the bounds are further apart than that and a tenth of the limit, the gateway first has a fresh nonce sealed, and waits until they are within 2.5 s. A leader can move the earlier bound only by the skew that voters allow, and past the later one only until the next header.
 
 **Test.** `TestAGatewayThatStartsInAStallKeepsTheTimeLimit` and `TestAGatewayWhoseHeadersHaveAllBeenLateGivesAPaymentItsTime`, on real processes. The tester's longest hold now lasts 20.3 s.
 
@@ -16,3 +16,6 @@ If the bounds are further apart than that and a tenth of the limit, the gateway 
 
 **Tried by another.** The first fix allowed the bounds to be 10 s apart, whatever the limit. A gateway that started behind a backlog then dated payments up to 9.5 s too early, and with a limit of 5 s rejected a quarter of them for good.
 That is why it now asks for a nonce. That tester's script has since had no rejection in 309 payments.
+
+A third tester stepped all validators' clocks ahead by 4 s. The later bound does not rise for so little, and it capped the earlier one, so payments were dated that much too early until a restart. The latest header now counts whatever
+the later bound says (`TestTheEarliestTimeFollowsAClockThatDrifts`).

@@ -30,6 +30,8 @@ func TestACopyOfALargeRejectedMessageGetsItsFinalStatuses(t *testing.T) {
 	want(t, "rejections at first", strings.Count(b.send(t, b.payer, message).statuses(), "RJCT AM04"), len(payments))
 	delay.Store(int64(150 * time.Millisecond))
 	want(t, "rejections of the copy", strings.Count(b.send(t, b.payer, message).statuses(), "RJCT AM04"), len(payments))
+	delay.Store(int64(2 * time.Second)) // as when many such messages wait for the key's quota
+	want(t, "rejections of a later copy", strings.Count(b.send(t, b.payer, message).statuses(), "RJCT AM04"), len(payments))
 }
 
 // A UETR belongs to the first hold that has it, which a gateway with a horizon may have forgotten.

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -31,7 +29,6 @@ const (
 	xmlType      = "application/xml"
 	// messageWait is the default wait of a message, which outlasts any time limit.
 	messageWait = "2m"
-	notesAtOnce = 16
 )
 
 // xmlAnswer is a handler's XML body.
@@ -172,35 +169,47 @@ func (x *exchange) pay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A copy of a rejected payment costs a question to a validator. One after another, those of a large message outlast any wait.
-	var notes errgroup.Group
-	notes.SetLimit(notesAtOnce)
+	var rejected []uint64 // where copies are logged that only validators can show, in the order in which they are needed
 	for i := range x.open {
-		notes.Go(func() error {
-			x.note(ctx, i, results[places[i]])
-			return nil
-		})
+		if r := results[places[i]]; r.Status == client.Conflict && r.Position != 0 && !r.Outcome.Succeeded() {
+			rejected = append(rejected, r.Position)
+		}
 	}
-	_ = notes.Wait() // they return no errors
+	for i := range x.open {
+		if len(rejected) > 0 && rejected[0] == results[places[i]].Position {
+			rejected = rejected[1:]
+		}
+		x.note(ctx, i, results[places[i]], rejected...)
+	}
 	x.awaitEnds(ctx)
 	return nil
+}
+
+// loggedAs returns the entry that a result belongs to. A rejected one is not in the history, and costs a question to a validator. One
+// after another, those of a large message would outlast any wait, so the next positions are read meanwhile, and all are kept for a retry.
+func (x *exchange) loggedAs(ctx context.Context, result client.Result, next []uint64) (entry ledger.Entry, known bool) {
+	if result.Outcome.Succeeded() {
+		// A result comes before its event. Validators get only a moment to say what it was, but the sender has time.
+		if entry, known = x.contents(ctx, result); !known && x.history.Await(ctx, result.Position) == nil {
+			entry, known = x.contents(ctx, result)
+		}
+		return entry, known
+	}
+	logged, err := x.client.EntryAt(ctx, result.Position, next...)
+	return logged.Entry, err == nil
 }
 
 // note gives a payment or a return the status of its result.
 //
 // One that is sent again always meets a conflict, since its memo has a fresh nonce, and its hold may be counted from another
 // moment. The digest in the logged memo then tells whether it is the same transaction. Without it, no final status is sure.
-func (x *exchange) note(ctx context.Context, i int, result client.Result) {
+func (x *exchange) note(ctx context.Context, i int, result client.Result, next ...uint64) {
 	t := &x.transactions[i]
 	logged := t.Entry
 	if result.Status == client.Conflict && result.Position != 0 {
 		result.Status = client.Committed
 		var known bool
-		// A result comes before its event. Validators get only a moment to say what it was, but the sender has time.
-		if logged, known = x.contents(ctx, result); !known && x.history.Await(ctx, result.Position) == nil {
-			logged, known = x.contents(ctx, result)
-		}
-		if !known {
+		if logged, known = x.loggedAs(ctx, result, next); !known {
 			return
 		}
 		sent := t.Entry
