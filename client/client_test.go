@@ -265,6 +265,24 @@ func testBlackout(p *processor) {
 	p.audit(append(before, p.commit(c, p.payments(0, 1499)...)...))
 }
 
+func TestACallThatIsLargerThanTheRoomLeftIsRefused(t *testing.T) {
+	n := testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
+		for i := range g.Validators {
+			g.Validators[i].Address = "127.0.0.1:1" // nobody listens
+		}
+	}})
+	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0], MaxPending: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	own, ignore := testnet.Transfer(1, "0:1", "1:1", 5), func(int, client.Result) {}
+	first, second := c.Submit([]ledger.Entry{own}, ignore), c.Submit([]ledger.Entry{own, own}, ignore)
+	if first != nil || !errors.Is(second, client.ErrOverloaded) {
+		t.Errorf("one entry got %v, and two more %v", first, second)
+	}
+}
+
 func TestRefusalsAndClose(t *testing.T) {
 	n := testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
 		for i := range g.Validators {

@@ -13,4 +13,4 @@ Date: 2027-01-06. Commit: d7805bf. Status: current.
 **Cost.** An empty file, the descriptor's name with `.lock`, stays in the folder.
 
 **Tried by another.** An independent tester ran forty at once in one folder, and forty more of which half went through a link. Every member was described, and of ten runs with one name, one succeeded.
-A link is followed only if its target exists. One whose target is yet to be made is replaced by the descriptor, and no member is lost.
+A link whose target was yet to be made was replaced by the descriptor, though no member was lost. That is now refused (`TestALinkToNoDescriptorIsNotReplaced`).

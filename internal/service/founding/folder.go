@@ -50,6 +50,8 @@ func (f Folder) Generate(m Member, descriptorFile, uri string) (Member, error) {
 	}
 	if target, err := filepath.EvalSymlinks(descriptorFile); err == nil { // or only the link would be replaced
 		descriptorFile = target
+	} else if target, err := os.Readlink(descriptorFile); err == nil {
+		return m, fmt.Errorf("%s is a link to %s, which does not exist; name that file itself", descriptorFile, target)
 	}
 	// Runs take turns, or each would write the descriptor without the other's member.
 	lock := flock.New(descriptorFile + ".lock")

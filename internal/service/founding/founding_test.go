@@ -111,6 +111,15 @@ func TestKeysThatAreMadeAtOnceAreAllDescribed(t *testing.T) {
 	}
 }
 
+func TestALinkToNoDescriptorIsNotReplaced(t *testing.T) {
+	f := Folder(t.TempDir())
+	if err := os.Symlink("shared.json", f.Descriptor()); err != nil {
+		t.Fatal(err)
+	}
+	_, err := f.Generate(Member{Role: Auditor, Party: ledger.Party{Name: "a"}}, f.Descriptor(), "")
+	wantError(t, err, "does not exist")
+}
+
 func TestAnyOrderGivesOneGenesis(t *testing.T) {
 	_, descriptors := founders(t)
 	want := must(Assemble(charter, descriptors))
