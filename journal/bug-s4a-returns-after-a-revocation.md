@@ -14,3 +14,5 @@ The gateway asks `brokenOff`, which sees a revocation behind a deadline, before 
 **Tests.** `TestARevokedTokenSubmitsNoMoreReturns` on real processes, `TestARevocationHoldsAfterTheWaitHasRunOut`, and the cancelled call in `TestOnRealValidators`.
 
 **Cost.** A caller that hangs up also leaves the rest of its returns unsubmitted, until it sends them again. A rotation whose next key has been saved counts as submitted, and is finished.
+
+**Tried by another.** The first tester's script now has 256 of 16,000 returns paid after a revocation, all submitted before it, in two runs of two. Messages, proofs and rotations were only read. Nothing was found.

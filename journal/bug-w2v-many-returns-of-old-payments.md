@@ -12,3 +12,5 @@ when some have been read is `pending`, and its retry gets further. The tester's 
 **Test.** The case `returns` of `TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon`.
 
 **Cost.** That of W5b. A request that is refused for one return may have had up to 32 later payments read in vain.
+
+**Tried by another.** 3,000 returns of scattered old payments, of which another gateway had returned 500, with 200 ms to the validators and one of them frozen. Each try got further, the sixth had every answer, and no payment was returned twice.

@@ -12,3 +12,6 @@ A first fix only asked about sixteen at once, each with a second's patience. A s
 **Test.** `TestACopyOfALargeRejectedMessageGetsItsFinalStatuses`, on real processes with 150 ms of delay, and then 2 s.
 
 **Cost.** None beyond that of the entries that are kept.
+
+**Tried by another.** With the present fix, copies of sixteen such messages get all their statuses in 7 s, and the first tester's one in 1 s. In a shuffled copy of 1,000 payments with mixed outcomes,
+each that had been altered got `AM05`, and each other its first answer. Nothing broke.

@@ -19,3 +19,5 @@ That is why it now asks for a nonce. That tester's script has since had no rejec
 
 A third tester stepped all validators' clocks ahead by 4 s. The later bound does not rise for so little, and it capped the earlier one, so payments were dated that much too early until a restart. The latest header now counts whatever
 the later bound says (`TestTheEarliestTimeFollowsAClockThatDrifts`).
+With that, holds kept their length after the same steps, after a backlog, and after a start in a stall. Just before it, with 1.3 s each way to the validators, every pacs.008 got 503 while transfers in JSON committed
+and `/readyz` said 200: the 2.5 s of the cost are those of a round trip.

@@ -17,3 +17,4 @@ Date: 2027-01-06. Commit: d7805bf. Status: current.
 **Cost.** A transfer between two accounts of one processor can have one UETR in the debit's statement and another in the credit's. With a horizon, a payee's statement has no UETR for most holds.
 
 **Tried by another.** Answers to seventeen awkward references were all taken.
+For the third case, the first tester's script now gets no UETR from the gateway with a horizon, and some 1,900 entries of statements were otherwise the same with a horizon and without.

@@ -21,3 +21,6 @@ A statement whose wait runs out ends its page early, with `more` or a `Link`. Th
 in the tester's case. A stream that needs more than that ends every ten seconds and says why; only a gateway whose horizon is longer than its holds is quick then.
 
 **Not chosen.** Keeping open holds in the history would do nothing for a gateway that starts with no folder, as the tester's did. Leaving the reference out would give two gateways different events.
+
+**Tried by another.** Some 2,500 holds were scattered among 30,000 entries, and then accepted, refused, left to lapse or left open. With 200 ms to the validators, one of them frozen, and a `wait` of 300 ms, the streams and
+both kinds of statement of payer and payee matched those of gateways without a horizon, but for the UETRs of W4u. The first tester's 2,000 acceptances took 0.8 s. Nothing broke. No stream was slow enough to be ended, and the cache was never full.
