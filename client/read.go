@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -56,8 +58,48 @@ func (c *Client) Receipt(ctx context.Context, key ledger.Key) (*proof.Receipt, e
 
 // ReceiptAt returns the verified receipt of any position, such as that of a payment to the processor.
 func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt, error) {
-	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Receipt(request, position) })
-	return reply.Receipt, err
+	begin := func(w *writer.Writer, request uint64) { w.Receipt(request, position) }
+	line, inLine := ctx.Value(lineKey{}).(ReceiptLine)
+	if !inLine {
+		reply, err := c.read(ctx, begin)
+		return reply.Receipt, err
+	}
+	giveBack, err := charge(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer giveBack()
+	select {
+	case line <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	// Validators serve a request although its caller has gone, so it keeps its place until it is answered.
+	replied := make(chan writer.Reply, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(c.running, linePatience)
+		defer cancel()
+		reply, err := c.read(ctx, begin)
+		<-line
+		reply.Err = err
+		replied <- reply
+	}()
+	reply, err := await(ctx, c, replied)
+	return reply.Receipt, cmp.Or(err, reply.Err)
+}
+
+// ReceiptLine has a place for each receipt that one user of a client may be asking validators for. All users spend the key's
+// one quota there, in the order of asking, so without a line one could keep the others waiting for as long as it liked.
+type ReceiptLine chan struct{}
+
+// linePatience is how long a receipt that does not come keeps its place.
+const linePatience = 2 * time.Minute
+
+type lineKey struct{}
+
+// WithReceiptLine returns a context under which every receipt that a call waits for first waits for a place in a line.
+func WithReceiptLine(ctx context.Context, line ReceiptLine) context.Context {
+	return context.WithValue(ctx, lineKey{}, line)
 }
 
 // Balances reads up to 1024 of the processor's own accounts at one position. That is no lower than any
@@ -122,15 +164,26 @@ func WithReadShare(ctx context.Context, share ReadShare) context.Context {
 	return context.WithValue(ctx, shareKey{}, share)
 }
 
-func (c *Client) read(ctx context.Context, begin func(w *writer.Writer, request uint64)) (writer.Reply, error) {
-	if share, charged := ctx.Value(shareKey{}).(ReadShare); charged {
-		if !share.Take() {
-			return writer.Reply{}, ErrOverloaded
-		}
-		defer share.GiveBack()
+// charge takes one read from the context's share, if it has one.
+func charge(ctx context.Context) (giveBack func(), err error) {
+	share, charged := ctx.Value(shareKey{}).(ReadShare)
+	if !charged {
+		return func() {}, nil
 	}
+	if !share.Take() {
+		return nil, ErrOverloaded
+	}
+	return share.GiveBack, nil
+}
+
+func (c *Client) read(ctx context.Context, begin func(w *writer.Writer, request uint64)) (writer.Reply, error) {
+	giveBack, err := charge(ctx)
+	if err != nil {
+		return writer.Reply{}, err
+	}
+	defer giveBack()
 	request, replied := c.requests.Add(1), make(chan writer.Reply, 1)
-	err := c.post(ctx, func(l *loop) {
+	err = c.post(ctx, func(l *loop) {
 		l.takeMail() // so that a key submitted before this call is known
 		l.readers[request] = replied
 		begin(l.writer, request)

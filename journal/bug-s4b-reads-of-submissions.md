@@ -16,4 +16,4 @@ Charging a POST for as long as it is open would have limited a token to 2,048 pa
 The 32 receipts that a client [reads ahead](bug-w5b-ends-of-old-holds.md) are charged to nobody.
 
 **Tried by another.** While 6,000 connections posted such returns, another token got all of its 266 balances, in three runs. But the share counts reads, and not the key's quota at the validators. After one token had asked for
-receipts on 6,000 connections and had gone, another got 503 for its own receipt for 34 s more. That was so before this fix too.
+receipts on 6,000 connections and had gone, another got 503 for its own receipt for 34 s more. That was so before this fix too, and is [S4c](bug-s4c-a-flood-of-receipts.md).

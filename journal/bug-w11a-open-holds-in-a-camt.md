@@ -17,7 +17,7 @@ The payee's statement still has no open holds, since a hold is on the payer's ac
 
 **Test.** The part "holds in statements" of `TestInstantPayments`, on real processes. It has the second and third cases. The first is a race with the same cause as the second, and was tried with the tester's script.
 
-**Cost.** Following the links no longer catches up with the log. A statement with `since` passes once over the processor's open holds, if the account had any then, and the account's later holds as far as the end of the last of those.
+**Cost.** Following the links no longer catches up with the log. A statement with `since` passes over the processor's open holds once for every 10,000 that the account had then, and the account's later holds as far as the end of the last of those.
 
 **Tried by another.** 60 random statements of 3,585 pages, taken while holds were placed and ended, all matched the audit. But the first fix listed all of the processor's holds, a thousand at a time: with 160,000, eight statements
 at once all got 503. It now asks for the account's alone (`TestOneListFindsAnAccountsHoldBehindManyOthers`), and those take 0.2 s. With a horizon, the older holds were fetched one by one, which the fix of W5b has mended.

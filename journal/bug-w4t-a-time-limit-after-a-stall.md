@@ -12,7 +12,7 @@ If the bounds are further apart than that and a tenth of the limit, the gateway 
 
 **Test.** `TestAGatewayThatStartsInAStallKeepsTheTimeLimit` and `TestAGatewayWhoseHeadersHaveAllBeenLateGivesAPaymentItsTime`, on real processes. The tester's longest hold now lasts 20.3 s.
 
-**Cost.** At a gateway that has never had a header within half a second of its time, holds are shorter by the difference, which is 2 s at most. A message may wait for one more nonce after a start, and gets 503 at a gateway whose headers have all been over 2.5 s late.
+**Cost.** At a gateway that has never had a header within half a second of its time, holds are shorter by the difference, which is 2 s at most. A message may wait for one more nonce after a start, and gets 503 at a gateway that has never had a nonce sealed and shown to it within about 2.5 s.
 
 **Tried by another.** The first fix allowed the bounds to be 10 s apart, whatever the limit. A gateway that started behind a backlog then dated payments up to 9.5 s too early, and with a limit of 5 s rejected a quarter of them for good.
 That is why it now asks for a nonce. That tester's script has since had no rejection in 309 payments.

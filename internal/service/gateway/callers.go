@@ -49,6 +49,7 @@ type caller struct {
 	held     [resources]int
 	uploads  *semaphore.Weighted
 	messages *semaphore.Weighted // by their bytes
+	receipts client.ReceiptLine
 }
 
 // visit is a connection that has shown a token.
@@ -151,6 +152,7 @@ func (cs *callers) serve(w http.ResponseWriter, r *http.Request, next http.Handl
 		defer cs.mu.Unlock()
 		v.cancel = nil
 	}()
+	ctx = client.WithReceiptLine(ctx, v.receipts)
 	r = r.WithContext(context.WithValue(context.WithValue(ctx, wholeKey{}, ctx), callerKey{}, v.caller))
 	if r.Method == http.MethodPost {
 		next(w, r.WithContext(client.WithReadShare(r.Context(), readShare{cs, v.caller})))
@@ -190,6 +192,7 @@ func (cs *callers) admit(r *http.Request, cancel context.CancelFunc) (*visit, *a
 	who := cs.byToken[grant.Hash]
 	if who == nil {
 		who = &caller{grant: grant, uploads: semaphore.NewWeighted(maxUploads), messages: semaphore.NewWeighted(maxMessageBytes)}
+		who.receipts = make(client.ReceiptLine, maxReceipts)
 		cs.byToken[grant.Hash] = who
 	}
 	c := r.Context().Value(connKey{}).(net.Conn)

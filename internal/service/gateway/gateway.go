@@ -40,6 +40,7 @@ const (
 	maxStrangers      = 4096    // connections that have shown no token; beyond this one, the quietest is closed
 	maxUploads        = 128     // bodies of one token that are being read
 	maxMessageBytes   = 1 << 26 // of one token's messages in ISO 20022, until they are answered
+	maxReceipts       = 64      // that validators are being asked for on behalf of one token
 	maxReads          = 4096    // as many as the client takes
 	maxStreams        = 512     // of events
 )

@@ -195,3 +195,28 @@ func TestOneTokensReturnsLeaveReadsForTheOthers(t *testing.T) {
 	response, _ := send(t, owner, "GET", "/v1/transfers/1", nil)
 	want(t, "another token's look-up", response.StatusCode, http.StatusOK)
 }
+
+// Each of these receipts costs the key a block of over a megabyte, and validators serve those too whose callers have gone.
+func TestOneTokensReceiptsDoNotHoldUpTheOthers(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	owner, batch := callerOf(&n.Gateways[0]), make([]api.Transfer, 16000)
+	for i := range batch {
+		batch[i] = transfer(uint64(i+2), "0:1", "1:1", 1)
+		batch[i].Reference = strings.Repeat("x", 60)
+	}
+	costly, cheap := pay(t, owner, batch...)[len(batch)/2].Position, pay(t, owner, transfer(1, "0:1", "1:1", 5))[0].Position
+	th := n.thief(t, "read")
+	for range 6 {
+		var flood []net.Conn
+		for range 2000 {
+			flood = append(flood, th.begin(fmt.Sprintf("GET /v1/receipts/%d?wait=2m", costly), 0))
+		}
+		time.Sleep(2 * time.Second)
+		for _, c := range flood {
+			c.Close()
+		}
+	}
+	response, _ := send(t, owner, "GET", fmt.Sprintf("/v1/receipts/%d?wait=10s", cheap), nil)
+	want(t, "another token's receipt", response.StatusCode, http.StatusOK)
+}
