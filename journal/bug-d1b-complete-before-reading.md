@@ -47,3 +47,6 @@ Blocks never had this gap, since their scrub goes by the catalog. `TestPagesAhea
 and some starts were killed halfway. Each became `complete` again, each archive then passed an audit, and pruning went on. A segment that could not be opened held up `complete`, pruning and a change of the fleet until it could.
 The one find was the pages that the first fix missed. That script passes now, and so did the 107 of those rounds that came after the second fix.
 A validator that prunes does not repair a block that it is allowed to prune, and warns of it at each start until the segment goes. The pace of reading was not measured again.
+
+At `aae8078` a second tester damaged profile files 95 times while accounts were being opened, often with the checkpoints or a segment, or with the index lost or replaced by an older one.
+Each time the validator became `complete` again, and at that moment its files had every profile that was confirmed before the damage.

@@ -14,3 +14,4 @@ Date: 2027-01-06. Commit: d7805bf. Status: current.
 
 **Tried by another.** An independent tester ran forty at once in one folder, and forty more of which half went through a link. Every member was described, and of ten runs with one name, one succeeded.
 A link whose target was yet to be made was replaced by the descriptor, though no member was lost. That is now refused (`TestALinkToNoDescriptorIsNotReplaced`).
+At `aae8078` a second tester tried links that dangle, loop, or lead to a folder or to a link that dangles: each was refused before a key was made. Thirty runs at once, through one link or two, were all described.

@@ -21,3 +21,6 @@ A third tester stepped all validators' clocks ahead by 4 s. The later bound does
 the later bound says (`TestTheEarliestTimeFollowsAClockThatDrifts`).
 With that, holds kept their length after the same steps, after a backlog, and after a start in a stall. Just before it, with 1.3 s each way to the validators, every pacs.008 got 503 while transfers in JSON committed
 and `/readyz` said 200: the 2.5 s of the cost are those of a round trip.
+
+At `aae8078` a fourth tester took the same steps, and then froze the gateway, or two validators, with payments waiting. With a limit of 3 s, every hold had 2.3 to 3.0 s left when it was logged, as without the steps.
+The other direction is not followed at once: after all validators' clocks were stepped back by 2 s, holds lasted 1.1 s too long, until the gateway was frozen for a moment and caught up.

@@ -31,3 +31,7 @@ For its first few seconds it said "Every committee is on time", and gave 404 for
 At `0df33ae` a third tester got 502 in that case at once, but found that the answers now depend on the followed validator's clock. With that 10 s or 60 s fast, the console said
 "Nothing sealed" while payments committed: throughout if it had only that URL, and for its first second if it had all four. The commit before said "ok". And when the cut-off
 validator's clock was set back 60 s, a new console again gave 404 for a confirmed position.
+
+At `aae8078` a fourth tester found those two cases right, and also a console whose own clock was 60 s fast or slow. Three others were wrong. A console that shares the fast clock of the validator that it follows
+said "Nothing sealed" while payments committed. After all clocks had been fast and were set back, a new console said "Nothing sealed for 2562047h". And one whose clock was slow by about as long as its
+validator had been cut off said "ok" for a few seconds, and gave 404 for a confirmed position. The last two came with the rule of two clocks.
