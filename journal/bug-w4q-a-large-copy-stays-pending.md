@@ -16,6 +16,6 @@ A first fix only asked about sixteen at once, each with a second's patience. A s
 **Tried by another.** With the present fix, copies of sixteen such messages get all their statuses in 7 s, and the first tester's one in 1 s. In a shuffled copy of 1,000 payments with mixed outcomes,
 each that had been altered got `AM05`, and each other its first answer. Nothing broke.
 
-**Tried by another.** At `aae8078` an independent tester sent 4,000 payments again, shuffled and with half of them changed, also after a restart, after a wipe and with validators dead or frozen. No final status was wrong.
-Copies of 16 and of 48 large rejected messages at once were all final within a wait of 30 s, though the 48 were not on a crowded machine. Returns are slower: copies of 16 pacs.004, each with 1,000 rejected returns,
+At `aae8078` a further tester sent 4,000 payments again, shuffled and with half of them changed, also after a restart, after a wipe and with validators dead or frozen. No final status was wrong.
+Copies of 16 and of 48 large rejected messages at once were all final within a wait of 30 s. In one run on a crowded machine, most of the 48 were still `PDNG` after two copies. Returns are slower: copies of 16 pacs.004, each with 1,000 rejected returns,
 came back mostly `PDNG` before their wait had run out. Each retry got further, and the fifth was all final. Before the second fix they got almost nowhere.
