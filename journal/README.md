@@ -208,7 +208,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): still open; the cost of not answering wrongly.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
-- [W5c: after a blackout, the console said that the ledger was empty](bug-w5c-console-after-a-blackout.md): validators show their last blocks, and only a current one says where the log ends.
+- [W5c: after a blackout, the console said that the ledger was empty](bug-w5c-console-after-a-blackout.md): validators show their last blocks, and only a current one says where the log ends. Open for a console that shares its validator's fast clock.
 - [W5b: the ends of old holds held up a stream](bug-w5b-ends-of-old-holds.md): receipts are read side by side and kept, and a stream that is behind says so.
 - [W6: one liar chose where an audit ended](bug-w6-where-an-audit-ends.md): it now takes a quorum, and no roster that is shown replaces another.
 - [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.

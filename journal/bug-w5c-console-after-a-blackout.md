@@ -35,3 +35,7 @@ validator's clock was set back 60 s, a new console again gave 404 for a confirme
 At `aae8078` a fourth tester found those two cases right, and also a console whose own clock was 60 s fast or slow. Three others were wrong. A console that shares the fast clock of the validator that it follows
 said "Nothing sealed" while payments committed. After all clocks had been fast and were set back, a new console said "Nothing sealed for 2562047h". And one whose clock was slow by about as long as its
 validator had been cut off said "ok" for a few seconds, and gave 404 for a confirmed position. The last two came with the rule of two clocks.
+Both are mended: the console's clock now counts only if the source's was far from the header's time, and then only for the top line and never for a 404. A block from the future means a stall. Each has a case in the test of new blocks.
+
+**Still open.** The first of the three. A console that shares a fast clock with the only validator that it follows sees just what it would if the clock were right and that validator steadily behind. We chose the false alarm,
+since the other choice gives 404 for confirmed positions. Its case is expected to fail. Likewise, if a console's clock is slow by just as much as its one validator is behind, its top line says "ok" for a few seconds.

@@ -29,6 +29,11 @@ var failures = []failure{
 		reason: "D1a: a block is kept only if the one above it names it",
 	},
 	{
+		test:   "TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds/both_clocks,_fast",
+		limit:  "it says that the log moves",
+		reason: "W5c: it sees just what it would if its clock were right, and its validator a minute behind",
+	},
+	{
 		test:   "TestALoggedKeyConfirmsNoGuessOfATxId",
 		limit:  "no guess is confirmed",
 		reason: "S5b: a gateway with a new key and an empty folder must derive the same key, so anyone can",

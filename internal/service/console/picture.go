@@ -29,6 +29,7 @@ type picture struct {
 	source   node.Status
 	heard    time.Time // when it last answered
 	advanced time.Time // when the height last grew
+	doubted  bool      // that rests on the console's clock, against the source's
 	height   uint64
 	position uint64
 	sealedAt time.Time // by the last header's clock
@@ -152,25 +153,29 @@ func (p *picture) choose() int {
 
 // sealedBy returns the last time at which the log is known to have moved, once the source has shown a block. A block that is new to
 // the console may be old: the source may have been cut off since it was current, or be catching up. So the block counts for when the source
-// learned of it, but for little later than its header's time. Either the source's clock or the console's may be wrong. So its age is
-// the lesser of theirs, and a clock by which it has yet to be sealed says nothing.
+// learned of it, but for little later than its header's time. Ages are by the source's clock, since the console's may be wrong. Only
+// if the source's was far from the header's time, the console's counts too. A clock by which the block has yet to be sealed says nothing.
 func (p *picture) sealedBy(b *node.Block, now time.Time) time.Time {
 	var delay time.Duration
 	if p.source.Current {
-		delay = min(b.Committed.Sub(b.Time), p.patience())
+		delay = b.Committed.Sub(b.Time)
+	}
+	ages := []time.Duration{cmp.Or(p.source.Time, now).Sub(b.Time.Add(min(delay, p.patience())))}
+	if p.doubted = delay > p.patience() && ages[0] > p.patience(); p.doubted {
+		ages = append(ages, now.Sub(b.Time))
 	}
 	moved := p.advanced
-	for _, age := range []time.Duration{cmp.Or(p.source.Time, now).Sub(b.Time.Add(delay)), now.Sub(b.Time.Add(max(delay, 0)))} {
+	for _, age := range ages {
 		if sealed := now.Add(-max(age, 0)); age > -p.patience() && sealed.After(moved) {
 			moved = sealed
 		}
 	}
-	return moved
+	return cmp.Or(moved, now.Add(-2*p.patience())) // clocks were set back, and nothing can be sealed before that block's time
 }
 
 // knowsEnd reports whether the picture's position is where the log ends, but for the last moments.
 func (p *picture) knowsEnd(now time.Time) bool {
-	return p.source.Current && p.source.Height <= p.height && now.Sub(p.advanced) <= p.patience()
+	return p.source.Current && !p.doubted && p.source.Height <= p.height && now.Sub(p.advanced) <= p.patience()
 }
 
 // addBlock takes the summary of a later block than any so far.
