@@ -235,4 +235,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H15: the draw never seated reserves that had once been missing](bug-h15-reserves-that-were-once-missing.md): a committee that is stuck for an epoch takes any reserve.
 - [W4r: a return was told `RJCT`, and was then paid](bug-w4r-a-return-before-the-acceptance.md): it is pending while its payment is a hold.
 - [W4q: a copy of a large rejected message stayed pending](bug-w4q-a-large-copy-stays-pending.md): its payments are looked up side by side.
-- [S4c: one token's receipts kept the others from theirs](bug-s4c-a-flood-of-receipts.md): each token may have 64 at the validators, also if it hangs up.
+- [S4c: one token's receipts kept the others from theirs](bug-s4c-a-flood-of-receipts.md): each token may have 64 under way, also if it hangs up. Open for very large blocks.

@@ -16,3 +16,6 @@ Date: 2027-01-06. Commit: d7805bf. Status: current.
 answered as expected, the first two also with one validator frozen. In a stall, revoking a token and stopping the gateway ended their waiting requests at once. After a thaw all others were answered, and no goroutine was left.
 **But the fix only narrows the bug.** After ten processors had sent 16,000 each at once, and beside 25,000 transfers a second, 64 connections kept another token at 503 for as long as they asked, and for 14 s more. Eight did not. It is the same
 on an idle log with `history_mib = 16`, for 7 s more, where it was over 80 s before the fix. By the code, one place asks each validator three times, and is given up after about 7 s while those requests still wait there.
+
+**Still open.** That remainder is `TestOneTokensReceiptsLeaveSomeOfASmallQuota`, which is expected to fail. The likely fix is in the writer's `receiptRead`: ask no validator again, and do not give up, while its answer is awaited on a live link.
+It has not been tried. It changes the protocol's package, and must not let a silent liar hold a read for ever. The 32 receipts that a client reads ahead are outside the line too.

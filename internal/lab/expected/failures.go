@@ -34,6 +34,12 @@ var failures = []failure{
 		reason: "W5c: it sees just what it would if its clock were right, and its validator a minute behind",
 	},
 	{
+		test:   "TestOneTokensReceiptsLeaveSomeOfASmallQuota",
+		limit:  "200",
+		reason: "S4c: one receipt is asked of each validator three times, and given up while those requests still wait there",
+		varies: true,
+	},
+	{
 		test:   "TestALoggedKeyConfirmsNoGuessOfATxId",
 		limit:  "no guess is confirmed",
 		reason: "S5b: a gateway with a new key and an empty folder must derive the same key, so anyone can",

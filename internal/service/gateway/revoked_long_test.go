@@ -4,17 +4,20 @@ package gateway_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -200,12 +203,8 @@ func TestOneTokensReturnsLeaveReadsForTheOthers(t *testing.T) {
 func TestOneTokensReceiptsDoNotHoldUpTheOthers(t *testing.T) {
 	t.Parallel()
 	n := start(t)
-	owner, batch := callerOf(&n.Gateways[0]), make([]api.Transfer, 16000)
-	for i := range batch {
-		batch[i] = transfer(uint64(i+2), "0:1", "1:1", 1)
-		batch[i].Reference = strings.Repeat("x", 60)
-	}
-	costly, cheap := pay(t, owner, batch...)[len(batch)/2].Position, pay(t, owner, transfer(1, "0:1", "1:1", 5))[0].Position
+	owner := callerOf(&n.Gateways[0])
+	costly, cheap := costlyAndCheap(t, owner)
 	th := n.thief(t, "read")
 	for range 6 {
 		var flood []net.Conn
@@ -219,4 +218,43 @@ func TestOneTokensReceiptsDoNotHoldUpTheOthers(t *testing.T) {
 	}
 	response, _ := send(t, owner, "GET", fmt.Sprintf("/v1/receipts/%d?wait=10s", cheap), nil)
 	want(t, "another token's receipt", response.StatusCode, http.StatusOK)
+}
+
+// costlyAndCheap returns the positions of a payment in a large block, and of one in a small block.
+func costlyAndCheap(t *testing.T, c *api.Caller) (costly, cheap uint64) {
+	batch := make([]api.Transfer, 16000)
+	for i := range batch {
+		batch[i] = transfer(uint64(i+2), "0:1", "1:1", 1)
+		batch[i].Reference = strings.Repeat("x", 60)
+	}
+	return pay(t, c, batch...)[len(batch)/2].Position, pay(t, c, transfer(1, "0:1", "1:1", 5))[0].Position
+}
+
+// A small quota stands for a busy log with larger blocks.
+func TestOneTokensReceiptsLeaveSomeOfASmallQuota(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	for i := range n.Validators {
+		v := &n.Validators[i].Process
+		v.Command = slices.Concat(v.Command, []string{"--set", "history_mib=4"})
+		n.Kill(v)
+		n.Restart(v)
+	}
+	owner := callerOf(&n.Gateways[0])
+	costly, cheap := costlyAndCheap(t, owner)
+	greedy := &api.Caller{URL: owner.URL, Token: n.thief(t, "read").token}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer cancel()
+	for range 64 {
+		flood.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				_ = greedy.Get(ctx, fmt.Sprintf("/v1/receipts/%d?wait=2m", costly), new(any))
+			}
+		})
+	}
+	time.Sleep(25 * time.Second)
+	response, _ := send(t, owner, "GET", fmt.Sprintf("/v1/receipts/%d?wait=5s", cheap), nil)
+	expected.Require(t, response.StatusCode == http.StatusOK, "another token got %d", response.StatusCode)
 }
