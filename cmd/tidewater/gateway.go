@@ -38,6 +38,8 @@ type gatewayCommand struct {
 	Standby    bool `help:"Follow the log, but become the processor's writer only when given work."`
 	MaxPending int  `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries, and 413 to one request with more (default: 524288)."`
 
+	FormerKeyFile []string `sep:"none" placeholder:"FILE" help:"A key that an amendment has replaced, with which to read older memos of ISO 20022. It can be repeated."`
+
 	// After an hour's load, a folder had 13 MiB with a horizon and 321 without (results/an-hour). With one of 5 s, a lost folder
 	// was rebuilt in about 0.5 s, against 3.5 to 4.0. It is off since it refuses undated keys, and forgets old results and events.
 	// Turn it on when the folder must be bounded, and all your keys are version 7 UUIDs. See journal/forgetting-keys.md.
@@ -80,7 +82,7 @@ func (c *gatewayCommand) setup() (gateway.Config, error) {
 		Processor: c.Processor, KeyFile: c.KeyFile, TokenFile: c.TokenFile, DataDir: c.DataDir, Standby: c.Standby,
 		Horizon:    c.Horizon,
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
-		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), FormerKeyFiles: c.FormerKeyFile,
 	}
 	var err error
 	if setup.Genesis, err = config.LoadGenesis(c.Genesis); err != nil {

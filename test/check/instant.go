@@ -178,7 +178,8 @@ func (j *judge) judgeMessage(o *op) {
 		over := logged && (hold.Outcome != "held" || end.Position != 0)
 		right := over && o.Position == hold.Position && got.Status == map[bool]string{true: "ACSC", false: "RJCT"}[paid]
 		j.check(ruleInstant, o, right, "it said %+v at %d, but the log has %v and %v", got, o.Position, hold, end)
-		j.check(ruleInstant, o, got.Reason != "NARR" || got.Text == "Not "+m.ID || hold.Outcome != "held", "the reason came as %q", got.Text)
+		unread := m.Family == "pacs.008" && hold.Position <= j.keyReplacedAt(o) // so it cannot be sure of the reason
+		j.check(ruleInstant, o, got.Reason != "NARR" || got.Text == "Not "+m.ID || hold.Outcome != "held" || unread, "the reason came as %q", got.Text)
 	}
 }
 

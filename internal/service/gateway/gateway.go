@@ -58,6 +58,8 @@ type Config struct {
 	// KeyFile holds the processor's long-term key. A rotation replaces it, so it needs a writable folder.
 	// It may also be a PKCS#11 URI, and the key can then not be rotated.
 	KeyFile string
+	// FormerKeyFiles hold keys that amendments have replaced. They sign and encrypt nothing, and only read the memos of their time.
+	FormerKeyFiles []string
 	// TokenFile says who may call. The gateway takes up changes of it while it runs.
 	TokenFile string
 	DataDir   string
@@ -89,6 +91,8 @@ type gateway struct {
 	keyError  atomic.Pointer[error] // set while validators refuse the key
 	keyGood   keyGood
 
+	formerMemoKeys []*keys.MemoPrivate
+
 	running sync.RWMutex // each handler holds it for reading
 }
 
@@ -107,6 +111,13 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	g.memoKey, err = key.Memo()
 	if err != nil {
 		return fmt.Errorf("deriving the memo key: %w", err)
+	}
+	for _, file := range c.FormerKeyFiles {
+		former, err := loadMemoKey(file)
+		if err != nil {
+			return fmt.Errorf("a former key: %w", err)
+		}
+		g.formerMemoKeys = append(g.formerMemoKeys, former)
 	}
 	g.rotations = &rotations{file: c.KeyFile, first: key, log: c.Logger}
 	if target, err := filepath.EvalSymlinks(c.KeyFile); err == nil { // or a rotation would replace only the link

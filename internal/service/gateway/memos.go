@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -17,6 +18,14 @@ import (
 // memoContext ties a memo to one entry, so that it cannot be read in any other.
 func (g *gateway) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.Hash {
 	return canon.Sum("memo", g.network[:], binary.BigEndian.AppendUint16(nil, uint16(sender)), key[:])
+}
+
+func loadMemoKey(keyFile string) (*keys.MemoPrivate, error) {
+	key, err := config.LoadLongTermKey(keyFile, config.Processor)
+	if err != nil {
+		return nil, err
+	}
+	return key.Memo()
 }
 
 // wrongMemoKey returns a problem if other processors could not read this gateway's memos, nor it theirs.
@@ -50,15 +59,18 @@ func (g *gateway) decrypt(e *ledger.Entry, sender, receiver ledger.ProcessorID) 
 	if e.Memo == "" {
 		return details, false
 	}
-	candidates := g.client.Roster().MemoKeys(sender)
-	if sender == g.Processor {
-		candidates = append(g.client.Roster().MemoKeys(receiver), g.memoKey.Public())
-	}
-	for _, key := range candidates {
-		text, err := g.memoKey.Decrypt(key, g.memoContext(sender, e.Key), []byte(e.Memo))
-		if !errors.Is(err, keys.ErrUnreadable) {
-			details, err = iso20022.DecodeDetails(text)
-			return details, err == nil
+	// Whoever stole a former key can make memos under it, but cannot log one in another's entry, nor any since its replacement.
+	for _, own := range append([]*keys.MemoPrivate{g.memoKey}, g.formerMemoKeys...) {
+		candidates := g.client.Roster().MemoKeys(sender)
+		if sender == g.Processor {
+			candidates = append(g.client.Roster().MemoKeys(receiver), own.Public())
+		}
+		for _, key := range candidates {
+			text, err := own.Decrypt(key, g.memoContext(sender, e.Key), []byte(e.Memo))
+			if !errors.Is(err, keys.ErrUnreadable) {
+				details, err = iso20022.DecodeDetails(text)
+				return details, err == nil
+			}
 		}
 	}
 	return details, false

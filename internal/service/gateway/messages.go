@@ -202,7 +202,7 @@ func (x *exchange) loggedAs(ctx context.Context, result client.Result, next []ui
 // note gives a payment or a return the status of its result.
 //
 // One that is sent again always meets a conflict, since its memo has a fresh nonce, and its hold may be counted from another
-// moment. The digest in the logged memo then tells whether it is the same transaction. Without it, no final status is sure.
+// moment. The digest in the logged memo then tells whether it is the same transaction.
 func (x *exchange) note(ctx context.Context, i int, result client.Result, next ...uint64) {
 	t := &x.transactions[i]
 	logged := t.Entry
@@ -218,8 +218,7 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 		if !sent.Equal(&logged) || logged.Memo == "" || read && details.Digest != t.Details.Digest {
 			result.Status = client.Conflict
 		} else if !read {
-			x.statuses[i] = iso20022.Undecided(fmt.Sprintf("this identifier is logged at position %d, with a memo that this gateway's key "+
-				"cannot read, so it cannot tell whether that is the same transaction; look that position up", result.Position))
+			x.noteUnread(i, result)
 			return
 		}
 	}
@@ -231,6 +230,19 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 		x.statuses[i] = iso20022.TooEarly()
 	default:
 		x.statuses[i] = iso20022.StatusOf(result.Position, result.Outcome, result.Time, iso20022.Details{})
+	}
+}
+
+// noteUnread is for a transaction that may or may not be the one that is logged under its key. If that was not paid, this
+// one is rejected either way, since the key is spent, and only the reason is in doubt. Otherwise no final status is sure.
+func (x *exchange) noteUnread(i int, logged client.Result) {
+	end, err := x.paidAt(&iso20022.Payment{Logged: ledger.Logged{Position: logged.Position, Outcome: logged.Outcome}})
+	reason := fmt.Sprintf("this identifier is logged at position %d, with a memo that this gateway's keys cannot read, "+
+		"so it cannot tell whether that is the same transaction; ", logged.Position)
+	if err != nil || end.Position == 0 || end.Outcome == ledger.Posted {
+		x.statuses[i] = iso20022.Undecided(reason + "look that position up")
+	} else {
+		x.statuses[i] = iso20022.Unpaid(logged.Position, fmt.Sprintf("%sneither is paid, since that one is %s", reason, end.Outcome))
 	}
 }
 
@@ -325,7 +337,7 @@ func (x *exchange) original(i int) *iso20022.Payment {
 	case err != nil || payment != nil && o.FitsDetails(payment):
 		return payment
 	case payment != nil && payment.Unread: // this very transaction may have taken effect while the memo could be read
-		x.statuses[i] = iso20022.Undecided(fmt.Sprintf("the payment at position %d has a memo that this gateway's key cannot read, so "+
+		x.statuses[i] = iso20022.Undecided(fmt.Sprintf("the payment at position %d has a memo that this gateway's keys cannot read, so "+
 			"it cannot compare what is said of it here; send this again with only the payment's UETR", payment.Position))
 	default:
 		x.reject(i, iso20022.NoOriginal, "no payment to this processor fits all that is said of it here")

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/uuid"
+
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -65,20 +67,76 @@ func TestAStandbyOutlivesARotation(t *testing.T) {
 
 func TestAGatewayOutlivesAnAmendmentOfItsKey(t *testing.T) {
 	t.Parallel()
-	n, dir := start(t), t.TempDir()
+	n := start(t)
 	c := callerOf(&n.Gateways[0])
 	earlier := pay(t, c, transfer(1, "0:1", "1:1", 1))[0]
+	n.replaceKey(t, 0)
+	payUntilShutOut(t, c, 100, earlier)
+}
+
+// replaceKey has an amendment give processor 0 or 1 a new key, and returns its file.
+func (n network) replaceKey(t *testing.T, processor int) string {
+	dir, name := t.TempDir(), fmt.Sprint("processor-", processor)
 	amend := func(args ...string) {
 		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
 	}
-	e2e.Run(t, "keygen", "processor", "processor-0", "--dir", dir, "--genesis", n.Dir.Genesis()).Must(t)
+	e2e.Run(t, "keygen", "processor", name, "--dir", dir, "--genesis", n.Dir.Genesis()).Must(t)
 	proposal := filepath.Join(dir, "proposal")
 	amend("propose", "--status", n.Validators[0].StatusURL, "--out", proposal, "--rekey-processor", filepath.Join(dir, "descriptor.json"))
-	command := []string{"submit", "--url", n.Gateways[1].URL, "--token", n.Gateways[1].Token, "--wait", "2m", proposal}
+	command := []string{"submit", "--url", n.Gateways[1-processor].URL, "--token", n.Gateways[1-processor].Token, "--wait", "2m", proposal}
 	for operator := range int(n.Genesis.Threshold) {
 		command = append(command, fmt.Sprint(proposal, "-", operator))
 		amend("approve", proposal, "--key", n.Dir.OperatorKey(operator), "--out", command[len(command)-1])
 	}
 	amend(command...)
-	payUntilShutOut(t, c, 100, earlier)
+	return filepath.Join(dir, "processor-"+name+".key")
+}
+
+// Processor 0 has paid, been paid and returned. Its gateways then get a new key and empty folders.
+func TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced(t *testing.T) {
+	t.Parallel()
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=100", "--epoch=5s",
+		"--currency=TND:3", "--time-limit=90s")}
+	b := &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1])}
+	awaitPath(t, b.payer, "/readyz")
+	answered := func(payer, payee *api.Caller, uetr, payment, status string) uint64 {
+		position := b.begin(t, payer, payment)
+		b.send(t, payee, pacs002(uetr, status, ""))
+		return position
+	}
+	out, refused, in := uuid.NewString(), uuid.NewString(), uuid.NewString()
+	paid, unwanted := pacs008(credit(1, tag("UETR", out), "1", "")), pacs008(credit(1, tag("UETR", refused), "2", ""))
+	answered(b.payer, b.payee, out, paid, "ACSP")
+	answered(b.payer, b.payee, refused, unwanted, "RJCT")
+	back := strings.NewReplacer(">0:", ">1:", ">1:", ">0:").Replace(credit(1, tag("TxId", "T-1")+tag("UETR", in), "8", ""))
+	received := answered(b.payee, b.payer, in, pacs008(back), "ACSP")
+	cases := []struct{ what, message, first, withoutFormer string }{
+		{"a payment", paid, "ACSC", "PDNG NARR"},
+		{"another under its UETR", strings.Replace(paid, "Ada", "Eve", 1), "RJCT AM05", "PDNG NARR"},
+		{"one that was refused", unwanted, "RJCT MS03", "RJCT NARR"},
+		{"one without cover", pacs008(credit(1, tag("UETR", uuid.NewString()), "500", "")), "RJCT AM04", "RJCT NARR"},
+		{"an answer that repeats the memo", pacs002(in, "ACSP", tag("OrgnlTxId", "T-1")), "ACSC", "PDNG NARR"},
+		{"one that contradicts it", pacs002(in, "ACSP", tag("OrgnlTxId", "T-2")), "RJCT NOOR", "PDNG NARR"},
+		{"a return", pacs004("R-1", tag("OrgnlUETR", in), "3"), "ACSC", "PDNG NARR"},
+	}
+	for _, c := range cases {
+		want(t, c.what+" at first", b.send(t, b.payer, c.message).statuses(), c.first)
+	}
+
+	key := n.replaceKey(t, 0)
+	lost := callerOf(n.another(t, &n.Gateways[0], "--standby", "--key-file", key))
+	kept := callerOf(n.another(t, &n.Gateways[0], "--standby", "--key-file", key, "--former-key-file", n.Dir.ProcessorKey(0)))
+	for _, c := range []*api.Caller{lost, kept} {
+		e2e.Eventually(t, "the roster to have the new memo key", func() bool {
+			_, _, err := c.Exchange(t.Context(), messages, []byte(paid))
+			return err == nil
+		})
+	}
+	for _, c := range cases {
+		want(t, c.what+" with the former key", b.send(t, kept, c.message).statuses(), c.first)
+		want(t, c.what+" without it", b.send(t, lost, c.message).statuses(), c.withoutFormer)
+	}
+	b.receive(t, kept, received-1, "Ada Lovelace")
+	b.payer = kept
+	want(t, "the balances", b.balances(t, 1), "4000 -4000")
 }

@@ -80,6 +80,13 @@ func Undecided(reason string) Status {
 	return Status{reasons: Rejection(&Fault{Code: narrative, Reason: reason}).reasons}
 }
 
+// Unpaid rejects a transaction whose identifier is spent at a position, where no code is sure to be the reason.
+func Unpaid(position uint64, reason string) Status {
+	s := Rejection(&Fault{Code: narrative, Reason: reason})
+	s.Position = position
+	return s
+}
+
 // StatusOf returns the status of the transaction at a position. The outcome and the time are of its transfer or, once a
 // hold has ended, of that end. A refusal's details have its reasons.
 func StatusOf(position uint64, outcome ledger.Outcome, time int64, refusal Details) Status {
