@@ -18,4 +18,4 @@ each that had been altered got `AM05`, and each other its first answer. Nothing 
 
 At `aae8078` a further tester sent 4,000 payments again, shuffled and with half of them changed, also after a restart, after a wipe and with validators dead or frozen. No final status was wrong.
 Copies of 16 and of 48 large rejected messages at once were all final within a wait of 30 s. In one run on a crowded machine, most of the 48 were still `PDNG` after two copies. Returns are slower: copies of 16 pacs.004, each with 1,000 rejected returns,
-came back mostly `PDNG` before their wait had run out. Each retry got further, and the fifth was all final. Before the second fix they got almost nowhere.
+came back mostly `PDNG` before their wait had run out. Each retry got further, and the fifth was all final. Before the second fix they got almost nowhere. That is mended as [W4v](bug-w4v-copies-of-rejected-returns.md).

@@ -5,6 +5,7 @@ package gateway_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,6 +33,38 @@ func TestACopyOfALargeRejectedMessageGetsItsFinalStatuses(t *testing.T) {
 	want(t, "rejections of the copy", strings.Count(b.send(t, b.payer, message).statuses(), "RJCT AM04"), len(payments))
 	delay.Store(int64(2 * time.Second)) // as when many such messages wait for the key's quota
 	want(t, "rejections of a later copy", strings.Count(b.send(t, b.payer, message).statuses(), "RJCT AM04"), len(payments))
+}
+
+// A client takes 4,096 reads at once. These messages have more rejected returns than that, and validators are too far to answer any meanwhile.
+func TestCopiesOfManyRejectedReturnsGetTheirFinalStatuses(t *testing.T) {
+	t.Parallel()
+	const each = 1000
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=100", "--currency=TND:3")}
+	delay, b := n.distance(t), &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1])}
+	all := make([]string, 6)
+	for m := range all {
+		payments, returns := make([]api.Transfer, each), make([]string, each)
+		for i := range payments {
+			payments[i] = transfer(uint64(1+m*each+i), "0:1", "1:1", 1)
+		}
+		for i, paid := range pay(t, b.payer, payments...) {
+			returns[i] = tag("TxInf", tag("RtrId", paid.Position)+tag("OrgnlClrSysRef", paid.Position)+
+				`<RtrdIntrBkSttlmAmt Ccy="TND">0.001</RtrdIntrBkSttlmAmt>`)
+		}
+		all[m] = message("pacs.004.001.09", "PmtRtr", returns...)
+	}
+	pay(t, b.payee, transfer(1, "1:1", "1:2", opening+int64(len(all)*each)))
+	for _, returns := range all {
+		want(t, "rejections at first", strings.Count(b.send(t, b.payee, returns).statuses(), "RJCT AM04"), each)
+	}
+	delay.Store(int64(150 * time.Millisecond))
+	var copies sync.WaitGroup
+	for _, returns := range all {
+		copies.Go(func() {
+			want(t, "rejections of a copy", strings.Count(b.send(t, b.payee, returns).statuses(), "RJCT AM04"), each)
+		})
+	}
+	copies.Wait()
 }
 
 // A UETR belongs to the first hold that has it, which a gateway with a horizon may have forgotten.

@@ -169,20 +169,30 @@ func (x *exchange) pay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	own := make([]client.Result, len(x.transactions))
+	for i, place := range places {
+		own[i] = results[place]
+	}
+	x.noteAll(ctx, own)
+	x.awaitEnds(ctx)
+	return nil
+}
+
+// noteAll takes a result for each transaction, which is zero if that was not submitted. It goes through them in turn, so a message
+// has one question of its own at the validators, however large it is. More would be refused once the client had too many.
+func (x *exchange) noteAll(ctx context.Context, results []client.Result) {
 	var rejected []uint64 // where copies are logged that only validators can show, in the order in which they are needed
-	for i := range x.open {
-		if r := results[places[i]]; r.Status == client.Conflict && r.Position != 0 && !r.Outcome.Succeeded() {
+	for _, r := range results {
+		if r.Status == client.Conflict && r.Position != 0 && !r.Outcome.Succeeded() {
 			rejected = append(rejected, r.Position)
 		}
 	}
 	for i := range x.open {
-		if len(rejected) > 0 && rejected[0] == results[places[i]].Position {
+		if len(rejected) > 0 && rejected[0] == results[i].Position {
 			rejected = rejected[1:]
 		}
-		x.note(ctx, i, results[places[i]], rejected...)
+		x.note(ctx, i, results[i], rejected...)
 	}
-	x.awaitEnds(ctx)
-	return nil
 }
 
 // loggedAs returns the entry that a result belongs to. A rejected one is not in the history, and costs a question to a validator. One
@@ -419,6 +429,7 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		byPayment[e.Returns] = append(byPayment[e.Returns], i)
 	}
 	var payments sync.WaitGroup
+	own := make([]client.Result, len(x.transactions))
 	for _, indexes := range byPayment {
 		payments.Go(func() {
 			for _, i := range indexes {
@@ -429,12 +440,13 @@ func (x *exchange) giveBack(ctx context.Context) error {
 				if errors.Is(err, client.ErrNotReturnable) {
 					x.reject(i, iso20022.NotReturnable, err.Error())
 				} else if len(results) > 0 {
-					x.note(ctx, i, results[0])
+					own[i] = results[0]
 				}
 			}
 		})
 	}
 	payments.Wait()
+	x.noteAll(ctx, own)
 	return nil
 }
 
