@@ -220,6 +220,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W8 and W13: keys that had left the roster convinced a client](bug-w8-retired-keys-client.md): a seal with a retired key in it needs a chain of hashes.
 - [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): one honest validator is enough now, and nothing can help a client that hears none.
 - [W9: TypeScript balances went backwards](bug-w9-typescript-positions.md): statements, receipts and proofs now raise the least position of later reads.
+- [W9s: the TypeScript package stayed with a standby that lacked its token](bug-w9s-a-standby-without-the-token.md): the next call goes to another gateway.
 - [W10: a return of 0 returned everything](bug-w10-commands.md): zero is refused, and `send` reads its report.
 - [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.
 - [W12: a repeated rotation was told conflict](bug-w12-repeated-rotation.md): a logged rotation to the same key is the same rotation.

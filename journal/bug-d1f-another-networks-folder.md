@@ -20,3 +20,6 @@ An audit with `--validator` finds those, and wiping mends them.
 **Tried by another.** On real processes, a pruned folder was given to a validator of another network with the file `network` intact, missing, empty, with a bit flipped and with bytes added,
 and once with `--trust-journal`, each before and after an amendment. It was refused all 12 times, and each time its own validator then started on it and was complete. No checkpoint
 changed, though opening the folder sometimes changed a segment of the write-ahead log. `node create` refused it too. Nothing was found.
+
+A folder that `node create` has made, and that was never started, has no `network` file, and another network's validator takes it. That is harmless: `create` writes nothing of its network, so the folder is as good as that
+validator's own backup from the day of founding. On real processes such a validator logged `journal_old`, rejoined and was complete.

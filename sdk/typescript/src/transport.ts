@@ -136,10 +136,14 @@ export class Transport {
     return response;
   }
 
-  /** Moves on from a gateway that is down or not ready. A busy one is kept, since a standby would depose it. */
+  /**
+   * Moves on from a gateway that is down, is not ready, or lacks the token and so would refuse every later call too.
+   * A busy one is kept, since a standby would depose it.
+   */
   private blame(gateway: number, error: unknown, signal: AbortSignal | undefined): Failure {
     const failure = error instanceof Failure ? error : new Failure(error, true);
-    const atFault = failure.passing && !(failure.cause instanceof Refusal && failure.cause.problem.status < 500);
+    const status = failure.cause instanceof Refusal ? failure.cause.problem.status : undefined;
+    const atFault = status === undefined ? failure.passing : status >= 500 || status === 401;
     if (atFault && !signal?.aborted && gateway === this.current) {
       this.current = (gateway + 1) % this.urls.length;
     }

@@ -110,6 +110,15 @@ test("a busy gateway is kept, and its Retry-After is obeyed", async (t) => {
   assert.equal(standby.requests.length, 0);
 });
 
+test("a standby that lacks the token is left by the next call, and one that refuses a request is kept", async (t) => {
+  const first = await serve(t, hangUp, results(committed("1", 7)));
+  const standby = await serve(t, problem(403, "missing_scope"), problem(401, "unauthenticated"));
+  const gateway = first.connect({ url: [first.url, standby.url] });
+  await assert.rejects(gateway.pay(transfer("1")), InDoubt);
+  await assert.rejects(gateway.pay(transfer("1")), refusal("unauthenticated"));
+  assert.deepEqual(await gateway.pay(transfer("1")), committed("1", 7));
+});
+
 test("a silent gateway is left for a standby, which must not answer from the past", async (t) => {
   const first = await serve(t, results(committed("1", 7)), hang);
   const standby = await serve(t, json({ position: 9 }));
