@@ -24,5 +24,10 @@ func TestTheEarliestTimeFollowsAClockThatDrifts(t *testing.T) {
 		if least.note(head, now.Add(time.Second), step.most, true); least.lead != step.want {
 			t.Errorf("%s: the lead is at least %v, not %v", step.what, least.lead, step.want)
 		}
+		// A gateway dates a payment no later than the latest time, so that must give way too.
+		c := &Client{clock: steadyClock{time.Now()}, lead: step.most, least: least}
+		if earliest, latest, _ := c.LogTimeRange(); latest.Sub(earliest) != max(step.most-step.want, 0) {
+			t.Errorf("%s: the latest time is %v after the earliest", step.what, latest.Sub(earliest))
+		}
 	}
 }

@@ -20,7 +20,7 @@ The payee's statement still has no open holds, since a hold is on the payer's ac
 **Cost.** Following the links no longer catches up with the log. A statement with `since` passes over the processor's open holds once for every 10,000 that the account had then, and the account's later holds as far as the end of the last of those.
 
 **Tried by another.** 60 random statements of 3,585 pages, taken while holds were placed and ended, all matched the audit. But the first fix listed all of the processor's holds, a thousand at a time: with 160,000, eight statements
-at once all got 503. It now asks for the account's alone (`TestOneListFindsAnAccountsHoldBehindManyOthers`), and those take 0.2 s. With a horizon, the older holds were fetched one by one, which the fix of W5b has mended.
+at once all got 503. It now asks for the account's alone (`TestOneListFindsAnAccountsHoldBehindManyOthers`, which fails if the writer lists all accounts' holds), and those take 0.2 s. With a horizon, the older holds were fetched one by one, which the fix of W5b has mended.
 The guide now says that `after` leaves out older holds too, as it must for paging to end, and that a period which has not begun is empty.
 A third tester got 1,000 older holds from a gateway with a horizon in 0.3 s. The list still takes one pass for every 10,000 of the account's own older holds, on each page that shows any: with 200,000 on one account,
 a page took 3.5 s, and sixteen at once took 20 s, which is twice their `wait`.

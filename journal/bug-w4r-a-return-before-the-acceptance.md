@@ -9,7 +9,7 @@ The first gateway thawed, and its copy was paid.
 
 **Fix.** It is `PDNG`, with a reason, unless it is for more than the hold.
 
-**Test.** The part "returns of what was not paid" of `TestInstantPayments`, on real processes.
+**Test.** The part "returns of what was not paid" of `TestInstantPayments`, on real processes. With the fix taken out it fails: the early return gets `RJCT` `AM09`.
 
 **Cost.** The bank must send such a return again to get a final status.
 

@@ -18,7 +18,8 @@ If the bounds are further apart than that and a tenth of the limit, the gateway 
 That is why it now asks for a nonce. That tester's script has since had no rejection in 309 payments.
 
 A third tester stepped all validators' clocks ahead by 4 s. The later bound does not rise for so little, and it capped the earlier one, so payments were dated that much too early until a restart. The latest header now counts whatever
-the later bound says (`TestTheEarliestTimeFollowsAClockThatDrifts`).
+the later bound says (`TestTheEarliestTimeFollowsAClockThatDrifts`). That test fails with the cap put back. It passed without the fix's other half,
+by which `LogTimeRange` raises the later bound to the earlier, so it now checks that too, and fails without it.
 With that, holds kept their length after the same steps, after a backlog, and after a start in a stall. Just before it, with 1.3 s each way to the validators, every pacs.008 got 503 while transfers in JSON committed
 and `/readyz` said 200: the 2.5 s of the cost are those of a round trip.
 

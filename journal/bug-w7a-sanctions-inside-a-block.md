@@ -21,3 +21,6 @@ are of the block that holds the position, as the guide says. Saved progress is f
 **Tried by another.** On real processes, three clients logged random embargoes and lifts, some repeated and some of unknown accounts, while four amendments suspended and reinstated
 processors. Audits up to 42 positions, among them those around each amendment, were compared with a model built from the clients' answers. The same audits were then resumed from
 saved progress, against one validator after a blackout. All 84 reports agreed with the model.
+
+Later, `--until` was tried at 24 positions before, at and after five amendments: a suspension, its end, a new processor, a replaced key and a validator's removal. Each was audited from the fleet,
+from one validator, with `--state` and from a file. All 96 reports had the true position, count of payments, suspensions and payee's balance, and agreed on the log hash.
