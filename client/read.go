@@ -58,8 +58,8 @@ func (c *Client) Receipt(ctx context.Context, key ledger.Key) (*proof.Receipt, e
 
 // ReceiptAt returns the verified receipt of any position, such as that of a payment to the processor.
 func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt, error) {
-	begin := func(w *writer.Writer, request uint64) { w.Receipt(request, position) }
 	line, inLine := ctx.Value(lineKey{}).(ReceiptLine)
+	begin := func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, position, line) }
 	if !inLine {
 		reply, err := c.read(ctx, begin)
 		return reply.Receipt, err
@@ -90,6 +90,7 @@ func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt
 
 // ReceiptLine has a place for each receipt that one user of a client may be asking validators for. All users spend the key's
 // one quota there, in the order of asking, so without a line one could keep the others waiting for as long as it liked.
+// Of a line's receipts, each validator is asked for only four at a time. All receipts that are in no line share four more.
 type ReceiptLine chan struct{}
 
 // linePatience is how long a receipt that does not come keeps its place.

@@ -1,6 +1,6 @@
 # S4c: one token's receipts kept the others from theirs
 
-Date: 2027-01-06. Commit: d7805bf. Status: current.
+Date: 2027-01-06. Commit: 1704130. Status: current.
 
 **How it showed.** The independent tester who tried to break the fix of [S4b](bug-s4b-reads-of-submissions.md) found it. One token asked for a receipt in a large block on 6,000 connections, and hung up. Another got 503 for its own for 34 s more.
 
@@ -14,8 +14,22 @@ Date: 2027-01-06. Commit: d7805bf. Status: current.
 
 **Tried by another.** With four validators, while 2,000 connections asked for a receipt in a block of 16,000 entries, another token got its own within a second. Thousands of receipts, look-ups, returns and proofs of balances, 300 at a time, were
 answered as expected, the first two also with one validator frozen. In a stall, revoking a token and stopping the gateway ended their waiting requests at once. After a thaw all others were answered, and no goroutine was left.
-**But the fix only narrows the bug.** After ten processors had sent 16,000 each at once, and beside 25,000 transfers a second, 64 connections kept another token at 503 for as long as they asked, and for 14 s more. Eight did not. It is the same
+**But that fix only narrowed the bug.** After ten processors had sent 16,000 each at once, and beside 25,000 transfers a second, 64 connections kept another token at 503 for as long as they asked, and for 14 s more. Eight did not. It is the same
 on an idle log with `history_mib = 16`, for 7 s more, where it was over 80 s before the fix. By the code, one place asks each validator three times, and is given up after about 7 s while those requests still wait there.
 
-**Still open.** That remainder is `TestOneTokensReceiptsLeaveSomeOfASmallQuota`, which is expected to fail. The likely fix is in the writer's `receiptRead`: ask no validator again, and do not give up, while its answer is awaited on a live link.
-It has not been tried. It changes the protocol's package, and must not let a silent liar hold a read for ever. The 32 receipts that a client reads ahead are outside the line too.
+**Second fix.** It is in the writer's `receiptRead`, and has two parts.
+
+- A validator whose answer is awaited is not asked again, and a read gives up only 30 s after its last request. That limit keeps a silent liar from holding it for ever.
+- A line has at most four requests at any one validator (`reads/window.go`). A request counts until that validator answers, its link breaks or 30 s pass, even if its read has ended. A read that finds no room
+  asks the next validator, so a silent liar fills only its own windows. All reads that are in no line, such as the 32 that a client reads ahead, are one more line.
+
+So one token puts at most four blocks ahead of another's request, and four more by reading ahead.
+
+**What was tried and failed.** The first part alone. The 64 places still stood in each validator's queue, and so did requests that another validator had answered. In simulated time, with half a second for each block, reads still failed after 30 s.
+
+**Tests.** `TestOneTokensReceiptsLeaveSomeOfASmallQuota`, on real processes, was the expected failure. In simulated time, `TestASlowReceiptIsAskedForOnceAndAwaited` and `TestOneLinesReceiptsPutOnlyAFewBlocksAheadOfAnothers`
+fail without the fix, and `TestASilentValidatorHoldsNoReceiptForEver` without its limit. With the tester's script, the other token's receipts took 0.1 s beside the busy log and 0.2 s with `history_mib = 16`, and the greedy token's kept coming.
+
+**Cost of the second fix.** A line, or a Go client without lines, gets four receipts in each round trip to a validator, and turns to more validators after 200 ms without room. On one machine, 3,000 receipts took 8.3 s, against 9.0 s before;
+it was not measured over long links. If a validator is silent and no other has the block, the error comes after 30 s, or up to a minute for a read that had to wait for room, where it took 7 s. A request that is lost on a live link
+is not repeated to that validator. The blocks that are read to confirm a seal with a retired key are outside the windows. No format changes.

@@ -34,12 +34,6 @@ var failures = []failure{
 		reason: "W5c: it sees just what it would if its clock were right, and its validator a minute behind",
 	},
 	{
-		test:   "TestOneTokensReceiptsLeaveSomeOfASmallQuota",
-		limit:  "200",
-		reason: "S4c: one receipt is asked of each validator three times, and given up while those requests still wait there",
-		varies: true,
-	},
-	{
 		test:   "check/overload-on-a-shared-core",
 		limit:  "all are answered within two minutes",
 		reason: "H4b: when other work takes much of their one core, 28 validators can spend a minute changing views",

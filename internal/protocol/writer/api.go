@@ -186,7 +186,13 @@ func (w *Writer) Lookup(request uint64, key ledger.Key) { w.reads.Lookup(request
 func (w *Writer) Recall(request uint64, keys []ledger.Key) { w.reads.Recall(request, keys) }
 
 // Receipt asks for the verified receipt of a position, whoever's entry holds it.
-func (w *Writer) Receipt(request, position uint64) { w.reads.Receipt(request, position) }
+func (w *Writer) Receipt(request, position uint64) { w.reads.Receipt(request, position, nil) }
+
+// ReceiptInLine is Receipt for one of several users, each named by a comparable line. A line has only a few requests at each
+// validator, so its other reads wait here, where they hold up no other line. The reads of Receipt are one more line.
+func (w *Writer) ReceiptInLine(request, position uint64, line any) {
+	w.reads.Receipt(request, position, line)
+}
 
 // Balances asks for balances of the processor's own accounts, at one position. That is no lower than
 // minPosition, nor than any position that was reported before this call, nor than any that was committed

@@ -126,11 +126,13 @@ func (w *Writer) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 	w.sources.OnLink(peer, up)
 	w.peers.Link(peer, up)
 	if !up {
+		w.reads.OnLinkDown(peer)
 		w.eachRequest(func(r *follow.Request) { r.Hear(peer, nil) })
 	}
 }
 
 func (w *Writer) onAnswer(from ledger.ValidatorID, request uint64, m wire.Message) {
+	w.reads.OnAnswer(from, request)
 	w.eachRequest(func(r *follow.Request) {
 		if r.Number() == request {
 			r.Hear(from, m)

@@ -17,7 +17,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -256,5 +255,5 @@ func TestOneTokensReceiptsLeaveSomeOfASmallQuota(t *testing.T) {
 	}
 	time.Sleep(25 * time.Second)
 	response, _ := send(t, owner, "GET", fmt.Sprintf("/v1/receipts/%d?wait=5s", cheap), nil)
-	expected.Require(t, response.StatusCode == http.StatusOK, "another token got %d", response.StatusCode)
+	want(t, "another token's receipt", response.StatusCode, http.StatusOK)
 }

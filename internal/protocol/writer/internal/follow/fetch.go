@@ -49,6 +49,9 @@ func (r *Request) Number() uint64 { return r.number }
 // Awaited returns how many validators have been asked and have not answered.
 func (r *Request) Awaited() int { return len(r.awaited) }
 
+// Awaits reports whether a validator is one of those.
+func (r *Request) Awaits(id ledger.ValidatorID) bool { return slices.Contains(r.awaited, id) }
+
 // Hear notes an answer. Each validator that was asked is heard once, and no other at all.
 func (r *Request) Hear(from ledger.ValidatorID, m wire.Message) {
 	i := slices.Index(r.awaited, from)
@@ -72,7 +75,7 @@ func (f *Fetcher) Open(r *Request) {
 
 // Ask sends a validator the message of an open request.
 func (f *Fetcher) Ask(r *Request, id ledger.ValidatorID, m wire.Message) {
-	if !slices.Contains(r.awaited, id) {
+	if !r.Awaits(id) {
 		r.awaited = append(r.awaited, id)
 	}
 	f.env.Send(id, m)

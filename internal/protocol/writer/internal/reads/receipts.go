@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// maxPasses is how often a validator is asked for one receipt, unless it says that the block is gone.
-	maxPasses = 3
+	// maxTries is how often a validator is asked for one receipt, unless it says that the block is gone.
+	maxTries = 3
+	// answerPatience is for how many units an answer is awaited. It may wait that long for the key's quota. Without
+	// a limit, a silent validator could keep a read for a block that nobody has from ever ending.
+	answerPatience = 150
 	// maxAskedAtOnce bounds how wide the search for an old block grows.
 	maxAskedAtOnce = 16
 	// maxArchives is how many validators that have had old blocks are remembered.
@@ -24,7 +27,7 @@ const (
 
 // receiptRead asks validators until one gives a receipt that verifies. An old block may be left at only two
 // archives in the whole fleet, and nothing sealed says which. So the search goes through every validator, and
-// remembers who had what others lacked.
+// remembers who had what others lacked. A validator whose answer is awaited is not asked again: it would do the work twice.
 //
 // If a key in the receipt's seal has been retired since, something else must show that its header is the log's: more
 // validators of the present fleet than may lie, or else a chain of hashes, which works when few have the block.
@@ -33,22 +36,28 @@ type receiptRead struct {
 	reads    *Reads
 	env      *env.Env
 	position uint64
+	line     any
 	ticket   follow.Ticket
 	request  follow.Request
 
-	unasked []ledger.ValidatorID // in this pass
-	passes  int
+	turns   []ledger.ValidatorID // who may still be asked, in order
+	listed  *ledger.Roster       // from which turns was made; nil if it is to be made again
+	known   int                  // how many of the first turns are sources or archives
+	tries   map[ledger.ValidatorID]int
 	gone    map[ledger.ValidatorID]bool // who has said that it lacks the block
 	asked   int
-	askedAt time.Time
+	askedAt time.Time // or when it could first have asked
 
 	witnesses map[ledger.ValidatorID]canon.Hash // the header that each has given under such a seal
 	header    canon.Hash                        // the log's, once the search has found it
 }
 
-// Receipt asks for the verified receipt of a position.
-func (rs *Reads) Receipt(request, position uint64) {
-	q := &receiptRead{reads: rs, env: rs.env, position: position, gone: map[ledger.ValidatorID]bool{}}
+// Receipt asks for the verified receipt of a position. Reads with equal lines share their windows.
+func (rs *Reads) Receipt(request, position uint64, line any) {
+	q := &receiptRead{
+		reads: rs, env: rs.env, position: position, line: line,
+		tries: map[ledger.ValidatorID]int{}, gone: map[ledger.ValidatorID]bool{},
+	}
 	q.read = read{request: request, step: q.step, asking: &q.request}
 	rs.begin(&q.read)
 }
@@ -84,50 +93,85 @@ func (q *receiptRead) step() (env.Reply, bool) {
 		case *wire.Refusal:
 			if m.Reason == wire.Gone && !q.gone[answer.From] {
 				q.gone[answer.From] = true
+				q.turns = slices.DeleteFunc(q.turns, func(id ledger.ValidatorID) bool { return id == answer.From })
 				more += 2 // each such refusal widens the search
 			}
 		}
 	}
 	more += q.stepSearch()
-	more = min(more, maxAskedAtOnce-q.request.Awaited(), len(q.unasked))
+	if q.listed != p.Head.Newest() {
+		q.list()
+	}
+	more = min(more, maxAskedAtOnce-q.request.Awaited())
 	wait := q.env.Unit / 8 // after any other refusal
 	if q.request.Awaited() > 0 {
 		wait = q.env.Unit * max(1<<min((q.asked-len(q.gone))/4, 3), q.env.Slowness)
 	}
-	if more <= 0 && q.env.Await(q.askedAt.Add(wait)) {
-		if len(q.unasked) == 0 && !q.beginPass() {
-			q.unasked, q.askedAt = nil, q.env.Now
-			return env.Reply{Err: env.ErrUnavailable}, q.search == nil || q.search.Stuck()
-		}
-		more = 1
+	due := q.asked == 0 || q.env.Await(q.askedAt.Add(wait))
+	if due {
+		more = max(more, 1)
 	}
-	for range more {
-		p.Fetcher.Ask(&q.request, q.unasked[0], &wire.GetReceipt{Request: q.request.Number(), Position: q.position})
-		q.unasked, q.asked, q.askedAt = q.unasked[1:], q.asked+1, q.env.Now
-		q.env.WakeAfter(q.env.Unit)
+	for ; more > 0 && q.askNext(); more-- {
+		due = false
 	}
-	return env.Reply{}, false
+	return env.Reply{Err: env.ErrUnavailable}, due && q.hopeless()
 }
 
-// beginPass lists whom to ask: a source, which is connected and has any recent block, then the known archives,
-// and then everyone else at random. It reports whether there is anyone left.
-func (q *receiptRead) beginPass() bool {
-	p := &q.reads.parts
-	if q.passes == 0 {
-		p.Fetcher.Open(&q.request)
+// hopeless reports whether a read that can ask nobody now should end. One that has asked nobody yet has cost nothing, and
+// gets its turn, since older reads take the room first.
+func (q *receiptRead) hopeless() bool {
+	if q.asked == 0 || q.search != nil && !q.search.Stuck() {
+		return false
 	}
-	sources := p.Sources.IDs()
-	split := min(1, len(sources))
-	fleet := slices.Clone(p.Head.Newest().Fleet)
-	q.env.Random.Shuffle(len(fleet), func(i, j int) { fleet[i], fleet[j] = fleet[j], fleet[i] })
-	listed := map[ledger.ValidatorID]bool{}
-	for _, id := range slices.Concat(sources[:split], q.reads.archives, sources[split:], fleet) {
-		if !listed[id] && !q.gone[id] && p.Head.Newest().Has(id) {
-			listed[id], q.unasked = true, append(q.unasked, id)
+	return len(q.turns)+q.request.Awaited() == 0 || q.env.Await(q.askedAt.Add(answerPatience*q.env.Unit))
+}
+
+// askNext asks the first validator in turn that is not awaited and has room, and reports whether there was one.
+func (q *receiptRead) askNext() bool {
+	e, windows, turns := q.env, q.reads.windows, q.turns
+	if q.asked == 0 && q.known > 0 && !e.Await(q.askedAt.Add(e.Unit)) {
+		turns = turns[:q.known] // a short wait for room there is cheaper than a new connection
+	}
+	i := slices.IndexFunc(turns, func(id ledger.ValidatorID) bool { return !q.request.Awaits(id) && windows.hasRoom(e.Now, id, q.line) })
+	if i < 0 {
+		return false
+	}
+	id, number := turns[i], q.request.Number()
+	q.reads.parts.Fetcher.Ask(&q.request, id, &wire.GetReceipt{Request: number, Position: q.position})
+	windows[id] = append(windows[id], unanswered{q.line, number, e.Now.Add(answerPatience * e.Unit)})
+	q.turns, q.asked, q.askedAt = slices.Delete(q.turns, i, i+1), q.asked+1, e.Now
+	if q.tries[id]++; q.tries[id] < maxTries {
+		q.turns = append(q.turns, id)
+	}
+	e.WakeAfter(e.Unit)
+	return true
+}
+
+// list says whom to ask: whoever has given the header that the search has found, then a source, which is connected and
+// has any recent block, then the known archives, and then everyone else at random.
+func (q *receiptRead) list() {
+	p := &q.reads.parts
+	if q.request.Number() == 0 {
+		p.Fetcher.Open(&q.request)
+		q.askedAt = q.env.Now
+	}
+	q.listed, q.turns = p.Head.Newest(), nil
+	seen := map[ledger.ValidatorID]bool{}
+	add := func(ids []ledger.ValidatorID) {
+		for _, id := range ids {
+			if !seen[id] && !q.gone[id] && q.tries[id] < maxTries && q.listed.Has(id) {
+				seen[id], q.turns = true, append(q.turns, id)
+			}
 		}
 	}
-	q.passes++
-	return len(q.unasked) > 0 && q.passes <= maxPasses
+	add(slices.DeleteFunc(slices.Sorted(maps.Keys(q.witnesses)), func(id ledger.ValidatorID) bool { return q.witnesses[id] != q.header }))
+	sources := p.Sources.IDs()
+	split := min(1, len(sources))
+	add(slices.Concat(sources[:split], q.reads.archives, sources[split:]))
+	q.known = len(q.turns)
+	fleet := slices.Clone(q.listed.Fleet)
+	q.env.Random.Shuffle(len(fleet), func(i, j int) { fleet[i], fleet[j] = fleet[j], fleet[i] })
+	add(fleet)
 }
 
 // noteArchive remembers a validator that has given the receipt, if another no longer could.
@@ -176,11 +220,7 @@ func (q *receiptRead) stepSearch() (more int) {
 	if !done {
 		return 0
 	}
-	q.search, q.header, q.passes = nil, header, 1
-	for _, id := range slices.Sorted(maps.Keys(q.witnesses)) {
-		if q.witnesses[id] == header {
-			q.unasked = slices.Insert(q.unasked, 0, id)
-		}
-	}
+	q.search, q.header, q.listed = nil, header, nil
+	clear(q.tries)
 	return 1
 }
