@@ -133,6 +133,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D3a: parallel runs of `keygen` lost entries of the descriptor](bug-d3a-keys-made-at-once.md): they take turns.
 - [D4: an abandoned rotation replaced a newer key](bug-d4-abandoned-rotation.md): a rotation now says which key it replaces, and deletes no other.
 - [D4a: a rotation left the old key in a linked or mounted key file](bug-d4a-a-linked-or-mounted-key-file.md): a link is followed, and a mount point is refused.
+- [D4b: `rotate-key` turned to a standby without saying so](bug-d4b-a-rotation-at-a-standby.md): it uses only the first gateway, and names it.
+- [D4c: a refused rotation was carried out at the next start](bug-d4c-a-refused-rotation.md): a rotation that has begun waits for room, and is never answered with a refusal.
 - [H1: a restart forgot the proof of its view](bug-h1-views-after-a-restart.md): the complaints that opened a view are saved, and shown.
 - [H1u: systemd did not restart a process that had crashed](bug-h1u-units-after-a-crash.md): a crash no longer shares the exit code of a refused configuration.
 - [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee.

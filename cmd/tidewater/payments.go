@@ -108,7 +108,11 @@ func (f *gatewayFlags) post(ctx context.Context, p ledger.ProcessorID, path, ret
 	if err != nil {
 		return err
 	}
-	err = caller.Post(ctx, path+"?wait="+f.Wait.String(), request, answer)
+	return f.postTo(ctx, caller, path, retry, request, answer)
+}
+
+func (f *gatewayFlags) postTo(ctx context.Context, caller *api.Caller, path, retry string, request, answer any) error {
+	err := caller.Post(ctx, path+"?wait="+f.Wait.String(), request, answer)
 	var problem *api.Problem
 	if err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError) {
 		return fmt.Errorf("%w; to find out or try again, repeat the command with %s", err, retry)
@@ -167,8 +171,6 @@ func describeResult(r api.Result, retry string) (text string, failure error) {
 		failure = errors.New("nothing changed, and the outcome is final; a new attempt needs a new key")
 	case r.Account != nil:
 		text += fmt.Sprintf("\nthe new account is %s", r.Account)
-	case r.PublicKey != nil:
-		text += fmt.Sprintf("\nthe new public key is %x\ncopy the gateway's key file to your standbys and backups", r.PublicKey[:])
 	}
 	return text, failure
 }
@@ -229,12 +231,23 @@ type rotateKeyCommand struct {
 	submitFlags
 }
 
+// Run never turns to a standby. Only the gateway that rotates has the new key, and the operator must know which that is.
 func (c *rotateKeyCommand) Run(ctx context.Context, out *output) error {
-	var result api.Result
-	if err := c.post(ctx, c.Processor, "/v1/rotations", c.retry(), api.Rotation{Key: c.key()}, &result); err != nil {
+	caller, err := c.caller(c.Processor, false)
+	if err != nil {
 		return err
 	}
-	return reportResult(out, result, c.retry())
+	caller.Standbys = nil
+	var result api.Result
+	if err := c.postTo(ctx, caller, "/v1/rotations", c.retry(), api.Rotation{Key: c.key()}, &result); err != nil {
+		return err
+	}
+	text, failure := describeResult(result, c.retry())
+	if result.PublicKey != nil {
+		text += fmt.Sprintf("\nthe new public key is %x\ncopy the key file of the gateway at %s to your other gateways and backups",
+			result.PublicKey[:], caller.URL)
+	}
+	return cmp.Or(out.print(result, "%s", text), failure)
 }
 
 type balanceCommand struct {

@@ -39,6 +39,9 @@ const (
 // lockPatience is how long a gateway waits for another that shares its key file.
 const lockPatience = 10 * time.Second
 
+// roomEvery is how soon a rotation asks a busy client again. It is short, since payments compete for the same room.
+const roomEvery = 10 * time.Millisecond
+
 // errOvertaken ends a rotation whose old key has been replaced by other means.
 var errOvertaken = errors.New("the log has another key than the rotation began with, so that is put aside")
 
@@ -161,7 +164,10 @@ func (r *rotations) run(key ledger.Key, next keys.Signer) *rotation {
 	go func() {
 		defer close(begun.done)
 		ctx := context.Background() // closing the client ends it
-		begun.err = r.submit(ctx, begun, next)
+		// The files would have the next start go on, long after anyone expects it. So a busy client only delays the step.
+		for begun.err = r.submit(ctx, begun, next); isBusy(begun.err); begun.err = r.submit(ctx, begun, next) {
+			time.Sleep(roomEvery)
+		}
 		if begun.err == nil || errors.Is(begun.err, errOvertaken) {
 			begun.err = cmp.Or(r.finish(ctx, begun), begun.err)
 		}
@@ -175,11 +181,16 @@ func (r *rotations) run(key ledger.Key, next keys.Signer) *rotation {
 	return begun
 }
 
+// isBusy reports whether a call of the client may succeed if it is only made again.
+func isBusy(err error) bool {
+	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrFeedStuck)
+}
+
 // loggedKey returns the long-term key that the log gives the processor, at or after the rotation if that is logged.
 func (r *rotations) loggedKey(ctx context.Context, key ledger.Key) (keys.Public, error) {
 	for {
 		_, err := r.client.Lookup(ctx, key)
-		if errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrFeedStuck) {
+		if isBusy(err) {
 			time.Sleep(watchEvery)
 			continue
 		}
@@ -347,11 +358,15 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 			}
 			return reply(pastRotation(key, logged)), nil
 		}
+		if r.err != nil { // any other refusal would say that nothing will come of it
+			return nil, api.Problemf(api.Internal, "the rotation has begun, and is not finished: %v; "+
+				"send the same to this gateway again, or its next start will finish it", r.err)
+		}
 		result := g.resultOf(ledger.Rotate, r.result)
 		if result.Posted() {
 			result.PublicKey = &r.next
 		}
-		return reply(result), r.err
+		return reply(result), nil
 	}
 }
 

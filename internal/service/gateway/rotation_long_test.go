@@ -3,10 +3,13 @@
 package gateway_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,5 +144,61 @@ func TestARotationReplacesTheFileThatALinkNames(t *testing.T) {
 	next := *rotateAt(t, g, 1).PublicKey
 	if target, _ := os.Readlink(link); target != file || !slices.Equal(keysIn(file+"*"), []keys.Public{next}) {
 		t.Errorf("the link names %q, and its target holds %x, but the log has %x", target, keysIn(file+"*"), next)
+	}
+}
+
+// Once the next key is saved, any start of the gateway finishes the rotation. A refusal would say that nothing will come of it.
+func TestABusyGatewayDoesNotRefuseARotationThatItHasBegun(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	file := n.Dir.ProcessorKey(0)
+	n.Kill(&n.Gateways[0].Process)
+	g := n.another(t, &n.Gateways[0], "--max-pending=1")
+	c := callerOf(g)
+	awaitPath(t, c, "/readyz")
+
+	busy, rest := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	var used atomic.Uint64
+	for range 4 {
+		load.Go(func() {
+			for ; busy.Err() == nil; time.Sleep(time.Millisecond) {
+				one := []api.Transfer{transfer(1000+used.Add(1), "0:1", "1:1", 1)}
+				_ = c.Post(busy, "/v1/transfers?wait=1ms", api.Transfers{Transfers: one}, new(api.Results)) // most are refused
+			}
+		})
+	}
+	err := c.Post(t.Context(), "/v1/rotations?wait=5s", api.Rotation{Key: ledger.KeyOf(1)}, new(api.Result))
+	rest()
+	load.Wait()
+	if left := keysIn(file + ".next-*"); err != nil && len(left) > 0 {
+		t.Fatalf("the rotation was refused, but the next start would carry it out: %v", err)
+	}
+	if err == nil {
+		e2e.Eventually(t, "the rotation to end by itself", func() bool { return len(keysIn(file+".next-*")) == 0 })
+	}
+	if r := rotateAt(t, g, 1); !r.Posted() || !slices.Equal(keysIn(file+"*"), []keys.Public{*r.PublicKey}) {
+		t.Errorf("the rotation gave %+v, and the files hold %x", r, keysIn(file+"*"))
+	}
+}
+
+// The operator copies the key file from the gateway that he believes has rotated, over all the others.
+func TestRotateKeyNeverTurnsToAStandby(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	first, standbyFile := &n.Gateways[0], filepath.Join(t.TempDir(), "standby.key")
+	copyKey(t, n.Dir.ProcessorKey(0), standbyFile)
+	standby := n.another(t, first, "--standby", "--key-file", standbyFile)
+	awaitPath(t, callerOf(standby), "/readyz")
+	command := []string{"rotate-key", "--wait=2m", "--url", first.URL + "," + standby.URL, "--token", first.Token}
+
+	n.Kill(&first.Process)
+	if r := e2e.Run(t, command...); r.Code == 0 || !slices.Equal(keysIn(standbyFile+"*"), []keys.Public{n.Genesis.Processors[0].Key}) {
+		t.Fatalf("with the first gateway down, the command gave %+v, and the standby has the keys %x", r, keysIn(standbyFile+"*"))
+	}
+	n.Restart(&first.Process)
+	awaitPath(t, callerOf(first), "/readyz")
+	if r := e2e.Run(t, command...).Must(t); !strings.Contains(r.Stdout, first.URL) {
+		t.Errorf("the command does not say whose key file to copy: %s", r.Stdout)
 	}
 }
