@@ -52,6 +52,11 @@ export class Transport {
   private readonly headers: Headers;
   /** A processor has one writer at a time, so every call stays with one gateway until that fails. */
   private current = 0;
+  /**
+   * For how long calls that were then given up have waited for the current gateway since it last answered, and until when.
+   * Reads and submissions count apart, since a gateway that is cut off from the log still answers some reads.
+   */
+  private readonly silences = new Map<"read" | "submission", { ms: number; until: number }>();
 
   constructor(private readonly options: GatewayOptions) {
     this.urls = [options.url].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
@@ -74,6 +79,7 @@ export class Transport {
   async exchange<T>(request: Request, signal: AbortSignal, read: (body: string) => T): Promise<T> {
     const attempt = new Watchdog(signal);
     const gateway = this.current;
+    const began = performance.now();
     attempt.arm(this.attemptMs);
     try {
       const response = await this.open(request, attempt.signal);
@@ -82,6 +88,9 @@ export class Transport {
       throw this.blame(gateway, error, signal);
     } finally {
       attempt.close();
+      if (gateway === this.current) {
+        this.noteEnd(request, began, signal.aborted);
+      }
     }
   }
 
@@ -145,9 +154,33 @@ export class Transport {
     const status = failure.cause instanceof Refusal ? failure.cause.problem.status : undefined;
     const atFault = status === undefined ? failure.passing : status >= 500 || status === 401;
     if (atFault && !signal?.aborted && gateway === this.current) {
-      this.current = (gateway + 1) % this.urls.length;
+      this.moveOn();
     }
     return failure;
+  }
+
+  /**
+   * One impatient call says nothing against a gateway, and a standby would depose it. But if all calls are shorter than
+   * an attempt, no attempt ever fails. So their waits add up, and a gateway gets as long as one attempt would give it.
+   */
+  private noteEnd(request: Request, began: number, givenUp: boolean): void {
+    const kind = request.body === undefined ? "read" : "submission";
+    if (!givenUp) {
+      this.silences.delete(kind);
+      return;
+    }
+    const now = performance.now();
+    const before = this.silences.get(kind) ?? { ms: 0, until: began };
+    const ms = before.ms + now - Math.max(began, before.until); // waits that overlap count once
+    this.silences.set(kind, { ms, until: now });
+    if (ms >= this.attemptMs) {
+      this.moveOn();
+    }
+  }
+
+  private moveOn(): void {
+    this.current = (this.current + 1) % this.urls.length;
+    this.silences.clear();
   }
 }
 

@@ -132,6 +132,69 @@ test("a silent gateway is left for a standby, which must not answer from the pas
   );
 });
 
+/** Calls until one succeeds. */
+async function persist(call: () => Promise<unknown>): Promise<void> {
+  for (let calls = 0; calls < 100; calls++) {
+    try {
+      return void (await call());
+    } catch {
+      // as the guide says, the same is sent again
+    }
+  }
+  assert.fail("no call succeeded");
+}
+
+test("a silent gateway is left although every call ends before an attempt would", async (t) => {
+  const first = await serve(t, hang);
+  const standby = await serve(t, json({ position: 9, results: [committed("1", 7)] }));
+  const options = { url: [first.url, standby.url], attemptMs: 1000 };
+  const [payer, reader] = [first.connect(options), first.connect({ ...options, timeoutMs: 200 })];
+  await Promise.all([
+    persist(() => payer.pay(transfer("1"), { signal: AbortSignal.timeout(200) })),
+    persist(() => reader.balance("0:0")),
+  ]);
+});
+
+test("a gateway that answers reads is left if it is silent on transfers", async (t) => {
+  const first = await serve(t, (response) => response.req.method === "GET" && json({ position: 9 })(response));
+  const standby = await serve(t, json({ position: 9, results: [committed("1", 7)] }));
+  const gateway = first.connect({ url: [first.url, standby.url], attemptMs: 1000 });
+  await persist(async () => {
+    await gateway.balance("0:0");
+    await gateway.pay(transfer("1"), { signal: AbortSignal.timeout(200) });
+  });
+});
+
+test("calls that are given up count once if they overlap, and not at all after an answer", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const hosts = new Set<string>();
+  let answers = false;
+  const gateway = new Gateway({
+    url: ["http://first", "http://standby"],
+    token: "token",
+    fetch: async (url, init) => {
+      hosts.add((url as URL).host);
+      if (answers) {
+        return Response.json({ position: 9 });
+      }
+      await once(init!.signal!, "abort");
+      throw init!.signal!.reason;
+    },
+  });
+  for (let round = 0; round < 3; round++) {
+    const stop = new AbortController();
+    const calls = [1, 2, 3].map(() => assert.rejects(gateway.balance("0:0", { signal: stop.signal })));
+    now += 10_000;
+    stop.abort();
+    await Promise.all(calls);
+    answers = true;
+    await gateway.balance("0:0");
+    answers = false;
+  }
+  assert.deepEqual([...hosts], ["first"]);
+});
+
 test("transfers that are pending go to a standby only if their gateway says that it is behind", async (t) => {
   const first = await serve(t, results(pending("1")), json({ results: [pending("1")], behind: true }));
   const standby = await serve(t, results(committed("1", 7)));

@@ -1,0 +1,18 @@
+# H7a: with short timeouts, TypeScript never left a silent gateway
+
+Date: 2027-01-06. Commit: 1704130. Status: current.
+
+**How it showed.** With `timeoutMs` or a signal of 8 s, every call went to a frozen gateway and timed out, beside a ready standby. An independent tester of the clients found it.
+
+**Cause.** Only an attempt that failed by itself, after 15 s, counted against a gateway. One that ended with its call blamed nobody.
+
+**Fix.** The time for which such calls have waited is added up, and the package moves on when it reaches `attemptMs`. Waits that overlap count once, and an answer clears the sum.
+Reads and submissions have a sum each, so that a gateway that is cut off, and is never given the time to say `behind`, is left although it answers some reads.
+
+Two simpler rules were rejected. Blaming every timeout would have impatient callers swing between healthy gateways, each deposing the other. Deriving `attemptMs` from `timeoutMs` would not
+help with a signal, and would fail calls that now succeed late in their time.
+
+**Tests.** In `sdk/typescript/test/gateway.test.ts`: "a silent gateway is left although every call ends before an attempt would" and "a gateway that answers reads is left if it is silent on transfers".
+"Calls that are given up count once if they overlap, and not at all after an answer" guards against moving too soon.
+
+**Cost.** If the log is so slow that no submission is answered before its caller gives up, the package changes gateways once in each `attemptMs`.
