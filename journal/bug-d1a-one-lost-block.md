@@ -1,6 +1,6 @@
 # D1a: one block that nobody had kept all older ones from being fetched (partly open)
 
-Date: 2027-01-05. Commit: f94e435. Status: current.
+Date: 2027-01-06. Commit: 1704130. Status: current.
 
 **How it showed.** By reading, and then in a test. Every peer lacked block 37 of 59. After an hour of simulated time, a wiped validator still lacked blocks 1 to 40.
 So each disk that was replaced took away a copy of blocks that could have been saved. It never said `complete`.
@@ -16,11 +16,24 @@ replaced judged seals by its old roster, and stored 71 forged blocks from one li
 validator's clock, and no answer may be wrong whatever clocks do. The old bug needs a block to have been lost already, which takes more faults than are allowed, and the new one did not. So the leap was taken out,
 and every stored block is chained to the head.
 
-**Still open.** Blocks below a lost one are not fetched. They stay on the disks that hold them.
+**Second fix.** One chain of hashes does lead past a lost block. A header names a checkpoint's manifest, and that names every block of its scan. A descent that is stuck now fetches the manifests of the head's
+checkpoint and of the one before, which are the two that peers hold. It goes on from the highest block below the lost one that they name (`catchup/bridge.go`). Every stored block is still chained to the head, and no seal
+or clock is believed. A liar that withholds a block gains only that older ones come first. With the default settings, this helps while the lost block is no more than about ten minutes old.
+
+**Still open.** Other blocks below a lost one are not fetched. They stay on the disks that hold them. They are of two kinds.
+
+*For those between the lost block and the last block of a scan before it, no safe fix exists in this format.* A header's hash is written only in the next header, and in the manifest of a scan that covers it. So every chain from the head to such a
+block B runs through the lost header, of which the validator has only the hash. Tips are running hashes of bundles, and do not cover B's header. Take a copy of B with another time in it, and with later ones changed to match, up to the lost one.
+Nothing that the validator can compute from the head tells the copy from B, so only seals or peers' words could. Those count only if their keys are not retired. A validator that is cut off cannot know that, which is how the leap was broken.
+A newly sealed nonce of its own could show that they were not, but the block would still rest on its seal and not on the head. Block 36 of the test is such a block.
+
+*Those from an older scan down could be fetched safely, but are not.* The block above the lost one names a manifest that peers have deleted. Validators could keep every manifest and fetch those that they lack, which adds a kind of
+stored data, of about 1.4 MB for each checkpoint of 150 million accounts. Or one could compute it again, by replaying the log from genesis on a second state. Either would limit the loss to the blocks since a checkpoint. Neither was tried.
 
 **Tests.** `TestABlockThatNobodyHasHoldsUpNoOthers`, whose part "below it" is expected to fail, and `TestANewValidatorIsAskedForABlockThatNobodyHad`. Each fails without the fix.
-`TestAValidatorThatIsCutOffTakesNoForgeryBelowAGap` is the attack on the leap. All are in simulated time.
+`TestAValidatorThatIsCutOffTakesNoForgeryBelowAGap` is the attack on the leap. `TestBlocksBelowALostOneComeIfAManifestNamesThem` fails without the second fix,
+and `TestAManifestLeadsToNoForgery` if the manifest is not checked. All are in simulated time.
 
-**Cost.** A sweep over a hole that cannot be filled makes more requests before it gives up. No format changes.
+**Cost.** A sweep over a hole that cannot be filled makes more requests before it gives up. It also fetches each new manifest once, and keeps the hashes of four. No format changes.
 
 **Tried by another.** By reading, a stretch is split only once, so a descent has at most 23, and each single block is kept only if the one above names it. Without the split, the test's hole reaches three blocks higher.

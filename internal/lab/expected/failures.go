@@ -26,7 +26,7 @@ var failures = []failure{
 	{
 		test:   "TestABlockThatNobodyHasHoldsUpNoOthers/below_it",
 		limit:  "only the lost block is missing",
-		reason: "D1a: a block is kept only if the one above it names it",
+		reason: "D1a: only the lost block names block 36, and peers no longer hold a manifest that names an older one",
 	},
 	{
 		test:   "TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds/both_clocks,_fast",

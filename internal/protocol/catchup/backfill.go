@@ -32,6 +32,7 @@ type backfill struct {
 	roster        canon.Hash // whose fleet is asked for blocks
 	holes         []Span     // of this sweep, that have not been begun
 	descent       *descent   // into the hole in hand, or nil
+	bridge        bridge
 	missingBlocks uint64
 	missingPages  int
 	yielding      yielding
@@ -51,7 +52,7 @@ func (b *backfill) step(r *Replica, now time.Time) {
 		b.sweepPages(r)
 	}
 	r.wake(b.nextSweep)
-	if b.descend(r, now); idle(b.blocks) && idle(b.pages) {
+	if b.descend(r, now); idle(b.blocks) && idle(b.pages) && idle(b.bridge.fetcher) && !b.bridge.wanted {
 		return
 	}
 	pace := r.pacer.pace(now)
@@ -65,6 +66,7 @@ func (b *backfill) step(r *Replica, now time.Time) {
 	if !idle(b.blocks) {
 		b.blocks.step(now, min(pace, r.pacer.limit/blockFraction))
 	}
+	b.bridge.step(r, now, pace)
 }
 
 func idle(f *fetcher) bool { return f == nil || f.open == 0 }
@@ -93,9 +95,10 @@ func (b *backfill) sweepBlocks(r *Replica) {
 		return
 	}
 	if b.holes = holes; len(holes) == 0 {
-		b.blocks = nil
+		b.blocks, b.bridge = nil, bridge{}
 	} else if b.blocks == nil || b.roster != r.books.Roster.Hash {
 		b.blocks, b.roster = newFetcher(r, blockWindow, backfillTries), r.books.Roster.Hash
+		b.bridge.fetcher = nil // it has the former fleet
 		b.blocks.scouts = true // with retention, only the archives have old blocks
 		r.note("backfill", "%d blocks", b.missingBlocks)
 	}

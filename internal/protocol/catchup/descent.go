@@ -12,8 +12,8 @@ import (
 // A descent plans no more while it has so many stretches, or bytes that wait for a stretch above them.
 const maxStretches, maxWaitingBytes = 16, 32 << 20
 
-// descent fills a hole from the top down. It keeps a block only if the block above names it, so all that it keeps are
-// ancestors of the head. Stretches are fetched side by side, and wait in memory for their turn.
+// descent fills a hole from the top down. It keeps a block only if the block above or the bridge names it, so all that it
+// keeps are ancestors of the head. Stretches are fetched side by side, and wait in memory for their turn.
 type descent struct {
 	replica *Replica
 	fetcher *fetcher
@@ -53,9 +53,16 @@ func (d *descent) step(now time.Time) bool {
 		top := d.stretches[0]
 		given := top.First+uint64(len(top.blocks)) > top.Last
 		switch {
-		case d.replica.effects.Fatal != nil || !given && top.First == top.Last:
+		case d.replica.effects.Fatal != nil:
 			d.abandon()
 			return false
+		case !given && top.First == top.Last:
+			d.abandon()
+			height, hash, ok := d.replica.backfill.bridge.below(d.hole)
+			if !ok {
+				return false
+			}
+			d.hole.Last, d.want, d.stretches, d.waiting = height, hash, nil, 0
 		case !given:
 			d.split(top)
 		case d.link(now, top):

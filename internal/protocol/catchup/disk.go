@@ -36,7 +36,7 @@ type Disk interface {
 	Backlog() int
 
 	// These may wait for the disk. A Replica calls them while no validator runs, to resume a
-	// download. Otherwise it reads only the blocks on either side of a hole.
+	// download. Otherwise it reads only the blocks on either side of a hole, and a checkpoint's last if a hole cannot be filled.
 
 	// Block returns the block at a height.
 	Block(height uint64) (*proof.Block, error)
