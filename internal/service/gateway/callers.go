@@ -60,8 +60,9 @@ type visit struct {
 
 // callers is safe for concurrent use.
 type callers struct {
-	tokens    *tokens.Set
-	strangers *connlimit.List
+	tokens     *tokens.Set
+	strangers  *connlimit.List
+	noteBehind func(*api.Problem) *api.Problem
 
 	mu      sync.Mutex
 	free    [resources]int
@@ -69,10 +70,10 @@ type callers struct {
 	visits  map[net.Conn]*visit // of every open connection; nil for a stranger's
 }
 
-func newCallers(set *tokens.Set, limit int) *callers {
+func newCallers(set *tokens.Set, limit int, noteBehind func(*api.Problem) *api.Problem) *callers {
 	strangers := min(maxStrangers, limit/4)
 	return &callers{
-		tokens: set, strangers: connlimit.New(strangers),
+		tokens: set, strangers: connlimit.New(strangers), noteBehind: noteBehind,
 		// One place stays empty, since a stranger's connection is closed only once another has been accepted.
 		free:    [resources]int{connections: limit - strangers - 1, reads: maxReads, streams: maxStreams},
 		byToken: map[[sha256.Size]byte]*caller{}, visits: map[net.Conn]*visit{},
@@ -144,7 +145,7 @@ func (cs *callers) serve(w http.ResponseWriter, r *http.Request, next http.Handl
 		if p.Code == api.Overloaded {
 			w.Header().Set("Connection", "close")
 		}
-		refuse(w, p)
+		refuse(w, cs.noteBehind(p))
 		return
 	}
 	defer func() {
@@ -214,7 +215,7 @@ func (cs *callers) using(what resource, w http.ResponseWriter, r *http.Request, 
 	p := cs.take(callerOf(r), what)
 	cs.mu.Unlock()
 	if p != nil {
-		refuse(w, p)
+		refuse(w, cs.noteBehind(p))
 		return
 	}
 	defer func() {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -43,6 +44,33 @@ func (g *gateway) checkCurrent() *api.Problem {
 			"validators, or the log is stalled; the console shows which. Ask again, or ask another", lag.Round(time.Second))
 	}
 	return nil
+}
+
+// noteBehind marks a refusal that would otherwise keep its caller waiting here. A gateway that is cut off fills up and
+// stays full, and never sees its pending keys commit.
+func (g *gateway) noteBehind(p *api.Problem) *api.Problem {
+	p.Behind = (p.Code == api.Overloaded || p.Code == api.NotCommitted) && g.checkCurrent() != nil
+	return p
+}
+
+// whileCurrent returns a context that ends once the gateway is found not to be current, with that problem as its cause.
+// The first look is after recheckEvery, so even a gateway that is behind already gets to do what it can.
+func (g *gateway) whileCurrent(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(recheckEvery):
+			}
+			if p := g.checkCurrent(); p != nil {
+				cancel(p)
+			}
+		}
+	})
+	return ctx, func() { cancel(nil); watcher.Wait() }
 }
 
 // awaitPeriod returns once the history can speak for the time before end, which is zero for no end. It must have all of

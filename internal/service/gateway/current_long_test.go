@@ -7,10 +7,13 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
@@ -81,4 +84,47 @@ func TestAGatewayThatHasLostTheLogSaysSo(t *testing.T) {
 	resume()
 	must(t, c.Events(t.Context(), paid.Position, func(api.Event) bool { return false }))
 	awaitPath(t, c, "/readyz")
+}
+
+// Callers stay with a gateway that is only busy, or has only not seen a key commit yet. Neither passes while it is cut off.
+func TestARefusalSaysThatItsGatewayIsBehind(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	c := callerOf(n.another(t, &n.Gateways[0], "--standby", "--max-pending=1"))
+	awaitPath(t, c, "/readyz")
+	defer n.halt()()
+	post := func(c *api.Caller, key uint64) error {
+		one := api.Transfers{Transfers: []api.Transfer{transfer(key, "0:1", "1:1", 1)}}
+		return c.Post(t.Context(), "/v1/transfers?wait=200ms", one, new(api.Results))
+	}
+	must(t, post(c, 1))
+	e2e.Eventually(t, "the gateway to notice", func() bool { return !read[api.Health](t, c, "/v1/status").Current })
+
+	standby := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }))
+	defer standby.Close()
+	both := &api.Caller{URL: c.URL, Standbys: []string{standby.URL}, Token: c.Token}
+	if err := post(both, 2); err != nil {
+		t.Errorf("a transfer stayed with the full gateway: %v", err)
+	}
+	if err := both.Get(t.Context(), "/v1/transfers/1/receipt", new(any)); err != nil {
+		t.Errorf("the question for a receipt stayed with the gateway where it is pending: %v", err)
+	}
+}
+
+// A payee answers what a current gateway has just given it, so a cut is most likely to be noticed while the answer waits.
+func TestAnAcceptanceIsGivenBackOnceItsGatewayFallsBehind(t *testing.T) {
+	t.Parallel()
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=100", "--currency=TND:3", "--time-limit=90s")}
+	b, uetr := &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1])}, uuid.NewString()
+	b.begin(t, b.payer, pacs008(credit(1, tag("UETR", uetr), "1", "")))
+	b.receive(t, b.payee, 0, uetr)
+	defer n.halt()()
+	asked := time.Now()
+	report, status := send(t, b.payee, "POST", messages+"?wait=2m", strings.NewReader(pacs002(uetr, "ACSP", "")))
+	if report.Header.Get("Tidewater-Behind") != "true" && report.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the acceptance got %s %v %s", report.Status, report.Header, status)
+	}
+	if time.Since(asked) >= 2*time.Minute {
+		t.Error("it kept the payee until its wait ran out")
+	}
 }

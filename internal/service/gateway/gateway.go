@@ -163,7 +163,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		go g.client.Acquire(ctx) //nolint:errcheck // it only saves the first transfer from doing so
 	}
 	limit := connectionLimit()
-	g.callers = newCallers(g.tokens, limit)
+	g.callers = newCallers(g.tokens, limit, g.noteBehind)
 	return g.serve(ctx, netutil.LimitListener(listener, limit))
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -91,9 +92,9 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 		p.Detail = "with only pay, a message must name each payment by its own UETR, and not just ask for a status: " + p.Detail
 		return nil, p
 	}
-	if message.Family == iso20022.StatusReport && g.checkCurrent() != nil { // its payments' time runs out while it waits here
+	if message.Family == iso20022.StatusReport { // its payments' time runs out while it waits here
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, recheckEvery)
+		ctx, cancel = g.whileCurrent(ctx)
 		defer cancel()
 	}
 	x := &exchange{gateway: g, transactions: message.Transactions, statuses: make([]iso20022.Status, len(message.Transactions))}
@@ -106,7 +107,9 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 	take := map[iso20022.Family]func(context.Context) error{
 		iso20022.CreditTransfer: x.pay, iso20022.StatusReport: x.answer, iso20022.PaymentReturn: x.giveBack,
 	}
-	if err := take[message.Family](ctx); err != nil {
+	if err := take[message.Family](ctx); errors.Is(err, context.Canceled) {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	} else if err != nil {
 		return nil, err
 	}
 	report := &xmlAnswer{ContentType: xmlType, Body: message.Report(x.statuses, time.Now())}

@@ -260,7 +260,7 @@ func register[I, O any](a group, op huma.Operation, handle func(context.Context,
 		if p.Status == http.StatusServiceUnavailable { // then waiting may not mend it
 			p = cmp.Or(a.gateway.wrongKey(), p)
 		}
-		return nil, p
+		return nil, a.gateway.noteBehind(p)
 	})
 }
 

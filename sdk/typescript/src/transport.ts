@@ -147,12 +147,12 @@ export class Transport {
 
   /**
    * Moves on from a gateway that is down, is not ready, or lacks the token and so would refuse every later call too.
-   * A busy one is kept, since a standby would depose it.
+   * One that is only busy is kept, since a standby would depose it.
    */
   private blame(gateway: number, error: unknown, signal: AbortSignal | undefined): Failure {
     const failure = error instanceof Failure ? error : new Failure(error, true);
-    const status = failure.cause instanceof Refusal ? failure.cause.problem.status : undefined;
-    const atFault = status === undefined ? failure.passing : status >= 500 || status === 401;
+    const problem = failure.cause instanceof Refusal ? failure.cause.problem : undefined;
+    const atFault = problem ? problem.status >= 500 || problem.status === 401 || problem.behind : failure.passing;
     if (atFault && !signal?.aborted && gateway === this.current) {
       this.moveOn();
     }

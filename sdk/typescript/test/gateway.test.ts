@@ -211,6 +211,16 @@ test("a look-up goes to a standby only if its gateway says that it is behind", a
   assert.deepEqual(await gateway.lookUp("1"), committed("1", 7));
 });
 
+test("a refusal that would pass sends a call to a standby if its gateway says that it is behind", async (t) => {
+  const behind = (status: number, code: string) =>
+    json({ type: `urn:tidewater:problem:${code}`, status, code, detail: code, behind: true }, status);
+  const first = await serve(t, behind(429, "overloaded"), behind(409, "not_committed"), problem(400, "asked_again"));
+  const standby = await serve(t, results(committed("1", 7)), json({ position: 7 }));
+  const url = [first.url, standby.url];
+  assert.deepEqual(await first.connect({ url }).pay(transfer("1")), committed("1", 7));
+  assert.equal(await first.connect({ url }).receipt("1"), JSON.stringify({ position: 7 }));
+});
+
 const waysToSeePosition9: [string, object, (gateway: Gateway) => Promise<unknown>][] = [
   ["a statement", { lines: [{ position: 9 }], next_after: 9 }, (gateway) => gateway.statement("0:0").next()],
   ["an empty statement", { lines: [], next_after: 9 }, (gateway) => gateway.statement("0:0").next()],

@@ -35,10 +35,10 @@ const (
 
 func (c *Caller) urls() []string { return append([]string{c.URL}, c.Standbys...) }
 
-// isGatewaysFault reports whether another gateway might do better. A busy one is kept, since a standby would depose it.
+// isGatewaysFault reports whether another gateway might do better. One that is only busy is kept, since a standby would depose it.
 func isGatewaysFault(err error) bool {
 	var problem *Problem
-	return err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError)
+	return err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError || problem.Behind)
 }
 
 // inTurn tries the gateways until one gives an answer that another would not better.

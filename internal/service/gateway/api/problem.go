@@ -72,6 +72,7 @@ type Problem struct {
 	Code   Code   `json:"code" doc:"A stable name for the kind of problem."`
 	Detail string `json:"detail" doc:"What is wrong, and how to put it right."`
 	Field  string `json:"field,omitempty" doc:"The part of the request at fault, such as transfers[2].amount."`
+	Behind bool   `json:"behind,omitzero" doc:"True with 429 or not_committed if this gateway is not current, so that waiting may not help. Send the same again to your standby."`
 }
 
 // Problemf returns a problem whose detail should say both what is wrong and what to do.
