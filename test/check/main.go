@@ -38,7 +38,6 @@ const (
 )
 
 type options struct {
-	shared                    bool
 	binary, liar, dir, out    string
 	seed                      uint64
 	rate, audits, rounds      int
@@ -110,9 +109,6 @@ func parse(mode string, args []string) (*options, error) {
 	// overload. No reason is recorded for its being off. Turn it on after a change to how large batches travel. See
 	// journal/independent-check.md.
 	flags.BoolVar(&o.heavy, "heavy", false, "run: add a load that makes large batches; the default faults are then "+strings.Join(heavyFaults, ","))
-	// This reports a flood that is not answered in time as the open bug H4b, and has no gain to measure. It is off since the miss must
-	// fail a run that has its cores to itself. Turn it on only beside other work. See journal/bug-h4b-overload-on-a-shared-core.md.
-	flags.BoolVar(&o.shared, "shared", false, "other work takes a part of the validators' cores, so an overload may drain late")
 	lies := flags.String("lies", allLies, "run: what liars choose from")
 	short := flags.Bool("short", false, "run: one round of every fault but overload, on 3 × 4")
 	half := flags.Int("half", 0, "run: 1 or 2, to share the faults with another run")
@@ -199,11 +195,6 @@ func judgeFolder(ctx context.Context, o *options) error {
 	e, err := readEvidence(ctx, o, n, ops)
 	if err != nil {
 		return err
-	}
-	if o.shared {
-		if err := excuseLateDrain(ops); err != nil {
-			return err
-		}
 	}
 	j := judgeRecord(ops, e)
 	j.known = func(rule string, met bool, verdict string) (string, error) {

@@ -12,8 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 const (
@@ -61,35 +59,16 @@ func (f *fleet) floodAndDrain(ctx context.Context, rate int) *op {
 
 	patient, cancel := context.WithTimeout(ctx, f.patience)
 	defer cancel()
-	var unanswered, stuck atomic.Int64
-	late := make([][]bool, len(owed))
+	var unanswered atomic.Int64
 	inParallel(len(f.clients), len(f.clients), func(i int) {
-		late[i] = make([]bool, len(owed[i]))
 		inParallel(len(owed[i]), 8, func(k int) {
 			if f.clients[i].settle(patient, owed[i][k]); patient.Err() != nil {
 				unanswered.Add(1)
-				late[i][k] = true
 			}
 		})
 	})
 	o.Unanswered = int(unanswered.Load())
 	f.rec.say("%d of the flood's requests are unanswered, %.0fs after it", o.Unanswered, (f.rec.now() - o.End).Seconds())
-	if o.Stuck = o.Unanswered; f.options.shared && o.Unanswered > 0 { // only a late answer can be excused, and not a missing one
-		again, cancel := context.WithTimeout(ctx, f.patience)
-		defer cancel()
-		inParallel(len(f.clients), len(f.clients), func(i int) {
-			inParallel(len(owed[i]), 8, func(k int) {
-				if !late[i][k] {
-					return
-				}
-				if f.clients[i].settle(again, owed[i][k]); again.Err() != nil {
-					stuck.Add(1)
-				}
-			})
-		})
-		o.Stuck = int(stuck.Load())
-		f.rec.say("%d are still unanswered, %.0fs after it", o.Stuck, (f.rec.now() - o.End).Seconds())
-	}
 	f.rec.add(o)
 	f.awaitCommit(ctx, "after overload, on few cores", false)
 	return o
@@ -166,21 +145,4 @@ func (l *load) knock(ctx context.Context) {
 		tooMany[i] = l.prober.probe()
 	}
 	l.prober.writer().submit(ctx, opMalformed, tooMany, gatewayWait)
-}
-
-// excuseLateDrain reports the one miss that H4b is known to cause, and takes it out of the record. A request that has no answer
-// after twice the patience still fails, as does every other rule.
-func excuseLateDrain(ops []*op) error {
-	for _, o := range ops {
-		if o.Kind != opFlood {
-			continue
-		}
-		note, err := expected.Judge("check/overload-on-a-shared-core", o.Unanswered == 0, fmt.Sprint(o.Unanswered, " requests were not answered in time"))
-		if err != nil {
-			return err
-		}
-		fmt.Println(note)
-		o.Unanswered = o.Stuck
-	}
-	return nil
 }

@@ -98,7 +98,6 @@ type op struct {
 	Offered    int    `json:"offered,omitempty"`
 	Logged     int    `json:"logged,omitempty"`
 	Unanswered int    `json:"unanswered,omitempty"`
-	Stuck      int    `json:"stuck,omitempty"` // of the unanswered, those that more time did not help
 	Rebuilt    int    `json:"rebuilt,omitempty"`
 
 	line int

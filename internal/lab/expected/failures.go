@@ -34,12 +34,6 @@ var failures = []failure{
 		reason: "W5c: it sees just what it would if its clock were right, and its validator a minute behind",
 	},
 	{
-		test:   "check/overload-on-a-shared-core",
-		limit:  "all are answered within two minutes",
-		reason: "H4b: when other work takes much of their one core, 28 validators can spend a minute changing views",
-		varies: true,
-	},
-	{
 		test:   "TestALoggedKeyConfirmsNoGuessOfATxId",
 		limit:  "no guess is confirmed",
 		reason: "S5b: a gateway with a new key and an empty folder must derive the same key, so anyone can",

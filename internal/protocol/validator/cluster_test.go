@@ -29,6 +29,8 @@ type cluster struct {
 	mail    []letter // in order of arrival
 	// drop, if not nil, says which messages are lost. It sees through relays.
 	drop func(from, to ledger.ValidatorID, m wire.Message) bool
+	// delay, if not nil, says how much longer than a hop a message takes. It sees through relays too.
+	delay func(m wire.Message) time.Duration
 
 	log      *chain.State // follows the first validator to commit each block
 	blocks   []*proof.Block
@@ -133,7 +135,11 @@ func (c *cluster) post(from, to ledger.ValidatorID, m wire.Message) {
 		inner = relay.Inner
 	}
 	if int(to) < len(c.nodes) && (c.drop == nil || !c.drop(from, to, inner)) {
-		c.mail = append(c.mail, letter{c.now.Add(hop), from, to, m})
+		at := c.now.Add(hop)
+		if c.delay != nil {
+			at = at.Add(c.delay(inner))
+		}
+		c.mail = slices.Insert(c.mail, sort.Search(len(c.mail), func(i int) bool { return c.mail[i].at.After(at) }), letter{at, from, to, m})
 	}
 }
 

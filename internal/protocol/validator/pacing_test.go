@@ -139,3 +139,26 @@ func TestALeaderCannotLengthenItsTenureBySealingSlowly(t *testing.T) {
 		t.Errorf("with work waiting, it has %v for the height", s.sealer.Overdue().Sub(s.now))
 	}
 }
+
+// Batches come in time, so only the seals themselves can show how slow the fleet is. At first none fits its first view.
+func TestAFleetLearnsItsPaceFromSealsInLaterViews(t *testing.T) {
+	c := newCluster(t, testnet.Shape{Committees: 2, Size: 4, EpochRounds: 1000})
+	c.delay = func(m wire.Message) time.Duration {
+		if vote, is := m.(*wire.Vote); is && vote.Committee == proof.Fleet && (vote.Phase == proof.Prepare || vote.Phase == proof.Commit) {
+			return c.timing.Seal * 3 / 2
+		}
+		return 0
+	}
+	c.run(30 * time.Second)
+	settled := len(c.blocks)
+	c.run(time.Minute)
+	late := 0
+	for _, block := range c.blocks[settled:] {
+		if block.Seal.View > 0 {
+			late++
+		}
+	}
+	if heights := len(c.blocks) - settled; heights == 0 || late > heights/10 {
+		t.Errorf("%d of %d heights needed a change of view", late, heights)
+	}
+}

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,38 @@ func TestABusyRivalKeepsItsTurnForAWhileInASlowFleet(t *testing.T) {
 				t.Errorf("the rival had %d seals, and not %d", turn, c.turn)
 			}
 		})
+	}
+}
+
+// Every validator needs three seconds for its first update, as on a crowded core. One that is dropped sooner has worked for nothing.
+func TestSourcesThatAreAllSlowAreGivenTheTimeThatTheyNeed(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 4, Size: 7})
+	w.run(5 * round)
+	u := w.start()
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		if _, isUpdate := m.(*wire.Update); !isUpdate {
+			return m
+		}
+		w.mail = append(w.mail, letter{w.now.Add(3 * time.Second), from, u, m})
+		return nil
+	}
+	w.run(15 * time.Second)
+	if u.Progress().Height == 0 {
+		t.Errorf("the Writer has no block, and has dropped %d sources", u.events["source_dropped"])
+	}
+
+	w.tamper = nil
+	u.commit(pay(1, 1))
+	w.run(5 * time.Second)
+	silent := u.sources.IDs()
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		if slices.Contains(silent, from) {
+			return nil
+		}
+		return m
+	}
+	results := u.submit(pay(2, 1))
+	if took := w.until("it is logged", func() bool { return results[0].Status == Committed }); took > 8*u.env.Unit {
+		t.Errorf("once the fleet is quick again, silent sources cost %v", took)
 	}
 }

@@ -44,6 +44,7 @@ type Pacemaker struct {
 	pace, lag time.Duration                // the lag is this validator's own part in the pace
 	sealing   time.Duration                // from a draft to its seal, lately
 	steppedAt time.Time
+	sealedAt  time.Time
 }
 
 // opening is when a seal opened the rounds up to one.
@@ -125,13 +126,26 @@ func Deadlines(usual env.Timing, m Measures) env.Deadlines {
 // BeginStep takes in the deadline that the last step set, and returns the deadlines for this one.
 func (p *Pacemaker) BeginStep(deadline time.Time) env.Deadlines {
 	if now := p.env.Now; !p.steppedAt.IsZero() {
-		kept := max(1-float64(now.Sub(p.steppedAt))/float64(memory*p.usual.Grace+4*max(p.pace, p.sealing)), 0)
+		kept := p.kept(p.steppedAt)
 		p.lag = min(max(time.Duration(float64(p.lag)*kept), now.Sub(deadline)), maxLag*p.usual.Grace)
-		p.sealing = time.Duration(float64(p.sealing) * kept)
 		p.pace = max(time.Duration(float64(p.pace)*kept), p.lag)
 	}
 	p.steppedAt = p.env.Now
 	return Deadlines(p.usual, Measures{p.delays.typical, p.lag, p.pace, p.sealing})
+}
+
+// kept returns how much of a measure is remembered from some time ago.
+func (p *Pacemaker) kept(since time.Time) float64 {
+	return max(1-float64(p.env.Now.Sub(since))/float64(memory*p.usual.Grace+4*max(p.pace, p.sealing)), 0)
+}
+
+// SawSeal takes in when the draft of the view that has just been sealed came, or the zero time. Every view counts, and nothing
+// is forgotten between two seals. Otherwise each change of view would shorten the next deadline, and so cause another.
+func (p *Pacemaker) SawSeal(draftAt time.Time) {
+	p.sealing, p.sealedAt = time.Duration(float64(p.sealing)*p.kept(p.sealedAt)), p.env.Now
+	if !draftAt.IsZero() {
+		p.sealing = max(p.sealing, p.env.Now.Sub(draftAt))
+	}
 }
 
 // SawBatch takes in the arrival of a slot's batch, even if its round has been sealed without it. Each slot counts
@@ -161,9 +175,6 @@ func (p *Pacemaker) Sealed(s *env.Summary, seenAt time.Time) {
 			sample = max(sample-p.usual.Grace/4, 0)
 		}
 		p.ahead = max(sample, p.ahead+(sample-p.ahead)/16)
-	}
-	if !seenAt.IsZero() && s.Block.Seal.View == 0 { // a change of view says nothing of the pace
-		p.sealing = max(p.sealing, p.env.Now.Sub(seenAt))
 	}
 	p.ahead = max(p.ahead, min(dated.Sub(p.env.Now), p.usual.Skew))
 

@@ -233,6 +233,14 @@ func (s *Sealer) SeenAt(header *proof.Header) time.Time {
 	return time.Time{}
 }
 
+// DraftAt returns when this validator had the draft of the view in which a block was sealed, or the zero time.
+func (s *Sealer) DraftAt(block *proof.Block) time.Time {
+	if h := s.open; h.draft != nil && h.draft.View == block.Seal.View && h.draft.Header == block.Header {
+		return h.draftAt
+	}
+	return time.Time{}
+}
+
 // Neighbours returns whom this validator needs as the seal's leader, in this epoch and the next, and
 // whether that has changed since the last call.
 func (s *Sealer) Neighbours() (ids []ledger.ValidatorID, changed bool) {

@@ -10,6 +10,8 @@ const (
 	paceSamples = 16
 	// History comes quickly if it comes this many times as fast as the log grows.
 	quickly = 8
+	// maxStretch is how often the patience with sources can be doubled.
+	maxStretch = 5
 )
 
 // Step replaces sources that are silent, lagging or slow. Since the slower of the two keeps giving way to a
@@ -28,7 +30,10 @@ func (ss *Sources) Step(working bool) {
 	if busy {
 		patience = 5 * ss.env.Unit << min(ss.failures, 1)
 	}
-	if len(ss.list) > 0 && ss.env.Await(ss.quietSince.Add(patience)) {
+	if len(ss.list) > 0 && ss.env.Await(ss.quietSince.Add(max(patience, ss.stretched()))) {
+		if ss.owing() >= SourceCount {
+			ss.stretch = min(ss.stretch+1, maxStretch)
+		}
 		ss.quietSince, ss.failures = ss.env.Now, ss.failures+1
 		ss.trialAt = ss.env.Now
 		ss.dropAll("no seal has come") // if the network has stalled, nothing is lost
@@ -40,6 +45,21 @@ func (ss *Sources) Step(working bool) {
 			ss.addRandom()
 		}
 	}
+}
+
+// stretched returns the least time that sources have for the next block. A slow fleet or link may need longer for a large
+// update than the usual patience. Each new source would then begin the same work, and none would finish it. Only a timeout
+// stretches this, and one honest source that is quick prevents that, so liars gain nothing unless they are all of the sources.
+func (ss *Sources) stretched() time.Duration { return 5 * ss.env.Unit << ss.stretch }
+
+// owing returns how many sources have said that they have the next block.
+func (ss *Sources) owing() (count int) {
+	for _, s := range ss.list {
+		if s.routes != nil && s.routes.Height > ss.head.Cursor().Height && !ss.paused {
+			count++
+		}
+	}
+	return count
 }
 
 // StepTrial follows a third validator now and then, with work or without, and sooner if bundles or nonces are slow. Two

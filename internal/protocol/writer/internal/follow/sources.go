@@ -43,6 +43,7 @@ type Sources struct {
 	quietSince time.Time // of the last verified update, or of the last reason to expect one
 	flowedAt   time.Time // of the last verified update, Restart or Release
 	failures   int       // timeouts since the last verified update
+	stretch    int       // how often the patience has been doubled, since sources that had the next block were slow to bring it
 	openedAt   time.Time // of the last Restart
 	trialAt    time.Time // when a third source was last tried
 	trialHead  int64     // the head's time then

@@ -110,6 +110,9 @@ func (ss *Sources) verifyRun(s *source) []env.News {
 		return nil
 	}
 	s.led += len(run)
+	if ss.stretch > 0 && ss.env.Now.Sub(ss.quietSince) < ss.stretched()/4 {
+		ss.stretch--
+	}
 	ss.quietSince, ss.flowedAt, ss.failures = ss.env.Now, ss.env.Now, 0
 	return run
 }
