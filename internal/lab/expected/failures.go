@@ -29,6 +29,11 @@ var failures = []failure{
 		reason: "D1a: only the lost block names block 36, and peers no longer hold a manifest that names an older one",
 	},
 	{
+		test:   "TestSmallOldBlocksComeInTime/six_seconds",
+		limit:  "6 s",
+		reason: "H12a: seals are checked on the protocol's goroutine, so only 128 old blocks are fetched in a second",
+	},
+	{
 		test:   "TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds/both_clocks,_fast",
 		limit:  "it says that the log moves",
 		reason: "W5c: it sees just what it would if its clock were right, and its validator a minute behind",

@@ -102,6 +102,18 @@ func TestOldBlocksComeAtTheGuidesRate(t *testing.T) {
 	}
 }
 
+// The check of the promises gives an archive a minute for as many as 9,000 small blocks. This is a tenth of that.
+func TestSmallOldBlocksComeInTime(t *testing.T) {
+	sealer := testnet.New(testnet.Shape{EpochRounds: 100, Edit: everyEpoch}).Sealer()
+	for sealer.State.Head() == nil || sealer.State.Head().Header.Checkpoint.Height < 900 {
+		sealer.Seal()
+	}
+	w := pastOf(t, sealer).world(t, 0, catchup.Config{})
+	w.restore(w.top(), time.Minute)
+	took := w.until("the whole log", time.Minute, func() bool { return len(w.disk.Holes()) == 0 })
+	t.Run("six seconds", func(t *testing.T) { expected.Require(t, took <= 6*time.Second, "900 blocks took %v", took) })
+}
+
 // The machine is so slow that the validator needs four fifths of it for new blocks, and could check 25 old ones in a second if it did
 // nothing else. It hears of no block before it gets to that one, since the proof waits among its unread messages.
 func TestOldBlocksYieldToNewOnesOnAStarvedMachine(t *testing.T) {
