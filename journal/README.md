@@ -238,6 +238,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W4t: a payment outlasted its time limit after a start in a stall](bug-w4t-a-time-limit-after-a-stall.md): the limit is counted from the headers that have come.
 - [W11a: a camt.053 left out open holds, or had a payment twice](bug-w11a-open-holds-in-a-camt.md): all its pages end at one position, and older holds are looked up.
 - [W4u: a payer was shown another UETR, and a true answer got `NOOR`](bug-w4u-identifiers-as-they-were.md): each party is held to the identifiers that it has seen.
+- [W4x: a paid transaction was told `RJCT` because of its neighbour in a message](bug-w4x-one-identifier-twice-in-a-message.md): the log alone decides whose an identifier is.
 - [H15: the draw never seated reserves that had once been missing](bug-h15-reserves-that-were-once-missing.md): a committee that is stuck for an epoch takes any reserve.
 - [W4r: a return was told `RJCT`, and was then paid](bug-w4r-a-return-before-the-acceptance.md): it is pending while its payment is a hold.
 - [W4v: copies of many rejected returns were pending before their wait had run out](bug-w4v-copies-of-rejected-returns.md): their results are read in turn.

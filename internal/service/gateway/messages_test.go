@@ -56,7 +56,8 @@ func playInstantPayments(t *testing.T) [][]byte {
 			"schemes": b.testSchemes, "refusal": b.testRefusal, "time limit": b.testTimeLimit, "bad transactions": b.testBadTransactions,
 			"identifiers": b.testIdentifiers, "returns": b.testReturns, "one UETR from two payers": b.testOneUETRFromTwoPayers,
 			"lies": b.testLies, "statements": b.testStatements, "returns of what was not paid": b.testReturnsOfWhatWasNotPaid,
-			"two payments named": b.testTwoPaymentsNamed, "contradictions": b.testContradictions, "another zone": b.testAnotherZone,
+			"one identifier twice in a message": b.testOneIdentifierTwiceInAMessage,
+			"two payments named":                b.testTwoPaymentsNamed, "contradictions": b.testContradictions, "another zone": b.testAnotherZone,
 			"an unreadable memo": b.testUnreadableMemo, "only pay": b.testOnlyPay, "dates of balances": b.testDatesOfBalances,
 			"exit codes": b.testExitCodes, "answers by position": b.testAnswersByPosition,
 			"holds in statements": b.testHoldsInStatements, "identifiers as they were": b.testIdentifiersAsTheyWere,
@@ -282,7 +283,7 @@ func (b *banks) testBadTransactions(t *testing.T) {
 	), make(chan document, 1)
 	go func() { final <- b.send(t, b.payer, mixed) }()
 	b.send(t, b.payee, pacs002(b.receive(t, b.payee, 0, "T-30").all("UETR"), "ACSP", ""))
-	const statuses = "RJCT AM03 RJCT AG01 ACSC RJCT AM04 RJCT AC01 RJCT AC01 RJCT AC01 RJCT AM05"
+	const statuses = "RJCT AM03 RJCT AG01 ACSC RJCT AM04 RJCT AC01 RJCT AC01 RJCT AC01 ACSC"
 	want(t, "the report", (<-final).statuses(), statuses)
 	want(t, "the report of the same again", b.send(t, b.payer, mixed).statuses(), statuses)
 	want(t, "the balances", b.balances(t, 30), "-1000 1000")
@@ -313,6 +314,34 @@ func (b *banks) testIdentifiers(t *testing.T) {
 		want(t, name, b.send(t, b.payer, pacs008(transaction)).statuses(), "RJCT AM05")
 	}
 	want(t, "the balances", b.balances(t, 40), "-2000 2000")
+}
+
+// A final status must not depend on what else its message holds.
+func (b *banks) testOneIdentifierTwiceInAMessage(t *testing.T) {
+	const account = 437
+	uetr := uuid.NewString()
+	paid := credit(account, tag("TxId", "T-437")+tag("UETR", uetr), "5", "")
+	rival := credit(account, tag("TxId", "T-437")+tag("UETR", uuid.NewString()), "1", "")
+	foreign, final := strings.Replace(rival, ">0:437", ">2:437", 1), make(chan document, 1)
+	go func() { final <- b.send(t, b.payer, pacs008(foreign, paid, rival, paid)) }()
+	e2e.Eventually(t, "the hold, or its rejection", func() bool {
+		return len(final) > 0 || b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses() == "ACSC"
+	})
+	want(t, "behind one that is never logged", (<-final).statuses(), "RJCT AG01 ACSC RJCT AM05 ACSC")
+	if t.Failed() {
+		return
+	}
+	want(t, "behind its rival", b.send(t, b.payer, pacs008(rival, paid, paid)).statuses(), "RJCT AM05 ACSC ACSC")
+
+	back := func(dinars string) string {
+		return "<TxInf>" + tag("RtrId", "R-437") + tag("OrgnlUETR", uetr) + `<RtrdIntrBkSttlmAmt Ccy="TND">` + dinars + "</RtrdIntrBkSttlmAmt></TxInf>"
+	}
+	returns := func(amounts ...string) string {
+		return b.send(t, b.payee, message("pacs.004.001.09", "PmtRtr", amounts...)).statuses()
+	}
+	want(t, "new returns", returns(back("2"), back("2"), back("1")), "ACSC ACSC RJCT AM05")
+	want(t, "a return behind its rival", returns(back("1"), back("2")), "RJCT AM05 ACSC")
+	want(t, "the balances", b.balances(t, account), "-3000 3000")
 }
 
 func (b *banks) testReturns(t *testing.T) {

@@ -148,23 +148,17 @@ func (r *reader) read(body node, transactionName string, transaction func(node) 
 		body.failf("with %d transactions, the headers of the group take at most %d bytes", len(nodes), maxShared/len(nodes))
 		return
 	}
-	taken := map[ledger.Key]bool{}
+	// Only the log can say whose an identifier is. The first to name it here may never be logged, and a later one may be already.
 	for _, n := range nodes {
 		var fault *Fault
 		t := transaction(node{n.element, transactionName, &fault})
-		if fault == nil && (taken[t.Entry.Key] || taken[t.Claim]) {
-			fault = &Fault{Code: Duplicate, Reason: "an earlier transaction of the message has the same identifier"}
-		}
 		if fault == nil && len(t.Details.Encode()) > maxDetails {
 			fault = &Fault{Code: badFormat, Reason: fmt.Sprintf("names, addresses and texts take at most %d bytes in all", maxDetails)}
 			if own := (Details{root: carried.copyOf(node{n.element, "", new(*Fault)})}); len(own.Encode()) <= maxDetails {
 				r.header.failf("with MsgId and PmtTpInf from here, %s", fault.Reason)
 			}
 		}
-		if t.Fault = fault; fault == nil {
-			taken[t.Entry.Key], taken[t.Claim] = true, true
-			delete(taken, ledger.Key{})
-		}
+		t.Fault = fault
 		r.Transactions = append(r.Transactions, t)
 	}
 }

@@ -159,8 +159,8 @@ func TestAFaultyTransactionIsRejectedByItself(t *testing.T) {
 		}
 	}
 	both := read(t, strings.Replace(sample(t, "pacs.008"), "<UETR>", "<TxId>TX-2</TxId><UETR>", 1), now)
-	if both[0].Fault != nil || both[1].Fault == nil || both[1].Fault.Code != Duplicate {
-		t.Errorf("one TxId with and without a UETR gave %v and %v", both[0].Fault, both[1].Fault)
+	if both[0].Fault != nil || both[1].Fault != nil || both[0].Claim != both[1].Entry.Key { // so the log takes only one
+		t.Errorf("one TxId with and without a UETR gave %+v and %+v", both[0], both[1])
 	}
 }
 
