@@ -184,6 +184,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S5a: memos were encrypted to a key that had been replaced](bug-s5a-former-memo-key.md): only the present key is used.
 - [S6: holds that lapse filled a payee's gateway](bug-s6-lapsed-holds.md): the tail is bounded in bytes too.
 - [S6a: a message that could not read the history took a core](bug-s6a-waiting-without-a-pause.md): it pauses.
+- [S6b: one payer's holds delay every message to a payee (open)](bug-s6b-one-payer-delays-all-messages.md): following events is a way round it, up to a point.
 - [S7: TLS key updates, and questions about holdings, stalled validators](bug-s7-key-updates-and-questions.md): quotas saw only frames, and only those of clients.
 - [S8: keys that end or slow every audit](bug-s8-keys-that-slow-an-audit.md): a repeat is reported, and no processor can choose where its keys are filed.
 - [S9: one silent payee stopped a payer's holds to everyone](bug-s9-silent-payee.md): it can take half at most.
@@ -234,6 +235,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H4a: a slow fleet spent its time on repeated questions and void bundles](bug-h4a-reads-and-duels-in-a-slow-fleet.md): reads wait in proportion to the fleet's pace, and a busy writer keeps its turn.
 - [S5b: a key in the log confirms a guess of a TxId (open)](bug-s5b-guessing-a-txid.md): a keyed hash would let a resent message pay twice.
 - [W10a: the command line read 0002500 as 1344](bug-w10a-octal-amounts.md): every integer there is decimal now.
+- [W10b: the command line changed what it was given](bug-w10b-empty-lists-and-other-bytes.md): an empty list, and an argument that is not UTF-8, are errors of usage.
 - [S3b: a stolen key paid behind the amendment that replaced it](bug-s3b-spending-behind-the-amendment.md): such an amendment must end its bundle.
 - [W4t: a payment outlasted its time limit after a start in a stall](bug-w4t-a-time-limit-after-a-stall.md): the limit is counted from the headers that have come.
 - [W11a: a camt.053 left out open holds, or had a payment twice](bug-w11a-open-holds-in-a-camt.md): all its pages end at one position, and older holds are looked up.

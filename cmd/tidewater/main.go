@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 )
@@ -112,11 +113,30 @@ func run(ctx context.Context, out *output, args []string) error {
 		return err
 	}
 	parsed, err := parser.Parse(args)
+	if err == nil {
+		err = checkAsGiven(parsed, args)
+	}
 	if err != nil {
 		out.JSON = slices.Contains(args, "--json")
 		return usagef("%w (see --help)", err)
 	}
 	return parsed.Run()
+}
+
+// checkAsGiven refuses what the parser would quietly turn into something else. It replaces bytes that are not UTF-8, and gives
+// an empty list, as from a variable that is not set, the meaning of no flag: fresh keys, or every validator.
+func checkAsGiven(parsed *kong.Context, args []string) error {
+	for _, arg := range args {
+		if !utf8.ValidString(arg) {
+			return fmt.Errorf("%q is not UTF-8", arg)
+		}
+	}
+	for _, step := range parsed.Path {
+		if flag := step.Flag; flag != nil && flag.IsSlice() && flag.Target.Len() == 0 {
+			return fmt.Errorf("--%s is empty", flag.Name)
+		}
+	}
+	return nil
 }
 
 // help also explains a command's default subcommand, whose flags are given as if they were its own.

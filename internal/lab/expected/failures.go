@@ -44,6 +44,12 @@ var failures = []failure{
 		reason: "S5b: a gateway with a new key and an empty folder must derive the same key, so anyone can",
 	},
 	{
+		test:   "TestOnePayersHoldsDoNotDelayAnothersMessage",
+		limit:  "100 other messages",
+		reason: "S6b: a payee has one position for all payers, and gets one message for each request",
+		varies: true,
+	},
+	{
 		test:   "TestTheLogGoesOnAfterClocksThatWereAllFast",
 		limit:  "3 blocks",
 		reason: "H10: a header's time must grow, and be near the voters' clocks",

@@ -1,0 +1,47 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+// Each message costs the payee a round trip, and a payer can log entries far faster than that.
+func TestOnePayersHoldsDoNotDelayAnothersMessage(t *testing.T) {
+	t.Parallel()
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=3", "--accounts=150", "--currency=TND:3", "--time-limit=90s")}
+	b, uetr := &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1]), meddler: callerOf(&n.Gateways[2])}, uuid.NewString()
+	junk := make([]api.Transfer, 1000)
+	for i := range junk {
+		junk[i] = transfer(uint64(i+1), "2:1", "1:1", 1)
+		junk[i].HoldUntil = time.Now().Add(time.Hour)
+	}
+	pay(t, b.meddler, junk...)
+	position := b.begin(t, b.payer, pacs008(credit(1, tag("UETR", uetr), "1", "")))
+	b.receive(t, b.payee, position-1, uetr) // as a payee may that has the position from its events
+
+	others, after := 0, uint64(0)
+	e2e.Eventually(t, "the honest payment", func() bool {
+		for ; ; others++ {
+			message, at, err := b.payee.Receive(t.Context(), after, time.Second)
+			if err != nil || message == nil {
+				return false
+			}
+			if after = at; bytes.Contains(message, []byte(uetr)) {
+				return true
+			}
+		}
+	})
+	if others > len(junk) {
+		t.Fatalf("%d messages came for %d holds", others, len(junk))
+	}
+	expected.Require(t, others <= 100, "the payee had to fetch %d other messages first", others)
+}

@@ -1,0 +1,19 @@
+# S6b: one payer's holds delay every message to a payee (open)
+
+Date: 2027-01-06. Commit: 1704130. Status: current.
+
+**How it showed.** A processor placed 800,000 holds of one cent, which lapsed and cost it nothing. Their payee fetched messages in order, under 3,000 a second, and an honest payer's
+instant payments lapsed behind them. An independent tester of the clients found it.
+
+**Cause.** A payee has one position for all payers, and gets one message for each request. A payer's quota is a hundred times what that carries.
+
+**It is open.** These were considered, and none was built:
+
+- Passing over holds that have lapsed. Longer holds, or plain transfers of a cent, do the same harm, and what a position delivers would depend on when it is asked.
+- A position for each payer. It needs a new parameter and a new loop at every payee, and each of sixty loops would read the whole flood.
+- Many messages in one answer. It changes the format, and only raises the rate that the payer needs.
+
+**A way round.** The payee follows `/v1/events`, and fetches only the messages that it chooses. Under the same flood, such a payee in Python read about 50,000 events a second, and in one run the two honest
+payments were accepted after 10 s and 0.7 s. A faster flood would outrun that too.
+
+**Test.** `TestOnePayersHoldsDoNotDelayAnothersMessage`, on real processes, is expected to fail.
