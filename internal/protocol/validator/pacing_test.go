@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -142,10 +143,16 @@ func TestALeaderCannotLengthenItsTenureBySealingSlowly(t *testing.T) {
 
 // Batches come in time, so only the seals themselves can show how slow the fleet is. At first none fits its first view.
 func TestAFleetLearnsItsPaceFromSealsInLaterViews(t *testing.T) {
+	for tenths := time.Duration(4); tenths <= 16; tenths++ {
+		t.Run(fmt.Sprint("votes take ", int(tenths), " tenths of a seal"), func(t *testing.T) { learnsItsPace(t, tenths) })
+	}
+}
+
+func learnsItsPace(t *testing.T, tenths time.Duration) {
 	c := newCluster(t, testnet.Shape{Committees: 2, Size: 4, EpochRounds: 1000})
 	c.delay = func(m wire.Message) time.Duration {
 		if vote, is := m.(*wire.Vote); is && vote.Committee == proof.Fleet && (vote.Phase == proof.Prepare || vote.Phase == proof.Commit) {
-			return c.timing.Seal * 3 / 2
+			return c.timing.Seal * tenths / 10
 		}
 		return 0
 	}

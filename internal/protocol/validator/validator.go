@@ -192,7 +192,7 @@ func (v *Validator) stepHeavy() (*chain.Committed, Timeline) {
 func (v *Validator) commit(s *env.Summary) {
 	v.grids.Update(v.env)
 	v.rejoiner.Sealed(s, v.syncer.CatchingUp())
-	v.pace.SawSeal(v.sealer.DraftAt(s.Block))
+	v.pace.SawSeal(s.Block.Seal.View, v.sealer.DraftAt(s.Block))
 	v.pace.Sealed(s, v.sealer.SeenAt(&s.Block.Header))
 
 	v.pool.Sealed(s)

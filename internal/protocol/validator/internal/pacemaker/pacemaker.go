@@ -44,7 +44,7 @@ type Pacemaker struct {
 	pace, lag time.Duration                // the lag is this validator's own part in the pace
 	sealing   time.Duration                // from a draft to its seal, lately
 	steppedAt time.Time
-	sealedAt  time.Time
+	fadedAt   time.Time // when sealing last fell
 }
 
 // opening is when a seal opened the rounds up to one.
@@ -128,6 +128,10 @@ func (p *Pacemaker) BeginStep(deadline time.Time) env.Deadlines {
 	if now := p.env.Now; !p.steppedAt.IsZero() {
 		kept := p.kept(p.steppedAt)
 		p.lag = min(max(time.Duration(float64(p.lag)*kept), now.Sub(deadline)), maxLag*p.usual.Grace)
+		if !p.crowded() {
+			p.sealing = time.Duration(float64(p.sealing) * kept)
+			p.fadedAt = now
+		}
 		p.pace = max(time.Duration(float64(p.pace)*kept), p.lag)
 	}
 	p.steppedAt = p.env.Now
@@ -139,12 +143,19 @@ func (p *Pacemaker) kept(since time.Time) float64 {
 	return max(1-float64(p.env.Now.Sub(since))/float64(memory*p.usual.Grace+4*max(p.pace, p.sealing)), 0)
 }
 
-// SawSeal takes in when the draft of the view that has just been sealed came, or the zero time. Every view counts, and nothing
-// is forgotten between two seals. Otherwise each change of view would shorten the next deadline, and so cause another.
-func (p *Pacemaker) SawSeal(draftAt time.Time) {
-	p.sealing, p.sealedAt = time.Duration(float64(p.sealing)*p.kept(p.sealedAt)), p.env.Now
-	if !draftAt.IsZero() {
-		p.sealing = max(p.sealing, p.env.Now.Sub(draftAt))
+// crowded reports whether this validator is far behind its own timers. It then forgets how long seals take only when one
+// comes, or the deadline of a slow height would shrink while it ran.
+func (p *Pacemaker) crowded() bool { return p.lag > p.usual.Grace }
+
+// SawSeal takes in the view of a seal, and when that view's draft came, or the zero time. A new leader is a little slow
+// to start, which says nothing of the pace. But a seal that would have outlasted a first view must count, or a fleet that
+// is too slow for those would never learn so.
+func (p *Pacemaker) SawSeal(view uint32, draftAt time.Time) {
+	if p.crowded() {
+		p.sealing, p.fadedAt = time.Duration(float64(p.sealing)*p.kept(p.fadedAt)), p.env.Now
+	}
+	if took := p.env.Now.Sub(draftAt); !draftAt.IsZero() && (view == 0 || took > 2*p.usual.Seal) {
+		p.sealing = max(p.sealing, took)
 	}
 }
 
