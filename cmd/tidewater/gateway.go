@@ -38,6 +38,9 @@ type gatewayCommand struct {
 	Standby    bool `help:"Follow the log, but become the processor's writer only when given work."`
 	MaxPending int  `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries, and 413 to one request with more (default: 524288)."`
 
+	// With a replaced key the gateway can read the memos of its time, so older payments keep their details, and an older message
+	// that is sent again gets its first status. It is off since it needs that key's file, which must stay secret. Turn it on after
+	// an amendment has replaced your key, if you use ISO 20022 and have a copy. See journal/bug-w4p-pending-after-a-lost-key.md.
 	FormerKeyFile []string `sep:"none" placeholder:"FILE" help:"A key that an amendment has replaced, with which to read older memos of ISO 20022. It can be repeated."`
 
 	// After an hour's load, a folder had 13 MiB with a horizon and 321 without (results/an-hour). With one of 5 s, a lost folder
