@@ -124,7 +124,9 @@ func Open(options Options) (*Client, error) {
 	if config.Known != nil {
 		c.landmark.Store(newLandmark(config.Known, config.KnownSince))
 	}
-	c.pool = mesh.NewPool(mesh.PoolOptions{Roster: cmp.Or(config.Reach, c.Roster()), Key: options.Key, Receive: c.receive, Link: c.link, Log: options.Logger})
+	c.pool = mesh.NewPool(mesh.PoolOptions{
+		Roster: cmp.Or(config.Reach, c.Roster()), Key: options.Key, Receive: c.receive, Link: c.link, Dropped: c.dropped, Log: options.Logger,
+	})
 	l := newLoop(c, config)
 	if options.NextKey != nil {
 		l.addKey(options.NextKey)
@@ -273,4 +275,8 @@ func (c *Client) receive(from ledger.ValidatorID, m wire.Message) {
 
 func (c *Client) link(id ledger.ValidatorID, up bool) {
 	c.tell(func(l *loop) { l.writer.Link(c.clock.now(), id, up) })
+}
+
+func (c *Client) dropped(id ledger.ValidatorID, request wire.Message) {
+	c.tell(func(l *loop) { l.writer.Dropped(c.clock.now(), id, request) })
 }

@@ -33,3 +33,21 @@ fail without the fix, and `TestASilentValidatorHoldsNoReceiptForEver` without it
 **Cost of the second fix.** A line, or a Go client without lines, gets four receipts in each round trip to a validator, and turns to more validators after 200 ms without room. On one machine, 3,000 receipts took 8.3 s, against 9.0 s before;
 it was not measured over long links. If a validator is silent and no other has the block, the error comes after 30 s, or up to a minute for a read that had to wait for room, where it took 7 s. A request that is lost on a live link
 is not repeated to that validator. The blocks that are read to confirm a seal with a retired key are outside the windows. No format changes.
+
+**The second fix caused a new bug,** which the independent tester of that fix found. All four validators were killed for 8 s, and meanwhile a token asked for four receipts. Once payments committed again, that token got 503 for every
+receipt for 21 s more. A request for a validator that is down already waits in the link's queue, and is dropped after 5 s. A link tells only once that it is down, so nobody heard of that, and the request kept its place for 30 s.
+
+**Third fix.** The connections now tell of each way in which they lose a request.
+
+- `PoolOptions.Dropped` names each request that will never be sent: it grew stale, its queue overflowed, or the validator is not in the pool's roster. `Writer.Dropped` frees its place, and the read may ask again. That counts as one of its three tries.
+- A client takes a validator's goodbye for a broken link. The validator forgets the requests either way.
+- The error said that no validator holds the block. It now says that none that could be reached gave it.
+
+A liar gains nothing: it could free its own windows already, by refusing or by hanging up. The writer's other requests hold no places and have short timers, so they ignore the news.
+
+**What was weighed.** Forgetting a validator's requests when its link comes up again. That misses a queue that overflows on a live link, and a first dial that takes over 5 s. It also asks twice for whatever was still queued.
+
+**Tests.** `TestReceiptsAskedForInAnOutageHoldUpNoneAfterIt` on real processes, `TestDroppedRequestsForReceiptsAreMadeAgain`, `TestAClientHearsOfEachRequestThatIsDropped` and `TestAClientHearsOfAValidatorsGoodbye` all fail without it.
+With the tester's script, the receipts that were asked for in the outage, 4 or 16, and a new one all came as soon as payments committed.
+
+**Cost of the third fix.** By the code, a read that reaches no validator ends after its three tries, in 15 to 20 s, where it took 30. A request that a validator has taken and does not answer still holds its place for 30 s. No format changes.

@@ -153,3 +153,27 @@ func TestASilentValidatorHoldsNoReceiptForEver(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// More reads than fill the windows are dropped on their way to every validator, with no news of any link.
+func TestDroppedRequestsForReceiptsAreMadeAgain(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 1, Size: 4})
+	u := w.start()
+	position := u.commit(pay(1, 10))[0].Position
+	w.serveReceiptsSlowly(u, 0, 0, 1, 2, 3)
+	u.sent = nil
+	for range 16 {
+		u.Receipt(u.request(), position)
+	}
+	w.run(5 * time.Second)
+	w.tamper = nil
+	for _, e := range u.sent {
+		u.Dropped(w.now, ledger.ValidatorID(e.To.ID), e.Message)
+	}
+	u.Receipt(u.request(), position)
+	w.run(time.Second)
+	for request := u.requests - 16; request <= u.requests; request++ {
+		if reply := u.replies[request]; reply.Receipt == nil {
+			t.Fatalf("read %d has no receipt, and the error %v", request, reply.Err)
+		}
+	}
+}

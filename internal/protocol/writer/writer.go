@@ -131,6 +131,15 @@ func (w *Writer) Link(now time.Time, peer ledger.ValidatorID, up bool) {
 	}
 }
 
+// Dropped is a hint that a request never left for a validator. Only receipts need it: their requests hold places in a
+// window, and all others have short timers of their own.
+func (w *Writer) Dropped(now time.Time, peer ledger.ValidatorID, request wire.Message) {
+	w.env.Now = now
+	if m, ok := request.(*wire.GetReceipt); ok {
+		w.onAnswer(peer, m.Request, nil)
+	}
+}
+
 func (w *Writer) onAnswer(from ledger.ValidatorID, request uint64, m wire.Message) {
 	w.reads.OnAnswer(from, request)
 	w.eachRequest(func(r *follow.Request) {

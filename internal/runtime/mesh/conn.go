@@ -128,7 +128,7 @@ func (c *conn) offer(frames []queued) error {
 
 // expect notes the answer that a frame asks for, before the frame leaves.
 func (c *conn) expect(q *queued) {
-	if q.fetches && c.owed.Load() < maxOwed {
+	if q.fetch != nil && c.owed.Load() < maxOwed {
 		c.owed.Add(1)
 	}
 }

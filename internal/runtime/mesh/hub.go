@@ -129,7 +129,7 @@ func (h *hub) linkTo(peer wire.Peer) *link {
 	defer h.mu.Unlock()
 	l := h.links[peer]
 	if l == nil && peer.Role == wire.Validator && h.roster.Has(ledger.ValidatorID(peer.ID)) {
-		l = &link{hub: h, peer: peer}
+		l = &link{hub: h, peer: peer, queue: queue{peer: peer}}
 		h.links[peer] = l
 	}
 	return l
@@ -150,6 +150,9 @@ func (h *hub) send(envelopes []wire.Envelope) {
 	for _, e := range envelopes {
 		l := h.linkTo(e.To)
 		if l == nil {
+			if wire.Fetches(e.Message) {
+				h.news.tellDropped(e.To, e.Message)
+			}
 			continue
 		}
 		q, ok := frames[e.Message]

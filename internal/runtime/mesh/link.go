@@ -261,7 +261,8 @@ func (l *link) lose(c *conn, err error) {
 	if time.Since(c.since) > maxBackOff {
 		l.backOff = 0
 	}
-	if !errors.Is(err, errGoodbye) || l.peer.Role != wire.Validator {
+	// Only between validators does a goodbye lose nothing. A client's requests end with its connection.
+	if !errors.Is(err, errGoodbye) || l.peer.Role != wire.Validator || !l.hub.validates {
 		l.report(err)
 	}
 	l.proceed(l.nextBackOff())

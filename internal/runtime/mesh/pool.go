@@ -21,7 +21,10 @@ type PoolOptions struct {
 	// Link, if not nil, hears of every new connection, which knows of no earlier Follow, and of a
 	// validator becoming unreachable. It may call Send.
 	Link func(id ledger.ValidatorID, up bool)
-	Log  *slog.Logger // optional
+	// Dropped, if not nil, hears of each request for a bulk answer that will never be sent. Link does not tell of those:
+	// the validator may have been unreachable already, or be connected and slow to read. It may call Send.
+	Dropped func(id ledger.ValidatorID, request wire.Message)
+	Log     *slog.Logger // optional
 }
 
 // Pool is a client's connections to validators. It is safe for concurrent use.
@@ -39,6 +42,11 @@ func NewPool(o PoolOptions) *Pool {
 	p.news.listener = func(peer wire.Peer, up bool) {
 		if o.Link != nil && p.ctx.Err() == nil {
 			o.Link(ledger.ValidatorID(peer.ID), up)
+		}
+	}
+	p.news.onDropped = func(e wire.Envelope) {
+		if o.Dropped != nil && p.ctx.Err() == nil {
+			o.Dropped(ledger.ValidatorID(e.To.ID), e.Message)
 		}
 	}
 	p.start(o.Roster, o.Key, 0)

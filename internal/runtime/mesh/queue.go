@@ -23,15 +23,18 @@ const (
 type queued struct {
 	frame   []byte
 	at      time.Time
-	fetches bool // it asks for a bulk answer
-	payload bool // it is of a kind that carries bundles
+	fetch   wire.Message // the message itself, if it asks for a bulk answer
+	payload bool         // it is of a kind that carries bundles
 	// history is the amendments that it has been abridged of. They are shared, and count for nothing.
 	history []*ledger.Amendment
 }
 
 func newQueued(m wire.Message, now time.Time) queued {
 	short, history := abridge(m)
-	q := queued{frame: encode(short), at: now, fetches: wire.Fetches(m), history: history}
+	q := queued{frame: encode(short), at: now, history: history}
+	if wire.Fetches(m) {
+		q.fetch = m
+	}
 	switch m.(type) {
 	case *wire.Proposal, *wire.Submit, *wire.Found:
 		q.payload = true
@@ -44,6 +47,7 @@ func (q *queued) size() int { return len(q.frame) + overhead }
 // queue holds a peer's prompt frames. Votes and other control frames overtake those with a payload, and each
 // class keeps its own order. When it is full the oldest go, so that sending never blocks.
 type queue struct {
+	peer              wire.Peer // whom a dropped request was for
 	control, payloads []queued
 	bytes             int
 }
@@ -58,8 +62,7 @@ func (q *queue) push(h *hub, item queued, limit int) {
 	}
 	q.account(h, item.size())
 	for q.bytes > limit && q.len() > 1 {
-		q.pop(h, q.oldest())
-		h.meter.dropped.Add(1)
+		q.dropOldest(h)
 	}
 }
 
@@ -70,9 +73,13 @@ func (q *queue) pushFirst(h *hub, item queued) {
 
 func (q *queue) expire(h *hub, now time.Time) {
 	for q.len() > 0 && now.Sub((*q.oldest())[0].at) > stale {
-		q.pop(h, q.oldest())
-		h.meter.dropped.Add(1)
+		q.dropOldest(h)
 	}
+}
+
+func (q *queue) dropOldest(h *hub) {
+	h.news.tellDropped(q.peer, q.pop(h, q.oldest()).fetch)
+	h.meter.dropped.Add(1)
 }
 
 // oldest returns the class that has the oldest frame. The queue must not be empty.

@@ -257,3 +257,29 @@ func TestOneTokensReceiptsLeaveSomeOfASmallQuota(t *testing.T) {
 	response, _ := send(t, owner, "GET", fmt.Sprintf("/v1/receipts/%d?wait=5s", cheap), nil)
 	want(t, "another token's receipt", response.StatusCode, http.StatusOK)
 }
+
+// Requests for a validator that is known to be down are dropped after 5 s. They must not keep their places in the token's line.
+func TestReceiptsAskedForInAnOutageHoldUpNoneAfterIt(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	owner := callerOf(&n.Gateways[0])
+	path := fmt.Sprintf("/v1/receipts/%d", pay(t, owner, transfer(1, "0:1", "1:1", 5))[0].Position)
+	for i := range n.Validators {
+		n.Kill(&n.Validators[i].Process)
+	}
+	time.Sleep(time.Second)
+	ctx, cancel := context.WithCancel(t.Context())
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	for range 4 {
+		asking.Go(func() { _ = owner.Get(ctx, path+"?wait=1m", new(any)) })
+	}
+	time.Sleep(7 * time.Second)
+	for i := range n.Validators {
+		n.Restart(&n.Validators[i].Process)
+	}
+	pay(t, owner, transfer(2, "0:1", "1:1", 5))
+	response, _ := send(t, owner, "GET", path+"?wait=10s", nil)
+	want(t, "a receipt after the outage", response.StatusCode, http.StatusOK)
+}

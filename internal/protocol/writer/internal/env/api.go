@@ -38,7 +38,7 @@ var (
 	// ErrFalseLog ends a Writer that has followed a log which retired keys sealed, or cannot tell such a log from the true one.
 	ErrFalseLog = errors.New("keys that have left the roster have sealed a false log")
 	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
-	ErrUnavailable = errors.New("no validator that was asked holds that part of the log")
+	ErrUnavailable = errors.New("no validator that could be reached gave that part of the log")
 )
 
 // Config says whom a Writer acts for.

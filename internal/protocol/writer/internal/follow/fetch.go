@@ -37,7 +37,7 @@ type Request struct {
 	answers []Answer             // that have not been taken
 }
 
-// Answer is what a validator said. The message is nil if the link broke instead.
+// Answer is what a validator said. The message is nil if the link broke instead, or the request was dropped.
 type Answer struct {
 	From    ledger.ValidatorID
 	Message wire.Message

@@ -33,7 +33,7 @@ func (w windows) hasRoom(now time.Time, id ledger.ValidatorID, line any) bool {
 	return count < window
 }
 
-// OnAnswer notes that a validator has answered a request, in whatever way.
+// OnAnswer notes that a validator has answered a request, in whatever way, or was never sent it.
 func (rs *Reads) OnAnswer(from ledger.ValidatorID, request uint64) {
 	rs.windows[from] = slices.DeleteFunc(rs.windows[from], func(u unanswered) bool { return u.request == request })
 }
