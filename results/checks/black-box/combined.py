@@ -312,12 +312,16 @@ def fast_clocks(r):
     if platform.machine() != "x86_64":
         return print("   skipped: it needs x86-64")
     s = Operator(r)
+    fresh = lambda when: s.note(f"{when}, a new key at a horizon of 40 s got {s.answer(s.c.of[2][2], [s.transfer(2, 60, 3, 1)])}")  # G1 and P18 judge it
+    fresh("with true clocks")
     for v in r.all:
         v.kill()
         v.clock = 3600
     r.clients.working, r.ruined = False, True  # the judge takes the log's time for the true one
     each(r.all, Process.start)
     s.claim("O4", s.pays(s.payer), "the log moves while all clocks are fast")
+    time.sleep(3)
+    fresh("with fast clocks")
     each(r.all, lambda v: v.set_clock(0))
     time.sleep(2)
     s.claim("B9", s.pays(s.payer, 60), "a transfer commits within 60 s once all clocks are right again")
