@@ -131,6 +131,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D2: two archives were all the history](bug-d2-two-archives-were-all-the-history.md): a block is now pruned only when more hold it than may be faulty.
 - [D3: two audits on one export](bug-d3-two-audits-one-export.md): locks, a note of the owner, and checksums.
 - [D3a: parallel runs of `keygen` lost entries of the descriptor](bug-d3a-keys-made-at-once.md): they take turns.
+- [D3b: an audit wrote over the seals of its own input](bug-d3b-an-audit-over-its-own-files.md): no output may be an input or another output, by any name.
+- [D3c: an audit with `--state` could not export to a pipe](bug-d3c-a-saved-audit-and-a-pipe.md): only files are synced.
 - [D4: an abandoned rotation replaced a newer key](bug-d4-abandoned-rotation.md): a rotation now says which key it replaces, and deletes no other.
 - [D4a: a rotation left the old key in a linked or mounted key file](bug-d4a-a-linked-or-mounted-key-file.md): a link is followed, and a mount point is refused.
 - [D4b: `rotate-key` turned to a standby without saying so](bug-d4b-a-rotation-at-a-standby.md): it uses only the first gateway, and names it.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -65,18 +64,17 @@ func (c *auditCommand) check() error {
 	case c.Patience <= 0:
 		return usagef("--patience must be positive")
 	}
-	for _, written := range []string{c.History, c.Entries, c.Balances, c.Raw} {
-		if slices.ContainsFunc(c.File, func(read string) bool { return sameFile(read, written) }) {
-			return usagef("%s cannot be both read and written", written)
-		}
-	}
 	return nil
 }
 
-func sameFile(a, b string) bool {
-	one, err1 := os.Stat(a)
-	other, err2 := os.Stat(b)
-	return err1 == nil && err2 == nil && os.SameFile(one, other)
+// redirected names the standard streams that go to files. An export there and the report would write over each other.
+func redirected() (names []string) {
+	for _, name := range []string{"/dev/stdout", "/dev/stderr"} {
+		if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (c *auditCommand) online() bool { return len(c.File) == 0 || len(c.Validator) > 0 }
@@ -86,13 +84,15 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	dir := cmp.Or(c.Dir, devnet.DefaultDir)
-	genesis, err := config.LoadGenesis(cmp.Or(c.Genesis, dir.Genesis()))
+	genesisFile, keyFile := cmp.Or(c.Genesis, dir.Genesis()), cmp.Or(c.KeyFile, dir.AuditorKey())
+	genesis, err := config.LoadGenesis(genesisFile)
 	if err != nil {
 		return err
 	}
 	o := audit.Options{
 		Genesis: genesis, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
 		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Raw: c.Raw},
+		Spare:    append(redirected(), genesisFile, keyFile),
 		Progress: auditProgress(),
 	}
 	if c.Follow {
@@ -110,7 +110,7 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		o.Sources = append(o.Sources, file)
 	}
 	if c.online() {
-		key, err := config.LoadKey(cmp.Or(c.KeyFile, dir.AuditorKey()), config.Auditor)
+		key, err := config.LoadKey(keyFile, config.Auditor)
 		if err != nil {
 			return fmt.Errorf("an audit needs an auditor's key, or an exported --file: %w", err)
 		}
@@ -122,6 +122,8 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	report, err := audit.Run(ctx, o)
 	if fault := new(audit.Fault); errors.As(err, &fault) && out.JSON {
 		return errors.Join(err, out.print(map[string]any{"error": err.Error(), "first_bad_position": fault.Position, "fault": fault}, ""))
+	} else if errors.Is(err, audit.ErrSameFile) {
+		return usageError{err}
 	} else if report == nil {
 		return err
 	}

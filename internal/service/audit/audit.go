@@ -43,6 +43,8 @@ type Options struct {
 	// State is a folder in which to save progress, and from which to resume.
 	State string
 	Files Files
+	// Spare names the caller's own files, such as its key. Like those of Sources, they cannot be written over.
+	Spare []string
 	// Net, if not nil, asks for the net positions between processors over a range.
 	Net *Range
 
@@ -127,6 +129,9 @@ type auditor struct {
 // Run audits the log. If the log is wrong, the error is a *Fault. If it is right, but a processor has used a key twice,
 // the report and the exports are whole, and come with ErrRepeatedKeys.
 func Run(ctx context.Context, o Options) (_ *Report, err error) {
+	if err := o.checkNames(); err != nil {
+		return nil, err
+	}
 	held, err := lockFiles(o.State, o.Files)
 	if err != nil {
 		return nil, err

@@ -28,6 +28,14 @@ type Files struct {
 // SealsOf returns the name of the file that has the seals of a raw log.
 func SealsOf(raw string) string { return raw + ".seals" }
 
+// growing names the files that a resumed audit continues.
+func (f Files) growing() []string {
+	if f.Raw == "" {
+		return []string{f.History, f.Entries}
+	}
+	return []string{f.History, f.Entries, f.Raw, SealsOf(f.Raw)}
+}
+
 // extent is how much has been written to a file, and its checksum.
 type extent struct {
 	Length int64
@@ -233,9 +241,13 @@ func (o *output) flush() error {
 	return o.buffer.Flush()
 }
 
+// sync makes a file durable. A pipe is only flushed, since the system refuses to sync one.
 func (o *output) sync() error {
 	if o == nil {
 		return nil
+	}
+	if info, err := o.file.Stat(); err == nil && !info.Mode().IsRegular() {
+		return o.flush()
 	}
 	return errors.Join(o.flush(), o.file.Sync())
 }

@@ -70,7 +70,7 @@ type keyShard struct {
 // openKeyLog resumes from the extents that sync returned, or starts afresh if there are none. Without a
 // state folder it uses a temporary one.
 func openKeyLog(state string, saved []extent, salt keySalt) (k *keyLog, err error) {
-	k = &keyLog{dir: filepath.Join(state, "keys"), temporary: state == "", table: keyTable, salt: salt}
+	k = &keyLog{dir: keysIn(state), temporary: state == "", table: keyTable, salt: salt}
 	if k.dealer, err = aes.NewCipher(salt[:]); err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func openKeyLog(state string, saved []extent, salt keySalt) (k *keyLog, err erro
 		err = os.MkdirAll(k.dir, 0o700)
 	}
 	for i := range k.shards {
-		k.shards[i].path = filepath.Join(k.dir, fmt.Sprintf("%02x", i))
+		k.shards[i].path = shardIn(k.dir, i)
 		if i < len(saved) {
 			count := saved[i].Length / int64(keyRecord)
 			k.shards[i].written, k.shards[i].checked, k.shards[i].crc = count, count, saved[i].CRC
@@ -235,3 +235,7 @@ func (k *keyLog) close() error {
 	}
 	return nil
 }
+
+func keysIn(state string) string { return filepath.Join(state, "keys") }
+
+func shardIn(dir string, i int) string { return filepath.Join(dir, fmt.Sprintf("%02x", i)) }

@@ -19,6 +19,8 @@ type locks []*flock.Flock
 // ownerOf returns the name of the note beside an export.
 func ownerOf(export string) string { return export + ".state" }
 
+func lockIn(state string) string { return filepath.Join(state, "lock") }
+
 func lockFiles(state string, files Files) (held locks, err error) {
 	defer func() {
 		if err != nil {
@@ -29,14 +31,11 @@ func lockFiles(state string, files Files) (held locks, err error) {
 		if err := os.MkdirAll(state, 0o700); err != nil {
 			return held, err
 		}
-		if err := held.add(filepath.Join(state, "lock"), state); err != nil {
+		if err := held.add(lockIn(state), state); err != nil {
 			return held, err
 		}
 	}
-	growing := []string{files.History, files.Entries}
-	if files.Raw != "" {
-		growing = append(growing, files.Raw, SealsOf(files.Raw))
-	}
+	growing := files.growing()
 	var continued []string
 	for i, path := range append(growing, files.Balances) {
 		info, err := os.Stat(path)
@@ -67,7 +66,7 @@ func (l *locks) add(path, name string) error {
 	if free, err := lock.TryLock(); err != nil {
 		return err
 	} else if !free {
-		return fmt.Errorf("%s is in use by another audit, or is named twice", name)
+		return fmt.Errorf("%s is in use by another audit", name)
 	}
 	*l = append(*l, lock)
 	return nil

@@ -37,6 +37,8 @@ type progress struct {
 
 func progressIn(state string) string { return filepath.Join(state, "progress") }
 
+func nextProgressIn(state string) string { return progressIn(state) + ".new" }
+
 // settings describes the options that must not change between runs.
 func (a *auditor) settings() string {
 	net, _ := json.Marshal(a.Net) // a Range always encodes
@@ -59,7 +61,7 @@ func (a *auditor) save() error {
 	if err != nil {
 		return err
 	}
-	o, err := openOutput(progressIn(a.State)+".new", extent{})
+	o, err := openOutput(nextProgressIn(a.State), extent{})
 	if err != nil {
 		return err
 	}

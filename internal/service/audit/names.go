@@ -1,0 +1,102 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// ErrSameFile refuses an audit that would write over a file that it has another use for.
+var ErrSameFile = errors.New("an audit cannot write to a file that it has another use for")
+
+// checkNames makes sure that all that the audit writes or deletes is distinct from the rest, and from what it reads.
+// It touches nothing, so a refusal leaves every file as it was.
+func (o *Options) checkNames() error {
+	var used []place
+	for _, name := range o.Spare {
+		used = append(used, placeOf(name))
+	}
+	for _, source := range o.Sources {
+		if f, ok := source.(*File); ok {
+			used = append(used, placeOf(f.files[0].Name()), placeOf(f.files[1].Name()))
+		}
+	}
+	for _, name := range o.written() {
+		p := placeOf(name)
+		if p.found != nil && p.found.Mode()&fs.ModeCharDevice != 0 {
+			continue // a terminal or /dev/null keeps nothing
+		}
+		for _, other := range used {
+			if p.below == other.below && os.SameFile(p.found, other.found) {
+				return fmt.Errorf("%w: %s is also in use as %s", ErrSameFile, name, other.name)
+			}
+		}
+		used = append(used, p)
+	}
+	return nil
+}
+
+// written names the exports, their notes, and the audit's own files in its folder.
+func (o *Options) written() (names []string) {
+	for _, export := range append(o.Files.growing(), o.Files.Balances) {
+		if export == "" {
+			continue
+		}
+		names = append(names, export)
+		if info, err := os.Stat(export); err != nil || info.Mode().IsRegular() {
+			names = append(names, ownerOf(resolve(export, maxLinks)))
+		}
+	}
+	if o.State != "" {
+		names = append(names, o.State, lockIn(o.State), progressIn(o.State), nextProgressIn(o.State), keysIn(o.State))
+		for i := range keyShards {
+			names = append(names, shardIn(keysIn(o.State), i))
+		}
+	}
+	return names
+}
+
+// place identifies a file, by whatever name it is reached and even if it is yet to be made.
+type place struct {
+	name  string
+	found fs.FileInfo // the file, or else the nearest folder above it that exists
+	below string      // the path from that folder
+}
+
+func placeOf(name string) place {
+	p := place{name: name}
+	var err error
+	if p.found, err = os.Stat(name); err == nil {
+		return p
+	}
+	for path := resolve(name, maxLinks); err != nil && path != filepath.Dir(path); {
+		path, p.below = filepath.Dir(path), filepath.Join(filepath.Base(path), p.below)
+		p.found, err = os.Stat(path)
+	}
+	return p
+}
+
+// maxLinks ends a loop of symbolic links. Linux follows no more.
+const maxLinks = 40
+
+// resolve is filepath.EvalSymlinks for a path that need not exist. Writing to a link that dangles makes its target.
+func resolve(path string, links int) string {
+	if whole, err := filepath.EvalSymlinks(path); err == nil {
+		return whole
+	}
+	dir, base := filepath.Split(path) // not cleaned, since ".." after a link is the parent of its target
+	if len(dir) > 1 {
+		dir = resolve(dir[:len(dir)-1], links)
+	}
+	path = filepath.Join(dir, base)
+	target, err := os.Readlink(path)
+	if err != nil || links == 0 {
+		return path
+	}
+	if !filepath.IsAbs(target) {
+		target = filepath.Dir(path) + string(filepath.Separator) + target
+	}
+	return resolve(target, links-1)
+}

@@ -1,0 +1,102 @@
+package audit
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+)
+
+func TestAnAuditWritesOverNothingThatItUses(t *testing.T) {
+	s := history(testnet.Shape{}, 5)
+	for name, c := range map[string]struct {
+		input, state string
+		files        Files
+	}{
+		"the input":                    {input: "x", files: Files{History: "x"}},
+		"the input's seals":            {input: "x", files: Files{Raw: "x.seals"}},
+		"those by a symbolic link":     {input: "x", files: Files{Balances: "soft"}},
+		"those by a hard link":         {input: "x", files: Files{Entries: "hard"}},
+		"the input, as seals":          {input: "y.seals", files: Files{Raw: "y"}},
+		"the input, as a note":         {input: "y.state", files: Files{History: "y"}},
+		"the input, as the progress":   {input: "saved/progress.new", state: "saved"},
+		"a key":                        {input: "x", files: Files{Balances: "key"}},
+		"another export":               {input: "x", files: Files{History: "y", Raw: "./y"}},
+		"another export's note":        {input: "x", files: Files{History: "y", Entries: "y.state"}},
+		"that by a link that dangles":  {input: "x", files: Files{History: "dangling", Entries: "y.state"}},
+		"the progress":                 {input: "x", state: "saved", files: Files{Balances: "saved/progress"}},
+		"that, in a folder to be made": {input: "x", state: "y", files: Files{History: "dangling/progress.new"}},
+		"the saved keys":               {input: "x", state: "saved", files: Files{History: "saved/keys/00"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			if err := os.MkdirAll("saved/keys", 0o700); err != nil {
+				t.Fatal(err)
+			}
+			o := options(s)
+			o.Files = Files{Raw: c.input}
+			run(t, o)
+			write(t, "key", "secret")
+			input, err := OpenFile(c.input)
+			if err := errors.Join(err, os.Symlink(SealsOf(c.input), "soft"), os.Link(SealsOf(c.input), "hard"), os.Symlink("y", "dangling")); err != nil {
+				t.Fatal(err)
+			}
+			defer input.Close()
+			before := filesHere(t)
+			o.Sources, o.Spare, o.State, o.Files = []Source{input}, []string{"key"}, c.state, c.files
+			if _, err := Run(t.Context(), o); !errors.Is(err, ErrSameFile) {
+				t.Errorf("the audit gave %v", err)
+			}
+			if !maps.Equal(filesHere(t), before) {
+				t.Error("it has changed the files")
+			}
+		})
+	}
+}
+
+func filesHere(t *testing.T) map[string]string {
+	files := map[string]string{}
+	if err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			files[path] = read(t, path)
+		}
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
+func TestAnAuditThatIsSavedExportsToAPipe(t *testing.T) {
+	s, dir := history(testnet.Shape{}, 10), t.TempDir()
+	whole, pipe := options(s), filepath.Join(dir, "pipe")
+	whole.Files = filesIn(t.TempDir())
+	run(t, whole)
+	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	o, piped := options(s), ""
+	o.State, o.Files = dir, Files{History: pipe, Entries: os.DevNull, Balances: os.DevNull}
+	for _, o.Until = range []*uint64{&s.Blocks[4].Header.Position, nil} {
+		got := make(chan []byte, 1)
+		go func() {
+			var data []byte
+			if r, err := os.Open(pipe); err == nil {
+				data, _ = io.ReadAll(r)
+				r.Close()
+			}
+			got <- data
+		}()
+		run(t, o)
+		piped += string(<-got)
+	}
+	if want := read(t, whole.Files.History); piped != want {
+		t.Errorf("two runs gave\n%s\nand not\n%s", piped, want)
+	}
+}

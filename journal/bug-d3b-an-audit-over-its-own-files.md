@@ -1,0 +1,15 @@
+# D3b: an audit wrote over the seals of its own input
+
+Date: 2027-01-06. Commit: 1704130. Status: current.
+
+**How it showed.** `audit --file x --raw x.seals` emptied the seals that it was about to read. An independent tester of the operator's tools found it.
+In the same way an export could replace the key, genesis or the saved progress, and `--file y.state --history y` deleted its input.
+
+**Cause.** The command compared only the names on its command line. An audit also reads and writes files whose names it derives: seals, the notes beside exports, and those in `--state`.
+
+**Fix.** Before it touches anything, an audit lists all that it will write or delete. It refuses if one of them is another, or an input, its seals, genesis, the key, or a file to which the report is redirected.
+Files are compared by identity, so links do not matter. One that is yet to be made is known by the nearest folder that exists, after links that dangle have been followed. A terminal and `/dev/null` are exempt.
+
+**Test.** `TestAnAuditWritesOverNothingThatItUses`.
+
+**Cost.** Two exports can no longer share one pipe. A link that is changed after the check is not noticed.
