@@ -239,6 +239,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W10a: the command line read 0002500 as 1344](bug-w10a-octal-amounts.md): every integer there is decimal now.
 - [W10b: the command line changed what it was given](bug-w10b-empty-lists-and-other-bytes.md): an empty list, and an argument that is not UTF-8, are errors of usage.
 - [S3b: a stolen key paid behind the amendment that replaced it](bug-s3b-spending-behind-the-amendment.md): such an amendment must end its bundle.
+- [S3c: a repeated rotation succeeded while the old generation still signed](bug-s3c-a-repeated-rotation.md): a gateway that answers from the receipt takes the generation first.
 - [W4t: a payment outlasted its time limit after a start in a stall](bug-w4t-a-time-limit-after-a-stall.md): the limit is counted from the headers that have come.
 - [W11a: a camt.053 left out open holds, or had a payment twice](bug-w11a-open-holds-in-a-camt.md): all its pages end at one position, and older holds are looked up.
 - [W4u: a payer was shown another UETR, and a true answer got `NOOR`](bug-w4u-identifiers-as-they-were.md): each party is held to the identifiers that it has seen.

@@ -337,7 +337,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 		logged, err := g.client.Receipt(ctx, key)
 		switch {
 		case err == nil:
-			return reply(pastRotation(key, logged)), nil
+			return reply(g.pastRotation(ctx, key, logged)), nil
 		case !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrPending):
 			return nil, err
 		}
@@ -354,9 +354,9 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 			if errors.Is(err, client.ErrNotFound) {
 				return nil, api.Problemf(api.InvalidParameter, "%v; send it again to replace the present key", r.err)
 			} else if err != nil {
-				return nil, err
+				return reply(api.Result{Key: key, Status: api.Pending}), nil // a refusal would say that it has not
 			}
-			return reply(pastRotation(key, logged)), nil
+			return reply(g.pastRotation(ctx, key, logged)), nil
 		}
 		if r.err != nil { // any other refusal would say that nothing will come of it
 			return nil, api.Problemf(api.Internal, "the rotation has begun, and is not finished: %v; "+
@@ -370,8 +370,9 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 	}
 }
 
-// pastRotation answers a rotation whose key is logged already.
-func pastRotation(key ledger.Key, logged *proof.Receipt) api.Result {
+// pastRotation answers a rotation whose key is logged already. Whoever logged it may have died before taking the next
+// generation, and until someone does, a key that the old one granted still signs payments.
+func (g *gateway) pastRotation(ctx context.Context, key ledger.Key, logged *proof.Receipt) api.Result {
 	if logged.Entry.Kind != ledger.Rotate {
 		return api.Result{Key: key, Status: api.Conflict}
 	}
@@ -379,6 +380,9 @@ func pastRotation(key ledger.Key, logged *proof.Receipt) api.Result {
 		Key: key, Status: api.Committed, Position: logged.Position, Outcome: logged.Outcome.String(), Time: timeOf(logged.Time),
 	}
 	if result.Posted() {
+		if g.client.Acquire(ctx) != nil {
+			return api.Result{Key: key, Status: api.Pending}
+		}
 		result.PublicKey = (*keys.Public)(logged.Entry.Body)
 	}
 	return result

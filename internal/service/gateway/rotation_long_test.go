@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -200,5 +202,63 @@ func TestRotateKeyNeverTurnsToAStandby(t *testing.T) {
 	awaitPath(t, callerOf(first), "/readyz")
 	if r := e2e.Run(t, command...).Must(t); !strings.Contains(r.Stdout, first.URL) {
 		t.Errorf("the command does not say whose key file to copy: %s", r.Stdout)
+	}
+}
+
+// signsOnce is a next key that signs its rotation, and then grants no generation.
+type signsOnce struct {
+	keys.Signer
+	used atomic.Bool
+}
+
+func (s *signsOnce) SignMessage(message []byte) (keys.Signature, error) {
+	if s.used.Swap(true) {
+		return keys.Signature{}, errors.New("the key is out of reach")
+	}
+	return s.Signer.SignMessage(message)
+}
+
+// Whoever began the rotation is gone after it is logged, and before the old key's generation has ended. A standby is
+// given the next key, and the same call.
+func TestARepeatedRotationEndsTheOldKeysGeneration(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	n.Kill(&n.Gateways[0].Process)
+	old, err := config.LoadKey(n.Dir.ProcessorKey(0))
+	must(t, err)
+	next, nextFile := config.NewKey(config.Processor), filepath.Join(t.TempDir(), "next.key")
+	must(t, next.Write(nextFile))
+	open := func(next keys.Signer) *client.Client {
+		c, err := client.Open(client.Options{Genesis: n.Genesis, Key: old.Private(), NextKey: next})
+		must(t, err)
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	first, witness := open(nil), open(next.Private())
+	must(t, first.Acquire(t.Context()))
+	granted := first.Progress().Generation
+	var rotating sync.WaitGroup
+	rotating.Go(func() { _, _ = first.Rotate(t.Context(), ledger.KeyOf(1), &signsOnce{Signer: next.Private()}) })
+	e2e.Eventually(t, "the rotation to be logged", func() bool { return witness.Progress().Key == next.Public() })
+	first.Close()
+	rotating.Wait()
+
+	standby := n.another(t, &n.Gateways[0], "--standby", "--key-file", nextFile)
+	awaitPath(t, callerOf(standby), "/readyz")
+	generation := func() uint64 {
+		_, err := witness.Lookup(t.Context(), ledger.KeyOf(2)) // of a key that is not logged, it waits for the present
+		if !errors.Is(err, client.ErrNotFound) {
+			t.Fatal(err)
+		}
+		return witness.Progress().Generation
+	}
+	if generation() != granted {
+		t.Fatal("the generation has ended too early for this test")
+	}
+	if r := rotateAt(t, standby, 1); !r.Posted() || *r.PublicKey != next.Public() {
+		t.Fatalf("the repeat gave %+v", r)
+	}
+	if generation() == granted {
+		t.Errorf("the rotation has succeeded, and the log still takes bundles of generation %d, which the old key granted", granted)
 	}
 }

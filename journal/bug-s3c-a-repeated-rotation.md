@@ -1,0 +1,15 @@
+# S3c: a repeated rotation succeeded while the old generation still signed
+
+Date: 2027-01-06. Commit: 1704130. Status: current.
+
+**How it showed.** An independent tester of the operator's tools suspected it from the code. A rotation was logged, and its sender stopped before it had taken the next generation.
+A standby that was given the next key answered the same call with `posted`, and the log still took bundles of the generation that the old key had granted.
+
+**Cause.** [S3](bug-s3-generation-outlives-rotation.md) made `Client.Rotate` wait until it is the writer. A gateway that has no files of a rotation answers from its receipt, and never calls that.
+
+**Fix.** Such a gateway, too, becomes the writer before it says `posted`, and says `pending` if it cannot in time. So one that has only the old key never reports success, and its key file is never named as the one to copy.
+A rotation that another key has overtaken is also `pending` if its receipt cannot be read. That was a 503, although it may have posted.
+
+**Test.** `TestARepeatedRotationEndsTheOldKeysGeneration`, on real processes. No test forces the `pending` of an overtaken rotation.
+
+**Cost.** Repeating a posted rotation at a standby makes that the writer, as a payment there would.
