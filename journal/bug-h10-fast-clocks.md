@@ -29,6 +29,9 @@ So for D over 2B + 3 s one promise breaks, whatever validators know or do. A mon
 Each of those makes final results by a false time, with nobody's consent, or stops the log although every clock is right. A halt does neither, so it stays. The [operators' guide](../docs/operators.md#clocks-that-were-all-fast) gives two ways out.
 Its second is the second row above, chosen by people who know which clocks were right.
 
+**Horizons.** While the log's time is ahead by more than a gateway's horizon, that gateway calls new keys `forgotten`, and submits nothing. An independent tester of the promises saw it with clocks an hour fast and `--horizon 40s`.
+The gateway drops keys by the log's time, so by its own clock it could take a key that it has dropped, and pay twice. The refusal stays, and both guides now name it.
+
 **Tests.** `TestTheLogGoesOnAfterClocksThatWereAllFast` is expected to fail. `TestTheLogGoesOnOnceClocksHaveReachedItsTime` tries both ways out, in simulated time.
 
 **Tried by another.** The proof holds, by reading, if steps 1 and 3 each have a bundle that is first sent then. So no rule mends all of H10. It says nothing of clocks that are fast for less than B, or by less than 2B + 3 s.

@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -113,7 +114,7 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 	options.Store.Log, options.Store.SegmentBytes = n.log, int64(setup.SegmentKiB)<<10
 	options.Store.Prepare = n.prepareBalances
 	if n.store, err = store.Open(setup.DataDir, options.Store); err != nil {
-		return err
+		return adviseOnReading(err)
 	}
 	defer func() {
 		if closing := n.store.Close(); err == nil {
@@ -137,6 +138,15 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 	return nil
 }
 
+// adviseOnReading says what to do if a read has stopped a start. The store does not take that for damage: the file may
+// be whole, and readable at the next start, so whatever was done as if it were lost could contradict it.
+func adviseOnReading(err error) error {
+	if failed := new(fs.PathError); errors.As(err, &failed) && failed.Op == "read" {
+		return fmt.Errorf("%w; if that lasts, replace the disk and start on an empty data_dir, and do not delete single files", err)
+	}
+	return err
+}
+
 // start loads the state, and builds the core and the mesh on it. Only the core keeps the state.
 func (n *node) start() (Core, error) {
 	began := time.Now()
@@ -146,7 +156,7 @@ func (n *node) start() (Core, error) {
 	}
 	state, live, err := n.store.Load(n.setup.Founding, keys.BLS)
 	if err != nil {
-		return nil, fmt.Errorf("loading %s: %w", n.setup.DataDir, err)
+		return nil, fmt.Errorf("loading %s: %w", n.setup.DataDir, adviseOnReading(err))
 	}
 	if n.options.OwnsProcess {
 		setThreads(n.setup.Threads) // only now, since loading has no wake-ups to spare and much to wait for

@@ -35,7 +35,8 @@ func (n *node) laterRoster() (later, noted *ledger.Roster, err error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return noted, noted, nil
 	} else if err != nil {
-		return nil, nil, fmt.Errorf("%s is not a copy of this network's /plan: %w", path, err)
+		// Going on without it would speak to the keys that it had retired.
+		return nil, nil, fmt.Errorf("%s is not a copy of this network's /plan: %w; save a running validator's /plan there again", path, err)
 	}
 	if len(given.Amendments) < n.noted && noted.After(len(given.Amendments)).Hash == given.Hash {
 		return noted, noted, nil // the copy is only older

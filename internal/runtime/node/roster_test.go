@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
@@ -31,5 +33,28 @@ func TestTheProtocolIsGivenTheNotedRoster(t *testing.T) {
 	}}))
 	if noted == nil || noted.Hash != want.Hash || len(noted.Amendments) != 1 {
 		t.Error("the validator does not know of the amendment")
+	}
+}
+
+// Either file may be all that keeps a log of retired keys out, so neither may be passed over.
+func TestAStartThatADamagedDiskStopsSaysWhatToDo(t *testing.T) {
+	f := start(t, Options{})
+	for advice, damage := range map[string]func(dir string) error{
+		"/plan there again": func(dir string) error {
+			return os.WriteFile(filepath.Join(dir, "roster.json"), []byte(`{"amendments": [`), 0o600)
+		},
+		"on an empty data_dir": func(dir string) error { return os.Mkdir(filepath.Join(dir, "tentative"), 0o700) }, // reading it fails
+	} {
+		damaged, addresses := *f.setup, freeAddresses(t)
+		damaged.DataDir, damaged.Listen, damaged.HTTP = t.TempDir(), addresses[0], addresses[1]
+		must(t, damage(damaged.DataDir))
+		ctx, stop := context.WithCancel(t.Context())
+		err := Run(ctx, &damaged, Options{Wrap: func(core Core, _ validator.Config) Core {
+			stop()
+			return core
+		}})
+		if stop(); err == nil || !strings.Contains(err.Error(), advice) {
+			t.Errorf("the start gave %v, without %q", err, advice)
+		}
 	}
 }
