@@ -29,9 +29,13 @@ func (o *Options) checkNames() error {
 			continue // a terminal or /dev/null keeps nothing
 		}
 		for _, other := range used {
-			if p.below == other.below && os.SameFile(p.found, other.found) {
-				return fmt.Errorf("%w: %s is also in use as %s", ErrSameFile, name, other.name)
+			if p.below != other.below || !os.SameFile(p.found, other.found) {
+				continue
 			}
+			if other.name != name {
+				name += ", which is " + other.name
+			}
+			return fmt.Errorf("%w: %s", ErrSameFile, name)
 		}
 		used = append(used, p)
 	}
