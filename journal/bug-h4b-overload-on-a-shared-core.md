@@ -31,3 +31,8 @@ beside other stages. That was less strict, and is undone.
 without the fix the writer never gets a block. The fault `overload` is as it was.
 
 **Cost.** After a slow seal, a row of dead leaders each get the longer deadline, within their tenures. After a slow spell, three sources that are all faulty can hold a writer up for longer than 2 s. No format changes.
+
+**Tried by another.** At c677258 the fault `overload` answered all of its flood within 37 s, in one run with no other work on the validators' core. At f4e5ed4, with 4 x 7, killed leaders, pauses, a lost quorum and liars broke no rule.
+The pacemaker was not tried with part of that core taken away. **But the second cause remains on a narrow link.** A gateway that had 2 Mbit/s from four validators was paid 16,000 times at once, about 1.6 MB from each source. It then answered
+no transfer for 60 s, for over 70 s and, in a third run, for over 200 s, in which it received 50 MB. At 1704130 it was no better, and at 8 Mbit/s both took up to 20 or 30 s. The same payments in 32 requests held up nothing. Nothing was lost, and it
+recovered within 6 s on a wide link. By the code, a source whose first answer waits behind older updates is dropped as silent, whatever the patience. And after 10 s without a block, `CutOff` has the sources send it again and restarts the clock.

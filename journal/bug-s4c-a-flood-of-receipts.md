@@ -51,3 +51,7 @@ A liar gains nothing: it could free its own windows already, by refusing or by h
 With the tester's script, the receipts that were asked for in the outage, 4 or 16, and a new one all came as soon as payments committed.
 
 **Cost of the third fix.** By the code, a read that reaches no validator ends after its three tries, in 15 to 20 s, where it took 30. A request that a validator has taken and does not answer still holds its place for 30 s. No format changes.
+
+**Tried by another.** With the second fix, four validators and `history_mib = 4`, one token flooded on 64 connections for 45 s. Another always got its receipt within a second, also while validators were killed or frozen in turn, and beside
+a liar that crawled or gave false answers. A rolling restart under 64 readers failed no receipt. That tester found the outage above, and tried the third fix at f4e5ed4: after all validators were killed for 8 or 21 s, or frozen for 8 s,
+the token's next receipt came within a second. The 4 or 64 that it had asked for while they were dead all came too. Archives, retired keys and long links were not tried.
