@@ -102,6 +102,12 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		o.Net = &r
 	}
 	for _, path := range c.File {
+		o.Spare = append(o.Spare, path, audit.SealsOf(path))
+	}
+	if err := o.CheckNames(); err != nil { // a mistake of usage, whether or not the inputs can be opened
+		return usageError{err}
+	}
+	for _, path := range c.File {
 		file, err := audit.OpenFile(path)
 		if err != nil {
 			return err
@@ -122,8 +128,6 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	report, err := audit.Run(ctx, o)
 	if fault := new(audit.Fault); errors.As(err, &fault) && out.JSON {
 		return errors.Join(err, out.print(map[string]any{"error": err.Error(), "first_bad_position": fault.Position, "fault": fault}, ""))
-	} else if errors.Is(err, audit.ErrSameFile) {
-		return usageError{err}
 	} else if report == nil {
 		return err
 	}

@@ -129,7 +129,7 @@ type auditor struct {
 // Run audits the log. If the log is wrong, the error is a *Fault. If it is right, but a processor has used a key twice,
 // the report and the exports are whole, and come with ErrRepeatedKeys.
 func Run(ctx context.Context, o Options) (_ *Report, err error) {
-	if err := o.checkNames(); err != nil {
+	if err := o.CheckNames(); err != nil {
 		return nil, err
 	}
 	held, err := lockFiles(o.State, o.Files)

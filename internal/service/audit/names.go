@@ -11,9 +11,9 @@ import (
 // ErrSameFile refuses an audit that would write over a file that it has another use for.
 var ErrSameFile = errors.New("an audit cannot write to a file that it has another use for")
 
-// checkNames makes sure that all that the audit writes or deletes is distinct from the rest, and from what it reads.
-// It touches nothing, so a refusal leaves every file as it was.
-func (o *Options) checkNames() error {
+// CheckNames makes sure that all that the audit writes or deletes is distinct from the rest, and from what it reads.
+// It touches nothing, so a refusal leaves every file as it was. Run begins with it.
+func (o *Options) CheckNames() error {
 	var used []place
 	for _, name := range o.Spare {
 		used = append(used, placeOf(name))
