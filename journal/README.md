@@ -250,6 +250,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W4v: copies of many rejected returns were pending before their wait had run out](bug-w4v-copies-of-rejected-returns.md): their results are read in turn.
 - [W4q: a copy of a large rejected message stayed pending](bug-w4q-a-large-copy-stays-pending.md): its payments are looked up side by side.
 - [S4c: one token's receipts kept the others from theirs](bug-s4c-a-flood-of-receipts.md): each token may have 64 under way and four at any one validator, also if it hangs up.
-- [H4b: an overload drains late on a core that others use too (open)](bug-h4b-overload-on-a-shared-core.md): still open; heights that outlast every deadline go through many views.
 - [H4b: an overload drains late on a core that others use too](bug-h4b-overload-on-a-shared-core.md): seals in later views count for the pace, and slow sources get the time that they need.
 - [H12a: an archive refills slowly (open)](bug-h12a-an-archive-refills-slowly.md): still open; 128 old blocks a second, since their seals are checked beside the votes.

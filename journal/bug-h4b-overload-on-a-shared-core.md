@@ -14,23 +14,26 @@ Nothing was lost. With 55% of that core taken away it fails at will.
 
 **Fix.**
 
-1. A seal is measured from the draft of the view in which it was made, whichever that is, and the measure fades only at a seal. A liar gains nothing that it could not have in a first view, and its tenure is the same.
+1. A seal is measured from the draft of the view in which it was made, also in a later view if it took twice the usual timeout. While a validator is over a grace late for its own timers, the measure fades only at a seal. A liar gains nothing that it could not have in a first view, and its tenure is the same.
 2. When sources time out and two of them have said that they have the next block, the next ones get twice the time, up to 32 s. Each quick block halves it. One honest source that is quick prevents any timeout.
 
-| With 55% of the validators' core taken away | Unanswered after 120 s |
-|---|---|
-| 1704130, three runs | 79, 43 and 13 |
-| With both fixes | RESULTS |
+| With 55% of the validators' core taken away, on a busy machine | Unanswered after 120 s | Entries logged by then, about |
+|---|---|---|
+| 1704130, three runs | 79, 43 and 13 | 780,000, not known, and 910,000 |
+| The first form of the fix, one run | 0 | 1,120,000 |
+| The fix, two runs | 52 and 24 | 1,030,000 and 990,000 |
 
-What remains is the time to drain: on that little of a core the fleet logs about 6,000 transfers a second, and 2,000 new ones keep coming.
+The storms of views are gone, but **the fault still fails on so little of a core.** There the fleet logs under 7,000 transfers a second, and the flood and the load that follows it come to over a million.
+That is the time to drain, which the promise allows for and the fault's two minutes do not. With the core to itself, the fault drained in 37 s.
 
-**What was tried and failed.** The first guess was that `maxLag` believed too little of a validator's lateness. The trace refuted it: no leader was given up for want of tenure. For one release, CI excused a late drain
+**What was tried and failed.** The first guess was that `maxLag` believed too little of a validator's lateness. The trace refuted it: no leader was given up for want of tenure. The first form of the fix counted every later view and never forgot between seals. Three rows of `TestFaultTable` then missed their limits, since a dead leader was given longer.
+For one release, CI excused a late drain
 beside other stages. That was less strict, and is undone.
 
-**Tests.** `TestAFleetLearnsItsPaceFromSealsInLaterViews`: without the fix all 8 heights of a minute need a change of view, and with it none of 29. `TestSourcesThatAreAllSlowAreGivenTheTimeThatTheyNeed`:
+**Tests.** `TestAFleetLearnsItsPaceFromSealsInLaterViews`: with votes that take one and a half timeouts, and without the fix, all 8 heights of a minute need a change of view, and with it none of 29. `TestSourcesThatAreAllSlowAreGivenTheTimeThatTheyNeed`:
 without the fix the writer never gets a block. The fault `overload` is as it was.
 
-**Cost.** After a slow seal, a row of dead leaders each get the longer deadline, within their tenures. After a slow spell, three sources that are all faulty can hold a writer up for longer than 2 s. No format changes.
+**Cost.** After a very slow seal, or among crowded validators, dead leaders get the longer deadline, within their tenures. After a slow spell, three sources that are all faulty can hold a writer up for longer than 2 s. No format changes.
 
 **Tried by another.** At c677258 the fault `overload` answered all of its flood within 37 s, in one run with no other work on the validators' core. At f4e5ed4, with 4 x 7, killed leaders, pauses, a lost quorum and liars broke no rule.
 The pacemaker was not tried with part of that core taken away. **But the second cause remains on a narrow link.** A gateway that had 2 Mbit/s from four validators was paid 16,000 times at once, about 1.6 MB from each source. It then answered
