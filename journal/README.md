@@ -126,6 +126,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D1: a wiped validator dropped blocks that no archive held](bug-d1-wiped-validator-dropped-blocks.md): backfill stopped at the retention, whatever the archives had shown.
 - [D1a: one block that nobody had kept all older ones from being fetched (partly open)](bug-d1a-one-lost-block.md): those above it now come, and those below to which a recent manifest leads; seals cannot vouch for the rest.
 - [D1b: a damaged archive said `complete` before it had read its log](bug-d1b-complete-before-reading.md): every claim to hold a block now waits for the scrub, which is faster.
+- [D1e: a read that failed at a start deleted what it could not read](bug-d1e-a-failed-read-deleted-data.md): only wrong bytes count as damage there.
 - [D1f: a validator took another network's pruned folder for its own](bug-d1f-another-networks-folder.md): a folder now names its network.
 - [D1r: a restart hid a repaired block behind its damaged copy](bug-d1r-a-repair-hidden-by-a-restart.md): a repair goes into a later segment.
 - [D2: two archives were all the history](bug-d2-two-archives-were-all-the-history.md): a block is now pruned only when more hold it than may be faulty.

@@ -86,7 +86,7 @@ func (c *catalog) learn(g *segment) error {
 		return nil
 	}
 	g.summary = summary{}
-	found, err := scan(c.dir, g)
+	found, err := scanWhole(c.dir, g)
 	if err != nil {
 		return err
 	}

@@ -271,22 +271,25 @@ func (s *Store) Chunk(from uint64, index int) (data []byte, err error) {
 	return data, nil
 }
 
-// manifest returns a complete checkpoint's manifest, or nil if it is damaged. It remembers the last few, since
+// manifest returns a complete checkpoint's manifest. It remembers the last few, since
 // each request of a processor for a chunk is checked against one.
-func (c *checkpoints) manifest(span catchup.Span) *chain.Manifest {
+func (c *checkpoints) manifest(span catchup.Span) (*chain.Manifest, error) {
 	cached := &c.manifests[0]
 	if held := c.list(); len(held) > 0 && held[len(held)-1] == span {
 		cached = &c.manifests[1]
 	}
 	if m := cached.Load(); m != nil && m.Height == span.Last {
-		return m
+		return m, nil
 	}
 	m := new(chain.Manifest)
-	if c.dir.load(fmt.Sprintf(manifestName, span.First, span.Last), m) != nil || m.Height != span.Last {
-		return nil
+	if err := c.dir.load(fmt.Sprintf(manifestName, span.First, span.Last), m); err != nil {
+		return nil, err
+	}
+	if m.Height != span.Last {
+		return nil, errDamaged
 	}
 	cached.Store(m)
-	return m
+	return m, nil
 }
 
 // Manifest implements catchup.Disk. The caller must not change it.
@@ -298,9 +301,11 @@ func (s *Store) Manifest(height uint64) (*chain.Manifest, error) {
 		if span.Last != height {
 			continue
 		}
-		if m := s.checkpoints.manifest(span); m != nil {
-			return m, nil
+		m, err := s.checkpoints.manifest(span)
+		if err != nil {
+			return nil, fmt.Errorf("checkpoint %d: %w: %w", height, catchup.ErrGone, err)
 		}
+		return m, nil
 	}
 	return nil, fmt.Errorf("checkpoint %d: %w", height, catchup.ErrGone)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"runtime"
 	"runtime/debug"
@@ -18,17 +19,25 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
+// errUnreadable marks a checkpoint that the system could not read. It may be whole, and once the log is pruned it may be
+// the only way to a state, so it is kept.
+var errUnreadable = errors.New("a checkpoint cannot be read")
+
 // Load returns the latest state that the disk can give, and the write-ahead log. It starts from the bookmark, or
 // else from the newest checkpoint that is sound, or from genesis. It replays up to the first hole, so after
-// damage the state may be below Live.Height. Call it once, before Append or Keep.
+// damage the state may be below Live.Height. It fails if that leaves it below a checkpoint that it could not read,
+// since the next start may read it. Call it once, before Append or Keep.
 func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State, wal.Live, error) {
 	if s.foreign(founding) {
 		return nil, wal.Live{}, errForeign
 	}
-	state := s.firstState(founding, scheme)
+	state, unread := s.firstState(founding, scheme)
 	s.profiles.setBooks(state.Books())
 	if err := s.replay(state); err != nil {
 		return nil, wal.Live{}, err
+	}
+	if state.Height() < unread.height {
+		return nil, wal.Live{}, unread.err
 	}
 	if err := s.claim(founding); err != nil {
 		return nil, wal.Live{}, err
@@ -42,12 +51,18 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 	return state, s.Live(), s.Err()
 }
 
-// firstState returns the state from which Load replays.
-func (s *Store) firstState(founding *ledger.Roster, scheme keys.Scheme) *chain.State {
+// readFailure is why the checkpoint at a height could not be read.
+type readFailure struct {
+	height uint64
+	err    error
+}
+
+// firstState returns the state from which Load replays, and the newest checkpoint that it could not read, if any.
+func (s *Store) firstState(founding *ledger.Roster, scheme keys.Scheme) (_ *chain.State, unread readFailure) {
 	if bookmark := s.usefulBookmark(); bookmark != nil {
 		state, err := s.recoverAt(founding, scheme, bookmark)
 		if err == nil {
-			return state
+			return state, unread
 		}
 		s.log.Warn("the bookmark cannot be used, so this start will be slower", "height", bookmark.Height(), "error", err)
 		debug.FreeOSMemory() // before the next state is allocated
@@ -55,12 +70,15 @@ func (s *Store) firstState(founding *ledger.Roster, scheme keys.Scheme) *chain.S
 	for _, span := range slices.Backward(s.Checkpoints()) {
 		state, err := s.restore(founding, scheme, span)
 		if err == nil {
-			return state
+			return state, unread
+		}
+		if unread.err == nil && errors.Is(err, errUnreadable) {
+			unread = readFailure{span.Last, err}
 		}
 		s.log.Warn("a checkpoint cannot be used", "height", span.Last, "error", err)
 		debug.FreeOSMemory()
 	}
-	return chain.NewPrepared(founding, scheme, s.prepare)
+	return chain.NewPrepared(founding, scheme, s.prepare), unread
 }
 
 func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchup.Span) (*chain.State, error) {
@@ -69,9 +87,15 @@ func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchu
 		defer s.keeping.Unlock()
 		return errors.Join(err, s.fail(s.checkpoints.demote(span)))
 	}
+	failedRead := func(err error) error {
+		if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
+			return unsound(err)
+		}
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
 	m, err := s.Manifest(span.Last)
 	if err != nil {
-		return nil, unsound(err)
+		return nil, failedRead(err)
 	}
 	restoration, err := chain.Restore(founding, scheme, m)
 	if err != nil {
@@ -80,10 +104,10 @@ func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchu
 	s.prepare(restoration.Balances())
 	for index := range m.Chunks {
 		data, err := s.Chunk(m.From, index)
-		if err == nil {
-			err = restoration.AddChunk(index, data)
-		}
 		if err != nil {
+			return nil, failedRead(err)
+		}
+		if err := restoration.AddChunk(index, data); err != nil {
 			return nil, unsound(err)
 		}
 	}

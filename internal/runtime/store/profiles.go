@@ -114,7 +114,9 @@ func (p *profiles) reindex(names []string) error {
 			if _, err := p.edit(id.Book); err != nil {
 				return err
 			}
-			p.resum(id, ledger.ProfilePage)
+			if err := p.resum(id, ledger.ProfilePage); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -166,15 +168,19 @@ func appendCell(data, profile []byte) []byte {
 	return append(data, make([]byte, ledger.MaxProfile-len(profile))...)
 }
 
-// resum sums a page's first cells up from the disk.
-func (p *profiles) resum(id wire.PageID, cells uint16) {
-	data, _ := p.read(id, cells) // what cannot be read is not held
+// resum sums a page's first cells up from the disk. A failed read changes nothing, since the index would outlast the fault.
+func (p *profiles) resum(id wire.PageID, cells uint16) error {
+	data, err := p.read(id, cells)
+	if err != nil {
+		return err
+	}
 	page := wire.Page{ID: id, Profiles: parseCells(data)}
 	for len(page.Profiles) > 0 && len(page.Profiles[len(page.Profiles)-1]) == 0 {
 		page.Profiles = page.Profiles[:len(page.Profiles)-1]
 	}
 	p.setSum(id, pageSum{uint16(len(page.Profiles)), page.Hash(), checksum(data[:len(page.Profiles)*cellBytes])})
 	p.unindexed++
+	return nil
 }
 
 // edit returns a book's file, which the next sync will cover.
@@ -209,7 +215,7 @@ func (p *profiles) putPage(page *wire.Page) error {
 	p.cells.Lock()
 	err := p.write(page.ID, 0, p.buffer)
 	if old, _ := p.sum(page.ID); old.cells > fetched.cells {
-		p.resum(page.ID, old.cells)
+		err = cmp.Or(err, p.resum(page.ID, old.cells))
 	} else {
 		p.setSum(page.ID, fetched)
 	}
@@ -268,8 +274,7 @@ func (p *profiles) extend(id wire.PageID, o *opened) error {
 		if old, err := p.read(id, end); err == nil && end <= sum.cells && bytes.HasSuffix(old, data) {
 			return nil
 		}
-		defer p.resum(id, max(sum.cells, end))
-		return p.write(id, from, data)
+		return cmp.Or(p.write(id, from, data), p.resum(id, max(sum.cells, end)))
 	}
 	for i, profile := range o.profiles {
 		if len(profile) > 0 {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +20,8 @@ type scanned struct {
 	entries []entry
 	damaged int  // frames that had been synced, and are bad
 	suspect bool // a vote may be missing from live
+	// unread is the first read that failed. What it missed may be whole, so nothing durable may be based on this scan.
+	unread error
 
 	sound map[extent]bool // batches
 }
@@ -39,7 +42,7 @@ func scan(dir folder, g *segment) (*scanned, error) {
 	}
 	frames, err := walk(file, info.Size(), g.salt)
 	begun := slices.ContainsFunc(frames, func(f frame) bool { return f.kind == kindMark })
-	found := &scanned{suspect: err != nil || !begun, sound: map[extent]bool{}}
+	found := &scanned{suspect: err != nil || !begun, unread: err, sound: map[extent]bool{}}
 	var durable uint32
 	for _, f := range frames {
 		durable = max(durable, f.durable)
@@ -58,11 +61,23 @@ func scan(dir folder, g *segment) (*scanned, error) {
 		} else if f.offset >= durable && errors.Is(err, errDamaged) {
 			break // nobody was told that this, or anything after it, was durable
 		} else {
+			if !errors.Is(err, errDamaged) {
+				found.unread = cmp.Or(found.unread, err)
+			}
 			found.damaged++
 			found.suspect = found.suspect || f.kind != kindBatch && f.kind != kindFilling && f.kind != kindBlock
 		}
 	}
 	return found, file.SyncData()
+}
+
+// scanWhole is scan for a start, which goes on to index or delete the segment, and to judge the Floor, for good.
+func scanWhole(dir folder, g *segment) (*scanned, error) {
+	found, err := scan(dir, g)
+	if err != nil {
+		return nil, err
+	}
+	return found, found.unread
 }
 
 func (s *scanned) add(f frame, body canon.Value) {

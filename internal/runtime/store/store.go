@@ -12,8 +12,9 @@
 // else can be computed or fetched again, and is written in the background.
 //
 // Everything carries a checksum. Damage is never an error of the store as a whole: what is damaged is
-// simply not held, and if it may have been a vote the write-ahead log loses its Floor. A failed write is the
-// opposite: nobody knows what the disk then holds, so the store refuses all further work.
+// simply not held, and if it may have been a vote the write-ahead log loses its Floor. A failed read is not
+// damage: nothing is deleted for it, and it stops a start that needs the file. After a failed write nobody knows
+// what the disk holds, so the store refuses all further work.
 package store
 
 import (

@@ -21,7 +21,7 @@ type walHead struct {
 func (s *Store) recoverWAL() error {
 	newest, live := s.blocks.newest, &s.wal.live
 	if newest != nil {
-		found, err := scan(s.blocks.dir, newest)
+		found, err := scanWhole(s.blocks.dir, newest)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,18 @@
+# D1e: a read that failed at a start deleted what it could not read
+
+Date: 2027-01-06. Commit: 1704130. Status: current.
+
+**How it showed.** An independent tester of the core saw, by reading, that a start deletes a checkpoint's manifest on any error. A test bore it out: after one start with `EIO` or `EMFILE`,
+a pruned folder came up at height 0 of 31, for good. Making every read of a start fail in turn showed two more cases. `EIO` in the newest segment of the log cost its blocks and the
+trust in its votes, since the segment was deleted as empty. `EIO` under `profiles/` saved an index that called whole pages missing.
+
+**Cause.** A read that fails was taken for bytes that are wrong, and the verdict was made durable. Peers can mend one such folder, but a fault that many share at a start, as after a blackout, hits every copy.
+
+**Fix.** Only wrong bytes or a missing file demote a checkpoint. One that cannot be read is kept, and the start tries the older one and the log. If those do not reach it, the start fails with the error.
+So does a start that cannot read a segment that it must scan, or a page that it must index. [Marks](bug-t5-what-stops-a-start.md) were treated so already.
+A running validator still takes a block that it cannot read for a hole, which it remembers only in memory.
+
+**Tests.** `TestACheckpointThatCannotBeReadIsKept` and `TestReadsThatFailForOneStartCostNothing`. The second fails without any one of the three parts. The errors are injected: no real disk was made to fail.
+
+**Cost.** A sector that stays unreadable in one of those places now keeps the validator down until its operator gives it an empty folder, where it used to repair itself from its peers.
+A running validator also stops if it cannot read a page of profiles that it has just rewritten.
