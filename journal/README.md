@@ -213,6 +213,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W2t: a retry that had been paid was refused whole](bug-w2t-a-paid-retry-was-refused.md): it is answered for each entry.
 - [W2v: many returns of old payments got 503 for ever](bug-w2v-many-returns-of-old-payments.md): each retry gets further.
 - [W3: forty liars made a restored backup vote twice](bug-w3-backup-votes-twice.md): resuming takes a quorum of witnesses.
+- [W3a: a validator on another's folder voted twice](bug-w3a-another-validators-folder.md): a folder now names its validator.
 - [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
 - [W4h: a copy of a message was told `PDNG` too soon](bug-w4h-a-copy-pending-too-soon.md): it waits for the history to have the first.
 - [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): mended where a copy of the key is left, or nothing was paid; the rest has no fix.

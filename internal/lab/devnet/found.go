@@ -205,7 +205,7 @@ func (f *founding) writeValidator(d Dir, id ledger.ValidatorID) error {
 		Listen: listenOn(f.sites[id].address), HTTP: listenOn(f.plan.Validators[id].Admin),
 	}
 	return errors.Join(f.key(config.Validator, int(id)).Write(d.ValidatorKey(id)), settings.Write(d.ValidatorConfig(id)),
-		store.Create(d.ValidatorData(id), store.Options{}))
+		store.Create(d.ValidatorData(id), store.Options{Owner: &id}))
 }
 
 // listenOn widens a named host to all interfaces, since on the host itself its name may mean loopback.

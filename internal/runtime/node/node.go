@@ -97,7 +97,9 @@ type node struct {
 
 // Create writes a new validator's first write-ahead log, which says that it has never voted. It must not be used
 // on a disk that replaces a lost one: a node that starts on an empty disk catches up by itself.
-func Create(setup *config.Setup) error { return store.Create(setup.DataDir, store.Options{}) }
+func Create(setup *config.Setup) error {
+	return store.Create(setup.DataDir, store.Options{Owner: &setup.ID})
+}
 
 // Run runs a validator until ctx ends, and then returns nil, or until it cannot safely go on.
 func Run(ctx context.Context, setup *config.Setup, options Options) (err error) {
@@ -112,7 +114,7 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 		return err
 	}
 	options.Store.Log, options.Store.SegmentBytes = n.log, int64(setup.SegmentKiB)<<10
-	options.Store.Prepare = n.prepareBalances
+	options.Store.Prepare, options.Store.Owner = n.prepareBalances, &setup.ID
 	if n.store, err = store.Open(setup.DataDir, options.Store); err != nil {
 		return adviseOnReading(err)
 	}

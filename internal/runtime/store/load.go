@@ -31,6 +31,9 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 	if s.foreign(founding) {
 		return nil, wal.Live{}, errForeign
 	}
+	if err := s.checkOwner(); err != nil {
+		return nil, wal.Live{}, err
+	}
 	state, unread := s.firstState(founding, scheme)
 	s.profiles.setBooks(state.Books())
 	if err := s.replay(state); err != nil {

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -36,9 +38,21 @@ func (s *Store) foreign(founding *ledger.Roster) bool {
 	return false
 }
 
-// claim marks the folder as this network's, once it has loaded.
+// checkOwner refuses another validator's folder. Its Floor vouches for that validator's votes, and this one could contradict
+// its own by it. A folder without the mark, as older programs wrote it, is taken to be this one's.
+func (s *Store) checkOwner() error {
+	if marked := s.owner.value.Load(); marked != 0 && s.self != 0 && marked != s.self {
+		return fmt.Errorf("the folder belongs to validator %d, and this is validator %d: check data_dir and the volume, or start on an empty folder", marked-1, s.self-1)
+	}
+	return nil
+}
+
+// claim marks the folder as this network's and this validator's, once it has loaded.
 func (s *Store) claim(founding *ledger.Roster) error {
 	s.keeping.Lock()
 	defer s.keeping.Unlock()
-	return s.fail(s.network.set(markOf(founding)))
+	if err := s.network.set(markOf(founding)); err != nil {
+		return s.fail(err)
+	}
+	return s.fail(s.owner.set(cmp.Or(s.self, s.owner.value.Load())))
 }

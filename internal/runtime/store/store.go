@@ -7,6 +7,7 @@
 //	pruned        the height below which blocks are gone on purpose, once some are
 //	pruned-fleet  the fleet for which that was safe, unless it is the founding one
 //	tentative     the first segment of a restoration that has not finished
+//	validator     whose folder it is: the validator's ID, plus one
 //
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
@@ -28,6 +29,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // DefaultSegmentBytes bounds what a start must read of the write-ahead log, and is the unit of pruning.
@@ -43,6 +45,9 @@ type Options struct {
 	FS           disk.FS
 	SegmentBytes int64
 	Log          *slog.Logger
+	// Owner is the validator that will vote by the write-ahead log. Create and Load mark the folder as its own, and Load
+	// refuses another's. Whoever only reads or fills a folder leaves it nil.
+	Owner *ledger.ValidatorID
 	// Prepare is shown the balances of a state that Load has allocated, before they are touched.
 	// It must not keep them, since Load may drop that state for another.
 	// It is off unless given, and gains what Prepare in catchup.Config does.
@@ -55,8 +60,10 @@ type Store struct {
 	segmentBytes int64
 	prepare      func(balances [][]int64)
 	lock         io.Closer
+	self         uint64 // the mark of Options.Owner, or zero
 
 	network     mark
+	owner       mark
 	pruned      mark
 	prunedFleet mark
 	tentative   mark
@@ -99,6 +106,9 @@ func open(path string, options Options, create bool) (*Store, error) {
 		log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)), stopped: make(chan struct{}),
 		segmentBytes: min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes),
 	}
+	if options.Owner != nil {
+		s.self = uint64(*options.Owner) + 1
+	}
 	s.prepare = options.Prepare
 	if s.prepare == nil {
 		s.prepare = func([][]int64) {}
@@ -117,6 +127,9 @@ func open(path string, options Options, create bool) (*Store, error) {
 
 func (s *Store) recover(root folder, create bool) (err error) {
 	if err := s.network.open(root, "network"); err != nil {
+		return err
+	}
+	if err := s.owner.open(root, "validator"); err != nil {
 		return err
 	}
 	if err := s.pruned.open(root, "pruned"); err != nil {
@@ -143,6 +156,9 @@ func (s *Store) recover(root folder, create bool) (err error) {
 	if create {
 		if s.blocks.last > 0 {
 			return errors.New("it has a write-ahead log already")
+		}
+		if err := s.owner.set(s.self); err != nil { // before there is a Floor that another could trust
+			return err
 		}
 		s.wal.live.Floor = new(wal.Floor)
 	}
