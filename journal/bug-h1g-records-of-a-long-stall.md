@@ -1,0 +1,24 @@
+# H1g: a stall's records grow without a bound (open)
+
+Date: 2027-01-06. Commit: 1704130. Status: current.
+
+**How it showed.** An independent tester of the core left four validators of seven running, and saw each one's journal grow by 16 KB a minute. In simulated time, the live records of one validator were:
+
+| Fleet | Running | After 1 minute | After 10 | After 20 | Encoded, after 20 |
+|---|---|---|---|---|---|
+| 1 × 4 | 2 | 58 | 492 | 974 | 88 KB |
+| 1 × 7 | 4 | 64 | 544 | 1,078 | 97 KB |
+| 4 × 7 | 16 | 70 | 600 | 1,188 | 108 KB |
+| 1 × 7 | 2 | 0 | 0 | 0 | 0 |
+
+That is 70,000 to 85,000 records and 6 to 8 MB a day, held in memory and copied into a new segment at each start. At the tester's rate the disk takes 23 MB a day. A fleet of 960, whose certificates are larger, was not measured.
+No vote is lost, and the next seal clears the seal's records.
+
+**Cause.** More than f validators can open a view, but fewer than a quorum cannot seal in it, so they open the next. Each view saves an `Entered` and a [`Summoned`](bug-h1-views-after-a-restart.md),
+and `wal.Live.Apply` drops records only at a seal.
+
+**A fix, not yet made.** `Live.Promises` uses only an instance's highest `Entered` and its last `Summoned`. So `Apply` could keep just those, and a restart would recover the same promises. It must leave votes and candidates alone.
+That bounds memory and what a start copies, and changes no message or format. The active segment would still grow, since only a block or 1.5 GiB ends it: the store should also end one that has reached its size without a block.
+Stopping the views from rising would remove the cause, but changes a rule of agreement, and needs the models. Neither was tried.
+
+**Test.** `TestAStallLeavesABoundedJournal`, which is expected to fail.
