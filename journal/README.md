@@ -226,7 +226,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.
 - [W7a: `audit --until` reported the suspensions and embargoes of a later position](bug-w7a-sanctions-inside-a-block.md): they are worked out up to the position.
 - [W7k: damage to an audit's saved keys hid or invented a repeat](bug-w7k-damaged-keys-of-an-audit.md): each file has a checksum.
-- [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet.
 - [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet. Open for an empty disk that hears only a thief of both kinds.
 - [W8: retired keys convinced an audit](bug-w8-retired-keys-and-audits.md): what it reads must lead to the latest roster that it hears of.
 - [W8 and W13: keys that had left the roster convinced a client](bug-w8-retired-keys-client.md): a seal with a retired key in it needs a chain of hashes.
@@ -255,3 +254,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S4c: one token's receipts kept the others from theirs](bug-s4c-a-flood-of-receipts.md): each token may have 64 under way and four at any one validator, also if it hangs up.
 - [H4b: an overload drains late on a core that others use too](bug-h4b-overload-on-a-shared-core.md): seals in later views count for the pace, and slow sources get the time that they need.
 - [H12a: an archive refills slowly (open)](bug-h12a-an-archive-refills-slowly.md): still open; 128 old blocks a second, since their seals are checked beside the votes.
+- [S6c: lowered quotas let more accounts be frozen than the bound](bug-s6c-frozen-beyond-the-bound.md): a freeze is now also held to the total.
+- [H4c: a large update on a gateway's narrow link (open)](bug-h4c-a-large-update-on-a-narrow-link.md): still open; each change of source puts another copy on the link.

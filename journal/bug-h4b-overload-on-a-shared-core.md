@@ -15,7 +15,7 @@ Nothing was lost. With 55% of that core taken away it fails at will.
 **Fix.**
 
 1. A seal is measured from the draft of the view in which it was made, also in a later view if it took twice the usual timeout. While a validator is over a grace late for its own timers, the measure fades only at a seal. A liar gains nothing that it could not have in a first view, and its tenure is the same.
-2. When sources time out and two of them have said that they have the next block, the next ones get twice the time, up to 32 s. Each quick block halves it. One honest source that is quick prevents any timeout.
+2. When sources time out and two of them have said that they have the next block, the next ones get twice the time, up to 8 s. Each quick block halves it. One honest source that is quick prevents any timeout.
 
 | With 55% of the validators' core taken away, on a busy machine | Unanswered after 120 s | Entries logged by then, about |
 |---|---|---|

@@ -315,7 +315,12 @@ func (s *State) freeze(a Account, frozen bool) Outcome {
 		return UnknownAccount
 	}
 	book := s.draft.Of(a.Processor)
-	full := len(book.Frozen) >= int(s.quota.FrozenAccounts)
+	// A quota that is lowered thaws nothing, so the sum of the quotas does not bound what is frozen.
+	inAll := 0
+	for i := range s.draft.Books {
+		inAll += len(s.draft.Books[i].Frozen)
+	}
+	full := len(book.Frozen) >= int(s.quota.FrozenAccounts) || inAll >= maxFrozenInAll
 	return enlist(&book.Frozen, &s.owned[a.Processor.Book()].frozen, a.Index, frozen, full)
 }
 

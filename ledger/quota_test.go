@@ -269,3 +269,37 @@ func BenchmarkWork(b *testing.B) {
 		})
 	}
 }
+
+// Each processor in turn is given the largest quota, uses it up, and loses it again, which thaws nothing.
+func TestLoweredQuotasDoNotLetMoreBeFrozenThanAManifestLists(t *testing.T) {
+	const processors, most = 17, 1 << 22
+	b := bankOf(t, testnet.Shape{Processors: processors, Accounts: ledger.MaxFrozenAccounts})
+	largest, none := b.Sealed.Quota(0), b.Sealed.Quota(0)
+	largest.FrozenAccounts, none.FrozenAccounts = ledger.MaxFrozenAccounts, 0
+	frozen := 0
+	for p := range ledger.ProcessorID(processors) {
+		amendment, w := &ledger.Amendment{}, b.w
+		if p > 0 {
+			amendment.Quotas, w = []ledger.QuotaChange{{Processor: p - 1, Quota: none}}, b.other
+		}
+		amendment.Quotas = append(amendment.Quotas, ledger.QuotaChange{Processor: p, Quota: largest})
+		b.log("the amendment", b.Approve(b.Sealed.Roster, ledger.KeyOf(uint64(p)), amendment), ledger.Posted)
+		b.endEpoch()
+		if b.endEpoch(); p > 1 {
+			w = b.Writer(p, 1)
+			b.expect("the swap", w.Swap, ledger.NotSkipped)
+		}
+		for next := uint32(0); next < ledger.MaxFrozenAccounts; {
+			entries := make([]ledger.Entry, 512)
+			for i := range entries {
+				entries[i] = ledger.Entry{Kind: ledger.Freeze, From: ledger.Account{Processor: p, Index: next}}
+				next++
+			}
+			b.expect("a bundle of freezes", w.Bundle(entries...), ledger.NotSkipped)
+		}
+		frozen += len(b.Sealed.Of(p).Frozen)
+	}
+	if frozen != most {
+		t.Errorf("%d accounts are frozen, and not %d", frozen, most)
+	}
+}

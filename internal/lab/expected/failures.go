@@ -29,6 +29,11 @@ var failures = []failure{
 		reason: "D1a: only the lost block names block 36, and peers no longer hold a manifest that names an older one",
 	},
 	{
+		test:   "TestLargeUpdatesComeThroughANarrowLink/in_30_s",
+		limit:  "30 s",
+		reason: "H4c: each change of source puts another copy of the same updates on the link",
+	},
+	{
 		test:   "TestSmallOldBlocksComeInTime/six_seconds",
 		limit:  "6 s",
 		reason: "H12a: seals are checked on the protocol's goroutine, so only 128 old blocks are fetched in a second",

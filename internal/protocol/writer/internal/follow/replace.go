@@ -10,8 +10,8 @@ const (
 	paceSamples = 16
 	// History comes quickly if it comes this many times as fast as the log grows.
 	quickly = 8
-	// maxStretch is how often the patience with sources can be doubled.
-	maxStretch = 5
+	// maxStretch is how often the patience with sources can be doubled. It stays below cutOffAfter, when every stream begins again.
+	maxStretch = 3
 )
 
 // Step replaces sources that are silent, lagging or slow. Since the slower of the two keeps giving way to a
@@ -47,7 +47,7 @@ func (ss *Sources) Step(working bool) {
 	}
 }
 
-// stretched returns the least time that sources have for the next block. A slow fleet or link may need longer for a large
+// stretched returns the least time that sources have for the next block. A slow fleet may need longer for a large
 // update than the usual patience. Each new source would then begin the same work, and none would finish it. Only a timeout
 // stretches this, and one honest source that is quick prevents that, so liars gain nothing unless they are all of the sources.
 func (ss *Sources) stretched() time.Duration { return 5 * ss.env.Unit << ss.stretch }
