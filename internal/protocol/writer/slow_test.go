@@ -133,10 +133,11 @@ func TestLargeUpdatesComeThroughANarrowLink(t *testing.T) {
 		w.mail = append(w.mail, letter{free, from, u, m})
 		return nil
 	}
-	w.run(2 * round)
-	results := u.submit(pay(2, 1))
-	w.run(30 * time.Second)
+	u.submit(pay(2, 1))
+	w.run(25 * time.Second)
+	results := u.submit(pay(3, 1))
+	w.run(5 * time.Second)
 	t.Run("in 30 s", func(t *testing.T) {
-		expected.Require(t, results[0].Status == Committed, "it has no answer, and %v of copies wait on its link", free.Sub(w.now))
+		expected.Require(t, results[0].Status == Committed, "the payment is %v, and %v of copies wait on the link", results[0].Status, free.Sub(w.now))
 	})
 }
