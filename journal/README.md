@@ -139,7 +139,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D4b: `rotate-key` turned to a standby without saying so](bug-d4b-a-rotation-at-a-standby.md): it uses only the first gateway, and names it.
 - [D4c: a refused rotation was carried out at the next start](bug-d4c-a-refused-rotation.md): a rotation that has begun waits for room, and is never answered with a refusal.
 - [H1: a restart forgot the proof of its view](bug-h1-views-after-a-restart.md): the complaints that opened a view are saved, and shown.
-- [H1g: a stall's records grow without a bound (open)](bug-h1g-records-of-a-long-stall.md): each view leaves two, which only a seal clears.
+- [H1g: a stall's records grew without a bound](bug-h1g-records-of-a-long-stall.md): each view's two records now replace those of the view before.
 - [H1u: systemd did not restart a process that had crashed](bug-h1u-units-after-a-crash.md): a crash no longer shares the exit code of a refused configuration.
 - [H2: a backlog never drained through a narrow link](bug-h2-a-backlog-never-drains.md): the writer limits its unanswered bytes at each committee.
 - [H2u: half of a leader's uplink cannot be used (open)](bug-h2u-a-leaders-uplink.md): still open; a third can.

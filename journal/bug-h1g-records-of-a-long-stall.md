@@ -1,4 +1,4 @@
-# H1g: a stall's records grow without a bound (open)
+# H1g: a stall's records grew without a bound
 
 Date: 2027-01-06. Commit: 1704130. Status: current.
 
@@ -15,10 +15,11 @@ That is 70,000 to 85,000 records and 6 to 8 MB a day, held in memory and copied 
 No vote is lost, and the next seal clears the seal's records.
 
 **Cause.** More than f validators can open a view, but fewer than a quorum cannot seal in it, so they open the next. Each view saves an `Entered` and a [`Summoned`](bug-h1-views-after-a-restart.md),
-and `wal.Live.Apply` drops records only at a seal.
+and `wal.Live.Apply` dropped records only at a seal.
 
-**A fix, not yet made.** `Live.Promises` uses only an instance's highest `Entered` and its last `Summoned`. So `Apply` could keep just those, and a restart would recover the same promises. It must leave votes and candidates alone.
-That bounds memory and what a start copies, and changes no message or format. The active segment would still grow, since only a block or 1.5 GiB ends it: the store should also end one that has reached its size without a block.
-Stopping the views from rising would remove the cause, but changes a rule of agreement, and needs the models. Neither was tried.
+**Fix.** `Live.Promises` uses only an instance's highest `Entered` and its last `Summoned`, so `Apply` now keeps just those, and a restart recovers the same promises. Votes and candidates are left alone.
+That bounds memory and what a start copies. The disk had a bound already, if a wide one: a segment ends at 1.5 GiB, and one without a block is then deleted.
 
-**Test.** `TestAStallLeavesABoundedJournal`, which is expected to fail.
+**Tests.** `TestAStallLeavesABoundedJournal` and `TestOnlyAHigherViewOfTheSameInstanceReplacesAPromise`.
+
+**Cost.** None in formats or messages.

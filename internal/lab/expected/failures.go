@@ -90,12 +90,6 @@ var failures = []failure{
 		reason: "H12: its lateness stretches its timers, and each lost request still costs 2 s",
 	},
 
-	{
-		test:   "TestAStallLeavesABoundedJournal",
-		limit:  "twice as many after ten minutes as after one",
-		reason: "H1g: only a seal clears the records of views that have been left",
-	},
-
 	// The table of faults. Each is one run, which any change to the protocol turns into another.
 	{
 		test:   "TestFaultTable/a_third_of_every_committee_stays_dead_for_five_epochs/most_dead_together",

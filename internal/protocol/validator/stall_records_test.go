@@ -3,8 +3,6 @@ package validator_test
 import (
 	"testing"
 	"time"
-
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 // Two of four are enough to open a view, and too few to seal in it. Only the last view's records are of any use.
@@ -15,9 +13,8 @@ func TestAStallLeavesABoundedJournal(t *testing.T) {
 	early := len(o.machines[0].live.Records)
 	o.run(9 * time.Minute)
 	late := len(o.machines[0].live.Records)
-	expected.Require(t, late <= 2*early, "%d live records after one minute, and %d after ten", early, late)
-	if late > 600 {
-		t.Errorf("%d live records are more than the known 492", late)
+	if late > 2*early {
+		t.Errorf("%d live records after one minute, and %d after ten", early, late)
 	}
 	o.expectRecovery()
 }

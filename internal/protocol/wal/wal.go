@@ -87,9 +87,24 @@ func (l *Live) Apply(record Record) {
 			l.Height = h.Height
 			l.Records = slices.DeleteFunc(l.Records, func(old Record) bool { return settles(h, old) })
 		}
+	case *Entered, *Summoned: // in a stall, views can rise for days without a seal
+		l.Records = append(slices.DeleteFunc(l.Records, func(old Record) bool { return replaces(record, old) }), record)
 	default:
 		l.Records = append(l.Records, record)
 	}
+}
+
+// replaces reports whether Promises has no more use for an old record, once a later one is there.
+func replaces(record, old Record) bool {
+	switch old := old.(type) {
+	case *Entered:
+		r, same := record.(*Entered)
+		return same && r.Instance == old.Instance && r.View >= old.View
+	case *Summoned:
+		r, same := record.(*Summoned)
+		return same && r.Instance == old.Instance
+	}
+	return false
 }
 
 func settles(h *proof.Header, record Record) bool {

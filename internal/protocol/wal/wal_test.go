@@ -87,3 +87,20 @@ func FuzzRecords(f *testing.F) {
 		live.Apply(&Sealed{b})
 	})
 }
+
+// A promise that is forgotten can be broken after a restart.
+func TestOnlyAHigherViewOfTheSameInstanceReplacesAPromise(t *testing.T) {
+	summoned := func(s proof.Statement) Record { return &Summoned{proof.Certificate{Statement: s}} }
+	replaced := []Record{&Entered{vote(1, 4, 0, 2)}, summoned(vote(1, 4, 0, 2))}
+	kept := []Record{
+		&Accepted{vote(1, 4, 7, 2)}, &Entered{vote(1, 5, 0, 1)}, &Entered{vote(2, 4, 0, 1)}, summoned(vote(1, 5, 0, 1)),
+		&Entered{vote(1, 4, 0, 5)}, summoned(vote(1, 4, 0, 5)), &Entered{vote(1, 4, 0, 3)},
+	}
+	var live Live
+	for _, r := range slices.Concat(replaced, kept) {
+		live.Apply(r)
+	}
+	if !slices.Equal(live.Records, kept) {
+		t.Errorf("kept %d records, want %d", len(live.Records), len(kept))
+	}
+}
