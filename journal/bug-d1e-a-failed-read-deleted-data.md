@@ -12,6 +12,10 @@ trust in its votes, since the segment was deleted as empty. `EIO` under `profile
 So does a start that cannot read a segment that it must scan, or a page that it must index. [Marks](bug-t5-what-stops-a-start.md) were treated so already.
 A running validator still takes a block that it cannot read for a hole, which it remembers only in memory.
 
+**A hole in that fix.** An independent tester of it let reads of profiles fail while the validators ran, and opened an account. A validator forgot the page that it could not read, and so wrote
+zeros over all the profiles before the new one. Such a page now keeps its sum. It is only marked, in memory, so that it is fetched again, and a read that succeeds clears the mark.
+`TestAPageThatCannotBeReadIsNotWrittenOver` fails without that.
+
 **Tests.** `TestACheckpointThatCannotBeReadIsKept` and `TestReadsThatFailForOneStartCostNothing`. The second fails without any one of the three parts. The errors are injected: no real disk was made to fail.
 
 **Cost.** A sector that stays unreadable in one of those places now keeps the validator down until its operator gives it an empty folder, where it used to repair itself from its peers.

@@ -46,12 +46,33 @@ func (p *profiles) page(id wire.PageID, count int) ([][]byte, error) {
 // readChecked returns the cells that a sum describes, or forgets the page if they are damaged. The caller holds p.cells.
 func (p *profiles) readChecked(id wire.PageID, sum pageSum) ([]byte, error) {
 	data, err := p.read(id, sum.cells)
-	if errors.Is(err, errDamaged) || err == nil && checksum(data) != sum.checksum {
+	if errors.Is(err, errDamaged) {
+		if p.setUnread(id, true) {
+			p.log.Warn("a page of profiles cannot be read, and will be fetched again", "book", id.Book, "page", id.Number, "error", err)
+		}
+		return nil, catchup.ErrGone
+	} else if err != nil {
+		return nil, err
+	}
+	p.setUnread(id, false)
+	if checksum(data) != sum.checksum {
 		p.log.Warn("a page of profiles is damaged, and will be fetched again", "book", id.Book, "page", id.Number)
 		p.forget(id)
 		return nil, catchup.ErrGone
 	}
-	return data, err
+	return data, nil
+}
+
+func (p *profiles) setUnread(id wire.PageID, unread bool) (changed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	changed = p.unread[id] != unread
+	if unread {
+		p.unread[id], p.damaged[id] = true, true
+	} else {
+		delete(p.unread, id)
+	}
+	return changed
 }
 
 // indexed returns the pages for which the index has cells, in the order of their files.
@@ -98,7 +119,7 @@ func (p *profiles) mended() bool {
 		if int(id.Number) >= len(hashes) || hashes[id.Number].IsZero() {
 			continue
 		}
-		if p.pages[id].hash != hashes[id.Number] {
+		if p.unread[id] || p.pages[id].hash != hashes[id.Number] {
 			return false
 		}
 		delete(p.damaged, id)
@@ -108,8 +129,13 @@ func (p *profiles) mended() bool {
 
 // PageHash implements catchup.Disk.
 func (s *Store) PageHash(id wire.PageID) canon.Hash {
-	sum, _ := s.profiles.sum(id)
-	return sum.hash
+	p := s.profiles
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.unread[id] {
+		return canon.Hash{}
+	}
+	return p.pages[id].hash
 }
 
 // Page implements catchup.Disk.

@@ -60,6 +60,9 @@ type profiles struct {
 	books *ledger.Books // after the last block whose profiles are written
 	// damaged has the pages that were found so, until they are seen to be whole again.
 	damaged map[wire.PageID]bool
+	// unread has the pages whose last read failed. They are fetched again, since writing mends a bad sector. But the
+	// fault may pass, and no peer may have them, so they keep their sums: a page without one is written over.
+	unread map[wire.PageID]bool
 }
 
 type pageLine struct {
@@ -86,7 +89,7 @@ func openProfiles(root folder, log *slog.Logger) (*profiles, error) {
 	}
 	p := &profiles{
 		dir: dir, log: log, files: map[uint16]disk.File{}, dirty: map[uint16]bool{},
-		pages: map[wire.PageID]pageSum{}, books: new(ledger.Books), damaged: map[wire.PageID]bool{},
+		pages: map[wire.PageID]pageSum{}, books: new(ledger.Books), damaged: map[wire.PageID]bool{}, unread: map[wire.PageID]bool{},
 	}
 	var lines []pageLine
 	if dir.load(pagesName, codePages(&lines)) != nil {
@@ -219,6 +222,7 @@ func (p *profiles) putPage(page *wire.Page) error {
 	} else {
 		p.setSum(page.ID, fetched)
 	}
+	p.setUnread(page.ID, false)
 	p.cells.Unlock()
 	return cmp.Or(err, p.pace())
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 var readFaults = map[syscall.Errno]errorfs.OpKind{syscall.EMFILE: errorfs.OpOpen, syscall.EIO: errorfs.OpFileReadAt}
@@ -95,5 +97,53 @@ func TestReadsThatFailForOneStartCostNothing(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Accounts are opened in a page while it cannot be read. Every copy may have met that fault, so nothing is fetched.
+func TestAPageThatCannotBeReadIsNotWrittenOver(t *testing.T) {
+	s := told()
+	var failing atomic.Bool
+	fs, id := created(t), wire.PageID{Book: uint16(ledger.ProcessorID(0).Book())}
+	store := s.start(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "profiles") && failing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	var fetched *wire.Page
+	for _, turn := range s.turns {
+		must(t, errors.Join(store.Append(turn.save...), store.Keep(turn.keep), store.Flush()))
+		if sum, _ := store.profiles.sum(id); fetched != nil || sum.cells == 0 {
+			continue
+		} else if sum.cells == ledger.ProfilePage {
+			t.Fatal("the story opens no more accounts in this page")
+		} else {
+			profiles, err := store.Page(id, int(sum.cells))
+			must(t, err)
+			fetched = &wire.Page{ID: id, Profiles: profiles}
+		}
+		failing.Store(true)
+		missing := func() bool {
+			_, err := store.Page(id, 1)
+			return errors.Is(err, catchup.ErrGone) && store.PageHash(id).IsZero() && !store.profiles.mended()
+		}
+		if !missing() {
+			t.Fatal("the page would not be fetched again")
+		}
+		must(t, errors.Join(store.Keep(catchup.Keep{Pages: []*wire.Page{fetched}}), store.Flush()))
+		if store.PageHash(id) != fetched.Hash() || !store.profiles.mended() || !missing() {
+			t.Fatal("a fetched page must count until a read fails again")
+		}
+	}
+	failing.Store(false)
+	if _, err := store.Page(id, ledger.ProfilePage); err != nil || !store.profiles.mended() {
+		t.Errorf("the fault has passed, and the page is still missing: %v", err)
+	}
+	must(t, store.Close())
+	after := s.start(t, fs)
+	defer after.Close()
+	if _, profiles := s.checkTruth(t, after); profiles > 0 {
+		t.Errorf("%d pages are lost", profiles)
 	}
 }
