@@ -10,6 +10,10 @@ A standby that was given the next key answered the same call with `posted`, and 
 **Fix.** Such a gateway, too, becomes the writer before it says `posted`, and says `pending` if it cannot in time. So one that has only the old key never reports success, and its key file is never named as the one to copy.
 A rotation that another key has overtaken is also `pending` if its receipt cannot be read. That was a 503, although it may have posted.
 
-**Test.** `TestARepeatedRotationEndsTheOldKeysGeneration`, on real processes. No test forces the `pending` of an overtaken rotation.
+**A hole in that fix.** An independent tester of it repeated a rotation at the gateway that had made it, after a later one elsewhere. The gateway answered from memory, and the command
+named its dead key file as the one to copy. Becoming the writer proves nothing there, since one that is cut off still takes itself for that. So every repeat
+now waits for a seal that is younger than the call, and is `pending` unless the gateway holds the key that the log then has.
 
-**Cost.** Repeating a posted rotation at a standby makes that the writer, as a payment there would.
+**Tests.** `TestARepeatedRotationEndsTheOldKeysGeneration` and `TestARepeatedRotationFailsAtAGatewayWhoseKeyIsDead`, on real processes. No test forces the `pending` of an overtaken rotation.
+
+**Cost.** Repeating a posted rotation at a standby makes that the writer, as a payment there would. A repeat takes a round or two, and is `pending` while the log stands still.

@@ -332,6 +332,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 	if err != nil {
 		return nil, err
 	}
+	repeat := r != nil
 	if r == nil {
 		// A repeat of an earlier rotation must not make a fresh key, which would be other contents.
 		logged, err := g.client.Receipt(ctx, key)
@@ -364,6 +365,9 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 		}
 		result := g.resultOf(ledger.Rotate, r.result)
 		if result.Posted() {
+			if repeat && !g.holdsLoggedKey(ctx) {
+				return reply(api.Result{Key: key, Status: api.Pending}), nil
+			}
 			result.PublicKey = &r.next
 		}
 		return reply(result), nil
@@ -380,10 +384,25 @@ func (g *gateway) pastRotation(ctx context.Context, key ledger.Key, logged *proo
 		Key: key, Status: api.Committed, Position: logged.Position, Outcome: logged.Outcome.String(), Time: timeOf(logged.Time),
 	}
 	if result.Posted() {
-		if g.client.Acquire(ctx) != nil {
+		if !g.holdsLoggedKey(ctx) || g.client.Acquire(ctx) != nil {
 			return api.Result{Key: key, Status: api.Pending}
 		}
 		result.PublicKey = (*keys.Public)(logged.Entry.Body)
 	}
 	return result
+}
+
+// holdsLoggedKey reports whether a seal that is younger than the call gives the processor a key that this gateway holds.
+// The key file of a gateway that calls a rotation posted is copied over all others, and it may have missed a later one.
+func (g *gateway) holdsLoggedKey(ctx context.Context) bool {
+	var random [16]byte
+	_, _ = rand.Read(random[:]) // it never fails
+	now, _ := g.client.LogTime()
+	for ; ctx.Err() == nil; time.Sleep(roomEvery) {
+		// Only the lookup of a key that is not logged waits for the present.
+		if _, err := g.client.Lookup(ctx, ledger.DatedKey(now, random)); !isBusy(err) {
+			return errors.Is(err, client.ErrNotFound) && !g.client.KeyReplaced()
+		}
+	}
+	return false
 }

@@ -262,3 +262,30 @@ func TestARepeatedRotationEndsTheOldKeysGeneration(t *testing.T) {
 		t.Errorf("the rotation has succeeded, and the log still takes bundles of generation %d, which the old key granted", granted)
 	}
 }
+
+// A gateway has missed a later rotation, and still takes itself for the writer. Its key file must not be the one to copy.
+func TestARepeatedRotationFailsAtAGatewayWhoseKeyIsDead(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	first, standbyFile := &n.Gateways[0], filepath.Join(t.TempDir(), "standby.key")
+	awaitPath(t, callerOf(first), "/readyz")
+	rotateAt(t, first, 1)
+	if r := rotateAt(t, first, 1); !r.Posted() {
+		t.Fatalf("while its key is the log's, a repeat gave %+v", r)
+	}
+	copyKey(t, n.Dir.ProcessorKey(0), standbyFile)
+	standby := n.another(t, first, "--standby", "--key-file", standbyFile)
+	awaitPath(t, callerOf(standby), "/readyz")
+	n.Pause(&first.Process)
+	if r := rotateAt(t, standby, 2); !r.Posted() {
+		t.Fatalf("the later rotation gave %+v", r)
+	}
+	for i := range n.Validators {
+		n.Kill(&n.Validators[i].Process)
+	}
+	n.Continue(&first.Process)
+	var r api.Result
+	if err := callerOf(first).Post(t.Context(), "/v1/rotations?wait=2s", api.Rotation{Key: ledger.KeyOf(1)}, &r); err == nil && r.Status != api.Pending {
+		t.Errorf("the repeat gave %+v", r)
+	}
+}
