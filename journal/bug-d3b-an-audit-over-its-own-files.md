@@ -9,6 +9,7 @@ In the same way an export could replace the key, genesis or the saved progress, 
 
 **Fix.** Before it touches anything, an audit lists all that it will write or delete. It refuses if one of them is another, or an input, its seals, genesis, the key, or a file to which the report is redirected.
 Files are compared by identity, so links do not matter. One that is yet to be made is known by the nearest folder that exists, after links that dangle have been followed. A terminal and `/dev/null` are exempt.
+An independent tester of this fix got past it with `--state new --raw new/../x`, since the name leads nowhere until the audit has made `new`. The resolved name is now looked up too.
 
 **Test.** `TestAnAuditWritesOverNothingThatItUses`.
 

@@ -8,6 +8,9 @@ Date: 2027-01-06. Commit: 1704130. Status: current.
 
 **Fix.** Anything else is only flushed.
 
-**Test.** `TestAnAuditThatIsSavedExportsToAPipe`, in which two runs together give the whole history.
+**A hole in that fix.** An independent tester of it stopped an audit inside a block with `--until`. Progress is saved before such a block, so the next run sent the pipe that block's first rows again.
+The audit now notes how far it got in the file `sent`, beside its progress, and the next run keeps that much from any export that is not a file.
+
+**Tests.** `TestAnAuditThatIsSavedExportsToAPipe`, in which two runs together give the whole history, and `TestAPipeGetsNothingTwiceAfterAStopInsideABlock`.
 
 **Cost.** None. A pipe cannot be cut back, so after a crash it gets the rows since the last save again, as the guide now says.

@@ -192,6 +192,9 @@ func open(o Options) (*auditor, error) {
 	if a.exports, err = openExports(o.Files, saved.Exports); err != nil {
 		return nil, errors.Join(err, a.keys.close())
 	}
+	if err := a.loadSent(); err != nil {
+		return nil, errors.Join(err, a.close())
+	}
 	return a, nil
 }
 

@@ -53,6 +53,7 @@ type exports struct {
 	balances                     string
 	position                     uint64  // the last one recorded
 	atPosition                   extents // after the block that holds it
+	sent                         sent    // by an earlier run
 	scratch                      []byte
 }
 
@@ -78,6 +79,7 @@ func openExports(files Files, at extents) (*exports, error) {
 }
 
 func (e *exports) entry(l *ledger.Logged) {
+	repeating(l.Position <= e.sent.position, e.history, e.entries)
 	if e.history != nil && l.Kind == ledger.Transfer {
 		e.transfer(l)
 	}
@@ -105,6 +107,7 @@ func appendAccount(row []byte, a ledger.Account) []byte {
 // block ends a block, after which the audit stands at a position. Whoever follows the files sees it at once.
 func (e *exports) block(b *proof.Block, position uint64) error {
 	if e.raw != nil {
+		repeating(b.Header.Height <= e.sent.height, e.raw, e.seals)
 		e.record(e.raw, canon.Func(b.CodeCanonical))
 		e.record(e.seals, canon.Func(b.CodeVotes))
 	}
@@ -166,6 +169,17 @@ type output struct {
 	file    *os.File
 	buffer  *bufio.Writer
 	written extent
+	pipe    bool // or anything else that cannot be cut back
+	mute    bool // it has had what is being written, which is only counted
+}
+
+// repeating tells outputs whether an earlier run has written what comes next.
+func repeating(again bool, outputs ...*output) {
+	for _, o := range outputs {
+		if o != nil {
+			o.mute = again && o.pipe
+		}
+	}
 }
 
 // openOutput keeps the first bytes of a file, if they are the ones that it had, and writes after them.
@@ -178,7 +192,9 @@ func openOutput(path string, keep extent) (*output, error) {
 		return nil, err
 	}
 	o := &output{file: file, buffer: bufio.NewWriterSize(file, 1<<20), written: keep}
-	if err = checkStart(path, keep); err == nil {
+	info, err := file.Stat()
+	if err = errors.Join(err, checkStart(path, keep)); err == nil {
+		o.pipe = !info.Mode().IsRegular()
 		err = o.cut(keep.Length)
 	}
 	if err != nil {
@@ -222,7 +238,10 @@ func (o *output) cut(length int64) error {
 
 func (o *output) write(data []byte) {
 	if o != nil {
-		n, _ := o.buffer.Write(data) // the buffer remembers an error
+		n := len(data)
+		if !o.mute {
+			n, _ = o.buffer.Write(data) // the buffer remembers an error
+		}
 		o.written = extent{o.written.Length + int64(n), crc32.Update(o.written.CRC, crcTable, data[:n])}
 	}
 }
@@ -246,7 +265,7 @@ func (o *output) sync() error {
 	if o == nil {
 		return nil
 	}
-	if info, err := o.file.Stat(); err == nil && !info.Mode().IsRegular() {
+	if o.pipe {
 		return o.flush()
 	}
 	return errors.Join(o.flush(), o.file.Sync())

@@ -54,7 +54,7 @@ func (o *Options) written() (names []string) {
 		}
 	}
 	if o.State != "" {
-		names = append(names, o.State, lockIn(o.State), progressIn(o.State), nextProgressIn(o.State), keysIn(o.State))
+		names = append(names, o.State, lockIn(o.State), progressIn(o.State), nextProgressIn(o.State), sentIn(o.State), keysIn(o.State))
 		for i := range keyShards {
 			names = append(names, shardIn(keysIn(o.State), i))
 		}
@@ -75,7 +75,8 @@ func placeOf(name string) place {
 	if p.found, err = os.Stat(name); err == nil {
 		return p
 	}
-	for path := resolve(name, maxLinks); err != nil && path != filepath.Dir(path); {
+	path := resolve(name, maxLinks) // it may exist, if the name leads through a folder that is yet to be made
+	for p.found, err = os.Stat(path); err != nil && path != filepath.Dir(path); {
 		path, p.below = filepath.Dir(path), filepath.Join(filepath.Base(path), p.below)
 		p.found, err = os.Stat(path)
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -19,20 +20,21 @@ func TestAnAuditWritesOverNothingThatItUses(t *testing.T) {
 		input, state string
 		files        Files
 	}{
-		"the input":                    {input: "x", files: Files{History: "x"}},
-		"the input's seals":            {input: "x", files: Files{Raw: "x.seals"}},
-		"those by a symbolic link":     {input: "x", files: Files{Balances: "soft"}},
-		"those by a hard link":         {input: "x", files: Files{Entries: "hard"}},
-		"the input, as seals":          {input: "y.seals", files: Files{Raw: "y"}},
-		"the input, as a note":         {input: "y.state", files: Files{History: "y"}},
-		"the input, as the progress":   {input: "saved/progress.new", state: "saved"},
-		"a key":                        {input: "x", files: Files{Balances: "key"}},
-		"another export":               {input: "x", files: Files{History: "y", Raw: "./y"}},
-		"another export's note":        {input: "x", files: Files{History: "y", Entries: "y.state"}},
-		"that by a link that dangles":  {input: "x", files: Files{History: "dangling", Entries: "y.state"}},
-		"the progress":                 {input: "x", state: "saved", files: Files{Balances: "saved/progress"}},
-		"that, in a folder to be made": {input: "x", state: "y", files: Files{History: "dangling/progress.new"}},
-		"the saved keys":               {input: "x", state: "saved", files: Files{History: "saved/keys/00"}},
+		"the input":                      {input: "x", files: Files{History: "x"}},
+		"the input's seals":              {input: "x", files: Files{Raw: "x.seals"}},
+		"those by a symbolic link":       {input: "x", files: Files{Balances: "soft"}},
+		"those by a hard link":           {input: "x", files: Files{Entries: "hard"}},
+		"the input, as seals":            {input: "y.seals", files: Files{Raw: "y"}},
+		"the input, as a note":           {input: "y.state", files: Files{History: "y"}},
+		"the input, as the progress":     {input: "saved/progress.new", state: "saved"},
+		"a key":                          {input: "x", files: Files{Balances: "key"}},
+		"another export":                 {input: "x", files: Files{History: "y", Raw: "./y"}},
+		"another export's note":          {input: "x", files: Files{History: "y", Entries: "y.state"}},
+		"that by a link that dangles":    {input: "x", files: Files{History: "dangling", Entries: "y.state"}},
+		"the progress":                   {input: "x", state: "saved", files: Files{Balances: "saved/progress"}},
+		"that, in a folder to be made":   {input: "x", state: "y", files: Files{History: "dangling/progress.new"}},
+		"the input, through that folder": {input: "x", state: "new", files: Files{Raw: "new/../x"}},
+		"the saved keys":                 {input: "x", state: "saved", files: Files{History: "saved/keys/00"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())
@@ -99,4 +101,49 @@ func TestAnAuditThatIsSavedExportsToAPipe(t *testing.T) {
 	if want := read(t, whole.Files.History); piped != want {
 		t.Errorf("two runs gave\n%s\nand not\n%s", piped, want)
 	}
+}
+
+// Progress is saved before the block in which Until falls, and a pipe cannot be cut back to there.
+func TestAPipeGetsNothingTwiceAfterAStopInsideABlock(t *testing.T) {
+	s, dir := history(testnet.Shape{}, 10), t.TempDir()
+	whole, o := options(s), options(s)
+	whole.State, whole.Files = t.TempDir(), filesIn(t.TempDir())
+	whole.Files.Entries = filepath.Join(t.TempDir(), "entries.csv")
+	run(t, whole)
+	o.State, o.Files = t.TempDir(), Files{History: dir + "/history", Entries: dir + "/entries", Raw: dir + "/raw"}
+	want := map[string]string{o.Files.History: whole.Files.History, o.Files.Entries: whole.Files.Entries, o.Files.Raw: whole.Files.Raw}
+	var readers sync.WaitGroup
+	var held []*os.File // so that the readers see no end between runs
+	for pipe, file := range want {
+		if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		w, err := os.OpenFile(pipe, os.O_RDWR, 0)
+		r, other := os.Open(pipe)
+		if err := errors.Join(err, other); err != nil {
+			t.Fatal(err)
+		}
+		held = append(held, w)
+		want := read(t, file)
+		readers.Go(func() {
+			defer r.Close()
+			if got, err := io.ReadAll(r); string(got) != want {
+				t.Errorf("%s got %d bytes, which are not the %d of a file (%v)", pipe, len(got), len(want), err)
+			}
+		})
+	}
+	defer readers.Wait()
+	for _, w := range held {
+		defer w.Close()
+	}
+	first, end := s.Blocks[3].Header.Position+1, s.Blocks[4].Header.Position
+	if end < first+3 {
+		t.Fatal("the block is too small for this test")
+	}
+	for _, until := range []uint64{0, 1, first + 1, first, end - 1, end - 1, end + 1} {
+		o.Until = &until
+		run(t, o)
+	}
+	o.Until = nil
+	run(t, o)
 }

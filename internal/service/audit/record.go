@@ -114,7 +114,7 @@ func (a *auditor) settle() error {
 		return err
 	}
 	if a.beyond != nil { // progress was saved before that block
-		return nil
+		return a.saveSent()
 	}
 	if err := a.checkSum(a.state.AllBalances()); err != nil {
 		return err

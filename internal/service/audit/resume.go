@@ -141,3 +141,46 @@ func checkedBody(file *os.File) (io.Reader, error) {
 	}
 	return io.NewSectionReader(file, 0, size), nil
 }
+
+// sent is how far the exports have got in the block that follows the saved progress, if Until fell inside it.
+// The next run executes that block again. It cuts a file back, but a pipe must be spared what it has had.
+type sent struct{ position, height uint64 }
+
+func sentIn(state string) string { return filepath.Join(state, "sent") }
+
+// encode ends with a checksum that holds only for the audit with this salt.
+func (s sent) encode(salt keySalt) []byte {
+	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.position), s.height)
+	sum := sha256.Sum256(fmt.Append(nil, salt, data))
+	return append(data, sum[:]...)
+}
+
+func (a *auditor) saveSent() error {
+	now := sent{a.report.Position, a.state.Height()}
+	if a.State == "" || now.position < a.exports.sent.position {
+		return nil
+	}
+	o, err := openOutput(sentIn(a.State), extent{})
+	o.write(now.encode(a.keys.salt))
+	if err := errors.Join(err, o.sync(), o.close(), durable.SyncDir(a.State)); err != nil {
+		return fmt.Errorf("%w: %w", errOutput, err)
+	}
+	return nil
+}
+
+// loadSent ignores a file that is torn or another audit's. A pipe then gets rows twice, as after any crash, and misses none.
+func (a *auditor) loadSent() error {
+	if a.State == "" {
+		return nil
+	}
+	data, err := os.ReadFile(sentIn(a.State))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || len(data) < 16 {
+		return err
+	}
+	if s := (sent{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}); bytes.Equal(data, s.encode(a.keys.salt)) {
+		a.exports.sent = s
+	}
+	return nil
+}
