@@ -12,3 +12,5 @@ Doing so put the dead key over the only copy of the logged one. An independent t
 **Test.** `TestRotateKeyNeverTurnsToAStandby`, on real processes.
 
 **Cost.** To rotate while the primary is down, give the standby's address first.
+
+**Tried by another.** On real processes, with the primary down, the command failed and the standby's key stayed as it was. Four times the same rotation was sent to a cut-off primary and to its standby. Only the standby said `posted`, and with its file both gateways paid again.

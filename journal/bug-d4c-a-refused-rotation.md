@@ -13,3 +13,5 @@ is a 500, which means the same as `pending`. Deleting the saved key was rejected
 **Test.** `TestABusyGatewayDoesNotRefuseARotationThatItHasBegun`, on real processes. No test forces the 500.
 
 **Cost.** A rotation cannot be withdrawn while it waits. It has no priority over payments, so it may stay `pending` for as long as they fill all the room.
+
+**Tried by another.** On real processes, rotations were sent to a gateway that a load kept at its `--max-pending`, and to one that was killed or wiped during the call. None was refused. Each was `posted`, at once or when repeated, and the key file then served both gateways. The 500 was not forced.

@@ -16,3 +16,6 @@ help with a signal, and would fail calls that now succeed late in their time.
 "Calls that are given up count once if they overlap, and not at all after an answer" guards against moving too soon.
 
 **Cost.** If the log is so slow that no submission is answered before its caller gives up, the package changes gateways once in each `attemptMs`.
+
+**Tried by another.** On real processes, calls with timeouts of 2 and 8 s left a frozen or cut-off gateway within 17 s. **At `a003319` they never left a cut-off one if it answered another call of the same kind every 3 s**, since that cleared the sum.
+A `status` or a `lookUp` kept balances and receipts there, and a payment that was refused with 403 kept payments there, for all of 96 s. With a timeout of 60 s they left after 11 s. No answer was wrong.

@@ -14,3 +14,6 @@ A 503 in their place was rejected: the status would change in every stall of the
 No test covers the 429 for a token's share.
 
 **Cost.** One optional field in a problem. A client of your own must read it.
+
+**Tried by another.** On real processes, the command line and the package both paid through the standby of a cut-off gateway that held 524,288 entries. Of 3,376 payments from the package, through cuts, a freeze, a restart and a stall with `--max-pending 12`,
+none that was refused was logged, and none was paid twice. Nothing was found. The `not_committed` was not tried.

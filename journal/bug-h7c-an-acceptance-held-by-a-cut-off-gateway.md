@@ -12,3 +12,5 @@ An answer that was sent 12 s later saved it. An independent tester of the client
 **Test.** `TestAnAcceptanceIsGivenBackOnceItsGatewayFallsBehind`, on real processes.
 
 **Cost.** In a stall of more than 10 s, a payee gets `PDNG` and must ask again. A payment with less than about 12 s left at the cut still lapses, and both parties are told so.
+
+**Tried by another.** On real processes, an acceptance that `tidewater send` gave to a gateway just as that was cut off reached the standby after 10 s, and the payer got `ACSC`. Answers at gateways that were cut off, frozen or killed for a moment led to no wrong status.

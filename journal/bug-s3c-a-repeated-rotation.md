@@ -17,3 +17,6 @@ now waits for a seal that is younger than the call, and is `pending` unless the 
 **Tests.** `TestARepeatedRotationEndsTheOldKeysGeneration` and `TestARepeatedRotationFailsAtAGatewayWhoseKeyIsDead`, on real processes. No test forces the `pending` of an overtaken rotation.
 
 **Cost.** Repeating a posted rotation at a standby makes that the writer, as a payment there would. A repeat takes a round or two, and is `pending` while the log stands still.
+
+**Tried by another.** On real processes, a repeat failed at a standby with the old key, and was `posted` at one with the new. The hole above was found so. With its fix, the same script gets `pending` from a gateway that is cut off, and `wrong_key` from one that is not.
+No bundle was signed with an old generation's key to see it refused.

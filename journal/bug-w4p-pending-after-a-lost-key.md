@@ -38,3 +38,6 @@ If it cannot, either final status is wrong in one of them. The same goes for an 
 whose "a final status" is expected to fail. `TestAMemoConfirmsNoGuessOfItsDetails` fails with the hash.
 
 **Cost.** One flag, and a file that must be kept secret. A memo that no key reads is tried once more for each former key.
+
+**Tried by another.** On real processes, some 1,280 payments and returns, rivals among them, were sent again after each of three amendments, each of which followed a `rotate-key`. One processor's key was replaced twice.
+With copies from before the rotations as former keys, every status, code and position was the first. Without them, none that was paid got `RJCT`, and none that was not got `ACSC`. A hold that is open across the amendment was not tried.

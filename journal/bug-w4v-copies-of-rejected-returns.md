@@ -15,3 +15,6 @@ Of the 16,000 statuses 13,465 were `PDNG`, after 10 s of a wait of 30. No status
 
 **Also tried.** A rejected payment was sent again, in JSON and as a pacs.008, after its block had been pruned and its account had been given cover. It got its first answer, also after a restart
 and from an empty folder with one archive down. With every copy of the block destroyed, it got its first answer or stayed pending. It was never paid.
+
+**Tried by another.** On real processes, 4,000 returns, 3,500 of them without cover, were sent again after cover had come: each twice and once altered, shuffled into twelve messages at once. All 12,000 statuses were right and final within 4 s,
+also at a standby, and from an empty folder with a validator frozen. Nothing was found.

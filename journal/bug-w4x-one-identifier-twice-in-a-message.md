@@ -12,3 +12,6 @@ So did an exact copy of a paid transaction. An independent tester of the clients
 **Test.** `testOneIdentifierTwiceInAMessage`, a part of `TestInstantPayments`, on real processes. Two tests that required the old answer were changed.
 
 **Cost.** A message with one transaction twice gets `ACSC` twice, with one `ClrSysRef`, and pays once. If two new returns of different payments share a `RtrId`, either may be the one that is logged.
+
+**Tried by another.** On real processes, some 640 payments and 640 returns that shared UETRs, `TxId`s and `RtrId`s were sent in random messages, with repeats, to gateways and their standbys, while those were killed, wiped, frozen and cut off.
+No transaction was told both `ACSC` and `RJCT`, no identifier was paid twice, and the balances were those of the `ACSC`s. Nothing was found.

@@ -15,3 +15,5 @@ still needs the same scopes, `--horizon` and `--max-pending` as the first gatewa
 **Test.** "a standby that lacks the token is left by the next call, and one that refuses a request is kept", in `sdk/typescript/test/gateway.test.ts`. It failed before.
 
 **Cost.** None.
+
+**Tried by another.** On real processes, a standby lost the token and the primary was restarted under load. Two calls were refused, neither was logged, and payments went on at the primary. Nothing was found.
