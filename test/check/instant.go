@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -88,6 +89,9 @@ func (g *gateway) message(ctx context.Context, terms schemeTerms, m message, aft
 	return g.call(ctx, o, path, body, func(body []byte) error {
 		said := map[string]string{}
 		for _, leaf := range xmlLeaf.FindAllStringSubmatch(string(body), -1) {
+			if leaf[1] == "AddtlInf" { // a long reason comes in pieces
+				leaf[2] = said[leaf[1]] + leaf[2]
+			}
 			said[leaf[1]] = leaf[2]
 		}
 		o.Position, _ = strconv.ParseUint(said["ClrSysRef"], 10, 64) // a status may have none
@@ -178,7 +182,8 @@ func (j *judge) judgeMessage(o *op) {
 		over := logged && (hold.Outcome != "held" || end.Position != 0)
 		right := over && o.Position == hold.Position && got.Status == map[bool]string{true: "ACSC", false: "RJCT"}[paid]
 		j.check(ruleInstant, o, right, "it said %+v at %d, but the log has %v and %v", got, o.Position, hold, end)
-		unread := m.Family == "pacs.008" && hold.Position <= j.keyReplacedAt(o) // so it cannot be sure of the reason
+		unread := m.Family == "pacs.008" && hold.Position <= j.keyReplacedAt(o) && // so it cannot be sure of the reason, and says so
+			strings.Contains(got.Text, fmt.Sprintf("logged at position %d, with a memo that this gateway", hold.Position))
 		j.check(ruleInstant, o, got.Reason != "NARR" || got.Text == "Not "+m.ID || hold.Outcome != "held" || unread, "the reason came as %q", got.Text)
 	}
 }
