@@ -12,6 +12,10 @@ Reads and submissions have a sum each, so that a gateway that is cut off, and is
 Two simpler rules were rejected. Blaming every timeout would have impatient callers swing between healthy gateways, each deposing the other. Deriving `attemptMs` from `timeoutMs` would not
 help with a signal, and would fail calls that now succeed late in their time.
 
+**A hole in that fix.** An independent tester of it kept the package at a cut-off gateway for good, with a `status()` or a refused payment every few seconds, each of which cleared a sum.
+A third sum is now cleared by no answer. When it reaches `attemptMs`, the package asks `/readyz` once, and moves on if that says 503. A sum for each route would not do: one route answers for a logged key and waits for any other.
+The test is "a gateway that answers only some calls is left if it is not ready", and its twin keeps one that is.
+
 **Tests.** In `sdk/typescript/test/gateway.test.ts`: "a silent gateway is left although every call ends before an attempt would" and "a gateway that answers reads is left if it is silent on transfers".
 "Calls that are given up count once if they overlap, and not at all after an answer" guards against moving too soon.
 

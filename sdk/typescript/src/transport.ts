@@ -42,6 +42,8 @@ export class Failure extends Error {
   }
 }
 
+type Silence = "read" | "submission" | "any";
+
 const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 2000;
 const LONGEST_RETRY_AFTER_MS = 30_000;
@@ -55,8 +57,9 @@ export class Transport {
   /**
    * For how long calls that were then given up have waited for the current gateway since it last answered, and until when.
    * Reads and submissions count apart, since a gateway that is cut off from the log still answers some reads.
+   * "any" counts both, and no answer clears it.
    */
-  private readonly silences = new Map<"read" | "submission", { ms: number; until: number }>();
+  private readonly silences = new Map<Silence, { ms: number; until: number }>();
 
   constructor(private readonly options: GatewayOptions) {
     this.urls = [options.url].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
@@ -169,12 +172,39 @@ export class Transport {
       this.silences.delete(kind);
       return;
     }
+    if (this.addSilence(kind, began) >= this.attemptMs) {
+      this.moveOn();
+    } else if (this.addSilence("any", began) >= this.attemptMs && this.urls.length > 1) {
+      this.silences.delete("any");
+      void this.leaveUnlessReady();
+    }
+  }
+
+  private addSilence(kind: Silence, began: number): number {
     const now = performance.now();
     const before = this.silences.get(kind) ?? { ms: 0, until: began };
     const ms = before.ms + now - Math.max(began, before.until); // waits that overlap count once
     this.silences.set(kind, { ms, until: now });
-    if (ms >= this.attemptMs) {
-      this.moveOn();
+    return ms;
+  }
+
+  /** One that answers some calls and not others may be slow, or cut off and answering from its disk. Only it can tell. */
+  private async leaveUnlessReady(): Promise<void> {
+    const gateway = this.current;
+    const attempt = new Watchdog(undefined);
+    attempt.arm(this.attemptMs);
+    try {
+      const send = this.options.fetch ?? fetch;
+      const { headers } = this;
+      const url = new URL(`${this.urls[gateway]}/readyz`);
+      const { status } = await send(url, { method: "GET", headers, signal: attempt.signal, redirect: "manual" });
+      if (status === 503 && gateway === this.current) {
+        this.moveOn();
+      }
+    } catch {
+      // one that is down or silent is left by the calls themselves
+    } finally {
+      attempt.close();
     }
   }
 

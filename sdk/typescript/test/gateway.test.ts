@@ -165,6 +165,42 @@ test("a gateway that answers reads is left if it is silent on transfers", async 
   });
 });
 
+for (const ready of [false, true]) {
+  test(`a gateway that answers only some calls is ${ready ? "kept if it is" : "left if it is not"} ready`, async (t) => {
+    let now = 0;
+    t.mock.method(performance, "now", () => now);
+    let [host, probes, answers] = ["", 0, false];
+    const gateway = new Gateway({
+      url: ["http://first", "http://standby"],
+      token: "token",
+      fetch: async (url, init) => {
+        if ((url as URL).pathname === "/readyz") {
+          probes++;
+          return new Response(null, { status: ready ? 200 : 503 });
+        }
+        host = (url as URL).host;
+        if (answers) {
+          return Response.json({ position: 9 });
+        }
+        await once(init!.signal!, "abort");
+        throw init!.signal!.reason;
+      },
+    });
+    for (let round = 0; round < 3; round++) {
+      const stop = new AbortController();
+      const call = assert.rejects(gateway.balance("0:0", { signal: stop.signal }));
+      now += 10_000;
+      stop.abort();
+      await call;
+      answers = true;
+      await gateway.balance("0:0");
+      answers = false;
+      await new Promise(setImmediate);
+    }
+    assert.deepEqual([host, probes], [ready ? "first" : "standby", 1]);
+  });
+}
+
 test("calls that are given up count once if they overlap, and not at all after an answer", async (t) => {
   let now = 0;
   t.mock.method(performance, "now", () => now);
