@@ -37,3 +37,7 @@ and `TestAManifestLeadsToNoForgery` if the manifest is not checked. All are in s
 **Cost.** A sweep over a hole that cannot be filled makes more requests before it gives up. It also fetches each new manifest once, and keeps the hashes of four. No format changes.
 
 **Tried by another.** By reading, a stretch is split only once, so a descent has at most 23, and each single block is kept only if the one above names it. Without the split, the test's hole reaches three blocks higher.
+
+Another tester tried the second fix on four real validators under load. One block between the last two checkpoints was damaged in three, and the fourth was wiped. In three of four runs it had the blocks from the older checkpoint down
+after about 14 s, also across a kill, and stopped at a second lost block. In the other it had none by the next checkpoint, some 20 s later, and the cause was not traced. It never said `complete`, and an audit of it failed at the hole.
+Once one copy was mended, all became `complete`, and its log was the same byte for byte. Liars were not tried.

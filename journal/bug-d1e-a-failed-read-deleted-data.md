@@ -20,3 +20,7 @@ zeros over all the profiles before the new one. Such a page now keeps its sum. I
 
 **Cost.** A sector that stays unreadable in one of those places now keeps the validator down until its operator gives it an empty folder, where it used to repair itself from its peers.
 A running validator also stops if it cannot read a page of profiles that it has just rewritten.
+
+**Tried by another.** On four real validators, after a blackout, `strace` gave all of them `EIO` or `EMFILE` for one start, in 13 combinations of checkpoints, segments, indexes, profiles and marks. Each time the next start had its journal
+and became `complete`, and no confirmed payment was missing. Pruned validators kept checkpoints that they could not read. That tester found the hole above, and its script passes with 43a4825.
+One thing is left: a start that cannot read a block of a finished segment does not stop. When that befell all four, they stayed at height 0 after the fault had passed, and their logs suggested lost disks. A restart mended it, and so did one healthy peer.

@@ -14,3 +14,6 @@ An independent tester of this fix got past it with `--state new --raw new/../x`,
 **Test.** `TestAnAuditWritesOverNothingThatItUses`.
 
 **Cost.** Two exports can no longer share one pipe. A link that is changed after the check is not noticed.
+
+**Tried by another.** Hard links, symbolic links, links that dangle, notes, seals, files of `--state` and a redirected report were all refused, and the inputs were unchanged. That tester found the name above, which bb315eb refuses.
+An export can still replace the `progress` of another audit, whose folder this one does not know.

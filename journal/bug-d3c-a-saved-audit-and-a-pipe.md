@@ -14,3 +14,6 @@ The audit now notes how far it got in the file `sent`, beside its progress, and 
 **Tests.** `TestAnAuditThatIsSavedExportsToAPipe`, in which two runs together give the whole history, and `TestAPipeGetsNothingTwiceAfterAStopInsideABlock`.
 
 **Cost.** None. A pipe cannot be cut back, so after a crash it gets the rows since the last save again, as the guide now says.
+
+**Tried by another.** That tester found the hole above. With bb315eb, six audits were each stopped 20 times by `--until`, at random and repeated positions, and their pipes for `--history` and `--entries` got the bytes of a single run.
+So did those for `--raw` and its seals. At 75a0869, a reader that left early and `/dev/full` gave clear errors, and a file that had missed a run was refused.

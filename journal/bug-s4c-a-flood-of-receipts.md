@@ -55,3 +55,5 @@ With the tester's script, the receipts that were asked for in the outage, 4 or 1
 **Tried by another.** With the second fix, four validators and `history_mib = 4`, one token flooded on 64 connections for 45 s. Another always got its receipt within a second, also while validators were killed or frozen in turn, and beside
 a liar that crawled or gave false answers. A rolling restart under 64 readers failed no receipt. That tester found the outage above, and tried the third fix at f4e5ed4: after all validators were killed for 8 or 21 s, or frozen for 8 s,
 the token's next receipt came within a second. The 4 or 64 that it had asked for while they were dead all came too. Archives, retired keys and long links were not tried.
+
+A second tester had 16 readers ask for receipts through a rolling restart by SIGTERM, and then a stop of all four validators for 7 s. All 2,255 came, for the right positions, and the slowest took 9.1 s.

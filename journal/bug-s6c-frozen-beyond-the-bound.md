@@ -12,3 +12,6 @@ It takes amendments that the operators approve. With about 64 full processors, a
 **Test.** `TestLoweredQuotasDoNotLetMoreBeFrozenThanAManifestLists`. It was not shown on real processes.
 
 **Cost.** A rule of execution changes, but only for a log that has passed the bound. Each freeze adds up one number for each processor.
+
+**Tried by another.** On four real validators, 16 processors froze 4,194,304 accounts, and an amendment gave the quota of one to a seventeenth. Its freezes were `over_quota`. After three thaws, exactly three of five were posted.
+One validator then restarted, a wiped one restored a checkpoint and rejoined within 5 s, and an audit found the log correct.

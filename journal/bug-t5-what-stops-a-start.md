@@ -15,3 +15,7 @@ An independent tester of the operator's tools saw the first, and suspected the s
 **Test.** `TestAStartThatADamagedDiskStopsSaysWhatToDo`.
 
 **Cost.** Such a validator stays down until its operator acts.
+
+**Tried by another.** On real processes, a `roster.json` that was cut short stopped a start, and so did `EIO` in `network`, `validator` or the newest segment. That tester judges that the new words weaken O3 by more than safety needs.
+The reasons above hold for `tentative`, and for a `roster.json` that is ahead of the log. The program could delete one that its `roster_file` has overtaken. After several failed starts it could also keep an unreadable segment or mark as it is,
+and rejoin without trusting its journal. Today one bad sector there costs the whole folder. Neither was built.

@@ -17,3 +17,6 @@ The ID is used and not a key, since a validator keeps its folder when it is re-k
 
 **Not covered.** A folder whose file is missing or damaged goes to whoever starts on it first, so volumes that are swapped during the upgrade itself are not noticed. Distrusting those
 folders would leave a fleet that is upgraded all at once without any journal.
+
+**Tried by another.** On real processes, two folders that were swapped in a blackout were refused, also with `--trust-journal` and by `node create`. Swapped back, both journals were intact and the log went on.
+A folder that a wiped validator had filled was refused by its neighbour. With junk in `validator` and `network`, the owner still started. Joiners and new keys were not tried.
