@@ -148,6 +148,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H4: the log collapsed after a thaw, with slow disks, or with little CPU](bug-h4-collapse-after-a-thaw.md): only a seal opens rounds.
 - [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
 - [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md): a hint that has not helped gives way to none.
+- [H5d: some damage to a disk needs an operator (open)](bug-h5d-damage-that-needs-an-operator.md): a damaged `roster.json` or a lasting read error stops every start. Most cases could be mended.
 - [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it notes the roster outside its disk, or can be given it. Open for one that has neither.
 - [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them. `amend submit` now asks who votes.
 - [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.
@@ -206,7 +207,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [T5: `--follow` did not outlast an outage that it started in](bug-t5-an-outage-at-the-start-of-follow.md): it now waits.
 - [T5: a gateway with a horizon took no amendment](bug-t5-horizon-amendments.md): the command turns to a dated key.
 - [T5: buckets are not by a hash](bug-t5-buckets.md): the sentence was wrong, and the program is right.
-- [T5: two kinds of damage stop a start, and nothing said what to do](bug-t5-what-stops-a-start.md): both refusals are right; the errors and the guide now give the way out.
+- [T5: two kinds of damage stop a start, and nothing said what to do](bug-t5-what-stops-a-start.md): the errors and the guide now give the way out. That it needs an operator is H5d.
 - [W1: one key was posted twice, by gateways with different horizons](bug-w1-a-key-posted-twice.md): the processor's tip now bounds the dates of keys that were logged early.
 - [W2: a chain was refused, and then posted](bug-w2-conflict-and-then-posted.md): a forgotten key is no conflict, and what a writer's own bundle may yet log is not called forgotten.
 - [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the log is searched for an old payment's earlier returns.

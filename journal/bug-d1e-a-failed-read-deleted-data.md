@@ -16,9 +16,14 @@ A running validator still takes a block that it cannot read for a hole, which it
 zeros over all the profiles before the new one. Such a page now keeps its sum. It is only marked, in memory, so that it is fetched again, and a read that succeeds clears the mark.
 `TestAPageThatCannotBeReadIsNotWrittenOver` fails without that.
 
+**The same zeros after rot.** That tester also saw, by reading, that one rotten byte and then a new account still cleared all the page's earlier profiles. A test bore it out. A damaged page loses its sum, and cells
+without a sum were taken for accounts without a profile. They are now cleared only if the page's hash then equals the sealed one, which proves them empty. Otherwise only the block's own cells are written.
+`TestARottenByteCostsNoOtherProfile` fails without that. Never clearing them would be simpler, but junk in an empty cell would then spoil a whole page. The fix costs no read or write.
+It only keeps the bytes: a page is still fetched whole, so if every copy is damaged, nobody serves it, and nothing joins the copies' intact parts by itself.
+
 **Tests.** `TestACheckpointThatCannotBeReadIsKept` and `TestReadsThatFailForOneStartCostNothing`. The second fails without any one of the three parts. The errors are injected: no real disk was made to fail.
 
-**Cost.** A sector that stays unreadable in one of those places now keeps the validator down until its operator gives it an empty folder, where it used to repair itself from its peers.
+**Cost.** A sector that stays unreadable in one of those places now keeps the validator down until its operator gives it an empty folder, where it used to repair itself from its peers. That is open as [H5d](bug-h5d-damage-that-needs-an-operator.md).
 A running validator also stops if it cannot read a page of profiles that it has just rewritten.
 
 **Tried by another.** On four real validators, after a blackout, `strace` gave all of them `EIO` or `EMFILE` for one start, in 13 combinations of checkpoints, segments, indexes, profiles and marks. Each time the next start had its journal

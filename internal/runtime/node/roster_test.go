@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -57,4 +58,37 @@ func TestAStartThatADamagedDiskStopsSaysWhatToDo(t *testing.T) {
 			t.Errorf("the start gave %v, without %q", err, advice)
 		}
 	}
+}
+
+// One start sees that roster_file has overtaken the copy. From then on the copy guards nothing.
+func TestRotInAnOvertakenRosterNeedsNoOperator(t *testing.T) {
+	f := start(t, Options{})
+	party, _ := f.Party("joiner")
+	approved := f.Approve(f.Roster, ledger.KeyOf(1), &ledger.Amendment{Processors: []ledger.Party{party}})
+	f.sealer.Seal(f.sealer.Writer(0).Bundle(approved))
+	setup := *f.setup
+	setup.DataDir, setup.RosterFile = t.TempDir(), filepath.Join(t.TempDir(), "roster")
+	must(t, Create(&setup))
+	given := filepath.Join(setup.DataDir, "roster.json")
+	must(t, durable.WriteJSON(given, history{}, 0o600))
+	must(t, durable.WriteJSON(setup.RosterFile, history{f.sealer.State.Books().Pending.Amendments}, 0o600))
+	run := func() error {
+		addresses := freeAddresses(t)
+		setup.Listen, setup.HTTP = addresses[0], addresses[1]
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		return Run(ctx, &setup, Options{Wrap: func(core Core, _ validator.Config) Core {
+			stop()
+			return core
+		}})
+	}
+	must(t, run())
+	if err := os.Truncate(given, 1); !os.IsNotExist(err) { // the validator may have deleted it
+		must(t, err)
+	}
+	err := run()
+	if err != nil && !strings.Contains(err.Error(), "roster.json is not a copy") {
+		t.Fatal(err)
+	}
+	expected.Require(t, err == nil, "the next start gave: %v", err)
 }

@@ -61,7 +61,7 @@ type profiles struct {
 	// damaged has the pages that were found so, until they are seen to be whole again.
 	damaged map[wire.PageID]bool
 	// unread has the pages whose last read failed. They are fetched again, since writing mends a bad sector. But the
-	// fault may pass, and no peer may have them, so they keep their sums: a page without one is written over.
+	// fault may pass, and no peer may have them, so they keep their sums, and count again once they can be read.
 	unread map[wire.PageID]bool
 }
 
@@ -260,14 +260,15 @@ func (p *profiles) commit(b *proof.Block, books *ledger.Books) error {
 	var err error
 	p.cells.Lock()
 	for _, id := range order {
-		err = cmp.Or(err, p.extend(id, added[id]))
+		err = cmp.Or(err, p.extend(id, added[id], books.Books[id.Book].Profiles))
 	}
 	p.setBooks(books)
 	p.cells.Unlock()
 	return cmp.Or(err, p.pace())
 }
 
-func (p *profiles) extend(id wire.PageID, o *opened) error {
+// extend adds a block's profiles to a page. It is given the sealed hashes of the book's pages after that block.
+func (p *profiles) extend(id wire.PageID, o *opened, sealed []canon.Hash) error {
 	sum, _ := p.sum(id)
 	from, end := min(sum.cells, o.first), o.first+uint16(len(o.profiles))
 	data := make([]byte, int(o.first-from)*cellBytes)
@@ -286,6 +287,11 @@ func (p *profiles) extend(id wire.PageID, o *opened) error {
 		}
 	}
 	p.setSum(id, pageSum{end, sum.hash, crc32.Update(sum.checksum, castagnoli, data)})
+	if int(id.Number) >= len(sealed) || sum.hash != sealed[id.Number] {
+		// Only the books can show that the cells between are empty. These may hold what is left of a damaged page, and
+		// every other copy may be damaged too. The page does not count as whole, so it is fetched again.
+		from, data = o.first, data[int(o.first-from)*cellBytes:]
+	}
 	return p.write(id, from, data)
 }
 

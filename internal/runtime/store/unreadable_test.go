@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -146,4 +148,66 @@ func TestAPageThatCannotBeReadIsNotWrittenOver(t *testing.T) {
 	if _, profiles := s.checkTruth(t, after); profiles > 0 {
 		t.Errorf("%d pages are lost", profiles)
 	}
+}
+
+// Accounts are opened in a page after one of its bytes has rotted. The other copies may be damaged elsewhere, so the
+// rest of this one must stay. Only a cell that the books show to be empty may be cleared.
+func TestARottenByteCostsNoOtherProfile(t *testing.T) {
+	s, id := told(), wire.PageID{Book: uint16(ledger.ProcessorID(0).Book())}
+	healthy := s.written(t)
+	path := list(t, healthy, "profiles")[0]
+	const first = ledger.ProfilePage - 7 // the story's first account with a profile
+	for name, c := range map[string]struct {
+		cells uint16 // that the page has when it rots
+		at    int
+		stays bool
+	}{
+		"in a profile":     {first + 3, first*cellBytes + 2, true},
+		"in an empty cell": {0, (first-1)*cellBytes + 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs, rotted := created(t), false
+			store := s.start(t, fs)
+			for _, turn := range s.turns {
+				must(t, errors.Join(store.Append(turn.save...), store.Keep(turn.keep), store.Flush()))
+				if sum, _ := store.profiles.sum(id); rotted || sum.cells != c.cells {
+					continue
+				}
+				file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+				must(t, err)
+				_, err = file.WriteAt([]byte{0xff}, int64(c.at))
+				must(t, errors.Join(err, file.Close()))
+				if rotted = true; errors.Is(store.profiles.check(id), catchup.ErrGone) != c.stays {
+					t.Fatal("damage must be found just if the index covers it")
+				}
+			}
+			if _, err := store.Page(id, ledger.ProfilePage); !rotted || errors.Is(err, catchup.ErrGone) != c.stays || store.profiles.mended() == c.stays {
+				t.Errorf("it has rotted: %v, and reading the page gives %v", rotted, err)
+			}
+			must(t, store.Close())
+			want := readFile(t, healthy, path)
+			if c.stays {
+				want[c.at] = 0xff
+			}
+			if !bytes.Equal(readFile(t, fs, path), want) {
+				t.Error("other bytes than the rotten one differ from a healthy disk's")
+			}
+		})
+	}
+}
+
+// A validator that is started again and again must get past a bad sector, since its peers have all that it needs.
+func TestALastingReadErrorNeedsNoOperator(t *testing.T) {
+	s := told()
+	fs := s.written(t)
+	newest := newestSegment(t, fs)
+	var err error
+	for range 10 {
+		if _, err = s.loadFailing(fs, syscall.EIO, func(path string) bool { return path == newest }); err == nil {
+			break
+		} else if !errors.Is(err, syscall.EIO) {
+			t.Fatal(err)
+		}
+	}
+	expected.Require(t, err == nil, "the last start gave: %v", err)
 }
