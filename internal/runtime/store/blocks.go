@@ -14,6 +14,9 @@ import (
 
 // Reading blocks, by way of the catalog.
 
+// errReadFailed comes with errDamaged if the system gave an error, and not wrong bytes.
+var errReadFailed = errors.New("the read failed")
+
 // block turns a block that it finds damaged into a hole.
 func (c *catalog) block(height uint64) (*proof.Block, error) {
 	c.mu.Lock()
@@ -37,8 +40,43 @@ func (c *catalog) block(height uint64) (*proof.Block, error) {
 		c.log.Warn("a block is damaged, and will be fetched again", "height", height, "segment", g.name(), "error", err)
 		c.place(catchup.Span{First: height, Last: height}, nil)
 		c.damaged = time.Now()
+		if errors.Is(err, errReadFailed) {
+			c.noteUnread(g, height)
+		}
 	}
 	return nil, fmt.Errorf("block %d: %w", height, catchup.ErrGone)
+}
+
+// noteUnread is called with mu held.
+func (c *catalog) noteUnread(g *segment, height uint64) {
+	if last := len(c.unread) - 1; last >= 0 && c.unread[last].segment == g && c.unread[last].Last+1 == height {
+		c.unread[last].Last = height
+	} else {
+		c.unread = append(c.unread, run{catchup.Span{First: height, Last: height}, g})
+	}
+}
+
+// reread fills a hole that a failed read has made, if the block can be read now and has been neither fetched nor deleted.
+// If it still cannot be read, it is noted again.
+func (c *catalog) reread(g *segment, height uint64) error {
+	wanted := func() bool { return c.holder(height) == nil && slices.Contains(c.segments, g) }
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !wanted() {
+		return nil
+	}
+	c.mu.Unlock()
+	_, err := c.read(g, height)
+	c.mu.Lock()
+	switch {
+	case !wanted():
+	case err == nil:
+		c.place(catchup.Span{First: height, Last: height}, g)
+	case errors.Is(err, errReadFailed) || !errors.Is(err, errDamaged):
+		c.noteUnread(g, height)
+		return err
+	}
+	return nil
 }
 
 func (c *catalog) read(g *segment, height uint64) (*proof.Block, error) {
@@ -56,6 +94,9 @@ func (c *catalog) read(g *segment, height uint64) (*proof.Block, error) {
 	for _, e := range slices.Backward(entries) {
 		if e.height == height {
 			b, err := readBlock(file, g.salt, e.at)
+			if err != nil && !errors.Is(err, errDamaged) {
+				err = fmt.Errorf("%w: %w", errReadFailed, err)
+			}
 			if err != nil || b.Header.Height != height {
 				return nil, errors.Join(errDamaged, err)
 			}

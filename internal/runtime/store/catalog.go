@@ -36,6 +36,7 @@ type catalog struct {
 	cached   []*segment
 	recent   [cachedBlocks]*proof.Block
 	damaged  time.Time // when a block last became a hole
+	unread   []run     // holes that a failed read has made, and whose blocks may be whole
 }
 
 // run is consecutive blocks of one segment.

@@ -84,7 +84,7 @@ func (s *Store) startScrub() {
 			s.scrub.woke = time.Now()
 			blocks, blockErr = s.scrubBlocks(blocks)
 			pages, pageErr = s.scrubPages(pages)
-			err := errors.Join(blockErr, pageErr)
+			err := errors.Join(blockErr, pageErr, s.scrubHoles())
 			if err == nil || s.Err() != nil {
 				return
 			}
@@ -135,6 +135,26 @@ func (s *Store) scrubBlocks(span catchup.Span) (left catchup.Span, failure error
 			return span, s.Err()
 		}
 	}
+}
+
+// scrubHoles returns to the blocks whose reads have failed. They are being fetched, but a fault that all copies met
+// at their start leaves nobody to fetch them from.
+func (s *Store) scrubHoles() (failure error) {
+	s.blocks.mu.Lock()
+	unread := s.blocks.unread
+	s.blocks.unread = nil
+	s.blocks.mu.Unlock()
+	for _, r := range unread {
+		for height := r.First; height <= r.Last; height++ {
+			if err := s.blocks.reread(r.segment, height); err != nil {
+				failure = err
+			}
+			if !s.restScrub() {
+				return s.Err()
+			}
+		}
+	}
+	return failure
 }
 
 // scrubPages returns the pages that it could not read, and why it could not read the last.

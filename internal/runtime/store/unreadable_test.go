@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -210,4 +212,39 @@ func TestALastingReadErrorNeedsNoOperator(t *testing.T) {
 		}
 	}
 	expected.Require(t, err == nil, "the last start gave: %v", err)
+}
+
+// Every copy may have met the fault at its start, so nobody could fetch these blocks.
+func TestBlocksThatAStartCannotReadComeBackWhenItCan(t *testing.T) {
+	s := told()
+	synctest.Test(t, func(t *testing.T) {
+		var failing atomic.Bool
+		failing.Store(true)
+		fs := s.written(t)
+		newest := newestSegment(t, fs)
+		store := s.start(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, walSeries) && op.Path != newest && failing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		defer store.Close()
+		if time.Sleep(time.Minute); len(store.Holes()) == 0 {
+			t.Fatal("what it cannot read would not be fetched")
+		}
+		failing.Store(false)
+		time.Sleep(time.Minute)
+		if holes, _ := s.checkTruth(t, store); holes > 0 || store.Sound() != s.height() {
+			t.Errorf("the fault has passed, and it has the holes %v", store.Holes())
+		}
+	})
+}
+
+// The log is replayed only at a start. If every validator's replay is cut short, nobody has a state to go on from.
+func TestAStartThatCannotReadItsBlocksStopsOrReachesItsHeight(t *testing.T) {
+	s := told()
+	fs := s.written(t)
+	newest := newestSegment(t, fs)
+	height, err := s.loadFailing(fs, syscall.EIO, func(path string) bool { return strings.HasSuffix(path, walSeries) && path != newest })
+	expected.Require(t, err != nil || height == s.height(), "it runs on at height %d of %d", height, s.height())
 }
