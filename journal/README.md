@@ -258,3 +258,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H12a: an archive refills slowly (open)](bug-h12a-an-archive-refills-slowly.md): still open; 128 old blocks a second, since their seals are checked beside the votes.
 - [S6c: lowered quotas let more accounts be frozen than the bound](bug-s6c-frozen-beyond-the-bound.md): a freeze is now also held to the total.
 - [H4c: a large update on a gateway's narrow link (open)](bug-h4c-a-large-update-on-a-narrow-link.md): still open; each change of source puts another copy on the link.
+- [H7d: a finished period's camt.053 is refused in a stall (open)](bug-h7d-a-finished-period-in-a-stall.md): still open; its balances are counted back from a present one.

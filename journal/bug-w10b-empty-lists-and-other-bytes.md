@@ -12,6 +12,3 @@ Both exited with 0. An independent tester of the clients found them.
 **Test.** The part "exit codes" of `TestInstantPayments`, on real processes.
 
 **Cost.** A profile that is not UTF-8 needs the API, which takes hexadecimal.
-
-**Also.** The tester read the guide to say that any statement of a whole period is served in a stall. A camt.053, and a statement at a gateway with a horizon, count back from a present balance, and give 503.
-That is unchanged, and the guide now says so.

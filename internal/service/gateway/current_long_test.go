@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -80,6 +81,13 @@ func TestAGatewayThatHasLostTheLogSaysSo(t *testing.T) {
 	if found := read[api.Lookup](t, c, "/v1/transfers/2"); found.Status != api.Pending || !found.Behind {
 		t.Errorf("its look-up got %+v", found)
 	}
+	t.Run("a whole period as a camt.053", func(t *testing.T) {
+		answer, _ := send(t, c, "GET", "/v1/iso20022/statements/0:1?wait=200ms&before="+finished.UTC().Format(time.RFC3339Nano), nil)
+		if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusServiceUnavailable {
+			t.Fatal(answer.Status)
+		}
+		expected.Require(t, answer.StatusCode == http.StatusOK, "it got %s", answer.Status)
+	})
 
 	resume()
 	must(t, c.Events(t.Context(), paid.Position, func(api.Event) bool { return false }))
