@@ -30,3 +30,8 @@ A running validator also stops if it cannot read a page of profiles that it has 
 **Tried by another.** On four real validators, after a blackout, `strace` gave all of them `EIO` or `EMFILE` for one start, in 13 combinations of checkpoints, segments, indexes, profiles and marks. Each time the next start had its journal
 and became `complete`, and no confirmed payment was missing. Pruned validators kept checkpoints that they could not read. That tester found the hole above, and its script passes with 43a4825.
 One thing is left: a start that cannot read a block of a finished segment does not stop. When that befell all four, they stayed at height 0 after the fault had passed, and their logs suggested lost disks. A restart mended it, and so did one healthy peer.
+
+**Tried by another.** At f5252fb, three of four real validators had a page with a rotten profile, a rotten empty cell, a cut end or junk after it, and accounts were opened while the whole copy was down. All were mended at its return, and every profile was right.
+With the same byte rotten in all four, the other profiles stayed on the disks, and putting that byte right in one copy and deleting its index mended all. Old segments that none of the four could read at a start were `complete` within 5 s of the fault's end.
+**That fails if the segment's index cannot be read either,** from just after the start has read its summary. `catalog.reindex` then keeps the entries of a failed scan for good, so the blocks count as damaged and are not read again.
+When that befell all four, nobody was `complete` a minute later, and an audit did not end. Nothing was lost: a restart mended it, and so did one healthy peer.

@@ -17,3 +17,5 @@ An independent tester of this fix got past it with `--state new --raw new/../x`,
 
 **Tried by another.** Hard links, symbolic links, links that dangle, notes, seals, files of `--state` and a redirected report were all refused, and the inputs were unchanged. That tester found the name above, which bb315eb refuses.
 An export can still replace the `progress` of another audit, whose folder this one does not know.
+
+**Tried by another.** With bb315eb, 19 names that reach an input or a file of `--state` through a folder that is yet to be made, also by links, `//` and `/proc/self/cwd`, were all refused, and the raw log was unchanged.

@@ -17,3 +17,6 @@ The audit now notes how far it got in the file `sent`, beside its progress, and 
 
 **Tried by another.** That tester found the hole above. With bb315eb, six audits were each stopped 20 times by `--until`, at random and repeated positions, and their pipes for `--history` and `--entries` got the bytes of a single run.
 So did those for `--raw` and its seals. At 75a0869, a reader that left early and `/dev/full` gave clear errors, and a file that had missed a run was refused.
+
+**Tried by another.** A second tester ran 225 audits with pipes for all four growing exports, and with random, repeated and falling `--until`. Another 37 ran on a live log, and a third of those were ended by `SIGINT` or `SIGTERM`.
+Each pipe got the bytes of a single audit, exactly. No audit was killed outright.

@@ -23,3 +23,7 @@ That bounds memory and what a start copies. The disk had a bound already, if a w
 **Tests.** `TestAStallLeavesABoundedJournal` and `TestOnlyAHigherViewOfTheSameInstanceReplacesAPromise`.
 
 **Cost.** None in formats or messages.
+
+**Tried by another.** By reading, only `Live.Promises` takes a promise from these records, and it gives the same with or without those that are dropped. On four real validators under load, two were stopped five times, and the other two
+were killed 26 times in those stalls. None came back in a lower view of the seal, although its peer was paused. After a minute's stall, a start cut the journal from 72,572 bytes to 1,654. The log resumed within 5 s of a third validator's return,
+and the audits had all 522 confirmed payments once. No validator lied, and no committee's view was seen to be kept.

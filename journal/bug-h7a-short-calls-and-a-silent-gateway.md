@@ -23,3 +23,6 @@ The test is "a gateway that answers only some calls is left if it is not ready",
 
 **Tried by another.** On real processes, calls with timeouts of 2 and 8 s left a frozen or cut-off gateway within 17 s. **At `a003319` they never left a cut-off one if it answered another call of the same kind every 3 s**, since that cleared the sum.
 A `status` or a `lookUp` kept balances and receipts there, and a payment that was refused with 403 kept payments there, for all of 96 s. With a timeout of 60 s they left after 11 s. No answer was wrong.
+
+**Tried by another.** With 080c758, on real processes, all 24 clients of that tester's script left the cut-off gateway: within 17 s with a timeout of 8 s, whatever it answered meanwhile, and within 12 s with one of 60 s.
+A gateway that is slow but ready was not tried.

@@ -20,3 +20,6 @@ now waits for a seal that is younger than the call, and is `pending` unless the 
 
 **Tried by another.** On real processes, a repeat failed at a standby with the old key, and was `posted` at one with the new. The hole above was found so. With its fix, the same script gets `pending` from a gateway that is cut off, and `wrong_key` from one that is not.
 No bundle was signed with an old generation's key to see it refused.
+
+**Tried by another.** With 7c67fa4, on real processes, an older rotation was repeated at a gateway whose key had just been rotated away elsewhere: connected, cut off, paused or restarted, with and without a horizon.
+None of those repeats succeeded, nor did any after the cut had healed. Repeats at a gateway with the present key were `posted` within a second or so.
