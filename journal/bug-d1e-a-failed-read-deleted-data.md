@@ -33,5 +33,6 @@ One thing is left: a start that cannot read a block of a finished segment does n
 
 **Tried by another.** At f5252fb, three of four real validators had a page with a rotten profile, a rotten empty cell, a cut end or junk after it, and accounts were opened while the whole copy was down. All were mended at its return, and every profile was right.
 With the same byte rotten in all four, the other profiles stayed on the disks, and putting that byte right in one copy and deleting its index mended all. Old segments that none of the four could read at a start were `complete` within 5 s of the fault's end.
-**That fails if the segment's index cannot be read either,** from just after the start has read its summary. `catalog.reindex` then keeps the entries of a failed scan for good, so the blocks count as damaged and are not read again.
+**That failed if the segment's index could not be read either,** from just after the start had read its summary. `catalog.reindex` kept the entries of a failed scan for good, so the blocks counted as damaged and were not read again.
 When that befell all four, nobody was `complete` a minute later, and an audit did not end. Nothing was lost: a restart mended it, and so did one healthy peer.
+Such a segment is now marked, and the scrub tries its index again. `TestBlocksComeBackWhenTheirIndexCanBeReadAgain` fails without that, and the tester's script passes with it. Nobody else has tried to break it.

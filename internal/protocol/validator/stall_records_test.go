@@ -13,7 +13,7 @@ func TestAStallLeavesABoundedJournal(t *testing.T) {
 	early := len(o.machines[0].live.Records)
 	o.run(9 * time.Minute)
 	late := len(o.machines[0].live.Records)
-	if late > 2*early {
+	if late > min(2*early, 20) {
 		t.Errorf("%d live records after one minute, and %d after ten", early, late)
 	}
 	o.expectRecovery()

@@ -103,6 +103,11 @@ func (c *catalog) read(g *segment, height uint64) (*proof.Block, error) {
 			return b, nil
 		}
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if g.partial {
+		return nil, errors.Join(errDamaged, errReadFailed)
+	}
 	return nil, errDamaged
 }
 

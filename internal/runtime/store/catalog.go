@@ -265,7 +265,7 @@ func (c *catalog) index(g *segment) ([]entry, error) {
 	return entries, nil
 }
 
-// reindex keeps the entries in memory for good, so that no reader can make it scan twice.
+// reindex keeps the entries in memory for good, so that no reader can make it scan twice. Only the scrub can.
 func (c *catalog) reindex(g *segment) ([]entry, error) {
 	found, err := scan(c.dir, g)
 	if err != nil {
@@ -273,6 +273,6 @@ func (c *catalog) reindex(g *segment) ([]entry, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	g.entries = append([]entry{}, found.entries...)
+	g.entries, g.partial = append([]entry{}, found.entries...), g.partial || found.unread != nil
 	return g.entries, nil
 }

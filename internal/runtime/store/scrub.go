@@ -143,6 +143,11 @@ func (s *Store) scrubHoles() (failure error) {
 	s.blocks.mu.Lock()
 	unread := s.blocks.unread
 	s.blocks.unread = nil
+	for _, r := range unread {
+		if r.segment.partial {
+			r.segment.entries = nil // so that its index is tried again
+		}
+	}
 	s.blocks.mu.Unlock()
 	for _, r := range unread {
 		for height := r.First; height <= r.Last; height++ {

@@ -39,6 +39,7 @@ type segment struct {
 	summary summary
 	indexed bool    // it is finished, and has an index file
 	entries []entry // in order of writing; nil if indexed and not used lately
+	partial bool    // a read has failed while it was scanned in place of its index, so entries may lack blocks that are whole
 }
 
 func (g *segment) name() string { return fmt.Sprintf("%010d-%x.%s", g.number, g.salt, g.series) }

@@ -248,3 +248,33 @@ func TestAStartThatCannotReadItsBlocksStopsOrReachesItsHeight(t *testing.T) {
 	height, err := s.loadFailing(fs, syscall.EIO, func(path string) bool { return strings.HasSuffix(path, walSeries) && path != newest })
 	expected.Require(t, err != nil || height == s.height(), "it runs on at height %d of %d", height, s.height())
 }
+
+// The same, if the fault begins once the start has read the indexes' summaries, and takes in the indexes too.
+func TestBlocksComeBackWhenTheirIndexCanBeReadAgain(t *testing.T) {
+	s := told()
+	synctest.Test(t, func(t *testing.T) {
+		var failing atomic.Bool
+		fs := s.written(t)
+		newest := newestSegment(t, fs)
+		store, err := Open(dir, options(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			reads := op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead
+			if reads && strings.HasSuffix(strings.TrimSuffix(op.Path, indexSuffix), walSeries) && op.Path < newest && failing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}))))
+		must(t, err)
+		defer store.Close()
+		failing.Store(true)
+		state, live, err := store.Load(s.network.Roster, s.network.Scheme)
+		must(t, err)
+		if time.Sleep(time.Minute); len(store.Holes()) == 0 {
+			t.Fatal("what it cannot read would not be fetched")
+		}
+		failing.Store(false)
+		time.Sleep(time.Minute)
+		if holes, _ := s.checkTruth(t, started{Store: store, state: state, live: live}); holes > 0 || store.Sound() != s.height() {
+			t.Errorf("the fault has passed, and it has the holes %v", store.Holes())
+		}
+	})
+}
