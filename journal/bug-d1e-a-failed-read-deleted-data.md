@@ -35,4 +35,10 @@ One thing is left: a start that cannot read a block of a finished segment does n
 With the same byte rotten in all four, the other profiles stayed on the disks, and putting that byte right in one copy and deleting its index mended all. Old segments that none of the four could read at a start were `complete` within 5 s of the fault's end.
 **That failed if the segment's index could not be read either,** from just after the start had read its summary. `catalog.reindex` kept the entries of a failed scan for good, so the blocks counted as damaged and were not read again.
 When that befell all four, nobody was `complete` a minute later, and an audit did not end. Nothing was lost: a restart mended it, and so did one healthy peer.
-Such a segment is now marked, and the scrub tries its index again. `TestBlocksComeBackWhenTheirIndexCanBeReadAgain` fails without that, and the tester's script passes with it. Nobody else has tried to break it.
+Such a segment is now marked, and the scrub tries its index again. `TestBlocksComeBackWhenTheirIndexCanBeReadAgain` fails without that, and the tester's script passes with it.
+
+**Tried by another.** At 509fe07, all four real validators met a fault in an old segment just after their start, nine times: `EIO` in it and its index, steady, intermittent, late or ended by a kill; `EIO` with a rotten index; and `EMFILE`.
+Each time all were `complete` within about 6 s of the fault's end, an audit from genesis passed, and the old history was unchanged.
+**The fix helps only while the check after a start still runs.** Later, with more segments than the 16 whose indexes are cached, one receipt was asked for while none of the four could read its segment or that index.
+Twelve seconds after the fault, that receipt and one of another block still gave 503, while all four said `complete`: `HeightOf` believes a partial scan, and makes no hole. An audit then did not end in 8 s, and left none `complete`.
+That is wider than the single block that [D1g](bug-d1g-a-start-that-cannot-read-its-log.md) costs a running validator, and is not fixed. Nothing was lost: the receipt came after a restart, and at once if one validator was spared.
