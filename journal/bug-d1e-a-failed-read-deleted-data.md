@@ -10,7 +10,7 @@ trust in its votes, since the segment was deleted as empty. `EIO` under `profile
 
 **Fix.** Only wrong bytes or a missing file demote a checkpoint. One that cannot be read is kept, and the start tries the older one and the log. If those do not reach it, the start fails with the error.
 So does a start that cannot read a segment that it must scan, or a page that it must index. [Marks](bug-t5-what-stops-a-start.md) were treated so already.
-A running validator still takes a block that it cannot read for a hole, which it remembers only in memory. So does a start, and the same hole then lasted until the next one, as a tester of this fix showed.
+A block that cannot be read is taken for a hole, which is remembered only in memory. It then lasted until the next start, as a tester of this fix showed.
 The check after a start now returns to such blocks until they are read or fetched (`TestBlocksThatAStartCannotReadComeBackWhenItCan`). What is left is [D1g](bug-d1g-a-start-that-cannot-read-its-log.md).
 
 **A hole in that fix.** An independent tester of it let reads of profiles fail while the validators ran, and opened an account. A validator forgot the page that it could not read, and so wrote
@@ -39,6 +39,7 @@ Such a segment is now marked, and the scrub tries its index again. `TestBlocksCo
 
 **Tried by another.** At 509fe07, all four real validators met a fault in an old segment just after their start, nine times: `EIO` in it and its index, steady, intermittent, late or ended by a kill; `EIO` with a rotten index; and `EMFILE`.
 Each time all were `complete` within about 6 s of the fault's end, an audit from genesis passed, and the old history was unchanged.
-**The fix helps only while the check after a start still runs.** Later, with more segments than the 16 whose indexes are cached, one receipt was asked for while none of the four could read its segment or that index.
+**That fix helped only while the check after a start still ran.** Later, with more segments than the 16 whose indexes are cached, one receipt was asked for while none of the four could read its segment or that index.
 Twelve seconds after the fault, that receipt and one of another block still gave 503, while all four said `complete`: `HeightOf` believes a partial scan, and makes no hole. An audit then did not end in 8 s, and left none `complete`.
-That is wider than the single block that [D1g](bug-d1g-a-start-that-cannot-read-its-log.md) costs a running validator, and is not fixed. Nothing was lost: the receipt came after a restart, and at once if one validator was spared.
+Nothing was lost: the receipt came after a restart, and at once if one validator was spared.
+The scrub now stays, and returns to failed reads every 5 s for as long as the validator runs. `TestAFaultAfterTheScrubCostsNothingOnceItHasPassed` fails without that. Nobody else has tried to break this last change.

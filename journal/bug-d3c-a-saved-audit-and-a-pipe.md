@@ -20,3 +20,6 @@ So did those for `--raw` and its seals. At 75a0869, a reader that left early and
 
 **Tried by another.** A second tester ran 225 audits with pipes for all four growing exports, and with random, repeated and falling `--until`. Another 37 ran on a live log, and a third of those were ended by `SIGINT` or `SIGTERM`.
 Each pipe got the bytes of a single audit, exactly. No audit was killed outright.
+
+A third tester copied a backup over `--state`. That left a newer `sent`, and a pipe then silently missed 900 of 1,501 rows. The file now counts only if it is about the block after the saved progress.
+`TestOlderProgressIsNotSparedWhatALaterRunSent` fails without that. A backup from just before that very block cannot be told from the progress itself, so replace the folder to go back. Nobody else has tried to break this.

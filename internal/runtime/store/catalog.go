@@ -274,5 +274,6 @@ func (c *catalog) reindex(g *segment) ([]entry, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	g.entries, g.partial = append([]entry{}, found.entries...), g.partial || found.unread != nil
+	g.again = found.unread != nil
 	return g.entries, nil
 }

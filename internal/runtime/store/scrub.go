@@ -85,11 +85,10 @@ func (s *Store) startScrub() {
 			blocks, blockErr = s.scrubBlocks(blocks)
 			pages, pageErr = s.scrubPages(pages)
 			err := errors.Join(blockErr, pageErr, s.scrubHoles())
-			if err == nil || s.Err() != nil {
-				return
+			if err != nil && s.Err() == nil {
+				s.log.Warn("part of the disk cannot be read, and this validator is not complete until it can", "error", err)
 			}
-			s.log.Warn("part of the disk cannot be read, and this validator is not complete until it can", "error", err)
-			s.pause(scrubRetry)
+			s.pause(scrubRetry) // even if all has been read, since a read can fail at any time
 		}
 	})
 }
@@ -138,14 +137,14 @@ func (s *Store) scrubBlocks(span catchup.Span) (left catchup.Span, failure error
 }
 
 // scrubHoles returns to the blocks whose reads have failed. They are being fetched, but a fault that all copies met
-// at their start leaves nobody to fetch them from.
+// leaves nobody to fetch them from.
 func (s *Store) scrubHoles() (failure error) {
 	s.blocks.mu.Lock()
 	unread := s.blocks.unread
 	s.blocks.unread = nil
-	for _, r := range unread {
-		if r.segment.partial {
-			r.segment.entries = nil // so that its index is tried again
+	for _, g := range s.blocks.segments {
+		if g.again {
+			g.entries, g.again = nil, false // so that its index is tried again
 		}
 	}
 	s.blocks.mu.Unlock()

@@ -40,6 +40,7 @@ type segment struct {
 	indexed bool    // it is finished, and has an index file
 	entries []entry // in order of writing; nil if indexed and not used lately
 	partial bool    // a read has failed while it was scanned in place of its index, so entries may lack blocks that are whole
+	again   bool    // its entries are from such a scan, and the scrub has yet to drop them
 }
 
 func (g *segment) name() string { return fmt.Sprintf("%010d-%x.%s", g.number, g.salt, g.series) }

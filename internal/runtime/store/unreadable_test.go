@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 var readFaults = map[syscall.Errno]errorfs.OpKind{syscall.EMFILE: errorfs.OpOpen, syscall.EIO: errorfs.OpFileReadAt}
@@ -275,6 +276,35 @@ func TestBlocksComeBackWhenTheirIndexCanBeReadAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		if holes, _ := s.checkTruth(t, started{Store: store, state: state, live: live}); holes > 0 || store.Sound() != s.height() {
 			t.Errorf("the fault has passed, and it has the holes %v", store.Holes())
+		}
+	})
+}
+
+// The fault comes long after the start, when a reader needs an index that has left the cache.
+func TestAFaultAfterTheScrubCostsNothingOnceItHasPassed(t *testing.T) {
+	s := told()
+	synctest.Test(t, func(t *testing.T) {
+		var failing atomic.Bool
+		store := s.start(t, errorfs.Wrap(s.written(t), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead) && failing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		defer store.Close()
+		scrubbed()
+		store.blocks.mu.Lock()
+		store.blocks.holder(1).entries, store.blocks.recent = nil, [cachedBlocks]*proof.Block{}
+		store.blocks.mu.Unlock()
+		failing.Store(true)
+		_, lookUp := store.HeightOf(1)
+		if _, read := store.Block(1); lookUp == nil || read == nil {
+			t.Fatal("no read has failed")
+		}
+		failing.Store(false)
+		scrubbed()
+		if _, err := store.HeightOf(1); err != nil || len(store.Holes()) > 0 {
+			t.Errorf("the fault has passed, and position 1 gives %v, with the holes %v", err, store.Holes())
 		}
 	})
 }

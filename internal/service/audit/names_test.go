@@ -147,3 +147,43 @@ func TestAPipeGetsNothingTwiceAfterAStopInsideABlock(t *testing.T) {
 	o.Until = nil
 	run(t, o)
 }
+
+// A backup that is copied over the folder leaves the file that says what a later run has sent.
+func TestOlderProgressIsNotSparedWhatALaterRunSent(t *testing.T) {
+	s := history(testnet.Shape{}, 10)
+	o, backup := options(s), t.TempDir()
+	o.State, o.Files = t.TempDir(), Files{History: filepath.Join(t.TempDir(), "history")}
+	if err := syscall.Mkfifo(o.Files.History, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	until := func(position uint64) string {
+		w, err := os.OpenFile(o.Files.History, os.O_RDWR, 0)
+		r, other := os.Open(o.Files.History)
+		if err := errors.Join(err, other); err != nil {
+			t.Fatal(err)
+		}
+		defer r.Close()
+		go func() {
+			defer w.Close()
+			o.Until = &position
+			if _, err := Run(t.Context(), o); err != nil {
+				t.Error(err)
+			}
+		}()
+		got, _ := io.ReadAll(r)
+		return string(got)
+	}
+	until(s.Blocks[2].Header.Position)
+	if err := os.CopyFS(backup, os.DirFS(o.State)); err != nil {
+		t.Fatal(err)
+	}
+	inside := s.Blocks[4].Header.Position - 1
+	first := until(inside)
+	if err := os.Rename(sentIn(o.State), sentIn(backup)); err != nil {
+		t.Fatal(err)
+	}
+	o.State = backup
+	if again := until(inside); again != first || first == "" {
+		t.Errorf("from the same progress, the pipe got %d bytes, and then %d", len(first), len(again))
+	}
+}

@@ -168,7 +168,8 @@ func (a *auditor) saveSent() error {
 	return nil
 }
 
-// loadSent ignores a file that is torn or another audit's. A pipe then gets rows twice, as after any crash, and misses none.
+// loadSent ignores a file that is torn, another audit's, or from beyond the next block, as when a backup has been copied over
+// the folder. A pipe then gets rows twice, as after any crash, and misses none.
 func (a *auditor) loadSent() error {
 	if a.State == "" {
 		return nil
@@ -179,7 +180,8 @@ func (a *auditor) loadSent() error {
 	} else if err != nil || len(data) < 16 {
 		return err
 	}
-	if s := (sent{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}); bytes.Equal(data, s.encode(a.keys.salt)) {
+	s := sent{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}
+	if bytes.Equal(data, s.encode(a.keys.salt)) && s.height <= a.state.Height()+1 {
 		a.exports.sent = s
 	}
 	return nil
