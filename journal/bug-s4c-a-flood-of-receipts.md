@@ -32,7 +32,7 @@ fail without the fix, and `TestASilentValidatorHoldsNoReceiptForEver` without it
 
 **Cost of the second fix.** A line, or a Go client without lines, gets four receipts in each round trip to a validator, and turns to more validators after 200 ms without room. On one machine, 3,000 receipts took 8.3 s, against 9.0 s before;
 it was not measured over long links. If a validator is silent and no other has the block, the error comes after 30 s, or up to a minute for a read that had to wait for room, where it took 7 s. A request that is lost on a live link
-is not repeated to that validator. The blocks that are read to confirm a seal with a retired key are outside the windows. No format changes.
+is repeated only as told below. The blocks that are read to confirm a seal with a retired key are outside the windows. No format changes.
 
 **The second fix caused a new bug,** which the independent tester of that fix found. All four validators were killed for 8 s, and meanwhile a token asked for four receipts. Once payments committed again, that token got 503 for every
 receipt for 21 s more. A request for a validator that is down already waits in the link's queue, and is dropped after 5 s. A link tells only once that it is down, so nobody heard of that, and the request kept its place for 30 s.
@@ -57,3 +57,7 @@ a liar that crawled or gave false answers. A rolling restart under 64 readers fa
 the token's next receipt came within a second. The 4 or 64 that it had asked for while they were dead all came too. Archives, retired keys and long links were not tried.
 
 A second tester had 16 readers ask for receipts through a rolling restart by SIGTERM, and then a stop of all four validators for 7 s. All 2,255 came, for the right positions, and the slowest took 9.1 s.
+
+**A further bug of the second fix.** A fresh seed of the simulator found it: `narrow-link`, 920000083. A partition lost the request or the answer at every validator, and no link was heard to break, so the read waited out its 30 s.
+A read that can ask nobody new now repeats one request after 20 s. Repeating after 10 s made slow validators work twice, which an earlier test refused. `TestAReceiptComesAlthoughEveryAnswerWasLost` fails without that, and the seed passes. It costs at most one more
+request for a receipt. It was not shown on real processes, where a connection loses nothing unless it breaks, and nobody else has tried to break it.

@@ -177,3 +177,23 @@ func TestDroppedRequestsForReceiptsAreMadeAgain(t *testing.T) {
 		}
 	}
 }
+
+// For five seconds every answer is lost, and no link is heard to break.
+func TestAReceiptComesAlthoughEveryAnswerWasLost(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 1, Size: 4})
+	u := w.start()
+	position, request := u.commit(pay(1, 1))[0].Position, u.request()
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if _, isReceipt := m.(*wire.Receipt); isReceipt {
+			return nil
+		}
+		return m
+	}
+	u.Receipt(request, position)
+	w.run(5 * time.Second)
+	w.tamper = nil
+	healed := w.now
+	if r := u.reply(request); r.Err != nil || w.now.Sub(healed) > 20*time.Second {
+		t.Errorf("%v after the losses ended, the answer is %v", w.now.Sub(healed), r.Err)
+	}
+}

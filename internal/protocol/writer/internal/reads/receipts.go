@@ -19,6 +19,8 @@ const (
 	// answerPatience is for how many units an answer is awaited. It may wait that long for the key's quota. Without
 	// a limit, a silent validator could keep a read for a block that nobody has from ever ending.
 	answerPatience = 150
+	// repeatAfter is after how many of those units one awaited validator is asked again, in case every request was lost unheard.
+	repeatAfter = 100
 	// maxAskedAtOnce bounds how wide the search for an old block grows.
 	maxAskedAtOnce = 16
 	// maxArchives is how many validators that have had old blocks are remembered.
@@ -27,7 +29,7 @@ const (
 
 // receiptRead asks validators until one gives a receipt that verifies. An old block may be left at only two
 // archives in the whole fleet, and nothing sealed says which. So the search goes through every validator, and
-// remembers who had what others lacked. A validator whose answer is awaited is not asked again: it would do the work twice.
+// remembers who had what others lacked. A validator whose answer is awaited is seldom asked again: it would do the work twice.
 //
 // If a key in the receipt's seal has been retired since, something else must show that its header is the log's: more
 // validators of the present fleet than may lie, or else a chain of hashes, which works when few have the block.
@@ -47,6 +49,8 @@ type receiptRead struct {
 	gone    map[ledger.ValidatorID]bool // who has said that it lacks the block
 	asked   int
 	askedAt time.Time // or when it could first have asked
+
+	repeated bool // an awaited validator has been asked again
 
 	witnesses map[ledger.ValidatorID]canon.Hash // the header that each has given under such a seal
 	header    canon.Hash                        // the log's, once the search has found it
@@ -114,7 +118,20 @@ func (q *receiptRead) step() (env.Reply, bool) {
 	for ; more > 0 && q.askNext(); more-- {
 		due = false
 	}
+	if due {
+		q.repeat()
+	}
 	return env.Reply{Err: env.ErrUnavailable}, due && q.hopeless()
+}
+
+// repeat asks one awaited validator again, a single time, when nobody else could be asked for long. It takes no
+// further room, and does not put off the read's end.
+func (q *receiptRead) repeat() {
+	i := slices.IndexFunc(q.turns, q.request.Awaits)
+	if i >= 0 && !q.repeated && q.env.Await(q.askedAt.Add(repeatAfter*q.env.Unit)) {
+		q.reads.parts.Fetcher.Ask(&q.request, q.turns[i], &wire.GetReceipt{Request: q.request.Number(), Position: q.position})
+		q.repeated = true
+	}
 }
 
 // hopeless reports whether a read that can ask nobody now should end. One that has asked nobody yet has cost nothing, and
