@@ -128,7 +128,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [D1b: a damaged archive said `complete` before it had read its log](bug-d1b-complete-before-reading.md): every claim to hold a block now waits for the scrub, which is faster.
 - [D1e: a read that failed at a start deleted what it could not read](bug-d1e-a-failed-read-deleted-data.md): only wrong bytes count as damage there.
 - [D1f: a validator took another network's pruned folder for its own](bug-d1f-another-networks-folder.md): a folder now names its network.
-- [D1g: a start that cannot read its log can need an operator (open)](bug-d1g-a-start-that-cannot-read-its-log.md): still open; it cannot tell a fault that passes from one that lasts.
+- [D1g: a start that could not read its log could need an operator](bug-d1g-a-start-that-cannot-read-its-log.md): a stalled validator starts again once it can read the blocks that it lacked.
 - [D1r: a restart hid a repaired block behind its damaged copy](bug-d1r-a-repair-hidden-by-a-restart.md): a repair goes into a later segment.
 - [D2: two archives were all the history](bug-d2-two-archives-were-all-the-history.md): a block is now pruned only when more hold it than may be faulty.
 - [D3: two audits on one export](bug-d3-two-audits-one-export.md): locks, a note of the owner, and checksums.

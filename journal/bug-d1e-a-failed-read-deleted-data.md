@@ -11,7 +11,7 @@ trust in its votes, since the segment was deleted as empty. `EIO` under `profile
 **Fix.** Only wrong bytes or a missing file demote a checkpoint. One that cannot be read is kept, and the start tries the older one and the log. If those do not reach it, the start fails with the error.
 So does a start that cannot read a segment that it must scan, or a page that it must index. [Marks](bug-t5-what-stops-a-start.md) were treated so already.
 A block that cannot be read is taken for a hole, which is remembered only in memory. It then lasted until the next start, as a tester of this fix showed.
-The check after a start now returns to such blocks until they are read or fetched (`TestBlocksThatAStartCannotReadComeBackWhenItCan`). What is left is [D1g](bug-d1g-a-start-that-cannot-read-its-log.md).
+The check after a start now returns to such blocks until they are read or fetched (`TestBlocksThatAStartCannotReadComeBackWhenItCan`). What was left is [D1g](bug-d1g-a-start-that-cannot-read-its-log.md).
 
 **A hole in that fix.** An independent tester of it let reads of profiles fail while the validators ran, and opened an account. A validator forgot the page that it could not read, and so wrote
 zeros over all the profiles before the new one. Such a page now keeps its sum. It is only marked, in memory, so that it is fetched again, and a read that succeeds clears the mark.

@@ -39,11 +39,6 @@ var failures = []failure{
 		reason: "D1a: only the lost block names block 36, and peers no longer hold a manifest that names an older one",
 	},
 	{
-		test:   "TestAStartThatCannotReadItsBlocksStopsOrReachesItsHeight",
-		limit:  "it stops, or reaches its height",
-		reason: "D1g: a block that cannot be read is left to the peers, and the log is replayed only once",
-	},
-	{
 		test:   "TestLargeUpdatesComeThroughANarrowLink/in_30_s",
 		limit:  "30 s",
 		reason: "H4c: each change of source puts another copy of the same updates on the link",

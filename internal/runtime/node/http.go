@@ -30,26 +30,32 @@ const (
 	stuckAfter = 30 * time.Second
 )
 
-// serveHTTP opens the port for operators, if one is configured, until the node stops.
-func (n *node) serveHTTP() error {
+// serveHTTP opens the port for operators, if one is configured, until the node stops. The function that it returns stops
+// the node, and waits until the port is free.
+func (n *node) serveHTTP() (stop func(), err error) {
 	if n.setup.HTTP == "" {
-		return nil
+		return func() {}, nil
 	}
 	listener, err := net.Listen("tcp", n.setup.HTTP)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	server := &http.Server{
 		Handler: n.routes(), ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ConnState: pacedVisitors(),
 	}
+	closed := make(chan struct{})
 	go func() {
+		defer close(closed)
 		if err := server.Serve(listener); n.ctx.Err() == nil {
 			n.log.Error("the status port has closed", "error", err)
 		}
 	}()
 	context.AfterFunc(n.ctx, func() { _ = server.Close() })
-	return nil
+	return func() {
+		n.stop(nil)
+		<-closed
+	}, nil
 }
 
 // pacedVisitors returns the server's ConnState. That runs on a connection's own goroutine once it has been

@@ -17,6 +17,7 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -101,8 +102,23 @@ func Create(setup *config.Setup) error {
 	return store.Create(setup.DataDir, store.Options{Owner: &setup.ID})
 }
 
+// errReload ends a run that is stuck below its own stored log, and that another start would take further.
+var errReload = errors.New("blocks that the start could not read can be read now")
+
 // Run runs a validator until ctx ends, and then returns nil, or until it cannot safely go on.
-func Run(ctx context.Context, setup *config.Setup, options Options) (err error) {
+func Run(ctx context.Context, setup *config.Setup, options Options) error {
+	for {
+		if err := runOnce(ctx, setup, options); !errors.Is(err, errReload) {
+			return err
+		} else if ctx.Err() != nil {
+			return nil
+		}
+		options.TrustJournal = false // the operator's word was for one start
+		debug.FreeOSMemory()         // before the next state is allocated
+	}
+}
+
+func runOnce(ctx context.Context, setup *config.Setup, options Options) (err error) {
 	n := &node{setup: setup, options: options, log: options.Log, self: wire.ToValidator(setup.ID), inbox: newInbox()}
 	if n.log == nil {
 		n.log = slog.New(slog.DiscardHandler)
@@ -110,16 +126,18 @@ func Run(ctx context.Context, setup *config.Setup, options Options) (err error) 
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	defer n.stop(nil)
 	n.metrics, n.evidence = newMetrics(n), evidence{dir: filepath.Join(setup.DataDir, "evidence"), log: n.log, damaged: new(sync.Map)}
-	if err := n.serveHTTP(); err != nil {
+	closeHTTP, err := n.serveHTTP()
+	if err != nil {
 		return err
 	}
+	defer closeHTTP()
 	options.Store.Log, options.Store.SegmentBytes = n.log, int64(setup.SegmentKiB)<<10
 	options.Store.Prepare, options.Store.Owner = n.prepareBalances, &setup.ID
 	if n.store, err = store.Open(setup.DataDir, options.Store); err != nil {
 		return adviseOnReading(err)
 	}
 	defer func() {
-		if closing := n.store.Close(); err == nil {
+		if closing := n.store.Close(); err == nil || closing != nil && errors.Is(err, errReload) {
 			err = closing
 		}
 	}()

@@ -65,6 +65,11 @@ func (n *node) watchLog(now time.Time, stall *trouble) {
 		}
 		return
 	}
+	if n.store.WorthReloading(h.height) {
+		n.log.Warn("starting again, since the log has stalled below what this validator has stored", "height", h.height, "reason", errReload)
+		n.stop(errReload)
+		return
+	}
 	if stall.due(now) {
 		peers := n.mesh.Stats().Connections[wire.Validator]
 		n.log.Warn("the log has stalled", "height", h.height, "for", silence.Round(time.Second),

@@ -50,8 +50,24 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 			return nil, wal.Live{}, err
 		}
 	}
+	s.loaded.top = s.Height()
 	s.startScrub()
 	return state, s.Live(), s.Err()
+}
+
+// loaded is what Load leaves for WorthReloading. Nothing changes it afterwards.
+type loaded struct {
+	top    uint64   // the highest block that had been stored
+	lacked []uint64 // the block at which each way to a state ended early
+}
+
+// WorthReloading reports whether a state is below the blocks that were stored before Load, and a block that Load lacked
+// can be read now. Only a Load replays the stored log, so if every validator met the fault, nothing else leads on.
+func (s *Store) WorthReloading(height uint64) bool {
+	return height < s.loaded.top && slices.ContainsFunc(s.loaded.lacked, func(lacked uint64) bool {
+		_, err := s.Block(lacked)
+		return err == nil
+	})
 }
 
 // readFailure is why the checkpoint at a height could not be read.
@@ -140,7 +156,7 @@ func (s *Store) replay(state *chain.State) error {
 }
 
 // ahead yields a span's blocks up to the first hole. It reads the next few on other cores, and there
-// checks their signatures too unless network is zero.
+// checks their signatures too unless network is zero. It is for Load alone.
 func (s *Store) ahead(span catchup.Span, network canon.Hash) iter.Seq[*proof.Block] {
 	return func(yield func(*proof.Block) bool) {
 		var reading []chan *proof.Block
@@ -160,7 +176,10 @@ func (s *Store) ahead(span catchup.Span, network canon.Hash) iter.Seq[*proof.Blo
 					read <- b
 				})
 			}
-			if b := <-reading[0]; b == nil || !yield(b) {
+			if b := <-reading[0]; b == nil {
+				s.loaded.lacked = append(s.loaded.lacked, next-uint64(len(reading)))
+				return
+			} else if !yield(b) {
 				return
 			}
 		}

@@ -73,6 +73,7 @@ type Store struct {
 	checkpoints *checkpoints
 	profiles    *profiles
 	scrub       scrub
+	loaded      loaded
 	queue       queue
 	keeping     sync.Mutex // held while writing anything but the write-ahead log
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -242,15 +243,57 @@ func TestBlocksThatAStartCannotReadComeBackWhenItCan(t *testing.T) {
 }
 
 // The log is replayed only at a start. If every validator's replay is cut short, nobody has a state to go on from.
-func TestAStartThatCannotReadItsBlocksStopsOrReachesItsHeight(t *testing.T) {
+// So whichever segment a start cannot read, it stops, reaches its height, or calls for another once the fault has passed.
+func TestAStartThatCannotReadItsBlocksReachesItsHeightInTheEnd(t *testing.T) {
 	s := told()
-	fs := s.written(t)
-	newest := newestSegment(t, fs)
-	height, err := s.loadFailing(fs, syscall.EIO, func(path string) bool { return strings.HasSuffix(path, walSeries) && path != newest })
-	expected.Require(t, err != nil || height == s.height(), "it runs on at height %d of %d", height, s.height())
+	for name, disk := range map[string]*vfs.MemFS{"whole": s.written(t), "pruned": s.prunedDisk(t)} {
+		newest := newestSegment(t, disk)
+		finished := slices.DeleteFunc(list(t, disk, "log"), func(path string) bool { return !strings.HasSuffix(path, walSeries) || path == newest })
+		for fault, kind := range readFaults {
+			t.Run(fmt.Sprint(name, " ", fault), func(t *testing.T) {
+				short := 0
+				for i := range len(finished) + 1 {
+					unreadable := finished
+					if i < len(finished) {
+						unreadable = finished[i : i+1]
+					}
+					synctest.Test(t, func(t *testing.T) {
+						var passed atomic.Bool
+						fs := killed(disk)
+						store := s.start(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+							if op.Kind == kind && slices.Contains(unreadable, op.Path) && !passed.Load() {
+								return fault
+							}
+							return nil
+						})))
+						defer store.Close()
+						height := store.state.Height()
+						if time.Sleep(time.Minute); store.WorthReloading(height) {
+							t.Fatalf("%v: a fault that lasts has it start again and again", unreadable)
+						}
+						passed.Store(true)
+						if time.Sleep(2 * scrubRetry); store.WorthReloading(height) != (height < s.height()) || store.WorthReloading(s.height()) {
+							t.Fatalf("%v: at height %d of %d, it would start again: %v", unreadable, height, s.height(), store.WorthReloading(height))
+						} else if height < s.height() {
+							short++
+						}
+						must(t, store.Close())
+						again := s.start(t, fs)
+						defer again.Close()
+						if s.checkTruth(t, again); again.state.Height() != s.height() || describe(again.live) != describe(s.live(len(s.records))) {
+							t.Errorf("%v: the next start is at height %d of %d, with the floor %v", unreadable, again.state.Height(), s.height(), again.live.Floor)
+						}
+					})
+				}
+				if short == 0 {
+					t.Error("no start fell short")
+				}
+			})
+		}
+	}
 }
 
-// The same, if the fault begins once the start has read the indexes' summaries, and takes in the indexes too.
+// Blocks come back also if the fault begins once the start has read the indexes' summaries, and takes in the indexes too.
 func TestBlocksComeBackWhenTheirIndexCanBeReadAgain(t *testing.T) {
 	s := told()
 	synctest.Test(t, func(t *testing.T) {
