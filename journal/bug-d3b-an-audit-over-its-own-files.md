@@ -19,3 +19,7 @@ An independent tester of this fix got past it with `--state new --raw new/../x`,
 An export can still replace the `progress` of another audit, whose folder this one does not know.
 
 **Tried by another.** With bb315eb, 19 names that reach an input or a file of `--state` through a folder that is yet to be made, also by links, `//` and `/proc/self/cwd`, were all refused, and the raw log was unchanged.
+
+**Another audit's folder.** That last gap was real: `--history saved/progress` destroyed the work of the audit in `saved`, with no error. A folder that has `lock` and `keys` is now taken for an audit's,
+and no export may have the name of one of its own files, or be a symbolic link to one. `TestAnExportCannotReplaceWhatAnotherAuditHasSaved` fails without that. A hard link from outside that folder is not noticed.
+The other audit then refuses its damaged progress. Nobody else has tried to break this.

@@ -22,4 +22,7 @@ So did those for `--raw` and its seals. At 75a0869, a reader that left early and
 Each pipe got the bytes of a single audit, exactly. No audit was killed outright.
 
 A third tester copied a backup over `--state`. That left a newer `sent`, and a pipe then silently missed 900 of 1,501 rows. The file now counts only if it is about the block after the saved progress.
-`TestOlderProgressIsNotSparedWhatALaterRunSent` fails without that. A backup from just before that very block cannot be told from the progress itself, so replace the folder to go back. Nobody else has tried to break this.
+`TestOlderProgressIsNotSparedWhatALaterRunSent` fails without that. A backup from just before that very block cannot be told from the progress itself, so replace the folder to go back.
+
+An independent tester of that fix, at 0b86ed1, stopped the next run at the block just before the one that `sent` was about. The file had been ignored but left, so the run after that believed it, and the pipe got 1,101 of 1,501 lines.
+An audit now deletes any `sent` that it does not believe, durably, before it saves anything. The same test has that case, and fails without this. The tester's script now gets all 1,501 lines. Nobody else has tried to break this.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // ErrSameFile refuses an audit that would write over a file that it has another use for.
@@ -29,7 +30,7 @@ func (o *Options) CheckNames() error {
 			continue // a terminal or /dev/null keeps nothing
 		}
 		for _, other := range used {
-			if p.below != other.below || !os.SameFile(p.found, other.found) {
+			if !p.is(other) {
 				continue
 			}
 			if other.name != name {
@@ -39,7 +40,25 @@ func (o *Options) CheckNames() error {
 		}
 		used = append(used, p)
 	}
+	for _, export := range append(o.Files.growing(), o.Files.Balances) {
+		if state, found := stateWith(export); found {
+			return fmt.Errorf("%w: %s belongs to the audit that is saved in %s", ErrSameFile, export, state)
+		}
+	}
 	return nil
+}
+
+// stateWith returns the folder of any audit that keeps a file of its own under this name. Such a folder has a lock and keys.
+func stateWith(name string) (state string, found bool) {
+	p, dir := placeOf(name), filepath.Dir(resolve(name, maxLinks))
+	for _, state := range []string{dir, filepath.Join(dir, "..")} {
+		_, noLock := os.Stat(lockIn(state))
+		_, noKeys := os.Stat(keysIn(state))
+		if noLock == nil && noKeys == nil && slices.ContainsFunc(filesOf(state), func(own string) bool { return p.is(placeOf(own)) }) {
+			return state, true
+		}
+	}
+	return "", false
 }
 
 // written names the exports, their notes, and the audit's own files in its folder.
@@ -54,10 +73,16 @@ func (o *Options) written() (names []string) {
 		}
 	}
 	if o.State != "" {
-		names = append(names, o.State, lockIn(o.State), progressIn(o.State), nextProgressIn(o.State), sentIn(o.State), keysIn(o.State))
-		for i := range keyShards {
-			names = append(names, shardIn(keysIn(o.State), i))
-		}
+		names = append(append(names, o.State), filesOf(o.State)...)
+	}
+	return names
+}
+
+// filesOf names all that an audit keeps in its folder.
+func filesOf(state string) []string {
+	names := []string{lockIn(state), progressIn(state), nextProgressIn(state), sentIn(state), keysIn(state)}
+	for i := range keyShards {
+		names = append(names, shardIn(keysIn(state), i))
 	}
 	return names
 }
@@ -67,6 +92,10 @@ type place struct {
 	name  string
 	found fs.FileInfo // the file, or else the nearest folder above it that exists
 	below string      // the path from that folder
+}
+
+func (p place) is(other place) bool {
+	return p.below == other.below && os.SameFile(p.found, other.found)
 }
 
 func placeOf(name string) place {

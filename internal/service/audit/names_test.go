@@ -62,6 +62,27 @@ func TestAnAuditWritesOverNothingThatItUses(t *testing.T) {
 	}
 }
 
+func TestAnExportCannotReplaceWhatAnotherAuditHasSaved(t *testing.T) {
+	t.Chdir(t.TempDir())
+	s := history(testnet.Shape{}, 5)
+	first := options(s)
+	first.State = "saved"
+	run(t, first)
+	if err := os.Symlink("saved/progress", "soft"); err != nil {
+		t.Fatal(err)
+	}
+	before, second := filesHere(t), options(s)
+	for _, second.Files = range []Files{
+		{History: "saved/progress"}, {Balances: "soft"}, {Raw: "saved/sent"}, {Entries: shardIn(keysIn("saved"), 0)},
+	} {
+		if _, err := Run(t.Context(), second); !errors.Is(err, ErrSameFile) || !maps.Equal(filesHere(t), before) {
+			t.Errorf("with %+v the audit gave %v, or has changed the files", second.Files, err)
+		}
+	}
+	second.Files = Files{History: "saved/history", Entries: "progress"}
+	run(t, second)
+}
+
 func filesHere(t *testing.T) map[string]string {
 	files := map[string]string{}
 	if err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
@@ -183,7 +204,16 @@ func TestOlderProgressIsNotSparedWhatALaterRunSent(t *testing.T) {
 		t.Fatal(err)
 	}
 	o.State = backup
+	copied := t.TempDir()
+	if err := os.CopyFS(copied, os.DirFS(backup)); err != nil {
+		t.Fatal(err)
+	}
 	if again := until(inside); again != first || first == "" {
 		t.Errorf("from the same progress, the pipe got %d bytes, and then %d", len(first), len(again))
+	}
+	// The first of these runs ends just before the block that the note is about.
+	o.State = copied
+	if again := until(s.Blocks[3].Header.Position) + until(inside); again != first {
+		t.Errorf("from the same progress, the pipe got %d bytes, and then %d in two runs", len(first), len(again))
 	}
 }

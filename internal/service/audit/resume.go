@@ -168,8 +168,8 @@ func (a *auditor) saveSent() error {
 	return nil
 }
 
-// loadSent ignores a file that is torn, another audit's, or from beyond the next block, as when a backup has been copied over
-// the folder. A pipe then gets rows twice, as after any crash, and misses none.
+// loadSent deletes a file that is torn, another audit's, or from beyond the next block, as when a backup has been copied over
+// the folder. A pipe then gets rows twice, as after any crash, and misses none. If the file stayed, later progress could fit it.
 func (a *auditor) loadSent() error {
 	if a.State == "" {
 		return nil
@@ -177,12 +177,15 @@ func (a *auditor) loadSent() error {
 	data, err := os.ReadFile(sentIn(a.State))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil || len(data) < 16 {
+	} else if err != nil {
 		return err
 	}
-	s := sent{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}
-	if bytes.Equal(data, s.encode(a.keys.salt)) && s.height <= a.state.Height()+1 {
-		a.exports.sent = s
+	if len(data) >= 16 {
+		s := sent{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}
+		if bytes.Equal(data, s.encode(a.keys.salt)) && s.height <= a.state.Height()+1 {
+			a.exports.sent = s
+			return nil
+		}
 	}
-	return nil
+	return errors.Join(os.Remove(sentIn(a.State)), durable.SyncDir(a.State))
 }
