@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Caller calls a processor's gateway. A refusal comes back as a *Problem. Any other error leaves open whether a
@@ -115,11 +116,18 @@ func (c *Caller) Receive(ctx context.Context, after uint64, wait time.Duration) 
 			return err
 		}
 		defer response.Body.Close()
-		position, err = strconv.ParseUint(response.Header.Get("Tidewater-Position"), 10, 64)
-		if err == nil && response.StatusCode == http.StatusOK {
-			message, err = io.ReadAll(response.Body)
+		at, err := strconv.ParseUint(response.Header.Get("Tidewater-Position"), 10, 64)
+		if err != nil {
+			return err
 		}
-		return err
+		text, err := io.ReadAll(response.Body)
+		if err != nil {
+			return err
+		}
+		if position = at; response.StatusCode == http.StatusOK {
+			message = text
+		}
+		return nil
 	})
 	return message, position, err
 }
@@ -192,7 +200,11 @@ func (c *Caller) call(ctx context.Context, method, path string, request []byte, 
 		defer response.Body.Close()
 		results, submits := answer.(*Results)
 		if !submits {
-			return json.UnmarshalRead(response.Body, answer)
+			var text jsontext.Value // read whole first, or the fields of a cut answer would stay beside those of the next
+			if err := json.UnmarshalRead(response.Body, &text); err != nil {
+				return err
+			}
+			return json.Unmarshal(text, answer)
 		}
 		var latest Results
 		if err := json.UnmarshalRead(response.Body, &latest); err != nil {

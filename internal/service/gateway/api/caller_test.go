@@ -103,3 +103,32 @@ func TestEventsGoOnAtWhicheverGatewayIsCurrent(t *testing.T) {
 		t.Errorf("it saw %v, and ended with %v once both were down", seen, err)
 	}
 }
+
+// A gateway dies in the middle of an answer. Its standby is a little behind, and has less to say.
+func TestNothingOfACutAnswerIsKept(t *testing.T) {
+	failover := func(cut string, standby http.HandlerFunc) *Caller {
+		first := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Tidewater-Position", "9")
+			w.Header().Set("Content-Length", "1000")
+			fmt.Fprint(w, cut)
+		}))
+		second := httptest.NewServer(standby)
+		t.Cleanup(first.Close)
+		t.Cleanup(second.Close)
+		return &Caller{URL: first.URL, Standbys: []string{second.URL}}
+	}
+	message, position, err := failover("<Document", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Tidewater-Position", "7")
+		w.WriteHeader(http.StatusNoContent)
+	}).Receive(t.Context(), 7, 0)
+	if message != nil || position != 7 || err != nil {
+		t.Errorf("the payee got %q at position %d, and %v", message, position, err)
+	}
+	var result Result
+	err = failover(`{"status": "committed", "position": 9, "outcome": "posted", `, func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"status": "pending"}`)
+	}).Get(t.Context(), "/v1/transfers/1", &result)
+	if result != (Result{Status: Pending}) || err != nil {
+		t.Errorf("the look-up gave %+v, and %v", result, err)
+	}
+}
