@@ -10,7 +10,7 @@ The backup and the standbys were then void, and nobody knew. An independent test
 **Fix.** A rotation that has begun asks a busy client again until there is room, and the caller gets `pending` meanwhile. Any other error from then on, such as that the client has stopped,
 is a 500, which means the same as `pending`. Deleting the saved key was rejected: an earlier life, or a gateway that shares the file, may have sent the entry.
 
-**Test.** `TestABusyGatewayDoesNotRefuseARotationThatItHasBegun`, on real processes. No test forces the 500.
+**Test.** `TestABusyGatewayDoesNotRefuseARotationThatItHasBegun`, on real processes. `TestNoRotationSucceedsWhileTheKeyFileHasADeadKey` forces the 500, by putting a folder in the key file's place.
 
 **Cost.** A rotation cannot be withdrawn while it waits. It has no priority over payments, so it may stay `pending` for as long as they fill all the room.
 

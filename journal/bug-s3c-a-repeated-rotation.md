@@ -14,7 +14,7 @@ A rotation that another key has overtaken is also `pending` if its receipt canno
 named its dead key file as the one to copy. Becoming the writer proves nothing there, since one that is cut off still takes itself for that. So every repeat
 now waits for a seal that is younger than the call, and is `pending` unless the gateway holds the key that the log then has.
 
-**Tests.** `TestARepeatedRotationEndsTheOldKeysGeneration` and `TestARepeatedRotationFailsAtAGatewayWhoseKeyIsDead`, on real processes. No test forces the `pending` of an overtaken rotation.
+**Tests.** `TestARepeatedRotationEndsTheOldKeysGeneration` and `TestARepeatedRotationFailsAtAGatewayWhoseKeyIsDead`, on real processes. `TestAnOvertakenRotationIsPendingWhileItsReceiptCannotBeRead` forces the `pending` of an overtaken rotation.
 
 **Cost.** Repeating a posted rotation at a standby makes that the writer, as a payment there would. A repeat takes a round or two, and is `pending` while the log stands still.
 
@@ -23,3 +23,12 @@ No bundle was signed with an old generation's key to see it refused.
 
 **Tried by another.** With 7c67fa4, on real processes, an older rotation was repeated at a gateway whose key had just been rotated away elsewhere: connected, cut off, paused or restarted, with and without a horizon.
 None of those repeats succeeded, nor did any after the cut had healed. Repeats at a gateway with the present key were `posted` within a second or so.
+
+**Two more holes.** A reader of the code suspected both, and tests on real processes showed them at 0b86ed1.
+
+- The key was looked for in memory, but it is the file that is copied. If a later rotation was logged and could not replace the file, or a backup had been put there, a repeat was `posted` and named a dead key's file.
+  It is now `pending`, and the gateway's log says why. The test is `TestNoRotationSucceedsWhileTheKeyFileHasADeadKey`. A key that was given as a URI has no file to check.
+- A repeat that was answered from memory did not make its gateway the writer, as the guide says. No old generation signed meanwhile, since the first call had ended it.
+  Both kinds of repeat now take the same steps. The test is `TestARotationThatIsRepeatedFromMemoryMakesItsGatewayTheWriter`.
+
+Nobody else has tried to break these two.

@@ -365,7 +365,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 		}
 		result := g.resultOf(ledger.Rotate, r.result)
 		if result.Posted() {
-			if repeat && !g.holdsLoggedKey(ctx) {
+			if repeat && !g.confirmRotation(ctx) {
 				return reply(api.Result{Key: key, Status: api.Pending}), nil
 			}
 			result.PublicKey = &r.next
@@ -374,8 +374,7 @@ func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], 
 	}
 }
 
-// pastRotation answers a rotation whose key is logged already. Whoever logged it may have died before taking the next
-// generation, and until someone does, a key that the old one granted still signs payments.
+// pastRotation answers a rotation whose key is logged already.
 func (g *gateway) pastRotation(ctx context.Context, key ledger.Key, logged *proof.Receipt) api.Result {
 	if logged.Entry.Kind != ledger.Rotate {
 		return api.Result{Key: key, Status: api.Conflict}
@@ -384,7 +383,7 @@ func (g *gateway) pastRotation(ctx context.Context, key ledger.Key, logged *proo
 		Key: key, Status: api.Committed, Position: logged.Position, Outcome: logged.Outcome.String(), Time: timeOf(logged.Time),
 	}
 	if result.Posted() {
-		if !g.holdsLoggedKey(ctx) || g.client.Acquire(ctx) != nil {
+		if !g.confirmRotation(ctx) {
 			return api.Result{Key: key, Status: api.Pending}
 		}
 		result.PublicKey = (*keys.Public)(logged.Entry.Body)
@@ -392,8 +391,23 @@ func (g *gateway) pastRotation(ctx context.Context, key ledger.Key, logged *proo
 	return result
 }
 
-// holdsLoggedKey reports whether a seal that is younger than the call gives the processor a key that this gateway holds.
-// The key file of a gateway that calls a rotation posted is copied over all others, and it may have missed a later one.
+// confirmRotation reports whether a repeat may be called posted. The key file of a gateway that says so is copied over all
+// others, so it must have the present key. And whoever logged the rotation may have died before taking the next generation.
+// Until someone does, a key that the old one granted still signs payments.
+func (g *gateway) confirmRotation(ctx context.Context) bool {
+	if !g.holdsLoggedKey(ctx) {
+		return false
+	}
+	if file := g.rotations.file; !hsm.IsURI(file) && !holds(file, g.client.Progress().Key) {
+		g.Logger.Error("the key file does not hold the key that the log has, so a repeated rotation stays pending; "+
+			"repeat any later one that is unfinished, or put the present key back before this gateway stops", "file", file)
+		return false
+	}
+	return g.client.Acquire(ctx) == nil
+}
+
+// holdsLoggedKey reports whether a seal that is younger than the call gives the processor a key that this gateway has in
+// memory. It may have missed a later rotation.
 func (g *gateway) holdsLoggedKey(ctx context.Context) bool {
 	var random [16]byte
 	_, _ = rand.Read(random[:]) // it never fails

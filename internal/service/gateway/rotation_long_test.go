@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -287,5 +288,74 @@ func TestARepeatedRotationFailsAtAGatewayWhoseKeyIsDead(t *testing.T) {
 	var r api.Result
 	if err := callerOf(first).Post(t.Context(), "/v1/rotations?wait=2s", api.Rotation{Key: ledger.KeyOf(1)}, &r); err == nil && r.Status != api.Pending {
 		t.Errorf("the repeat gave %+v", r)
+	}
+}
+
+func TestARotationThatIsRepeatedFromMemoryMakesItsGatewayTheWriter(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	first := &n.Gateways[0]
+	awaitPath(t, callerOf(first), "/readyz")
+	rotateAt(t, first, 1)
+	standby := n.another(t, first, "--standby")
+	awaitPath(t, callerOf(standby), "/readyz")
+	pay(t, callerOf(standby), transfer(2, "0:1", "1:1", 1))
+	if r := rotateAt(t, first, 1); !r.Posted() {
+		t.Fatalf("the repeat gave %+v", r)
+	}
+	if h := read[api.Health](t, callerOf(first), "/v1/status"); h.State != "writing" {
+		t.Errorf("after the repeat, the gateway's status is %+v", h)
+	}
+}
+
+// A rotation is logged, and its key cannot take the key file's place. Until it has, that file must not be the one to copy.
+func TestNoRotationSucceedsWhileTheKeyFileHasADeadKey(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	g, file, aside := &n.Gateways[0], n.Dir.ProcessorKey(0), filepath.Join(t.TempDir(), "aside.key")
+	awaitPath(t, callerOf(g), "/readyz")
+	rotateAt(t, g, 1)
+	copyKey(t, file, aside)
+	must(t, errors.Join(os.Remove(file), os.Mkdir(file, 0o700)))
+	refused(t, callerOf(g), "POST", "/v1/rotations?wait=2m", strings.NewReader(`{"key": "2"}`), api.Internal, "")
+	must(t, os.Remove(file))
+	copyKey(t, aside, file)
+	if r := rotateAt(t, g, 1); r.Status != api.Pending {
+		t.Errorf("the repeat of the earlier rotation gave %+v", r)
+	}
+	if r := rotateAt(t, g, 2); !r.Posted() || !slices.Equal(keysIn(file+"*"), []keys.Public{*r.PublicKey}) {
+		t.Fatalf("the repeat of the unfinished rotation gave %+v, and the files hold %x", r, keysIn(file+"*"))
+	}
+	copyKey(t, aside, file)
+	if r := rotateAt(t, g, 2); r.Status != api.Pending {
+		t.Errorf("with an old backup in the key file, the repeat gave %+v", r)
+	}
+}
+
+// A rotation has posted, another has followed it, and the first one's files are back. A refusal would say that it had not posted.
+func TestAnOvertakenRotationIsPendingWhileItsReceiptCannotBeRead(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	g, file, aside := &n.Gateways[0], n.Dir.ProcessorKey(0), filepath.Join(t.TempDir(), "aside.key")
+	awaitPath(t, callerOf(g), "/readyz")
+	first := rotateAt(t, g, 1)
+	copyKey(t, file, aside)
+	rotateAt(t, g, 2)
+	must(t, durable.WriteJSON(file+".from-1", n.Genesis.Processors[0].Key, 0o600))
+	copyKey(t, aside, file+".next-1")
+
+	var all []*devnet.Process
+	for i := range n.Validators {
+		all = append(all, &n.Validators[i].Process)
+	}
+	n.Kill(all...)
+	var r api.Result
+	if err := callerOf(g).Post(t.Context(), "/v1/rotations?wait=3s", api.Rotation{Key: ledger.KeyOf(1)}, &r); err != nil || r.Status != api.Pending {
+		t.Errorf("with no validator to ask, the repeat gave %+v, and %v", r, err)
+	}
+	e2e.Eventually(t, "the overtaken key to be put aside", func() bool { return len(keysIn(file+".unused-1")) == 1 })
+	n.Restart(all...)
+	if r := rotateAt(t, g, 1); !r.Posted() || r.Position != first.Position {
+		t.Errorf("the repeat gave %+v, and the first call %+v", r, first)
 	}
 }
