@@ -11,9 +11,10 @@ It also answered `not_committed` when asked for the receipt of a key that the st
 A 503 in their place was rejected: the status would change in every stall of the log, and hide that the gateway is full.
 
 **Tests.** `TestARefusalSaysThatItsGatewayIsBehind` has a real gateway and the command line's caller. The package's half is "a refusal that would pass sends a call to a standby if its gateway says that it is behind".
-No test covers the 429 for a token's share.
 
 **Cost.** One optional field in a problem. A client of your own must read it.
 
 **Tried by another.** On real processes, the command line and the package both paid through the standby of a cut-off gateway that held 524,288 entries. Of 3,376 payments from the package, through cuts, a freeze, a restart and a stall with `--max-pending 12`,
 none that was refused was logged, and none was paid twice. Nothing was found. The `not_committed` was not tried.
+
+**A token's share.** `TestTheRefusalForATokensShareSaysBehind` covers the 429 for each of connections, reads and streams. It has no network, and stands in for the check of whether the gateway is current.
