@@ -13,6 +13,11 @@ instant payments lapsed behind them. An independent tester of the clients found 
 - A position for each payer. It needs a new parameter and a new loop at every payee, and each of sixty loops would read the whole flood.
 - Many messages in one answer. It changes the format, and only raises the rate that the payer needs.
 
+**Why no change of the gateway alone can mend it.** A payee's only state is the position of its last message, and it gives that as `after`. To deliver the honest payment early, a gateway must answer with a position
+beyond the flood. If that is the payment's own, the payee never asks for what came before, and loses messages that may be real payments. If it is a lower one, the same question must get another answer next time.
+The gateway would then keep a record for each reader, which a standby lacks, and a payee that crashed before it had handled a message would never get it again. So a fix changes what every payee sends, as the last two
+options do. Charging payers for what a payee has not fetched would be a new rule of execution, and validators do not know what is fetched.
+
 **A way round.** The payee follows `/v1/events`, and fetches only the messages that it chooses. Under the same flood, such a payee in Python read about 50,000 events a second, and in one run the two honest
 payments were accepted after 10 s and 0.7 s. A faster flood would outrun that too.
 
