@@ -233,6 +233,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W8 and W13: keys that had left the roster convinced a client](bug-w8-retired-keys-client.md): a seal with a retired key in it needs a chain of hashes.
 - [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): one honest validator is enough now, and nothing can help a client that hears none.
 - [W9: TypeScript balances went backwards](bug-w9-typescript-positions.md): statements, receipts and proofs now raise the least position of later reads.
+- [W9c: after a failover, the command line kept part of a cut answer](bug-w9c-a-cut-answer.md): an answer is read whole before any of it is kept.
 - [W9s: the TypeScript package stayed with a standby that lacked its token](bug-w9s-a-standby-without-the-token.md): the next call goes to another gateway.
 - [W10: a return of 0 returned everything](bug-w10-commands.md): zero is refused, and `send` reads its report.
 - [W11: false balances in a camt.053](bug-w11-camt.md): an empty page begins when it ends.
@@ -258,4 +259,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H12a: an archive refills slowly (open)](bug-h12a-an-archive-refills-slowly.md): still open; 128 old blocks a second, since their seals are checked beside the votes.
 - [S6c: lowered quotas let more accounts be frozen than the bound](bug-s6c-frozen-beyond-the-bound.md): a freeze is now also held to the total.
 - [H4c: a large update on a gateway's narrow link (open)](bug-h4c-a-large-update-on-a-narrow-link.md): still open; each change of source puts another copy on the link.
-- [H7d: a finished period's camt.053 is refused in a stall (open)](bug-h7d-a-finished-period-in-a-stall.md): still open; its balances are counted back from a present one.
+- [H7d: a finished period's statement was refused in a stall (partly open)](bug-h7d-a-finished-period-in-a-stall.md): a camt.053 now comes from the history alone. Open at a gateway with a horizon.

@@ -44,7 +44,7 @@ var failures = []failure{
 		reason: "H4c: each change of source puts another copy of the same updates on the link",
 	},
 	{
-		test:   "TestAGatewayThatHasLostTheLogSaysSo/a_whole_period_as_a_camt.053",
+		test:   "TestAPeriodThatIsOverHasTheSameStatementInAStall/with_a_horizon",
 		limit:  "200",
 		reason: "H7d: its balances are counted back from a present one, which waits for the log",
 		varies: true,

@@ -118,41 +118,46 @@ func (g *gateway) dateEmptyPage(s *iso20022.Statement, page *history.Statement, 
 // come first, if they are still open at its end, and are above the position at which the last page ended.
 func (g *gateway) bookings(ctx context.Context, p period, shown uint64, limit int) (page history.Statement, opening int64, err error) {
 	start := min(p.after, p.last)
-	now, err := g.client.Balances(ctx, start, p.account)
-	if err == nil {
-		err = g.history.Await(ctx, now.Position)
-	}
+	// The client's reads wait for the present. A period that is over needs none of it, if the history goes back to genesis.
+	alone := g.Horizon == 0 && p.before != 0 && p.logTime >= p.before-1 && g.checkCurrent() != nil
+	available, setAside, err := g.anchors(ctx, p, alone)
 	if err != nil {
 		return page, 0, err
 	}
 	page.Through = p.last
 	var held int64 // at the start
 	for _, part := range []struct {
-		read    func(account uint32, after uint64, limit int, anchor history.Anchor) (history.Statement, error)
-		balance int64
-		shown   []ledger.Outcome
+		read   func(account uint32, after uint64, limit int, anchor history.Anchor) (history.Statement, error)
+		anchor history.Anchor
+		shown  []ledger.Outcome
 	}{
-		{g.history.AnchoredStatement, now.Amounts[0], []ledger.Outcome{ledger.Posted}},
-		{g.history.HeldStatement, now.Held[0], []ledger.Outcome{ledger.Posted, ledger.Held}},
+		{g.history.AnchoredStatement, available, []ledger.Outcome{ledger.Posted}},
+		{g.history.HeldStatement, setAside, []ledger.Outcome{ledger.Posted, ledger.Held}},
 	} {
 		some := history.Statement{Through: start, More: true}
 		for some.More && len(some.Lines) == 0 {
-			some, err = part.read(p.account.Index, some.Through, limit, history.Anchor{Position: now.Position, Balance: part.balance})
+			some, err = part.read(p.account.Index, some.Through, limit, part.anchor)
 			if err != nil {
 				return page, 0, err
 			}
 		}
+		balance := part.anchor.Balance
 		if len(some.Lines) > 0 { // otherwise nothing has changed since the start
-			part.balance = some.Lines[0].Balance - some.Lines[0].Change
+			balance = some.Lines[0].Balance - some.Lines[0].Change
 		}
-		opening, held = opening+part.balance, part.balance // the holds' part is the last
+		opening, held = opening+balance, balance // the holds' part is the last
 		page.Through, page.More = min(page.Through, some.Through), page.More || some.More
 		page.Lines = append(page.Lines, slices.DeleteFunc(some.Lines, func(l history.Line) bool {
 			return !slices.Contains(part.shown, l.Outcome)
 		})...)
 	}
 	if held > 0 && shown < start && p.since <= p.logTime {
-		older, err := g.olderHolds(ctx, p, held, history.Anchor{Position: now.Position, Balance: now.Held[0]})
+		var older []ledger.Hold
+		if alone {
+			older, err = g.replayHolds(ctx, p, setAside)
+		} else {
+			older, err = g.olderHolds(ctx, p, held, setAside)
+		}
 		if err != nil {
 			return page, 0, err
 		}
@@ -171,6 +176,45 @@ func (g *gateway) bookings(ctx context.Context, p period, shown uint64, limit in
 	}
 	page.More = page.More && page.Through < p.last
 	return page, opening, nil
+}
+
+// anchors returns what the account can spend and what its holds have set aside, at a position that the history has, and that
+// is not before the period's. If alone is set they are the history's own, and otherwise those of the present.
+func (g *gateway) anchors(ctx context.Context, p period, alone bool) (available, setAside history.Anchor, err error) {
+	if alone {
+		if available, setAside, err = g.history.OwnAnchors(p.account.Index); err == nil && available.Position < p.logPosition {
+			err = history.ErrRebuilding // it has gone back since
+		}
+		return available, setAside, err
+	}
+	now, err := g.client.Balances(ctx, min(p.after, p.last), p.account)
+	if err != nil {
+		return available, setAside, err
+	}
+	available, setAside = history.Anchor{Position: now.Position, Balance: now.Amounts[0]}, history.Anchor{Position: now.Position, Balance: now.Held[0]}
+	return available, setAside, g.history.Await(ctx, now.Position)
+}
+
+// replayHolds is olderHolds from the history alone. It reads all of the account's holds up to the period's end.
+func (g *gateway) replayHolds(ctx context.Context, p period, anchor history.Anchor) ([]ledger.Hold, error) {
+	start, open := min(p.after, p.last), map[uint64]ledger.Hold{}
+	for some := (history.Statement{More: true}); some.More && some.Through < p.last; {
+		err := ctx.Err()
+		if err == nil {
+			some, err = g.history.HeldStatement(p.account.Index, some.Through, eventsAtOnce, anchor)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for i := range some.Lines {
+			if e := &some.Lines[i]; e.EndsHold() && e.Position <= p.last {
+				delete(open, e.Hold.Position)
+			} else if e.Outcome == ledger.Held && e.Position <= start {
+				open[e.Position] = e.Hold
+			}
+		}
+	}
+	return slices.Collect(maps.Values(open)), nil
 }
 
 // olderHolds returns the account's holds that were open throughout a period. All that were open at its start add up to held. Each of

@@ -81,17 +81,73 @@ func TestAGatewayThatHasLostTheLogSaysSo(t *testing.T) {
 	if found := read[api.Lookup](t, c, "/v1/transfers/2"); found.Status != api.Pending || !found.Behind {
 		t.Errorf("its look-up got %+v", found)
 	}
-	t.Run("a whole period as a camt.053", func(t *testing.T) {
-		answer, _ := send(t, c, "GET", "/v1/iso20022/statements/0:1?wait=200ms&before="+finished.UTC().Format(time.RFC3339Nano), nil)
+	if answer, text := send(t, c, "GET", "/v1/iso20022/statements/0:1?wait=200ms&before="+finished.UTC().Format(time.RFC3339Nano), nil); answer.StatusCode != http.StatusOK {
+		t.Errorf("it has all of a period, and its camt.053 is %s %s", answer.Status, text)
+	}
+
+	resume()
+	must(t, c.Events(t.Context(), paid.Position, func(api.Event) bool { return false }))
+	awaitPath(t, c, "/readyz")
+}
+
+// The periods begin and end between all the entries of an account, whose holds end before, within and after them, or never.
+func TestAPeriodThatIsOverHasTheSameStatementInAStall(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	c, payee := callerOf(&n.Gateways[0]), callerOf(&n.Gateways[1])
+	bounded := callerOf(n.another(t, &n.Gateways[0], "--standby", "--horizon=1h"))
+	var bounds []string
+	var last api.Result
+	step := func(results []api.Result) uint64 {
+		if last = results[0]; !last.Succeeded() {
+			t.Fatalf("got %+v", last)
+		}
+		bounds = append(bounds, last.Time.Add(1).UTC().Format(time.RFC3339Nano))
+		return last.Position
+	}
+	hold := func(key uint64) uint64 { return step(pay(t, c, held(key, "0:1", "1:1", 1<<key, time.Hour))) }
+	hold(1)
+	accepted, released := hold(2), hold(3)
+	step(pay(t, payee, transfer(1, "1:1", "0:1", 1000)))
+	step(resolve(t, payee, answerTo(2, accepted, api.Accept)))
+	hold(4)
+	step(resolve(t, payee, answerTo(3, released, api.Refuse)))
+	step(pay(t, c, transfer(5, "0:1", "1:1", 500)))
+	for _, c := range []*api.Caller{c, bounded} {
+		e2e.Eventually(t, "the periods to end", func() bool { return read[api.Health](t, c, "/v1/status").Time.After(last.Time) })
+	}
+	statements := func() (pages []string) {
+		for i, before := range bounds {
+			for _, since := range append(bounds[:i:i], "") {
+				for path := "/v1/iso20022/statements/0:1?limit=2&since=" + since + "&before=" + before; path != ""; {
+					page, next, err := c.Exchange(t.Context(), path+"&wait=2m", nil)
+					must(t, err)
+					pages, path = append(pages, path+" "+document(page).all("FrDtTm|ToDtTm|Cd|Amt|CdtDbtInd|ClrSysRef|EndToEndId")), next
+				}
+			}
+		}
+		return pages
+	}
+	current := statements()
+
+	defer n.halt()()
+	for _, c := range []*api.Caller{c, bounded} {
+		e2e.Eventually(t, "ten seconds without a block", func() bool {
+			health := read[api.Health](t, c, "/v1/status")
+			return !health.Current && time.Since(health.Time) > 10*time.Second
+		})
+	}
+	want(t, "the statements", strings.Join(statements(), "\n"), strings.Join(current, "\n"))
+	for _, open := range []string{"", "&before=" + time.Now().UTC().Format(time.RFC3339Nano)} {
+		refused(t, c, "GET", "/v1/iso20022/statements/0:1?wait=200ms"+open, nil, api.Unavailable, "")
+	}
+	t.Run("with a horizon", func(t *testing.T) {
+		answer, _ := send(t, bounded, "GET", "/v1/accounts/0:1/statement?wait=200ms&before="+bounds[0], nil)
 		if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusServiceUnavailable {
 			t.Fatal(answer.Status)
 		}
 		expected.Require(t, answer.StatusCode == http.StatusOK, "it got %s", answer.Status)
 	})
-
-	resume()
-	must(t, c.Events(t.Context(), paid.Position, func(api.Event) bool { return false }))
-	awaitPath(t, c, "/readyz")
 }
 
 // Callers stay with a gateway that is only busy, or has only not seen a key commit yet. Neither passes while it is cut off.

@@ -79,11 +79,13 @@ type Statement struct {
 	More    bool   // whether the history goes on beyond Through
 }
 
+var errNoOwnBalances = errors.New("a history that did not start at genesis has no balances of its own")
+
 // Statement returns up to limit lines of one of the processor's accounts, after a position.
 func (s *Store) Statement(account uint32, after uint64, limit int) (Statement, error) {
 	v := s.view()
 	if v.proved && v.origin != 0 {
-		return Statement{}, errors.New("a history that did not start at genesis has no balances of its own")
+		return Statement{}, errNoOwnBalances
 	}
 	return s.statement(&v, account, after, limit)
 }
