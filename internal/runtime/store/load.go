@@ -26,7 +26,8 @@ var errUnreadable = errors.New("a checkpoint cannot be read")
 // Load returns the latest state that the disk can give, and the write-ahead log. It starts from the bookmark, or
 // else from the newest checkpoint that is sound, or from genesis. It replays up to the first hole, so after
 // damage the state may be below Live.Height. It fails if that leaves it below a checkpoint that it could not read,
-// since the next start may read it. Call it once, before Append or Keep.
+// since the next start may read it. Call it before Append or Keep. A later call must follow a Flush, and leaves the
+// scrub as it is.
 func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State, wal.Live, error) {
 	if s.foreign(founding) {
 		return nil, wal.Live{}, errForeign
@@ -51,7 +52,7 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 		}
 	}
 	s.loaded.top = s.Height()
-	s.startScrub()
+	s.scrub.once.Do(s.startScrub)
 	return state, s.Live(), s.Err()
 }
 

@@ -31,7 +31,8 @@ type scrub struct {
 	blocks catchup.Span // covers all that are unread; empty if First is above Last
 	pages  int          // unread
 
-	// For its own goroutine.
+	// For its own goroutine, of which there is only ever one.
+	once sync.Once
 	woke time.Time
 	read int // bytes since then
 }

@@ -180,3 +180,28 @@ func TestPagesAheadOfTheStateAreReadBack(t *testing.T) {
 		})
 	}
 }
+
+// A scrub lasts as long as its store, so a second would share the first one's unguarded fields.
+func TestASecondLoadStartsNoSecondScrub(t *testing.T) {
+	s := told()
+	synctest.Test(t, func(t *testing.T) {
+		fs := s.written(t)
+		path, _ := s.oldSegment(t, fs)
+		var opened atomic.Int64
+		store := s.start(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && op.Path == path {
+				opened.Add(1)
+			}
+			return nil
+		})))
+		defer store.Close()
+		scrubbed()
+		before := opened.Load()
+		_, _, err := store.Load(s.network.Roster, s.network.Scheme)
+		must(t, err)
+		scrubbed()
+		if again := opened.Load() - before; before == 0 || again > 0 || store.Sound() != s.height() {
+			t.Errorf("an old segment was opened %d times, and then %d more; sound up to %d", before, again, store.Sound())
+		}
+	})
+}
