@@ -197,6 +197,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S10: one processor deposed honest leaders](bug-s10-framed-leaders.md): a repeat that a leader could not know of excuses it.
 - [S11: three lesser costs had no ration](bug-s11-costs-without-a-ration.md): answers that are never read, batches asked for by number, and forged bundles that a member passes on.
 - [S11a: strangers at many hosts pushed out a member's handshakes](bug-s11a-strangers-at-many-hosts.md): a full lobby closes strangers' connections first.
+- [S11e: a key's connections cut off each other's answers](bug-s11e-answers-that-never-arrived.md): an answer that moves keeps its own key's place, and encoding it no longer counts against the reader.
 - [S11w: a full watch made each overdue bundle costly](bug-s11w-costly-watch.md): their work is added up once.
 - [T1: four tests failed now and then](bug-t1-tests-that-failed-by-luck.md): each was wrong, and is replaced by one as strict.
 - [T1p: tests could give one port to two processes](bug-t1p-ports-taken-twice.md): a port that looks free may belong to a process that is down.

@@ -50,6 +50,7 @@ type link struct {
 type parcel struct {
 	rest    []byte
 	history []*ledger.Amendment // that must go before it
+	moved   func()
 	done    chan error
 }
 
@@ -141,9 +142,14 @@ func (l *link) drain(c *conn) {
 		if err != nil {
 			c.close()
 			l.lose(c, err)
-		} else if l.conn == c && first != nil && len(first.rest) == 0 {
-			l.bulk = slices.Delete(l.bulk, 0, 1)
-			first.done <- nil
+		} else if l.conn == c && first != nil {
+			for _, p := range l.bulk {
+				p.moved()
+			}
+			if len(first.rest) == 0 {
+				l.bulk = slices.Delete(l.bulk, 0, 1)
+				first.done <- nil
+			}
 		}
 	}
 	replaced := l.conn != c

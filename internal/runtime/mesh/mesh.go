@@ -137,6 +137,12 @@ var wrappings = sync.Pool{New: func() any { return new([]byte) }}
 // first, the connection is broken, since the peer is not reading. A validator accepts such a message
 // only in answer to one for which wire.Fetches holds.
 func (m *Mesh) Stream(ctx context.Context, to wire.Peer, message wire.Message) error {
+	return m.StreamWatched(ctx, to, message, func() {})
+}
+
+// StreamWatched is Stream for a caller that must tell a slow reader from one that has stopped. It calls moved once the
+// message is encoded, and whenever a piece of it, or of one ahead of it, has been written. Moved must not block.
+func (m *Mesh) StreamWatched(ctx context.Context, to wire.Peer, message wire.Message, moved func()) error {
 	l := m.linkTo(to)
 	if l == nil {
 		return ErrUnreachable
@@ -144,8 +150,9 @@ func (m *Mesh) Stream(ctx context.Context, to wire.Peer, message wire.Message) e
 	frame := wrappings.Get().(*[]byte)
 	short, history := abridge(message)
 	*frame = encodeInto(*frame, short)
-	p := &parcel{rest: *frame, history: history, done: make(chan error, 1)}
+	p := &parcel{rest: *frame, history: history, moved: moved, done: make(chan error, 1)}
 	m.meter.count(message, Out, len(p.rest)-lengthBytes)
+	moved()
 	c := l.ship(p)
 	if c == nil {
 		return ErrUnreachable

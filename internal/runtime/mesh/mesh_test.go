@@ -164,6 +164,18 @@ func TestStreamGivesUpOnAClientThatDoesNotRead(t *testing.T) {
 	heard.awaitLink(client, false)
 }
 
+func TestEachPieceOfABulkMessageIsReported(t *testing.T) {
+	f := newFixture(t)
+	m, heard := f.start(0)
+	p, _ := f.pool(f.Roster, f.Auditor, nil)
+	p.Send(note(1), 0)
+	moves := 0
+	must(t, m.StreamWatched(t.Context(), heard.expect(1), large(0), func() { moves++ }))
+	if pieces := (len(encode(large(0))) + pieceBytes - 1) / pieceBytes; pieces < 2 || moves != 1+pieces {
+		t.Errorf("%d moves were reported of its encoding and %d pieces", moves, pieces)
+	}
+}
+
 func TestChangedKeysAreDropped(t *testing.T) {
 	f := newFixture(t)
 	m, heard := f.start(0)

@@ -138,12 +138,13 @@ func (s *historyServer) serve(to wire.Peer, r request) error {
 
 	ctx, cancel := context.WithTimeout(s.ctx, answerTimeout)
 	defer cancel()
-	*d = departure{time.Now(), cancel}
+	d.abandon = cancel
 	for _, line := range lines {
 		line.depart(d)
 	}
-	err = s.answer(ctx, to, answer)
-	quota.held(time.Now(), time.Since(d.since))
+	began := time.Now()
+	err = s.answerWatched(ctx, to, answer, d.move)
+	quota.held(time.Now(), time.Since(began))
 	return err
 }
 

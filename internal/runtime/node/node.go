@@ -298,12 +298,16 @@ func (n *node) send(envelopes []wire.Envelope) {
 
 // answer sends what was served beside the loop, and waits until it has left.
 func (n *node) answer(ctx context.Context, to wire.Peer, m wire.Message) error {
+	return n.answerWatched(ctx, to, m, func() {})
+}
+
+func (n *node) answerWatched(ctx context.Context, to wire.Peer, m wire.Message, moved func()) error {
 	if n.options.Answer != nil {
 		if m = n.options.Answer(to, m); m == nil {
 			return nil
 		}
 	}
-	return n.mesh.Stream(ctx, to, m)
+	return n.mesh.StreamWatched(ctx, to, m, moved)
 }
 
 // refuse runs on the goroutine that reads the peer's connection.

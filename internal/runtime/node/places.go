@@ -4,16 +4,19 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// answerPatience is how long an answer may have been leaving before it gives way, with its connection, to
-// others that wait for its place.
+// answerPatience is how long an answer may have been leaving before it gives way, with its connection, to other
+// keys that wait for its place. To its own key it gives way only once it has not moved for so long: the answer that
+// took its place would be no quicker, and a slow reader would never get any.
 const answerPatience = 2 * time.Second
 
 // places bounds the answers that are in memory at once. Peers that ask and do not read cannot keep them for long.
 type places struct {
-	taken chan struct{}
+	taken  chan struct{}
+	oneKey bool // all who wait for them hold the same key
 
 	mu      sync.Mutex
 	leaving []*departure // oldest first
@@ -21,11 +24,33 @@ type places struct {
 
 // departure is an answer that waits for its peer to read it.
 type departure struct {
-	since   time.Time
 	abandon context.CancelFunc
+	// Both are nil until the answer is encoded. The time that this takes is the node's, and not the reader's.
+	began, moved atomic.Pointer[time.Time]
+}
+
+// move notes that the answer is ready to leave, or that its peer has taken some more.
+func (d *departure) move() {
+	now := time.Now()
+	d.began.CompareAndSwap(nil, &now)
+	d.moved.Store(&now)
+}
+
+func (p *places) overdue(d *departure) bool {
+	since := d.began.Load()
+	if p.oneKey {
+		since = d.moved.Load()
+	}
+	return since != nil && time.Since(*since) > answerPatience
 }
 
 func newPlaces(n int) *places { return &places{taken: make(chan struct{}, n)} }
+
+func newPlacesOfKey() *places {
+	p := newPlaces(maxAnswersOfKey)
+	p.oneKey = true
+	return p
+}
 
 // take waits for a place, in order of arrival.
 func (p *places) take(ctx context.Context) error {
@@ -48,8 +73,9 @@ func (p *places) take(ctx context.Context) error {
 func (p *places) evictWhile(waiting context.Context) {
 	for waiting.Err() == nil {
 		p.mu.Lock()
-		if len(p.leaving) > 0 && time.Since(p.leaving[0].since) > answerPatience {
-			shift(&p.leaving).abandon()
+		if i := slices.IndexFunc(p.leaving, p.overdue); i >= 0 {
+			p.leaving[i].abandon()
+			p.leaving = slices.Delete(p.leaving, i, i+1)
 		}
 		p.mu.Unlock()
 		select {
@@ -59,7 +85,7 @@ func (p *places) evictWhile(waiting context.Context) {
 	}
 }
 
-// depart notes that the answer in a place has begun to leave.
+// depart notes that the answer in a place is about to leave.
 func (p *places) depart(d *departure) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -72,4 +73,62 @@ func TestAReceiptWaitsForNoOtherKey(t *testing.T) {
 	f, stuck := deafAuditors(t, false)
 	eventually(t, "they hold every place", func() bool { return stuck.Load() == maxAnswers })
 	ask[*wire.Receipt](f.connect(f.Processors[0]), &wire.GetReceipt{Position: 1})
+}
+
+// One answer has a place, and another waits for it. Only the mesh's reports of the first differ.
+func TestWhenAnAnswerGivesWay(t *testing.T) {
+	const encoding, reading = 3 * answerPatience, 5 * answerPatience
+	for name, c := range map[string]struct {
+		line  func() *places
+		reads bool
+		after time.Duration // it was encoded
+	}{
+		"a slow reader keeps its own key's place until it stops": {newPlacesOfKey, true, reading + answerPatience},
+		"a deaf one does not":                        {newPlacesOfKey, false, answerPatience},
+		"a slow reader does not keep a shared place": {func() *places { return newPlaces(1) }, true, answerPatience},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				line := c.line()
+				for range cap(line.taken) {
+					must(t, line.take(t.Context()))
+				}
+				began, lasted := time.Now(), make(chan time.Duration, 1)
+				d := &departure{abandon: func() { lasted <- time.Since(began) - encoding }}
+				line.depart(d)
+				go func() { _ = line.take(t.Context()) }()
+				time.Sleep(encoding)
+				for d.move(); c.reads && time.Since(began) < encoding+reading; d.move() {
+					time.Sleep(answerPatience / 2)
+				}
+				if got := await(t, lasted); got < c.after || got > c.after+answerPatience/2 {
+					t.Errorf("it gave way %v after it was encoded, and should after %v", got, c.after)
+				}
+			})
+		})
+	}
+}
+
+// A key has more connections than places, and the node takes longer than its patience to get each answer ready.
+func TestANodeThatIsSlowCutsNoReaderOff(t *testing.T) {
+	t.Parallel()
+	f := start(t, Options{Answer: func(_ wire.Peer, m wire.Message) wire.Message {
+		time.Sleep(answerPatience * 3 / 2)
+		return m
+	}})
+	f.current.Store(true)
+	f.pay(2, 1)
+	var readers []*peer
+	for range maxAnswersOfKey + 1 {
+		readers = append(readers, f.connect(f.Auditor))
+	}
+	for _, p := range readers {
+		p.Send(&wire.GetBlocks{From: 1, Count: 1}, 0)
+	}
+	for _, p := range readers {
+		next[*wire.Blocks](p)
+	}
+	if !f.shows(fmt.Sprint(`tidewater_connections{role="auditor"} `, len(readers))) {
+		t.Error("a reader has lost its connection")
+	}
 }

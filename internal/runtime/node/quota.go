@@ -163,7 +163,7 @@ func (qs *quotas) of(peer wire.Peer) *quota {
 		qs.byPeer = map[wire.Peer]*quota{}
 	}
 	if qs.byPeer[peer] == nil {
-		qs.byPeer[peer] = &quota{answers: newPlaces(maxAnswersOfKey)}
+		qs.byPeer[peer] = &quota{answers: newPlacesOfKey()}
 	}
 	return qs.byPeer[peer]
 }
