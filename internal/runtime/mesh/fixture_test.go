@@ -21,6 +21,7 @@ type fixture struct {
 	t         testing.TB
 	listeners []*net.TCPListener
 	idle      time.Duration
+	grace     time.Duration
 }
 
 type delivery struct {
@@ -138,11 +139,19 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
+// newPatientFixture is for tests that hold a reader up, or load the machine, and then want every message. Its validators
+// give none up for its age, or for the silence of its peer.
+func newPatientFixture(t testing.TB) *fixture {
+	f := newFixture(t)
+	f.grace = time.Hour
+	return f
+}
+
 func (f *fixture) start(id ledger.ValidatorID) (*Mesh, *ears) {
 	e := newEars(f.t)
 	m := New(Options{
 		Self: id, Key: f.Identities[id], Books: ledger.NewBooks(f.Roster), Listener: f.listeners[id],
-		Receive: e.receive, Link: e.link, Idle: f.idle,
+		Receive: e.receive, Link: e.link, Idle: f.idle, grace: f.grace,
 	})
 	go m.Serve()
 	f.t.Cleanup(m.Close)

@@ -53,7 +53,8 @@ type hub struct {
 	receive    func(from wire.Peer, m wire.Message, size int)
 	admitFrame func(closed <-chan struct{}, from wire.Peer, size int) error
 	admitPiece func(closed <-chan struct{}, to wire.Peer, size int) error
-	validates  bool // this end is a validator
+	validates  bool          // this end is a validator
+	grace      time.Duration // see Options
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -237,7 +238,7 @@ func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := newSocket(tcp.(*net.TCPConn), validatorPatience)
+	s, err := newSocket(tcp.(*net.TCPConn), validatorPatience+h.grace)
 	if err != nil {
 		return nil, err
 	}
@@ -283,7 +284,7 @@ func (h *hub) forget(l *link, c *conn) {
 	if l.peer.Role != wire.Validator {
 		delete(h.links, l.peer)
 		l.gone = true
-		l.queue.expire(h, time.Now().Add(2*stale))
+		l.queue.expire(h, time.Now().Add(2*stale+h.grace))
 	}
 }
 
