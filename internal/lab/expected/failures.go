@@ -29,11 +29,6 @@ var failures = []failure{
 		reason: "H5d: no start knows that the one before it failed, so each takes the fault for one that may pass",
 	},
 	{
-		test:   "TestRotInAnOvertakenRosterNeedsNoOperator",
-		limit:  "it starts",
-		reason: "H5d: a roster.json stays when it is no longer needed, and a damaged one does not say how late it was",
-	},
-	{
 		test:   "TestABlockThatNobodyHasHoldsUpNoOthers/below_it",
 		limit:  "only the lost block is missing",
 		reason: "D1a: only the lost block names block 36, and peers no longer hold a manifest that names an older one",

@@ -90,7 +90,10 @@ type node struct {
 	evidence  evidence
 	metrics   *metrics
 	pacer     gcPacer
-	noted     int // the amendments in the roster file; for watch alone, once that runs
+
+	// For watch alone, once that runs.
+	noted int          // the amendments in the roster file
+	given *givenRoster // nil unless a roster.json waits to be overtaken
 
 	status    atomic.Pointer[Status] // nil until the first step; the fields above are set by then
 	busySince atomic.Int64           // Unix nanoseconds at which the loop's turn began; zero while it waits
@@ -189,6 +192,7 @@ func (n *node) start() (Core, error) {
 	n.log.Info("started", "listen", n.setup.Listen, "height", state.Height(), "position", state.Books().Position,
 		"journal_intact", live.Floor != nil, "loading", time.Since(began).Round(time.Millisecond))
 	n.feed, n.wal = newFeed(state), newWALWriter(n)
+	n.dropGivenRoster()
 	n.checkers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1))
 	n.quotas.idleHistoryRate = n.setup.HistoryMiB << 20
 	n.history.start(n)

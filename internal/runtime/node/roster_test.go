@@ -2,13 +2,15 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -60,7 +62,7 @@ func TestAStartThatADamagedDiskStopsSaysWhatToDo(t *testing.T) {
 	}
 }
 
-// One start sees that roster_file has overtaken the copy. From then on the copy guards nothing.
+// One start sees that the log and roster_file have all that the copy has. From then on the copy guards nothing.
 func TestRotInAnOvertakenRosterNeedsNoOperator(t *testing.T) {
 	f := start(t, Options{})
 	party, _ := f.Party("joiner")
@@ -86,9 +88,42 @@ func TestRotInAnOvertakenRosterNeedsNoOperator(t *testing.T) {
 	if err := os.Truncate(given, 1); !os.IsNotExist(err) { // the validator may have deleted it
 		must(t, err)
 	}
-	err := run()
-	if err != nil && !strings.Contains(err.Error(), "roster.json is not a copy") {
-		t.Fatal(err)
+	must(t, run())
+}
+
+func TestAGivenRosterStaysWhileItMayGuardAnything(t *testing.T) {
+	network := testnet.New(testnet.Shape{})
+	amended := func(name string) *ledger.Roster {
+		sealer := network.Sealer()
+		party, _ := network.Party(name)
+		sealer.Seal(sealer.Writer(0).Bundle(network.Approve(network.Roster, ledger.KeyOf(1), &ledger.Amendment{Processors: []ledger.Party{party}})))
+		return sealer.State.Books().Pending
 	}
-	expected.Require(t, err == nil, "the next start gave: %v", err)
+	founding, later, rival := network.Roster, amended("joiner"), amended("rival")
+	for name, c := range map[string]struct {
+		noted, logged   *ledger.Roster
+		replaced, stays bool
+	}{
+		"overtaken":           {noted: later, logged: later},
+		"ahead of the log":    {noted: later, logged: founding, stays: true},
+		"ahead of the note":   {noted: founding, logged: later, stays: true},
+		"of another history":  {noted: rival, logged: rival, stays: true},
+		"replaced since then": {noted: later, logged: later, replaced: true, stays: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			setup := &config.Setup{Founding: founding, Node: config.Node{DataDir: t.TempDir(), RosterFile: filepath.Join(t.TempDir(), "roster")}}
+			n := &node{setup: setup, log: slog.New(slog.DiscardHandler), feed: &feed{head: &head{books: &ledger.Books{Roster: c.logged}}}}
+			given := filepath.Join(setup.DataDir, "roster.json")
+			must(t, durable.WriteJSON(given, history{later.Amendments}, 0o600))
+			must(t, durable.WriteJSON(setup.RosterFile, history{c.noted.Amendments}, 0o600))
+			_, _, err := n.laterRoster()
+			if must(t, err); c.replaced {
+				must(t, durable.WriteJSON(given, history{rival.Amendments}, 0o600))
+			}
+			n.dropGivenRoster()
+			if _, err := os.Stat(given); (err == nil) != c.stays {
+				t.Errorf("looking for roster.json gives: %v", err)
+			}
+		})
+	}
 }

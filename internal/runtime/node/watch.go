@@ -29,6 +29,7 @@ func (n *node) watch() {
 			n.watchLog(now, &stall)
 			n.watchDisk(now, &filling, &disk)
 			n.noteRoster(now, &unnoted)
+			n.dropGivenRoster()
 		case <-n.ctx.Done():
 			return
 		}

@@ -68,6 +68,10 @@ func TestALostDiskAfterAllOthersHaveNewKeys(t *testing.T) {
 	check(t, durable.WriteJSON(file, plan, 0o600))
 	c.Restart(lost)
 	c.await(0, "vote again", votes)
+	c.await(0, "delete roster.json", func(*validator.Status) bool {
+		_, err := os.Stat(file)
+		return os.IsNotExist(err)
+	})
 	c.Kill(&c.Validators[1].Process) // so that the log needs its vote
 	c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
 }
