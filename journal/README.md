@@ -149,7 +149,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H4: the log collapsed after a thaw, with slow disks, or with little CPU](bug-h4-collapse-after-a-thaw.md): only a seal opens rounds.
 - [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
 - [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md): a hint that has not helped gives way to none.
-- [H5d: some damage to a disk needs an operator (open)](bug-h5d-damage-that-needs-an-operator.md): a damaged `roster.json` or a lasting read error stops every start. Most cases could be mended.
+- [H5d: some damage to a disk needs an operator (partly open)](bug-h5d-damage-that-needs-an-operator.md): a `roster.json` now goes once it is overtaken. A lasting read error still stops every start; two ways past it lost blocks.
 - [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it notes the roster outside its disk, or can be given it. Open for one that has neither.
 - [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them. `amend submit` now asks who votes.
 - [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.

@@ -1,21 +1,33 @@
-# H5d: some damage to a disk needs an operator (open)
+# H5d: some damage to a disk needs an operator (partly open)
 
-Date: 2027-01-06. Commit: 1704130. Status: current.
+Date: 2027-01-06. Commit: 0b86ed1. Status: current.
 
 **How it shows.** Promise O3 says that a damaged disk needs nothing. But a validator does not start with a `roster.json` that is cut short, or while a file that the start needs cannot be read.
 An independent tester of the operator's tools found the first. An independent tester of the store's fixes saw both on real processes, the second with `EIO` in `network`, `validator` and the newest segment.
 The errors and the guide [now say what to do](bug-t5-what-stops-a-start.md), but that only weakens the promise. A sector that stays unreadable is common damage, and the way out discards the whole folder, even an archive's.
 
-**Cause.** A damaged `roster.json` does not say how late it was, and the file stays when it is no longer needed. A read that fails may succeed at the next start, and
-[taking it for damage destroyed data](bug-d1e-a-failed-read-deleted-data.md) when all validators shared the fault. That fix made more reads stop a start. No start knows that the one before it failed too.
+**Cause.** A damaged `roster.json` does not say how late it was, and the file stayed when it was no longer needed. A read that fails may succeed at the next start, and
+[taking it for damage destroyed data](bug-d1e-a-failed-read-deleted-data.md) when all validators shared the fault. That fix made more reads stop a start.
+
+**Fix, for `roster.json`.** The validator deletes the file once both its own log and its `roster_file` have every amendment in it. One of them would not do: damage can set the log back, and a damaged note is ignored.
+A copy that contradicts the log stays, and so does one that has changed since the start. So the file can stop a start only until the validator has caught up, and no longer for the rest of the disk's life.
+The cost is that a validator which later loses both its note and its state needs a new copy.
 
 **Where refusing is right.** For `tentative`, and for a `roster.json` that is ahead of the log. Going on without either could let a log of retired keys in, and we know no safe fix.
+A second copy of `roster.json` was rejected without being built: a damaged file may be a later one that an operator has saved badly, and the second copy would then bring back the keys that it retires.
 
-**Ideas for the rest.** They are the second tester's. None has been built or tried.
+**What was tried and failed, for a lasting read error.** Two ways past an unreadable newest segment were built. Each lets a start succeed. Each was then given a fault that passes, in a folder with 31 blocks in that segment.
 
-- After several failed starts, keep the unreadable file as it is, and rejoin without trusting the journal, as after wrong bytes. Doing so at once would cost every journal in a shared fault that passes.
-- Delete a `roster.json` once `roster_file` has overtaken it, as the guide lets an operator do. Rot in it could then stop no start.
+- *Count failed starts on the disk, and set the segment aside at the ninth.* Once the fault had passed, the next start had none of the 31 blocks, and no trusted journal. The units restart after 2 s, so a fault of some 20 s
+  that all validators share would cost every journal and the newest blocks. That is D1e again, and a higher count only asks for a longer fault.
+- *Start at once without the journal, write blocks to an interim segment, and set the journal aside only at the first `Floor` or vote.* This passed the store's tests. If the fault passed before the validator had rejoined, the next start had all 31 blocks and its journal.
+  If it had rejoined, the next start had none of them, although they could be read again. So one passing fault at all archives would hide blocks that the others have pruned, where today it only delays a start.
+  By reading, there is a second flaw. A validator without a `Floor` does not look for [its forgotten votes](bug-w3-backup-votes-twice.md) in the blocks that it takes, so an old journal that comes back could be trusted wrongly.
 
-**Tests.** `TestALastingReadErrorNeedsNoOperator` and `TestRotInAnOvertakenRosterNeedsNoOperator` are expected to fail.
+The second way might be finished: scan such segments again while the validator runs, start again as in [D1g](bug-d1g-a-start-that-cannot-read-its-log.md), and take a journal back only if no later block has been stored.
+That was not built. It changes when a journal is trusted, so it needs a rule in `spec/resume.m`, and it would leave the marks, the checkpoints of a pruned folder and the profiles as they are.
 
-**Cost.** Such a validator counts as down until its operator acts. The refusal itself deletes nothing.
+**Tests.** `TestRotInAnOvertakenRosterNeedsNoOperator` fails without the fix, and `TestAGivenRosterStaysWhileItMayGuardAnything` has the cases in which the file must stay.
+`TestALostDiskAfterAllOthersHaveNewKeys` sees it deleted on real processes. `TestALastingReadErrorNeedsNoOperator` is expected to fail.
+
+**Cost of what is open.** Such a validator counts as down until its operator acts. The refusal itself deletes nothing.

@@ -26,7 +26,7 @@ var failures = []failure{
 	{
 		test:   "TestALastingReadErrorNeedsNoOperator",
 		limit:  "one of ten starts succeeds",
-		reason: "H5d: no start knows that the one before it failed, so each takes the fault for one that may pass",
+		reason: "H5d: each start takes the fault for one that may pass, since going on could cost every copy of the newest blocks",
 	},
 	{
 		test:   "TestABlockThatNobodyHasHoldsUpNoOthers/below_it",
