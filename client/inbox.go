@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"sync"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -10,13 +11,24 @@ import (
 // heap is so many entries that looking up their keys would delay a bundle, if that were left until it is due.
 const heap = 256
 
+// MaxPending suits a log that answers in well under a second. A slow one would take minutes over so many, and whatever was
+// accepted next would wait behind them all. So while an entry has waited for longer than lateAfter, a submission is accepted
+// only if less than a part of MaxPending is unanswered. That part is never small, so a few entries that are stuck shut nobody out.
+const (
+	lateAfter                = 2 * time.Second
+	latePart, leastWhileLate = 8, 1 << 16
+)
+
 // inbox carries submissions to the loop, so that Submit never waits for a signature check or a disk.
 type inbox struct {
 	filled chan struct{} // wakes the loop
 	heaped chan struct{} // wakes it even while it waits for the next bundle to be due
 
+	most int // MaxPending
+
 	mu      sync.Mutex
-	room    int // MaxPending, less the entries that are accepted and unanswered
+	pending int       // entries that are accepted and unanswered
+	oldest  time.Time // when the first of those was accepted; never later than that
 	closed  bool
 	waiting mail
 }
@@ -29,21 +41,26 @@ type mail struct {
 
 type submission struct {
 	count  int
+	at     time.Time
 	answer func(index int, result Result)
 }
 
-func (b *inbox) put(entries []ledger.Entry, answer func(int, Result)) error {
+func (b *inbox) put(now time.Time, entries []ledger.Entry, answer func(int, Result)) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {
 	case b.closed:
 		return ErrClosed
-	case len(entries) > b.room:
+	case b.pending+len(entries) > b.most:
 		return ErrOverloaded
+	case b.pending >= max(b.most/latePart, leastWhileLate) && now.Sub(b.oldest) > lateAfter:
+		return ErrOverloaded
+	case b.pending == 0:
+		b.oldest = now
 	}
 	m := &b.waiting
-	b.room -= len(entries)
-	m.submissions = append(m.submissions, submission{len(entries), answer})
+	b.pending += len(entries)
+	m.submissions = append(m.submissions, submission{len(entries), now, answer})
 	for _, e := range entries {
 		e.Body = bytes.Clone(e.Body)
 		m.entries = append(m.entries, e)
@@ -75,10 +92,16 @@ func (b *inbox) swap(used mail) mail {
 	return waiting
 }
 
-func (b *inbox) release(entries int) {
+// release notes that entries have been answered. Oldest is the first submission that the loop has left, if it has any.
+func (b *inbox) release(entries int, oldest *submission) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.room += entries
+	b.pending -= entries
+	if oldest != nil {
+		b.oldest = oldest.at
+	} else if len(b.waiting.submissions) > 0 {
+		b.oldest = b.waiting.submissions[0].at
+	}
 }
 
 func (b *inbox) close() {

@@ -25,6 +25,7 @@ type loop struct {
 	rewinds   int // how often the feed has gone back
 	mail      mail
 	submitted uint64 // numbers submissions
+	oldest    uint64 // no submission before this one is open
 	open      map[uint64]*submission
 	readers   map[uint64]chan<- writer.Reply
 	acquirers []chan struct{}
@@ -163,7 +164,7 @@ func (l *loop) publish(progress Progress) {
 }
 
 func (l *loop) answer(answers []writer.Answer) {
-	l.inbox.release(len(answers))
+	l.inbox.release(len(answers), l.oldestOpen())
 	var s *submission
 	for i, a := range answers {
 		if i == 0 || a.Request != answers[i-1].Request {
@@ -174,6 +175,13 @@ func (l *loop) answer(answers []writer.Answer) {
 		}
 		s.answer(a.Index, Result(a.Result))
 	}
+}
+
+func (l *loop) oldestOpen() *submission {
+	for l.oldest <= l.submitted && l.open[l.oldest] == nil {
+		l.oldest++
+	}
+	return l.open[l.oldest]
 }
 
 // abandon answers for everything that the stopped client had accepted.

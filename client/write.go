@@ -104,7 +104,7 @@ func (c *Client) submit(entries []ledger.Entry, answer func(index int, result Re
 	if c.running.Err() != nil {
 		return c.closed()
 	}
-	return c.inbox.put(entries, answer)
+	return c.inbox.put(c.clock.now(), entries, answer)
 }
 
 // Commit submits entries, as Submit does, and waits for their results, in order. If ctx ends, the client

@@ -263,3 +263,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S6c: lowered quotas let more accounts be frozen than the bound](bug-s6c-frozen-beyond-the-bound.md): a freeze is now also held to the total.
 - [H4c: a large update on a gateway's narrow link (open)](bug-h4c-a-large-update-on-a-narrow-link.md): still open; each change of source puts another copy on the link.
 - [H7d: a finished period's statement was refused in a stall (partly open)](bug-h7d-a-finished-period-in-a-stall.md): a camt.053 now comes from the history alone. Open at a gateway with a horizon.
+- [H7d: a finished period's camt.053 is refused in a stall (open)](bug-h7d-a-finished-period-in-a-stall.md): still open; its balances are counted back from a present one.
+- [H4d: a gateway took on a backlog that a slow log needed minutes for](bug-h4d-a-backlog-of-minutes.md): while the backlog is late, less of it is allowed.
+- [H2w: a submission outlasted its wait behind stalled uploads](bug-h2w-a-wait-behind-stalled-uploads.md): the wait for a place ends with the request's own.

@@ -24,7 +24,7 @@ Nothing was lost. With 55% of that core taken away it fails at will.
 | The fix, two runs | 52 and 24 | 1,030,000 and 990,000 |
 
 The storms of views are gone, but **the fault still fails on so little of a core.** There the fleet logs under 7,000 transfers a second, and the flood and the load that follows it come to over a million.
-That is the time to drain, which the promise allows for and the fault's two minutes do not. With the core to itself, the fault drained in 37 s.
+That is the time to drain, which the promise allows for and the fault's two minutes do not. With the core to itself, the fault drained in 37 s. The size of that backlog was a bug of its own, since mended: [H4d](bug-h4d-a-backlog-of-minutes.md).
 
 **What was tried and failed.** The first guess was that `maxLag` believed too little of a validator's lateness. The trace refuted it: no leader was given up for want of tenure. The first form of the fix counted every later view and never forgot between seals. Three rows of `TestFaultTable` then missed their limits, since a dead leader was given longer.
 For one release, CI excused a late drain

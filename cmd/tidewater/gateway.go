@@ -36,7 +36,7 @@ type gatewayCommand struct {
 	// a processor's only gateway is the writer before its first transfer. Turn it on for every gateway of a processor but one. See
 	// journal/gateway.md, on failover.
 	Standby    bool `help:"Follow the log, but become the processor's writer only when given work."`
-	MaxPending int  `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries, and 413 to one request with more (default: 524288)."`
+	MaxPending int  `placeholder:"N" help:"Answer 429 beyond this many uncommitted entries (sooner while the log is slow), and 413 to one request with more (default: 524288)."`
 
 	// With a replaced key the gateway can read the memos of its time, so older payments keep their details, and an older message
 	// that is sent again gets its first status. It is off since it needs that key's file, which must stay secret. Turn it on after

@@ -68,7 +68,7 @@ func readMessage(body io.Reader) ([]byte, *api.Problem) {
 
 // submitMessage answers with the status of each transaction, once all are final or the wait has run out.
 func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, error) {
-	data, p := receive(g, in, readMessage)
+	data, p := receive(ctx, g, in, readMessage)
 	if p != nil {
 		return nil, p
 	}

@@ -316,7 +316,7 @@ func (r *rotations) generate(key ledger.Key) (keys.Signer, error) {
 }
 
 func (g *gateway) rotate(ctx context.Context, in *upload) (*answer[api.Result], error) {
-	request, p := receive(g, in, readOnlyKey)
+	request, p := receive(ctx, g, in, readOnlyKey)
 	if p != nil {
 		return nil, p
 	}

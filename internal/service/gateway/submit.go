@@ -37,8 +37,8 @@ func (u *upload) Resolve(ctx huma.Context) []error {
 	return nil
 }
 
-// receive has parse read the body.
-func receive[T any](g *gateway, in *upload, parse func(io.Reader) (T, *api.Problem)) (value T, p *api.Problem) {
+// receive has parse read the body. The wait for a turn ends with ctx, but a free place is taken even then.
+func receive[T any](ctx context.Context, g *gateway, in *upload, parse func(io.Reader) (T, *api.Problem)) (value T, p *api.Problem) {
 	r := in.request
 	defer func() {
 		if p != nil && r.Header.Get("Expect") == "" {
@@ -48,10 +48,10 @@ func receive[T any](g *gateway, in *upload, parse func(io.Reader) (T, *api.Probl
 	if r.ContentLength > api.MaxBody {
 		return value, tooLarge()
 	}
-	turn, cancel := context.WithTimeout(r.Context(), readTimeout/2)
+	turn, cancel := context.WithTimeout(ctx, readTimeout/2)
 	defer cancel()
 	uploads := callerOf(r).uploads
-	if uploads.Acquire(turn, 1) != nil {
+	if !uploads.TryAcquire(1) && uploads.Acquire(turn, 1) != nil {
 		return value, api.Problemf(api.Overloaded,
 			"%d other bodies of this token are still arriving; send this again shortly", maxUploads)
 	}
@@ -66,7 +66,7 @@ func receive[T any](g *gateway, in *upload, parse func(io.Reader) (T, *api.Probl
 // submitter returns the handler that takes a form.
 func (g *gateway) submitter(f *form) func(context.Context, *upload) (*answer[api.Results], error) {
 	return func(ctx context.Context, in *upload) (*answer[api.Results], error) {
-		drafts, p := receive(g, in, func(body io.Reader) ([]draft, *api.Problem) {
+		drafts, p := receive(ctx, g, in, func(body io.Reader) ([]draft, *api.Problem) {
 			return f.read(body, in.request.ContentLength)
 		})
 		if p != nil {
