@@ -266,3 +266,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H7d: a finished period's camt.053 is refused in a stall (open)](bug-h7d-a-finished-period-in-a-stall.md): still open; its balances are counted back from a present one.
 - [H4d: a gateway took on a backlog that a slow log needed minutes for](bug-h4d-a-backlog-of-minutes.md): while the backlog is late, less of it is allowed.
 - [H2w: a submission outlasted its wait behind stalled uploads](bug-h2w-a-wait-behind-stalled-uploads.md): the wait for a place ends with the request's own.
+- [H5u: no audit could start once every founder had a new key](bug-h5u-stranded-audit.md): it takes a copy of `/plan`.
+- [D3e: an export that was cut while its audit ran was continued with zeros](bug-d3e-an-export-cut-while-it-is-written.md): the audit fails at its next block.

@@ -26,6 +26,7 @@ type auditCommand struct {
 	KeyFile   string                        `group:"What to audit" placeholder:"FILE" help:"An auditor's key. Validators do not give the whole log to a processor's."`
 	Validator []ledger.ValidatorID          `group:"What to audit" placeholder:"ID" help:"Read this validator's log only; with several, compare them (default: whoever has the blocks)."`
 	Address   map[ledger.ValidatorID]string `group:"What to audit" placeholder:"ID=HOST:PORT" mapsep:"," help:"Reach a validator at another address than the roster's."`
+	Roster    string                        `group:"What to audit" placeholder:"FILE" help:"A copy of a validator's /plan, to find the fleet once no validator has its founding key."`
 	File      []string                      `group:"What to audit" placeholder:"RAW" sep:"none" help:"Read an exported --raw file, offline; with --validator, compare the two."`
 
 	Until *uint64 `group:"How far" placeholder:"POSITION" help:"Stop at exactly this position."`
@@ -101,6 +102,9 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince, Before: c.NetBefore}); c.Net || r != (audit.Range{}) {
 		o.Net = &r
 	}
+	if c.Roster != "" {
+		o.Spare = append(o.Spare, c.Roster)
+	}
 	for _, path := range c.File {
 		o.Spare = append(o.Spare, path, audit.SealsOf(path))
 	}
@@ -123,11 +127,21 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		network := audit.Dial(genesis, key.Private(), c.Address)
 		defer network.Close()
 		network.Patience = c.Patience
+		if c.Roster != "" {
+			plan, err := os.ReadFile(c.Roster)
+			if err != nil {
+				return err
+			} else if err := network.Meet(genesis, plan); err != nil {
+				return fmt.Errorf("%s is not a copy of this network's /plan: %w", c.Roster, err)
+			}
+		}
 		o.Sources = append(o.Sources, network.Sources(c.Validator...)...)
 	}
 	report, err := audit.Run(ctx, o)
 	if fault := new(audit.Fault); errors.As(err, &fault) && out.JSON {
 		return errors.Join(err, out.print(map[string]any{"error": err.Error(), "first_bad_position": fault.Position, "fault": fault}, ""))
+	} else if errors.Is(err, audit.ErrNoLink) && c.Roster == "" {
+		return fmt.Errorf("%w; if no validator has its founding key any more, give --roster", err)
 	} else if report == nil {
 		return err
 	}

@@ -169,8 +169,9 @@ type output struct {
 	file    *os.File
 	buffer  *bufio.Writer
 	written extent
-	pipe    bool // or anything else that cannot be cut back
-	mute    bool // it has had what is being written, which is only counted
+	dropped int64 // of that, by cut
+	pipe    bool  // or anything else that cannot be cut back
+	mute    bool  // it has had what is being written, which is only counted
 }
 
 // repeating tells outputs whether an earlier run has written what comes next.
@@ -187,7 +188,7 @@ func openOutput(path string, keep extent) (*output, error) {
 	if path == "" {
 		return nil, nil
 	}
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -232,8 +233,8 @@ func (o *output) cut(length int64) error {
 	if info.Size() < length {
 		return fmt.Errorf("%s is shorter than what the audit has written to it", o.file.Name())
 	}
-	_, err = o.file.Seek(length, io.SeekStart)
-	return errors.Join(err, o.file.Truncate(length))
+	o.dropped = o.written.Length - length
+	return o.file.Truncate(length)
 }
 
 func (o *output) write(data []byte) {
@@ -246,6 +247,12 @@ func (o *output) write(data []byte) {
 	}
 }
 
+// Write implements io.Writer. As with write, a failure shows at the next flush.
+func (o *output) Write(data []byte) (int, error) {
+	o.write(data)
+	return len(data), nil
+}
+
 func (o *output) extent() extent {
 	if o == nil {
 		return extent{}
@@ -253,11 +260,23 @@ func (o *output) extent() extent {
 	return o.written
 }
 
+// flush fails if the name no longer leads to a file of the length that was written. Since writes append, a cut stays visible.
 func (o *output) flush() error {
 	if o == nil {
 		return nil
 	}
-	return o.buffer.Flush()
+	if err := o.buffer.Flush(); err != nil || o.pipe {
+		return err
+	}
+	open, err := o.file.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(o.file.Name())
+	if err == nil && (!os.SameFile(open, named) || named.Size() != o.written.Length-o.dropped) {
+		err = fmt.Errorf("%s has been cut, added to or replaced while the audit was writing it", o.file.Name())
+	}
+	return err
 }
 
 // sync makes a file durable. A pipe is only flushed, since the system refuses to sync one.

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -17,10 +18,10 @@ import (
 // ErrUnavailable marks a block that no validator would serve in time, or an end of the log that too few would confirm.
 var ErrUnavailable = errors.New("the log is unavailable")
 
-var (
-	errNoLink   = errors.New("it cannot be reached, or does not accept this key")
-	errNoAnswer = errors.New("it does not answer")
-)
+// ErrNoLink marks a validator with which no connection could be made.
+var ErrNoLink = errors.New("it cannot be reached, or does not accept this key")
+
+var errNoAnswer = errors.New("it does not answer")
 
 // Network is an auditor's connections to validators. One audit uses it at a time.
 //
@@ -77,6 +78,22 @@ func Dial(genesis *ledger.Genesis, key *keys.Private, addresses map[ledger.Valid
 	}
 	n.learn(n.longest)
 	return n
+}
+
+// Meet adds the validators in a copy of some validator's /plan to those who can be asked. It is the only way to a fleet in which
+// nobody has a founding key. A false copy can do no more than a lying validator that shows the same amendments.
+func (n *Network) Meet(genesis *ledger.Genesis, plan []byte) error {
+	var copied struct {
+		Amendments []*ledger.Amendment `json:"amendments"`
+	}
+	if err := json.Unmarshal(plan, &copied); err != nil {
+		return err
+	}
+	roster, err := ledger.NewRoster(genesis).Follow(n.Scheme, copied.Amendments)
+	if err == nil {
+		n.learn(roster)
+	}
+	return err
 }
 
 // Close breaks every connection.
@@ -187,7 +204,7 @@ func wait[M wire.Message](ctx context.Context, n *Network, c *call, timeout time
 			return failed(errNoAnswer)
 		case <-redialled:
 			if n.isDown(c.to) {
-				return failed(errNoLink)
+				return failed(ErrNoLink)
 			}
 		case m := <-c.answer:
 			if answer, ok := m.(M); ok {
@@ -195,7 +212,7 @@ func wait[M wire.Message](ctx context.Context, n *Network, c *call, timeout time
 			} else if refusal, ok := m.(*wire.Refusal); ok {
 				return failed(refusal)
 			}
-			return failed(errNoLink)
+			return failed(ErrNoLink)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (a *auditor) save() error {
 		return err
 	}
 	sum := sha256.New()
-	w := io.MultiWriter(o.buffer, sum)
+	w := io.MultiWriter(o, sum)
 	_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(head))), head...))
 	err = errors.Join(err, a.state.WriteBalances(w))
 	o.write(sum.Sum(nil))

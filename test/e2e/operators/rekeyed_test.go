@@ -75,3 +75,28 @@ func TestALostDiskAfterAllOthersHaveNewKeys(t *testing.T) {
 	c.Kill(&c.Validators[1].Process) // so that the log needs its vote
 	c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
 }
+
+func TestAnAuditFromGenesisAfterEveryFounderHasANewKey(t *testing.T) {
+	t.Parallel()
+	c, _ := startMovers(t)
+	for id := range ledger.ValidatorID(4) {
+		old, name := c.Genesis.Validators[id], fmt.Sprint("fresh", id)
+		key, file := c.keygen(old.Operator, "validator", name, "--region", old.Region, "--address", old.Address)
+		c.enact(c.approve(name, "--rekey", fmt.Sprint(id, "=", file)), func() {})
+		c.restartWith(id, "key="+key)
+		c.await(id, "vote with its new key", func(s *validator.Status) bool { return s.Voting })
+	}
+	if result := c.Run("audit", "--patience", "1s"); result.Code != 1 || !strings.Contains(result.Stderr, "--roster") {
+		t.Errorf("from genesis alone: %+v", result)
+	}
+	plan, file := c.plan(), c.path("plan.json")
+	check(t, durable.WriteJSON(file, plan, 0o600))
+	c.Run("audit", "--roster", file).Must(t)
+	c.Run("audit", "--roster", file, "--validator", "2").Must(t)
+
+	plan.Amendments = plan.Amendments[1:]
+	check(t, durable.WriteJSON(file, plan, 0o600))
+	if result := c.Run("audit", "--roster", file); result.Code != 1 || !strings.Contains(result.Stderr, "is not a copy") {
+		t.Errorf("with a false plan: %+v", result)
+	}
+}
