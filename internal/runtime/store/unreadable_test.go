@@ -246,7 +246,9 @@ func TestBlocksThatAStartCannotReadComeBackWhenItCan(t *testing.T) {
 // So whichever segment a start cannot read, it stops, reaches its height, or calls for another once the fault has passed.
 func TestAStartThatCannotReadItsBlocksReachesItsHeightInTheEnd(t *testing.T) {
 	s := told()
-	for name, disk := range map[string]*vfs.MemFS{"whole": s.written(t), "pruned": s.prunedDisk(t)} {
+	whole := s.written(t)
+	must(t, s.start(t, whole).Close()) // so that every block is in a finished segment, wherever the segments happen to end
+	for name, disk := range map[string]*vfs.MemFS{"whole": whole, "pruned": s.prunedDisk(t)} {
 		newest := newestSegment(t, disk)
 		finished := slices.DeleteFunc(list(t, disk, "log"), func(path string) bool { return !strings.HasSuffix(path, walSeries) || path == newest })
 		for fault, kind := range readFaults {
