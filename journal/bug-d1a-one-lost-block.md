@@ -1,6 +1,6 @@
 # D1a: one block that nobody had kept all older ones from being fetched (partly open)
 
-Date: 2027-01-06. Commit: 1704130. Status: current.
+Date: 2027-01-06. Commit: 0b86ed1. Status: current.
 
 **How it showed.** By reading, and then in a test. Every peer lacked block 37 of 59. After an hour of simulated time, a wiped validator still lacked blocks 1 to 40.
 So each disk that was replaced took away a copy of blocks that could have been saved. It never said `complete`.
@@ -28,7 +28,19 @@ Nothing that the validator can compute from the head tells the copy from B, so o
 A newly sealed nonce of its own could show that they were not, but the block would still rest on its seal and not on the head. Block 36 of the test is such a block.
 
 *Those from an older scan down could be fetched safely, but are not.* The block above the lost one names a manifest that peers have deleted. Validators could keep every manifest and fetch those that they lack, which adds a kind of
-stored data, of about 1.4 MB for each checkpoint of 150 million accounts. Or one could compute it again, by replaying the log from genesis on a second state. Either would limit the loss to the blocks since a checkpoint. Neither was tried.
+stored data, of about 1.4 MB for each checkpoint of 150 million accounts. Or one could compute it again, by replaying the log from genesis on a second state. Either would limit the loss to the blocks since a checkpoint. The second was not tried.
+
+**Keeping every manifest was tried, and not taken.** The store renamed a manifest where it deletes it, and served it, and a stuck descent fetched the one that the block above its hole names. It was run in the test's log, with scans that end at 23, 35, 47 and 59.
+
+| Lost block | Holes, if peers have kept their disks | Holes, if peers have refilled theirs |
+|---|---|---|
+| 37 | 36 and 37 | 1 to 37 |
+| 30 | 30 | 1 to 30 |
+| 20 | 1 to 20, since block 21 names no manifest | 1 to 20 |
+
+So it works only while some peer has the disk on which it computed that manifest. A refilled disk has the blocks but no old manifests, and disks that are replaced one after another are just what this bug is about.
+To hold, manifests would have to be fetched, checked, counted for `complete` and pruned as blocks are, and found by walking down from the head. That is a new kind of stored data, of about 500 MB a day at full size, and was not built.
+Block 36 would stay missing even then.
 
 **Tests.** `TestABlockThatNobodyHasHoldsUpNoOthers`, whose part "below it" is expected to fail, and `TestANewValidatorIsAskedForABlockThatNobodyHad`. Each fails without the fix.
 `TestAValidatorThatIsCutOffTakesNoForgeryBelowAGap` is the attack on the leap. `TestBlocksBelowALostOneComeIfAManifestNamesThem` fails without the second fix,
