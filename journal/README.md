@@ -268,3 +268,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H2w: a submission outlasted its wait behind stalled uploads](bug-h2w-a-wait-behind-stalled-uploads.md): the wait for a place ends with the request's own.
 - [H5u: no audit could start once every founder had a new key](bug-h5u-stranded-audit.md): it takes a copy of `/plan`.
 - [D3e: an export that was cut while its audit ran was continued with zeros](bug-d3e-an-export-cut-while-it-is-written.md): the audit fails at its next block.
+- [S2a: `--remove-auditor` could leave the stolen key](bug-s2a-two-auditors-of-one-name.md): a name has one key, and a removal takes all that it has.

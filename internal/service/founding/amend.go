@@ -63,11 +63,12 @@ func Propose(roster *ledger.Roster, changes Changes) (*Proposal, error) {
 		return nil, err
 	}
 	for _, name := range changes.RemoveAuditors {
-		i := slices.IndexFunc(roster.Auditors, func(p ledger.Party) bool { return p.Name == name })
-		if i < 0 {
+		// A review refuses a second key under one name, but the log does not. If there are several, none may be left behind.
+		named := slices.DeleteFunc(slices.Clone(roster.Auditors), func(p ledger.Party) bool { return p.Name != name })
+		if len(named) == 0 {
 			return nil, fmt.Errorf("there is no auditor %q", name)
 		}
-		a.Auditors = append(a.Auditors, roster.Auditors[i])
+		a.Auditors = append(a.Auditors, named...)
 	}
 	if err := changes.changeRules(&a, roster); err != nil {
 		return nil, err

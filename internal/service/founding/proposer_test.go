@@ -211,3 +211,27 @@ func TestAKeyThatWasMadeForAnotherNetworkIsRefused(t *testing.T) {
 	_, err = Assemble(charter, append(descriptors, late))
 	wantError(t, err, "another network")
 }
+
+func TestAnAuditorsNameLeavesNoKeyBehind(t *testing.T) {
+	folders, descriptors := founders(t)
+	roster := ledger.NewRoster(must(Assemble(charter, descriptors)))
+	second := joining(descriptors)(Folder(t.TempDir()), Auditor, "ash", "")
+	_, err := Propose(roster, Changes{Add: []Member{second}})
+	wantError(t, err, "has the name of another")
+
+	swapped := amended(t, roster, Changes{Add: []Member{second}, RemoveAuditors: []string{"ash"}}, folders)
+	if !slices.Equal(swapped.Auditors, []ledger.Party{second.Party}) {
+		t.Errorf("after a swap the auditors are %v", swapped.Auditors)
+	}
+
+	unreviewed := &ledger.Amendment{Previous: roster.Hash, Auditors: []ledger.Party{second.Party}}
+	for i, f := range folders {
+		terms := unreviewed.Terms()
+		signature := must(must(f.OperatorKey()).SignMessage(terms[:]))
+		unreviewed.Approvals = append(unreviewed.Approvals, ledger.Approval{Operator: uint16(i), Signature: signature})
+	}
+	both := must(roster.Amend(keys.BLS, unreviewed))
+	if removed := must(Propose(both, Changes{RemoveAuditors: []string{"ash"}})).Amendment.Auditors; !slices.Equal(removed, both.Auditors) {
+		t.Errorf("of two keys under one name, %d are removed", len(removed))
+	}
+}

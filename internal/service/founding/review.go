@@ -41,6 +41,10 @@ func checkChanges(before, after *ledger.Roster, a *ledger.Amendment) error {
 		if slices.Contains(a.Auditors[:i], p) {
 			return fmt.Errorf("auditor %q is changed twice", p.Name)
 		}
+		namesake := func(other ledger.Party) bool { return other.Name == p.Name && other != p }
+		if slices.Contains(after.Auditors, p) && slices.ContainsFunc(after.Auditors, namesake) { // a stolen key is removed by name
+			return fmt.Errorf("auditor %q has the name of another: remove that one too, or choose a new name", p.Name)
+		}
 	}
 	for i, p := range a.Processors { // a lost key is replaced by name
 		if slices.ContainsFunc(after.Processors[:len(before.Processors)+i], func(other ledger.Party) bool { return other.Name == p.Name }) {
