@@ -29,6 +29,8 @@ type loop struct {
 	open      map[uint64]*submission
 	readers   map[uint64]chan<- writer.Reply
 	acquirers []chan struct{}
+
+	stepWaiters []chan struct{} // see awaitStep
 }
 
 func newLoop(c *Client, config writer.Config) *loop {
@@ -63,6 +65,10 @@ func (l *loop) run() {
 		l.takeMail()
 		effects, deadline := l.writer.Step(l.clock.now())
 		l.apply(&effects)
+		for _, stepped := range l.stepWaiters {
+			close(stepped)
+		}
+		l.stepWaiters = nil
 
 		// Until the next bundle is due, submissions gather in the inbox without waking the loop for each.
 		filled = l.inbox.filled

@@ -41,6 +41,11 @@ func testPayments(p *processor) {
 		p.Errorf("returning 30 and 71 of 100 gave %v", err)
 	}
 	expect(ledger.Posted)(c.Return(p.ctx, ledger.KeyOf(5), accepted.Position, 30))
+	// With no time to wait, one call still passes the turn that is taken, and counts it.
+	hurried, paid := client.Returns{Client: c, Deadline: time.Now()}, client.Payment{Position: accepted.Position, From: payer, To: payee}
+	if _, err := hurried.Commit(p.ctx, paid.Return(ledger.KeyOf(99), 71)); !errors.Is(err, client.ErrNotReturnable) {
+		p.Errorf("returning 30 and 71 of 100 without waiting gave %v", err)
+	}
 	cancelled, cancel := context.WithCancel(p.ctx)
 	cancel()
 	if r, err := c.Transfer(cancelled, ledger.KeyOf(98), payer, payee, 1); r.Status != client.Pending || !errors.Is(err, context.Canceled) {

@@ -49,7 +49,7 @@ func (p Payment) Return(key ledger.Key, amount int64) ledger.Entry {
 	return ledger.Entry{Key: key, From: p.To, To: p.From, Amount: amount, Returns: p.Position}
 }
 
-// Return gives back all or part of the payment to the processor at a position.
+// Return gives back all or part of the payment to the processor at a position. If ctx ends first, it may not have been submitted: see Returns.Deadline.
 func (c *Client) Return(ctx context.Context, key ledger.Key, position uint64, amount int64) (Result, error) {
 	returns := Returns{Client: c}
 	paid, err := returns.at(ctx, position)
@@ -70,6 +70,9 @@ type Returns struct {
 	// Known, if not nil, returns the entry at a position from the caller's own record of the feed. Validators are asked
 	// for any that it lacks.
 	Known func(position uint64) (ledger.Logged, bool)
+	// Deadline, if not zero, ends Commit's wait for the result, as in Client.CommitBy. The context also ends its search for the
+	// payment's next turn, which starts afresh with each call. So a caller that does not want to wait sets this, and leaves the context some time.
+	Deadline time.Time
 }
 
 func (r Returns) known(position uint64) (ledger.Logged, bool) {
@@ -215,7 +218,7 @@ func (r Returns) Commit(ctx context.Context, chain ...ledger.Entry) ([]Result, e
 		if err != nil {
 			return nil, err
 		}
-		all, err := r.Client.Commit(ctx, claimed...)
+		all, err := r.Client.CommitBy(ctx, r.Deadline, claimed...)
 		if len(all) == 0 {
 			return nil, err
 		}

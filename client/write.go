@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -114,10 +115,18 @@ func (c *Client) submit(entries []ledger.Entry, answer func(index int, result Re
 // A ctx that is cancelled already submits nothing. Its results are Pending all the same, since an earlier copy may be logged.
 // A deadline only ends the wait.
 func (c *Client) Commit(ctx context.Context, entries ...ledger.Entry) ([]Result, error) {
-	return c.commit(ctx, c.Submit, entries)
+	return c.CommitBy(ctx, time.Time{}, entries...)
 }
 
-func (c *Client) commit(ctx context.Context, submit func([]ledger.Entry, func(int, Result)) error, entries []ledger.Entry) ([]Result, error) {
+// CommitBy is Commit that waits for validators only until a deadline, unless that is zero. However early the deadline is, it returns
+// what the client can tell by itself, such as that a key is taken; only ctx cuts that short. It is for a caller that must then try another key.
+func (c *Client) CommitBy(ctx context.Context, deadline time.Time, entries ...ledger.Entry) ([]Result, error) {
+	return c.commit(ctx, deadline, c.Submit, entries)
+}
+
+func (c *Client) commit(
+	ctx context.Context, deadline time.Time, submit func([]ledger.Entry, func(int, Result)) error, entries []ledger.Entry,
+) ([]Result, error) {
 	results, left, answered := make([]Result, len(entries)), len(entries), make(chan struct{})
 	for i := range entries {
 		results[i].Key = entries[i].Key
@@ -137,12 +146,14 @@ func (c *Client) commit(ctx context.Context, submit func([]ledger.Entry, func(in
 	if err != nil || len(entries) == 0 {
 		return nil, err
 	}
+	var late <-chan time.Time
+	if !deadline.IsZero() {
+		late = time.After(time.Until(deadline))
+	}
 	select {
 	case <-answered:
-		if slices.ContainsFunc(results, func(r Result) bool { return r.Status == Pending }) {
-			return results, c.closed()
-		}
-		return results, nil
+	case <-late:
+		err = cmp.Or(c.awaitStep(ctx), context.DeadlineExceeded)
 	case <-ctx.Done():
 		err = ctx.Err()
 	case <-c.stuck():
@@ -150,11 +161,27 @@ func (c *Client) commit(ctx context.Context, submit func([]ledger.Entry, func(in
 	}
 	mu.Lock()
 	defer mu.Unlock()
-	return slices.Clone(results), err
+	switch {
+	case left > 0:
+		return slices.Clone(results), err
+	case slices.ContainsFunc(results, func(r Result) bool { return r.Status == Pending }):
+		return results, c.closed()
+	}
+	return results, nil
+}
+
+// awaitStep returns once the writer has taken all earlier submissions, and has answered those that need no validator.
+func (c *Client) awaitStep(ctx context.Context) error {
+	stepped := make(chan struct{})
+	if err := c.post(ctx, func(l *loop) { l.stepWaiters = append(l.stepWaiters, stepped) }); err != nil {
+		return err
+	}
+	_, err := await(ctx, c, stepped)
+	return err
 }
 
 func (c *Client) commitOne(ctx context.Context, entry ledger.Entry) (Result, error) {
-	results, err := c.commit(ctx, c.submit, []ledger.Entry{entry})
+	results, err := c.commit(ctx, time.Time{}, c.submit, []ledger.Entry{entry})
 	if len(results) == 0 {
 		return Result{Key: entry.Key}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -134,6 +135,24 @@ func brokenOff(ctx context.Context) error {
 	return nil
 }
 
+// overtime is for a request that finds its key by passing those that are taken. That search starts afresh with each copy, so
+// if it ended with the wait, a short wait would never submit anything. The context outlasts the wait by the time of a few
+// seals, and is cancelled with the request. The deadline is the end of the wait, for client.CommitBy.
+func (g *gateway) overtime(ctx context.Context) (_ context.Context, deadline time.Time, _ context.CancelFunc) {
+	whole, found := ctx.Value(wholeKey{}).(context.Context)
+	deadline, ends := ctx.Deadline()
+	if !found || !ends || brokenOff(ctx) != nil {
+		return ctx, time.Time{}, func() {}
+	}
+	longer, cancel := context.WithTimeout(context.WithValue(whole, wholeKey{}, whole), max(time.Until(deadline), 0)+g.maxLag()/5)
+	stop := context.AfterFunc(ctx, func() {
+		if brokenOff(ctx) != nil {
+			cancel()
+		}
+	})
+	return longer, deadline, func() { stop(); cancel() }
+}
+
 func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
 
 // serve passes on a request that has a token, if that token has room for it.
@@ -154,9 +173,12 @@ func (cs *callers) serve(w http.ResponseWriter, r *http.Request, next http.Handl
 		v.cancel = nil
 	}()
 	ctx = client.WithReceiptLine(ctx, v.receipts)
+	if r.Method == http.MethodPost {
+		ctx = client.WithReadShare(ctx, readShare{cs, v.caller})
+	}
 	r = r.WithContext(context.WithValue(context.WithValue(ctx, wholeKey{}, ctx), callerKey{}, v.caller))
 	if r.Method == http.MethodPost {
-		next(w, r.WithContext(client.WithReadShare(r.Context(), readShare{cs, v.caller})))
+		next(w, r)
 	} else {
 		cs.using(reads, w, r, func() { next(w, r) })
 	}

@@ -192,3 +192,23 @@ func TestAnAcceptanceIsGivenBackOnceItsGatewayFallsBehind(t *testing.T) {
 		t.Error("it kept the payee until its wait ran out")
 	}
 }
+
+// A gateway that starts while it hears of no seal learns for as long as that lasts.
+func TestAGatewayThatIsLearningSendsAPayeeOn(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	defer n.halt()()
+	c := callerOf(n.another(t, &n.Gateways[1], "--standby"))
+	awaitPath(t, c, "/healthz")
+	asked := time.Now()
+	refused(t, c, "GET", messages+"?wait=2m", nil, api.Learning, "")
+	refused(t, c, "POST", messages+"?wait=2m", strings.NewReader(pacs002(uuid.NewString(), "ACSP", "")), api.Learning, "")
+	if time.Since(asked) >= 2*time.Minute {
+		t.Error("it kept the payee until its wait ran out")
+	}
+	asked = time.Now()
+	refused(t, c, "POST", messages+"?wait=3s", strings.NewReader(pacs008(credit(1, tag("UETR", uuid.NewString()), "1", ""))), api.Learning, "")
+	if time.Since(asked) < 3*time.Second {
+		t.Error("it did not let a payment wait")
+	}
+}

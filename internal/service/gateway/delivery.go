@@ -32,7 +32,9 @@ type delivery struct {
 // deliver waits for a message only while the gateway is current. A payment's time limit is shorter than a long wait,
 // so the payee must hear in time that it should ask its standby.
 func (g *gateway) deliver(ctx context.Context, in *deliveryInput) (*delivery, error) {
-	if err := g.awaitISO(ctx); err != nil {
+	brief, cancel := context.WithTimeout(ctx, recheckEvery)
+	defer cancel()
+	if err := g.awaitISO(brief); err != nil {
 		return nil, err
 	}
 	for after, recheck := uint64(in.After), time.Now().Add(recheckEvery); ; {

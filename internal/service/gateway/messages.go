@@ -55,6 +55,28 @@ func (g *gateway) awaitISO(ctx context.Context) error {
 	return nil
 }
 
+// awaitMessageTime returns the log's time once the gateway can take a message. A status report waits for that only while the
+// gateway is current, since its payments' time runs out meanwhile, and a standby may be ready.
+func (g *gateway) awaitMessageTime(ctx context.Context, data []byte) (time.Time, error) {
+	await := func(ctx context.Context) (time.Time, error) {
+		if err := g.awaitISO(ctx); err != nil {
+			return time.Time{}, err
+		}
+		return g.awaitTime(ctx)
+	}
+	current, cancel := g.whileCurrent(ctx)
+	defer cancel()
+	now, err := await(current)
+	if err == nil || current.Err() == nil || ctx.Err() != nil {
+		return now, err
+	}
+	// Only the family is taken from this reading, and that does not depend on the time.
+	if message, _ := g.scheme.Read(data, time.Now()); message != nil && message.Family == iso20022.StatusReport {
+		return time.Time{}, context.Cause(current)
+	}
+	return await(ctx)
+}
+
 func readMessage(body io.Reader) ([]byte, *api.Problem) {
 	data, err := io.ReadAll(io.LimitReader(body, iso20022.MaxBytes+1))
 	if len(data) > iso20022.MaxBytes {
@@ -77,10 +99,7 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 		return nil, api.Problemf(api.Overloaded, "this token's messages that await answers take %d MiB; send this again shortly", maxMessageBytes>>20)
 	}
 	defer room.Release(size)
-	if err := g.awaitISO(ctx); err != nil {
-		return nil, err
-	}
-	now, err := g.awaitTime(ctx) // holds lapse by the log's clock, and not by this machine's
+	now, err := g.awaitMessageTime(ctx, data) // holds lapse by the log's clock, and not by this machine's
 	if err != nil {
 		return nil, err
 	}
@@ -281,12 +300,14 @@ func (x *exchange) answer(ctx context.Context) error {
 	// An answer can fail and leave its hold open, as it does while a party is suspended. Its key is then spent, so an answer
 	// that comes after that takes the next.
 	began := x.client.Progress().Position
+	overtime, deadline, cancel := x.overtime(ctx)
+	defer cancel()
 	for attempt := uint64(0); len(answering) > 0; attempt++ {
 		entries := make([]ledger.Entry, len(answering))
 		for n, i := range answering {
 			entries[n] = x.answerEntry(i, payers[i], attempt)
 		}
-		results, err := x.commit(ctx, entries)
+		results, err := x.commitBy(overtime, deadline, entries)
 		if err != nil && attempt == 0 {
 			return err
 		}
@@ -431,6 +452,8 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		x.encrypt(e, e.To.Processor, &t.Details)
 		byPayment[e.Returns] = append(byPayment[e.Returns], i)
 	}
+	overtime, deadline, cancel := x.overtime(ctx)
+	defer cancel()
 	var payments sync.WaitGroup
 	own := make([]client.Result, len(x.transactions))
 	for _, indexes := range byPayment {
@@ -439,7 +462,7 @@ func (x *exchange) giveBack(ctx context.Context) error {
 				if brokenOff(ctx) != nil {
 					return
 				}
-				results, err := x.returns().Commit(ctx, x.transactions[i].Entry)
+				results, err := x.returns(deadline).Commit(overtime, x.transactions[i].Entry)
 				if errors.Is(err, client.ErrNotReturnable) {
 					x.reject(i, iso20022.NotReturnable, err.Error())
 				} else if len(results) > 0 {

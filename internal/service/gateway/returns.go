@@ -17,8 +17,8 @@ import (
 // returnsAtOnce bounds the returns of one request that are under way together.
 const returnsAtOnce = 256
 
-func (g *gateway) returns() client.Returns {
-	return client.Returns{Client: g.client, Known: func(position uint64) (ledger.Logged, bool) {
+func (g *gateway) returns(deadline time.Time) client.Returns {
+	return client.Returns{Client: g.client, Deadline: deadline, Known: func(position uint64) (ledger.Logged, bool) {
 		event, found, _ := g.history.Event(position)
 		return event, found
 	}}
@@ -38,7 +38,7 @@ func (g *gateway) checkReturns(ctx context.Context, entries []ledger.Entry) (ind
 		ctx, cancel = context.WithTimeout(ctx, time.Until(end)/4*3)
 		defer cancel()
 	}
-	return g.returns().Check(ctx, entries)
+	return g.returns(time.Time{}).Check(ctx, entries)
 }
 
 // refuseIfNew is for a request whose payments cannot be read now, though they may have been for an earlier copy. A refusal says
@@ -128,10 +128,12 @@ func (g *gateway) commitWithReturns(ctx context.Context, entries []ledger.Entry)
 	start, results, refusals := time.Now(), make([]client.Result, len(entries)), make([]error, len(parts))
 	var group errgroup.Group
 	group.SetLimit(returnsAtOnce)
+	overtime, deadline, cancel := g.overtime(ctx)
+	defer cancel()
 	for n, part := range parts {
-		commit := g.returns().Commit
+		partCtx, commit := overtime, g.returns(deadline).Commit
 		if n == 0 {
-			commit = g.client.Commit
+			partCtx, commit = ctx, g.client.Commit
 		}
 		group.Go(func() error {
 			some := make([]ledger.Entry, len(part))
@@ -141,7 +143,7 @@ func (g *gateway) commitWithReturns(ctx context.Context, entries []ledger.Entry)
 			if brokenOff(ctx) != nil { // most parts have waited for their place
 				return nil
 			}
-			answers, err := commit(ctx, some...)
+			answers, err := commit(partCtx, some...)
 			for j, i := range part {
 				if len(answers) > 0 {
 					results[i] = answers[j]

@@ -109,6 +109,11 @@ func isPending(r client.Result) bool { return r.Status == client.Pending }
 
 // commit submits all of the entries or none. Those that have no answer when ctx ends are pending.
 func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.Result, error) {
+	return g.commitBy(ctx, time.Time{}, entries)
+}
+
+// commitBy is commit with the deadline of overtime, for entries that are no returns. Those take their own.
+func (g *gateway) commitBy(ctx context.Context, deadline time.Time, entries []ledger.Entry) ([]client.Result, error) {
 	if room := cmp.Or(g.MaxPending, DefaultMaxPending); len(entries) > room { // no wait would help
 		g.metrics.refused.Add(float64(len(entries)))
 		return nil, api.Problemf(api.TooLarge, "this gateway takes at most %d entries at once, by its --max-pending; split the request", room)
@@ -130,7 +135,7 @@ func (g *gateway) commit(ctx context.Context, entries []ledger.Entry) ([]client.
 		return g.commitWithReturns(ctx, entries)
 	}
 	start := time.Now()
-	results, err := g.client.Commit(ctx, entries...)
+	results, err := g.client.CommitBy(ctx, deadline, entries...)
 	if len(results) != len(entries) { // otherwise the error only says why some are pending
 		g.metrics.refused.Add(float64(len(entries)))
 		return nil, err
