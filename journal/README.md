@@ -157,6 +157,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H7b: the refusals of a cut-off gateway kept its callers](bug-h7b-refusals-of-a-cut-off-gateway.md): 429 and `not_committed` now say `behind`, and both clients move on.
 - [H7c: an acceptance waited at a cut-off gateway until its payment lapsed](bug-h7c-an-acceptance-held-by-a-cut-off-gateway.md): a pacs.002 is answered as soon as the gateway finds that it is behind.
 - [H7e: a gateway that was learning kept a payee for its whole wait](bug-h7e-a-payee-held-by-a-learning-gateway.md): fetches and answers get 503 after a second.
+- [H7f: `tidewater events` gave up beside a ready gateway](bug-h7f-events-counted-an-old-failure.md): a quiet stream that is alive clears the count of failures.
 - [H16: with no wait, a payment's later returns were never submitted](bug-h16-returns-that-do-not-wait.md): the search for a free key outlasts the wait.
 - [H8: calls hung while the feed was behind](bug-h8-stuck-feed.md): no call waits for the loop after its context has ended.
 - [H9: timeouts stayed long after healing](bug-h9-slow-after-healing.md): no doubling, and a call for an older view is answered.

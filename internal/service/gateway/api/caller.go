@@ -145,11 +145,12 @@ func (c *Caller) Transfer(ctx context.Context, transfers ...Transfer) ([]Result,
 }
 
 // Events calls visit for each event after a position, until visit returns false. It resumes by itself, at each gateway
-// in turn, for as long as any says that it is only behind or busy. It fails once all have broken off or refused.
+// in turn, for as long as any says that it is only behind or busy. It fails once all have broken off or refused, with no
+// sign of life from any since the first of them did.
 func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) bool) error {
 	urls := c.urls()
 	for turn, broken, pause := 0, 0, firstPause; ; turn, pause = turn+1, min(2*pause, longestPause) {
-		err := c.stream(ctx, urls[turn%len(urls)], after, func(e Event) bool {
+		err := c.stream(ctx, urls[turn%len(urls)], after, func() { broken = 0 }, func(e Event) bool {
 			after, broken, pause = e.Position, 0, firstPause
 			return visit(e)
 		})
@@ -168,7 +169,8 @@ func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) boo
 }
 
 // stream reads events from one connection. It returns errBehind if the gateway ends the stream of its own accord.
-func (c *Caller) stream(ctx context.Context, url string, after uint64, visit func(Event) bool) error {
+// It calls alive for each comment. A stream that has no event to send begins with one.
+func (c *Caller) stream(ctx context.Context, url string, after uint64, alive func(), visit func(Event) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(maxSilence, func() { cancel(errors.New("the stream of events has fallen silent")) })
@@ -186,6 +188,8 @@ func (c *Caller) stream(ctx context.Context, url string, after uint64, visit fun
 			if err := json.Unmarshal(data, &event); err != nil || !visit(event) {
 				return err
 			}
+		} else if bytes.HasPrefix(lines.Bytes(), []byte(":")) {
+			alive()
 		}
 	}
 	return cmp.Or(lines.Err(), errBehind)

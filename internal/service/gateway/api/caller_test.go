@@ -104,6 +104,24 @@ func TestEventsGoOnAtWhicheverGatewayIsCurrent(t *testing.T) {
 	}
 }
 
+// Each gateway dies once while its stream is quiet, and the first is back when the second does.
+func TestEventsOutliveFailuresThatComeOneAtATime(t *testing.T) {
+	var streams atomic.Int32
+	gateways := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "1000") // so that each stream is cut
+		if streams.Add(1) <= 2 {
+			fmt.Fprint(w, ": waiting\n\n")
+		} else {
+			fmt.Fprint(w, "data: {\"position\": 1}\n\n")
+		}
+	}))
+	defer gateways.Close()
+	caller := Caller{URL: gateways.URL, Standbys: []string{gateways.URL}}
+	if err := caller.Events(t.Context(), 0, func(Event) bool { return false }); err != nil {
+		t.Errorf("it gave up after %d streams: %v", streams.Load(), err)
+	}
+}
+
 // A gateway dies in the middle of an answer. Its standby is a little behind, and has less to say.
 func TestNothingOfACutAnswerIsKept(t *testing.T) {
 	failover := func(cut string, standby http.HandlerFunc) *Caller {
