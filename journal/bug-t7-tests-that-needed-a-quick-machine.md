@@ -17,8 +17,15 @@ messages behind 56 handshakes. The first and the last of those took 5.7 s.
 
 With S11e mended, the floods of `TestOneKeyCannotReadThePastFasterThanItsQuota` still needed 20 s of their 30 on those cores. The race detector makes the flood itself so costly that little time is left for its answers.
 
-**Fix.** Under the race detector, and only there, a flood fails if it gets nothing for 30 s. Otherwise it has 30 s in all, as before. The check of the quota is the same in both.
+**Fix.** Under the race detector, and only there, a flood fails if it gets nothing for two minutes. With 22 race builds on five cores, 30 s were too few for one answer. Otherwise it has 30 s in all, as before. The check of the quota is the same in both.
 
 **Tried, and not kept.** A list of free buffers in place of the mesh's `sync.Pool`, from which the race detector drops some at random, saved only a third of the time.
+
+## Hogs that each read one large answer first
+
+The fix of S11e made `TestPeersThatAskAndDoNotReadStarveNobody` fail beside 21 other race builds. Each of its 13 hogs took one answer of 2.8 MB before it stopped reading. A starved node used to cut one
+off while it was still encoding, and now had to serve all 13 before any was stuck.
+
+**Fix.** The one answer that a hog takes is now a receipt. The test also took a refusal of its request for `/metrics` as a sign that a hog was gone, and no longer does.
 
 **Cost.** None to the system. The mesh has one option that only its tests can set.

@@ -196,13 +196,17 @@ func TestPeersThatAskAndDoNotReadStarveNobody(t *testing.T) {
 	f.pay(64, ledger.MaxEntries)
 	for range maxHeavyAnswers + 1 {
 		hog := f.connect(f.Auditor)
+		hog.Send(&wire.GetReceipt{Position: 1}, 0) // a peer takes one answer before it stops reading, so let that be small
 		for range 16 {
 			hog.Send(&wire.GetBlocks{From: 1, Count: wire.MaxBlocks}, 0)
 		}
 	}
 	// Each hog soon has an answer stuck on its way. The one that is left over gets in only if another gives way.
 	eventually(t, "all hogs have asked", func() bool { return f.shows(`tidewater_messages_total{direction="in",kind="GetBlocks"} 208`) })
-	eventually(t, "a hog loses its connection", func() bool { return !f.shows(`tidewater_connections{role="auditor"} 13`) })
+	eventually(t, "a hog loses its connection", func() bool {
+		code, metrics := f.get("/metrics", nil) // which is rationed
+		return code == http.StatusOK && !strings.Contains(metrics, `tidewater_connections{role="auditor"} 13`)
+	})
 	ask[*wire.Receipt](f.connect(f.Processors[0]), &wire.GetReceipt{Position: 1})
 	ask[*wire.Updates](f.connect(f.Processors[0]), &wire.GetUpdates{From: 1, Count: 1})
 }

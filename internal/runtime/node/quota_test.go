@@ -51,7 +51,7 @@ func checkRationed(t *testing.T, began time.Time, got *atomic.Int64, rate, overd
 	t.Helper()
 	// Under the race detector the flood's pace says nothing of the node's, so there it need only never stop.
 	for had := got.Load(); raceDetector() && had <= quotaBurst/2; had = got.Load() {
-		eventually(t, "the flood gets more", func() bool { return got.Load() > had })
+		within(t, 4*patience, "the flood gets more", func() bool { return got.Load() > had })
 	}
 	eventually(t, "the flood uses up its burst", func() bool { return got.Load() > quotaBurst/2 })
 	time.Sleep(time.Second)
