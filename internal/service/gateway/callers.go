@@ -153,6 +153,15 @@ func (g *gateway) overtime(ctx context.Context) (_ context.Context, deadline tim
 	return longer, deadline, func() { stop(); cancel() }
 }
 
+// searchEnded is for a loop that searches the history once for each of many items, under the context of overtime. Without it, the
+// work would go on after its caller has left or been revoked. Nothing has been submitted when it returns an error.
+func searchEnded(ctx context.Context) error {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return api.Problemf(api.Unavailable, "the history could not be searched within the wait; ask again with a longer one, or for less at once")
+	}
+	return ctx.Err()
+}
+
 func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
 
 // serve passes on a request that has a token, if that token has room for it.

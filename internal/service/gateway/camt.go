@@ -75,7 +75,12 @@ func (g *gateway) statementMessage(ctx context.Context, in *statementMessageInpu
 	} else if err := g.dateEmptyPage(&statement, &page, p.since == 0 || in.After > 0); err != nil {
 		return nil, err
 	}
+	overtime, _, cancel := g.overtime(ctx)
+	defer cancel()
 	for i := range page.Lines {
+		if err := searchEnded(overtime); err != nil {
+			return nil, err
+		}
 		line, err := g.entryOf(&page.Lines[i], &holds[i], p.last)
 		if err != nil {
 			return nil, err

@@ -283,7 +283,12 @@ func (x *exchange) noteUnread(i int, logged client.Result) {
 func (x *exchange) answer(ctx context.Context) error {
 	var answering, undecided []int
 	payers := map[int]ledger.ProcessorID{}
+	overtime, deadline, cancel := x.overtime(ctx)
+	defer cancel()
 	for i, t := range x.open {
+		if err := searchEnded(overtime); err != nil {
+			return err
+		}
 		payment := x.original(i)
 		if payment == nil {
 			continue
@@ -300,8 +305,6 @@ func (x *exchange) answer(ctx context.Context) error {
 	// An answer can fail and leave its hold open, as it does while a party is suspended. Its key is then spent, so an answer
 	// that comes after that takes the next.
 	began := x.client.Progress().Position
-	overtime, deadline, cancel := x.overtime(ctx)
-	defer cancel()
 	for attempt := uint64(0); len(answering) > 0; attempt++ {
 		entries := make([]ledger.Entry, len(answering))
 		for n, i := range answering {
@@ -405,9 +408,14 @@ func (x *exchange) lookForEnd(i int, after uint64) (through uint64, err error) {
 
 // awaitEnds waits until the hold of every transaction has ended, apart from some.
 func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
+	overtime, _, cancel := x.overtime(ctx)
+	defer cancel()
 	for after := uint64(0); ; {
 		through, failed := uint64(math.MaxUint64), false
 		for i := range x.open {
+			if overtime.Err() != nil {
+				return
+			}
 			if x.statuses[i].Position != 0 && !slices.Contains(except, i) {
 				looked, err := x.lookForEnd(i, after)
 				through, failed = min(through, looked), failed || err != nil
@@ -429,7 +437,12 @@ func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
 // giveBack logs each return. Those of one payment take turns, as they would if they came in separate messages.
 func (x *exchange) giveBack(ctx context.Context) error {
 	byPayment := map[uint64][]int{}
+	overtime, deadline, cancel := x.overtime(ctx)
+	defer cancel()
 	for i, t := range x.open {
+		if err := searchEnded(overtime); err != nil {
+			return err
+		}
 		payment := x.original(i)
 		if payment == nil {
 			continue
@@ -452,8 +465,6 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		x.encrypt(e, e.To.Processor, &t.Details)
 		byPayment[e.Returns] = append(byPayment[e.Returns], i)
 	}
-	overtime, deadline, cancel := x.overtime(ctx)
-	defer cancel()
 	var payments sync.WaitGroup
 	own := make([]client.Result, len(x.transactions))
 	for _, indexes := range byPayment {

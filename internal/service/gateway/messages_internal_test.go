@@ -147,3 +147,39 @@ func appendAll(store *history.Store, blocks []*proof.Block) (err error) {
 	}
 	return err
 }
+
+func TestAMessageIsSearchedForNoFurtherOnceItsRequestHasEnded(t *testing.T) {
+	n := testnet.New(testnet.Shape{})
+	sealer, hold := n.Sealer(), testnet.Transfer(1, "1:1", "0:1", 1)
+	hold.HoldUntil = testnet.Start.Add(time.Hour).UnixNano()
+	held := sealer.Seal(sealer.Writer(1).Bundle(hold)).Header.Position
+	sealer.Seal(sealer.Writer(0).Bundle(ledger.Entry{Kind: ledger.Refuse, Key: ledger.KeyOf(2), Resolves: held}))
+	store, err := history.Open(t.TempDir(), history.Options{Genesis: n.Genesis, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	if err := appendAll(store, sealer.Blocks); err != nil {
+		t.Fatal(err)
+	}
+	revoked, revoke := context.WithCancel(t.Context())
+	revoke()
+	late, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	begin := func() *exchange {
+		return &exchange{
+			gateway: &gateway{history: store}, statuses: []iso20022.Status{{Position: held}},
+			transactions: []iso20022.Transaction{{Original: iso20022.Original{UETR: ledger.KeyOf(3)}}},
+			caughtUp:     func() error { t.Fatal("a payment was looked for"); return nil },
+		}
+	}
+	for _, ctx := range []context.Context{revoked, late} {
+		if answered, returned := begin().answer(ctx), begin().giveBack(ctx); answered == nil || returned == nil {
+			t.Errorf("after %v, an answer gives %v and a return %v", ctx.Err(), answered, returned)
+		}
+	}
+	x := begin()
+	if x.awaitEnds(revoked); x.statuses[0].Final() {
+		t.Error("the end of a hold was looked for")
+	}
+}

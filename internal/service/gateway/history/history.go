@@ -83,6 +83,7 @@ type view struct {
 	segments []*segment
 	chunks   []page    // the tail's events
 	postings []posting // the tail's postings, by position
+	sieves   []*sieve  // for the full runs of those
 }
 
 // tailStart returns the cursor after which the tail begins.
@@ -230,6 +231,7 @@ func (s *Store) addToTail(chunk page) {
 		s.next.postings = s.post(s.next.postings, e)
 		return true
 	})
+	s.next.sift()
 }
 
 // tailSize returns the tail's weight, to compare with the pace.

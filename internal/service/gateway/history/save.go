@@ -103,6 +103,8 @@ func (s *Store) endSave(wait bool) error {
 	v.segments = append(v.segments, saved)
 	v.chunks = slices.Clone(v.chunks[v.chunksUpTo(saved.To.Position):])
 	v.postings = append(make([]posting, 0, len(v.postings)), v.postings[job.postings:]...)
+	v.sieves = nil
+	v.sift()
 	s.tailBytes -= job.bytes
 	s.publish()
 	return nil

@@ -102,9 +102,7 @@ func (s *Store) statement(v *view, account uint32, after uint64, limit int) (Sta
 	}
 	if q.through >= v.tailStart().Position && q.through < v.Position && !q.full() {
 		start := sort.Search(len(v.postings), func(i int) bool { return v.postings[i].position > q.through })
-		for i := start; i < len(v.postings) && !q.full(); i++ {
-			q.offer(v.postings[i])
-		}
+		q.searchTail(v, start)
 		q.searched(v.Position)
 	}
 	lines, err := s.lines(v, q.found)
