@@ -137,7 +137,7 @@ func Unmet(message, report []byte) error {
 	refuses := func(i int) bool {
 		return fault == nil && i < len(sent.Transactions) && sent.Transactions[i].Entry.Kind == ledger.Refuse
 	}
-	top, unread := readTree(report)
+	top, unread := readTreeWithin(report, reportFactor*MaxBytes, reportFactor*maxElements)
 	if unread != nil || len(top.find("TxInfAndSts")) == 0 {
 		return errors.New("the report cannot be read; send the same again")
 	}

@@ -18,6 +18,8 @@ const (
 	maxAttributes   = 32 // an envelope may declare many namespaces
 	// maxShared bounds the weight of the parts that every transaction reads, times the number of transactions.
 	maxShared = 16 << 20
+	// A report can be so many times larger than any message, since each status may repeat the reasons in a payee's memo.
+	reportFactor = 32
 )
 
 // Fault says what is wrong with a message, or with one of its transactions.
@@ -42,9 +44,11 @@ type element struct {
 
 // readTree returns a nameless element whose children are the roots of some well-formed XML. There may be several,
 // since a business header can come before its document with no envelope around them.
-func readTree(data []byte) (*element, *Fault) {
-	if len(data) > MaxBytes {
-		return nil, faultf("a message has at most %d bytes", MaxBytes)
+func readTree(data []byte) (*element, *Fault) { return readTreeWithin(data, MaxBytes, maxElements) }
+
+func readTreeWithin(data []byte, mostBytes, mostElements int) (*element, *Fault) {
+	if len(data) > mostBytes {
+		return nil, faultf("a message has at most %d bytes", mostBytes)
 	}
 	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
 	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) { return nil, errors.New("only UTF-8 is read") }
@@ -72,8 +76,8 @@ func readTree(data []byte) (*element, *Fault) {
 			open = open[:len(open)-1]
 		case xml.StartElement:
 			count++
-			if count > maxElements || len(open) > maxDepth {
-				return nil, faultf("a message has at most %d elements, and at most %d levels", maxElements, maxDepth)
+			if count > mostElements || len(open) > maxDepth {
+				return nil, faultf("a message has at most %d elements, and at most %d levels", mostElements, maxDepth)
 			}
 			child, fault := newElement(token)
 			if fault != nil {
