@@ -8,9 +8,9 @@ Date: 2027-01-06. Commit: 0b86ed1. Status: current.
 
 `TestSlowReaderHoldsUpNobody` waited in vain for its last message. It holds a reader up while it encodes 64 MB, which took 15 s. But the mesh is meant to drop a message that is 5 s old, and a connection
 on which a validator has taken nothing for 5 s. `TestVotesOvertakeBulk` and `TestSmallFramesForASlowReaderNeverBlockOrBreak` hold a reader up too, and `TestCrossedDialsLoseNothingAndLeaveOneConnection` queues its
-messages behind 56 handshakes. The first and the last of those took 5.7 s.
+messages behind 56 handshakes. The first and the last of those took 5.7 s. Beside 19 other builds, `TestHonestRecordsOfEverySizeAreNoAbuse` lost its connection in the same way.
 
-**Fix.** In these four, the validators wait an hour longer before they give anything up. Loads, limits and assertions are the same. With a pause of 12 s planted before the reader goes on, the three that hold one up all fail as they were, and all pass now.
+**Fix.** In the mesh's tests, validators and clients wait an hour longer before they give anything up. Loads, limits and assertions are the same. With a pause of 12 s planted before the reader goes on, the three that hold one up all fail as they were, and all pass now.
 `TestValidatorThatTakesNothingIsReportedDown` and `TestAClientHearsOfEachRequestThatIsDropped` still hold the mesh to its real waits.
 
 ## A flood had 30 s to use up its burst

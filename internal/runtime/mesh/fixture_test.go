@@ -21,7 +21,9 @@ type fixture struct {
 	t         testing.TB
 	listeners []*net.TCPListener
 	idle      time.Duration
-	grace     time.Duration
+	// grace keeps every end from giving a message up for its age, or for its peer's silence, so that a slow machine
+	// loses none. A test of those waits sets it to zero.
+	grace time.Duration
 }
 
 type delivery struct {
@@ -129,21 +131,13 @@ func listen(t testing.TB, address string) *net.TCPListener {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t}
+	f := &fixture{t: t, grace: time.Hour}
 	f.Network = testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
 		for i := range g.Validators {
 			f.listeners = append(f.listeners, listen(t, "127.0.0.1:0"))
 			g.Validators[i].Address = f.listeners[i].Addr().String()
 		}
 	}})
-	return f
-}
-
-// newPatientFixture is for tests that hold a reader up, or load the machine, and then want every message. Its validators
-// give none up for its age, or for the silence of its peer.
-func newPatientFixture(t testing.TB) *fixture {
-	f := newFixture(t)
-	f.grace = time.Hour
 	return f
 }
 
@@ -165,6 +159,7 @@ func (f *fixture) pool(roster *ledger.Roster, key *keys.Private, addresses map[l
 		Receive: func(from ledger.ValidatorID, m wire.Message) { e.receive(wire.ToValidator(from), m, 0) },
 		Link:    func(id ledger.ValidatorID, up bool) { e.link(wire.ToValidator(id), up) },
 	})
+	p.grace = f.grace // before it has any link
 	f.t.Cleanup(p.Close)
 	return p, e
 }

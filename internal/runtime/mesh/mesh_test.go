@@ -36,7 +36,7 @@ func TestEachKeyGetsItsRole(t *testing.T) {
 }
 
 func TestCrossedDialsLoseNothingAndLeaveOneConnection(t *testing.T) {
-	f := newPatientFixture(t)
+	f := newFixture(t)
 	const validators, notes = 8, 200
 	meshes, heard := make([]*Mesh, validators), make([]*ears, validators)
 	for id := range ledger.ValidatorID(validators) {
@@ -105,7 +105,7 @@ func TestIdleConnectionClosesQuietly(t *testing.T) {
 }
 
 func TestVotesOvertakeBulk(t *testing.T) {
-	f := newPatientFixture(t)
+	f := newFixture(t)
 	a, heardA := f.start(0)
 	b, heardB := f.start(1)
 	const answers = maxOwed // far more bytes than the kernel buffers
@@ -130,7 +130,7 @@ func TestVotesOvertakeBulk(t *testing.T) {
 }
 
 func TestSlowReaderHoldsUpNobody(t *testing.T) {
-	f := newPatientFixture(t)
+	f := newFixture(t)
 	a, _ := f.start(0)
 	_, slow := f.start(1)
 	_, quick := f.start(2)
@@ -286,7 +286,7 @@ func TestVotesLeaveBeforeAnyBatchOfTheSameStep(t *testing.T) {
 
 // Small frames fill the socket until one is cut off in the middle. Its rest must come before the next.
 func TestSmallFramesForASlowReaderNeverBlockOrBreak(t *testing.T) {
-	f := newPatientFixture(t)
+	f := newFixture(t)
 	sender, _ := f.start(0)
 	_, receiver := f.start(1)
 	sender.Send(to(1, note(1)))
