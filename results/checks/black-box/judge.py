@@ -296,7 +296,8 @@ class Judge:
             if c["status"] in (429, 503):
                 self.check("P2", c["retry_after"], f"{c['status']} without Retry-After", c)
             if c["wait"] and not self.paused(c["gw"], c["t0"], c["t"]):
-                self.check("P3", c["t"] - c["t0"] < c["wait"] + 6, f"{c['path']} took {c['t'] - c['t0']:.1f} s with a wait of {c['wait']} s", c)
+                took = c.get("took", c["t"] - c["t0"])
+                self.check("P3", took < c["wait"] + 6, f"{c['path']} took {took:.1f} s with a wait of {c['wait']} s", c)
             for dark in self.lines["dark"]:
                 if c["op"] == "ready" and c["gw"] in dark["gateways"] and dark["t0"] + 12 < c["t0"] and c["t"] < dark["t"]:
                     self.check("P15", c["status"] != 200, f"ready after {c['t0'] - dark['t0']:.0f} s without a block", c)

@@ -1,8 +1,11 @@
 """The requests and faults behind bugs that are still open. Each first tries the case without its trigger, which must pass."""
+import contextlib
 import json
 import os
+import socket
 import subprocess
 import time
+from urllib.parse import urlsplit
 
 from more import LIGHT, Operator, dismiss, rekey
 from net import Process, fetch, now, until
@@ -93,6 +96,23 @@ def receipts(r):
         r.record.write("note", what=(say := f"beside {connections} connections of one token, another's receipt got {got}"))
         for promise in ("G13", "P11"):
             r.record.claim(promise, set(got) == {200}, say)
+
+
+@scenario(shape="1x4", rate=LIGHT)
+def stalled_uploads(r):
+    """A sender freezes in the middle of 120 requests, and then of 128. Another with the same token sends one transfer."""
+    s, g = Operator(r), r.net.standby(r.clients.of[4][0], "apart")
+    g.start()
+    assert until(lambda: fetch(g.url + "/readyz")[0] == 200, 30), "the gateway did not start"
+    for n in (120, 128):
+        with r.fault(f"{n} uploads stall"), contextlib.ExitStack() as stalled:
+            for _ in range(n):
+                c = stalled.enter_context(socket.create_connection(("127.0.0.1", urlsplit(g.url).port)))
+                c.sendall(f'POST /v1/transfers HTTP/1.1\r\nHost: g\r\nAuthorization: Bearer {g.token}\r\nContent-Length: 200\r\n\r\n{{"transfers":['.encode())
+            time.sleep(1)
+            t0, answer = now(), r.clients.post(g, "transfers", [s.transfer(4, 64, 3, 1)], wait=1)  # the judge holds it to its wait
+            s.note(f"beside {n} stalled uploads, a transfer with a wait of 1 s got {answer or 'no answer'} in {now() - t0:.1f} s")
+    dismiss(r, g)
 
 
 @scenario(epoch="900s", bare=["--processors", 8, "--accounts", 800000])

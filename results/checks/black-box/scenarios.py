@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
@@ -344,10 +345,11 @@ def mixed(r):
 @scenario()
 def flood(r):
     with r.fault("one processor floods, and then all is idle", "G7"), r.quick("G13", (r.f + 1) * 2.4 + 1):
-        floods = [r.record.spawn(r.clients.batch, r.clients.rng("flood", n), 16384) for n in range(24)]
+        gate, r.clients.swamped = threading.Barrier(24), True
+        floods = [r.record.spawn(r.clients.batch, r.clients.rng("flood", n), 16384, gate) for n in range(24)]
         r.clients.busy = False
         r.record.claim("G7", until(lambda: not any(t.is_alive() for t in floods), 90), "a flood of 393,216 transfers drains in 90 s")
-        r.clients.busy = True
+        r.clients.busy, r.clients.swamped = True, False
 
 
 @scenario()
