@@ -49,7 +49,7 @@ func (m *Mesh) refuse(tcp *net.TCPConn, why error) {
 
 func (m *Mesh) admit(tcp *net.TCPConn) error {
 	defer m.lobby.leave(tcp)
-	s, err := newSocket(tcp, validatorPatience+m.grace)
+	s, err := newSocket(tcp, validatorPatience)
 	if err != nil {
 		return err
 	}

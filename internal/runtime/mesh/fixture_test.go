@@ -21,9 +21,6 @@ type fixture struct {
 	t         testing.TB
 	listeners []*net.TCPListener
 	idle      time.Duration
-	// grace keeps every end from giving a message up for its age, or for its peer's silence, so that a slow machine
-	// loses none. A test of those waits sets it to zero.
-	grace time.Duration
 }
 
 type delivery struct {
@@ -131,7 +128,7 @@ func listen(t testing.TB, address string) *net.TCPListener {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, grace: time.Hour}
+	f := &fixture{t: t}
 	f.Network = testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
 		for i := range g.Validators {
 			f.listeners = append(f.listeners, listen(t, "127.0.0.1:0"))
@@ -145,7 +142,7 @@ func (f *fixture) start(id ledger.ValidatorID) (*Mesh, *ears) {
 	e := newEars(f.t)
 	m := New(Options{
 		Self: id, Key: f.Identities[id], Books: ledger.NewBooks(f.Roster), Listener: f.listeners[id],
-		Receive: e.receive, Link: e.link, Idle: f.idle, grace: f.grace,
+		Receive: e.receive, Link: e.link, Idle: f.idle,
 	})
 	go m.Serve()
 	f.t.Cleanup(m.Close)
@@ -159,7 +156,6 @@ func (f *fixture) pool(roster *ledger.Roster, key *keys.Private, addresses map[l
 		Receive: func(from ledger.ValidatorID, m wire.Message) { e.receive(wire.ToValidator(from), m, 0) },
 		Link:    func(id ledger.ValidatorID, up bool) { e.link(wire.ToValidator(id), up) },
 	})
-	p.grace = f.grace // before it has any link
 	f.t.Cleanup(p.Close)
 	return p, e
 }

@@ -53,8 +53,7 @@ type hub struct {
 	receive    func(from wire.Peer, m wire.Message, size int)
 	admitFrame func(closed <-chan struct{}, from wire.Peer, size int) error
 	admitPiece func(closed <-chan struct{}, to wire.Peer, size int) error
-	validates  bool          // this end is a validator
-	grace      time.Duration // see Options
+	validates  bool // this end is a validator
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -238,7 +237,7 @@ func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := newSocket(tcp.(*net.TCPConn), validatorPatience+h.grace)
+	s, err := newSocket(tcp.(*net.TCPConn), validatorPatience)
 	if err != nil {
 		return nil, err
 	}
@@ -284,7 +283,7 @@ func (h *hub) forget(l *link, c *conn) {
 	if l.peer.Role != wire.Validator {
 		delete(h.links, l.peer)
 		l.gone = true
-		l.queue.expire(h, time.Now().Add(2*stale+h.grace))
+		l.queue.expire(h, time.Now().Add(2*stale))
 	}
 }
 

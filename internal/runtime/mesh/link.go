@@ -186,7 +186,7 @@ func (l *link) detach() {
 }
 
 func (l *link) retire(c *conn) {
-	_ = c.socket.SetDeadline(time.Now().Add(handshakeTimeout + l.hub.grace))
+	_ = c.socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	if l.retiring = append(l.retiring, c); len(l.retiring) > 2 {
 		go l.retiring[0].close()
 		l.retiring = slices.Delete(l.retiring, 0, 1)
@@ -245,7 +245,7 @@ func (l *link) read(c *conn) {
 	l.mu.Unlock()
 	if errors.Is(err, errGoodbye) {
 		// Closing now could cut off the writer's last frames, so give them a moment.
-		time.AfterFunc(crossing+h.grace, c.close)
+		time.AfterFunc(crossing, c.close)
 	} else {
 		c.close()
 	}

@@ -58,9 +58,6 @@ type Options struct {
 	Link func(peer wire.Peer, up bool)
 	Idle time.Duration // after which an unused connection closes; optional
 	Log  *slog.Logger  // optional
-
-	// grace lengthens each wait after which a message is given up. It is for tests that must lose none on a slow machine.
-	grace time.Duration
 }
 
 // Mesh is a validator's connections. It is safe for concurrent use.
@@ -86,7 +83,6 @@ func New(o Options) *Mesh {
 		addresses: o.Addresses, log: o.Log, receive: o.Receive, admitFrame: o.Admit, admitPiece: o.Tell, news: news{listener: o.Link},
 		validates:  true,
 		later:      o.Later,
-		grace:      o.grace,
 		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
 		asked:  budget{limit: arrivingAnswers * bulkLimit(params)},
 		limits: func(role wire.Role) limits { return byRole[role] },

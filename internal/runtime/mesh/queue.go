@@ -72,7 +72,7 @@ func (q *queue) pushFirst(h *hub, item queued) {
 }
 
 func (q *queue) expire(h *hub, now time.Time) {
-	for q.len() > 0 && now.Sub((*q.oldest())[0].at) > stale+h.grace {
+	for q.len() > 0 && now.Sub((*q.oldest())[0].at) > stale {
 		q.dropOldest(h)
 	}
 }

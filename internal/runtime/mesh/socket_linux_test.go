@@ -8,7 +8,6 @@ import (
 
 func TestValidatorThatTakesNothingIsReportedDown(t *testing.T) {
 	f := newFixture(t)
-	f.grace = 0
 	m, heard := f.start(0)
 	f.raw(f.Identities[1]) // and never read
 	heard.awaitLink(wire.ToValidator(1), true)

@@ -86,12 +86,7 @@ func await[T any](t *testing.T, c <-chan T) (value T) {
 
 func eventually(t *testing.T, what string, condition func() bool) {
 	t.Helper()
-	within(t, patience, what, condition)
-}
-
-func within(t *testing.T, limit time.Duration, what string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(limit); !condition(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); !condition(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("never happened:", what)
 		}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -39,20 +38,10 @@ func (f *fixture) flood(key *keys.Private, m wire.Message, receive func(wire.Mes
 	}
 }
 
-// raceDetector reports whether this build has one. It makes a flood ten or more times as costly.
-func raceDetector() bool {
-	info, ok := debug.ReadBuildInfo()
-	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
-
 // checkRationed waits until a flood has got more than a quota's burst, and fails if it then has more than its rate
 // allows. A slow machine only gives the flood more time, so it cannot fail this.
 func checkRationed(t *testing.T, began time.Time, got *atomic.Int64, rate, overdraft int64) {
 	t.Helper()
-	// Under the race detector the flood's pace says nothing of the node's, so there it need only never stop.
-	for had := got.Load(); raceDetector() && had <= quotaBurst/2; had = got.Load() {
-		within(t, 4*patience, "the flood gets more", func() bool { return got.Load() > had })
-	}
 	eventually(t, "the flood uses up its burst", func() bool { return got.Load() > quotaBurst/2 })
 	time.Sleep(time.Second)
 	total := got.Load()
