@@ -18,3 +18,7 @@ Stopping the start would turn every bad sector among recent blocks into [H5d](bu
 With it, all voted and were `complete` 8 s after the fault's end, with their journals intact.
 
 **Cost.** One more start, during which the status port closes for a moment and the metrics begin again. No format changes.
+
+**Tried by another.** At 0c9646c, four validators under load were killed 15 times, and started with `EIO` on all, some or the last of their finished segments, on their indexes too, or on every other read.
+Their status ports were polled all the while, and five of the rounds had retention set. They started again within their processes 42 times. With the indexes unreadable they exited with the usual error, and were started by hand.
+Each time, all voted and were `complete` within 14 s of the fault's end. All 10,140 confirmed transfers were in the audited log at their positions, and nothing panicked.

@@ -22,4 +22,7 @@ An export can still replace the `progress` of another audit, whose folder this o
 
 **Another audit's folder.** That last gap was real: `--history saved/progress` destroyed the work of the audit in `saved`, with no error. A folder that has `lock` and `keys` is now taken for an audit's,
 and no export may have the name of one of its own files, or be a symbolic link to one. `TestAnExportCannotReplaceWhatAnotherAuditHasSaved` fails without that. A hard link from outside that folder is not noticed.
-The other audit then refuses its damaged progress. Nobody else has tried to break this.
+The other audit then refuses its damaged progress.
+
+**Tried by another.** At 0c9646c, ten exports that led to a file of another audit's folder were refused, and that folder was unchanged. They went through links to it and to its keys, a dangling link, a folder yet to be made, and `/proc/self/cwd`.
+`--state` is not checked in that way: `--state saved/progress.new` was accepted, and the first audit could then not save.

@@ -25,4 +25,6 @@ A third tester copied a backup over `--state`. That left a newer `sent`, and a p
 `TestOlderProgressIsNotSparedWhatALaterRunSent` fails without that. A backup from just before that very block cannot be told from the progress itself, so replace the folder to go back.
 
 An independent tester of that fix, at 0b86ed1, stopped the next run at the block just before the one that `sent` was about. The file had been ignored but left, so the run after that believed it, and the pipe got 1,101 of 1,501 lines.
-An audit now deletes any `sent` that it does not believe, durably, before it saves anything. The same test has that case, and fails without this. The tester's script now gets all 1,501 lines. Nobody else has tried to break this.
+An audit now deletes any `sent` that it does not believe, durably, before it saves anything. The same test has that case, and fails without this. The tester's script now gets all 1,501 lines.
+
+**Tried by another.** At 0c9646c, in 12 trials, older progress or a whole backup was copied over `--state`, and the audit then went on into a pipe in steps of 50 rows. No row was missed.

@@ -12,3 +12,6 @@ If the file was removed, the later rows went nowhere. Only the next run complain
 **Test.** `TestAnExportThatIsChangedWhileItIsWrittenFailsTheAudit` fails in all three parts without the fix.
 
 **Cost.** Two calls of `stat` for each export and block. An export cannot be renamed while its audit runs.
+
+**Tried by another.** At 0c9646c, each of the four growing files of an `audit --follow --state` was cut, removed, rotated, added to, or replaced by a copy, just before the audit was interrupted. All 20 runs failed, and the four controls passed.
+An audit in seven runs with `--until` wrote the same bytes as a single one.

@@ -11,3 +11,5 @@ Date: 2027-01-06. Commit: 0b86ed1. Status: current.
 **Test.** `TestStalledUploadsDoNotHoldARequestBeyondItsWait` is held for 15 s without the fix.
 
 **Cost.** A request with a very short wait gets 429 if all 128 places are busy for that moment.
+
+**Tried by another.** At 0c9646c the first tester's script was run again. Behind 128 stalled uploads, a request got its 429 after 1.0 s with `wait=1s`, and after 10.0 s by default. Behind 127 it committed in 0.1 s. Nothing else was tried.

@@ -26,3 +26,7 @@ With a quarter of one core, 28 validators log fewer than the 2,000 a second that
 
 **Cost.** In an outage, a busy processor gets 429 after 65,536 entries, and not after 524,288. A processor that needs more in flight while answers take over 2 s must raise `--max-pending`.
 What arrives in the first 2 s of a flood is still accepted, up to `--max-pending`. No format changes.
+
+**Tried by another.** At 0c9646c, `overload` passed with seed 7: 1,794,048 were offered, 336,873 logged meanwhile, and the rest of what was accepted was answered in 18 s. No refused transfer was logged.
+Then one token sent batches of 16,384 to slow validators, and another sent one transfer a second. In three runs the second got 429 for 82 to 88% of its calls, and at 0b86ed1 for none.
+It was not shut out: with retries, all its transfers committed, after 25 to 27 s at most, against 22 to 32 s before.

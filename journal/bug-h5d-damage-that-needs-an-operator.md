@@ -31,3 +31,6 @@ That was not built. It changes when a journal is trusted, so it needs a rule in 
 `TestALostDiskAfterAllOthersHaveNewKeys` sees it deleted on real processes. `TestALastingReadErrorNeedsNoOperator` is expected to fail.
 
 **Cost of what is open.** Such a validator counts as down until its operator acts. The refusal itself deletes nothing.
+
+**Tried by another.** At 0c9646c, after all four validators had new keys and addresses, one was wiped, lost its note, and was given a current or an older `roster.json`. It deleted the file, and its note then had all four amendments.
+It came back both from a kill at that moment and from another wipe. The file stayed while `roster_file` could not be written, and while the peers were frozen. Nothing was tried against the part that is open.

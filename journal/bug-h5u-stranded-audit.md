@@ -12,3 +12,6 @@ The error now names the flag. The audit does not take a roster from a stranger, 
 **Test.** `TestAnAuditFromGenesisAfterEveryFounderHasANewKey`, on real processes.
 
 **Cost.** One flag.
+
+**Tried by another.** At 0c9646c, all four founders were given new keys and addresses. An audit without the flag failed and named it. With it, audits passed from genesis, from a state saved before the change, with `--until`, with one or two
+`--validator`, and with a copy that had only the first amendment. An audit that followed throughout kept running. 38 copies with null, empty, doubled or wild fields caused no panic, and an export over the copy was refused. No liar was tried.

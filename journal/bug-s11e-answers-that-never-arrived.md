@@ -21,3 +21,7 @@ The test that showed it is unchanged by this fix, and then passed with 32 thread
 
 **Not changed.** By reading, if slow readers of seven or more keys want all 12 heavy places of one validator at once, and each answer needs over 2 s, they still evict each other. To spare every answer that moves
 would let six lying keys hold those places for most of a minute at a time.
+
+**Tried by another.** At 0c9646c, audits of one key read one validator through slow links. Three at 300 kB/s all ended, on three connections. At 0b86ed1 none passed in 110 s, and they made 54 connections. Of four at 500 kB/s, two still gave up.
+The cost is greater than is said above. A quick audit of that validator with the same key took 51 to 58 s beside three or four slow ones, where it had taken 6 to 10 s. Beside eight at 200 kB/s with `--patience 5m`, it **failed** three times of three
+with "it does not answer", and at 0b86ed1 it passed twice, in 37 s. Without `--validator` it passed in 5 s.

@@ -13,3 +13,5 @@ A validator loads its store once, and was never affected.
 **Test.** `TestASecondLoadStartsNoSecondScrub` counts reads in simulated time, and fails without the fix, with or without the race detector.
 
 **Cost.** None.
+
+**Tried by another.** With a scrub planted in every `Load` again, `TestASecondLoadStartsNoSecondScrub` failed. Real validators that opened their stores again, in the runs for [D1g](bug-d1g-a-start-that-cannot-read-its-log.md), all became `complete`. Those were not race builds.
