@@ -17,3 +17,7 @@ but the wait had ended before even that answer, and each copy began at the first
 A payment with more returns than can be passed in that time needs a longer wait. Of several returns of one payment that are sent together with no wait, each copy may get only one logged.
 
 **Not taken.** A least wait would make every return wait for its seal. A search in the background would submit after its caller had been answered, and would need a bound of its own.
+
+**Tried by another.** With 897edaa and 3666960, on real processes, about 3,700 returns, in JSON and as pacs.004, raced through three gateways with waits of 0 to 150 ms, among kills, cuts and stalls. None was paid twice or after its refusal,
+no payment was returned beyond its amount, and retries with `wait=0s` settled every one. An acceptance after a suspension got through with `wait=0s`. In six revocations during large requests, nothing was logged more than 0.05 s after the calls were broken off.
+One call passed 1,000 earlier returns of a payment, or ten each of 1,000 payments. With 60 each, JSON needed five calls, and a pacs.004 got about 35 logged in a call.

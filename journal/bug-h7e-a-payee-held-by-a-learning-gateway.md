@@ -13,3 +13,6 @@ A pacs.008 or a pacs.004 waits as before, like any transfer.
 **Test.** `TestAGatewayThatIsLearningSendsAPayeeOn`, on real processes. In the tester's script both calls now reach the standby after 1.2 s, where they took 30 s, and the payer gets `ACSC`.
 
 **Cost.** A payee with one gateway gets 503 while that starts, and must ask again. A pacs.008 or a pacs.004 that waits for more than a second is parsed twice.
+
+**Tried by another.** With 897edaa, the first tester's script was run again on real processes. Beside a gateway that was cut off and restarted, `receive` reached the standby in 1.2 s and `send` in 1.4 s, and the payer got `ACSC`.
+A pacs.002 with the default wait got 503 there after 1 s. Nothing else was aimed at it.

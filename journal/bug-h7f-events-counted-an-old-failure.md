@@ -12,3 +12,5 @@ An independent tester of the clients found it.
 **Test.** `TestEventsOutliveFailuresThatComeOneAtATime`.
 
 **Cost.** If something cuts every stream after its first comment, the command goes on trying its gateways, once a second.
+
+**Tried by another.** With 897edaa, the first tester's script was run again on real processes. The command outlived both kills, twice with no event between them and once with one. Nothing else was aimed at it.

@@ -11,3 +11,6 @@ Date: 2027-01-06. Commit: 0b86ed1. Status: current.
 **Test.** `TestAnAuditorsNameLeavesNoKeyBehind`.
 
 **Cost.** An auditor that wants two keys at once needs two names.
+
+**Tried by another.** With 517eff0, on real processes, `propose` refused a second key under a name, also as two new ones at once. `approve` and `submit` refused such a proposal from an older build.
+With two keys of one name put in the log by that build, one amendment swapped both for a third. Audits then passed with the third alone, and with none once the name was removed.

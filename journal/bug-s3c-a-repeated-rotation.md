@@ -31,4 +31,5 @@ None of those repeats succeeded, nor did any after the cut had healed. Repeats a
 - A repeat that was answered from memory did not make its gateway the writer, as the guide says. No old generation signed meanwhile, since the first call had ended it.
   Both kinds of repeat now take the same steps. The test is `TestARotationThatIsRepeatedFromMemoryMakesItsGatewayTheWriter`.
 
-Nobody else has tried to break these two.
+**Tried by another.** With 517eff0, on real processes, two rotations were repeated while the key file held an older key, another processor's, half a key or nothing, was missing or a folder, or awaited an unfinished rotation.
+Each was `pending`, and `posted` once the file was right. The right key in a file that all may read is `pending` too. A repeat from memory took the writer's place from a standby. No HSM was tried.

@@ -15,3 +15,7 @@ The tester's script now gets its 1,000 acceptances answered in 0.5 s, and the ga
 **Tests.** `TestAMessageIsSearchedForNoFurtherOnceItsRequestHasEnded` and `TestASearchOfTheTailMissesNothingAndReadsLittle`.
 
 **Cost.** A large message with a short wait gets 503 if a long history cannot be searched in time. The filters take up to 2 MiB. No format changes.
+
+**Tried by another.** With 3666960, on real processes, over 9,000 statements were read under load from three gateways that saved at different paces and were restarted. None lacked a line, and about 650 look-ups by UETR all found their payment.
+The first tester's 1,000 acceptances took 0.5 s after 491,520 transfers. **The parsing of messages is not rationed, though.** At that commit, a token with only `pay` kept 600 large pacs.002 open at a gateway with two cores.
+Another token's transfers then took up to 17 s, `/readyz` gave 503, and three of four instant payments lapsed. Eight at a time did no harm. Revoked during such a burst, the token kept the gateway busy for 3 s and 9 s more.

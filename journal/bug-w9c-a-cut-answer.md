@@ -9,6 +9,9 @@ message, with no error. The search for the same mistake found a second: after a 
 
 **Fix.** An answer is read whole before any of it is kept. Submissions and other XML were read so already.
 
-**Test.** `TestNothingOfACutAnswerIsKept`. Nobody else has tried to break the fix.
+**Test.** `TestNothingOfACutAnswerIsKept`.
 
 **Cost.** One more copy of an answer in JSON.
+
+**Tried by another.** With 517eff0, on real processes, a proxy cut the primary's answer at seven places, with a close or a reset, for seven commands. All 98 printed the standby's answer, and all failed with an error when they had no standby.
+When the standby had no message yet, `receive` said that none had come, eight times of eight.
