@@ -42,4 +42,4 @@ Each time all were `complete` within about 6 s of the fault's end, an audit from
 **That fix helped only while the check after a start still ran.** Later, with more segments than the 16 whose indexes are cached, one receipt was asked for while none of the four could read its segment or that index.
 Twelve seconds after the fault, that receipt and one of another block still gave 503, while all four said `complete`: `HeightOf` believes a partial scan, and makes no hole. An audit then did not end in 8 s, and left none `complete`.
 Nothing was lost: the receipt came after a restart, and at once if one validator was spared.
-The scrub now stays, and returns to failed reads every 5 s for as long as the validator runs. `TestAFaultAfterTheScrubCostsNothingOnceItHasPassed` fails without that. Nobody else has tried to break this last change.
+The scrub now stays, and returns to failed reads every 5 s for as long as the validator runs. `TestAFaultAfterTheScrubCostsNothingOnceItHasPassed` fails without that. An independent tester then attacked this last change, at 0b86ed1, and did not break it.

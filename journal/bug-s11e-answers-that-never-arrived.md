@@ -12,15 +12,15 @@ It fails in the same way with 32 threads on five cores. There, 12 of the first 2
   asked for large answers over a slow link could get nothing at all.
 
 **Fix.** The 2 s begin once the answer is encoded. And it gives way to its own key only when nothing has been written to its connection for 2 s, which the mesh now reports.
-A liar gains only the right to keep its own connections waiting: in the places that keys share, an answer still gives way after 2 s, moving or not.
+A liar gains only the right to keep its own connections waiting: in the places that keys share, an answer still gives way after 2 s, moving or not, with the one exception below.
 
 **Tests.** `TestANodeThatIsSlowCutsNoReaderOff` fails without the fix. `TestWhenAnAnswerGivesWay` holds the three rules in simulated time, and `TestEachPieceOfABulkMessageIsReported` the mesh's part.
 The test that showed it is unchanged by this fix, and then passed with 32 threads on five cores, with no answer cut off.
 
 **Cost.** Two slow connections can keep a third of the same key waiting for up to a minute, where they were cut off after 2 s.
 
-**Not changed.** By reading, if slow readers of seven or more keys want all 12 heavy places of one validator at once, and each answer needs over 2 s, they still evict each other. To spare every answer that moves
-would let six lying keys hold those places for most of a minute at a time.
+**Among many keys.** The same could happen in the places that keys share, if more slow readers wanted them than there are. The oldest answer there is now spared for as long as it moves, up to its minute, so one always arrives.
+A liar can hold that one place. To spare every answer that moves would let six lying keys hold all 12. `TestSlowReadersOfManyKeysAllGetTheirAnswers` shows it in simulated time; it was not seen on real processes.
 
 **Tried by another.** At 0c9646c, audits of one key read one validator through slow links. Three at 300 kB/s all ended, on three connections. At 0b86ed1 none passed in 110 s, and they made 54 connections. Of four at 500 kB/s, two still gave up.
 The cost is greater than is said above. A quick audit of that validator with the same key took 51 to 58 s beside three or four slow ones, where it had taken 6 to 10 s. Beside eight at 200 kB/s with `--patience 5m`, it **failed** three times of three

@@ -15,8 +15,10 @@ const answerPatience = 2 * time.Second
 
 // places bounds the answers that are in memory at once. Peers that ask and do not read cannot keep them for long.
 type places struct {
-	taken  chan struct{}
-	oneKey bool // all who wait for them hold the same key
+	taken chan struct{}
+	// So many of the oldest answers give way only once they have stopped moving. Among keys that is one, so that
+	// some answer always arrives, even if all are slow. A liar that gets that place leaves the others as they were.
+	spared int
 
 	mu      sync.Mutex
 	leaving []*departure // oldest first
@@ -36,19 +38,25 @@ func (d *departure) move() {
 	d.moved.Store(&now)
 }
 
-func (p *places) overdue(d *departure) bool {
-	since := d.began.Load()
-	if p.oneKey {
-		since = d.moved.Load()
+// overdue returns the index of the oldest answer that must give way, or -1. The caller holds mu.
+func (p *places) overdue() int {
+	for i, d := range p.leaving {
+		since := d.began.Load()
+		if i < p.spared {
+			since = d.moved.Load()
+		}
+		if since != nil && time.Since(*since) > answerPatience {
+			return i
+		}
 	}
-	return since != nil && time.Since(*since) > answerPatience
+	return -1
 }
 
-func newPlaces(n int) *places { return &places{taken: make(chan struct{}, n)} }
+func newPlaces(n int) *places { return &places{taken: make(chan struct{}, n), spared: min(1, n-1)} }
 
 func newPlacesOfKey() *places {
 	p := newPlaces(maxAnswersOfKey)
-	p.oneKey = true
+	p.spared = maxAnswersOfKey
 	return p
 }
 
@@ -73,7 +81,7 @@ func (p *places) take(ctx context.Context) error {
 func (p *places) evictWhile(waiting context.Context) {
 	for waiting.Err() == nil {
 		p.mu.Lock()
-		if i := slices.IndexFunc(p.leaving, p.overdue); i >= 0 {
+		if i := p.overdue(); i >= 0 {
 			p.leaving[i].abandon()
 			p.leaving = slices.Delete(p.leaving, i, i+1)
 		}

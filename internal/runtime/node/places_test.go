@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -131,4 +133,39 @@ func TestANodeThatIsSlowCutsNoReaderOff(t *testing.T) {
 	if !f.shows(fmt.Sprint(`tidewater_connections{role="auditor"} `, len(readers))) {
 		t.Error("a reader has lost its connection")
 	}
+}
+
+// Twice as many keys as there are places read steadily, but each needs longer than the patience. One that is cut off asks again.
+func TestSlowReadersOfManyKeysAllGetTheirAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := newPlaces(maxHeavyAnswers)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		read := func() (whole bool) {
+			leaving, abandon := context.WithCancel(ctx)
+			defer abandon()
+			d := &departure{abandon: abandon}
+			defer line.release(d)
+			line.depart(d)
+			for end := time.Now().Add(2 * answerPatience); leaving.Err() == nil && time.Now().Before(end); time.Sleep(answerPatience / 20) {
+				d.move()
+			}
+			return leaving.Err() == nil
+		}
+		var readers sync.WaitGroup
+		var served atomic.Int32
+		for range 2 * maxHeavyAnswers {
+			readers.Go(func() {
+				for ctx.Err() == nil && line.take(ctx) == nil {
+					if read() {
+						served.Add(1)
+						return
+					}
+				}
+			})
+		}
+		if readers.Wait(); served.Load() != 2*maxHeavyAnswers {
+			t.Errorf("%d of %d got an answer in five minutes", served.Load(), 2*maxHeavyAnswers)
+		}
+	})
 }
