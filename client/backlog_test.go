@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -24,14 +25,15 @@ func TestABacklogThatIsLateGrowsNoFurther(t *testing.T) {
 	}
 	defer c.Close()
 	var key uint64
-	submit := func(count int) error {
+	draw := func(count int) []ledger.Entry {
 		entries := make([]ledger.Entry, count)
 		for i := range entries {
 			key++
 			entries[i] = testnet.Transfer(key, "0:1", "1:1", 5)
 		}
-		return c.Submit(entries, func(int, client.Result) {})
+		return entries
 	}
+	submit := func(count int) error { return c.Submit(draw(count), func(int, client.Result) {}) }
 	if err := submit(1); err != nil {
 		t.Fatal(err)
 	}
@@ -41,5 +43,15 @@ func TestABacklogThatIsLateGrowsNoFurther(t *testing.T) {
 	}
 	if err := submit(1); !errors.Is(err, client.ErrOverloaded) {
 		t.Errorf("behind a large backlog that is late: %v", err)
+	}
+
+	// Another user is refused only for a backlog of its own.
+	other, cancel := context.WithTimeout(client.WithBacklog(t.Context(), new(client.Backlog)), 0)
+	defer cancel()
+	if _, err := c.Commit(other, draw(1<<16)...); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("behind another's backlog: %v", err)
+	}
+	if _, err := c.Commit(other, draw(1)...); !errors.Is(err, client.ErrOverloaded) {
+		t.Errorf("behind its own: %v", err)
 	}
 }

@@ -2,7 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -13,18 +16,30 @@ const heap = 256
 
 // MaxPending suits a log that answers in well under a second. A slow one would take minutes over so many, and whatever was
 // accepted next would wait behind them all. So while an entry has waited for longer than lateAfter, a submission is accepted
-// only if less than a part of MaxPending is unanswered. That part is never small, so a few entries that are stuck shut nobody out.
+// only if its Backlog is less than a part of MaxPending. That part is never small, so a few entries that are stuck shut nobody out.
 const (
 	lateAfter                = 2 * time.Second
 	latePart, leastWhileLate = 8, 1 << 16
 )
+
+// Backlog counts one user's unanswered entries. While the log is slow, a user is refused for its own backlog and not for
+// another's: see Options.MaxPending. The zero value is ready for use.
+type Backlog struct{ entries atomic.Int64 }
+
+type backlogKey struct{}
+
+// WithBacklog returns a context under which all that a call submits is counted in a backlog. All other submissions share one.
+func WithBacklog(ctx context.Context, backlog *Backlog) context.Context {
+	return context.WithValue(ctx, backlogKey{}, backlog)
+}
 
 // inbox carries submissions to the loop, so that Submit never waits for a signature check or a disk.
 type inbox struct {
 	filled chan struct{} // wakes the loop
 	heaped chan struct{} // wakes it even while it waits for the next bundle to be due
 
-	most int // MaxPending
+	most   int // MaxPending
+	shared Backlog
 
 	mu      sync.Mutex
 	pending int       // entries that are accepted and unanswered
@@ -42,10 +57,12 @@ type mail struct {
 type submission struct {
 	count  int
 	at     time.Time
+	of     *Backlog
 	answer func(index int, result Result)
 }
 
-func (b *inbox) put(now time.Time, entries []ledger.Entry, answer func(int, Result)) error {
+func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result)) error {
+	of = cmp.Or(of, &b.shared)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {
@@ -53,14 +70,15 @@ func (b *inbox) put(now time.Time, entries []ledger.Entry, answer func(int, Resu
 		return ErrClosed
 	case b.pending+len(entries) > b.most:
 		return ErrOverloaded
-	case b.pending >= max(b.most/latePart, leastWhileLate) && now.Sub(b.oldest) > lateAfter:
+	case int(of.entries.Load()) >= max(b.most/latePart, leastWhileLate) && now.Sub(b.oldest) > lateAfter:
 		return ErrOverloaded
 	case b.pending == 0:
 		b.oldest = now
 	}
 	m := &b.waiting
 	b.pending += len(entries)
-	m.submissions = append(m.submissions, submission{len(entries), now, answer})
+	of.entries.Add(int64(len(entries)))
+	m.submissions = append(m.submissions, submission{len(entries), now, of, answer})
 	for _, e := range entries {
 		e.Body = bytes.Clone(e.Body)
 		m.entries = append(m.entries, e)

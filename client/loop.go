@@ -179,6 +179,7 @@ func (l *loop) answer(answers []writer.Answer) {
 		if s.count--; s.count == 0 {
 			delete(l.open, a.Request)
 		}
+		s.of.entries.Add(-1)
 		s.answer(a.Index, Result(a.Result))
 	}
 }

@@ -78,15 +78,19 @@ func (c *Client) Acquire(ctx context.Context) error {
 //
 // It refuses a rotation, which is safe only through Rotate, and an amendment of validators without Options.AcceptAmendmentRisks.
 func (c *Client) Submit(entries []ledger.Entry, answer func(index int, result Result)) error {
+	return c.submitNoRotation(nil, entries, answer)
+}
+
+func (c *Client) submitNoRotation(of *Backlog, entries []ledger.Entry, answer func(index int, result Result)) error {
 	for i := range entries {
 		if entries[i].Kind == ledger.Rotate {
 			return fmt.Errorf("%w: entry %d is a rotation; call Rotate, which also ends the old key's generation", ErrInvalid, i)
 		}
 	}
-	return c.submit(entries, answer)
+	return c.submit(of, entries, answer)
 }
 
-func (c *Client) submit(entries []ledger.Entry, answer func(index int, result Result)) error {
+func (c *Client) submit(of *Backlog, entries []ledger.Entry, answer func(index int, result Result)) error {
 	if err := writer.CheckEntries(c.options.Processor, entries); err != nil || len(entries) == 0 {
 		return err
 	}
@@ -105,7 +109,7 @@ func (c *Client) submit(entries []ledger.Entry, answer func(index int, result Re
 	if c.running.Err() != nil {
 		return c.closed()
 	}
-	return c.inbox.put(c.clock.now(), entries, answer)
+	return c.inbox.put(c.clock.now(), of, entries, answer)
 }
 
 // Commit submits entries, as Submit does, and waits for their results, in order. If ctx ends, the client
@@ -121,11 +125,11 @@ func (c *Client) Commit(ctx context.Context, entries ...ledger.Entry) ([]Result,
 // CommitBy is Commit that waits for validators only until a deadline, unless that is zero. However early the deadline is, it returns
 // what the client can tell by itself, such as that a key is taken; only ctx cuts that short. It is for a caller that must then try another key.
 func (c *Client) CommitBy(ctx context.Context, deadline time.Time, entries ...ledger.Entry) ([]Result, error) {
-	return c.commit(ctx, deadline, c.Submit, entries)
+	return c.commit(ctx, deadline, c.submitNoRotation, entries)
 }
 
 func (c *Client) commit(
-	ctx context.Context, deadline time.Time, submit func([]ledger.Entry, func(int, Result)) error, entries []ledger.Entry,
+	ctx context.Context, deadline time.Time, submit func(*Backlog, []ledger.Entry, func(int, Result)) error, entries []ledger.Entry,
 ) ([]Result, error) {
 	results, left, answered := make([]Result, len(entries)), len(entries), make(chan struct{})
 	for i := range entries {
@@ -135,7 +139,8 @@ func (c *Client) commit(
 		return results, err
 	}
 	var mu sync.Mutex
-	err := submit(entries, func(i int, result Result) {
+	of, _ := ctx.Value(backlogKey{}).(*Backlog)
+	err := submit(of, entries, func(i int, result Result) {
 		mu.Lock()
 		defer mu.Unlock()
 		results[i] = result

@@ -8,7 +8,7 @@ The same seed had needed 98 s of its 120 here. With 55% of that core taken away,
 **Cause.** A gateway accepted up to `--max-pending` entries, 524,288, however slowly they were being logged. That is half a second's work for a full fleet, and over a minute's for a starved one. The flood left about
 900,000 entries at the gateways. Every one of them had been accepted, and every later transfer waited behind them. H4b called this a lack of capacity, but it was the gateway that chose to owe so much.
 
-**Fix.** The bound now follows the age of the backlog too. While the oldest unanswered submission has waited for over 2 s, the client library accepts another only if less than an eighth of `MaxPending` is unanswered,
+**Fix.** The bound now follows the age of the backlog too. While the oldest unanswered submission has waited for over 2 s, the client library accepts another only if its sender has less than an eighth of `MaxPending` unanswered,
 or less than 65,536 if that is more. Otherwise it gives `ErrOverloaded`, and the gateway 429, with nothing submitted. A burst to a log that keeps up is accepted as before. A liar that holds one entry back
 gains only the lower bound, which is more than most processors ever have pending.
 
@@ -30,3 +30,5 @@ What arrives in the first 2 s of a flood is still accepted, up to `--max-pending
 **Tried by another.** At 0c9646c, `overload` passed with seed 7: 1,794,048 were offered, 336,873 logged meanwhile, and the rest of what was accepted was answered in 18 s. No refused transfer was logged.
 Then one token sent batches of 16,384 to slow validators, and another sent one transfer a second. In three runs the second got 429 for 82 to 88% of its calls, and at 0b86ed1 for none.
 It was not shut out: with retries, all its transfers committed, after 25 to 27 s at most, against 22 to 32 s before.
+
+That was a new fault, and is mended: the lower bound now counts each token's own backlog (`client.Backlog`), so a token with little pending is refused only at `--max-pending`, as before. `TestABacklogThatIsLateGrowsNoFurther` has the case.

@@ -11,17 +11,18 @@ It fails in the same way with 32 threads on five cores. There, 12 of the first 2
 - A key has two places, so its third connection evicted its first, however steadily that was reading. The next answer was no quicker, and met the same end. Any key with three connections that
   asked for large answers over a slow link could get nothing at all.
 
-**Fix.** The 2 s begin once the answer is encoded. And it gives way to its own key only when nothing has been written to its connection for 2 s, which the mesh now reports.
-A liar gains only the right to keep its own connections waiting: in the places that keys share, an answer still gives way after 2 s, moving or not, with the one exception below.
+**Fix.** The 2 s begin once the answer is encoded. And the oldest answer in a set of places gives way only when nothing has been written to its connection for 2 s, which the mesh now reports. So one always arrives.
+That holds for a key's two places, and for those that keys share, where slow readers of many keys could cut each other off in the same way. A liar gains one place, for up to a minute at a time. The others still go round every 2 s.
 
-**Tests.** `TestANodeThatIsSlowCutsNoReaderOff` fails without the fix. `TestWhenAnAnswerGivesWay` holds the three rules in simulated time, and `TestEachPieceOfABulkMessageIsReported` the mesh's part.
-The test that showed it is unchanged by this fix, and then passed with 32 threads on five cores, with no answer cut off.
+**Tests.** `TestANodeThatIsSlowCutsNoReaderOff` fails without the fix. `TestWhenAnAnswerGivesWay`, `TestSlowReadersOfManyKeysAllGetTheirAnswers` and `TestSlowConnectionsOfAKeyKeepAQuickOneWaitingOnlyBriefly` hold the rules
+in simulated time, and `TestEachPieceOfABulkMessageIsReported` the mesh's part. The test that showed it is unchanged.
 
-**Cost.** Two slow connections can keep a third of the same key waiting for up to a minute, where they were cut off after 2 s.
+**Cost.** A quick reader waits about twice as long behind slow connections of its own key, which share one place. Give each audit a key of its own.
 
-**Among many keys.** The same could happen in the places that keys share, if more slow readers wanted them than there are. The oldest answer there is now spared for as long as it moves, up to its minute, so one always arrives.
-A liar can hold that one place. To spare every answer that moves would let six lying keys hold all 12. `TestSlowReadersOfManyKeysAllGetTheirAnswers` shows it in simulated time; it was not seen on real processes.
+**The first form of the fix** spared both of a key's answers for as long as they moved.
 
 **Tried by another.** At 0c9646c, audits of one key read one validator through slow links. Three at 300 kB/s all ended, on three connections. At 0b86ed1 none passed in 110 s, and they made 54 connections. Of four at 500 kB/s, two still gave up.
-The cost is greater than is said above. A quick audit of that validator with the same key took 51 to 58 s beside three or four slow ones, where it had taken 6 to 10 s. Beside eight at 200 kB/s with `--patience 5m`, it **failed** three times of three
+But a quick audit of that validator with the same key took 51 to 58 s beside three or four slow ones, where it had taken 6 to 10 s. Beside eight at 200 kB/s with `--patience 5m`, it **failed** three times of three
 with "it does not answer", and at 0b86ed1 it passed twice, in 37 s. Without `--validator` it passed in 5 s.
+
+So only one is spared now. With that tester's script, the quick audit passes in 20 to 22 s beside three slow ones, and in 73 s beside eight. The three slow ones all end, within 148 s.

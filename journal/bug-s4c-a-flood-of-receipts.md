@@ -60,4 +60,4 @@ A second tester had 16 readers ask for receipts through a rolling restart by SIG
 
 **A further bug of the second fix.** A fresh seed of the simulator found it: `narrow-link`, 920000083. A partition lost the request or the answer at every validator, and no link was heard to break, so the read waited out its 30 s.
 A read that can ask nobody new now repeats one request after 20 s. Repeating after 10 s made slow validators work twice, which an earlier test refused. `TestAReceiptComesAlthoughEveryAnswerWasLost` fails without that, and the seed passes. It costs at most one more
-request for a receipt. It was not shown on real processes, where a connection loses nothing unless it breaks, and nobody else has tried to break it.
+request for a receipt. It was not shown on real processes, where a connection loses nothing unless it breaks. An independent tester got its receipts after kills and freezes, and only read this case.

@@ -19,3 +19,6 @@ The tester's script now gets its 1,000 acceptances answered in 0.5 s, and the ga
 **Tried by another.** With 3666960, on real processes, over 9,000 statements were read under load from three gateways that saved at different paces and were restarted. None lacked a line, and about 650 look-ups by UETR all found their payment.
 The first tester's 1,000 acceptances took 0.5 s after 491,520 transfers. **The parsing of messages is not rationed, though.** At that commit, a token with only `pay` kept 600 large pacs.002 open at a gateway with two cores.
 Another token's transfers then took up to 17 s, `/readyz` gave 503, and three of four instant payments lapsed. Eight at a time did no harm. Revoked during such a burst, the token kept the gateway busy for 3 s and 9 s more.
+
+**That is mended too.** A token's messages are now read on at most half of the cores, and one whose turn does not come within its wait and the overtime gets 429. With that tester's script, the other token's transfers took at most 0.4 s,
+its instant payments were all settled within 1.1 s, and `/readyz` never failed. `TestATokensMessagesWaitForTheirTurnToBeRead` holds the rule.

@@ -8,17 +8,13 @@ import (
 	"time"
 )
 
-// answerPatience is how long an answer may have been leaving before it gives way, with its connection, to other
-// keys that wait for its place. To its own key it gives way only once it has not moved for so long: the answer that
-// took its place would be no quicker, and a slow reader would never get any.
+// answerPatience is how long an answer may have been leaving before it gives way, with its connection, to
+// others that wait for its place.
 const answerPatience = 2 * time.Second
 
 // places bounds the answers that are in memory at once. Peers that ask and do not read cannot keep them for long.
 type places struct {
 	taken chan struct{}
-	// So many of the oldest answers give way only once they have stopped moving. Among keys that is one, so that
-	// some answer always arrives, even if all are slow. A liar that gets that place leaves the others as they were.
-	spared int
 
 	mu      sync.Mutex
 	leaving []*departure // oldest first
@@ -39,10 +35,13 @@ func (d *departure) move() {
 }
 
 // overdue returns the index of the oldest answer that must give way, or -1. The caller holds mu.
+//
+// The very oldest gives way only once it has stopped moving, unless it has the only place. So some answer always arrives, even if
+// all readers are slow. The other places go round as before, so whoever has that one, a liar too, keeps nobody waiting for long.
 func (p *places) overdue() int {
 	for i, d := range p.leaving {
 		since := d.began.Load()
-		if i < p.spared {
+		if i == 0 && cap(p.taken) > 1 {
 			since = d.moved.Load()
 		}
 		if since != nil && time.Since(*since) > answerPatience {
@@ -52,13 +51,7 @@ func (p *places) overdue() int {
 	return -1
 }
 
-func newPlaces(n int) *places { return &places{taken: make(chan struct{}, n), spared: min(1, n-1)} }
-
-func newPlacesOfKey() *places {
-	p := newPlaces(maxAnswersOfKey)
-	p.spared = maxAnswersOfKey
-	return p
-}
+func newPlaces(n int) *places { return &places{taken: make(chan struct{}, n)} }
 
 // take waits for a place, in order of arrival.
 func (p *places) take(ctx context.Context) error {

@@ -80,6 +80,7 @@ func TestAReceiptWaitsForNoOtherKey(t *testing.T) {
 // One answer has a place, and another waits for it. Only the mesh's reports of the first differ.
 func TestWhenAnAnswerGivesWay(t *testing.T) {
 	const encoding, reading = 3 * answerPatience, 5 * answerPatience
+	newPlacesOfKey := func() *places { return newPlaces(maxAnswersOfKey) }
 	for name, c := range map[string]struct {
 		line  func() *places
 		reads bool
@@ -166,6 +167,37 @@ func TestSlowReadersOfManyKeysAllGetTheirAnswers(t *testing.T) {
 		}
 		if readers.Wait(); served.Load() != 2*maxHeavyAnswers {
 			t.Errorf("%d of %d got an answer in five minutes", served.Load(), 2*maxHeavyAnswers)
+		}
+	})
+}
+
+func TestSlowConnectionsOfAKeyKeepAQuickOneWaitingOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := new(quotas).of(wire.Peer{}).answers
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		const slow = 8
+		for range slow {
+			readers.Go(func() {
+				if line.take(ctx) != nil {
+					return
+				}
+				leaving, abandon := context.WithTimeout(ctx, answerTimeout)
+				defer abandon()
+				d := &departure{abandon: abandon}
+				defer line.release(d)
+				for line.depart(d); leaving.Err() == nil; time.Sleep(answerPatience / 20) {
+					d.move()
+				}
+			})
+		}
+		synctest.Wait()
+		began := time.Now()
+		must(t, line.take(ctx))
+		if waited := time.Since(began); waited > slow*answerPatience*3/2 {
+			t.Errorf("it waited for %v", waited)
 		}
 	})
 }

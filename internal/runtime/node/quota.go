@@ -163,7 +163,7 @@ func (qs *quotas) of(peer wire.Peer) *quota {
 		qs.byPeer = map[wire.Peer]*quota{}
 	}
 	if qs.byPeer[peer] == nil {
-		qs.byPeer[peer] = &quota{answers: newPlacesOfKey()}
+		qs.byPeer[peer] = &quota{answers: newPlaces(maxAnswersOfKey)}
 	}
 	return qs.byPeer[peer]
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -50,7 +51,9 @@ type caller struct {
 	held     [resources]int
 	uploads  *semaphore.Weighted
 	messages *semaphore.Weighted // by their bytes
+	parsers  *semaphore.Weighted // of those messages
 	receipts client.ReceiptLine
+	backlog  client.Backlog
 }
 
 // visit is a connection that has shown a token.
@@ -181,7 +184,7 @@ func (cs *callers) serve(w http.ResponseWriter, r *http.Request, next http.Handl
 		defer cs.mu.Unlock()
 		v.cancel = nil
 	}()
-	ctx = client.WithReceiptLine(ctx, v.receipts)
+	ctx = client.WithBacklog(client.WithReceiptLine(ctx, v.receipts), &v.backlog)
 	if r.Method == http.MethodPost {
 		ctx = client.WithReadShare(ctx, readShare{cs, v.caller})
 	}
@@ -224,7 +227,7 @@ func (cs *callers) admit(r *http.Request, cancel context.CancelFunc) (*visit, *a
 	who := cs.byToken[grant.Hash]
 	if who == nil {
 		who = &caller{grant: grant, uploads: semaphore.NewWeighted(maxUploads), messages: semaphore.NewWeighted(maxMessageBytes)}
-		who.receipts = make(client.ReceiptLine, maxReceipts)
+		who.receipts, who.parsers = make(client.ReceiptLine, maxReceipts), semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 		cs.byToken[grant.Hash] = who
 	}
 	c := r.Context().Value(connKey{}).(net.Conn)

@@ -57,7 +57,7 @@ func (g *gateway) awaitISO(ctx context.Context) error {
 
 // awaitMessageTime returns the log's time once the gateway can take a message. A status report waits for that only while the
 // gateway is current, since its payments' time runs out meanwhile, and a standby may be ready.
-func (g *gateway) awaitMessageTime(ctx context.Context, data []byte) (time.Time, error) {
+func (g *gateway) awaitMessageTime(ctx context.Context, who *caller, data []byte) (time.Time, error) {
 	await := func(ctx context.Context) (time.Time, error) {
 		if err := g.awaitISO(ctx); err != nil {
 			return time.Time{}, err
@@ -71,10 +71,28 @@ func (g *gateway) awaitMessageTime(ctx context.Context, data []byte) (time.Time,
 		return now, err
 	}
 	// Only the family is taken from this reading, and that does not depend on the time.
-	if message, _ := g.scheme.Read(data, time.Now()); message != nil && message.Family == iso20022.StatusReport {
+	if message, _ := g.parse(ctx, who, data, time.Now()); message != nil && message.Family == iso20022.StatusReport {
 		return time.Time{}, context.Cause(current)
 	}
 	return await(ctx)
+}
+
+// parse reads a message in its token's turn. A large one takes a core for many milliseconds, and a token may have hundreds
+// under way, so each token gets only half of the cores.
+func (g *gateway) parse(ctx context.Context, who *caller, data []byte, now time.Time) (*iso20022.Message, error) {
+	overtime, _, cancel := g.overtime(ctx)
+	defer cancel()
+	if err := who.parsers.Acquire(overtime, 1); errors.Is(err, context.DeadlineExceeded) {
+		return nil, api.Problemf(api.Overloaded, "this token's other messages are still being read; send this again shortly")
+	} else if err != nil {
+		return nil, err
+	}
+	defer who.parsers.Release(1)
+	message, fault := g.scheme.Read(data, now)
+	if fault != nil {
+		return nil, api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
+	}
+	return message, nil
 }
 
 func readMessage(body io.Reader) ([]byte, *api.Problem) {
@@ -99,13 +117,13 @@ func (g *gateway) submitMessage(ctx context.Context, in *upload) (*xmlAnswer, er
 		return nil, api.Problemf(api.Overloaded, "this token's messages that await answers take %d MiB; send this again shortly", maxMessageBytes>>20)
 	}
 	defer room.Release(size)
-	now, err := g.awaitMessageTime(ctx, data) // holds lapse by the log's clock, and not by this machine's
+	now, err := g.awaitMessageTime(ctx, callerOf(in.request), data) // holds lapse by the log's clock, and not by this machine's
 	if err != nil {
 		return nil, err
 	}
-	message, fault := g.scheme.Read(data, now)
-	if fault != nil {
-		return nil, api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
+	message, err := g.parse(ctx, callerOf(in.request), data, now)
+	if err != nil {
+		return nil, err
 	}
 	if p := g.authorize(in.request, tokens.Read); p != nil && asks(message) {
 		p.Detail = "with only pay, a message must name each payment by its own UETR, and not just ask for a status: " + p.Detail

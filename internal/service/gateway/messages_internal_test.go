@@ -10,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -181,5 +184,19 @@ func TestAMessageIsSearchedForNoFurtherOnceItsRequestHasEnded(t *testing.T) {
 	x := begin()
 	if x.awaitEnds(revoked); x.statuses[0].Final() {
 		t.Error("the end of a hold was looked for")
+	}
+}
+
+func TestATokensMessagesWaitForTheirTurnToBeRead(t *testing.T) {
+	busy, other := &caller{parsers: semaphore.NewWeighted(1)}, &caller{parsers: semaphore.NewWeighted(1)}
+	busy.parsers.TryAcquire(1)
+	g := new(gateway)
+	g.Genesis = testnet.New(testnet.Shape{}).Genesis
+	ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), wholeKey{}, t.Context()), 0)
+	defer cancel()
+	for who, want := range map[*caller]api.Code{busy: api.Overloaded, other: api.InvalidMessage} {
+		if _, err := g.parse(ctx, who, []byte("<"), time.Now()); problemOf(err).Code != want {
+			t.Errorf("it gives %v, and not %s", err, want)
+		}
 	}
 }
