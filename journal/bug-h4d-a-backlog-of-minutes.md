@@ -32,3 +32,7 @@ Then one token sent batches of 16,384 to slow validators, and another sent one t
 It was not shut out: with retries, all its transfers committed, after 25 to 27 s at most, against 22 to 32 s before.
 
 That was a new fault, and is mended: the lower bound now counts each token's own backlog (`client.Backlog`), so a token with little pending is refused only at `--max-pending`, as before. `TestABacklogThatIsLateGrowsNoFurther` has the case.
+
+**Tried by another.** At c260bde, a second tester paused two of four validators, four times. A token got 429 at 65,536 entries, also when they were copies of one batch, and again at that number in a later pause. Another token was still accepted.
+The payee got exactly the 655,368 transfers that had been accepted. **But the bound is now each token's, so eight busy tokens have the whole backlog again:** they were accepted up to 507,904.
+With 28 validators on one core, a flood of 20 s had 33 batches accepted under one token, and 59 and 62 under eight, against 30 before this change. A quiet token got no 429, and waited up to 13 s and 24 s; before, it got 234, and waited up to 26 s.

@@ -26,3 +26,6 @@ But a quick audit of that validator with the same key took 51 to 58 s beside thr
 with "it does not answer", and at 0b86ed1 it passed twice, in 37 s. Without `--validator` it passed in 5 s.
 
 So only one is spared now. With that tester's script, the quick audit passes in 20 to 22 s beside three slow ones, and in 73 s beside eight. The three slow ones all end, within 148 s.
+
+**Tried by another.** At c260bde, a second tester ran twenty audits of ten keys against one validator, each through a link of 500 kB/s. All ended with the same hash, within 44 s. At 0b86ed1 none ended in 100 s.
+A quick audit with an eleventh key took 1 s in both. Beside eight slow audits of its own key, the quick one passed in 73 s, as above. Each was run once, and no reader lied.

@@ -22,3 +22,7 @@ Another token's transfers then took up to 17 s, `/readyz` gave 503, and three of
 
 **That is mended too.** A token's messages are now read on at most half of the cores, and one whose turn does not come within its wait and the overtime gets 429. With that tester's script, the other token's transfers took at most 0.4 s,
 its instant payments were all settled within 1.1 s, and `/readyz` never failed. `TestATokensMessagesWaitForTheirTurnToBeRead` holds the rule.
+
+**Tried by another.** At c260bde, on a gateway with two cores, a second tester had one token keep 600 large pacs.002 open, and then 170 pacs.008 of 1,000 payments. Another token's transfers took at most 0.6 s, its slowest instant payments were settled in 1.1 s,
+and `/readyz` never failed. **A token's own small messages wait behind its large ones, and that wait counts against a payment's time limit.** Behind 8 large ones its payments took 0.6 s, and behind 200 up to 7 s. Behind 640, which took 30 s to read,
+six of six got `RJCT` `TM01`. Before this change, behind 600, six of six were paid, after 20 to 25 s. Payments to that token lapsed in both: six of six, and four of six before.

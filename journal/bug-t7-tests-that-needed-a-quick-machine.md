@@ -17,3 +17,6 @@ The one answer that a hog takes is now a receipt, and that test no longer takes 
 the first hid a crossed dial that loses frames, and the second passed with S11e in place. A list of free buffers in place of the mesh's `sync.Pool` saved only a third of the time, and was not kept.
 
 **Cost.** The stage takes about a minute longer. On a machine that is starved for other reasons these tests can still fail.
+
+**Tried by another.** A second reader compared the files with 0b86ed1, and did not run the stage. The mesh's tests differ only by one new test, and `checkRationed` and the node's fixture not at all.
+The stage runs the same packages, and fails if either part does. But these two now meet less contention than that by which CI found S11e. 8f74148 also gave the other packages 20 minutes in place of 10, which was less strict; 4841af0 undid that.

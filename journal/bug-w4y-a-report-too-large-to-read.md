@@ -11,3 +11,6 @@ Date: 2027-01-06. Commit: 0b86ed1. Status: current.
 **Test.** `TestAReportThatIsLargerThanAnyMessageIsRead`.
 
 **Cost.** None.
+
+**Tried by another.** On real processes, a payee refused 1,000 payments with 16 lines of reasons each, which made a report of 9 MB. The `send` of 0b86ed1 said that it could not be read, to both payer and payee.
+That of c260bde named each of the payer's 1,000 as rejected and exited with 1, and exited with 0 for the payee's repeated refusals. No report near the new bound was tried.
