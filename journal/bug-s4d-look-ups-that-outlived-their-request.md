@@ -26,3 +26,6 @@ its instant payments were all settled within 1.1 s, and `/readyz` never failed. 
 **Tried by another.** At c260bde, on a gateway with two cores, a second tester had one token keep 600 large pacs.002 open, and then 170 pacs.008 of 1,000 payments. Another token's transfers took at most 0.6 s, its slowest instant payments were settled in 1.1 s,
 and `/readyz` never failed. **A token's own small messages wait behind its large ones, and that wait counts against a payment's time limit.** Behind 8 large ones its payments took 0.6 s, and behind 200 up to 7 s. Behind 640, which took 30 s to read,
 six of six got `RJCT` `TM01`. Before this change, behind 600, six of six were paid, after 20 to 25 s. Payments to that token lapsed in both: six of six, and four of six before.
+
+**The wait for a turn** was at first taken out of a payment's time limit, as that tester found. The limit now runs from the turn. `TestTheWaitForATurnIsNotTakenFromAPaymentsTimeLimit` fails without that.
+A token that floods its own gateway can still be too late with its own acceptances.

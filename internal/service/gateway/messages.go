@@ -78,17 +78,18 @@ func (g *gateway) awaitMessageTime(ctx context.Context, who *caller, data []byte
 }
 
 // parse reads a message in its token's turn. A large one takes a core for many milliseconds, and a token may have hundreds
-// under way, so each token gets only half of the cores.
+// under way, so each token gets only half of the cores. Time limits run from the turn, and not from the call.
 func (g *gateway) parse(ctx context.Context, who *caller, data []byte, now time.Time) (*iso20022.Message, error) {
 	overtime, _, cancel := g.overtime(ctx)
 	defer cancel()
+	began := time.Now()
 	if err := who.parsers.Acquire(overtime, 1); errors.Is(err, context.DeadlineExceeded) {
 		return nil, api.Problemf(api.Overloaded, "this token's other messages are still being read; send this again shortly")
 	} else if err != nil {
 		return nil, err
 	}
 	defer who.parsers.Release(1)
-	message, fault := g.scheme.Read(data, now)
+	message, fault := g.scheme.Read(data, now.Add(time.Since(began)))
 	if fault != nil {
 		return nil, api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -199,4 +200,25 @@ func TestATokensMessagesWaitForTheirTurnToBeRead(t *testing.T) {
 			t.Errorf("it gives %v, and not %s", err, want)
 		}
 	}
+}
+
+func TestTheWaitForATurnIsNotTakenFromAPaymentsTimeLimit(t *testing.T) {
+	const payment = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+		<GrpHdr><MsgId>M</MsgId><CreDtTm>2000-01-01T00:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr>
+		<CdtTrfTxInf><PmtId><EndToEndId>E</EndToEndId><TxId>T</TxId></PmtId><IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt>
+		<DbtrAcct><Id><Othr><Id>0:1</Id></Othr></Id></DbtrAcct><CdtrAcct><Id><Othr><Id>1:1</Id></Othr></Id></CdtrAcct>
+		</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>`
+	g := &gateway{scheme: iso20022.Scheme{Currency: iso20022.Currency{Code: "EUR"}, TimeLimit: 20 * time.Second}}
+	synctest.Test(t, func(t *testing.T) {
+		who := &caller{parsers: semaphore.NewWeighted(1)}
+		who.parsers.TryAcquire(1)
+		time.AfterFunc(time.Minute, func() { who.parsers.Release(1) })
+		m, err := g.parse(t.Context(), who, []byte(payment), time.Now())
+		if err != nil || m.Transactions[0].Fault != nil {
+			t.Fatalf("it gives %+v and %v", m, err)
+		}
+		if left := time.Until(time.Unix(0, m.Transactions[0].Entry.HoldUntil)); left != g.scheme.TimeLimit {
+			t.Errorf("its hold has %v left", left)
+		}
+	})
 }
