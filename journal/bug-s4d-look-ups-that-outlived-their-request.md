@@ -29,3 +29,8 @@ six of six got `RJCT` `TM01`. Before this change, behind 600, six of six were pa
 
 **The wait for a turn** was at first taken out of a payment's time limit, as that tester found. The limit now runs from the turn. `TestTheWaitForATurnIsNotTakenFromAPaymentsTimeLimit` fails without that.
 A token that floods its own gateway can still be too late with its own acceptances.
+
+**Tried by another.** At cb1390a, on real processes with a time limit of 4 s, a third tester sent 194 payments in six rounds, five of them behind 400 large messages. The gateway was also frozen or killed, or the log stalled, and copies went through a standby.
+None was paid twice or after its hold's end, no two final statuses differed, and every balance was right. No hold ran for more than 4.03 s from its entry. `AccptncDtTm` and `RjctTm` still bound it, and a 429 or a caller that left logged nothing.
+Queued payments with neither were paid when accepted in time, where the commit before gave `TM01`. **So such a payment can be paid later than the limit after its call**: one was logged 25 s after it. "Since the gateway took it", in iso20022.md, now means its turn.
+With the second tester's script and 640 messages, six of six payments got `ACSC`, and six of six to that token still lapsed. The black-box scenarios `iso`, `iso-crash`, `iso-hostile` and `returns` held with seed 4. `iso-scheme` broke only I1, as it has before (W4p).
