@@ -20,3 +20,6 @@ the first hid a crossed dial that loses frames, and the second passed with S11e 
 
 **Tried by another.** A second reader compared the files with 0b86ed1, and did not run the stage. The mesh's tests differ only by one new test, and `checkRationed` and the node's fixture not at all.
 The stage runs the same packages, and fails if either part does. But these two now meet less contention than that by which CI found S11e. 8f74148 also gave the other packages 20 minutes in place of 10, which was less strict; 4841af0 undid that.
+
+**One more was seen, and is not changed.** All 393 tests that use real processes, sockets or clocks ran once at ebe6e37, seven at a time on 18 cores of a busy machine. `TestOneThreadOutlastsASiege/silence` failed, with a median wait of
+1,386 ms where it allows 1,000. With eight cores to itself it gave 441 to 562 ms, and 509 to 691 ms at 0b86ed1. So it too needs a machine that is not starved. CI runs it before the check's networks for that reason.
