@@ -29,6 +29,8 @@ type Options struct {
 	// was not measured. It is nil since only the caller can store one. Pass the latest at every start. See
 	// journal/bug-w8-retired-keys-client.md.
 	Landmark *Landmark
+	// Addresses are dialled in place of those that the roster gives the same validators, as behind a tunnel.
+	Addresses map[ledger.ValidatorID]string
 	// Index holds the processor's logged keys; package diskindex has one that keeps them on disk. Once Open has
 	// succeeded, the client owns the index and closes it. The default is in memory, takes about 80 bytes a key,
 	// and is learnt from the log at every start.

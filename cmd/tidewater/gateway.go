@@ -49,6 +49,8 @@ type gatewayCommand struct {
 	Horizon     time.Duration `placeholder:"24h" help:"Keep keys and events only for this long, which bounds the data folder and the time to rebuild it. Keys must then be version 7 UUIDs (default: for ever)."`
 	SaveEvery   time.Duration `placeholder:"15s" help:"How often to save to the data folder. A crash has the time since read from the log again."`
 	SaveRecords int           `placeholder:"N" help:"Also save when this many keys or statement lines have gathered in memory (default: about a million)."`
+
+	Address map[ledger.ValidatorID]string `placeholder:"ID=HOST:PORT" mapsep:"," env:"TIDEWATER_PEERS" help:"Reach a validator at another address than the roster's."`
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
@@ -84,6 +86,7 @@ func (c *gatewayCommand) setup() (gateway.Config, error) {
 	setup := gateway.Config{
 		Processor: c.Processor, KeyFile: c.KeyFile, TokenFile: c.TokenFile, DataDir: c.DataDir, Standby: c.Standby,
 		Horizon:    c.Horizon,
+		Addresses:  c.Address,
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
 		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), FormerKeyFiles: c.FormerKeyFile,
 	}

@@ -63,6 +63,8 @@ type Config struct {
 	// TokenFile says who may call. The gateway takes up changes of it while it runs.
 	TokenFile string
 	DataDir   string
+	// Addresses are as in client.Options.
+	Addresses map[ledger.ValidatorID]string
 	// Horizon, if not zero, bounds DataDir: keys and events are kept only for so long. See client.Options.
 	Horizon time.Duration
 	// Pace says how much may gather in memory before it is saved in DataDir. The defaults suit any load.
@@ -141,7 +143,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	landmark := g.loadLandmark()
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: watched(key, c.Logger), NextKey: next, Landmark: landmark,
-		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Accounts: true,
+		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Accounts: true, Addresses: c.Addresses,
 		Feed: g.history.Append, FeedFrom: g.history.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
 		AcceptAmendmentRisks: true, // each request must accept them for itself
 		Logger:               c.Logger,
