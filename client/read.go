@@ -56,7 +56,7 @@ func (c *Client) Receipt(ctx context.Context, key ledger.Key) (*proof.Receipt, e
 	return receipt, nil
 }
 
-// ReceiptAt returns the verified receipt of any position, such as that of a payment to the processor.
+// ReceiptAt returns the verified receipt of a position to which the processor is party, such as that of a payment to it.
 func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt, error) {
 	line, inLine := ctx.Value(lineKey{}).(ReceiptLine)
 	begin := func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, position, line) }

@@ -93,7 +93,7 @@ func (r Returns) at(ctx context.Context, position uint64) (ledger.Logged, error)
 // fetch is at for a position that is not known, and begins to read the next such.
 func (r Returns) fetch(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
 	l, err := r.Client.EntryAt(ctx, position, next...)
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrForeignEntry) {
 		return ledger.Logged{}, nil
 	}
 	return l, err

@@ -187,6 +187,8 @@ var (
 	ErrUnavailable = writer.ErrUnavailable
 	// ErrUnknownAccount says that an account has not been opened.
 	ErrUnknownAccount = writer.ErrUnknownAccount
+	// ErrForeignEntry says that the processor is no party to a position: it neither wrote that entry, nor has it in its feed.
+	ErrForeignEntry = writer.ErrForeignEntry
 	// ErrForeignAccount refuses a read of another processor's account.
 	ErrForeignAccount = writer.ErrForeignAccount
 	// ErrWrongKey stops a client that needs the processor's long-term key and finds that it has another. See Options.OutliveKey.

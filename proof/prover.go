@@ -42,6 +42,19 @@ func (p *Prover) summary() Header {
 	return h
 }
 
+// Before returns the last position before the block's own.
+func (b *Block) Before() uint64 {
+	position := b.Header.Position - uint64(len(b.Lapses))
+	for s := range b.Slots {
+		for i, bundle := range b.Slots[s].Bundles() {
+			if b.Slots[s].Results[i].Skip == ledger.NotSkipped {
+				position -= uint64(bundle.Count)
+			}
+		}
+	}
+	return position
+}
+
 // credits returns what the block added to each book's Tip.Credits.
 func (b *Block) credits() [][]byte {
 	credits := make([][]byte, len(b.Tips))

@@ -25,6 +25,15 @@ func (r *Receipt) Processor() ledger.ProcessorID {
 	return r.Proof.Bundle.ID.Processor
 }
 
+// Concerns reports whether a processor is party to the entry: it wrote it, or its updates tell it of it. So a payment that
+// failed concerns only its payer.
+func (r *Receipt) Concerns(p ledger.ProcessorID) bool {
+	l := ledger.Logged{Entry: r.Entry, Processor: r.Processor(), Outcome: r.Outcome, Hold: r.Hold}
+	party := l.Processor == p
+	l.Notifies(func(told ledger.ProcessorID) { party = party || told == p })
+	return party
+}
+
 // Evidence leads from an entry up to genesis: run, bundle, slot, header, seal, roster.
 type Evidence struct {
 	// Run holds the entry among up to fifteen of its neighbours in the bundle, which it discloses.

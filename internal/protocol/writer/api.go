@@ -76,6 +76,7 @@ var (
 	ErrOverloaded     = env.ErrOverloaded
 	ErrNotFound       = env.ErrNotFound
 	ErrForeignAccount = env.ErrForeignAccount
+	ErrForeignEntry   = env.ErrForeignEntry
 	ErrUnknownAccount = env.ErrUnknownAccount
 	ErrForgotten      = env.ErrForgotten
 	ErrUndatedKey     = env.ErrUndatedKey

@@ -274,7 +274,7 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage:
 		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, m))
 	case *wire.GetReceipt:
-		w.post(id, u, &wire.Receipt{Request: m.Request, Receipt: w.receipt(m.Position)})
+		w.post(id, u, w.answerFor(wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, m))
 	}
 }
 
@@ -302,12 +302,16 @@ func (w *world) order(u *user, id ledger.ValidatorID, m *wire.Submit) {
 }
 
 func (w *world) receipt(position uint64) *proof.Receipt {
-	i := slices.IndexFunc(w.Blocks, func(b *proof.Block) bool { return b.Header.Position >= position })
-	receipt, err := proof.NewProver(w.Blocks[i]).Receipt(position, w.State.Roster().Amendments)
+	return w.answerFor(wire.Peer{Role: wire.Auditor}, &wire.GetReceipt{Position: position}).(*wire.Receipt).Receipt
+}
+
+func (w *world) answerFor(from wire.Peer, m *wire.GetReceipt) wire.Message {
+	i := slices.IndexFunc(w.Blocks, func(b *proof.Block) bool { return b.Header.Position >= m.Position })
+	answer, err := catchup.ServeReceipt(w.past, from, m, proof.NewProver(w.Blocks[i]), w.State.Roster().Amendments)
 	if err != nil {
 		w.Fatal(err)
 	}
-	return receipt
+	return answer
 }
 
 func (w *world) feed(u *user, id ledger.ValidatorID) {

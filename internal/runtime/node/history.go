@@ -193,23 +193,29 @@ func (s *historyServer) read(disk *reading, from wire.Peer, r request) wire.Mess
 	if !ok {
 		return catchup.Serve(disk, from, r.message)
 	}
-	receipt, err := s.receipt(disk, h, m.Position)
+	block, err := s.blockOf(disk, h, m.Position)
 	if err != nil {
 		return refusal(r.number, err)
 	}
-	return &wire.Receipt{Request: r.number, Receipt: receipt}
+	answer, err := catchup.ServeReceipt(disk, from, m, block, h.books.Roster.Amendments)
+	if err != nil {
+		return refusal(r.number, err)
+	}
+	if denial, ok := answer.(*wire.Updates); ok {
+		disk.charge(denial.Updates[len(denial.Updates)-1].Size())
+	}
+	return answer
 }
 
-func (s *historyServer) receipt(disk *reading, h *head, position uint64) (*proof.Receipt, error) {
+func (s *historyServer) blockOf(disk *reading, h *head, position uint64) (*proof.Prover, error) {
 	if position > h.books.Position {
 		return nil, catchup.ErrFuture
 	}
-	history := h.books.Roster.Amendments
 	if i := slices.IndexFunc(h.recent, func(r recent) bool { return r.block.Header.Position >= position }); i >= 0 {
 		// The oldest block in memory may begin after the position, which the disk then has.
-		if receipt, err := h.recent[i].prover().Receipt(position, history); err == nil {
-			disk.charge(ledger.MaxPayload) // its bundle was hashed again
-			return receipt, nil
+		if r := &h.recent[i]; position > r.block.Before() {
+			disk.charge(ledger.MaxPayload) // its bundle is hashed again
+			return r.prover(), nil
 		}
 	}
 	height, err := s.store.HeightOf(position)
@@ -220,5 +226,5 @@ func (s *historyServer) receipt(disk *reading, h *head, position uint64) (*proof
 	if err != nil {
 		return nil, err
 	}
-	return proof.NewProver(block).Receipt(position, history)
+	return proof.NewProver(block), nil
 }

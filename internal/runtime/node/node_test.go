@@ -152,7 +152,9 @@ func TestReceiptsAndBlocksFromMemoryAndDisk(t *testing.T) {
 	f.current.Store(true)
 	f.pay(2*recentBlocks, 3)
 	processor, auditor, last := f.connect(f.Processors[1]), f.connect(f.Auditor), f.sealer.State.Books().Position
-	for position := uint64(1); position <= last; position++ {
+	ask[*wire.Receipt](auditor, &wire.GetReceipt{Request: 1, Position: 1}) // the payer's generation, to which the payee is no party
+	ask[*wire.Updates](processor, &wire.GetReceipt{Request: 1, Position: 1})
+	for position := uint64(2); position <= last; position++ {
 		if r := ask[*wire.Receipt](processor, &wire.GetReceipt{Request: 1, Position: position}); r.Receipt.Position != position {
 			t.Fatalf("asked for position %d, got %d", position, r.Receipt.Position)
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // This file decides who may see and do what. A caller needs a token with the call's scope, and whatever its
@@ -60,12 +59,4 @@ func (g *gateway) ownAccount(text string) (ledger.Account, *api.Problem) {
 func (g *gateway) foreign(account ledger.Account) *api.Problem {
 	return api.Problemf(api.ForeignAccount, "this gateway serves only the accounts of processor %d, and %s is not one",
 		g.Processor, account)
-}
-
-// isParty reports whether the processor wrote a receipt's entry, is its payee, or is party to the hold that it ended.
-func (g *gateway) isParty(r *proof.Receipt) bool {
-	if r.Hold.Position != 0 {
-		return r.Hold.From.Processor == g.Processor || r.Hold.To.Processor == g.Processor
-	}
-	return r.Processor() == g.Processor || (r.Entry.Kind.Moves() || r.Entry.Kind.Embargoes()) && r.Entry.To.Processor == g.Processor
 }

@@ -116,7 +116,7 @@ func (g *gateway) receiptAt(ctx context.Context, in *positionInput) (*answer[*pr
 	if errors.Is(err, client.ErrNotFound) {
 		return nil, api.Problemf(api.UnknownPosition, "the log has not reached position %d", in.Position).At("position")
 	}
-	if err == nil && !g.isParty(r) {
+	if errors.Is(err, client.ErrForeignEntry) || err == nil && !r.Concerns(g.Processor) {
 		return nil, api.Problemf(api.ForeignEntry,
 			"processor %d is no party to position %d", g.Processor, in.Position).At("position")
 	}

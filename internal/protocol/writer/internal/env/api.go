@@ -22,6 +22,8 @@ var (
 	ErrOverloaded = errors.New("too much work is pending")
 	// ErrNotFound says that a seal younger than the question holds no such key or position.
 	ErrNotFound = errors.New("not in the log")
+	// ErrForeignEntry says that the processor is no party to a position.
+	ErrForeignEntry = errors.New("the entry is between other processors")
 	// ErrForeignAccount refuses a read of another processor's account.
 	ErrForeignAccount = errors.New("the account is another processor's")
 	// ErrUnknownAccount says that an account has not been opened.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/accounts"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
@@ -30,6 +31,8 @@ const (
 // receiptRead asks validators until one gives a receipt that verifies. An old block may be left at only two
 // archives in the whole fleet, and nothing sealed says which. So the search goes through every validator, and
 // remembers who had what others lacked. A validator whose answer is awaited is seldom asked again: it would do the work twice.
+//
+// That the processor is no party to the position is proved too, by its own update for that block. A bare refusal counts for nothing.
 //
 // If a key in the receipt's seal has been retired since, something else must show that its header is the log's: more
 // validators of the present fleet than may lie, or else a chain of hashes, which works when few have the block.
@@ -83,23 +86,22 @@ func (q *receiptRead) step() (env.Reply, bool) {
 	}
 	more := 0
 	for _, answer := range answers {
-		switch m := answer.Message.(type) {
-		case *wire.Receipt:
-			switch {
-			case !q.plausible(m.Receipt):
-				q.env.Event("false_receipt", "from validator %d, for position %d", answer.From, q.position)
-			case q.confirmed(answer.From, &m.Receipt.Proof.Sealed):
-				q.noteArchive(answer.From)
-				return env.Reply{Receipt: m.Receipt}, true
-			case q.search.Far(m.Receipt.Proof.Header.Height):
-				more += 2
-			}
-		case *wire.Refusal:
-			if m.Reason == wire.Gone && !q.gone[answer.From] {
+		if m, ok := answer.Message.(*wire.Refusal); ok || answer.Message == nil {
+			if ok && m.Reason == wire.Gone && !q.gone[answer.From] {
 				q.gone[answer.From] = true
 				q.turns = slices.DeleteFunc(q.turns, func(id ledger.ValidatorID) bool { return id == answer.From })
 				more += 2 // each such refusal widens the search
 			}
+			continue
+		}
+		switch reply, sealed := q.weigh(answer.Message); {
+		case sealed == nil:
+			q.env.Event("false_receipt", "from validator %d, for position %d", answer.From, q.position)
+		case q.confirmed(answer.From, sealed):
+			q.noteArchive(answer.From)
+			return reply, true
+		case q.search.Far(sealed.Header.Height):
+			more += 2
 		}
 	}
 	more += q.stepSearch()
@@ -199,14 +201,43 @@ func (q *receiptRead) noteArchive(id ledger.ValidatorID) {
 	}
 }
 
-// plausible reports whether a receipt is sealed by a roster that has been in force, and is not known to be false.
-func (q *receiptRead) plausible(receipt *proof.Receipt) bool {
-	header := &receipt.Proof.Header
-	return receipt.Position == q.position && q.reads.parts.Head.HasBeen(header.Roster) &&
-		(q.header == canon.Hash{} || q.header == header.Hash()) && receipt.Verify(q.env.Config.Scheme, q.env.Config.Founding) == nil
+// weigh returns what an answer says, and the sealed header on which that rests. There is none if the answer is false.
+func (q *receiptRead) weigh(answer wire.Message) (env.Reply, *proof.Sealed) {
+	switch m := answer.(type) {
+	case *wire.Receipt:
+		r := m.Receipt
+		if r.Position == q.position && q.plausible(&r.Proof.Header) && r.Verify(q.env.Config.Scheme, q.env.Config.Founding) == nil {
+			return env.Reply{Receipt: r}, &r.Proof.Sealed
+		}
+	case *wire.Updates:
+		if len(m.Updates) > 0 && q.excludes(m.Updates) {
+			return env.Reply{Err: env.ErrForeignEntry}, &m.Updates[len(m.Updates)-1].Sealed
+		}
+	}
+	return env.Reply{}, nil
 }
 
-// confirmed reports whether a plausible receipt's header is known to be the log's. If not, a search is under way.
+// excludes reports whether the last update is all the processor's news of the block that has the position, and lacks that entry.
+func (q *receiptRead) excludes(updates []*proof.Update) bool {
+	u := updates[len(updates)-1]
+	span := accounts.Span{Processor: q.env.Config.Processor, After: u.Header.Height - 1, Count: 1}
+	if !q.plausible(&u.Header) || q.position > u.Header.Position || span.After > 0 && q.position <= updates[0].Header.Position {
+		return false
+	}
+	if _, err := span.Verify(q.env.Config.Scheme, q.reads.parts.Head.Newest(), updates); err != nil {
+		return false
+	}
+	party := false
+	u.EachWithCredits(func(l *ledger.Logged) { party = party || l.Position == q.position })
+	return !party
+}
+
+// plausible reports whether a header names a roster that has been in force, and is not known to be false.
+func (q *receiptRead) plausible(header *proof.Header) bool {
+	return q.reads.parts.Head.HasBeen(header.Roster) && (q.header == canon.Hash{} || q.header == header.Hash())
+}
+
+// confirmed reports whether a plausible header is known to be the log's. If not, a search is under way.
 func (q *receiptRead) confirmed(from ledger.ValidatorID, s *proof.Sealed) bool {
 	p, header := &q.reads.parts, s.Header.Hash()
 	if header == q.header || p.Head.Vouches(s) {
