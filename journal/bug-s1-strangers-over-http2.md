@@ -8,10 +8,10 @@ Independent reviews of security and of the gateway found it.
 **Cause.** TLS turned HTTP/2 on, so the bound on strangers' connections did not bound their requests. Those took the same places as payments.
 
 **Fix.** A gateway serves only HTTP/1. Requests no longer have a pool that strangers share: each has its connection, and strangers' connections
-have a room of their own (`gateway/callers.go`). `/metrics` is gathered for one caller at a time and is not compressed, since a compressor
+have a room of their own (`gateway/admission/gate.go`). `/metrics` is gathered for one caller at a time and is not compressed, since a compressor
 would be held for as long as its answer is unread. That last part comes from reading, and no test shows it.
 
-In HTTP/1 a stranger could still send heads of 13,000 short lines, and 1,000 connections took 1.1 GB. A head now has about 256 lines at most (`gateway/heads.go`).
+In HTTP/1 a stranger could still send heads of 13,000 short lines, and 1,000 connections took 1.1 GB. A head now has about 256 lines at most (`gateway/server/heads.go`).
 
 **Tests.** `TestStrangersCannotMultiplyTheirHeadsInMemory`, which failed before, and
 `TestAStrangerCannotStopPaymentsOverHTTP2`, on real processes. Before the fix the stranger held 35,000 requests, and the payment was refused.

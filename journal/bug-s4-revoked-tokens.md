@@ -10,7 +10,7 @@ An independent review of security found it.
 **Cause.** A token was checked only when its request began. The file's mode was subject to the umask. The bound on connections ignored the
 limit on descriptors, and no bound was for each token.
 
-**Fix.** Every connection belongs to the token that it showed last (`gateway/callers.go`). When a token is revoked or loses a scope, its open requests are
+**Fix.** Every connection belongs to the token that it showed last (`gateway/admission/gate.go`). When a token is revoked or loses a scope, its open requests are
 cancelled and their connections closed, and its idle ones count as strangers'. The token is also checked once the body has come.
 A token may have as many connections, reads and streams as remain free, and has places for bodies of its own. Connections take at most seven
 eighths of the descriptors, and readers of the history 32. The token file gets its mode before it gets its name. A symbolic link is followed, and

@@ -8,7 +8,7 @@ An independent test on real processes, an independent review of payments and the
 **Cause.** It took blocks that kept coming, or a validator's word, for a sign that it was current.
 
 **Fix.** It was mended already. A client bounds the log's time by its last sealed nonce (`follow/present.go`), and whatever says that there is nothing more asks
-that bound first (`gateway/current.go`).
+that bound first (`gateway/view/current.go`).
 
 **Tests.** `TestAGatewayThatHasLostTheLogSaysSo` on real processes. In the writer: `TestSlowLiarsCannotHoldAnIdleWriterInThePast`,
 `TestAWriterThatTookLongToLearnKnowsThatItIsBehind` and `TestNoBalanceRestsOnASourcesWordThatTheLogStandsStill`.

@@ -66,7 +66,7 @@ compare its last line with the validators' balance.
 
 ## Reading JSON
 
-For 1,000 transfers (`go test ./internal/service/gateway -run - -bench ReadTransfers`; the other two were throw-away):
+For 1,000 transfers (`go test ./internal/service/gateway/forms -run - -bench ReadTransfers`; the other two were throw-away):
 
 | Reader | Time | Allocations |
 |---|---|---|

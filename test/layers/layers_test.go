@@ -16,14 +16,22 @@ import (
 
 const module = "github.com/tidewater-ledger/tidewater/"
 
+const gateway = "internal/service/gateway/"
+
 // layers lists every package, from the top. One may import only from the lines below its own, and from
-// its own subfolders, which share its line.
+// its own subfolders, which share its line unless they are listed.
 var layers = [][]string{
 	{"test/check", "cmd", "test/e2e"},
 	{"internal/lab/sim"}, // its cost model sends the benchmark's load
 	{"internal/lab/bench"},
 	{"internal/lab/devnet"},
 	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/lab/liar"},
+	{gateway + "server"},
+	{gateway + "messages", gateway + "reads", gateway + "events", gateway + "rotation"},
+	{gateway + "payments"},
+	{gateway + "view", gateway + "admission", gateway + "forms"},
+	{gateway + "call", gateway + "memos"},
+	{gateway + "api", gateway + "history", gateway + "iso20022", gateway + "tokens"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
 	{"internal/lab/testdisk", "internal/runtime/hsm"},
@@ -66,14 +74,15 @@ var pureImports = map[string][]string{
 
 // place returns the line of layers that holds a package, or -1, and the name under which it does.
 func place(pkg string) (line int, root string) {
-	for line, roots := range layers {
-		for _, root := range roots {
-			if pkg == root || strings.HasPrefix(pkg, root+"/") {
-				return line, root
+	line = -1
+	for i, names := range layers {
+		for _, name := range names {
+			if (pkg == name || strings.HasPrefix(pkg, name+"/")) && len(name) > len(root) {
+				line, root = i, name
 			}
 		}
 	}
-	return -1, ""
+	return line, root
 }
 
 func pure(pkg string) bool {

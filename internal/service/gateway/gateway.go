@@ -4,6 +4,9 @@
 // answers. A gateway adds manners (tokens, checks of input, deadlines, clear errors) and a history of events.
 // Its disk is only a cache of the log, so a gateway may start with an empty or an old one, and several may
 // run at once.
+//
+// This package opens the stores and joins the parts. Package server routes each call to payments, reads, events, messages or
+// rotation, once admission has let it in. Those all see the log through view.
 package gateway
 
 import (
@@ -14,42 +17,32 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/netutil"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/events"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/memos"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/payments"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/reads"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/rotation"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/server"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Bounds on what callers can make a gateway hold. Beyond them, the answer is 429.
-const (
-	DefaultMaxPending = 1 << 19 // entries accepted and not yet committed
-	maxConnections    = 1 << 16 // or fewer, by the limit on descriptors
-	maxStrangers      = 4096    // connections that have shown no token; beyond this one, the quietest is closed
-	maxUploads        = 128     // bodies of one token that are being read
-	maxMessageBytes   = 1 << 26 // of one token's messages in ISO 20022, until they are answered
-	maxReceipts       = 64      // that validators are being asked for on behalf of one token
-	maxReads          = 4096    // as many as the client takes
-	maxStreams        = 512     // of events
-)
-
-const (
-	readTimeout  = 30 * time.Second
-	writeTimeout = 3 * time.Minute // longer than readTimeout and the longest wait together
-	stopTimeout  = 2 * time.Second
-)
+// DefaultMaxPending bounds the entries that are accepted and not yet committed. Beyond it, the answer is 429.
+const DefaultMaxPending = 1 << 19
 
 // Config says whom a gateway serves.
 type Config struct {
@@ -81,28 +74,20 @@ type Config struct {
 
 type gateway struct {
 	Config
-	network   canon.Hash
-	scheme    iso20022.Scheme
-	memoKey   *keys.MemoPrivate
-	client    *client.Client
-	history   *history.Store
-	rotations *rotations
-	metrics   *metrics
-	tokens    *tokens.Set
-	callers   *callers
-	keyError  atomic.Pointer[error] // set while validators refuse the key
-	keyGood   keyGood
-
-	formerMemoKeys []*keys.MemoPrivate
-
-	running sync.RWMutex // each handler holds it for reading
+	client *client.Client
+	view   *view.View
+	gate   *admission.Gate
 }
+
+// Document returns the OpenAPI document that every gateway serves.
+func Document() ([]byte, error) { return server.Document() }
 
 // Run serves on the listener until ctx ends or the gateway's disk fails.
 func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	g := &gateway{Config: c, network: c.Genesis.Hash(), scheme: iso20022.SchemeOf(c.Genesis)}
-	g.tokens, err = tokens.Open(c.TokenFile)
+	c.MaxPending = cmp.Or(c.MaxPending, DefaultMaxPending)
+	g := &gateway{Config: c}
+	grants, err := tokens.Open(c.TokenFile)
 	if err != nil {
 		return fmt.Errorf("the token file: %w", err)
 	}
@@ -110,7 +95,8 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
-	g.memoKey, err = key.Memo()
+	keyring := &memos.Keyring{Network: c.Genesis.Hash(), Processor: c.Processor}
+	keyring.Key, err = key.Memo()
 	if err != nil {
 		return fmt.Errorf("deriving the memo key: %w", err)
 	}
@@ -119,32 +105,29 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		if err != nil {
 			return fmt.Errorf("a former key: %w", err)
 		}
-		g.formerMemoKeys = append(g.formerMemoKeys, former)
+		keyring.Former = append(keyring.Former, former)
 	}
-	g.rotations = &rotations{file: c.KeyFile, first: key, log: c.Logger}
-	if target, err := filepath.EvalSymlinks(c.KeyFile); err == nil { // or a rotation would replace only the link
-		g.rotations.file = target
-	}
-	rotation, next, err := g.rotations.unfinished()
+	keyFile, err := rotation.Open(c.KeyFile, key, c.Logger)
 	if err != nil {
 		return err
 	}
-	g.history, err = history.Open(filepath.Join(c.DataDir, "history"),
+	store, err := history.Open(filepath.Join(c.DataDir, "history"),
 		history.Options{Genesis: c.Genesis, Processor: c.Processor, Horizon: c.Horizon, Pace: c.Pace, Logger: c.Logger})
 	if err != nil {
 		return fmt.Errorf("opening the history of events: %w", err)
 	}
-	defer func() { err = errors.Join(err, g.history.Close()) }()
+	defer func() { err = errors.Join(err, store.Close()) }()
 	index, err := diskindex.Open(filepath.Join(c.DataDir, "keys"),
-		diskindex.Options{Network: g.network, Processor: c.Processor, Horizon: c.Horizon, Pace: c.Pace, Logger: c.Logger})
+		diskindex.Options{Network: keyring.Network, Processor: c.Processor, Horizon: c.Horizon, Pace: c.Pace, Logger: c.Logger})
 	if err != nil {
 		return err
 	}
+	first, next := keyFile.Signers()
 	landmark := g.loadLandmark()
 	g.client, err = client.Open(client.Options{
-		Genesis: c.Genesis, Processor: c.Processor, Key: watched(key, c.Logger), NextKey: next, Landmark: landmark,
-		Index: index, MaxPending: cmp.Or(c.MaxPending, DefaultMaxPending), Accounts: true, Addresses: c.Addresses,
-		Feed: g.history.Append, FeedFrom: g.history.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
+		Genesis: c.Genesis, Processor: c.Processor, Key: first, NextKey: next, Landmark: landmark,
+		Index: index, MaxPending: c.MaxPending, Accounts: true, Addresses: c.Addresses,
+		Feed: store.Append, FeedFrom: store.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
 		AcceptAmendmentRisks: true, // each request must accept them for itself
 		Logger:               c.Logger,
 	})
@@ -155,54 +138,41 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 
 	defer g.keepLandmark(landmark)()
 
-	g.keyGood.set(true)
-	g.metrics = newMetrics(g)
-	g.rotations.client = g.client
-	if next != nil {
-		g.rotations.run(rotation, next)
+	keyring.Roster = g.client.Roster
+	g.view = &view.View{
+		Genesis: c.Genesis, Network: keyring.Network, Processor: c.Processor, Horizon: c.Horizon, Client: g.client, History: store, Logger: c.Logger,
 	}
+	g.view.CheckKey()
+	keyFile.Start(g.client)
 	if !c.Standby {
 		go g.client.Acquire(ctx) //nolint:errcheck // it only saves the first transfer from doing so
 	}
-	limit := connectionLimit()
-	g.callers = newCallers(g.tokens, limit, g.noteBehind)
-	return g.serve(ctx, netutil.LimitListener(listener, limit))
+	limit := admission.ConnectionLimit()
+	g.gate = admission.NewGate(grants, limit, g.view.NoteBehind)
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	go g.watch(watching)
+	return g.server(keyFile, keyring).Serve(ctx, netutil.LimitListener(listener, limit))
 }
 
-// serve returns only once no handler runs, since they use the stores.
-func (g *gateway) serve(ctx context.Context, listener net.Listener) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	server := &http.Server{
-		Handler: g.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
-		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn),
-		ConnState: func(c net.Conn, state http.ConnState) {
-			c.(*headConn).note(state)
-			g.callers.note(c, state)
-		},
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+func (g *gateway) server(keyFile *rotation.KeyFile, keyring *memos.Keyring) *server.Server {
+	registry := prometheus.NewRegistry()
+	pay := payments.New(g.view, g.MaxPending, registry)
+	return &server.Server{
+		View: g.view, Gate: g.gate, Certificate: g.Certificate,
+		Payments: pay,
+		Reads:    &reads.Service{View: g.view},
+		Events:   &events.Service{View: g.view, Gate: g.gate},
+		Messages: messages.New(g.view, pay, keyring),
+		Rotation: &rotation.Service{View: g.view, KeyFile: keyFile},
+		Metrics:  g.metrics(registry),
 	}
-	if g.Certificate != nil {
-		// Only HTTP/1 has one request on a connection, so that a bound on connections bounds all that they hold.
-		listener = tls.NewListener(listener, &tls.Config{
-			Certificates: []tls.Certificate{*g.Certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"},
-		})
+}
+
+func loadMemoKey(keyFile string) (*keys.MemoPrivate, error) {
+	key, err := config.LoadLongTermKey(keyFile, config.Processor)
+	if err != nil {
+		return nil, err
 	}
-	go g.watch(ctx)
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(headListener{listener}) }()
-	select {
-	case err = <-failed:
-	case <-g.client.Done():
-	case <-ctx.Done():
-	}
-	cancel() // whoever waits is told "pending", and streams end
-	grace, stop := context.WithTimeout(context.Background(), stopTimeout)
-	defer stop()
-	if server.Shutdown(grace) != nil {
-		err = errors.Join(err, server.Close())
-	}
-	g.running.Lock() // for good
-	return err
+	return key.Memo()
 }

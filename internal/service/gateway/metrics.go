@@ -11,19 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/release"
 )
 
-type metrics struct {
-	handler http.Handler
-	wait    prometheus.Histogram
-	results [len(statuses)]prometheus.Counter
-	refused prometheus.Counter
-}
-
-func newMetrics(g *gateway) *metrics {
-	registry := prometheus.NewRegistry()
+// metrics adds the gateway's gauges to a registry, and returns the handler that serves it.
+func (g *gateway) metrics(registry *prometheus.Registry) http.Handler {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(release.Metric())
 	with := promauto.With(registry)
@@ -32,15 +24,12 @@ func newMetrics(g *gateway) *metrics {
 	}
 	gauge("tidewater_gateway_state", "0 learning, 1 standby, 2 writing.", func() uint64 { return uint64(g.client.Progress().State) })
 	gauge("tidewater_gateway_position", "The highest verified position.", func() uint64 { return g.client.Progress().Position })
-	gauge("tidewater_gateway_event_position", "How far events and statements reach.", g.history.Position)
+	gauge("tidewater_gateway_event_position", "How far events and statements reach.", g.view.History.Position)
 	gauge("tidewater_gateway_event_time_seconds", "The log's time that they reach, in Unix seconds.", func() uint64 {
-		return uint64(g.history.Cursor().Time / int64(time.Second))
+		return uint64(g.view.History.Cursor().Time / int64(time.Second))
 	})
 	gauge("tidewater_gateway_pending", "Entries accepted and not yet committed.", func() uint64 { return uint64(g.client.Progress().Pending) })
 
-	entries := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "tidewater_gateway_entries_total", Help: "Well-formed entries, by the answer that they got.",
-	}, []string{"status"})
 	// Strangers may ask, so they take turns on one core, and none holds a compressor's megabyte.
 	var turn sync.Mutex
 	inTurn := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
@@ -48,27 +37,5 @@ func newMetrics(g *gateway) *metrics {
 		defer turn.Unlock()
 		return registry.Gather()
 	})
-	m := &metrics{
-		handler: promhttp.HandlerFor(inTurn, promhttp.HandlerOpts{DisableCompression: true}),
-		refused: entries.WithLabelValues("refused"),
-		wait: with.NewHistogram(prometheus.HistogramOpts{
-			Name: "tidewater_gateway_wait_seconds", Help: "From submitting a request to its last verified receipt, or to its deadline.",
-			Buckets: prometheus.ExponentialBuckets(0.025, 1.25, 36),
-		}),
-	}
-	for status, name := range statuses {
-		m.results[status] = entries.WithLabelValues(string(name))
-	}
-	return m
-}
-
-func (m *metrics) answered(results []client.Result, wait time.Duration) {
-	m.wait.Observe(wait.Seconds())
-	var counts [len(statuses)]float64
-	for i := range results {
-		counts[results[i].Status]++
-	}
-	for status, count := range counts {
-		m.results[status].Add(count)
-	}
+	return promhttp.HandlerFor(inTurn, promhttp.HandlerOpts{DisableCompression: true})
 }

@@ -1,0 +1,203 @@
+// Package admission decides who may call a gateway, and shares the gateway out among its callers.
+//
+// A connection carries one request at a time, and belongs to the token that it showed last, or else to a stranger.
+// Strangers have a room of their own. All that a token may hold is in one table of Limits.
+package admission
+
+import (
+	"context"
+	"crypto/sha256"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+)
+
+const (
+	maxConnections = 1 << 16 // or fewer, by the limit on descriptors
+	maxStrangers   = 4096    // connections that have shown no token; beyond this one, the quietest is closed
+)
+
+// ConnectionLimit leaves descriptors for the data folder, the token file and the validators.
+func ConnectionLimit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxConnections
+	}
+	return int(min(maxConnections, files.Cur-files.Cur/8))
+}
+
+// caller is one token, and what it has open.
+type caller struct {
+	grant *tokens.Grant
+	*Share
+	gate *Gate
+}
+
+// visit is a connection that has shown a token.
+type visit struct {
+	*caller
+	cancel context.CancelFunc // of its request; nil between requests
+}
+
+// Gate is safe for concurrent use.
+type Gate struct {
+	tokens     *tokens.Set
+	pool       *Pool
+	strangers  *connlimit.List
+	noteBehind func(*api.Problem) *api.Problem
+
+	mu      sync.Mutex
+	byToken map[[sha256.Size]byte]*caller
+	visits  map[net.Conn]*visit // of every open connection; nil for a stranger's
+}
+
+// NewGate returns a gate for a server that accepts up to limit connections. Its refusals pass through noteBehind.
+func NewGate(set *tokens.Set, limit int, noteBehind func(*api.Problem) *api.Problem) *Gate {
+	strangers := min(maxStrangers, limit/4)
+	return &Gate{
+		tokens: set, strangers: connlimit.New(strangers), noteBehind: noteBehind,
+		// One place stays empty, since a stranger's connection is closed only once another has been accepted.
+		pool:    NewPool(defaultLimits(limit - strangers - 1)),
+		byToken: map[[sha256.Size]byte]*caller{}, visits: map[net.Conn]*visit{},
+	}
+}
+
+// Note is for http.Server.ConnState.
+func (g *Gate) Note(c net.Conn, state http.ConnState) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if state == http.StateNew {
+		g.visits[c] = nil
+	} else if state == http.StateClosed {
+		g.disown(c)
+		delete(g.visits, c)
+	}
+	g.strangers.Note(c, state)
+}
+
+func (g *Gate) disown(c net.Conn) {
+	if v := g.visits[c]; v != nil {
+		v.GiveBack(Connections, 1)
+		g.visits[c] = nil
+	}
+}
+
+// The keys of a request's connection and of its caller, in its context.
+type (
+	connKey   struct{}
+	callerKey struct{}
+)
+
+// ConnContext is for http.Server.ConnContext.
+func ConnContext(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, c)
+}
+
+func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
+
+// ShareOf returns the share of the token that a gate has admitted a request for.
+func ShareOf(r *http.Request) *Share { return callerOf(r).Share }
+
+// Serve passes on a request that has a token, if that token has room for it.
+func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFunc) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	v, p := g.admit(r, cancel)
+	if p != nil {
+		if p.Code == api.Overloaded {
+			w.Header().Set("Connection", "close")
+		}
+		call.Refuse(w, g.noteBehind(p))
+		return
+	}
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		v.cancel = nil
+	}()
+	ctx = call.Begin(v.charge(ctx, r.Method == http.MethodPost))
+	r = r.WithContext(context.WithValue(ctx, callerKey{}, v.caller))
+	if r.Method == http.MethodPost {
+		next(w, r)
+	} else {
+		g.Using(Reads, w, r, func() { next(w, r) })
+	}
+}
+
+// admit gives a request's connection to its token. The token is looked up under the lock, so a request is either refused
+// here or found by Reload.
+func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (*visit, *api.Problem) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	grant := g.tokens.Find(r.Header.Get("Authorization"))
+	if grant == nil {
+		return nil, unauthenticated()
+	}
+	who := g.byToken[grant.Hash]
+	if who == nil {
+		who = &caller{grant, g.pool.NewShare(grant.Name), g}
+		g.byToken[grant.Hash] = who
+	}
+	c := r.Context().Value(connKey{}).(net.Conn)
+	if v := g.visits[c]; v == nil || v.caller != who {
+		if p := who.Take(Connections, 1); p != nil {
+			return nil, p
+		}
+		g.disown(c)
+		g.strangers.Excuse(c)
+		g.visits[c] = &visit{caller: who}
+	}
+	g.visits[c].cancel = cancel
+	return g.visits[c], nil
+}
+
+// Using holds a resource while serve runs, or refuses the request.
+func (g *Gate) Using(what Resource, w http.ResponseWriter, r *http.Request, serve func()) {
+	share := ShareOf(r)
+	if p := share.Take(what, 1); p != nil {
+		call.Refuse(w, g.noteBehind(p))
+		return
+	}
+	defer share.GiveBack(what, 1)
+	serve()
+}
+
+// Reload reads the token file again, and ends all that a token has open if it has been revoked or has lost a scope. Its
+// idle connections become strangers' and stay open, since a proxy may be about to use them for another token.
+func (g *Gate) Reload() error {
+	if err := g.tokens.Reload(); err != nil {
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	before := len(g.byToken)
+	for hash, who := range g.byToken {
+		if now := g.tokens.ByHash(hash); now == nil || slices.ContainsFunc(who.grant.Scopes, func(s tokens.Scope) bool { return !now.Allows(s) }) {
+			delete(g.byToken, hash)
+		} else {
+			who.grant = now
+		}
+	}
+	if len(g.byToken) == before {
+		return nil
+	}
+	for c, v := range g.visits {
+		if v == nil || g.byToken[v.grant.Hash] == v.caller {
+			continue
+		}
+		g.disown(c)
+		g.strangers.Note(c, http.StateNew)
+		if v.cancel != nil {
+			v.cancel()
+			go c.Close() // TLS may wait to say goodbye
+		}
+	}
+	return nil
+}

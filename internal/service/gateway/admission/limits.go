@@ -1,0 +1,151 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+)
+
+// Resource is something of which a token may hold only so much.
+type Resource int
+
+// The resources.
+const (
+	Connections  Resource = iota
+	Reads                 // of the client
+	Streams               // of events
+	Uploads               // bodies that are being read
+	MessageBytes          // of ISO 20022, until they are answered
+	Parsers               // of those messages
+	Receipts              // that validators are being asked for
+	resources
+)
+
+var resourceNames = [resources]string{
+	"connections", "reads", "streams", "bodies that are still arriving", "bytes of messages that await answers",
+	"messages that are being read", "receipts",
+}
+
+// Limit bounds one resource. A field that is zero sets no bound.
+type Limit struct {
+	Each int64 // for one token
+	// All is for the tokens together. One may hold only as much as remains free, so no one token keeps the others out.
+	All int64
+}
+
+// Limits bounds every resource.
+type Limits [resources]Limit
+
+func defaultLimits(connections int) Limits {
+	return Limits{
+		Connections:  {All: int64(connections)},
+		Reads:        {All: 4096}, // as many as the client takes
+		Streams:      {All: 512},
+		Uploads:      {Each: 128},
+		MessageBytes: {Each: 64 << 20},
+		Parsers:      {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},
+		Receipts:     {Each: 64},
+	}
+}
+
+// Pool is what the tokens share. It is safe for concurrent use, and so are its shares.
+type Pool struct {
+	limits Limits
+
+	mu   sync.Mutex
+	free [resources]int64
+}
+
+// NewPool returns a pool of which nothing is taken.
+func NewPool(limits Limits) *Pool {
+	p := &Pool{limits: limits}
+	for what, limit := range limits {
+		p.free[what] = cmp.Or(limit.All, math.MaxInt64)
+	}
+	return p
+}
+
+// Share is what one token holds of a pool.
+type Share struct {
+	pool *Pool
+	name string
+	room [resources]*semaphore.Weighted // under Limit.Each
+	held [resources]int64               // guarded by pool.mu
+
+	// The client counts these two, since only it knows when a receipt is asked for or an entry is answered.
+	receipts client.ReceiptLine
+	backlog  client.Backlog
+}
+
+// NewShare returns an empty share for the token with a name.
+func (p *Pool) NewShare(name string) *Share {
+	s := &Share{pool: p, name: name, receipts: make(client.ReceiptLine, p.limits[Receipts].Each)}
+	for what, limit := range p.limits {
+		s.room[what] = semaphore.NewWeighted(cmp.Or(limit.Each, math.MaxInt64))
+	}
+	return s
+}
+
+// Take takes n of a resource, or refuses at once.
+func (s *Share) Take(what Resource, n int64) *api.Problem {
+	if !s.room[what].TryAcquire(n) {
+		return s.refusal(what)
+	}
+	return s.draw(what, n)
+}
+
+// Await is Take, but waits until ctx ends for the token's other requests to make room. Free room is taken even after that.
+func (s *Share) Await(ctx context.Context, what Resource, n int64) *api.Problem {
+	if !s.room[what].TryAcquire(n) && s.room[what].Acquire(ctx, n) != nil {
+		return s.refusal(what)
+	}
+	return s.draw(what, n)
+}
+
+// draw takes from the pool what the token has room for.
+func (s *Share) draw(what Resource, n int64) *api.Problem {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	if s.held[what]+n > s.pool.free[what] {
+		s.room[what].Release(n)
+		return s.refusal(what)
+	}
+	s.held[what] += n
+	s.pool.free[what] -= n
+	return nil
+}
+
+// GiveBack undoes a Take or an Await that has succeeded.
+func (s *Share) GiveBack(what Resource, n int64) {
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	s.held[what] -= n
+	s.pool.free[what] += n
+	s.room[what].Release(n)
+}
+
+func (s *Share) refusal(what Resource) *api.Problem {
+	return api.Problemf(api.Overloaded, "the token %s has its share of %s; send this again shortly, or have fewer requests open at once",
+		s.name, resourceNames[what])
+}
+
+// charge returns a context under which the client charges its work to the share. A submission is charged for each read while
+// that lasts, since it may make none or hundreds. Any other request makes one at a time, and the gate charges it for one throughout.
+func (s *Share) charge(ctx context.Context, submission bool) context.Context {
+	if submission {
+		ctx = client.WithReadShare(ctx, readShare{s})
+	}
+	return client.WithBacklog(client.WithReceiptLine(ctx, s.receipts), &s.backlog)
+}
+
+type readShare struct{ of *Share }
+
+func (r readShare) Take() bool { return r.of.Take(Reads, 1) == nil }
+func (r readShare) GiveBack()  { r.of.GiveBack(Reads, 1) }

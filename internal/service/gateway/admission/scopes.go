@@ -1,0 +1,43 @@
+package admission
+
+import (
+	"net/http"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+)
+
+// Authorize checks that a request's token has a scope, by the token file as it is now.
+func (g *Gate) Authorize(r *http.Request, scope tokens.Scope) *api.Problem {
+	grant := g.tokens.Find(r.Header.Get("Authorization"))
+	if grant == nil {
+		return unauthenticated()
+	}
+	if !grant.Allows(scope) {
+		return api.Problemf(api.MissingScope, "this call needs the scope %s, and the token %s has only %s",
+			scope, grant.Name, grant.ScopeList()).At("Authorization")
+	}
+	return nil
+}
+
+// Guarded serves only requests that have a scope.
+func (g *Gate) Guarded(scope tokens.Scope, serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if p := g.Authorize(r, scope); p != nil {
+			call.Refuse(w, p)
+			return
+		}
+		serve(w, r)
+	}
+}
+
+func unauthenticated() *api.Problem {
+	return api.Problemf(api.Unauthenticated, "send one of this gateway's tokens, as Authorization: Bearer TOKEN").
+		At("Authorization")
+}
+
+// Authorize is Gate.Authorize, at the gate that has admitted the request.
+func Authorize(r *http.Request, scope tokens.Scope) *api.Problem {
+	return callerOf(r).gate.Authorize(r, scope)
+}

@@ -1,0 +1,159 @@
+// Package events streams a processor's history as server-sent events.
+package events
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/go-json-experiment/json"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*view.View
+	Gate *admission.Gate
+}
+
+const keepAlive = 15 * time.Second // the longest silence on a stream, so that proxies leave it open
+
+const slowHolds = "this stream is behind the log: it needs holds from before this gateway's horizon, and validators are slow to " +
+	"give them. Resume it, best at a gateway that has no horizon"
+
+type eventsInput struct {
+	After       int64  `query:"after" minimum:"0" doc:"Start after this position. The default is the start of the log."`
+	LastEventID string `header:"Last-Event-ID" doc:"Overrides after, because a reconnecting EventSource sends both."`
+}
+
+// Events answers with a stream, unless the gateway has nothing to send and is not current.
+func (s *Service) Events(_ context.Context, in *eventsInput) (*huma.StreamResponse, error) {
+	after, err := strconv.ParseUint(cmp.Or(in.LastEventID, strconv.FormatInt(in.After, 10)), 10, 63)
+	if err != nil {
+		return nil, api.Problemf(api.InvalidParameter, "give the id of the last event that you handled, which is its position").At("Last-Event-ID")
+	}
+	if floor := s.History.Floor(); after < floor && !s.History.Rebuilding() {
+		return nil, &history.BeyondHorizon{Floor: floor}
+	}
+	if p := s.CheckCurrent(); p != nil {
+		if events, _, _ := s.History.Events(after, 1); len(events) == 0 { // what it does have is true, and is sent first
+			return nil, p
+		}
+	}
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		r, w := humago.Unwrap(ctx)
+		s.Gate.Using(admission.Streams, w, r, func() {
+			w.Header().Set("Content-Type", "text/event-stream")
+			w.Header().Set("Cache-Control", "no-store")
+			s.stream(r, w, after)
+		})
+	}}, nil
+}
+
+// stream sends events until the consumer leaves or its token is revoked. Each stream reads the history at its
+// own pace, and there is no queue to overflow: a slow consumer loses nothing, and nobody waits for it.
+//
+// Silence says that there are no more events. So a gateway that is not current ends the stream once it has sent all
+// that it has, and the consumer turns to another. So does one whose stream falls behind by waiting for old holds.
+func (s *Service) stream(r *http.Request, w http.ResponseWriter, after uint64) {
+	ctx := r.Context()
+	control, sent := http.NewResponseController(w), time.Time{}
+	var text bytes.Buffer
+	send := func(comment string) bool {
+		if comment != "" {
+			text.WriteString(": " + comment + "\n\n")
+		}
+		sent = time.Now()
+		_ = control.SetWriteDeadline(sent.Add(call.WriteTimeout)) // a failure shows in the write
+		_, err := text.WriteTo(w)
+		return err == nil && control.Flush() == nil
+	}
+	var delay time.Duration // how long it has waited for holds since it last had no more to send
+	for ctx.Err() == nil && s.Gate.Authorize(r, tokens.Read) == nil {
+		events, through, err := s.History.Events(after, view.EventsAtOnce)
+		var unsent []history.Event
+		if err == nil {
+			unsent, err = s.writeEvents(&text, events)
+		}
+		if err != nil && !errors.Is(err, history.ErrRebuilding) {
+			s.Logger.Error("ending a stream of events", "after", after, "error", err)
+			return
+		}
+		if after = through; len(unsent) > 0 {
+			after = unsent[0].Position - 1
+		}
+		if len(unsent) > 0 && err == nil {
+			if delay > s.MaxLag() {
+				send(slowHolds)
+				return
+			}
+			if !send("reading old holds") {
+				return
+			}
+			if err := s.awaitHold(ctx, unsent); err != nil {
+				if ctx.Err() == nil {
+					s.Logger.Error("ending a stream of events", "after", after, "error", err)
+					send(slowHolds)
+				}
+				return
+			}
+			delay += time.Since(sent)
+			continue
+		}
+		if len(events)-len(unsent) < view.EventsAtOnce {
+			if behind := s.CheckCurrent(); behind != nil {
+				send(behind.Detail)
+				return
+			}
+			delay = 0
+		}
+		if text.Len() > 0 && !send("") || time.Since(sent) >= keepAlive && !send("waiting") {
+			return
+		}
+		wait, cancel := context.WithTimeout(ctx, view.RecheckEvery)
+		_ = s.History.Await(wait, after+1) // either way, look again
+		cancel()
+	}
+}
+
+// awaitHold returns once the hold that the first event needs is at hand. It waits no longer than a stream may be silent.
+func (s *Service) awaitHold(ctx context.Context, events []history.Event) error {
+	positions := make([]uint64, len(events))
+	for i := range events {
+		positions[i] = view.LendingHold(&events[i])
+	}
+	ctx, cancel := context.WithTimeout(ctx, keepAlive)
+	defer cancel()
+	_, err := s.FetchHold(ctx, positions)
+	return err
+}
+
+// writeEvents stops at an error, or at the first event whose hold is not at hand. It returns the events from there on.
+func (s *Service) writeEvents(text *bytes.Buffer, events []history.Event) (unsent []history.Event, err error) {
+	for i := range events {
+		hold, found, err := s.HoldAtHand(view.LendingHold(&events[i]))
+		if !found {
+			return events[i:], err
+		}
+		event := view.EventOf(&events[i], &hold)
+		text.Write(strconv.AppendUint(append(text.AvailableBuffer(), "id: "...), event.Position, 10))
+		text.WriteString("\ndata: ")
+		if err := json.MarshalWrite(text, &event); err != nil {
+			return events[i:], err
+		}
+		text.WriteString("\n\n")
+	}
+	return nil, nil
+}

@@ -1,0 +1,74 @@
+// Package memos encrypts memos, so that only the two processors of a payment can read them.
+package memos
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Keyring holds a processor's memo keys. It is safe for concurrent use.
+type Keyring struct {
+	Network   canon.Hash
+	Processor ledger.ProcessorID
+	Key       *keys.MemoPrivate
+	Former    []*keys.MemoPrivate // they only read the memos of their time
+	Roster    func() *ledger.Roster
+}
+
+// memoContext ties a memo to one entry, so that it cannot be read in any other.
+func (k *Keyring) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.Hash {
+	return canon.Sum("memo", k.Network[:], binary.BigEndian.AppendUint16(nil, uint16(sender)), key[:])
+}
+
+// CheckKey returns a problem if other processors could not read this gateway's memos, nor it theirs.
+func (k *Keyring) CheckKey() *api.Problem {
+	if known := k.Roster().MemoKeys(k.Processor); len(known) > 0 && known[0] == k.Key.Public() {
+		return nil
+	}
+	return api.Problemf(api.WrongKey, "the roster has another memo key for processor %d than this gateway's key file; "+
+		"use the file that tidewater keygen or rotate-key wrote, or have an amendment replace the key", k.Processor)
+}
+
+// Encrypt gives an entry its memo. If the other party has no sound key, the memo is for this processor alone, which still
+// needs it to know the transaction again.
+func (k *Keyring) Encrypt(e *ledger.Entry, other ledger.ProcessorID, text []byte) {
+	k.encryptTo(e, k.Roster().MemoKeys(other), text)
+}
+
+// encryptTo takes the other party's keys from the present one back. A former key is never used, since it may have been stolen.
+func (k *Keyring) encryptTo(e *ledger.Entry, known []keys.MemoPublic, text []byte) {
+	for _, key := range append(slices.Clip(known[:min(len(known), 1)]), k.Key.Public()) {
+		if memo, err := k.Key.Encrypt(key, k.memoContext(k.Processor, e.Key), text); err == nil {
+			e.Memo = ledger.Memo(memo)
+			return
+		}
+	}
+}
+
+// Decrypt returns the text in the memo of an entry between two processors, of which this is one. A memo that cannot be
+// read holds up no payment: its sender may lie, and a key may have been lost since.
+func (k *Keyring) Decrypt(e *ledger.Entry, sender, receiver ledger.ProcessorID) (text []byte, read bool) {
+	if e.Memo == "" {
+		return nil, false
+	}
+	// Whoever stole a former key can make memos under it, but cannot log one in another's entry, nor any since its replacement.
+	for _, own := range append([]*keys.MemoPrivate{k.Key}, k.Former...) {
+		candidates := k.Roster().MemoKeys(sender)
+		if sender == k.Processor {
+			candidates = append(k.Roster().MemoKeys(receiver), own.Public())
+		}
+		for _, key := range candidates {
+			text, err := own.Decrypt(key, k.memoContext(sender, e.Key), []byte(e.Memo))
+			if !errors.Is(err, keys.ErrUnreadable) {
+				return text, err == nil
+			}
+		}
+	}
+	return nil, false
+}

@@ -1,0 +1,304 @@
+package messages
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file serves statements as camt.053. One in JSON follows what an account can spend. One in ISO 20022 follows what is
+// booked, which is that together with what the account's holds have set aside.
+
+// StatementsPath is followed by an account.
+const StatementsPath = "/v1/iso20022/statements/"
+
+const holdsAtOnce = 10_000
+
+// xmlPage is an xmlAnswer that may have a sequel.
+type xmlPage struct {
+	ContentType string `header:"Content-Type" hidden:"true"`
+	Link        string `header:"Link" doc:"Leads to the next page, with rel=next, unless this is the last."`
+	Body        []byte
+}
+
+type statementMessageInput struct {
+	view.StatementQuery
+	Page int `query:"page" default:"1" minimum:"1" maximum:"99999" doc:"The number to give this page. The Link header sets it."`
+}
+
+// StatementMessage answers with a page of a statement.
+func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInput) (*xmlPage, error) {
+	in.MinPosition = max(in.MinPosition, in.After) // so that the period's logTime is no earlier than the page's start
+	p, err := s.PeriodOf(ctx, &in.StatementQuery)
+	if err != nil {
+		return nil, err
+	}
+	// A period that is not over yet ends where the log was when its first page was asked for. Whether a hold is open is
+	// judged at that one position, or a payment that is accepted meanwhile would be left out, or be shown twice.
+	p.Last = min(p.Last, p.LogPosition)
+	if p.Since <= p.LogTime && (p.Before == 0 || p.Before > p.LogTime) {
+		in.Before = call.TimeOf(p.LogTime + 1).Format(time.RFC3339Nano)
+	}
+	page, opening, err := s.bookings(ctx, p, uint64(in.After), in.Limit)
+	if err != nil {
+		return nil, err
+	}
+	holds, err := s.HoldsOf(ctx, page.Lines, func(e *history.Event) uint64 { return e.Hold.Position })
+	if err != nil {
+		return nil, err
+	}
+	if n := len(holds); n < len(page.Lines) {
+		page.Lines, page.Through, page.More = page.Lines[:n], page.Lines[n-1].Position, true
+	}
+	end := min(cmp.Or(p.Before, p.LogTime), p.LogTime)
+	statement := iso20022.Statement{
+		Account: p.Account, Page: in.Page, Last: !page.More, Opening: opening,
+		From: call.TimeOf(min(cmp.Or(p.Since, end), end)), To: call.TimeOf(end),
+	}
+	if len(page.Lines) > 0 {
+		first, last := call.TimeOf(page.Lines[0].Time), call.TimeOf(page.Lines[len(page.Lines)-1].Time)
+		if p.Since == 0 || in.After > 0 {
+			statement.From = first
+		}
+		if page.More || last.After(statement.To) {
+			statement.To = last
+		}
+	} else if err := s.dateEmptyPage(&statement, &page, p.Since == 0 || in.After > 0); err != nil {
+		return nil, err
+	}
+	overtime, _, cancel := s.Overtime(ctx)
+	defer cancel()
+	for i := range page.Lines {
+		if err := call.SearchEnded(overtime); err != nil {
+			return nil, err
+		}
+		line, err := s.entryOf(&page.Lines[i], &holds[i], p.Last)
+		if err != nil {
+			return nil, err
+		}
+		if line != nil {
+			statement.Lines = append(statement.Lines, *line)
+		}
+	}
+
+	out := &xmlPage{ContentType: MediaType}
+	if page.More {
+		out.Link = in.nextPage(p.Account, page.Through)
+	}
+	out.Body, err = s.scheme.Statement(&statement, time.Now())
+	if errors.Is(err, iso20022.ErrTooLarge) {
+		return nil, api.Problemf(api.Inexpressible, "%v; read this statement in JSON", err)
+	}
+	return out, err
+}
+
+// dateEmptyPage narrows a page without lines to the times at which its one balance is sure to be true. Lines may come after it,
+// and unless it starts at its period's since, they may have come before it.
+func (s *Service) dateEmptyPage(statement *iso20022.Statement, page *history.Statement, startsLater bool) error {
+	if page.More {
+		next, _, err := s.History.Events(page.Through, 1)
+		if err != nil {
+			return err
+		}
+		if len(next) > 0 && call.TimeOf(next[0].Time).Before(statement.To) {
+			statement.To = call.TimeOf(next[0].Time)
+		}
+	}
+	if startsLater || statement.To.Before(statement.From) {
+		statement.From = statement.To
+	}
+	return nil
+}
+
+// bookings returns a period's first payments and holds, and the booked balance before them. Holds from before the period
+// come first, if they are still open at its end, and are above the position at which the last page ended.
+func (s *Service) bookings(ctx context.Context, p view.Period, shown uint64, limit int) (page history.Statement, opening int64, err error) {
+	start := min(p.After, p.Last)
+	// The client's reads wait for the present. A period that is over needs none of it, if the history goes back to genesis.
+	alone := s.Horizon == 0 && p.Before != 0 && p.LogTime >= p.Before-1 && s.CheckCurrent() != nil
+	available, setAside, err := s.anchors(ctx, p, alone)
+	if err != nil {
+		return page, 0, err
+	}
+	page.Through = p.Last
+	var held int64 // at the start
+	for _, part := range []struct {
+		read   func(account uint32, after uint64, limit int, anchor history.Anchor) (history.Statement, error)
+		anchor history.Anchor
+		shown  []ledger.Outcome
+	}{
+		{s.History.AnchoredStatement, available, []ledger.Outcome{ledger.Posted}},
+		{s.History.HeldStatement, setAside, []ledger.Outcome{ledger.Posted, ledger.Held}},
+	} {
+		some := history.Statement{Through: start, More: true}
+		for some.More && len(some.Lines) == 0 {
+			some, err = part.read(p.Account.Index, some.Through, limit, part.anchor)
+			if err != nil {
+				return page, 0, err
+			}
+		}
+		balance := part.anchor.Balance
+		if len(some.Lines) > 0 { // otherwise nothing has changed since the start
+			balance = some.Lines[0].Balance - some.Lines[0].Change
+		}
+		opening, held = opening+balance, balance // the holds' part is the last
+		page.Through, page.More = min(page.Through, some.Through), page.More || some.More
+		page.Lines = append(page.Lines, slices.DeleteFunc(some.Lines, func(l history.Line) bool {
+			return !slices.Contains(part.shown, l.Outcome)
+		})...)
+	}
+	if held > 0 && shown < start && p.Since <= p.LogTime {
+		var older []ledger.Hold
+		if alone {
+			older, err = s.replayHolds(ctx, p, setAside)
+		} else {
+			older, err = s.olderHolds(ctx, p, held, setAside)
+		}
+		if err != nil {
+			return page, 0, err
+		}
+		for _, h := range older {
+			if h.Position > shown {
+				// It stands at the period's start, and entryOf finds what else there is to say of it.
+				e := history.Event{Position: h.Position, Time: p.Since, Outcome: ledger.Held, Hold: h}
+				page.Lines = append(page.Lines, history.Line{Event: e})
+			}
+		}
+	}
+	page.Lines = slices.DeleteFunc(page.Lines, func(l history.Line) bool { return l.Position > page.Through })
+	slices.SortFunc(page.Lines, func(a, b history.Line) int { return cmp.Compare(a.Position, b.Position) })
+	if len(page.Lines) > limit {
+		page.Lines, page.Through, page.More = page.Lines[:limit], page.Lines[limit-1].Position, true
+	}
+	page.More = page.More && page.Through < p.Last
+	return page, opening, nil
+}
+
+// anchors returns what the account can spend and what its holds have set aside, at a position that the history has, and that
+// is not before the period's. If alone is set they are the history's own, and otherwise those of the present.
+func (s *Service) anchors(ctx context.Context, p view.Period, alone bool) (available, setAside history.Anchor, err error) {
+	if alone {
+		if available, setAside, err = s.History.OwnAnchors(p.Account.Index); err == nil && available.Position < p.LogPosition {
+			err = history.ErrRebuilding // it has gone back since
+		}
+		return available, setAside, err
+	}
+	now, err := s.Client.Balances(ctx, min(p.After, p.Last), p.Account)
+	if err != nil {
+		return available, setAside, err
+	}
+	available, setAside = history.Anchor{Position: now.Position, Balance: now.Amounts[0]}, history.Anchor{Position: now.Position, Balance: now.Held[0]}
+	return available, setAside, s.History.Await(ctx, now.Position)
+}
+
+// replayHolds is olderHolds from the history alone. It reads all of the account's holds up to the period's end.
+func (s *Service) replayHolds(ctx context.Context, p view.Period, anchor history.Anchor) ([]ledger.Hold, error) {
+	start, open := min(p.After, p.Last), map[uint64]ledger.Hold{}
+	for some := (history.Statement{More: true}); some.More && some.Through < p.Last; {
+		err := ctx.Err()
+		if err == nil {
+			some, err = s.History.HeldStatement(p.Account.Index, some.Through, view.EventsAtOnce, anchor)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for i := range some.Lines {
+			if e := &some.Lines[i]; e.EndsHold() && e.Position <= p.Last {
+				delete(open, e.Hold.Position)
+			} else if e.Outcome == ledger.Held && e.Position <= start {
+				open[e.Position] = e.Hold
+			}
+		}
+	}
+	return slices.Collect(maps.Values(open)), nil
+}
+
+// olderHolds returns the account's holds that were open throughout a period. All that were open at its start add up to held. Each of
+// those is open still, or has ended since, so the search reads no further than the last such end.
+func (s *Service) olderHolds(ctx context.Context, p view.Period, held int64, anchor history.Anchor) ([]ledger.Hold, error) {
+	start, open := min(p.After, p.Last), map[uint64]ledger.Hold{}
+	for after, more := uint64(0), true; more && after < start && held > 0; {
+		list, err := s.Client.HoldsOn(ctx, p.Account, p.Last, after, holdsAtOnce)
+		if err == nil {
+			err = s.History.Await(ctx, list.Position)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range list.Holds {
+			if after = h.Position; h.Position <= start {
+				open[h.Position], held = h, held-h.Amount
+			}
+		}
+		more = list.More
+	}
+	for some := (history.Statement{Through: start, More: true}); some.More && held > 0; {
+		err := ctx.Err()
+		if err == nil {
+			some, err = s.History.HeldStatement(p.Account.Index, some.Through, view.EventsAtOnce, anchor)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for i := range some.Lines {
+			end := &some.Lines[i]
+			if _, counted := open[end.Hold.Position]; counted || !end.EndsHold() || end.Hold.Position > start {
+				continue
+			}
+			if held -= end.Hold.Amount; end.Position > p.Last {
+				open[end.Hold.Position] = end.Hold
+			}
+		}
+	}
+	return slices.Collect(maps.Values(open)), nil
+}
+
+// entryOf returns nil for a hold that had ended by a position, since its acceptance is the entry, if there is one.
+func (s *Service) entryOf(line *history.Line, hold *history.Event, last uint64) (*iso20022.Line, error) {
+	entry := &iso20022.Line{Position: line.Position, Time: line.Time, Change: line.Change, Open: line.Outcome == ledger.Held}
+	if entry.Open {
+		end, _, err := s.History.End(line.Position, 0)
+		if err != nil || end.Position != 0 && end.Position <= last {
+			return nil, err
+		}
+		entry.Change = -line.Hold.Amount
+	}
+	transfer := &line.Event
+	if line.Hold.Position != 0 {
+		transfer = hold
+	}
+	payment, err := s.paymentOf(transfer)
+	if err != nil {
+		return nil, err
+	}
+	if entry.Change < 0 {
+		payment.ShowToPayer()
+	}
+	entry.Payment = *payment
+	return entry, nil
+}
+
+func (in *statementMessageInput) nextPage(account ledger.Account, after uint64) string {
+	query := url.Values{
+		"after": {strconv.FormatUint(after, 10)}, "limit": {strconv.Itoa(in.Limit)}, "page": {strconv.Itoa(in.Page + 1)},
+	}
+	for name, value := range map[string]string{"since": in.Since, "before": in.Before} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return fmt.Sprintf(`<%s%s?%s>; rel="next"`, StatementsPath, account, query.Encode())
+}

@@ -1,0 +1,39 @@
+// Package messages serves ISO 20022: it takes pacs.008, pacs.002 and pacs.004, delivers payments and returns, and writes camt.053.
+// Package iso20022 reads and writes the XML.
+package messages
+
+import (
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/memos"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/payments"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*view.View
+	payments *payments.Service
+	memos    *memos.Keyring
+	scheme   iso20022.Scheme
+}
+
+// New returns a service that submits through p.
+func New(v *view.View, p *payments.Service, keyring *memos.Keyring) *Service {
+	return &Service{View: v, payments: p, memos: keyring, scheme: iso20022.SchemeOf(v.Genesis)}
+}
+
+// encrypt puts a transaction's details into its entry's memo.
+func (s *Service) encrypt(e *ledger.Entry, other ledger.ProcessorID, details *iso20022.Details) {
+	s.memos.Encrypt(e, other, details.Encode())
+}
+
+// decrypt returns the details in the memo of an entry between two processors, of which this is one.
+func (s *Service) decrypt(e *ledger.Entry, sender, receiver ledger.ProcessorID) (details iso20022.Details, read bool) {
+	text, read := s.memos.Decrypt(e, sender, receiver)
+	if !read {
+		return details, false
+	}
+	details, err := iso20022.DecodeDetails(text)
+	return details, err == nil
+}

@@ -1,0 +1,77 @@
+// Package server speaks HTTP for a gateway: connections, routes, scopes, waits and the OpenAPI document.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/events"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/payments"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/reads"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/rotation"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+)
+
+const stopTimeout = 2 * time.Second
+
+// Server passes each call to the service that answers it.
+type Server struct {
+	View        *view.View
+	Gate        *admission.Gate
+	Certificate *tls.Certificate // if not nil, it turns TLS on
+
+	Payments *payments.Service
+	Reads    *reads.Service
+	Events   *events.Service
+	Messages *messages.Service
+	Rotation *rotation.Service
+	Metrics  http.Handler
+
+	running sync.RWMutex // each handler holds it for reading
+}
+
+// Serve returns only once no handler runs, since they use the stores.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	server := &http.Server{
+		Handler: s.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: call.ReadTimeout, WriteTimeout: call.WriteTimeout,
+		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		ErrorLog: slog.NewLogLogger(s.View.Logger.Handler(), slog.LevelWarn),
+		ConnState: func(c net.Conn, state http.ConnState) {
+			c.(*headConn).note(state)
+			s.Gate.Note(c, state)
+		},
+		ConnContext: admission.ConnContext,
+	}
+	if s.Certificate != nil {
+		// Only HTTP/1 has one request on a connection, so that a bound on connections bounds all that they hold.
+		listener = tls.NewListener(listener, &tls.Config{
+			Certificates: []tls.Certificate{*s.Certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"},
+		})
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(headListener{listener}) }()
+	select {
+	case err = <-failed:
+	case <-s.View.Client.Done():
+	case <-ctx.Done():
+	}
+	cancel() // whoever waits is told "pending", and streams end
+	grace, stop := context.WithTimeout(context.Background(), stopTimeout)
+	defer stop()
+	if server.Shutdown(grace) != nil {
+		err = errors.Join(err, server.Close())
+	}
+	s.running.Lock() // for good
+	return err
+}
