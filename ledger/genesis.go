@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -215,10 +216,29 @@ type Genesis struct {
 	Processors []Processor   `json:"processors"`
 	Authority  Party         `json:"authority"`
 	Auditors   []Party       `json:"auditors"`
+
+	// The rest is zero in an undated genesis, whose network begins with FirstProtocol.
+
+	// Protocol is the one that the network begins with.
+	Protocol Protocol `json:"protocol,omitzero"`
+	// Founded is a time, in Unix nanoseconds, before which the founding roster cannot have been replaced.
+	Founded int64 `json:"founded_ns,string,omitzero"`
+	// TrustPeriod is how long a roster is believed after it was last known to be in force.
+	TrustPeriod time.Duration `json:"trust_period_ns,string,omitzero"`
 }
 
-// GenesisVersion is the only version of genesis that this program reads.
-const GenesisVersion = 3
+// The versions of genesis that this program reads. New networks get GenesisVersion.
+const (
+	UndatedGenesisVersion = 3
+	GenesisVersion        = 4
+)
+
+// The usual trust period, and its range. The longest can still be added to a date without overflow.
+const (
+	DefaultTrustPeriod = 14 * 24 * time.Hour
+	MinTrustPeriod     = time.Second
+	MaxTrustPeriod     = 10 * 365 * 24 * time.Hour
+)
 
 // The usual time limit of an instant payment, and the longest. A caller can wait that out in one request.
 const (
@@ -240,6 +260,11 @@ func (g *Genesis) Code(c *canon.Codec) {
 	canon.Values(c, &g.Processors, MaxProcessors)
 	g.Authority.Code(c)
 	canon.Values(c, &g.Auditors, MaxProcessors)
+	if g.Version > UndatedGenesisVersion {
+		canon.U8(c, &g.Protocol)
+		canon.U64(c, &g.Founded)
+		canon.U64(c, &g.TrustPeriod)
+	}
 }
 
 // Hash returns the network's name.
@@ -250,7 +275,8 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	var g Genesis
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&g); err != nil {
+	// The decoder reads on past an unknown field, for which a later version is the better reason.
+	if err := decoder.Decode(&g); err != nil && g.Version <= GenesisVersion {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	if err := g.Check(); err != nil {
@@ -261,10 +287,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 
 // Check reports what is wrong with g, leaving out the slow CheckPossession.
 func (g *Genesis) Check() error {
-	if g.Version != GenesisVersion {
-		return fmt.Errorf("version %d, but this program reads version %d", g.Version, GenesisVersion)
-	}
-	if err := cmp.Or(g.Currency.Check(), CheckTimeLimit(g.TimeLimit), g.Params.Check()); err != nil {
+	if err := cmp.Or(g.checkVersion(), g.Currency.Check(), CheckTimeLimit(g.TimeLimit), g.Params.Check()); err != nil {
 		return err
 	}
 	if err := canon.Decode(canon.Encode(g), new(Genesis)); err != nil {
@@ -282,6 +305,31 @@ func (g *Genesis) Check() error {
 		}
 	}
 	return NewRoster(g).check()
+}
+
+func (g *Genesis) checkVersion() error {
+	switch {
+	case g.Version < UndatedGenesisVersion:
+		return fmt.Errorf("version %d, but this program reads version %d and later", g.Version, UndatedGenesisVersion)
+	case g.Version > GenesisVersion:
+		return fmt.Errorf("%w for version %d, and reads none after %d: install a newer release", ErrOutdated, g.Version, GenesisVersion)
+	case g.Version == UndatedGenesisVersion:
+		if g.Protocol != 0 || g.Founded != 0 || g.TrustPeriod != 0 {
+			return fmt.Errorf("version %d has no protocol, founded_ns or trust_period_ns", g.Version)
+		}
+		return nil
+	case g.Protocol == 0 || g.Founded <= 0 || g.Founded > math.MaxInt64-int64(MaxTrustPeriod):
+		return errors.New("protocol or founded_ns is missing, or out of range")
+	}
+	return cmp.Or(g.Protocol.Check(), CheckTrustPeriod(g.TrustPeriod))
+}
+
+// CheckTrustPeriod reports a trust period that is out of range.
+func CheckTrustPeriod(period time.Duration) error {
+	if period < MinTrustPeriod || period > MaxTrustPeriod {
+		return fmt.Errorf("the trust period must be from %v to %v, not %v", MinTrustPeriod, MaxTrustPeriod, period)
+	}
+	return nil
 }
 
 // CheckTimeLimit reports a time limit that is out of range.

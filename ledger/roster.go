@@ -29,8 +29,9 @@ type Roster struct {
 	Processors []Party       // by ID, with the keys that they joined with, or that an amendment has given them
 	Authority  Party         // likewise
 	Auditors   []Party
-	Operators  []Party // by ID, with their present keys
-	Threshold  uint16  // operators who must approve the next amendment
+	Operators  []Party  // by ID, with their present keys
+	Threshold  uint16   // operators who must approve the next amendment
+	Protocol   Protocol // of the blocks that it seals
 
 	quotas    map[ProcessorID]Quota // those that amendments have set
 	suspended []bool                // by book; as long as needed so far
@@ -41,6 +42,7 @@ type Roster struct {
 func NewRoster(g *Genesis) *Roster {
 	r := &Roster{Genesis: g, Network: g.Hash(), Seed: g.seed(), Validators: g.Validators, Auditors: g.Auditors}
 	r.Hash, r.Operators, r.Threshold, r.Authority = r.Network, g.Operators, g.Threshold, g.Authority
+	r.Protocol = cmp.Or(g.Protocol, FirstProtocol)
 	for _, p := range g.Processors {
 		r.Processors = append(r.Processors, p.Party)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"io"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // receiptJSON puts a transfer in plain sight, any other kind of entry under "entry", and an attested balance
 // at the top.
 type receiptJSON struct {
-	Version  int             `json:"version"`
+	Version  ledger.Protocol `json:"version"`
 	Transfer *entryJSON      `json:"transfer,omitempty"`
 	Entry    *entryJSON      `json:"entry,omitempty"`
 	Resolved *holdJSON       `json:"resolved,omitempty"`
@@ -99,7 +100,7 @@ func orZero[T any](p *T) (value T) {
 // MarshalJSON implements json.Marshaler.
 func (r *Receipt) MarshalJSON() ([]byte, error) {
 	j := receiptJSON{
-		Version: FormatVersion, Position: r.Position, Outcome: r.Outcome, Time: timestamp(r.Time), Proof: r.Proof,
+		Version: r.Proof.Header.Version, Position: r.Position, Outcome: r.Outcome, Time: timestamp(r.Time), Proof: r.Proof,
 	}
 	if r.Entry.Kind == ledger.Transfer {
 		j.Transfer = showEntry(&r.Entry)
@@ -120,9 +121,14 @@ func (r *Receipt) MarshalJSON() ([]byte, error) {
 // repeated or spelt in another case is refused.
 func (r *Receipt) UnmarshalJSON(data []byte) error {
 	var j receiptJSON
-	if err := json.Unmarshal(data, &j); err != nil {
+	var first struct{ Version ledger.Protocol } // by itself, since the rest of a later version may be anything
+	if json.Unmarshal(data, &first) == nil && first.Version > ledger.LatestProtocol {
+		return fmt.Errorf("%w: %w", invalid("the receipt cannot be checked"), first.Version.Check())
+	}
+	if err := cmp.Or(json.Unmarshal(data, &j), first.Version.Check()); err != nil {
 		return invalid("%v", err)
 	}
+	j.Proof.Header.Version = j.Version
 	h := orZero(j.Resolved)
 	*r = Receipt{
 		Entry:    cmp.Or(j.Transfer, j.Entry, new(entryJSON)).entry(),
@@ -135,7 +141,7 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	if !bytes.Equal(normalJSON(data), normalJSON(again)) || countTokens(data) != countTokens(again) {
-		return invalid("the receipt is not in the form of version %d", FormatVersion)
+		return invalid("the receipt is not in the form of version %d", j.Version)
 	}
 	return nil
 }

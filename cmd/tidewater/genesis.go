@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -31,22 +32,32 @@ type genesisAssembleCommand struct {
 	Round         time.Duration   `default:"50ms" help:"The time from one wave of committees' slots to the next."`
 	Epoch         time.Duration   `default:"60s" help:"The time from one draw to the next."`
 	Threshold     uint16          `help:"Operators who must approve an amendment (default: more than two thirds)."`
+	TrustPeriod   time.Duration   `default:"336h" help:"How long a roster is believed after it was last known to be in force."`
+	Founded       moment          `placeholder:"TIME" help:"When the founders' trust period begins: Unix seconds or RFC 3339 (default: when the last of their keys was made)."`
 	Out           string          `default:"genesis.json" placeholder:"FILE" help:"Where to write it."`
 }
 
 func (c *genesisAssembleCommand) Run(out *output) error {
 	params := ledger.DefaultParams(int(c.Committees), int(c.CommitteeSize), c.Round, c.Epoch)
-	if err := cmp.Or(params.Check(), ledger.CheckTimeLimit(c.TimeLimit)); err != nil {
+	if err := cmp.Or(params.Check(), ledger.CheckTimeLimit(c.TimeLimit), ledger.CheckTrustPeriod(c.TrustPeriod), checkFounded(c.Founded.Time)); err != nil {
 		return usagef("%w", err)
 	}
 	descriptors, err := founding.ReadAll[founding.Descriptor](c.Descriptors)
 	if err != nil {
 		return err
 	}
-	charter := founding.Charter{Name: c.Name, Currency: c.Currency, TimeLimit: c.TimeLimit, Params: params, Threshold: int(c.Threshold)}
+	charter := founding.Charter{
+		Name: c.Name, Currency: c.Currency, TimeLimit: c.TimeLimit, Params: params, Threshold: int(c.Threshold),
+		TrustPeriod: c.TrustPeriod, Founded: c.Founded.Time,
+	}
 	g, err := founding.Assemble(charter, descriptors)
-	if err != nil {
+	if errors.Is(err, founding.ErrUndated) {
+		return usagef("%w: give --founded, with the same time as the other founders", err)
+	} else if err != nil {
 		return err
+	}
+	if err := checkFounded(time.Unix(0, g.Founded)); err != nil {
+		return fmt.Errorf("a descriptor has a wrong date, so give --founded: %w", err)
 	}
 	if _, err := os.Stat(c.Out); err == nil {
 		if old, err := config.LoadGenesis(c.Out); err != nil || old.Hash() != g.Hash() {
@@ -57,6 +68,15 @@ func (c *genesisAssembleCommand) Run(out *output) error {
 		return err
 	}
 	return printGenesis(out, g)
+}
+
+// checkFounded refuses a date in the future, which would lengthen the trust in the founders' keys. The zero time stands for none.
+func checkFounded(date time.Time) error {
+	const skew = time.Minute
+	if !date.IsZero() && (date.Unix() <= 0 || time.Until(date) > skew) {
+		return fmt.Errorf("a network must be founded between 1970 and now, not at %s", date.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 type genesisShowCommand struct {
@@ -80,6 +100,11 @@ func printGenesis(out *output, g *ledger.Genesis) error {
 		g.Name, len(g.Validators), g.Params.Committees, g.Params.CommitteeSize, g.Threshold, len(g.Operators))
 	fmt.Fprintf(&b, "amounts are in %s, with %d decimal digits; an instant payment has %v to be accepted\n",
 		g.Currency.Letters(), g.Currency.Digits(), g.TimeLimit)
+	protocol := ledger.NewRoster(g).Protocol
+	if g.Founded != 0 {
+		fmt.Fprintf(&b, "founded at %s, with protocol %d and a trust period of %v\n",
+			time.Unix(0, g.Founded).UTC().Format(time.RFC3339), protocol, g.TrustPeriod)
+	}
 	ids := make([][]int, len(g.Operators))
 	for id, v := range g.Validators {
 		ids[v.Operator] = append(ids[v.Operator], id)
@@ -96,6 +121,6 @@ func printGenesis(out *output, g *ledger.Genesis) error {
 	fmt.Fprintf(&b, "authority %q\nhash %s", g.Authority.Name, g.Hash())
 	return out.print(map[string]any{
 		"hash": g.Hash(), "name": g.Name, "validators": len(g.Validators), "operators": len(g.Operators),
-		"processors": len(g.Processors), "threshold": g.Threshold, "currency": g.Currency,
+		"processors": len(g.Processors), "threshold": g.Threshold, "currency": g.Currency, "protocol": protocol,
 	}, "%s", b.String())
 }

@@ -39,12 +39,16 @@ type hostFoundCommand struct {
 	Name    string `help:"Which of them this is. Leave it out on a machine that only sends load."`
 	Seed    string `required:"" help:"Every key derives from it: whoever knows it owns the network."`
 	PerHost int    `default:"4" help:"Validators on each machine."`
+	Founded moment `placeholder:"TIME" help:"The date of genesis, the same on every machine: Unix seconds or RFC 3339. Default: now, rounded down to half a trust period."`
 
 	devnet.Shape `group:"Network"`
 }
 
 func (c *hostFoundCommand) Run(host *hostCommand, out *output) error {
-	spread := devnet.Spread{Hosts: string(c.Hosts), PerHost: c.PerHost, Seed: c.Seed, Shape: c.Shape}
+	if err := checkFounded(c.Founded.Time); err != nil {
+		return usageError{err}
+	}
+	spread := devnet.Spread{Hosts: string(c.Hosts), PerHost: c.PerHost, Seed: c.Seed, Shape: c.Shape, Founded: c.Founded.Time}
 	if err := spread.Found(host.Dir, c.Name); err != nil {
 		return shapeAsUsage(err)
 	}

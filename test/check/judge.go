@@ -73,7 +73,7 @@ var needFaults = map[string][]string{
 }
 
 const (
-	formatVersion        = 3
+	formatVersion        = 4
 	nonceSize, maxHailed = 16, 64
 )
 

@@ -15,7 +15,7 @@ import (
 )
 
 func fullSpread(seed string) Spread {
-	s := Spread{PerHost: 4, Seed: seed, Shape: Shape{
+	s := Spread{PerHost: 4, Seed: seed, Founded: time.Unix(1_800_000_000, 0), Shape: Shape{
 		Committees: new(int64(32)), CommitteeSize: new(int64(30)), Processors: new(int64(60)), Accounts: new(int64(150_000_001)),
 	}}
 	for host := range 240 {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,7 @@ import (
 type founding struct {
 	name   string
 	seed   string // of every key
+	date   time.Time
 	shape  Shape
 	params ledger.Params
 	sites  []site // by validator
@@ -75,6 +77,7 @@ func (f *founding) genesis() (*ledger.Genesis, error) {
 	g := &ledger.Genesis{
 		Version: ledger.GenesisVersion, Name: f.name, Params: f.params, Threshold: uint16(2*processors/3 + 1),
 		Currency: or(f.shape.Currency, "EUR:2"), TimeLimit: or(f.shape.TimeLimit, ledger.DefaultTimeLimit),
+		Protocol: or(f.shape.Protocol, ledger.LatestProtocol), Founded: f.date.UnixNano(), TrustPeriod: f.shape.trustPeriod(),
 		Quota:      f.shape.quota(f.params),
 		Authority:  f.party("authority", config.Processor, int(ledger.Authority)),
 		Auditors:   []ledger.Party{f.party("auditor", config.Auditor, 0)},

@@ -26,6 +26,9 @@ type Spread struct {
 	PerHost int
 	Seed    string
 	Shape   Shape // validators beyond its seats are reserves
+	// Founded dates genesis. If it is zero, the clock is rounded down to half a trust period: machines then agree unless
+	// such a boundary falls between them, and at least half of the period is left.
+	Founded time.Time
 }
 
 // usualPort is the first of a host's ports. Each validator takes two.
@@ -39,6 +42,7 @@ func (s Spread) Found(d Dir, host string) error {
 	if err := s.Shape.check(); err != nil {
 		return err
 	}
+	f.date = cmp.Or(s.Founded, time.Now().Truncate(s.Shape.trustPeriod()/2))
 	for i, line := range strings.Split(s.Hosts, "\n") {
 		if err := f.addHost(line, s.PerHost); err != nil {
 			return fmt.Errorf("%w: hosts, line %d: %w", ErrShape, i+1, err)

@@ -133,7 +133,7 @@ func foundLocal(d Dir, shape Shape) error {
 	if err != nil {
 		return err
 	}
-	f := founding{name: "local test network", seed: rand.Text() + rand.Text(), shape: shape, params: params}
+	f := founding{name: "local test network", seed: rand.Text() + rand.Text(), shape: shape, params: params, date: time.Now()}
 	f.plan = Plan{Console: ports[0], Authority: ports[1], Gateways: ports[2+2*validators:]}
 	for id := range validators {
 		f.sites = append(f.sites, site{region: "local", address: ports[2+2*id]})

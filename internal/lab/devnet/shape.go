@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -29,6 +30,8 @@ type Shape struct {
 	ProfileBytes     *int64           `placeholder:"0" help:"Give every account a profile of this size, up to 256. Each validator keeps them all on disk."`
 	Currency         *ledger.Currency `placeholder:"EUR:2" help:"What the money is: a code of ISO 4217, and the digits after the decimal point."`
 	TimeLimit        *time.Duration   `placeholder:"20s" help:"How long a payee's processor has to accept an instant payment."`
+	TrustPeriod      *time.Duration   `placeholder:"336h" help:"How long a roster is believed after it was last known to be in force."`
+	Protocol         *ledger.Protocol `placeholder:"N" help:"The protocol to begin with, to rehearse an upgrade. Default: the latest."`
 	Epoch            *time.Duration   `placeholder:"60s" help:"Length of an epoch."`
 	Round            *time.Duration   `placeholder:"50ms" help:"Length of a round. On one machine with few cores for its validators, the default is longer."`
 	Wave             *int64           `placeholder:"4" help:"Committees that have a slot in each round. The default is at most half of them."`
@@ -55,6 +58,8 @@ func (s Shape) committees() int64 { return or(s.Committees, 4) }
 func (s Shape) seats() int64      { return s.committees() * or(s.CommitteeSize, 7) }
 func (s Shape) validators() int64 { return s.seats() + or(s.Reserves, 0) }
 
+func (s Shape) trustPeriod() time.Duration { return or(s.TrustPeriod, ledger.DefaultTrustPeriod) }
+
 // check refuses numbers that would not survive conversion to the types of genesis.
 func (s Shape) check() error {
 	processors := or(s.Processors, 4)
@@ -77,7 +82,9 @@ func (s Shape) check() error {
 			return fmt.Errorf("%w: %s must be from %d to %d, not %d", ErrShape, limit.name, limit.lo, limit.hi, limit.value)
 		}
 	}
-	if err := ledger.CheckTimeLimit(or(s.TimeLimit, ledger.DefaultTimeLimit)); err != nil {
+	err := cmp.Or(ledger.CheckTimeLimit(or(s.TimeLimit, ledger.DefaultTimeLimit)), ledger.CheckTrustPeriod(s.trustPeriod()),
+		or(s.Protocol, ledger.LatestProtocol).Check())
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrShape, err)
 	}
 	if or(s.Epoch, 1) <= 0 {
@@ -128,6 +135,8 @@ func (s Shape) Matches(g *ledger.Genesis) error {
 		same("profile-bytes", s.ProfileBytes, profileBytesOf(g)),
 		same("currency", s.Currency, g.Currency),
 		same("time-limit", s.TimeLimit, g.TimeLimit),
+		same("trust-period", s.TrustPeriod, g.TrustPeriod),
+		same("protocol", s.Protocol, ledger.NewRoster(g).Protocol),
 		same("epoch", s.Epoch, epoch),
 		same("wave", s.Wave, int64(p.Wave)),
 		same("round", s.Round, p.Round),

@@ -143,8 +143,12 @@ func withEditOf(random *rand.Rand, f field, edits []Edit) []Edit {
 }
 
 // interest favours the fields that a sender chooses over the hashes and signatures that follow from them, and the
-// fields near the top over those of the proofs within. Each has some chance.
+// fields near the top over those of the proofs within. Each has some chance, but for a protocol's number: scenarios of their
+// own lie about that, so that every listed seed still draws the plot for which it was listed.
 func interest(f field) int {
+	if f.typ == protocolType {
+		return 0
+	}
 	weight := 1
 	for i := range values {
 		if values[i].suits(&f) {

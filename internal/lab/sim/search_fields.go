@@ -32,7 +32,10 @@ type field struct {
 
 const maxHops = 2
 
-var bundleType = reflect.TypeFor[*ledger.Bundle]()
+var (
+	bundleType   = reflect.TypeFor[*ledger.Bundle]()
+	protocolType = reflect.TypeFor[ledger.Protocol]()
+)
 
 // kinds has all but Relay, which any move may wrap round its message.
 var kinds = sync.OnceValue(func() (all []*kind) {

@@ -230,6 +230,9 @@ func (a *author) presentNumber(name string, t reflect.Type) uint64 {
 	if t == reflect.TypeFor[ledger.ValidatorID]() {
 		return uint64(a.peer().ID)
 	}
+	if t == protocolType {
+		return uint64(a.w.founding.Protocol)
+	}
 	switch name {
 	case "Committee":
 		return uint64(a.instance.Committee)

@@ -29,6 +29,8 @@ type Shape struct {
 	OpeningBalance int64  // 1000
 	EpochRounds    uint64 // 8, of 200 ms
 	BLS            bool   // real vote signatures, instead of Model
+	// Protocol, unless it is zero, is the one to begin with, and gives genesis a date and the longest trust period.
+	Protocol ledger.Protocol
 	// Edit, if not nil, may change anything in genesis (addresses, say) before it is hashed.
 	Edit func(*ledger.Genesis)
 }
@@ -50,6 +52,9 @@ type Network struct {
 	voters map[keys.VoteKey]keys.Voter
 }
 
+// founded is the date of a genesis that has one.
+var founded = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // New founds a network.
 func New(shape Shape) *Network {
 	shape.Committees, shape.Size = cmp.Or(shape.Committees, 2), cmp.Or(shape.Size, 4)
@@ -61,9 +66,12 @@ func New(shape Shape) *Network {
 	const round = 200 * time.Millisecond
 	epoch := time.Duration(cmp.Or(shape.EpochRounds, 8)) * round
 	g := &ledger.Genesis{
-		Version: ledger.GenesisVersion, Name: "testnet", Threshold: uint16(shape.Operators/2 + 1),
+		Version: ledger.UndatedGenesisVersion, Name: "testnet", Threshold: uint16(shape.Operators/2 + 1),
 		Currency: "EUR:2", TimeLimit: ledger.DefaultTimeLimit,
 		Params: ledger.DefaultParams(shape.Committees, shape.Size, round, epoch),
+	}
+	if shape.Protocol != 0 {
+		g.Version, g.Protocol, g.Founded, g.TrustPeriod = ledger.GenesisVersion, shape.Protocol, founded.UnixNano(), ledger.MaxTrustPeriod
 	}
 	g.Quota = ledger.DefaultQuota(g.Params)
 	g.Quota.BatchWork = 208 << 10 // three full bundles, so that a test can soon fill a batch

@@ -3,6 +3,7 @@ package founding
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,25 @@ type Charter struct {
 	Params    ledger.Params
 	// Threshold is how many operators must approve an amendment; zero means more than two thirds.
 	Threshold int
+	// TrustPeriod is zero for the usual one.
+	TrustPeriod time.Duration
+	// Founded is zero for the time at which the last of the founders' keys was made.
+	Founded time.Time
+}
+
+// ErrUndated says that neither the charter nor any descriptor has a date for genesis.
+var ErrUndated = errors.New("no descriptor says when its keys were made")
+
+func (c Charter) date(descriptors []*Descriptor) (founded int64) {
+	if !c.Founded.IsZero() {
+		return c.Founded.UnixNano()
+	}
+	for _, d := range descriptors {
+		for i := range d.Members {
+			founded = max(founded, d.Members[i].Made)
+		}
+	}
+	return founded
 }
 
 // Assemble makes genesis. The result depends only on the charter and on the set of members, not on
@@ -34,6 +54,10 @@ func Assemble(charter Charter, descriptors []*Descriptor) (*ledger.Genesis, erro
 		Version: ledger.GenesisVersion, Name: charter.Name, Params: charter.Params, Quota: ledger.DefaultQuota(charter.Params),
 		Currency: charter.Currency, TimeLimit: charter.TimeLimit,
 		Operators: parties(members[Operator]), Auditors: parties(members[Auditor]), Authority: members[Authority][0].Party,
+		Protocol: ledger.LatestProtocol, Founded: charter.date(descriptors), TrustPeriod: cmp.Or(charter.TrustPeriod, ledger.DefaultTrustPeriod),
+	}
+	if g.Founded == 0 {
+		return nil, ErrUndated
 	}
 	threshold := cmp.Or(charter.Threshold, 2*len(g.Operators)/3+1)
 	if g.Threshold = uint16(threshold); int(g.Threshold) != threshold {

@@ -42,6 +42,8 @@ type Member struct {
 	ledger.Party
 	// Network is the one that the key may join by an amendment. A founder's is zero, since genesis is made from it.
 	Network canon.Hash `json:"network,omitzero"`
+	// Made is when a founder's key was made, in Unix nanoseconds. The latest dates genesis, alike for all who assemble it.
+	Made int64 `json:"made_ns,string,omitzero"`
 
 	// For a validator only.
 	Region     string             `json:"region,omitzero"`
@@ -76,6 +78,9 @@ func (m *Member) hash() canon.Hash {
 		canon.U64(c, &m.OpeningBalance)
 		if !m.Network.IsZero() {
 			m.Network.Code(c)
+		}
+		if m.Made != 0 {
+			canon.U64(c, &m.Made)
 		}
 	}))
 }

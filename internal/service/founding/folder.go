@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -68,6 +69,9 @@ func (f Folder) Generate(m Member, descriptorFile, uri string) (Member, error) {
 	path := f.KeyFile(m.Role, m.Name)
 	if _, err := os.Lstat(path); err == nil { // before a key is made in an HSM that nothing would name
 		return m, fmt.Errorf("writing a key to %s: %w", path, fs.ErrExist)
+	}
+	if m.Network.IsZero() {
+		m.Made = time.Now().UnixNano()
 	}
 	if m.Role == Validator && uri == "" {
 		err = f.generateValidator(&m, path)

@@ -2,7 +2,7 @@
 // exactly that, so no field that a reader sees can go unchecked.
 import type { Claims, Hold as ShownHold, Outcome, Transfer } from "../types.js";
 import { entryOfRun, type AnyEntry } from "./entries.js";
-import { HEADER_VERSION, type EntryProof, type Hold, type LapseProof, type Proof } from "./formats.js";
+import type { EntryProof, Hold, LapseProof, Proof } from "./formats.js";
 import { demand } from "./invalid.js";
 import type { Json } from "./json.js";
 import { positionNumber, timeText } from "./text.js";
@@ -14,7 +14,7 @@ type Effects = Omit<Claims, "version" | "position" | "time">;
 export function claimsOf(proof: Proof, position: bigint): Claims {
   const effects = "lapse" in proof ? effectsOfLapse(proof, position) : effectsOfEntry(proof, position);
   const time = timeText(proof.header.time_ns);
-  return { version: HEADER_VERSION, ...effects, position: positionNumber(position), time };
+  return { version: proof.header.version, ...effects, position: positionNumber(position), time };
 }
 
 function effectsOfLapse({ lapse: { hold, path }, header }: LapseProof, position: bigint): Effects {

@@ -22,9 +22,11 @@ import {
   type Format,
   type Value,
 } from "./codec.js";
+import { demand } from "./invalid.js";
+import type { Json } from "./json.js";
 
-export const GENESIS_VERSION = 3;
-export const HEADER_VERSION = 3;
+/** The protocols that this verifier knows. Each is a version of headers, and so of receipts. */
+export const PROTOCOLS: readonly number[] = [3, 4];
 
 const publicKey = fixed(32);
 const signature = fixed(64);
@@ -74,7 +76,7 @@ const quota = {
   hold_seconds: u32,
 };
 
-export const Genesis = struct({
+const undated = {
   version: u8,
   name: text,
   currency: text,
@@ -87,8 +89,21 @@ export const Genesis = struct({
   processors: list(Processor),
   authority: struct(party),
   auditors: list(struct(party)),
-});
-export type Genesis = Value<typeof Genesis>;
+};
+const Genesis3 = struct(undated);
+const Genesis4 = struct({ ...undated, protocol: u8, founded_ns: quotedI64, trust_period_ns: quotedI64 });
+
+/** Version 3 has no date and no trust period, and begins with protocol 3. */
+export type Genesis = Value<typeof Genesis3> | Value<typeof Genesis4>;
+
+export const Genesis: Format<Genesis> = {
+  read(json, at) {
+    const version = json instanceof Map ? json.get("version") : undefined;
+    demand(version === 3n || version === 4n, "form", `${at} must be of version 3 or 4`);
+    return version === 3n ? Genesis3.read(json, at) : Genesis4.read(json, at);
+  },
+  encode: (genesis) => ("protocol" in genesis ? Genesis4.encode(genesis) : Genesis3.encode(genesis)),
+};
 
 const terms = {
   previous: hash,
@@ -167,8 +182,8 @@ export const Statement = struct(statement);
 export const Certificate = struct({ ...statement, signers: bytes, signature: voteSignature });
 export type Certificate = Value<typeof Certificate>;
 
-/** All of a header but its `version`, which is the receipt's. */
 export const Header = struct({
+  version: u8,
   height: u64,
   previous: hash,
   epoch: u64,
@@ -223,3 +238,16 @@ export const LapseProof = struct({ lapse: struct({ hold: Hold, path: Path }), ..
 export type LapseProof = Value<typeof LapseProof>;
 
 export type Proof = EntryProof | LapseProof;
+
+/** Reads a receipt's proof. JSON leaves out its header's `version`, which is the receipt's. */
+export function readProof(receipt: Map<string, Json>): Proof {
+  const version = u8.read(receipt.get("version"), "version");
+  const known = `a receipt must be of version ${PROTOCOLS.join(" or ")}; this verifier is too old for a later one`;
+  demand(PROTOCOLS.includes(version), "form", known);
+  const json = receipt.get("proof");
+  demand(json instanceof Map, "form", "proof must be an object");
+  const header = json.get("header");
+  demand(header instanceof Map && !header.has("version"), "form", "proof.header must be an object without a version");
+  const proof = new Map(json).set("header", new Map(header).set("version", BigInt(version)));
+  return proof.has("lapse") ? LapseProof.read(proof, "proof") : EntryProof.read(proof, "proof");
+}

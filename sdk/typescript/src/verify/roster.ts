@@ -12,6 +12,8 @@ export interface Roster {
   readonly validators: readonly (VoteKey | undefined)[];
   readonly operators: readonly Hex[];
   readonly threshold: number;
+  /** The version of the headers that it seals. */
+  readonly protocol: number;
 }
 
 export function found(genesis: Genesis, checkPossession: boolean): Roster {
@@ -22,6 +24,7 @@ export function found(genesis: Genesis, checkPossession: boolean): Roster {
     validators: genesis.validators.map((validator, id) => keyOf(validator, id, checkPossession)),
     operators: genesis.operators.map((operator) => operator.key),
     threshold: genesis.threshold,
+    protocol: "protocol" in genesis ? genesis.protocol : 3,
   };
 }
 
@@ -67,7 +70,7 @@ function amend(roster: Roster, amendment: Amendment, hash: Hex): Roster {
   const threshold = amendment.threshold || roster.threshold;
   const isMajority = 2 * threshold > operators.length && threshold <= operators.length;
   demand(isMajority, "roster", `the threshold must be a majority of the ${operators.length} operators`);
-  return { network: roster.network, hash, validators, operators, threshold };
+  return { ...roster, hash, validators, operators, threshold };
 }
 
 function checkApprovals(roster: Roster, amendment: Amendment): void {

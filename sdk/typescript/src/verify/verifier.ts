@@ -1,10 +1,10 @@
 import type { Balance, Claims, Transfer } from "../types.js";
 import { checkClaims, claimsOf } from "./claims.js";
-import { digest, u8, u64 } from "./codec.js";
-import { EntryProof, Genesis, GENESIS_VERSION, Header, HEADER_VERSION, LapseProof, type Proof } from "./formats.js";
+import { digest, u64 } from "./codec.js";
+import { Genesis, Header, readProof } from "./formats.js";
 import { checkInclusion } from "./inclusion.js";
 import { demand } from "./invalid.js";
-import { parseObject, type Json } from "./json.js";
+import { parseObject } from "./json.js";
 import { follow, found, type Roster } from "./roster.js";
 import { normalKey, normalTime, withoutLeadingZeros } from "./text.js";
 import { checkVotes, standsUnder } from "./votes.js";
@@ -34,7 +34,7 @@ export interface VerifyOptions {
 /** Returns the hash of the log up to a receipt's position, as the receipt has it. It verifies nothing. */
 export function logHashOf(receipt: string): string {
   const json = parseObject(receipt);
-  const header = digest("header", u8.encode(HEADER_VERSION), Header.encode(readProof(json.get("proof")).header));
+  const header = digest("header", Header.encode(readProof(json).header));
   return digest("log", header, u64.encode(u64.read(json.get("position"), "position")));
 }
 
@@ -55,7 +55,6 @@ export class Verifier {
   /** Takes the text of genesis.json. Get that from the network's operators, and never along with a receipt. */
   constructor(genesis: string, options: VerifierOptions = {}) {
     const json = parseObject(genesis);
-    demand(json.get("version") === BigInt(GENESIS_VERSION), "form", `genesis must be of version ${GENESIS_VERSION}`);
     json.set("auditors", json.get("auditors") ?? []);
     this.founding = found(Genesis.read(json, "genesis"), !options.possessionChecked);
   }
@@ -71,8 +70,7 @@ export class Verifier {
    */
   verify(receipt: string, { logHash }: VerifyOptions = {}): Claims {
     const json = parseObject(receipt);
-    demand(json.get("version") === BigInt(HEADER_VERSION), "form", `a receipt must be of version ${HEADER_VERSION}`);
-    const proof = readProof(json.get("proof"));
+    const proof = readProof(json);
     const claims = claimsOf(proof, u64.read(json.get("position"), "position"));
     json.delete("proof");
     checkClaims(json, claims, "receipt");
@@ -125,11 +123,6 @@ export class Verifier {
     demand(owner === withoutLeadingZeros(account), "subject", `this proves the balance of ${owner}`);
     return { account: owner, balance, held, frozen, position, time };
   }
-}
-
-function readProof(json: Json | undefined): Proof {
-  const isLapse = json instanceof Map && json.has("lapse");
-  return isLapse ? LapseProof.read(json, "proof") : EntryProof.read(json, "proof");
 }
 
 /** The type names every field, so that one which the gateway gains cannot go uncompared. */

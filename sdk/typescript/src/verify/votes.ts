@@ -1,7 +1,7 @@
 // The seal and the endorsement: "Votes" in docs/formats.md.
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { digest, u8 } from "./codec.js";
-import { Header, HEADER_VERSION, Statement, type Certificate, type Proof, type Slot } from "./formats.js";
+import { digest } from "./codec.js";
+import { Header, Statement, type Certificate, type Proof, type Slot } from "./formats.js";
 import { demand } from "./invalid.js";
 import type { Roster } from "./roster.js";
 import { votedBy, type VoteKey } from "./signatures.js";
@@ -32,6 +32,7 @@ export function standsUnder(seal: Certificate, roster: Roster, later: Roster): b
 
 export function checkVotes(proof: Proof, roster: Roster): void {
   const { header, seal, endorsement } = proof;
+  demand(header.version === roster.protocol, "roster", `the header's roster seals only version ${roster.protocol}`);
   demand(isVote(seal, header, COMMIT, 0n), "votes", "the seal is not the fleet's commit vote for the header");
   checkCertificate(seal, "seal", roster);
 
@@ -56,7 +57,7 @@ function isVote(certificate: Certificate, header: Header, phase: number, endorse
     certificate.sequence === header.height &&
     certificate.phase === phase &&
     certificate.endorsers === endorsers &&
-    certificate.digest === digest("header", u8.encode(HEADER_VERSION), Header.encode(header))
+    certificate.digest === digest("header", Header.encode(header))
   );
 }
 
