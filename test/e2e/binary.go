@@ -108,7 +108,12 @@ func Run(t testing.TB, args ...string) Result {
 // Go starts the program, and returns a function that waits for its end. It is killed when the test ends.
 func Go(t testing.TB, args ...string) (wait func() Result) {
 	t.Helper()
-	binary := Binary(t)
+	return GoProgram(t, Binary(t), args...)
+}
+
+// GoProgram is Go with another build of the program.
+func GoProgram(t testing.TB, binary string, args ...string) (wait func() Result) {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*Patience)
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, binary, args...)

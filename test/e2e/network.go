@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,7 +26,7 @@ type Network struct {
 	Genesis *ledger.Genesis
 
 	t       testing.TB
-	program string
+	program []string
 	flags   []string
 	dev     devnet.Process
 }
@@ -41,8 +42,14 @@ func Start(t testing.TB, flags ...string) *Network {
 // StartProgram is Start with another build of the program.
 func StartProgram(t testing.TB, program string, flags ...string) *Network {
 	t.Helper()
+	return StartIn(t, devnet.Dir(t.TempDir()), []string{program}, flags...)
+}
+
+// StartIn is StartProgram in a given folder, which may hold a ledger already. The program may follow a wrapper, such as env.
+func StartIn(t testing.TB, dir devnet.Dir, program []string, flags ...string) *Network {
+	t.Helper()
 	Admit(t)
-	n := &Network{Dir: devnet.Dir(t.TempDir()), t: t, program: program, flags: flags}
+	n := &Network{Dir: dir, t: t, program: program, flags: flags}
 	t.Cleanup(func() {
 		if t.Failed() {
 			n.explain()
@@ -63,7 +70,7 @@ func (n *Network) Resume() {
 		n.t.Fatal(err)
 	}
 	n.dev = devnet.Process{
-		Command: append([]string{n.program, "dev", "--dir", string(n.Dir)}, n.flags...),
+		Command: slices.Concat(n.program, []string{"dev", "--dir", string(n.Dir)}, n.flags),
 		Log:     filepath.Join(string(n.Dir), "logs", "dev.log"),
 	}
 	n.spawn(&n.dev)
