@@ -11,9 +11,30 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/client/diskindex"
+	"github.com/tidewater-ledger/tidewater/client/keyfile"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
+
+// networkFolder returns the folder of the network that the examples use.
+var networkFolder = func() string { return ".tidewater" }
+
+// exampleNetwork loads the two files that a processor needs.
+func exampleNetwork(p ledger.ProcessorID) (*ledger.Genesis, keys.Signer) {
+	text, err := os.ReadFile(networkFolder() + "/genesis.json")
+	if err != nil {
+		log.Fatal(err, "; start a network with: tidewater dev --accounts 400 --opening-balance 1000")
+	}
+	genesis, err := ledger.ParseGenesis(text)
+	if err != nil {
+		log.Fatal(err)
+	}
+	key, err := keyfile.Load(fmt.Sprintf("%s/keys/processor-%d.key", networkFolder(), p))
+	if err != nil {
+		log.Fatal(err)
+	}
+	return genesis, key
+}
 
 // A processor pays, tries again as if it had crashed, and checks the receipt as anyone could.
 func Example() {

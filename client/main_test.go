@@ -32,12 +32,8 @@ var examples = new(exampleHost)
 
 var sharedNetwork = sync.OnceValue(func() *e2e.Network { return startNetwork(examples) })
 
-// exampleNetwork gives an example what a processor would load from its own files.
-func exampleNetwork(p ledger.ProcessorID) (*ledger.Genesis, *keys.Private) {
-	return sharedNetwork().Genesis, keyOf(examples, sharedNetwork(), p)
-}
-
 func TestMain(m *testing.M) {
+	networkFolder = func() string { return string(sharedNetwork().Dir) }
 	m.Run()
 	for _, cleanup := range slices.Backward(examples.cleanups) {
 		cleanup()

@@ -182,6 +182,9 @@ func TestUnitsRestartAfterACrash(t *testing.T) {
 		if !slices.Equal(settings["LimitCORE"], []string{"0"}) {
 			t.Errorf("%s lets a crash write the keys to a core file", unit)
 		}
+		if !slices.Equal(settings["Restart"], []string{"always"}) || !slices.Equal(settings["StartLimitIntervalSec"], []string{"0"}) {
+			t.Errorf("%s leaves a process down after some signals, or after some restarts", unit)
+		}
 		pipe := filepath.Join(t.TempDir(), "genesis")
 		if err := syscall.Mkfifo(pipe, 0o600); err != nil {
 			t.Fatal(err)

@@ -97,7 +97,10 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		Progress: auditProgress(),
 	}
 	if c.Follow {
-		o.Repeated = func(err error) { fmt.Fprintln(os.Stderr, err) }
+		o.Repeated = func(err error) {
+			fmt.Fprintln(stderr, err)
+			stderr.Flush() // a reader that is only slow misses no finding
+		}
 	}
 	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince, Before: c.NetBefore}); c.Net || r != (audit.Range{}) {
 		o.Net = &r
@@ -160,7 +163,7 @@ func auditProgress() func(audit.Progress) {
 			if p.Goal >= p.Height {
 				goal = fmt.Sprintf(" of %d (%d%%)", p.Goal, 100*p.Height/p.Goal)
 			}
-			fmt.Fprintf(os.Stderr, "block %d%s, position %d, %.0f entries/s\n",
+			fmt.Fprintf(stderr, "block %d%s, position %d, %.0f entries/s\n",
 				p.Height, goal, p.Position, float64(p.Position-last.Position)/passed.Seconds())
 			last, at = p, time.Now()
 		}

@@ -92,7 +92,7 @@ func (c *benchRunCommand) Validate() error { return c.profile().Check() }
 func (c *benchRunCommand) Run(ctx context.Context, out *output) (err error) {
 	ctx, cancel := context.WithCancel(untilGoRunEnds(ctx))
 	defer cancel()
-	config := bench.Config{Start: c.StartAt.Time, Drain: c.Drain, Progress: os.Stderr, Terms: c.terms()}
+	config := bench.Config{Start: c.StartAt.Time, Drain: c.Drain, Progress: stderr, Terms: c.terms()}
 	closeFiles, err := c.openFiles(&config)
 	if err != nil {
 		return err
@@ -117,7 +117,7 @@ func (c *benchRunCommand) Run(ctx context.Context, out *output) (err error) {
 	outcome, err := c.measure(ctx, config)
 	outcome.Network, outcome.Description = target.Genesis.Hash(), c.describe(target)
 	if err = errors.Join(err, target.Close()); err == nil && c.Audit {
-		fmt.Fprintln(os.Stderr, "Auditing the log.")
+		fmt.Fprintln(stderr, "Auditing the log.")
 		err = target.Audit(ctx, outcome.Result, outcome.Positions)
 	}
 	return c.report(out, outcome.Result, err)
@@ -157,9 +157,9 @@ func (c *benchRunCommand) startNetwork(ctx context.Context) (stop func() error, 
 		gateways = c.Processors
 	}
 	c.Dir = devnet.Dir(dir)
-	fmt.Fprintln(os.Stderr, "Starting a network in", dir)
+	fmt.Fprintln(stderr, "Starting a network in", dir)
 	network, err := devnet.Start(ctx, devnet.Options{
-		Dir: c.Dir, Shape: c.Shape, Gateways: cmp.Or(c.Gateways, gateways), Bare: true, Progress: os.Stderr,
+		Dir: c.Dir, Shape: c.Shape, Gateways: cmp.Or(c.Gateways, gateways), Bare: true, Progress: stderr,
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
@@ -173,10 +173,10 @@ func (c *benchRunCommand) connect(ctx context.Context, target *bench.Target, con
 	case err != nil:
 		return usageError{err}
 	case c.Via == "http":
-		err = target.UseGateways(ctx, c.Share, os.Stderr)
+		err = target.UseGateways(ctx, c.Share, stderr)
 	default:
-		fmt.Fprintln(os.Stderr, "Connecting as the network's processors.")
-		err = target.UseLibrary(ctx, c.Share, c.IndexDir, os.Stderr)
+		fmt.Fprintln(stderr, "Connecting as the network's processors.")
+		err = target.UseLibrary(ctx, c.Share, c.IndexDir, stderr)
 	}
 	config.Senders, config.Epoch = target.Senders, target.Epoch
 	if err == nil && config.Source == nil {
@@ -201,7 +201,7 @@ func (c *benchRunCommand) measure(ctx context.Context, config bench.Config) (*be
 	outcome, err := bench.Run(ctx, config)
 	stop()
 	if err := <-sampled; err != nil {
-		fmt.Fprintln(os.Stderr, "There are no samples:", err)
+		fmt.Fprintln(stderr, "There are no samples:", err)
 	} else {
 		outcome.Hosts = append(outcome.Hosts, host)
 	}

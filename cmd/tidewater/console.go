@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 	"errors"
-	"net"
+	"log/slog"
 	"net/http"
 	"os"
 	"strings"
@@ -20,12 +20,13 @@ type consoleCommand struct {
 	StatusURLs []string `arg:"" name:"status-url" help:"Validators' status ports, each as URL or ID=URL. One is enough to see the log; only those given can be seen to lag."`
 
 	Genesis string `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
-	Listen  string `default:"127.0.0.1:8480" placeholder:"HOST:PORT" help:"Where to serve the page. It is plain HTTP."`
+	Listen  string `default:"127.0.0.1:8480" placeholder:"HOST:PORT" help:"Where to serve the page."`
+	tlsFlags
 	// Only gateways know how long clients wait: in one run the console showed 532 ms, where bench measured 560. It is off since
 	// the roster does not name gateways. Give those whose metrics you can reach. See journal/console.md.
 	Gateway []string `placeholder:"URL" help:"Gateways whose waits to show."`
 	// The key and the token turn on verified look-ups; the gain was not measured. They are off since an auditor's key reads every
-	// account, and the page is plain HTTP. Turn them on only where the key and the token are safe. See journal/console.md.
+	// account. Turn them on only where the key and the token are safe. See journal/console.md.
 	KeyFile   string `and:"lookups" placeholder:"FILE" help:"An auditor's key, for looking up positions and accounts."`
 	TokenFile string `and:"lookups" placeholder:"FILE" help:"The secret that a browser must give for a look-up."`
 }
@@ -35,7 +36,7 @@ func (c *consoleCommand) open() (*console.Console, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := console.Config{Genesis: genesis, StatusURLs: c.StatusURLs, Gateways: c.Gateway}
+	settings := console.Config{Genesis: genesis, StatusURLs: c.StatusURLs, Gateways: c.Gateway, Logger: slog.Default()}
 	if c.KeyFile != "" {
 		key, err := config.LoadKey(c.KeyFile, config.Auditor)
 		if err != nil {
@@ -51,16 +52,16 @@ func (c *consoleCommand) open() (*console.Console, error) {
 }
 
 func (c *consoleCommand) Run(ctx context.Context, out *output) error {
+	outliveShell()
 	handler, err := c.open()
 	if err != nil {
-		return err
+		return usageError{err}
 	}
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, url, err := c.listen(ctx, c.Listen, c.KeyFile != "")
 	if err != nil {
 		return err
 	}
-	url := "http://" + listener.Addr().String()
-	if err := out.print(map[string]string{"url": url}, "The console is at %s", url); err != nil {
+	if err := out.announce(map[string]string{"url": url}, "The console is at %s", url); err != nil {
 		return err
 	}
 	go handler.Run(ctx)

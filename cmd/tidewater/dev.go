@@ -28,14 +28,14 @@ type devCommand struct {
 
 func (c *devCommand) Run(ctx context.Context, out *output) error {
 	ctx = untilGoRunEnds(ctx)
-	network, err := devnet.Start(ctx, devnet.Options{Dir: c.Dir, Shape: c.Shape, Gateways: c.Gateways, Progress: os.Stderr})
+	network, err := devnet.Start(ctx, devnet.Options{Dir: c.Dir, Shape: c.Shape, Gateways: c.Gateways, Progress: stderr})
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil // being told to stop is no failure, however early
 		}
 		return shapeAsUsage(err)
 	}
-	if err = out.print(&network.Manifest, "%s", welcome(network)); err == nil {
+	if err = out.announce(&network.Manifest, "%s", welcome(network)); err == nil {
 		<-ctx.Done()
 	}
 	return errors.Join(err, network.Stop())

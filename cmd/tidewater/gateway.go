@@ -2,19 +2,16 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
-	"os"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/hsm"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -27,11 +24,7 @@ type gatewayCommand struct {
 	TokenFile string             `required:"" placeholder:"FILE" help:"Who may call, as tidewater token writes it. Changes need no restart."`
 	DataDir   string             `required:"" placeholder:"DIR" help:"Where to keep keys and events. It is a cache of the log, and may be lost."`
 	Listen    string             `default:"127.0.0.1:8700" placeholder:"HOST:PORT" help:"Where to serve."`
-	// TLS keeps tokens and payments from being read on the way; neither that gain nor its cost was measured. It is off since it
-	// needs your certificate, and the default address is loopback. Turn it on whenever --listen is not. No journal entry is about
-	// it.
-	TLSCert string `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve HTTPS with this PEM certificate chain."`
-	TLSKey  string `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
+	tlsFlags
 	// A standby took over from a killed writer in 0.38 s at the median and 0.54 s at worst, under a light load. It is off so that
 	// a processor's only gateway is the writer before its first transfer. Turn it on for every gateway of a processor but one. See
 	// journal/gateway.md, on failover.
@@ -65,18 +58,15 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, _, err := c.listen(ctx, c.Listen, true)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	if setup.Certificate == nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		setup.Logger.Warn("tokens and payments cross the network in the clear; give --tls-cert and --tls-key")
-	}
-	setup.Logger.Info("serving", "processor", c.Processor, "address", listener.Addr(), "tls", setup.Certificate != nil)
+	setup.Logger.Info("serving", "processor", c.Processor, "address", listener.Addr(), "tls", c.TLSCert != "")
 	go limitGarbage(ctx)
 	err = gateway.Run(ctx, setup, listener)
-	if errors.Is(err, hsm.ErrPIN) { // a supervisor that started it again and again would lock the token
+	if errors.Is(err, client.ErrInvalid) {
 		return usageError{err}
 	}
 	return err
@@ -88,18 +78,19 @@ func (c *gatewayCommand) setup() (gateway.Config, error) {
 		Horizon:    c.Horizon,
 		Addresses:  c.Address,
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
-		MaxPending: c.MaxPending, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), FormerKeyFiles: c.FormerKeyFile,
+		MaxPending: c.MaxPending, Logger: slog.Default(), FormerKeyFiles: c.FormerKeyFile,
 	}
 	var err error
 	if setup.Genesis, err = config.LoadGenesis(c.Genesis); err != nil {
 		return setup, err
 	}
-	if c.TLSCert != "" {
-		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-		if err != nil {
-			return setup, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	for _, address := range c.Address {
+		if err := config.CheckAddress(address); err != nil {
+			return setup, usagef("--address: %w", err)
 		}
-		setup.Certificate = &certificate
 	}
-	return setup, nil
+	if _, err := tokens.Load(c.TokenFile); err != nil {
+		return setup, usagef("the token file: %w", err)
+	}
+	return setup, config.MakeDataDir(c.DataDir)
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -158,7 +157,7 @@ func (c *hostStatusCommand) Run(ctx context.Context, host *hostCommand, out *out
 		waiting, cancel := context.WithTimeout(ctx, c.Wait)
 		defer cancel()
 		err = devnet.AwaitVoting(waiting, plan.Fleet(), func(census devnet.Census) error {
-			fmt.Fprintln(os.Stderr, census)
+			fmt.Fprintln(stderr, census)
 			return nil
 		})
 		if err != nil {

@@ -1,7 +1,7 @@
 // Command tidewater runs, uses, measures and audits a Tidewater network.
 //
 // This package holds flags and output only. Each subcommand is one file, which calls register from init.
-// The exit code is 0 for success, 1 for failure and 2 for bad usage.
+// The exit code is 0 for success, 1 for failure and 2 for bad usage or a refused configuration.
 package main
 
 import (
@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"net/http"
 	"os"
 	"os/signal"
 	"slices"
@@ -18,6 +20,9 @@ import (
 	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 )
 
 const (
@@ -57,6 +62,7 @@ type output struct {
 // print reports the result: value under --json, and otherwise the formatted text and a newline.
 func (o *output) print(value any, format string, args ...any) error {
 	o.printed = true
+	stderr.Flush() // on a terminal, progress comes before the result
 	if !o.JSON {
 		_, err := fmt.Fprintln(o.stdout, strings.TrimSuffix(fmt.Sprintf(format, args...), "\n"))
 		return err
@@ -65,6 +71,12 @@ func (o *output) print(value any, format string, args ...any) error {
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
+}
+
+// announce is print for a server, which serves whether or not anyone reads it.
+func (o *output) announce(value any, format string, args ...any) error {
+	o.stdout = serverStdout
+	return o.print(value, format, args...)
 }
 
 // outliveShell keeps a server running through a hangup. The system sends one, which is fatal and leaves
@@ -79,19 +91,29 @@ func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), stops...)
 	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) }) // a second Ctrl-C kills at once
 
+	slog.SetDefault(slog.New(slog.NewTextHandler(stderr, nil)))
+	http.DefaultTransport.(*http.Transport).DialContext = dial.Context
+
 	out := &output{stdout: os.Stdout}
-	err := run(ctx, out, os.Args[1:])
+	code := out.conclude(run(ctx, out, os.Args[1:]))
+	serverStdout.Flush()
+	stderr.Flush()
+	os.Exit(code)
+}
+
+// conclude reports a command's error, if it has one, and returns the exit code.
+func (o *output) conclude(err error) int {
 	if err == nil {
-		return
+		return 0
 	}
-	fmt.Fprintln(os.Stderr, "tidewater:", err)
-	if out.JSON && !out.printed {
-		_ = out.print(map[string]string{"error": err.Error()}, "") // the exit code tells of the failure anyway
+	fmt.Fprintln(stderr, "tidewater:", err)
+	if o.JSON && !o.printed {
+		_ = o.print(map[string]string{"error": err.Error()}, "") // the exit code tells of the failure anyway
 	}
-	if errors.As(err, new(usageError)) {
-		os.Exit(exitUsage)
+	if errors.As(err, new(usageError)) || config.IsInvalid(err) {
+		return exitUsage
 	}
-	os.Exit(exitFailure)
+	return exitFailure
 }
 
 func run(ctx context.Context, out *output, args []string) error {

@@ -2,18 +2,19 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
-	"os"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 )
 
 func init() { register("node", "Run a validator.", &nodeCommand{}) }
 
 type nodeCommand struct {
 	Start    nodeStartCommand    `cmd:"" default:"withargs" help:"Run the validator (the default)."`
-	Create   nodeCreateCommand   `cmd:"" help:"Write a new validator's first journal. Never use it to replace a lost disk."`
+	Create   nodeCreateCommand   `cmd:"" help:"Write a new validator's first journal. It works once, and a lost disk does not need it."`
 	Check    nodeCheckCommand    `cmd:"" help:"Check the configuration, and print it with its defaults filled in."`
 	Template nodeTemplateCommand `cmd:"" help:"Print a configuration file with every setting explained."`
 }
@@ -51,12 +52,23 @@ func (c *nodeStartCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := &slog.HandlerOptions{Level: setup.Level}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	var handler slog.Handler = slog.NewTextHandler(stderr, options)
 	if setup.Log.Format == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
+		handler = slog.NewJSONHandler(stderr, options)
 	}
 	log := slog.New(handler).With("validator", setup.ID)
-	return node.Run(ctx, setup, node.Options{Log: log, TrustJournal: c.TrustJournal, OwnsProcess: true})
+	slog.SetDefault(log)
+	if err := config.MakeDataDir(setup.DataDir); err != nil {
+		return err
+	}
+	if err := setup.UseMark(c.Config).Set(); err != nil {
+		log.Warn("nothing would stop node create after a lost disk", "error", err)
+	}
+	err = node.Run(ctx, setup, node.Options{Log: log, TrustJournal: c.TrustJournal, OwnsProcess: true})
+	if errors.Is(err, store.ErrMisplaced) {
+		return usageError{err}
+	}
+	return err
 }
 
 type nodeCreateCommand struct{ nodeFlags }
@@ -66,7 +78,10 @@ func (c *nodeCreateCommand) Run(out *output) error {
 	if err != nil {
 		return err
 	}
-	if err := node.Create(setup); err != nil {
+	if err := config.MakeDataDir(setup.DataDir); err != nil {
+		return err
+	}
+	if err := setup.UseMark(c.Config).Once(func() error { return node.Create(setup) }); err != nil {
 		return err
 	}
 	return out.print(map[string]any{"id": setup.ID, "data_dir": setup.DataDir}, "Created validator %d in %s.", setup.ID, setup.DataDir)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -39,20 +40,23 @@ type gatewayFlags struct {
 	Token string        `env:"TIDEWATER_TOKEN" help:"Its token."`
 	CA    string        `name:"ca" placeholder:"FILE" help:"The PEM certificate to trust for it, in place of the system's."`
 	Wait  time.Duration `default:"30s" help:"How long to wait for an answer; up to 2m."`
+	// This reaches a gateway that has no TLS. It is off since anyone on the way could read the token and pay with it. Turn it on where
+	// something else encrypts, such as a service mesh. See journal/ordinary-deployments.md.
+	AllowHTTP bool `name:"allow-http" env:"TIDEWATER_ALLOW_HTTP" help:"Send the token in plain HTTP beyond loopback."`
 }
 
 func (f *gatewayFlags) isLocal() bool { return f.URL == "" || f.Dir != "" }
 
 // caller returns the way to a processor's gateway. With orAny, any gateway of a local network will do.
 func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, error) {
-	caller := &api.Caller{URL: f.URL, Token: f.Token, HTTP: &http.Client{Timeout: f.Wait + 10*time.Second}}
+	caller := &api.Caller{URL: f.URL, Token: f.Token, HTTP: &http.Client{Timeout: f.Wait + 10*time.Second, CheckRedirect: f.checkRedirect}}
 	if f.CA != "" {
 		pem, err := os.ReadFile(f.CA)
 		roots := x509.NewCertPool()
 		if err != nil || !roots.AppendCertsFromPEM(pem) {
-			return nil, cmp.Or(err, fmt.Errorf("%s holds no PEM certificate", f.CA))
+			return nil, usageError{cmp.Or(err, fmt.Errorf("%s holds no PEM certificate", f.CA))}
 		}
-		caller.HTTP.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}}
+		caller.HTTP.Transport = &http.Transport{DialContext: dial.Context, TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}}
 	}
 	if !f.isLocal() {
 		if f.Token == "" {
@@ -61,7 +65,7 @@ func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, er
 		urls := strings.Split(f.URL, ",")
 		for i := range urls {
 			var err error
-			if urls[i], err = gatewayURL(urls[i]); err != nil {
+			if urls[i], err = f.gatewayURL(urls[i]); err != nil {
 				return nil, err
 			}
 		}
@@ -90,16 +94,36 @@ func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, er
 
 // gatewayURL completes an address on this machine. It guesses no scheme for any other, since a wrong guess could
 // send the token in the clear.
-func gatewayURL(text string) (string, error) {
-	host, _, _ := net.SplitHostPort(text)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+func (f *gatewayFlags) gatewayURL(text string) (string, error) {
+	if host, _, _ := net.SplitHostPort(text); isLoopback(host) {
 		text = "http://" + text
 	}
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return "", usagef("--url needs a scheme and a host, such as https://gateway.example:8700, and %q is not that", text)
 	}
-	return text, nil
+	return text, f.checkPrivate(parsed)
+}
+
+func isLoopback(host string) bool {
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+}
+
+// checkPrivate refuses a URL on the way to which the token could be read.
+func (f *gatewayFlags) checkPrivate(to *url.URL) error {
+	if to.Scheme == "https" || isLoopback(to.Hostname()) || f.AllowHTTP {
+		return nil
+	}
+	return usagef("the token would cross the network to %s in the clear; use https://, or give --allow-http if that way is private", to.Host)
+}
+
+// checkRedirect is for http.Client, which would otherwise take the token from https:// to http:// on the same host.
+func (f *gatewayFlags) checkRedirect(next *http.Request, earlier []*http.Request) error {
+	const maxRedirects = 10
+	if len(earlier) >= maxRedirects {
+		return errors.New("too many redirects")
+	}
+	return f.checkPrivate(next.URL)
 }
 
 // post sends a request. If its fate is unknown, the error gives the flags with which to try again without paying twice.

@@ -1,11 +1,18 @@
 # "page" means that money is not moving, or that someone lies. "ticket" means that margin is being used up.
 # The thresholds suit the default round of 50 ms and epochs of a minute. docs/operators.md explains the remedies.
+# They hold for scrapes up to a minute apart, of which two in a row may be missed. A missed scrape ends a series, and would
+# restart the wait of "for", so gauges are read with last_over_time, and a short rate has the irate of the last two samples behind it.
 groups:
   - name: tidewater-network
     rules:
       - alert: LogStalled
-        # An idle network still seals a heartbeat every second.
-        expr: max(changes(tidewater_height[40s])) == 0
+        # An idle network still seals a heartbeat every second. Each validator is judged by the shortest span that has two samples.
+        expr: >-
+          max(
+            changes(tidewater_height[40s]) and count_over_time(tidewater_height[40s]) > 1
+            or changes(tidewater_height[125s]) and count_over_time(tidewater_height[125s]) > 1
+            or changes(tidewater_height[5m]) and count_over_time(tidewater_height[5m]) > 1
+          ) == 0
         for: 20s
         labels: {severity: page}
         annotations:
@@ -15,8 +22,8 @@ groups:
       - alert: CommitteeFenced
         expr: >-
           max by (committee) (
-            sum by (instance, committee) (rate(tidewater_slots_total{kind!="batch"}[2m]))
-            / sum by (instance, committee) (rate(tidewater_slots_total[2m]))
+            sum by (instance, committee) (rate(tidewater_slots_total{kind!="batch"}[2m]) or irate(tidewater_slots_total{kind!="batch"}[5m]))
+            / sum by (instance, committee) (rate(tidewater_slots_total[2m]) or irate(tidewater_slots_total[5m]))
           ) > 0.2
         for: 2m
         labels: {severity: ticket}
@@ -25,7 +32,7 @@ groups:
           action: The console shows its leader, and which of its members are down.
 
       - alert: CommitteeStalled
-        expr: min by (committee) (tidewater_stalled) == 1
+        expr: min by (committee) (last_over_time(tidewater_stalled[3m])) == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -41,7 +48,9 @@ groups:
           action: Look for fences, changes of view and slow disks on the dashboard.
 
       - alert: Equivocation
-        expr: tidewater_evidence > (tidewater_evidence offset 1h or tidewater_evidence * 0)
+        expr: >-
+          last_over_time(tidewater_evidence[1h])
+          > (last_over_time(tidewater_evidence[7d] offset 1h) or last_over_time(tidewater_evidence[1h]) * 0)
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} holds new proof that a leader signed two proposals."
@@ -66,7 +75,10 @@ groups:
           action: If its missing chunks fall, it is catching up. If not, check that its key is in the roster and that it has peers.
 
       - alert: ValidatorLagging
-        expr: scalar(max(tidewater_known_height)) - tidewater_height > 150
+        # Validators are scraped at different moments, so one is compared only with what the others knew before its own scrape.
+        expr: >-
+          last_over_time(tidewater_known_height[3m]) - last_over_time(tidewater_height[3m]) > 150
+          or scalar(max(last_over_time(tidewater_known_height[3m] offset 3m))) - last_over_time(tidewater_height[3m]) > 150
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -74,7 +86,7 @@ groups:
           action: Check its CPU, disk and network.
 
       - alert: ValidatorIsolated
-        expr: tidewater_connections{role="validator"} == 0
+        expr: last_over_time(tidewater_connections{role="validator"}[3m]) == 0
         for: 2m
         labels: {severity: ticket}
         annotations:
@@ -91,7 +103,7 @@ groups:
 
       - alert: DiskFilling
         expr: >-
-          tidewater_disk_free_bytes < tidewater_disk_size_bytes / 10
+          last_over_time(tidewater_disk_free_bytes[3m]) < last_over_time(tidewater_disk_size_bytes[3m]) / 10
           or predict_linear(tidewater_disk_free_bytes[1h], 12 * 3600) < 0
         for: 15m
         labels: {severity: ticket}
@@ -102,7 +114,10 @@ groups:
   - name: tidewater-gateway
     rules:
       - alert: GatewayDown
-        expr: up{job="tidewater-gateway"} == 0
+        # One missed scrape pages nobody.
+        expr: >-
+          up{job="tidewater-gateway"} == 0
+          and count_over_time(up{job="tidewater-gateway"}[125s]) - sum_over_time(up{job="tidewater-gateway"}[125s]) > 1
         for: 30s
         labels: {severity: page}
         annotations:
@@ -110,7 +125,7 @@ groups:
           action: Start it or a standby, and send every unanswered transfer again with the same key.
 
       - alert: ReceiptsSlow
-        expr: histogram_quantile(0.99, rate(tidewater_gateway_wait_seconds_bucket[2m])) > 2
+        expr: histogram_quantile(0.99, rate(tidewater_gateway_wait_seconds_bucket[2m]) or irate(tidewater_gateway_wait_seconds_bucket[5m])) > 2
         for: 2m
         labels: {severity: page}
         annotations:
@@ -118,7 +133,7 @@ groups:
           action: The console says whether the log is late. If it is not, check that only one gateway gets this processor's work.
 
       - alert: GatewayRefusing
-        expr: rate(tidewater_gateway_entries_total{status="refused"}[2m]) > 0
+        expr: (rate(tidewater_gateway_entries_total{status="refused"}[2m]) or irate(tidewater_gateway_entries_total{status="refused"}[5m])) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -59,3 +59,54 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="DiskFilling", alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{instance="full"}', value: 1}, {labels: '{instance="quick"}', value: 1}]
+
+  - name: a healthy network raises nothing if it is scraped every minute, with gaps
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_height{instance="a"}', values: 0+600x10 stale _ 7800+600x10}
+      - {series: 'tidewater_known_height{instance="a"}', values: 0+600x10 stale _ 7800+600x10}
+      - {series: 'tidewater_height{instance="b"}', values: 500+600x23} # as if it were scraped 50 s later
+      - {series: 'tidewater_known_height{instance="b"}', values: 500+600x23}
+      - {series: 'up{job="tidewater-gateway", instance="g"}', values: 1x10 0 1x11}
+      - {series: 'up{job="tidewater-validator", instance="a"}', values: 1x10 0 0 1x10}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 23m, exp_samples: []}
+
+  - name: a stuck validator is not a stalled log while the other's scrapes are missed
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_height{instance="a"}', values: 5x20}
+      - {series: 'tidewater_height{instance="b"}', values: 0+60x10 stale _ 780+60x10}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="LogStalled"}[1h])', eval_time: 20m, exp_samples: []}
+
+  - name: lasting faults fire although only one scrape in three minutes succeeds
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_height{instance="a"}', values: &one 1 stale _ 1 stale _ 1 stale _ 1 stale _ 1 stale _ 1 stale _}
+      - {series: 'tidewater_known_height{instance="a"}', values: &rising 200 stale _ 300 stale _ 400 stale _ 500 stale _ 600 stale _ 700 stale _}
+      - {series: 'tidewater_voting{instance="a"}', values: &zero 0 stale _ 0 stale _ 0 stale _ 0 stale _ 0 stale _ 0 stale _}
+      - {series: 'tidewater_connections{instance="a", role="validator"}', values: *zero}
+      - {series: 'tidewater_stalled{instance="a", committee="0"}', values: *one}
+      - {series: 'tidewater_slots_total{instance="a", committee="0", kind="fence"}', values: *rising}
+      - {series: 'tidewater_evidence{instance="a"}', values: *one}
+      - {series: 'tidewater_disk_free_bytes{instance="a"}', values: *zero}
+      - {series: 'tidewater_disk_size_bytes{instance="a"}', values: *one}
+      - {series: 'tidewater_seal_wait_seconds_bucket{instance="a", le="5"}', values: *zero}
+      - {series: 'tidewater_seal_wait_seconds_bucket{instance="a", le="+Inf"}', values: *rising}
+      - {series: 'tidewater_fsync_seconds_bucket{instance="a", le="5"}', values: *zero}
+      - {series: 'tidewater_fsync_seconds_bucket{instance="a", le="+Inf"}', values: *rising}
+      - {series: 'tidewater_gateway_wait_seconds_bucket{instance="g", le="5"}', values: *zero}
+      - {series: 'tidewater_gateway_wait_seconds_bucket{instance="g", le="+Inf"}', values: *rising}
+      - {series: 'tidewater_gateway_entries_total{instance="g", status="refused"}', values: *rising}
+      - {series: 'up{job="tidewater-gateway", instance="h"}', values: 0x17}
+      - {series: 'up{job="tidewater-validator", instance="b"}', values: 0x17}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 17m, exp_samples: [{value: 14}]} # every rule
+
+  - name: old evidence does not page an hour after a gap
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_evidence{instance="a"}', values: 1x70 stale _x20 1x80}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="Equivocation"}[95m])', eval_time: 160m, exp_samples: []}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -39,7 +40,7 @@ type gatewaySender struct {
 }
 
 func newGatewaySender(ctx context.Context, url, token string, warnings io.Writer) *gatewaySender {
-	transport := &http.Transport{MaxIdleConnsPerHost: maxRequests, DisableCompression: true}
+	transport := &http.Transport{DialContext: dial.Context, MaxIdleConnsPerHost: maxRequests, DisableCompression: true}
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
 	caller := api.Caller{URL: url, Token: token, HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}}
 	return &gatewaySender{ctx: ctx, caller: caller, warnings: warnings}

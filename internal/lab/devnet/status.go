@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // prober asks processes about themselves. A paused one accepts connections and says nothing, hence the
 // timeout.
-var prober = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{IdleConnTimeout: 5 * time.Second}}
+var prober = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DialContext: dial.Context, IdleConnTimeout: 5 * time.Second}}
 
 func get(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

@@ -87,13 +87,15 @@ func (s *Setup) checkIdentity() error {
 	return nil
 }
 
+func (s *Setup) isInDataDir(file string) bool {
+	dir, _ := filepath.Abs(s.DataDir) // without a working directory, relative paths do not open either
+	path, _ := filepath.Abs(file)
+	return strings.HasPrefix(path, dir+string(filepath.Separator))
+}
+
 func (s *Setup) checkPaths() error {
-	dir, err := filepath.Abs(s.DataDir)
-	if err != nil {
-		return err
-	}
 	for _, file := range []string{s.Key, s.Genesis, s.RosterFile} {
-		if path, _ := filepath.Abs(file); strings.HasPrefix(path, dir+string(filepath.Separator)) {
+		if s.isInDataDir(file) {
 			return fmt.Errorf("%s is inside data_dir, where a lost disk would take it", file)
 		}
 	}
@@ -113,19 +115,19 @@ func (s *Setup) resolveAddresses() error {
 	} else if s.Listen == "" {
 		s.Listen = s.Founding.Validators[s.ID].Address
 	}
-	if _, _, err := net.SplitHostPort(s.Listen); err != nil {
+	if err := CheckAddress(s.Listen); err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
-	if _, port, err := net.SplitHostPort(s.HTTP); s.HTTP != "" && err != nil {
+	if err := CheckAddress(s.HTTP); s.HTTP != "" && err != nil {
 		return fmt.Errorf("http: %w", err)
-	} else if s.HTTP == s.Listen && port != "0" {
+	} else if _, port, _ := net.SplitHostPort(s.HTTP); s.HTTP == s.Listen && port != "0" {
 		return fmt.Errorf("listen and http are both %s", s.HTTP)
 	}
 	s.Addresses = map[ledger.ValidatorID]string{}
 	for _, peer := range s.Peers {
 		name, address, _ := strings.Cut(peer, "=")
 		id, err := strconv.ParseUint(name, 10, 16)
-		if _, _, bad := net.SplitHostPort(address); err != nil || bad != nil {
+		if err != nil || CheckAddress(address) != nil {
 			return fmt.Errorf("peers: %q is not id=host:port", peer)
 		}
 		s.Addresses[ledger.ValidatorID(id)] = address

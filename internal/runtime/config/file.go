@@ -29,7 +29,7 @@ func (n *Node) settings() []setting {
 	return []setting{
 		{"id", &n.ID, "This validator's number in the roster."},
 		{"genesis", &n.Genesis, "The genesis file. Relative paths start at this file's folder."},
-		{"key", &n.Key, "The validator's key file, which only its owner may read."},
+		{"key", &n.Key, "The validator's key file, which only its owner may read, or its group too if root owns it."},
 		{"data_dir", &n.DataDir, "Where the journal, log and checkpoints go. It holds no keys."},
 		{"roster_file", &n.RosterFile, "Where it notes who its peers are, to find them again if data_dir is lost. Default: the key's path and \".roster\"."},
 		{"listen", &n.Listen, "The address for validators, processors and auditors. Default: the one in genesis."},

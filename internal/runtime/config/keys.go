@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
@@ -101,17 +103,25 @@ func (k *Key) Write(path string) error {
 // LoadKey reads a key file that holds its secret, and has one of the given roles, or any if none is given.
 func LoadKey(path string, roles ...Role) (*Key, error) {
 	if hsm.IsURI(path) {
-		return nil, errors.New("this key must be in a file, and cannot be in an HSM")
+		return nil, invalid(errors.New("this key must be in a file, and cannot be in an HSM"))
 	}
 	k, err := readKey(path, roles...)
 	if err == nil && k.URI != "" {
-		return nil, fmt.Errorf("key file %s points to an HSM, but this key must be in the file itself", path)
+		return nil, invalid(fmt.Errorf("key file %s points to an HSM, but this key must be in the file itself", path))
 	}
 	return k, err
 }
 
-// readKey refuses a file that anyone but its owner can use. One that has no secret still says which library to load.
-func readKey(path string, roles ...Role) (*Key, error) {
+// isPrivate reports whether a file is closed to all but its owner, or else is root's way to hand a secret to a group, as with a
+// Kubernetes Secret or a systemd credential. Such a file is not the reader's to write.
+func isPrivate(mode fs.FileMode, owner, reader int) bool {
+	handedOut := owner == 0 && mode&0o037 == 0 && (reader != owner || mode&0o200 == 0)
+	return mode&0o077 == 0 || handedOut
+}
+
+// readKey refuses a file that is not private. One that has no secret still says which library to load.
+func readKey(path string, roles ...Role) (_ *Key, err error) {
+	defer func() { err = invalid(err) }()
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading a key: %w", err)
@@ -121,8 +131,8 @@ func readKey(path string, roles ...Role) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("key file %s is open to other users (mode %04o): run chmod 600 on it", path, mode)
+	if mode := info.Mode().Perm(); !isPrivate(mode, int(info.Sys().(*syscall.Stat_t).Uid), os.Geteuid()) {
+		return nil, fmt.Errorf("key file %s is open to other users (mode %04o): run chmod 600 on it, or mount it as root's with mode 0440", path, mode)
 	}
 	var k Key
 	// The decoder's error is left out, since it may quote a secret.
@@ -144,11 +154,11 @@ func readKey(path string, roles ...Role) (*Key, error) {
 func LoadGenesis(path string) (*ledger.Genesis, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("reading genesis: %w", err)
+		return nil, invalid(fmt.Errorf("reading genesis: %w", err))
 	}
 	g, err := ledger.ParseGenesis(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, invalid(fmt.Errorf("%s: %w", path, err))
 	}
 	return g, nil
 }

@@ -58,7 +58,7 @@ func LoadLongTermKey(name string, role Role) (*LongTermKey, error) {
 		return nil, err
 	}
 	if key.Public() != file.PublicKey {
-		return nil, fmt.Errorf("key file %s was made for the key %x, but its URI now leads to %x", name, file.PublicKey, key.Public())
+		return nil, invalid(fmt.Errorf("key file %s was made for the key %x, but its URI now leads to %x", name, file.PublicKey, key.Public()))
 	}
 	return &LongTermKey{key, *file}, nil
 }

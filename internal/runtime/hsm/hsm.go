@@ -20,6 +20,13 @@ import (
 // ErrPIN means that the token refused the PIN. Trying it again could lock the token.
 var ErrPIN = errors.New("the token refused the PIN")
 
+// SettingError is a fault of the URI or of the files that it names, and not of the token.
+type SettingError struct{ error }
+
+func (e SettingError) Unwrap() error { return e.error }
+
+func settingf(format string, args ...any) error { return SettingError{fmt.Errorf(format, args...)} }
+
 const (
 	// signPatience is short, because a writer does nothing else while it waits for its grant.
 	signPatience = 5 * time.Second
@@ -94,7 +101,7 @@ func Open(text string) (*Key, error) {
 		return nil, err
 	}
 	if !u.namesKey() {
-		return nil, errors.New("the PKCS#11 URI names a token but no key: add its id or object")
+		return nil, settingf("the PKCS#11 URI names a token but no key: add its id or object")
 	}
 	return open(process, u)
 }

@@ -46,7 +46,7 @@ func (all libraries) with(key uri, f func(session) error) error {
 	if l == nil {
 		ctx := pkcs11.New(path)
 		if ctx == nil {
-			return fmt.Errorf("%s cannot be loaded as a PKCS#11 library", path)
+			return settingf("%s cannot be loaded as a PKCS#11 library", path)
 		}
 		l = &library{ctx: ctx, sessions: map[string]pkcs11.SessionHandle{}, refused: map[string]string{}}
 		all[path] = l

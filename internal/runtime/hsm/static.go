@@ -3,8 +3,6 @@
 package hsm
 
 import (
-	"errors"
-
 	"github.com/tidewater-ledger/tidewater/keys"
 )
 
@@ -15,7 +13,7 @@ import (
 // libraries refuses everything: a statically linked program cannot load a library.
 type libraries struct{}
 
-var errStatic = errors.New("this program is statically linked, and cannot load an HSM's library: " +
+var errStatic = settingf("this program is statically linked, and cannot load an HSM's library: " +
 	"use the one in the Debian package, or build it from source")
 
 func newLibraries() device                         { return libraries{} }

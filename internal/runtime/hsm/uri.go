@@ -31,7 +31,7 @@ type uri map[string]string
 func parseURI(text string) (uri, error) {
 	rest, ok := strings.CutPrefix(text, scheme)
 	if !ok {
-		return nil, fmt.Errorf("a PKCS#11 URI begins with %q", scheme)
+		return nil, settingf("a PKCS#11 URI begins with %q", scheme)
 	}
 	path, query, _ := strings.Cut(rest, "?")
 	u := uri{}
@@ -40,11 +40,11 @@ func parseURI(text string) (uri, error) {
 	}
 	switch {
 	case !filepath.IsAbs(u["module-path"]):
-		return nil, errors.New("the PKCS#11 URI needs module-path, the absolute path of the HSM's library")
+		return nil, settingf("the PKCS#11 URI needs module-path, the absolute path of the HSM's library")
 	case !filepath.IsAbs(u.pinFile()):
-		return nil, errors.New("the PKCS#11 URI needs pin-source, the absolute path of a file with the PIN")
+		return nil, settingf("the PKCS#11 URI needs pin-source, the absolute path of a file with the PIN")
 	case u["token"] == "" && u["serial"] == "":
-		return nil, errors.New("the PKCS#11 URI needs token or serial, so that the PIN goes to no other token")
+		return nil, settingf("the PKCS#11 URI needs token or serial, so that the PIN goes to no other token")
 	}
 	return u, nil
 }
@@ -56,11 +56,11 @@ func (u uri) add(part, separator string, known []string) error {
 		}
 		name, escaped, _ := strings.Cut(attribute, "=")
 		if !slices.Contains(known, name) {
-			return fmt.Errorf("the PKCS#11 URI has %.16q where it may have only %s", name, strings.Join(known, ", "))
+			return settingf("the PKCS#11 URI has %.16q where it may have only %s", name, strings.Join(known, ", "))
 		}
 		value, err := url.PathUnescape(escaped)
 		if err != nil || value == "" || u[name] != "" {
-			return fmt.Errorf("%s in the PKCS#11 URI is empty, repeated or badly escaped", name)
+			return settingf("%s in the PKCS#11 URI is empty, repeated or badly escaped", name)
 		}
 		u[name] = value
 	}
@@ -109,11 +109,11 @@ func (u uri) pinFile() string { return strings.TrimPrefix(u["pin-source"], "file
 func (u uri) pin() (string, error) {
 	data, err := os.ReadFile(u.pinFile())
 	if err != nil {
-		return "", fmt.Errorf("reading the PIN: %w", err)
+		return "", settingf("reading the PIN: %w", err)
 	}
 	pin := bytes.TrimRight(data, "\r\n")
 	if len(pin) == 0 {
-		return "", fmt.Errorf("%s has no PIN", u.pinFile())
+		return "", settingf("%s has no PIN", u.pinFile())
 	}
 	return string(pin), nil
 }

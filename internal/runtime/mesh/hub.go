@@ -25,13 +25,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
-	// dialTimeout is short, since TCP's own back-off would be slow to notice that a partition has healed.
+	// dialTimeout is short, since TCP's own back-off would be slow to notice that a partition has healed. DNS does not count.
 	dialTimeout = 2500 * time.Millisecond
 	// validatorPatience is how long a validator may acknowledge nothing before its connection is dropped.
 	validatorPatience = 5 * time.Second
@@ -47,6 +48,7 @@ type hub struct {
 	addresses  map[ledger.ValidatorID]string
 	later      *ledger.Roster // see Options.Later
 	log        *slog.Logger
+	dialer     *dial.Dialer
 	queueBytes int
 	limits     func(wire.Role) limits
 	below      func(wire.Peer) bool // whether this end's ID is lower than the peer's
@@ -76,6 +78,7 @@ type hub struct {
 }
 
 func (h *hub) start(roster *ledger.Roster, key keys.Signer, idle time.Duration) {
+	h.dialer = dial.New(net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: reuseAddress}, h.log)
 	h.tls, h.log = newTLS(roster.Network, key), cmp.Or(h.log, slog.New(slog.DiscardHandler))
 	h.identities, h.refusers = []*tls.Config{h.tls}, map[wire.Peer]bool{}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -232,8 +235,7 @@ func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
 	if err := h.checkShunned(v.Identity); err != nil {
 		return nil, err
 	}
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: reuseAddress}
-	tcp, err := dialer.DialContext(h.ctx, "tcp", cmp.Or(h.addresses[id], v.Address))
+	tcp, err := h.dialer.DialContext(h.ctx, "tcp", cmp.Or(h.addresses[id], v.Address))
 	if err != nil {
 		return nil, err
 	}

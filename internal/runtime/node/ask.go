@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 )
@@ -23,6 +24,14 @@ func URL(port, path string) string {
 		port = "http://" + port
 	}
 	return strings.TrimSuffix(strings.TrimSuffix(port, "/"), "/status") + path
+}
+
+// CheckURL refuses what can name no status port.
+func CheckURL(port string) error {
+	if parsed, err := url.Parse(URL(port, "")); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return fmt.Errorf("%q is not a URL such as http://host:8400", port)
+	}
+	return nil
 }
 
 // Get reads one of the JSON pages of a status port.

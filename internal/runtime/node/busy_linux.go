@@ -1,9 +1,7 @@
 package node
 
 import (
-	"os"
 	"runtime"
-	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -20,15 +18,16 @@ type usage struct {
 	worked, idle float64 // on those that this process may use, by anyone
 	own          float64 // by this process
 	cores        int     // that it may use
-	throttled    string  // changes whenever its container has met its quota
+	throttled    string  // changes whenever it has met a CPU quota
 }
 
 // measureBusy returns a function for catchup.Config.Busy. What cannot be measured counts as busy.
 func measureBusy() func() float64 {
 	var last usage
+	quotas := ownQuotaFiles()
 	return func() float64 {
 		before := last
-		last = readUsage()
+		last = readUsage(quotas)
 		return last.busySince(before, runtime.GOMAXPROCS(0))
 	}
 }
@@ -48,7 +47,7 @@ func (u usage) busySince(before usage, threads int) float64 {
 }
 
 // readUsage returns the zero usage if the system does not tell.
-func readUsage() (u usage) {
+func readUsage(quotas []string) (u usage) {
 	var allowed unix.CPUSet
 	var own unix.Rusage
 	system, err := procfs.NewDefaultFS()
@@ -67,8 +66,6 @@ func readUsage() (u usage) {
 		}
 	}
 	u.at, u.own = time.Now(), time.Duration(own.Utime.Nano()+own.Stime.Nano()).Seconds()
-	group, _ := os.ReadFile("/sys/fs/cgroup/cpu.stat") // there may be none
-	_, rest, _ := strings.Cut(string(group), "nr_throttled ")
-	u.throttled, _, _ = strings.Cut(rest, "\n")
+	u.throttled = readThrottled(quotas)
 	return u
 }

@@ -12,7 +12,10 @@ import (
 // A block does not name its network, and one is replayed only on top of a state. So a pruned log of another network would
 // pass for our own with damaged checkpoints, and its blocks would keep the true ones out.
 
-var errForeign = errors.New("the folder belongs to another network: check data_dir and the genesis, or start on an empty folder")
+// ErrMisplaced begins the error for a folder of another network or another validator.
+var ErrMisplaced = errors.New("the folder belongs to")
+
+var errForeign = fmt.Errorf("%w another network: check data_dir and the genesis, or start on an empty folder", ErrMisplaced)
 
 // markOf is never zero, which stands for no mark. It guards against slips, and not against whoever can write to the disk.
 func markOf(founding *ledger.Roster) uint64 { return binary.BigEndian.Uint64(founding.Network[:]) | 1 }
@@ -42,7 +45,7 @@ func (s *Store) foreign(founding *ledger.Roster) bool {
 // its own by it. A folder without the mark, as older programs wrote it, is taken to be this one's.
 func (s *Store) checkOwner() error {
 	if marked := s.owner.value.Load(); marked != 0 && s.self != 0 && marked != s.self {
-		return fmt.Errorf("the folder belongs to validator %d, and this is validator %d: check data_dir and the volume, or start on an empty folder", marked-1, s.self-1)
+		return fmt.Errorf("%w validator %d, and this is validator %d: check data_dir and the volume, or start on an empty folder", ErrMisplaced, marked-1, s.self-1)
 	}
 	return nil
 }

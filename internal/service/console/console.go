@@ -17,10 +17,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -69,11 +72,16 @@ func New(config Config) (*Console, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Console{
 		config: config, founding: ledger.NewRoster(config.Genesis),
-		client: &http.Client{Timeout: askTimeout, Transport: &http.Transport{IdleConnTimeout: attention}},
+		client: &http.Client{Timeout: askTimeout, Transport: &http.Transport{DialContext: dial.Context, IdleConnTimeout: attention}},
 	}
 	c.picture = newPicture(c.founding, config.StatusURLs)
 	for _, t := range c.picture.targets {
 		c.urls = append(c.urls, t.url)
+	}
+	for _, url := range slices.Concat(c.urls, config.Gateways) {
+		if err := node.CheckURL(url); err != nil {
+			return nil, err
+		}
 	}
 	if config.Auditor != nil {
 		c.reader = newReader(c.founding, config.Auditor)

@@ -22,7 +22,7 @@ func testOthersBusiness(t *testing.T, n network, payer, payee *api.Caller) {
 	n.verify(t, payer, fmt.Sprint("/v1/receipts/", inside.Position))
 
 	r := e2e.Run(t, "audit", "--genesis", n.Dir.Genesis(), "--key-file", n.Dir.ProcessorKey(0))
-	if r.Code != 1 || !strings.Contains(r.Stderr, "needs an auditor's key") {
+	if r.Code != 2 || !strings.Contains(r.Stderr, "needs an auditor's key") {
 		t.Errorf("an audit with a processor's key gave %+v", r)
 	}
 }

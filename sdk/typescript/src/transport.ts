@@ -6,6 +6,11 @@ export interface GatewayOptions {
   /** The gateway. A list of one processor's gateways, which take the same token, is tried in turn as they fail. */
   url: string | readonly string[];
   token: string;
+  /**
+   * Lets the token go in plain HTTP beyond this machine. It is off since anyone on the way could read the token and pay
+   * with it. Turn it on where something else encrypts, such as a service mesh.
+   */
+  allowHttp?: boolean;
   /** How long a call keeps trying. The default is a minute. */
   timeoutMs?: number;
   /** How long one attempt may take. The gateway is asked to answer in two thirds of it. The default is 15 s. */
@@ -48,6 +53,7 @@ const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 2000;
 const LONGEST_RETRY_AFTER_MS = 30_000;
 const LONGEST_WAIT_MS = 120_000; // that a gateway accepts
+const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
 export class Transport {
   private readonly urls: string[];
@@ -65,6 +71,10 @@ export class Transport {
     this.urls = [options.url].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
     if (this.urls.length === 0 || !this.urls.every((url) => /^https?:/.test(url))) {
       throw new TypeError("a gateway's URL must begin with http:// or https://");
+    }
+    const exposed = this.urls.find((url) => url.startsWith("http:") && !LOOPBACK.test(new URL(url).hostname));
+    if (exposed && !options.allowHttp) {
+      throw new TypeError(`the token would go to ${exposed} in the clear; use https://, or set allowHttp`);
     }
     this.headers = new Headers({ Authorization: `Bearer ${options.token}`, "Content-Type": "application/json" });
   }
@@ -218,9 +228,17 @@ async function failureOf(response: Response): Promise<Failure> {
   const { status } = response;
   const problem = problemIn(await response.text());
   const passing = status >= 500 || status === 408 || status === 429 || problem?.code === "not_committed";
-  const retryAfterMs = Math.min(1000 * (Number(response.headers.get("Retry-After")) || 0), LONGEST_RETRY_AFTER_MS);
+  const retryAfterMs = Math.min(retryAfterIn(response.headers) || 0, LONGEST_RETRY_AFTER_MS);
   const cause = problem ? new Refusal(problem) : new Error(`HTTP status ${status}, which no gateway sent`);
   return new Failure(cause, passing, Math.max(retryAfterMs, 0));
+}
+
+/** Gives milliseconds, or NaN. A date counts from the answer's own, since this machine's clock may differ. */
+function retryAfterIn(headers: Headers): number {
+  const seconds = Number(headers.get("Retry-After"));
+  // Every date in HTTP is in GMT, but its oldest form does not say so.
+  const date = (name: string): number => Date.parse(headers.get(name)?.replace(/( GMT)?$/, " GMT") ?? "");
+  return Number.isNaN(seconds) ? date("Retry-After") - (date("Date") || Date.now()) : 1000 * seconds;
 }
 
 function problemIn(body: string): Problem | undefined {

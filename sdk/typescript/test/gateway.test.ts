@@ -110,6 +110,23 @@ test("a busy gateway is kept, and its Retry-After is obeyed", async (t) => {
   assert.equal(standby.requests.length, 0);
 });
 
+for (const date of ["Sun, 06 Nov 1994 08:49:38 GMT", "Sunday, 06-Nov-94 08:49:38 GMT", "Sun Nov  6 08:49:38 1994"]) {
+  test(`a Retry-After of ${date} is obeyed by the server's clock`, async (t) => {
+    const later = json({}, 503, { Date: "Sun, 06 Nov 1994 08:49:37 GMT", "Retry-After": date });
+    const { requests, connect } = await serve(t, later, results(committed("1", 7)));
+    await connect().pay(transfer("1"));
+    assert.ok(requests[1]!.at - requests[0]!.at >= 1000);
+  });
+}
+
+test("a token goes in the clear only to this machine, unless that is allowed", () => {
+  for (const url of ["http://gateway.test", "http://192.0.2.1", "http://127.0.0.1.test", "http://localhost@a.test"]) {
+    assert.throws(() => new Gateway({ url: ["https://gateway.test", url], token: "token" }), /in the clear/);
+    assert.doesNotThrow(() => new Gateway({ url, token: "token", allowHttp: true }));
+  }
+  assert.doesNotThrow(() => new Gateway({ url: ["http://localhost", "http://127.0.0.2", "http://[::1]"], token: "t" }));
+});
+
 test("a standby that lacks the token is left by the next call, and one that refuses a request is kept", async (t) => {
   const first = await serve(t, hangUp, results(committed("1", 7)));
   const standby = await serve(t, problem(403, "missing_scope"), problem(401, "unauthenticated"));
@@ -171,7 +188,7 @@ for (const ready of [false, true]) {
     t.mock.method(performance, "now", () => now);
     let [host, probes, answers] = ["", 0, false];
     const gateway = new Gateway({
-      url: ["http://first", "http://standby"],
+      url: ["https://first", "https://standby"],
       token: "token",
       fetch: async (url, init) => {
         if ((url as URL).pathname === "/readyz") {
@@ -207,7 +224,7 @@ test("calls that are given up count once if they overlap, and not at all after a
   const hosts = new Set<string>();
   let answers = false;
   const gateway = new Gateway({
-    url: ["http://first", "http://standby"],
+    url: ["https://first", "https://standby"],
     token: "token",
     fetch: async (url, init) => {
       hosts.add((url as URL).host);

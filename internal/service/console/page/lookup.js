@@ -4,6 +4,12 @@ import { count } from "./paint.js";
 
 const $ = (id) => document.getElementById(id);
 
+// A secure context is a page that came by TLS, or from this machine.
+function authorization() {
+  if (!isSecureContext) throw new Error("The token would cross the network in the clear. Open this page with https://.");
+  return { Authorization: `Bearer ${$("token").value}` };
+}
+
 // A token in the address's fragment never reaches a server or its logs. It is moved out of sight at once.
 function takeToken() {
   const given = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -55,7 +61,7 @@ export async function lookUp(query) {
   sessionStorage.setItem("token", $("token").value);
   try {
     const [path, options] = request(String(query).trim());
-    const response = await fetch(path, { ...options, headers: { Authorization: `Bearer ${$("token").value}` } });
+    const response = await fetch(path, { ...options, headers: authorization() });
     const text = await response.text();
     if (!response.ok) throw new Error(text);
     show(JSON.parse(text), text);
@@ -70,7 +76,7 @@ async function showTotals() {
   try {
     if (!$("token").value) throw new Error("Give the token, under Look up, to see each processor's money.");
     if (document.hidden) return;
-    const response = await fetch("api/totals", { headers: { Authorization: `Bearer ${$("token").value}` } });
+    const response = await fetch("api/totals", { headers: authorization() });
     if (!response.ok) throw new Error(await response.text());
     const { position, totals } = await response.json();
     const money = (text) => BigInt(text).toLocaleString("en");

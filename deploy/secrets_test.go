@@ -1,0 +1,123 @@
+package deploy_test
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+// imageUser is the user and group of the release's image.
+const imageUser = 65532
+
+// mountSecret fills or renews a folder as Kubernetes does. Each name is a link through ..data to a folder of read-only files,
+// which a renewal replaces. Only root can give them to the image's group.
+func mountSecret(t *testing.T, dir string, files map[string][]byte) {
+	must(t, os.Chmod(dir, 0o755))
+	old, _ := os.Readlink(filepath.Join(dir, "..data"))
+	fresh, err := os.MkdirTemp(dir, "..version")
+	must(t, err)
+	for name, text := range files {
+		must(t, os.WriteFile(filepath.Join(fresh, name), text, 0o400))
+		if os.Geteuid() == 0 {
+			must(t, os.Chown(filepath.Join(fresh, name), 0, imageUser))
+			must(t, os.Chmod(filepath.Join(fresh, name), 0o440))
+		}
+		if old == "" {
+			must(t, os.Symlink(filepath.Join("..data", name), filepath.Join(dir, name)))
+		}
+	}
+	must(t, os.Chmod(fresh, 0o555))
+	must(t, os.Symlink(fresh, filepath.Join(dir, "..next")))
+	must(t, os.Rename(filepath.Join(dir, "..next"), filepath.Join(dir, "..data")))
+	if old != "" {
+		must(t, os.Chmod(old, 0o755))
+		must(t, os.RemoveAll(old))
+	}
+	must(t, os.Chmod(dir, 0o555))
+	t.Cleanup(func() { os.Chmod(dir, 0o755); os.Chmod(fresh, 0o755) })
+}
+
+// openFolder returns a folder that the image's user can reach.
+func openFolder(t *testing.T, mode fs.FileMode) string {
+	dir, err := os.MkdirTemp("/tmp", "tidewater-mount")
+	must(t, err)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	must(t, os.Chmod(dir, mode))
+	return dir
+}
+
+func issueCertificate(t *testing.T, address string) (chain, key []byte) {
+	public, private, err := ed25519.GenerateKey(nil)
+	must(t, err)
+	host, _, _ := net.SplitHostPort(address)
+	template := &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(host)}, NotAfter: time.Now().Add(time.Hour)}
+	chain, err = x509.CreateCertificate(rand.Reader, template, template, public, private)
+	must(t, err)
+	key, err = x509.MarshalPKCS8PrivateKey(private)
+	must(t, err)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: chain}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
+}
+
+func testMountedSecrets(t *testing.T, n *e2e.Network) {
+	secret, volume := openFolder(t, 0o755), openFolder(t, 0o777)
+	files := map[string][]byte{}
+	for name, source := range map[string]string{
+		"genesis": n.Dir.Genesis(), "config": n.Dir.ValidatorConfig(3), "validator": n.Dir.ValidatorKey(3), "processor": n.Dir.ProcessorKey(0),
+		"auditor": n.Dir.AuditorKey(), "grants": n.Dir.GatewayGrants(0), "token": n.Dir.ConsoleToken(),
+	} {
+		text, err := os.ReadFile(source)
+		must(t, err)
+		files[name] = text
+	}
+	gateway, console := freeAddress(t), freeAddress(t)
+	renew := func() {
+		files["tls.crt"], files["tls.key"] = issueCertificate(t, gateway)
+		mountSecret(t, secret, files)
+	}
+	renew()
+	serve := func(args ...string) {
+		program, err := os.Open(e2e.Binary(t)) // its folder may be closed to the image's user
+		must(t, err)
+		defer program.Close()
+		command := prepare(newLog(t), with([]string{"/proc/self/fd/3"}, args...)...)
+		command.Dir, command.ExtraFiles = secret, []*os.File{program}
+		if os.Geteuid() == 0 {
+			command.SysProcAttr.Credential = &syscall.Credential{Uid: imageUser, Gid: imageUser}
+		}
+		start(t, command)
+	}
+	serve("node", "--config", "config", "--set", "genesis=genesis", "--set", "key=validator", "--set", "roster_file=",
+		"--set", "data_dir="+filepath.Join(volume, "validator"))
+	serve("gateway", "--genesis", "genesis", "--processor", "0", "--key-file", "processor", "--token-file", "grants",
+		"--data-dir", filepath.Join(volume, "gateway"), "--listen", gateway, "--tls-cert", "tls.crt", "--tls-key", "tls.key")
+	serve("console", n.Validators[0].StatusURL, "--genesis", "genesis", "--key-file", "auditor", "--token-file", "token",
+		"--listen", console, "--tls-cert", "tls.crt", "--tls-key", "tls.key")
+	caller := []string{"--url", "https://" + gateway, "--token", n.Gateways[0].Token, "--ca", filepath.Join(secret, "tls.crt"), "--wait", "2m"}
+	awaitService := func() {
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(files["tls.crt"])
+		for _, address := range []string{gateway, console} {
+			e2e.Eventually(t, "the latest certificate at "+address, func() bool {
+				c, err := tls.Dial("tcp", address, &tls.Config{RootCAs: roots})
+				return err == nil && c.Close() == nil
+			})
+		}
+		e2e.Run(t, with([]string{"transfer", "0:0", "0:1", "1"}, caller...)...).Must(t)
+	}
+	awaitService()
+	renew()
+	awaitService()
+	awaitOK(t, node.URL(n.Validators[3].StatusURL, "/readyz"))
+}

@@ -1,0 +1,76 @@
+package certificate
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"log/slog"
+	"math/big"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func issue(t *testing.T, serial int64) pair {
+	public, private, err := ed25519.GenerateKey(nil)
+	must(t, err)
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
+	leaf, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	must(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(private)
+	must(t, err)
+	encode := func(kind string, data []byte) string {
+		return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data}))
+	}
+	return pair{encode("CERTIFICATE", leaf), encode("PRIVATE KEY", key)}
+}
+
+func TestOnlyAWholeRenewalIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chainFile, keyFile := filepath.Join(t.TempDir(), "chain"), filepath.Join(t.TempDir(), "key")
+		write := func(p pair) {
+			must(t, os.WriteFile(chainFile, []byte(p.chain), 0o600))
+			must(t, os.WriteFile(keyFile, []byte(p.key), 0o600))
+		}
+		old, renewed, issuer := issue(t, 1), issue(t, 2), issue(t, 3).chain
+		write(old)
+		get, err := Watch(t.Context(), chainFile, keyFile, slog.New(slog.DiscardHandler))
+		must(t, err)
+		time.Sleep(readEvery / 2)
+		want := func(when string, after time.Duration, serial int64, length int) {
+			t.Helper()
+			time.Sleep(after)
+			if c, _ := get(nil); c.Leaf.SerialNumber.Int64() != serial || len(c.Certificate) != length {
+				t.Fatalf("%s, it serves certificate %v in a chain of %d", when, c.Leaf.SerialNumber, len(c.Certificate))
+			}
+		}
+		for when, p := range map[string]pair{
+			"with empty files":        {},
+			"with only the new key":   {old.chain, renewed.key},
+			"with only the new chain": {renewed.chain, old.key},
+			"with half a key":         {renewed.chain, renewed.key[:60]},
+			"with half a leaf":        {renewed.chain[:100], renewed.key},
+			"with half an issuer":     {renewed.chain + issuer[:100], renewed.key},
+			"with an issuer's start":  {renewed.chain + issuer[:3], renewed.key},
+		} {
+			write(p)
+			want(when, 10*readEvery, 1, 1)
+		}
+		must(t, os.Remove(chainFile))
+		want("with no file", 10*readEvery, 1, 1)
+		write(renewed)
+		want("between the leaf and its issuer", readEvery, 1, 1)
+		write(pair{renewed.chain + issuer, renewed.key})
+		want("after the renewal", 2*readEvery, 2, 2)
+	})
+}
