@@ -76,6 +76,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [The audit: speed, repeated keys, and where a log ends](audit.md): keys are dealt to 256 files, so that the exact check for repeats has bounded memory.
 - [The console](console.md): follow summaries from one status port, and blame only who was seen to be out of step.
 - [Releases](releases.md): one static, portable and reproducible binary, packaged with Debian's own tools.
+- [What surrounds a process](ordinary-deployments.md): logs that never block, rival DNS look-ups, mounted secrets, renewed certificates and proxies.
 - [Keys in an HSM](hsm.md): a key file may hold a PKCS#11 URI in place of its seed, and the client knows only an interface.
 
 ## Speed

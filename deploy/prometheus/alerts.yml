@@ -6,13 +6,13 @@ groups:
   - name: tidewater-network
     rules:
       - alert: LogStalled
-        # An idle network still seals a heartbeat every second. Each validator is judged by the shortest span that has two samples.
+        # An idle network still seals a heartbeat every second. A validator stands still if its last two samples agree, and all of 40 s.
+        # That counts only if no other has lately been seen well ahead of it.
         expr: >-
           max(
-            changes(tidewater_height[40s]) and count_over_time(tidewater_height[40s]) > 1
-            or changes(tidewater_height[125s]) and count_over_time(tidewater_height[125s]) > 1
-            or changes(tidewater_height[5m]) and count_over_time(tidewater_height[5m]) > 1
-          ) == 0
+            idelta(tidewater_height[7m]) == 0 unless changes(tidewater_height[40s]) > 0
+            and last_over_time(tidewater_height[3m]) + 5 >= scalar(max(last_over_time(tidewater_height[3m])))
+          )
         for: 20s
         labels: {severity: page}
         annotations:
@@ -22,8 +22,8 @@ groups:
       - alert: CommitteeFenced
         expr: >-
           max by (committee) (
-            sum by (instance, committee) (rate(tidewater_slots_total{kind!="batch"}[2m]) or irate(tidewater_slots_total{kind!="batch"}[5m]))
-            / sum by (instance, committee) (rate(tidewater_slots_total[2m]) or irate(tidewater_slots_total[5m]))
+            sum by (instance, committee) (rate(tidewater_slots_total{kind!="batch"}[2m]) or irate(tidewater_slots_total{kind!="batch"}[7m]))
+            / sum by (instance, committee) (rate(tidewater_slots_total[2m]) or irate(tidewater_slots_total[7m]))
           ) > 0.2
         for: 2m
         labels: {severity: ticket}
@@ -40,7 +40,7 @@ groups:
           action: It probably lacks a quorum. The console shows which of its members are down.
 
       - alert: SealsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(tidewater_seal_wait_seconds_bucket[5m]))) > 1
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidewater_seal_wait_seconds_bucket[5m]) or irate(tidewater_seal_wait_seconds_bucket[7m]))) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -94,7 +94,7 @@ groups:
           action: Check the firewall, and that it has not been removed or re-keyed.
 
       - alert: DiskSlow
-        expr: histogram_quantile(0.99, rate(tidewater_fsync_seconds_bucket[5m])) > 0.1
+        expr: histogram_quantile(0.99, rate(tidewater_fsync_seconds_bucket[5m]) or irate(tidewater_fsync_seconds_bucket[7m])) > 0.1
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -125,7 +125,7 @@ groups:
           action: Start it or a standby, and send every unanswered transfer again with the same key.
 
       - alert: ReceiptsSlow
-        expr: histogram_quantile(0.99, rate(tidewater_gateway_wait_seconds_bucket[2m]) or irate(tidewater_gateway_wait_seconds_bucket[5m])) > 2
+        expr: histogram_quantile(0.99, rate(tidewater_gateway_wait_seconds_bucket[2m]) or irate(tidewater_gateway_wait_seconds_bucket[7m])) > 2
         for: 2m
         labels: {severity: page}
         annotations:
@@ -133,7 +133,7 @@ groups:
           action: The console says whether the log is late. If it is not, check that only one gateway gets this processor's work.
 
       - alert: GatewayRefusing
-        expr: (rate(tidewater_gateway_entries_total{status="refused"}[2m]) or irate(tidewater_gateway_entries_total{status="refused"}[5m])) > 0
+        expr: (rate(tidewater_gateway_entries_total{status="refused"}[2m]) or irate(tidewater_gateway_entries_total{status="refused"}[7m])) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -110,3 +110,11 @@ tests:
       - {series: 'tidewater_evidence{instance="a"}', values: 1x70 stale _x20 1x80}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertname="Equivocation"}[95m])', eval_time: 160m, exp_samples: []}
+
+  - name: a validator that died in a blackout does not hide it
+    interval: 10s
+    input_series:
+      - {series: 'tidewater_height{instance="a"}', values: 1+10x30 stale}
+      - {series: 'tidewater_height{instance="b"}', values: 0+10x30 300x30}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="LogStalled", alertstate="firing"})', eval_time: 6m10s, exp_samples: [{value: 1}]}
