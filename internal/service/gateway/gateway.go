@@ -161,7 +161,7 @@ func (g *gateway) server(keyFile *rotation.KeyFile, keyring *memos.Keyring) *ser
 	return &server.Server{
 		View: g.view, Gate: g.gate, Certificate: g.Certificate,
 		Payments: pay,
-		Reads:    &reads.Service{View: g.view},
+		Reads:    &reads.Service{View: g.view, Gate: g.gate},
 		Events:   &events.Service{View: g.view, Gate: g.gate},
 		Messages: messages.New(g.view, pay, keyring),
 		Rotation: &rotation.Service{View: g.view, KeyFile: keyFile},

@@ -36,7 +36,7 @@ func (g *gateway) watch(ctx context.Context) {
 		}
 		reminded = time.Now()
 		if tokenErr != nil {
-			g.Logger.Error("the token file cannot be read, so the tokens stay as they were", "error", tokenErr)
+			g.Logger.Error("the token file is unusable, so every call gets 503 until it is mended", "error", tokenErr)
 		}
 		if trouble != nil {
 			g.Logger.Error(trouble.Detail)

@@ -136,9 +136,9 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFu
 func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (*visit, *api.Problem) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	grant := g.tokens.Find(r.Header.Get("Authorization"))
-	if grant == nil {
-		return nil, unauthenticated()
+	grant, p := g.authenticate(r)
+	if p != nil {
+		return nil, p
 	}
 	who := g.byToken[grant.Hash]
 	if who == nil {
@@ -171,10 +171,9 @@ func (g *Gate) Using(what Resource, w http.ResponseWriter, r *http.Request, serv
 
 // Reload reads the token file again, and ends all that a token has open if it has been revoked or has lost a scope. Its
 // idle connections become strangers' and stay open, since a proxy may be about to use them for another token.
+// An unusable file revokes every token.
 func (g *Gate) Reload() error {
-	if err := g.tokens.Reload(); err != nil {
-		return err
-	}
+	err := g.tokens.Reload()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	before := len(g.byToken)
@@ -186,7 +185,7 @@ func (g *Gate) Reload() error {
 		}
 	}
 	if len(g.byToken) == before {
-		return nil
+		return err
 	}
 	for c, v := range g.visits {
 		if v == nil || g.byToken[v.grant.Hash] == v.caller {
@@ -199,5 +198,5 @@ func (g *Gate) Reload() error {
 			go c.Close() // TLS may wait to say goodbye
 		}
 	}
-	return nil
+	return err
 }

@@ -10,9 +10,9 @@ import (
 
 // Authorize checks that a request's token has a scope, by the token file as it is now.
 func (g *Gate) Authorize(r *http.Request, scope tokens.Scope) *api.Problem {
-	grant := g.tokens.Find(r.Header.Get("Authorization"))
-	if grant == nil {
-		return unauthenticated()
+	grant, p := g.authenticate(r)
+	if p != nil {
+		return p
 	}
 	if !grant.Allows(scope) {
 		return api.Problemf(api.MissingScope, "this call needs the scope %s, and the token %s has only %s",
@@ -32,9 +32,28 @@ func (g *Gate) Guarded(scope tokens.Scope, serve http.HandlerFunc) http.HandlerF
 	}
 }
 
-func unauthenticated() *api.Problem {
-	return api.Problemf(api.Unauthenticated, "send one of this gateway's tokens, as Authorization: Bearer TOKEN").
-		At("Authorization")
+func (g *Gate) authenticate(r *http.Request) (*tokens.Grant, *api.Problem) {
+	grant, err := g.tokens.Find(r.Header.Get("Authorization"))
+	switch {
+	case err != nil:
+		return nil, noTokens()
+	case grant == nil:
+		return nil, api.Problemf(api.Unauthenticated, "send one of this gateway's tokens, as Authorization: Bearer TOKEN").At("Authorization")
+	}
+	return grant, nil
+}
+
+// Check returns a problem while the token file is unusable, so that nobody is admitted.
+func (g *Gate) Check() *api.Problem {
+	if g.tokens.Err() != nil {
+		return noTokens()
+	}
+	return nil
+}
+
+// noTokens leaves the cause to the log, since strangers get it too.
+func noTokens() *api.Problem {
+	return api.Problemf(api.Unavailable, "this gateway cannot use its token file, and its log says why; ask again, or ask another")
 }
 
 // Authorize is Gate.Authorize, at the gate that has admitted the request.

@@ -32,8 +32,8 @@ func Receive[T any](ctx context.Context, in *call.Upload, parse func(io.Reader) 
 	}
 	defer who.GiveBack(Uploads, 1)
 	value, p = parse(http.MaxBytesReader(nil, r.Body, api.MaxBody))
-	if p == nil && who.gate.tokens.Find(r.Header.Get("Authorization")) == nil { // it was revoked while the body came
-		p = unauthenticated()
+	if p == nil { // it may have been revoked while the body came
+		_, p = who.gate.authenticate(r)
 	}
 	return value, p
 }

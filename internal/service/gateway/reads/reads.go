@@ -2,11 +2,13 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"unicode/utf8"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
@@ -15,7 +17,10 @@ import (
 )
 
 // Service is safe for concurrent use.
-type Service struct{ *view.View }
+type Service struct {
+	*view.View
+	Gate *admission.Gate
+}
 
 type keyInput struct {
 	Key string `path:"key" doc:"A UUID or an unsigned decimal."`
@@ -245,9 +250,9 @@ func (s *Service) Alive(context.Context, *struct{}) (*call.Answer[string], error
 	return &call.Answer[string]{Body: "alive"}, nil
 }
 
-// Ready succeeds if the gateway is current.
+// Ready succeeds if the gateway is current, and can use its token file.
 func (s *Service) Ready(context.Context, *struct{}) (*call.Answer[string], error) {
-	if p := s.CheckCurrent(); p != nil {
+	if p := cmp.Or(s.Gate.Check(), s.CheckCurrent()); p != nil {
 		return nil, p
 	}
 	return &call.Answer[string]{Body: "ready"}, nil

@@ -1,15 +1,12 @@
 package tokens
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -60,11 +57,10 @@ func named(name string) func(line string) bool {
 	}
 }
 
-// edit replaces the file in one step, and keeps its comments. Edits take turns, since otherwise adding one
-// token could bring back another that was being revoked. The file holds no secret, so a gateway that runs as
-// another user may read it.
+// edit changes the file, and keeps its comments. Edits take turns, since otherwise adding one token could bring back
+// another that was being revoked. The file holds no secret, so a gateway that runs as another user may read a new one.
 func edit(path string, change func(lines []string) ([]string, error)) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil { // or only the link would be replaced
+	if target, err := filepath.EvalSymlinks(path); err == nil { // so that edits through a link take the same lock
 		path = target
 	}
 	lock := flock.New(path + ".lock")
@@ -72,15 +68,13 @@ func edit(path string, change func(lines []string) ([]string, error)) error {
 		return err
 	}
 	defer lock.Close()
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink > 1 {
-		return fmt.Errorf("%s has other hard links, which would keep its tokens as they are; make them symbolic links", path)
-	}
 	old, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	isNew := errors.Is(err, os.ErrNotExist)
+	if err != nil && !isNew {
 		return err
 	}
 	var lines []string
-	for line := range strings.Lines(string(old)) {
+	for line := range strings.Lines(strings.TrimPrefix(string(old), byteOrderMark)) {
 		lines = append(lines, strings.TrimSuffix(line, "\n")+"\n")
 	}
 	lines, err = change(lines)
@@ -91,51 +85,21 @@ func edit(path string, change func(lines []string) ([]string, error)) error {
 	if _, err := Parse(text); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return durable.WriteFile(path, []byte(text), 0o644)
-}
-
-// Set is the tokens of a file, as it was last read. It is safe for concurrent use.
-type Set struct {
-	path   string
-	grants atomic.Pointer[map[[sha256.Size]byte]*Grant]
-}
-
-// Open reads a token file, which must hold at least one grant.
-func Open(path string) (*Set, error) {
-	s := &Set{path: path}
-	if err := s.Reload(); err != nil {
-		return nil, err
+	if isNew {
+		return durable.WriteFile(path, []byte(text), 0o644)
 	}
-	if len(*s.grants.Load()) == 0 {
-		return nil, fmt.Errorf("%s holds no token; make one with: tidewater token add", path)
-	}
-	return s, nil
+	return overwrite(path, text, len(old))
 }
 
-// Reload reads the file again. After an error the set is as it was, so that a slip in an editor locks
-// nobody out.
-func (s *Set) Reload() error {
-	grants, err := Load(s.path)
+// overwrite writes in place, since a gateway that has the file by a mount or a hard link would never see a replacement.
+// Empty lines cover the rest of the old text, so the file is valid even if it is never truncated.
+func overwrite(path, text string, oldLength int) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	byHash := make(map[[sha256.Size]byte]*Grant, len(grants))
-	for i := range grants {
-		byHash[grants[i].Hash] = &grants[i]
+	if _, err = file.WriteString(text + strings.Repeat("\n", max(0, oldLength-len(text)))); err != nil {
+		return errors.Join(err, file.Truncate(int64(oldLength)), file.Close()) // a full disk may have taken half a line
 	}
-	s.grants.Store(&byHash)
-	return nil
+	return errors.Join(file.Truncate(int64(len(text))), file.Sync(), file.Close())
 }
-
-// Find returns the grant of the token in an Authorization header, or nil. The time that it takes depends
-// only on the token's hash, which tells a guesser nothing about any token.
-func (s *Set) Find(header string) *Grant {
-	scheme, token, _ := strings.Cut(header, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return nil
-	}
-	return s.ByHash(sha256.Sum256([]byte(strings.TrimSpace(token))))
-}
-
-// ByHash returns the grant of the token with a hash, or nil.
-func (s *Set) ByHash(hash [sha256.Size]byte) *Grant { return (*s.grants.Load())[hash] }

@@ -16,7 +16,7 @@ func fileWithTokens(t *testing.T) string {
 	return path
 }
 
-// A gateway may run as another user than whoever revokes. If it cannot read the new file, it keeps the old tokens.
+// A gateway may run as another user than whoever revokes.
 func TestARevocationLeavesTheFileReadable(t *testing.T) {
 	path := fileWithTokens(t)
 	defer syscall.Umask(syscall.Umask(0o077))
@@ -36,7 +36,7 @@ func TestARevocationHoldsUnderEveryNameOrFails(t *testing.T) {
 		failure := Revoke(path+"-too", "stolen")
 		grants, err := Load(path)
 		must(t, err)
-		if revoked := len(grants) == 1; revoked != (failure == nil) || revoked != (kind == "symbolic") {
+		if failure != nil || len(grants) != 1 {
 			t.Errorf("through a %s link, the error is %v and %d tokens are left", kind, failure, len(grants))
 		}
 	}

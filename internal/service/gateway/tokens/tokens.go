@@ -42,7 +42,10 @@ type Grant struct {
 // Allows reports whether the token has a scope.
 func (g *Grant) Allows(scope Scope) bool { return slices.Contains(g.Scopes, scope) }
 
-const hashPrefix = "sha256:"
+const (
+	hashPrefix    = "sha256:"
+	byteOrderMark = "\ufeff" // some editors begin a file with one
+)
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
@@ -82,7 +85,7 @@ func (g *Grant) Line() string {
 // a token that someone has pasted there.
 func Parse(text string) ([]Grant, error) {
 	var grants []Grant
-	for i, line := range strings.Split(text, "\n") {
+	for i, line := range strings.Split(strings.TrimPrefix(text, byteOrderMark), "\n") {
 		words := strings.Fields(line)
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
 			continue

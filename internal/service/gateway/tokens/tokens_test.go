@@ -30,22 +30,34 @@ func TestAFileRecognisesTokensThatItDoesNotHold(t *testing.T) {
 	}
 	set, err := Open(path)
 	must(t, err)
-	if g := set.Find("bearer " + reader); g == nil || !g.Allows(Read) || g.Allows(Pay) {
+	if g, _ := set.Find("bearer " + reader); g == nil || !g.Allows(Read) || g.Allows(Pay) {
 		t.Errorf("the reader's grant is %+v", g)
 	}
 	hash := strings.Fields(string(text))[4]
 	for _, header := range []string{"", "Bearer ", "Bearer # ours", "Bearer " + reader[1:], "Basic " + reader, "Bearer " + hash} {
-		if set.Find(header) != nil {
+		if admits(set, header) {
 			t.Errorf("%q was admitted", header)
 		}
 	}
 
 	must(t, Revoke(path, "reader"))
 	must(t, set.Reload())
-	must(t, os.WriteFile(path, []byte("a slip"), 0o600))
-	if set.Reload() == nil || set.Find("Bearer "+reader) != nil || set.Find("Bearer "+payer) == nil {
-		t.Error("after a revocation and a slip, the set is not as the last good file had it")
+	if admits(set, "Bearer "+reader) || !admits(set, "Bearer "+payer) {
+		t.Error("after a revocation, the set is not as the file has it")
 	}
+	must(t, os.WriteFile(path, []byte("a slip"), 0o600))
+	if set.Reload() == nil || admits(set, "Bearer "+reader) || admits(set, "Bearer "+payer) {
+		t.Error("after a slip, a token still works")
+	}
+	must(t, os.WriteFile(path, []byte(byteOrderMark+strings.ReplaceAll(string(text), "\n", "\r\n")), 0o600))
+	if err := set.Reload(); err != nil || !admits(set, "Bearer "+payer) {
+		t.Errorf("the file as Windows saves it gives %v", err)
+	}
+}
+
+func admits(set *Set, header string) bool {
+	grant, _ := set.Find(header)
+	return grant != nil
 }
 
 func TestBadFilesAreRefusedWithoutBeingQuoted(t *testing.T) {
