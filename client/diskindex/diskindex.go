@@ -78,12 +78,22 @@ type Index struct {
 	buffers    [maxReaders][]byte
 }
 
-// Open opens the index in a directory, or creates it. It keeps as much as is intact.
+func (o *Options) owner() logcache.Owner {
+	// The format has the size of a slot in it, so that it changes by itself when a record gains a field.
+	return logcache.Owner{
+		Network: o.Network, Processor: o.Processor, Format: fmt.Sprint("keys 2, slots of ", slotBytes),
+		NewLayout: func() canon.Value { return new(layout) },
+	}
+}
+
+// Check returns an error if Open would refuse a directory for its format. It changes nothing.
+func Check(dir string, o Options) error { return logcache.Check(dir, o.owner()) }
+
+// Open opens the index in a directory, or creates it. It keeps as much as is intact. If an intact file is in a format that
+// it does not know, it fails, and changes nothing.
 func Open(dir string, o Options) (*Index, error) {
 	log := cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	// The format has the size of a slot in it, so that it changes by itself when a record gains a field.
-	owner := logcache.Owner{Network: o.Network, Processor: o.Processor, Format: fmt.Sprint("keys 2, slots of ", slotBytes)}
-	folder, chain, err := logcache.Open(dir, owner, writer.Retention(o.Horizon), log)
+	folder, chain, err := logcache.Open(dir, o.owner(), writer.Retention(o.Horizon), log)
 	if err != nil {
 		return nil, fmt.Errorf("opening the index of keys: %w", err)
 	}

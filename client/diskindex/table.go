@@ -68,9 +68,9 @@ type table struct {
 
 func openTable(part *logcache.Part) (*table, error) {
 	t := &table{Part: part}
-	err := canon.Decode(part.Layout, &t.layout)
+	err := part.Decode(part.Layout, &t.layout)
 	if err != nil {
-		return nil, &logcache.Damage{Part: part, Err: err}
+		return nil, err
 	}
 	t.reader, err = part.Open()
 	if err != nil {
@@ -108,9 +108,9 @@ func (t *table) get(buffer *[]byte, key *ledger.Key, hash uint64) (*writer.Recor
 
 func (t *table) decode(slot []byte) (*writer.Record, error) {
 	record := &writer.Record{Key: ledger.Key(slot[1:keyEnd])}
-	err := canon.Decode(slot[keyEnd:], record)
+	err := t.Decode(slot[keyEnd:], record)
 	if err != nil {
-		return nil, &logcache.Damage{Part: t.Part, Err: err}
+		return nil, err
 	}
 	return record, nil
 }

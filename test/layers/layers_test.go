@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
 	{"internal/lab/testdisk", "internal/runtime/hsm"},
 	{"internal/runtime/certificate", "internal/runtime/dial", "internal/runtime/logsink"},
-	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/disk", "internal/runtime/release", "internal/lab/harm", "internal/lab/expected"},
+	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/disk", "internal/runtime/format", "internal/runtime/release", "internal/lab/harm", "internal/lab/expected"},
 	// From here down, all but keys is pure.
 	{"internal/protocol/catchup", "internal/protocol/writer"},
 	{"internal/protocol/validator", "internal/protocol/accounts"},

@@ -24,11 +24,6 @@ var failures = []failure{
 		varies: true,
 	},
 	{
-		test:   "TestALastingReadErrorNeedsNoOperator",
-		limit:  "one of ten starts succeeds",
-		reason: "H5d: each start takes the fault for one that may pass, since going on could cost every copy of the newest blocks",
-	},
-	{
 		test:   "TestABlockThatNobodyHasHoldsUpNoOthers/below_it",
 		limit:  "only the lost block is missing",
 		reason: "D1a: only the lost block names block 36, and peers no longer hold a manifest that names an older one",

@@ -131,6 +131,19 @@ func settles(h *proof.Header, record Record) bool {
 	return false
 }
 
+// Lacks reports whether a certificate of the fleet names a prepare or commit of a seat, above Height, that the records lack.
+// Complaints are never recorded, so they prove nothing.
+func (l *Live) Lacks(seat int, c *proof.Certificate) bool {
+	if seat < 0 || !c.Signers.Has(seat) || c.Term <= l.Height || c.Phase > proof.Commit {
+		return false
+	}
+	promises := l.Promises(c.Instance)
+	if c.Phase == proof.Prepare {
+		return !slices.Contains(promises.Accepted, c.Statement)
+	}
+	return !slices.ContainsFunc(promises.Prepared, func(p *proof.Certificate) bool { return p.View == c.View })
+}
+
 // Promises returns the votes cast in an instance.
 func (l *Live) Promises(instance proof.Instance) (p pbft.Promises) {
 	for _, record := range l.Records {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
@@ -46,6 +47,13 @@ type File interface {
 	Prefetch(offset, length int64)
 	// Uncache advises that the durable start of the file, or all of it if length is 0, need not stay in memory.
 	Uncache(length int64)
+}
+
+// Unreadable reports whether an error may be a fault of the file that was opened or read, such as a bad sector. The others
+// are the machine's or its operator's, and fetching the file's contents again would not cure them.
+func Unreadable(err error) bool {
+	others := []error{nil, fs.ErrPermission, unix.EMFILE, unix.ENFILE, unix.ENOMEM}
+	return !slices.ContainsFunc(others, func(other error) bool { return errors.Is(err, other) })
 }
 
 // OS is the operating system's file system.

@@ -32,6 +32,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -44,8 +45,10 @@ const (
 type Owner struct {
 	Network   canon.Hash
 	Processor ledger.ProcessorID
-	// Format names the layout of a part's contents. Parts of any other format are deleted.
+	// Format names the layout of a part's contents. A folder with a part of any other format is refused.
 	Format string
+	// NewLayout, if not nil, returns a value into which every Part.Layout must decode.
+	NewLayout func() canon.Value
 }
 
 // Pace says how much may gather in memory, which is what a crash makes the owner read from the log again.
@@ -78,10 +81,12 @@ func Open(dir string, owner Owner, retention time.Duration, log *slog.Logger) (*
 	if err := f.claim(); err != nil {
 		return nil, nil, err
 	}
-	parts, err := f.list()
+	found, err := list(dir, owner)
 	if err != nil {
 		return nil, nil, errors.Join(err, f.Close())
 	}
+	f.tidy(found)
+	parts := found.parts
 	startBy := time.Now().Add(-retention).UnixNano()
 	chain := longestChain(parts, func(at writer.Cursor) bool { return at.Height == 0 || retention > 0 && at.Time <= startBy })
 	chained := map[*Part]bool{}
@@ -124,44 +129,73 @@ func (f *Folder) claim() error {
 // Close releases the folder.
 func (f *Folder) Close() error { return f.lock.Close() }
 
-// list returns the owner's parts, and deletes the files that can never be of use.
-func (f *Folder) list() ([]*Part, error) {
-	files, err := os.ReadDir(f.dir)
+// Check returns the error with which Open would refuse a folder for its format. It changes nothing.
+func Check(dir string, owner Owner) error {
+	_, err := list(dir, owner)
+	return format.Refusal(err)
+}
+
+// listing sorts the files of a folder.
+type listing struct {
+	parts   []*Part // the owner's
+	drafts  []string
+	damaged []*Damage
+	foreign int
+}
+
+func list(dir string, owner Owner) (*listing, error) {
+	files, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
-	var parts []*Part
-	foreign := 0
+	found := new(listing)
 	for _, file := range files {
-		path := filepath.Join(f.dir, file.Name())
+		path := filepath.Join(dir, file.Name())
 		if strings.HasSuffix(path, draftSuffix) {
-			f.remove(path)
-		}
-		if !strings.HasSuffix(path, partSuffix) || !file.Type().IsRegular() {
-			continue
-		}
-		part, err := readPart(path)
-		var damage *Damage
-		switch {
-		case errors.As(err, &damage) && !damage.Part.owner.Network.IsZero() && damage.Part.owner.Network != f.owner.Network:
-			foreign++ // its last page is sound, so it may only be in an older program's format
-		case damage != nil:
-			f.log.Warn("deleting a damaged file; its blocks will be read from the log again", "error", err)
-			f.remove(path)
-		case err != nil:
-			return nil, err
-		case part.owner.Network != f.owner.Network || part.owner.Processor != f.owner.Processor:
-			foreign++ // a mistake in a flag must not cost somebody else's cache
-		case part.owner.Format != f.owner.Format:
-			f.remove(path)
-		default:
-			parts = append(parts, part)
+			found.drafts = append(found.drafts, path)
+		} else if strings.HasSuffix(path, partSuffix) && file.Type().IsRegular() {
+			if err := found.add(path, owner); err != nil {
+				return nil, err
+			}
 		}
 	}
-	if foreign > 0 {
-		f.log.Warn("ignoring files of another processor or network", "dir", f.dir, "files", foreign)
+	return found, nil
+}
+
+func (l *listing) add(path string, owner Owner) error {
+	part, err := readPart(path)
+	damage, damaged := errors.AsType[*Damage](err)
+	switch {
+	case damaged:
+		l.damaged = append(l.damaged, damage)
+	case part != nil && !part.owner.Network.IsZero() && part.owner.Network != owner.Network:
+		l.foreign++ // in whatever format
+	case err != nil:
+		return err
+	case part.owner.Network != owner.Network || part.owner.Processor != owner.Processor:
+		l.foreign++ // a mistake in a flag must not cost somebody else's cache
+	case part.owner.Format != owner.Format:
+		return &format.Unknown{File: path, Reason: fmt.Errorf("format %q, but this program reads %q", part.owner.Format, owner.Format)}
+	default:
+		if l.parts = append(l.parts, part); owner.NewLayout != nil {
+			return part.Decode(part.Layout, owner.NewLayout())
+		}
 	}
-	return parts, nil
+	return nil
+}
+
+// tidy deletes the files that can never be of use.
+func (f *Folder) tidy(found *listing) {
+	for _, path := range found.drafts {
+		f.remove(path)
+	}
+	for _, damage := range found.damaged {
+		f.log.Warn("deleting a damaged file; its blocks will be read from the log again", "error", damage)
+		f.Remove(damage.Part)
+	}
+	if found.foreign > 0 {
+		f.log.Warn("ignoring files of another processor or network", "dir", f.dir, "files", found.foreign)
+	}
 }
 
 // longestChain links parts from a possible start to the greatest height. Of two ways there, it takes the one that

@@ -2,6 +2,7 @@ package logcache
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 )
 
 func must(t *testing.T, err error) {
@@ -141,6 +143,31 @@ func TestAnOlderNetworksFileIsLeftAlone(t *testing.T) {
 	must(t, err)
 	if len(chain) != 0 || len(files) != 2 { // it and the lock
 		t.Errorf("the chain has %d parts, and the folder has %v", len(chain), files)
+	}
+}
+
+func TestAnUnknownFormatIsRefusedAndNothingIsDeleted(t *testing.T) {
+	for name, owner := range map[string]Owner{
+		"format": {Format: "another"},
+		"layout": {Format: "test", NewLayout: func() canon.Value { return new(writer.Cursor) }},
+		"page":   {Format: "test"},
+	} {
+		dir := t.TempDir()
+		f, _ := open(t, dir, 0)
+		part := write(t, f, at(0, 0), at(0, 1), nil)
+		must(t, errors.Join(f.Close(), os.WriteFile(filepath.Join(dir, "0"+partSuffix), nil, 0o600), os.WriteFile(filepath.Join(dir, "0"+draftSuffix), nil, 0o600)))
+		if name == "page" {
+			page, err := os.ReadFile(part.path)
+			must(t, err)
+			page[2]++ // its version
+			must(t, os.WriteFile(part.path, binary.BigEndian.AppendUint64(page[:pageData], part.checksum(lastPage, page[:pageData])), 0o600))
+		}
+		_, _, refusal := Open(dir, owner, 0, f.log)
+		files, err := os.ReadDir(dir)
+		must(t, err)
+		if unknown, ok := errors.AsType[*format.Unknown](refusal); !ok || unknown.File != part.path || Check(dir, owner) == nil || len(files) != 4 {
+			t.Errorf("another %s gave %v, and left %v", name, refusal, files)
+		}
 	}
 }
 

@@ -13,13 +13,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 )
 
 // A part is a whole number of pages, each of which ends with its checksum. The last page describes the part.
@@ -80,15 +81,16 @@ func (d *Damage) Unwrap() error { return d.Err }
 
 // blame turns a failure to read into Damage, unless it is the machine's, which reading the log again would not cure.
 func (p *Part) blame(err error) error {
-	for _, cause := range []error{fs.ErrPermission, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM} {
-		if errors.Is(err, cause) {
-			return err
-		}
+	if !disk.Unreadable(err) {
+		return err
 	}
 	return &Damage{p, err}
 }
 
-// readPart reads a file's last page.
+// Decode decodes bytes that have been read from the part. They have passed their checksum, so a failure is not Damage.
+func (p *Part) Decode(data []byte, v canon.Value) error { return format.Decode(p.path, data, v) }
+
+// readPart reads a file's last page. If that is in an unknown format, the part comes too, as far as it was decoded.
 func readPart(path string) (*Part, error) {
 	p := newPart(path)
 	r, err := p.Open()
@@ -109,9 +111,8 @@ func readPart(path string) (*Part, error) {
 		return nil, p.blame(errors.New("its last page is missing or has a wrong checksum"))
 	}
 	length := min(int(binary.BigEndian.Uint16(page)), pageData-2)
-	err = canon.Decode(slices.Clone(page[2:2+length]), p)
-	if err != nil {
-		return nil, p.blame(err)
+	if err := p.Decode(slices.Clone(page[2:2+length]), p); err != nil {
+		return p, err
 	}
 	pages := (p.Size+pageData-1)/pageData + 1
 	if info.Size() != pages*pageBytes || p.To.Height <= p.From.Height {

@@ -29,6 +29,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -239,6 +240,9 @@ func (n *node) run(l *loop) {
 }
 
 func diskFailure(err error) error {
+	if format.Refusal(err) != nil {
+		return err
+	}
 	return fmt.Errorf("stopping, since the disk failed and no further vote could be kept: %w", err)
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -84,23 +86,18 @@ func (c *catalog) read(g *segment, height uint64) (*proof.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := c.dir.open(g.name())
+	file, err := c.dir.openSegment(g)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errDamaged
+	} else if disk.Unreadable(err) {
+		return nil, errors.Join(errDamaged, errReadFailed, err)
 	} else if err != nil {
 		return nil, err // out of descriptors, perhaps, which says nothing of the block
 	}
 	defer file.Close()
 	for _, e := range slices.Backward(entries) {
 		if e.height == height {
-			b, err := readBlock(file, g.salt, e.at)
-			if err != nil && !errors.Is(err, errDamaged) {
-				err = fmt.Errorf("%w: %w", errReadFailed, err)
-			}
-			if err != nil || b.Header.Height != height {
-				return nil, errors.Join(errDamaged, err)
-			}
-			return b, nil
+			return file.readEntry(e)
 		}
 	}
 	c.mu.Lock()
@@ -109,6 +106,19 @@ func (c *catalog) read(g *segment, height uint64) (*proof.Block, error) {
 		return nil, errors.Join(errDamaged, errReadFailed)
 	}
 	return nil, errDamaged
+}
+
+func (file segmentFile) readEntry(e entry) (*proof.Block, error) {
+	b, err := file.readBlock(e.at)
+	switch {
+	case errors.Is(err, errDamaged) || format.Refusal(err) != nil:
+		return nil, err
+	case err != nil:
+		return nil, errors.Join(errDamaged, fmt.Errorf("%w: %w", errReadFailed, err))
+	case b.Header.Height != e.height:
+		return nil, errDamaged
+	}
+	return b, nil
 }
 
 // Height returns the height of the highest block that has been stored.
@@ -142,7 +152,8 @@ func (s *Store) Block(height uint64) (*proof.Block, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
-	return s.blocks.block(height)
+	b, err := s.blocks.block(height)
+	return b, s.stopIfUnknown(err)
 }
 
 // HeightOf returns the height of the block that holds a position.
@@ -161,7 +172,7 @@ func (s *Store) HeightOf(position uint64) (uint64, error) {
 	for _, g := range candidates {
 		entries, err := s.blocks.index(g)
 		if err != nil {
-			return 0, err
+			return 0, s.stopIfUnknown(err)
 		}
 		if i := slices.IndexFunc(entries, func(e entry) bool { return e.before < position && position <= e.after }); i >= 0 {
 			return entries[i].height, nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -27,6 +28,12 @@ type catalog struct {
 	// Set when it opens.
 	newest *segment // of the write-ahead log; nil if there is none
 	behind bool     // there once was a newer one
+	// unfinished were scanned whole, and wait for their indexes until the start may write.
+	unfinished []*segment
+
+	// For the start, and then the scrub.
+	aside      []*segment // could not be scanned whole
+	nextRescan time.Time
 
 	mu       sync.Mutex // never held while waiting for the disk
 	last     uint64     // the highest segment number
@@ -37,6 +44,9 @@ type catalog struct {
 	recent   [cachedBlocks]*proof.Block
 	damaged  time.Time // when a block last became a hole
 	unread   []run     // holes that a failed read has made, and whose blocks may be whole
+	// What rescans have found: the highest block, and the newest segment of the write-ahead log.
+	heightBack uint64
+	votesBack  bool
 }
 
 // run is consecutive blocks of one segment.
@@ -45,7 +55,7 @@ type run struct {
 	segment *segment
 }
 
-// openCatalog learns every segment but the write-ahead log's newest.
+// openCatalog learns every segment but the write-ahead log's newest. It changes no file.
 func openCatalog(root folder, log *slog.Logger) (*catalog, error) {
 	dir, names, err := root.sub("log")
 	if err != nil {
@@ -68,7 +78,7 @@ func openCatalog(root folder, log *slog.Logger) (*catalog, error) {
 			}
 		}
 	}
-	for _, g := range slices.Clone(c.segments) {
+	for _, g := range c.segments {
 		if g != c.newest {
 			if err := c.learn(g); err != nil {
 				return nil, err
@@ -80,19 +90,46 @@ func openCatalog(root folder, log *slog.Logger) (*catalog, error) {
 
 // learn believes an index, since a start cannot wait for the whole log to be read. The scrub checks it.
 func (c *catalog) learn(g *segment) error {
-	if g.indexed = c.dir.load(g.name()+indexSuffix, &g.summary) == nil; g.indexed {
+	err := c.dir.load(g.name()+indexSuffix, &g.summary, nil)
+	if format.Refusal(err) != nil {
+		return err
+	}
+	if g.indexed = err == nil; g.indexed {
 		for _, span := range g.summary.heights {
 			c.place(span, g)
 		}
 		return nil
 	}
 	g.summary = summary{}
-	found, err := scanWhole(c.dir, g)
+	_, err = c.learnByScan(g)
+	return err
+}
+
+func (c *catalog) learnByScan(g *segment) (*scanned, error) {
+	found, err := scan(c.dir, g)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	c.add(g, found.entries...)
-	return c.finish(g)
+	if c.add(g, found.entries...); found.unread != nil {
+		c.setAside(g, found)
+	} else {
+		c.unfinished = append(c.unfinished, g)
+	}
+	return found, nil
+}
+
+// finishScanned finishes the segments that the start has scanned, and still has.
+func (c *catalog) finishScanned() error {
+	for _, g := range c.unfinished {
+		if !slices.Contains(c.segments, g) {
+			continue
+		}
+		if err := c.finish(g); err != nil {
+			return err
+		}
+	}
+	c.unfinished = nil
+	return nil
 }
 
 // place records that a segment has the blocks of a span, or with nil that none has.
@@ -240,12 +277,21 @@ func (c *catalog) dropHistory(first uint64) error {
 			return err
 		}
 	}
+	c.hideHistory(first)
+	return c.dir.sync()
+}
+
+// hideHistory forgets the blocks that dropHistory would delete, unless the number is zero.
+func (c *catalog) hideHistory(first uint64) {
+	if first == 0 {
+		return
+	}
 	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.runs = slices.DeleteFunc(c.runs, func(r run) bool { return r.segment.series == historySeries && r.segment.number >= first })
 	if c.height = 0; len(c.runs) > 0 {
 		c.height = c.runs[len(c.runs)-1].Last
 	}
-	c.mu.Unlock()
-	return c.dir.sync()
 }
 
 // index returns a segment's entries, from the segment itself if its index is damaged.
@@ -256,7 +302,9 @@ func (c *catalog) index(g *segment) ([]entry, error) {
 	if entries != nil || !indexed {
 		return entries, nil
 	}
-	if c.dir.load(g.name()+indexSuffix, new(summary), codeEntries(&entries)) != nil {
+	if err := c.dir.load(g.name()+indexSuffix, new(summary), codeEntries(&entries)); format.Refusal(err) != nil {
+		return nil, err
+	} else if err != nil {
 		return c.reindex(g)
 	}
 	c.mu.Lock()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 )
 
 // errDamaged marks bytes that are not those that were written.
@@ -47,23 +48,31 @@ func makeFolder(system disk.FS, path string) (folder, error) {
 	return folder{system, path}, parent.sync()
 }
 
-// sub makes a folder inside f if need be, and lists its whole files in order. It makes their names durable
-// first, since a killed process may not have.
+// sub returns a folder inside f, which need not exist yet, and lists its whole files in order.
 func (f folder) sub(name string) (sub folder, names []string, err error) {
 	sub = folder{f.fs, f.join(name)}
-	if err := errors.Join(f.fs.MkdirAll(sub.path), f.sync(), sub.sync()); err != nil {
-		return sub, nil, err
-	}
-	all, err := f.fs.List(sub.path)
-	for _, name := range all {
-		if strings.HasSuffix(name, draftSuffix) {
-			err = errors.Join(err, sub.remove(name))
-		} else {
-			names = append(names, name)
-		}
+	if names, err = f.fs.List(sub.path); errors.Is(err, fs.ErrNotExist) {
+		return sub, nil, nil
 	}
 	slices.Sort(names)
-	return sub, names, err
+	return sub, slices.DeleteFunc(names, isDraft), err
+}
+
+func isDraft(name string) bool { return strings.HasSuffix(name, draftSuffix) }
+
+// prepare makes a folder inside f if need be, and deletes its drafts. It makes its files' names durable, since a killed
+// process may not have.
+func (f folder) prepare(sub folder) error {
+	if err := errors.Join(f.fs.MkdirAll(sub.path), f.sync(), sub.sync()); err != nil {
+		return err
+	}
+	names, err := f.fs.List(sub.path)
+	for _, name := range names {
+		if isDraft(name) {
+			err = errors.Join(err, sub.remove(name))
+		}
+	}
+	return err
 }
 
 func (f folder) join(name string) string { return filepath.Join(f.path, name) }
@@ -120,7 +129,7 @@ func (f folder) save(name string, values ...canon.Value) error {
 	return file.Close()
 }
 
-// load reads the first values of a saved file.
+// load reads a saved file. It stops at a nil value, and otherwise refuses a file that has more values.
 func (f folder) load(name string, values ...canon.Value) error {
 	file, err := f.open(name)
 	if err != nil {
@@ -133,23 +142,44 @@ func (f folder) load(name string, values ...canon.Value) error {
 	}
 	var at int64
 	for _, v := range values {
-		head, err := readAt(file, at, 8)
+		if v == nil {
+			return nil
+		}
+		body, err := readValue(file, at, info.Size())
 		if err != nil {
 			return err
 		}
-		length := int64(binary.BigEndian.Uint32(head))
-		if at += 8 + length; at > info.Size() {
-			return errDamaged
-		}
-		body, err := readAt(file, at-length, int(length))
-		if err != nil {
+		if err := format.Decode(f.join(name), body, v); err != nil {
 			return err
 		}
-		if checksum(body) != binary.BigEndian.Uint32(head[4:]) || canon.Decode(body, v) != nil {
-			return errDamaged
-		}
+		at += valueHeaderBytes + int64(len(body))
+	}
+	if _, err := readValue(file, at, info.Size()); err == nil {
+		return &format.Unknown{File: f.join(name), Reason: errors.New("it has a further part")}
 	}
 	return nil
+}
+
+const valueHeaderBytes = 8
+
+// readValue returns the bytes of a saved value, if they are sound. None is empty, so that zeros cannot pass for one.
+func readValue(file io.ReaderAt, at, size int64) ([]byte, error) {
+	if at+valueHeaderBytes > size {
+		return nil, errDamaged
+	}
+	head, err := readAt(file, at, valueHeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	length := int64(binary.BigEndian.Uint32(head))
+	if length == 0 || at+valueHeaderBytes+length > size {
+		return nil, errDamaged
+	}
+	body, err := readAt(file, at+valueHeaderBytes, int(length))
+	if err == nil && checksum(body) != binary.BigEndian.Uint32(head[4:]) {
+		return nil, errDamaged
+	}
+	return body, err
 }
 
 // readAt reads exactly n bytes.

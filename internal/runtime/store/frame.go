@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 )
 
 // A segment is a sequence of frames, each a header and a body:
@@ -19,6 +22,8 @@ import (
 // Durable says how much of the segment had been synced when the frame was written. That is what tells a
 // torn tail from corruption: power loss may keep any part of what lies beyond the highest durable, and
 // can harm nothing before it.
+//
+// Every version keeps this header, or older programs would take its frames for damage.
 const headerBytes = 25
 
 // maxFrameBytes is far above the largest record, and keeps a bad length from exhausting memory.
@@ -57,6 +62,7 @@ type frame struct {
 	kind    kind
 	durable uint32
 	sum     uint32
+	gap     bool // a stretch without a sound header
 }
 
 // appendFrame appends the frame of a body to buf, which will be written at offset base.
@@ -84,8 +90,20 @@ func parseHeader(header []byte, offset uint32, s salt) (f frame, ok bool) {
 	return f, f.length >= headerBytes && f.length <= maxFrameBytes
 }
 
+// segmentFile is a segment that is open for reading.
+type segmentFile struct {
+	disk.File
+	path string
+	salt salt
+}
+
+func (f folder) openSegment(g *segment) (segmentFile, error) {
+	file, err := f.open(g.name())
+	return segmentFile{file, f.join(g.name()), g.salt}, err
+}
+
 // readFrame checks the frame at an extent, and decodes its body.
-func readFrame(file io.ReaderAt, s salt, at extent, body canon.Value) error {
+func (file segmentFile) readFrame(at extent, body canon.Value) error {
 	if at.length > maxFrameBytes {
 		return errDamaged
 	}
@@ -93,15 +111,22 @@ func readFrame(file io.ReaderAt, s salt, at extent, body canon.Value) error {
 	if err != nil {
 		return err
 	}
-	f, ok := parseHeader(data, at.offset, s)
-	if !ok || f.extent != at || f.sum != checksum(data[headerBytes:]) || canon.DecodeTrusted(data[headerBytes:], body) != nil {
+	f, ok := parseHeader(data, at.offset, file.salt)
+	if !ok || f.extent != at || f.sum != checksum(data[headerBytes:]) {
 		return errDamaged
+	}
+	if newBody(f.kind) == nil {
+		err = fmt.Errorf("there is no kind %d", f.kind)
+	} else {
+		err = canon.DecodeTrusted(data[headerBytes:], body)
+	}
+	if err != nil {
+		return &format.Unknown{File: file.path, Reason: fmt.Errorf("the record at byte %d: %w", at.offset, err)}
 	}
 	return nil
 }
 
-// walk lists a segment's frames by their headers. A stretch without one is listed with kind zero. On an
-// error it returns those before.
+// walk lists a segment's frames by their headers. On an error it returns those before.
 func walk(file io.ReaderAt, size int64, s salt) (frames []frame, err error) {
 	size = min(size, 2*maxSegmentBytes)
 	for at := int64(0); at < size; {
@@ -115,7 +140,7 @@ func walk(file io.ReaderAt, size int64, s salt) (frames []frame, err error) {
 			if err != nil {
 				return frames, err
 			}
-			f = frame{extent: extent{uint32(at), uint32(next - at)}}
+			f = frame{extent: extent{uint32(at), uint32(next - at)}, gap: true}
 		}
 		frames, at = append(frames, f), at+int64(f.length)
 	}

@@ -46,14 +46,12 @@ func (s *Store) beginTentative() error {
 // dropTentative deletes the blocks of a restoration that was not finished. They may be of a log that retired keys made
 // up, and nothing would tell them from true ones once another checkpoint had been restored above them.
 func (s *Store) dropTentative() error {
-	first := s.tentative.value.Load()
-	if first == 0 {
-		return nil
+	if first := s.tentative.value.Load(); first != 0 {
+		if err := s.blocks.dropHistory(first); err != nil {
+			return err
+		}
 	}
-	if err := s.blocks.dropHistory(first); err != nil {
-		return err
-	}
-	return s.tentative.set(0)
+	return s.tentative.clear()
 }
 
 func (s *Store) beginHistory() (err error) {

@@ -51,6 +51,9 @@ func (s *Store) Keep(k catchup.Keep) error {
 	if k.Empty() {
 		return s.Err()
 	}
+	if err := s.begin(); err != nil {
+		return err
+	}
 	q := &s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -151,7 +154,7 @@ func (s *Store) writeHeld(k *catchup.Keep) error {
 		return err
 	}
 	if k.Restored != nil {
-		if err := s.tentative.set(0); err != nil {
+		if err := s.tentative.clear(); err != nil {
 			return err
 		}
 		if err := s.keepCommitted(k.Restored); err != nil {

@@ -14,25 +14,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// errUnreadable marks a checkpoint that the system could not read. It may be whole, and once the log is pruned it may be
-// the only way to a state, so it is kept.
-var errUnreadable = errors.New("a checkpoint cannot be read")
-
 // Load returns the latest state that the disk can give, and the write-ahead log. It starts from the bookmark, or
 // else from the newest checkpoint that is sound, or from genesis. It replays up to the first hole, so after
-// damage the state may be below Live.Height. It fails if that leaves it below a checkpoint that it could not read,
-// since the next start may read it. Call it before Append or Keep. A later call must follow a Flush, and leaves the
-// scrub as it is.
+// damage the state may be below Live.Height. Call it before Append or Keep. A later call must follow a Flush, and
+// leaves the scrub as it is.
 func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State, wal.Live, error) {
-	if s.foreign(founding) {
-		return nil, wal.Live{}, errForeign
-	}
-	if err := s.checkOwner(); err != nil {
+	if err := s.accept(founding); err != nil {
 		return nil, wal.Live{}, err
 	}
 	state, unread := s.firstState(founding, scheme)
@@ -40,42 +34,72 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 	if err := s.replay(state); err != nil {
 		return nil, wal.Live{}, err
 	}
-	if state.Height() < unread.height {
+	if err := s.Err(); err != nil {
+		return nil, wal.Live{}, err
+	}
+	if state.Height() < unread.height && !disk.Unreadable(unread.err) {
 		return nil, wal.Live{}, unread.err
 	}
 	if err := s.claim(founding); err != nil {
 		return nil, wal.Live{}, err
 	}
 	if recent := state.Recent(); state.Height() > s.Live().Height { // fetched blocks had outrun the write-ahead log
-		if err := s.Append(&wal.Sealed{Block: recent[len(recent)-1]}); err != nil {
+		var records []wal.Record
+		if s.outdated(state) {
+			records = append(records, new(wal.Lost))
+		}
+		if err := s.Append(append(records, &wal.Sealed{Block: recent[len(recent)-1]})...); err != nil {
 			return nil, wal.Live{}, err
 		}
 	}
-	s.loaded.top = s.Height()
+	s.loaded.top, s.loaded.unread = s.Height(), unread
 	s.scrub.once.Do(s.startScrub)
 	return state, s.Live(), s.Err()
+}
+
+// accept begins to write in the folder, unless it is another's or has an unknown format.
+func (s *Store) accept(founding *ledger.Roster) error {
+	if s.foreign(founding) {
+		return errForeign
+	}
+	if err := s.checkOwner(); err != nil {
+		return err
+	}
+	if err := s.stopIfUnknown(s.blocks.survey(s.Checkpoints())); err != nil {
+		return err
+	}
+	return s.begin()
 }
 
 // loaded is what Load leaves for WorthReloading. Nothing changes it afterwards.
 type loaded struct {
 	top    uint64   // the highest block that had been stored
 	lacked []uint64 // the block at which each way to a state ended early
+	unread readFailure
 }
 
-// WorthReloading reports whether a state is below the blocks that were stored before Load, and a block that Load lacked
-// can be read now. Only a Load replays the stored log, so if every validator met the fault, nothing else leads on.
+// WorthReloading reports whether another start would get further than a state, since a block, a checkpoint or the votes that
+// this one lacked can be read now.
+// Only a Load replays the stored log, so if every validator met the fault, nothing else leads on.
 func (s *Store) WorthReloading(height uint64) bool {
+	if unread := s.loaded.unread; s.regained(height) || height < unread.height && unread.again() == nil {
+		return true
+	}
 	return height < s.loaded.top && slices.ContainsFunc(s.loaded.lacked, func(lacked uint64) bool {
 		_, err := s.Block(lacked)
 		return err == nil
 	})
 }
 
-// readFailure is why the checkpoint at a height could not be read.
+// readFailure is why the checkpoint at a height could not be read. It may be whole, and once the log is pruned it may be
+// the only way to a state, so it is kept.
 type readFailure struct {
 	height uint64
 	err    error
+	again  func() error // repeats the read
 }
+
+func (f *readFailure) Error() string { return "a checkpoint cannot be read: " + f.err.Error() }
 
 // firstState returns the state from which Load replays, and the newest checkpoint that it could not read, if any.
 func (s *Store) firstState(founding *ledger.Roster, scheme keys.Scheme) (_ *chain.State, unread readFailure) {
@@ -92,8 +116,8 @@ func (s *Store) firstState(founding *ledger.Roster, scheme keys.Scheme) (_ *chai
 		if err == nil {
 			return state, unread
 		}
-		if unread.err == nil && errors.Is(err, errUnreadable) {
-			unread = readFailure{span.Last, err}
+		if failure, ok := errors.AsType[*readFailure](err); ok && unread.err == nil {
+			unread = *failure
 		}
 		s.log.Warn("a checkpoint cannot be used", "height", span.Last, "error", err)
 		debug.FreeOSMemory()
@@ -107,15 +131,15 @@ func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchu
 		defer s.keeping.Unlock()
 		return errors.Join(err, s.fail(s.checkpoints.demote(span)))
 	}
-	failedRead := func(err error) error {
+	failedRead := func(err error, again func() error) error {
 		if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
 			return unsound(err)
 		}
-		return fmt.Errorf("%w: %w", errUnreadable, err)
+		return &readFailure{span.Last, err, again}
 	}
 	m, err := s.Manifest(span.Last)
 	if err != nil {
-		return nil, failedRead(err)
+		return nil, failedRead(err, func() error { return errorOf(s.Manifest(span.Last)) })
 	}
 	restoration, err := chain.Restore(founding, scheme, m)
 	if err != nil {
@@ -125,9 +149,11 @@ func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchu
 	for index := range m.Chunks {
 		data, err := s.Chunk(m.From, index)
 		if err != nil {
-			return nil, failedRead(err)
+			return nil, failedRead(err, func() error { return errorOf(s.Chunk(m.From, index)) })
 		}
-		if err := restoration.AddChunk(index, data); err != nil {
+		if err := restoration.AddChunk(index, data); err != nil && m.Holds(index, data) {
+			return nil, s.stopIfUnknown(&format.Unknown{File: s.checkpoints.dir.join(fmt.Sprintf(chunksName, m.From)), Reason: err})
+		} else if err != nil {
 			return nil, unsound(err)
 		}
 	}
@@ -141,6 +167,8 @@ func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchu
 	}
 	return restoration.State(), nil
 }
+
+func errorOf[T any](_ T, err error) error { return err }
 
 // replay also writes again the chunks and profiles that a crash, or damage, has cost.
 func (s *Store) replay(state *chain.State) error {

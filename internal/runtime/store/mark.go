@@ -6,13 +6,17 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 )
 
-// mark is a number in a file of its own. It is zero if that is missing or damaged.
+// mark is a number in a file of its own. It is zero if that is missing or damaged, or cannot be read.
 type mark struct {
 	dir   folder
 	name  string
 	value atomic.Uint64
+	// unread is why the start could not read the file, which may be whole.
+	unread error
 }
 
 func codeNumber(n *uint64) canon.Value { return canon.Func(func(c *canon.Codec) { canon.U64(c, n) }) }
@@ -22,6 +26,10 @@ func (m *mark) open(dir folder, name string) error {
 	var n uint64
 	err := dir.load(name, codeNumber(&n))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
+		return nil
+	}
+	if format.Refusal(err) == nil && disk.Unreadable(err) {
+		m.unread = err
 		return nil
 	}
 	m.value.Store(n)
@@ -38,4 +46,18 @@ func (m *mark) set(n uint64) error {
 	}
 	m.value.Store(n)
 	return nil
+}
+
+// setUnlessUnread leaves a file that could not be read to say otherwise at a later start.
+func (m *mark) setUnlessUnread(n uint64) error {
+	if m.unread == nil {
+		return m.set(n)
+	}
+	return nil
+}
+
+// clear makes the number zero in a way that needs no read.
+func (m *mark) clear() error {
+	m.value.Store(0)
+	return errors.Join(m.dir.remove(m.name), m.dir.sync())
 }

@@ -54,8 +54,8 @@ func (s *Store) checkOwner() error {
 func (s *Store) claim(founding *ledger.Roster) error {
 	s.keeping.Lock()
 	defer s.keeping.Unlock()
-	if err := s.network.set(markOf(founding)); err != nil {
+	if err := s.network.setUnlessUnread(markOf(founding)); err != nil {
 		return s.fail(err)
 	}
-	return s.fail(s.owner.set(cmp.Or(s.self, s.owner.value.Load())))
+	return s.fail(s.owner.setUnlessUnread(cmp.Or(s.self, s.owner.value.Load())))
 }

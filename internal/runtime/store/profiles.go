@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -63,6 +64,8 @@ type profiles struct {
 	// unread has the pages whose last read failed. They are fetched again, since writing mends a bad sector. But the
 	// fault may pass, and no peer may have them, so they keep their sums, and count again once they can be read.
 	unread map[wire.PageID]bool
+	// unsummed has those of them whose sums may be out of date. It changes only under the store's lock on keeping.
+	unsummed map[wire.PageID]bool
 }
 
 type pageLine struct {
@@ -90,9 +93,12 @@ func openProfiles(root folder, log *slog.Logger) (*profiles, error) {
 	p := &profiles{
 		dir: dir, log: log, files: map[uint16]disk.File{}, dirty: map[uint16]bool{},
 		pages: map[wire.PageID]pageSum{}, books: new(ledger.Books), damaged: map[wire.PageID]bool{}, unread: map[wire.PageID]bool{},
+		unsummed: map[wire.PageID]bool{},
 	}
 	var lines []pageLine
-	if dir.load(pagesName, codePages(&lines)) != nil {
+	if err := dir.load(pagesName, codePages(&lines)); format.Refusal(err) != nil {
+		return nil, err
+	} else if err != nil {
 		return p, p.reindex(names)
 	}
 	for _, line := range lines {
@@ -149,6 +155,8 @@ func (p *profiles) read(id wire.PageID, cells uint16) ([]byte, error) {
 	file, err := p.dir.open(strconv.Itoa(int(id.Book)))
 	if errors.Is(err, fs.ErrNotExist) {
 		return data, nil
+	} else if disk.Unreadable(err) {
+		return nil, errors.Join(errDamaged, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -171,12 +179,16 @@ func appendCell(data, profile []byte) []byte {
 	return append(data, make([]byte, ledger.MaxProfile-len(profile))...)
 }
 
-// resum sums a page's first cells up from the disk. A failed read changes nothing, since the index would outlast the fault.
+// resum sums a page's first cells up from the disk. After a failed read, the scrub tries again.
 func (p *profiles) resum(id wire.PageID, cells uint16) error {
 	data, err := p.read(id, cells)
-	if err != nil {
+	if errors.Is(err, errDamaged) {
+		p.setUnsummed(id, true)
+		return nil
+	} else if err != nil {
 		return err
 	}
+	p.setUnsummed(id, false)
 	page := wire.Page{ID: id, Profiles: parseCells(data)}
 	for len(page.Profiles) > 0 && len(page.Profiles[len(page.Profiles)-1]) == 0 {
 		page.Profiles = page.Profiles[:len(page.Profiles)-1]
@@ -184,6 +196,17 @@ func (p *profiles) resum(id wire.PageID, cells uint16) error {
 	p.setSum(id, pageSum{uint16(len(page.Profiles)), page.Hash(), checksum(data[:len(page.Profiles)*cellBytes])})
 	p.unindexed++
 	return nil
+}
+
+func (p *profiles) setUnsummed(id wire.PageID, unsummed bool) {
+	if p.setUnread(id, unsummed) && unsummed {
+		p.log.Warn("a page of profiles cannot be read, and will be fetched again", "book", id.Book, "page", id.Number)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if delete(p.unsummed, id); unsummed {
+		p.unsummed[id] = true
+	}
 }
 
 // edit returns a book's file, which the next sync will cover.
@@ -221,8 +244,8 @@ func (p *profiles) putPage(page *wire.Page) error {
 		err = cmp.Or(err, p.resum(page.ID, old.cells))
 	} else {
 		p.setSum(page.ID, fetched)
+		p.setUnsummed(page.ID, false)
 	}
-	p.setUnread(page.ID, false)
 	p.cells.Unlock()
 	return cmp.Or(err, p.pace())
 }
@@ -323,6 +346,10 @@ func (p *profiles) settle() error {
 	}
 	if err := cmp.Or(p.sync(), p.dir.sync()); err != nil {
 		return err
+	}
+	if len(p.unsummed) > 0 { // an index that lacked them would outlast the fault
+		p.unindexed = 0
+		return errors.Join(p.dir.remove(pagesName), p.dir.sync())
 	}
 	p.mu.Lock()
 	lines := make([]pageLine, 0, len(p.pages))

@@ -1,26 +1,20 @@
 package store
 
 import (
-	"io"
-
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// formatVersion is that of segments and of their indexes. It must rise with that of anything in them:
-// a record that does not decode is taken for damage, and a segment without a sound block is deleted.
+// formatVersion is that of segments and of their indexes. A new kind of record, or a new version of one, needs no new one.
 const formatVersion = 4
 
 // start is the body of a segment's first frame.
-type start struct {
-	version uint8
-	height  uint64
-}
+type start struct{ height uint64 }
 
 func (s *start) Code(c *canon.Codec) {
-	canon.U8(c, &s.version)
+	canon.Version(c, formatVersion)
 	canon.U64(c, &s.height)
 }
 
@@ -97,9 +91,9 @@ func (o *outline) Code(c *canon.Codec) {
 	}
 }
 
-func readBlock(file io.ReaderAt, s salt, at extent) (*proof.Block, error) {
+func (file segmentFile) readBlock(at extent) (*proof.Block, error) {
 	var o outline
-	if err := readFrame(file, s, at, &o); err != nil {
+	if err := file.readFrame(at, &o); err != nil {
 		return nil, err
 	}
 	for i := range o.block.Slots {
@@ -108,7 +102,7 @@ func readBlock(file io.ReaderAt, s salt, at extent) (*proof.Block, error) {
 			continue
 		}
 		var stored wal.Batch
-		if err := readFrame(file, s, o.batches[i], &stored); err != nil {
+		if err := file.readFrame(o.batches[i], &stored); err != nil {
 			return nil, err
 		}
 		if stored.Digest != slot.Digest || len(stored.Batch.Bundles) != len(slot.Results) {

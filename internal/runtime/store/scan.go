@@ -3,16 +3,14 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 )
-
-// errVersion marks a sound segment that this program must not interpret.
-var errVersion = errors.New("written in another format")
 
 // scanned is what reading a segment from end to end finds.
 type scanned struct {
@@ -29,16 +27,16 @@ type scanned struct {
 // scan reads a segment up to its torn tail, if any, and syncs it: after a process is killed, what can be
 // read need not be durable yet.
 func scan(dir folder, g *segment) (*scanned, error) {
-	file, err := dir.open(g.name())
+	file, err := dir.openSegment(g)
 	if errors.Is(err, fs.ErrNotExist) {
 		return &scanned{suspect: true}, nil
 	} else if err != nil {
-		return nil, err
+		return unopened(err)
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return unopened(err)
 	}
 	frames, err := walk(file, info.Size(), g.salt)
 	begun := slices.ContainsFunc(frames, func(f frame) bool { return f.kind == kindMark })
@@ -49,12 +47,11 @@ func scan(dir folder, g *segment) (*scanned, error) {
 	}
 	for _, f := range frames {
 		body, err := newBody(f.kind), errDamaged
-		if body != nil {
-			err = readFrame(file, g.salt, f.extent, body)
+		if !f.gap {
+			err = file.readFrame(f.extent, body)
 		}
-		if first, ok := body.(*start); ok && err == nil && first.version != formatVersion {
-			return nil, fmt.Errorf("%s is %w: version %d, but this program reads version %d; use the program that wrote it",
-				g.name(), errVersion, first.version, formatVersion)
+		if format.Refusal(err) != nil {
+			return nil, err
 		}
 		if err == nil {
 			found.add(f, body)
@@ -68,16 +65,17 @@ func scan(dir folder, g *segment) (*scanned, error) {
 			found.suspect = found.suspect || f.kind != kindBatch && f.kind != kindFilling && f.kind != kindBlock
 		}
 	}
+	if g.indexed {
+		return found, nil // it was synced before its index was written
+	}
 	return found, file.SyncData()
 }
 
-// scanWhole is scan for a start, which goes on to index or delete the segment, and to judge the Floor, for good.
-func scanWhole(dir folder, g *segment) (*scanned, error) {
-	found, err := scan(dir, g)
-	if err != nil {
-		return nil, err
+func unopened(err error) (*scanned, error) {
+	if disk.Unreadable(err) {
+		return &scanned{suspect: true, unread: err}, nil
 	}
-	return found, found.unread
+	return nil, err
 }
 
 func (s *scanned) add(f frame, body canon.Value) {

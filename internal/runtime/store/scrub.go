@@ -1,14 +1,18 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"runtime"
+	"slices"
 	"sort"
 	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
@@ -85,7 +89,7 @@ func (s *Store) startScrub() {
 			s.scrub.woke = time.Now()
 			blocks, blockErr = s.scrubBlocks(blocks)
 			pages, pageErr = s.scrubPages(pages)
-			err := errors.Join(blockErr, pageErr, s.scrubHoles())
+			err := errors.Join(blockErr, pageErr, s.scrubHoles(), s.stopIfUnknown(s.blocks.rescan()), s.resumPages())
 			if err != nil && s.Err() == nil {
 				s.log.Warn("part of the disk cannot be read, and this validator is not complete until it can", "error", err)
 			}
@@ -176,6 +180,27 @@ func (s *Store) scrubPages(pages []wire.PageID) (left []wire.PageID, failure err
 		}
 	}
 	return left, failure
+}
+
+// resumPages returns to the pages that could not be read when they had to be summed.
+func (s *Store) resumPages() (failure error) {
+	p := s.profiles
+	p.mu.Lock()
+	pages := slices.Collect(maps.Keys(p.unsummed))
+	p.mu.Unlock()
+	for _, id := range pages {
+		s.keeping.Lock()
+		p.cells.Lock()
+		if p.unsummed[id] { // still
+			failure = cmp.Or(failure, p.resum(id, ledger.ProfilePage))
+		}
+		p.cells.Unlock()
+		s.keeping.Unlock()
+		if !s.restScrub() {
+			break
+		}
+	}
+	return failure
 }
 
 // restScrub rests if that is due, and reports whether to go on.

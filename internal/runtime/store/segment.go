@@ -15,10 +15,11 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// The two series of segments. They share their format and numbering.
+// The series of segments. They share their format and numbering.
 const (
 	walSeries     = "journal" // the write-ahead log, under the name that its files have always had
 	historySeries = "history" // fetched blocks, kept apart so that no vote waits for them
+	interimSeries = "interim" // blocks that are taken while the write-ahead log cannot be read
 	indexSuffix   = ".index"
 )
 
@@ -51,7 +52,7 @@ func parseSegment(name string) (*segment, bool) {
 	number, err := strconv.ParseUint(digits, 10, 62)
 	g := &segment{number: number, series: series}
 	ok := err == nil && canon.ParseHex(g.salt[:], []byte(hex)) == nil
-	return g, ok && g.name() == name && (series == walSeries || series == historySeries)
+	return g, ok && g.name() == name && (series == walSeries || series == historySeries || series == interimSeries)
 }
 
 // summary is all of a segment's index that stays in memory.
@@ -111,7 +112,7 @@ type writer struct {
 func newWriter(dir folder, number uint64, series string, live *wal.Live) (*writer, error) {
 	w := &writer{segment: &segment{number: number, series: series}, batches: map[canon.Hash]extent{}}
 	rand.Read(w.salt[:])
-	w.frame(kindStart, &start{formatVersion, live.Height})
+	w.frame(kindStart, &start{live.Height})
 	if live.Floor != nil {
 		w.record(live.Floor)
 	}

@@ -14,7 +14,8 @@
 //
 // Everything carries a checksum. Damage is never an error of the store as a whole: what is damaged is
 // simply not held, and if it may have been a vote the write-ahead log loses its Floor. A failed read is not
-// damage: nothing is deleted for it, and it stops a start that needs the file. After a failed write nobody knows
+// damage: nothing is deleted for it, and it is tried again. Nor is what has a sound checksum and does not decode: that
+// stops the store, as package format says. After a failed write nobody knows
 // what the disk holds, so the store refuses all further work.
 package store
 
@@ -29,6 +30,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -60,7 +62,8 @@ type Store struct {
 	segmentBytes int64
 	prepare      func(balances [][]int64)
 	lock         io.Closer
-	self         uint64 // the mark of Options.Owner, or zero
+	begin        func() error // calls recover, once
+	self         uint64       // the mark of Options.Owner, or zero
 
 	network     mark
 	owner       mark
@@ -88,17 +91,23 @@ var _ catchup.Disk = (*Store)(nil)
 // Create gives a new validator its first write-ahead log, which vouches that it has never voted. Never run it
 // for a validator that has lost its disk.
 func Create(dir string, options Options) error {
-	s, err := open(dir, options, true)
+	s, err := Open(dir, options)
 	if err != nil {
 		return err
 	}
-	return s.Close()
+	if s.blocks.last > 0 {
+		return errors.Join(fmt.Errorf("%s has a write-ahead log already", dir), s.Close())
+	}
+	if err = s.owner.set(s.self); err == nil { // before there is a Floor that another could trust
+		s.wal.live.Floor = new(wal.Floor)
+		err = s.begin()
+	}
+	return cmp.Or(err, s.Close())
 }
 
-// Open locks a directory and recovers what it holds. An empty or missing one is a lost disk.
-func Open(dir string, options Options) (*Store, error) { return open(dir, options, false) }
-
-func open(path string, options Options, create bool) (*Store, error) {
+// Open locks a directory and learns what it holds. An empty or missing one is a lost disk. No file is changed before Load has
+// accepted the folder, or the first Append or Keep.
+func Open(path string, options Options) (*Store, error) {
 	root, err := makeFolder(cmp.Or(options.FS, disk.OS), path)
 	if err != nil {
 		return nil, err
@@ -118,52 +127,63 @@ func open(path string, options Options, create bool) (*Store, error) {
 	if s.lock, err = root.fs.Lock(root.join("lock")); err != nil {
 		return nil, fmt.Errorf("cannot lock %s; is another validator using it? %w", path, err)
 	}
-	if err := s.recover(root, create); err != nil {
+	if err := s.read(root); err != nil {
 		s.release()
 		return nil, fmt.Errorf("opening %s: %w", path, err)
 	}
+	s.begin = sync.OnceValue(func() error { return s.fail(s.recover(root)) })
 	s.background.Go(s.drain)
 	return s, nil
 }
 
-func (s *Store) recover(root folder, create bool) (err error) {
-	if err := s.network.open(root, "network"); err != nil {
-		return err
+// read learns what the folder holds, and changes nothing in it.
+func (s *Store) read(root folder) (err error) {
+	marks := []*mark{&s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.tentative}
+	for i, name := range []string{"network", "validator", "pruned", "pruned-fleet", "tentative"} {
+		if err := marks[i].open(root, name); err != nil {
+			return err
+		}
+		if err := marks[i].unread; err != nil {
+			s.log.Warn("a file cannot be read, and is kept", "file", root.join(name), "error", err)
+		}
 	}
-	if err := s.owner.open(root, "validator"); err != nil {
-		return err
-	}
-	if err := s.pruned.open(root, "pruned"); err != nil {
-		return err
-	}
-	if err := s.prunedFleet.open(root, "pruned-fleet"); err != nil {
-		return err
+	if s.tentative.unread != nil { // nothing else tells an unfinished restoration's blocks from true ones
+		return s.tentative.unread
 	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {
-		return err
-	}
-	if err := s.tentative.open(root, "tentative"); err != nil {
-		return err
-	}
-	if err := s.dropTentative(); err != nil {
 		return err
 	}
 	if s.checkpoints, err = openCheckpoints(root); err != nil {
 		return err
 	}
-	if s.profiles, err = openProfiles(root, s.log); err != nil {
+	if err := cmp.Or(s.readWAL(), s.checkpoints.survey()); err != nil {
 		return err
 	}
-	if create {
-		if s.blocks.last > 0 {
-			return errors.New("it has a write-ahead log already")
-		}
-		if err := s.owner.set(s.self); err != nil { // before there is a Floor that another could trust
-			return err
-		}
-		s.wal.live.Floor = new(wal.Floor)
+	s.blocks.hideHistory(s.tentative.value.Load())
+	s.blocks.height = max(s.blocks.height, s.wal.live.Height)
+	s.profiles, err = openProfiles(root, s.log)
+	return err
+}
+
+// recover makes a start's first writes.
+func (s *Store) recover(root folder) error {
+	s.wal.mu.Lock()
+	defer s.wal.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return err
 	}
-	return s.recoverWAL()
+	if err := errors.Join(root.prepare(s.blocks.dir), root.prepare(s.checkpoints.dir), root.prepare(s.profiles.dir)); err != nil {
+		return err
+	}
+	if err := s.dropTentative(); err != nil {
+		return err
+	}
+	s.blocks.height = max(s.blocks.height, s.wal.live.Height)
+	// The new segment makes the verdict on the old one durable: one that starts without a Floor has lost it.
+	if err := s.beginSegment(); err != nil {
+		return err
+	}
+	return s.blocks.finishScanned()
 }
 
 // Space returns how many bytes of the disk the store may still use, and the disk's size.
@@ -192,6 +212,14 @@ func (s *Store) fail(err error) error {
 	}
 	s.stop(fmt.Errorf("the disk failed or is full: %w", err))
 	return s.err
+}
+
+// stopIfUnknown stops the store if a read has met an unknown format, before anything is fetched over it or pruned.
+func (s *Store) stopIfUnknown(err error) error {
+	if unknown := format.Refusal(err); unknown != nil {
+		s.stop(unknown)
+	}
+	return err
 }
 
 func (s *Store) stop(err error) {

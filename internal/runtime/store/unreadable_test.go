@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -67,7 +66,8 @@ func TestACheckpointThatCannotBeReadIsKept(t *testing.T) {
 					t.Errorf("with the whole log, it starts at height %d of %d: %v", height, s.height(), err)
 				}
 				fs := killed(pruned)
-				if height, err := s.loadFailing(fs, fault, fails); !errors.Is(err, fault) {
+				stops := fault != syscall.EIO // peers can make up for a bad sector, but not for a lack of descriptors
+				if height, err := s.loadFailing(fs, fault, fails); stops && !errors.Is(err, fault) || !stops && err != nil {
 					t.Errorf("with a pruned log, it starts at height %d of %d: %v", height, s.height(), err)
 				}
 				after := s.start(t, fs)
@@ -213,7 +213,7 @@ func TestALastingReadErrorNeedsNoOperator(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	expected.Require(t, err == nil, "the last start gave: %v", err)
+	must(t, err)
 }
 
 // Every copy may have met the fault at its start, so nobody could fetch these blocks.

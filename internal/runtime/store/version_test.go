@@ -2,12 +2,13 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 )
 
 // Each segment is the beginning of one that an older validator wrote; that of version 3 is from ce3d5c5. Its blocks no
@@ -29,7 +30,7 @@ func refusesOlder(t *testing.T, folder, name string) {
 	if err == nil {
 		store.Close()
 	}
-	if !errors.Is(err, errVersion) {
+	if format.Refusal(err) == nil {
 		t.Errorf("opening it gave %v", err)
 	}
 	if files := list(t, fs, "log"); !slices.Equal(files, []string{path}) || !bytes.Equal(readFile(t, fs, path), old) {

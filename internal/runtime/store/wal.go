@@ -12,39 +12,37 @@ import (
 type walHead struct {
 	mu     sync.Mutex // not held during Sync's wait
 	active *writer
+	series string // of the active segment, and the next
 	live   wal.Live
 	needed uint32 // where the active segment's last record ends
 }
 
-// recoverWAL reads the newest segment, and moves what is live in it to a new one. That makes the
-// verdict on it durable: a segment that starts without a Floor is a write-ahead log that has lost it.
-func (s *Store) recoverWAL() error {
-	newest, live := s.blocks.newest, &s.wal.live
-	if newest != nil {
-		found, err := scanWhole(s.blocks.dir, newest)
-		if err != nil {
-			return err
-		}
-		*live = found.live
-		s.blocks.add(newest, found.entries...)
-		s.blocks.height = max(s.blocks.height, live.Height)
-		if found.suspect || s.blocks.behind {
-			live.Apply(new(wal.Lost))
-		}
-		if found.suspect || s.blocks.behind || found.damaged > 0 {
-			s.log.Warn("the write-ahead log is damaged",
-				"segment", newest.name(), "frames", found.damaged, "trusted", live.Floor != nil)
-		}
+// readWAL takes what is live from the newest segment.
+func (s *Store) readWAL() error {
+	head, newest := &s.wal, s.blocks.newest
+	if head.series = walSeries; newest == nil {
+		return nil
 	}
-	if err := s.beginSegment(); err != nil || newest == nil {
+	found, err := s.blocks.learnByScan(newest)
+	if err != nil {
 		return err
 	}
-	return s.blocks.finish(newest)
+	head.live = found.live
+	lost := found.suspect || s.blocks.behind || found.unread != nil
+	if lost {
+		head.live.Apply(new(wal.Lost))
+	}
+	if found.unread != nil {
+		head.series = interimSeries
+	} else if lost || found.damaged > 0 {
+		s.log.Warn("the write-ahead log is damaged", "segment", newest.name(), "frames", found.damaged, "trusted", head.live.Floor != nil)
+	}
+	return nil
 }
 
 func (s *Store) beginSegment() error {
 	head := &s.wal
-	next, err := newWriter(s.blocks.dir, s.blocks.nextNumber(), walSeries, &head.live)
+	next, err := newWriter(s.blocks.dir, s.blocks.nextNumber(), head.series, &head.live)
 	if err != nil {
 		return err
 	}
@@ -57,6 +55,9 @@ func (s *Store) beginSegment() error {
 // Append adds records to the write-ahead log. They are not durable until Sync. A block at or below the highest
 // fills a hole, or is ignored.
 func (s *Store) Append(records ...wal.Record) error {
+	if err := s.begin(); err != nil {
+		return err
+	}
 	head := &s.wal
 	head.mu.Lock()
 	defer head.mu.Unlock()
@@ -64,15 +65,8 @@ func (s *Store) Append(records ...wal.Record) error {
 		return err
 	}
 	for _, record := range records {
-		if sealed, ok := record.(*wal.Sealed); ok {
-			if err := s.appendBlock(sealed); err != nil {
-				return s.fail(err)
-			}
-		} else if kindOf(record) == 0 {
-			return s.fail(fmt.Errorf("%T is no record", record))
-		} else {
-			head.active.record(record)
-			head.live.Apply(record)
+		if err := s.appendRecord(record); err != nil {
+			return s.fail(err)
 		}
 	}
 	if err := head.active.flush(); err != nil {
@@ -83,6 +77,26 @@ func (s *Store) Append(records ...wal.Record) error {
 		return s.fail(s.rotate())
 	}
 	return nil
+}
+
+func (s *Store) appendRecord(record wal.Record) error {
+	if sealed, ok := record.(*wal.Sealed); ok {
+		return s.appendBlock(sealed)
+	}
+	head, k := &s.wal, kindOf(record)
+	if k == 0 {
+		return fmt.Errorf("%T is no record", record)
+	}
+	head.active.record(record)
+	head.live.Apply(record)
+	if k != kindFloor || head.series != interimSeries {
+		return nil
+	}
+	if err := head.active.flush(); err != nil {
+		return err
+	}
+	head.series = walSeries // votes may follow
+	return s.rotate()
 }
 
 func (s *Store) appendBlock(sealed *wal.Sealed) error {
@@ -119,11 +133,12 @@ func (s *Store) rotate() error {
 func (s *Store) Sync() error {
 	head := &s.wal
 	head.mu.Lock()
-	w, end := head.active, head.active.written
-	if err := s.Err(); err != nil || head.needed <= w.durable {
+	w := head.active
+	if err := s.Err(); err != nil || w == nil || head.needed <= w.durable {
 		head.mu.Unlock()
 		return err
 	}
+	end := w.written
 	head.mu.Unlock()
 	err := s.syncFile(w)
 	head.mu.Lock()
@@ -139,7 +154,7 @@ func (s *Store) Sync() error {
 func (s *Store) Uncache() {
 	s.wal.mu.Lock()
 	defer s.wal.mu.Unlock()
-	if w := s.wal.active; s.Err() == nil && w.durable > w.uncached+2*cachedBytes {
+	if w := s.wal.active; s.Err() == nil && w != nil && w.durable > w.uncached+2*cachedBytes {
 		w.uncached = w.durable - cachedBytes
 		w.file.Uncache(int64(w.uncached))
 	}

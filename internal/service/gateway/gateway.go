@@ -111,14 +111,18 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
+	indexDir := filepath.Join(c.DataDir, "keys")
+	indexOptions := diskindex.Options{Network: keyring.Network, Processor: c.Processor, Horizon: c.Horizon, Pace: c.Pace, Logger: c.Logger}
+	if err := diskindex.Check(indexDir, indexOptions); err != nil { // before the history is tidied
+		return err
+	}
 	store, err := history.Open(filepath.Join(c.DataDir, "history"),
 		history.Options{Genesis: c.Genesis, Processor: c.Processor, Horizon: c.Horizon, Pace: c.Pace, Logger: c.Logger})
 	if err != nil {
 		return fmt.Errorf("opening the history of events: %w", err)
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	index, err := diskindex.Open(filepath.Join(c.DataDir, "keys"),
-		diskindex.Options{Network: keyring.Network, Processor: c.Processor, Horizon: c.Horizon, Pace: c.Pace, Logger: c.Logger})
+	index, err := diskindex.Open(indexDir, indexOptions)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
@@ -101,7 +102,7 @@ func (v *view) segmentsAfter(position uint64) []*segment {
 
 // Open opens or creates the history in dir. It keeps as much as is intact, and Cursor says how much that is.
 func Open(dir string, o Options) (*Store, error) {
-	owner := logcache.Owner{Network: o.Genesis.Hash(), Processor: o.Processor, Format: format}
+	owner := logcache.Owner{Network: o.Genesis.Hash(), Processor: o.Processor, Format: format, NewLayout: func() canon.Value { return new(layout) }}
 	folder, chain, err := logcache.Open(dir, owner, writer.Retention(o.Horizon), o.Logger)
 	if err != nil {
 		return nil, err
