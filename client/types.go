@@ -49,7 +49,7 @@ type Options struct {
 	Accounts bool
 	// Feed, if not nil, gets the News of every block after FeedFrom, empty ones included, in order and on
 	// one goroutine. Store each News.Cursor together with what you make of it, and pass the last as
-	// FeedFrom at the next start. If that cursor is of another log, the feed starts again at height 1.
+	// FeedFrom at the next start. If that cursor is of another log, the client stops with ErrContradicted.
 	// A feed that falls far behind holds the client up; one that returns an error other than a *Rewind stops it.
 	// So a feed should use Submit, which never waits. A call that does wait, such as Accept, may end with ErrFeedStuck.
 	// It is how a processor learns of payments made to it; that gain was not measured. It is off since the client must then fetch
@@ -191,6 +191,9 @@ var (
 	ErrForeignEntry = writer.ErrForeignEntry
 	// ErrForeignAccount refuses a read of another processor's account.
 	ErrForeignAccount = writer.ErrForeignAccount
+	// ErrContradicted stops a client whose Index or FeedFrom has a sealed header that the validators' log lacks, as after all of
+	// them were restored from an older backup. Committed entries may be missing from that log. The index is kept, as evidence.
+	ErrContradicted = writer.ErrContradicted
 	// ErrWrongKey stops a client that needs the processor's long-term key and finds that it has another. See Options.OutliveKey.
 	ErrWrongKey = writer.ErrWrongKey
 	// ErrFalseLog stops a client which finds that retired keys have given it a false log. What it has answered may be

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -66,6 +67,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	setup.Logger.Info("serving", "processor", c.Processor, "address", listener.Addr(), "tls", c.TLSCert != "")
 	go limitGarbage(ctx)
 	err = gateway.Run(ctx, setup, listener)
+	if errors.Is(err, client.ErrContradicted) {
+		return fmt.Errorf("%w; %s is kept as evidence: tell the operators, and move it aside only once you accept their log", err, c.DataDir)
+	}
 	if errors.Is(err, client.ErrInvalid) {
 		return usageError{err}
 	}

@@ -82,6 +82,7 @@ var (
 	ErrUndatedKey     = env.ErrUndatedKey
 	ErrFutureKey      = env.ErrFutureKey
 	ErrWrongKey       = env.ErrWrongKey
+	ErrContradicted   = env.ErrContradicted
 	ErrBroken         = env.ErrBroken
 	ErrFalseLog       = env.ErrFalseLog
 	ErrUnavailable    = env.ErrUnavailable

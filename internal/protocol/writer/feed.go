@@ -42,8 +42,8 @@ func (f *feed) rewind(to Cursor) {
 	f.env.Event("feed_rewound", "to height %d", to.Height)
 }
 
-// discard starts again at genesis, since the cursor has turned out to be of another log.
+// discard starts again at genesis, since the cursor has turned out not to fit the log.
 func (f *feed) discard() {
-	f.env.Event("feed_restarted", "its header %d is of another log", f.cursor.Height)
+	f.env.Event("feed_restarted", "its cursor at height %d does not fit the log", f.cursor.Height)
 	f.cursor = Cursor{}
 }

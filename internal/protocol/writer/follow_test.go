@@ -181,11 +181,9 @@ func (x *failingIndex) Get(key ledger.Key) (Record, bool, error) {
 
 func TestAnyIndexIsSafe(t *testing.T) {
 	indexes := map[string]func(w *world, old Index) Index{
-		"empty":                func(*world, Index) Index { return NewMemoryIndex(1) },
-		"old":                  func(_ *world, old Index) Index { return old },
-		"damaged":              func(_ *world, old Index) Index { return &failingIndex{old, true} },
-		"of a shorter log":     func(w *world, _ Index) Index { return otherLog(w.TB, 1) },
-		"of a much longer log": func(w *world, _ Index) Index { return otherLog(w.TB, 2000) },
+		"empty":   func(*world, Index) Index { return NewMemoryIndex(1) },
+		"old":     func(_ *world, old Index) Index { return old },
+		"damaged": func(_ *world, old Index) Index { return &failingIndex{old, true} },
 		"of another processor": func(w *world, _ Index) Index {
 			other := w.start(func(c *Config) { c.Processor, c.Key = 1, w.Network.Processors[1] })
 			other.reach(Standby)
@@ -259,7 +257,6 @@ func TestFeedIsGaplessFromAnyCursor(t *testing.T) {
 		"from genesis":     {Cursor{}, Cursor{}, NewMemoryIndex(1)},
 		"behind the index": {u.news[5].Cursor, u.news[5].Cursor, u.env.Config.Index},
 		"ahead of it":      {u.news[9].Cursor, u.news[9].Cursor, NewMemoryIndex(1)},
-		"of another log":   {otherLog(t, 3).Cursor(), Cursor{}, NewMemoryIndex(1)},
 	}
 	for name, start := range starts {
 		u := w.start(feedFrom(start.from), withIndex(start.index))

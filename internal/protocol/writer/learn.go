@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -24,10 +25,10 @@ func (w *Writer) learnRun(run []News) {
 	w.sources.Trim()
 }
 
-// learn hands the next sealed block to every part. It returns true if following had to start afresh instead.
+// learn hands the next sealed block to every part. It returns true if following had to start afresh, or to end, instead.
 func (w *Writer) learn(n News) (restarted bool) {
 	w.keys.Flush()
-	if w.restartIfIndexFailed() {
+	if w.env.Stopped() || w.restartIfIndexFailed() {
 		return true
 	}
 
@@ -43,11 +44,15 @@ func (w *Writer) learn(n News) (restarted bool) {
 	w.outbox.CloseSlots(&n.Update.Sealed)
 	present := w.present.OnBlock(n.Update.Nonces)
 
-	if contradicts(n.Cursor, present, w.keys.Cursor()) {
-		w.discardIndex(fmt.Errorf("its header %d is of another log", w.keys.Cursor().Height))
+	if err := cmp.Or(w.contradiction(n.Cursor, present, w.keys.Cursor()), w.contradiction(n.Cursor, present, w.feed.cursor)); err != nil {
+		w.env.Stop(err)
 		return true
 	}
-	if contradicts(n.Cursor, present, w.feed.cursor) {
+	if misfits(n.Cursor, present, w.keys.Cursor()) {
+		w.discardIndex(fmt.Errorf("its cursor at height %d does not fit the log", w.keys.Cursor().Height))
+		return true
+	}
+	if misfits(n.Cursor, present, w.feed.cursor) {
 		w.feed.discard()
 		w.resume()
 		return true
@@ -67,9 +72,21 @@ func (w *Writer) learn(n News) (restarted bool) {
 	return false
 }
 
-// contradicts reports whether the log shows a stored cursor to be false: it differs at that height, or has reached
-// the present short of it.
-func contradicts(at Cursor, present bool, stored Cursor) bool {
+// contradiction returns an error if the log lacks a stored header: it has another at that height, or has reached the
+// present short of it. Both were sealed, so only people can say which stands.
+func (w *Writer) contradiction(at Cursor, present bool, stored Cursor) error {
+	switch {
+	case !w.env.Witnessed(stored):
+	case stored.Height == at.Height && stored.Header != at.Header:
+		return stored.Contradicted(fmt.Sprint("theirs has ", at.Header, " there"))
+	case stored.Height > at.Height && present:
+		return stored.Contradicted(fmt.Sprint("they are only now sealing height ", at.Height))
+	}
+	return nil
+}
+
+// misfits reports whether a cursor that is no contradiction is wrong even so: it is another processor's, or a seek was misled.
+func misfits(at Cursor, present bool, stored Cursor) bool {
 	return stored.Height == at.Height && stored != at || stored.Height > at.Height && present
 }
 

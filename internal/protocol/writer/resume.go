@@ -10,7 +10,8 @@ import (
 
 // The index and the feed each come with a cursor from an earlier run, which may be old or of another log. Following
 // starts from the lower. The first verified update proves that one right, and the higher is compared with the log in
-// passing. Until both are proved the head is not current, and the index is not read.
+// passing. Until both are proved the head is not current, and the index is not read. One that the log
+// contradicts is never discarded: it shows that a sealed log was replaced, and the Writer stops.
 
 // resume starts following afresh, from what the index and the feed have kept. If that is much further back than a
 // horizon needs, it first looks for a later place to start.
@@ -153,6 +154,7 @@ func (w *Writer) stepSeek() {
 	}
 	at, done := w.seek.Step()
 	if done {
+		w.env.Sought = append(w.env.Sought, at)
 		w.keys.SkipTo(at)
 		w.feed.skipTo(at)
 		w.restart(w.lowerCursor(), nil)

@@ -156,8 +156,7 @@ func TestOneHonestValidatorIsEnoughForAWriterThatWasCutOff(t *testing.T) {
 	}
 }
 
-// The Writer hears only the thief at first. When it finds that out it must stop, and the next must come to the true log,
-// although the false one is in its index, with the landmark or without.
+// The Writer hears only the thief at first. When it finds that out it must stop.
 func TestAWriterThatFindsItsLogFalseStops(t *testing.T) {
 	for name, lie := range lies {
 		for _, ahead := range []string{"the true log is ahead", "the false log is ahead"} {
@@ -186,7 +185,7 @@ func TestAWriterThatFindsItsLogFalseStops(t *testing.T) {
 	}
 }
 
-func TestAFalseLogFromAnEarlierRunIsGivenUp(t *testing.T) {
+func TestAFalseLogFromAnEarlierRunStopsTheNext(t *testing.T) {
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
 			x := newTheft(t)
@@ -200,10 +199,11 @@ func TestAFalseLogFromAnEarlierRunIsGivenUp(t *testing.T) {
 			x.noHonest, x.truth.stalled, x.truth.Start = false, false, x.truth.Start.Add(20*time.Second)
 			cursor := *before.head.Cursor()
 			x.start(withIndex(before.env.Config.Index), knowing(before), func(c *Config) { c.Feed = &cursor })
+			x.until("it stops, or is current", func() bool { return x.u.head.Current() })
+			x.u.requireContradicted()
+			x.truth.stop(x.u)
+			x.start(knowing(x.u))
 			x.requireTruth()
-			if x.u.events["feed_restarted"] == 0 {
-				t.Error("the feed kept its false blocks")
-			}
 		})
 	}
 }

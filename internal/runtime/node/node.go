@@ -162,8 +162,7 @@ func runOnce(ctx context.Context, setup *config.Setup, options Options) (err err
 	return nil
 }
 
-// adviseOnReading says what to do if a read has stopped a start. The store does not take that for damage: the file may
-// be whole, and readable at the next start, so whatever was done as if it were lost could contradict it.
+// adviseOnReading says what to do if a read has stopped a start. Only the mark of an unfinished restoration can.
 func adviseOnReading(err error) error {
 	if failed := new(fs.PathError); errors.As(err, &failed) && failed.Op == "read" {
 		return fmt.Errorf("%w; if that lasts, replace the disk and start on an empty data_dir, and do not delete single files", err)

@@ -91,7 +91,7 @@ var _ catchup.Disk = (*Store)(nil)
 // Create gives a new validator its first write-ahead log, which vouches that it has never voted. Never run it
 // for a validator that has lost its disk.
 func Create(dir string, options Options) error {
-	s, err := Open(dir, options)
+	s, err := open(dir, options)
 	if err != nil {
 		return err
 	}
@@ -105,9 +105,17 @@ func Create(dir string, options Options) error {
 	return cmp.Or(err, s.Close())
 }
 
-// Open locks a directory and learns what it holds. An empty or missing one is a lost disk. No file is changed before Load has
-// accepted the folder, or the first Append or Keep.
-func Open(path string, options Options) (*Store, error) {
+// Open locks a directory and learns what it holds. An empty or missing one is a lost disk. In any other, no file is changed
+// before Load has accepted it, or the first Append or Keep.
+func Open(dir string, options Options) (*Store, error) {
+	s, err := open(dir, options)
+	if err == nil && s.blocks.last == 0 && s.begin() != nil { // at once, so that Create refuses a lost disk from now on
+		return nil, s.Close()
+	}
+	return s, err
+}
+
+func open(path string, options Options) (*Store, error) {
 	root, err := makeFolder(cmp.Or(options.FS, disk.OS), path)
 	if err != nil {
 		return nil, err

@@ -15,11 +15,11 @@ import (
 // surveyBytes bounds the finished segments that a start reads whole, since Load will read them again.
 const surveyBytes = 32 << 20
 
-// survey reads the newest of the finished segments that a Load may need, and the highest block, which has the latest version.
+// survey reads the newest of the finished segments that a Load needs, and the highest block, which has the latest version.
 func (c *catalog) survey(checkpoints []catchup.Span) error {
 	c.mu.Lock()
 	needed := slices.DeleteFunc(slices.Clone(c.segments), func(g *segment) bool {
-		return !g.indexed || len(checkpoints) > 0 && g.summary.below(checkpoints[0].First)
+		return !g.indexed || len(checkpoints) > 0 && g.summary.below(checkpoints[len(checkpoints)-1].First)
 	})
 	top, holder := c.height, c.holder(c.height)
 	c.mu.Unlock()

@@ -63,9 +63,16 @@ func laterValues(data []byte) [][]byte {
 
 func TestWhatIsSoundAndUnknownStopsAStartThatChangesNothing(t *testing.T) {
 	t.Parallel()
-	disk := told().prunedDisk(t)
-	// A start that went on would write this index again, and delete this draft.
-	must(t, disk.Remove(list(t, disk, "log")[1]))
+	s := told()
+	disk := s.prunedDisk(t)
+	store := s.start(t, disk)
+	must(t, store.Close())
+	// A start reads old segments only if they have no index. If it went on, it would write those again, and delete this draft.
+	for _, g := range store.blocks.segments {
+		if g.indexed && g.summary.below(store.Checkpoints()[1].First) {
+			must(t, disk.Remove(store.blocks.dir.join(g.name()+indexSuffix)))
+		}
+	}
 	files := contentsOf(t, disk)
 	writeFile(t, disk, disk.PathJoin(dir, "log", "left"+draftSuffix), []byte("over"))
 	for path, data := range files {
@@ -78,7 +85,7 @@ func TestWhatIsSoundAndUnknownStopsAStartThatChangesNothing(t *testing.T) {
 		for i, variant := range variants {
 			writeFile(t, disk, path, variant)
 			before := contentsOf(t, disk)
-			_, err := Open(dir, options(disk))
+			_, err := s.loadFailing(disk, 0, func(string) bool { return false })
 			if unknown, ok := errors.AsType[*format.Unknown](err); !ok || unknown.File != path {
 				t.Fatalf("with variant %d of %s, the start gave %v", i, path, err)
 			}

@@ -2,6 +2,7 @@ package env
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -37,6 +38,8 @@ var (
 	ErrWrongKey = errors.New("the processor's long-term key is another")
 	// ErrBroken ends a Writer that has found one of its own invariants not to hold.
 	ErrBroken = errors.New("the client has a bug, for this should always hold")
+	// ErrContradicted ends a Writer that holds a sealed header which the fleet's log does not have.
+	ErrContradicted = errors.New("the validators' log contradicts the one that this client has stored")
 	// ErrFalseLog ends a Writer that has followed a log which retired keys sealed, or cannot tell such a log from the true one.
 	ErrFalseLog = errors.New("keys that have left the roster have sealed a false log")
 	// ErrUnavailable says that every validator was asked for a receipt, and none gave it.
@@ -114,6 +117,12 @@ func (at *Cursor) Code(c *canon.Codec) {
 	canon.U64(c, &at.Position)
 	at.Roster.Code(c)
 	canon.U64(c, &at.Time)
+}
+
+// Contradicted returns the error that the fleet's log does not have the cursor's header.
+func (at *Cursor) Contradicted(how string) error {
+	return fmt.Errorf("%w: this one has header %v at height %d and position %d, but %s, so committed entries may be missing from it",
+		ErrContradicted, at.Header, at.Height, at.Position, how)
 }
 
 // Status says how far an entry has come.
@@ -209,7 +218,7 @@ type Effects struct {
 	Answers []Answer
 	Replies []Reply
 	// News continues the feed, by ascending height and without gaps. If the feed's cursor turns out to
-	// be of another log, the feed starts again at height 1.
+	// be of another log, the Writer ends with ErrContradicted.
 	News []News
 	// Roster, if not nil, has come into force, and was so after the header Since.
 	Roster *ledger.Roster

@@ -31,6 +31,8 @@ type Env struct {
 	broken   error // the first reason to stop, such as an invariant that does not hold
 	deadline time.Time
 	spare    []Answer // the buffer of the last Effects, for the next but one
+
+	Sought []Cursor // where seeks have had following begin
 }
 
 // New returns the environment of a Writer that starts now.
@@ -72,6 +74,12 @@ func (e *Env) Check(holds bool, invariant string) {
 
 // Stop ends the Writer, and withholds whatever this Step was about to send or answer.
 func (e *Env) Stop(reason error) { e.broken = cmp.Or(e.broken, reason) }
+
+// Witnessed reports whether a cursor was reached by following a log. One that a seek found may be a thief's invention.
+func (e *Env) Witnessed(at Cursor) bool { return at.Height > 0 && !slices.Contains(e.Sought, at) }
+
+// Stopped reports whether Stop has been called.
+func (e *Env) Stopped() bool { return e.broken != nil }
 
 // Await asks for a Step at time t. It returns true if there is no need, because t has come.
 func (e *Env) Await(t time.Time) (come bool) {

@@ -1,0 +1,51 @@
+package stored
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+// Every validator is restored from a backup that lacks a payment which the gateway has answered.
+func TestAGatewayKeepsItsEvidenceOfAReplacedLog(t *testing.T) {
+	t.Parallel()
+	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "2", "--accounts", "200", "--gateways", "1")
+	validators, gateway, backup := n.Processes()[:len(n.Validators)], &n.Gateways[0].Process, t.TempDir()
+	n.Kill(validators...)
+	for _, v := range validators {
+		check(t, os.CopyFS(filepath.Join(backup, filepath.Base(v.DataDir)), os.DirFS(v.DataDir)))
+	}
+	n.Restart(validators...)
+	payment := transfers(transfer(firstKey, "0:1", "1:1", ""))
+	submit(t, n, payment)
+	n.Stop()
+	n.Wipe(validators...)
+	for _, v := range validators {
+		check(t, os.CopyFS(v.DataDir, os.DirFS(filepath.Join(backup, filepath.Base(v.DataDir)))))
+	}
+	n.Restart(validators...)
+
+	parts := filepath.Join(gateway.DataDir, "*", "*.part") // which never change
+	evidence, err := filepath.Glob(parts)
+	check(t, err)
+	for range 2 {
+		if ended := e2e.Run(t, gateway.Command[1:]...); ended.Code != 1 || !strings.Contains(ended.Stderr, "is kept as evidence") {
+			t.Fatalf("the gateway ended with %+v", ended)
+		}
+	}
+	left, err := filepath.Glob(parts)
+	if check(t, err); len(evidence) == 0 || slices.ContainsFunc(evidence, func(file string) bool { return !slices.Contains(left, file) }) {
+		t.Errorf("of the files %v, it has %v", evidence, left)
+	}
+
+	check(t, os.Rename(gateway.DataDir, gateway.DataDir+".evidence"))
+	n.Restart(gateway)
+	e2e.Eventually(t, "the gateway to listen", func() bool { return n.Run("status").Code == 0 })
+	if again := submit(t, n, payment); again.Outcome != "posted" {
+		t.Errorf("on the new log, the payment gave %+v", again)
+	}
+}
