@@ -146,6 +146,18 @@ func Version(c *Codec, version uint8) {
 	}
 }
 
+// Tagged codes the tag of a field that takes no bytes when it is absent, and returns whether the field follows. A format can so
+// gain fields and keep its old bytes, in a place where those never have the tag's value.
+func Tagged(c *Codec, tag uint8, present bool) bool {
+	if c.reading {
+		present = len(c.buf) > 0 && c.buf[0] == tag
+	}
+	if present {
+		U8(c, &tag)
+	}
+	return present
+}
+
 func (c *Codec) length(n, limit int) int {
 	got := c.uint(4, uint64(n))
 	if c.reading && got > uint64(limit) {

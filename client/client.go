@@ -126,7 +126,7 @@ func Open(options Options) (*Client, error) {
 	}
 	c.pool = mesh.NewPool(mesh.PoolOptions{
 		Roster: cmp.Or(config.Reach, c.Roster()), Key: options.Key, Receive: c.receive, Link: c.link, Dropped: c.dropped, Log: options.Logger,
-		Addresses: options.Addresses,
+		Addresses: options.Addresses, Outdated: c.stop,
 	})
 	l := newLoop(c, config)
 	if options.NextKey != nil {

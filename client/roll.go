@@ -3,18 +3,21 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// ChangesValidators reports whether e is an amendment that adds, removes, moves or re-keys a validator.
+// ChangesValidators reports whether e is an amendment that adds, removes, moves or re-keys a validator, or that
+// switches the protocol, and so stops the validators that do not know it.
 func ChangesValidators(e *ledger.Entry) bool {
 	if e.Kind != ledger.Amend {
-		return false
+		return e.Kind == ledger.Upgrade
 	}
 	var a ledger.Amendment
 	return canon.Decode(e.Body, &a) == nil && len(a.Validators) > 0
@@ -28,6 +31,10 @@ type Presence struct {
 	// Archived is the height up to which it holds every block, and will go on doing so. It is zero if it prunes.
 	// After a start it covers only what the validator has read back from its disk.
 	Archived uint64 `json:"archived"`
+	// LatestProtocol is the last that its program knows.
+	LatestProtocol ledger.Protocol `json:"latest_protocol"`
+	// Committee is where it sits by the sealed schedule, or -1.
+	Committee int `json:"committee"`
 }
 
 // rollPause follows each call of the roll. Its requests come out of the key's quota at every validator, as do those
@@ -55,6 +62,14 @@ func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, erro
 	case <-ctx.Done():
 		return nil, nil, ctx.Err()
 	}
+	sealed := make(chan *proof.Schedule, 1)
+	if err := c.post(ctx, func(l *loop) { sealed <- l.writer.Schedule() }); err != nil {
+		return nil, nil, err
+	}
+	schedule, err := await(ctx, c, sealed)
+	if err != nil {
+		return nil, nil, err
+	}
 	roster, r := c.Roster(), &roll{
 		request: rand.Uint64(), changed: make(chan struct{}, 1), height: c.Progress().Height,
 		holdings: map[ledger.ValidatorID]Presence{}, current: map[ledger.ValidatorID]bool{},
@@ -67,6 +82,10 @@ func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, erro
 	for {
 		present := r.present(roster)
 		if len(present) == len(roster.Fleet) || ctx.Err() != nil || c.running.Err() != nil {
+			latest := c.pool.LatestProtocols()
+			for i, p := range present {
+				present[i].LatestProtocol, present[i].Committee = latest[p.Validator], committeeOf(schedule, p.Validator)
+			}
 			return roster, present, nil
 		}
 		select {
@@ -77,13 +96,20 @@ func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, erro
 	}
 }
 
+func committeeOf(schedule *proof.Schedule, id ledger.ValidatorID) int {
+	if schedule == nil {
+		return -1
+	}
+	return slices.IndexFunc(schedule.Plan.Committees, func(c proof.Committee) bool { return slices.Contains(c.Members, id) })
+}
+
 // hear reports whether m answers the roll.
 func (r *roll) hear(from ledger.ValidatorID, m wire.Message) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if h, ok := m.(*wire.Holdings); ok && h.Request == r.request {
 		if h.Head != nil && h.Head.Header.Height >= r.height {
-			r.holdings[from] = Presence{from, h.Head.Header.Checkpoint.Height, h.Archived}
+			r.holdings[from] = Presence{Validator: from, Checkpoint: h.Head.Header.Checkpoint.Height, Archived: h.Archived}
 		}
 	} else if u, ok := m.(*wire.Updates); ok && u.Request == r.request {
 		r.current[from] = true

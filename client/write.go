@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -99,7 +98,7 @@ func (c *Client) submit(of *Backlog, entries []ledger.Entry, answer func(index i
 	}
 	for i := range entries {
 		if ChangesValidators(&entries[i]) && !c.options.AcceptAmendmentRisks {
-			return fmt.Errorf("%w: entry %d changes validators, which could stop the log or lose old blocks; "+
+			return fmt.Errorf("%w: entry %d changes validators or the protocol, which could stop the log or lose old blocks; "+
 				"use tidewater amend submit, which asks the fleet first, or set Options.AcceptAmendmentRisks", ErrInvalid, i)
 		}
 	}
@@ -218,7 +217,7 @@ func (c *Client) Redeem(ctx context.Context, key ledger.Key, amount int64) (Resu
 
 // Amend logs a change of the roster that operators have approved. See Options.AcceptAmendmentRisks.
 func (c *Client) Amend(ctx context.Context, key ledger.Key, amendment *ledger.Amendment) (Result, error) {
-	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Amend, Key: key, Body: canon.Encode(amendment)})
+	return c.commitOne(ctx, amendment.Entry(key))
 }
 
 // Rotate replaces the processor's long-term key. Store next safely first, and until the result is known

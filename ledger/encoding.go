@@ -148,7 +148,7 @@ func (e *Entry) readOther(p ProcessorID, data []byte) (next int) {
 			e.To = Account{ProcessorID(value), uint32(index)}
 			return end
 		}
-	case (e.Kind <= Generation || e.Kind == Claim) && value <= maxBody[e.Kind] && at+int(value) <= len(data):
+	case (e.Kind <= Generation || e.Kind == Claim || e.Kind == Upgrade) && value <= maxBody[e.Kind] && at+int(value) <= len(data):
 		end := at + int(value)
 		e.Body = data[at:end:end]
 		return end

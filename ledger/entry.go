@@ -30,11 +30,12 @@ const (
 	Embargo                // stops all debits of To, which may be anyone's; only the authority may
 	Lift                   // ends an embargo; likewise. The account's own processor cannot
 	Claim                  // changes nothing, but takes its key; Linked before a transfer, it gives that transfer a second key
+	Upgrade                // is Amend for an Amendment that switches the protocol
 )
 
 var kindNames = []string{
 	"transfer", "issue", "redeem", "open", "rotate", "amend", "generation",
-	"accept", "refuse", "lapse", "freeze", "unfreeze", "attest", "embargo", "lift", "claim",
+	"accept", "refuse", "lapse", "freeze", "unfreeze", "attest", "embargo", "lift", "claim", "upgrade",
 }
 
 // Limits on an entry, in bytes.
@@ -42,6 +43,7 @@ const (
 	MaxProfile   = 256
 	MaxReference = 64
 	MaxMemo      = 2048
+	maxAmendment = 60_000
 )
 
 // MaxChain is the most linked transfers that CheckEntries allows in one chain. So many always fit in a bundle,
@@ -49,7 +51,7 @@ const (
 const MaxChain = 256
 
 // maxBody gives the longest body of each kind.
-var maxBody = [Claim + 1]uint64{Open: MaxProfile, Rotate: rotationSize, Amend: 60_000}
+var maxBody = [Upgrade + 1]uint64{Open: MaxProfile, Rotate: rotationSize, Amend: maxAmendment, Upgrade: maxAmendment}
 
 // Moves reports whether entries of the kind have a payer, a payee and an amount.
 func (k Kind) Moves() bool { return k <= Redeem }
@@ -124,7 +126,7 @@ func (m *Memo) UnmarshalText(text []byte) error {
 func (e *Entry) Check(p ProcessorID) error {
 	hasAccount := e.Kind.Moves() || e.Kind.NamesAccount()
 	switch {
-	case e.Kind > Claim:
+	case e.Kind > Upgrade:
 		return fmt.Errorf("entry has kind %d, which does not exist", e.Kind)
 	case e.Kind == Lapse:
 		return errors.New("only the log itself makes a hold lapse")

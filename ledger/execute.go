@@ -113,8 +113,8 @@ func (s *State) execute(p ProcessorID, e *parsed, result *Result) Outcome {
 		return s.open(p, e.Body)
 	case Rotate:
 		return s.draft.rotate(p, &e.Entry)
-	case Amend:
-		return s.draft.amend(s.scheme, p, e.Body, e.last)
+	case Amend, Upgrade:
+		return s.draft.amend(s.scheme, p, &e.Entry, e.last)
 	default: // Claim, and Generation, which Apply has done
 		return Posted
 	}

@@ -114,7 +114,7 @@ func (b *Books) clashes(a *Amendment) bool {
 		}
 	}
 	isRotated := func(p Party) bool { return rotated[p.Key] }
-	return slices.ContainsFunc(a.Processors, isRotated) || slices.ContainsFunc(a.Auditors, isRotated) ||
+	return slices.ContainsFunc(slices.Concat(a.Processors, a.Auditors, a.NewOperators), isRotated) ||
 		slices.ContainsFunc(a.Operators, func(o OperatorKey) bool { return rotated[o.Key] }) ||
 		slices.ContainsFunc(a.Validators, func(v Change) bool { return !v.Removed && rotated[v.Identity] })
 }
@@ -129,12 +129,14 @@ func (b *Books) unfit(k ProcessorKey) bool {
 //
 // A bundle is admitted whole, and an approved amendment is no secret. So one that replaces its own submitter's key must end its
 // bundle, or whoever has that key could spend behind it. Another processor can still submit an amendment that was refused for that.
-func (b *Books) amend(scheme keys.Scheme, p ProcessorID, body []byte, endsBundle bool) Outcome {
+//
+// Nothing may follow a switch of protocol until that is in force. It would come under the new rules, while old programs still vote.
+func (b *Books) amend(scheme keys.Scheme, p ProcessorID, e *Entry, endsBundle bool) Outcome {
 	if !b.chargeCostly(p) {
 		return OverQuota
 	}
 	var a Amendment
-	if canon.Decode(body, &a) != nil || b.clashes(&a) {
+	if b.Pending.Protocol != b.Roster.Protocol || canon.Decode(e.Body, &a) != nil || a.Kind() != e.Kind || b.clashes(&a) {
 		return Invalid
 	}
 	next, err := b.Pending.Amend(scheme, &a)

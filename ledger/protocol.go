@@ -22,13 +22,36 @@ const (
 // ErrOutdated marks a network, a folder or a receipt of a protocol that this program does not know yet.
 var ErrOutdated = errors.New("this program is too old")
 
+// UnknownProtocol is ErrOutdated for one protocol.
+type UnknownProtocol Protocol
+
+func (p UnknownProtocol) Error() string {
+	return fmt.Sprintf("%v for protocol %d, and knows none after %d: install a newer release", ErrOutdated, Protocol(p), LatestProtocol)
+}
+
+func (UnknownProtocol) Unwrap() error { return ErrOutdated }
+
 // Check returns an error unless this program knows the protocol.
 func (p Protocol) Check() error {
 	switch {
 	case p < FirstProtocol:
 		return fmt.Errorf("format version %d, but this program reads version %d and later", p, FirstProtocol)
 	case p > LatestProtocol:
-		return fmt.Errorf("%w for protocol %d, and knows none after %d: install a newer release", ErrOutdated, p, LatestProtocol)
+		return UnknownProtocol(p)
+	}
+	return nil
+}
+
+// checkProtocol refuses an amendment that would not raise the protocol, or that has fields of a later one than the roster's.
+//
+// It must not ask whether the next protocol is known. Old programs and new log a switch alike, by the rules before it, and
+// only then do the old ones stop.
+func (r *Roster) checkProtocol(a *Amendment) error {
+	switch {
+	case a.Protocol != 0 && a.Protocol <= r.Protocol:
+		return fmt.Errorf("the network has protocol %d already, and can only go to a later one", r.Protocol)
+	case len(a.NewOperators) > 0 && r.Protocol < Protocol4:
+		return fmt.Errorf("operators can join only under protocol %d or later: switch to that first", Protocol4)
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ type Roster struct {
 	Processors []Party       // by ID, with the keys that they joined with, or that an amendment has given them
 	Authority  Party         // likewise
 	Auditors   []Party
-	Operators  []Party  // by ID, with their present keys
+	Operators  []Party  // by ID, with their present keys; those that have left included
 	Threshold  uint16   // operators who must approve the next amendment
 	Protocol   Protocol // of the blocks that it seals
 
@@ -47,6 +47,7 @@ func NewRoster(g *Genesis) *Roster {
 		r.Processors = append(r.Processors, p.Party)
 	}
 	r.listFleet()
+	r.fitThreshold()
 	return r
 }
 
@@ -103,9 +104,11 @@ func (r *Roster) MemoKeys(p ProcessorID) (all []keys.MemoPublic) {
 }
 
 func (r *Roster) check() error {
-	g := r.Genesis
-	if 2*int(r.Threshold) <= len(r.Operators) || int(r.Threshold) > len(r.Operators) {
-		return fmt.Errorf("the threshold must be a majority of the %d operators, not %d", len(r.Operators), r.Threshold)
+	if seats := r.Genesis.Params.Seats(); len(r.Fleet) < seats {
+		return fmt.Errorf("%d validators cannot fill %d seats", len(r.Fleet), seats)
+	}
+	if 2*int(r.Threshold) <= len(r.Approvers()) || int(r.Threshold) > len(r.Operators) {
+		return r.errThreshold()
 	}
 	frozen := 0
 	for p := range r.Processors {
@@ -114,17 +117,14 @@ func (r *Roster) check() error {
 	if frozen > maxFrozenInAll {
 		return fmt.Errorf("the quotas allow %d frozen accounts in all, and the most is %d", frozen, maxFrozenInAll)
 	}
-	if len(r.Fleet) < g.Params.Seats() {
-		return fmt.Errorf("%d validators cannot fill %d seats", len(r.Fleet), g.Params.Seats())
-	}
-	if len(r.Validators) > MaxValidators || max(len(r.Processors), len(r.Auditors)) > MaxProcessors {
-		return errors.New("too many validators, processors or auditors")
+	if max(len(r.Validators), len(r.Operators)) > MaxValidators || max(len(r.Processors), len(r.Auditors)) > MaxProcessors {
+		return errors.New("too many validators, operators, processors or auditors")
 	}
 	parties := slices.Concat(r.Operators, r.Processors, r.Auditors, []Party{r.Authority})
 	voteKeys := map[keys.VoteKey]bool{}
 	for _, id := range r.Fleet {
 		v := &r.Validators[id]
-		if int(v.Operator) >= len(g.Operators) || voteKeys[v.VoteKey] {
+		if int(v.Operator) >= len(r.Operators) || voteKeys[v.VoteKey] {
 			return fmt.Errorf("validator %d has an unknown operator or another's vote key", id)
 		}
 		voteKeys[v.VoteKey] = true
@@ -158,7 +158,25 @@ type Amendment struct {
 	// Suspensions and ProcessorKeys take effect as soon as the amendment is logged.
 	Suspensions   []Suspension   `json:"suspensions,omitempty"`
 	ProcessorKeys []ProcessorKey `json:"processor_keys,omitempty"`
-	Approvals     []Approval     `json:"approvals"`
+	// Protocol, unless it is zero, is the one that the network switches to.
+	Protocol Protocol `json:"protocol,omitzero"`
+	// NewOperators are added, with the next IDs, which Validators may use. This takes protocol 4.
+	NewOperators []Party    `json:"new_operators,omitempty"`
+	Approvals    []Approval `json:"approvals"`
+}
+
+// Entry returns the entry that enacts the amendment.
+func (a *Amendment) Entry(key Key) Entry {
+	return Entry{Kind: a.Kind(), Key: key, Body: canon.Encode(a)}
+}
+
+// Kind returns the only kind of entry that can enact the amendment. The first programs of protocol 3 knew no switch. They logged
+// one in an Amend as invalid, however well approved, which a replay must do too; but they could log no Upgrade at all.
+func (a *Amendment) Kind() Kind {
+	if a.Protocol != 0 {
+		return Upgrade
+	}
+	return Amend
 }
 
 // Suspension suspends a processor, or reinstates it.
@@ -231,6 +249,21 @@ func (a *Amendment) codeTerms(c *canon.Codec) {
 		canon.U16(c, &k.Processor)
 		k.Party.Code(c)
 	})
+	a.codeExtension(c)
+}
+
+// codeExtension codes the fields that amendments have gained, each behind its tag and only if it is not empty. Append only.
+// No tag can be taken for what follows, since the count of approvals begins with a zero byte.
+func (a *Amendment) codeExtension(c *canon.Codec) {
+	field := func(tag uint8, present func() bool, code func()) {
+		if canon.Tagged(c, tag, present()) {
+			if code(); !present() {
+				c.Fail("field %d of an amendment is empty", tag)
+			}
+		}
+	}
+	field(1, func() bool { return a.Protocol != 0 }, func() { canon.U8(c, &a.Protocol) })
+	field(2, func() bool { return len(a.NewOperators) > 0 }, func() { canon.Values(c, &a.NewOperators, MaxValidators) })
 }
 
 // Terms is the hash that operators sign.
@@ -241,6 +274,9 @@ func (r *Roster) Amend(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 	if a.Previous != r.Hash || len(r.Amendments) >= MaxAmendments {
 		return nil, fmt.Errorf("the amendment cannot follow roster %s", r.Hash)
 	}
+	if err := r.checkProtocol(a); err != nil { // first, since a program that cannot decode it never sees its approvals
+		return nil, err
+	}
 	if err := r.checkApprovals(a); err != nil {
 		return nil, err
 	}
@@ -250,6 +286,9 @@ func (r *Roster) Amend(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 // Preview returns the roster that a would make of r if it were approved. It is for those who are asked
 // to approve, and proves nothing.
 func (r *Roster) Preview(scheme keys.Scheme, a *Amendment) (*Roster, error) {
+	if err := r.checkProtocol(a); err != nil {
+		return nil, err
+	}
 	next := *r
 	next.parent = r
 	next.Hash = canon.SumOf("amendment", a)
@@ -276,23 +315,22 @@ func (r *Roster) Preview(scheme keys.Scheme, a *Amendment) (*Roster, error) {
 		}
 	}
 	next.listFleet()
-	if err := next.amendRules(a); err != nil {
-		return nil, err
-	}
-	if err := next.amendProcessors(a); err != nil {
+	if err := cmp.Or(next.amendQuotas(a), next.amendOperators(a), next.amendProcessors(a)); err != nil {
 		return nil, err
 	}
 	if err := next.check(); err != nil {
 		return nil, err
 	}
+	next.Protocol = max(r.Protocol, a.Protocol) // last, since the rules before a switch decide whether it is valid
+	next.fitThreshold()
 	return &next, nil
 }
 
-// amendRules applies an amendment's quotas, operators' keys and threshold to a roster that is being made.
-func (r *Roster) amendRules(a *Amendment) error {
+// amendQuotas applies an amendment's quotas to a roster that is being made.
+func (r *Roster) amendQuotas(a *Amendment) error {
 	quotas := map[ProcessorID]Quota{}
 	maps.Copy(quotas, r.quotas)
-	r.quotas, r.Operators, r.Threshold = quotas, slices.Clone(r.Operators), cmp.Or(a.Threshold, r.Threshold)
+	r.quotas = quotas
 	for _, change := range a.Quotas {
 		if change.Processor.Book() > len(r.Processors) {
 			return fmt.Errorf("there is no processor %d to give a quota", change.Processor)
@@ -301,12 +339,6 @@ func (r *Roster) amendRules(a *Amendment) error {
 			return fmt.Errorf("processor %d: %w", change.Processor, err)
 		}
 		r.quotas[change.Processor] = change.Quota
-	}
-	for _, operator := range a.Operators {
-		if int(operator.ID) >= len(r.Operators) {
-			return fmt.Errorf("there is no operator %d to give a key", operator.ID)
-		}
-		r.Operators[operator.ID].Key = operator.Key
 	}
 	return nil
 }
@@ -369,20 +401,4 @@ func (r *Roster) Retrace(scheme keys.Scheme, history []*Amendment) (*Roster, err
 // CodeAmendments codes a history of amendments.
 func CodeAmendments(c *canon.Codec, history *[]*Amendment) {
 	canon.List(c, history, MaxAmendments, canon.Required[Amendment])
-}
-
-func (r *Roster) checkApprovals(a *Amendment) error {
-	terms, operators := a.Terms(), r.Operators
-	if len(a.Approvals) < int(r.Threshold) {
-		return fmt.Errorf("%w: %d of %d", ErrUnapproved, len(a.Approvals), r.Threshold)
-	}
-	seen := map[uint16]bool{}
-	for _, approval := range a.Approvals {
-		id := approval.Operator
-		if int(id) >= len(operators) || seen[id] || !operators[id].Key.Verify(terms, approval.Signature) {
-			return fmt.Errorf("%w: the approval of operator %d is repeated or forged", ErrUnapproved, id)
-		}
-		seen[id] = true
-	}
-	return nil
 }

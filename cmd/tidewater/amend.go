@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,31 +30,50 @@ type amendProposeCommand struct {
 	Genesis string `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
 	Status  string `required:"" placeholder:"URL" help:"A validator's status port, for the amendments so far."`
 
-	Add            []string                      `placeholder:"FILE" help:"A descriptor of new validators, processors or auditors."`
-	Remove         []ledger.ValidatorID          `placeholder:"ID" help:"A validator to remove."`
-	Move           map[ledger.ValidatorID]string `placeholder:"ID=[REGION@]HOST:PORT" help:"A validator's new place."`
-	Rekey          map[ledger.ValidatorID]string `placeholder:"ID=FILE" help:"A descriptor with just the validator's new keys and place."`
-	RemoveAuditor  []string                      `placeholder:"NAME" help:"An auditor to remove."`
-	Quota          map[ledger.ProcessorID]string `placeholder:"PROCESSOR=NAME:N,..." help:"New bounds for a processor: new_accounts, profile_bytes, open_holds, frozen_accounts, costly_entries, batch_work or hold_seconds."`
-	Suspend        []ledger.ProcessorID          `placeholder:"PROCESSOR" help:"A processor that may then neither pay nor be paid."`
-	Reinstate      []ledger.ProcessorID          `placeholder:"PROCESSOR" help:"A suspended processor that may again."`
-	RekeyProcessor []string                      `placeholder:"FILE" help:"A descriptor with just the name and the new key of a processor, or of the authority."`
-	RekeyOperator  []string                      `placeholder:"FILE" help:"A descriptor with just an operator's name and its new key."`
-	Threshold      uint16                        `help:"Operators who must approve the amendments after this one."`
-	Out            string                        `default:"proposal.json" placeholder:"FILE" help:"Where to write the proposal."`
+	Add            []string             `placeholder:"FILE" help:"A descriptor of new operators, validators, processors or auditors."`
+	Remove         []ledger.ValidatorID `placeholder:"ID" help:"A validator to remove."`
+	Move           []string             `sep:";" placeholder:"ID=[REGION@]HOST:PORT" help:"A validator's new place."`
+	Rekey          []string             `sep:";" placeholder:"ID=FILE" help:"A descriptor with just the validator's new keys and place."`
+	RemoveOperator []string             `placeholder:"NAME" help:"An operator that leaves, with all its validators."`
+	RemoveAuditor  []string             `placeholder:"NAME" help:"An auditor to remove."`
+	Quota          []string             `sep:";" placeholder:"PROCESSOR=NAME:N,..." help:"New bounds for a processor: new_accounts, profile_bytes, open_holds, frozen_accounts, costly_entries, batch_work or hold_seconds."`
+	Suspend        []ledger.ProcessorID `placeholder:"PROCESSOR" help:"A processor that may then neither pay nor be paid."`
+	Reinstate      []ledger.ProcessorID `placeholder:"PROCESSOR" help:"A suspended processor that may again."`
+	RekeyProcessor []string             `placeholder:"FILE" help:"A descriptor with just the name and the new key of a processor, or of the authority."`
+	RekeyOperator  []string             `placeholder:"FILE" help:"A descriptor with just an operator's name and its new key."`
+	Protocol       []ledger.Protocol    `sep:"none" placeholder:"N" help:"The protocol to switch to. Upgrade every program first."`
+	Threshold      []uint16             `sep:"none" placeholder:"N" help:"Operators who must approve the amendments after this one."`
+	Out            string               `default:"proposal.json" placeholder:"FILE" help:"Where to write the proposal."`
 }
 
 func (c *amendProposeCommand) changes(roster *ledger.Roster) (changes founding.Changes, err error) {
 	changes = founding.Changes{
-		Remove: c.Remove, RemoveAuditors: c.RemoveAuditor, Threshold: c.Threshold, Quotas: map[ledger.ProcessorID]ledger.Quota{},
+		Remove: c.Remove, RemoveAuditors: c.RemoveAuditor, RemoveOperators: c.RemoveOperator, Quotas: map[ledger.ProcessorID]ledger.Quota{},
 		Suspend: c.Suspend, Reinstate: c.Reinstate,
 		Move: map[ledger.ValidatorID]founding.Place{}, Rekey: map[ledger.ValidatorID]founding.Member{},
 	}
-	for id, place := range c.Move {
+	moves, badMove := byID[ledger.ValidatorID]("move", c.Move)
+	rekeys, badRekey := byID[ledger.ValidatorID]("rekey", c.Rekey)
+	quotas, badQuota := byID[ledger.ProcessorID]("quota", c.Quota)
+	threshold, badThreshold := atMostOne("threshold", c.Threshold)
+	protocol, badProtocol := atMostOne("protocol", c.Protocol)
+	if err := cmp.Or(badMove, badRekey, badQuota, badThreshold, badProtocol); err != nil {
+		return changes, err
+	}
+	changes.Threshold, changes.Protocol = threshold, protocol
+	for id, places := range moves {
+		place, err := atMostOne(fmt.Sprint("move ", id), places)
+		if err != nil {
+			return changes, err
+		}
 		at := strings.LastIndex(place, "@")
 		changes.Move[id] = founding.Place{Region: place[:max(0, at)], Address: place[at+1:]}
 	}
-	for id, file := range c.Rekey {
+	for id, files := range rekeys {
+		file, err := atMostOne(fmt.Sprint("rekey ", id), files)
+		if err != nil {
+			return changes, err
+		}
 		d, err := founding.Read[founding.Descriptor](file)
 		if err != nil {
 			return changes, err
@@ -60,8 +82,8 @@ func (c *amendProposeCommand) changes(roster *ledger.Roster) (changes founding.C
 		}
 		changes.Rekey[id] = d.Members[0]
 	}
-	for p, bounds := range c.Quota {
-		changes.Quotas[p], err = founding.ParseQuota(roster.Quota(p), bounds)
+	for p, bounds := range quotas {
+		changes.Quotas[p], err = founding.ParseQuota(roster.Quota(p), strings.Join(bounds, ","))
 		if err != nil {
 			return changes, usagef("--quota: %w", err)
 		}
@@ -76,6 +98,31 @@ func (c *amendProposeCommand) changes(roster *ledger.Roster) (changes founding.C
 	return changes, err
 }
 
+// byID gathers the values that a flag of the form ID=VALUE has for each ID. The parser's own maps keep only the last.
+func byID[ID ~uint16](flag string, pairs []string) (map[ID][]string, error) {
+	values := map[ID][]string{}
+	for _, pair := range pairs {
+		digits, value, found := strings.Cut(pair, "=")
+		id, err := strconv.ParseUint(digits, 10, 16)
+		if err != nil || !found {
+			return nil, usagef("--%s: %q must be a number up to 65535, an equals sign and a value", flag, pair)
+		}
+		values[ID(id)] = append(values[ID(id)], value)
+	}
+	return values, nil
+}
+
+// atMostOne returns a flag's value, or zero if it was not given.
+func atMostOne[T comparable](flag string, values []T) (value T, err error) {
+	switch {
+	case len(values) > 1:
+		return value, usagef("--%s is given twice", flag)
+	case slices.Contains(values, value):
+		return value, usagef("--%s cannot be zero or empty", flag)
+	}
+	return cmp.Or(values...), nil
+}
+
 func membersIn(files []string) (members []founding.Member, err error) {
 	descriptors, err := founding.ReadAll[founding.Descriptor](files)
 	for _, d := range descriptors {
@@ -88,6 +135,9 @@ func (c *amendProposeCommand) Run(ctx context.Context, out *output) error {
 	roster, inForce, err := rosterFlags{Genesis: c.Genesis, Status: c.Status}.latestAndInForce(ctx)
 	if err != nil {
 		return err
+	}
+	if roster.Protocol != roster.After(inForce).Protocol {
+		return fmt.Errorf("the switch to protocol %d is pending, and the log takes no amendment until it is in force", roster.Protocol)
 	}
 	changes, err := c.changes(roster)
 	if err != nil {
@@ -136,7 +186,7 @@ func printReview(out *output, r *founding.Review, last string) error {
 		"%d validators stay as they are. Approve only while %d of those are voting.\n"+
 		"%d of %d operators must approve the terms %s\n%s",
 		len(r.After.Amendments), g.Name, strings.Join(r.Effects, "\n  "), ledger.Quorum(before), before, ledger.Quorum(after), after,
-		founding.Staying(r.Before, r.After), ledger.Quorum(after), r.Before.Threshold, len(r.Before.Operators), r.Terms, last)
+		founding.Staying(r.Before, r.After), ledger.Quorum(after), r.Before.Threshold, len(r.Before.Approvers()), r.Terms, last)
 }
 
 type amendShowCommand struct{ proposalFlags }
@@ -271,7 +321,8 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 		return errors.New("the amendment may yet commit; repeat the command to find out")
 	case answer.Results[0].Outcome == ledger.Invalid.String():
 		return errors.New("the log refused the amendment this time: it is logged already, which a validator's /plan shows, " +
-			"or the roster has changed since it was proposed, or a key in it has been used, or it re-keys a processor that is still pending")
+			"or the roster has changed since it was proposed, or a key in it has been used, or it re-keys a processor that is still pending, " +
+			"or a switch of protocol is pending")
 	case answer.Results[0].Outcome == ledger.Unauthorized.String(): // the approvals have been checked here
 		return errors.New("the log refused the amendment, since it replaces the key of the gateway that sent it, and that " +
 			"gateway wrote more behind it: submit through another processor's gateway")

@@ -122,6 +122,7 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		defer file.Close()
 		o.Sources = append(o.Sources, file)
 	}
+	run := audit.Run
 	if c.online() {
 		key, err := config.LoadKey(keyFile, config.Auditor)
 		if err != nil {
@@ -138,9 +139,9 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 				return fmt.Errorf("%s is not a copy of this network's /plan: %w", c.Roster, err)
 			}
 		}
-		o.Sources = append(o.Sources, network.Sources(c.Validator...)...)
+		o.Sources, run = append(o.Sources, network.Sources(c.Validator...)...), network.Audit
 	}
-	report, err := audit.Run(ctx, o)
+	report, err := run(ctx, o)
 	if fault := new(audit.Fault); errors.As(err, &fault) && out.JSON {
 		return errors.Join(err, out.print(map[string]any{"error": err.Error(), "first_bad_position": fault.Position, "fault": fault}, ""))
 	} else if errors.Is(err, audit.ErrNoLink) && c.Roster == "" {

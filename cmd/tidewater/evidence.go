@@ -59,7 +59,7 @@ func (c *evidenceCommand) Run(ctx context.Context, out *output) error {
 			f.Error, failure = err.Error(), errors.New("some of the evidence proves nothing")
 			fmt.Fprintf(&text, "NOT PROVEN against validator %d: %v\n", e.Signer, err)
 		} else {
-			f.Operator, f.Key = roster.Genesis.Operators[v.Operator].Name, v.Identity
+			f.Operator, f.Key = roster.Operators[v.Operator].Name, v.Identity
 			fmt.Fprintf(&text, "validator %d of %q signed two proposals for %s, with key %x\n", e.Signer, f.Operator, f.Slot, f.Key)
 		}
 		findings = append(findings, f)

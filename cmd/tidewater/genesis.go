@@ -97,7 +97,7 @@ func (c *genesisShowCommand) Run(out *output) error {
 func printGenesis(out *output, g *ledger.Genesis) error {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%q: %d validators for %d committees of %d; %d of %d operators approve an amendment\n",
-		g.Name, len(g.Validators), g.Params.Committees, g.Params.CommitteeSize, g.Threshold, len(g.Operators))
+		g.Name, len(g.Validators), g.Params.Committees, g.Params.CommitteeSize, g.Threshold, len(ledger.NewRoster(g).Approvers()))
 	fmt.Fprintf(&b, "amounts are in %s, with %d decimal digits; an instant payment has %v to be accepted\n",
 		g.Currency.Letters(), g.Currency.Digits(), g.TimeLimit)
 	protocol := ledger.NewRoster(g).Protocol

@@ -172,7 +172,7 @@ func (s *siege) hello(curve tls.CurveID) []byte {
 	defer far.Close()
 	go tls.Client(near, &tls.Config{
 		InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{curve},
-		NextProtos: []string{fmt.Sprintf("tidewater/1/%x", s.roster.Network[:])},
+		NextProtos: []string{fmt.Sprintf("tidewater/%d/%x", wire.Spoken().Latest, s.roster.Network[:])},
 	}).Handshake()
 	hello := make([]byte, 16<<10)
 	n, err := io.ReadAtLeast(far, hello, 1)

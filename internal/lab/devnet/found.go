@@ -75,7 +75,7 @@ func operators(sites []site, count int) []uint16 {
 func (f *founding) genesis() (*ledger.Genesis, error) {
 	processors, accounts := int(or(f.shape.Processors, 4)), or(f.shape.Accounts, 100_000)
 	g := &ledger.Genesis{
-		Version: ledger.GenesisVersion, Name: f.name, Params: f.params, Threshold: uint16(2*processors/3 + 1),
+		Version: ledger.GenesisVersion, Name: f.name, Params: f.params, Threshold: uint16(2*min(processors, len(f.sites))/3 + 1),
 		Currency: or(f.shape.Currency, "EUR:2"), TimeLimit: or(f.shape.TimeLimit, ledger.DefaultTimeLimit),
 		Protocol: or(f.shape.Protocol, ledger.LatestProtocol), Founded: f.date.UnixNano(), TrustPeriod: f.shape.trustPeriod(),
 		Quota:      f.shape.quota(f.params),

@@ -39,7 +39,11 @@ func (w *world) amend() {
 		return
 	}
 	w.smallest = min(w.smallest, size)
-	entry := w.secrets.Approve(roster, ledger.KeyOf(w.random.Uint64()), &amendment)
+	w.submitAmendment(roster, &amendment)
+}
+
+func (w *world) submitAmendment(roster *ledger.Roster, amendment *ledger.Amendment) {
+	entry := w.secrets.Approve(roster, ledger.KeyOf(w.random.Uint64()), amendment)
 	w.referee.model.offer(w.sender.writer.Processor, entry)
 	w.amending = w.sender.writer.Bundle(entry)
 	w.sender.await(w.amending)

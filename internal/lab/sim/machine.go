@@ -142,6 +142,9 @@ func (m *machine) step() time.Time {
 	}
 	m.disk.write(effects.Save)
 	m.disk.keep(effects.Keep)
+	if m.w.onWrite != nil && len(effects.Save) > 0 {
+		m.w.onWrite(m, effects.Save)
+	}
 	m.w.referee.observe(m, &effects)
 	for _, e := range effects.Send {
 		m.send(e)

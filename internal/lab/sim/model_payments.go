@@ -51,7 +51,7 @@ func (m *model) judge(l *ledger.Logged, height uint64) {
 		m.expect(l, m.touch(l, height))
 	case l.Kind == ledger.Embargo || l.Kind == ledger.Lift:
 		m.expect(l, m.embargo(l, height))
-	case l.Kind == ledger.Amend && l.Outcome == ledger.Posted:
+	case (l.Kind == ledger.Amend || l.Kind == ledger.Upgrade) && l.Outcome == ledger.Posted:
 		m.amend(l.Body)
 	}
 }

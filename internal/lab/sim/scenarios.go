@@ -36,6 +36,8 @@ var Scenarios = []Scenario{
 	{"thirty", 2, thirty, everything},
 	{"shards", 12, cuttable, sharded},
 	{"thirty-shards", 0, thirtyCuttable, sharded},
+	{"switch", 0, shortEpochs, switchAmongLiars},
+	{"switch-crash", 0, briefStorm, anyCrashInSwitch},
 	{"forged-reads", 0, readable, forgedReads},
 	{"payments", 0, payable, payments},
 	{"stuck", 0, stickable, sticking},

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -143,10 +144,10 @@ func withEditOf(random *rand.Rand, f field, edits []Edit) []Edit {
 }
 
 // interest favours the fields that a sender chooses over the hashes and signatures that follow from them, and the
-// fields near the top over those of the proofs within. Each has some chance, but for a protocol's number: scenarios of their
-// own lie about that, so that every listed seed still draws the plot for which it was listed.
+// fields near the top over those of the proofs within. Each has some chance, but for those that came with
+// protocol 4, so that every listed seed still draws the plot for which it was listed.
 func interest(f field) int {
-	if f.typ == protocolType {
+	if f.typ == protocolType || strings.Contains(f.path, "NewOperators") {
 		return 0
 	}
 	weight := 1

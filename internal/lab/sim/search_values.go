@@ -230,7 +230,9 @@ func (a *author) presentNumber(name string, t reflect.Type) uint64 {
 	if t == reflect.TypeFor[ledger.ValidatorID]() {
 		return uint64(a.peer().ID)
 	}
-	if t == protocolType {
+	if t == protocolType && name == "Protocol" { // an amendment's, which switches nothing
+		return 0
+	} else if t == protocolType {
 		return uint64(a.w.founding.Protocol)
 	}
 	switch name {

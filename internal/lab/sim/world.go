@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -84,10 +85,11 @@ type world struct {
 	// spareKeys are the long-term keys that amendments may give the clients' processors, in turn.
 	spareKeys map[ledger.ProcessorID][]*keys.Private
 
-	numbers  uint32         // the last given to a request or a connection
-	reseated bool           // amendments add and remove validators, and count on being the only ones
-	amending *ledger.Bundle // holds the latest amendment
-	smallest int            // the fewest validators that the fleet has had, or may come to have
+	numbers  uint32                       // the last given to a request or a connection
+	reseated bool                         // amendments add and remove validators, and count on being the only ones
+	amending *ledger.Bundle               // holds the latest amendment
+	onWrite  func(*machine, []wal.Record) // if not nil, it sees each write to a journal
+	smallest int                          // the fewest validators that the fleet has had, or may come to have
 
 	trace         io.Writer
 	traceMessages bool

@@ -168,7 +168,7 @@ func (n *Network) Approve(roster *ledger.Roster, key ledger.Key, a *ledger.Amend
 	for i, operator := range n.Operators[:n.Genesis.Threshold] {
 		a.Approvals = append(a.Approvals, ledger.Approval{Operator: uint16(i), Signature: operator.Sign(a.Terms())})
 	}
-	return ledger.Entry{Kind: ledger.Amend, Key: key, Body: canon.Encode(a)}
+	return a.Entry(key)
 }
 
 // Writer signs one generation's bundles.

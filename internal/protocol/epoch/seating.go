@@ -172,7 +172,7 @@ type traits struct {
 
 func newDraw(roster *ledger.Roster, random *rand.ChaCha8, absent func(ledger.ValidatorID) absence) *draw {
 	d := &draw{roster: roster, random: random, traits: make([]traits, len(roster.Validators))}
-	d.operatorShare = make([]int, len(roster.Genesis.Operators))
+	d.operatorShare = make([]int, len(roster.Operators))
 	regions := map[string]int{}
 	for _, id := range roster.Fleet {
 		v := &roster.Validators[id]

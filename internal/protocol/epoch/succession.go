@@ -23,7 +23,7 @@ func newRandom(seed canon.Hash, purpose string, epoch uint64) *rand.ChaCha8 {
 // any say in who follows it. Operators take turns, so that one operator's outage costs one view.
 func sealOrder(roster *ledger.Roster) []ledger.ValidatorID {
 	random := newRandom(roster.Seed, "seal", 0)
-	operatorLuck := make([]uint64, len(roster.Genesis.Operators))
+	operatorLuck := make([]uint64, len(roster.Operators))
 	for i := range operatorLuck {
 		operatorLuck[i] = random.Uint64()
 	}
@@ -67,7 +67,7 @@ func sortCandidates(candidates []candidate) {
 // dealTurns numbers each operator's candidates, best first.
 func dealTurns(roster *ledger.Roster, candidates []candidate) {
 	sortCandidates(candidates)
-	turns := make([]uint64, len(roster.Genesis.Operators))
+	turns := make([]uint64, len(roster.Operators))
 	for i := range candidates {
 		operator := roster.Validators[candidates[i].id].Operator
 		candidates[i].turn = turns[operator]

@@ -72,6 +72,9 @@ type Status struct {
 	PooledBytes   int    `json:"pooled_bytes"`
 	// Stalled lists the committees that are benched, or whose last slot was fenced.
 	Stalled []int `json:"stalled"`
+	// Protocol is the one in force, and LatestProtocol the last that this program knows.
+	Protocol       ledger.Protocol `json:"protocol"`
+	LatestProtocol ledger.Protocol `json:"latest_protocol"`
 }
 
 // Status describes the validator.
@@ -79,6 +82,7 @@ func (v *Validator) Status() Status {
 	at, sealing := v.state.Epoch(), v.sealer.Status()
 	s := Status{
 		Position: v.state.Books().Position, Height: v.state.Height(), Round: at.Round, Epoch: at.Plan.Epoch,
+		Protocol: v.state.Roster().Protocol, LatestProtocol: ledger.LatestProtocol,
 		Committee: -1, LeadsSeal: sealing.Leading, Voting: sealing.Voting, Current: v.rejoiner.Current() && !v.syncer.Outlived(),
 		SealView: sealing.View, KnownHeight: v.syncer.Known(), PooledBytes: v.pool.Size(),
 		Stalled: slices.AppendSeq([]int{}, at.Stalled().All()),

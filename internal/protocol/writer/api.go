@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/reads"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // These are defined where the parts can use them too.
@@ -221,3 +222,6 @@ func (w *Writer) Profile(request uint64, account ledger.Account) { w.reads.Profi
 
 // Cancel forgets a read.
 func (w *Writer) Cancel(request uint64) { w.reads.Cancel(request) }
+
+// Schedule returns the latest that a verified header has named, or nil.
+func (w *Writer) Schedule() *proof.Schedule { return w.routes.Schedule() }

@@ -3,12 +3,14 @@ package mesh
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
@@ -69,7 +71,12 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 		return err
 	}
 	m.lobby.recognize(c.key, hostOf(tcp))
-	if err := c.welcome(peer); err != nil {
+	if err := c.sendWelcome(welcome{peer, m.speaks, m.ownRoster().Protocol, ledger.LatestProtocol}); err != nil {
+		return err
+	}
+	if c.version == noVersion {
+		err := fmt.Errorf("the peer's program is too old or too new for this one, whose messages are of %v", m.speaks)
+		m.complain(peer, err)
 		return err
 	}
 	if peer.Role == wire.Validator {

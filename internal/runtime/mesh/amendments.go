@@ -171,8 +171,11 @@ func (h *hub) unabridge(from wire.Peer, c *conn, m wire.Message) (wire.Message, 
 		return nil, h.hear(from, c, m)
 	case *wire.Abridged:
 		short, err := wire.Decode(m.Frame)
+		if err != nil {
+			return nil, unreadable(from, err)
+		}
 		whole, place := wire.HistoryOf(short)
-		if err != nil || whole == nil || len(*place) > 0 {
+		if whole == nil || len(*place) > 0 {
 			return nil, fmt.Errorf("%w: it has abridged the wrong thing", errAbuse)
 		}
 		roster := h.hearsay.find(h.ownRoster(), m.History)

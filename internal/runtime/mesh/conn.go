@@ -37,12 +37,13 @@ var (
 
 // conn is one authenticated connection. One goroutine reads it and, at any time, at most one writes.
 type conn struct {
-	takenFor wire.Peer // on a dialled connection, whose key the other side says that this one has
-	socket   *socket
-	tls      *tls.Conn
-	key      keys.Public
-	dialled  bool // by this side
-	since    time.Time
+	welcome welcome // the other side's, on a dialled connection
+	version uint8   // of its messages
+	socket  *socket
+	tls     *tls.Conn
+	key     keys.Public
+	dialled bool // by this side
+	since   time.Time
 	// owed counts the bulk answers that this side has asked for.
 	owed atomic.Int32
 	exchange

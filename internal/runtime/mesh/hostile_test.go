@@ -167,7 +167,7 @@ func TestFreshKeysThatNeverReadLeaveNothingBehind(t *testing.T) {
 	f := newFixture(t)
 	m, heard := f.start(0)
 	for range strangers {
-		c, err := tls.Dial("tcp", f.Roster.Validators[0].Address, newTLS(f.Roster.Network, keys.Generate()))
+		c, err := tls.Dial("tcp", f.Roster.Validators[0].Address, newTLS(f.Roster.Network, keys.Generate(), wire.Spoken()))
 		must(t, err) // the dialler's side of a handshake ends before its key is judged
 		defer c.Close()
 		_, _ = c.Write(encode(&wire.GetBlocks{From: 1, Count: 1}))

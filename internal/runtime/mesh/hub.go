@@ -56,10 +56,13 @@ type hub struct {
 	admitFrame func(closed <-chan struct{}, from wire.Peer, size int) error
 	admitPiece func(closed <-chan struct{}, to wire.Peer, size int) error
 	validates  bool // this end is a validator
+	speaks     wire.Versions
+	outdated   func(error)
 
 	ctx        context.Context
 	cancel     context.CancelFunc
 	hearsay    hearsay
+	witnesses  witnesses
 	news       news
 	meter      meter
 	budget     budget   // of large frames that nobody asked for
@@ -79,7 +82,9 @@ type hub struct {
 
 func (h *hub) start(roster *ledger.Roster, key keys.Signer, idle time.Duration) {
 	h.dialer = dial.New(net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: reuseAddress}, h.log)
-	h.tls, h.log = newTLS(roster.Network, key), cmp.Or(h.log, slog.New(slog.DiscardHandler))
+	h.speaks = cmp.Or(h.speaks, wire.Spoken())
+	h.witnesses.heard, h.witnesses.repeats.Interval = map[wire.Peer]time.Time{}, time.Second
+	h.tls, h.log = newTLS(roster.Network, key, h.speaks), cmp.Or(h.log, slog.New(slog.DiscardHandler))
 	h.identities, h.refusers = []*tls.Config{h.tls}, map[wire.Peer]bool{}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.links, h.conns, h.meter.traffic = map[wire.Peer]*link{}, map[*conn]*link{}, map[Flow]Traffic{}
@@ -211,6 +216,7 @@ func (h *hub) dial(peer wire.Peer) (c *conn, err error) {
 		break
 	}
 	h.noteRefusal(peer, isRefusal(err))
+	h.noteMismatch(peer, err)
 	return c, err
 }
 
@@ -251,7 +257,10 @@ func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
 		return nil
 	})
 	if err == nil {
-		c.takenFor, err = c.awaitWelcome()
+		err = c.awaitWelcome()
+	}
+	if err == nil {
+		err = h.checkVersions(c)
 	}
 	if err != nil {
 		_ = s.Close()

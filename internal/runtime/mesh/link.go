@@ -3,7 +3,6 @@ package mesh
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -227,7 +226,7 @@ func (l *link) read(c *conn) {
 	err := r.run(func(frame []byte) error {
 		m, err := wire.Decode(frame)
 		if err != nil {
-			return fmt.Errorf("%w: %w", errAbuse, err)
+			return unreadable(l.peer, err)
 		}
 		whole, err := h.unabridge(l.peer, c, m)
 		h.meter.count(cmp.Or(whole, m), In, len(frame))
@@ -239,6 +238,8 @@ func (l *link) read(c *conn) {
 	if errors.Is(err, errAbuse) {
 		h.shun(c.key)
 		h.complain(l.peer, err)
+	} else {
+		h.noteMismatch(l.peer, err)
 	}
 	l.mu.Lock()
 	l.lose(c, err)

@@ -56,8 +56,12 @@ type Options struct {
 	// Link hears of every new connection, and of a peer becoming unreachable. A client never comes back
 	// as the same wire.Peer.
 	Link func(peer wire.Peer, up bool)
-	Idle time.Duration // after which an unused connection closes; optional
-	Log  *slog.Logger  // optional
+	// Outdated, if not nil, hears once that this program is too old for the network. It must not block.
+	Outdated func(error)
+	Idle     time.Duration // after which an unused connection closes; optional
+	Log      *slog.Logger  // optional
+
+	speaks wire.Versions // in place of this program's, for tests
 }
 
 // Mesh is a validator's connections. It is safe for concurrent use.
@@ -83,6 +87,8 @@ func New(o Options) *Mesh {
 		addresses: o.Addresses, log: o.Log, receive: o.Receive, admitFrame: o.Admit, admitPiece: o.Tell, news: news{listener: o.Link},
 		validates:  true,
 		later:      o.Later,
+		speaks:     o.speaks,
+		outdated:   o.Outdated,
 		queueBytes: int(params.Window)*int(params.BatchBytes) + slack, budget: budget{limit: arrivingBytes},
 		asked:  budget{limit: arrivingAnswers * bulkLimit(params)},
 		limits: func(role wire.Role) limits { return byRole[role] },

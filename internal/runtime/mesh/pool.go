@@ -24,7 +24,9 @@ type PoolOptions struct {
 	// Dropped, if not nil, hears of each request for a bulk answer that will never be sent. Link does not tell of those:
 	// the validator may have been unreachable already, or be connected and slow to read. It may call Send.
 	Dropped func(id ledger.ValidatorID, request wire.Message)
-	Log     *slog.Logger // optional
+	// Outdated, if not nil, hears once that this program is too old for the network. It must not block.
+	Outdated func(error)
+	Log      *slog.Logger // optional
 }
 
 // Pool is a client's connections to validators. It is safe for concurrent use.
@@ -34,7 +36,7 @@ type Pool struct{ hub }
 func NewPool(o PoolOptions) *Pool {
 	limit := bulkLimit(o.Roster.Genesis.Params)
 	p := &Pool{hub{
-		addresses: o.Addresses, log: o.Log, queueBytes: 16 << 20, budget: budget{limit: 4 * limit},
+		addresses: o.Addresses, log: o.Log, outdated: o.Outdated, queueBytes: 16 << 20, budget: budget{limit: 4 * limit},
 		limits:  func(wire.Role) limits { return limits{prompt: limit, bulk: limit} },
 		below:   func(wire.Peer) bool { return true },
 		receive: func(from wire.Peer, m wire.Message, _ int) { o.Receive(ledger.ValidatorID(from.ID), m) },
@@ -75,7 +77,7 @@ func (p *Pool) SetRoster(roster *ledger.Roster) { p.setMembers(roster, p.validat
 func (p *Pool) AddKey(key keys.Signer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.identities = append(p.identities, newTLS(p.roster.Network, key))
+	p.identities = append(p.identities, newTLS(p.roster.Network, key, p.speaks))
 }
 
 // Standing returns whose key the connected validators take this one for, with how many say so, and how many
@@ -85,9 +87,22 @@ func (p *Pool) Standing() (takenFor map[wire.Peer]int, refusals int) {
 	defer p.mu.Unlock()
 	takenFor = map[wire.Peer]int{}
 	for c := range p.conns {
-		takenFor[c.takenFor]++
+		takenFor[c.welcome.holder]++
 	}
 	return takenFor, len(p.refusers)
+}
+
+// LatestProtocols returns the last protocol that each connected validator says its program knows.
+func (p *Pool) LatestProtocols() map[ledger.ValidatorID]ledger.Protocol {
+	latest := map[ledger.ValidatorID]ledger.Protocol{}
+	for _, l := range p.allLinks() {
+		l.mu.Lock()
+		if l.conn != nil {
+			latest[ledger.ValidatorID(l.peer.ID)] = l.conn.welcome.latest
+		}
+		l.mu.Unlock()
+	}
+	return latest
 }
 
 // Drop breaks the connection to a validator, if there is one.

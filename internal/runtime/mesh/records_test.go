@@ -29,7 +29,7 @@ func (f *fixture) recorder(t *testing.T, key *keys.Private) *recorder {
 	must(t, err)
 	t.Cleanup(func() { tcp.Close() })
 	var secrets bytes.Buffer
-	settings := newTLS(f.Roster.Network, key)
+	settings := newTLS(f.Roster.Network, key, wire.Spoken())
 	settings.KeyLogWriter = &secrets
 	c := tls.Client(tcp, settings)
 	_, err = io.ReadFull(c, make([]byte, welcomeBytes))

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,15 +16,14 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
 	handshakeTimeout = 10 * time.Second
 	// handshakeBytes is all that is read from a peer until it has proved its key.
 	handshakeBytes = 16 << 10
-	// The welcome is the first bytes from the accepting side: the role and number of the key's holder. Without
-	// it, a TLS 1.3 dialler could not tell that its own key had been accepted.
-	welcomeBytes = 3
+	welcomeBytes   = 7
 )
 
 var (
@@ -34,9 +32,8 @@ var (
 )
 
 // newTLS returns the settings of both sides. A certificate is only an envelope for a key: TLS proves
-// that the peer holds it, and the sealed state says whose it is. The protocol name binds the handshake
-// to one network.
-func newTLS(network canon.Hash, key keys.Signer) *tls.Config {
+// that the peer holds it, and the sealed state says whose it is.
+func newTLS(network canon.Hash, key keys.Signer, speaks wire.Versions) *tls.Config {
 	// Nobody checks the certificate's own signature, so any key can make it, and an HSM need not be reached for it.
 	private, issuer := tlsSigner{key}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
@@ -48,7 +45,7 @@ func newTLS(network canon.Hash, key keys.Signer) *tls.Config {
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // a stranger would choose the dearest
-		NextProtos:                  []string{fmt.Sprintf("tidewater/1/%x", network[:])},
+		NextProtos:                  protocolNames(network, speaks),
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // handshake checks the key instead of a chain
 		SessionTicketsDisabled:      true,
@@ -72,8 +69,9 @@ func (s tlsSigner) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byt
 // handshake secures a socket, with a peer whose key passes check. It leaves a deadline set, for the welcome.
 func handshake(s *socket, base *tls.Config, dialled bool, check func(keys.Public) error) (*conn, error) {
 	c, config := &conn{socket: s, dialled: dialled, closed: make(chan struct{})}, base.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.NegotiatedProtocol != base.NextProtos[0] || len(state.PeerCertificates) != 1 {
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		// TLS agrees on no name that this side has not offered.
+		if c.version, err = versionNamed(state.NegotiatedProtocol); err != nil || len(state.PeerCertificates) != 1 {
 			return errors.New("the peer is not of this network")
 		}
 		key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
@@ -94,24 +92,43 @@ func handshake(s *socket, base *tls.Config, dialled bool, check func(keys.Public
 	return c, nil
 }
 
-// welcome tells the dialler whose key it has shown.
-func (c *conn) welcome(holder wire.Peer) error {
-	if _, err := c.tls.Write(binary.BigEndian.AppendUint16([]byte{byte(holder.Role)}, holder.ID)); err != nil {
+// welcome is the first bytes from the accepting side. Without it, a TLS 1.3 dialler could not tell that its own key had been
+// accepted. Programs with no version in common read it too, so it can never change.
+type welcome struct {
+	holder wire.Peer // of the dialler's key
+	speaks wire.Versions
+	// inForce is the protocol of the sender's next block, and latest is the last that its program knows.
+	inForce, latest ledger.Protocol
+}
+
+func (w *welcome) Code(c *canon.Codec) {
+	canon.U8(c, &w.holder.Role)
+	canon.U16(c, &w.holder.ID)
+	canon.U8(c, &w.speaks.Oldest)
+	canon.U8(c, &w.speaks.Latest)
+	canon.U8(c, &w.inForce)
+	canon.U8(c, &w.latest)
+	if w.holder.Role > wire.Auditor {
+		c.Fail("the welcome names no role")
+	}
+}
+
+func (c *conn) sendWelcome(w welcome) error {
+	if _, err := c.tls.Write(canon.Encode(&w)); err != nil {
 		return err
 	}
 	return c.begin()
 }
 
-// awaitWelcome returns whom the other side takes this one for.
-func (c *conn) awaitWelcome() (wire.Peer, error) {
-	var welcome [welcomeBytes]byte
-	if _, err := io.ReadFull(c.tls, welcome[:]); err != nil {
-		return wire.Peer{}, fmt.Errorf("%w: %w", errUnwelcome, err)
+func (c *conn) awaitWelcome() error {
+	var data [welcomeBytes]byte
+	if _, err := io.ReadFull(c.tls, data[:]); err != nil {
+		return fmt.Errorf("%w: %w", errUnwelcome, err)
 	}
-	if wire.Role(welcome[0]) > wire.Auditor {
-		return wire.Peer{}, errors.New("the welcome names no role")
+	if err := canon.Decode(data[:], &c.welcome); err != nil {
+		return err
 	}
-	return wire.Peer{Role: wire.Role(welcome[0]), ID: binary.BigEndian.Uint16(welcome[1:])}, c.begin()
+	return c.begin()
 }
 
 func (c *conn) begin() error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -69,7 +70,10 @@ func (l *loop) turn() (deadline time.Time) {
 	}
 	effects, deadline := l.core.Step(now)
 	l.metrics.turn.Observe(time.Since(began).Seconds())
-	if effects.Fatal != nil {
+	if errors.Is(effects.Fatal, ledger.ErrOutdated) {
+		l.stop(effects.Fatal)
+		return deadline
+	} else if effects.Fatal != nil {
 		l.stop(fmt.Errorf("stopping, since this validator's state contradicts the sealed log: %w", effects.Fatal))
 		return deadline
 	}

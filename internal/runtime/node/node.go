@@ -199,6 +199,7 @@ func (n *node) start() (Core, error) {
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
 		Addresses: n.setup.Addresses, Later: later, Receive: n.receive, Admit: n.quotas.admit, Tell: n.quotas.tell, Link: n.link, Log: n.log,
+		Outdated: n.stop,
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,

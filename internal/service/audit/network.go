@@ -35,6 +35,8 @@ type Network struct {
 
 	key       *keys.Private
 	addresses map[ledger.ValidatorID]string
+	usable    context.Context // ends, with the reason, if this program is too old for the network
+	outdated  context.CancelCauseFunc
 
 	mu       sync.Mutex
 	longest  *ledger.Roster // of all that were shown; it saves checking their amendments again
@@ -76,8 +78,21 @@ func Dial(genesis *ledger.Genesis, key *keys.Private, addresses map[ledger.Valid
 		Patience: DefaultPatience, Scheme: keys.BLS, key: key, addresses: addresses,
 		longest: ledger.NewRoster(genesis), contacts: map[contact]*line{}, calls: map[uint64]*call{},
 	}
+	n.usable, n.outdated = context.WithCancelCause(context.Background())
 	n.learn(n.longest)
 	return n
+}
+
+// Audit is Run, but ends with the reason as soon as the validators show that this program is too old for them.
+func (n *Network) Audit(ctx context.Context, o Options) (*Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.usable, cancel)()
+	report, err := Run(ctx, o)
+	if err != nil {
+		err = cmp.Or(context.Cause(n.usable), err)
+	}
+	return report, err
 }
 
 // Meet adds the validators in a copy of some validator's /plan to those who can be asked. It is the only way to a fleet in which
@@ -141,7 +156,7 @@ func (n *Network) learn(roster *ledger.Roster) {
 			}
 			if pool == nil {
 				pool = mesh.NewPool(mesh.PoolOptions{
-					Roster: roster, Key: n.key, Addresses: n.addresses,
+					Roster: roster, Key: n.key, Addresses: n.addresses, Outdated: n.outdated,
 					Receive: func(from ledger.ValidatorID, m wire.Message) { n.receive(n.contactIn(roster, from), m) },
 					Link:    func(id ledger.ValidatorID, up bool) { n.link(n.contactIn(roster, id), up) },
 				})

@@ -205,7 +205,7 @@ func (a *auditor) sanctions() (suspended []ledger.ProcessorID, embargoed int) {
 		a.beyond.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 			switch {
 			case l.Position > a.report.Position || l.Outcome != ledger.Posted:
-			case l.Kind == ledger.Amend:
+			case l.Kind == ledger.Amend || l.Kind == ledger.Upgrade:
 				amendments++
 			case l.Kind == ledger.Embargo:
 				accounts[l.To] = true

@@ -145,7 +145,7 @@ func (c *Console) serveFleet(w http.ResponseWriter, _ *http.Request) {
 	for id, v := range roster.Validators {
 		validators[id] = map[string]string{"region": v.Region, "address": v.Address}
 		if !v.Removed {
-			validators[id]["operator"] = roster.Genesis.Operators[v.Operator].Name
+			validators[id]["operator"] = roster.Operators[v.Operator].Name
 		}
 	}
 	writeJSON(w, map[string]any{"roster": roster.Hash, "validators": validators})

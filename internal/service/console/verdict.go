@@ -183,7 +183,7 @@ func (h health) words() string {
 
 // operatorOf and name take only validators that have a health, and so are on the roster.
 func (p *picture) operatorOf(id ledger.ValidatorID) string {
-	return p.roster.Genesis.Operators[p.roster.Validators[id].Operator].Name
+	return p.roster.Operators[p.roster.Validators[id].Operator].Name
 }
 
 func (p *picture) name(id ledger.ValidatorID) string {

@@ -14,13 +14,15 @@ import (
 
 // Changes is what a proposer wants.
 type Changes struct {
-	// Add has new validators, processors and auditors.
+	// Add has new operators, validators, processors and auditors.
 	Add    []Member
 	Remove []ledger.ValidatorID
 	Move   map[ledger.ValidatorID]Place
 	// Rekey gives a validator the keys, region and address of a new description by the same operator.
 	Rekey          map[ledger.ValidatorID]Member
 	RemoveAuditors []string
+	// RemoveOperators names operators, who leave with all their validators.
+	RemoveOperators []string
 	// Quotas replace those of processors.
 	Quotas map[ledger.ProcessorID]ledger.Quota
 	// RekeyOperators has new descriptions of operators, each of which is known by its name.
@@ -30,6 +32,8 @@ type Changes struct {
 	Suspend, Reinstate []ledger.ProcessorID
 	// Threshold, unless it is zero, is how many operators must approve the amendments after this one.
 	Threshold uint16
+	// Protocol, unless it is zero, is the one to switch to.
+	Protocol ledger.Protocol
 }
 
 // Place is where a validator runs.
@@ -54,8 +58,11 @@ type Approval struct {
 
 // Propose turns changes to a roster into a proposal.
 func Propose(roster *ledger.Roster, changes Changes) (*Proposal, error) {
-	a := ledger.Amendment{Previous: roster.Hash}
+	a := ledger.Amendment{Previous: roster.Hash, Protocol: changes.Protocol}
 	var err error
+	if changes.Remove, err = changes.leavers(roster); err != nil {
+		return nil, err
+	}
 	if a.Validators, err = changes.toValidators(roster); err != nil {
 		return nil, err
 	}
@@ -85,6 +92,24 @@ func Propose(roster *ledger.Roster, changes Changes) (*Proposal, error) {
 		return nil, err
 	}
 	return p, nil
+}
+
+// leavers returns the validators to remove, with all those of the operators that leave.
+func (c *Changes) leavers(roster *ledger.Roster) ([]ledger.ValidatorID, error) {
+	if len(c.RemoveOperators) > 0 && roster.Protocol < ledger.Protocol4 {
+		return nil, fmt.Errorf("operators can leave only under protocol %d or later: switch to that first", ledger.Protocol4)
+	}
+	ids := slices.Clone(c.Remove)
+	for _, name := range c.RemoveOperators {
+		others := func(id ledger.ValidatorID) bool { return roster.Operators[roster.Validators[id].Operator].Name != name }
+		own := slices.DeleteFunc(slices.Clone(roster.Fleet), others)
+		if len(own) == 0 {
+			return nil, fmt.Errorf("there is no operator %q, or it has left already", name)
+		}
+		ids = append(ids, own...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
 }
 
 // toValidators returns the changes to validators that are in the fleet already, by ID.
@@ -128,12 +153,20 @@ func (c *Changes) changed(roster *ledger.Roster, id ledger.ValidatorID) (ledger.
 func (c *Changes) addTo(a *ledger.Amendment, roster *ledger.Roster) error {
 	next := ledger.ValidatorID(len(roster.Validators))
 	for _, m := range c.Add {
+		if m.Role == Operator {
+			a.NewOperators = append(a.NewOperators, m.Party)
+		}
+	}
+	for _, m := range c.Add {
 		if err := m.Check(); err != nil {
 			return err
 		}
 		switch {
+		case m.Role == Operator && operatorOf(roster.Operators, m.Key) >= 0:
+			return fmt.Errorf("%q is an operator already: describe its new validators in a file of their own", m.Name)
+		case m.Role == Operator:
 		case m.Role == Validator:
-			v, err := m.validator(roster.Operators)
+			v, err := m.validator(slices.Concat(roster.Operators, a.NewOperators))
 			if err != nil {
 				return err
 			}
@@ -148,7 +181,7 @@ func (c *Changes) addTo(a *ledger.Amendment, roster *ledger.Roster) error {
 		case m.Role == Auditor:
 			return fmt.Errorf("%q is an auditor already", m.Name)
 		default:
-			return fmt.Errorf("%s %q cannot be added: who the operators and the authority are is fixed at founding", m.Role, m.Name)
+			return fmt.Errorf("%s %q cannot be added: who the authority is was fixed at founding", m.Role, m.Name)
 		}
 	}
 	return nil
@@ -184,7 +217,8 @@ func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkChanges(before, after, &p.Amendment); err != nil {
+	// The log takes a switch to any later protocol, and then stops every validator that does not know it.
+	if err := cmp.Or(after.Protocol.Check(), checkChanges(before, after, &p.Amendment), checkOperators(before, after, &p.Amendment)); err != nil {
 		return nil, err
 	}
 	if err := p.checkKeys(before, after); err != nil {
@@ -204,7 +238,7 @@ func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 func (p *Proposal) checkSize(before *ledger.Roster) error {
 	full := p.Amendment
 	full.Approvals = make([]ledger.Approval, before.Threshold)
-	entry := ledger.Entry{Kind: ledger.Amend, Body: canon.Encode(&full)}
+	entry := full.Entry(ledger.Key{})
 	if err := cmp.Or(entry.Check(0), canon.Decode(entry.Body, new(ledger.Amendment))); err != nil {
 		return fmt.Errorf("the amendment is too large, so split it: %w", err)
 	}
@@ -227,10 +261,11 @@ func (r *Review) describe(a *ledger.Amendment) {
 	}
 	r.describeProcessors()
 	r.describeRules()
+	r.describeOperators()
 }
 
 func (r *Review) describeValidator(id ledger.ValidatorID, v *ledger.Validator) {
-	operators := r.Before.Operators
+	operators := r.After.Operators
 	if !r.Before.Has(id) {
 		r.say("add validator %d of %q, in %q at %q, with key %x and vote key %x…",
 			id, operators[v.Operator].Name, v.Region, v.Address, v.Identity, v.VoteKey[:16])
@@ -259,6 +294,9 @@ func (r *Review) Approve(key keys.Signer) (*Approval, error) {
 	operator := operatorOf(r.Before.Operators, key.Public())
 	if operator < 0 {
 		return nil, errors.New("the key is not that of one of this network's operators")
+	}
+	if !slices.Contains(r.Before.Approvers(), uint16(operator)) {
+		return nil, fmt.Errorf("operator %q has no validator in the fleet, so its approval does not count", r.Before.Operators[operator].Name)
 	}
 	signature, err := key.SignMessage(r.Terms[:])
 	if err != nil {
@@ -291,5 +329,5 @@ func (p *Proposal) Entry(genesis *ledger.Genesis, approvals []*Approval) (ledger
 	if err != nil {
 		return ledger.Entry{}, err
 	}
-	return ledger.Entry{Kind: ledger.Amend, Key: ledger.Key(next.Hash[:]), Body: canon.Encode(&a)}, nil
+	return a.Entry(ledger.Key(next.Hash[:])), nil
 }

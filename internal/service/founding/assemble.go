@@ -59,16 +59,17 @@ func Assemble(charter Charter, descriptors []*Descriptor) (*ledger.Genesis, erro
 	if g.Founded == 0 {
 		return nil, ErrUndated
 	}
-	threshold := cmp.Or(charter.Threshold, 2*len(g.Operators)/3+1)
-	if g.Threshold = uint16(threshold); int(g.Threshold) != threshold {
-		return nil, fmt.Errorf("the threshold cannot be %d", threshold)
-	}
 	for _, m := range members[Processor] {
 		g.Processors = append(g.Processors, ledger.Processor{Party: m.Party, Accounts: m.Accounts, OpeningBalance: m.OpeningBalance})
 	}
 	if g.Validators, err = number(members[Validator], g.Operators); err != nil {
 		return nil, err
 	}
+	approvers := len(ledger.NewRoster(g).Approvers())
+	if charter.Threshold < 0 || charter.Threshold > approvers {
+		return nil, fmt.Errorf("the threshold must be a majority of the %d operators that have validators, not %d", approvers, charter.Threshold)
+	}
+	g.Threshold = uint16(cmp.Or(charter.Threshold, 2*approvers/3+1))
 	if err := g.Check(); err != nil {
 		return nil, err
 	}

@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -126,10 +129,26 @@ func checkPlace(region, address string) error {
 	if !plainName.MatchString(region) {
 		return fmt.Errorf("%.64q is not the name of a region, such as eu-west", region)
 	}
-	if host, _, err := net.SplitHostPort(address); err != nil || host == "" || !plainAddress.MatchString(address) {
-		return fmt.Errorf("%.64q is not an address of the form host:port", address)
+	_, err := normalAddress(address)
+	return err
+}
+
+// normalAddress checks an address, and returns the one spelling that all of its spellings share.
+func normalAddress(address string) (string, error) {
+	host, digits, err := net.SplitHostPort(address)
+	if err != nil || host == "" || !plainAddress.MatchString(address) {
+		return "", fmt.Errorf("%.64q is not an address of the form host:port", address)
 	}
-	return nil
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil || port == 0 {
+		return "", fmt.Errorf("the port of %.64q must be from 1 to 65535", address)
+	}
+	if ip, err := netip.ParseAddr(host); err == nil {
+		host = ip.Unmap().String()
+	} else if strings.Contains(host, ":") || strings.Trim(host, "0123456789.") == "" {
+		return "", fmt.Errorf("%.64q has neither a host's name nor an IP address", address)
+	}
+	return net.JoinHostPort(strings.ToLower(host), fmt.Sprint(port)), nil
 }
 
 // Check verifies every member.
@@ -166,6 +185,9 @@ func checkAddresses(roster *ledger.Roster) error {
 	at := map[string]ledger.ValidatorID{}
 	for _, id := range roster.Fleet {
 		address := roster.Validators[id].Address
+		if normal, err := normalAddress(address); err == nil { // a bad one that is logged already must not bar other changes
+			address = normal
+		}
 		if other, taken := at[address]; taken {
 			return fmt.Errorf("validators %d and %d are both at %s", other, id, address)
 		}

@@ -269,7 +269,8 @@ func TestProposeRefuses(t *testing.T) {
 		"changed twice":       {Remove: ids{0}, Move: map[ledger.ValidatorID]Place{0: {Address: "a:1"}}},
 		"both at":             {Move: map[ledger.ValidatorID]Place{0: {Address: "birch:1"}}},
 		"of the operator of":  {Rekey: map[ledger.ValidatorID]Member{0: generate(folders[1], Validator, "x", "x:1")}},
-		"fixed at founding":   {Add: descriptors[0].Members[:1]},
+		"an operator already": {Add: descriptors[0].Members[:1]},
+		"fixed at founding":   {Add: descriptors[0].Members[5:6]},
 		"an auditor already":  {Add: descriptors[0].Members[4:5]},
 		"there is no auditor": {RemoveAuditors: []string{"nobody"}},
 	} {

@@ -32,7 +32,8 @@ type Readiness struct {
 // Matters reports whether there is anything to judge.
 func (r *Readiness) Matters() bool {
 	before, after := r.Review.Before, r.Review.After
-	return !r.AcceptStall && !slices.Equal(before.Validators, after.Validators) || !r.AcceptLoss && !slices.Equal(before.Fleet, after.Fleet)
+	mayStall := before.Protocol != after.Protocol || !slices.Equal(before.Validators, after.Validators)
+	return !r.AcceptStall && mayStall || !r.AcceptLoss && !slices.Equal(before.Fleet, after.Fleet)
 }
 
 // Check takes a call of the roll under the roster in force. The amendment may come into force together with all that
@@ -53,10 +54,40 @@ func (r *Readiness) Check(inForce *ledger.Roster, present []client.Presence) err
 		errs = append(errs, fmt.Errorf("%w: a seal would need %d validators, and only %d of the new fleet are voting now (not %v)",
 			ErrStall, quorum, voting, absent))
 	}
+	if !r.AcceptStall && before.Protocol != after.Protocol {
+		errs = append(errs, r.checkPrograms(inForce, present))
+	}
 	if !r.AcceptLoss && !slices.Equal(before.Fleet, after.Fleet) {
 		errs = append(errs, r.checkArchives(inForce, present))
 	}
 	return errors.Join(errs...)
+}
+
+// quorumWithSlack is a quorum of n and half of the rest, so that the group still bears a fault.
+func quorumWithSlack(n int) int { return n - (n-ledger.Quorum(n))/2 }
+
+// checkPrograms counts the validators that would go on after a switch of protocol, in the fleet and in each committee as it sits now.
+func (r *Readiness) checkPrograms(inForce *ledger.Roster, present []client.Presence) error {
+	after := r.Review.After
+	params, unready, seated := after.Genesis.Params, slices.Clone(after.Fleet), map[int]int{}
+	for _, p := range present {
+		if i := slices.Index(unready, p.Validator); i >= 0 && p.LatestProtocol >= after.Protocol && stays(inForce, after, p.Validator) {
+			unready = slices.Delete(unready, i, i+1)
+			seated[p.Committee]++
+		}
+	}
+	check := func(group string, ready, size int) error {
+		if ready >= quorumWithSlack(size) {
+			return nil
+		}
+		return fmt.Errorf("%w: %d of %s's %d validators are voting and know protocol %d, and it takes %d; upgrade or start validators %v",
+			ErrStall, ready, group, size, after.Protocol, quorumWithSlack(size), unready)
+	}
+	err := check("the fleet", len(after.Fleet)-len(unready), len(after.Fleet))
+	for c := 0; c < int(params.Committees) && err == nil; c++ {
+		err = check(fmt.Sprint("committee ", c), seated[c], int(params.CommitteeSize))
+	}
+	return err
 }
 
 // checkArchives asks of the new fleet what validators ask of the present one before they prune.

@@ -54,6 +54,25 @@ func checkChanges(before, after *ledger.Roster, a *ledger.Amendment) error {
 	return checkAddresses(after)
 }
 
+// checkOperators is checkChanges for operators, who are known by their names.
+func checkOperators(before, after *ledger.Roster, a *ledger.Amendment) error {
+	for i, p := range a.NewOperators {
+		id := len(before.Operators) + i
+		if slices.ContainsFunc(after.Operators[:id], func(other ledger.Party) bool { return other.Name == p.Name }) {
+			return fmt.Errorf("operator %q has the name of another", p.Name)
+		}
+		if !slices.Contains(after.Approvers(), uint16(id)) {
+			return fmt.Errorf("operator %q must join with a validator", p.Name)
+		}
+	}
+	for i, k := range a.Operators {
+		if slices.ContainsFunc(a.Operators[:i], func(other ledger.OperatorKey) bool { return other.ID == k.ID }) {
+			return fmt.Errorf("operator %q is given two keys", after.Operators[k.ID].Name)
+		}
+	}
+	return nil
+}
+
 // checkKeys makes sure that each key that the amendment brings is new, and comes with its owner's descriptor for this network.
 func (p *Proposal) checkKeys(before, after *ledger.Roster) error {
 	used := keysEverHeld(before)
@@ -74,11 +93,11 @@ func (p *Proposal) checkKeys(before, after *ledger.Roster) error {
 		if before.Has(id) && sameKeys(&before.Validators[id], &v) {
 			continue
 		}
-		if after.Operators[v.Operator] != before.Operators[v.Operator] {
+		if int(v.Operator) < len(before.Operators) && after.Operators[v.Operator] != before.Operators[v.Operator] {
 			return fmt.Errorf("the amendment replaces the key that endorsed validator %d: re-key its operator first", id)
 		}
 		if err := check(fmt.Sprint("validator ", id), v.Identity, func(m *Member) bool {
-			described, err := m.validator(before.Operators)
+			described, err := m.validator(after.Operators)
 			return err == nil && m.Role == Validator && described == v
 		}); err != nil {
 			return err
@@ -120,7 +139,7 @@ func keysEverHeld(roster *ledger.Roster) map[keys.Public]bool {
 		held[v.Identity] = true
 	}
 	for _, a := range roster.Amendments {
-		parties = append(append(parties, a.Processors...), a.Auditors...)
+		parties = append(parties, slices.Concat(a.Processors, a.Auditors, a.NewOperators)...)
 		for _, k := range a.ProcessorKeys {
 			held[k.Key] = true
 		}

@@ -16,12 +16,15 @@ func ParseQuota(quota ledger.Quota, bounds string) (ledger.Quota, error) {
 		"new_accounts": &quota.NewAccounts, "open_holds": &quota.OpenHolds, "frozen_accounts": &quota.FrozenAccounts,
 		"costly_entries": &quota.CostlyEntries, "batch_work": &quota.BatchWork, "hold_seconds": &quota.HoldSeconds,
 	}
+	given := map[string]bool{}
 	for bound := range strings.SplitSeq(bounds, ",") {
 		name, text, _ := strings.Cut(bound, ":")
 		value, err := strconv.ParseUint(text, 10, 64)
 		switch {
 		case err != nil:
 			return quota, fmt.Errorf("%q is not a name and a number, such as open_holds:100000", bound)
+		case given[name]:
+			return quota, fmt.Errorf("%s is given twice", name)
 		case name == "profile_bytes":
 			quota.ProfileBytes = value
 		case narrow[name] == nil:
@@ -31,6 +34,7 @@ func ParseQuota(quota ledger.Quota, bounds string) (ledger.Quota, error) {
 		default:
 			*narrow[name] = uint32(value)
 		}
+		given[name] = true
 	}
 	return quota, quota.Check()
 }
@@ -123,9 +127,26 @@ func (r *Review) describeRules() {
 			}
 		}
 	}
+	if r.After.Protocol != r.Before.Protocol {
+		r.say("switch from protocol %d to %d for good, which stops every program that does not know it", r.Before.Protocol, r.After.Protocol)
+	}
+}
+
+func (r *Review) describeOperators() {
+	before, after := r.Before.Approvers(), r.After.Approvers()
 	for id, operator := range r.After.Operators {
+		if id >= len(r.Before.Operators) {
+			r.say("add operator %d, %q, with key %x", id, operator.Name, operator.Key)
+			continue
+		}
 		if operator.Key != r.Before.Operators[id].Key {
 			r.say("re-key operator %q, to key %x", operator.Name, operator.Key)
+		}
+		switch did, does := slices.Contains(before, uint16(id)), slices.Contains(after, uint16(id)); {
+		case did && !does:
+			r.say("stop counting the approvals of operator %q, which has no validator left", operator.Name)
+		case does && !did:
+			r.say("count the approvals of operator %q again", operator.Name)
 		}
 	}
 	if r.After.Threshold != r.Before.Threshold {

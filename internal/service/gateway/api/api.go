@@ -142,6 +142,9 @@ type Presence struct {
 	Validator  ledger.ValidatorID `json:"validator"`
 	Checkpoint uint64             `json:"checkpoint" doc:"The height of its latest checkpoint."`
 	Archived   uint64             `json:"archived" doc:"The height up to which it keeps every block; zero if it prunes."`
+
+	LatestProtocol ledger.Protocol `json:"latest_protocol" doc:"The last protocol that its program knows."`
+	Committee      int             `json:"committee" doc:"Where it sits by the sealed schedule, or -1."`
 }
 
 // Rotation is the body of POST /v1/rotations.

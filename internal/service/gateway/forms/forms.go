@@ -119,10 +119,12 @@ func setProfile(e *Draft, profile []byte, wellFormed bool) *api.Problem {
 func readAmendment(e *Draft, t jsontext.Token) *api.Problem {
 	var err error
 	e.Body, err = hex.DecodeString(t.String())
-	if err = cmp.Or(err, canon.Decode(e.Body, new(ledger.Amendment)), e.Check(0)); err != nil {
+	var amendment ledger.Amendment
+	if err = cmp.Or(err, canon.Decode(e.Body, &amendment), e.Check(0)); err != nil {
 		return api.Problemf(api.InvalidAmendment,
 			"give an amendment's canonical bytes in hexadecimal, as tidewater amend does: %v", err)
 	}
+	e.Kind = amendment.Kind()
 	return nil
 }
 

@@ -31,7 +31,7 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *call.Upload) (
 			entries[i] = drafts[i].Entry
 			// The gateway cannot judge a roll call, since it knows nothing of the pending amendments that this one may follow.
 			if client.ChangesValidators(&entries[i]) && !drafts[i].AcceptRisks {
-				return nil, api.Problemf(api.MissingField, "a change of validators could stop the log or lose old blocks; "+
+				return nil, api.Problemf(api.MissingField, "a change of validators or of protocol could stop the log or lose old blocks; "+
 					"use tidewater amend submit, which asks the fleet first, or set this to true").At(f.At(i, "accept_risks"))
 			}
 		}

@@ -163,6 +163,17 @@ export function unlessEmpty<T>(format: Format<T>, empty: "" | 0n | false | []): 
   };
 }
 
+/** A field that has no bytes either if it is `empty`, and otherwise follows its tag. */
+export function tagged<T extends number | unknown[]>(tag: number, format: Format<T>, empty: 0n | []): Format<T> {
+  return {
+    read: unlessEmpty(format, empty).read,
+    encode(value) {
+      const isEmpty = Array.isArray(value) ? value.length === 0 : value === 0;
+      return join(isEmpty ? [] : [u8.encode(tag), format.encode(value)]);
+    },
+  };
+}
+
 export function option<T>(format: Format<T>): Format<T | undefined> {
   return {
     read: (json, at) => (json === undefined ? undefined : format.read(json, at)),

@@ -13,6 +13,7 @@ import {
   quotedU64,
   sparse,
   struct,
+  tagged,
   text,
   u8,
   u16,
@@ -115,6 +116,8 @@ const terms = {
   threshold: unlessEmpty(u16, 0n),
   suspensions: listUnlessEmpty(struct({ processor: u16, suspended: bool })),
   processor_keys: listUnlessEmpty(struct({ processor: u16, ...party })),
+  protocol: tagged(1, u8, 0n),
+  new_operators: tagged(2, list(struct(party)), []),
 };
 export const Terms = struct(terms);
 

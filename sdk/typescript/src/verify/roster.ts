@@ -10,6 +10,8 @@ export interface Roster {
   readonly hash: Hex;
   /** By number. A validator that was removed has no key, and its number is never given to another. */
   readonly validators: readonly (VoteKey | undefined)[];
+  /** The operator of each validator. */
+  readonly operatorOf: readonly number[];
   readonly operators: readonly Hex[];
   readonly threshold: number;
   /** The version of the headers that it seals. */
@@ -18,14 +20,25 @@ export interface Roster {
 
 export function found(genesis: Genesis, checkPossession: boolean): Roster {
   const network = digest("genesis", Genesis.encode(genesis));
-  return {
+  return withReachableThreshold({
     network,
     hash: network,
     validators: genesis.validators.map((validator, id) => keyOf(validator, id, checkPossession)),
+    operatorOf: genesis.validators.map((validator) => validator.operator),
     operators: genesis.operators.map((operator) => operator.key),
     threshold: genesis.threshold,
     protocol: "protocol" in genesis ? genesis.protocol : 3,
-  };
+  });
+}
+
+/** The operators whose approvals count. From protocol 4 on, those are the ones with a validator in the fleet. */
+function approversOf(roster: Roster): Set<number> {
+  const active = roster.operatorOf.filter((_, id) => roster.validators[id] !== undefined);
+  return new Set(roster.protocol < 4 ? roster.operators.keys() : active);
+}
+
+function withReachableThreshold(roster: Roster): Roster {
+  return { ...roster, threshold: Math.min(roster.threshold, approversOf(roster).size) };
 }
 
 function keyOf(validator: Validator, id: number, checkPossession: boolean): VoteKey | undefined {
@@ -56,11 +69,16 @@ export function follow(founding: Roster, amendments: Amendment[], known: readonl
 
 function amend(roster: Roster, amendment: Amendment, hash: Hex): Roster {
   checkApprovals(roster, amendment);
+  const protocol = amendment.protocol || roster.protocol;
+  demand(!amendment.protocol || protocol > roster.protocol, "roster", "an amendment can only raise the protocol");
+  demand(roster.protocol >= 4 || !amendment.new_operators.length, "roster", "no operator can join before protocol 4");
   const validators = [...roster.validators];
+  const operatorOf = [...roster.operatorOf];
   for (const change of amendment.validators) {
     const mayChange = change.id === validators.length || validators[change.id] !== undefined;
     demand(mayChange, "roster", `validator ${change.id} is neither in the fleet nor the next to join`);
     validators[change.id] = keyOf(change, change.id, true);
+    operatorOf[change.id] = change.operator;
   }
   const operators = [...roster.operators];
   for (const { id, key } of amendment.operators) {
@@ -68,20 +86,22 @@ function amend(roster: Roster, amendment: Amendment, hash: Hex): Roster {
     operators[id] = key;
   }
   const threshold = amendment.threshold || roster.threshold;
-  const isMajority = 2 * threshold > operators.length && threshold <= operators.length;
-  demand(isMajority, "roster", `the threshold must be a majority of the ${operators.length} operators`);
-  return { ...roster, hash, validators, operators, threshold };
+  operators.push(...amendment.new_operators.map((operator) => operator.key));
+  const next = { ...roster, hash, validators, operatorOf, operators, threshold };
+  const approvers = approversOf(next).size;
+  const isMajority = 2 * threshold > approvers && amendment.threshold <= approvers && approvers > 0;
+  demand(isMajority, "roster", `the threshold must be a majority of the ${approvers} operators`);
+  return withReachableThreshold({ ...next, protocol });
 }
 
 function checkApprovals(roster: Roster, amendment: Amendment): void {
   const count = amendment.approvals.length;
   demand(count >= roster.threshold, "roster", `${count} operators approved an amendment, but ${roster.threshold} must`);
   const terms = digest("terms", Terms.encode(amendment));
-  const seen = new Set<number>();
+  const unheard = approversOf(roster);
   for (const { operator, signature } of amendment.approvals) {
     const key = roster.operators[operator];
-    const valid = key !== undefined && !seen.has(operator) && signedBy(key, terms, signature);
-    demand(valid, "roster", `the approval of operator ${operator} is repeated or forged`);
-    seen.add(operator);
+    const valid = key !== undefined && unheard.delete(operator) && signedBy(key, terms, signature);
+    demand(valid, "roster", `the approval of operator ${operator} is repeated or forged, or does not count`);
   }
 }

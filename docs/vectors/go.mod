@@ -1,0 +1,4 @@
+// The test vectors are a module of their own, so that "go get" of the library does not fetch them.
+module github.com/tidewater-ledger/tidewater/docs/vectors
+
+go 1.26.8

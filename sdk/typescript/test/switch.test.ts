@@ -1,0 +1,32 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { Verifier } from "../src/index.js";
+
+const vector = (name: string) =>
+  readFileSync(new URL(`../../../../docs/vectors/${name}.json`, import.meta.url), "utf8");
+const fresh = (genesis = "genesis") => new Verifier(vector(genesis), { possessionChecked: true });
+
+test("receipts verify on both sides of a switch of protocol", () => {
+  const verifier = fresh();
+  const names = ["upgrade", "after", "operators", "before"];
+  const claims = names.map((name) => verifier.verify(vector(`switch/receipt-${name}`)));
+  assert.deepEqual(
+    claims.map(({ version }) => version),
+    [3, 4, 4, 3],
+  );
+  assert.equal(claims[0]?.entry?.kind, "upgrade");
+});
+
+test("a header must be of its roster's protocol", () => {
+  assert.throws(() => fresh().verify(vector("switch/forged-early")), /seals only version 3/);
+  assert.throws(() => fresh().verify(vector("switch/forged-late")), /seals only version 4/);
+});
+
+test("an operator that has left approves nothing", () => {
+  assert.throws(() => fresh().verify(vector("switch/forged-leaver")), /approval of operator 0/);
+});
+
+test("a dated genesis begins with its own protocol", () => {
+  assert.equal(fresh("switch/dated-genesis").verify(vector("switch/dated-receipt")).version, 4);
+});
