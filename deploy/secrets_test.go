@@ -117,6 +117,7 @@ func testMountedSecrets(t *testing.T, n *e2e.Network) {
 		e2e.Run(t, with([]string{"transfer", "0:0", "0:1", "1"}, caller...)...).Must(t)
 	}
 	awaitService()
+	wantExit(t, 1, "can write the folder of its key", with([]string{"rotate-key"}, caller...)...)
 	renew()
 	awaitService()
 	awaitOK(t, node.URL(n.Validators[3].StatusURL, "/readyz"))

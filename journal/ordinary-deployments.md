@@ -13,6 +13,9 @@ more usual surroundings found these faults at c7b185c.
 | A certificate is renewed | The old one was served until a restart |
 | A gateway listens beyond loopback | It took tokens in the clear, with a warning. The console gave none |
 | A disk is wiped | `node create` vouched again that the validator had never voted |
+| nginx, with its defaults | No byte of a stream of events came in 50 s, and `Link` lost a prefix |
+| An `EventSource` meets a stall | It took the 503 of its next attempt as final |
+| A standby has a replaced key | No alert in seven minutes |
 | Prometheus scrapes every minute | `LogStalled` paged on a healthy log |
 
 **Logs.** Ignoring SIGPIPE would also keep `tidewater statement | head` from ending quietly, and does nothing for a stall. So logs go through a queue of 1 MiB
@@ -36,6 +39,11 @@ So a cut block is refused, and a pair counts only when two readings agree. A wri
 
 **`node create`.** Asking peers whether the log has begun would refuse a founder who is merely late, and says nothing in a blackout, which is when a second creation does harm. So a file outside `data_dir` records it.
 Every start writes that file too, which covers validators that older programs created. It cannot help if it is lost with the disk.
+
+**Long waits.** nginx gives up after 60 s, and a wait could be 120. An interim 102 cannot be sent over the HTTP/1.0 that nginx speaks, and blanks before the body would fix the status too early.
+A proxy on loopback need leave no mark on a request, so the bound cannot be for proxies alone. Every wait now ends at 45 s, and the command line asks again for the rest of its own.
+
+**`Link`.** No one text works both resolved as RFC 8288 says and appended to the gateway's address. The standard won, and programs that append must change.
 
 **Alerts.** Longer windows would have made a short spike page. So each short rate falls back on the last two samples. The first new `LogStalled` took the most changes that any validator showed in a window that had two
 of its samples. That was wrong: one that died in a blackout would have hidden it for minutes. `ValidatorLagging` had the same kind of fault as `LogStalled`: it compared heights that were scraped up to a minute apart.

@@ -124,6 +124,14 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           action: Start it or a standby, and send every unanswered transfer again with the same key.
 
+      - alert: GatewayNotReady
+        expr: last_over_time(tidewater_gateway_ready[3m]) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but cannot be used."
+          action: Its /readyz says why. After a rotation, restart it with the present key. Meanwhile, send its work to another gateway.
+
       - alert: ReceiptsSlow
         expr: histogram_quantile(0.99, rate(tidewater_gateway_wait_seconds_bucket[2m]) or irate(tidewater_gateway_wait_seconds_bucket[7m])) > 2
         for: 2m

@@ -67,6 +67,7 @@ tests:
       - {series: 'tidewater_known_height{instance="a"}', values: 0+600x10 stale _ 7800+600x10}
       - {series: 'tidewater_height{instance="b"}', values: 500+600x23} # as if it were scraped 50 s later
       - {series: 'tidewater_known_height{instance="b"}', values: 500+600x23}
+      - {series: 'tidewater_gateway_ready{instance="g"}', values: 1x10 stale 0 1x10} # a restart
       - {series: 'up{job="tidewater-gateway", instance="g"}', values: 1x10 0 1x11}
       - {series: 'up{job="tidewater-validator", instance="a"}', values: 1x10 0 0 1x10}
     promql_expr_test:
@@ -99,10 +100,11 @@ tests:
       - {series: 'tidewater_gateway_wait_seconds_bucket{instance="g", le="5"}', values: *zero}
       - {series: 'tidewater_gateway_wait_seconds_bucket{instance="g", le="+Inf"}', values: *rising}
       - {series: 'tidewater_gateway_entries_total{instance="g", status="refused"}', values: *rising}
+      - {series: 'tidewater_gateway_ready{instance="g"}', values: *zero}
       - {series: 'up{job="tidewater-gateway", instance="h"}', values: 0x17}
       - {series: 'up{job="tidewater-validator", instance="b"}', values: 0x17}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 17m, exp_samples: [{value: 14}]} # every rule
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 17m, exp_samples: [{value: 15}]} # every rule
 
   - name: old evidence does not page an hour after a gap
     interval: 1m

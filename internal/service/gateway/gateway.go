@@ -12,7 +12,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -62,9 +61,6 @@ type Config struct {
 	Horizon time.Duration
 	// Pace says how much may gather in memory before it is saved in DataDir. The defaults suit any load.
 	Pace diskindex.Pace
-	// Certificate, if not nil, turns TLS on.
-	// It is off by default: see --tls-cert in cmd/tidewater/gateway.go.
-	Certificate *tls.Certificate
 	// Standby leaves the generation with whoever has it until this gateway is given work.
 	// It is off by default: see --standby in cmd/tidewater/gateway.go.
 	Standby    bool
@@ -162,14 +158,15 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 func (g *gateway) server(keyFile *rotation.KeyFile, keyring *memos.Keyring) *server.Server {
 	registry := prometheus.NewRegistry()
 	pay := payments.New(g.view, g.MaxPending, registry)
+	read := &reads.Service{View: g.view, Gate: g.gate}
 	return &server.Server{
-		View: g.view, Gate: g.gate, Certificate: g.Certificate,
+		View: g.view, Gate: g.gate,
 		Payments: pay,
-		Reads:    &reads.Service{View: g.view, Gate: g.gate},
+		Reads:    read,
 		Events:   &events.Service{View: g.view, Gate: g.gate},
 		Messages: messages.New(g.view, pay, keyring),
 		Rotation: &rotation.Service{View: g.view, KeyFile: keyFile},
-		Metrics:  g.metrics(registry),
+		Metrics:  g.metrics(registry, read),
 	}
 }
 

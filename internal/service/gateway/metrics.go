@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"time"
@@ -12,16 +13,23 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/release"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/reads"
 )
 
 // metrics adds the gateway's gauges to a registry, and returns the handler that serves it.
-func (g *gateway) metrics(registry *prometheus.Registry) http.Handler {
+func (g *gateway) metrics(registry *prometheus.Registry, read *reads.Service) http.Handler {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(release.Metric())
 	with := promauto.With(registry)
 	gauge := func(name, help string, value func() uint64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
+	gauge("tidewater_gateway_ready", "1 if /readyz succeeds, and otherwise 0.", func() uint64 {
+		if _, err := read.Ready(context.Background(), nil); err != nil {
+			return 0
+		}
+		return 1
+	})
 	gauge("tidewater_gateway_state", "0 learning, 1 standby, 2 writing.", func() uint64 { return uint64(g.client.Progress().State) })
 	gauge("tidewater_gateway_position", "The highest verified position.", func() uint64 { return g.client.Progress().Position })
 	gauge("tidewater_gateway_event_position", "How far events and statements reach.", g.view.History.Position)

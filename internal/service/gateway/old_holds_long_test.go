@@ -148,7 +148,7 @@ func TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon(t *testing.T) {
 				return false
 			}
 			all = append(all, regexp.MustCompile(`(?s)<Ntry>.*?</Ntry>`).FindAllString(string(text), -1)...)
-			path, _, _ = strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
+			path = api.NextPage(path, response.Header)
 			return path == ""
 		})
 		return all

@@ -91,7 +91,7 @@ func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (ans
 			return err
 		}
 		defer response.Body.Close()
-		next, _, _ = strings.Cut(strings.TrimPrefix(response.Header.Get("Link"), "<"), ">")
+		next = NextPage(path, response.Header)
 		text, err := io.ReadAll(response.Body)
 		if err != nil {
 			return err
@@ -105,6 +105,16 @@ func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (ans
 		err = nil
 	}
 	return answer, next, err
+}
+
+// NextPage returns the path to which the answer for a path links, or "" if it is the last page. A link has only a query.
+func NextPage(path string, answer http.Header) string {
+	query, _, linked := strings.Cut(strings.TrimPrefix(answer.Get("Link"), "<"), ">")
+	if !linked {
+		return ""
+	}
+	path, _, _ = strings.Cut(path, "?")
+	return path + query
 }
 
 // Receive waits for the first payment or return to the processor after a position. The message is nil if none came.
@@ -228,6 +238,10 @@ func (c *Caller) call(ctx context.Context, method, path string, request []byte, 
 const jsonType = "application/json"
 
 func (c *Caller) open(ctx context.Context, method, url, path, mediaType string, body []byte) (*http.Response, error) {
+	return waitOut(path, func(path string) (*http.Response, error) { return c.ask(ctx, method, url, path, mediaType, body) })
+}
+
+func (c *Caller) ask(ctx context.Context, method, url, path, mediaType string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(url, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ type Answer[T any] struct{ Body T }
 
 // Deadline is the parameter of every call that may have to wait.
 type Deadline struct {
-	Wait string `query:"wait" default:"10s" doc:"How long to wait at most, such as 500ms or 30s; up to 2m."`
+	Wait string `query:"wait" default:"10s" doc:"How long to wait at most, such as 500ms or 30s; up to 2m. One of over 45s ends then, before a proxy would give up: ask again."`
 }
 
 // MaxWait returns the parameter as it was given.

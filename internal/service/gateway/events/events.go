@@ -55,9 +55,10 @@ func (s *Service) Events(_ context.Context, in *eventsInput) (*huma.StreamRespon
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		r, w := humago.Unwrap(ctx)
 		s.Gate.Using(admission.Streams, w, r, func() {
-			w.Header().Set("Content-Type", "text/event-stream")
-			w.Header().Set("Cache-Control", "no-store")
-			s.stream(r, w, after)
+			setHeaders(w.Header())
+			if r.Method != http.MethodHead {
+				s.stream(r, w, after)
+			}
 		})
 	}}, nil
 }

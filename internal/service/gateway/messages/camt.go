@@ -30,7 +30,7 @@ const holdsAtOnce = 10_000
 // xmlPage is an xmlAnswer that may have a sequel.
 type xmlPage struct {
 	ContentType string `header:"Content-Type" hidden:"true"`
-	Link        string `header:"Link" doc:"Leads to the next page, with rel=next, unless this is the last."`
+	Link        string `header:"Link" doc:"Leads to the next page, with rel=next, unless this is the last. It is relative to the URL of the request."`
 	Body        []byte
 }
 
@@ -96,7 +96,7 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 
 	out := &xmlPage{ContentType: MediaType}
 	if page.More {
-		out.Link = in.nextPage(p.Account, page.Through)
+		out.Link = in.nextPage(page.Through)
 	}
 	out.Body, err = s.scheme.Statement(&statement, time.Now())
 	if errors.Is(err, iso20022.ErrTooLarge) {
@@ -291,7 +291,7 @@ func (s *Service) entryOf(line *history.Line, hold *history.Event, last uint64) 
 	return entry, nil
 }
 
-func (in *statementMessageInput) nextPage(account ledger.Account, after uint64) string {
+func (in *statementMessageInput) nextPage(after uint64) string {
 	query := url.Values{
 		"after": {strconv.FormatUint(after, 10)}, "limit": {strconv.Itoa(in.Limit)}, "page": {strconv.Itoa(in.Page + 1)},
 	}
@@ -300,5 +300,5 @@ func (in *statementMessageInput) nextPage(account ledger.Account, after uint64) 
 			query.Set(name, value)
 		}
 	}
-	return fmt.Sprintf(`<%s%s?%s>; rel="next"`, StatementsPath, account, query.Encode())
+	return fmt.Sprintf(`<?%s>; rel="next"`, query.Encode()) // with no path, it keeps a proxy's prefix
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -136,6 +137,10 @@ func (r *KeyFile) join(ctx context.Context, key ledger.Key, fresh bool) (*rotati
 			"the next; start it with the key file that tidewater keygen --pkcs11 wrote")
 	}
 	if fresh {
+		if err := unix.Access(filepath.Dir(r.file), unix.W_OK); err != nil {
+			return nil, api.Problemf(api.InvalidParameter, "the next key could not be saved beside %s: %v; "+
+				"rotate at a gateway that can write the folder of its key", r.file, err)
+		}
 		unlock, err := r.lock()
 		if err != nil {
 			return nil, err

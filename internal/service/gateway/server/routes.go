@@ -6,8 +6,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/events"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/forms"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
@@ -49,7 +50,7 @@ func (s *Server) routes(r router) {
 		"Read a page of a statement as a camt.053", s.Messages.StatementMessage)
 	get(read, messages.Path, "getMessage",
 		"Wait for the next payment or return to you, as a pacs.008 or pacs.004", s.Messages.Deliver)
-	get(read, "/v1/events", "streamEvents",
+	get(read, events.Path, "streamEvents",
 		"Follow every debit, credit and hold, in order and without gaps", s.Events.Events)
 	get(read, "/v1/status", "getStatus", "Describe the gateway", s.Reads.Status)
 
@@ -111,6 +112,7 @@ func (s *Server) handler() http.Handler {
 		mux.ServeHTTP(w, r)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w = events.ForEventSource(w, r)
 		if !s.running.TryRLock() {
 			call.Refuse(w, call.ProblemOf(client.ErrClosed))
 			return
@@ -125,17 +127,17 @@ func (s *Server) handler() http.Handler {
 }
 
 func unrouted(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) {
-	for _, method := range []string{http.MethodGet, http.MethodPost} {
-		if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
-			w.Header().Set("Allow", method)
-			call.Refuse(w, api.Problemf(api.WrongMethod, "use %s for this path", method))
-			return
-		}
+	allowed := slices.DeleteFunc([]string{http.MethodGet, http.MethodHead, http.MethodPost}, func(method string) bool {
+		_, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL})
+		return pattern == "/"
+	})
+	if len(allowed) > 0 {
+		w.Header().Set("Allow", strings.Join(allowed, ", "))
+		call.Refuse(w, api.Problemf(api.WrongMethod, "use %s for this path", strings.Join(allowed, " or ")))
+		return
 	}
 	call.Refuse(w, api.Problemf(api.NoSuchCall, "there is no such call; /openapi.json lists them all"))
 }
-
-const maxWait = 2 * time.Minute
 
 // get registers a call without a body.
 func get[I, O any](a group, path, id, summary string, handle func(context.Context, *I) (*O, error)) {
@@ -183,10 +185,9 @@ func register[I, O any](a group, op huma.Operation, handle func(context.Context,
 	a.protect(&op)
 	huma.Register(a.API, op, func(ctx context.Context, in *I) (*O, error) {
 		if d, ok := any(in).(interface{ MaxWait() string }); ok {
-			wait, err := time.ParseDuration(d.MaxWait())
-			if err != nil || wait < 0 || wait > maxWait {
-				return nil, api.Problemf(api.InvalidParameter,
-					"give a time from 0s to 2m, such as 500ms or 30s").At("wait")
+			wait, err := api.HoldFor(d.MaxWait())
+			if err != nil {
+				return nil, err
 			}
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, wait)

@@ -3,7 +3,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -25,9 +24,8 @@ const stopTimeout = 2 * time.Second
 
 // Server passes each call to the service that answers it.
 type Server struct {
-	View        *view.View
-	Gate        *admission.Gate
-	Certificate *tls.Certificate // if not nil, it turns TLS on
+	View *view.View
+	Gate *admission.Gate
 
 	Payments *payments.Service
 	Reads    *reads.Service
@@ -52,12 +50,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) (err error) {
 			s.Gate.Note(c, state)
 		},
 		ConnContext: admission.ConnContext,
-	}
-	if s.Certificate != nil {
-		// Only HTTP/1 has one request on a connection, so that a bound on connections bounds all that they hold.
-		listener = tls.NewListener(listener, &tls.Config{
-			Certificates: []tls.Certificate{*s.Certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"},
-		})
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(headListener{listener}) }()
