@@ -38,7 +38,7 @@ func mountSecret(t *testing.T, dir string, files map[string][]byte) {
 			must(t, os.Symlink(filepath.Join("..data", name), filepath.Join(dir, name)))
 		}
 	}
-	must(t, os.Chmod(fresh, 0o555))
+	must(t, os.Chmod(fresh, 0o111)) // some folders of keys cannot even be listed
 	must(t, os.Symlink(fresh, filepath.Join(dir, "..next")))
 	must(t, os.Rename(filepath.Join(dir, "..next"), filepath.Join(dir, "..data")))
 	if old != "" {
@@ -115,9 +115,9 @@ func testMountedSecrets(t *testing.T, n *e2e.Network) {
 			})
 		}
 		e2e.Run(t, with([]string{"transfer", "0:0", "0:1", "1"}, caller...)...).Must(t)
+		wantExit(t, 1, "can write the folder of its key", with([]string{"rotate-key"}, caller...)...)
 	}
 	awaitService()
-	wantExit(t, 1, "can write the folder of its key", with([]string{"rotate-key"}, caller...)...)
 	renew()
 	awaitService()
 	awaitOK(t, node.URL(n.Validators[3].StatusURL, "/readyz"))

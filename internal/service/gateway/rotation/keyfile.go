@@ -113,6 +113,9 @@ func (r *KeyFile) unfinished() (key ledger.Key, next keys.Signer, err error) {
 		return key, nil, nil
 	}
 	files, err := os.ReadDir(filepath.Dir(r.file))
+	if err != nil && r.checkWritable() != nil { // no rotation can have begun there
+		return key, nil, nil
+	}
 	for _, file := range files {
 		if name, ok := strings.CutPrefix(file.Name(), filepath.Base(r.file)+nextSuffix); ok && key.UnmarshalText([]byte(name)) == nil {
 			saved, err := config.LoadLongTermKey(r.path(nextSuffix, key), config.Processor)
@@ -124,6 +127,8 @@ func (r *KeyFile) unfinished() (key ledger.Key, next keys.Signer, err error) {
 	}
 	return key, nil, err
 }
+
+func (r *KeyFile) checkWritable() error { return unix.Access(filepath.Dir(r.file), unix.W_OK) }
 
 // join returns the rotation with this key if it is unfinished, and otherwise, if fresh is set, begins it.
 func (r *KeyFile) join(ctx context.Context, key ledger.Key, fresh bool) (*rotation, error) {
@@ -137,7 +142,7 @@ func (r *KeyFile) join(ctx context.Context, key ledger.Key, fresh bool) (*rotati
 			"the next; start it with the key file that tidewater keygen --pkcs11 wrote")
 	}
 	if fresh {
-		if err := unix.Access(filepath.Dir(r.file), unix.W_OK); err != nil {
+		if err := r.checkWritable(); err != nil {
 			return nil, api.Problemf(api.InvalidParameter, "the next key could not be saved beside %s: %v; "+
 				"rotate at a gateway that can write the folder of its key", r.file, err)
 		}
