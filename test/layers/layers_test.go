@@ -34,7 +34,7 @@ var layers = [][]string{
 	{gateway + "api", gateway + "history", gateway + "iso20022", gateway + "tokens"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
-	{"internal/lab/testdisk", "internal/runtime/hsm"},
+	{"internal/lab/testdisk", "internal/runtime/hsm", "internal/runtime/escape"},
 	{"internal/runtime/certificate", "internal/runtime/dial", "internal/runtime/logsink"},
 	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/disk", "internal/runtime/format", "internal/runtime/release", "internal/lab/harm", "internal/lab/expected"},
 	// From here down, all but keys is pure.

@@ -7,6 +7,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,6 +123,7 @@ type auditor struct {
 	beyond    *proof.Block
 	before    *ledger.Books // as they were before beyond
 	settleDue time.Time
+	stamp     keySalt // of the saved progress
 	// authorityNamed is whether an entry has named an account of the authority, which is listed only then.
 	authorityNamed bool
 }
@@ -185,15 +187,18 @@ func open(o Options) (*auditor, error) {
 		return nil, err
 	}
 	a.report = Report{Network: a.founding.Network, Totals: saved.Totals, ResumedAt: saved.Totals.Position, Repeats: saved.Repeats}
-	a.net, a.authorityNamed = saved.Net, saved.AuthorityNamed
+	a.net, a.authorityNamed, a.stamp = saved.Net, saved.AuthorityNamed, cmp.Or(saved.Stamp, saved.KeySalt)
 	if a.keys, err = openKeyLog(o.State, saved.KeyFiles, saved.KeySalt); err != nil {
 		return nil, err
 	}
-	if a.exports, err = openExports(o.Files, saved.Exports); err != nil {
+	if a.exports, err = openExports(o.Files, o.State, saved.Exports); err != nil {
 		return nil, errors.Join(err, a.keys.close())
 	}
 	if err := a.loadSent(); err != nil {
 		return nil, errors.Join(err, a.close())
+	}
+	if o.State != "" && saved.Exports == (extents{}) && a.exports.headsAPipe() {
+		a.settleDue = time.Time{} // or a crash before the first save would put a second heading among the rows
 	}
 	return a, nil
 }

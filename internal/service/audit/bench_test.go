@@ -19,7 +19,7 @@ func BenchmarkAudit(b *testing.B) {
 		EpochRounds: 120, BLS: true, Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 },
 	}).Sealer()
 	raw := filepath.Join(b.TempDir(), "raw")
-	out, err := openExports(Files{Raw: raw}, extents{})
+	out, err := openExports(Files{Raw: raw}, "", extents{})
 	for traffic := s.Traffic(1); err == nil && s.State.Height() <= blocks+1; s.Seal(traffic.Transfers(bundles, each)...) {
 		err, s.Blocks = out.block(s.Blocks[0], 0), nil
 	}

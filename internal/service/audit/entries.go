@@ -3,9 +3,9 @@ package audit
 import (
 	"encoding/hex"
 	"strconv"
-	"strings"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -43,7 +43,7 @@ func appendEntry(row []byte, l *ledger.Logged) []byte {
 	}
 	row = appendNumber(append(row, ','), l.Returns)
 	if l.Reference != "" {
-		row = append(append(append(row, '"'), strings.ReplaceAll(l.Reference, `"`, `""`)...), '"')
+		row = escape.AppendCell(row, l.Reference)
 	}
 	return append(hex.AppendEncode(append(row, ','), []byte(l.Memo)), '\n')
 }

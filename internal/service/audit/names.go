@@ -45,6 +45,24 @@ func (o *Options) CheckNames() error {
 			return fmt.Errorf("%w: %s belongs to the audit that is saved in %s", ErrSameFile, export, state)
 		}
 	}
+	return checkFolder(o.State)
+}
+
+// checkFolder refuses a state that would stand where another audit keeps a file, and one that has a folder where it needs a file.
+func checkFolder(state string) error {
+	if state == "" {
+		return nil
+	}
+	for folder := resolve(state, maxLinks); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+		if other, found := stateWith(folder); found {
+			return fmt.Errorf("%w: %s belongs to the audit that is saved in %s", ErrSameFile, folder, other)
+		}
+	}
+	for _, name := range filesOf(state) {
+		if info, err := os.Stat(name); err == nil && info.IsDir() && name != keysIn(state) {
+			return fmt.Errorf("%w: %s is a folder, so progress could not be saved in %s", ErrSameFile, name, state)
+		}
+	}
 	return nil
 }
 
@@ -72,6 +90,9 @@ func (o *Options) written() (names []string) {
 			names = append(names, ownerOf(resolve(export, maxLinks)))
 		}
 	}
+	if draft := draftOf(o.Files.Balances); draft != "" {
+		names = append(names, draft)
+	}
 	if o.State != "" {
 		names = append(append(names, o.State), filesOf(o.State)...)
 	}
@@ -80,7 +101,7 @@ func (o *Options) written() (names []string) {
 
 // filesOf names all that an audit keeps in its folder.
 func filesOf(state string) []string {
-	names := []string{lockIn(state), progressIn(state), nextProgressIn(state), sentIn(state), keysIn(state)}
+	names := []string{lockIn(state), progressIn(state), nextProgressIn(state), sentIn(state), tornIn(state), keysIn(state)}
 	for i := range keyShards {
 		names = append(names, shardIn(keysIn(state), i))
 	}

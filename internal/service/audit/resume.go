@@ -24,6 +24,8 @@ import (
 // replaced atomically, after the keys and exports that it measures are durable. Whatever a crash leaves
 // in those beyond its measures is written over.
 type progress struct {
+	Version        int
+	Stamp          keySalt // drawn for each save. Version 0 has none, and KeySalt stands in
 	Settings       string
 	Totals         Totals
 	AuthorityNamed bool
@@ -34,6 +36,9 @@ type progress struct {
 	Exports        extents
 	Snapshot       []byte
 }
+
+// progressVersion is the version that is written. All before it are read too.
+const progressVersion = 1
 
 func progressIn(state string) string { return filepath.Join(state, "progress") }
 
@@ -54,7 +59,9 @@ func (a *auditor) save() error {
 	if err := errors.Join(err, a.exports.sync()); err != nil {
 		return err
 	}
+	a.stamp = newKeySalt()
 	head, err := json.Marshal(progress{
+		Version: progressVersion, Stamp: a.stamp,
 		Settings: a.settings(), Totals: a.report.Totals, AuthorityNamed: a.authorityNamed, Net: a.net,
 		KeyFiles: keyFiles, KeySalt: a.keys.salt, Repeats: a.report.Repeats, Exports: a.exports.extents(), Snapshot: canon.Encode(a.state.Snapshot()),
 	})
@@ -73,7 +80,10 @@ func (a *auditor) save() error {
 	if err := errors.Join(err, o.sync(), o.close()); err != nil {
 		return err
 	}
-	return durable.Rename(o.file.Name(), progressIn(a.State))
+	if err := durable.Rename(o.file.Name(), progressIn(a.State)); err != nil {
+		return err
+	}
+	return a.writeSent(a.exports.sent)
 }
 
 // load sets the state to the saved one, or to genesis if there is none.
@@ -110,7 +120,13 @@ func (a *auditor) restore(file *os.File) (*progress, error) {
 	var p progress
 	var snapshot chain.Snapshot
 	head, err := readRecord(r)
-	if err := errors.Join(err, json.Unmarshal(head, &p), canon.Decode(p.Snapshot, &snapshot)); err != nil {
+	var known struct{ Version uint64 } // alone, since any other field may have changed
+	if err := errors.Join(err, json.Unmarshal(head, &known)); err != nil {
+		return nil, err
+	} else if known.Version > progressVersion {
+		return nil, fmt.Errorf("it is of version %d, and this program reads only up to version %d", known.Version, progressVersion)
+	}
+	if err := errors.Join(json.Unmarshal(head, &p), canon.Decode(p.Snapshot, &snapshot)); err != nil {
 		return nil, err
 	}
 	if p.KeySalt == (keySalt{}) || len(p.KeyFiles) != keyShards {
@@ -148,10 +164,10 @@ type sent struct{ position, height uint64 }
 
 func sentIn(state string) string { return filepath.Join(state, "sent") }
 
-// encode ends with a checksum that holds only for the audit with this salt.
-func (s sent) encode(salt keySalt) []byte {
+// encode ends with a checksum that holds only beside the progress with this stamp.
+func (s sent) encode(stamp keySalt) []byte {
 	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.position), s.height)
-	sum := sha256.Sum256(fmt.Append(nil, salt, data))
+	sum := sha256.Sum256(fmt.Append(nil, stamp, data))
 	return append(data, sum[:]...)
 }
 
@@ -160,16 +176,18 @@ func (a *auditor) saveSent() error {
 	if a.State == "" || now.position < a.exports.sent.position {
 		return nil
 	}
-	o, err := openOutput(sentIn(a.State), extent{})
-	o.write(now.encode(a.keys.salt))
-	if err := errors.Join(err, o.sync(), o.close(), durable.SyncDir(a.State)); err != nil {
-		return fmt.Errorf("%w: %w", errOutput, err)
-	}
-	return nil
+	return a.writeSent(now)
 }
 
-// loadSent deletes a file that is torn, another audit's, or from beyond the next block, as when a backup has been copied over
-// the folder. A pipe then gets rows twice, as after any crash, and misses none. If the file stayed, later progress could fit it.
+// writeSent follows every save too, so that any backup has the file, and replaces a later one.
+func (a *auditor) writeSent(s sent) error {
+	o, err := openOutput(sentIn(a.State), extent{})
+	o.write(s.encode(a.stamp))
+	return errors.Join(err, o.sync(), o.close(), durable.SyncDir(a.State))
+}
+
+// loadSent ignores a file that is torn, or that followed another save, as when a backup has been copied over
+// the folder. A pipe then gets rows twice, as after any crash, and misses none.
 func (a *auditor) loadSent() error {
 	if a.State == "" {
 		return nil
@@ -182,10 +200,9 @@ func (a *auditor) loadSent() error {
 	}
 	if len(data) >= 16 {
 		s := sent{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}
-		if bytes.Equal(data, s.encode(a.keys.salt)) && s.height <= a.state.Height()+1 {
+		if bytes.Equal(data, s.encode(a.stamp)) && s.height <= a.state.Height()+1 {
 			a.exports.sent = s
-			return nil
 		}
 	}
-	return errors.Join(os.Remove(sentIn(a.State)), durable.SyncDir(a.State))
+	return nil
 }
