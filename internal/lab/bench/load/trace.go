@@ -1,8 +1,6 @@
 package load
 
 import (
-	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -23,39 +21,27 @@ type Trace struct {
 	// nil unless a comment at the top gives it.
 	Processors, Accounts, OpeningBalance *int64
 
-	csv     *csv.Reader
-	skipped int // lines read before csv took over
-	last    time.Duration
+	table *table
+	first *Row // until Next has given it
+	last  time.Duration
 }
 
-const traceColumns = "at_us,key,from,to,amount"
-
-// NewTrace reads the lines that come before the first row.
-func NewTrace(r io.Reader) (*Trace, error) {
-	t, buffered := new(Trace), bufio.NewReaderSize(r, 1<<20)
-	for {
-		next, _ := buffered.Peek(1) // an error comes again with the first row
-		if len(next) == 0 || '0' <= next[0] && next[0] <= '9' {
-			break
-		}
-		line, err := buffered.ReadSlice('\n')
-		if t.skipped++; err == nil || errors.Is(err, io.EOF) {
-			err = t.readHeading(strings.TrimSpace(string(line)))
-		}
-		if err != nil {
-			return nil, fmt.Errorf("trace, line %d: %w", t.skipped, err)
-		}
+// NewTrace reads as far as the first row.
+func NewTrace(r io.Reader) (_ *Trace, err error) {
+	t, first := new(Trace), new(Row)
+	if t.table, err = newTable(r, []string{"at_us", "key", "from", "to", "amount"}, t.readComment); err != nil {
+		return nil, fmt.Errorf("trace, %w", err)
 	}
-	t.csv = csv.NewReader(buffered)
-	t.csv.Comment, t.csv.FieldsPerRecord, t.csv.ReuseRecord = '#', -1, true
+	if err := t.Next(first); errors.Is(err, io.EOF) {
+		return nil, errors.New("the trace has no rows")
+	} else if err != nil {
+		return nil, err
+	}
+	t.first, t.table.comment = first, func(string) error { return nil }
 	return t, nil
 }
 
-func (t *Trace) readHeading(line string) error {
-	comment, isComment := strings.CutPrefix(line, "#")
-	if !isComment && line != "" && line != traceColumns {
-		return fmt.Errorf("the columns must be %s, not %.60q", traceColumns, line)
-	}
+func (t *Trace) readComment(comment string) error {
 	settings := map[string]**int64{"processors": &t.Processors, "accounts": &t.Accounts, "opening_balance": &t.OpeningBalance}
 	for field := range strings.FieldsSeq(comment) {
 		if name, text, ok := strings.Cut(field, "="); ok && settings[name] != nil {
@@ -74,15 +60,18 @@ func (*Trace) Repeats() bool { return true }
 
 // Next implements Source.
 func (t *Trace) Next(row *Row) error {
-	fields, err := t.csv.Read()
+	if t.first != nil {
+		*row, t.first = *t.first, nil
+		return nil
+	}
+	fields, err := t.table.next()
 	if errors.Is(err, io.EOF) {
 		return io.EOF
 	} else if err != nil {
-		return fmt.Errorf("trace, after its first %d lines: %w", t.skipped, err)
+		return fmt.Errorf("trace, %w", err)
 	}
 	if err := t.parse(fields, row); err != nil {
-		line, _ := t.csv.FieldPos(0)
-		return fmt.Errorf("trace, line %d: %w", t.skipped+line, err)
+		return fmt.Errorf("trace, %w", t.table.at(err))
 	}
 	return nil
 }
@@ -91,9 +80,6 @@ func (t *Trace) Next(row *Row) error {
 const maxTime = 7 * 24 * time.Hour
 
 func (t *Trace) parse(fields []string, row *Row) error {
-	if len(fields) != 5 {
-		return fmt.Errorf("%d fields, not the five of %s", len(fields), traceColumns)
-	}
 	micros, err := strconv.ParseInt(fields[0], 10, 64)
 	if err != nil || micros < 0 || micros > maxTime.Microseconds() {
 		return fmt.Errorf("time %.30q is not a number of microseconds within a week of the start", fields[0])
