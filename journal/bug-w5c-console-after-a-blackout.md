@@ -37,5 +37,10 @@ said "Nothing sealed" while payments committed. After all clocks had been fast a
 validator had been cut off said "ok" for a few seconds, and gave 404 for a confirmed position. The last two came with the rule of two clocks.
 Both are mended: the console's clock now counts only if the source's was far from the header's time, and then only for the top line and never for a 404. A block from the future means a stall. Each has a case in the test of new blocks.
 
-**Still open.** The first of the three. A console that shares a fast clock with the only validator that it follows sees just what it would if the clock were right and that validator steadily behind. We chose the false alarm,
-since the other choice gives 404 for confirmed positions. Its case is expected to fail. Likewise, if a console's clock is slow by just as much as its one validator is behind, its top line says "ok" for a few seconds.
+**The first of the three.** A console that shares a fast clock with the only validator that it follows sees just what it would if the clock were right and that validator steadily behind. We first chose the false alarm,
+since the other choice gives 404 for confirmed positions. That missed a third choice: it now says that it does not know, and gives both causes. If a console's clock is slow by just as much as its one validator is behind, its top line still says "ok" for a few seconds.
+
+**The same mistake elsewhere.** A second in which the followed validator was paused was drawn as no entries: `200,0,0,197` under a steady load. It is now a gap, which later blocks fill by their own times.
+"Nothing sealed" was said while the console was only waiting for an answer, and "a quorum seems to run" of validators that it did not watch. Health that was hours old was shown to a returning browser.
+The page showed position 0, epoch 0 and leader 0 before any block, and called silent gateways idle. See `TestASecondHasOnlyTheRateThatBlocksShow`, `TestWhatTheConsoleHasNotHeardIsNoHalt`,
+`TestOldHealthIsNotShown` and `TestASilentGatewayIsNotIdleAndItsWaitsAreNotLost`.

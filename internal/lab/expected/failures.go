@@ -45,11 +45,6 @@ var failures = []failure{
 		reason: "H12a: seals are checked on the protocol's goroutine, so only 128 old blocks are fetched in a second",
 	},
 	{
-		test:   "TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds/both_clocks,_fast",
-		limit:  "it says that the log moves",
-		reason: "W5c: it sees just what it would if its clock were right, and its validator a minute behind",
-	},
-	{
 		test:   "TestALoggedKeyConfirmsNoGuessOfATxId",
 		limit:  "no guess is confirmed",
 		reason: "S5b: a gateway with a new key and an empty folder must derive the same key, so anyone can",

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 )
 
@@ -108,8 +107,9 @@ func TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds(t *testing.T) {
 		ends := test.ends && name != "a fast source" // the console's own clock makes the log move, but is no ground for a 404
 		right := p.knowsEnd(p.heard) == ends && (verdict.Level == "bad") != test.ends && p.heard.Sub(p.advanced) < time.Hour
 		if name == "both clocks, fast" { // the same figures as for "catching up"
-			t.Run(name, func(t *testing.T) { expected.Require(t, right, "it says %q", verdict.Text) })
-		} else if !right {
+			right = !p.knowsEnd(p.heard)
+		}
+		if unknown := name == "both clocks, fast" || name == "catching up"; !right || unknown != strings.HasPrefix(verdict.Text, "It is not known") {
 			t.Errorf("%s: it knows the end: %v, and says %v", name, !test.ends, verdict)
 		}
 	}

@@ -75,6 +75,7 @@ func New(config Config) (*Console, error) {
 		client: &http.Client{Timeout: askTimeout, Transport: &http.Transport{DialContext: dial.Context, IdleConnTimeout: attention}},
 	}
 	c.picture = newPicture(c.founding, config.StatusURLs)
+	c.picture.gateways.Watched = len(config.Gateways)
 	for _, t := range c.picture.targets {
 		c.urls = append(c.urls, t.url)
 	}

@@ -272,7 +272,6 @@ func TestOneStatusPortCannotBlindTheConsole(t *testing.T) {
 		t.Errorf("seven validators are at height 21, and the picture at %d, in epoch %d", p.height, p.plan.Epoch)
 	}
 
-	p.sealedAt, p.sampledAt = start, start
 	p.addSample(nil, histogram{math.MaxFloat64: 1, math.Inf(1): 1})
 	if _, err := json.Marshal(p.view(start)); err != nil {
 		t.Error(err)

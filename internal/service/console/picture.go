@@ -29,6 +29,7 @@ type picture struct {
 	source   node.Status
 	heard    time.Time // when it last answered
 	advanced time.Time // when the height last grew
+	grew     time.Time // when the source last learned of a block, however old by its date
 	doubted  bool      // that rests on the console's clock, against the source's
 	height   uint64
 	position uint64
@@ -40,10 +41,11 @@ type picture struct {
 	replan   bool     // a leader, a bench or the epoch may have changed since the plan was read
 
 	samples []sample
-	// Since the last sample.
-	fences     int
-	sampledAt  time.Time // sealedAt, as it was then
-	sampledPos uint64
+	sampled bool // since the first block
+	rates   rates
+	fences  int // since the last sample
+	// How many gateways are watched, and how many of them answered for the last sample.
+	gateways gateways
 }
 
 // target is one status port.
@@ -51,6 +53,7 @@ type target struct {
 	url    string
 	id     int // -1 until it has answered, unless it was given
 	health health
+	asked  time.Time
 	behind uint64 // seals, when it was last asked
 }
 
@@ -66,11 +69,11 @@ const (
 )
 
 type sample struct {
-	Entries float64 `json:"entries"`
-	Fences  int     `json:"fences,omitzero"`
-	Median  float64 `json:"p50_ms,omitzero"`
-	P99     float64 `json:"p99_ms,omitzero"`
-	Sealing float64 `json:"sealing_ms,omitzero"` // the median time from when a block was due until its seal
+	Entries *float64 `json:"entries,omitzero"` // a second; nil if that is not known
+	Fences  int      `json:"fences,omitzero"`
+	Median  float64  `json:"p50_ms,omitzero"`
+	P99     float64  `json:"p99_ms,omitzero"`
+	Sealing float64  `json:"sealing_ms,omitzero"` // the median time from when a block was due until its seal
 }
 
 // move is a change of committee, where -1 is no seat.
@@ -115,6 +118,15 @@ func (p *picture) report(i int, status *node.Status, head uint64) {
 	}
 }
 
+// expire forgets the health of those who have not been asked since a time, as happens while no browser watches.
+func (p *picture) expire(since time.Time) {
+	for i := range p.targets {
+		if t := &p.targets[i]; t.asked.Before(since) {
+			t.health, t.behind = unknown, 0
+		}
+	}
+}
+
 // misled reports whether more of the voters lag than a seal could do without, so that the blocks which
 // the picture was given cannot have been real.
 func (p *picture) misled() bool {
@@ -128,7 +140,7 @@ func (p *picture) misled() bool {
 // forget starts the picture afresh, but for its charts.
 func (p *picture) forget() {
 	fresh := newPicture(p.roster, nil)
-	fresh.targets, fresh.samples, fresh.heard = p.targets, p.samples, p.heard
+	fresh.targets, fresh.samples, fresh.heard, fresh.gateways = p.targets, p.samples, p.heard, p.gateways
 	for i := range fresh.targets {
 		fresh.targets[i].health, fresh.targets[i].behind = unknown, 0
 	}
@@ -160,6 +172,9 @@ func (p *picture) sealedBy(b *node.Block, now time.Time) time.Time {
 	if p.source.Current {
 		delay = b.Committed.Sub(b.Time)
 	}
+	if age := cmp.Or(p.source.Time, now).Sub(b.Committed); p.source.Current && age > -p.patience() {
+		p.grew = now.Add(-max(age, 0))
+	}
 	ages := []time.Duration{cmp.Or(p.source.Time, now).Sub(b.Time.Add(min(delay, p.patience())))}
 	if p.doubted = delay > p.patience() && ages[0] > p.patience(); p.doubted {
 		ages = append(ages, now.Sub(b.Time))
@@ -187,6 +202,7 @@ func (p *picture) addBlock(b *node.Block, now time.Time) {
 		p.epoch = b.Epoch
 		clear(p.views)
 	}
+	p.rates.add(b)
 	p.fences += p.grid.add(b, b.Height == p.height+1)
 	for _, slot := range b.Slots {
 		if c := int(slot.Committee); c < len(p.views) && slot.View > p.views[c] {
@@ -239,18 +255,15 @@ func millis(seconds float64) float64 {
 // addSample closes a second.
 func (p *picture) addSample(waits, sealing histogram) {
 	s := sample{Fences: p.fences, Median: millis(waits.quantile(0.5)), P99: millis(waits.quantile(0.99)), Sealing: millis(sealing.quantile(0.5))}
-	// The headers' own clock says how long these entries took to come. By the console's, a steady rate
-	// would jump with every seal that fell just outside its second.
-	if took := p.sealedAt.Sub(p.sampledAt); took > 0 {
-		s.Entries = float64(p.position-p.sampledPos) / took.Seconds()
-	}
-	if !p.sampledAt.IsZero() {
-		p.samples = append(p.samples[max(0, len(p.samples)+1-keptSamples):], s)
+	if p.samples = append(p.samples[max(0, len(p.samples)+1-keptSamples):], s); p.sampled {
+		p.rates.fill(p.samples)
+	} else {
+		p.rates.restart() // the first blocks may be of any age
 	}
 	committees := p.committees()
 	p.troubled = nil
 	if worst, troubled := worstOf(committees); troubled > 0 {
 		p.troubled = committees[worst].Members
 	}
-	p.fences, p.sampledAt, p.sampledPos = 0, p.sealedAt, p.position
+	p.fences, p.sampled = 0, p.height > 0
 }

@@ -36,6 +36,17 @@ func (p *picture) judge(v *view, now time.Time) verdict {
 		return verdict{"bad", "No validator answers."}
 	case p.height == 0:
 		return verdict{"late", "No validator has shown a sealed block yet."}
+	case quiet > p.patience() && p.heard.Sub(p.advanced) <= p.patience():
+		return verdict{"late", "It is not known whether the log moves: the console is waiting for a validator to answer."}
+	case quiet > p.patience() && max(p.source.Height, p.source.KnownHeight) > p.height && v.Head.Fleet-len(v.Laggards) >= v.Head.Quorum:
+		return verdict{"bad", fmt.Sprintf("It is not known whether the log moves: validator %d tells of later blocks, and has not shown them.", p.source.ID)}
+	case quiet > p.patience() && now.Sub(p.grew) <= p.patience():
+		return verdict{"bad", fmt.Sprintf("It is not known whether the log moves: new blocks come, but they seem %v old. Either the validator "+
+			"that shows them is behind, or its clock and this machine's are fast. Check the clocks, or give more status URLs.",
+			now.Sub(p.sealedAt).Round(time.Second))}
+	case quiet > p.patience() && p.unheard(v) >= v.Head.Quorum:
+		return verdict{"bad", fmt.Sprintf("Nothing sealed for %v has reached the watched validators. It is not known whether the other %d seal without them.",
+			quiet.Round(time.Second), p.unheard(v))}
 	case quiet > p.patience():
 		return verdict{"bad", fmt.Sprintf("Nothing sealed for %v: %s.", quiet.Round(time.Second), p.whyHalted(v))}
 	}
@@ -115,8 +126,21 @@ func (p *picture) whyHalted(v *view) string {
 	if slices.Contains(out, p.proposer) {
 		return fmt.Sprintf("the seal's leader, %s, is %s, and no successor has taken over", p.name(p.proposer), v.Health[p.proposer].words())
 	}
+	if unheard := p.unheard(v); v.Head.Fleet-len(out)-unheard < v.Head.Quorum {
+		return fmt.Sprintf("the seal is in view %d, and without word of %d validators it is not known whether a quorum runs", p.source.SealView, unheard)
+	}
 	return fmt.Sprintf("the seal is in view %d, and a quorum seems to run; check the links between them, and their clocks",
 		p.source.SealView)
+}
+
+// unheard returns how many of the fleet have no known health.
+func (p *picture) unheard(v *view) (n int) {
+	for _, id := range p.roster.Fleet {
+		if v.Health[id] == unknown {
+			n++
+		}
+	}
+	return n
 }
 
 // count returns how many laggards have a health.

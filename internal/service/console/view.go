@@ -35,14 +35,20 @@ type view struct {
 		Watched    int                `json:"watched"`
 	} `json:"head"`
 	Verdict verdict `json:"verdict"`
-	// ClientWait is the highest p99 of any recent second at the watched gateways, or zero if they answered nobody.
+	// ClientWait is the highest p99 of any recent second at the watched gateways, or zero if none is known.
 	ClientWait float64     `json:"client_wait_ms"`
+	Gateways   gateways    `json:"gateways"`
 	Cycles     []cycle     `json:"cycles"`
 	Committees []committee `json:"committees"`
 	Health     []health    `json:"health"` // by validator
 	Laggards   []laggard   `json:"laggards"`
 	Moved      []move      `json:"moved"`
 	Samples    []sample    `json:"samples"`
+}
+
+type gateways struct {
+	Watched   int `json:"watched"`
+	Answering int `json:"answering"`
 }
 
 type committee struct {

@@ -24,11 +24,12 @@ type histogram map[float64]float64
 
 // meter turns a Prometheus histogram's totals into the waits since its last reading.
 type meter struct {
-	metric string
-	last   map[string]histogram // by URL
+	metric   string
+	last     map[string]histogram // by URL
+	answered int                  // at the last reading
 }
 
-// read adds up the new waits of some processes. One that is down, new or restarted has none to tell.
+// read adds up the new waits of some processes. One that is new or restarted has none to tell, and one that is silent tells them later.
 func (m *meter) read(ctx context.Context, client *http.Client, urls ...string) histogram {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
@@ -44,9 +45,14 @@ func (m *meter) read(ctx context.Context, client *http.Client, urls ...string) h
 	}
 	group.Wait()
 	waits, last := histogram{}, m.last
-	m.last = map[string]histogram{}
+	m.last, m.answered = map[string]histogram{}, 0
 	for i, url := range urls {
 		before, after, all := last[url], totals[i], math.Inf(1)
+		if after == nil {
+			m.last[url] = before
+			continue
+		}
+		m.answered++
 		if m.last[url] = after; before == nil || after[all] < before[all] {
 			continue
 		}

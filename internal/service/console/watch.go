@@ -25,6 +25,10 @@ const (
 
 func (c *Console) watched() bool { return time.Since(time.Unix(0, c.viewed.Load())) < attention }
 
+func (c *Console) pollPeriod() time.Duration {
+	return max(time.Second, time.Duration(len(c.urls))*pollPace)
+}
+
 // pause sleeps, and reports whether to go on.
 func pause(ctx context.Context, d time.Duration) bool {
 	select {
@@ -38,8 +42,7 @@ func pause(ctx context.Context, d time.Duration) bool {
 // poll asks one validator how far it is, again and again. One that may be at fault does not wait for its turn, so
 // that the verdict soon has names.
 func (c *Console) poll(ctx context.Context, i int) {
-	n := time.Duration(len(c.urls))
-	period := max(time.Second, n*pollPace)
+	n, period := time.Duration(len(c.urls)), c.pollPeriod()
 	var asked time.Time
 	for wait := period * time.Duration(i) / n; pause(ctx, wait); wait = time.Second {
 		var nameless, suspect bool // once it is down, it is too late to ask who it is
@@ -59,7 +62,10 @@ func (c *Console) ask(ctx context.Context, i int) (*node.Status, error) {
 	if err != nil {
 		status = nil
 	}
-	c.with(func(p *picture) { p.report(i, status, head) })
+	c.with(func(p *picture) {
+		p.targets[i].asked = time.Now()
+		p.report(i, status, head)
+	})
 	return status, err
 }
 
@@ -137,7 +143,11 @@ func (c *Console) sample(ctx context.Context) {
 		var followed string
 		c.with(func(p *picture) { followed = p.followed })
 		waits, sealing := receipts.read(ctx, c.client, c.config.Gateways...), seals.read(ctx, c.client, followed)
-		c.with(func(p *picture) { p.addSample(waits, sealing) })
+		c.with(func(p *picture) {
+			p.gateways.Answering = receipts.answered
+			p.expire(time.Now().Add(-attention - c.pollPeriod()))
+			p.addSample(waits, sealing)
+		})
 	}
 }
 

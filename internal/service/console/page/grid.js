@@ -81,7 +81,7 @@ function drawSeat(g, health, leads, moved, x, y, radius) {
 
 function find(view, m, x, y) {
   const c = Math.floor((y - TOP) / m.row), committee = view.committees[c];
-  if (!committee) return null;
+  if (!committee?.members?.length) return null;
   const id = committee.members[Math.floor((x - m.seatsLeft) / m.seat)];
   if (id !== undefined) return { validator: id };
   const r = m.cycles[Math.floor((x - m.first) / m.cell)];
@@ -111,7 +111,7 @@ export function drawMerged(canvas, view) {
     .slice(-MERGED_BATCHES);
   const total = batches.reduce((sum, batch) => sum + batch.entries, 0);
   box(g, "empty", 0, 0, width, height, total ? 0 : 1);
-  if (!total) return "nothing lately";
+  if (!total) return view.cycles.length ? "none in the last blocks that were seen" : "no block has been seen";
   let x = 0;
   for (const { entries, c, round } of batches) {
     const span = (entries / total) * width;

@@ -11,7 +11,7 @@ const REFRESH_MS = 250;
 let view, fleet = { validators: [] }, find = () => null;
 
 function fill(table, headings, rows, otherwise) {
-  const contents = JSON.stringify(rows);
+  const contents = JSON.stringify([rows, otherwise]);
   if (table.contents === contents) return; // rebuilding would lose a selection
   table.contents = contents;
   table.replaceChildren();
@@ -30,25 +30,38 @@ function showFigures() {
   const { network, head, samples } = view;
   const recent = samples.slice(-5), sealing = recent.findLast((s) => s.sealing_ms)?.sealing_ms;
   $("network").textContent = `${network.name} · ${network.committees} committees of ${network.committee_size} · ${network.hash.slice(0, 12)}`;
-  $("position").textContent = count(head.position);
-  $("sealed").textContent = `seal ${count(head.height)}, round ${count(head.round)}`;
-  $("rate").textContent = count(recent.reduce((sum, s) => sum + s.entries, 0) / Math.max(1, recent.length));
+  const sealed = head.height > 0, planned = view.committees.some((c) => c.members?.length);
+  const rates = recent.flatMap((s) => s.entries ?? []), known = inStep() + view.laggards.length;
+  $("position").textContent = sealed ? count(head.position) : "–";
+  $("sealed").textContent = sealed ? `seal ${count(head.height)}, round ${count(head.round)}` : "no block has been seen";
+  $("rate").textContent = rates.length ? count(rates.reduce((sum, rate) => sum + rate) / rates.length) : "–";
   $("wait").textContent = view.client_wait_ms ? duration(view.client_wait_ms) : "–";
-  $("wait-source").textContent = view.client_wait_ms ? "for a verified receipt: worst p99 in 10 s" : "no watched gateway has had work";
+  $("wait-source").textContent = waitSource();
   $("sealing").textContent = sealing ? duration(sealing) : "–";
-  $("epoch").textContent = count(head.epoch);
+  $("epoch").textContent = planned ? count(head.epoch) : "–";
+  $("epoch-progress").style.visibility = sealed && planned ? "" : "hidden";
   $("epoch-progress").value = Math.min(1, Math.max(0, head.round + 1 - head.first_round) / network.epoch_rounds);
-  $("in-step").textContent = `${view.health.filter((h) => h === "ok").length} of ${head.watched}`;
-  $("quorum").textContent = `${head.quorum} of ${head.fleet} seal; validator ${head.seal_leader} leads`;
+  $("in-step").textContent = known ? `${inStep()} of ${known}` : "–";
+  $("quorum").textContent = `${head.quorum} of ${head.fleet} seal${sealed ? `; validator ${head.seal_leader} leads` : ""}`;
+}
+
+const inStep = () => view.health.filter((h) => h === "ok").length;
+
+function waitSource() {
+  const { watched, answering } = view.gateways;
+  if (!watched) return "no gateway is watched";
+  if (answering < watched) return `${answering} of ${watched} watched gateways answer`;
+  return view.client_wait_ms ? "for a verified receipt: worst p99 in 10 s" : "no watched gateway has given a result lately";
 }
 
 function showTables() {
   const who = (id) => [id, fleet.validators[id]?.operator ?? "", fleet.validators[id]?.region ?? ""];
   const seat = (c) => (c < 0 ? "reserve" : c);
   fill($("laggards"), ["Validator", "Operator", "Region", "State"],
-    view.laggards.map((l) => [...who(l.id < 0 ? l.url : l.id), l.behind ? `${l.health}, ${count(l.behind)} seals behind` : l.health]), "Every watched validator is in step.");
+    view.laggards.map((l) => [...who(l.id < 0 ? l.url : l.id), l.behind ? `${l.health}, ${count(l.behind)} seals behind` : l.health]),
+    inStep() < view.head.watched ? "Not every watched validator has been heard yet." : "Every watched validator is in step.");
   fill($("moved"), ["Validator", "Operator", "Region", "Committee"],
-    view.moved.map((m) => [...who(m.id), `${seat(m.from)} → ${seat(m.to)}`]), "No change of epoch has been seen yet.");
+    view.moved.map((m) => [...who(m.id), `${seat(m.from)} → ${seat(m.to)}`]), "No move has been seen.");
   $("laggard-count").textContent = view.laggards.length || "";
   $("moved-count").textContent = view.moved.length || "";
 }
