@@ -97,6 +97,9 @@ func (c *Client) submit(of *Backlog, entries []ledger.Entry, answer func(index i
 		return fmt.Errorf("%w: %d entries are more than the %d that may be pending", ErrInvalid, len(entries), c.options.MaxPending)
 	}
 	for i := range entries {
+		if err := CheckReference(entries[i].Reference); err != nil {
+			return fmt.Errorf("%w: entry %d: %w", ErrInvalid, i, err)
+		}
 		if ChangesValidators(&entries[i]) && !c.options.AcceptAmendmentRisks {
 			return fmt.Errorf("%w: entry %d changes validators or the protocol, which could stop the log or lose old blocks; "+
 				"use tidewater amend submit, which asks the fleet first, or set Options.AcceptAmendmentRisks", ErrInvalid, i)

@@ -23,6 +23,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 )
 
 const (
@@ -63,14 +64,19 @@ type output struct {
 func (o *output) print(value any, format string, args ...any) error {
 	o.printed = true
 	stderr.Flush() // on a terminal, progress comes before the result
-	if !o.JSON {
-		_, err := fmt.Fprintln(o.stdout, strings.TrimSuffix(fmt.Sprintf(format, args...), "\n"))
-		return err
+	var text strings.Builder
+	if o.JSON {
+		encoder := json.NewEncoder(&text)
+		encoder.SetIndent("", "  ")
+		encoder.SetEscapeHTML(false)
+		if err := encoder.Encode(value); err != nil {
+			return err
+		}
+	} else {
+		fmt.Fprintln(&text, strings.TrimSuffix(fmt.Sprintf(format, args...), "\n"))
 	}
-	encoder := json.NewEncoder(o.stdout)
-	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
+	_, err := io.WriteString(o.stdout, escape.Terminal(text.String())) // it may have text that others chose
+	return err
 }
 
 // announce is print for a server, which serves whether or not anyone reads it.
@@ -106,7 +112,7 @@ func (o *output) conclude(err error) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "tidewater:", err)
+	fmt.Fprintln(stderr, "tidewater:", escape.Terminal(err.Error()))
 	if o.JSON && !o.printed {
 		_ = o.print(map[string]string{"error": err.Error()}, "") // the exit code tells of the failure anyway
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -166,7 +167,7 @@ func (c *sendCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(out.print(map[string]any{"documents": []string{string(report)}}, "%s", report), iso20022.Unmet(message, report))
+	return cmp.Or(out.print(map[string]any{"documents": []string{string(report)}}, "%s", escape.TerminalXML(string(report))), iso20022.Unmet(message, report))
 }
 
 type receiveCommand struct {
@@ -187,7 +188,7 @@ func (c *receiveCommand) Run(ctx context.Context, out *output) error {
 	if message == nil {
 		return fmt.Errorf("no payment came after position %d within %v", c.After, c.Wait)
 	}
-	return out.print(map[string]any{"position": position, "document": string(message)}, "%s", message)
+	return out.print(map[string]any{"position": position, "document": string(message)}, "%s", escape.TerminalXML(string(message)))
 }
 
 type ibanCommand struct {
@@ -209,5 +210,5 @@ func printXML(ctx context.Context, out *output, caller *api.Caller, path string)
 		}
 		documents, path = append(documents, string(document)), next
 	}
-	return out.print(map[string]any{"documents": documents}, "%s", strings.Join(documents, ""))
+	return out.print(map[string]any{"documents": documents}, "%s", escape.TerminalXML(strings.Join(documents, "")))
 }

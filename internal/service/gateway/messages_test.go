@@ -407,7 +407,7 @@ func (b *banks) testLies(t *testing.T) {
 	uetr, _ := b.settle(t, 70, "1")
 	honest := *read[api.Lookup](t, b.payer, "/v1/transfers/%s", uetr).Transfer
 	stolen, noise := transfer(0, "2:70", "1:70", 5), transfer(700, "2:70", "1:70", 6)
-	stolen.Key, stolen.Memo, stolen.Reference, noise.Memo, noise.Reference = honest.Key, honest.Memo, "stolen", "<Nm>", "\x00]]></Ustrd>"
+	stolen.Key, stolen.Memo, stolen.Reference, noise.Memo, noise.Reference = honest.Key, honest.Memo, "stolen", "<Nm>", "\x01]]></Ustrd>"
 	for _, result := range pay(t, b.meddler, stolen, noise) {
 		delivered := b.receive(t, b.payee, result.Position-1, "2:70")
 		want(t, string(delivered), delivered.all("Nm|RjctTm") == "" && delivered.all("UETR") != uetr, true)

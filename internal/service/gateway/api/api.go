@@ -247,6 +247,8 @@ type Event struct {
 	Amount   int64          `json:"amount,string"`
 	Outcome  ledger.Outcome `json:"outcome" enum:"posted,held,released,lapsed" doc:"Only with posted has the payee been paid."`
 
+	ReferenceHex string `json:"reference_hex,omitzero" doc:"The exact reference in hexadecimal, only if it has a NUL, which reference shows as a question mark."`
+
 	Reference string    `json:"reference,omitzero" doc:"The end of a hold has the hold's, unless it has its own."`
 	HoldUntil time.Time `json:"hold_until,omitzero" doc:"When the hold lapses, for the outcome held."`
 	Hold      uint64    `json:"hold,omitzero" doc:"The position of the hold that it ends."`

@@ -5,6 +5,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -30,6 +31,9 @@ func readReference(e *Draft, t jsontext.Token) *api.Problem {
 	e.Reference = t.String()
 	if t.Kind() != '"' || len(e.Reference) > ledger.MaxReference {
 		return api.Problemf(api.InvalidReference, "a reference is a string of up to %d bytes in UTF-8", ledger.MaxReference)
+	}
+	if err := client.CheckReference(e.Reference); err != nil {
+		return api.Problemf(api.InvalidReference, "%v", err)
 	}
 	return nil
 }

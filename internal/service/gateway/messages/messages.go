@@ -488,7 +488,7 @@ func (x *exchange) giveBack(ctx context.Context) error {
 			continue
 		}
 		e := &t.Entry
-		e.From, e.To, e.Returns, e.Reference = payment.To, payment.From, paid.Position, payment.Reference
+		e.From, e.To, e.Returns, e.Reference = payment.To, payment.From, paid.Position, client.StorableReference(payment.Reference)
 		x.encrypt(e, e.To.Processor, &t.Details)
 		byPayment[e.Returns] = append(byPayment[e.Returns], i)
 	}

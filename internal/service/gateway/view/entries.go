@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -41,6 +42,9 @@ func EventOf(e, hold *history.Event) api.Event {
 	}
 	if e.EndsHold() {
 		event.From, event.To, event.Amount, event.Hold = e.Hold.From, e.Hold.To, e.Hold.Amount, e.Hold.Position
+	}
+	if shown := client.StorableReference(event.Reference); shown != event.Reference {
+		event.Reference, event.ReferenceHex = shown, hex.EncodeToString([]byte(event.Reference))
 	}
 	return event
 }
