@@ -73,6 +73,9 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Payments at the gateway: chains, returns, dates and ISO 20022](payments-api.md): a chain is submitted whole or not at all, and a UETR is a key.
 - [The whole instant payment, and money that goes where the message says](instant-payments.md): memos are encrypted to keys in the roster, and claims give a payment a second key and its returns their turns.
 - [The TypeScript package](typescript.md): generated types, retries of the same bytes, and a verifier that shares no code.
+- [Receipts only for their parties](receipts-for-parties.md): a validator proves a refusal with the asker's own update.
+- [Exports that outlast a kill](whole-exports.md): a pipe gets only whole records, and balances are renamed into place.
+- [Users' text stays text](text-stays-text.md): outputs escape it, only NUL is refused, and a trace drops no row.
 - [The audit: speed, repeated keys, and where a log ends](audit.md): keys are dealt to 256 files, so that the exact check for repeats has bounded memory.
 - [The console](console.md): follow summaries from one status port, and blame only who was seen to be out of step.
 - [Releases](releases.md): one static, portable and reproducible binary, packaged with Debian's own tools.
@@ -107,6 +110,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 
 ## Superseded, and history
 
+- [Tests that were changed](changed-tests.md): each one since c7b185c, with its reason.
 - [Five levers on the wait](latency-levers.md): chained heights and the like lowered the real fleet's median and not its p99, so none was kept.
 - [A prototype of pacing](pacing-prototype.md): one estimate for every timeout ended the collapse, but slowed a starved fleet.
 - [The baseline](baseline.md): the first commit that passed the founding tests, and its figures.
@@ -229,7 +233,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): mended where a copy of the key is left, or nothing was paid; the rest has no fix.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
-- [W5c: after a blackout, the console said that the ledger was empty](bug-w5c-console-after-a-blackout.md): validators show their last blocks, and only a current one says where the log ends. Open for a console that shares its validator's fast clock.
+- [W5c: after a blackout, the console said that the ledger was empty](bug-w5c-console-after-a-blackout.md): validators show their last blocks, and only a current one says where the log ends. Where it cannot tell, it says so.
 - [W5b: the ends of old holds held up a stream](bug-w5b-ends-of-old-holds.md): receipts are read side by side and kept, and a stream that is behind says so.
 - [W6: one liar chose where an audit ended](bug-w6-where-an-audit-ends.md): it now takes a quorum, and no roster that is shown replaces another.
 - [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.

@@ -25,4 +25,4 @@ and no export may have the name of one of its own files, or be a symbolic link t
 The other audit then refuses its damaged progress.
 
 **Tried by another.** At 0c9646c, ten exports that led to a file of another audit's folder were refused, and that folder was unchanged. They went through links to it and to its keys, a dangling link, a folder yet to be made, and `/proc/self/cwd`.
-`--state` is not checked in that way: `--state saved/progress.new` was accepted, and the first audit could then not save.
+`--state` was not checked in that way: `--state saved/progress.new` was accepted, and the first audit could then not save. It [now is](whole-exports.md).

@@ -1,6 +1,6 @@
 # D3c: an audit with `--state` could not export to a pipe
 
-Date: 2027-01-06. Commit: 1704130. Status: current.
+Date: 2027-01-06. Commit: 1704130. Status: superseded by [whole-exports](whole-exports.md).
 
 **How it showed.** It failed with `sync: invalid argument` when it first saved its progress, and so it did with `/dev/null`. An independent tester of the operator's tools found it.
 

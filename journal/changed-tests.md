@@ -1,0 +1,11 @@
+# Tests that were changed
+
+Date: 2027-01-08. Commit: c7b185c. Status: history.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestReceiptsAndBlocksFromMemoryAndDisk` | The payee no longer gets the receipt of the payer's generation. An auditor does | That was the leak |
+| The writer's test world | It serves receipts with the validator's own function | So that it refuses strangers as validators do |
+| `TestInstantPayments`, its lies | The noisy reference has U+0001 for NUL | A gateway refuses NUL. `TestAProcessorThatBypassesItsGateway` logs one, and delivers it |
+| `TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds` | With both clocks fast, the console must say that it does not know. That case was an expected failure | It has the same inputs as "catching up", which needed the opposite answer |
+| `TestOneStatusPortCannotBlindTheConsole` | It no longer sets a field that has gone | Every second now has a sample |
