@@ -12,6 +12,7 @@ import (
 // A processor is cut off for a while, and then has nothing new to send. It is allowed five times as long as its
 // link needs for the backlog.
 func TestABacklogDrainsThroughANarrowLink(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name            string
 		shape           Shape
@@ -45,6 +46,7 @@ func (h *timed) pileUp(rate, transfers int) (bytes int) {
 
 // The steady load takes three quarters of the link, and goes on.
 func TestABacklogDrainsBesideTheSteadyLoad(t *testing.T) {
+	t.Parallel()
 	playTimed(t, 1, Shape{Committees: 8, Size: 4}, func(h *timed) {
 		const rate, backlog = 4_000_000 / 8, 50_000
 		each := rate * 3 / 4 / 20 / (h.pileUp(rate, backlog) / backlog)
@@ -59,6 +61,7 @@ func TestABacklogDrainsBesideTheSteadyLoad(t *testing.T) {
 // The leaders of one lane in four never answer, or answer slowly. A cut then narrows every committee's room. The other lanes must
 // get theirs back, and carry their three quarters.
 func TestLiarsCannotKeepOtherLanesNarrow(t *testing.T) {
+	t.Parallel()
 	for name, delay := range map[string]time.Duration{"silent": time.Hour, "slow": 450 * ms} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -94,11 +97,13 @@ func TestLiarsCannotKeepOtherLanesNarrow(t *testing.T) {
 }
 
 func TestBacklogsDrainAfterStorms(t *testing.T) {
+	t.Parallel()
 	requireReached(t, sweep(t, 6, only(t, "narrow-link")), "writer: bundle_moved")
 }
 
 // The leaders of two committees of eight say that every bundle is late. That must not hold up the other six.
 func TestLeadersThatCallEverythingLateDoNotThrottleOtherLanes(t *testing.T) {
+	t.Parallel()
 	playTimed(t, 1, Shape{Committees: 8, Size: 4}, func(h *timed) {
 		at := h.referee.head().Epoch
 		for _, committee := range []int{0, 4} {
@@ -119,6 +124,7 @@ func TestLeadersThatCallEverythingLateDoNotThrottleOtherLanes(t *testing.T) {
 
 // The link is narrow for two seconds. Once it is wide again, that must soon cost nothing.
 func TestWaitsAreAsBeforeOnceTheLinkIsWide(t *testing.T) {
+	t.Parallel()
 	playTimed(t, 1, Shape{Committees: 8, Size: 4}, func(h *timed) {
 		waiting := func(rounds int) (sum int) {
 			for range rounds {
@@ -142,6 +148,7 @@ func TestWaitsAreAsBeforeOnceTheLinkIsWide(t *testing.T) {
 
 // The link is wide, and the fleet far away. A short cut narrows every room, and no answer after it is quick.
 func TestADistantWriterRecoversFromACut(t *testing.T) {
+	t.Parallel()
 	for _, trip := range []time.Duration{250 * ms, 600 * ms} {
 		playTimed(t, 1, Shape{Committees: 8, Size: 4}, func(h *timed) {
 			h.payer.detour = trip / 2

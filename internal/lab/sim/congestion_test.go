@@ -144,12 +144,18 @@ var disturbances = map[string]func(*world) (remedy func()){
 // withEitherSender runs a test with a sender that keeps to the library's rules, and with one that tells whole
 // committees of every overdue bundle.
 func withEitherSender(t *testing.T, test func(t *testing.T, frugal bool)) {
-	t.Run("frugal", func(t *testing.T) { test(t, true) })
-	t.Run("wasteful", func(t *testing.T) { test(t, false) })
+	t.Parallel()
+	for name, frugal := range map[string]bool{"frugal": true, "wasteful": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, frugal)
+		})
+	}
 }
 
 // With shards, the usual load takes a quarter of a leader's uplink. Here it takes more.
 func TestALoadFlowsOnANarrowerUplink(t *testing.T) {
+	t.Parallel()
 	for name, share := range map[string]int{"a third": 3, "half": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -146,6 +146,7 @@ func sealLeaders(n uint32) Victims {
 }
 
 func TestFaultTable(t *testing.T) {
+	t.Parallel()
 	go healthyTrial() // every row needs it in the end
 	t.Run("nothing fails", func(t *testing.T) {
 		t.Parallel()

@@ -108,6 +108,7 @@ func stress(seed uint64, name string) Trial {
 
 // Each timeout must make some trial's p99 half as long again when it is taken away, or made so long that it never acts.
 func TestEachTimeoutEarnsItsPlace(t *testing.T) {
+	t.Parallel()
 	type timing = validator.Timing
 	for _, c := range []struct {
 		name, stress string

@@ -11,6 +11,7 @@ import (
 )
 
 func TestFullSize(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"full-healthy", "full-dead", "full", "full-nine-operators"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -20,6 +21,7 @@ func TestFullSize(t *testing.T) {
 }
 
 func TestManySeeds(t *testing.T) {
+	t.Parallel()
 	summary := sweep(t, 4000, Mixed)
 	requireReached(t, summary, "writer: deposed", "nonce in a header", "header prepared again without its committees",
 		"second try called", "false pass", "false booking", "false roll call", "batch out of turn", "clock_skew")
@@ -45,6 +47,7 @@ func requireOnTarget(t *testing.T, missed []Result) {
 
 // The sweeps may never meet a seed that is listed.
 func TestListedSeeds(t *testing.T) {
+	t.Parallel()
 	for _, s := range expected.Seeds {
 		t.Run(fmt.Sprint(s.Scenario, "-", s.Number), func(t *testing.T) {
 			t.Parallel()
@@ -54,15 +57,18 @@ func TestListedSeeds(t *testing.T) {
 }
 
 func TestACartelCannotStretchAWait(t *testing.T) {
+	t.Parallel()
 	requireOnTarget(t, sweep(t, 40, only(t, "cartel")).offTarget)
 }
 
 func TestNineOperatorsOfSixtyKeepNeitherTheSealNorABundle(t *testing.T) {
+	t.Parallel()
 	summary := sweep(t, 16, only(t, "nine-operators"))
 	requireReached(t, summary, "batch_left_out", "seal_view", "slot withheld")
 	requireOnTarget(t, summary.offTarget)
 }
 
 func TestMoreScenariosAreReproduced(t *testing.T) {
+	t.Parallel()
 	requireReproduced(t, "disks", "amendments", "duel", "twins", "forkers", "captured", "shards", "withheld", "cartel")
 }
