@@ -43,7 +43,7 @@ type Reads struct {
 	open []*read
 	// archives have lately given receipts from blocks that others had pruned.
 	archives []ledger.ValidatorID
-	windows  windows
+	windows  *windows
 	pages    pageCache
 	// nextList is the time before which no holds are listed.
 	nextList time.Time
@@ -65,7 +65,7 @@ type read struct {
 func New(e *env.Env, parts Parts) *Reads {
 	return &Reads{
 		env: e, parts: parts, mirror: newMirror(e, parts.Head, parts.Sources, parts.Fetcher),
-		recalls: map[*pending.Recall]*recall{}, windows: windows{},
+		recalls: map[*pending.Recall]*recall{}, windows: newWindows(),
 	}
 }
 

@@ -99,6 +99,7 @@ func (q *receiptRead) step() (env.Reply, bool) {
 			q.env.Event("false_receipt", "from validator %d, for position %d", answer.From, q.position)
 		case q.confirmed(answer.From, sealed):
 			q.noteArchive(answer.From)
+			q.reads.windows.noteReceipt(answer.From, q.env.Now.Add(paceUnits*q.env.Unit))
 			return reply, true
 		case q.search.Far(sealed.Header.Height):
 			more += 2
@@ -157,7 +158,7 @@ func (q *receiptRead) askNext() bool {
 	}
 	id, number := turns[i], q.request.Number()
 	q.reads.parts.Fetcher.Ask(&q.request, id, &wire.GetReceipt{Request: number, Position: q.position})
-	windows[id] = append(windows[id], unanswered{q.line, number, e.Now.Add(answerPatience * e.Unit)})
+	windows.noteRequest(id, q.line, number, e.Now.Add(answerPatience*e.Unit))
 	q.turns, q.asked, q.askedAt = slices.Delete(q.turns, i, i+1), q.asked+1, e.Now
 	if q.tries[id]++; q.tries[id] < maxTries {
 		q.turns = append(q.turns, id)
