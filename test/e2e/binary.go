@@ -141,12 +141,13 @@ func Eventually(t testing.TB, what string, done func() bool) {
 }
 
 // coresPerNetwork is what a test's network may count on, on a machine that has that many.
-const coresPerNetwork = 4
+const coresPerNetwork = 2
 
 var admitted sync.Map // of testing.TB
 
 // Admit waits until the machine has room for the test's network, and holds that room until the test
-// ends. The limit spans the test programs of all packages. Start calls it.
+// ends. The limit spans the test programs of all packages. A stage of .ci/run has cores of its own, and so
+// rooms of its own. Start calls it.
 func Admit(t testing.TB) {
 	t.Helper()
 	Binary(t)
@@ -156,7 +157,7 @@ func Admit(t testing.TB) {
 	rooms := max(2, runtime.GOMAXPROCS(0)/coresPerNetwork) // the quick tests' networks mostly wait
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		for room := range rooms {
-			lock := flock.New(filepath.Join(workDir(), fmt.Sprintf("room-%d.lock", room)))
+			lock := flock.New(filepath.Join(workDir(), fmt.Sprintf("room-%s-%d.lock", os.Getenv("E2E_STAGE"), room)))
 			if free, err := lock.TryLock(); err != nil {
 				t.Fatal(err)
 			} else if free {
