@@ -90,7 +90,8 @@ func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt
 
 // ReceiptLine has a place for each receipt that one user of a client may be asking validators for. All users spend the key's
 // one quota there, in the order of asking, so without a line one could keep the others waiting for as long as it liked.
-// Of a line's receipts, each validator is asked for only four at a time. All receipts that are in no line share four more.
+// Of a line's receipts, each validator is asked for only four at a time, but for one that has lately answered quickly.
+// All receipts that are in no line count as one more line.
 type ReceiptLine chan struct{}
 
 // linePatience is how long a receipt that does not come keeps its place.

@@ -141,7 +141,7 @@ func Eventually(t testing.TB, what string, done func() bool) {
 }
 
 // coresPerNetwork is what a test's network may count on, on a machine that has that many.
-const coresPerNetwork = 2
+const coresPerNetwork = 1.5
 
 var admitted sync.Map // of testing.TB
 
@@ -154,7 +154,7 @@ func Admit(t testing.TB) {
 	if _, already := admitted.LoadOrStore(t, true); already {
 		return
 	}
-	rooms := max(2, runtime.GOMAXPROCS(0)/coresPerNetwork) // the quick tests' networks mostly wait
+	rooms := max(2, int(float64(runtime.GOMAXPROCS(0))/coresPerNetwork)) // the quick tests' networks mostly wait
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		for room := range rooms {
 			lock := flock.New(filepath.Join(workDir(), fmt.Sprintf("room-%s-%d.lock", os.Getenv("E2E_STAGE"), room)))
