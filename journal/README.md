@@ -65,6 +65,8 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Reads that cannot be forged](verified-reads.md): a client mirrors its own accounts from a sealed checkpoint and its verified updates.
 - [Splitting the writer](splitting-the-writer.md): six packages, with traces that did not change.
 - [A gateway's folder, proved against the log](proved-caches.md): files that never change and name their two headers, so that damage only shortens a chain.
+- [A client whose stored log is contradicted](contradicted-logs.md): it stops and keeps its files, on the word of seals alone.
+- [Stored files outlive the program that wrote them](unknown-formats.md): a sound checksum over unknown contents stops a start that has written nothing; fixtures of c7b185c.
 - [Forgetting keys](forgetting-keys.md): a horizon needs keys that carry their date; deadlines are not enough.
 - [Gateways that know whether they are current](current-gateways.md): a nonce bounds the log's time, and readiness, streams and statements rest on that.
 - [A light library](light-library.md): the index on disk is a package of its own, and a test weighs the client.
@@ -154,7 +156,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H4: the log collapsed after a thaw, with slow disks, or with little CPU](bug-h4-collapse-after-a-thaw.md): only a seal opens rounds.
 - [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
 - [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md): a hint that has not helped gives way to none.
-- [H5d: some damage to a disk needs an operator (partly open)](bug-h5d-damage-that-needs-an-operator.md): a `roster.json` now goes once it is overtaken. A lasting read error still stops every start; two ways past it lost blocks.
+- [H5d: some damage to a disk needs an operator (partly open)](bug-h5d-damage-that-needs-an-operator.md): a `roster.json` now goes once it is overtaken. A file that cannot be read is kept and tried again; two earlier ways past it lost blocks.
 - [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it notes the roster outside its disk, or can be given it. Open for one that has neither.
 - [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them. `amend submit` now asks who votes.
 - [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.

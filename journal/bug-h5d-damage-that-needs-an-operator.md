@@ -24,11 +24,18 @@ A second copy of `roster.json` was rejected without being built: a damaged file 
   If it had rejoined, the next start had none of them, although they could be read again. So one passing fault at all archives would hide blocks that the others have pruned, where today it only delays a start.
   By reading, there is a second flaw. A validator without a `Floor` does not look for [its forgotten votes](bug-w3-backup-votes-twice.md) in the blocks that it takes, so an old journal that comes back could be trusted wrongly.
 
-The second way might be finished: scan such segments again while the validator runs, start again as in [D1g](bug-d1g-a-start-that-cannot-read-its-log.md), and take a journal back only if no later block has been stored.
-That was not built. It changes when a journal is trusted, so it needs a rule in `spec/resume.m`, and it would leave the marks, the checkpoints of a pruned folder and the profiles as they are.
+**Fix, for a lasting read error.** The second way was finished. A segment that cannot be scanned whole gets no index and is never deleted. It is scanned again while the validator runs, and at each start, so its blocks come back.
+If it is the newest, blocks go to interim segments until a new `Floor`. A validator whose log has stalled starts again once it can read its votes, as in [D1g](bug-d1g-a-start-that-cannot-read-its-log.md).
+Taking a journal back only if no later block had been stored was rejected: after a blackout, most validators may be one block behind, and would lose their votes by fetching it.
+A start looks for forgotten votes in those blocks instead, by the rule that a running validator uses. No vote is cast in the interim, so the disk is then intact or old as in `spec/resume.m`, which is unchanged.
+An unreadable mark counts as a damaged one does, a checkpoint is fetched, and a page of profiles is summed once it can be read. `tentative` now exists only during a restoration, and still stops a start if it cannot be read.
+
+On four real validators, `strace` gave `EIO` for every read of the newest segment. With one such validator, it voted after 1.5 s, and the log went on with another killed.
+With all four, none voted for the fault's 15 s, and all resumed from their journals 7 s after it. `TestNoUnreadableFileStopsAStartOrCostsAnything` fails each file in turn.
+`TestAfterRejoiningTheOldBlocksComeBackAndTheOldFloorDoesNot` and `TestBlocksOfAnInterimHideNoForgottenVote` have the two flaws above.
 
 **Tests.** `TestRotInAnOvertakenRosterNeedsNoOperator` fails without the fix, and `TestAGivenRosterStaysWhileItMayGuardAnything` has the cases in which the file must stay.
-`TestALostDiskAfterAllOthersHaveNewKeys` sees it deleted on real processes. `TestALastingReadErrorNeedsNoOperator` is expected to fail.
+`TestALostDiskAfterAllOthersHaveNewKeys` sees it deleted on real processes.
 
 **Cost of what is open.** Such a validator counts as down until its operator acts. The refusal itself deletes nothing.
 

@@ -36,6 +36,9 @@ func (e evidence) keep(found validator.Equivocation) error {
 	}
 	s := &found.Statements[0]
 	path := filepath.Join(e.dir, fmt.Sprintf("validator-%d-%d-%d-%d-%d.json", found.Signer, s.Committee, s.Term, s.Sequence, s.View))
+	if old, err := os.ReadFile(path); err == nil && json.Valid(old) {
+		return nil // it may be a later program's, and say more
+	}
 	return errors.Join(durable.WriteJSON(path, found, 0o644), durable.SyncDir(filepath.Dir(e.dir)))
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -52,5 +53,18 @@ func TestADamagedProofIsNotShownAndHidesNoOther(t *testing.T) {
 	}
 	if count := bytes.Count(warnings.Bytes(), []byte("\n")); count != 1 {
 		t.Errorf("there were %d warnings", count)
+	}
+}
+
+func TestOnlyADamagedProofIsWrittenOver(t *testing.T) {
+	n, e := testnet.New(testnet.Shape{}), evidence{dir: t.TempDir()}
+	path := filepath.Join(e.dir, "validator-2-0-0-1-0.json")
+	for old, stays := range map[string]bool{`{"version": 2}`: true, `{"sig`: false} {
+		if err := errors.Join(os.WriteFile(path, []byte(old), 0o600), e.keep(equivocation(n, 2, 1))); err != nil {
+			t.Fatal(err)
+		}
+		if now, err := os.ReadFile(path); err != nil || (string(now) == old) != stays {
+			t.Errorf("%s became %s: %v", old, now, err)
+		}
 	}
 }

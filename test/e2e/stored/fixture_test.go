@@ -12,16 +12,19 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -159,6 +162,25 @@ func submit(t *testing.T, n *e2e.Network, x exchange) result {
 	var answer struct{ Results []result }
 	check(t, json.Unmarshal(ask(t, n, x), &answer))
 	return answer.Results[0]
+}
+
+// enact proposes, approves and submits an amendment, whose files go in a folder, and waits until it is in force.
+func enact(t *testing.T, n *e2e.Network, program, folder string, changes ...string) {
+	amend := func(args ...string) {
+		e2e.GoProgram(t, program, slices.Concat([]string{"amend"}, args, []string{"--genesis", n.Dir.Genesis()})...)().Must(t)
+	}
+	var before, after node.Plan
+	status, files := n.Validators[0].StatusURL, []string{filepath.Join(folder, "proposal.json")}
+	check(t, node.Get(t.Context(), status, "/plan", &before))
+	amend(append([]string{"propose", "--status", status, "--out", files[0]}, changes...)...)
+	for operator := range int(n.Genesis.Threshold) {
+		files = append(files, filepath.Join(folder, fmt.Sprintf("approval-%d.json", operator)))
+		amend("approve", files[0], "--key", n.Dir.OperatorKey(operator), "--out", files[operator+1])
+	}
+	amend(append([]string{"submit", "--wait", "2m", "--dir", string(n.Dir)}, files...)...)
+	e2e.Eventually(t, "the amendment to come into force", func() bool {
+		return node.Get(t.Context(), status, "/plan", &after) == nil && len(after.Amendments) > len(before.Amendments)
+	})
 }
 
 var exports = []string{"history", "entries", "balances", "raw"}

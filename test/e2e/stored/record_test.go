@@ -215,18 +215,7 @@ func (r *recording) amend() {
 	check(r.t, os.Mkdir(fresh, 0o700))
 	check(r.t, os.WriteFile(filepath.Join(fresh, "operator.key"), read(r.t, r.Dir.OperatorKey(int(v.Operator))), 0o600))
 	r.run("keygen validator fresh", genesis, "--dir", fresh, "--region", v.Region, "--address", v.Address)
-	files := []string{kept(r.Dir, "proposal.json")}
-	r.run("amend propose --quota 0=hold_seconds:4000000000", genesis, "--status", r.Validators[0].StatusURL,
-		"--rekey", "3="+filepath.Join(fresh, "descriptor.json"), "--out", files[0])
-	for operator := range int(r.Genesis.Threshold) {
-		files = append(files, kept(r.Dir, fmt.Sprintf("approval-%d.json", operator)))
-		r.run("amend approve", genesis, files[0], "--key", r.Dir.OperatorKey(operator), "--out", files[operator+1])
-	}
-	r.run("amend submit", append(files, genesis, "--dir", string(r.Dir))...)
-	e2e.Eventually(r.t, "the amendment to come into force", func() bool {
-		var plan node.Plan
-		return node.Get(r.t.Context(), r.Validators[0].StatusURL, "/plan", &plan) == nil && len(plan.Amendments) > 0
-	})
+	enact(r.t, r.Network, *program, kept(r.Dir, ""), "--quota", "0=hold_seconds:4000000000", "--rekey", "3="+filepath.Join(fresh, "descriptor.json"))
 	r.reconfigure("keys/validator-3.key", "keys/fresh/validator-fresh.key")
 	r.run("rotate-key --processor 1 --dir", string(r.Dir))
 	r.hold(22, 100*365*24*time.Hour)

@@ -11,17 +11,35 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 func TestStoredNetworksGoOn(t *testing.T) {
 	eachFixture(t, func(t *testing.T, dir devnet.Dir, noted *notes) {
-		n := revive(t, dir, noted)
-		n.checkOldAnswers()
-		n.checkOldReceipts()
-		n.checkHolds()
-		n.checkAudits(n.payAfresh())
+		revive(t, dir, noted).checkAll()
 	})
+}
+
+// The audit that the release saved is resumed across the switch.
+func TestAStoredNetworkSwitchesItsProtocol(t *testing.T) {
+	t.Parallel()
+	dir, noted := unpack(t, "testdata/c7b185c/amended.zip")
+	n := revive(t, dir, noted)
+	enact(t, n.Network, e2e.Binary(t), t.TempDir(), "--protocol", fmt.Sprint(ledger.LatestProtocol))
+	n.Find("the latest protocol", func(s *validator.Status) bool { return s.Protocol == ledger.LatestProtocol })
+	n.payAfresh()
+	n.KillAll()
+	n.Resume()
+	n.checkAll()
+}
+
+func (n *revived) checkAll() {
+	n.checkOldAnswers()
+	n.checkOldReceipts()
+	n.checkHolds()
+	n.checkAudits(n.payAfresh())
 }
 
 // revived is a stored network that runs again.
