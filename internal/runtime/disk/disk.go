@@ -52,7 +52,7 @@ type File interface {
 // Unreadable reports whether an error may be a fault of the file that was opened or read, such as a bad sector. The others
 // are the machine's or its operator's, and fetching the file's contents again would not cure them.
 func Unreadable(err error) bool {
-	others := []error{nil, fs.ErrPermission, unix.EMFILE, unix.ENFILE, unix.ENOMEM}
+	others := []error{nil, fs.ErrPermission, unix.ELOOP, unix.EMFILE, unix.ENFILE, unix.ENOMEM}
 	return !slices.ContainsFunc(others, func(other error) bool { return errors.Is(err, other) })
 }
 
