@@ -9,3 +9,8 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 | `TestInstantPayments`, its lies | The noisy reference has U+0001 for NUL | A gateway refuses NUL. `TestAProcessorThatBypassesItsGateway` logs one, and delivers it |
 | `TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds` | With both clocks fast, the console must say that it does not know. That case was an expected failure | It has the same inputs as "catching up", which needed the opposite answer |
 | `TestOneStatusPortCannotBlindTheConsole` | It no longer sets a field that has gone | Every second now has a sample |
+| `TestAnyIndexIsSafe`, `TestFeedIsGaplessFromAnyCursor` | Their three cases of another log moved to `TestAStoredLogThatIsContradictedStopsEveryStartAndIsKept` | They demanded that the other log be taken, which was the fault |
+| `TestAFalseLogFromAnEarlierRunIsGivenUp` | It is now `TestAFalseLogFromAnEarlierRunStopsTheNext`. The writer must stop, and one with an empty index must then reach the true log | The same |
+| `TestACheckpointThatCannotBeReadIsKept` | With `EIO` and a pruned log, the start must succeed, where it had to fail. The checkpoint must still be whole afterwards | That failure was H5d |
+| `TestALastingReadErrorNeedsNoOperator` | It is no longer an expected failure | It passes |
+| `TestAnOlderFormatIsRefusedAndLeftAlone` | It expects `format.Unknown` | That replaced the store's own error |
