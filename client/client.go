@@ -76,6 +76,7 @@ type Client struct {
 	roll     atomic.Pointer[roll]
 	rollTurn chan struct{} // holds a token while the roll is called
 	past     past
+	verdicts verdicts
 
 	mu       sync.Mutex
 	progress Progress

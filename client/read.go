@@ -145,6 +145,20 @@ func (c *Client) HoldsOn(ctx context.Context, account ledger.Account, minPositio
 	return Holds(reply.Holds), err
 }
 
+// LastBalances is Balances at the last position that the client has verified, however old that is. It answers while the log
+// is stalled, so it suits counting back to an earlier balance, and must not be taken for the present.
+func (c *Client) LastBalances(ctx context.Context, minPosition uint64, accounts ...ledger.Account) (Balances, error) {
+	accounts = slices.Clone(accounts)
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.LastBalances(request, accounts, minPosition) })
+	return Balances(reply.Balances), err
+}
+
+// LastHoldsOn is HoldsOn at a position as for LastBalances.
+func (c *Client) LastHoldsOn(ctx context.Context, account ledger.Account, minPosition, after uint64, limit int) (Holds, error) {
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.LastHoldsOn(request, account, after, limit, minPosition) })
+	return Holds(reply.Holds), err
+}
+
 // Profile returns what one of the processor's own accounts was opened with, which may be nothing.
 func (c *Client) Profile(ctx context.Context, account ledger.Account) ([]byte, error) {
 	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Profile(request, account) })

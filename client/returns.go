@@ -49,6 +49,11 @@ func (p Payment) Return(key ledger.Key, amount int64) ledger.Entry {
 	return ledger.Entry{Key: key, From: p.To, To: p.From, Amount: amount, Returns: p.Position}
 }
 
+// admits reports whether a transfer can be a return of the payment, once so much has been returned.
+func (p Payment) admits(e *ledger.Entry, returned int64) bool {
+	return e.From == p.To && e.To == p.From && e.HoldUntil == 0 && e.Amount <= p.Amount-returned
+}
+
 // Return gives back all or part of the payment to the processor at a position. If ctx ends first, it may not have been submitted: see Returns.Deadline.
 func (c *Client) Return(ctx context.Context, key ledger.Key, position uint64, amount int64) (Result, error) {
 	returns := Returns{Client: c}
@@ -87,16 +92,7 @@ func (r Returns) at(ctx context.Context, position uint64) (ledger.Logged, error)
 	if l, found := r.known(position); found {
 		return l, nil
 	}
-	return r.fetch(ctx, position)
-}
-
-// fetch is at for a position that is not known, and begins to read the next such.
-func (r Returns) fetch(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
-	l, err := r.Client.EntryAt(ctx, position, next...)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrForeignEntry) {
-		return ledger.Logged{}, nil
-	}
-	return l, err
+	return r.Client.loggedAt(ctx, position)
 }
 
 // unknown lists the payments that some entries return, and that validators must be asked for, in the order of their first returns.
@@ -180,7 +176,7 @@ func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies m
 					ahead = r.unknown(entries[i:])
 				}
 				ahead = ahead[slices.Index(ahead, e.Returns)+1:]
-				if paid, err = r.fetch(ctx, e.Returns, ahead...); err != nil {
+				if paid, err = r.Client.loggedAt(ctx, e.Returns, ahead...); err != nil {
 					return nil, i, err
 				}
 			}
@@ -190,7 +186,7 @@ func (r Returns) tallies(ctx context.Context, entries []ledger.Entry) (tallies m
 			}
 			tallies[e.Returns] = &tally{Payment: payment, time: paid.Time, left: payment.Amount}
 		}
-		if t := tallies[e.Returns]; e.From != t.To || e.To != t.From || e.Amount > t.Amount-inChain[e.Returns] || e.HoldUntil != 0 {
+		if t := tallies[e.Returns]; !t.admits(e, inChain[e.Returns]) {
 			return nil, i, ErrNotReturnable
 		}
 		inChain[e.Returns] += e.Amount

@@ -57,6 +57,9 @@ type Options struct {
 	// journal/bug-h8-stuck-feed.md has its risk.
 	Feed     func(*News) error
 	FeedFrom Cursor
+	// History, if not nil, is what the caller has kept of the feed. The client looks there for earlier entries before it asks
+	// validators, as IsReturn must for every payment without one.
+	History History
 	// Horizon, if not zero, lets the client forget keys that are older, which bounds its index and the time to
 	// learn it. Keys must then be dated, as those of NewKey are, and one that is too old gets the status Forgotten.
 	// Give every entry a deadline well within the horizon, so that its result is final while you can still ask.

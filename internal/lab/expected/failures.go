@@ -34,12 +34,6 @@ var failures = []failure{
 		reason: "H4c: each change of source puts another copy of the same updates on the link",
 	},
 	{
-		test:   "TestAPeriodThatIsOverHasTheSameStatementInAStall/with_a_horizon",
-		limit:  "200",
-		reason: "H7d: its balances are counted back from a present one, which waits for the log",
-		varies: true,
-	},
-	{
 		test:   "TestSmallOldBlocksComeInTime/six_seconds",
 		limit:  "6 s",
 		reason: "H12a: seals are checked on the protocol's goroutine, so only 128 old blocks are fetched in a second",

@@ -201,7 +201,7 @@ func (w *Writer) ReceiptInLine(request, position uint64, line any) {
 // minPosition, nor than any position that was reported before this call, nor than any that was committed
 // before the Writer started.
 func (w *Writer) Balances(request uint64, accounts []ledger.Account, minPosition uint64) {
-	w.reads.Balances(request, accounts, minPosition)
+	w.reads.Balances(request, accounts, minPosition, reads.Recent)
 }
 
 // Totals asks for the sums over the processor's accounts, at a position as for Balances.
@@ -209,16 +209,31 @@ func (w *Writer) Totals(request, minPosition uint64) { w.reads.Totals(request, m
 
 // Holds asks for the first open holds after a position that are from or to the processor, at a position as for Balances.
 func (w *Writer) Holds(request, after uint64, limit int, minPosition uint64) {
-	w.reads.Holds(request, nil, after, limit, minPosition)
+	w.reads.Holds(request, nil, after, limit, minPosition, reads.Recent)
 }
 
 // HoldsOn is Holds for those that have set aside one account's money.
 func (w *Writer) HoldsOn(request uint64, account ledger.Account, after uint64, limit int, minPosition uint64) {
-	w.reads.Holds(request, &account, after, limit, minPosition)
+	w.reads.Holds(request, &account, after, limit, minPosition, reads.Recent)
+}
+
+// LastBalances is Balances at the last verified position, however old that is.
+func (w *Writer) LastBalances(request uint64, accounts []ledger.Account, minPosition uint64) {
+	w.reads.Balances(request, accounts, minPosition, reads.AnyAge)
+}
+
+// LastHoldsOn is HoldsOn at a position as for LastBalances.
+func (w *Writer) LastHoldsOn(request uint64, account ledger.Account, after uint64, limit int, minPosition uint64) {
+	w.reads.Holds(request, &account, after, limit, minPosition, reads.AnyAge)
 }
 
 // Profile asks for the profile of one of the processor's own accounts.
 func (w *Writer) Profile(request uint64, account ledger.Account) { w.reads.Profile(request, account) }
+
+// Returns asks for the posted transfers after a position that name a payment, at least up to another position. It reads the log again.
+func (w *Writer) Returns(request, payment, after, through uint64) {
+	w.reads.Returns(request, payment, after, through)
+}
 
 // Cancel forgets a read.
 func (w *Writer) Cancel(request uint64) { w.reads.Cancel(request) }

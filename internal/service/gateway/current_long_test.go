@@ -5,6 +5,8 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,7 +17,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -116,7 +117,7 @@ func TestAPeriodThatIsOverHasTheSameStatementInAStall(t *testing.T) {
 	for _, c := range []*api.Caller{c, bounded} {
 		e2e.Eventually(t, "the periods to end", func() bool { return read[api.Health](t, c, "/v1/status").Time.After(last.Time) })
 	}
-	statements := func() (pages []string) {
+	statements := func(c *api.Caller) (pages []string) {
 		for i, before := range bounds {
 			for _, since := range append(bounds[:i:i], "") {
 				for path := "/v1/iso20022/statements/0:1?limit=2&since=" + since + "&before=" + before; path != ""; {
@@ -128,7 +129,7 @@ func TestAPeriodThatIsOverHasTheSameStatementInAStall(t *testing.T) {
 		}
 		return pages
 	}
-	current := statements()
+	current := statements(c)
 
 	defer n.halt()()
 	for _, c := range []*api.Caller{c, bounded} {
@@ -137,16 +138,21 @@ func TestAPeriodThatIsOverHasTheSameStatementInAStall(t *testing.T) {
 			return !health.Current && time.Since(health.Time) > 10*time.Second
 		})
 	}
-	want(t, "the statements", strings.Join(statements(), "\n"), strings.Join(current, "\n"))
+	want(t, "the statements", strings.Join(statements(c), "\n"), strings.Join(current, "\n"))
 	for _, open := range []string{"", "&before=" + time.Now().UTC().Format(time.RFC3339Nano)} {
 		refused(t, c, "GET", "/v1/iso20022/statements/0:1?wait=200ms"+open, nil, api.Unavailable, "")
 	}
 	t.Run("with a horizon", func(t *testing.T) {
-		answer, _ := send(t, bounded, "GET", "/v1/accounts/0:1/statement?wait=200ms&before="+bounds[0], nil)
-		if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusServiceUnavailable {
-			t.Fatal(answer.Status)
+		for _, before := range bounds {
+			path := "/v1/accounts/0:1/statement?wait=2m&before=" + before
+			var got, wanted api.Statement
+			must(t, errors.Join(bounded.Get(t.Context(), path, &got), c.Get(t.Context(), path, &wanted)))
+			want(t, path, fmt.Sprint(got.Lines), fmt.Sprint(wanted.Lines))
 		}
-		expected.Require(t, answer.StatusCode == http.StatusOK, "it got %s", answer.Status)
+		want(t, "the statements", strings.Join(statements(bounded), "\n"), strings.Join(current, "\n"))
+		refused(t, bounded, "GET", "/v1/accounts/0:1/statement?wait=200ms", nil, api.Unavailable, "")
+		answer, _ := send(t, bounded, "GET", "/v1/accounts/0:1/statement?wait=200ms&before="+bounds[0], nil)
+		want(t, "the status", answer.StatusCode, http.StatusOK)
 	})
 }
 

@@ -127,7 +127,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: first, NextKey: next, Landmark: landmark,
 		Index: index, MaxPending: c.MaxPending, Accounts: true, Addresses: c.Addresses,
-		Feed: store.Append, FeedFrom: store.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
+		History: store, Feed: store.Append, FeedFrom: store.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
 		AcceptAmendmentRisks: true, // each request must accept them for itself
 		Logger:               c.Logger,
 	})

@@ -252,7 +252,7 @@ type Event struct {
 	Reference string    `json:"reference,omitzero" doc:"The end of a hold has the hold's, unless it has its own."`
 	HoldUntil time.Time `json:"hold_until,omitzero" doc:"When the hold lapses, for the outcome held."`
 	Hold      uint64    `json:"hold,omitzero" doc:"The position of the hold that it ends."`
-	Returns   uint64    `json:"returns,omitzero" doc:"The position of the payment that its sender says it gives back."`
+	Returns   uint64    `json:"returns,omitzero" doc:"The position of the payment that it gives back. The gateway has checked the accounts, and that the payment's returns add up to no more than it."`
 }
 
 // Statement is one page of an account's history.

@@ -86,7 +86,7 @@ func (s *Service) stream(r *http.Request, w http.ResponseWriter, after uint64) {
 		events, through, err := s.History.Events(after, view.EventsAtOnce)
 		var unsent []history.Event
 		if err == nil {
-			unsent, err = s.writeEvents(&text, events)
+			unsent, err = s.writeEvents(ctx, &text, events)
 		}
 		if err != nil && !errors.Is(err, history.ErrRebuilding) {
 			s.Logger.Error("ending a stream of events", "after", after, "error", err)
@@ -129,7 +129,7 @@ func (s *Service) stream(r *http.Request, w http.ResponseWriter, after uint64) {
 	}
 }
 
-// awaitHold returns once the hold that the first event needs is at hand. It waits no longer than a stream may be silent.
+// awaitHold returns once the hold that the first event needs is at hand, or its return is checked. It waits no longer than a stream may be silent.
 func (s *Service) awaitHold(ctx context.Context, events []history.Event) error {
 	positions := make([]uint64, len(events))
 	for i := range events {
@@ -137,15 +137,26 @@ func (s *Service) awaitHold(ctx context.Context, events []history.Event) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, keepAlive)
 	defer cancel()
+	if positions[0] == 0 {
+		return s.CheckReturn(ctx, &events[0])
+	}
 	_, err := s.FetchHold(ctx, positions)
 	return err
 }
 
-// writeEvents stops at an error, or at the first event whose hold is not at hand. It returns the events from there on.
-func (s *Service) writeEvents(text *bytes.Buffer, events []history.Event) (unsent []history.Event, err error) {
+// writeEvents stops at an error, or at the first event whose hold is not at hand or whose return is slow to check.
+// It returns the events from there on.
+func (s *Service) writeEvents(ctx context.Context, text *bytes.Buffer, events []history.Event) (unsent []history.Event, err error) {
+	brief, cancel := context.WithTimeout(ctx, view.RecheckEvery)
+	defer cancel()
 	for i := range events {
 		hold, found, err := s.HoldAtHand(view.LendingHold(&events[i]))
 		if !found {
+			return events[i:], err
+		}
+		if err := s.CheckReturn(brief, &events[i]); err != nil && brief.Err() != nil {
+			return events[i:], nil
+		} else if err != nil {
 			return events[i:], err
 		}
 		event := view.EventOf(&events[i], &hold)

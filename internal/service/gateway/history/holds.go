@@ -10,9 +10,10 @@ import (
 // Holds are found by the index that statements use. Accounts are numbered below 2^28, and the numbers above are lists of
 // other postings. A plain transfer is in none of them. Several holds may share a list, so a search compares the events.
 const (
-	heldLists = 1 * ledger.MaxAccounts // by account: what its holds have set aside, as a running balance
-	endLists  = 2 * ledger.MaxAccounts // by a hold's position: its end
-	keyLists  = 8 * ledger.MaxAccounts // by key: the holds that are payable to the processor
+	heldLists   = 1 * ledger.MaxAccounts // by account: what its holds have set aside, as a running balance
+	endLists    = 2 * ledger.MaxAccounts // by a hold's position: its end
+	returnLists = 3 * ledger.MaxAccounts // by a payment's position: the transfers that name it in Returns
+	keyLists    = 8 * ledger.MaxAccounts // by key: the holds that are payable to the processor
 )
 
 func endList(hold uint64) uint32 { return endLists + uint32(hold%ledger.MaxAccounts) }

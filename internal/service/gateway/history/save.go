@@ -57,7 +57,8 @@ func (s *Store) beginSave() {
 		job.segment.Part, job.err = s.folder.Write(from, v.Cursor, l, func(d *logcache.Draft) error {
 			l.origin, l.events = v.origin, writeList(d, slices.Values(v.chunks[v.chunksUpTo(from.Position):]))
 			if indexed {
-				l.indexed, l.postings, l.balances = true, writeList(d, pagesOf(v.postings)), int64(len(copied))*encodedPage
+				l.indexed, l.listsReturns = true, true
+				l.postings, l.balances = writeList(d, pagesOf(v.postings)), int64(len(copied))*encodedPage
 			}
 			var data []byte
 			for _, number := range copied {

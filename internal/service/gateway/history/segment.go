@@ -53,20 +53,31 @@ func writeList(d *logcache.Draft, pages iter.Seq[page]) list {
 type segment struct {
 	*logcache.Part
 	layout
+	returns unlistedReturns
 }
 
 type layout struct {
-	origin   uint64 // as in a view
-	events   list
-	indexed  bool // otherwise the segment has only events
-	postings list
-	balances int64 // the length of the copy, which most segments lack
+	origin       uint64 // as in a view
+	events       list
+	indexed      bool // otherwise the segment has only events
+	listsReturns bool // in its index; the first release did not
+	postings     list
+	balances     int64 // the length of the copy, which most segments lack
 }
 
 // Code implements canon.Value.
 func (l *layout) Code(c *canon.Codec) {
 	canon.U64(c, &l.origin)
-	canon.Bool(c, &l.indexed)
+	var index uint8
+	if l.listsReturns {
+		index = 2
+	} else if l.indexed {
+		index = 1
+	}
+	canon.U8(c, &index)
+	if c.Decoded() {
+		l.indexed, l.listsReturns = index >= 1, index >= 2
+	}
 	for _, number := range []*int64{&l.events.directory, &l.events.pages, &l.postings.directory, &l.postings.pages} {
 		canon.U64(c, number)
 	}

@@ -34,6 +34,9 @@ func (s *Store) post(postings []posting, e *Event) []posting {
 			s.sinceCopy++
 		}
 	})
+	if e.Returns != 0 {
+		postings = append(postings, returnPosting(e))
+	}
 	if e.Outcome == ledger.Held || e.EndsHold() {
 		return s.postHold(postings, e)
 	}

@@ -54,6 +54,13 @@ func (s *Service) LookUp(ctx context.Context, in *keyInput) (*call.Answer[api.Lo
 	found := api.Lookup{Result: s.ResultOf(entry.Kind, result)}
 	found.KeyAsGiven = call.UnlessCanonical(in.Key, result.Key)
 	found.Behind = view.IsPending(result) && s.CheckCurrent() != nil
+	if known && entry.Returns != 0 && result.Outcome.Succeeded() {
+		logged := ledger.Logged{Entry: entry, Position: result.Position, Outcome: result.Outcome}
+		overtime, _, cancel := s.Overtime(ctx)
+		defer cancel()
+		known = s.History.Await(overtime, result.Position) == nil && s.CheckReturn(overtime, &logged) == nil
+		entry = logged.Entry
+	}
 	if known {
 		found.Transfer, found.Entry = showEntry(&entry)
 	}

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
@@ -40,21 +41,29 @@ func (v *View) FetchHold(ctx context.Context, positions []uint64) (history.Event
 	return v.Client.EntryAt(ctx, positions[0], next...)
 }
 
-// HoldsOf returns the hold that each line needs. If validators do not give one in time, it returns those before it, and the
+// HoldsOf checks the returns among some lines, and returns the hold that each needs. If one takes too long, it returns those before it, and the
 // page must end there. Only a page that would get nowhere is an error.
 func (v *View) HoldsOf(ctx context.Context, lines []history.Line, needs func(*history.Event) uint64) ([]history.Event, error) {
 	positions, holds := make([]uint64, len(lines)), make([]history.Event, len(lines))
 	for i := range lines {
 		positions[i] = needs(&lines[i].Event)
 	}
+	overtime, _, cancel := v.Overtime(ctx)
+	defer cancel()
 	for i, position := range positions {
 		hold, found, err := v.HoldAtHand(position)
-		if !found && err == nil {
-			if hold, err = v.FetchHold(ctx, positions[i:]); err != nil && i > 0 {
-				return holds[:i], nil
-			}
-		}
 		if err != nil {
+			return nil, err
+		}
+		if !found {
+			hold, err = v.FetchHold(ctx, positions[i:])
+		}
+		if err == nil {
+			err = cmp.Or(v.CheckReturn(overtime, &lines[i].Event), v.CheckReturn(overtime, &hold))
+		}
+		if err != nil && i > 0 {
+			return holds[:i], nil
+		} else if err != nil {
 			return nil, err
 		}
 		holds[i] = hold

@@ -128,17 +128,17 @@ func (v *View) Page(ctx context.Context, p Period, limit int) (api.Statement, er
 }
 
 // readStatement reads a page of an account's statement. With a horizon, the history may have begun in the middle of
-// the log, so the lines' balances are worked out from the account's verified balance at present.
+// the log, so the lines' balances are worked out from the account's last verified balance.
 func (v *View) readStatement(ctx context.Context, account ledger.Account, after uint64, limit int) (history.Statement, error) {
 	if v.Horizon == 0 {
 		return v.History.Statement(account.Index, after, limit)
 	}
-	balance, position, err := v.Client.Balance(ctx, account)
+	last, err := v.Client.LastBalances(ctx, v.History.Position(), account)
 	if err == nil {
-		err = v.History.Await(ctx, position)
+		err = v.History.Await(ctx, last.Position)
 	}
 	if err != nil {
 		return history.Statement{}, err
 	}
-	return v.History.AnchoredStatement(account.Index, after, limit, history.Anchor{Position: position, Balance: balance})
+	return v.History.AnchoredStatement(account.Index, after, limit, history.Anchor{Position: last.Position, Balance: last.Amounts[0]})
 }

@@ -194,8 +194,22 @@ type Reply struct {
 	Balances Balances
 	Totals   Totals
 	Holds    Holds
+	Returns  Returns
 	Receipt  *proof.Receipt
 	Profile  []byte
+}
+
+// Returns are the posted transfers that name one payment in their field Returns, by position and up to Through.
+type Returns struct {
+	Through uint64
+	Returns []Return
+}
+
+// Return is one of those. Nothing says that it fits the payment.
+type Return struct {
+	Position uint64
+	From, To ledger.Account
+	Amount   int64
 }
 
 // News is one block's verified news for the processor. The header and all under it are sealed, but in old

@@ -20,8 +20,17 @@ const maxHolds = 10_000
 // restPerHold spaces lists of holds, each of which passes over all that are open, so that they cannot hold up payments.
 const restPerHold = 100 * time.Nanosecond
 
+// Age says how old an answer from the mirror may be.
+type Age bool
+
+// The ages.
+const (
+	Recent Age = false // it speaks for the present, so there is none in a stall
+	AnyAge Age = true  // it is true at its position, however long ago that was
+)
+
 // Balances asks for balances at one position, no lower than minPosition.
-func (rs *Reads) Balances(request uint64, asked []ledger.Account, minPosition uint64) {
+func (rs *Reads) Balances(request uint64, asked []ledger.Account, minPosition uint64, age Age) {
 	if err := rs.checkAccounts(asked); err != nil {
 		rs.refuse(request, err)
 		return
@@ -30,7 +39,7 @@ func (rs *Reads) Balances(request uint64, asked []ledger.Account, minPosition ui
 	rs.mirror.want()
 	var ticket follow.Ticket
 	step := func() (env.Reply, bool) {
-		mirror, position := rs.awaitMirror(&ticket), rs.parts.Head.Cursor().Position
+		mirror, position := rs.awaitMirror(&ticket, age), rs.parts.Head.Cursor().Position
 		if mirror == nil || position < minPosition {
 			return env.Reply{}, false
 		}
@@ -67,7 +76,7 @@ func (rs *Reads) Totals(request, minPosition uint64) {
 }
 
 // Holds asks for the first open holds after a position: all, or those on one account.
-func (rs *Reads) Holds(request uint64, on *ledger.Account, after uint64, limit int, minPosition uint64) {
+func (rs *Reads) Holds(request uint64, on *ledger.Account, after uint64, limit int, minPosition uint64, age Age) {
 	if limit < 1 || limit > maxHolds {
 		rs.refuse(request, fmt.Errorf("%w: a read takes 1 to %d holds, not %d", env.ErrInvalid, maxHolds, limit))
 		return
@@ -75,7 +84,7 @@ func (rs *Reads) Holds(request uint64, on *ledger.Account, after uint64, limit i
 	rs.mirror.want()
 	var ticket follow.Ticket
 	step := func() (env.Reply, bool) {
-		mirror, position := rs.awaitMirror(&ticket), rs.parts.Head.Cursor().Position
+		mirror, position := rs.awaitMirror(&ticket, age), rs.parts.Head.Cursor().Position
 		if mirror == nil || position < minPosition || !rs.env.Await(rs.nextList) {
 			return env.Reply{}, false
 		}
@@ -98,9 +107,9 @@ func (rs *Reads) checkAccounts(asked []ledger.Account) error {
 	return nil
 }
 
-// awaitMirror returns the mirror once it speaks for the present. Until then it works towards that, and returns nil.
-func (rs *Reads) awaitMirror(ticket *follow.Ticket) *accounts.Mirror {
-	if !rs.awaitPresent(ticket) {
+// awaitMirror returns the mirror once it is young enough. Until then it works towards that, and returns nil.
+func (rs *Reads) awaitMirror(ticket *follow.Ticket, age Age) *accounts.Mirror {
+	if !rs.parts.Head.Current() || age == Recent && !rs.awaitPresent(ticket) {
 		return nil
 	}
 	return rs.mirror.catchUp()

@@ -51,6 +51,7 @@ type Reads struct {
 	recalls  map[*pending.Recall]*recall // that have not ended
 	unserved []*recall                   // by any review yet
 	reviews  []*review
+	returns  returnList
 }
 
 // read is one question. Its step is called at every Step.
@@ -119,6 +120,11 @@ func (rs *Reads) Requests(yield func(*follow.Request) bool) {
 			if !yield(request) {
 				return
 			}
+		}
+	}
+	for request := range rs.returns.requests {
+		if !yield(request) {
+			return
 		}
 	}
 	rs.mirror.requests(yield)

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// History is a caller's own record of the feed: every entry after Floor and up to Position that moved the processor's money, or began or ended
+// one of its holds, as it was logged. Its methods may be called concurrently.
+type History interface {
+	Floor() uint64
+	Position() uint64
+	// Event returns the entry at a position, if that is one of those.
+	Event(position uint64) (entry ledger.Logged, found bool, err error)
+	// ReturnsOf returns the first entries after a position that name a payment in Returns, in order, and the position up
+	// to which none is left out.
+	ReturnsOf(payment, after uint64) (entries []ledger.Logged, through uint64, err error)
+}
+
+// loggedAt is EntryAt, but looks in Options.History first. It returns zero for a position that is not the processor's, or not reached.
+func (c *Client) loggedAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
+	if h := c.options.History; h != nil {
+		if l, found, _ := h.Event(position); found {
+			return l, nil
+		}
+	}
+	l, err := c.EntryAt(ctx, position, next...)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrForeignEntry) {
+		return ledger.Logged{}, nil
+	}
+	return l, err
+}
+
+// eventAt is loggedAt for a caller that cares only for what a History holds. It asks no validator about a position that one covers.
+func (c *Client) eventAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
+	if h := c.options.History; h != nil && position <= h.Position() {
+		l, found, err := h.Event(position)
+		if found {
+			return l, nil
+		}
+		if position > h.Floor() {
+			return ledger.Logged{}, err
+		}
+	}
+	return c.loggedAt(ctx, position, next...)
+}

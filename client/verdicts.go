@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Validators log a transfer whatever its field Returns names, so this file judges returns for whoever reads them. The
+// verdict follows from the log alone, and both parties reach the same.
+
+const (
+	// maxVerdicts bounds the payments and returns that are remembered. Beyond it all are forgotten, and judged again as needed.
+	maxVerdicts = 1 << 20
+	// retryUnavailable is how long the client does not ask again for blocks that no validator gave.
+	retryUnavailable = time.Minute
+)
+
+type verdicts struct {
+	mu        sync.Mutex // also guards each returned
+	byPayment map[uint64]*returned
+	size      int
+}
+
+// returned is the returns of one payment, up to a position.
+type returned struct {
+	payment       Payment
+	through       uint64   // zero until the payment has been read
+	positions     []uint64 // of the true returns, in order
+	amount        int64    // of those
+	unavailableAt time.Time
+}
+
+// IsReturn reports whether a logged entry truly gives back the payment that its field Returns names. That field is only its
+// sender's word, in the feed as in a receipt. A true return is posted, names a payment that is no return itself, goes back between
+// the same two accounts, and with the earlier true returns is no more than was paid. Any other transfer is a plain payment.
+//
+// What Options.History lacks is read from validators, back to the payment. That reading goes on where it was if ctx ends and the
+// call is repeated. The error is ErrUnavailable if they no longer have those blocks. Since it may wait, do not call it from the feed.
+func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
+	if l.Returns == 0 || l.Outcome != ledger.Posted {
+		return false, nil
+	}
+	r := c.verdicts.of(l.Returns)
+	for {
+		c.verdicts.mu.Lock()
+		known := *r
+		c.verdicts.mu.Unlock()
+		var err error
+		switch {
+		case known.through >= l.Position:
+			_, found := slices.BinarySearch(known.positions, l.Position)
+			return found, nil
+		case known.through != 0 && !known.payment.admits(&l.Entry, 0):
+			return false, nil
+		case time.Since(known.unavailableAt) < retryUnavailable:
+			return false, fmt.Errorf("%w: the log since position %d", ErrUnavailable, l.Returns)
+		case ctx.Err() != nil:
+			err = ctx.Err()
+		case known.through == 0:
+			err = c.readPayment(ctx, r, l.Returns)
+		default:
+			err = c.readReturns(ctx, r, l, known.through)
+		}
+		if errors.Is(err, ErrUnavailable) {
+			c.verdicts.mu.Lock()
+			r.unavailableAt = time.Now()
+			c.verdicts.mu.Unlock()
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+}
+
+func (v *verdicts) of(payment uint64) *returned {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.byPayment[payment] == nil {
+		if v.byPayment == nil || v.size >= maxVerdicts {
+			v.byPayment, v.size = map[uint64]*returned{}, 0
+		}
+		v.byPayment[payment], v.size = new(returned), v.size+1
+	}
+	return v.byPayment[payment]
+}
+
+func (c *Client) readPayment(ctx context.Context, r *returned, position uint64) error {
+	paid, err := c.eventAt(ctx, position)
+	if err != nil {
+		return err
+	}
+	c.verdicts.mu.Lock()
+	defer c.verdicts.mu.Unlock()
+	if payment, isPayment := PaymentOf(&paid); isPayment {
+		r.payment, r.through = payment, max(r.through, position)
+	} else {
+		r.through = math.MaxUint64
+	}
+	return nil
+}
+
+// readReturns judges the next transfers after a position that name the same payment as l.
+func (c *Client) readReturns(ctx context.Context, r *returned, l *ledger.Logged, after uint64) error {
+	named, through, err := c.returnsOf(ctx, l, after)
+	if err != nil {
+		return err
+	}
+	c.verdicts.mu.Lock()
+	defer c.verdicts.mu.Unlock()
+	for i := range named {
+		if e := &named[i]; e.Position > r.through && r.payment.admits(&e.Entry, r.amount) {
+			r.positions, r.amount = append(r.positions, e.Position), r.amount+e.Amount
+			c.verdicts.size++
+		}
+	}
+	r.through = max(r.through, through)
+	return nil
+}
+
+func (c *Client) returnsOf(ctx context.Context, l *ledger.Logged, after uint64) (named []ledger.Logged, through uint64, err error) {
+	payment, position := l.Returns, l.Position
+	if h := c.options.History; h != nil && h.Floor() <= after {
+		if named, through, err = h.ReturnsOf(payment, after); err != nil || through > after {
+			return named, through, err
+		}
+	}
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Returns(request, payment, after, position) })
+	for _, r := range reply.Returns.Returns {
+		named = append(named, ledger.Logged{Position: r.Position, Entry: ledger.Entry{From: r.From, To: r.To, Amount: r.Amount}})
+	}
+	return named, reply.Returns.Through, err
+}

@@ -1,0 +1,28 @@
+package view
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+)
+
+// CheckReturn clears an event's field Returns unless it is a true return, by client.IsReturn. Every event passes here before
+// it is shown. A return that cannot be checked, because validators no longer have the blocks, is not shown as one.
+func (v *View) CheckReturn(ctx context.Context, e *history.Event) error {
+	if e.Returns == 0 {
+		return nil
+	}
+	isReturn, err := v.Client.IsReturn(ctx, e)
+	if errors.Is(err, client.ErrUnavailable) {
+		v.Logger.Warn("a transfer is shown as a plain payment, since the one that it names is beyond the horizon, and validators "+
+			"do not give the log since then; ask a gateway that has no horizon", "position", e.Position, "returns", e.Returns)
+	} else if err != nil {
+		return err
+	}
+	if !isReturn {
+		e.Returns = 0
+	}
+	return nil
+}
