@@ -11,6 +11,11 @@
 // Remembering every key for ever takes space, and time to learn. With Options.Horizon a client remembers only
 // recent keys, and refuses the older ones, which it knows by the date in them. No key is logged twice either way.
 //
+// # Memos
+//
+// An entry's Memo, of up to MaxMemoText bytes, is logged encrypted for the other party's processor. The feed and Client.Entry give
+// it decrypted, and a receipt as it was logged. With RawMemo set, it is logged as it is, where every validator can read it.
+//
 // # One writer
 //
 // Any number of clients may act for one processor, but one writes at a time. A client first learns the
@@ -77,6 +82,7 @@ type Client struct {
 	rollTurn chan struct{} // holds a token while the roll is called
 	past     past
 	verdicts verdicts
+	memoKey  atomic.Pointer[keys.MemoPrivate] // the default, once it has been needed
 
 	mu       sync.Mutex
 	progress Progress
@@ -163,7 +169,7 @@ func (c *Client) run(l *loop) {
 	}
 	l.run()
 	c.pool.Close()
-	l.abandon()
+	l.finish()
 	feeding.Wait()
 	if cause := context.Cause(c.running); !errors.Is(cause, ErrClosed) {
 		c.failure = cause

@@ -57,6 +57,7 @@ func (c *Client) runFeed() {
 
 // deliver gives news to the feed, and reports whether that asked to go back.
 func (c *Client) deliver(news *News) (rewound bool) {
+	news.OpenMemo = c.OpenMemo
 	err := c.options.Feed(news)
 	var rewind *Rewind
 	if errors.As(err, &rewind) {

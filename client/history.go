@@ -26,6 +26,11 @@ func (c *Client) loggedAt(ctx context.Context, position uint64, next ...uint64) 
 			return l, nil
 		}
 	}
+	if l, found := c.EntryAtHand(position); found {
+		return l, nil
+	} else if errors.Is(ctx.Err(), context.Canceled) { // so a caller can ask for only what is at hand
+		return l, ctx.Err()
+	}
 	l, err := c.EntryAt(ctx, position, next...)
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrForeignEntry) {
 		return ledger.Logged{}, nil

@@ -40,6 +40,8 @@ type inbox struct {
 
 	most   int // MaxPending
 	shared Backlog
+	// asides are goroutines that work on accepted entries before or after the loop does.
+	asides sync.WaitGroup
 
 	mu      sync.Mutex
 	pending int       // entries that are accepted and unanswered
@@ -65,20 +67,51 @@ func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer f
 	of = cmp.Or(of, &b.shared)
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if err := b.accept(now, of, len(entries)); err != nil {
+		return err
+	}
+	b.add(submission{len(entries), now, of, answer}, entries)
+	return nil
+}
+
+// putLater accepts entries now, and puts them in the mail once prepare has finished them. If it fails, it must have them answered.
+func (b *inbox) putLater(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result), prepare func() bool) error {
+	of = cmp.Or(of, &b.shared)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.accept(now, of, len(entries)); err != nil {
+		return err
+	}
+	b.asides.Go(func() {
+		if prepare() {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.add(submission{len(entries), now, of, answer}, entries)
+		}
+	})
+	return nil
+}
+
+// accept counts entries as pending, if there is room. Like add, it needs mu.
+func (b *inbox) accept(now time.Time, of *Backlog, entries int) error {
 	switch {
 	case b.closed:
 		return ErrClosed
-	case b.pending+len(entries) > b.most:
+	case b.pending+entries > b.most:
 		return ErrOverloaded
 	case int(of.entries.Load()) >= max(b.most/latePart, leastWhileLate) && now.Sub(b.oldest) > lateAfter:
 		return ErrOverloaded
 	case b.pending == 0:
 		b.oldest = now
 	}
+	b.pending += entries
+	of.entries.Add(int64(entries))
+	return nil
+}
+
+func (b *inbox) add(s submission, entries []ledger.Entry) {
 	m := &b.waiting
-	b.pending += len(entries)
-	of.entries.Add(int64(len(entries)))
-	m.submissions = append(m.submissions, submission{len(entries), now, of, answer})
+	m.submissions = append(m.submissions, s)
 	for _, e := range entries {
 		e.Body = bytes.Clone(e.Body)
 		m.entries = append(m.entries, e)
@@ -93,7 +126,6 @@ func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer f
 		default:
 		}
 	}
-	return nil
 }
 
 // swap returns what is waiting, and takes used mail to fill next.

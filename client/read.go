@@ -33,7 +33,9 @@ func (c *Client) Entry(ctx context.Context, key ledger.Key) (ledger.Entry, error
 	if err != nil {
 		return ledger.Entry{}, err
 	}
-	return receipt.Entry, nil
+	logged := ledger.Logged{Entry: receipt.Entry, Processor: c.options.Processor, Hold: receipt.Hold}
+	c.OpenMemo(&logged)
+	return logged.Entry, nil
 }
 
 // Receipt returns the receipt of one of the processor's keys, which anyone can verify against genesis.

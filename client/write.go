@@ -72,7 +72,7 @@ func (c *Client) Acquire(ctx context.Context) error {
 // a chain, in which each transfer but the last is Linked, keeps its order. If any of a chain's keys is taken, the
 // chain is not submitted, and its free keys get a Conflict. If one is beyond the horizon, they get Forgotten.
 //
-// It calls answer once for each entry, with a result that is Pending only if the client stops first. The
+// It calls answer once for each entry, with a result that is Pending only if the client stops first, or as ErrMemoUnread says. The
 // calls are made on the client's own goroutine, so answer must not block; it may call Submit.
 //
 // It refuses a rotation, which is safe only through Rotate, and an amendment of validators without Options.AcceptAmendmentRisks.
@@ -110,6 +110,11 @@ func (c *Client) submit(of *Backlog, entries []ledger.Entry, answer func(index i
 	}
 	if c.running.Err() != nil {
 		return c.closed()
+	}
+	for i := range entries {
+		if hasText(&entries[i]) {
+			return c.submitWithMemos(of, entries, answer)
+		}
 	}
 	return c.inbox.put(c.clock.now(), of, entries, answer)
 }
@@ -172,6 +177,9 @@ func (c *Client) commit(
 	case left > 0:
 		return slices.Clone(results), err
 	case slices.ContainsFunc(results, func(r Result) bool { return r.Status == Pending }):
+		if c.running.Err() == nil {
+			return results, ErrMemoUnread
+		}
 		return results, c.closed()
 	}
 	return results, nil

@@ -7,6 +7,8 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
+	"slices"
+	"sync"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 )
@@ -18,7 +20,15 @@ type MemoPublic [32]byte
 //
 // A memo is encrypted under a secret that its two parties share. So its sender can read it again, from the log alone,
 // and nobody can pass another's memo off as its own.
-type MemoPrivate struct{ key *ecdh.PrivateKey }
+type MemoPrivate struct {
+	key *ecdh.PrivateKey
+
+	mu      sync.Mutex
+	secrets map[MemoPublic][]byte // that it shares with others; each takes far longer to compute than a memo to encrypt
+}
+
+// maxSecrets bounds the shared secrets that one key remembers.
+const maxSecrets = 4096
 
 // MemoOverhead is how much longer a memo is than its text: a nonce and a tag.
 const MemoOverhead = 12 + 16
@@ -26,10 +36,13 @@ const MemoOverhead = 12 + 16
 // ErrUnreadable says that a memo was not made by these two keys for this context, or was changed.
 var ErrUnreadable = errors.New("the memo cannot be read with this key")
 
+// MemoSeed returns the seed of the memo key that follows from a long-term key.
+func MemoSeed(key Signer) ([32]byte, error) { return DeriveSecret(key, []byte("memo")) }
+
 // MemoFromSeed derives a memo key from 32 secret bytes.
 func MemoFromSeed(seed [32]byte) *MemoPrivate {
 	key, _ := ecdh.X25519().NewPrivateKey(seed[:]) // any 32 bytes are a key
-	return &MemoPrivate{key}
+	return &MemoPrivate{key: key, secrets: map[MemoPublic][]byte{}}
 }
 
 // Public returns the key that goes into the roster.
@@ -58,22 +71,60 @@ func (k *MemoPrivate) Decrypt(other MemoPublic, context canon.Hash, memo []byte)
 	return text, nil
 }
 
-// cipher has a key for each context, so that random nonces never come near to repeating under one.
+// EncryptAlike is Encrypt, but gives the same memo for the same text and context, so that a retry equals its first copy.
+// The nonce is a keyed hash of both, and so confirms no stranger's guess.
+func (k *MemoPrivate) EncryptAlike(other MemoPublic, context canon.Hash, text []byte) ([]byte, error) {
+	block, err := k.block(other, context)
+	if err != nil {
+		return nil, err
+	}
+	shared, err := cipher.NewGCM(block)
+	if err != nil {
+		return nil, err
+	}
+	nonce, err := k.derive(other, canon.Sum("memo-nonce", context[:], text), shared.NonceSize())
+	if err != nil {
+		return nil, err
+	}
+	return shared.Seal(slices.Clone(nonce), nonce, text, nil), nil
+}
+
 func (k *MemoPrivate) cipher(other MemoPublic, context canon.Hash) (cipher.AEAD, error) {
-	public, _ := ecdh.X25519().NewPublicKey(other[:]) // likewise
-	secret, err := k.key.ECDH(public)
-	if err != nil {
-		return nil, err
-	}
-	key, err := hkdf.Key(sha256.New, secret, nil, string(context[:]), 32)
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(key)
+	block, err := k.block(other, context)
 	if err != nil {
 		return nil, err
 	}
 	return cipher.NewGCMWithRandomNonce(block)
+}
+
+// block has a key for each context, so that nonces never come near to repeating under one.
+func (k *MemoPrivate) block(other MemoPublic, context canon.Hash) (cipher.Block, error) {
+	key, err := k.derive(other, context, 32)
+	if err != nil {
+		return nil, err
+	}
+	return aes.NewCipher(key)
+}
+
+// derive returns bytes that only k and the other party can compute.
+func (k *MemoPrivate) derive(other MemoPublic, info canon.Hash, length int) ([]byte, error) {
+	k.mu.Lock()
+	secret := k.secrets[other]
+	k.mu.Unlock()
+	if secret == nil {
+		public, _ := ecdh.X25519().NewPublicKey(other[:]) // any 32 bytes are a key
+		var err error
+		if secret, err = k.key.ECDH(public); err != nil {
+			return nil, err
+		}
+		k.mu.Lock()
+		if len(k.secrets) >= maxSecrets {
+			clear(k.secrets)
+		}
+		k.secrets[other] = secret
+		k.mu.Unlock()
+	}
+	return hkdf.Key(sha256.New, secret, nil, string(info[:]), length)
 }
 
 // Code implements canon.Value. A party without a key takes no bytes for one.

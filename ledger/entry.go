@@ -94,6 +94,8 @@ type Entry struct {
 
 	// Linked chains a transfer or a claim to the next entry in its bundle: they succeed together or not at all.
 	Linked bool `json:"linked,omitzero"`
+	// RawMemo says that Memo is the logged bytes, and not a text that a client encrypts or has decrypted. It is not logged itself.
+	RawMemo bool `json:"-"`
 	// Deadline is the last time at which the entry may take effect. After it, its outcome is Expired.
 	Deadline int64 `json:"deadline_ns,string,omitzero"`
 	// HoldUntil makes a transfer a hold, which lapses at this time unless it has been accepted or refused.
@@ -103,7 +105,7 @@ type Entry struct {
 	Returns uint64 `json:"returns,omitzero"`
 	// Reference is the processor's own text, in UTF-8.
 	Reference string `json:"reference,omitzero"`
-	// Memo is bytes for the other party to a transfer or a hold, usually encrypted to its Party.MemoKey. The ledger
+	// Memo is bytes for the other party to a transfer or a hold, which a client encrypts to its Party.MemoKey. The ledger
 	// gives them no meaning.
 	Memo Memo `json:"memo,omitzero"`
 }

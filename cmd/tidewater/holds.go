@@ -62,6 +62,11 @@ type termsFlags struct {
 	Deadline  logTime `placeholder:"TIME" help:"Later than this it expires: a duration such as 20s, or an RFC 3339 time."`
 }
 
+// memoFlag is for an entry that has another party.
+type memoFlag struct {
+	Memo string `help:"Up to 1984 bytes of text that only the two processors can read."`
+}
+
 // payeeFlag chooses the gateway for a command that names a payment by its position.
 type payeeFlag struct {
 	Processor *ledger.ProcessorID `help:"The payee's processor, in a local network (default: the one that the receipt shows)."`
@@ -95,6 +100,7 @@ type resolveCommand struct {
 	Hold uint64 `arg:"" help:"The hold's position."`
 	payeeFlag
 	termsFlags
+	memoFlag
 	submitFlags
 
 	action api.Action
@@ -103,7 +109,7 @@ type resolveCommand struct {
 func (c *resolveCommand) Run(ctx context.Context, out *output) error {
 	c.times = c.Deadline.asFlag("deadline")
 	resolution := api.Resolution{
-		Key: c.key(), Hold: c.Hold, Action: c.action, Reference: c.Reference, Deadline: c.Deadline.Time,
+		Key: c.key(), Hold: c.Hold, Action: c.action, Reference: c.Reference, Deadline: c.Deadline.Time, Memo: ledger.Memo(c.Memo),
 	}
 	payee := *cmp.Or(c.Processor, new(ledger.ProcessorID))
 	if c.Processor == nil && c.isLocal() {
@@ -177,6 +183,7 @@ type returnCommand struct {
 	Amount   *int64 `arg:"" optional:"" help:"Minor units (default: all of it)."`
 	payeeFlag
 	termsFlags
+	memoFlag
 	submitFlags
 }
 
@@ -195,7 +202,7 @@ func (c *returnCommand) Run(ctx context.Context, out *output) error {
 	c.times = c.Deadline.asFlag("deadline")
 	transfer := api.Transfer{
 		Key: c.key(), From: payment.To, To: payment.From, Amount: *cmp.Or(c.Amount, &payment.Amount), Returns: c.Position,
-		Reference: c.Reference, Deadline: c.Deadline.Time,
+		Reference: c.Reference, Deadline: c.Deadline.Time, Memo: ledger.Memo(c.Memo),
 	}
 	return c.submit(ctx, out, *cmp.Or(c.Processor, &payment.To.Processor), "/v1/transfers", api.Transfers{Transfers: []api.Transfer{transfer}})
 }

@@ -204,6 +204,7 @@ type transferCommand struct {
 	To     ledger.Account `arg:"" help:"The payee."`
 	Amount int64          `arg:"" help:"Minor units."`
 	termsFlags
+	memoFlag
 	HoldUntil logTime `placeholder:"TIME" help:"Only set the amount aside, for the payee's processor to accept or refuse by then."`
 	submitFlags
 }
@@ -212,7 +213,7 @@ func (c *transferCommand) Run(ctx context.Context, out *output) error {
 	c.times = c.Deadline.asFlag("deadline") + c.HoldUntil.asFlag("hold-until")
 	transfer := api.Transfer{
 		Key: c.key(), From: c.From, To: c.To, Amount: c.Amount,
-		Reference: c.Reference, Deadline: c.Deadline.Time, HoldUntil: c.HoldUntil.Time,
+		Reference: c.Reference, Deadline: c.Deadline.Time, HoldUntil: c.HoldUntil.Time, Memo: ledger.Memo(c.Memo),
 	}
 	return c.submit(ctx, out, c.From.Processor, "/v1/transfers", api.Transfers{Transfers: []api.Transfer{transfer}})
 }

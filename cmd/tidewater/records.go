@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -76,6 +77,9 @@ func describeEvent(e *api.Event) string {
 	}
 	if e.Reference != "" {
 		text += fmt.Sprintf(", %q", e.Reference) // quoted, since another processor may have written it
+	}
+	if e.Memo != "" && utf8.ValidString(string(e.Memo)) { // --json has any other
+		text += fmt.Sprintf(", with the memo %q", string(e.Memo))
 	}
 	return text
 }

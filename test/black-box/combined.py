@@ -69,7 +69,7 @@ class Wider:
                 op, items = "transfers", [{"key": c.key(p, rng), "from": f"{p}:{100 + n}", "to": f"3:{n}", "amount": "1", "linked": n < 255} for n in range(256)]
                 items[rng.randrange(256)]["amount"] = rng.choice(["1", "5000"])
             elif dice < 0.45:
-                op, items = "transfers", [transfer(memo=rng.randbytes(2048).hex()) for _ in range(rng.choice([1, 8]))]
+                op, items = "transfers", [transfer(memo=rng.randbytes(2048).hex(), raw_memo=True) for _ in range(rng.choice([1, 8]))]
             elif dice < 0.6 and sent:  # again; sometimes with another profile or memo
                 op, items = rng.choice(sent)
                 field = "profile" if op == "accounts" else "memo"

@@ -85,7 +85,7 @@ func (k *LongTermKey) memoSeed() ([32]byte, error) {
 	if len(k.file.MemoSeed) > 0 {
 		return [32]byte(k.file.MemoSeed), nil
 	}
-	return keys.DeriveSecret(k.Signer, []byte("memo"))
+	return keys.MemoSeed(k.Signer)
 }
 
 // Successor makes a processor's next key, which inherits its memo key.

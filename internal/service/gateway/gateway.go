@@ -127,7 +127,8 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: first, NextKey: next, Landmark: landmark,
 		Index: index, MaxPending: c.MaxPending, Accounts: true, Addresses: c.Addresses,
-		History: store, Feed: store.Append, FeedFrom: store.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
+		MemoKeys: append([]*keys.MemoPrivate{keyring.Key}, keyring.Former...), History: store,
+		Feed: store.Append, FeedFrom: store.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
 		AcceptAmendmentRisks: true, // each request must accept them for itself
 		Logger:               c.Logger,
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
@@ -120,4 +121,23 @@ func TestARetryIsNotRefusedBecauseItsPaymentCannotBeRead(t *testing.T) {
 		tooSlow := read[api.Health](t, short, "/v1/status").Time.Sub(dated) > horizon // the machine was: the keys may be forgotten
 		return slices.Equal(again.Results[:2], first) || tooSlow
 	})
+}
+
+// The payment and its first return are older than all that the payer's gateway reads at its start.
+func TestAGatewayWithAHorizonCountsTheReturnsThatItNeverSaw(t *testing.T) {
+	t.Parallel()
+	const horizon = 5 * time.Second
+	n := start(t)
+	whole, liar := callerOf(&n.Gateways[0]), n.library(t, 1, client.Options{})
+	payment := pay(t, whole, transfer(1, "0:1", "1:1", 100))[0].Position
+	earlier := lie(t, liar, "1:1", "0:1", 95, payment, 0)
+	e2e.Eventually(t, "the earlier return to be out of reach", func() bool {
+		return read[api.Health](t, whole, "/v1/status").Time.Sub(time.Unix(0, earlier.Time)) > 4*horizon
+	})
+	late := callerOf(n.another(t, &n.Gateways[0], "--standby", "--horizon="+horizon.String()))
+	awaitPath(t, late, "/readyz")
+	want(t, "whether it has skipped that", read[api.Health](t, late, "/v1/status").HorizonPosition >= earlier.Position, true)
+	shownAsReturning(t, late, "0:1", lie(t, liar, "1:1", "0:1", 6, payment, 0), 0)
+	shownAsReturning(t, late, "0:1", lie(t, liar, "1:1", "0:1", 5, payment, 0), payment)
+	shownAsReturning(t, late, "0:1", lie(t, liar, "1:1", "0:1", 1, earlier.Position, 0), 0)
 }

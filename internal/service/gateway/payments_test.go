@@ -42,6 +42,8 @@ func TestPayments(t *testing.T) {
 			parts.Go(func() { t.Run(name, test) })
 		}
 	})
+	t.Run("memos", p.testMemos)
+	t.Run("false returns", p.testFalseReturns)
 	t.Run("an unusable token file", p.testUnusableTokenFile)
 	t.Run("a deadline through a halt", p.testDeadlineThroughAHalt)
 	t.Run("a lost disk", p.testLostDisk)

@@ -87,6 +87,20 @@ describe("a live network", { timeout: 300_000 }, () => {
     await assert.rejects(payer.pay(transfer("1:1", "0:1", 1)), { name: "Refusal", code: "foreign_account" });
   });
 
+  test("a memo is read by both parties, and is encrypted in its receipt", async () => {
+    const sent = transfer("0:9", "1:9", 1, { memo: Buffer.from("For the rent of March").toString("hex") });
+    const result = await payer.pay(sent);
+    assert.deepEqual(await payer.pay(sent), result);
+    assert.equal((await payer.lookUp(sent.key))?.transfer?.memo, sent.memo);
+    assert.equal((await takeEvents(payee, result.position! - 1, 1))[0]?.memo, sent.memo);
+    const receipt = await payer.receipt(sent.key);
+    assert.ok(!receipt.includes(sent.memo!));
+    assert.equal(verifier.verifyTransfer(receipt, sent).outcome, "posted");
+    for (const change of [{ memo: undefined }, { memo: "00" }, { raw_memo: true }]) {
+      assert.throws(() => verifier.verifyTransfer(receipt, { ...sent, ...change }), /memo/);
+    }
+  });
+
   test("holds are accepted, refused and left to lapse, and the payee can prove each event", async () => {
     const start = (await payer.status()).position;
     const holdFor = (ms: number) => transfer("0:2", "1:2", 10, { hold_until: inFuture(ms) });

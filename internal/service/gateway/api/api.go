@@ -33,7 +33,8 @@ type Transfer struct {
 	HoldUntil time.Time   `json:"hold_until,omitzero" doc:"Sets the amount aside, with the outcome held, until the payee's processor answers or this time comes."`
 	Linked    bool        `json:"linked,omitzero" doc:"It posts together with the request's next transfer, or not at all. A chain has up to 256."`
 	Returns   uint64      `json:"returns,omitzero" doc:"The position of the payment that it gives back, in whole or in part."`
-	Memo      ledger.Memo `json:"memo,omitzero" doc:"Up to 2048 bytes for the payee's processor, in hexadecimal. They are logged as they are, so encrypt them. A pacs.008 has its details here."`
+	Memo      ledger.Memo `json:"memo,omitzero" doc:"Up to 1984 bytes for the payee's processor, in hexadecimal. They are logged encrypted, so that only the two processors can read them."`
+	RawMemo   bool        `json:"raw_memo,omitzero" doc:"True if memo is the logged bytes, which every validator can read. Set it to send up to 2048 that you have encrypted yourself. A look-up sets it as an event does."`
 }
 
 // Resolutions is the body of POST /v1/resolutions.
@@ -58,6 +59,7 @@ type Resolution struct {
 	Reference string      `json:"reference,omitzero" maxLength:"64"`
 	Deadline  time.Time   `json:"deadline,omitzero"`
 	Memo      ledger.Memo `json:"memo,omitzero" doc:"For the payer's processor, as in a transfer."`
+	RawMemo   bool        `json:"raw_memo,omitzero" doc:"As in a transfer."`
 }
 
 // Freezes is the body of POST /v1/freezes.
@@ -253,6 +255,9 @@ type Event struct {
 	HoldUntil time.Time `json:"hold_until,omitzero" doc:"When the hold lapses, for the outcome held."`
 	Hold      uint64    `json:"hold,omitzero" doc:"The position of the hold that it ends."`
 	Returns   uint64    `json:"returns,omitzero" doc:"The position of the payment that it gives back. The gateway has checked the accounts, and that the payment's returns add up to no more than it."`
+
+	Memo    ledger.Memo `json:"memo,omitzero" doc:"The entry's own memo, in hexadecimal. It is decrypted unless raw_memo is true."`
+	RawMemo bool        `json:"raw_memo,omitzero" doc:"True if memo is the logged bytes: it was sent raw, has the details of an ISO 20022 message, or is for a key that this gateway lacks."`
 }
 
 // Statement is one page of an account's history.

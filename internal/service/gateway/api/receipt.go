@@ -38,6 +38,7 @@ type Entry struct {
 	Deadline  time.Time       `json:"deadline,omitzero"`
 	Reference string          `json:"reference,omitzero"`
 	Memo      ledger.Memo     `json:"memo,omitzero"`
+	RawMemo   bool            `json:"raw_memo,omitzero" doc:"In a look-up, as in an event. A receipt always has the logged bytes."`
 }
 
 // Hold is money that a transfer set aside.

@@ -159,7 +159,7 @@ func (s *Service) writeEvents(ctx context.Context, text *bytes.Buffer, events []
 		} else if err != nil {
 			return events[i:], err
 		}
-		event := view.EventOf(&events[i], &hold)
+		event := s.EventOf(&events[i], &hold)
 		text.Write(strconv.AppendUint(append(text.AvailableBuffer(), "id: "...), event.Position, 10))
 		text.WriteString("\ndata: ")
 		if err := json.MarshalWrite(text, &event); err != nil {

@@ -15,6 +15,7 @@ import (
 var (
 	referenceField = field{"reference", true, readReference}
 	memoField      = field{"memo", true, readMemo}
+	rawMemoField   = field{"raw_memo", true, func(e *Draft, t jsontext.Token) *api.Problem { return readBool(&e.RawMemo, t) }}
 	deadlineField  = timeField("deadline", func(e *Draft) *int64 { return &e.Deadline })
 	holdUntilField = timeField("hold_until", func(e *Draft) *int64 { return &e.HoldUntil })
 	linkedField    = field{"linked", true, readLinked}
@@ -40,7 +41,7 @@ func readReference(e *Draft, t jsontext.Token) *api.Problem {
 
 func readMemo(e *Draft, t jsontext.Token) *api.Problem {
 	if t.Kind() != '"' || e.Memo.UnmarshalText([]byte(t.String())) != nil || len(e.Memo) > ledger.MaxMemo {
-		return api.Problemf(api.InvalidValue, "a memo is up to %d bytes, as a string in hexadecimal", ledger.MaxMemo)
+		return api.Problemf(api.InvalidValue, "a memo is up to %d bytes, as a string in hexadecimal", client.MaxMemoText)
 	}
 	return nil
 }

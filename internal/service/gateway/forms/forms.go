@@ -53,10 +53,10 @@ var (
 // The form of each call that submits entries.
 var (
 	Transfers = &Form{"transfers", ledger.Transfer, []field{
-		keyField, fromField, toField, amountField, referenceField, deadlineField, holdUntilField, linkedField, returnsField, memoField,
+		keyField, fromField, toField, amountField, referenceField, deadlineField, holdUntilField, linkedField, returnsField, memoField, rawMemoField,
 	}}
 	Resolutions = &Form{"resolutions", ledger.Accept, []field{
-		keyField, holdField, actionField, referenceField, deadlineField, memoField,
+		keyField, holdField, actionField, referenceField, deadlineField, memoField, rawMemoField,
 	}}
 	Freezes = &Form{"freezes", ledger.Freeze, []field{
 		keyField, accountField, frozenField, referenceField, deadlineField,

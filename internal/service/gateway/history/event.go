@@ -30,7 +30,7 @@ func chunksOf(news *client.News) []page {
 		chunks = append(chunks, page{pageKey{position: last}, append([]byte(nil), data...)})
 		data = data[:0]
 	}
-	news.Each(func(l *ledger.Logged) {
+	news.Update.EachWithCredits(func(l *ledger.Logged) {
 		if !l.Outcome.Succeeded() || !l.Kind.Moves() && !l.Kind.Resolves() {
 			return
 		}

@@ -1,4 +1,5 @@
-// Package memos encrypts memos, so that only the two processors of a payment can read them.
+// Package memos encrypts the details of ISO 20022, so that only the two processors of a payment can read them. The client
+// encrypts other memos, under another context, so neither kind can pass for the other.
 package memos
 
 import (
@@ -45,7 +46,7 @@ func (k *Keyring) Encrypt(e *ledger.Entry, other ledger.ProcessorID, text []byte
 func (k *Keyring) encryptTo(e *ledger.Entry, known []keys.MemoPublic, text []byte) {
 	for _, key := range append(slices.Clip(known[:min(len(known), 1)]), k.Key.Public()) {
 		if memo, err := k.Key.Encrypt(key, k.memoContext(k.Processor, e.Key), text); err == nil {
-			e.Memo = ledger.Memo(memo)
+			e.Memo, e.RawMemo = ledger.Memo(memo), true
 			return
 		}
 	}

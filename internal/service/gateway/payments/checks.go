@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/forms"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -35,6 +36,9 @@ func (s *Service) complete(f *forms.Form, entries []ledger.Entry) *api.Problem {
 
 func (s *Service) checkEntry(e *ledger.Entry) *api.Problem {
 	switch {
+	case !e.RawMemo && len(e.Memo) > client.MaxMemoText:
+		return api.Problemf(api.InvalidValue, "a memo is up to %d bytes; one that you have encrypted yourself can have %d, with raw_memo",
+			client.MaxMemoText, ledger.MaxMemo).At("memo")
 	case e.Kind.NamesAccount() && e.From.Processor != s.Processor:
 		return s.Foreign(e.From).At("account")
 	case !e.Kind.Moves():
@@ -54,6 +58,9 @@ func checkChains(f *forms.Form, entries []ledger.Entry) *api.Problem {
 		if length, memos = length+1, memos+len(entries[i].Memo); entries[i].Returns != 0 {
 			length++ // for its claim
 		}
+		if entries[i].Memo != "" && !entries[i].RawMemo {
+			memos += client.MemoOverhead
+		}
 		for _, earlier := range entries[start:i] {
 			if earlier.Key == entries[i].Key {
 				return api.Problemf(api.InvalidChain, "each transfer of a chain needs a key of its own").At(f.At(i, "key"))
@@ -61,7 +68,8 @@ func checkChains(f *forms.Form, entries []ledger.Entry) *api.Problem {
 		}
 		switch {
 		case memos > ledger.MaxMemo:
-			return api.Problemf(api.InvalidChain, "a chain has at most %d bytes of memos", ledger.MaxMemo).At(f.At(i, "memo"))
+			return api.Problemf(api.InvalidChain, "a chain has at most %d bytes of memos, and encryption adds %d to each",
+				ledger.MaxMemo, client.MemoOverhead).At(f.At(i, "memo"))
 		case length > ledger.MaxChain || length == ledger.MaxChain && entries[i].Linked:
 			return api.Problemf(api.InvalidChain, "a chain has at most %d transfers, and a return counts as two", ledger.MaxChain).
 				At(f.At(i, "linked"))

@@ -72,12 +72,12 @@ func showEntry(e *ledger.Entry) (*api.Transfer, *api.Entry) {
 	if e.Kind == ledger.Transfer {
 		return &api.Transfer{
 			Key: e.Key, From: e.From, To: e.To, Amount: e.Amount, Reference: e.Reference,
-			Deadline: call.TimeOf(e.Deadline), HoldUntil: call.TimeOf(e.HoldUntil), Linked: e.Linked, Returns: e.Returns, Memo: e.Memo,
+			Deadline: call.TimeOf(e.Deadline), HoldUntil: call.TimeOf(e.HoldUntil), Linked: e.Linked, Returns: e.Returns, Memo: e.Memo, RawMemo: e.RawMemo,
 		}, nil
 	}
 	shown := &api.Entry{
 		Kind: e.Kind, Key: e.Key, Amount: e.Amount, Body: e.Body, Hold: e.Resolves, Deadline: call.TimeOf(e.Deadline),
-		Reference: e.Reference, Memo: e.Memo,
+		Reference: e.Reference, Memo: e.Memo, RawMemo: e.RawMemo,
 	}
 	if e.Kind.Moves() {
 		shown.From, shown.To = &e.From, &e.To

@@ -26,6 +26,7 @@ func (v *View) Contents(ctx context.Context, result client.Result) (entry ledger
 	}
 	event, found, _ := v.History.Event(result.Position)
 	if found {
+		v.Client.OpenMemo(&event)
 		return event.Entry, true
 	}
 	ctx, cancel := context.WithTimeout(ctx, ContentsWait)
@@ -34,11 +35,13 @@ func (v *View) Contents(ctx context.Context, result client.Result) (entry ledger
 	return entry, err == nil
 }
 
-// EventOf takes the hold that LendingHold names.
-func EventOf(e, hold *history.Event) api.Event {
+// EventOf decrypts the memo of an event that has passed CheckReturn, and shows it. It takes the hold that LendingHold names.
+func (v *View) EventOf(e, hold *history.Event) api.Event {
+	v.Client.OpenMemo(e)
 	event := api.Event{
 		Position: e.Position, Time: call.TimeOf(e.Time), Kind: e.Kind, Key: e.Key, From: e.From, To: e.To, Amount: e.Amount,
 		Outcome: e.Outcome, Reference: cmp.Or(e.Reference, hold.Reference), HoldUntil: call.TimeOf(e.HoldUntil), Returns: e.Returns,
+		Memo: e.Memo, RawMemo: e.RawMemo,
 	}
 	if e.EndsHold() {
 		event.From, event.To, event.Amount, event.Hold = e.Hold.From, e.Hold.To, e.Hold.Amount, e.Hold.Position

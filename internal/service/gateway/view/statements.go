@@ -122,7 +122,7 @@ func (v *View) Page(ctx context.Context, p Period, limit int) (api.Statement, er
 	}
 	for i := range holds {
 		line := &lines[i]
-		statement.Lines = append(statement.Lines, api.Line{Event: EventOf(&line.Event, &holds[i]), Change: line.Change, Balance: line.Balance})
+		statement.Lines = append(statement.Lines, api.Line{Event: v.EventOf(&line.Event, &holds[i]), Change: line.Change, Balance: line.Balance})
 	}
 	return statement, nil
 }

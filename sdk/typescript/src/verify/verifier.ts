@@ -4,6 +4,7 @@ import { digest, u64 } from "./codec.js";
 import { Genesis, Header, readProof } from "./formats.js";
 import { checkInclusion } from "./inclusion.js";
 import { demand } from "./invalid.js";
+import { mayEncrypt } from "./memo.js";
 import { parseObject } from "./json.js";
 import { follow, found, type Roster } from "./roster.js";
 import { normalKey, normalTime, withoutLeadingZeros } from "./text.js";
@@ -109,7 +110,7 @@ export class Verifier {
     const claims = this.verify(receipt, options);
     const proved = claims.transfer;
     demand(proved, "subject", "the receipt is not for a transfer");
-    const expected = asInReceipt(transfer);
+    const expected = asInReceipt(transfer, proved.memo);
     for (const name of Object.keys(expected) as (keyof Transfer)[]) {
       demand(proved[name] === expected[name], "subject", `the receipt's transfer differs in "${name}"`);
     }
@@ -126,7 +127,8 @@ export class Verifier {
 }
 
 /** The type names every field, so that one which the gateway gains cannot go uncompared. */
-function asInReceipt(transfer: Transfer): Record<keyof Transfer, unknown> {
+function asInReceipt(transfer: Transfer, loggedMemo: string | undefined): Record<keyof Transfer, unknown> {
+  const encrypted = !transfer.raw_memo && mayEncrypt(loggedMemo, transfer.memo);
   return {
     key: normalKey(transfer.key),
     from: withoutLeadingZeros(transfer.from),
@@ -137,6 +139,7 @@ function asInReceipt(transfer: Transfer): Record<keyof Transfer, unknown> {
     hold_until: transfer.hold_until && normalTime(transfer.hold_until),
     linked: transfer.linked || undefined,
     returns: transfer.returns || undefined,
-    memo: transfer.memo?.toLowerCase() || undefined,
+    memo: encrypted ? loggedMemo : transfer.memo?.toLowerCase() || undefined,
+    raw_memo: undefined,
   };
 }

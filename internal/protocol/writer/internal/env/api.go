@@ -219,12 +219,22 @@ type News struct {
 	Cursor Cursor // after the block
 	// Start, if not nil, says that the feed has skipped the blocks up to that cursor, which this one follows.
 	Start *Cursor
+	// OpenMemo, if not nil, decrypts the memo of an entry for Each.
+	OpenMemo func(*ledger.Logged)
 }
 
 // Each calls visit, in order of position, for each of the processor's own entries, whatever its kind and
 // outcome, and for each of its credits: the payments and holds that others made to it, their answers to its
 // holds, and the lapses of holds on either side. The value is reused.
-func (n *News) Each(visit func(*ledger.Logged)) { n.Update.EachWithCredits(visit) }
+func (n *News) Each(visit func(*ledger.Logged)) {
+	n.Update.EachWithCredits(func(l *ledger.Logged) {
+		if l.Memo != "" && n.OpenMemo != nil {
+			l = new(*l)
+			n.OpenMemo(l)
+		}
+		visit(l)
+	})
+}
 
 // Effects is the work that inputs have left for the caller. Its slices are valid until the next Step.
 type Effects struct {

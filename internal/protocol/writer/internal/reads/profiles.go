@@ -48,7 +48,7 @@ func (q *profileRead) step() (env.Reply, bool) {
 		return env.Reply{Profile: profile}, true
 	}
 	if q.page.Question == nil {
-		mirror := rs.awaitMirror(&q.ticket)
+		mirror := rs.awaitMirror(&q.ticket, Recent)
 		if mirror == nil {
 			return env.Reply{}, false
 		}

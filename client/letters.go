@@ -1,0 +1,198 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file submits entries whose memos must be encrypted. A retry is encrypted to the same bytes, so the writer knows it
+// again. But keys change, and the first copy may have been logged raw. So a conflict stands only once the texts have been compared.
+
+// ErrMemoUnread says that an entry's key is logged, and that the logged memo could not be fetched or decrypted to tell a retry from
+// a conflict. The result is Pending, and the entry is not logged again. Lookup gives the first result.
+var ErrMemoUnread = errors.New("a key is logged with a memo that this client cannot read; see Options.MemoKeys")
+
+const (
+	// askEvery is how often a submission that cannot be encrypted yet tries again.
+	askEvery = 50 * time.Millisecond
+	// comparePatience bounds the fetching of one submission's first copies.
+	comparePatience = 2 * time.Minute
+)
+
+// letters is one submission with memos.
+type letters struct {
+	*Client
+	key    *keys.MemoPrivate
+	given  []ledger.Entry // with their texts
+	answer func(index int, result Result)
+
+	// Only the loop uses these, until nothing is left.
+	left      int // without a result from the writer
+	conflicts []conflict
+}
+
+type conflict struct {
+	index int
+	Result
+}
+
+func (c *Client) submitWithMemos(of *Backlog, entries []ledger.Entry, answer func(int, Result)) error {
+	own, err := c.memoKeys()
+	if err != nil {
+		return err
+	}
+	s := &letters{Client: c, key: own[0], given: slices.Clone(entries), answer: answer, left: len(entries)}
+	sent := slices.Clone(entries)
+	for i := range sent {
+		if sent[i].Body = bytes.Clone(sent[i].Body); hasText(&sent[i]) {
+			sent[i].Memo = ledger.Memo(make([]byte, len(sent[i].Memo)+MemoOverhead))
+		}
+	}
+	if err := writer.CheckEntries(c.options.Processor, sent); err != nil {
+		return fmt.Errorf("%w, counting the %d that encryption adds to each", err, MemoOverhead)
+	}
+	atOnce, cancel := context.WithCancel(c.running)
+	cancel()
+	switch err := s.encryptAll(atOnce, sent, true); {
+	case err == nil:
+		return c.inbox.put(c.clock.now(), of, sent, s.hear)
+	case errors.Is(err, ErrInvalid):
+		return err
+	}
+	return c.inbox.putLater(c.clock.now(), of, sent, s.hear, func() bool { return s.encryptLater(sent) })
+}
+
+// encryptLater tries until it succeeds or the client stops.
+func (s *letters) encryptLater(sent []ledger.Entry) bool {
+	for pause := askEvery; s.encryptAll(s.running, sent, false) != nil; pause = min(2*pause, time.Second) {
+		select {
+		case <-time.After(pause):
+		case <-s.running.Done():
+			s.later(func() {
+				for i := range s.given {
+					s.answer(i, Result{Key: s.given[i].Key})
+				}
+			})
+			return false
+		}
+	}
+	return true
+}
+
+// encryptAll gives each entry its memo, for the other party's present key: a former one may have been stolen. If that party
+// has no sound key and it is too late to refuse, or it is not on the roster, the memo is for this processor alone.
+func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry, mayRefuse bool) error {
+	if s.Progress().State == Learning { // its roster may be an old one
+		return ErrPending
+	}
+	for i := range s.given {
+		e := &s.given[i]
+		if !hasText(e) {
+			continue
+		}
+		other, err := s.otherParty(ctx, e)
+		if err != nil {
+			return err
+		}
+		to := append(s.Roster().MemoKeys(other), s.key.Public())[0]
+		if sent[i].Memo, err = s.encrypt(e, s.key, to); err != nil && mayRefuse {
+			return fmt.Errorf("%w: entry %d has a memo for processor %d, which has no memo key; leave it out, or send it raw", ErrInvalid, i, other)
+		} else if err != nil {
+			sent[i].Memo, _ = s.encrypt(e, s.key, s.key.Public()) // its own key is sound
+		}
+	}
+	return nil
+}
+
+// otherParty returns a transfer's payee, or the payer of the hold that an entry answers. If there is no such hold, it is this processor.
+func (s *letters) otherParty(ctx context.Context, e *ledger.Entry) (ledger.ProcessorID, error) {
+	if !e.Kind.Resolves() {
+		return e.To.Processor, nil
+	}
+	hold, err := s.eventAt(ctx, e.Resolves)
+	if errors.Is(err, ErrUnavailable) { // a hold can outlast its block
+		var open Holds
+		if open, err = s.Holds(ctx, 0, e.Resolves-1, 1); len(open.Holds) > 0 && open.Holds[0].Position == e.Resolves {
+			return open.Holds[0].From.Processor, nil
+		}
+	}
+	if hold.Outcome != ledger.Held {
+		return s.options.Processor, err
+	}
+	return hold.From.Processor, nil
+}
+
+// hear takes a result from the writer.
+func (s *letters) hear(i int, result Result) {
+	if result.Status == Conflict && result.Position != 0 && hasText(&s.given[i]) {
+		s.conflicts = append(s.conflicts, conflict{i, result})
+	} else {
+		s.answer(i, result)
+	}
+	if s.left--; s.left == 0 && len(s.conflicts) > 0 {
+		s.inbox.asides.Go(s.compareAll)
+	}
+}
+
+func (s *letters) compareAll() {
+	ctx, cancel := context.WithTimeout(s.running, comparePatience)
+	defer cancel()
+	positions := make([]uint64, len(s.conflicts))
+	for n := range s.conflicts {
+		positions[n] = s.conflicts[n].Position
+	}
+	for n := range s.conflicts {
+		c := &s.conflicts[n]
+		first, _ := s.loggedAt(ctx, c.Position, positions[n+1:]...) // it is zero after an error
+		s.OpenMemo(&first)
+		c.Status = statusOfCopy(s.given[c.index], &first)
+	}
+	s.later(func() {
+		for _, c := range s.conflicts {
+			s.answer(c.index, c.Result)
+		}
+	})
+}
+
+// statusOfCopy compares an entry with the one that has its key, whose memo has been opened.
+func statusOfCopy(e ledger.Entry, first *ledger.Logged) Status {
+	if first.Position == 0 {
+		return Pending
+	}
+	if e.Equal(&first.Entry) {
+		return Committed
+	}
+	unread := first.RawMemo && isMarked(first.Memo) && len(first.Memo) == len(e.Memo)+MemoOverhead
+	if e.Memo = first.Memo; unread && e.Equal(&first.Entry) {
+		return Pending
+	}
+	return Conflict
+}
+
+// later has the client's own goroutine give some answers, even if it is stopping.
+func (c *Client) later(answer func()) {
+	c.undo(func(*loop) { answer() })
+	c.tell(func(*loop) {}) // to wake it
+}
+
+// finish answers for all that a stopped client had accepted, wherever it is.
+func (l *loop) finish() {
+	l.inbox.close()
+	l.inbox.asides.Wait() // for those that put mail
+	l.abandon()
+	l.inbox.asides.Wait() // for those that its answers have begun
+	l.mu.Lock()
+	undos := l.undos
+	l.mu.Unlock()
+	for _, undo := range undos {
+		undo(l)
+	}
+}

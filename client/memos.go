@@ -1,0 +1,102 @@
+package client
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// A memo is logged as memoMark, its sender's public memo key, and the encrypted text. See docs/formats.md.
+
+// memoMark tells these memos from raw ones. No text in UTF-8 begins so.
+const memoMark = "\xf7TM\x01"
+
+const (
+	memoHead = len(memoMark) + len(keys.MemoPublic{})
+	// MemoOverhead is how many bytes encryption adds to a memo. They count towards ledger.MaxMemo, which also bounds a chain's memos together.
+	MemoOverhead = memoHead + keys.MemoOverhead
+	// MaxMemoText is the longest memo that can be encrypted.
+	MaxMemoText = ledger.MaxMemo - MemoOverhead
+)
+
+// MemoKeyOf returns the memo key of a processor that joined with a long-term key, or was given it by an amendment.
+func MemoKeyOf(key keys.Signer) (*keys.MemoPrivate, error) {
+	seed, err := keys.MemoSeed(key)
+	if err != nil {
+		return nil, err
+	}
+	return keys.MemoFromSeed(seed), nil
+}
+
+func (c *Client) memoKeys() ([]*keys.MemoPrivate, error) {
+	if len(c.options.MemoKeys) > 0 {
+		return c.options.MemoKeys, nil
+	}
+	if c.memoKey.Load() == nil {
+		key, err := MemoKeyOf(c.options.Key)
+		if err != nil {
+			return nil, fmt.Errorf("deriving the memo key: %w", err)
+		}
+		c.memoKey.Store(key)
+	}
+	return []*keys.MemoPrivate{c.memoKey.Load()}, nil
+}
+
+// hasText reports whether an entry has a memo that is logged encrypted.
+func hasText(e *ledger.Entry) bool { return e.Memo != "" && !e.RawMemo }
+
+// memoContext ties a memo to one entry, so that it cannot be read in any other.
+func (c *Client) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.Hash {
+	return canon.Sum("entry-memo", c.Roster().Network[:], binary.BigEndian.AppendUint16(nil, uint16(sender)), key[:])
+}
+
+// encrypt returns the memo to log for an entry's text.
+func (c *Client) encrypt(e *ledger.Entry, own *keys.MemoPrivate, to keys.MemoPublic) (ledger.Memo, error) {
+	encrypted, err := own.EncryptAlike(to, c.memoContext(c.options.Processor, e.Key), []byte(e.Memo))
+	public := own.Public()
+	return memoMark + ledger.Memo(public[:]) + ledger.Memo(encrypted), err
+}
+
+func isMarked(memo ledger.Memo) bool {
+	return len(memo) > MemoOverhead && memo[:len(memoMark)] == memoMark
+}
+
+// OpenMemo decrypts the memo of an entry as it was logged, such as one from EntryAt. It sets RawMemo instead if the memo was logged
+// raw, or Options.MemoKeys cannot read it.
+func (c *Client) OpenMemo(l *ledger.Logged) {
+	if l.RawMemo = l.Memo != ""; !isMarked(l.Memo) {
+		return
+	}
+	others := []keys.MemoPublic{keys.MemoPublic([]byte(l.Memo[len(memoMark):memoHead]))}
+	if l.Processor == c.options.Processor {
+		others = append(c.readersOf(l), others...)
+	}
+	own, _ := c.memoKeys() // without them it stays raw
+	for _, key := range own {
+		for _, other := range others {
+			if text, err := key.Decrypt(other, c.memoContext(l.Processor, l.Key), []byte(l.Memo[memoHead:])); err == nil {
+				l.Memo, l.RawMemo = ledger.Memo(text), false
+				return
+			}
+		}
+	}
+}
+
+// readersOf returns the keys for which one of the processor's own memos may have been encrypted.
+func (c *Client) readersOf(l *ledger.Logged) []keys.MemoPublic {
+	roster := c.Roster()
+	switch {
+	case !l.Kind.Resolves():
+		return roster.MemoKeys(l.To.Processor)
+	case l.Hold.Position != 0:
+		return roster.MemoKeys(l.Hold.From.Processor)
+	}
+	all := roster.MemoKeys(ledger.Authority) // an answer that failed does not say whose hold it was for
+	for p := range roster.Processors {
+		all = append(all, roster.MemoKeys(ledger.ProcessorID(p))...)
+	}
+	return all
+}
