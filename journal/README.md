@@ -74,6 +74,10 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Who may see and do what at a gateway](least-privilege.md): a file of hashed tokens with scopes, and no view of another processor's business.
 - [Payments at the gateway: chains, returns, dates and ISO 20022](payments-api.md): a chain is submitted whole or not at all, and a UETR is a key.
 - [The whole instant payment, and money that goes where the message says](instant-payments.md): memos are encrypted to keys in the roster, and claims give a payment a second key and its returns their turns.
+- [The gateway's packages](gateway-packages.md): one job each, and one table of limits for a token.
+- [An unusable token file](unusable-token-file.md): it admits nobody, and the file is changed in place.
+- [Checking the returns that arrive](checked-returns.md): one rule in the client, judged when an event is shown.
+- [Memos are encrypted by default](encrypted-memos.md): in the client, with the same bytes for a retry.
 - [The TypeScript package](typescript.md): generated types, retries of the same bytes, and a verifier that shares no code.
 - [Receipts only for their parties](receipts-for-parties.md): a validator proves a refusal with the asker's own update.
 - [Exports that outlast a kill](whole-exports.md): a pipe gets only whole records, and balances are renamed into place.
@@ -272,8 +276,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H12a: an archive refills slowly (open)](bug-h12a-an-archive-refills-slowly.md): still open; 128 old blocks a second, since their seals are checked beside the votes.
 - [S6c: lowered quotas let more accounts be frozen than the bound](bug-s6c-frozen-beyond-the-bound.md): a freeze is now also held to the total.
 - [H4c: a large update on a gateway's narrow link (open)](bug-h4c-a-large-update-on-a-narrow-link.md): still open; each change of source puts another copy on the link.
-- [H7d: a finished period's statement was refused in a stall (partly open)](bug-h7d-a-finished-period-in-a-stall.md): a camt.053 now comes from the history alone. Open at a gateway with a horizon.
-- [H7d: a finished period's camt.053 is refused in a stall (open)](bug-h7d-a-finished-period-in-a-stall.md): still open; its balances are counted back from a present one.
+- [H7d: a finished period's statement was refused in a stall](bug-h7d-a-finished-period-in-a-stall.md): it is counted back from the last verified balance, however old.
 - [H4d: a gateway took on a backlog that a slow log needed minutes for](bug-h4d-a-backlog-of-minutes.md): while the backlog is late, less of it is allowed.
 - [H2w: a submission outlasted its wait behind stalled uploads](bug-h2w-a-wait-behind-stalled-uploads.md): the wait for a place ends with the request's own.
 - [H5u: no audit could start once every founder had a new key](bug-h5u-stranded-audit.md): it takes a copy of `/plan`.

@@ -13,14 +13,13 @@ limit on descriptors, and no bound was for each token.
 **Fix.** Every connection belongs to the token that it showed last (`gateway/admission/gate.go`). When a token is revoked or loses a scope, its open requests are
 cancelled and their connections closed, and its idle ones count as strangers'. The token is also checked once the body has come.
 A token may have as many connections, reads and streams as remain free, and has places for bodies of its own. Connections take at most seven
-eighths of the descriptors, and readers of the history 32. The token file gets its mode before it gets its name. A symbolic link is followed, and
-a file with other hard links is refused.
+eighths of the descriptors, and readers of the history 32. The token file gets its mode before it gets its name. It is now [changed in place](unusable-token-file.md), so every link sees the change.
 
 **Tests.** `TestARevokedTokenCannotFinishARequest` and `TestOneTokenLeavesRoomForTheOthers` on real processes; `TestARevocationLeavesTheFileReadable`
 and `TestARevocationHoldsUnderEveryNameOrFails`. All four failed before.
 
 **Cost.** One token can have 2,048 reads under way, where it could have 4,096, and with 65,536 descriptors about 26,600 requests, where it could have 32,768.
-Each request takes one more lock. The command cannot see a copy of the file, such as one that is mounted by itself in a container: mount its folder.
+Each request takes one more lock.
 
 **Tried by another.** The black-box scenario of tokens passed. But nothing bounded the messages in ISO 20022 that one token had waiting, and each kept its whole tree: 5.7 MiB for one
 of 235 KiB. A message now keeps only what is read of it, and a token may have 64 MiB of them under way, beyond which it gets 429. `TestAMessageKeepsNothingThatIsNotRead` and
