@@ -23,7 +23,13 @@ const (
 )
 
 // MemoKeyOf returns the memo key of a processor that joined with a long-term key, or was given it by an amendment.
+// A key from package keyfile knows its memo key even after a rotation.
 func MemoKeyOf(key keys.Signer) (*keys.MemoPrivate, error) {
+	if file, ok := key.(interface {
+		Memo() (*keys.MemoPrivate, error)
+	}); ok {
+		return file.Memo()
+	}
 	seed, err := keys.MemoSeed(key)
 	if err != nil {
 		return nil, err

@@ -196,7 +196,7 @@ func (s *Service) anchors(ctx context.Context, p view.Period, alone bool) (avail
 		}
 		return available, setAside, err
 	}
-	now, err := s.Client.Balances(ctx, min(p.After, p.Last), p.Account)
+	now, err := s.Client.LastBalances(ctx, max(p.LogPosition, min(p.After, p.Last)), p.Account)
 	if err != nil {
 		return available, setAside, err
 	}
@@ -231,7 +231,7 @@ func (s *Service) replayHolds(ctx context.Context, p view.Period, anchor history
 func (s *Service) olderHolds(ctx context.Context, p view.Period, held int64, anchor history.Anchor) ([]ledger.Hold, error) {
 	start, open := min(p.After, p.Last), map[uint64]ledger.Hold{}
 	for after, more := uint64(0), true; more && after < start && held > 0; {
-		list, err := s.Client.HoldsOn(ctx, p.Account, p.Last, after, holdsAtOnce)
+		list, err := s.Client.LastHoldsOn(ctx, p.Account, p.Last, after, holdsAtOnce)
 		if err == nil {
 			err = s.History.Await(ctx, list.Position)
 		}

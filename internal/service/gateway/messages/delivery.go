@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
@@ -46,7 +45,7 @@ func (s *Service) Deliver(ctx context.Context, in *deliveryInput) (*delivery, er
 		}
 		for i := range events {
 			if e := &events[i]; e.Kind == ledger.Transfer && e.To.Processor == s.Processor {
-				return s.deliveryOf(e)
+				return s.deliveryOf(ctx, e)
 			}
 		}
 		after = through
@@ -69,7 +68,12 @@ func (s *Service) Deliver(ctx context.Context, in *deliveryInput) (*delivery, er
 	}
 }
 
-func (s *Service) deliveryOf(e *history.Event) (*delivery, error) {
+func (s *Service) deliveryOf(ctx context.Context, e *history.Event) (*delivery, error) {
+	overtime, _, cancel := s.Overtime(ctx)
+	defer cancel()
+	if err := s.CheckReturn(overtime, e); err != nil {
+		return nil, err
+	}
 	payment, err := s.paymentOf(e)
 	if err != nil {
 		return nil, err
@@ -90,16 +94,10 @@ func (s *Service) deliveryOf(e *history.Event) (*delivery, error) {
 	return out, err
 }
 
-// returnedBy returns this processor's payment that a transfer gives back. Validators do not check what a sender claims, so
-// a transfer that fits none is nil here, and is delivered as a payment of its own.
+// returnedBy returns this processor's payment that a transfer gives back, or nil. The transfer has passed CheckReturn.
 func (s *Service) returnedBy(e *history.Event) (*iso20022.Payment, error) {
-	if e.Returns == 0 || e.HoldUntil != 0 {
+	if e.Returns == 0 {
 		return nil, nil
-	}
-	paid, found, err := s.History.Event(e.Returns)
-	payment, isPayment := client.PaymentOf(&paid)
-	if !found || !isPayment || payment.From != e.To || payment.To != e.From || payment.Amount < e.Amount {
-		return nil, err
 	}
 	original, err := s.paymentAt(e.Returns)
 	if original != nil {
