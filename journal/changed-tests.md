@@ -14,3 +14,8 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 | `TestACheckpointThatCannotBeReadIsKept` | With `EIO` and a pruned log, the start must succeed, where it had to fail. The checkpoint must still be whole afterwards | That failure was H5d |
 | `TestALastingReadErrorNeedsNoOperator` | It is no longer an expected failure | It passes |
 | `TestAnOlderFormatIsRefusedAndLeftAlone` | It expects `format.Unknown` | That replaced the store's own error |
+| The gateway's tests of its own internals | They moved to the new packages, with the new names. `TestARevocationHoldsAfterTheWaitHasRunOut` has a half in each of two | The gateway was split |
+| `TestAFileRecognisesTokensThatItDoesNotHold` | After a slip in the file, no token may work | That the last good tokens stayed was the fault |
+| `TestARevocationHoldsUnderEveryNameOrFails` | A revocation through a hard link must hold, where it had to fail | The file is changed in place |
+| `TestAPeriodThatIsOverHasTheSameStatementInAStall` | With a horizon it must get 200, and the same pages. That case was an expected failure | It is mended |
+| The black-box check's memos in JSON | They are sent with `raw_memo` | Its judge compares them with the logged bytes, and some have 2,048 |
