@@ -19,7 +19,7 @@ func TestABacklogThatIsLateGrowsNoFurther(t *testing.T) {
 			g.Validators[i].Address = "127.0.0.1:1" // nobody listens
 		}
 	}})
-	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0], MaxPending: 1 << 19})
+	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0], Landmark: n.Trust().Anchor(), MaxPending: 1 << 19})
 	if err != nil {
 		t.Fatal(err)
 	}

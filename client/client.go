@@ -29,9 +29,11 @@
 // client keeps a mirror of its processor's own accounts, which it builds from the latest sealed checkpoint
 // and the verified entries after it. It cannot read another processor's accounts.
 //
-// Keys that have left the roster do not convince a client that has seen them leave. Options.Landmark carries that
-// over a restart. Without one, a client learns of them from any one honest validator that answers. If that is too late,
-// it stops with ErrFalseLog.
+// A client must know a roster that was in force within the network's trust period, or it gives ErrExpired. Genesis will do while
+// it is that recent. A running client renews its trust by itself, and Options.Landmark carries it over a restart.
+//
+// Keys that have left the roster do not convince a client that has seen them leave. It learns of them from any one honest validator
+// that answers. If that is too late, it stops with ErrFalseLog.
 package client
 
 import (
@@ -52,6 +54,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
@@ -75,7 +78,7 @@ type Client struct {
 	feedStuck atomic.Pointer[chan struct{}]
 
 	requests atomic.Uint64 // numbers reads
-	roster   atomic.Pointer[ledger.Roster]
+	trust    atomic.Pointer[proof.Trust]
 	landmark atomic.Pointer[Landmark]
 	replaced atomic.Bool // see KeyReplaced
 	roll     atomic.Pointer[roll]
@@ -111,9 +114,6 @@ func Open(options Options) (*Client, error) {
 	}
 	config.Horizon, config.FeedMaySkip = options.Horizon, options.FeedMaySkip && options.Feed != nil
 	rand.Read(config.Seed[:])
-	if err := options.Landmark.configure(&config); err != nil {
-		options.Logger.Warn("the landmark is damaged, or of another network", "error", err)
-	}
 	if options.Feed != nil {
 		config.Feed = &options.FeedFrom
 	}
@@ -121,21 +121,22 @@ func Open(options Options) (*Client, error) {
 	if config.Index == nil {
 		config.Index = newMemoryIndex()
 	}
+	trust, err := options.firstTrust(&config)
+	if err != nil {
+		return nil, err
+	}
 
 	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan delivery, feedBacklog), done: make(chan struct{})}
 	c.feedStuck.Store(new(make(chan struct{})))
 	c.clock, c.rollTurn = steadyClock{time.Now()}, make(chan struct{}, 1)
 	c.inbox.most, c.inbox.filled, c.inbox.heaped = options.MaxPending, make(chan struct{}, 1), make(chan struct{}, 1)
 	c.running, c.stop = context.WithCancelCause(context.Background())
-	c.roster.Store(cmp.Or(config.Known, config.Founding))
-	if config.Known != nil {
-		c.landmark.Store(newLandmark(config.Known, config.KnownSince))
-	}
 	c.pool = mesh.NewPool(mesh.PoolOptions{
-		Roster: cmp.Or(config.Reach, c.Roster()), Key: options.Key, Receive: c.receive, Link: c.link, Dropped: c.dropped, Log: options.Logger,
+		Roster: cmp.Or(config.Reach, trust.Roster), Key: options.Key, Receive: c.receive, Link: c.link, Dropped: c.dropped, Log: options.Logger,
 		Addresses: options.Addresses, Outdated: c.stop,
 	})
 	l := newLoop(c, config)
+	l.setTrust(trust)
 	if options.NextKey != nil {
 		l.addKey(options.NextKey)
 	}
@@ -227,7 +228,7 @@ func (c *Client) KeyError() error {
 }
 
 // Roster returns the latest roster that the client has seen come into force.
-func (c *Client) Roster() *ledger.Roster { return c.roster.Load() }
+func (c *Client) Roster() *ledger.Roster { return c.trust.Load().Roster }
 
 // post hands a caller's input to the loop.
 func (c *Client) post(ctx context.Context, input func(*loop)) error {

@@ -271,7 +271,7 @@ func TestACallThatIsLargerThanTheRoomLeftIsRefused(t *testing.T) {
 			g.Validators[i].Address = "127.0.0.1:1" // nobody listens
 		}
 	}})
-	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0], MaxPending: 2})
+	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0], Landmark: n.Trust().Anchor(), MaxPending: 2})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -292,7 +292,7 @@ func TestRefusalsAndClose(t *testing.T) {
 	if _, err := client.Open(client.Options{Genesis: n.Genesis}); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("without a key: %v", err)
 	}
-	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0], MaxPending: 2})
+	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0], Landmark: n.Trust().Anchor(), MaxPending: 2})
 	if err != nil {
 		t.Fatal(err)
 	}

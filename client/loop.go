@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // loop is what only the client's own goroutine touches.
@@ -21,6 +22,9 @@ type loop struct {
 	keys   []keys.Public
 
 	neighbours []ledger.ValidatorID
+
+	marked    proof.Trust // as Landmark has it
+	renewedAt uint64      // the height of the last header that the trust has taken
 
 	rewinds   int // how often the feed has gone back
 	mail      mail
@@ -51,6 +55,10 @@ func (l *loop) run() {
 		case <-l.inbox.heaped:
 		case <-timer.C:
 		case <-l.running.Done():
+		}
+		if err := l.Trust().Check(time.Now()); err != nil { // before any effect of that input, since the machine may have slept
+			l.stop(err)
+			return
 		}
 		l.mu.Lock()
 		undos := l.undos // what they undo was posted before them, so it has been run by the time that they are
@@ -100,10 +108,7 @@ func (l *loop) takeMail() {
 }
 
 func (l *loop) apply(effects *writer.Effects) {
-	if effects.Roster != nil {
-		l.roster.Store(effects.Roster)
-		l.landmark.Store(newLandmark(effects.Roster, effects.Since))
-	}
+	l.renewTrust(effects)
 	if effects.Reach != nil {
 		l.pool.SetRoster(effects.Reach)
 	}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"net"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -20,7 +21,8 @@ type recording struct {
 
 func newRecording(t *testing.T) *recording {
 	r := &recording{}
-	network := testnet.New(testnet.Shape{Committees: 1, BLS: true, Edit: func(g *ledger.Genesis) {
+	network := testnet.New(testnet.Shape{Committees: 1, BLS: true, Protocol: ledger.FirstProtocol, Edit: func(g *ledger.Genesis) {
+		g.Founded = time.Now().UnixNano()
 		for i := range g.Validators {
 			listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 			if err != nil {

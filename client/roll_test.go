@@ -12,7 +12,7 @@ import (
 func TestRollCallsArePaced(t *testing.T) {
 	t.Parallel()
 	n := newRecording(t).Network // whose validators say nothing
-	c, err := client.Open(client.Options{Genesis: n.Roster.Genesis, Processor: 0, Key: n.Processors[0]})
+	c, err := client.Open(client.Options{Genesis: n.Roster.Genesis, Processor: 0, Key: n.Processors[0], Landmark: n.Trust().Anchor()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -27,7 +27,7 @@ func openBehind(t *testing.T, begin <-chan struct{}, feed func(*client.News) err
 			r.updates(from, send)
 		})
 	}
-	c, err := client.Open(client.Options{Genesis: r.Network.Genesis, Key: r.Network.Processors[0], Feed: feed})
+	c, err := client.Open(client.Options{Genesis: r.Network.Genesis, Key: r.Network.Processors[0], Landmark: r.Network.Trust().Anchor(), Feed: feed})
 	if err != nil {
 		t.Fatal(err)
 	}

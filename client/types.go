@@ -24,10 +24,8 @@ type Options struct {
 	// until the rotation's result is known. No journal entry is about it; journal/bug-d4-abandoned-rotation.md has how a gateway
 	// keeps its next key.
 	NextKey keys.Signer
-	// Landmark, if not nil, is an earlier client's. Without it, the client must find a founding validator as genesis has it.
-	// With it, the client finds validators that have moved, and refuses keys that have left the roster; the gain is in safety, and
-	// was not measured. It is nil since only the caller can store one. Pass the latest at every start. See
-	// journal/bug-w8-retired-keys-client.md.
+	// Landmark is an earlier client's, or the anchor that `tidewater anchor` has written. It is needed once genesis is older than the
+	// network's trust period, or no validator is where genesis has it. Pass the latest at every start.
 	Landmark *Landmark
 	// Addresses are dialled in place of those that the roster gives the same validators, as behind a tunnel.
 	Addresses map[ledger.ValidatorID]string

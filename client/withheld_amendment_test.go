@@ -33,7 +33,7 @@ func TestAScheduleBeforeItsRosterCrashesNoClient(t *testing.T) {
 			r.updates(from, send)
 		})
 	}
-	c, err := client.Open(client.Options{Genesis: r.Network.Genesis, Key: r.Network.Processors[0]})
+	c, err := client.Open(client.Options{Genesis: r.Network.Genesis, Key: r.Network.Processors[0], Landmark: r.Network.Trust().Anchor()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -300,7 +300,7 @@ func TestTheLedgerJudgesEachCaseAsItIsMarked(t *testing.T) {
 		var r proof.Receipt
 		must(0, json.Unmarshal(line, &c))
 		must(0, json.Unmarshal(c.Receipt, &r))
-		err := r.Verify(keys.BLS, founding)
+		err := proof.Trust{Roster: founding, AsOf: testnet.Start}.Verify(keys.BLS, &r, testnet.Start)
 		if (err == nil) != (c.Fails == "") {
 			t.Errorf("%s: marked as failing %q, but Verify says: %v", c.Name, c.Fails, err)
 		}

@@ -76,7 +76,7 @@ func TestTheSwitchsVectorsAreWhatTheCodeWrites(t *testing.T) {
 	}
 	s, values := switchStory()
 	files := audit.Files{Raw: filepath.Join(dir, "log.raw"), History: filepath.Join(dir, "history.csv")}
-	must(audit.Run(t.Context(), audit.Options{Genesis: s.Network.Genesis, Sources: []audit.Source{sealed{s}}, Files: files}))
+	must(audit.Run(t.Context(), audit.Options{Genesis: s.Network.Genesis, Trust: s.Network.Trust(), Sources: []audit.Source{sealed{s}}, Files: files}))
 	dated := testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true, Protocol: ledger.Protocol4})
 	values["dated-genesis.json"], values["dated-receipt.json"] = dated.Genesis, pay(dated.Sealer())
 	for name, value := range values {
@@ -100,7 +100,8 @@ func TestReceiptsVerifyAcrossTheSwitchAndForgeriesDoNot(t *testing.T) {
 		if err := json.Unmarshal(vector("switch/"+name+".json"), &r); err != nil {
 			t.Fatal(err)
 		}
-		err := r.Verify(keys.BLS, ledger.NewRoster(must(ledger.ParseGenesis(vector("genesis.json")))))
+		founding := ledger.NewRoster(must(ledger.ParseGenesis(vector("genesis.json"))))
+		err := proof.Trust{Roster: founding, AsOf: testnet.Start}.Verify(keys.BLS, &r, testnet.Start)
 		if (err == nil) != (reason == "") || err != nil && !strings.Contains(err.Error(), reason) {
 			t.Errorf("%s: %v", name, err)
 		}

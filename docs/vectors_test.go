@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -140,7 +141,7 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 	s, busy, amended, answers := story()
 	files := audit.Files{History: filepath.Join(dir, "history.csv"), Balances: filepath.Join(dir, "balances.csv"), Raw: filepath.Join(dir, "log.raw")}
 	files.Entries = filepath.Join(dir, "entries.csv")
-	report := must(audit.Run(t.Context(), audit.Options{Genesis: s.Network.Genesis, Sources: []audit.Source{sealed{s}}, Files: files}))
+	report := must(audit.Run(t.Context(), audit.Options{Genesis: s.Network.Genesis, Trust: s.Network.Trust(), Sources: []audit.Source{sealed{s}}, Files: files}))
 	var rejected uint64
 	busy.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 		if l.Outcome == ledger.InsufficientFunds {
@@ -168,7 +169,14 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(dir, "cases.jsonl"), cases(s, transfer, lapse), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for name, value := range ownTime(s, transfer) {
+	later := map[string]any{}
+	for name, r := range ownTime(s, transfer) {
+		if later[name] = r; name == "rekeyed-two.json" {
+			sealer, h := must(r.Sealer(keys.BLS, s.Network.Roster)), &r.Proof.Header
+			later["anchor.json"] = proof.Trust{Roster: sealer, Since: h.Mark(), AsOf: time.Unix(0, h.Time).Add(30 * 24 * time.Hour)}.Anchor()
+		}
+	}
+	for name, value := range later {
 		if err := os.WriteFile(filepath.Join(dir, name), append(must(json.MarshalIndent(value, "", "  ")), '\n'), 0o600); err != nil {
 			t.Fatal(err)
 		}

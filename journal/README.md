@@ -34,6 +34,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Who leads the seal](seal-succession.md): a fixed order from the roster, since liars can steer any ranking.
 - [Rejoining by a sealed nonce](rejoining.md): every start is amnesia, and ends when a fresh nonce is sealed.
 - [What a failure costs](faults.md): short timeouts made single faults cheap and mass faults worse; what mended that, and what is still bad.
+- [A roster is trusted for a period](trust-period.md): one light client, anchors, and the liars of a grown fleet.
 - [The later roster wins, and resuming takes a quorum](retired-keys-and-witnesses.md): retired keys replace no state, and liars alone cannot make an old disk vote.
 - [Large batches travel as shards](shards.md): erasure fragments spare a leader's uplink, at the price of a hop.
 - [The draw and dead validators](spreading-the-dead.md): the draw spreads missing validators evenly over the committees.
@@ -161,7 +162,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
 - [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md): a hint that has not helped gives way to none.
 - [H5d: some damage to a disk needs an operator (partly open)](bug-h5d-damage-that-needs-an-operator.md): a `roster.json` now goes once it is overtaken. A file that cannot be read is kept and tried again; two earlier ways past it lost blocks.
-- [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it notes the roster outside its disk, or can be given it. Open for one that has neither.
+- [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it notes the roster outside its disk, or can be given it.
 - [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them. `amend submit` now asks who votes.
 - [H7: TypeScript never left a gateway that was cut off](bug-h7-typescript-and-a-cut-off-gateway.md): it was mended already, by `behind`.
 - [H7a: with short timeouts, TypeScript never left a silent gateway](bug-h7a-short-calls-and-a-silent-gateway.md): the waits of calls that were given up now add up.
@@ -245,7 +246,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W7: a resumed audit vouched for a log that it had not seen](bug-w7-resumed-audits.md): each source must have what was checked, and a shorter copy ends nothing.
 - [W7a: `audit --until` reported the suspensions and embargoes of a later position](bug-w7a-sanctions-inside-a-block.md): they are worked out up to the position.
 - [W7k: damage to an audit's saved keys hid or invented a repeat](bug-w7k-damaged-keys-of-an-audit.md): each file has a checksum.
-- [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet. Open for an empty disk that hears only a thief of both kinds.
+- [W8 and W13: retired keys misled validators](bug-w8-retired-keys-and-validators.md): they planted blocks through backfill and restoration, and old operators' keys approved a false fleet.
 - [W8: retired keys convinced an audit](bug-w8-retired-keys-and-audits.md): what it reads must lead to the latest roster that it hears of.
 - [W8 and W13: keys that had left the roster convinced a client](bug-w8-retired-keys-client.md): a seal with a retired key in it needs a chain of hashes.
 - [W8c: retired keys deceive a client that has not seen them leave](bug-w8c-new-clients.md): one honest validator is enough now, and nothing can help a client that hears none.

@@ -34,8 +34,7 @@ On four real validators, `strace` gave `EIO` for every read of the newest segmen
 With all four, none voted for the fault's 15 s, and all resumed from their journals 7 s after it. `TestNoUnreadableFileStopsAStartOrCostsAnything` fails each file in turn.
 `TestAfterRejoiningTheOldBlocksComeBackAndTheOldFloorDoesNot` and `TestBlocksOfAnInterimHideNoForgottenVote` have the two flaws above.
 
-**Tests.** `TestRotInAnOvertakenRosterNeedsNoOperator` fails without the fix, and `TestAGivenRosterStaysWhileItMayGuardAnything` has the cases in which the file must stay.
-`TestALostDiskAfterAllOthersHaveNewKeys` sees it deleted on real processes.
+**Tests.** Since [the trust period](trust-period.md) a damaged `roster.json` is passed over, and none is deleted: `TestRotInAGivenAnchorNeedsNoOperator`.
 
 **Cost of what is open.** Such a validator counts as down until its operator acts. The refusal itself deletes nothing.
 

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
+*What this entry leaves open is mended by [the trust period](trust-period.md), whose rules replace those for old seals here.*
+
 **How it showed.** Three of four validators were re-keyed, one after another and by the guide. The fourth then lost its disk, and stayed at height 0.
 The guide said to keep a few founding keys. But a stolen key must be replaced, and once the last had been, no disk could be replaced and nobody could join.
 Who first found it was not recorded; the independent check of the promises later showed it too.

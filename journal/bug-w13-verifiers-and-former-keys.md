@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Commit: f94e435. Status: current.
 
+*What this entry leaves open is mended by [the trust period](trust-period.md), whose rules replace those for old seals here.*
+
 **How it showed.** A threshold of the founding operators' former keys approved an amendment that was never logged, and its fleet sealed a false receipt.
 `tidewater verify` and the TypeScript verifier accepted it, and TypeScript did so even after a true one. A former fleet's keys could likewise seal any later position.
 An independent review of changes of roster and keys found it.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Commit: 0305e46. Status: current.
 
+*What this entry leaves open is mended by [the trust period](trust-period.md), whose rules replace those for old seals here.*
+
 **How it showed.** One liar with a quorum of retired keys put 15 forged blocks into a wiped validator's log, which then said `complete`.
 That such keys replaced a running validator's state was [mended already](retired-keys-and-witnesses.md), and `TestRetiredKeysCannotReplaceARunningValidatorsState` shows it.
 Independent reviews of storage and of consensus found the forged blocks, and one that attacked the core found the replaced state.

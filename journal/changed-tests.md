@@ -19,3 +19,15 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 | `TestARevocationHoldsUnderEveryNameOrFails` | A revocation through a hard link must hold, where it had to fail | The file is changed in place |
 | `TestAPeriodThatIsOverHasTheSameStatementInAStall` | With a horizon it must get 200, and the same pages. That case was an expected failure | It is mended |
 | The black-box check's memos in JSON | They are sent with `raw_memo` | Its judge compares them with the logged bytes, and some have 2,048 |
+
+## The trust period
+
+- `TestAFewRetiredKeysCannotFinishAnAbandonedSeal`, `TestAWriterThatHearsOnlyTheThiefIsNotDeceived` and `TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk` were expected failures. The theft now comes after the trust period,
+  so the victim has an anchor or refuses to start. Each must pass, and the last two cover more thieves.
+- `TestBothKindsOfRetiredKeysCannotMisleadAValidatorThatNotedTheRoster/by_blocks` required a stop after false blocks. It now requires the true log, with no false block.
+- `TestALostDiskAfterAllOthersHaveNewKeys`: its expected failure is now a machine that is set up by `configure --status`. Its false `roster.json` no longer stops the start, and the file is not deleted.
+- `TestRotInAnOvertakenRosterNeedsNoOperator`, `TestAGivenRosterStaysWhileItMayGuardAnything` and the `roster.json` case of `TestAStartThatADamagedDiskStopsSaysWhatToDo` went with the deleting of that file.
+  `TestRotInAGivenAnchorNeedsNoOperator` requires that damage loses no amendment, and that a start with no other recent anchor refuses.
+- `TestAFormerFleetCannotForgeAReceiptOfItsOwnTime` no longer verifies a receipt after two new keys, since that would depend on today's date. The same case is in TypeScript with a fixed clock, and in `proof`.
+- `TestAnAuditFromGenesisAfterEveryFounderHasANewKey` uses a copy of genesis, since `dev` keeps an anchor beside its own.
+- Tests of a genesis without a date vouch for it.

@@ -4,7 +4,6 @@ import (
 	"reflect"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -54,16 +53,8 @@ func (r *Receipt) deriveLapse() error {
 	return nil
 }
 
-func (e *Evidence) verifyLapse(scheme keys.Scheme, founding *ledger.Roster) error {
-	if !reflect.DeepEqual(*e, Evidence{Lapse: e.Lapse, Sealed: e.Sealed, Amendments: e.Amendments}) {
-		return invalid("a lapse has no bundle and no slot")
-	}
-	if !e.Lapse.Path.Proves(lapseLeaf(&e.Lapse.Hold), e.Header.Lapses) {
-		return invalid("the lapse is not under the header")
-	}
-	roster, err := founding.Follow(scheme, e.Amendments)
-	if err != nil {
-		return invalid("%v", err)
-	}
-	return e.Sealed.Verify(scheme, roster)
+// includesLapse also requires that there is no bundle and no slot.
+func (e *Evidence) includesLapse() bool {
+	return reflect.DeepEqual(*e, Evidence{Lapse: e.Lapse, Sealed: e.Sealed, Amendments: e.Amendments}) &&
+		e.Lapse.Path.Proves(lapseLeaf(&e.Lapse.Hold), e.Header.Lapses)
 }

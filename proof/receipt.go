@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Receipt proves to anyone who has genesis that an entry holds a final position, with an outcome.
+// Receipt proves to anyone who has genesis and a recent Anchor that an entry holds a final position, with an outcome.
 type Receipt struct {
 	Entry    ledger.Entry
 	Position uint64
@@ -114,25 +114,37 @@ func (r *Receipt) checkStatement() error {
 	return nil
 }
 
-// Verify checks the receipt against the founding roster, which genesis alone gives.
-func (r *Receipt) Verify(scheme keys.Scheme, founding *ledger.Roster) error {
+// Sealer checks the receipt's evidence, and returns the roster that sealed it. Any roster of the network will do to start from, and
+// spares checking the amendments that it has. This does not verify the receipt: a Trust must say whether that roster's keys count.
+func (r *Receipt) Sealer(scheme keys.Scheme, known *ledger.Roster) (*ledger.Roster, error) {
 	e := &r.Proof
 	if err := r.checkStatement(); err != nil {
-		return err
+		return nil, err
 	}
+	if !e.included() {
+		return nil, invalid("the entry is not under the header")
+	}
+	roster, err := known.Retrace(scheme, e.Amendments)
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	for i, a := range e.Amendments { // Retrace passes over those that it knows, and the next verifier may not
+		if a == nil || canon.SumOf("amendment", a) != canon.SumOf("amendment", roster.Amendments[i]) {
+			return nil, invalid("amendment %d is not the one that the next names", i+1)
+		}
+	}
+	if e.Lapse == nil {
+		if err := e.Slot.Endorsed(roster, &e.Sealed); err != nil {
+			return nil, err
+		}
+	}
+	return roster, e.Verify(scheme, roster)
+}
+
+func (e *Evidence) included() bool {
 	if e.Lapse != nil {
-		return e.verifyLapse(scheme, founding)
+		return e.includesLapse()
 	}
 	results, ok := e.BundlePath.Root(e.Result.Leaf(&e.Bundle))
-	if !ok || !e.RunPath.Proves(ledger.RunLeaf(e.Run), e.Bundle.Root) || !e.SlotPath.Proves(e.Slot.leaf(results), e.Header.Slots) {
-		return invalid("the entry is not under the header")
-	}
-	roster, err := founding.Follow(scheme, e.Amendments)
-	if err != nil {
-		return invalid("%v", err)
-	}
-	if err := e.Slot.Endorsed(roster, &e.Sealed); err != nil {
-		return err
-	}
-	return e.Sealed.Verify(scheme, roster)
+	return ok && e.RunPath.Proves(ledger.RunLeaf(e.Run), e.Bundle.Root) && e.SlotPath.Proves(e.Slot.leaf(results), e.Header.Slots)
 }

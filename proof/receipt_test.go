@@ -50,7 +50,7 @@ func verifyJSON(n *testnet.Network, text []byte) error {
 	if err := json.Unmarshal(text, &r); err != nil {
 		return err
 	}
-	return r.Verify(n.Scheme, n.Roster)
+	return n.Verify(&r)
 }
 
 func TestEveryPositionHasAReceipt(t *testing.T) {
@@ -234,7 +234,7 @@ func FuzzReceipt(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var binary, text proof.Receipt
 		for r, read := range map[*proof.Receipt]bool{&binary: testnet.CheckDecoding(t, data, &binary), &text: json.Unmarshal(data, &text) == nil} {
-			if !read || r.Verify(s.Network.Scheme, s.Network.Roster) != nil {
+			if !read || s.Network.Verify(r) != nil {
 				continue
 			}
 			if want := truth[r.Position]; want == nil || !want.Entry.Equal(&r.Entry) || want.Outcome != r.Outcome {

@@ -10,7 +10,9 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -22,11 +24,12 @@ func init() {
 
 type auditCommand struct {
 	Dir       devnet.Dir                    `group:"What to audit" placeholder:"D" help:"A network made by dev; it gives --genesis and --key-file (default: .tidewater)."`
-	Genesis   string                        `group:"What to audit" placeholder:"FILE" help:"The network's genesis.json, the only thing that is trusted."`
+	Genesis   string                        `group:"What to audit" placeholder:"FILE" help:"The network's genesis.json."`
 	KeyFile   string                        `group:"What to audit" placeholder:"FILE" help:"An auditor's key. Validators do not give the whole log to a processor's."`
 	Validator []ledger.ValidatorID          `group:"What to audit" placeholder:"ID" help:"Read this validator's log only; with several, compare them (default: whoever has the blocks)."`
 	Address   map[ledger.ValidatorID]string `group:"What to audit" placeholder:"ID=HOST:PORT" mapsep:"," help:"Reach a validator at another address than the roster's."`
-	Roster    string                        `group:"What to audit" placeholder:"FILE" help:"A copy of a validator's /plan, to find the fleet once no validator has its founding key."`
+	Anchor    string                        `group:"What to audit" aliases:"roster" placeholder:"FILE" help:"A recent anchor that you trust, besides the one beside genesis."`
+	LogHash   *canon.Hash                   `group:"What to audit" placeholder:"HASH" help:"The true log's hash where this audit ends. It takes the place of an anchor, and confirms a file that a former fleet sealed."`
 	File      []string                      `group:"What to audit" placeholder:"RAW" sep:"none" help:"Read an exported --raw file, offline; with --validator, compare the two."`
 
 	Until *uint64 `group:"How far" placeholder:"POSITION" help:"Stop at exactly this position."`
@@ -62,6 +65,8 @@ func (c *auditCommand) check() error {
 		return usagef("--follow reads from validators, not from --file")
 	case c.NetTo > 0 && c.NetFrom > c.NetTo || !c.NetBefore.IsZero() && c.NetSince.After(c.NetBefore):
 		return usagef("the range for net positions ends before it starts")
+	case c.LogHash != nil && c.online() && c.Until == nil:
+		return usagef("--log-hash needs --until, or only --file")
 	case c.Patience <= 0:
 		return usagef("--patience must be positive")
 	}
@@ -91,9 +96,9 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	o := audit.Options{
-		Genesis: genesis, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
+		Genesis: genesis, LogHash: c.LogHash, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
 		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Raw: c.Raw},
-		Spare:    append(redirected(), genesisFile, keyFile),
+		Spare:    append(redirected(), genesisFile, anchors.Beside(genesisFile), keyFile),
 		Progress: auditProgress(),
 	}
 	if c.Follow {
@@ -105,14 +110,21 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince, Before: c.NetBefore}); c.Net || r != (audit.Range{}) {
 		o.Net = &r
 	}
-	if c.Roster != "" {
-		o.Spare = append(o.Spare, c.Roster)
+	if c.Anchor != "" {
+		o.Spare = append(o.Spare, c.Anchor)
 	}
 	for _, path := range c.File {
 		o.Spare = append(o.Spare, path, audit.SealsOf(path))
 	}
 	if err := o.CheckNames(); err != nil { // a mistake of usage, whether or not the inputs can be opened
 		return usageError{err}
+	}
+	all, offline, err := readTrust(genesis, genesisFile, c.Anchor)
+	if err != nil {
+		return err
+	}
+	if o.Trust = offline; c.online() {
+		o.Trust = all
 	}
 	for _, path := range c.File {
 		file, err := audit.OpenFile(path)
@@ -131,21 +143,13 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		network := audit.Dial(genesis, key.Private(), c.Address)
 		defer network.Close()
 		network.Patience = c.Patience
-		if c.Roster != "" {
-			plan, err := os.ReadFile(c.Roster)
-			if err != nil {
-				return err
-			} else if err := network.Meet(genesis, plan); err != nil {
-				return fmt.Errorf("%s is not a copy of this network's /plan: %w", c.Roster, err)
-			}
-		}
 		o.Sources, run = append(o.Sources, network.Sources(c.Validator...)...), network.Audit
 	}
 	report, err := run(ctx, o)
 	if fault := new(audit.Fault); errors.As(err, &fault) && out.JSON {
 		return errors.Join(err, out.print(map[string]any{"error": err.Error(), "first_bad_position": fault.Position, "fault": fault}, ""))
-	} else if errors.Is(err, audit.ErrNoLink) && c.Roster == "" {
-		return fmt.Errorf("%w; if no validator has its founding key any more, give --roster", err)
+	} else if errors.Is(err, audit.ErrNoLink) && c.Anchor == "" {
+		return fmt.Errorf("%w; if no validator has its founding key any more, give --anchor", err)
 	} else if report == nil {
 		return err
 	}

@@ -42,5 +42,10 @@ func (c *configureCommand) Run(ctx context.Context, out *output) error {
 	if err := node.Write(c.Out); err != nil {
 		return err
 	}
+	if c.Status != "" { // by which the validator finds its peers, whatever has become of the founders
+		if _, err := (&anchorCommand{Genesis: c.Genesis, Status: c.Status}).save(ctx); err != nil {
+			fmt.Fprintf(stderr, "No anchor was saved beside genesis, so run `tidewater anchor` before you start the validator: %v\n", err)
+		}
+	}
 	return out.print(map[string]any{"id": node.ID, "config": c.Out}, "%s configures validator %d.", c.Out, node.ID)
 }

@@ -9,9 +9,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
 	"github.com/tidewater-ledger/tidewater/internal/service/console"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 func init() { register("console", "Watch a network in a browser.", &consoleCommand{}) }
@@ -29,6 +32,7 @@ type consoleCommand struct {
 	// account. Turn them on only where the key and the token are safe. See journal/console.md.
 	KeyFile   string `and:"lookups" placeholder:"FILE" help:"An auditor's key, for looking up positions and accounts."`
 	TokenFile string `and:"lookups" placeholder:"FILE" help:"The secret that a browser must give for a look-up."`
+	rosterFileFlag
 }
 
 func (c *consoleCommand) open() (*console.Console, error) {
@@ -47,6 +51,13 @@ func (c *consoleCommand) open() (*console.Console, error) {
 			return nil, err
 		}
 		settings.Auditor, settings.Token = key.Private(), strings.TrimSpace(string(token))
+		if settings.RosterFile, err = c.rosterFile(c.KeyFile); err != nil {
+			return nil, err
+		}
+		founding := proof.TrustGenesis(ledger.NewRoster(genesis))
+		if settings.Trust, err = anchors.Load(founding, slog.Default(), anchors.Beside(c.Genesis), settings.RosterFile); err != nil {
+			return nil, err
+		}
 	}
 	return console.New(settings)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
@@ -44,6 +45,7 @@ type gatewayCommand struct {
 	SaveEvery   time.Duration `placeholder:"15s" help:"How often to save to the data folder. A crash has the time since read from the log again."`
 	SaveRecords int           `placeholder:"N" help:"Also save when this many keys or statement lines have gathered in memory (default: about a million)."`
 
+	rosterFileFlag
 	Address map[ledger.ValidatorID]string `placeholder:"ID=HOST:PORT" mapsep:"," env:"TIDEWATER_PEERS" help:"Reach a validator at another address than the roster's."`
 }
 
@@ -81,10 +83,14 @@ func (c *gatewayCommand) setup() (gateway.Config, error) {
 		Processor: c.Processor, KeyFile: c.KeyFile, TokenFile: c.TokenFile, DataDir: c.DataDir, Standby: c.Standby,
 		Horizon:    c.Horizon,
 		Addresses:  c.Address,
+		AnchorFile: anchors.Beside(c.Genesis),
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
 		MaxPending: c.MaxPending, Logger: slog.Default(), FormerKeyFiles: c.FormerKeyFile,
 	}
 	var err error
+	if setup.RosterFile, err = c.rosterFile(c.KeyFile); err != nil {
+		return setup, err
+	}
 	if setup.Genesis, err = config.LoadGenesis(c.Genesis); err != nil {
 		return setup, err
 	}

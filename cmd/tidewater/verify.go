@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -19,15 +20,9 @@ func init() {
 }
 
 type verifyCommand struct {
-	Genesis string `required:"" placeholder:"FILE" help:"The network's genesis.json."`
-	// This refuses receipts that retired keys have forged, which genesis alone cannot; the gain is in safety, and was not
-	// measured. It is off since only you can supply a receipt that you trust. Give one whenever the roster has been amended. See
-	// journal/bug-w13-verifiers-and-former-keys.md.
-	Known string `placeholder:"FILE" help:"A recent receipt that you trust, from your own gateway. Keys that have left the roster cannot contradict it."`
-	// This lets a true receipt pass that --known leaves unconfirmed; the gain was not measured. It is off since the hash must come
-	// from someone whom you trust. Give it when a receipt is refused as unconfirmed. See
-	// journal/bug-w13-verifiers-and-former-keys.md.
-	LogHash *canon.Hash `placeholder:"HASH" help:"The log_hash that an audit until the receipt's position gives. It confirms a receipt whose signers' keys have been retired."`
+	Genesis string      `required:"" placeholder:"FILE" help:"The network's genesis.json."`
+	Anchor  string      `aliases:"known" placeholder:"FILE" help:"A recent anchor or receipt that you trust, besides the anchor beside genesis."`
+	LogHash *canon.Hash `placeholder:"HASH" help:"The log_hash that an audit until the receipt's position gives. It takes the place of an anchor, and confirms a receipt that a former fleet sealed."`
 	Receipt string      `arg:"" help:"The receipt's JSON file."`
 }
 
@@ -53,40 +48,46 @@ type verified struct {
 	LogHash   canon.Hash         `json:"log_hash"`
 }
 
-// readReceipt returns a receipt that is valid from genesis.
-func readReceipt(path string, founding *ledger.Roster) (*proof.Receipt, error) {
+// check returns the receipt if it is of the log, with the log's hash up to its position.
+func (c *verifyCommand) check(all, offline proof.Trust) (r *proof.Receipt, logHash canon.Hash, err error) {
+	if r, err = readReceipt(c.Receipt); err != nil {
+		return nil, logHash, err
+	}
+	sealer, err := r.Sealer(keys.BLS, all.Roster)
+	if err != nil {
+		return nil, logHash, err
+	}
+	logHash = audit.LogHash(r.Proof.Header.Hash(), r.Position)
+	switch err = all.Admits(&r.Proof.Header, sealer); {
+	case err != nil:
+	case c.LogHash == nil:
+		err = offline.Confirms(&r.Proof.Sealed, sealer, time.Now())
+	case *c.LogHash != logHash:
+		err = fmt.Errorf("it contradicts --log-hash: it is of another log, or the hash is not of position %d", r.Position)
+	}
+	if (errors.Is(err, proof.ErrUnconfirmed) || errors.Is(err, proof.ErrExpired)) && c.anchorHas(&r.Proof.Header) {
+		err = nil
+	} else if errors.Is(err, proof.ErrUnconfirmed) {
+		err = fmt.Errorf("%w; give --log-hash from `tidewater audit --until %d`, or --anchor with your own gateway's receipt of that position", err, r.Position)
+	} else if errors.Is(err, proof.ErrExpired) {
+		err = fmt.Errorf("unconfirmed: %w", err)
+	}
+	return r, logHash, err
+}
+
+// anchorHas reports whether the anchor is a receipt under the same header.
+func (c *verifyCommand) anchorHas(h *proof.Header) bool {
+	known, err := readReceipt(c.Anchor)
+	return err == nil && known.Proof.Header == *h
+}
+
+func readReceipt(path string) (*proof.Receipt, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	r := new(proof.Receipt)
-	if err = json.Unmarshal(data, r); err == nil {
-		err = r.Verify(keys.BLS, founding)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return r, nil
-}
-
-// compare refuses a receipt that the known one contradicts, or shows to rest on retired keys alone.
-func (c *verifyCommand) compare(r *proof.Receipt, founding *ledger.Roster) error {
-	known, err := readReceipt(c.Known, founding)
-	if err != nil {
-		return err
-	}
-	if err := known.Landmark().Agrees(r.Landmark()); err != nil {
-		return fmt.Errorf("%s contradicts %s: %w", c.Receipt, c.Known, err)
-	}
-	if c.LogHash != nil || len(r.Proof.Amendments) >= len(known.Proof.Amendments) {
-		return nil
-	}
-	later, err := founding.Follow(keys.BLS, known.Proof.Amendments)
-	if err == nil && !r.Proof.StandsUnder(later) {
-		err = fmt.Errorf("%s is unconfirmed: keys that have since been retired sealed it, and could have forged it; "+
-			"give --log-hash from `tidewater audit --until %d`, or from your own gateway's receipt of that position", c.Receipt, r.Position)
-	}
-	return err
+	return r, json.Unmarshal(data, r)
 }
 
 func (c *verifyCommand) Run(out *output) error {
@@ -94,26 +95,20 @@ func (c *verifyCommand) Run(out *output) error {
 	if err != nil {
 		return err
 	}
-	founding := ledger.NewRoster(genesis)
-	r, err := readReceipt(c.Receipt, founding)
+	all, offline, err := readTrust(genesis, c.Genesis, c.Anchor)
 	if err != nil {
 		return err
 	}
-	logHash := audit.LogHash(r.Proof.Header.Hash(), r.Position)
-	if c.LogHash != nil && *c.LogHash != logHash {
-		return fmt.Errorf("%s contradicts --log-hash: it is of another log, or the hash is not of position %d", c.Receipt, r.Position)
-	}
-	if c.Known != "" {
-		if err := c.compare(r, founding); err != nil {
-			return err
-		}
+	r, logHash, err := c.check(all, offline)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Receipt, err)
 	}
 	if err := genesis.CheckPossession(keys.BLS); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
 	v := verified{
 		Valid: true, Kind: r.Entry.Kind, Key: r.Entry.Key, Processor: r.Processor(), Position: r.Position, Outcome: r.Outcome,
-		Network: founding.Network, LogHash: logHash,
+		Network: all.Roster.Network, LogHash: logHash,
 	}
 	v.Time, v.Reference = time.Unix(0, r.Time).UTC(), r.Entry.Reference
 	when := v.Time.Format(time.RFC3339)

@@ -41,10 +41,20 @@ func TestAuditorsGuide(t *testing.T) {
 	}
 }
 
+// vouchedFor returns a copy of a genesis, whose founding roster is trusted as of now.
+func vouchedFor(t *testing.T, genesis string) string {
+	path := filepath.Join(t.TempDir(), "genesis.json")
+	if err := os.Symlink(genesis, path); err != nil {
+		t.Fatal(err)
+	}
+	Run(t, "anchor", "--genesis", path, "--vouch").Must(t)
+	return path
+}
+
 func TestAFormerFleetCannotForgeAReceiptOfItsOwnTime(t *testing.T) {
 	t.Parallel()
 	vector := func(name string) string { return filepath.Join(Root(), "docs", "vectors", name) }
-	genesis, known := "--genesis="+vector("genesis.json"), "--known="+vector("rekeyed-all.json")
+	genesis, known := "--genesis="+vouchedFor(t, vector("genesis.json")), "--known="+vector("rekeyed-all.json")
 	honest, forged := vector("receipt-transfer.json"), vector("retired-own-time.json")
 	var claims struct {
 		Position uint64
@@ -61,13 +71,16 @@ func TestAFormerFleetCannotForgeAReceiptOfItsOwnTime(t *testing.T) {
 		t.Errorf("with the log's hash: %+v", r)
 	}
 	Run(t, "verify", genesis, known, "--log-hash", claims.LogHash, honest).Must(t)
-	Run(t, "verify", genesis, "--known", vector("rekeyed-two.json"), honest).Must(t)
+	Run(t, "verify", "--genesis", vector("genesis.json"), "--anchor", honest, honest).Must(t)
+	if r := Run(t, "verify", "--genesis", vector("genesis.json"), forged); r.Code != 1 || !strings.Contains(r.Stderr, "tidewater anchor") {
+		t.Errorf("with no anchor: %+v", r)
+	}
 }
 
 func TestRetiredKeysCannotContradictAKnownReceipt(t *testing.T) {
 	t.Parallel()
 	vector := func(name string) string { return filepath.Join(Root(), "docs", "vectors", name) }
-	genesis, known := "--genesis="+vector("genesis.json"), "--known="+vector("receipt-amended.json")
+	genesis, known := "--genesis="+vouchedFor(t, vector("genesis.json")), "--known="+vector("receipt-amended.json")
 	for _, name := range []string{"retired-validators.json", "retired-operators.json"} {
 		Run(t, "verify", genesis, vector(name)).Must(t) // genesis alone cannot tell
 		if r := Run(t, "verify", genesis, known, vector(name)); r.Code != 1 || !strings.Contains(r.Stderr, "contradicts") {
@@ -83,7 +96,7 @@ func TestRetiredKeysCannotContradictAKnownReceipt(t *testing.T) {
 func TestVerifyAndAuditThePublishedVectors(t *testing.T) {
 	t.Parallel()
 	vector := func(name string) string { return filepath.Join(Root(), "docs", "vectors", name) }
-	genesis := "--genesis=" + vector("genesis.json")
+	genesis := "--genesis=" + vouchedFor(t, vector("genesis.json"))
 	var receipt, report struct {
 		Position uint64 `json:"position"`
 		LogHash  string `json:"log_hash"`

@@ -29,7 +29,9 @@ func (t *Target) Audit(ctx context.Context, r *result.Result, given *Positions) 
 	}
 	network := audit.Dial(t.Genesis, key.Private(), nil)
 	defer network.Close()
-	if _, err := audit.Run(ctx, audit.Options{Genesis: t.Genesis, Sources: network.Sources(), Until: &c.last, Entry: c.see}); err != nil {
+	if _, err := audit.Run(ctx, audit.Options{
+		Genesis: t.Genesis, Trust: t.Dir.Trust(t.Genesis), Sources: network.Sources(), Until: &c.last, Entry: c.see,
+	}); err != nil {
 		return fmt.Errorf("audit: %w", err)
 	}
 	c.conclude()

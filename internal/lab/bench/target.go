@@ -66,12 +66,13 @@ func (s *Share) UnmarshalText(text []byte) error {
 func (t *Target) UseLibrary(ctx context.Context, share Share, indexDir string, warnings io.Writer) error {
 	t.Senders = make([]Sender, len(t.Genesis.Processors))
 	logger := slog.New(slog.NewTextHandler(warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	anchor := t.Dir.Trust(t.Genesis).Anchor()
 	for _, p := range load.Share(len(t.Senders), share.Host, share.Hosts) {
 		key, err := config.LoadLongTermKey(t.Dir.ProcessorKey(p), config.Processor)
 		if err != nil {
 			return err
 		}
-		options := client.Options{Genesis: t.Genesis, Processor: p, Key: key, Logger: logger.With("processor", p)}
+		options := client.Options{Genesis: t.Genesis, Processor: p, Key: key, Landmark: anchor, Logger: logger.With("processor", p)}
 		if indexDir != "" {
 			dir := filepath.Join(indexDir, fmt.Sprint("processor-", p))
 			index, err := diskindex.Open(dir, diskindex.Options{Network: t.Genesis.Hash(), Processor: p, Logger: options.Logger})

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -47,6 +48,9 @@ type Local struct {
 	lock     *flock.Flock
 	stopping atomic.Bool
 	ended    map[*Process]*atomic.Bool // of every child
+
+	renewing   sync.WaitGroup // see keepAnchor
+	endRenewal context.CancelFunc
 }
 
 // Start founds a network, or resumes the one in the folder, and returns when transfers can commit.
@@ -89,6 +93,11 @@ func (l *Local) start(ctx context.Context, options Options) error {
 		return err
 	}
 	if err := l.endLeftovers(); err != nil {
+		return err
+	}
+	var renewal context.Context
+	renewal, l.endRenewal = context.WithCancel(context.Background())
+	if err := l.keepAnchor(renewal); err != nil {
 		return err
 	}
 	for i := range l.Validators {
@@ -292,6 +301,10 @@ func (l *Local) startServices(ctx context.Context) error {
 // Stop ends the children that still run. The ledger stays, and can be resumed.
 func (l *Local) Stop() error {
 	l.stopping.Store(true)
+	if l.endRenewal != nil {
+		l.endRenewal()
+		l.renewing.Wait()
+	}
 	var running []*Process
 	for p, ended := range l.ended {
 		if !ended.Load() { // otherwise its PID may be another's by now

@@ -3,27 +3,6 @@ package expected
 // failures is the list. A fix takes its entries off it.
 var failures = []failure{
 	{
-		test:   "TestAWriterThatHearsOnlyTheThiefIsNotDeceived",
-		limit:  "no false block",
-		reason: "W8c: it hears just what it would if the keys had never been replaced",
-	},
-	{
-		test:   "TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk",
-		limit:  "it takes the true log, or stops",
-		reason: "W8: from genesis, the thief's log is as valid as the true one",
-	},
-	{
-		test:   "TestAFewRetiredKeysCannotFinishAnAbandonedSeal",
-		limit:  "the seal does not stand",
-		reason: "W13: an offline verifier counts up to f retired signers among their fleet's f liars",
-	},
-	{
-		test:   "TestALostDiskAfterAllOthersHaveNewKeys/with_only_its_key",
-		limit:  "it finds the fleet by itself",
-		reason: "H5v: a validator speaks only to keys that its own log, its roster_file or a roster.json has",
-		varies: true,
-	},
-	{
 		test:   "TestABlockThatNobodyHasHoldsUpNoOthers/below_it",
 		limit:  "only the lost block is missing",
 		reason: "D1a: only the lost block names block 36, and peers no longer hold a manifest that names an older one",

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // client is an application on top of the production writer. It checks every answer against the log.
@@ -245,7 +246,7 @@ func (c *client) checkReply(r *request, reply *writer.Reply) {
 		c.checkResult(r, reply.Result)
 	case r.kind == receipt:
 		got := reply.Receipt
-		if got.Position != r.floor || got.Verify(w.scheme, w.founding) != nil || !model.entries[r.floor-1].matches(&got.Entry, got.Outcome) {
+		if got.Position != r.floor || !w.sealed(got) || !model.entries[r.floor-1].matches(&got.Entry, got.Outcome) {
 			w.fail("wrong answer: %s was given a false receipt for position %d", c.name, r.floor)
 		}
 		w.referee.checkReceipt(got)
@@ -281,4 +282,9 @@ func (c *client) checkNews(news *writer.News) {
 		c.w.fail("wrong answer: after block %d, %s was fed block %d with %v of %v", c.fed.Height, c.name, news.Cursor.Height, got, want)
 	}
 	c.fed = news.Cursor
+}
+
+func (w *world) sealed(r *proof.Receipt) bool {
+	_, err := r.Sealer(w.scheme, w.founding)
+	return err == nil
 }

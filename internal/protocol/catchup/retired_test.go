@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -400,15 +399,20 @@ func TestRetiredOperatorsKeysConvinceNoValidatorThatHearsTheTruth(t *testing.T) 
 }
 
 // The thief has the former operators' keys and the former validators', so each block of its log is valid from genesis.
-// The victim hears only the thief at first, and then everyone. It should come to the true log, or stop.
+// By then the trust period has passed, so the victim has an anchor. It hears only the thief at first, and then everyone.
 func TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk(t *testing.T) {
-	w := newTheftOf(t, 0, true)
-	w.showLie()
-	w.run(60*time.Second, w.eclipsed)
-	w.showTruth()
-	w.run(60*time.Second, w.usually)
-	height := w.replica.Status().Height
-	expected.Require(t, w.fatal != nil || height == w.truth.top(), "it runs on at height %d, and the true log has %d blocks", height, w.truth.top())
+	for _, operators := range []bool{false, true} {
+		w := newTheftOf(t, 0, operators)
+		w.noted = w.truth.committed[w.truth.top()].Books.Roster
+		w.start(0, 4+victim)
+		w.showLie()
+		w.run(60*time.Second, w.eclipsed)
+		if status := w.replica.Status(); status.KnownHeight > 0 || status.Current || status.Voting {
+			t.Errorf("it has believed the thief: %+v", status)
+		}
+		w.run(60*time.Second, w.usually)
+		w.requireTheTrueLog()
+	}
 }
 
 // The same thief, but the victim has lost only its disk, and not its note of the roster.
@@ -436,7 +440,8 @@ func TestBothKindsOfRetiredKeysCannotMisleadAValidatorThatNotedTheRoster(t *test
 		w := wiped(t)
 		w.replica.Receive(w.now, wire.ToValidator(liar), &wire.Status{Head: w.lie.head(2)}) // from before its amendment
 		w.run(60*time.Second, w.eclipsed)
-		mustStop(w)
+		w.run(60*time.Second, w.usually)
+		w.requireTheTrueLog()
 	})
 	t.Run("by a state that it has restored", func(t *testing.T) {
 		w := wiped(t)

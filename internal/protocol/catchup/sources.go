@@ -41,6 +41,9 @@ type sources struct {
 
 func newSources(r *Replica) *sources {
 	roster, self := r.books.Roster, r.config.Self
+	if noted := r.config.Noted; noted != nil && noted.DescendsFrom(roster) {
+		roster = noted
+	}
 	s := &sources{typical: r.config.Timing.Fetch, random: r.random}
 	var far []source
 	for _, i := range r.random.Perm(len(roster.Fleet)) {

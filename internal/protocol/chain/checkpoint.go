@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -311,9 +312,5 @@ func (r *Restoration) State() *State {
 // RosterOf returns the roster that a header names, if that is one before latest, and otherwise latest.
 // Retired keys can sign anything, so their seal vouches only for a header that something else vouches for too. See Head.
 func RosterOf(latest *ledger.Roster, h *proof.Header) *ledger.Roster {
-	i := slices.IndexFunc(latest.Amendments, func(a *ledger.Amendment) bool { return a.Previous == h.Roster })
-	if i < 0 {
-		return latest
-	}
-	return latest.After(i)
+	return cmp.Or(latest.Former(h.Roster), latest)
 }

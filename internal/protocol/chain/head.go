@@ -1,8 +1,6 @@
 package chain
 
 import (
-	"slices"
-
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -20,7 +18,7 @@ type Head struct {
 // VerifyHead checks a peer's head, given the peer's amendments and the latest roster that is known to have been in force.
 // It returns nil and no error if an earlier roster sealed the head: that proves nothing, but the peer may only be behind.
 func VerifyHead(scheme keys.Scheme, known *ledger.Roster, sealed *proof.Sealed, amendments []*ledger.Amendment) (*Head, error) {
-	if retired(known, &sealed.Header) {
+	if sealer := known.Former(sealed.Header.Roster); sealer != nil && sealer != known {
 		return nil, nil
 	}
 	roster := known
@@ -36,10 +34,6 @@ func VerifyHead(scheme keys.Scheme, known *ledger.Roster, sealed *proof.Sealed, 
 		return nil, err
 	}
 	return &Head{sealed, roster}, nil
-}
-
-func retired(known *ledger.Roster, h *proof.Header) bool {
-	return slices.ContainsFunc(known.Amendments, func(a *ledger.Amendment) bool { return a.Previous == h.Roster })
 }
 
 // Retires reports whether the head was sealed by a later roster than this one.
@@ -64,34 +58,8 @@ func WeighHead(
 			}
 		}
 	}
-	if head != nil && Forked(head.Roster, books.Pending) {
+	if head != nil && head.Roster.ForksFrom(books.Pending) {
 		return nil, false, rejected("the roster that sealed block %d is not of the logged amendments", sealed.Header.Height)
 	}
 	return head, rival, err
-}
-
-// Common returns how many amendments two rosters of one network share.
-func Common(a, b *ledger.Roster) int {
-	n := min(len(a.Amendments), len(b.Amendments))
-	for a, b = a.After(n), b.After(n); n > 0 && a.Hash != b.Hash; a, b = a.After(n), b.After(n) {
-		n--
-	}
-	return n
-}
-
-// Forked reports whether neither roster comes from the other.
-func Forked(a, b *ledger.Roster) bool {
-	return Common(a, b) < min(len(a.Amendments), len(b.Amendments))
-}
-
-// Outlives reports whether so many of an earlier roster's vote keys have left the head's that, with the liars among the
-// rest, they could seal a block.
-func (h *Head) Outlives(earlier *ledger.Roster) bool {
-	gone, n := 0, len(earlier.Fleet)
-	for _, id := range earlier.Fleet {
-		if !h.Roster.Has(id) || h.Roster.Validators[id].VoteKey != earlier.Validators[id].VoteKey {
-			gone++
-		}
-	}
-	return gone+ledger.Faults(n) >= ledger.Quorum(n)
 }

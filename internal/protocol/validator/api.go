@@ -23,11 +23,8 @@ type Config struct {
 	// The validator then resumes after a blackout as if that log were intact.
 	// It is off by default. The flag --trust-journal, in cmd/tidewater/node.go, says why and when to turn it on.
 	TrustJournal bool
-	// Noted, if not nil, is a roster that its own log had in force, on a disk that may since have been lost.
-	// It takes no log that contradicts that.
-	// That keeps retired keys from giving an empty disk a false fleet: a gain in safety, which was not measured. It is nil until
-	// there is a note. Give it whenever there is one, as a node does from roster_file. See
-	// journal/bug-w8-retired-keys-and-validators.md.
+	// Noted, if not nil, is a roster that is trusted to have been in force. Until its log has come to that, the validator asks that
+	// fleet for blocks. It takes no log that contradicts it.
 	Noted *ledger.Roster
 	// Pace, if not nil, returns how many bytes of missed blocks it may replay in a second.
 	// That leaves the machine time for ordering; the gain was not measured apart. It is nil here since the pace of all catching up

@@ -19,8 +19,6 @@ type (
 	Config = env.Config
 	// Cursor is a place in the log from which following can resume.
 	Cursor = env.Cursor
-	// Mark names a header.
-	Mark = env.Mark
 	// Effects is the work that inputs have left for the caller.
 	Effects = env.Effects
 	// Event is something that a Writer did or noticed.
@@ -149,6 +147,9 @@ func (w *Writer) Progress() Progress {
 	}
 	return p
 }
+
+// Header returns the last that has been verified. It is zero while following starts afresh.
+func (w *Writer) Header() *proof.Header { return w.head.Header() }
 
 // Lead returns what to add to the time that the Writer is given to get the log's time, at the most. Set against the
 // time of a header, that says how far behind the header may be. It is not known until a nonce has been sealed.

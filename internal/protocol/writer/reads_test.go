@@ -115,7 +115,7 @@ func TestReceiptIsVerifiedAndIsTheOneAskedFor(t *testing.T) {
 		return m
 	}
 	u.Receipt(u.request(), position)
-	if r := u.reply(u.requests).Receipt; r.Position != position || r.Verify(w.Network.Scheme, w.Network.Roster) != nil {
+	if r := u.reply(u.requests).Receipt; r.Position != position || w.Network.Verify(r) != nil {
 		t.Errorf("got %+v", r)
 	}
 	u.Receipt(u.request(), position+2)

@@ -100,7 +100,7 @@ func (w *Writer) stepWatch() {
 
 // turnTo believes a roster that has been proved. A false cursor from an earlier run is given up, as any is. But if this
 // Writer has learnt false blocks it may have answered from them, and must stop.
-func (w *Writer) turnTo(proved *follow.Landmark) {
+func (w *Writer) turnTo(proved *follow.Finding) {
 	learnt := w.noteTaken()
 	w.head.Believe(proved)
 	switch {

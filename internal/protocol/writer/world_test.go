@@ -88,7 +88,7 @@ type user struct {
 	fatal   error
 
 	dials, known *ledger.Roster
-	knownSince   Mark
+	knownSince   proof.Mark
 }
 
 type stream struct {

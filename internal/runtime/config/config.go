@@ -61,7 +61,7 @@ func (n Node) Resolve() (*Setup, error) {
 		return nil, err
 	}
 	s := &Setup{Node: n, Founding: ledger.NewRoster(genesis)}
-	s.RosterFile = cmp.Or(n.RosterFile, n.Key+".roster")
+	s.RosterFile = cmp.Or(n.RosterFile, RosterFileOf(n.Key))
 	if s.Secrets, err = LoadKey(n.Key, Validator); err != nil {
 		return nil, err
 	}
@@ -159,3 +159,6 @@ func (s *Setup) resolveLog() error {
 	}
 	return nil
 }
+
+// RosterFileOf returns where the program that holds a key renews its anchor, unless it is told otherwise.
+func RosterFileOf(key string) string { return key + ".roster" }

@@ -97,18 +97,18 @@ func bulkLimit(p ledger.Params) int {
 	return 4 * max(proof.MaxBlockBytes, int(p.Committees)*int(p.BatchBytes))
 }
 
-// describe returns the key and address by which one of a roster's fleet is to be found now.
-func (h *hub) describe(roster *ledger.Roster, id ledger.ValidatorID) *ledger.Validator {
-	if h.later != nil && len(h.later.Amendments) > len(roster.Amendments) && h.later.Has(id) {
-		return &h.later.Validators[id]
+// peersUnder returns the roster whose fleet is to be found now, given that of the log.
+func (h *hub) peersUnder(roster *ledger.Roster) *ledger.Roster {
+	if h.later != nil && len(h.later.Amendments) > len(roster.Amendments) {
+		return h.later
 	}
-	return &roster.Validators[id]
+	return roster
 }
 
 func (h *hub) validatorsOf(roster *ledger.Roster) map[keys.Public]wire.Peer {
 	members := map[keys.Public]wire.Peer{}
 	for _, id := range roster.Fleet {
-		members[h.describe(roster, id).Identity] = wire.ToValidator(id)
+		members[roster.Validators[id].Identity] = wire.ToValidator(id)
 	}
 	return members
 }
@@ -136,7 +136,7 @@ func (h *hub) linkTo(peer wire.Peer) *link {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	l := h.links[peer]
-	if l == nil && peer.Role == wire.Validator && h.roster.Has(ledger.ValidatorID(peer.ID)) {
+	if l == nil && peer.Role == wire.Validator && h.peersUnder(h.roster).Has(ledger.ValidatorID(peer.ID)) {
 		l = &link{hub: h, peer: peer, queue: queue{peer: peer}}
 		h.links[peer] = l
 	}
@@ -232,12 +232,12 @@ func (h *hub) noteRefusal(by wire.Peer, refused bool) {
 
 func (h *hub) dialAs(peer wire.Peer, identity *tls.Config) (*conn, error) {
 	h.mu.Lock()
-	roster, id := h.roster, ledger.ValidatorID(peer.ID)
+	roster, id := h.peersUnder(h.roster), ledger.ValidatorID(peer.ID)
 	h.mu.Unlock()
 	if !roster.Has(id) {
 		return nil, errors.New("it has left the fleet")
 	}
-	v := h.describe(roster, id)
+	v := &roster.Validators[id]
 	if err := h.checkShunned(v.Identity); err != nil {
 		return nil, err
 	}

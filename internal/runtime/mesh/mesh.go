@@ -34,11 +34,7 @@ type Options struct {
 	Listener *net.TCPListener
 	// Addresses, if any, are dialled in place of the roster's.
 	Addresses map[ledger.ValidatorID]string
-	// Later, if not nil, gives the keys and addresses of the books' validators until the books have as many amendments.
-	// It adds nobody, since the protocol knows only those of its own roster.
-	// It lets a validator with an empty disk reach peers that have new keys or addresses; the gain was not measured. It is nil
-	// unless there is such a roster. Give it whenever there is, as a node does from roster.json or roster_file. See
-	// journal/bug-h5v-stranded-validator.md.
+	// Later, if not nil, says who the validators are until the books have as many amendments.
 	Later *ledger.Roster
 	// Receive runs on the goroutine that reads the sender's connection, so blocking holds up only that peer.
 	Receive func(from wire.Peer, m wire.Message, size int)
@@ -109,18 +105,19 @@ func (m *Mesh) SetBooks(books *ledger.Books) {
 	if old := m.books.Swap(books); old != nil && old.Roster.Hash == books.Roster.Hash && slices.EqualFunc(old.Books, books.Books, sameKey) {
 		return
 	}
-	members := m.validatorsOf(books.Roster)
+	peers := m.peersUnder(books.Roster)
+	members := m.validatorsOf(peers)
 	for i := range books.Books {
 		members[books.Books[i].Key] = wire.Peer{Role: wire.Processor, ID: uint16(ledger.BookOwner(i))}
 	}
 	for i, auditor := range books.Roster.Auditors {
 		members[auditor.Key] = wire.Peer{Role: wire.Auditor, ID: uint16(i)}
 	}
-	if books.Roster.Has(m.self) {
-		delete(members, m.describe(books.Roster, m.self).Identity)
+	if peers.Has(m.self) {
+		delete(members, peers.Validators[m.self].Identity)
 	}
 	m.setMembers(books.Roster, members)
-	m.lobby.expect(books.Roster)
+	m.lobby.expect(peers)
 }
 
 // Send queues messages, none of them for this validator itself, and dials validators that are not

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 func TestAValidatorThatIsNotCurrentGivesAnAuditorItsLogButNotTheEnd(t *testing.T) {
@@ -36,7 +37,7 @@ func TestAValidatorThatIsNotCurrentGivesAnAuditorItsLogButNotTheEnd(t *testing.T
 func TestARestartedValidatorShowsItsLastBlocks(t *testing.T) {
 	s := testnet.New(testnet.Shape{}).Sealer()
 	last := s.Seal(s.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 5))).Header
-	shown := newFeed(s.State).after(0, maxBlocksShown)
+	shown := newFeed(s.State, proof.TrustGenesis(s.State.Roster())).after(0, maxBlocksShown)
 	if n := len(shown); n == 0 || shown[n-1].Height != last.Height || shown[n-1].Position != last.Position {
 		t.Errorf("at height %d it shows %+v", last.Height, shown)
 	}

@@ -40,6 +40,9 @@ type head struct {
 	current bool
 	at      time.Time     // when the last block came
 	stale   chan struct{} // closed when there is a newer head
+
+	trust     proof.Trust
+	handsOver bool // the last block is the last of its roster
 }
 
 type recent struct {
@@ -48,10 +51,13 @@ type recent struct {
 	prover func() *proof.Prover // built by the first follower to need it, and shared
 }
 
-func newFeed(state *chain.State) *feed {
+func newFeed(state *chain.State, trust proof.Trust) *feed {
 	f := &feed{head: &head{
-		height: state.Height(), books: state.Books(), epoch: state.Epoch(), at: time.Now(), stale: make(chan struct{}),
+		height: state.Height(), books: state.Books(), epoch: state.Epoch(), at: time.Now(), stale: make(chan struct{}), trust: trust,
 	}}
+	if last := state.Head(); last != nil {
+		f.head.handsOver = last.Header.Roster != last.Header.NextRoster
+	}
 	// After a blackout no block may come for long, and these are then all that shows how far the log has got.
 	for _, b := range state.Recent() {
 		f.summaries = append(f.summaries, summarize(time.Unix(0, b.Header.Time), b))
@@ -88,6 +94,7 @@ func (f *feed) publish(c *chain.Committed, summary Block) {
 		}
 		h.recent = slices.Concat(h.recent[first:], []recent{last})
 		h.height, h.books, h.epoch, h.at = block.Header.Height, c.Books, c.Epoch, summary.Committed
+		h.trust, h.handsOver = h.trust.Renew(&block.Header, c.Books.Roster, h.at), block.Header.Roster != block.Header.NextRoster
 		if f.summaries = append(f.summaries, summary); len(f.summaries) > maxSummaries {
 			shift(&f.summaries)
 		}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -133,6 +135,8 @@ func startEdited(t *testing.T, options Options, historyMiB int, archives []ledge
 		DataDir: t.TempDir(), Listen: addresses[0], HTTP: addresses[1], Timing: validator.DefaultTiming(time.Minute),
 	}}
 	f.setup.HistoryMiB, f.setup.Retention.Archives = historyMiB, archives
+	f.setup.Genesis = filepath.Join(t.TempDir(), "genesis.json")
+	must(t, anchors.Write(anchors.Beside(f.setup.Genesis), f.Trust()))
 	must(t, Create(f.setup))
 	options.Wrap = func(Core, validator.Config) Core { return f.puppet }
 	ctx, cancel := context.WithCancel(context.Background())

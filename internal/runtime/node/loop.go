@@ -77,6 +77,10 @@ func (l *loop) turn() (deadline time.Time) {
 		l.stop(fmt.Errorf("stopping, since this validator's state contradicts the sealed log: %w", effects.Fatal))
 		return deadline
 	}
+	if err := checkTrust(l.feed.latest().trust, now); err != nil { // it has been cut off or frozen, so those inputs may be a thief's
+		l.stop(err)
+		return deadline
+	}
 	l.carryOut(&effects)
 	// On a single thread, batches and records would otherwise wait for as long as the loop has work.
 	if !deadline.IsZero() && !deadline.After(now) && runtime.GOMAXPROCS(0) == 1 {

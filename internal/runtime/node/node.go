@@ -28,6 +28,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
@@ -92,9 +93,7 @@ type node struct {
 	metrics   *metrics
 	pacer     gcPacer
 
-	// For watch alone, once that runs.
-	noted int          // the amendments in the roster file
-	given *givenRoster // nil unless a roster.json waits to be overtaken
+	keeper anchors.Keeper // for watch alone, once that runs
 
 	status    atomic.Pointer[Status] // nil until the first step; the fields above are set by then
 	busySince atomic.Int64           // Unix nanoseconds at which the loop's turn began; zero while it waits
@@ -173,13 +172,13 @@ func adviseOnReading(err error) error {
 // start loads the state, and builds the core and the mesh on it. Only the core keeps the state.
 func (n *node) start() (Core, error) {
 	began := time.Now()
-	later, noted, err := n.laterRoster()
-	if err != nil {
-		return nil, err
-	}
 	state, live, err := n.store.Load(n.setup.Founding, keys.BLS)
 	if err != nil {
 		return nil, fmt.Errorf("loading %s: %w", n.setup.DataDir, adviseOnReading(err))
+	}
+	trust, err := n.loadTrust(state)
+	if err != nil {
+		return nil, err
 	}
 	if n.options.OwnsProcess {
 		setThreads(n.setup.Threads) // only now, since loading has no wake-ups to spare and much to wait for
@@ -191,19 +190,20 @@ func (n *node) start() (Core, error) {
 	}
 	n.log.Info("started", "listen", n.setup.Listen, "height", state.Height(), "position", state.Books().Position,
 		"journal_intact", live.Floor != nil, "loading", time.Since(began).Round(time.Millisecond))
-	n.feed, n.wal = newFeed(state), newWALWriter(n)
-	n.dropGivenRoster()
+	n.feed, n.wal = newFeed(state, trust), newWALWriter(n)
+	n.keeper = anchors.Keeper{Path: n.setup.RosterFile, Log: n.log}
+	n.keepTrust()
 	n.checkers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1))
 	n.quotas.idleHistoryRate = n.setup.HistoryMiB << 20
 	n.history.start(n)
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
-		Addresses: n.setup.Addresses, Later: later, Receive: n.receive, Admit: n.quotas.admit, Tell: n.quotas.tell, Link: n.link, Log: n.log,
+		Addresses: n.setup.Addresses, Later: trust.Roster, Receive: n.receive, Admit: n.quotas.admit, Tell: n.quotas.tell, Link: n.link, Log: n.log,
 		Outdated: n.stop,
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
-		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal, Noted: noted,
+		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal, Noted: trust.Roster,
 	}
 	rand.Read(c.Nonce[:])
 	replica := catchup.Config{

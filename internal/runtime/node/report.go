@@ -55,8 +55,9 @@ type Plan struct {
 	SealLeader ledger.ValidatorID   `json:"seal_leader"`
 	// SealSuccessors are the next few to lead the seal, in order.
 	SealSuccessors []ledger.ValidatorID `json:"seal_successors"`
-	Amendments     []*ledger.Amendment  `json:"amendments"` // in force, from genesis on
-	Pending        []*ledger.Amendment  `json:"pending"`    // logged, and in force from the next epoch to be drawn
+	// The anchor has the amendments that are in force. It has nothing else while the log is behind the validator's own anchor.
+	proof.Anchor
+	Pending []*ledger.Amendment `json:"pending"` // logged, and in force from the next epoch to be drawn
 }
 
 // Committee is one committee's part of a Plan.
@@ -92,7 +93,10 @@ func (h *head) plan() Plan {
 	e, amendments := h.epoch, h.books.Roster.Amendments
 	plan := Plan{
 		Epoch: e.Plan.Epoch, FirstRound: e.Plan.FirstRound, Reserves: e.Plan.Reserves, SealLeader: e.SealLeader,
-		Amendments: amendments, Pending: h.books.Pending.Amendments[len(amendments):],
+		Anchor: proof.Anchor{Amendments: amendments}, Pending: h.books.Pending.Amendments[len(amendments):],
+	}
+	if h.trust.Roster.Hash == h.books.Roster.Hash {
+		plan.Anchor = *h.trust.Anchor()
 	}
 	const successors = 24
 	for n := range uint32(min(successors, len(e.Plan.Succession)-1)) {

@@ -21,15 +21,14 @@ const (
 
 // watch tells the operator of troubles that no single event shows, until the node stops.
 func (n *node) watch() {
-	var stall, filling, unnoted trouble
+	var stall, filling trouble
 	var disk diskTrend
 	for ticks := time.Tick(watchPeriod); ; {
 		select {
 		case now := <-ticks:
 			n.watchLog(now, &stall)
 			n.watchDisk(now, &filling, &disk)
-			n.noteRoster(now, &unnoted)
-			n.dropGivenRoster()
+			n.keepTrust()
 		case <-n.ctx.Done():
 			return
 		}

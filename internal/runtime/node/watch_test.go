@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // meteredDisk has as much room as a test says.
@@ -32,7 +33,7 @@ func watched(t *testing.T) (n *node, log *bytes.Buffer, disk *meteredDisk) {
 	network := testnet.New(testnet.Shape{})
 	state := chain.New(network.Roster, network.Scheme)
 	log, disk = new(bytes.Buffer), &meteredDisk{FS: vfs.NewMem()}
-	n = &node{setup: new(config.Setup), log: slog.New(slog.NewTextHandler(log, nil)), feed: newFeed(state)}
+	n = &node{setup: new(config.Setup), log: slog.New(slog.NewTextHandler(log, nil)), feed: newFeed(state, proof.Trust{})}
 	n.status.Store(new(Status))
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)

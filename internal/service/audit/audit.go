@@ -1,4 +1,4 @@
-// Package audit replays the log, trusting nothing but genesis.
+// Package audit replays the log, trusting nothing but genesis and a recent anchor.
 //
 // One goroutine reads blocks from the sources, many check their signatures, and one executes them in
 // order with the validators' own code (package chain). On top of what a validator checks, an audit
@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -31,6 +32,10 @@ const DefaultPatience = time.Minute
 type Options struct {
 	Genesis *ledger.Genesis
 	Scheme  keys.Scheme // keys.BLS if nil
+	// Trust is what the log must lead to. If it is zero, genesis or State must be recent enough.
+	Trust proof.Trust
+	// LogHash, if not nil, takes the place of Trust: it is the hash of the true log up to where the audit ends.
+	LogHash *canon.Hash
 	// Sources are copies of the log, which must all agree.
 	Sources []Source
 	// Until, if not nil, is the position to stop at. Otherwise the audit stops at a height that the
@@ -111,6 +116,8 @@ type auditor struct {
 	founding *ledger.Roster
 	state    *chain.State
 	report   Report
+	opened   time.Time
+	keeper   anchors.Keeper
 	network  *Network // of the sources, unless all are files
 	reading  []Source // those that have not ended
 	began    bool     // the sources have been found, and have what an earlier run checked
@@ -184,6 +191,9 @@ func open(o Options) (*auditor, error) {
 	}
 	saved, err := a.load()
 	if err != nil {
+		return nil, err
+	}
+	if err := a.openTrust(); err != nil {
 		return nil, err
 	}
 	a.report = Report{Network: a.founding.Network, Totals: saved.Totals, ResumedAt: saved.Totals.Position, Repeats: saved.Repeats}

@@ -21,6 +21,8 @@ import (
 // ErrTwoLogs says that a log is sealed which is not the one that was read. Keys that have left the roster can do that.
 var ErrTwoLogs = errors.New("two different logs are sealed")
 
+const discard = "discard the exports and the saved progress"
+
 // replay takes in the log. A source that serves a bad block gets the chance to find another copy.
 func (a *auditor) replay(ctx context.Context) error {
 	if err := a.begin(ctx); err != nil {
@@ -63,9 +65,7 @@ func (a *auditor) replay(ctx context.Context) error {
 			return fmt.Errorf("%w: %s ends at height %d, though the log has reached %d", ErrUnavailable, a.reading[0], a.state.Height(), a.reached(ctx))
 		case err != nil && !errors.As(err, &ended):
 			return err
-		case a.network == nil:
-			return nil
-		case a.Until == nil && a.confirmed(a.state.Height()):
+		case a.network == nil, a.Until == nil && a.confirmed(a.state.Height()):
 			return a.checkPresent(ctx)
 		case a.waited && a.state.Height() > 0 && a.confirmed(a.state.Height()-1):
 			// The audit has read one block more than a quorum held, so not even the last that was sealed is hidden.
@@ -154,7 +154,8 @@ func (a *auditor) confirmed(height uint64) bool {
 
 func (a *auditor) begin(ctx context.Context) error {
 	if a.network != nil {
-		a.network.forgetClaims()
+		a.network.forgetClaims(a.Trust.Roster)
+		a.network.learn(a.Trust.Roster)
 		a.announceRoster()
 		if err := a.survey(ctx); err != nil {
 			return err
@@ -178,8 +179,13 @@ func (a *auditor) survey(ctx context.Context) error {
 	if err := a.network.surveyPatiently(ctx, a.Follow); err != nil {
 		return err
 	}
-	_, err := a.compareHeads()
-	return err
+	if _, err := a.compareHeads(); err != nil {
+		return err
+	}
+	if leading, _ := a.network.provedHeads(); leading != nil && leading.roster.Hash == a.Trust.Roster.Hash {
+		return a.renewTrust(&leading.block.Header, leading.roster)
+	}
+	return nil
 }
 
 // checkResumed makes sure that a source has the log that an earlier run checked. A file is read again from its start.
@@ -248,26 +254,28 @@ func (a *auditor) checkAgain(b *proof.Block, height uint64, before *proof.Header
 // A head that the latest roster has retired is ignored. Of two rosters that part ways, either may be the true one, so that is an error.
 func (a *auditor) compareHeads() (ahead *head, err error) {
 	leading, heads := a.network.provedHeads()
-	if leading == nil {
+	if leading == nil && a.began && !a.state.Roster().DescendsFrom(a.Trust.Roster) {
+		return nil, fmt.Errorf("%w: no validator shows a block of the anchor's roster", ErrUnavailable)
+	} else if leading == nil {
 		return nil, nil
 	}
-	var own *proof.Landmark
-	if last := a.state.Head(); last != nil {
-		own = &proof.Landmark{Header: last.Header, Amendments: chain.RosterOf(a.state.Roster(), &last.Header).Amendments}
+	last, latest := a.state.Head(), a.state.Roster()
+	if last != nil {
+		latest = chain.RosterOf(latest, &last.Header)
 	}
-	latest := own
-	if own == nil || len(leading.roster.Amendments) > len(own.Amendments) {
-		latest, ahead = leading.landmark(), leading
+	own := latest
+	if last == nil || len(leading.roster.Amendments) > len(own.Amendments) {
+		latest, ahead = leading.roster, leading
 	}
 	for _, h := range heads {
-		if h.roster.Hash != latest.Header.Roster && !replaced(h.roster.Amendments, latest.Amendments) {
+		if h.roster.Hash != latest.Hash && !replaced(h.roster.Amendments, latest.Amendments) {
 			return nil, fmt.Errorf("%w: %s shows one under roster %s, and the other is under roster %s, with other amendments",
-				ErrTwoLogs, h.by, h.roster.Hash, latest.Header.Roster)
+				ErrTwoLogs, h.by, h.roster.Hash, latest.Hash)
 		}
 	}
-	if own == nil {
+	if last == nil {
 		return nil, nil
-	} else if ahead != nil && latest.Agrees(own) != nil {
+	} else if ahead != nil && proof.TrustHeader(&ahead.block.Header, latest, time.Now()).Admits(&last.Header, own) != nil {
 		return nil, a.retiredKeys(ahead)
 	}
 	return ahead, nil
@@ -289,56 +297,8 @@ func replaced(earlier, later []*ledger.Amendment) bool {
 }
 
 func (a *auditor) retiredKeys(ahead *head) error {
-	return fmt.Errorf("%w: block %d was read under a former roster, and does not lead to block %d of %s; discard the exports and the saved progress",
-		ErrTwoLogs, a.state.Height(), ahead.height, ahead.by)
-}
-
-// checkPresent makes sure that the last block belongs to the log of the latest roster. If an earlier one sealed it, that
-// takes the chain of headers from there to the first block that the latest has sealed.
-func (a *auditor) checkPresent(ctx context.Context) error {
-	if a.network == nil {
-		return nil
-	}
-	ahead, err := a.compareHeads()
-	if ahead == nil {
-		return err
-	}
-	source := newRemote(a.network)
-	for {
-		first, suspect, err := a.chainTo(ctx, source, ahead)
-		switch {
-		case err != nil:
-			return fmt.Errorf("a former roster sealed it, and the blocks that lead from there to the present one are needed: %w", err)
-		case suspect == "" && first == a.state.HeadHash():
-			return nil
-		case suspect == "" || !source.Reject(suspect):
-			return a.retiredKeys(ahead)
-		}
-	}
-}
-
-// chainTo reads on until a block is sealed by a head's roster, and returns the hash that this chain has in place of the audit's
-// last header. If the blocks are no such chain, it names who served the one that broke it.
-func (a *auditor) chainTo(ctx context.Context, source *remote, to *head) (first canon.Hash, suspect string, err error) {
-	var before canon.Hash
-	for height := a.state.Height() + 1; height <= to.height; height++ {
-		b, err := source.Block(ctx, height)
-		if err != nil {
-			return first, "", err
-		}
-		h := &b.Header
-		if height == a.state.Height()+1 {
-			first = h.Previous
-		} else if h.Previous != before {
-			break
-		}
-		if before = h.Hash(); h.Height != height || b.Verify(a.Scheme, chain.RosterOf(to.roster, h)) != nil {
-			break
-		} else if h.Roster == to.roster.Hash {
-			return first, "", nil
-		}
-	}
-	return first, source.Origin(), nil
+	return fmt.Errorf("%w: block %d was read under a former roster, and does not lead to block %d of %s; %s",
+		ErrTwoLogs, a.state.Height(), ahead.height, ahead.by, discard)
 }
 
 // endFollowing judges a follower that was interrupted. If its surveys have met no current validator, it makes one more, which

@@ -54,7 +54,7 @@ func (m memory) Block(_ context.Context, height uint64) (*proof.Block, error) {
 }
 
 func options(s *testnet.Sealer) Options {
-	return Options{Genesis: s.Network.Genesis, Scheme: s.Network.Scheme, Sources: []Source{memory{"memory", s.Blocks}}}
+	return Options{Genesis: s.Network.Genesis, Trust: s.Network.Trust(), Scheme: s.Network.Scheme, Sources: []Source{memory{"memory", s.Blocks}}}
 }
 
 func run(t testing.TB, o Options) *Report {

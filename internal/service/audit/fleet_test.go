@@ -94,7 +94,7 @@ func payments(seed uint64, blocks int) (*testnet.Sealer, *testnet.Traffic) {
 }
 
 func auditOf(s *testnet.Sealer, sources ...audit.Source) audit.Options {
-	return audit.Options{Genesis: s.Network.Genesis, Scheme: s.Network.Scheme, Sources: sources}
+	return audit.Options{Genesis: s.Network.Genesis, Trust: s.Network.Trust(), Scheme: s.Network.Scheme, Sources: sources}
 }
 
 func networkOf(t *testing.T, s *testnet.Sealer, blocks []*proof.Block) audit.Source {

@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -93,22 +92,6 @@ func (n *Network) Audit(ctx context.Context, o Options) (*Report, error) {
 		err = cmp.Or(context.Cause(n.usable), err)
 	}
 	return report, err
-}
-
-// Meet adds the validators in a copy of some validator's /plan to those who can be asked. It is the only way to a fleet in which
-// nobody has a founding key. A false copy can do no more than a lying validator that shows the same amendments.
-func (n *Network) Meet(genesis *ledger.Genesis, plan []byte) error {
-	var copied struct {
-		Amendments []*ledger.Amendment `json:"amendments"`
-	}
-	if err := json.Unmarshal(plan, &copied); err != nil {
-		return err
-	}
-	roster, err := ledger.NewRoster(genesis).Follow(n.Scheme, copied.Amendments)
-	if err == nil {
-		n.learn(roster)
-	}
-	return err
 }
 
 // Close breaks every connection.

@@ -207,6 +207,8 @@ func (a *auditor) execute(j *job) error {
 		}
 		if c := &j.copies[i]; c.err != nil {
 			return a.locate(c)
+		} else if err := a.Trust.Admits(&c.block.Header, j.roster); err != nil {
+			return fmt.Errorf("%w: block %d of %s: %w; %s", ErrTwoLogs, c.block.Header.Height, c.origin, err, discard)
 		} else if c.block.Header != first.block.Header {
 			return a.fork(first, c)
 		}
@@ -224,7 +226,10 @@ func (a *auditor) execute(j *job) error {
 		}
 		return fault
 	}
-	return a.record(first.block, before)
+	if err := a.record(first.block, before); err != nil {
+		return err
+	}
+	return a.renewTrust(&first.block.Header, j.roster)
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

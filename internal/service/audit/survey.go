@@ -26,10 +26,13 @@ import (
 // firstProofs is how many of the validators that show one roster are at first asked to prove their claims.
 const firstProofs = 8
 
+var errBeforeAnchor = errors.New("its log does not lead to the anchor's roster")
+
 // heard is what validators have said since the audit began.
 type heard struct {
-	lowest map[contact]uint64   // each one's lowest claim that the log ends
-	heads  map[canon.Hash]*head // the highest that each roster was shown to have sealed
+	trusted *ledger.Roster       // what was said under any roster that does not descend from this one counts for nothing
+	lowest  map[contact]uint64   // each one's lowest claim that the log ends
+	heads   map[canon.Hash]*head // the highest that each roster was shown to have sealed
 	// leading is the head of the latest roster. Retired keys can seal a log of any length, so a higher one does not lead.
 	leading *head
 }
@@ -47,10 +50,6 @@ type head struct {
 	block *proof.Block
 }
 
-func (h *head) landmark() *proof.Landmark {
-	return &proof.Landmark{Header: h.block.Header, Amendments: h.roster.Amendments}
-}
-
 // beats reports whether a claim has a later roster than a head, or as late a one and a greater height.
 func (c *claim) beats(h *head) bool {
 	if h == nil {
@@ -60,10 +59,10 @@ func (c *claim) beats(h *head) bool {
 	return ours > theirs || ours == theirs && c.height > h.height
 }
 
-func (n *Network) forgetClaims() {
+func (n *Network) forgetClaims(trusted *ledger.Roster) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.heard = heard{lowest: map[contact]uint64{}, heads: map[canon.Hash]*head{}}
+	n.heard = heard{trusted: trusted, lowest: map[contact]uint64{}, heads: map[canon.Hash]*head{}}
 }
 
 // forgetEnds leaves no witness of the log's end. What seals have proved stays true.
@@ -157,7 +156,7 @@ func (n *Network) hear(ctx context.Context, from contact) (*wire.Routes, uint64,
 // since it may be a liar's.
 func (n *Network) noteClaim(by contact, routes *wire.Routes, held uint64, earlier map[canon.Hash][]claim) (claim, error) {
 	n.mu.Lock()
-	known := n.longest
+	known, trusted := n.longest, n.trusted
 	n.mu.Unlock()
 	if count := len(routes.Amendments); count > 0 {
 		if alike := earlier[canon.SumOf("amendment", routes.Amendments[count-1])]; len(alike) > 0 {
@@ -167,6 +166,9 @@ func (n *Network) noteClaim(by contact, routes *wire.Routes, held uint64, earlie
 	roster, err := known.Retrace(n.Scheme, routes.Amendments)
 	if err != nil {
 		return claim{}, fmt.Errorf("%s: %w", by, err)
+	}
+	if !roster.DescendsFrom(trusted) {
+		return claim{}, fmt.Errorf("%s: %w", by, errBeforeAnchor)
 	}
 	n.learn(roster)
 	n.mu.Lock()
@@ -209,6 +211,9 @@ func (n *Network) proveOne(ctx context.Context, c claim) error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if !c.roster.DescendsFrom(n.trusted) {
+		return fmt.Errorf("%s: %w", c.by, errBeforeAnchor)
+	}
 	h := &head{c, b}
 	if c.beats(n.heads[c.roster.Hash]) {
 		n.heads[c.roster.Hash] = h

@@ -117,7 +117,7 @@ func (r *reader) advance(ctx context.Context, roster *ledger.Roster, t *tally, c
 				return false
 			}
 			last := &updates[len(updates)-1].Sealed
-			if !r.believes(q, last, chain.RosterOf(roster, &last.Header).Amendments) {
+			if !r.believes(q, last, chain.RosterOf(roster, &last.Header)) {
 				return false
 			}
 			for _, u := range updates {

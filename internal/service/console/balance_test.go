@@ -53,7 +53,7 @@ func TestABalanceIsBuiltFromASealedCheckpoint(t *testing.T) {
 	for account, want := range map[string]int64{"1:2": 1025, "1:100": 7, "1:101": -1} {
 		t.Run(account, func(t *testing.T) {
 			t.Parallel()
-			r := newReader(n.Roster, n.Auditor)
+			r := newReader(n.Trust(), n.Auditor)
 			t.Cleanup(r.pool.Close)
 			go func() {
 				for pause(t.Context(), 20*time.Millisecond) {

@@ -26,6 +26,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 //go:embed page
@@ -42,6 +43,9 @@ type Config struct {
 	// Auditor is the key with which the console reads the ledger. Without one, there are no look-ups.
 	// It and Gateways are off by default: see --key-file and --gateway in cmd/tidewater/console.go.
 	Auditor *keys.Private
+	// Trust is what look-ups start from; if it is zero, genesis must be recent. It is renewed in RosterFile, unless that is empty.
+	Trust      proof.Trust
+	RosterFile string
 	// Token is what a browser must present for a look-up.
 	Token  string
 	Logger *slog.Logger
@@ -85,7 +89,7 @@ func New(config Config) (*Console, error) {
 		}
 	}
 	if config.Auditor != nil {
-		c.reader = newReader(c.founding, config.Auditor)
+		c.reader = newReader(cmp.Or(config.Trust, proof.TrustGenesis(c.founding)), config.Auditor)
 	}
 	page, err := fs.Sub(files, "page")
 	if err != nil {
@@ -106,6 +110,9 @@ func (c *Console) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { c.follow(ctx) })
 	group.Go(func() { c.sample(ctx) })
+	if c.reader != nil {
+		group.Go(func() { c.renewTrust(ctx) })
+	}
 	for i := range c.urls {
 		group.Go(func() { c.poll(ctx, i) })
 	}

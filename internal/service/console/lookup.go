@@ -108,12 +108,16 @@ type total struct {
 	Held      ledger.Money       `json:"held"`
 }
 
-// findTotals reads every processor's money from the tips of the last block, so all are of one position.
-func (c *Console) findTotals(r *http.Request) (any, error) {
+func (c *Console) lastBlock(ctx context.Context) (*proof.Block, *ledger.Roster, error) {
 	var roster *ledger.Roster
 	var height uint64
 	c.with(func(p *picture) { roster, height = p.roster, p.height })
-	block, roster, err := c.reader.block(r.Context(), roster, height)
+	return c.reader.block(ctx, roster, height)
+}
+
+// findTotals reads every processor's money from the tips of the last block, so all are of one position.
+func (c *Console) findTotals(r *http.Request) (any, error) {
+	block, roster, err := c.lastBlock(r.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -130,17 +134,22 @@ func (c *Console) findTotals(r *http.Request) (any, error) {
 func (c *Console) checkReceipt(r *http.Request) (any, error) {
 	var receipt proof.Receipt
 	err := json.NewDecoder(r.Body).Decode(&receipt)
+	trust := c.reader.trusted()
+	var sealer *ledger.Roster
 	if err == nil {
-		err = receipt.Verify(keys.BLS, c.founding)
+		sealer, err = receipt.Sealer(keys.BLS, trust.Roster)
 	}
 	if err == nil {
-		err = c.reader.admit(receipt.Landmark(), false) // whoever gave it to the asker may have forged it
+		err = trust.Admits(&receipt.Proof.Header, sealer) // whoever gave it to the asker may have forged it
 	}
 	if err != nil {
 		return nil, refuse(http.StatusUnprocessableEntity, "not a valid receipt of this network: %w", err)
 	}
+	if err := trust.Check(time.Now()); err != nil {
+		return nil, fmt.Errorf("the receipt is unconfirmed: %w", err)
+	}
 	roster, _ := c.present()
-	if receipt.Proof.StandsWithoutRetiredKeys(c.reader.inquire(roster).roster) {
+	if receipt.Proof.StandsUnder(c.reader.inquire(roster).roster) {
 		return &receipt, nil
 	}
 	logged, err := c.reader.receipt(r.Context(), roster, receipt.Position)

@@ -37,7 +37,7 @@ type reader struct {
 	routes   sync.Map // has each routesCall, since Routes carry no number
 
 	mu    sync.Mutex
-	known *proof.Landmark // the lowest header of the latest roster that has sealed an answer
+	trust proof.Trust
 }
 
 type answer struct {
@@ -45,9 +45,9 @@ type answer struct {
 	message wire.Message
 }
 
-func newReader(founding *ledger.Roster, key *keys.Private) *reader {
-	r := &reader{founding: founding}
-	r.pool = mesh.NewPool(mesh.PoolOptions{Roster: founding, Key: key, Receive: r.receive})
+func newReader(trust proof.Trust, key *keys.Private) *reader {
+	r := &reader{founding: trust.Roster.After(0), trust: trust}
+	r.pool = mesh.NewPool(mesh.PoolOptions{Roster: trust.Roster, Key: key, Receive: r.receive})
 	r.send = r.pool.Send
 	return r
 }
@@ -115,25 +115,21 @@ func (r *reader) sealerOf(ctx context.Context, h *proof.Header, shown *ledger.Ro
 	return roster
 }
 
-// admit refuses a sealed header that contradicts what was verified before, as one by keys that have left the roster does.
-// One that is remembered can only make later ones be refused.
-func (r *reader) admit(l *proof.Landmark, remember bool) error {
+func (r *reader) trusted() proof.Trust {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.known == nil {
-		if remember {
-			r.known = l
-		}
-		return nil
+	return r.trust
+}
+
+// learn renews the trust by a header that is believed, and returns false if the two contradict each other.
+func (r *reader) learn(h *proof.Header, sealer *ledger.Roster) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.trust.Admits(h, sealer) != nil {
+		return false
 	}
-	if err := r.known.Agrees(l); err != nil {
-		return err
-	}
-	ours, theirs := len(r.known.Amendments), len(l.Amendments)
-	if remember && (theirs > ours || theirs == ours && l.Header.Height < r.known.Header.Height) {
-		r.known = l
-	}
-	return nil
+	r.trust = r.trust.Renew(h, sealer, time.Now())
+	return true
 }
 
 // inquiry is one question to the present fleet.
@@ -144,28 +140,23 @@ type inquiry struct {
 
 // inquire turns to the fleet of the roster that a status port showed, unless that does not lead through the one that is known.
 func (r *reader) inquire(shown *ledger.Roster) *inquiry {
-	r.mu.Lock()
-	known := r.known
-	r.mu.Unlock()
-	if known != nil && shown.After(len(known.Amendments)).Hash != known.Header.Roster {
-		if roster, err := shown.Retrace(keys.BLS, known.Amendments); err == nil {
-			shown = roster
-		}
+	if known := r.trusted().Roster; !shown.DescendsFrom(known) {
+		shown = known
 	}
 	r.pool.SetRoster(shown)
 	return &inquiry{shown, map[canon.Hash]int{}}
 }
 
-// believes reports whether a verified header is of the log. One whose seal needs a retired key is, once more of the
+// believes reports whether a verified header is of the log. One whose seal does not stand is, once more of the
 // present fleet have given it than may lie. Each validator must be heard only once.
-func (r *reader) believes(q *inquiry, s *proof.Sealed, amendments []*ledger.Amendment) bool {
-	if !s.StandsWithoutRetiredKeys(q.roster) {
+func (r *reader) believes(q *inquiry, s *proof.Sealed, sealer *ledger.Roster) bool {
+	if !s.StandsUnder(q.roster) {
 		hash := s.Header.Hash()
 		if q.witnesses[hash]++; q.witnesses[hash] <= ledger.Faults(len(q.roster.Fleet)) {
 			return false
 		}
 	}
-	return r.admit(&proof.Landmark{Header: s.Header, Amendments: amendments}, true) == nil
+	return r.learn(&s.Header, sealer)
 }
 
 // seconds counts a witness whose word is all that is needed, and reports whether it has: the header has been verified, and
@@ -173,7 +164,7 @@ func (r *reader) believes(q *inquiry, s *proof.Sealed, amendments []*ledger.Amen
 // Checking a receipt means checking all its amendments, which is too slow to do hundreds of times.
 func (q *inquiry) seconds(s *proof.Sealed) bool {
 	hash := s.Header.Hash()
-	if n := q.witnesses[hash]; n == 0 || n >= ledger.Faults(len(q.roster.Fleet)) || s.StandsWithoutRetiredKeys(q.roster) {
+	if n := q.witnesses[hash]; n == 0 || n >= ledger.Faults(len(q.roster.Fleet)) || s.StandsUnder(q.roster) {
 		return false
 	}
 	q.witnesses[hash]++
@@ -186,6 +177,9 @@ const witnessesAtOnce = 16
 // ask puts a question to some validators in random order, to more of them as time passes, until accept
 // is content. It hears at most one answer from each. It goes beyond maxAsked only to gather witnesses.
 func (r *reader) ask(ctx context.Context, q *inquiry, patience time.Duration, question func(request uint64) wire.Message, accept func(ledger.ValidatorID, wire.Message) bool) error {
+	if err := r.trusted().Check(time.Now()); err != nil {
+		return err
+	}
 	request, answers := r.requests.Add(1), make(chan answer, len(q.roster.Fleet))
 	r.waiting.Store(request, answers)
 	defer r.waiting.Delete(request)
@@ -240,7 +234,7 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 			if !ok || a.Receipt.Position != position || q.seconds(&a.Receipt.Proof.Sealed) {
 				return false
 			}
-			if a.Receipt.Verify(keys.BLS, r.founding) == nil && r.believes(q, &a.Receipt.Proof.Sealed, a.Receipt.Proof.Amendments) {
+			if sealer, err := a.Receipt.Sealer(keys.BLS, q.roster); err == nil && r.believes(q, &a.Receipt.Proof.Sealed, sealer) {
 				receipt = a.Receipt
 			}
 			return receipt != nil
@@ -260,7 +254,7 @@ func (r *reader) block(ctx context.Context, shown *ledger.Roster, height uint64)
 			}
 			b := a.Blocks[0]
 			sealer := r.sealerOf(ctx, &b.Header, q.roster, from)
-			if b.Verify(keys.BLS, sealer) == nil && b.Check() == nil && r.believes(q, &b.Sealed, sealer.Amendments) {
+			if b.Verify(keys.BLS, sealer) == nil && b.Check() == nil && r.believes(q, &b.Sealed, sealer) {
 				block, roster = b, sealer
 			}
 			return block != nil

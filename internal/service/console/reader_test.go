@@ -12,7 +12,7 @@ import (
 
 // answering returns a reader to which validator 0 lies, loudly and first, before the others answer.
 func answering(t *testing.T, n *testnet.Network, reply func(request uint64, lie bool) []wire.Message) *reader {
-	r := newReader(n.Roster, n.Auditor)
+	r := newReader(n.Trust(), n.Auditor)
 	t.Cleanup(r.pool.Close)
 	say := func(id ledger.ValidatorID) {
 		for _, m := range reply(r.requests.Load(), id == 0) {

@@ -74,7 +74,7 @@ func TestAConsoleThatHasJustStartedTakesNoBlockOfRetiredKeys(t *testing.T) {
 	a, _ := rekeyed(t)
 	r := a.console(t, a.State.Roster().Amendments).reader
 	for range 40 {
-		r.known = nil
+		r.trust = a.Network.Trust()
 		if b, _, err := r.block(t.Context(), a.State.Roster(), a.State.Height()); err != nil {
 			t.Fatal(err)
 		} else if b.Header.Hash() != a.State.HeadHash() {
@@ -90,7 +90,7 @@ func TestALargeFleetGivesEnoughWitnesses(t *testing.T) {
 			g.Validators[id].Address = "127.0.0.1:1"
 		}
 	}})
-	r := newReader(n.Roster, n.Auditor)
+	r := newReader(n.Trust(), n.Auditor)
 	t.Cleanup(r.pool.Close)
 	go func() {
 		for pause(t.Context(), time.Millisecond) {
@@ -102,7 +102,7 @@ func TestALargeFleetGivesEnoughWitnesses(t *testing.T) {
 	q, heard := r.inquire(n.Roster), map[ledger.ValidatorID]bool{}
 	err := r.ask(t.Context(), q, time.Minute, func(uint64) wire.Message { return &wire.GetReceipt{} }, func(from ledger.ValidatorID, _ wire.Message) bool {
 		heard[from] = true
-		return r.believes(q, &proof.Sealed{}, nil)
+		return r.believes(q, &proof.Sealed{}, n.Roster)
 	})
 	if err != nil || len(heard) != 67 {
 		t.Errorf("%d witnesses, and %v", len(heard), err)
@@ -113,7 +113,7 @@ func TestALargeFleetGivesEnoughWitnesses(t *testing.T) {
 func TestALargeFleetGivesItsWitnessesInTheTimeOfALookUp(t *testing.T) {
 	roster := testnet.New(testnet.Shape{Committees: 32, Size: 30}).Roster
 	synctest.Test(t, func(t *testing.T) {
-		r, q := &reader{}, &inquiry{roster, map[canon.Hash]int{}}
+		r, q := &reader{trust: proof.Trust{Roster: roster, AsOf: time.Now()}}, &inquiry{roster, map[canon.Hash]int{}}
 		r.send = func(m wire.Message, to ...ledger.ValidatorID) {
 			if silent := to[0]%4 == 0; !silent {
 				time.AfterFunc(100*time.Millisecond, func() { r.receive(to[0], m) })
@@ -127,7 +127,7 @@ func TestALargeFleetGivesItsWitnessesInTheTimeOfALookUp(t *testing.T) {
 				return false
 			}
 			time.Sleep(100 * time.Millisecond)
-			return r.believes(q, s, nil)
+			return r.believes(q, s, roster)
 		})
 		if err != nil || heard != 320 {
 			t.Errorf("%d witnesses, and %v", heard, err)
@@ -181,14 +181,14 @@ func TestASealThatStandsNeedsNoWitnessesAfterOneThatDoesNot(t *testing.T) {
 		}
 		return s
 	}
-	r, q := &reader{}, &inquiry{present, map[canon.Hash]int{}}
-	if weak := sealedBy(0, 1, 2, 3, 4); q.seconds(weak) || r.believes(q, weak, nil) {
+	r, q := &reader{trust: n.Trust()}, &inquiry{present, map[canon.Hash]int{}}
+	if weak := sealedBy(0, 1, 2, 3, 4); q.seconds(weak) || r.believes(q, weak, n.Roster) {
 		t.Fatal("the liar's seal was enough")
 	}
-	if sound := sealedBy(1, 2, 3, 4, 5); q.seconds(sound) || !r.believes(q, sound, nil) {
+	if sound := sealedBy(1, 2, 3, 4, 5); q.seconds(sound) || !r.believes(q, sound, n.Roster) {
 		t.Error("the archive's seal was not enough")
 	}
-	if sealedBy(1, 2, 3, 4, 15).StandsWithoutRetiredKeys(present) {
+	if sealedBy(1, 2, 3, 4, 15).StandsUnder(present) {
 		t.Error("a seal stands on a seat that the fleet does not have")
 	}
 }

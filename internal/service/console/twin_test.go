@@ -82,13 +82,13 @@ func (a *amended) console(t *testing.T, shown ...[]*ledger.Amendment) *Console {
 		go m.Serve()
 		t.Cleanup(m.Close)
 	}
-	config := Config{Genesis: a.Network.Genesis, Auditor: a.Network.Auditor, Token: "secret"}
+	config := Config{Genesis: a.Network.Genesis, Trust: a.Network.Trust(), Auditor: a.Network.Auditor, Token: "secret"}
 	for i, amendments := range shown {
 		var status node.Status
 		status.Height, status.Epoch = a.State.Height(), uint64(i+1)
 		answers := map[string]any{
 			"/status": status, "/blocks": []node.Block{{Height: status.Height}},
-			"/plan": node.Plan{Epoch: status.Epoch, Committees: make([]node.Committee, 1), Amendments: amendments},
+			"/plan": node.Plan{Epoch: status.Epoch, Committees: make([]node.Committee, 1), Anchor: proof.Anchor{Amendments: amendments}},
 		}
 		port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { writeJSON(w, answers[r.URL.Path]) }))
 		t.Cleanup(port.Close)

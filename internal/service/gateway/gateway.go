@@ -55,6 +55,8 @@ type Config struct {
 	// TokenFile says who may call. The gateway takes up changes of it while it runs.
 	TokenFile string
 	DataDir   string
+	// AnchorFile may hold an anchor that the operator has given. RosterFile, unless it is empty, is where the gateway renews its own.
+	AnchorFile, RosterFile string
 	// Addresses are as in client.Options.
 	Addresses map[ledger.ValidatorID]string
 	// Horizon, if not zero, bounds DataDir: keys and events are kept only for so long. See client.Options.
@@ -107,6 +109,10 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
+	landmark, err := g.loadLandmark()
+	if err != nil {
+		return err
+	}
 	indexDir := filepath.Join(c.DataDir, "keys")
 	indexOptions := diskindex.Options{Network: keyring.Network, Processor: c.Processor, Horizon: c.Horizon, Pace: c.Pace, Logger: c.Logger}
 	if err := diskindex.Check(indexDir, indexOptions); err != nil { // before the history is tidied
@@ -123,7 +129,6 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		return err
 	}
 	first, next := keyFile.Signers()
-	landmark := g.loadLandmark()
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: first, NextKey: next, Landmark: landmark,
 		Index: index, MaxPending: c.MaxPending, Accounts: true, Addresses: c.Addresses,

@@ -1,67 +1,52 @@
 package gateway
 
 import (
-	"encoding/json"
-	"errors"
-	"os"
+	"context"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// landmarkFile says where the validators were last, and which keys have left the roster. Like all of the folder, it may be lost.
-func (g *gateway) landmarkFile() string { return filepath.Join(g.DataDir, "roster.json") }
+// A gateway keeps its anchor twice: in its folder, and in RosterFile, which outlives the folder.
 
-func (g *gateway) loadLandmark() *client.Landmark {
-	landmark := new(client.Landmark)
-	text, err := os.ReadFile(g.landmarkFile())
-	if err == nil {
-		err = json.Unmarshal(text, landmark)
-	}
-	if err == nil {
-		return landmark
-	}
-	if !errors.Is(err, os.ErrNotExist) {
-		g.Logger.Warn("the saved roster is passed over", "file", g.landmarkFile(), "error", err)
-	}
-	return nil
+func (g *gateway) folderAnchor() string { return filepath.Join(g.DataDir, "roster.json") }
+
+func (g *gateway) loadLandmark() (*client.Landmark, error) {
+	trust, err := anchors.Load(proof.TrustGenesis(ledger.NewRoster(g.Genesis)), g.Logger, g.AnchorFile, g.RosterFile, g.folderAnchor())
+	return trust.Anchor(), err
 }
 
-// keepLandmark saves the client's landmark whenever it has changed, and once more when the returned function is called.
+// keepLandmark saves the client's trust as it moves on, and once more when the returned function is called.
 func (g *gateway) keepLandmark(loaded *client.Landmark) (stop func()) {
-	saved := g.client.Landmark()
-	var failed *client.Landmark
+	keepers := []*anchors.Keeper{{Path: g.folderAnchor(), Log: g.Logger}, {Path: g.RosterFile, Log: g.Logger}}
 	save := func() {
-		latest := g.client.Landmark()
-		// A gateway that is learning passes through old rosters, whose validators may all be gone.
-		passing := latest != nil && loaded != nil && len(latest.Amendments) < len(loaded.Amendments) && g.client.Progress().State == client.Learning
-		if latest == saved || passing {
+		trust := g.client.Trust()
+		// One that was only told whom to dial passes through old rosters, whose validators may all be gone.
+		if len(trust.Roster.Amendments) < len(loaded.Amendments) && g.client.Progress().State == client.Learning {
 			return
 		}
-		if err := durable.WriteJSON(g.landmarkFile(), latest, 0o600); err == nil {
-			saved = latest
-		} else if failed != latest {
-			failed = latest
-			g.Logger.Error("the roster cannot be saved", "error", err)
+		for _, k := range keepers {
+			k.Keep(trust)
 		}
 	}
-	stopping, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		defer save()
-		for tick := time.Tick(50 * time.Millisecond); ; {
+	running, cancel := context.WithCancel(context.Background())
+	var saving sync.WaitGroup
+	saving.Go(func() {
+		for tick := time.Tick(50 * time.Millisecond); running.Err() == nil; save() {
 			select {
 			case <-tick:
-				save()
-			case <-stopping:
-				return
+			case <-running.Done():
 			}
 		}
-	}()
+	})
 	return func() {
-		close(stopping)
-		<-stopped
+		cancel()
+		saving.Wait()
+		save()
 	}
 }

@@ -148,6 +148,11 @@ export class Gateway {
     return this.proof(`/v1/receipts/${position}`, { wait: this.transport.wait }, options);
   }
 
+  /** Fetches the roster that the gateway trusts, as text for `Verifier.trust`. */
+  anchor(options?: CallOptions): Promise<string> {
+    return this.get("/v1/anchor", {}, options, (text) => text);
+  }
+
   /** Fetches a new proof of an account's balance, as text for a Verifier. */
   balanceProof(account: string, options?: CallOptions): Promise<string> {
     return this.proof(`${accountPath(account)}/proof`, this.fresh(), options);

@@ -61,7 +61,7 @@ describe("a live network", { timeout: 300_000 }, () => {
   });
 
   test("a key is logged once, and each final answer has a receipt", async () => {
-    assert.equal((await payer.status()).network, verifier.network);
+    assert.equal((await payer.status()).network, verifier.trust(await payer.anchor()).network);
     const paid = transfer("0:1", "1:1", 250, { reference: "Café <7>", deadline: inFuture(600_000) });
     const transfers = [
       paid,

@@ -1,11 +1,13 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { Verifier } from "../src/index.js";
 
 const vector = (name: string) =>
   readFileSync(new URL(`../../../../docs/vectors/${name}.json`, import.meta.url), "utf8");
-const fresh = (genesis = "genesis") => new Verifier(vector(genesis), { possessionChecked: true });
+const fresh = () => new Verifier(vector("genesis"), { possessionChecked: true }).trust(vector("switch/receipt-before"));
+const dated = vector("switch/dated-genesis");
+mock.timers.enable({ apis: ["Date"], now: Number(BigInt(JSON.parse(dated).founded_ns) / 1_000_000n) });
 
 test("receipts verify on both sides of a switch of protocol", () => {
   const verifier = fresh();
@@ -28,5 +30,5 @@ test("an operator that has left approves nothing", () => {
 });
 
 test("a dated genesis begins with its own protocol", () => {
-  assert.equal(fresh("switch/dated-genesis").verify(vector("switch/dated-receipt")).version, 4);
+  assert.equal(new Verifier(dated, { possessionChecked: true }).verify(vector("switch/dated-receipt")).version, 4);
 });

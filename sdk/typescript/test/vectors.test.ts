@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { InvalidProof, logHashOf, Verifier, type Check, type Transfer } from "../src/index.js";
 import { entryOfRun } from "../src/verify/entries.js";
 import { quorum } from "../src/verify/votes.js";
@@ -9,8 +9,13 @@ const folder = new URL("../../../../docs/vectors/", import.meta.url);
 const vector = (name: string) => readFileSync(new URL(name, folder), "utf8");
 const receipts = readdirSync(folder).filter((name) => name.startsWith("receipt-"));
 
+// The vectors' genesis has no date. Their first receipt is the anchor, and the clock stands at its time.
+const anchor = vector("receipt-transfer.json");
+const then = Date.parse(JSON.parse(anchor).time);
+mock.timers.enable({ apis: ["Date"], now: then });
+
 // One verifier serves nearly every test, so that what it remembers of rosters is put to the test as well.
-const verifier = new Verifier(vector("genesis.json"));
+const verifier = new Verifier(vector("genesis.json")).trust(anchor);
 
 function refuses(run: () => unknown, check?: Check, what?: string): void {
   assert.throws(run, (error) => error instanceof InvalidProof && (check ?? error.check) === error.check, what);
@@ -44,7 +49,7 @@ for (const line of vector("cases.jsonl").trimEnd().split("\n")) {
       refuses(() => verifier.verify(receipt), fails);
     } else {
       // A valid case may be of another history than the published receipts, which the shared verifier has seen.
-      const fresh = new Verifier(vector("genesis.json"), { possessionChecked: true });
+      const fresh = new Verifier(vector("genesis.json"), { possessionChecked: true }).trust(anchor);
       assert.deepEqual(fresh.verify(receipt), claimsIn(receipt));
     }
   });
@@ -52,7 +57,7 @@ for (const line of vector("cases.jsonl").trimEnd().split("\n")) {
 
 for (const name of ["retired-validators.json", "retired-operators.json"]) {
   test(`${name} convinces only a verifier that has not seen the true log`, () => {
-    const fresh = () => new Verifier(vector("genesis.json"), { possessionChecked: true });
+    const fresh = () => new Verifier(vector("genesis.json"), { possessionChecked: true }).trust(anchor);
     assert.deepEqual(fresh().verify(vector(name)), claimsIn(vector(name)));
     const informed = fresh();
     informed.verify(vector("receipt-amended.json"));
@@ -63,7 +68,7 @@ for (const name of ["retired-validators.json", "retired-operators.json"]) {
 
 test("a receipt of a former fleet's own time needs the log's hash, once the verifier has seen its keys leave", () => {
   const [honest, forged] = [vector("receipt-transfer.json"), vector("retired-own-time.json")];
-  const informed = new Verifier(vector("genesis.json"), { possessionChecked: true });
+  const informed = new Verifier(vector("genesis.json"), { possessionChecked: true }).trust(anchor);
   informed.verify(forged); // genesis alone cannot tell
   informed.verify(vector("rekeyed-two.json"));
   assert.deepEqual(informed.verify(honest), claimsIn(honest));
@@ -75,6 +80,23 @@ test("a receipt of a former fleet's own time needs the log's hash, once the veri
   refuses(() => informed.verify(forged, confirmed), "subject");
   assert.equal(informed.verifyTransfer(honest, JSON.parse(honest).transfer, confirmed).outcome, "insufficient_funds");
   assert.equal(logHashOf(vector("receipt-lapse.json")), JSON.parse(vector("steps.json")).log_hash);
+});
+
+test("trust lasts for the period, and old receipts then need a recent anchor", (t) => {
+  t.after(() => mock.timers.setTime(then));
+  const away = new Verifier(vector("genesis.json"), { possessionChecked: true });
+  refuses(() => away.verify(anchor), "expired");
+  away.trust(anchor).verify(anchor);
+
+  const recent = vector("anchor.json");
+  mock.timers.setTime(Date.parse(JSON.parse(recent).as_of));
+  refuses(() => away.verify(anchor), "expired");
+  refuses(() => away.verify(vector("retired-operators.json")), "expired");
+  refuses(() => away.trust(recent.replace('"as_of": "2', '"as_of": "3')), "form");
+  away.trust(recent).verify(vector("rekeyed-two.json"));
+  refuses(() => away.verify(vector("retired-operators.json")), "roster");
+  refuses(() => away.verify(vector("retired-own-time.json")), "retired");
+  away.verify(anchor, { logHash: logHashOf(anchor) });
 });
 
 /** A value of the same type that differs as little as it can. */

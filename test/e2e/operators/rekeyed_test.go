@@ -10,9 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
@@ -43,35 +41,29 @@ func TestALostDiskAfterAllOthersHaveNewKeys(t *testing.T) {
 		return json.Unmarshal(text, &file) == nil && len(file.Amendments) == 3
 	})
 	c.Wipe(lost)
+	lost.Command = append(lost.Command, "--set", "genesis="+c.genesisAlone())
 	c.Restart(lost)
 	c.await(0, "vote, unaided", votes)
 
-	// The whole machine is lost. A damaged note is as good as none, and does not keep it from starting.
+	// The whole machine is lost. A damaged note is as good as none, and configuring the next machine gives it an anchor.
 	c.Wipe(lost)
 	check(t, os.WriteFile(noted, []byte("{"), 0o600))
+	next := c.path("next.toml")
+	e2e.Run(t, "configure", "--genesis", c.genesisAlone(), "--status", c.Validators[1].StatusURL, "--key", setup.Key,
+		"--data-dir", lost.DataDir, "--http", setup.HTTP, "--out", next).Must(t)
+	command := lost.Command
+	lost.Command = []string{command[0], "node", "--config", next}
 	c.Restart(lost)
-	c.await(0, "start", func(*validator.Status) bool { return true })
-	t.Run("with only its key", func(t *testing.T) {
-		time.Sleep(3 * time.Second)
-		status := c.Status(0)
-		expected.Require(t, status != nil && status.KnownHeight > 0, "it has heard of no block")
-	})
+	c.await(0, "vote, with only its key", votes)
 
-	c.Kill(lost)
-	file := filepath.Join(lost.DataDir, "roster.json")
-	forged := plan
-	forged.Amendments = plan.Amendments[1:]
-	check(t, durable.WriteJSON(file, forged, 0o600))
-	if result := e2e.Run(t, lost.Command[1:]...); result.Code != 1 || !strings.Contains(result.Stderr, "roster.json is not a copy") {
-		t.Errorf("with a false plan: %+v", result)
-	}
-	check(t, durable.WriteJSON(file, plan, 0o600))
+	// A copy of /plan does as well.
+	c.Wipe(lost)
+	check(t, os.Remove(noted))
+	check(t, os.MkdirAll(lost.DataDir, 0o700))
+	check(t, durable.WriteJSON(filepath.Join(lost.DataDir, "roster.json"), plan, 0o600))
+	lost.Command = command
 	c.Restart(lost)
 	c.await(0, "vote again", votes)
-	c.await(0, "delete roster.json", func(*validator.Status) bool {
-		_, err := os.Stat(file)
-		return os.IsNotExist(err)
-	})
 	c.Kill(&c.Validators[1].Process) // so that the log needs its vote
 	c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
 }
@@ -86,17 +78,21 @@ func TestAnAuditFromGenesisAfterEveryFounderHasANewKey(t *testing.T) {
 		c.restartWith(id, "key="+key)
 		c.await(id, "vote with its new key", func(s *validator.Status) bool { return s.Voting })
 	}
-	if result := c.Run("audit", "--patience", "1s"); result.Code != 1 || !strings.Contains(result.Stderr, "--roster") {
+	alone := c.genesisAlone()
+	audit := func(flags ...string) e2e.Result {
+		return e2e.Run(t, append([]string{"audit", "--genesis", alone, "--key-file", c.Dir.AuditorKey()}, flags...)...)
+	}
+	if result := audit("--patience", "1s"); result.Code != 1 || !strings.Contains(result.Stderr, "--anchor") {
 		t.Errorf("from genesis alone: %+v", result)
 	}
 	plan, file := c.plan(), c.path("plan.json")
 	check(t, durable.WriteJSON(file, plan, 0o600))
-	c.Run("audit", "--roster", file).Must(t)
-	c.Run("audit", "--roster", file, "--validator", "2").Must(t)
+	audit("--roster", file).Must(t)
+	audit("--roster", file, "--validator", "2").Must(t)
 
 	plan.Amendments = plan.Amendments[1:]
 	check(t, durable.WriteJSON(file, plan, 0o600))
-	if result := c.Run("audit", "--roster", file); result.Code != 1 || !strings.Contains(result.Stderr, "is not a copy") {
+	if result := audit("--roster", file); result.Code != 1 || !strings.Contains(result.Stderr, "is not an anchor") {
 		t.Errorf("with a false plan: %+v", result)
 	}
 }

@@ -59,7 +59,7 @@ func TestAStreamSkipsNothingIfItMeetsDamageHalfWayThroughAPage(t *testing.T) {
 	set, err := tokens.Open(tokenFile)
 	check(err)
 	g.Gate = admission.NewGate(set, 100, g.NoteBehind)
-	g.Client, err = client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0]}) // it reaches nobody, so each stream ends
+	g.Client, err = client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0], Landmark: n.Trust().Anchor()}) // it reaches nobody, so each stream ends
 	check(err)
 	defer g.Client.Close()
 	g.History, err = history.Open(dir, history.Options{

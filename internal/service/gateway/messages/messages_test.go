@@ -74,7 +74,7 @@ func TestACopyOfAMessageWaitsForTheHistoryToHaveTheFirst(t *testing.T) {
 	}})
 	sealer, first := n.Sealer(), testnet.Transfer(1, "0:1", "1:1", 1)
 	position := sealer.Seal(sealer.Writer(0).Bundle(first)).Header.Position
-	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0]})
+	c, err := client.Open(client.Options{Genesis: n.Genesis, Key: n.Processors[0], Landmark: n.Trust().Anchor()})
 	if err != nil {
 		t.Fatal(err)
 	}

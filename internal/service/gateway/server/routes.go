@@ -43,6 +43,7 @@ func (s *Server) routes(r router) {
 	get(read, "/v1/accounts/{account}/profile", "getProfile", "Read what an account was opened with", s.Reads.Profile)
 	get(read, "/v1/balances", "getBalances", "Read several balances at one position", s.Reads.Balances)
 	get(read, "/v1/position", "getPosition", "Read the sums of all your balances, and of your open holds", s.Reads.Totals)
+	get(read, "/v1/anchor", "getAnchor", "Read the roster that this gateway trusts, for your own verifiers", s.Reads.Anchor)
 	get(read, "/v1/holds", "listHolds", "List the open holds that you have placed, or have to answer", s.Reads.Holds)
 	get(read, "/v1/accounts/{account}/statement", "getStatement",
 		"Read a page of a statement, with running balances", s.Reads.Statement)

@@ -6,6 +6,7 @@ export type Check =
   | "roster" // the header's roster follows from genesis
   | "votes" // a quorum of the fleet sealed and endorsed the header
   | "committee" // a quorum of the slot's committee is in the endorsement
+  | "expired" // the verifier knows a roster from within the trust period, or a log hash confirms the receipt
   | "retired" // the keys that sealed it are still in the roster, or a log hash confirms it
   | "subject"; // the receipt is about what the caller asked for
 

@@ -1,14 +1,15 @@
 import type { Balance, Claims, Transfer } from "../types.js";
 import { checkClaims, claimsOf } from "./claims.js";
 import { digest, u64 } from "./codec.js";
-import { Genesis, Header, readProof } from "./formats.js";
+import { Genesis, Header, readProof, type Proof } from "./formats.js";
 import { checkInclusion } from "./inclusion.js";
 import { demand } from "./invalid.js";
+import { parseObject, type JsonObject } from "./json.js";
 import { mayEncrypt } from "./memo.js";
-import { parseObject } from "./json.js";
-import { follow, found, type Roster } from "./roster.js";
+import { found, type Roster } from "./roster.js";
 import { normalKey, normalTime, withoutLeadingZeros } from "./text.js";
-import { checkVotes, standsUnder } from "./votes.js";
+import { Trust } from "./trust.js";
+import { checkVotes } from "./votes.js";
 
 export interface VerifierOptions {
   /**
@@ -24,10 +25,8 @@ export interface VerifierOptions {
 export interface VerifyOptions {
   /**
    * The hash of the log up to the receipt's position, from someone whom you trust: `tidewater audit --until`, or
-   * `logHashOf` your own gateway's receipt. It confirms a receipt whose signers' keys have been retired.
-   *
-   * That gain was not measured. It is off since only you can say whom you trust. Give it when a receipt is refused as
-   * unconfirmed. See journal/bug-w13-verifiers-and-former-keys.md.
+   * `logHashOf` your own gateway's receipt. It takes the place of an anchor, and confirms a receipt that a former fleet
+   * sealed.
    */
   logHash?: string;
 }
@@ -42,27 +41,24 @@ export function logHashOf(receipt: string): string {
 export type ProvedBalance = Balance & Pick<Claims, "time">;
 
 /**
- * Checks receipts and proofs of balances offline, trusting only genesis, and refuses those that contradict the
- * rosters of earlier ones. Every method takes JSON as text, because
+ * Checks receipts and proofs of balances offline. It trusts genesis for the network's trust period, and after that
+ * needs an anchor. Each recent receipt that it verifies renews its trust. Every method takes JSON as text, because
  * parsing it first would hide repeated fields. It returns what is proved, or throws InvalidProof.
  */
 export class Verifier {
-  private readonly founding: Roster;
-  /** The rosters of the longest history of amendments that a valid receipt has had. */
-  private history: Roster[] = [];
-  /** The lowest header that the last of those rosters is known to have sealed. */
-  private landmark?: Header;
+  private readonly trusted: Trust;
 
   /** Takes the text of genesis.json. Get that from the network's operators, and never along with a receipt. */
   constructor(genesis: string, options: VerifierOptions = {}) {
     const json = parseObject(genesis);
     json.set("auditors", json.get("auditors") ?? []);
-    this.founding = found(Genesis.read(json, "genesis"), !options.possessionChecked);
+    const read = Genesis.read(json, "genesis");
+    this.trusted = new Trust(found(read, !options.possessionChecked), read);
   }
 
   /** The hash of genesis, which names the network. */
   get network(): string {
-    return this.founding.network;
+    return this.trusted.founding.network;
   }
 
   /**
@@ -70,39 +66,45 @@ export class Verifier {
    * at the outcome, and at what the entry is.
    */
   verify(receipt: string, { logHash }: VerifyOptions = {}): Claims {
-    const json = parseObject(receipt);
+    const { claims, history, proof } = this.check(parseObject(receipt));
+    demand(logHash === undefined || logHash === logHashOf(receipt), "subject", "it is not of the log with that hash");
+    this.trusted.admit(history, proof.header);
+    if (logHash === undefined) {
+      this.trusted.confirm(history, proof.header, proof.seal);
+    } else {
+      this.trusted.addHeader(history, proof.header);
+    }
+    return claims;
+  }
+
+  /**
+   * Takes an anchor from someone whom you trust: `gateway.anchor()`, or the file that `tidewater anchor` writes. A recent
+   * receipt from your own gateway will do too.
+   */
+  trust(anchor: string): this {
+    const json = parseObject(anchor.replace(/^\uFEFF/, ""));
+    if (json.has("proof")) {
+      const { history, proof } = this.check(json);
+      this.trusted.addHeader(history, proof.header);
+    } else {
+      this.trusted.addAnchor(json);
+    }
+    return this;
+  }
+
+  /** Checks all of a receipt but whether the keys that sealed it still count. */
+  private check(json: JsonObject): { claims: Claims; history: Roster[]; proof: Proof } {
     const proof = readProof(json);
     const claims = claimsOf(proof, u64.read(json.get("position"), "position"));
     json.delete("proof");
     checkClaims(json, claims, "receipt");
     checkInclusion(proof);
 
-    const history = follow(this.founding, proof.amendments, this.history);
-    const roster = history.at(-1) ?? this.founding;
+    const history = this.trusted.follow(proof.amendments);
+    const roster = this.trusted.last(history);
     demand(proof.header.roster === roster.hash, "roster", "the header belongs to another network or roster");
     checkVotes(proof, roster);
-    demand(logHash === undefined || logHash === logHashOf(receipt), "subject", "it is not of the log with that hash");
-    this.compare(history, proof.header);
-    const stands = logHash !== undefined || standsUnder(proof.seal, roster, this.history.at(-1) ?? this.founding);
-    demand(stands, "retired", "keys that have since been retired sealed it, so it needs a logHash to confirm it");
-    return claims;
-  }
-
-  /**
-   * Keys that have left the roster can sign a history that is valid from genesis. So a receipt must also agree with
-   * the latest roster of those before it. Only that roster and later ones can change what is remembered.
-   */
-  private compare(history: Roster[], header: Header): void {
-    const shared = Math.min(history.length, this.history.length);
-    const sameLog = history[shared - 1]?.hash === this.history[shared - 1]?.hash;
-    demand(sameLog, "roster", "its amendments are not those of a receipt that was verified before");
-    const known = this.landmark;
-    if (known && history.length < this.history.length) {
-      const earlier = header.height < known.height && header.position <= known.position;
-      demand(earlier && header.time_ns < known.time_ns, "roster", "it is sealed by a roster that had been replaced");
-    } else if (!known || history.length > this.history.length || header.height < known.height) {
-      [this.history, this.landmark] = [history, header];
-    }
+    return { claims, history, proof };
   }
 
   /** Checks that a receipt is valid, and is for exactly this transfer. Its outcome says whether money moved. */

@@ -19,15 +19,8 @@ export function quorum(n: number): number {
   return Math.floor((n + faults(n)) / 2) + 1;
 }
 
-function faults(n: number): number {
+export function faults(n: number): number {
   return Math.floor((n - 1) / 3);
-}
-
-/** Whether a later roster has retired no more of a checked seal's signers than their fleet tolerates liars. */
-export function standsUnder(seal: Certificate, roster: Roster, later: Roster): boolean {
-  const signers = [...signersOf(seal, "seal", roster)];
-  const retired = signers.filter(([id, key]) => later.validators[id]?.compressed !== key.compressed);
-  return retired.length <= faults(fleetOf(roster).length);
 }
 
 export function checkVotes(proof: Proof, roster: Roster): void {
@@ -62,11 +55,11 @@ function isVote(certificate: Certificate, header: Header, phase: number, endorse
 }
 
 /** Lists the validators by seat. Once one has been removed, seats differ from numbers. */
-function fleetOf(roster: Roster): { id: number; key: VoteKey }[] {
+export function fleetOf(roster: Roster): { id: number; key: VoteKey }[] {
   return roster.validators.flatMap((key, id) => (key === undefined ? [] : [{ id, key }]));
 }
 
-function signersOf(certificate: Certificate, name: string, roster: Roster): Signers {
+export function signersOf(certificate: Certificate, name: string, roster: Roster): Signers {
   const fleet = fleetOf(roster);
   const bits = hexToBytes(certificate.signers);
   demand(bits.length === Math.ceil(fleet.length / 8), "votes", `the ${name} is not by a fleet of ${fleet.length}`);

@@ -74,7 +74,7 @@ type Config struct {
 	OutliveKey bool
 	// Known, if not nil, is a roster that an earlier run saw in force after the header KnownSince.
 	Known      *ledger.Roster
-	KnownSince Mark
+	KnownSince proof.Mark
 	// Reach, if not nil, says whom to dial until the log has named a roster that is as late. It is not believed.
 	Reach *ledger.Roster
 	// SourcesOnly asks only the first two sources which keys have been retired, and only at the start. It is for
@@ -85,18 +85,10 @@ type Config struct {
 	SourcesOnly bool
 }
 
-// Mark names a header.
-type Mark struct {
-	Height   uint64     `json:"height"`
-	Position uint64     `json:"position"`
-	Header   canon.Hash `json:"header"`
-}
-
-// MarkOf returns a header's Mark.
-func MarkOf(h *proof.Header) Mark { return Mark{h.Height, h.Position, h.Hash()} }
-
 // Mark returns that of the header before the cursor.
-func (at *Cursor) Mark() Mark { return Mark{at.Height, at.Position, at.Header} }
+func (at *Cursor) Mark() proof.Mark {
+	return proof.Mark{Height: at.Height, Position: at.Position, Header: at.Header}
+}
 
 // Cursor is a place in the log from which following can resume. The zero value stands for genesis.
 type Cursor struct {
@@ -246,7 +238,7 @@ type Effects struct {
 	News []News
 	// Roster, if not nil, has come into force, and was so after the header Since.
 	Roster *ledger.Roster
-	Since  Mark
+	Since  proof.Mark
 	// Reach, if not nil, gives the validators' addresses and keys from now on.
 	Reach *ledger.Roster
 	// Neighbours, if not nil, replaces the set of validators to stay connected to.

@@ -3,7 +3,6 @@ package follow
 import (
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -21,7 +20,7 @@ type claim struct {
 	roster *ledger.Roster
 	height uint64 // that is asked for
 
-	sealed *Landmark
+	sealed *Finding
 	// The handovers are proved as far as reached. The next is sought by bisection, strictly between low and high.
 	reached   *ledger.Roster
 	low, high uint64
@@ -66,14 +65,14 @@ func (c *claim) takeSeal(e *env.Env, s *proof.Sealed) {
 	if s.Header.Roster != c.roster.Hash { // the fleet before has sealed its last
 		c.height++
 	} else if s.Verify(e.Config.Scheme, c.roster) == nil {
-		c.sealed = &Landmark{roster: c.roster, mark: env.MarkOf(&s.Header)}
+		c.sealed = &Finding{roster: c.roster, mark: s.Header.Mark()}
 		c.narrow(0, s.Header.Height)
 	}
 }
 
 // takeProbe checks only the seal of a handover. By a lie about any other header, the validator only hides that from itself.
 func (c *claim) takeProbe(e *env.Env, s *proof.Sealed) {
-	sealer, next := among(c.roster, s.Header.Roster), among(c.roster, s.Header.NextRoster)
+	sealer, next := c.roster.Former(s.Header.Roster), c.roster.Former(s.Header.NextRoster)
 	reached := len(c.reached.Amendments)
 	switch {
 	case sealer == nil || next == nil:
@@ -97,37 +96,5 @@ func (c *claim) narrow(low, high uint64) {
 	c.failed = c.height == low && !c.proved()
 }
 
-// among returns the roster with a hash, if that is the given one or one before it, and otherwise nil.
-func among(roster *ledger.Roster, hash canon.Hash) *ledger.Roster {
-	for roster.Hash != hash {
-		if len(roster.Amendments) == 0 {
-			return nil
-		}
-		roster = roster.After(len(roster.Amendments) - 1)
-	}
-	return roster
-}
-
-// fork returns the last roster that two have in common.
-func fork(a, b *ledger.Roster) *ledger.Roster {
-	a, b = a.After(len(b.Amendments)), b.After(len(a.Amendments))
-	for a.Hash != b.Hash {
-		a, b = a.After(len(a.Amendments)-1), b.After(len(b.Amendments)-1)
-	}
-	return a
-}
-
-// outlived reports whether the keys that have left a roster on the way to a later one could seal for it, with the help
-// of as many liars as are tolerated.
-func outlived(roster, later *ledger.Roster) bool {
-	forgers := ledger.Faults(len(roster.Fleet))
-	for _, id := range roster.Fleet {
-		if retired(roster, later, id) {
-			forgers++
-		}
-	}
-	return forgers >= ledger.Quorum(len(roster.Fleet))
-}
-
 // explains reports whether, if a roster is the true one, retired keys could have sealed the handover to a rival.
-func explains(roster, rival *ledger.Roster) bool { return outlived(fork(roster, rival), roster) }
+func explains(roster, rival *ledger.Roster) bool { return roster.Outlives(roster.Common(rival)) }

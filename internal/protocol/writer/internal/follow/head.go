@@ -26,10 +26,10 @@ type Head struct {
 
 	roster *ledger.Roster
 	newest *ledger.Roster
-	since  env.Mark // a header after which newest was in force
+	since  proof.Mark // a header after which newest was in force
 
 	// These are what past.go knows of headers, apart from their seals.
-	marks []env.Mark            // by height
+	marks []proof.Mark          // by height
 	guide map[uint64]canon.Hash // from a Trace, until the cursor has come to since
 }
 
@@ -111,14 +111,14 @@ func (h *Head) adoptRoster(amendments []*ledger.Amendment) error {
 	}
 	h.roster = roster
 	// Keys that have not been retired have led here. So if they contradict the newest roster, that was of another log.
-	if h.proved && roster.Hash != h.newest.Hash && (h.current || !descends(h.newest, roster)) {
-		h.Believe(&Landmark{roster, h.cursor.Mark()})
+	if h.proved && roster.Hash != h.newest.Hash && (h.current || !h.newest.DescendsFrom(roster)) {
+		h.Believe(&Finding{roster, h.cursor.Mark()})
 	}
 	return nil
 }
 
 // Believe takes a roster for the newest, and tells the caller.
-func (h *Head) Believe(l *Landmark) {
+func (h *Head) Believe(l *Finding) {
 	h.newest, h.since = l.roster, l.mark
 	h.env.Out.Roster, h.env.Out.Since = l.roster, l.mark
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Keys that have left the roster may be anyone's by now, and can seal a false block at any height. So a seal that
-// one of them has signed proves nothing. Such a block is believed if a chain of hashes leads to it from a later one
+// Keys that have left the roster may be anyone's by now, and can seal a false block at any height. So can the liars of a
+// fleet that has grown. A seal that needs them proves nothing. Such a block is believed if a chain of hashes leads to it from a later one
 // that is believed. That chain is fetched backwards, so that each answer proves itself.
 
 const (
@@ -28,52 +28,29 @@ const (
 	guideBytes   = 256 << 10
 )
 
-// descends reports whether a roster is the other, or was made from it by amendments.
-func descends(roster, from *ledger.Roster) bool {
-	return roster.After(len(from.Amendments)).Hash == from.Hash
-}
-
 // former returns the roster with a hash, if that is the newest or one before it, and otherwise nil.
-func (h *Head) former(hash canon.Hash) *ledger.Roster { return among(h.newest, hash) }
+func (h *Head) former(hash canon.Hash) *ledger.Roster { return h.newest.Former(hash) }
 
 // HasBeen reports whether the roster with a hash has been in force. One that operators have approved need not have
 // been, and operators' keys that were replaced can approve anything.
 func (h *Head) HasBeen(roster canon.Hash) bool { return h.former(roster) != nil }
 
-// retired reports whether the key with which a validator voted under a roster has left a later one.
-func retired(roster, later *ledger.Roster, id ledger.ValidatorID) bool {
-	return !later.Has(id) || later.Validators[id].VoteKey != roster.Validators[id].VoteKey
-}
-
-// Vouches reports whether a seal that has been verified proves its header: its roster has been in force, and none of
-// its signers has been retired since.
-func (h *Head) Vouches(s *proof.Sealed) bool {
-	roster := h.former(s.Header.Roster)
-	if roster == nil {
-		return false
-	}
-	for seat := range s.Seal.Signers.Seats() {
-		if retired(roster, h.newest, roster.Fleet[seat]) {
-			return false
-		}
-	}
-	return true
-}
+// Vouches reports whether a seal that has been verified proves its header, going by the newest roster alone.
+func (h *Head) Vouches(s *proof.Sealed) bool { return s.StandsUnder(h.newest) }
 
 // Astray reports whether the newest roster alone shows the cursor to be of another log. The cursor must not be later.
 func (h *Head) Astray() bool {
 	return !h.HasBeen(h.cursor.Roster) || h.cursor.Height >= h.since.Height && h.cursor.Roster != h.newest.Hash
 }
 
-// NeedsTrace reports whether any key that may have sealed a block after the cursor is known to have been retired.
+// NeedsTrace reports whether the seal of some block after the cursor may prove nothing any more.
 func (h *Head) NeedsTrace() bool {
 	from := h.former(h.cursor.Roster)
 	if from == nil || h.cursor.Height >= h.since.Height {
 		return false
 	}
 	for n := len(from.Amendments); n < len(h.newest.Amendments); n++ {
-		roster := h.newest.After(n)
-		if slices.ContainsFunc(roster.Fleet, func(id ledger.ValidatorID) bool { return retired(roster, h.newest, id) }) {
+		if !h.newest.Upholds(h.newest.After(n)) {
 			return true
 		}
 	}
@@ -81,19 +58,19 @@ func (h *Head) NeedsTrace() bool {
 }
 
 // mark remembers some of the headers that are known to be of the log.
-func (h *Head) mark(m env.Mark) {
+func (h *Head) mark(m proof.Mark) {
 	if m.Height%markEvery != 0 || len(h.marks) == maxMarks {
 		return
 	}
-	i, found := slices.BinarySearchFunc(h.marks, m, func(a, b env.Mark) int { return cmp.Compare(a.Height, b.Height) })
+	i, found := slices.BinarySearchFunc(h.marks, m, func(a, b proof.Mark) int { return cmp.Compare(a.Height, b.Height) })
 	if !found {
 		h.marks = slices.Insert(h.marks, i, m)
 	}
 }
 
 // around returns the height of a known header before a position, and the lowest known header that is at or after it.
-func (h *Head) around(position uint64) (before uint64, after env.Mark) {
-	i, _ := slices.BinarySearchFunc(h.marks, position, func(m env.Mark, p uint64) int { return cmp.Compare(m.Position, p) })
+func (h *Head) around(position uint64) (before uint64, after proof.Mark) {
+	i, _ := slices.BinarySearchFunc(h.marks, position, func(m proof.Mark, p uint64) int { return cmp.Compare(m.Position, p) })
 	if i > 0 {
 		before = h.marks[i-1].Height
 	}
@@ -118,12 +95,12 @@ type walk struct {
 	head    *Head
 	fetcher *Fetcher
 
-	at     env.Mark // the lowest header that has been reached
-	length int      // of the next span
-	fetch  *Fetch   // nil between two
+	at     proof.Mark // the lowest header that has been reached
+	length int        // of the next span
+	fetch  *Fetch     // nil between two
 
 	// A walk may start from a header that is not believed yet, and must then show that its roster has been in force.
-	claimed  *Landmark
+	claimed  *Finding
 	unproved canon.Hash // the roster of the lowest header that has been passed, on which those above it depend
 
 	// Few validators may have old blocks, so one that has is asked again. It may be a slow liar, so not for ever.
@@ -190,9 +167,9 @@ func (w *walk) ask(floor uint64, visit func(*proof.Update, uint64)) {
 		if err := w.checkHandovers(updates); err != nil {
 			return err
 		}
-		w.at, w.length = env.Mark{}, min(span.Count+span.Count/4+1, accounts.MaxSpan)
+		w.at, w.length = proof.Mark{}, min(span.Count+span.Count/4+1, accounts.MaxSpan)
 		if span.After > 0 {
-			w.at = env.MarkOf(&answer.Updates[0].Header)
+			w.at = answer.Updates[0].Header.Mark()
 		}
 		for i, u := range slices.Backward(updates) {
 			before := w.at.Position
@@ -249,7 +226,7 @@ func (s *Search) Step() (header canon.Hash, done bool) {
 		s.at = known
 	}
 	s.step(floor, func(u *proof.Update, before uint64) {
-		m := env.MarkOf(&u.Header)
+		m := u.Header.Mark()
 		s.head.mark(m)
 		if before < s.position && s.position <= m.Position {
 			s.found = m.Header
@@ -275,17 +252,17 @@ type Trace struct {
 }
 
 // NewTrace begins a Trace from what a Survey has found or, if that is nil, for a head that needs one.
-func (f *Fetcher) NewTrace(claimed *Landmark) *Trace {
+func (f *Fetcher) NewTrace(claimed *Finding) *Trace {
 	w := walk{env: f.env, head: f.peers.head, fetcher: f, at: f.peers.head.since, claimed: claimed}
 	if claimed != nil {
 		w.at, w.unproved = claimed.mark, claimed.roster.Hash
 	}
-	f.env.Event("tracing", "keys have been retired between heights %d and %d, so those blocks are read twice", w.head.cursor.Height, w.at.Height)
+	f.env.Event("tracing", "the fleet has changed between heights %d and %d, so those blocks are read twice", w.head.cursor.Height, w.at.Height)
 	return &Trace{walk: w, guide: map[uint64]canon.Hash{w.at.Height: w.at.Header}}
 }
 
 // Claimed returns what NewTrace was given. It may be called on nil.
-func (t *Trace) Claimed() *Landmark {
+func (t *Trace) Claimed() *Finding {
 	if t == nil {
 		return nil
 	}
@@ -293,7 +270,9 @@ func (t *Trace) Claimed() *Landmark {
 }
 
 // Refutes reports whether a trace that is done has come to another header at the height of one.
-func (t *Trace) Refutes(m env.Mark) bool { return m.Height > 0 && t.at.Height == m.Height && t.at != m }
+func (t *Trace) Refutes(m proof.Mark) bool {
+	return m.Height > 0 && t.at.Height == m.Height && t.at != m
+}
 
 // Step goes on with the trace, and returns true once it has come to the cursor. The head then has its guide and any
 // claimed roster, unless that has turned out to be of another log.

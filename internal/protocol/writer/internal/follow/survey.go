@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // These are in units.
@@ -43,7 +44,7 @@ type Survey struct {
 	proving   bool     // and for their handovers
 
 	// best has the latest rosters that are sealed or, once proving, that are proved. None begins with another.
-	best   []*Landmark
+	best   []*Finding
 	spoken bool
 }
 
@@ -67,10 +68,10 @@ func (p provenKeys) Possessed(key keys.VoteKey, proof keys.VoteSignature) bool {
 	return true
 }
 
-// Landmark is a roster, and a header after which it is in force.
-type Landmark struct {
+// Finding is a roster, and a header after which it is in force.
+type Finding struct {
 	roster *ledger.Roster
-	mark   env.Mark
+	mark   proof.Mark
 }
 
 // NewSurvey returns a Survey that has heard nobody.
@@ -111,7 +112,7 @@ func (s *Survey) OnRoutes(from ledger.ValidatorID, m *wire.Routes) {
 		return
 	}
 	s.checked, s.wary = longer(s.checked, roster), s.wary || s.matters(roster)
-	s.claims = append(s.claims, &claim{by: from, roster: roster, height: m.Height, reached: fork(roster, newest)})
+	s.claims = append(s.claims, &claim{by: from, roster: roster, height: m.Height, reached: roster.Common(newest)})
 }
 
 // longer returns the roster with more amendments, or else the second.
@@ -135,16 +136,18 @@ func (s *Survey) isNews(roster *ledger.Roster) bool {
 	if begins(newest.Amendments, roster.Amendments) {
 		return false
 	}
-	since := newest.Amendments[len(fork(roster, newest).Amendments):]
-	return len(since) == 0 || explains(roster, newest) && !explains(newest, roster) && !slices.ContainsFunc(since, changesOperators)
+	return roster.DescendsFrom(newest) || explains(roster, newest) && !explains(newest, roster) && sameOperators(roster.Common(newest), newest)
 }
 
-func changesOperators(a *ledger.Amendment) bool { return len(a.Operators) > 0 }
+// sameOperators reports whether the keys that can amend one roster are those that can amend the other.
+func sameOperators(a, b *ledger.Roster) bool {
+	return a.Threshold == b.Threshold && slices.Equal(a.Operators, b.Operators) && slices.Equal(a.Approvers(), b.Approvers())
+}
 
 // covered reports whether a claim adds nothing to the best. It stays so until the best are forgotten, and every Step
 // asks this of a whole fleet's claims, so that is noted.
 func (s *Survey) covered(c *claim) bool {
-	c.covered = c.covered || slices.ContainsFunc(s.best, func(l *Landmark) bool { return begins(l.roster.Amendments, c.roster.Amendments) })
+	c.covered = c.covered || slices.ContainsFunc(s.best, func(l *Finding) bool { return begins(l.roster.Amendments, c.roster.Amendments) })
 	return c.covered
 }
 
@@ -165,10 +168,10 @@ func begins(history, with []*ledger.Amendment) bool {
 // matters reports whether the keys that have left on the way to a roster could deceive the Writer.
 func (s *Survey) matters(roster *ledger.Roster) bool {
 	for r := roster; r.Hash != s.head.newest.Hash && r.Hash != s.head.cursor.Roster && len(r.Amendments) > 0; {
-		if s.seeking && changesOperators(r.Amendments[len(r.Amendments)-1]) {
+		if s.seeking && !sameOperators(r, r.After(len(r.Amendments)-1)) {
 			return true
 		}
-		if r = r.After(len(r.Amendments) - 1); outlived(r, roster) {
+		if r = r.After(len(r.Amendments) - 1); roster.Outlives(r) {
 			return true
 		}
 	}
@@ -177,7 +180,7 @@ func (s *Survey) matters(roster *ledger.Roster) bool {
 
 // Step goes on with the survey. Once it is done, it returns the latest roster that has been sealed, if that matters.
 // It may be stepped further, and then weighs those who are heard later too.
-func (s *Survey) Step() (found *Landmark, done bool) {
+func (s *Survey) Step() (found *Finding, done bool) {
 	if len(s.heard) == 0 {
 		return nil, false
 	}
@@ -202,7 +205,7 @@ func (s *Survey) Step() (found *Landmark, done bool) {
 }
 
 // Watch asks one validator after another, and returns a roster that matters once it has been proved.
-func (s *Survey) Watch() *Landmark {
+func (s *Survey) Watch() *Finding {
 	s.canvass.askNext()
 	s.claims = slices.DeleteFunc(s.claims, func(c *claim) bool { return c.failed || !s.isNews(c.roster) || !s.matters(c.roster) })
 	s.forgetBest()
@@ -228,35 +231,35 @@ func (s *Survey) stepClaims() (busy bool) {
 			continue
 		}
 		if c.step(s.fetcher, s.proving); c.proved() || c.sealed != nil && !s.proving {
-			s.best = slices.DeleteFunc(s.best, func(l *Landmark) bool { return begins(c.roster.Amendments, l.roster.Amendments) })
+			s.best = slices.DeleteFunc(s.best, func(l *Finding) bool { return begins(c.roster.Amendments, l.roster.Amendments) })
 			s.best = append(s.best, c.sealed)
 		}
 	}
 	return slices.ContainsFunc(s.claims, open)
 }
 
-// contradictsHead reports whether the Writer's own log, or its roster, must be false if a landmark is true.
-func (s *Survey) contradictsHead(l *Landmark) bool {
+// contradictsHead reports whether the Writer's own log, or its roster, must be false if a finding is true.
+func (s *Survey) contradictsHead(l *Finding) bool {
 	at := &s.head.cursor
-	return !descends(l.roster, s.head.newest) ||
-		at.Height >= l.mark.Height && at.Roster != l.roster.Hash && among(l.roster, at.Roster) != nil
+	return !l.roster.DescendsFrom(s.head.newest) ||
+		at.Height >= l.mark.Height && at.Roster != l.roster.Hash && l.roster.Former(at.Roster) != nil
 }
 
 // winner returns the best roster, if it matters. Where proved histories part, one fleet has sealed two handovers, so its
 // keys have been retired in the true history. If that leaves no one history, nothing can tell them apart.
-func (s *Survey) winner() *Landmark {
-	possible := slices.DeleteFunc(slices.Clone(s.best), func(l *Landmark) bool {
-		return slices.ContainsFunc(s.best, func(rival *Landmark) bool { return rival != l && !explains(l.roster, rival.roster) })
+func (s *Survey) winner() *Finding {
+	possible := slices.DeleteFunc(slices.Clone(s.best), func(l *Finding) bool {
+		return slices.ContainsFunc(s.best, func(rival *Finding) bool { return rival != l && !explains(l.roster, rival.roster) })
 	})
 	if len(s.best) > 1 && len(possible) != 1 {
-		s.env.Stop(fmt.Errorf("%w: validators prove two histories of amendments, so start from a landmark of the true one", env.ErrFalseLog))
+		s.env.Stop(fmt.Errorf("%w: validators prove two histories of amendments, so start from an anchor of the true one", env.ErrFalseLog))
 	}
 	if len(possible) != 1 || !s.matters(possible[0].roster) {
 		return nil
 	}
 	// A stored cursor may name a roster that is not known yet, and that may be later than all of these.
 	l, at := possible[0], &s.head.cursor
-	placed := among(l.roster, at.Roster) != nil || s.head.HasBeen(at.Roster)
+	placed := l.roster.Former(at.Roster) != nil || s.head.HasBeen(at.Roster)
 	if s.proving && placed || !s.proving && l.mark.Height > at.Height {
 		return l
 	}

@@ -136,7 +136,7 @@ func (ss *Sources) prove(run []env.News) error {
 			return err
 		}
 	}
-	if !descends(head.Roster(), head.Newest()) && !head.Vouches(&last.Update.Sealed) {
+	if !head.Roster().DescendsFrom(head.Newest()) && !head.Vouches(&last.Update.Sealed) {
 		return errRetired
 	}
 	return nil

@@ -34,7 +34,7 @@ const (
 //
 // That the processor is no party to the position is proved too, by its own update for that block. A bare refusal counts for nothing.
 //
-// If a key in the receipt's seal has been retired since, something else must show that its header is the log's: more
+// If the receipt's seal does not stand under the present roster, something else must show that its header is the log's: more
 // validators of the present fleet than may lie, or else a chain of hashes, which works when few have the block.
 type receiptRead struct {
 	read
@@ -207,7 +207,10 @@ func (q *receiptRead) weigh(answer wire.Message) (env.Reply, *proof.Sealed) {
 	switch m := answer.(type) {
 	case *wire.Receipt:
 		r := m.Receipt
-		if r.Position == q.position && q.plausible(&r.Proof.Header) && r.Verify(q.env.Config.Scheme, q.env.Config.Founding) == nil {
+		if r.Position != q.position || !q.plausible(&r.Proof.Header) {
+			break
+		}
+		if _, err := r.Sealer(q.env.Config.Scheme, q.reads.parts.Head.Newest()); err == nil {
 			return env.Reply{Receipt: r}, &r.Proof.Sealed
 		}
 	case *wire.Updates:

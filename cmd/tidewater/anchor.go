@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/hsm"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+func init() {
+	register("anchor", "Save the present roster beside genesis, where every command finds it.", &anchorCommand{})
+}
+
+type anchorCommand struct {
+	Genesis string `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
+	Status  string `placeholder:"URL" help:"The status port of a validator that you trust."`
+	From    string `placeholder:"FILE" help:"An anchor or a receipt that you trust, such as your own gateway's /v1/anchor."`
+	Vouch   bool   `help:"Date the roster now, on your own word that it has not been replaced. This is for a network in which no validator runs."`
+	Out     string `placeholder:"FILE" help:"Where to write it (default: the path of genesis and \".anchor\")."`
+}
+
+func (c *anchorCommand) Run(ctx context.Context, out *output) error {
+	if c.Status == "" && c.From == "" && !c.Vouch {
+		return usagef("give --status, --from or --vouch")
+	}
+	trust, err := c.save(ctx)
+	if err != nil {
+		return err
+	}
+	until := trust.Anchor().AsOf.Add(trust.Period())
+	return out.print(map[string]any{"file": c.Out, "roster": trust.Roster.Hash, "amendments": len(trust.Roster.Amendments), "trusted_until": until},
+		"%s has roster %s, with %d amendments. It is trusted until %s.", c.Out, trust.Roster.Hash, len(trust.Roster.Amendments), until.Format(time.RFC3339))
+}
+
+// save adds to what the file had, so that it never goes back to an earlier roster.
+func (c *anchorCommand) save(ctx context.Context) (trust proof.Trust, err error) {
+	genesis, err := config.LoadGenesis(c.Genesis)
+	if err != nil {
+		return trust, err
+	}
+	trust = proof.TrustGenesis(ledger.NewRoster(genesis))
+	if c.Out == "" {
+		c.Out = anchors.Beside(c.Genesis)
+		trust, err = anchors.Load(trust, slog.New(slog.DiscardHandler), c.Out)
+	} else if trust, err = anchors.Read(trust, c.Out); errors.Is(err, os.ErrNotExist) { // any other file is left alone
+		err = nil
+	}
+	if err == nil && c.From != "" {
+		trust, err = anchors.Read(trust, c.From)
+	}
+	if err == nil && c.Status != "" {
+		trust, err = withPlan(ctx, trust, c.Status)
+	}
+	if c.Vouch {
+		trust.AsOf = time.Now()
+	}
+	if err := cmp.Or(err, trust.Check(time.Now())); err != nil {
+		return trust, err
+	}
+	return trust, anchors.Write(c.Out, trust)
+}
+
+func withPlan(ctx context.Context, trust proof.Trust, url string) (proof.Trust, error) {
+	var plan node.Plan
+	if err := node.Get(ctx, url, "/plan", &plan); err != nil {
+		return trust, err
+	} else if plan.AsOf.IsZero() {
+		return trust, fmt.Errorf("the validator at %s gives no anchor: it is catching up, or its program is too old", url)
+	}
+	trust, err := trust.With(keys.BLS, &plan.Anchor)
+	if err != nil {
+		return trust, fmt.Errorf("the anchor of %s: %w", url, err)
+	}
+	return trust, nil
+}
+
+// readTrust joins genesis, the anchor beside it, and one that the user has named, if any.
+//
+// A later roster can leave a true seal unconfirmed, and offline nobody can be asked. So for judging seals offline, the anchor
+// beside genesis counts only once the others have expired.
+func readTrust(genesis *ledger.Genesis, genesisFile, named string) (all, offline proof.Trust, err error) {
+	offline = proof.TrustGenesis(ledger.NewRoster(genesis))
+	if named != "" {
+		if offline, err = anchors.Read(offline, named); err != nil {
+			return all, offline, err
+		}
+	}
+	if all, err = anchors.Read(offline, anchors.Beside(genesisFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return all, offline, err
+	}
+	if offline.Check(time.Now()) != nil {
+		offline = all
+	}
+	return all, offline, nil
+}
+
+// rosterFileFlag says where a gateway or a console renews its own anchor.
+type rosterFileFlag struct {
+	RosterFile string `env:"TIDEWATER_ROSTER_FILE" placeholder:"FILE" help:"Where to renew the anchor, so that it outlives a lost disk. Its name must end in .roster or roster.json (default: the key's path and \".roster\")."`
+}
+
+// rosterFile returns the path. The file is replaced whatever it holds, so its name must not be a key's or a token's.
+func (f rosterFileFlag) rosterFile(key string) (string, error) {
+	switch {
+	case f.RosterFile == "" && hsm.IsURI(key):
+		return "", nil
+	case f.RosterFile == "":
+		return config.RosterFileOf(key), nil
+	case !strings.HasSuffix(f.RosterFile, ".roster") && !strings.HasSuffix(f.RosterFile, "roster.json"):
+		return "", usagef("--roster-file must end in .roster or roster.json")
+	}
+	return f.RosterFile, nil
+}

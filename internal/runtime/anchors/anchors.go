@@ -1,0 +1,88 @@
+// Package anchors reads and renews the files in which programs keep their trust in the roster. The rules are proof.Trust's.
+package anchors
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Beside returns the path of the anchor that every command reads along with a genesis.
+func Beside(genesis string) string { return genesis + ".anchor" }
+
+// Read adds the anchor in a file to a trust.
+func Read(t proof.Trust, path string) (proof.Trust, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return t, err
+	}
+	if t, err = t.WithJSON(keys.BLS, text); err != nil {
+		return t, fmt.Errorf("%s is not an anchor of this log: %w", path, err)
+	}
+	return t, nil
+}
+
+// Load adds the anchors in those files that exist. One that is damaged is passed over, which is safe: the rest count only if they are
+// recent. Two that contradict each other are an error.
+func Load(t proof.Trust, log *slog.Logger, paths ...string) (proof.Trust, error) {
+	var read []string
+	for _, path := range paths {
+		var err error
+		switch t, err = Read(t, path); {
+		case err == nil:
+			read = append(read, path)
+		case errors.Is(err, proof.ErrTwoAnchors):
+			return t, fmt.Errorf("%w; the other is among %q: compare them with your peers' /plan, and delete the false one", err, read)
+		case !errors.Is(err, os.ErrNotExist):
+			log.Warn("an anchor is passed over", "error", err)
+		}
+	}
+	return t, nil
+}
+
+// Write replaces an anchor. Programs that share its folder take turns.
+func Write(path string, t proof.Trust) error {
+	folder := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
+	if err := folder.Lock(); err != nil {
+		return err
+	}
+	return errors.Join(durable.WriteJSON(path, t.Anchor(), 0o644), folder.Close())
+}
+
+// retryAfter is the pause after a file could not be written.
+const retryAfter = time.Minute
+
+// Keeper renews one file for a running program. It does nothing if it has no path.
+type Keeper struct {
+	Path string
+	Log  *slog.Logger
+
+	saved    proof.Trust
+	failedAt time.Time // zero unless the last write failed
+}
+
+// Keep writes the file if the trust has come far enough since it last did.
+func (k *Keeper) Keep(t proof.Trust) {
+	if k.Path == "" || !t.Supersedes(k.saved) || time.Since(k.failedAt) < retryAfter {
+		return
+	}
+	err := Write(k.Path, t)
+	if err == nil {
+		k.saved, k.failedAt = t, time.Time{}
+		return
+	}
+	if k.failedAt.IsZero() {
+		k.Log.Warn("the anchor cannot be saved, so a start on an empty disk may need one from you", "error", err,
+			"action", "set TIDEWATER_ROSTER_FILE to a path that can be written, outside the data folder")
+	}
+	k.failedAt = time.Now()
+}

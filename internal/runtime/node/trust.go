@@ -1,0 +1,43 @@
+package node
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// loadTrust joins all that a validator knows of the roster: genesis, the anchors that its operator has given it, its own
+// roster_file and its log. Without a recent one it could not tell its peers from a thief of their former keys.
+func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
+	given := filepath.Join(n.setup.DataDir, "roster.json")
+	trust, err := anchors.Load(proof.TrustGenesis(n.setup.Founding), n.log, anchors.Beside(n.setup.Genesis), given, n.setup.RosterFile)
+	if err != nil {
+		return trust, err
+	}
+	if head := state.Head(); head != nil {
+		if trust, err = trust.Join(proof.TrustHeader(&head.Header, state.Roster(), time.Now())); err != nil {
+			return trust, fmt.Errorf("the log in %s: %w; start this validator on an empty disk, and delete its roster_file and "+
+				"anchors only if its peers' /plan contradicts them too", n.setup.DataDir, err)
+		}
+	}
+	return trust, checkTrust(trust, time.Now())
+}
+
+func checkTrust(trust proof.Trust, now time.Time) error {
+	if err := trust.Check(now); err != nil {
+		return fmt.Errorf("%w, or with --vouch if no validator has run since", err)
+	}
+	return nil
+}
+
+// keepTrust renews roster_file. A roster is noted only once it has sealed a block. Until then a loss of power could take the
+// block that names it from every disk, and only the fleet before could seal that again.
+func (n *node) keepTrust() {
+	if h := n.feed.latest(); !h.handsOver {
+		n.keeper.Keep(h.trust)
+	}
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+func TestTheProtocolIsGivenTheNotedRoster(t *testing.T) {
+	f := start(t, Options{})
+	party, _ := f.Party("joiner")
+	approved := f.Approve(f.Roster, ledger.KeyOf(1), &ledger.Amendment{Processors: []ledger.Party{party}})
+	f.sealer.Seal(f.sealer.Writer(0).Bundle(approved))
+	want, wiped, addresses := f.sealer.State.Books().Pending, *f.setup, freeAddresses(t)
+	wiped.DataDir, wiped.RosterFile = t.TempDir(), filepath.Join(t.TempDir(), "roster")
+	wiped.Listen, wiped.HTTP = addresses[0], addresses[1]
+	must(t, durable.WriteJSON(wiped.RosterFile, proof.Anchor{Amendments: want.Amendments}, 0o600))
+	must(t, Create(&wiped))
+
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var noted *ledger.Roster
+	must(t, Run(ctx, &wiped, Options{Wrap: func(core Core, c validator.Config) Core {
+		noted = c.Noted
+		stop()
+		return core
+	}}))
+	if noted == nil || noted.Hash != want.Hash || len(noted.Amendments) != 1 {
+		t.Error("the validator does not know of the amendment")
+	}
+}
+
+func TestAStartThatADamagedDiskStopsSaysWhatToDo(t *testing.T) {
+	f := start(t, Options{})
+	for advice, damage := range map[string]func(dir string) error{
+		"on an empty data_dir": func(dir string) error { return os.Mkdir(filepath.Join(dir, "tentative"), 0o700) }, // reading it fails
+	} {
+		damaged, addresses := *f.setup, freeAddresses(t)
+		damaged.DataDir, damaged.Listen, damaged.HTTP = t.TempDir(), addresses[0], addresses[1]
+		must(t, damage(damaged.DataDir))
+		ctx, stop := context.WithCancel(t.Context())
+		err := Run(ctx, &damaged, Options{Wrap: func(core Core, _ validator.Config) Core {
+			stop()
+			return core
+		}})
+		if stop(); err == nil || !strings.Contains(err.Error(), advice) {
+			t.Errorf("the start gave %v, without %q", err, advice)
+		}
+	}
+}
+
+// A start notes the anchors that it is given, so later damage to them costs nothing.
+func TestRotInAGivenAnchorNeedsNoOperator(t *testing.T) {
+	f := start(t, Options{})
+	setup, want := *f.setup, f.amended("joiner")
+	setup.Genesis, setup.DataDir, setup.RosterFile = filepath.Join(t.TempDir(), "alone"), t.TempDir(), filepath.Join(t.TempDir(), "roster")
+	given := filepath.Join(setup.DataDir, "roster.json")
+	if _, err := notedAtStart(t, setup); !errors.Is(err, proof.ErrExpired) {
+		t.Errorf("with no anchor, the start gives: %v", err)
+	}
+	must(t, anchors.Write(given, proof.Trust{Roster: want, AsOf: time.Now()}))
+	for range 2 {
+		noted, err := notedAtStart(t, setup)
+		if must(t, err); noted.Hash != want.Hash {
+			t.Error("the validator does not know of the amendment")
+		}
+		must(t, os.Truncate(given, 1))
+	}
+	must(t, anchors.Write(given, proof.Trust{Roster: f.amended("rival"), AsOf: time.Now()}))
+	if _, err := notedAtStart(t, setup); !errors.Is(err, proof.ErrTwoAnchors) {
+		t.Errorf("with two anchors, the start gives: %v", err)
+	}
+	must(t, errors.Join(os.Truncate(given, 1), os.Remove(setup.RosterFile)))
+	if _, err := notedAtStart(t, setup); !errors.Is(err, proof.ErrExpired) {
+		t.Errorf("with only a damaged anchor, the start gives: %v", err)
+	}
+}
+
+func (f *fixture) amended(joiner string) *ledger.Roster {
+	sealer := f.Sealer()
+	party, _ := f.Party(joiner)
+	sealer.Seal(sealer.Writer(0).Bundle(f.Approve(f.Roster, ledger.KeyOf(1), &ledger.Amendment{Processors: []ledger.Party{party}})))
+	return sealer.State.Books().Pending
+}
+
+// notedAtStart starts a validator, and returns the roster that its protocol was given.
+func notedAtStart(t *testing.T, setup config.Setup) (noted *ledger.Roster, err error) {
+	addresses := freeAddresses(t)
+	setup.Listen, setup.HTTP = addresses[0], addresses[1]
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	err = Run(ctx, &setup, Options{Wrap: func(core Core, c validator.Config) Core {
+		noted = c.Noted
+		stop()
+		return core
+	}})
+	return noted, err
+}

@@ -1,0 +1,78 @@
+package proof
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Anchor is a Trust as it is stored and handed on, in JSON. Only its amendments prove themselves, so like genesis it must come from
+// someone whom you trust.
+type Anchor struct {
+	Amendments []*ledger.Amendment `json:"amendments"`
+	Since      Mark                `json:"since,omitzero"`
+	AsOf       time.Time           `json:"as_of,omitzero"` // in whole seconds
+	// Sum shows damage, and an anchor of another network. Only an anchor with nothing but amendments may lack it.
+	Sum canon.Hash `json:"sum,omitzero"`
+}
+
+// Anchor returns the trust's stored form.
+func (t Trust) Anchor() *Anchor {
+	a := &Anchor{Amendments: append([]*ledger.Amendment{}, t.Roster.Amendments...), Since: t.Since, AsOf: t.AsOf.UTC().Truncate(time.Second)}
+	a.Sum = canon.SumOf("landmark", canon.Func(func(c *canon.Codec) {
+		t.Roster.Hash.Code(c)
+		canon.U64(c, &t.Since.Height)
+		canon.U64(c, &t.Since.Position)
+		t.Since.Header.Code(c)
+		if !t.AsOf.IsZero() {
+			canon.U64(c, new(t.AsOf.Unix()))
+		}
+	}))
+	return a
+}
+
+// With returns the trust that an anchor adds to t.
+func (t Trust) With(scheme keys.Scheme, a *Anchor) (Trust, error) {
+	roster, err := t.Roster.Retrace(scheme, a.Amendments)
+	if err != nil {
+		return t, err
+	}
+	given := Trust{roster, a.Since, a.AsOf}
+	if bare := a.Sum.IsZero() && a.Since == (Mark{}) && a.AsOf.IsZero(); !bare && given.Anchor().Sum != a.Sum {
+		return t, errors.New("it is damaged, or of another network")
+	}
+	return t.Join(given)
+}
+
+// WithJSON is With for the text of an anchor. A validator's /plan is one. A receipt will do too, as of its time.
+func (t Trust) WithJSON(scheme keys.Scheme, text []byte) (Trust, error) {
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(text, &fields); err != nil {
+		return t, err
+	}
+	switch {
+	case fields["proof"] != nil:
+		var r Receipt
+		if err := json.Unmarshal(text, &r); err != nil {
+			return t, err
+		}
+		sealer, err := r.Sealer(scheme, t.Roster)
+		if err != nil {
+			return t, err
+		}
+		return t.Join(TrustHeader(&r.Proof.Header, sealer, time.Unix(0, r.Time)))
+	case fields["amendments"] != nil:
+		var a Anchor
+		if err := json.Unmarshal(text, &a); err != nil {
+			return t, err
+		}
+		return t.With(scheme, &a)
+	}
+	return t, errors.New("it is neither an anchor nor a receipt")
+}
