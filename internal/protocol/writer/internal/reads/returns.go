@@ -18,10 +18,10 @@ const maxListedReturns = 1 << 21
 type returnList struct {
 	byPayment map[uint64][]env.Return // in no order
 	size      int
-	top       env.Mark
+	top       proof.Mark
 	down      *follow.Review // nil until the first read
 	up        *follow.Review // if not nil, it reads from nextTop down to top
-	nextTop   env.Mark
+	nextTop   proof.Mark
 }
 
 // Returns asks for the posted transfers after a position that name an earlier one in Returns. The reply is complete at least up to through.
