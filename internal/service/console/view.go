@@ -71,7 +71,7 @@ type laggard struct {
 func (p *picture) view(now time.Time) *view {
 	v := &view{
 		Cycles: p.grid.snapshot(), Moved: append([]move{}, p.moved...), Samples: append([]sample{}, p.samples...),
-		Health: slices.Repeat([]health{unknown}, len(p.roster.Validators)), Laggards: []laggard{},
+		Health: slices.Repeat([]health{unknown}, len(p.roster.Validators)), Laggards: []laggard{}, Gateways: p.gateways,
 	}
 	g, n, h := p.roster.Genesis, &v.Network, &v.Head
 	n.Name, n.Hash, n.EpochRounds = g.Name, p.roster.Network, g.Params.EpochRounds
