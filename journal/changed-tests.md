@@ -5,6 +5,11 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 | Test | Change | Why |
 |---|---|---|
 | `TestReceiptsAndBlocksFromMemoryAndDisk` | The payee no longer gets the receipt of the payer's generation. An auditor does | That was the leak |
+| The gateway's `access_test.go` | An audit with a processor's key must exit with 2, where it was 1 | A key of the wrong role is a refused configuration |
+| The gateway's `old_holds_long_test.go` | It resolves `Link` against its request | The link is relative now |
+| Two TypeScript tests with a `fetch` of their own | Their made-up gateways have `https://` | A token is not sent in the clear |
+| `TestUnitsRestartAfterACrash` | It also requires `Restart=always`, with no limit on starts | systemd takes some fatal signals for a clean end |
+| The client's examples | They load genesis and the key with public calls | They could not be run elsewhere |
 | The writer's test world | It serves receipts with the validator's own function | So that it refuses strangers as validators do |
 | `TestInstantPayments`, its lies | The noisy reference has U+0001 for NUL | A gateway refuses NUL. `TestAProcessorThatBypassesItsGateway` logs one, and delivers it |
 | `TestOnlyNewBlocksOfACurrentValidatorShowWhereTheLogEnds` | With both clocks fast, the console must say that it does not know. That case was an expected failure | It has the same inputs as "catching up", which needed the opposite answer |
