@@ -34,7 +34,8 @@ While the trusted roster has outlived the log's, the validator takes no part in 
 - Checking a receipt from the verifier's own roster skipped the amendments that it had. A liar could then have given a gateway a receipt that no third party could verify. `TestAReceiptNeedsEvenTheAmendmentsThatItsVerifierHas`.
 - The audit of a file returned before its last check. The new test of thieves' files caught it.
 
-**What is left.** A saved receipt whose signers have since been replaced cannot be told from a forgery by any anchor of bounded size that is made without the receipt: a header names only its parent. It needs the log's hash, or its gateway.
+**What is left.** A saved receipt whose signers have since been replaced cannot be told from a forgery by any anchor of bounded size that is made without the receipt: a header names only its parent. It needs the log's hash, its gateway, or a list of all old headers.
+The amended fixture of c7b185c showed that: its first receipt would have stopped verifying on its fifteenth day. So `anchor --headers` saves that list, and `dev` keeps it. It takes 32 bytes a block, which by calculation is 7 GB a year at seven blocks a second.
 With a root of all earlier headers in each header, a gateway can issue it again under a present seal.
 
 The writer's survey and the validator's weighing of rival rosters stay. The assumption does not need them, but they catch a theft within the period if one honest validator answers, and that is what mends the grown fleet for a verifier with only genesis.

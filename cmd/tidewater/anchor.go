@@ -27,6 +27,9 @@ type anchorCommand struct {
 	Genesis string `default:"genesis.json" placeholder:"FILE" help:"The network's genesis."`
 	Status  string `placeholder:"URL" help:"The status port of a validator that you trust."`
 	From    string `placeholder:"FILE" help:"An anchor or a receipt that you trust, such as your own gateway's /v1/anchor."`
+	// Headers lets every old receipt and export verify offline. It is off since the validator must read its whole log for it.
+	// Turn it on once validators have been replaced, if you verify older records. See journal/trust-period.md.
+	Headers bool   `help:"With --status, also save the hashes of the headers that former fleets have sealed, so that their receipts and exports verify."`
 	Vouch   bool   `help:"Date the roster now, on your own word that it has not been replaced. This is for a network in which no validator runs."`
 	Out     string `placeholder:"FILE" help:"Where to write it (default: the path of genesis and \".anchor\")."`
 }
@@ -34,8 +37,13 @@ type anchorCommand struct {
 func (c *anchorCommand) Run(ctx context.Context, out *output) error {
 	if c.Status == "" && c.From == "" && !c.Vouch {
 		return usagef("give --status, --from or --vouch")
+	} else if c.Headers && c.Status == "" {
+		return usagef("--headers needs --status")
 	}
 	trust, err := c.save(ctx)
+	if err == nil && c.Headers {
+		err = anchors.HeadersBeside(c.Genesis).Extend(trust, node.HeadersOf(ctx, c.Status))
+	}
 	if err != nil {
 		return err
 	}

@@ -95,10 +95,11 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
+	headers := anchors.HeadersBeside(genesisFile)
 	o := audit.Options{
-		Genesis: genesis, LogHash: c.LogHash, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
+		Genesis: genesis, LogHash: c.LogHash, Listed: headers.Has, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
 		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Raw: c.Raw},
-		Spare:    append(redirected(), genesisFile, anchors.Beside(genesisFile), keyFile),
+		Spare:    append(redirected(), genesisFile, anchors.Beside(genesisFile), string(headers), keyFile),
 		Progress: auditProgress(),
 	}
 	if c.Follow {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -68,17 +69,18 @@ func (c *verifyCommand) check(all, offline proof.Trust) (r *proof.Receipt, logHa
 	if (errors.Is(err, proof.ErrUnconfirmed) || errors.Is(err, proof.ErrExpired)) && c.anchorHas(&r.Proof.Header) {
 		err = nil
 	} else if errors.Is(err, proof.ErrUnconfirmed) {
-		err = fmt.Errorf("%w; give --log-hash from `tidewater audit --until %d`, or --anchor with your own gateway's receipt of that position", err, r.Position)
+		err = fmt.Errorf("%w; run `tidewater anchor --headers`, or give --log-hash from `tidewater audit --until %d`, "+
+			"or --anchor with your own gateway's receipt of that position", err, r.Position)
 	} else if errors.Is(err, proof.ErrExpired) {
 		err = fmt.Errorf("unconfirmed: %w", err)
 	}
 	return r, logHash, err
 }
 
-// anchorHas reports whether the anchor is a receipt under the same header.
+// anchorHas reports whether the header is listed beside genesis, or the anchor is a receipt under it.
 func (c *verifyCommand) anchorHas(h *proof.Header) bool {
 	known, err := readReceipt(c.Anchor)
-	return err == nil && known.Proof.Header == *h
+	return err == nil && known.Proof.Header == *h || anchors.HeadersBeside(c.Genesis).Has(h)
 }
 
 func readReceipt(path string) (*proof.Receipt, error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -17,33 +18,49 @@ func (d Dir) Trust(genesis *ledger.Genesis) proof.Trust {
 	return trust
 }
 
-// keepAnchor keeps the anchor beside genesis recent, from the validators' own, until ctx ends.
-//
-// It first vouches for the roster. All validators are in this folder, so that cannot have changed while none of them ran.
-func (l *Local) keepAnchor(ctx context.Context) error {
-	trust, path := l.Dir.Trust(l.Genesis), anchors.Beside(l.Dir.Genesis())
-	learn := func(turn int) {
-		key := l.Dir.ValidatorKey(ledger.ValidatorID(turn % len(l.Genesis.Validators)))
-		trust, _ = anchors.Read(trust, config.RosterFileOf(key)) // another validator's will do
-	}
-	for id := range l.Genesis.Validators {
-		learn(id)
+// withAnchorOf adds a validator's own anchor, if that can be read. Another's will do otherwise.
+func (d Dir) withAnchorOf(id ledger.ValidatorID, trust proof.Trust) proof.Trust {
+	trust, _ = anchors.Read(trust, config.RosterFileOf(d.ValidatorKey(id)))
+	return trust
+}
+
+// vouch dates the roster now. All validators are in this folder, so it cannot have changed while none of them ran.
+func (l *Local) vouch() error {
+	trust := l.Dir.Trust(l.Genesis)
+	for _, v := range l.Validators {
+		trust = l.Dir.withAnchorOf(v.ID, trust)
 	}
 	trust.AsOf = time.Now()
-	if err := anchors.Write(path, trust); err != nil {
-		return err
+	return anchors.Write(anchors.Beside(l.Dir.Genesis()), trust)
+}
+
+// headersWait is how long one validator is asked for headers before the next has its turn.
+const headersWait = 3 * time.Second
+
+// keepAnchor renews the anchor and the headers beside genesis from one validator after another: at once, and then until Stop.
+func (l *Local) keepAnchor() {
+	ctx, cancel := context.WithCancel(context.Background())
+	l.endRenewal = cancel
+	trust, fleet := l.Dir.Trust(l.Genesis), append([]Validator{}, l.Validators...)
+	keeper := anchors.Keeper{Path: anchors.Beside(l.Dir.Genesis()), Log: slog.New(slog.NewTextHandler(l.progress, nil))}
+	renew := func(v Validator) error {
+		trust = l.Dir.withAnchorOf(v.ID, trust)
+		defer keeper.Keep(trust)
+		asking, cancel := context.WithTimeout(ctx, headersWait)
+		defer cancel()
+		return anchors.HeadersBeside(l.Dir.Genesis()).Extend(trust, node.HeadersOf(asking, v.StatusURL))
+	}
+	for _, v := range fleet {
+		_ = renew(v) // it may be down, or have pruned
 	}
 	l.renewing.Go(func() {
-		keeper := anchors.Keeper{Path: path, Log: slog.New(slog.NewTextHandler(l.progress, nil))}
 		for turn, ticks := 0, time.Tick(min(time.Second, trust.SaveEvery())); ; turn++ {
 			select {
 			case <-ticks:
-				learn(turn)
-				keeper.Keep(trust)
+				_ = renew(fleet[turn%len(fleet)])
 			case <-ctx.Done():
 				return
 			}
 		}
 	})
-	return nil
 }

@@ -95,9 +95,7 @@ func (l *Local) start(ctx context.Context, options Options) error {
 	if err := l.endLeftovers(); err != nil {
 		return err
 	}
-	var renewal context.Context
-	renewal, l.endRenewal = context.WithCancel(context.Background())
-	if err := l.keepAnchor(renewal); err != nil {
+	if err := l.vouch(); err != nil {
 		return err
 	}
 	for i := range l.Validators {
@@ -108,6 +106,7 @@ func (l *Local) start(ctx context.Context, options Options) error {
 	if err := l.awaitValidators(ctx); err != nil {
 		return err
 	}
+	l.keepAnchor()
 	if err := l.startServices(ctx); err != nil {
 		return err
 	}

@@ -111,6 +111,7 @@ func (n *node) routes() http.Handler {
 	mux.Handle("GET /plan", rationed(pages, n.show(func() (any, error) { return n.feed.latest().plan(), nil })))
 	mux.Handle("GET /evidence", rationed(pages, n.show(func() (any, error) { return n.evidence.all(n.feed.latest().books.Roster) })))
 	mux.Handle("GET /blocks", rationed(pages, http.HandlerFunc(n.showBlocks)))
+	mux.Handle("GET /headers", n.showHeaders())
 	mux.HandleFunc("GET /debug/pprof/", local(pprof.Index))
 	mux.HandleFunc("GET /debug/pprof/profile", local(pprof.Profile))
 	mux.HandleFunc("GET /debug/pprof/trace", local(pprof.Trace))

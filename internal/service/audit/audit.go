@@ -36,6 +36,8 @@ type Options struct {
 	Trust proof.Trust
 	// LogHash, if not nil, takes the place of Trust: it is the hash of the true log up to where the audit ends.
 	LogHash *canon.Hash
+	// Listed, if not nil, reports whether a header is known to be of the log, whoever sealed it.
+	Listed func(*proof.Header) bool
 	// Sources are copies of the log, which must all agree.
 	Sources []Source
 	// Until, if not nil, is the position to stop at. Otherwise the audit stops at a height that the

@@ -88,7 +88,7 @@ func (a *auditor) checkPresent(ctx context.Context) error {
 // checkFiles is checkPresent with nobody to ask. A file that goes on beyond the last block may lead to the trusted roster.
 func (a *auditor) checkFiles(ctx context.Context, last *proof.Sealed) error {
 	verdict := a.Trust.Confirms(last, chain.RosterOf(a.state.Roster(), &last.Header), a.opened)
-	if verdict == nil {
+	if verdict == nil || a.Listed != nil && a.Listed(&last.Header) {
 		return nil
 	} else if !errors.Is(verdict, proof.ErrUnconfirmed) {
 		return fmt.Errorf("%w: block %d: %w; %s", ErrTwoLogs, last.Header.Height, verdict, discard)
@@ -101,7 +101,8 @@ func (a *auditor) checkFiles(ctx context.Context, last *proof.Sealed) error {
 			return err
 		}
 	}
-	return fmt.Errorf("block %d is %w; give --log-hash from an audit of the present fleet with --until %d, or compare the two with --validator",
+	return fmt.Errorf("block %d is %w; run `tidewater anchor --headers`, give --log-hash from an audit of the present fleet with --until %d, "+
+		"or compare the two with --validator",
 		last.Header.Height, verdict, a.report.Position)
 }
 

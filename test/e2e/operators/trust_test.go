@@ -106,6 +106,10 @@ func TestALostDiskAfterEveryFounderHasGone(t *testing.T) {
 			t.Parallel()
 			c, _ := startMovers(t, "--checkpoint-epochs", checkpointEpochs)
 			c.ports = freePorts(t, 8)
+			c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
+			receipt, raw := c.path("receipt.json"), c.path("raw")
+			check(t, os.WriteFile(receipt, c.receipt(2), 0o600))
+			c.Run("audit", "--raw", raw).Must(t)
 			for id := ledger.ValidatorID(4); id < 8; id++ {
 				old, name := c.Genesis.Validators[id-4], fmt.Sprint("heir", id)
 				key, file := c.keygen(old.Operator, "validator", name, "--region", old.Region, "--address", c.port())
@@ -126,6 +130,18 @@ func TestALostDiskAfterEveryFounderHasGone(t *testing.T) {
 			c.Kill(&c.Validators[5].Process) // so that the log needs its vote
 			c.Run("transfer", "0:1", "1:1", "1", "--wait", "2m").Must(t)
 			c.Run("audit", "--validator", "4").Must(t)
+
+			// Only the list of headers shows that the founders' records are true.
+			alone := c.genesisAlone()
+			for code, flags := range [][]string{0: {"--headers"}, 1: nil} {
+				check(t, os.RemoveAll(alone+".headers"))
+				e2e.Run(t, append([]string{"anchor", "--genesis", alone, "--status", c.Validators[6].StatusURL}, flags...)...).Must(t)
+				for _, args := range [][]string{{"verify", receipt}, {"audit", "--file", raw}} {
+					if r := e2e.Run(t, append(args, "--genesis", alone, "--anchor", alone+".anchor")...); r.Code != code {
+						t.Errorf("%v, after anchor %v: %+v", args, flags, r)
+					}
+				}
+			}
 		})
 	}
 }

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+)
+
+// headersRead ends an answer of /headers once its blocks come to so many bytes.
+const headersRead = 4 << 20
+
+// showHeaders serves /headers?from=H: the hashes of the next headers. That reads their blocks, so all callers together get a quarter of one thread.
+func (n *node) showHeaders() http.HandlerFunc {
+	var turn sync.Mutex
+	return func(w http.ResponseWriter, r *http.Request) {
+		from, err := strconv.ParseUint(r.FormValue("from"), 10, 64)
+		if err != nil || from == 0 {
+			http.Error(w, "from must be a height", http.StatusBadRequest)
+			return
+		}
+		n.show(func() (any, error) {
+			turn.Lock()
+			defer func(began time.Time) { time.AfterFunc(3*time.Since(began), turn.Unlock) }(time.Now())
+			return n.headersFrom(r.Context(), from)
+		})(w, r)
+	}
+}
+
+func (n *node) headersFrom(ctx context.Context, height uint64) (hashes []canon.Hash, err error) {
+	h := n.feed.latest()
+	if h.trust.Roster.Hash != h.books.Roster.Hash {
+		return nil, errNotCurrent
+	}
+	for size := 0; size < headersRead && height <= h.height && ctx.Err() == nil; height++ {
+		b, err := overlay{n.store, h}.Block(height)
+		if err != nil && len(hashes) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		hashes, size = append(hashes, b.Header.Hash()), size+catchup.BlockSize(b)
+	}
+	return hashes, nil
+}
+
+// HeadersOf returns what asks a validator's status port for one or more hashes of headers.
+func HeadersOf(ctx context.Context, url string) func(from uint64) ([]canon.Hash, error) {
+	return func(from uint64) (hashes []canon.Hash, err error) {
+		if err = Get(ctx, url, fmt.Sprint("/headers?from=", from), &hashes); err == nil && len(hashes) == 0 {
+			err = errors.New("the validator's log ends before the anchor")
+		}
+		return hashes, err
+	}
+}
