@@ -61,3 +61,20 @@ A second tester had 16 readers ask for receipts through a rolling restart by SIG
 **A further bug of the second fix.** A fresh seed of the simulator found it: `narrow-link`, 920000083. A partition lost the request or the answer at every validator, and no link was heard to break, so the read waited out its 30 s.
 A read that can ask nobody new now repeats one request after 20 s. Repeating after 10 s made slow validators work twice, which an earlier test refused. `TestAReceiptComesAlthoughEveryAnswerWasLost` fails without that, and the seed passes. It costs at most one more
 request for a receipt. It was not shown on real processes, where a connection loses nothing unless it breaks. An independent tester got its receipts after kills and freezes, and only read this case.
+
+**The second fix was slow over long links.** With a round trip of 600 ms, each case of `TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon` took 99 to 111 s of its 120, where 19 s are possible. A read that
+is unanswered after 200 ms asks another validator too, so four validators' windows held only about six different receipts.
+
+| Option | Each case took | Verdict |
+|---|---|---|
+| A window of 32 | 24 to 26 s | One token puts 32 large blocks ahead of another's request, at every validator |
+| A window in bytes | Not built | Nobody knows a block's size before asking, and its cost depends on the validator's quota |
+| A validator may have as many requests as it has given receipts in the last second | 29 to 32 s, and 57 s for returns | The window grows slowly |
+| The same, in the last 1.6 s | 26 to 32 s, and 44 s for returns | Chosen |
+
+The last two rows were measured on cores that the simulator kept busy. Only receipts that verify count, and at most 64. Each line still has its own four places at every validator.
+
+A token could earn that room with small blocks and spend it on large ones. In simulated time this swamped three or four of four validators. So only one validator at a time may have requests beyond a line's four.
+`TestReceiptsFillALongLink` fails with the old window, and `TestRoomThatSmallBlocksHaveEarnedHoldsUpNoOtherLine` without the last rule. The earlier tests are unchanged.
+
+**Its cost.** If that one validator is the only one that can give a block, another token waits there for about 1.6 s under a steady flood, and for up to 64 large blocks after such a change of size.

@@ -36,3 +36,5 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 - `TestAFormerFleetCannotForgeAReceiptOfItsOwnTime` no longer verifies a receipt after two new keys, since that would depend on today's date. The same case is in TypeScript with a fixed clock, and in `proof`.
 - `TestAnAuditFromGenesisAfterEveryFounderHasANewKey` uses a copy of genesis, since `dev` keeps an anchor beside its own.
 - Tests of a genesis without a date vouch for it.
+- The simulator's long tests call `t.Parallel`, and the harness admits a network for every 1.5 cores, to shorten the checks.
+- The former keys of the black-box scenarios `retired` and `only-thief` get a copy of genesis, away from the true anchor.

@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import shutil
 import socket
 import subprocess
 import time
@@ -43,7 +44,8 @@ def only_thief(r):
         each(r.all, Process.backup)
     for v in r.all[1:]:
         http = f"127.0.0.1:{net.free_port()}"
-        ghosts.append(Process(net, "former-" + v.name, dict(command=v.command + [f"--set=data_dir={v.data}.old", f"--set=roster_file={v.data}.roster.json", f"--set=http={http}"],
+        genesis = shutil.copy(os.path.join(net.dir, "genesis.json"), v.data + ".genesis.json")  # away from the true anchor
+        ghosts.append(Process(net, "former-" + v.name, dict(command=v.command + [f"--set=genesis={genesis}", f"--set=data_dir={v.data}.old", f"--set=roster_file={v.data}.roster.json", f"--set=http={http}"],
                                                            data_dir=v.data + ".old", status_url=f"http://{http}/status", env=["GOMAXPROCS=1"])))
         net.processes.remove(ghosts[-1])
     with r.fault("re-key three of four, whose old keys then seal another log", "O7", "B8"):
