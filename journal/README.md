@@ -79,6 +79,8 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [An unusable token file](unusable-token-file.md): it admits nobody, and the file is changed in place.
 - [Checking the returns that arrive](checked-returns.md): one rule in the client, judged when an event is shown.
 - [Memos are encrypted by default](encrypted-memos.md): in the client, with the same bytes for a retry.
+- [Every element of a message is obeyed, carried or refused](every-element.md): one table says what is taken, and a memo grows without a new version.
+- [A payee declares its settlement accounts](settlement-accounts.md): its gateway refuses a customer's payment through any other.
 - [The TypeScript package](typescript.md): generated types, retries of the same bytes, and a verifier that shares no code.
 - [Receipts only for their parties](receipts-for-parties.md): a validator proves a refusal with the asker's own update.
 - [Exports that outlast a kill](whole-exports.md): a pipe gets only whole records, and balances are renamed into place.
@@ -206,7 +208,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S5a: memos were encrypted to a key that had been replaced](bug-s5a-former-memo-key.md): only the present key is used.
 - [S6: holds that lapse filled a payee's gateway](bug-s6-lapsed-holds.md): the tail is bounded in bytes too.
 - [S6a: a message that could not read the history took a core](bug-s6a-waiting-without-a-pause.md): it pauses.
-- [S6b: one payer's holds delay every message to a payee (open)](bug-s6b-one-payer-delays-all-messages.md): following events is a way round it, up to a point.
+- [S6b: one payer's holds delay every message to a payee](bug-s6b-one-payer-delays-all-messages.md): with a cursor, payers take turns.
 - [S7: TLS key updates, and questions about holdings, stalled validators](bug-s7-key-updates-and-questions.md): quotas saw only frames, and only those of clients.
 - [S8: keys that end or slow every audit](bug-s8-keys-that-slow-an-audit.md): a repeat is reported, and no processor can choose where its keys are filed.
 - [S9: one silent payee stopped a payer's holds to everyone](bug-s9-silent-payee.md): it can take half at most.
@@ -238,7 +240,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W3a: a validator on another's folder voted twice](bug-w3a-another-validators-folder.md): a folder now names its validator.
 - [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
 - [W4h: a copy of a message was told `PDNG` too soon](bug-w4h-a-copy-pending-too-soon.md): it waits for the history to have the first.
-- [W4p: a message that is sent again after a lost key stays pending (open)](bug-w4p-pending-after-a-lost-key.md): mended where a copy of the key is left, or nothing was paid; the rest has no fix.
+- [W4p: a message that is sent again after a lost key stays pending (a limit)](bug-w4p-pending-after-a-lost-key.md): mended where a copy of the key is left, or nothing was paid; the rest has no fix.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
 - [W5c: after a blackout, the console said that the ledger was empty](bug-w5c-console-after-a-blackout.md): validators show their last blocks, and only a current one says where the log ends. Where it cannot tell, it says so.

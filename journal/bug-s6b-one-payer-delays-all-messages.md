@@ -1,4 +1,4 @@
-# S6b: one payer's holds delay every message to a payee (open)
+# S6b: one payer's holds delay every message to a payee
 
 Date: 2027-01-06. Commit: 1704130. Status: current.
 
@@ -7,7 +7,7 @@ instant payments lapsed behind them. An independent tester of the clients found 
 
 **Cause.** A payee has one position for all payers, and gets one message for each request. A payer's quota is a hundred times what that carries.
 
-**It is open.** These were considered, and none was built:
+**Considered first,** and not built:
 
 - Passing over holds that have lapsed. Longer holds, or plain transfers of a cent, do the same harm, and what a position delivers would depend on when it is asked.
 - A position for each payer. It needs a new parameter and a new loop at every payee, and each of sixty loops would read the whole flood.
@@ -18,7 +18,9 @@ beyond the flood. If that is the payment's own, the payee never asks for what ca
 The gateway would then keep a record for each reader, which a standby lacks, and a payee that crashed before it had handled a message would never get it again. So a fix changes what every payee sends, as the last two
 options do. Charging payers for what a payee has not fetched would be a new rule of execution, and validators do not know what is fetched.
 
-**A way round.** The payee follows `/v1/events`, and fetches only the messages that it chooses. Under the same flood, such a payee in Python read about 50,000 events a second, and in one run the two honest
-payments were accepted after 10 s and 0.7 s. A faster flood would outrun that too.
+**Fix.** The payee keeps the record, as a cursor: how far the log has been searched, and a position for each payer with a backlog, in the order of their turns. One loop serves all payers, the gateway keeps nothing, and
+the history needs no new index. Each request first searches up to 131,072 further events for new payers. So a payment behind a flood of 800,000 comes after at most seven of those, and behind 1,000 after one.
 
-**Test.** `TestOnePayersHoldsDoNotDelayAnothersMessage`, on real processes, is expected to fail.
+**Cost.** A payee must send `cursor` in place of `after`, which stays as it was for the reason above. Each payer's queue reads the events between its own messages again. The rate under a flood on real processes was not measured.
+
+**Tests.** `TestOnePayersHoldsDoNotDelayAnothersMessage`, on real processes, and `TestEachMessageComesOnceAndInItsPayersOrder`.

@@ -1,6 +1,6 @@
 # W11a: a camt.053 left out open holds, or had a payment twice
 
-Date: 2027-01-06. Commit: d7805bf. Status: current.
+Date: 2027-01-06. Commit: d7805bf. Status: superseded by [Every element of a message is obeyed, carried or refused](every-element.md).
 
 **How it showed.** An independent tester of ISO 20022 found three cases, with no fault. The balances and the booked entries were right in each.
 

@@ -1,4 +1,4 @@
-# W4p: a message that is sent again after a lost key stays pending (open)
+# W4p: a message that is sent again after a lost key stays pending (a limit)
 
 Date: 2027-01-06. Commit: 1704130. Status: current.
 
@@ -35,7 +35,7 @@ If it cannot, either final status is wrong in one of them. The same goes for an 
 | None, but a shorter hash in clear | It still narrows the guesses, and sometimes gives a false `ACSC` |
 
 **Tests.** `TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced`, on real processes, with the former key and without. It fails without either part. The rest is the part "an unreadable memo" of `TestInstantPayments`,
-whose "a final status" is expected to fail. `TestAMemoConfirmsNoGuessOfItsDetails` fails with the hash.
+which requires the answer to name `--former-key-file`, and to say that sending again will not help. `TestAMemoConfirmsNoGuessOfItsDetails` fails with the hash.
 
 **Cost.** One flag, and a file that must be kept secret. A memo that no key reads is tried once more for each former key.
 

@@ -38,3 +38,7 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 - Tests of a genesis without a date vouch for it.
 - The simulator's long tests call `t.Parallel`, and the harness admits a network for every 1.5 cores, to shorten the checks.
 - The former keys of the black-box scenarios `retired` and `only-thief` get a copy of genesis, away from the true anchor.
+| `TestInstantPayments`, `TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced`, the black-box scripts | They expect `AG09` for `NOOR` | The standard has no such reason of a status |
+| `TestInstantPayments`, its statements; `TestMessagesFollowThePublishedSchemas` | They expect no `PDNG` entry | A camt.053 has only booked entries |
+| `TestInstantPayments`, an unreadable memo | The expected failure "a final status" is gone. The answer must give its advice | No final status can be true, so it is a limit |
+| `TestOnePayersHoldsDoNotDelayAnothersMessage` | It fetches by `cursor`, allows one other message first in place of 100, and requires all 1,001 | One position cannot say what has been delivered out of order |

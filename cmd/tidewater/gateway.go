@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -38,6 +39,10 @@ type gatewayCommand struct {
 	// an amendment has replaced your key, if you use ISO 20022 and have a copy. See journal/bug-w4p-pending-after-a-lost-key.md.
 	FormerKeyFile []string `sep:"none" placeholder:"FILE" help:"A key that an amendment has replaced, with which to read older memos of ISO 20022. It can be repeated."`
 
+	// A bank that keeps its customers' accounts itself is paid for them on these. There are none by default, since a payer could
+	// otherwise have a customer credited for money that went to any other account. See journal/settlement-accounts.md.
+	SettlementAccount []messages.AccountRange `placeholder:"P:I[-J]" help:"An account of your own, or a range of them, that an ISO 20022 payment may name in CdtrAgtAcct. It can be repeated."`
+
 	// After an hour's load, a folder had 13 MiB with a horizon and 321 without (results/an-hour). With one of 5 s, a lost folder
 	// was rebuilt in about 0.5 s, against 3.5 to 4.0. It is off since it refuses undated keys, and forgets old results and events.
 	// Turn it on when the folder must be bounded, and all your keys are version 7 UUIDs. See journal/forgetting-keys.md.
@@ -56,6 +61,11 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	if c.Horizon != 0 && c.Horizon < writer.MinHorizon {
 		return usagef("--horizon must be at least %v", writer.MinHorizon)
+	}
+	for _, accounts := range c.SettlementAccount {
+		if accounts.First.Processor != c.Processor {
+			return usagef("--settlement-account %s is not an account of processor %d", accounts.First, c.Processor)
+		}
 	}
 	setup, err := c.setup()
 	if err != nil {
@@ -86,6 +96,7 @@ func (c *gatewayCommand) setup() (gateway.Config, error) {
 		AnchorFile: anchors.Beside(c.Genesis),
 		Pace:       diskindex.Pace{Records: c.SaveRecords, Interval: c.SaveEvery},
 		MaxPending: c.MaxPending, Logger: slog.Default(), FormerKeyFiles: c.FormerKeyFile,
+		SettlementAccounts: c.SettlementAccount,
 	}
 	var err error
 	if setup.RosterFile, err = c.rosterFile(c.KeyFile); err != nil {

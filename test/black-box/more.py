@@ -1134,8 +1134,8 @@ def iso(r):
     # Answers.
     delivered, told = s.offer(a, order(10, "iso-e", uetr=(u := new()), limit=3))
     for what, names in (("a wrong EndToEndId", "<OrgnlEndToEndId>iso-d0</OrgnlEndToEndId>" + by(u)), ("an unknown UETR", by(new()))):
-        expect("I2", s.send([b], pacs002(names, "ACSP"))[:2], ("RJCT", "NOOR"), "an answer with " + what)
-    expect("I2", s.send([a], pacs002(by(u), "ACSP"))[:2], ("RJCT", "NOOR"), "the payer accepts its own payment")
+        expect("I2", s.send([b], pacs002(names, "ACSP"))[:2], ("RJCT", "AG09"), "an answer with " + what)
+    expect("I2", s.send([a], pacs002(by(u), "ACSP"))[:2], ("RJCT", "AG09"), "the payer accepts its own payment")
     expect("I1 I9", told()[:2], ("RJCT", "AB05"), "an unanswered payment")
     expect("I2 I9", (s.reply([b], "iso-e", by(u), "ACSP")[:2], s.balance(b, 10), s.balance(a, 10)), (("RJCT", "AB05"), 1000, 1000), "a late acceptance")
     expect("I9", s.pay(order(10, "iso-f", uetr=new(), limit=-3600))[:2], ("RJCT", "TM01"), "a payment that was accepted an hour ago")
@@ -1189,7 +1189,7 @@ def iso(r):
         adds = all(len(b2) == 2 and b2[0][1] - sum(n for k, n in e if k == "BOOK") == b2[1][1] for b2, e in zip(balances, entries))
         dated = all(amount == 1000 for page in balances for _, amount, year in page if year < stamp(began)[:4])
         expect("I10", (kinds, balances[0][0][1], balances[-1][-1][1], sorted(x for e in entries for x in e), adds, dated),
-               (["OPBD"] + ["ITBD"] * (2 * len(pages) - 2) + ["CLBD"], 1000, 800, [("BOOK", 100), ("BOOK", 100), ("PDNG", 7)], True, True), f"a camt.053 with limit={limit}{period}")
+               (["OPBD"] + ["ITBD"] * (2 * len(pages) - 2) + ["CLBD"], 1000, 800, [("BOOK", 100), ("BOOK", 100)], True, True), f"a camt.053 with limit={limit}{period}")
     s.reply([b], "iso-l3", by(u), "RJCT")
     told()
     short = s.c.of[2][1]
@@ -1320,7 +1320,7 @@ def iso_hostile(r):
         s.note(f"an answer by {name}: {alone}; against another's UETR: {mixed}")
         if name != "ClrSysRef":
             s.claim("I2", alone[0] == "ACSC", f"a pacs.002 that names an open payment by {name} got {alone}, and the payer {told_one()}")
-            s.claim("I2", mixed[:2] == ("RJCT", "NOOR"), f"a pacs.002 whose {name} names one payment and whose UETR names another got {mixed}; the second payer got {told_two()}")
+            s.claim("I2", mixed[:2] == ("RJCT", "AG09"), f"a pacs.002 whose {name} names one payment and whose UETR names another got {mixed}; the second payer got {told_two()}")
 
     # Only pay.
     token = r.net.tool("token", "add", "pay", "--scopes", "pay", "--token-file", b.flag("--token-file")).stdout.strip()

@@ -34,7 +34,7 @@ var layers = [][]string{
 	{gateway + "api", gateway + "history", gateway + "iso20022", gateway + "tokens"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
-	{"internal/lab/testdisk", "internal/runtime/hsm", "internal/runtime/escape"},
+	{"internal/lab/testdisk", "internal/lab/published", "internal/runtime/hsm", "internal/runtime/escape"},
 	{"internal/runtime/anchors", "internal/runtime/certificate", "internal/runtime/dial", "internal/runtime/logsink"},
 	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/disk", "internal/runtime/format", "internal/runtime/release", "internal/lab/harm", "internal/lab/expected"},
 	// From here down, all but keys is pure.
@@ -51,7 +51,7 @@ var layers = [][]string{
 }
 
 // forTests must not be part of the program that handles money.
-var forTests = []string{"internal/lab/testdisk", "internal/lab/sim", "internal/lab/liar", "internal/lab/testnet", "internal/lab/harm", "internal/lab/expected", "test/e2e"}
+var forTests = []string{"internal/lab/testdisk", "internal/lab/published", "internal/lab/sim", "internal/lab/liar", "internal/lab/testnet", "internal/lab/harm", "internal/lab/expected", "test/e2e"}
 
 // testPrograms are the only other packages that may import those.
 var testPrograms = []string{"cmd/tidewater-sim", "cmd/tidewater-liar", "test/check"}

@@ -203,6 +203,7 @@ func (d Dir) gateway(program string, p ledger.ProcessorID, address string) (Gate
 	return Gateway{Processor: p, URL: "http://" + address, Token: token, Process: Process{
 		DataDir: d.GatewayData(p), Log: d.log("gateway", int(p)),
 		Command: []string{program, "gateway", "--genesis", d.Genesis(), "--processor", strconv.Itoa(int(p)),
+			fmt.Sprintf("--settlement-account=%d:0-%d", p, ledger.MaxAccounts-1), // a trial's accounts have no other owner
 			"--key-file", d.ProcessorKey(p), "--token-file", d.GatewayGrants(p), "--data-dir", d.GatewayData(p), "--listen", address},
 	}}, err
 }

@@ -23,12 +23,6 @@ var failures = []failure{
 		reason: "S5b: a gateway with a new key and an empty folder must derive the same key, so anyone can",
 	},
 	{
-		test:   "TestOnePayersHoldsDoNotDelayAnothersMessage",
-		limit:  "100 other messages",
-		reason: "S6b: a payee has one position for all payers, and gets one message for each request",
-		varies: true,
-	},
-	{
 		test:   "TestTheLogGoesOnAfterClocksThatWereAllFast",
 		limit:  "3 blocks",
 		reason: "H10: a header's time must grow, and be near the voters' clocks",
@@ -43,19 +37,6 @@ var failures = []failure{
 		test:   "TestALoadFlowsOnANarrowerUplink/half",
 		limit:  "1 s",
 		reason: "H2u: a slot's certificates queue behind the next batch",
-	},
-
-	{
-		test:   "TestInstantPayments/at_once/an_unreadable_memo/a_final_status",
-		limit:  "ACSC or RJCT",
-		reason: "W4p: only the lost key could tell whether it is the same transaction",
-		varies: true,
-	},
-	{
-		test:   "TestMessagesFollowThePublishedSchemas/at_once/an_unreadable_memo/a_final_status",
-		limit:  "ACSC or RJCT",
-		reason: "W4p: only the lost key could tell whether it is the same transaction",
-		varies: true,
 	},
 
 	{

@@ -11,7 +11,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -36,7 +35,7 @@ func (b *banks) testTwoPaymentsNamed(t *testing.T) {
 		"a second amount":            named + `<OrgnlIntrBkSttlmAmt Ccy="TND">10</OrgnlIntrBkSttlmAmt><OrgnlTxRef><IntrBkSttlmAmt Ccy="TND">9</IntrBkSttlmAmt></OrgnlTxRef>`,
 		"a position that is not its": named + tag("OrgnlGrpInf", tag("OrgnlMsgId", fmt.Sprint("TIDEWATER-", position-1))),
 	} {
-		want(t, name, b.send(t, b.payee, pacs004(uuid.NewString()[:30], original, "1")).statuses(), "RJCT NOOR")
+		want(t, name, b.send(t, b.payee, pacs004(uuid.NewString()[:30], original, "1")).statuses(), "RJCT AG09")
 	}
 	agreeing := named + tag("RtrChain", account("CdtrAcct", "0:120")) + tag("OrgnlTxRef", account("CdtrAgtAcct", "1:120"))
 	want(t, "all of the same one", b.send(t, b.payee, pacs004("R-120", agreeing, "1")).statuses(), "ACSC")
@@ -52,7 +51,7 @@ func (b *banks) testAnswersByPosition(t *testing.T) {
 		other := tag("OrgnlUETR", uuid.NewString())
 		position := tag(name, b.begin(t, b.payer, pacs008(credit(122+i, tag("UETR", uuid.NewString()), "1", ""))))
 		itsOwn := tag(name, b.begin(t, b.payer, pacs008(credit(122+i, strings.ReplaceAll(other, "Orgnl", ""), "2", ""))))
-		want(t, name+" of one payment and the UETR of another", accept(other+position), "RJCT NOOR")
+		want(t, name+" of one payment and the UETR of another", accept(other+position), "RJCT AG09")
 		want(t, name+" alone", accept(position), "ACSC")
 		want(t, "the balances", b.balances(t, 122+i), "-3000 1000")
 		want(t, name+" and the UETR of the same", accept(other+itsOwn), "ACSC")
@@ -108,16 +107,18 @@ func (b *banks) testUnreadableMemo(t *testing.T) {
 	pay(t, b.payer, first)
 	want(t, "the first", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
 	second := pacs008(credit(135, tag("UETR", uetr), "1", "<RmtInf><Ustrd>April</Ustrd></RmtInf>"))
-	status := b.send(t, b.payer, second).statuses()
-	want(t, "what may be another payment", status, "PDNG NARR")
-	t.Run("a final status", func(t *testing.T) { expected.Require(t, !strings.HasPrefix(status, "PDNG"), "it is %s", status) })
+	report := b.send(t, b.payer, second)
+	want(t, "what may be another payment", report.statuses(), "PDNG NARR")
+	for _, advice := range []string{"will not help", "--former-key-file"} {
+		want(t, string(report), strings.Contains(string(report), advice), true)
+	}
 
 	// What the payee repeats from the memo may have been delivered, and the answer or the return been made, before the loss.
 	repeated := tag("OrgnlTxId", "T-135")
 	want(t, "an answer that repeats the memo", b.send(t, b.payee, pacs002(uetr, "ACSP", repeated)).statuses(), "PDNG NARR")
 	named := tag("OrgnlUETR", uetr) + repeated
 	want(t, "such a return", b.send(t, b.payee, pacs004("R-135", named, "1")).statuses(), "PDNG NARR")
-	want(t, "one that the log contradicts", b.send(t, b.payee, pacs004("R-135", named+tag("OrgnlEndToEndId", "E-1"), "1")).statuses(), "RJCT NOOR")
+	want(t, "one that the log contradicts", b.send(t, b.payee, pacs004("R-135", named+tag("OrgnlEndToEndId", "E-1"), "1")).statuses(), "RJCT AG09")
 	want(t, "the balances", b.balances(t, 135), "-1000 1000")
 }
 

@@ -18,7 +18,7 @@ func (b *banks) commit(t *testing.T, args ...string) (result api.Result) {
 	return result
 }
 
-// testHoldsInStatements requires that each payment is in a statement once, as it stood at the period's end.
+// testHoldsInStatements requires that a statement has the payments that were booked in its period, and no open hold.
 func (b *banks) testHoldsInStatements(t *testing.T) {
 	hold := func(account, amount string) api.Result {
 		return b.commit(t, "transfer", account, "1:160", amount, "--hold-until=1h")
@@ -45,7 +45,7 @@ func (b *banks) testHoldsInStatements(t *testing.T) {
 	first := hold("0:160", "1000")
 	b.commit(t, "transfer", "0:160", "1:160", "2000")
 	want(t, "a hold that is accepted between two pages", entries("0:160?limit=1", func() { end("accept", first) }),
-		"1.000 PDNG hold, 2.000 BOOK transfer")
+		"2.000 BOOK transfer")
 
 	hold("0:161", "1000")
 	during, refusedDuring, later := hold("0:161", "2000"), hold("0:161", "3000"), hold("0:161", "4000")
@@ -56,7 +56,7 @@ func (b *banks) testHoldsInStatements(t *testing.T) {
 	end("accept", later)
 	for _, limit := range []string{"1", "100"} {
 		want(t, "holds from before the period", entries("0:161?since="+since+"&before="+before+"&limit="+limit, func() {}),
-			"1.000 PDNG hold, 4.000 PDNG hold, 2.000 BOOK transfer, 5.000 PDNG hold")
+			"2.000 BOOK transfer")
 	}
 }
 

@@ -3,13 +3,13 @@
 package gateway_test
 
 import (
-	"bytes"
+	"cmp"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/google/uuid"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -28,20 +28,22 @@ func TestOnePayersHoldsDoNotDelayAnothersMessage(t *testing.T) {
 	position := b.begin(t, b.payer, pacs008(credit(1, tag("UETR", uetr), "1", "")))
 	b.receive(t, b.payee, position-1, uetr) // as a payee may that has the position from its events
 
-	others, after := 0, uint64(0)
-	e2e.Eventually(t, "the honest payment", func() bool {
-		for ; ; others++ {
-			message, at, err := b.payee.Receive(t.Context(), after, time.Second)
-			if err != nil || message == nil {
-				return false
-			}
-			if after = at; bytes.Contains(message, []byte(uetr)) {
-				return true
-			}
-		}
-	})
-	if others > len(junk) {
-		t.Fatalf("%d messages came for %d holds", others, len(junk))
+	others, cursor := 0, "0"
+	next := func() (message []byte) {
+		e2e.Eventually(t, "a message", func() bool {
+			answer, text := send(t, b.payee, "GET", messages+"?wait=1s&cursor="+cursor, nil)
+			cursor, message = cmp.Or(answer.Header.Get("Tidewater-Cursor"), cursor), text
+			return answer.StatusCode == http.StatusOK
+		})
+		return message
 	}
-	expected.Require(t, others <= 100, "the payee had to fetch %d other messages first", others)
+	seen := map[uint64]bool{}
+	for range len(junk) + 1 {
+		if seen[document(next()).position()] = true; !seen[position] {
+			others++
+		}
+	}
+	want(t, "the messages before the honest payment", others, 1)
+	want(t, "the different messages", len(seen), len(junk)+1)
+	refused(t, b.payee, "GET", messages+"?cursor=7-2", nil, api.InvalidParameter, "cursor")
 }

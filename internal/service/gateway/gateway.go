@@ -52,6 +52,8 @@ type Config struct {
 	KeyFile string
 	// FormerKeyFiles hold keys that amendments have replaced. They sign and encrypt nothing, and only read the memos of their time.
 	FormerKeyFiles []string
+	// SettlementAccounts are the processor's own, through which payments in ISO 20022 may reach customers whose accounts it keeps itself.
+	SettlementAccounts []messages.AccountRange
 	// TokenFile says who may call. The gateway takes up changes of it while it runs.
 	TokenFile string
 	DataDir   string
@@ -170,7 +172,7 @@ func (g *gateway) server(keyFile *rotation.KeyFile, keyring *memos.Keyring) *ser
 		Payments: pay,
 		Reads:    read,
 		Events:   &events.Service{View: g.view, Gate: g.gate},
-		Messages: messages.New(g.view, pay, keyring),
+		Messages: messages.New(g.view, pay, keyring, g.SettlementAccounts),
 		Rotation: &rotation.Service{View: g.view, KeyFile: keyFile},
 		Metrics:  g.metrics(registry, read),
 	}

@@ -61,6 +61,7 @@ func playInstantPayments(t *testing.T) [][]byte {
 			"an unreadable memo": b.testUnreadableMemo, "only pay": b.testOnlyPay, "dates of balances": b.testDatesOfBalances,
 			"exit codes": b.testExitCodes, "answers by position": b.testAnswersByPosition,
 			"holds in statements": b.testHoldsInStatements, "identifiers as they were": b.testIdentifiersAsTheyWere,
+			"nothing is dropped": b.testNothingIsDropped, "refused but logged": b.testRefusedButLogged, "rules of statements": b.testRulesOfStatements,
 		} {
 			parts.Go(func() { t.Run(name, test) })
 		}
@@ -68,6 +69,7 @@ func playInstantPayments(t *testing.T) [][]byte {
 	t.Run("commands", b.testCommands)
 	t.Run("an acceptance that fails", b.testAcceptanceThatFails)
 	t.Run("two gateways", b.testTwoGateways)
+	t.Run("settlement accounts", b.testSettlementAccounts)
 	t.Run("a new key and a lost disk", b.testNewKeyAndLostDisk)
 	t.Run("validators read nothing", b.testValidatorsReadNothing)
 	return b.written
@@ -241,7 +243,7 @@ func (b *banks) testRefusal(t *testing.T) {
 	payment := pacs008(credit(10, tag("UETR", uetr), "1", ""))
 	b.begin(t, b.payer, payment)
 	for _, c := range []*api.Caller{b.payer, b.meddler} {
-		want(t, "an answer by another than the payee", b.send(t, c, pacs002(uetr, "ACSP", "")).statuses(), "RJCT NOOR")
+		want(t, "an answer by another than the payee", b.send(t, c, pacs002(uetr, "ACSP", "")).statuses(), "RJCT AG09")
 	}
 	want(t, "a status that decides nothing", b.send(t, b.payee, pacs002(uetr, "PDNG", "")).statuses(), "PDNG")
 	b.send(t, b.payee, pacs002(uetr, "RJCT", "<StsRsnInf><Rsn><Cd>AC04</Cd></Rsn><AddtlInf>Ben has emigrated</AddtlInf></StsRsnInf>"))
@@ -354,7 +356,7 @@ func (b *banks) testReturns(t *testing.T) {
 		"another payer":   named + "<OrgnlTxRef><DbtrAcct><Id><Othr><Id>0:51</Id></Othr></Id></DbtrAcct></OrgnlTxRef>",
 		"an unknown UETR": tag("OrgnlUETR", uuid.NewString()) + tag("OrgnlClrSysRef", position),
 	} {
-		want(t, name, b.send(t, b.payee, pacs004("R-50", original, "1")).statuses(), "RJCT NOOR")
+		want(t, name, b.send(t, b.payee, pacs004("R-50", original, "1")).statuses(), "RJCT AG09")
 	}
 	var last document
 	for _, step := range [][3]string{
@@ -445,7 +447,7 @@ func (b *banks) testStatements(t *testing.T) {
 	want(t, "the balances", b.balances(t, 80), "-27000 7000")
 	const paid, returned = "10.000 DBIT BOOK transfer Ada Lovelace", "3.000 BOOK return"
 	want(t, "with an open hold", statement(b.payer, "0:80?since=1970-01-01"),
-		"OPBD 100.000 CLBD 93.000 "+paid+" "+returned+" 20.000 DBIT PDNG hold Ada Lovelace")
+		"OPBD 100.000 CLBD 93.000 "+paid+" "+returned)
 	b.send(t, b.payee, pacs002(uetr, "RJCT", ""))
 	want(t, "the balances", b.balances(t, 80), "-7000 7000")
 	want(t, "after its refusal", statement(b.payer, "0:80"), "OPBD 100.000 CLBD 93.000 "+paid+" "+returned)

@@ -116,7 +116,7 @@ func TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced(t *testing.T) {
 		{"one that was refused", unwanted, "RJCT MS03", "RJCT NARR"},
 		{"one without cover", pacs008(credit(1, tag("UETR", uuid.NewString()), "500", "")), "RJCT AM04", "RJCT NARR"},
 		{"an answer that repeats the memo", pacs002(in, "ACSP", tag("OrgnlTxId", "T-1")), "ACSC", "PDNG NARR"},
-		{"one that contradicts it", pacs002(in, "ACSP", tag("OrgnlTxId", "T-2")), "RJCT NOOR", "PDNG NARR"},
+		{"one that contradicts it", pacs002(in, "ACSP", tag("OrgnlTxId", "T-2")), "RJCT AG09", "PDNG NARR"},
 		{"a return", pacs004("R-1", tag("OrgnlUETR", in), "3"), "ACSC", "PDNG NARR"},
 	}
 	for _, c := range cases {

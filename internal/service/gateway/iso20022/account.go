@@ -65,6 +65,20 @@ func settlementAccount(transaction node, party string) ledger.Account {
 	return account
 }
 
+// checkAccounts refuses what a payment says of the ledger's accounts, and is not so.
+func (r *reader) checkAccounts(transaction node, e *ledger.Entry) {
+	settlement := r.header.at("SttlmInf/SttlmAcct")
+	if account, ours := accountOf(settlement); ours && account != e.From && account != e.To && *transaction.fault == nil {
+		settlement.failf("a payment is settled between %s and %s, which it names itself", e.From, e.To)
+	}
+	for _, name := range []string{"DbtrAcct", "DbtrAgtAcct", "CdtrAgtAcct", "CdtrAcct"} {
+		n := transaction.at(name)
+		if _, ours := accountOf(n); ours && n.child("Ccy") != nil && n.at("Ccy").word() != r.Currency.Code {
+			n.at("Ccy").rejectf(wrongCurrency, "this account is in %s", r.Currency.Code)
+		}
+	}
+}
+
 func accountElement(name string, a ledger.Account) *element {
 	return leaf(name+"/Id/Othr/Id", a.String())
 }

@@ -44,65 +44,105 @@ func (p *Payment) endToEnd() string {
 	return cmp.Or(p.Details.text("PmtId/EndToEndId"), notProvided)
 }
 
-// remittance shows the reference of a transfer that came with no details.
-func (p *Payment) remittance() *element {
-	if p.Details.root == nil {
-		return leaf("RmtInf/Ustrd", p.Reference)
-	}
-	return p.Details.at("RmtInf").element
-}
-
 // header is the same at every gateway and at every time, so a message that is fetched again can be told from a new one.
-func (p *Payment) header() *element {
-	return branch("GrpHdr", leaf("MsgId", deliveryPrefix+p.position()), leaf("CreDtTm", formatTime(logTime(p.Time))),
-		leaf("NbOfTxs", "1"), leaf("SttlmInf/SttlmMtd", "CLRG"))
+func (p *Payment) header(d *Details, t *elementType) *element {
+	header := d.as("GrpHdr", t)
+	header.take("PmtTpInf", "InstgAgt", "InstdAgt") // the transaction has them
+	header.fill(leaf("MsgId", deliveryPrefix+p.position()), leaf("CreDtTm", formatTime(logTime(p.Time))), leaf("NbOfTxs", "1"), assumed[0])
+	return header
 }
 
-// accounts returns the elements of a party's account and of its agent's. The ledger's account is always in one of them,
-// whatever the details say.
-func (p *Payment) accounts(party string, settled ledger.Account) (own, agents *element) {
-	stated := p.Details.at(party + "Acct")
-	switch account, ours := accountOf(stated); {
-	case !stated.present() || ours && (account != settled || *stated.fault != nil):
-		return accountElement(party+"Acct", settled), nil
-	case ours:
-		return stated.element, nil
+// showAccount sees to it that the ledger's account for a party is in its own account or its agent's, whatever the details say.
+func showAccount(e *element, party string, settled ledger.Account) {
+	n := node{element: e}.quiet()
+	if settlementAccount(n, party) == settled && *n.fault == nil {
+		return
 	}
-	return stated.element, accountElement(party+"AgtAcct", settled)
+	if _, ours := accountOf(n.at(party + "AgtAcct")); ours {
+		e.take(party + "AgtAcct")
+	}
+	stated := n.quiet().at(party + "Acct")
+	if _, ours := accountOf(stated); stated.present() && !ours {
+		party += "Agt"
+	}
+	e.take(party + "Acct")
+	e.add(accountElement(party+"Acct", settled))
+}
+
+// ThroughAgent reports whether a payment says that its account of the ledger is the payee bank's own, which is to credit a customer.
+func (p *Payment) ThroughAgent() bool {
+	_, ours := accountOf(p.Details.at("CdtrAcct"))
+	return !ours && (p.Details.at("CdtrAcct").present() || p.Details.at("CdtrAgtAcct").present())
+}
+
+// ShowOnlyTheLedgersAccount takes from a payment what it says of a customer's account, and notes that.
+func (p *Payment) ShowOnlyTheLedgersAccount() {
+	p.Details.root.take("CdtrAcct", "CdtrAgtAcct")
+	p.Details.root.add(leaf(layouts[CreditTransfer].note, "The sender named a customer's account, but paid no settlement account of yours."))
+}
+
+// unread tells the other party that a message lacks something.
+func (p *Payment) unread(f Family, d *Details) *element {
+	if !p.Unread && d.Empty() == p.Details.Empty() {
+		return nil
+	}
+	return leaf(layouts[f].note, "This came with a memo that the gateway cannot read, so it lacks any details that were there.")
 }
 
 // CreditTransfer returns the pacs.008 that tells a payee of a payment. A hold has SttlmTmReq/RjctTm, by which it must be
 // answered. A transfer that needed no answer has SttlmTmIndctn/CdtDtTm.
 func (s *Scheme) CreditTransfer(p *Payment) ([]byte, error) {
+	return deliver(CreditTransfer, &p.Details, func(d *Details) (header, transaction *element, err error) { return s.creditTransfer(p, d) })
+}
+
+// deliver writes a message with its details or, if their sender has made up ones that no edition takes, without them.
+func deliver(f Family, d *Details, build func(*Details) (header, transaction *element, err error)) ([]byte, error) {
+	for _, d := range []*Details{d, {}} {
+		header, transaction, err := build(d)
+		if err != nil {
+			return nil, err
+		}
+		if message := f.write(header, transaction); message != nil {
+			return message, nil
+		}
+	}
+	return nil, ErrTooLarge // nothing else of an entry can break the schema
+}
+
+func (s *Scheme) creditTransfer(p *Payment, d *Details) (header, e *element, err error) {
 	amount, _, err := s.Currency.format(p.Amount)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	d, day, timing := &p.Details, logTime(p.Time), leaf("SttlmTmIndctn/CdtDtTm", formatTime(logTime(p.Time)))
+	day, timing := logTime(p.Time), leaf("SttlmTmIndctn/CdtDtTm", formatTime(logTime(p.Time)))
 	if p.HoldUntil != 0 {
 		day = logTime(p.HoldUntil)
 		timing = leaf("SttlmTmReq/RjctTm", day.Format("15:04:05.999999999Z"))
 	}
-	accepted, stated := parseTime(d.text("AccptncDtTm"))
-	if !stated {
-		accepted = logTime(p.Time)
+	accepted := d.text("AccptncDtTm")
+	if stated := parseStamp(accepted); !stated.valid {
+		accepted = formatTime(logTime(p.Time))
+	} else if utc := formatTime(stated.Time); stated.zoned && parseStamp(utc).valid {
+		accepted = utc
 	}
-	from, fromAgent := p.accounts("Dbtr", p.From)
-	to, toAgent := p.accounts("Cdtr", p.To)
-	part := func(name string) *element { return d.at(name).element }
-	return document("pacs.008.001.08", branch("FIToFICstmrCdtTrf", p.header(), branch("CdtTrfTxInf",
-		branch("PmtId", part("PmtId/InstrId"), leaf("EndToEndId", p.endToEnd()), part("PmtId/TxId"),
-			leaf("UETR", p.uetr()), leaf("ClrSysRef", p.position())),
-		part("PmtTpInf"), amount.element("IntrBkSttlmAmt"), leaf("IntrBkSttlmDt", day.Format(time.DateOnly)), timing,
-		leaf("AccptncDtTm", formatTime(accepted)), cmp.Or(part("ChrgBr"), leaf("ChrgBr", "SLEV")),
-		part("UltmtDbtr"), cmp.Or(part("Dbtr"), empty("Dbtr")), from, cmp.Or(part("DbtrAgt"), empty("DbtrAgt/FinInstnId")), fromAgent,
-		cmp.Or(part("CdtrAgt"), empty("CdtrAgt/FinInstnId")), toAgent, cmp.Or(part("Cdtr"), empty("Cdtr")), to, part("UltmtCdtr"),
-		part("Purp"), p.remittance(),
-	))), nil
+	e = d.as("CdtTrfTxInf", schema["CdtTrfTxInf"])
+	e.take("PmtId", "AccptncDtTm")
+	e.add(branch("PmtId", d.at("PmtId/InstrId").element, leaf("EndToEndId", p.endToEnd()), d.at("PmtId/TxId").element,
+		leaf("UETR", p.uetr()), leaf("ClrSysRef", p.position())),
+		amount.element("IntrBkSttlmAmt"), leaf("IntrBkSttlmDt", day.Format(time.DateOnly)), timing, leaf("AccptncDtTm", accepted),
+		p.unread(CreditTransfer, d))
+	e.fill(assumed[1:]...)
+	e.fill(leaf("ChrgBr", "SLEV"))
+	if d.Empty() {
+		e.add(leaf("RmtInf/Ustrd", p.Reference))
+	}
+	showAccount(e, "Dbtr", p.From)
+	showAccount(e, "Cdtr", p.To)
+	return p.header(d, schema["PaymentHeader"]), e, nil
 }
 
-// PaymentReturn returns the pacs.004 that tells a payer of the return of its payment. All that it says of that payment
-// is from the payer's own entry.
+// PaymentReturn returns the pacs.004 that tells a payer of the return of its payment. That payment's identifiers, amount and
+// accounts are from the payer's own entry.
 func (s *Scheme) PaymentReturn(returned, original *Payment) ([]byte, error) {
 	amount, _, err1 := s.Currency.format(returned.Amount)
 	originalAmount, _, err2 := s.Currency.format(original.Amount)
@@ -113,14 +153,31 @@ func (s *Scheme) PaymentReturn(returned, original *Payment) ([]byte, error) {
 	if id := original.Details.text("MsgId"); id != "" {
 		group = branch("OrgnlGrpInf", leaf("OrgnlMsgId", id), leaf("OrgnlMsgNmId", string(CreditTransfer)))
 	}
-	parts := []*element{
-		returned.Details.at("RtrId").element, group, leaf("OrgnlInstrId", original.Details.text("PmtId/InstrId")),
-		leaf("OrgnlEndToEndId", original.endToEnd()), leaf("OrgnlTxId", original.Details.text("PmtId/TxId")),
-		leaf("OrgnlUETR", original.uetr()), leaf("OrgnlClrSysRef", original.position()),
-		originalAmount.element("OrgnlIntrBkSttlmAmt"), amount.element("RtrdIntrBkSttlmAmt"),
-		leaf("IntrBkSttlmDt", logTime(returned.Time).Format(time.DateOnly)), leaf("ClrSysRef", returned.position()),
-	}
-	parts = append(append(parts, returned.Details.all("RtrRsnInf")...),
-		branch("OrgnlTxRef", accountElement("DbtrAcct", original.From), accountElement("CdtrAcct", original.To)))
-	return document("pacs.004.001.09", branch("PmtRtr", returned.header(), branch("TxInf", parts...))), nil
+	return deliver(PaymentReturn, &returned.Details, func(d *Details) (header, e *element, err error) {
+		e = d.as("TxInf", schema["TxInf"])
+		var said Original
+		n := node{element: e}.quiet()
+		if (&reader{Scheme: s}).describe(&said, n); *n.fault != nil || !said.FitsLog(original) || !original.Unread && !said.FitsDetails(original) {
+			e.take("OrgnlTxRef", "RtrChain") // no gateway sends such a return
+		}
+		reference := empty("OrgnlTxRef")
+		for _, stated := range e.take("OrgnlTxRef") {
+			reference.add(stated.children...)
+		}
+		showAccount(reference, "Dbtr", original.From)
+		showAccount(reference, "Cdtr", original.To)
+		for _, stated := range e.take("RtrChain") {
+			chain := empty("RtrChain")
+			chain.add(stated.children...)
+			chain.fill(empty("Dbtr/Pty"), empty("Cdtr/Pty"))
+			e.add(chain)
+		}
+		e.add(group, leaf("OrgnlInstrId", original.Details.text("PmtId/InstrId")),
+			leaf("OrgnlEndToEndId", original.endToEnd()), leaf("OrgnlTxId", original.Details.text("PmtId/TxId")),
+			leaf("OrgnlUETR", original.uetr()), leaf("OrgnlClrSysRef", original.position()),
+			originalAmount.element("OrgnlIntrBkSttlmAmt"), amount.element("RtrdIntrBkSttlmAmt"),
+			leaf("IntrBkSttlmDt", logTime(returned.Time).Format(time.DateOnly)), leaf("ClrSysRef", returned.position()),
+			reference, returned.unread(PaymentReturn, d))
+		return returned.header(d, schema["ReturnHeader"]), e, nil
+	})
 }

@@ -1,16 +1,13 @@
 // Package iso20022 translates between the ledger and the messages of ISO 20022: credit transfers (pacs.008), returns
 // (pacs.004), status reports (pacs.002) and statements (camt.053). It has no state and does no I/O.
 //
-// A transaction is read into an entry, which says what is paid, and into Details, which are for the other party. One that
-// lacks or repeats an element that is read, or asks for what the ledger cannot do, is rejected by itself.
+// A transaction is read into an entry, which says what is paid, and into Details, which are for the other party. Each of
+// its elements is obeyed or carried (carry.go). One that has any other, or asks for what the ledger cannot do, is rejected by itself.
 package iso20022
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"hash"
 	"math/big"
 	"regexp"
 	"slices"
@@ -37,16 +34,6 @@ type Scheme struct {
 // SchemeOf returns the terms in a genesis.
 func SchemeOf(g *ledger.Genesis) Scheme { return Scheme{CurrencyOf(g.Currency), g.TimeLimit, g.Hash()} }
 
-// Family is a kind of message, in any version.
-type Family string
-
-// The families that are read.
-const (
-	CreditTransfer Family = "pacs.008"
-	PaymentReturn  Family = "pacs.004"
-	StatusReport   Family = "pacs.002"
-)
-
 // definitionForm has the versions in which every element that is read means the same.
 var definitionForm = regexp.MustCompile(`^(pacs\.00[248])\.001\.(0[2-9]|1[0-6])$`)
 
@@ -61,8 +48,11 @@ type Message struct {
 // Transaction is one payment, return or answer of a message.
 type Transaction struct {
 	IDs
-	// Fault, if not nil, rejects the transaction. Nothing below it is then to be used.
+	// Fault, if not nil, rejects the transaction. Nothing below it is then to be used, unless Identified is set.
 	Fault *Fault
+	// Identified says that any fault leaves no doubt of which transaction this is: its keys, accounts, amount, digest and
+	// Original are sound. An earlier release may have logged it, and the log's answer then stands.
+	Identified bool
 	// Entry is what to log, still without a memo. A return's lacks all that follows from its payment. An answer's has only
 	// its Kind, which is Accept, Refuse, or zero if the status decides nothing.
 	Entry ledger.Entry
@@ -88,29 +78,19 @@ func (s *Scheme) Read(data []byte, now time.Time) (*Message, *Fault) {
 	if len(documents) != 1 || len(headers) > 1 {
 		return nil, faultf("the body must have one Document, and at most one AppHdr")
 	}
-	r := reader{Scheme: s, now: now}
 	definition, isISO := strings.CutPrefix(documents[0].name.Space, namespacePrefix)
 	parts := definitionForm.FindStringSubmatch(definition)
 	if !isISO || parts == nil {
 		return nil, faultf("the Document must be a pacs.008, a pacs.004 or a pacs.002, of version 001.02 to 001.16")
 	}
-	r.Family, r.Definition = Family(parts[1]), definition
+	r := reader{Message: Message{Family: Family(parts[1]), Definition: definition}, Scheme: s, now: now}
+	version, _ := strconv.Atoi(parts[2])
+	r.layout = layouts[r.Family]
+	r.edition = min(max(edition(version-r.ahead), firstEdition+1), lastEdition)
 	for _, header := range headers {
-		if named := (node{header, "/AppHdr", &fault}).at("MsgDefIdr"); strings.TrimSpace(named.required()) != definition {
-			named.failf("the Document is a %s", definition)
-		}
+		r.businessHeader(node{normalized(header, "", header.name.Space), "/AppHdr", &fault})
 	}
-	switch document := (node{documents[0], "/Document", &fault}); r.Family {
-	case CreditTransfer:
-		r.read(document.at("FIToFICstmrCdtTrf"), "CdtTrfTxInf", r.creditTransfer)
-		r.checkTotals("TtlIntrBkSttlmAmt")
-	case PaymentReturn:
-		r.read(document.at("PmtRtr"), "TxInf", r.paymentReturn)
-		r.checkTotals("TtlRtrdIntrBkSttlmAmt")
-	case StatusReport:
-		r.read(document.at("FIToFIPmtStsRpt"), "TxInfAndSts", r.answer)
-	}
-	if fault != nil {
+	if r.read(node{documents[0], "/Document", &fault}); fault != nil {
 		return nil, fault
 	}
 	message := r.Message // a pointer into the reader would keep the whole tree for as long as the message waits
@@ -120,72 +100,111 @@ func (s *Scheme) Read(data []byte, now time.Time) (*Message, *Fault) {
 type reader struct {
 	Message
 	*Scheme
-	now          time.Time
-	body, header node
+	layout
+	now time.Time
+	// edition is the last whose elements the message may have. The second only adds to the first, so any message may have those.
+	edition edition
+	header  node // of the group, normalized
+	created stamp
+	shared  []*element // what the header says for every transaction
 }
 
-func (r *reader) read(body node, transactionName string, transaction func(node) Transaction) {
-	r.body, r.header = body, body.at("GrpHdr")
-	r.header.at("MsgId").required()
-	r.ID = identifier(r.header.at("MsgId"))
-	// A transaction may have been paid under another header. So a fault of this one refuses the message, and rejects nothing.
-	carried.copyOf(r.header)
-	r.header.at("CreDtTm").optional()
-	refuseGroupReturn(r.header)
-	nodes := body.all(transactionName)
-	if len(nodes) == 0 && r.Family == StatusReport { // the status of a whole message, which had one payment
-		nodes = body.all("OrgnlGrpInfAndSts")
+// businessHeader checks the header that addresses a message to the gateway.
+func (r *reader) businessHeader(n node) {
+	if named := n.at("MsgDefIdr"); strings.TrimSpace(named.required()) != r.Definition {
+		named.failf("the Document is a %s", r.Definition)
 	}
-	if len(nodes) == 0 || len(nodes) > MaxTransactions {
-		body.failf("a message has from 1 to %d of %s", MaxTransactions, transactionName)
+	if copied := n.at("CpyDplct"); copied.present() && copied.word() != "DUPL" {
+		copied.failf("a copy is only for information, and a gateway would act on it; send the message itself")
+	}
+	r.conform(n, schema["AppHdr"])
+}
+
+// read takes the transactions of a document. One may have been paid under other headers. So a fault outside of them refuses
+// the message, and rejects nothing.
+func (r *reader) read(document node) {
+	sent := document.at(r.body)
+	transactions := sent.all(r.transaction)
+	if sent.at("GrpHdr/MsgId").required(); *sent.fault != nil {
 		return
 	}
-	shared := 0
-	for _, n := range slices.Concat(body.all("GrpHdr"), body.all("OrgnlGrpInf"), body.all("OrgnlGrpInfAndSts")) {
-		shared += n.weight()
+	sent.take(r.transaction)
+	document.element = normalized(document.element, "", document.name.Space)
+	r.conform(document, &elementType{members: []member{{name: r.body, of: schema[r.body], most: 1, until: lastEdition}}})
+	body := document.at(r.body)
+	r.header = body.at("GrpHdr")
+	r.ID, r.created = identifier(r.header.at("MsgId")), parseStamp(r.header.at("CreDtTm").optional())
+	r.shared = slices.DeleteFunc(slices.Clone(r.header.children), func(e *element) bool { return slices.Contains(ofTheMessage, e.name.Local) })
+	if whole := r.header.at("GrpRtr"); whole.word() == "true" || whole.word() == "1" {
+		whole.failf("return each payment by itself")
 	}
-	if shared > maxShared/len(nodes) {
-		body.failf("with %d transactions, the headers of the group take at most %d bytes", len(nodes), maxShared/len(nodes))
+	all := grouped(transactions, body.all(r.group))
+	if len(all) == 0 || len(all) > MaxTransactions || len(transactions) == 0 && r.Family != StatusReport {
+		body.failf("a message has from 1 to %d of %s", MaxTransactions, r.transaction)
 		return
+	}
+	shared := r.header.weight() * len(all)
+	for i := 0; i < len(all) && shared <= maxShared; i++ {
+		if all[i].group.present() {
+			shared += all[i].group.weight()
+		}
+	}
+	if shared > maxShared {
+		body.failf("with %d transactions, the headers of the group take at most %d bytes", len(all), maxShared/len(all))
 	}
 	// Only the log can say whose an identifier is. The first to name it here may never be logged, and a later one may be already.
-	for _, n := range nodes {
-		var fault *Fault
-		t := transaction(node{n.element, transactionName, &fault})
-		if fault == nil && len(t.Details.Encode()) > maxDetails {
-			fault = &Fault{Code: badFormat, Reason: fmt.Sprintf("names, addresses and texts take at most %d bytes in all", maxDetails)}
-			if own := (Details{root: carried.copyOf(node{n.element, "", new(*Fault)})}); len(own.Encode()) <= maxDetails {
-				r.header.failf("with MsgId and PmtTpInf from here, %s", fault.Reason)
-			}
-		}
-		t.Fault = fault
-		r.Transactions = append(r.Transactions, t)
+	for i := 0; i < len(all) && *body.fault == nil; i++ {
+		r.Transactions = append(r.Transactions, r.readTransaction(&all[i]))
+	}
+	if r.Family != StatusReport {
+		r.checkTotals()
+	} else if count := r.header.at("NbOfTxs"); count.word() != strconv.Itoa(len(transactions)+len(body.named(r.group))) {
+		r.checkCount(nil, count, node{}, len(all)) // the standard gives a report no count, so one may be of its parts or of its answers
 	}
 }
 
-// checkTotals refuses a message whose parts do not add up, since then nobody can tell which of them is wrong.
-func (r *reader) checkTotals(totalName string) {
+func (r *reader) readTransaction(a *answering) (t Transaction) {
+	var fault *Fault
+	switch n := (node{normalized(a.sent.element, "", a.sent.name.Space), r.transaction, &fault}); r.Family {
+	case CreditTransfer:
+		t = r.payment(n)
+	case PaymentReturn:
+		t = r.paymentReturn(n, node{a.group.element, r.group, &fault})
+	case StatusReport:
+		t = r.answer(n, a)
+	}
+	if t.Fault, t.Details.Digest = fault, r.digest(a.sent); fault != nil {
+		t.Details.root = nil
+	}
+	return t
+}
+
+// checkTotals refuses a message whose parts do not add up, since then nobody can tell which of them is wrong. A transaction that
+// is rejected for its amount adds an unknown one.
+func (r *reader) checkTotals() {
 	count := r.header.at("NbOfTxs")
 	if claimed, _ := strconv.Atoi(strings.TrimSpace(count.required())); claimed != len(r.Transactions) {
 		count.failf("the message has %d transactions", len(r.Transactions))
 	}
-	sum := new(big.Int)
+	sum, exact := new(big.Int), true
 	for _, t := range r.Transactions {
-		if t.Entry.Amount == 0 { // it has been rejected for that, so there is no sum
+		sum.Add(sum, big.NewInt(t.Entry.Amount))
+		exact = exact && t.Entry.Amount != 0
+	}
+	check := func(total node, read func(node) int64) {
+		if !total.present() || sum.Sign() == 0 {
 			return
 		}
-		sum.Add(sum, big.NewInt(t.Entry.Amount))
+		if order := sum.Cmp(big.NewInt(read(total))); order > 0 || order < 0 && exact {
+			total.failf("the transactions do not add up to this")
+		}
 	}
-	if total := r.header.at(totalName); total.present() && sum.Cmp(big.NewInt(r.amount(total))) != 0 {
-		total.failf("the transactions do not add up to this")
-	}
-	if total := r.header.at("CtrlSum"); total.present() && sum.Cmp(big.NewInt(r.number(total))) != 0 {
-		total.failf("the transactions do not add up to this")
-	}
+	check(r.header.at("TtlIntrBkSttlmAmt").or(r.header.at("TtlRtrdIntrBkSttlmAmt")), r.amount)
+	check(r.header.at("CtrlSum"), r.number)
 }
 
-// creditTransfer reads a payment as a hold.
-func (r *reader) creditTransfer(n node) Transaction {
+// payment reads a credit transfer as a hold.
+func (r *reader) payment(n node) Transaction {
 	id := n.at("PmtId")
 	id.at("EndToEndId").required()
 	t := Transaction{IDs: IDs{
@@ -207,89 +226,33 @@ func (r *reader) creditTransfer(n node) Transaction {
 	if t.Claim == t.Entry.Key {
 		t.Claim = ledger.Key{}
 	}
-	t.Entry.HoldUntil = r.holdUntil(n)
+	t.Identified = *n.fault == nil
+	r.checkAccounts(n, &t.Entry)
+	var accepted time.Time
+	accepted, t.Entry.HoldUntil = r.timing(n)
 	if r.isEarly(n) {
 		t.Entry.Deadline = Void
 	}
-	t.Details = r.details(n, "MsgId", "PmtTpInf")
+	if stated := n.at("AccptncDtTm"); stated.present() && !parseStamp(stated.optional()).zoned { // the payee does not get the header that a local time depends on
+		stated.text = []byte(formatTime(accepted))
+	}
+	t.Details.root = r.carry(n, r.header.child("MsgId"))
 	return t
 }
 
-func refuseGroupReturn(n node) {
-	if group := n.at("GrpRtr"); slices.Contains([]string{"true", "1"}, strings.TrimSpace(group.optional())) {
-		group.failf("return each payment by itself")
-	}
-}
-
-func (r *reader) paymentReturn(n node) Transaction {
-	refuseGroupReturn(n)
-	t := r.original(n, "OrgnlGrpInf")
+func (r *reader) paymentReturn(n, group node) Transaction {
+	t := r.original(n, group)
 	t.Transaction = identifier(n.at("RtrId"))
-	t.Entry = ledger.Entry{
-		Key: r.key("RtrId", t.Transaction), Amount: r.amount(n.at("RtrdIntrBkSttlmAmt")), Deadline: r.deadline(n),
-	}
-	if r.isEarly(n) {
+	t.Entry = ledger.Entry{Key: r.key("RtrId", t.Transaction), Amount: r.amount(n.at("RtrdIntrBkSttlmAmt"))}
+	t.Identified = *n.fault == nil
+	if t.Entry.Deadline = r.deadline(n); r.isEarly(n) {
 		t.Entry.Deadline = Void
 	}
-	t.Details = r.details(n)
+	if account, ours := accountOf(r.header.at("SttlmInf/SttlmAcct")); ours {
+		t.Original.settledOn = &account
+	}
+	t.Details.root = r.carry(n, group.named("RtrRsnInf")...)
 	return t
-}
-
-// answers has the statuses with which schemes accept a payment, and the one that refuses it.
-var answers = map[string]ledger.Kind{
-	"ACSP": ledger.Accept, "ACCP": ledger.Accept, "ACTC": ledger.Accept, "ACWP": ledger.Accept, "ACSC": ledger.Accept,
-	"ACCC": ledger.Accept, rejected: ledger.Refuse, pending: 0, "RCVD": 0,
-}
-
-func (r *reader) answer(n node) Transaction {
-	group := n.at("OrgnlGrpInfAndSts").or(r.body.at("OrgnlGrpInfAndSts"))
-	t := r.original(n, "OrgnlGrpInfAndSts")
-	t.Original.notePosition(n.at("ClrSysRef"), "") // in a return, that would be the return's own
-	status := n.at("TxSts").or(group.at("GrpSts"))
-	kind, known := answers[strings.TrimSpace(status.required())]
-	if !known {
-		status.failf("accept with ACSP, or refuse with RJCT")
-	}
-	if all := answers[strings.TrimSpace(group.at("GrpSts").optional())]; kind != 0 && all != 0 && kind != all {
-		status.failf("GrpSts says the opposite")
-	}
-	if t.Entry.Kind = kind; kind != ledger.Refuse {
-		return t
-	}
-	if n.all("StsRsnInf") == nil && group.present() {
-		n = group
-	}
-	t.Details = r.details(n)
-	return t
-}
-
-// details copies what is carried of a transaction. It takes the given elements from the group's header, if need be.
-func (r *reader) details(n node, inherited ...string) Details {
-	whole := &element{name: n.name, children: slices.Clone(n.children)}
-	for _, name := range inherited {
-		if fromHeader := r.header.at(name); !n.at(name).present() && fromHeader.present() {
-			whole.children = append(whole.children, fromHeader.element)
-		}
-	}
-	d := Details{root: carried.copyOf(node{whole, n.path, n.fault})}
-	// The digest leaves out the rest of the header, since a sender may repack a transaction that has had no answer.
-	digest := sha256.New()
-	digest.Write([]byte(r.settlementDate(n).optional()))
-	n.digest(digest)
-	copy(d.Digest[:], digest.Sum(nil))
-	return d
-}
-
-// digest takes in an element's contents, whatever its layout and prefixes.
-func (e *element) digest(h hash.Hash) {
-	text := e.text
-	if len(e.children) > 0 {
-		text = nil
-	}
-	fmt.Fprintf(h, "%q %q %q %d\n", e.name.Local, e.currency, text, len(e.children))
-	for _, child := range e.children {
-		child.digest(h)
-	}
 }
 
 // key derives the idempotency key of the next transaction from its own identifier or, if it has none, from the message's
@@ -375,90 +338,3 @@ func (r *reader) number(n node) int64 {
 	}
 	return units
 }
-
-const widestZone = 14 * 60 * 60 // seconds from UTC
-
-// parseTime reads a date and time. One without a zone is in UTC.
-func parseTime(text string) (t time.Time, valid bool) {
-	t, err := time.Parse(time.RFC3339, strings.TrimSpace(text))
-	if err != nil {
-		t, err = time.Parse(time.RFC3339, strings.TrimSpace(text)+"Z")
-	}
-	_, offset := t.Zone()
-	return t, err == nil && t.Unix() > 0 && t.UTC().Year() < 2262 && max(offset, -offset) <= widestZone
-}
-
-// holdUntil returns when a payment's time is up. A time of acceptance that lies ahead cannot lengthen that.
-func (r *reader) holdUntil(n node) int64 {
-	accepted := r.now
-	if stated := n.at("AccptncDtTm"); stated.present() {
-		at, valid := parseTime(stated.optional())
-		if !valid {
-			stated.rejectf(wrongDate, "give a time such as 2030-01-31T17:00:00Z")
-		} else if at.Before(accepted) {
-			accepted = at
-		}
-	}
-	until := accepted.Add(r.TimeLimit).UnixNano()
-	return min(until, cmp.Or(r.deadline(n), until))
-}
-
-func (r *reader) settlementDate(n node) node {
-	return n.at("IntrBkSttlmDt").or(r.header.at("IntrBkSttlmDt"))
-}
-
-// zoneOf returns a time stamp's seconds from UTC. Without a stamp they are zero.
-func zoneOf(stamp node) (offset int) {
-	if stamped, valid := parseTime(stamp.optional()); valid {
-		_, offset = stamped.Zone()
-	}
-	return offset
-}
-
-func (r *reader) dateAt(offset int) string {
-	return r.now.In(time.FixedZone("", offset)).Format(time.DateOnly)
-}
-
-// Void is the Deadline of a transaction that is early only by its message's header, or only by minutes. Another copy, under
-// another header or at another gateway, may have been paid or be on its way. Only the log can tell, so the transaction is
-// submitted in a form that cannot be paid: whichever copy takes the key decides for all.
-const Void = 1
-
-// nearMidnight is more than the seconds for which a copy can wait at a gateway.
-const nearMidnight = 10 * 60
-
-// isEarly reports whether the settlement date has not come in the sender's zone, which its message shows.
-func (r *reader) isEarly(n node) bool {
-	return strings.TrimSpace(r.settlementDate(n).optional()) > r.dateAt(zoneOf(n.at("AccptncDtTm").or(r.header.at("CreDtTm"))))
-}
-
-// deadline returns the earlier of the times by which a transaction asks to be settled or rejected, or zero.
-// The ledger settles at once, so a request to wait is refused: ignoring it would pay too soon.
-func (r *reader) deadline(n node) (deadline int64) {
-	dateNode, latest := r.settlementDate(n), r.dateAt(widestZone+nearMidnight) // under any header
-	if accepted := n.at("AccptncDtTm"); accepted.present() {
-		latest = r.dateAt(zoneOf(accepted) + nearMidnight)
-	}
-	date := strings.TrimSpace(dateNode.optional())
-	if _, err := time.Parse(time.DateOnly, date); dateNode.present() && (err != nil || date > latest) {
-		dateNode.rejectf(wrongDate, notToday)
-	}
-	request := n.at("SttlmTmReq")
-	if request.at("FrTm").present() || request.at("CLSTm").present() {
-		request.rejectf(wrongDate, "the ledger settles at once, so only TillTm and RjctTm can be honoured")
-	}
-	for _, name := range []string{"TillTm", "RjctTm"} {
-		limit := request.at(name)
-		if !limit.present() {
-			continue
-		}
-		at, err := time.Parse(time.RFC3339, date+"T"+strings.TrimSpace(limit.optional()))
-		if err != nil || at.Unix() <= 0 {
-			limit.rejectf(wrongDate, "give a time with its zone, such as 17:00:00Z, and the day in IntrBkSttlmDt")
-		}
-		deadline = min(cmp.Or(deadline, at.UnixNano()), at.UnixNano())
-	}
-	return deadline
-}
-
-const notToday = "the ledger settles at once, so give a date that is no later than today"

@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +22,7 @@ type Original struct {
 	amounts                            []int64
 	accounts                           map[string][]ledger.Account // by party: Dbtr or Cdtr
 	customers                          map[string][]string         // likewise, the accounts that a bank keeps itself
+	settledOn                          *ledger.Account             // one of its two accounts
 }
 
 // deliveryPrefix and a position make the MsgId of a message that is delivered. So an answer in a version that has no UETR
@@ -28,15 +30,26 @@ type Original struct {
 const deliveryPrefix = "TIDEWATER-"
 
 // notePosition takes an element that has a prefix and a number. Any other text is the bank's own, and names no payment here.
-func (o *Original) notePosition(n node, prefix string) {
+func (o *Original) notePosition(n node, prefix string) bool {
 	digits, prefixed := strings.CutPrefix(strings.TrimSpace(n.optional()), prefix)
-	if position, err := strconv.ParseUint(digits, 10, 63); prefixed && err == nil {
+	position, err := strconv.ParseUint(digits, 10, 63)
+	if prefixed && err == nil {
 		o.Positions = append(o.Positions, position)
+	}
+	return prefixed && err == nil
+}
+
+// takePosition removes a child of a transaction if it is a position. Any other stays, and is carried.
+func (o *Original) takePosition(n node, name string) {
+	if child := n.at(name); o.notePosition(child, "") && child.attribute+child.currency == "" {
+		n.take(name)
 	}
 }
 
-// original reads the elements that returns and answers share. The message's own part on the payment's group has a name.
-func (r *reader) original(n node, groupName string) Transaction {
+var familyForm = regexp.MustCompile(`^[a-z]{4}\.[0-9]{3}`)
+
+// original reads the elements that returns and answers share, and the message's own part on the payment's group.
+func (r *reader) original(n, shared node) Transaction {
 	t := Transaction{IDs: IDs{
 		identifier(n.at("OrgnlInstrId")), identifier(n.at("OrgnlEndToEndId")), identifier(n.at("OrgnlTxId")), uetr(n.at("OrgnlUETR")),
 	}}
@@ -48,10 +61,20 @@ func (r *reader) original(n node, groupName string) Transaction {
 	if position, isStandIn := r.positionOf(o.UETR); isStandIn {
 		o.UETR, o.Positions = ledger.Key{}, []uint64{position}
 	}
-	for _, group := range []node{n.at("OrgnlGrpInf"), r.body.at(groupName)} {
-		o.notePosition(node{group.element, group.path, n.fault}.at("OrgnlMsgId"), deliveryPrefix)
+	for _, group := range []node{n.at("OrgnlGrpInf"), shared} {
+		o.notePosition(group.at("OrgnlMsgId"), deliveryPrefix)
+		name := group.at("OrgnlMsgNmId")
+		if f := Family(familyForm.FindString(name.word())); f != "" && f != CreditTransfer && f != PaymentReturn {
+			name.failf("a gateway delivers only %s and %s", CreditTransfer, PaymentReturn)
+		}
 	}
-	o.notePosition(n.at("OrgnlClrSysRef"), "")
+	o.takePosition(n, "OrgnlClrSysRef")
+	r.describe(o, n)
+	return t
+}
+
+// describe notes the amounts and accounts that a transaction says its payment had.
+func (r *reader) describe(o *Original, n node) {
 	reference := n.at("OrgnlTxRef")
 	for _, amount := range []node{n.at("OrgnlIntrBkSttlmAmt"), reference.at("IntrBkSttlmAmt")} {
 		if amount.present() {
@@ -62,9 +85,12 @@ func (r *reader) original(n node, groupName string) Transaction {
 	for _, sides := range [][2]string{{"Dbtr", "Cdtr"}, {"Cdtr", "Dbtr"}} { // in a return's own chain they change sides
 		party, inChain := sides[0], sides[1]
 		o.noteAccounts(party, reference.at(party+"Acct"), reference.at(party+"AgtAcct"))
+		agents := reference.at(party + "AgtAcct")
+		if _, ours := accountOf(agents); agents.present() && !ours && o.customers[party] != nil {
+			agents.rejectf(WrongAccount, "this or %sAcct was an account of the ledger; give both as they were delivered", party)
+		}
 		o.noteAccounts(party, n.at("RtrChain/"+inChain+"Acct"), n.at("RtrChain/"+inChain+"AgtAcct"))
 	}
-	return t
 }
 
 func (o *Original) noteAccounts(party string, own, agents node) {
@@ -84,6 +110,7 @@ func accountText(n node) string { return n.at("Id/IBAN").or(n.at("Id/Othr/Id")).
 // that can be told without its memo.
 func (o *Original) FitsLog(p *Payment) bool {
 	return allAre(o.amounts, p.Amount) && allAre(o.accounts["Dbtr"], p.From) && allAre(o.accounts["Cdtr"], p.To) &&
+		(o.settledOn == nil || *o.settledOn == p.From || *o.settledOn == p.To) &&
 		(!p.showsReference() || fits(o.endToEnd, p.endToEnd()))
 }
 

@@ -20,7 +20,7 @@ const (
 
 	Duplicate     = "AM05"
 	Forbidden     = "AG01"
-	NoOriginal    = "NOOR"
+	NoOriginal    = "AG09"
 	NotReturnable = "AM09"
 	WrongAccount  = "AC01"
 
@@ -51,6 +51,7 @@ type Status struct {
 	code     string
 	reasons  []*element
 	time     int64
+	answer   Details // the payee's
 }
 
 // Final reports whether the status is any but pending.
@@ -75,9 +76,19 @@ func Contradiction() Status {
 	return Rejection(&Fault{Code: badFormat, Reason: "the message both accepts and refuses this payment; send one answer"})
 }
 
-// Undecided is a pending status that has a reason.
-func Undecided(reason string) Status {
-	return Status{reasons: Rejection(&Fault{Code: narrative, Reason: reason}).reasons}
+// Undeclared is the details with which a payee's gateway refuses a payment through an account that is not the bank's own.
+func Undeclared() Details {
+	fault := &Fault{WrongAccount, "CdtTrfTxInf/CdtrAgtAcct", "the payee's gateway has no --settlement-account for this account"}
+	return Details{root: branch("", Rejection(fault).reasons...)}
+}
+
+// Undecided is a pending status that has a reason. Each piece of advice has a line of its own, so that no word of it is split.
+func Undecided(reason string, advice ...string) Status {
+	s := Status{reasons: Rejection(&Fault{Code: narrative, Reason: reason}).reasons}
+	for _, line := range advice {
+		s.reasons[0].add(leaf("AddtlInf", line))
+	}
+	return s
 }
 
 // Unpaid rejects a transaction whose identifier is spent at a position, where no code is sure to be the reason.
@@ -88,19 +99,20 @@ func Unpaid(position uint64, reason string) Status {
 }
 
 // StatusOf returns the status of the transaction at a position. The outcome and the time are of its transfer or, once a
-// hold has ended, of that end. A refusal's details have its reasons.
-func StatusOf(position uint64, outcome ledger.Outcome, time int64, refusal Details) Status {
+// hold has ended, of that end, whose details are the payee's answer.
+func StatusOf(position uint64, outcome ledger.Outcome, time int64, answer Details) Status {
 	switch outcome {
 	case ledger.Held:
 		return Status{Position: position}
 	case ledger.Posted:
-		return Status{Position: position, code: settled, time: time}
+		return Status{Position: position, code: settled, time: time, answer: answer}
 	}
 	s := Rejection(&Fault{Code: cmp.Or(reasonCodes[outcome], narrative), Reason: outcome.String()})
-	if given := refusal.all("StsRsnInf"); given != nil {
-		s.reasons = given
+	given := answer.root.named("StsRsnInf")
+	if slices.ContainsFunc(given, func(reason *element) bool { return reason.child("Rsn") != nil }) {
+		s.reasons = nil
 	}
-	s.Position = position
+	s.Position, s.reasons, s.answer = position, append(s.reasons, given...), answer
 	return s
 }
 
@@ -113,21 +125,43 @@ func (m *Message) Report(statuses []Status, now time.Time) []byte {
 	parts := []*element{
 		newHeader(now), branch("OrgnlGrpInfAndSts", leaf("OrgnlMsgId", m.ID), leaf("OrgnlMsgNmId", m.Definition)),
 	}
-	for i, s := range statuses {
-		id := &m.Transactions[i].IDs
-		status := append([]*element{
-			leaf("OrgnlInstrId", id.Instruction), leaf("OrgnlEndToEndId", id.EndToEnd), leaf("OrgnlTxId", id.Transaction),
-			leaf("OrgnlUETR", id.UETR), leaf("TxSts", cmp.Or(s.code, pending)),
-		}, s.reasons...)
-		if s.time != 0 {
-			status = append(status, leaf("FctvIntrBkSttlmDt/DtTm", formatTime(logTime(s.time))))
-		}
-		if s.Position != 0 {
-			status = append(status, leaf("ClrSysRef", strconv.FormatUint(s.Position, 10)))
-		}
-		parts = append(parts, branch("TxInfAndSts", status...))
+	var own []*element
+	for i := range statuses {
+		own = append(own, statuses[i].element(&m.Transactions[i].IDs, m.Family == CreditTransfer))
 	}
-	return document("pacs.002.001.10", branch("FIToFIPmtStsRpt", parts...))
+	if report := StatusReport.write(append(parts, own...)...); report != nil {
+		return report
+	}
+	// Payees have answered in versions that no one report can join.
+	for i, s := range statuses {
+		if schema["TxInfAndSts"].check(own[i], firstEdition) != nil {
+			s.reasons = append(core.partsOf(&element{children: s.reasons}),
+				leaf("StsRsnInf/AddtlInf", "The payee said more than this version can hold. Send this payment alone to get it all."))
+			own[i] = s.element(&m.Transactions[i].IDs, false)
+		}
+	}
+	return StatusReport.write(append(parts, own...)...)
+}
+
+// element returns a status for a report. The payer's has all that the payee said.
+func (s *Status) element(id *IDs, forPayer bool) *element {
+	e := empty("TxInfAndSts")
+	if forPayer {
+		e = s.answer.as("TxInfAndSts", schema["TxInfAndSts"])
+	}
+	if s.reasons != nil {
+		e.take("StsRsnInf")
+		e.add(s.reasons...)
+	}
+	e.add(leaf("OrgnlInstrId", id.Instruction), leaf("OrgnlEndToEndId", id.EndToEnd), leaf("OrgnlTxId", id.Transaction),
+		leaf("OrgnlUETR", id.UETR), leaf("TxSts", cmp.Or(s.code, pending)))
+	if s.time != 0 {
+		e.add(leaf("FctvIntrBkSttlmDt/DtTm", formatTime(logTime(s.time))))
+	}
+	if s.Position != 0 {
+		e.add(leaf("ClrSysRef", strconv.FormatUint(s.Position, 10)))
+	}
+	return e
 }
 
 // Unmet returns an error unless a report says that all is as its message asked: every payment is settled, but for those that

@@ -1,10 +1,12 @@
 package iso20022
 
 import (
+	"encoding/hex"
 	"errors"
 	"strconv"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -12,6 +14,7 @@ import (
 // still its payer's, until the hold is accepted.
 type Statement struct {
 	Account ledger.Account
+	Period  string    // names what all pages cover
 	From    time.Time // when the page begins,
 	To      time.Time // and when it ends
 	Page    int       // from 1
@@ -20,12 +23,11 @@ type Statement struct {
 	Lines   []Line
 }
 
-// Line is money that was booked, or a hold that is still open.
+// Line is money that was booked.
 type Line struct {
 	Position uint64 // of the transfer, or of the acceptance
 	Time     int64
 	Change   int64
-	Open     bool
 	Payment  Payment
 }
 
@@ -40,18 +42,16 @@ func (s *Scheme) Statement(page *Statement, now time.Time) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if entries = append(entries, entry); !line.Open {
-			closing += line.Change
-		}
+		entries, closing = append(entries, entry), closing+line.Change
 	}
 	first, err1 := s.balance("OPBD", page.Page == 1, page.Opening, page.From)
 	last, err2 := s.balance("CLBD", page.Last, closing, page.To)
 	if err := errors.Join(err1, err2); err != nil {
 		return nil, err
 	}
-	header := newHeader(now)
-	return document("camt.053.001.08", branch("BkToCstmrStmt", header, branch("Stmt", append([]*element{
-		leaf("Id", string(header.children[0].text)),
+	id := canon.Sum("statement", s.Network[:], []byte(page.Account.String()+" "+page.Period))
+	return document("camt.053.001.08", branch("BkToCstmrStmt", newHeader(now), branch("Stmt", append([]*element{
+		leaf("Id", hex.EncodeToString(id[:16])),
 		branch("StmtPgntn", leaf("PgNb", strconv.Itoa(page.Page)), leaf("LastPgInd", strconv.FormatBool(page.Last))),
 		branch("FrToDt", leaf("FrDtTm", formatTime(page.From)), leaf("ToDtTm", formatTime(page.To))),
 		branch("Acct", leaf("Id/Othr/Id", page.Account.String()), leaf("Ccy", s.Currency.Code)), first, last,
@@ -76,25 +76,30 @@ func (s *Scheme) entry(line *Line) (*element, error) {
 		return nil, err
 	}
 	p := &line.Payment
-	status, booked, kind, note := "BOOK", leaf("BookgDt/DtTm", formatTime(logTime(line.Time))), p.Kind.String(), ""
-	switch {
-	case line.Open:
-		status, booked, kind = "PDNG", nil, "hold"
-	case p.Returns != 0:
+	kind, note := p.Kind.String(), ""
+	if p.Returns != 0 {
 		kind, note = "return", "Returns the payment at position "+strconv.FormatUint(p.Returns, 10)
 	}
 	var uetr string
 	if p.Kind == ledger.Transfer && p.UETR != (ledger.Key{}) {
 		uetr = p.uetr()
 	}
-	from, _ := p.accounts("Dbtr", p.From)
-	to, _ := p.accounts("Cdtr", p.To)
-	return branch("Ntry", amount.element("Amt"), leaf("CdtDbtInd", sign), leaf("Sts/Cd", status), booked,
+	// The core of the details has the same form in a statement as in any payment.
+	shown := &element{children: core.partsOf(p.Details.root)}
+	showAccount(shown, "Dbtr", p.From)
+	showAccount(shown, "Cdtr", p.To)
+	from, to, remittance := shown.child("DbtrAcct"), shown.child("CdtrAcct"), shown.child("RmtInf")
+	if whole, t := p.Details.root.child("RmtInf"), schema["RemittanceInformation"]; p.Details.Empty() {
+		remittance = leaf("RmtInf/Ustrd", p.Reference)
+	} else if whole != nil && t.check(whole, firstEdition) == nil {
+		remittance = t.arranged(whole, firstEdition)
+	}
+	return branch("Ntry", amount.element("Amt"), leaf("CdtDbtInd", sign), leaf("Sts/Cd", "BOOK"), leaf("BookgDt/DtTm", formatTime(logTime(line.Time))),
 		leaf("AcctSvcrRef", strconv.FormatUint(line.Position, 10)), leaf("BkTxCd/Prtry/Cd", kind),
 		branch("NtryDtls/TxDtls",
 			branch("Refs", leaf("EndToEndId", p.endToEnd()), leaf("UETR", uetr), p.Details.at("PmtId/TxId").element,
 				leaf("ClrSysRef", p.position())),
 			branch("RltdPties", leaf("Dbtr/Pty/Nm", p.Details.text("Dbtr/Nm")), from, leaf("Cdtr/Pty/Nm", p.Details.text("Cdtr/Nm")), to),
-			p.remittance(), leaf("AddtlTxInf", note)),
+			remittance, leaf("AddtlTxInf", note)),
 	), nil
 }

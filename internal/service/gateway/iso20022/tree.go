@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 )
 
@@ -36,10 +37,11 @@ func faultf(format string, args ...any) *Fault { return &Fault{Reason: fmt.Sprin
 // element is a part of a message. Messages are read into a tree, and not straight into structs, because the
 // standard library would take the last of two amounts without a word.
 type element struct {
-	name     xml.Name
-	currency string // its Ccy attribute
-	text     []byte
-	children []*element
+	name      xml.Name
+	currency  string // its Ccy attribute
+	attribute string // the name of any other that says something
+	text      []byte
+	children  []*element
 }
 
 // readTree returns a nameless element whose children are the roots of some well-formed XML. There may be several,
@@ -49,6 +51,9 @@ func readTree(data []byte) (*element, *Fault) { return readTreeWithin(data, MaxB
 func readTreeWithin(data []byte, mostBytes, mostElements int) (*element, *Fault) {
 	if len(data) > mostBytes {
 		return nil, faultf("a message has at most %d bytes", mostBytes)
+	}
+	if bytes.IndexByte(data[:min(len(data), 4)], 0) >= 0 {
+		return nil, faultf("the message is in UTF-16 or UTF-32, and only UTF-8 is read")
 	}
 	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
 	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) { return nil, errors.New("only UTF-8 is read") }
@@ -92,6 +97,17 @@ func readTreeWithin(data []byte, mostBytes, mostElements int) (*element, *Fault)
 	return top, nil
 }
 
+const (
+	schemaInstance = "http://www.w3.org/2001/XMLSchema-instance"
+	xmlSpace       = " \t\r\n"
+
+	onlyText       = "this element must hold text, and only text"
+	otherNamespace = "this element is in another namespace than the message"
+)
+
+// schemaHints are the attributes that only tell a validator where to look.
+var schemaHints = []string{"schemaLocation", "noNamespaceSchemaLocation", "type"}
+
 func newElement(start xml.StartElement) (*element, *Fault) {
 	if len(start.Attr) > maxAttributes {
 		return nil, faultf("an element has at most %d attributes", maxAttributes)
@@ -103,8 +119,12 @@ func newElement(start xml.StartElement) (*element, *Fault) {
 				return nil, faultf("element %.40s repeats an attribute", start.Name.Local)
 			}
 		}
-		if attribute.Name == (xml.Name{Local: "Ccy"}) {
+		switch name := attribute.Name; {
+		case name == xml.Name{Local: "Ccy"} && attribute.Value != "":
 			e.currency = attribute.Value
+		case name == xml.Name{Local: "xmlns"}, name.Space == "xmlns", name.Space == schemaInstance && slices.Contains(schemaHints, name.Local):
+		default:
+			e.attribute = name.Local
 		}
 	}
 	return e, nil
@@ -120,6 +140,90 @@ func (e *element) find(name string) (found []*element) {
 		}
 	}
 	return found
+}
+
+// named returns the children with a name. Like child and contains, it may be called on nil.
+func (e *element) named(name string) (found []*element) {
+	for i := 0; e != nil && i < len(e.children); i++ {
+		if e.children[i].name.Local == name {
+			found = append(found, e.children[i])
+		}
+	}
+	return found
+}
+
+// child returns the first of them, or nil.
+func (e *element) child(name string) *element {
+	for i := 0; e != nil && i < len(e.children); i++ {
+		if e.children[i].name.Local == name {
+			return e.children[i]
+		}
+	}
+	return nil
+}
+
+// take removes the children with some names, and returns them. It leaves alone a list that another element shares.
+func (e *element) take(names ...string) (taken []*element) {
+	kept := make([]*element, 0, len(e.children))
+	for _, child := range e.children {
+		if slices.Contains(names, child.name.Local) {
+			taken = append(taken, child)
+		} else {
+			kept = append(kept, child)
+		}
+	}
+	e.children = kept
+	return taken
+}
+
+// add appends those that are not nil.
+func (e *element) add(children ...*element) {
+	for _, child := range children {
+		if child != nil {
+			e.children = append(e.children, child)
+		}
+	}
+}
+
+// fill adds those whose names no child has had.
+func (e *element) fill(children ...*element) {
+	before := element{children: e.children}
+	for _, child := range children {
+		if child != nil && before.child(child.name.Local) == nil {
+			e.add(child)
+		}
+	}
+}
+
+// holdsOnly reports whether an element has nothing but children with some names.
+func (e *element) holdsOnly(names []string) bool {
+	return e.name.Space+e.currency+e.attribute == "" && len(bytes.TrimSpace(e.text)) == 0 &&
+		!slices.ContainsFunc(e.children, func(child *element) bool { return !slices.Contains(names, child.name.Local) })
+}
+
+// contains reports whether an element says all that another does, in the same order.
+func (e *element) contains(other *element) bool {
+	if e == nil || e.name.Local != other.name.Local || e.currency != other.currency || !bytes.Equal(e.text, other.text) {
+		return false
+	}
+	missing := other.children
+	for _, child := range e.children {
+		if len(missing) > 0 && child.contains(missing[0]) {
+			missing = missing[1:]
+		}
+	}
+	return len(missing) == 0
+}
+
+// walk visits each element that has text, with its path.
+func (e *element) walk(parent string, visit func(path string, e *element)) {
+	path := parent + "/" + e.name.Local
+	if len(e.text) > 0 {
+		visit(path, e)
+	}
+	for _, child := range e.children {
+		child.walk(path, visit)
+	}
 }
 
 // weight is about the bytes that an element takes in a message.
@@ -169,7 +273,7 @@ func (n node) all(name string) (found []node) {
 		}
 		found = append(found, node{child, fmt.Sprintf("%s/%s[%d]", n.path, name, len(found)+1), n.fault})
 		if child.name.Space != n.name.Space {
-			found[len(found)-1].failf("this element is in another namespace than the message")
+			found[len(found)-1].failf(otherNamespace)
 		}
 	}
 	return found
@@ -196,7 +300,7 @@ func (n node) optional() string {
 		return ""
 	}
 	if len(n.children) > 0 || len(n.text) == 0 {
-		n.failf("this element must hold text, and only text")
+		n.failf(onlyText)
 	}
 	return string(n.text)
 }
@@ -207,3 +311,9 @@ func (n node) required() string {
 	}
 	return n.optional()
 }
+
+// word is optional for a code or a number, around which space means nothing.
+func (n node) word() string { return strings.TrimSpace(n.optional()) }
+
+// quiet returns a node whose faults count for nothing.
+func (n node) quiet() node { return node{n.element, n.path, new(*Fault)} }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -24,8 +23,6 @@ import (
 
 // StatementsPath is followed by an account.
 const StatementsPath = "/v1/iso20022/statements/"
-
-const holdsAtOnce = 10_000
 
 // xmlPage is an xmlAnswer that may have a sequel.
 type xmlPage struct {
@@ -46,13 +43,14 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 	if err != nil {
 		return nil, err
 	}
-	// A period that is not over yet ends where the log was when its first page was asked for. Whether a hold is open is
-	// judged at that one position, or a payment that is accepted meanwhile would be left out, or be shown twice.
+	// A period that is not over yet ends where the log was when its first page was asked for.
 	p.Last = min(p.Last, p.LogPosition)
+	before := p.Before
 	if p.Since <= p.LogTime && (p.Before == 0 || p.Before > p.LogTime) {
-		in.Before = call.TimeOf(p.LogTime + 1).Format(time.RFC3339Nano)
+		before = p.LogTime + 1
+		in.Before = call.TimeOf(before).Format(time.RFC3339Nano)
 	}
-	page, opening, err := s.bookings(ctx, p, uint64(in.After), in.Limit)
+	page, opening, err := s.bookings(ctx, p, in.Limit)
 	if err != nil {
 		return nil, err
 	}
@@ -63,9 +61,9 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 	if n := len(holds); n < len(page.Lines) {
 		page.Lines, page.Through, page.More = page.Lines[:n], page.Lines[n-1].Position, true
 	}
-	end := min(cmp.Or(p.Before, p.LogTime), p.LogTime)
+	end := min(cmp.Or(p.Before, p.LogTime+1)-1, p.LogTime) // the period's last moment, so a day closes on that day
 	statement := iso20022.Statement{
-		Account: p.Account, Page: in.Page, Last: !page.More, Opening: opening,
+		Account: p.Account, Period: fmt.Sprint(p.Since, before), Page: in.Page, Last: !page.More, Opening: opening,
 		From: call.TimeOf(min(cmp.Or(p.Since, end), end)), To: call.TimeOf(end),
 	}
 	if len(page.Lines) > 0 {
@@ -85,13 +83,11 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 		if err := call.SearchEnded(overtime); err != nil {
 			return nil, err
 		}
-		line, err := s.entryOf(&page.Lines[i], &holds[i], p.Last)
+		line, err := s.entryOf(&page.Lines[i], &holds[i])
 		if err != nil {
 			return nil, err
 		}
-		if line != nil {
-			statement.Lines = append(statement.Lines, *line)
-		}
+		statement.Lines = append(statement.Lines, *line)
 	}
 
 	out := &xmlPage{ContentType: MediaType}
@@ -123,9 +119,8 @@ func (s *Service) dateEmptyPage(statement *iso20022.Statement, page *history.Sta
 	return nil
 }
 
-// bookings returns a period's first payments and holds, and the booked balance before them. Holds from before the period
-// come first, if they are still open at its end, and are above the position at which the last page ended.
-func (s *Service) bookings(ctx context.Context, p view.Period, shown uint64, limit int) (page history.Statement, opening int64, err error) {
+// bookings returns a period's first payments, and the booked balance before them.
+func (s *Service) bookings(ctx context.Context, p view.Period, limit int) (page history.Statement, opening int64, err error) {
 	start := min(p.After, p.Last)
 	// The client's reads wait for the present. A period that is over needs none of it, if the history goes back to genesis.
 	alone := s.Horizon == 0 && p.Before != 0 && p.LogTime >= p.Before-1 && s.CheckCurrent() != nil
@@ -134,14 +129,12 @@ func (s *Service) bookings(ctx context.Context, p view.Period, shown uint64, lim
 		return page, 0, err
 	}
 	page.Through = p.Last
-	var held int64 // at the start
 	for _, part := range []struct {
 		read   func(account uint32, after uint64, limit int, anchor history.Anchor) (history.Statement, error)
 		anchor history.Anchor
-		shown  []ledger.Outcome
 	}{
-		{s.History.AnchoredStatement, available, []ledger.Outcome{ledger.Posted}},
-		{s.History.HeldStatement, setAside, []ledger.Outcome{ledger.Posted, ledger.Held}},
+		{s.History.AnchoredStatement, available},
+		{s.History.HeldStatement, setAside},
 	} {
 		some := history.Statement{Through: start, More: true}
 		for some.More && len(some.Lines) == 0 {
@@ -154,29 +147,11 @@ func (s *Service) bookings(ctx context.Context, p view.Period, shown uint64, lim
 		if len(some.Lines) > 0 { // otherwise nothing has changed since the start
 			balance = some.Lines[0].Balance - some.Lines[0].Change
 		}
-		opening, held = opening+balance, balance // the holds' part is the last
+		opening += balance
 		page.Through, page.More = min(page.Through, some.Through), page.More || some.More
 		page.Lines = append(page.Lines, slices.DeleteFunc(some.Lines, func(l history.Line) bool {
-			return !slices.Contains(part.shown, l.Outcome)
+			return l.Outcome != ledger.Posted
 		})...)
-	}
-	if held > 0 && shown < start && p.Since <= p.LogTime {
-		var older []ledger.Hold
-		if alone {
-			older, err = s.replayHolds(ctx, p, setAside)
-		} else {
-			older, err = s.olderHolds(ctx, p, held, setAside)
-		}
-		if err != nil {
-			return page, 0, err
-		}
-		for _, h := range older {
-			if h.Position > shown {
-				// It stands at the period's start, and entryOf finds what else there is to say of it.
-				e := history.Event{Position: h.Position, Time: p.Since, Outcome: ledger.Held, Hold: h}
-				page.Lines = append(page.Lines, history.Line{Event: e})
-			}
-		}
 	}
 	page.Lines = slices.DeleteFunc(page.Lines, func(l history.Line) bool { return l.Position > page.Through })
 	slices.SortFunc(page.Lines, func(a, b history.Line) int { return cmp.Compare(a.Position, b.Position) })
@@ -204,78 +179,9 @@ func (s *Service) anchors(ctx context.Context, p view.Period, alone bool) (avail
 	return available, setAside, s.History.Await(ctx, now.Position)
 }
 
-// replayHolds is olderHolds from the history alone. It reads all of the account's holds up to the period's end.
-func (s *Service) replayHolds(ctx context.Context, p view.Period, anchor history.Anchor) ([]ledger.Hold, error) {
-	start, open := min(p.After, p.Last), map[uint64]ledger.Hold{}
-	for some := (history.Statement{More: true}); some.More && some.Through < p.Last; {
-		err := ctx.Err()
-		if err == nil {
-			some, err = s.History.HeldStatement(p.Account.Index, some.Through, view.EventsAtOnce, anchor)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for i := range some.Lines {
-			if e := &some.Lines[i]; e.EndsHold() && e.Position <= p.Last {
-				delete(open, e.Hold.Position)
-			} else if e.Outcome == ledger.Held && e.Position <= start {
-				open[e.Position] = e.Hold
-			}
-		}
-	}
-	return slices.Collect(maps.Values(open)), nil
-}
-
-// olderHolds returns the account's holds that were open throughout a period. All that were open at its start add up to held. Each of
-// those is open still, or has ended since, so the search reads no further than the last such end.
-func (s *Service) olderHolds(ctx context.Context, p view.Period, held int64, anchor history.Anchor) ([]ledger.Hold, error) {
-	start, open := min(p.After, p.Last), map[uint64]ledger.Hold{}
-	for after, more := uint64(0), true; more && after < start && held > 0; {
-		list, err := s.Client.LastHoldsOn(ctx, p.Account, p.Last, after, holdsAtOnce)
-		if err == nil {
-			err = s.History.Await(ctx, list.Position)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, h := range list.Holds {
-			if after = h.Position; h.Position <= start {
-				open[h.Position], held = h, held-h.Amount
-			}
-		}
-		more = list.More
-	}
-	for some := (history.Statement{Through: start, More: true}); some.More && held > 0; {
-		err := ctx.Err()
-		if err == nil {
-			some, err = s.History.HeldStatement(p.Account.Index, some.Through, view.EventsAtOnce, anchor)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for i := range some.Lines {
-			end := &some.Lines[i]
-			if _, counted := open[end.Hold.Position]; counted || !end.EndsHold() || end.Hold.Position > start {
-				continue
-			}
-			if held -= end.Hold.Amount; end.Position > p.Last {
-				open[end.Hold.Position] = end.Hold
-			}
-		}
-	}
-	return slices.Collect(maps.Values(open)), nil
-}
-
-// entryOf returns nil for a hold that had ended by a position, since its acceptance is the entry, if there is one.
-func (s *Service) entryOf(line *history.Line, hold *history.Event, last uint64) (*iso20022.Line, error) {
-	entry := &iso20022.Line{Position: line.Position, Time: line.Time, Change: line.Change, Open: line.Outcome == ledger.Held}
-	if entry.Open {
-		end, _, err := s.History.End(line.Position, 0)
-		if err != nil || end.Position != 0 && end.Position <= last {
-			return nil, err
-		}
-		entry.Change = -line.Hold.Amount
-	}
+// entryOf takes the hold that a line ends, if it ends one.
+func (s *Service) entryOf(line *history.Line, hold *history.Event) (*iso20022.Line, error) {
+	entry := &iso20022.Line{Position: line.Position, Time: line.Time, Change: line.Change}
 	transfer := &line.Event
 	if line.Hold.Position != 0 {
 		transfer = hold

@@ -19,38 +19,51 @@ import (
 // from the log, so every gateway of a processor delivers the same bytes, and none keeps a queue.
 
 type deliveryInput struct {
-	After int64 `query:"after" minimum:"0" doc:"The position of the last message that you have handled."`
+	Cursor string `query:"cursor" doc:"The Tidewater-Cursor of the last answer that you have handled, or a position to begin after. Payers then take turns."`
+	After  int64  `query:"after" minimum:"0" doc:"In place of a cursor, a position: the answer is the first message after it, in the log's order."`
 	call.Deadline
 }
 
 type delivery struct {
 	Status      int
 	ContentType string `header:"Content-Type" hidden:"true"`
-	Position    string `header:"Tidewater-Position" doc:"The message's position, or with 204 one up to which there is none. Give it as after."`
+	Position    string `header:"Tidewater-Position" doc:"The message's position, or with 204 one up to which there is none."`
+	Cursor      string `header:"Tidewater-Cursor" doc:"Says what has been delivered. Give it as the next cursor."`
 	Body        []byte
 }
 
 // Deliver waits for a message only while the gateway is current. A payment's time limit is shorter than a long wait,
 // so the payee must hear in time that it should ask its standby.
 func (s *Service) Deliver(ctx context.Context, in *deliveryInput) (*delivery, error) {
+	box := inbox{s.Processor, s.History.Events}
+	c, next := cursor{through: uint64(in.After)}, box.inOrder
+	if in.Cursor != "" {
+		var valid bool
+		if c, valid = parseCursor(in.Cursor); !valid || in.After != 0 {
+			return nil, api.Problemf(api.InvalidParameter, "give a position or the whole of a Tidewater-Cursor, and no after").At("cursor")
+		}
+		next = box.inTurn
+	}
 	brief, cancel := context.WithTimeout(ctx, view.RecheckEvery)
 	defer cancel()
 	if err := s.awaitISO(brief); err != nil {
 		return nil, err
 	}
-	for after, recheck := uint64(in.After), time.Now().Add(view.RecheckEvery); ; {
-		events, through, err := s.History.Events(after, view.EventsAtOnce/16)
+	for recheck := time.Now().Add(view.RecheckEvery); ; {
+		e, err := next(&c)
 		if err != nil {
 			return nil, err
 		}
-		for i := range events {
-			if e := &events[i]; e.Kind == ledger.Transfer && e.To.Processor == s.Processor {
-				return s.deliveryOf(ctx, e)
+		if e != nil {
+			if body, err := s.messageOf(ctx, e, &c); err != nil {
+				return nil, err
+			} else if body != nil {
+				return &delivery{http.StatusOK, MediaType, strconv.FormatUint(e.Position, 10), c.String(), body}, nil
 			}
 		}
-		after = through
+		after := c.through
 		wait, cancel := context.WithDeadline(ctx, recheck)
-		advanced := s.History.Await(wait, after+1) == nil && wait.Err() == nil
+		advanced := (len(c.queues) > 0 || s.History.Await(wait, after+1) == nil) && wait.Err() == nil
 		cancel()
 		if advanced {
 			continue
@@ -62,13 +75,14 @@ func (s *Service) Deliver(ctx context.Context, in *deliveryInput) (*delivery, er
 		if p := s.CheckCurrent(); p != nil { // its silence would not mean that nothing has come
 			return nil, p
 		}
-		if ctx.Err() != nil && s.History.Position() <= after {
-			return &delivery{Status: http.StatusNoContent, Position: strconv.FormatUint(after, 10)}, nil
+		if ctx.Err() != nil && len(c.queues) == 0 && s.History.Position() <= after {
+			return &delivery{Status: http.StatusNoContent, Position: strconv.FormatUint(after, 10), Cursor: c.String()}, nil
 		}
 	}
 }
 
-func (s *Service) deliveryOf(ctx context.Context, e *history.Event) (*delivery, error) {
+// messageOf returns nil for a payment that is not delivered. The cursor has moved past it.
+func (s *Service) messageOf(ctx context.Context, e *history.Event, c *cursor) (body []byte, err error) {
 	overtime, _, cancel := s.Overtime(ctx)
 	defer cancel()
 	if err := s.CheckReturn(overtime, e); err != nil {
@@ -82,16 +96,20 @@ func (s *Service) deliveryOf(ctx context.Context, e *history.Event) (*delivery, 
 	if err != nil {
 		return nil, err
 	}
-	out := &delivery{Status: http.StatusOK, ContentType: MediaType, Position: strconv.FormatUint(e.Position, 10)}
+	if original == nil && s.misdirected(payment) {
+		if delivered, err := s.screen(payment); !delivered {
+			return nil, err
+		}
+	}
 	if original != nil {
-		out.Body, err = s.scheme.PaymentReturn(payment, original)
+		body, err = s.scheme.PaymentReturn(payment, original)
 	} else {
-		out.Body, err = s.scheme.CreditTransfer(payment)
+		body, err = s.scheme.CreditTransfer(payment)
 	}
 	if errors.Is(err, iso20022.ErrTooLarge) {
-		return nil, api.Problemf(api.Inexpressible, "%v; read position %d among the events, and go on after it", err, e.Position)
+		return nil, api.Problemf(api.Inexpressible, "%v; read position %d among the events, and go on after it, or with the cursor %s", err, e.Position, c)
 	}
-	return out, err
+	return body, err
 }
 
 // returnedBy returns this processor's payment that a transfer gives back, or nil. The transfer has passed CheckReturn.

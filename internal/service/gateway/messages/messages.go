@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
@@ -155,7 +156,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	x := &exchange{Service: s, transactions: message.Transactions, statuses: make([]iso20022.Status, len(message.Transactions))}
 	x.caughtUp = sync.OnceValue(func() error { return s.CatchUp(ctx) })
 	for i, t := range x.transactions {
-		if t.Fault != nil {
+		if !t.Identified {
 			x.statuses[i] = iso20022.Rejection(t.Fault)
 		}
 	}
@@ -178,7 +179,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 // guesses at that payment are right. A payment's own UETR is known only to those who were told of it.
 func asks(m *iso20022.Message) bool {
 	return m.Family != iso20022.CreditTransfer && slices.ContainsFunc(m.Transactions, func(t iso20022.Transaction) bool {
-		return t.Fault == nil && (t.Original.UETR == ledger.Key{} || m.Family == iso20022.StatusReport && t.Entry.Kind == 0)
+		return t.Identified && (t.Original.UETR == ledger.Key{} || m.Family == iso20022.StatusReport && t.Entry.Kind == 0)
 	})
 }
 
@@ -191,8 +192,9 @@ type exchange struct {
 	caughtUp     func() error
 }
 
+// reject prefers the transaction's own fault, if it has one.
 func (x *exchange) reject(i int, code, reason string) {
-	x.statuses[i] = iso20022.Rejection(&iso20022.Fault{Code: code, Reason: reason})
+	x.statuses[i] = iso20022.Rejection(cmp.Or(x.transactions[i].Fault, &iso20022.Fault{Code: code, Reason: reason}))
 }
 
 // open yields the transactions that have no final status yet.
@@ -215,7 +217,7 @@ func (x *exchange) pay(ctx context.Context) error {
 			x.reject(i, iso20022.Forbidden, x.Foreign(e.From).Detail)
 		case e.From == e.To:
 			x.reject(i, iso20022.WrongAccount, "the debtor's and the creditor's account are the same")
-		default:
+		case t.Fault == nil:
 			x.encrypt(e, e.To.Processor, &t.Details)
 			if t.Claim != (ledger.Key{}) {
 				entries = append(entries, ledger.Entry{Kind: ledger.Claim, Key: t.Claim, Linked: true})
@@ -236,9 +238,35 @@ func (x *exchange) pay(ctx context.Context) error {
 	return nil
 }
 
+// lookUpFaulty rejects each transaction that has a fault, unless its key is logged. An earlier release may have taken it, or
+// a copy under another header, and it then gets the result that it would have got if it had been submitted.
+func (x *exchange) lookUpFaulty(ctx context.Context, results []client.Result) {
+	const atOnce = 128 // each waits for a seal
+	overtime, _, cancel := x.Overtime(ctx)
+	defer cancel()
+	var lookups errgroup.Group
+	lookups.SetLimit(atOnce)
+	for i, t := range x.open {
+		if t.Fault == nil || t.Entry.From == t.Entry.To { // a return has no accounts until its payment is found
+			continue
+		}
+		lookups.Go(func() error {
+			if result, err := x.Client.Lookup(overtime, t.Entry.Key); errors.Is(err, client.ErrNotFound) {
+				x.statuses[i] = iso20022.Rejection(t.Fault)
+			} else if err == nil && result.Status == client.Committed {
+				result.Status = client.Conflict
+				results[i] = result
+			}
+			return nil // after any other error it stays pending
+		})
+	}
+	_ = lookups.Wait()
+}
+
 // noteAll takes a result for each transaction, which is zero if that was not submitted. It goes through them in turn, so a message
 // has one question of its own at the validators, however large it is. More would be refused once the client had too many.
 func (x *exchange) noteAll(ctx context.Context, results []client.Result) {
+	x.lookUpFaulty(ctx, results)
 	var rejected []uint64 // where copies are logged that only validators can show, in the order in which they are needed
 	for _, r := range results {
 		if r.Status == client.Conflict && r.Position != 0 && !r.Outcome.Succeeded() {
@@ -301,6 +329,8 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 	}
 }
 
+const giveFormerKey = "Sending the same again will not help, unless the gateway gets that memo's key with --former-key-file."
+
 // noteUnread is for a transaction that may or may not be the one that is logged under its key. If that was not paid, this
 // one is rejected either way, since the key is spent, and only the reason is in doubt. Otherwise no final status is sure.
 func (x *exchange) noteUnread(i int, logged client.Result) {
@@ -308,7 +338,7 @@ func (x *exchange) noteUnread(i int, logged client.Result) {
 	reason := fmt.Sprintf("this identifier is logged at position %d, with a memo that this gateway's keys cannot read, "+
 		"so it cannot tell whether that is the same transaction; ", logged.Position)
 	if err != nil || end.Position == 0 || end.Outcome == ledger.Posted {
-		x.statuses[i] = iso20022.Undecided(reason + "look that position up")
+		x.statuses[i] = iso20022.Undecided(reason+"look that position up. ", giveFormerKey)
 	} else {
 		x.statuses[i] = iso20022.Unpaid(logged.Position, fmt.Sprintf("%sneither is paid, since that one is %s", reason, end.Outcome))
 	}
@@ -331,9 +361,26 @@ func (x *exchange) answer(ctx context.Context) error {
 		}
 		x.statuses[i], payers[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{}), payment.Processor
 		_, _ = x.lookForEnd(i, 0) // if that fails, the log itself tells that the hold has ended
-		if x.statuses[i].Final() || t.Entry.Kind == 0 {
+		if t.Fault == nil {
+			t.Fault = t.Answering(&x.scheme, payment)
+		}
+		if t.Fault != nil && !x.statuses[i].Final() { // another gateway may have taken this very answer
+			if err := x.caughtUp(); err != nil {
+				continue
+			}
+			if _, err := x.lookForEnd(i, 0); err != nil {
+				continue
+			}
+		}
+		switch {
+		case t.Fault != nil && !x.statuses[i].Final():
+			x.statuses[i] = iso20022.Rejection(t.Fault)
+		case x.statuses[i].Final() || t.Entry.Kind == 0:
 			undecided = append(undecided, i)
-		} else {
+		default:
+			if t.Entry.Kind == ledger.Accept && x.misdirected(payment) {
+				t.Entry.Kind, t.Details = ledger.Refuse, iso20022.Undeclared()
+			}
 			answering = append(answering, i)
 		}
 	}
@@ -344,7 +391,8 @@ func (x *exchange) answer(ctx context.Context) error {
 	for attempt := uint64(0); len(answering) > 0; attempt++ {
 		entries := make([]ledger.Entry, len(answering))
 		for n, i := range answering {
-			entries[n] = x.answerEntry(i, payers[i], attempt)
+			t := &x.transactions[i]
+			entries[n] = x.answerEntry(t.Entry.Kind, x.statuses[i].Position, payers[i], &t.Details, attempt)
 		}
 		results, err := x.payments.CommitBy(overtime, deadline, entries)
 		if err != nil && attempt == 0 {
@@ -386,13 +434,12 @@ func (x *exchange) withoutContradictions(answering []int) []int {
 }
 
 // answerEntry has the same key for every copy of an answer, so that repeating one adds nothing to the log.
-func (x *exchange) answerEntry(i int, payer ledger.ProcessorID, attempt uint64) ledger.Entry {
-	t := &x.transactions[i]
-	e := ledger.Entry{Kind: t.Entry.Kind, Resolves: x.statuses[i].Position}
+func (s *Service) answerEntry(kind ledger.Kind, hold uint64, payer ledger.ProcessorID, details *iso20022.Details, attempt uint64) ledger.Entry {
+	e := ledger.Entry{Kind: kind, Resolves: hold}
 	sum := canon.Sum("answer", e.Append(nil), binary.BigEndian.AppendUint64(nil, attempt))
 	sum[6] &= 0x0f // so that it is never taken for a key with a date
-	if e.Key = ledger.Key(sum[:]); e.Kind == ledger.Refuse {
-		x.encrypt(&e, payer, &t.Details)
+	if e.Key = ledger.Key(sum[:]); kind == ledger.Refuse || !details.Empty() {
+		s.encrypt(&e, payer, details)
 	}
 	return e
 }
@@ -411,7 +458,7 @@ func (x *exchange) original(i int) *iso20022.Payment {
 		return payment
 	case payment != nil && payment.Unread: // this very transaction may have taken effect while the memo could be read
 		x.statuses[i] = iso20022.Undecided(fmt.Sprintf("the payment at position %d has a memo that this gateway's keys cannot read, so "+
-			"it cannot compare what is said of it here; send this again with only the payment's UETR", payment.Position))
+			"it cannot compare what is said of it here; name the payment by only its UETR. ", payment.Position), giveFormerKey)
 	default:
 		x.reject(i, iso20022.NoOriginal, "no payment to this processor fits all that is said of it here")
 	}
@@ -428,8 +475,8 @@ func (x *exchange) lookForEnd(i int, after uint64) (through uint64, err error) {
 	if end.Position == 0 {
 		return through, err
 	}
-	reasons, _ := x.decrypt(&end.Entry, end.Hold.To.Processor, end.Hold.From.Processor)
-	x.statuses[i] = iso20022.StatusOf(hold, end.Outcome, end.Time, reasons)
+	answer, _ := x.decrypt(&end.Entry, end.Hold.To.Processor, end.Hold.From.Processor)
+	x.statuses[i] = iso20022.StatusOf(hold, end.Outcome, end.Time, answer)
 	return math.MaxUint64, nil
 }
 
@@ -479,7 +526,7 @@ func (x *exchange) giveBack(ctx context.Context) error {
 			continue
 		}
 		// A rejection that is not logged must stay true, since another copy of the return may come after the acceptance.
-		if paid.Position == 0 && t.Entry.Amount <= payment.Amount {
+		if paid.Position == 0 && t.Entry.Amount <= payment.Amount && t.Fault == nil {
 			x.statuses[i] = iso20022.Undecided("its payment is still a hold; send this again once that has been accepted")
 			continue
 		}
@@ -489,8 +536,10 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		}
 		e := &t.Entry
 		e.From, e.To, e.Returns, e.Reference = payment.To, payment.From, paid.Position, client.StorableReference(payment.Reference)
-		x.encrypt(e, e.To.Processor, &t.Details)
-		byPayment[e.Returns] = append(byPayment[e.Returns], i)
+		if t.Fault == nil {
+			x.encrypt(e, e.To.Processor, &t.Details)
+			byPayment[e.Returns] = append(byPayment[e.Returns], i)
+		}
 	}
 	var returning sync.WaitGroup
 	own := make([]client.Result, len(x.transactions))

@@ -16,11 +16,13 @@ type Service struct {
 	payments *payments.Service
 	memos    *memos.Keyring
 	scheme   iso20022.Scheme
+
+	settlement []AccountRange
 }
 
-// New returns a service that submits through p.
-func New(v *view.View, p *payments.Service, keyring *memos.Keyring) *Service {
-	return &Service{View: v, payments: p, memos: keyring, scheme: iso20022.SchemeOf(v.Genesis)}
+// New returns a service that submits through p, and takes payments for customers on the settlement accounts.
+func New(v *view.View, p *payments.Service, keyring *memos.Keyring, settlement []AccountRange) *Service {
+	return &Service{View: v, payments: p, memos: keyring, scheme: iso20022.SchemeOf(v.Genesis), settlement: settlement}
 }
 
 // encrypt puts a transaction's details into its entry's memo.

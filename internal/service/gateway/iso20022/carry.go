@@ -1,0 +1,114 @@
+package iso20022
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"slices"
+	"strings"
+)
+
+// This file decides what becomes of each element of a transaction. One that the schema lacks is refused. Any other is carried to
+// the other party, unless it is listed here. So an element is lost only if a list says that it is obeyed, and it is not.
+
+// obeyed are the elements that the entry stands for, or that lead to the payment of a return or an answer.
+var obeyed = []string{
+	"IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt", "IntrBkSttlmDt", "SttlmTmReq", "XpryDtTm", "TxSts",
+	"OrgnlGrpInf", "OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR", "OrgnlIntrBkSttlmAmt",
+}
+
+// ofTheMessage are the elements of a group's header that concern the message to the gateway, and none of its transactions.
+var ofTheMessage = []string{"MsgId", "CreDtTm", "XpryDtTm", "NbOfTxs", "CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt", "GrpRtr"}
+
+// displaced are the elements in whose place the other party gets the ledger's own. The sender's travel as notes.
+var displaced = []string{"ClrSysRef", "OrgnlClrSysRef", "SttlmTmIndctn", "FctvIntrBkSttlmDt"}
+
+// assumed is what a payment is delivered with if its memo has no such element, so it takes no room there.
+var assumed = []*element{
+	leaf("SttlmInf/SttlmMtd", "CLRG"), empty("Dbtr"), empty("DbtrAgt/FinInstnId"), empty("CdtrAgt/FinInstnId"), empty("Cdtr"),
+}
+
+// conform holds an element, which is normalized, against a type of the schema.
+func (r *reader) conform(n node, t *elementType) {
+	if _, fault := t.fit(n.element, r.edition); fault != nil {
+		node{nil, n.path + fault.Path, n.fault}.failf("%s", fault.Reason)
+	}
+}
+
+// carry returns what the other party gets of a transaction, with all that the group's header says for it, and some more.
+// It is nil after a fault.
+func (r *reader) carry(n node, more ...*element) *element {
+	r.conform(n, schema[r.transaction])
+	for _, shared := range r.shared {
+		if own := n.at(shared.name.Local); own.present() && !own.contains(shared) {
+			own.failf("the group's header says otherwise; give this in one place")
+		}
+	}
+	if *n.fault != nil {
+		return nil
+	}
+	root := &element{children: n.children}
+	root.take(obeyed...)
+	notes := root.take(displaced...)
+	for _, id := range root.take("PmtId") {
+		id = branch("PmtId", id.children...)
+		id.take("UETR")
+		notes = append(notes, id.take("ClrSysRef")...)
+		root.add(id)
+	}
+	for _, e := range notes {
+		e.walk("", func(path string, text *element) {
+			root.add(leaf(r.note, path[1:]+": "+strings.TrimSpace(string(text.text))))
+		})
+	}
+	own := slices.Clip(root.children)
+	root.add(more...)
+	root.fill(r.shared...)
+	root.take(obeyed...)
+	if r.Family == StatusReport { // its size is known once its payment is
+		return root
+	}
+	// It may have been paid under another header, so it is rejected only if it is too large by itself.
+	if fault := checkSize(root); fault != nil {
+		if alone := checkSize(&element{children: own}); alone == nil {
+			r.header.failf("with what is carried from here, %s", fault.Reason)
+		}
+		node{nil, n.path + fault.Path, n.fault}.failf("%s", fault.Reason)
+	} else if _, fault := carriedBy(r.Family).fit(root, lastEdition); fault != nil {
+		r.header.failf("this and a transaction are of different versions")
+	}
+	return root
+}
+
+// checkSize refuses details that no memo can hold, by the name of their largest part.
+func checkSize(root *element) *Fault {
+	size := len((&Details{root: root}).Encode())
+	if size <= maxDetails {
+		return nil
+	}
+	largest := slices.MaxFunc(root.children, func(a, b *element) int { return cmp.Compare(a.weight(), b.weight()) })
+	return malformed("/"+largest.name.Local,
+		fmt.Sprintf("what is carried takes at most %d bytes in all, and here takes %d; this is its largest part", maxDetails, size))
+}
+
+// digest leaves out the header but for its date, since a sender may repack a transaction that has had no answer. It takes the
+// transaction as it was sent. Changing it would make a message that is sent again after an upgrade a conflict.
+func (r *reader) digest(sent node) [16]byte {
+	h := sha256.New()
+	h.Write([]byte(r.settlementDate(sent).optional()))
+	sent.digest(h)
+	return [16]byte(h.Sum(nil))
+}
+
+// digest takes in an element's contents, whatever its layout and prefixes.
+func (e *element) digest(h hash.Hash) {
+	text := e.text
+	if len(e.children) > 0 {
+		text = nil
+	}
+	fmt.Fprintf(h, "%q %q %q %d\n", e.name.Local, e.currency, text, len(e.children))
+	for _, child := range e.children {
+		child.digest(h)
+	}
+}

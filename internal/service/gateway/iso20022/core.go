@@ -1,0 +1,136 @@
+package iso20022
+
+import (
+	"encoding/binary"
+	"regexp"
+	"slices"
+	"unicode/utf8"
+)
+
+// This file encodes the core of a memo: the elements that most payments have, in a byte or two each.
+
+// shape is what the core holds of an element.
+type shape struct {
+	name     string
+	most     int            // how often it may occur; once, if zero
+	length   int            // in characters, for text
+	form     *regexp.Regexp // for text, unless any will do
+	children []shape        // in the schema's order
+	choice   bool           // only one of the children may be there
+	required bool           // its parent means nothing without it
+}
+
+func text(name string, length int) shape         { return shape{name: name, length: length} }
+func group(name string, children ...shape) shape { return shape{name: name, children: children} }
+func choice(name string, children ...shape) shape {
+	return shape{name: name, children: children, choice: true}
+}
+func code(name string) shape { return choice(name, text("Cd", 4), text("Prtry", 35)) }
+
+func (s shape) times(most int) shape { s.most = most; return s }
+func (s shape) needed() shape        { s.required = true; return s }
+func (s shape) like(form string) shape {
+	s.form = regexp.MustCompile(form)
+	return s
+}
+
+func party(name string) shape {
+	return group(name, text("Nm", 140), group("PstlAdr",
+		text("Dept", 70), text("SubDept", 70), text("StrtNm", 70), text("BldgNb", 16), text("BldgNm", 35), text("Flr", 70),
+		text("PstBx", 16), text("Room", 70), text("PstCd", 16), text("TwnNm", 35), text("TwnLctnNm", 35), text("DstrctNm", 35),
+		text("CtrySubDvsn", 35), text("Ctry", 2).like(`^[A-Z]{2}$`), text("AdrLine", 70).times(7)))
+}
+
+func partyAccount(name string) shape {
+	return group(name, choice("Id", text("IBAN", 34).like(ibanForm.String()), group("Othr", text("Id", 34))))
+}
+
+func agent(name string) shape {
+	return group(name, group("FinInstnId",
+		text("BICFI", 11).like(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`),
+		group("ClrSysMmbId", choice("ClrSysId", text("Cd", 5), text("Prtry", 35)), text("MmbId", 35).needed()),
+		text("Nm", 140)))
+}
+
+func reasons(name string) shape {
+	return group(name, code("Rsn"), text("AddtlInf", maxReasonText).times(16)).times(8)
+}
+
+// core is fixed for ever, since logged memos name each element by its place here.
+var core = group("",
+	text("MsgId", maxIdentifier),
+	group("PmtId", text("InstrId", maxIdentifier), text("EndToEndId", maxIdentifier), text("TxId", maxIdentifier)),
+	group("PmtTpInf", code("SvcLvl").times(8), choice("LclInstrm", text("Cd", 35), text("Prtry", 35)), code("CtgyPurp")),
+	text("AccptncDtTm", 40), text("ChrgBr", 4).like(`^(DEBT|CRED|SHAR|SLEV)$`),
+	party("UltmtDbtr"), party("Dbtr"), partyAccount("DbtrAcct"), agent("DbtrAgt"),
+	agent("CdtrAgt"), party("Cdtr"), partyAccount("CdtrAcct"), party("UltmtCdtr"),
+	code("Purp"),
+	group("RmtInf", text("Ustrd", 140).times(16), group("Strd",
+		group("RfrdDocInf", text("Nb", 35)).times(16),
+		group("CdtrRefInf", group("Tp",
+			choice("CdOrPrtry", text("Cd", 4).like(`^(RADM|RPIN|FXDR|DISP|PUOR|SCOR)$`), text("Prtry", 35)).needed(),
+			text("Issr", 35)), text("Ref", 35)),
+		text("AddtlRmtInf", 140).times(3)).times(16)),
+	text("RtrId", maxIdentifier), reasons("RtrRsnInf"), reasons("StsRsnInf"),
+)
+
+// partOf returns what the shape holds of an element, or nil if that is nothing.
+func (s *shape) partOf(e *element) *element {
+	if s.children != nil {
+		return branch(s.name, s.partsOf(e)...)
+	}
+	if len(e.text) == 0 || utf8.RuneCount(e.text) > s.length || s.form != nil && !s.form.Match(e.text) {
+		return nil
+	}
+	return e
+}
+
+// partsOf does so for its children.
+func (s *shape) partsOf(e *element) []*element {
+	var parts element
+	for i := range s.children {
+		child, before := &s.children[i], len(parts.children)
+		found := e.named(child.name)
+		for _, each := range found[:min(len(found), max(child.most, 1))] {
+			parts.add(child.partOf(each))
+		}
+		if child.required && len(parts.children) == before || s.choice && len(parts.children) > 1 {
+			return nil
+		}
+	}
+	return parts.children
+}
+
+// append writes text after its length. It writes each child after its place in the shape, from 1, and then a zero.
+func (s *shape) append(data []byte, e *element) []byte {
+	if s.children == nil {
+		return append(binary.AppendUvarint(data, uint64(len(e.text))), e.text...)
+	}
+	for _, child := range e.children {
+		i := slices.IndexFunc(s.children, func(c shape) bool { return c.name == child.name.Local })
+		data = s.children[i].append(append(data, byte(i+1)), child)
+	}
+	return append(data, 0)
+}
+
+// read is the inverse of append. It returns nil if the data ends too soon, or names an element that has no place.
+func (s *shape) read(data []byte) (e *element, rest []byte) {
+	e = empty(s.name)
+	if s.children == nil {
+		length, n := binary.Uvarint(data)
+		if n <= 0 || length > uint64(len(data)-n) {
+			return nil, nil
+		}
+		e.text = data[n:][:length]
+		return e, data[n:][length:]
+	}
+	for len(data) > 0 && int(data[0]) <= len(s.children) {
+		if data[0] == 0 {
+			return e, data[1:]
+		}
+		var child *element
+		child, data = s.children[data[0]-1].read(data[1:])
+		e.children = append(e.children, child)
+	}
+	return nil, nil
+}

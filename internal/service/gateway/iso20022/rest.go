@@ -1,0 +1,97 @@
+package iso20022
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+)
+
+// This file encodes the second part of a memo, which has each element that the core does not hold whole.
+//
+// An element is its tag, of two bytes, and a varint. The varint's two low bits say what the rest of it is.
+const (
+	hasChildren = iota // their number; they follow
+	hasText            // its length; it follows
+	hasAmount          // likewise, and the text begins with the three letters of a currency
+	hasCoreText        // its place among the texts of the core
+	formBits    = 2
+)
+
+func tagOf(name string) uint16 { return uint16(crc32.ChecksumIEEE([]byte(name))) }
+
+// names has every name of the schema by its tag. A test shows that no two share one, and that none is zero.
+var names = func() map[uint16]string {
+	all := map[uint16]string{}
+	for _, t := range schema {
+		for _, m := range t.members {
+			all[tagOf(m.name)] = m.name
+		}
+	}
+	return all
+}()
+
+func textsOf(e *element) (texts [][]byte) {
+	if e == nil {
+		return nil
+	}
+	if e.children == nil {
+		return [][]byte{e.text}
+	}
+	for _, child := range e.children {
+		texts = append(texts, textsOf(child)...)
+	}
+	return texts
+}
+
+func appendElement(data []byte, e *element, coreTexts [][]byte) []byte {
+	begin := func(form, n int) []byte {
+		return binary.AppendUvarint(binary.BigEndian.AppendUint16(data, tagOf(e.name.Local)), uint64(n<<formBits|form))
+	}
+	if e.currency != "" {
+		return append(append(begin(hasAmount, len(e.currency)+len(e.text)), e.currency...), e.text...)
+	}
+	if len(e.text) > 0 {
+		if i := slices.IndexFunc(coreTexts, func(text []byte) bool { return bytes.Equal(text, e.text) }); i >= 0 {
+			return begin(hasCoreText, i)
+		}
+		return append(begin(hasText, len(e.text)), e.text...)
+	}
+	data = begin(hasChildren, len(e.children))
+	for _, child := range e.children {
+		data = appendElement(data, child, coreTexts)
+	}
+	return data
+}
+
+// readElement is the inverse of appendElement. It returns nil for data that no element gives.
+func readElement(data []byte, coreTexts [][]byte) (e *element, rest []byte) {
+	const tagBytes, currencyBytes = 2, 3
+	if len(data) <= tagBytes {
+		return nil, nil
+	}
+	head, size := binary.Uvarint(data[tagBytes:])
+	if size <= 0 {
+		return nil, nil
+	}
+	e, rest = empty(names[binary.BigEndian.Uint16(data)]), data[tagBytes+size:]
+	switch form, n := head&(1<<formBits-1), head>>formBits; {
+	case form == hasCoreText && n < uint64(len(coreTexts)):
+		e.text = coreTexts[n]
+	case form == hasCoreText, n > uint64(len(rest)), form == hasAmount && n < currencyBytes:
+		return nil, nil
+	case form == hasAmount:
+		e.currency, e.text, rest = string(rest[:currencyBytes]), rest[currencyBytes:n], rest[n:]
+	case form == hasText:
+		e.text, rest = rest[:n], rest[n:]
+	default:
+		for range n {
+			var child *element
+			if child, rest = readElement(rest, coreTexts); child == nil {
+				return nil, nil
+			}
+			e.children = append(e.children, child)
+		}
+	}
+	return e, rest
+}

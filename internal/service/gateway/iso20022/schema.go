@@ -1,0 +1,208 @@
+package iso20022
+
+import (
+	"bytes"
+	"cmp"
+	_ "embed"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+)
+
+// An edition is a year's release of the standard. It is known by the version of its pacs.008.
+type edition int
+
+// A message is written in the first of these editions that can say all of it.
+const (
+	firstEdition edition = 8
+	lastEdition  edition = 13
+)
+
+// elementType says what an element may hold: either members, or text.
+type elementType struct {
+	members []member // in the standard's order
+	choice  bool     // exactly one of the members is there
+
+	valid    func(text string) bool
+	expected string // what valid takes, in words
+	trimmed  bool   // space around the text means nothing
+	isAmount bool   // it has the attribute Ccy
+}
+
+type member struct {
+	name         string
+	of           *elementType
+	required     bool
+	most         int
+	since, until edition
+}
+
+func (m *member) in(ed edition) bool { return m.since <= ed && ed <= m.until }
+
+//go:embed schema.txt
+var schemaText string
+
+// schema has the types of schema.txt by name.
+var schema = parseSchema(schemaText)
+
+func parseSchema(text string) map[string]*elementType {
+	types := builtInTypes()
+	named := func(name string) *elementType {
+		if types[name] == nil {
+			types[name] = new(elementType)
+			if most, err := strconv.Atoi(name); err == nil {
+				types[name].expected = "text of at most " + name + " characters"
+				types[name].valid = func(text string) bool { return utf8.RuneCountInString(text) <= most }
+			}
+		}
+		return types[name]
+	}
+	number := func(digits string, otherwise int) int {
+		n, _ := strconv.Atoi(digits)
+		return cmp.Or(n, otherwise)
+	}
+	memberForm := regexp.MustCompile(`^(\w+)(!?)(\*?)(\d*):(\w+)(?:@(\d*)-(\d*))?$`)
+	for line := range strings.Lines(strings.ReplaceAll(text, "\n ", " ")) {
+		words := strings.Fields(line)
+		if len(words) == 0 || words[0] == "#" {
+			continue
+		}
+		t := named(words[0])
+		if words[1] == "~" {
+			t.valid, t.expected = regexp.MustCompile("^(?:"+words[2]+")$").MatchString, "text of the form "+words[2]
+			continue
+		}
+		t.choice = words[1] == "|"
+		for _, word := range words[2:] {
+			parts := memberForm.FindStringSubmatch(word)
+			m := member{parts[1], named(parts[5]), parts[2] != "", 1, edition(number(parts[6], 0)), edition(number(parts[7], math.MaxInt))}
+			if parts[3] != "" {
+				m.most = number(parts[4], math.MaxInt)
+			}
+			t.members = append(t.members, m)
+		}
+	}
+	return types
+}
+
+func builtInTypes() map[string]*elementType {
+	simple := func(expected string, valid func(string) bool) *elementType {
+		return &elementType{valid: valid, expected: expected, trimmed: true}
+	}
+	decimal := func(digits, fraction int) *elementType {
+		return simple(fmt.Sprintf("a number of at most %d digits, with at most %d after the point", digits, fraction), func(text string) bool {
+			parts := decimalForm.FindStringSubmatch(text)
+			if parts == nil || parts[1]+parts[2] == "" {
+				return false
+			}
+			after := len(strings.TrimRight(parts[2], "0"))
+			return after <= fraction && len(strings.TrimLeft(parts[1], "0"))+after <= digits
+		})
+	}
+	money := decimal(maxDigits, 5)
+	money.isAmount = true
+	return map[string]*elementType{
+		"amount": money, "rate": decimal(11, 10), "decimal": decimal(maxDigits, 17), "integer": decimal(maxDigits, 0),
+		"text":     simple("text", func(string) bool { return true }),
+		"boolean":  simple("true or false", regexp.MustCompile(`^(true|false|1|0)$`).MatchString),
+		"date":     simple("a date such as 2030-01-31", func(text string) bool { return parseDate(text).valid }),
+		"time":     simple("a time such as 17:00:00Z", func(text string) bool { return parseStamp("2030-01-31T" + text).valid }),
+		"dateTime": simple("a time such as 2030-01-31T17:00:00Z", func(text string) bool { return parseStamp(text).valid }),
+	}
+}
+
+var currencyForm = regexp.MustCompile(`^[A-Z]{3}$`)
+
+// fit returns the first edition, up to a last, in which an element is of the type. If there is none, the fault is the last
+// one's, with a path that begins below the element.
+func (t *elementType) fit(e *element, last edition) (ed edition, fault *Fault) {
+	for ed = firstEdition; ; ed++ {
+		if fault = t.check(e, ed); fault == nil || ed >= last {
+			return ed, fault
+		}
+	}
+}
+
+// check looks at every element, attribute and character, so that what nobody has thought of is a fault.
+func (t *elementType) check(e *element, ed edition) *Fault {
+	switch {
+	case e.attribute != "":
+		return malformed("/@"+e.attribute, "this attribute is neither obeyed nor carried; leave it out")
+	case t.isAmount && !currencyForm.MatchString(e.currency), !t.isAmount && e.currency != "":
+		return malformed("/@Ccy", "an amount has this attribute, as three capital letters, and nothing else has it")
+	case t.valid != nil:
+		return t.checkText(e)
+	case len(bytes.TrimSpace(e.text)) > 0:
+		return malformed("", "this element must hold other elements, and no text")
+	}
+	counts := make([]int, len(t.members))
+	for _, child := range e.children {
+		name := child.name.Local
+		i := slices.IndexFunc(t.members, func(m member) bool { return m.name == name && m.in(ed) })
+		if child.name.Space != "" {
+			return malformed("/"+name, otherNamespace)
+		}
+		if i < 0 {
+			return malformed("/"+name, "this element is neither obeyed nor carried in this version; leave it out")
+		}
+		if counts[i]++; counts[i] > t.members[i].most {
+			return malformed("/"+name, "this element is repeated too often")
+		}
+		if fault := t.members[i].of.check(child, ed); fault != nil {
+			fault.Path = "/" + name + fault.Path
+			return fault
+		}
+	}
+	if t.choice && len(e.children) != 1 {
+		return malformed("", "give this in one way only")
+	}
+	for i := range t.members {
+		if m := &t.members[i]; m.required && m.in(ed) && counts[i] == 0 {
+			return malformed("/"+m.name, "this element is required")
+		}
+	}
+	return nil
+}
+
+func (t *elementType) checkText(e *element) *Fault {
+	text := e.text
+	if t.trimmed {
+		text = bytes.Trim(text, xmlSpace)
+	}
+	if len(e.children) > 0 || len(text) == 0 {
+		return malformed("", onlyText)
+	}
+	if !t.valid(string(text)) {
+		return malformed("", "give "+t.expected)
+	}
+	return nil
+}
+
+func malformed(path, reason string) *Fault {
+	return &Fault{badFormat, fmt.Sprintf("%.70s", path), reason}
+}
+
+// place returns where a member stands in the standard's order, or -1.
+func (t *elementType) place(name string) int {
+	return slices.IndexFunc(t.members, func(m member) bool { return m.name == name })
+}
+
+// arranged returns a copy of an element that fits an edition, in the standard's order.
+func (t *elementType) arranged(e *element, ed edition) *element {
+	out := &element{name: e.name, currency: e.currency, text: e.text}
+	if t.trimmed || t.valid == nil {
+		out.text = bytes.TrimSpace(e.text)
+	}
+	for i := range t.members {
+		for _, child := range e.children {
+			if m := &t.members[i]; m.name == child.name.Local && m.in(ed) {
+				out.children = append(out.children, m.of.arranged(child, ed))
+			}
+		}
+	}
+	return out
+}

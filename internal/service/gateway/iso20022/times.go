@@ -1,0 +1,153 @@
+package iso20022
+
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"strings"
+	"time"
+)
+
+const widestZone = 14 * time.Hour
+
+// stamp is a date and time as a message gives it. Without a zone it is on a local clock, and Time only has that clock's figures.
+type stamp struct {
+	time.Time
+	valid, zoned bool
+}
+
+var stampForm = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)T(?:(24:00:00(?:\.0+)?)|(\d\d:\d\d:\d\d(?:\.\d{1,30})?))(Z|[+-]\d\d:[0-5]\d)?$`)
+
+func parseStamp(text string) stamp {
+	parts := stampForm.FindStringSubmatch(strings.Trim(text, xmlSpace))
+	if parts == nil {
+		return stamp{}
+	}
+	date, endOfDay, clock, zone := parts[1], parts[2], parts[3], parts[4]
+	t, err := time.ParseInLocation(time.RFC3339, date+"T"+cmp.Or(clock, "00:00:00")+cmp.Or(zone, "Z"), time.UTC)
+	if endOfDay != "" {
+		t = t.Add(24 * time.Hour)
+	}
+	if s := (stamp{t, true, zone != ""}); err == nil && t.Year() > 0 && s.offset().Abs() <= widestZone {
+		return s
+	}
+	return stamp{}
+}
+
+// parseDate returns the start of a day, which may have a zone too.
+func parseDate(text string) stamp {
+	text = strings.Trim(text, xmlSpace)
+	n := min(len(text), len(time.DateOnly))
+	if strings.HasPrefix(text[n:], ".") {
+		return stamp{}
+	}
+	return parseStamp(text[:n] + "T00:00:00" + text[n:])
+}
+
+func (s stamp) offset() time.Duration {
+	_, seconds := s.Zone()
+	return time.Duration(seconds) * time.Second
+}
+
+// moment reads a time that limits a transaction. A local time is in the sender's zone, which only an offset in CreDtTm
+// shows: systems everywhere write UTC there.
+func (r *reader) moment(n node, text string) time.Time {
+	s := parseStamp(text)
+	switch {
+	case !s.valid:
+		n.rejectf(wrongDate, "give a time such as 2030-01-31T17:00:00Z")
+	case s.zoned:
+	case r.created.offset() == 0:
+		n.rejectf(wrongDate, "give this time with its zone, such as Z or +01:00")
+	default:
+		return s.Add(-r.created.offset())
+	}
+	return s.Time
+}
+
+// nanoseconds returns the nearest time that an entry can have.
+func nanoseconds(t time.Time) int64 { return max(int64(t.Sub(time.Unix(0, 0))), Void+1) }
+
+// timing returns when a payment was accepted, or zero if it does not say, and when its time is up. A time of acceptance that
+// lies ahead cannot lengthen that.
+func (r *reader) timing(n node) (accepted time.Time, until int64) {
+	start := r.now
+	if stated := n.at("AccptncDtTm"); stated.present() {
+		if accepted = r.moment(stated, stated.optional()); accepted.Before(start) {
+			start = accepted
+		}
+	}
+	until = nanoseconds(start.Add(r.TimeLimit))
+	return accepted, min(until, cmp.Or(r.deadline(n), until))
+}
+
+func (r *reader) settlementDate(n node) node {
+	return n.at("IntrBkSttlmDt").or(r.header.at("IntrBkSttlmDt"))
+}
+
+// Void is the Deadline of a transaction that is early only by its message's header, or only by minutes. Another copy, under
+// another header or at another gateway, may have been paid or be on its way. Only the log can tell, so the transaction is
+// submitted in a form that cannot be paid: whichever copy takes the key decides for all.
+const Void = 1
+
+// nearMidnight is longer than a copy can wait at a gateway.
+const nearMidnight = 10 * time.Minute
+
+// isLater reports whether a transaction's settlement date has not come on a clock that is so far ahead of UTC.
+func (r *reader) isLater(n node, ahead time.Duration) bool {
+	date := parseDate(r.settlementDate(n).optional())
+	return date.valid && date.Format(time.DateOnly) > r.now.UTC().Add(ahead).Format(time.DateOnly)
+}
+
+// ownZone returns the zone that a transaction has under any header: that of its date, or else of its acceptance.
+func (r *reader) ownZone(n node) (ahead time.Duration, known bool) {
+	for _, s := range []stamp{parseDate(r.settlementDate(n).optional()), parseStamp(n.at("AccptncDtTm").optional())} {
+		if s.zoned {
+			return s.offset(), true
+		}
+	}
+	return widestZone, false
+}
+
+// isEarly reports whether the settlement date has not come for the sender. A fresh CreDtTm without a zone is a reading of the
+// sender's clock. A message that tells nothing of that clock is held to the ledger's own day.
+func (r *reader) isEarly(n node) bool {
+	ahead, known := r.ownZone(n)
+	if !known {
+		ahead = r.created.offset()
+		if local := r.created.Sub(r.now); !r.created.zoned && local.Abs() <= widestZone {
+			ahead = local
+		}
+	}
+	return r.isLater(n, ahead)
+}
+
+// deadline returns the earliest of the times by which a transaction asks to be settled or rejected, or zero.
+// The ledger settles at once, so a request to wait is refused: ignoring it would pay too soon.
+func (r *reader) deadline(n node) (deadline int64) {
+	dateNode := r.settlementDate(n)
+	date := parseDate(dateNode.optional())
+	if ahead, _ := r.ownZone(n); dateNode.present() && (!date.valid || r.isLater(n, ahead+nearMidnight)) {
+		dateNode.rejectf(wrongDate, notToday)
+	}
+	request := n.at("SttlmTmReq")
+	if wait := request.at("FrTm").or(request.at("CLSTm")); wait.present() {
+		wait.rejectf(wrongDate, "the ledger settles at once, so only TillTm and RjctTm can be honoured")
+	}
+	limit := func(at time.Time) { deadline = min(cmp.Or(deadline, math.MaxInt64), nanoseconds(at)) }
+	for _, clock := range []node{request.at("TillTm"), request.at("RjctTm")} {
+		if clock.present() && !date.valid {
+			clock.rejectf(wrongDate, "give the day of this time in IntrBkSttlmDt")
+		} else if clock.present() {
+			limit(r.moment(clock, date.Format(time.DateOnly)+"T"+strings.TrimSpace(clock.optional())))
+		}
+	}
+	for _, expiry := range []node{n.at("XpryDtTm"), r.header.at("XpryDtTm")} {
+		if expiry.present() {
+			limit(r.moment(expiry, expiry.optional()))
+		}
+	}
+	return deadline
+}
+
+const notToday = "the ledger settles at once, so give a date that is no later than today"

@@ -1,0 +1,105 @@
+package iso20022
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// Family is a kind of message, in any version.
+type Family string
+
+// The families that are read.
+const (
+	CreditTransfer Family = "pacs.008"
+	PaymentReturn  Family = "pacs.004"
+	StatusReport   Family = "pacs.002"
+)
+
+// layout names the parts of a family's messages. The body and the transaction are types of the schema too.
+type layout struct {
+	body, transaction string
+	group             string // says something of the payments' message
+	note              string // free text for the other bank
+	ahead             int    // of pacs.008, in the number of its version
+}
+
+var layouts = map[Family]layout{
+	CreditTransfer: {"FIToFICstmrCdtTrf", "CdtTrfTxInf", "", "InstrForNxtAgt/InstrInf", 0},
+	PaymentReturn:  {"PmtRtr", "TxInf", "OrgnlGrpInf", "RtrRsnInf/AddtlInf", 1},
+	StatusReport:   {"FIToFIPmtStsRpt", "TxInfAndSts", "OrgnlGrpInfAndSts", "StsRsnInf/AddtlInf", 2},
+}
+
+func (f Family) definition(ed edition) string {
+	return fmt.Sprintf("%s.001.%02d", f, int(ed)+layouts[f].ahead)
+}
+
+// renamed has the present names of elements, by their parent's and their own before 2019.
+var renamed = map[[2]string]string{
+	{"FinInstnId", "BIC"}: "BICFI", {"OrgId", "BICOrBEI"}: "AnyBIC", {"ChrgsInf", "Pty"}: "Agt",
+	{"Tax", "AdmstnZn"}: "AdmstnZone", {"TaxRmt", "AdmstnZn"}: "AdmstnZone",
+	{"CdtTrfTxInf", "PrvsInstgAgt"}: "PrvsInstgAgt1", {"CdtTrfTxInf", "PrvsInstgAgtAcct"}: "PrvsInstgAgt1Acct",
+	{"RltdRmtInf", "RmtLctnMtd"}: "Mtd", {"RltdRmtInf", "RmtLctnElctrncAdr"}: "ElctrncAdr", {"RltdRmtInf", "RmtLctnPstlAdr"}: "PstlAdr",
+}
+
+// deepened has the elements whose text has since moved into a child.
+var deepened = map[[2]string]string{
+	{"PstlAdr", "AdrTp"}: "Cd", {"Adr", "AdrTp"}: "Cd", {"OrgnlTxRef", "ReqdExctnDt"}: "Dt",
+	{"RfrdDocAmt", "DscntApldAmt"}: "Amt", {"RfrdDocAmt", "TaxAmt"}: "Amt",
+}
+
+var parties = []string{"UltmtDbtr", "Dbtr", "Cdtr", "UltmtCdtr"}
+
+// normalized returns a copy of an element in which whatever other versions have only moved or renamed is where firstEdition has
+// it. Nothing is left out. Only an element of another namespace than the message's keeps one.
+func normalized(e *element, parent, namespace string) *element {
+	out, place := *e, [2]string{parent, e.name.Local}
+	if out.name.Space = ""; e.name.Space != namespace {
+		out.name.Space = "other"
+	}
+	if name, found := renamed[place]; found {
+		out.name.Local = name
+	}
+	if out.children = nil; e.children != nil {
+		out.text = bytes.TrimSpace(e.text)
+	}
+	for _, child := range e.children {
+		child = normalized(child, e.name.Local, namespace)
+		if e.name.Local == "CdtTrfTxInf" && child.name.Local == "AddtlDtTm" && child.holdsOnly(laterTimes) {
+			out.add(child.children...)
+		} else {
+			out.add(child)
+		}
+	}
+	switch inner := deepened[place]; {
+	case inner != "" && e.children == nil:
+		out.add(nest(inner, &element{currency: e.currency, text: e.text}))
+		out.currency, out.text = "", nil
+	case parent == "OrgnlTxRef" && slices.Contains(parties, e.name.Local) && out.child("Pty") == nil && out.child("Agt") == nil:
+		out.children = []*element{nest("Pty", &element{children: out.children})}
+	case e.name.Local == "RltdRmtInf":
+		out.add(branch("RmtLctnDtls", out.take("Mtd", "ElctrncAdr", "PstlAdr")...))
+	}
+	return &out
+}
+
+// laterTimes are the elements of a payment that are inside AddtlDtTm, from an edition on.
+var laterTimes = []string{"AccptncDtTm", "PoolgAdjstmntDt", "XpryDtTm"}
+
+const laterTimesSince edition = 13
+
+// write returns a message in the first edition that can say all of it, or nil if none can.
+func (f Family) write(parts ...*element) []byte {
+	body, t := branch(layouts[f].body, parts...), schema[layouts[f].body]
+	ed, fault := t.fit(body, lastEdition)
+	if fault != nil {
+		return nil
+	}
+	body = t.arranged(body, ed)
+	if payment := body.child("CdtTrfTxInf"); payment != nil && ed >= laterTimesSince {
+		at := slices.Index(payment.children, payment.child("AccptncDtTm"))
+		times := branch("AddtlDtTm", payment.take(laterTimes...)...)
+		payment.children = slices.Insert(payment.children, at, times)
+	}
+	return document(f.definition(ed), body)
+}

@@ -1,0 +1,60 @@
+package messages
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file keeps a bank from crediting a customer for money that has gone to somebody else. The payer chooses CdtrAgtAcct,
+// and only the payee's processor knows which of its accounts are its own.
+
+// AccountRange is an account, and those after it up to an index.
+type AccountRange struct {
+	First ledger.Account
+	Last  uint32
+}
+
+// UnmarshalText reads one account, such as 1:7, or several, such as 1:7-9.
+func (r *AccountRange) UnmarshalText(text []byte) error {
+	first, last, several := strings.Cut(string(text), "-")
+	account, err := ledger.ParseAccount(first)
+	end := uint64(account.Index)
+	if several && err == nil {
+		end, err = strconv.ParseUint(last, 10, 32)
+	}
+	if err != nil || end < uint64(account.Index) {
+		return fmt.Errorf("%q is neither an account, such as 1:7, nor a range of them, such as 1:7-9", text)
+	}
+	*r = AccountRange{account, uint32(end)}
+	return nil
+}
+
+// misdirected reports whether a payment for a customer goes to an account that this processor has not declared for that.
+func (s *Service) misdirected(p *iso20022.Payment) bool {
+	return p.ThroughAgent() && !slices.ContainsFunc(s.settlement, func(r AccountRange) bool {
+		return r.First.Index <= p.To.Index && p.To.Index <= r.Last
+	})
+}
+
+// screen reports whether a misdirected payment is delivered. One that is paid already is, as what it is: a payment to the account
+// that got the money. So is a hold that this processor has accepted. Any other is not, and is refused if it is still open.
+func (s *Service) screen(p *iso20022.Payment) (delivered bool, err error) {
+	if p.HoldUntil == 0 {
+		p.ShowOnlyTheLedgersAccount()
+		return true, nil
+	}
+	end, _, err := s.History.End(p.Position, 0)
+	if err != nil || end.Position != 0 {
+		return end.Kind == ledger.Accept, err
+	}
+	reason := iso20022.Undeclared()
+	refusal := s.answerEntry(ledger.Refuse, p.Position, p.Processor, &reason, 0)
+	_ = s.Client.Submit([]ledger.Entry{refusal}, func(int, client.Result) {}) // or else the hold lapses
+	return false, nil
+}
