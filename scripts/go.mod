@@ -1,0 +1,4 @@
+// This file keeps this folder out of the module that users of the library download.
+module github.com/tidewater-ledger/tidewater/scripts
+
+go 1.26.8
