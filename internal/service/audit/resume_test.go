@@ -10,9 +10,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // newPipe returns a pipe's reader, which sees no end until held is closed.
@@ -140,7 +142,10 @@ func TestAnAuditThatC7b185cSavedGoesOn(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { log.Close() })
-		return Options{Genesis: genesis, Sources: []Source{log}, State: "state", Files: Files{History: "history.csv", Entries: "entries.csv", Raw: "raw"}}
+		return Options{
+			Genesis: genesis, Trust: proof.Trust{Roster: ledger.NewRoster(genesis), AsOf: time.Now()}, // its genesis has no date
+			Sources: []Source{log}, State: "state", Files: Files{History: "history.csv", Entries: "entries.csv", Raw: "raw"},
+		}
 	}
 	exported := func() [3]string { return [3]string{read(t, "history.csv"), read(t, "entries.csv"), read(t, "raw")} }
 	o := restore()
