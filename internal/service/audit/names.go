@@ -101,7 +101,8 @@ func (o *Options) written() (names []string) {
 
 // filesOf names all that an audit keeps in its folder.
 func filesOf(state string) []string {
-	names := []string{lockIn(state), progressIn(state), nextProgressIn(state), sentIn(state), tornIn(state), keysIn(state)}
+	anchor := filepath.Join(state, anchorFile)
+	names := []string{anchor, anchor + ".new", lockIn(state), progressIn(state), nextProgressIn(state), sentIn(state), tornIn(state), keysIn(state)}
 	for i := range keyShards {
 		names = append(names, shardIn(keysIn(state), i))
 	}

@@ -100,7 +100,7 @@ func TestOneAuditsFolderCannotKeepAnotherFromSaving(t *testing.T) {
 	if err := os.Symlink("saved/progress.new", "soft"); err != nil {
 		t.Fatal(err)
 	}
-	for _, o.State = range []string{"saved/progress.new", "saved/progress.new/", "saved/progress.new/a/b", "soft", "saved/keys", "saved/torn", "later"} {
+	for _, o.State = range []string{"saved/progress.new", "saved/progress.new/", "saved/progress.new/a/b", "soft", "saved/keys", "saved/anchor.json.new", "later"} {
 		if _, err := Run(t.Context(), o); !errors.Is(err, ErrSameFile) {
 			t.Errorf("in %s, the audit gave %v", o.State, err)
 		}
