@@ -155,12 +155,6 @@ func (c *Client) LastBalances(ctx context.Context, minPosition uint64, accounts 
 	return Balances(reply.Balances), err
 }
 
-// LastHoldsOn is HoldsOn at a position as for LastBalances.
-func (c *Client) LastHoldsOn(ctx context.Context, account ledger.Account, minPosition, after uint64, limit int) (Holds, error) {
-	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.LastHoldsOn(request, account, after, limit, minPosition) })
-	return Holds(reply.Holds), err
-}
-
 // Profile returns what one of the processor's own accounts was opened with, which may be nothing.
 func (c *Client) Profile(ctx context.Context, account ledger.Account) ([]byte, error) {
 	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Profile(request, account) })

@@ -18,5 +18,6 @@ If a key has changed since, or the first copy is raw, the client fetches that co
 `Submit` never waits, but encrypting may have to: for the present roster, or to learn whose hold is answered. The entries are then accepted at once, and reach the writer later.
 
 **Cost.** A memo has 1,984 bytes where it had 2,048, and a chain at most 31 memos. `raw_memo` has the former limits. A receipt shows a third party only the text's length.
+One request of 16,000 transfers with memos of 100 bytes took 0.55 and 0.63 s, against 0.37 and 0.39 s raw, with the whole network on three cores.
 
 **Test.** A part of `TestPayments` searches the whole log for the texts.

@@ -210,22 +210,17 @@ func (w *Writer) Totals(request, minPosition uint64) { w.reads.Totals(request, m
 
 // Holds asks for the first open holds after a position that are from or to the processor, at a position as for Balances.
 func (w *Writer) Holds(request, after uint64, limit int, minPosition uint64) {
-	w.reads.Holds(request, nil, after, limit, minPosition, reads.Recent)
+	w.reads.Holds(request, nil, after, limit, minPosition)
 }
 
 // HoldsOn is Holds for those that have set aside one account's money.
 func (w *Writer) HoldsOn(request uint64, account ledger.Account, after uint64, limit int, minPosition uint64) {
-	w.reads.Holds(request, &account, after, limit, minPosition, reads.Recent)
+	w.reads.Holds(request, &account, after, limit, minPosition)
 }
 
 // LastBalances is Balances at the last verified position, however old that is.
 func (w *Writer) LastBalances(request uint64, accounts []ledger.Account, minPosition uint64) {
 	w.reads.Balances(request, accounts, minPosition, reads.AnyAge)
-}
-
-// LastHoldsOn is HoldsOn at a position as for LastBalances.
-func (w *Writer) LastHoldsOn(request uint64, account ledger.Account, after uint64, limit int, minPosition uint64) {
-	w.reads.Holds(request, &account, after, limit, minPosition, reads.AnyAge)
 }
 
 // Profile asks for the profile of one of the processor's own accounts.

@@ -66,20 +66,6 @@ type Anchor struct {
 	Balance  int64
 }
 
-// OwnAnchors returns what an account can spend and what its holds have set aside, where the history ends. That may be long ago.
-func (s *Store) OwnAnchors(account uint32) (available, held Anchor, err error) {
-	s.applying.RLock()
-	defer s.applying.RUnlock()
-	v := s.view()
-	if !v.proved {
-		return available, held, ErrRebuilding
-	}
-	if v.origin != 0 {
-		return available, held, errNoOwnBalances
-	}
-	return Anchor{v.Position, s.balances.get(account)}, Anchor{v.Position, s.balances.get(heldLists + account)}, nil
-}
-
 // AnchoredStatement is Statement for a history that may not have started at genesis. Such a history knows only by how
 // much each balance has changed since it began, so one true balance is needed to give the lines theirs.
 func (s *Store) AnchoredStatement(account uint32, after uint64, limit int, anchor Anchor) (Statement, error) {

@@ -122,9 +122,7 @@ func (s *Service) dateEmptyPage(statement *iso20022.Statement, page *history.Sta
 // bookings returns a period's first payments, and the booked balance before them.
 func (s *Service) bookings(ctx context.Context, p view.Period, limit int) (page history.Statement, opening int64, err error) {
 	start := min(p.After, p.Last)
-	// The client's reads wait for the present. A period that is over needs none of it, if the history goes back to genesis.
-	alone := s.Horizon == 0 && p.Before != 0 && p.LogTime >= p.Before-1 && s.CheckCurrent() != nil
-	available, setAside, err := s.anchors(ctx, p, alone)
+	available, setAside, err := s.anchors(ctx, p)
 	if err != nil {
 		return page, 0, err
 	}
@@ -163,14 +161,8 @@ func (s *Service) bookings(ctx context.Context, p view.Period, limit int) (page 
 }
 
 // anchors returns what the account can spend and what its holds have set aside, at a position that the history has, and that
-// is not before the period's. If alone is set they are the history's own, and otherwise those of the present.
-func (s *Service) anchors(ctx context.Context, p view.Period, alone bool) (available, setAside history.Anchor, err error) {
-	if alone {
-		if available, setAside, err = s.History.OwnAnchors(p.Account.Index); err == nil && available.Position < p.LogPosition {
-			err = history.ErrRebuilding // it has gone back since
-		}
-		return available, setAside, err
-	}
+// is not before the period's. It need not be recent, so a stall does not hold it up.
+func (s *Service) anchors(ctx context.Context, p view.Period) (available, setAside history.Anchor, err error) {
 	now, err := s.Client.LastBalances(ctx, max(p.LogPosition, min(p.After, p.Last)), p.Account)
 	if err != nil {
 		return available, setAside, err

@@ -76,7 +76,7 @@ func (rs *Reads) Totals(request, minPosition uint64) {
 }
 
 // Holds asks for the first open holds after a position: all, or those on one account.
-func (rs *Reads) Holds(request uint64, on *ledger.Account, after uint64, limit int, minPosition uint64, age Age) {
+func (rs *Reads) Holds(request uint64, on *ledger.Account, after uint64, limit int, minPosition uint64) {
 	if limit < 1 || limit > maxHolds {
 		rs.refuse(request, fmt.Errorf("%w: a read takes 1 to %d holds, not %d", env.ErrInvalid, maxHolds, limit))
 		return
@@ -84,7 +84,7 @@ func (rs *Reads) Holds(request uint64, on *ledger.Account, after uint64, limit i
 	rs.mirror.want()
 	var ticket follow.Ticket
 	step := func() (env.Reply, bool) {
-		mirror, position := rs.awaitMirror(&ticket, age), rs.parts.Head.Cursor().Position
+		mirror, position := rs.awaitMirror(&ticket, Recent), rs.parts.Head.Cursor().Position
 		if mirror == nil || position < minPosition || !rs.env.Await(rs.nextList) {
 			return env.Reply{}, false
 		}
