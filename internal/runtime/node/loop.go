@@ -142,7 +142,7 @@ func (l *loop) note(now time.Time, event validator.Event) {
 		e = new(eventLog)
 		l.events[event.Kind] = e
 	}
-	if now.Sub(e.last) < eventPause {
+	if changesLeader := event.Kind == "seal_view" || event.Kind == "committee_view"; !changesLeader && now.Sub(e.last) < eventPause {
 		e.skipped++
 		l.log.Debug(event.Kind, "detail", event.Detail)
 		return
