@@ -125,6 +125,9 @@ func Open(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := trust.Roster.Protocol.Check(); err != nil { // before anyone saves a later release's anchor in this one's form
+		return nil, err
+	}
 
 	c := &Client{options: options, inputs: make(chan func(*loop), inputBacklog), feed: make(chan delivery, feedBacklog), done: make(chan struct{})}
 	c.feedStuck.Store(new(make(chan struct{})))

@@ -48,6 +48,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [The scheme is in charge](governing.md): suspensions and new keys act at once, a payee may have as many holds as remain free, and totals are in the tips.
 - [Checkpoints that are not still pictures](fuzzy-checkpoints.md): copy a few chunks after each block, and let whoever restores add the later changes.
 - [Founding and amending without a trusted party](founding-and-amending.md): genesis is a function of the members' descriptors, and an amendment is signed offline.
+- [Upgrading a ledger that exists](switching-protocols.md): tagged fields, an entry that old logs cannot hold, and old programs that stop on the word of f+1.
 
 ## The validator
 

@@ -4,6 +4,11 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 
 | Test | Change | Why |
 |---|---|---|
+| `TestMalformedEntries` | Its unknown kind is 17, not 16 | 16 is now `upgrade` |
+| `TestProposeRefuses` | The authority is "fixed at founding", and a founding operator is "an operator already" | Operators can join |
+| The independent check, and the processors' guide | They expect version 4 of headers and receipts | New networks begin with the latest protocol |
+| The mesh's hostile peers, the siege of one thread and the simulator's flood | They use the new TLS protocol name, and give a header its version | Otherwise they would be refused sooner than they were |
+| The test network of 240 hosts | It is founded at a fixed date | Its hash must not depend on today's |
 | `TestReceiptsAndBlocksFromMemoryAndDisk` | The payee no longer gets the receipt of the payer's generation. An auditor does | That was the leak |
 | The gateway's `access_test.go` | An audit with a processor's key must exit with 2, where it was 1 | A key of the wrong role is a refused configuration |
 | The gateway's `old_holds_long_test.go` | It resolves `Link` against its request | The link is relative now |

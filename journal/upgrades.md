@@ -1,9 +1,8 @@
 # Switching the protocol's version
 
-Date: 2027-01-05. Commit: 723db4f. Status: history.
+Date: 2027-01-05. Commit: 723db4f. Status: superseded by [switching-protocols](switching-protocols.md).
 
-*This was taken out before any release had used it. It had been tried on one machine, with one small change, and against no real older program.
-A program now knows one version of each format. It refuses any other, and leaves what it refuses as it is.*
+*This was taken out before any release had used it. It had been tried on one machine, with one small change, and against no real older program.*
 
 **Problem.** Every change of a format so far has orphaned the ledgers before it: a validator refused the old folder, and `verify` the old
 receipts. A settlement ledger cannot be founded again. It needs a way for all validators to change their rules at one block, while payments go on.

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 )
 
 func TestTheProtocolSwitchesAmongFaultsAndLiars(t *testing.T) {
@@ -32,5 +34,31 @@ func TestAPowerLossAtEveryWriteOfTheSwitch(t *testing.T) {
 				return
 			}
 		})
+	}
+}
+
+// Each validator is restarted in turn, as if with a new program. Then one crashes, and the protocol is switched without it.
+func TestNoTransferWaitsTwoSecondsInAnUpgrade(t *testing.T) {
+	const turn, down = 4 * time.Second, 500 * ms
+	shape := func(*rand.Rand) Shape {
+		return Shape{Committees: 2, Size: 4, Window: 48, EpochRounds: 60, Storm: 11 * turn}
+	}
+	upgrade := Scenario{Name: "upgrade", shape: shape, plot: func(w *world) {
+		for i, m := range w.machines {
+			w.after(time.Duration(i)*turn+time.Second, func() { m.kill(); w.after(down, m.start) })
+		}
+		w.after(time.Duration(len(w.machines))*turn+time.Second, func() {
+			crashed := pick(w.random, w.machines...)
+			crashed.kill()
+			w.remedy = append(w.remedy, crashed.start)
+			w.switchProtocol()
+		})
+	}}
+	for seed := range *seeds / 100 {
+		r := Run(seed, upgrade, Options{})
+		longest := slices.Max(r.Waits)
+		if t.Logf("seed %d: %v", seed, longest); r.Failure != "" || r.Events["protocol switched in the storm"] == 0 || longest > 2*time.Second {
+			t.Errorf("it did not switch, or not quickly: %s", r.Failure)
+		}
 	}
 }

@@ -57,7 +57,10 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 	}
 	var peer wire.Peer
 	config := m.tls.Clone()
-	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, m.lobby.charge(tcp) }
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		m.noteOffer(hello)
+		return nil, m.lobby.charge(tcp)
+	}
 	c, err := handshake(s, config, false, func(key keys.Public) error {
 		m.mu.Lock()
 		defer m.mu.Unlock()

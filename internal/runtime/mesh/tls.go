@@ -86,7 +86,7 @@ func handshake(s *socket, base *tls.Config, dialled bool, check func(keys.Public
 	}
 	s.allowance = handshakeBytes
 	if err := errors.Join(s.SetDeadline(time.Now().Add(handshakeTimeout)), c.tls.Handshake()); err != nil {
-		return nil, err
+		return nil, explainHandshake(err)
 	}
 	s.allowance = unlimited
 	return c, nil

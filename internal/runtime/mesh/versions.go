@@ -1,10 +1,14 @@
 package mesh
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
+	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +53,24 @@ func protocolNames(network canon.Hash, speaks wire.Versions) (names []string) {
 func versionNamed(name string) (version uint8, err error) {
 	_, err = fmt.Sscanf(name, "tidewater/%d/", &version)
 	return version, err
+}
+
+// explainHandshake says what it means that the other side knew none of the names.
+func explainHandshake(err error) error {
+	const noApplicationProtocol = tls.AlertError(120)
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Err.Error() == noApplicationProtocol.Error() {
+		return fmt.Errorf("%w to agree on a version of messages, or is of another network", errOldPeer)
+	}
+	return err
+}
+
+// noteOffer warns of a dialler that names this network, and not even noVersion. Its own program cannot say why it is refused.
+func (h *hub) noteOffer(hello *tls.ClientHelloInfo) {
+	last := h.tls.NextProtos[len(h.tls.NextProtos)-1]
+	ours := func(name string) bool { return path.Base(name) == path.Base(last) }
+	if !slices.Contains(hello.SupportedProtos, last) && slices.ContainsFunc(hello.SupportedProtos, ours) {
+		h.complaints.Do(func() { h.log.Warn("refused a connection", "from", hello.Conn.RemoteAddr(), "error", errOldPeer) })
+	}
 }
 
 // checkVersions reports why a connection that this side has dialled is of no use.

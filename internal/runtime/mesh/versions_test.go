@@ -106,3 +106,15 @@ func TestLiarsCannotStopAProgramAsTooOld(t *testing.T) {
 		t.Error("a validator was shunned for a later header")
 	}
 }
+
+func TestAPeerThatKnowsNoneOfTheNamesIsCalledTooOld(t *testing.T) {
+	f := newFixture(t)
+	old := New(Options{Key: f.Identities[0], Books: ledger.NewBooks(f.Roster), Listener: f.listeners[0]})
+	old.tls.NextProtos = []string{protocolName(f.Roster.Network, 1)}
+	go old.Serve()
+	t.Cleanup(old.Close)
+	p, _ := f.pool(f.Roster, f.Auditor, nil)
+	if _, err := p.dial(wire.ToValidator(0)); !errors.Is(err, errOldPeer) {
+		t.Errorf("dialling it gave %v", err)
+	}
+}

@@ -65,7 +65,7 @@ func openCatalog(root folder, log *slog.Logger) (*catalog, error) {
 	for _, name := range names {
 		name, isIndex := strings.CutSuffix(name, indexSuffix)
 		g, ok := parseSegment(name)
-		if !ok {
+		if !ok || g.number == markSegment.number {
 			continue
 		}
 		if c.last = max(c.last, g.number); g.series == walSeries {

@@ -51,6 +51,9 @@ func (s *Store) Keep(k catchup.Keep) error {
 	if k.Empty() {
 		return s.Err()
 	}
+	if err := s.fail(s.protocol.keeping(&k)); err != nil {
+		return err
+	}
 	if err := s.begin(); err != nil {
 		return err
 	}

@@ -1,6 +1,6 @@
 // Package store is a validator's disk.
 //
-//	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one
+//	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one; the protocol's mark
 //	checkpoints/  chunks and manifests, and the latest bookmark
 //	network       the first bytes of the hash of the genesis under which it was loaded
 //	profiles/     one file for each book
@@ -70,6 +70,7 @@ type Store struct {
 	pruned      mark
 	prunedFleet mark
 	tentative   mark
+	protocol    protocolMark
 	blocks      *catalog
 	wal         walHead
 	history     *writer // for fetched blocks; nil until there are some
@@ -146,6 +147,9 @@ func open(path string, options Options) (*Store, error) {
 
 // read learns what the folder holds, and changes nothing in it.
 func (s *Store) read(root folder) (err error) {
+	if err := s.protocol.open(root); err != nil {
+		return err
+	}
 	marks := []*mark{&s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.tentative}
 	for i, name := range []string{"network", "validator", "pruned", "pruned-fleet", "tentative"} {
 		if err := marks[i].open(root, name); err != nil {

@@ -197,6 +197,9 @@ func verifyVotes(scheme keys.Scheme, roster *ledger.Roster, b *proof.Block) erro
 
 // execute replays one height, if all its copies are good and the same.
 func (a *auditor) execute(j *job) error {
+	if err := a.state.Roster().Protocol.Check(); err != nil { // the log is not at fault
+		return err
+	}
 	if j.roster == nil || j.roster.Hash != a.state.Roster().Hash {
 		j.verify(a.Scheme, a.state.Roster())
 	}

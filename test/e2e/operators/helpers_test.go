@@ -64,6 +64,7 @@ type load struct {
 	senders sync.WaitGroup
 	stopped atomic.Bool
 	keys    atomic.Uint64
+	auditor string // the program that finish runs
 
 	mu       sync.Mutex
 	answers  map[string]string // by key: the row that the audit must give
@@ -73,7 +74,7 @@ type load struct {
 }
 
 func startLoad(t *testing.T, n *e2e.Network) *load {
-	l := &load{t: t, n: n, answers: map[string]string{}, answered: make([]int, len(n.Gateways))}
+	l := &load{t: t, n: n, auditor: e2e.Binary(t), answers: map[string]string{}, answered: make([]int, len(n.Gateways))}
 	for i := range 4 * len(n.Gateways) {
 		l.senders.Go(func() {
 			for !l.stopped.Load() && t.Context().Err() == nil {
@@ -148,11 +149,11 @@ func (l *load) finish(validators ...ledger.ValidatorID) {
 	l.stopped.Store(true)
 	l.senders.Wait()
 	history := filepath.Join(l.t.TempDir(), "history.csv")
-	args := []string{"audit", "--until", fmt.Sprint(l.last), "--history", history}
+	args := []string{"audit", "--dir", string(l.n.Dir), "--until", fmt.Sprint(l.last), "--history", history}
 	for _, id := range validators {
 		args = append(args, "--validator", fmt.Sprint(id))
 	}
-	l.n.Run(args...).Must(l.t)
+	e2e.GoProgram(l.t, l.auditor, args...)().Must(l.t)
 	text, err := os.ReadFile(history)
 	check(l.t, err)
 	rows, err := csv.NewReader(bytes.NewReader(text)).ReadAll()

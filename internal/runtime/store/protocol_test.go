@@ -1,0 +1,71 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// switching is a story with a switch of protocol. It goes on under the new one, if this program can.
+func switching(t *testing.T, to ledger.Protocol) *story {
+	network := testnet.New(testnet.Shape{EpochRounds: 4, Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }})
+	sealer, follower := network.Sealer(), chain.New(network.Roster, network.Scheme)
+	traffic := sealer.Traffic(1)
+	sealer.Seal(traffic.Payments(3, 12)...)
+	sealer.Switch(to)
+	for i := 0; i < 3 && to.Check() == nil; i++ {
+		sealer.Seal(traffic.Payments(3, 12)...)
+	}
+	s := &story{network: network, profiles: map[ledger.Account][]byte{}}
+	s.blocks, s.balances = append(s.blocks, nil), append(s.balances, copyBalances(follower))
+	for _, b := range sealer.Blocks {
+		committed, err := follower.Replay(b)
+		must(t, err)
+		s.add(committed)
+		s.balances = append(s.balances, copyBalances(follower))
+	}
+	return s
+}
+
+func TestPowerLossAtEveryWriteOfASwitch(t *testing.T) {
+	t.Parallel()
+	s, p := switching(t, ledger.Protocol4), new(progress)
+	var found []crash
+	store := s.start(t, crashes(created(t), 1, p, func(c crash) { found = append(found, c) }))
+	must(t, errors.Join(s.play(store.Store, p), store.Close()))
+	isNew := func(record wal.Record) bool {
+		c, ok := record.(*wal.Candidate)
+		return ok && c.Header.Version == ledger.Protocol4
+	}
+	marks := map[ledger.Protocol]int{}
+	for _, c := range found {
+		unloaded, err := Open(dir, options(c.fs))
+		must(t, err)
+		marked := unloaded.protocol.marked
+		if marks[marked]++; marked != ledger.Protocol4 && slices.ContainsFunc(s.records[:c.appended], isNew) {
+			t.Fatalf("a header of the new protocol was written under the mark %d", marked)
+		}
+		must(t, unloaded.Close())
+		store := s.start(t, c.fs)
+		s.checkWhole(t, store, c.synced, c.appended)
+		must(t, store.Close())
+	}
+	if t.Logf("crashes by mark: %v", marks); len(marks) != 3 {
+		t.Error("there were not crashes before, during and after the switch")
+	}
+}
+
+func TestAFolderThatHasSwitchedTooFarIsRefused(t *testing.T) {
+	store, err := Open(dir, options(switching(t, ledger.LatestProtocol+1).written(t)))
+	if err == nil {
+		store.Close()
+	}
+	if !errors.Is(err, ledger.ErrOutdated) {
+		t.Errorf("opening it gave %v", err)
+	}
+}
