@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -67,6 +68,8 @@ func (t Trust) WithJSON(scheme keys.Scheme, text []byte) (Trust, error) {
 			return t, err
 		}
 		return t.Join(TrustHeader(&r.Proof.Header, sealer, time.Unix(0, r.Time)))
+	case fields["amendments"] != nil && fields["version"] != nil: // the first has none
+		return t, fmt.Errorf("%w for an anchor of version %.20s", ledger.ErrOutdated, fields["version"])
 	case fields["amendments"] != nil:
 		var a Anchor
 		if err := json.Unmarshal(text, &a); err != nil {

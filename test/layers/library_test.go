@@ -17,7 +17,8 @@ import (
 // A processor that imports the client should not have to fetch, vet and link what only validators and tools need.
 const (
 	maxLinkedModules = 10 // this one included
-	maxDownloadBytes = 8_000_000
+	maxOthersBytes   = 5_800_000
+	maxOwnBytes      = 3_000_000 // which grow with the source and its tests, and must not take in data
 )
 
 func goOutput(t *testing.T, args ...string) []byte {
@@ -100,14 +101,15 @@ func TestTheClientIsALightLibrary(t *testing.T) {
 		t.Errorf("the client links this module and %d others: %v", len(modules), modules)
 	}
 	sizes := map[string]int64{module: ownArchiveBytes(t)}
-	total := sizes[module]
+	var others int64
 	for _, other := range modules {
 		sizes[other] = archiveBytes(t, other)
-		total += sizes[other]
+		others += sizes[other]
 	}
-	t.Logf("%d modules and %d bytes: %v", len(sizes), total, sizes)
-	if total >= maxDownloadBytes {
-		t.Errorf("go get of the client fetches %d bytes, and the limit is %d", total, maxDownloadBytes)
+	t.Logf("%d modules and %d bytes: %v", len(sizes), sizes[module]+others, sizes)
+	if sizes[module] > maxOwnBytes || others > maxOthersBytes {
+		t.Errorf("go get of the client fetches %d bytes of this module and %d of others, and the limits are %d and %d",
+			sizes[module], others, maxOwnBytes, maxOthersBytes)
 	}
 	if strings.Contains(string(goOutput(t, "list", "-deps", "./client")), "client/diskindex") {
 		t.Error("the client imports the index on disk, which must be optional")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -32,7 +33,7 @@ func Read(t proof.Trust, path string) (proof.Trust, error) {
 }
 
 // Load adds the anchors in those files that exist. One that is damaged is passed over, which is safe: the rest count only if they are
-// recent. Two that contradict each other are an error.
+// recent. Two that contradict each other are an error, and so is a later program's.
 func Load(t proof.Trust, log *slog.Logger, paths ...string) (proof.Trust, error) {
 	var read []string
 	for _, path := range paths {
@@ -42,6 +43,8 @@ func Load(t proof.Trust, log *slog.Logger, paths ...string) (proof.Trust, error)
 			read = append(read, path)
 		case errors.Is(err, proof.ErrTwoAnchors):
 			return t, fmt.Errorf("%w; the other is among %q: compare them with your peers' /plan, and delete the false one", err, read)
+		case errors.Is(err, ledger.ErrOutdated):
+			return t, err
 		case !errors.Is(err, os.ErrNotExist):
 			log.Warn("an anchor is passed over", "error", err)
 		}

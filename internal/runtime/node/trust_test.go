@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -80,6 +81,12 @@ func TestRotInAGivenAnchorNeedsNoOperator(t *testing.T) {
 	must(t, anchors.Write(given, proof.Trust{Roster: f.amended("rival"), AsOf: time.Now()}))
 	if _, err := notedAtStart(t, setup); !errors.Is(err, proof.ErrTwoAnchors) {
 		t.Errorf("with two anchors, the start gives: %v", err)
+	}
+	later := []byte(`{"version": 2, "amendments": []}`)
+	must(t, errors.Join(anchors.Write(given, f.Trust()), os.WriteFile(setup.RosterFile, later, 0o600)))
+	_, err := notedAtStart(t, setup)
+	if kept, _ := os.ReadFile(setup.RosterFile); !errors.Is(err, ledger.ErrOutdated) || !bytes.Equal(kept, later) {
+		t.Errorf("with a later program's anchor, the start gives %v, and leaves %s", err, kept)
 	}
 	must(t, errors.Join(os.Truncate(given, 1), os.Remove(setup.RosterFile)))
 	if _, err := notedAtStart(t, setup); !errors.Is(err, proof.ErrExpired) {
