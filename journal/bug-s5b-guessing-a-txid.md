@@ -8,11 +8,10 @@ Who found it was not recorded.
 
 **Cause.** The key must be the same whenever the message is sent again, or it would pay twice ([W4p](bug-w4p-pending-after-a-lost-key.md) has the same difficulty).
 
-**Why it is open.** The plain fix derives keys under the memo secret, and also looks under the public derivation and each former key. It was worked through and not built, since it can pay twice in three ways.
+**Why it is open.** The plain fix derives keys under the memo secret, and also looks under the public derivation and each former key. It was worked through and not built, since it can pay twice in two ways.
 
 | When | What happens |
 |---|---|
-| One of a processor's gateways is not upgraded yet | The new one pays under the secret key. The old one gets the same message again, and pays under the public key. Claiming both would show the public key |
 | An entry under the former derivation is on its way | The look-up finds nothing, and both are logged. A gateway that was cut off sends its entries when it returns, and a return has no time limit |
 | A lost key is replaced | No gateway can derive the older keys. It must pay again, or refuse for ever whatever has no UETR. `CreDtTm` cannot tell old from new, since a sender may repack a transaction |
 

@@ -1182,7 +1182,7 @@ def iso(r):
         while url and len(pages) < 20:
             code, headers, text = fetch(a.url + url, token=a.token, timeout=12)
             pages.append(text)
-            url = (link := re.search("<([^>]*)>", headers.get("Link") or "")) and "/" + link[1].split("://")[-1].split("/", 1)[1]
+            url = (link := re.search("<([^>]*)>", headers.get("Link") or "")) and url.partition("?")[0] + "?" + link[1].partition("?")[2]
         balances = [[(tag("Cd", x), cents(tag("Amt", x)), re.search(r"<Dt(?:Tm)?>(\d{4})", x)[1]) for x in re.findall("<Bal>.*?</Bal>", p, re.S)] for p in pages]
         entries = [[(tag("Cd", x), cents(tag("Amt", x))) for x in re.findall("<Ntry>.*?</Ntry>", p, re.S)] for p in pages]
         kinds = [x[0] for page in balances for x in page]
