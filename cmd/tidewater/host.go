@@ -169,9 +169,11 @@ func (c *hostStatusCommand) Run(ctx context.Context, host *hostCommand, out *out
 }
 
 type hostChooseCommand struct {
-	PerCommittee int `required:"" xor:"how" help:"This many at random from each committee, as they sit now."`
-	Count        int `required:"" xor:"how" help:"This many at random from all."`
-	Operators    int `required:"" xor:"how" help:"All of the first N operators. The network need not run."`
+	PerCommittee int  `required:"" xor:"how" help:"This many at random from each committee, as they sit now."`
+	Count        int  `required:"" xor:"how" help:"This many at random from all."`
+	Operators    int  `required:"" xor:"how" help:"All of the first N operators. The network need not run."`
+	Minority     bool `required:"" xor:"how" help:"As many as each committee tolerates, with the seal's leader. Every validators' machine gives the same list."`
+	Quarter      bool `required:"" xor:"how" help:"A quarter of all, in the same way."`
 }
 
 func (c *hostChooseCommand) choose(ctx context.Context, dir devnet.Dir) ([]ledger.ValidatorID, error) {
@@ -182,11 +184,29 @@ func (c *hostChooseCommand) choose(ctx context.Context, dir devnet.Dir) ([]ledge
 		}
 		return devnet.OperatedBy(g, c.Operators)
 	}
+	if c.Minority || c.Quarter {
+		return c.chooseByPlan(ctx, dir)
+	}
 	plan, err := dir.ReadPlan()
 	if err != nil {
 		return nil, err
 	}
 	return devnet.Choose(ctx, plan.Fleet(), c.PerCommittee, c.Count)
+}
+
+func (c *hostChooseCommand) chooseByPlan(ctx context.Context, dir devnet.Dir) ([]ledger.ValidatorID, error) {
+	group, err := dir.Group()
+	if err != nil {
+		return nil, err
+	}
+	switch plan, err := group.Plan(ctx); {
+	case err != nil:
+		return nil, err
+	case c.Quarter:
+		return devnet.Quarter(&plan), nil
+	default:
+		return devnet.Minority(&plan), nil
+	}
 }
 
 func (c *hostChooseCommand) Run(ctx context.Context, host *hostCommand, out *output) error {
