@@ -40,3 +40,9 @@ With a root of all earlier headers in each header, a gateway can issue it again 
 
 The writer's survey and the validator's weighing of rival rosters stay. The assumption does not need them, but they catch a theft within the period if one honest validator answers, and that is what mends the grown fleet for a verifier with only genesis.
 The rules are shared; the fetching is still written in each of the writer, the audit and the console.
+
+**Tried by another,** from the documents and the binary. It found three ways to a forged receipt, all through `tidewater anchor`, and all mended.
+
+- A retired machine that a daily job still named renewed the true roster's date. "The later roster, as of the later time" is sound only if both sources are true. Now only the later roster's own time counts.
+- That machine also filled the list of headers. Validators now give whole headers, and the list counts only once it has led from genesis to the anchor.
+- A bare `--vouch` dated the founding roster if no anchor lay beside genesis. It now needs `--from`.

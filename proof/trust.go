@@ -139,18 +139,20 @@ func (s *Sealed) honestSigners(sealer, later *ledger.Roster) int {
 	return len(signers) - later.Hostile(sealer, signers)
 }
 
-// Join returns what follows from two beliefs that are both true: the later roster, as of the later time. A roster outlasts those
-// before it, so that holds whichever the time was given for.
+// Join returns what follows from two beliefs: the later roster, as of the last time that is given for it. An earlier roster's time counts
+// only if there is none, so that a source which has not seen the later roster cannot keep it alive.
 func (t Trust) Join(other Trust) (Trust, error) {
-	switch {
-	case other.Roster.ForksFrom(t.Roster):
+	if other.Roster.ForksFrom(t.Roster) {
 		return t, fmt.Errorf("%w: one has roster %s, and the other %s", ErrTwoAnchors, other.Roster.Hash, t.Roster.Hash)
-	case len(other.Roster.Amendments) > len(t.Roster.Amendments):
-		t.Roster, t.Since = other.Roster, other.Since
-	case other.Roster.Hash == t.Roster.Hash && other.Since.Height > 0 && (t.Since.Height == 0 || other.Since.Height < t.Since.Height):
+	}
+	if len(other.Roster.Amendments) > len(t.Roster.Amendments) {
+		t, other = other, t
+	}
+	same := other.Roster.Hash == t.Roster.Hash
+	if same && other.Since.Height > 0 && (t.Since.Height == 0 || other.Since.Height < t.Since.Height) {
 		t.Since = other.Since
 	}
-	if other.AsOf.After(t.AsOf) {
+	if t.AsOf.IsZero() || same && other.AsOf.After(t.AsOf) {
 		t.AsOf = other.AsOf
 	}
 	return t, nil

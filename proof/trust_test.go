@@ -130,6 +130,8 @@ func TestTrustLastsForThePeriodFromTheLastHeader(t *testing.T) {
 	want(t, "a late renewal", trust.Renew(h, f.Roster, f.then.Add(1)).Check(f.then.Add(1)), proof.ErrExpired)
 	want(t, "a header from the future", trust.Renew(h, f.Roster, founded).Check(f.then.Add(1)), proof.ErrExpired)
 	trust.Roster = f.withNewKeys(f.Roster, 0)
+	joined, _ := trust.Join(proof.Trust{Roster: f.Roster, AsOf: f.then})
+	want(t, "a former roster's anchor", joined.Check(f.then.Add(1)), proof.ErrExpired)
 	want(t, "a former roster's header", trust.Renew(h, f.Roster, f.then).Check(f.then.Add(1)), proof.ErrExpired)
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -30,7 +31,7 @@ type anchorCommand struct {
 	// Headers lets every old receipt and export verify offline. It is off since the validator must read its whole log for it.
 	// Turn it on once validators have been replaced, if you verify older records. See journal/trust-period.md.
 	Headers bool   `help:"With --status, also save the hashes of the headers that former fleets have sealed, so that their receipts and exports verify."`
-	Vouch   bool   `help:"Date the roster now, on your own word that it has not been replaced. This is for a network in which no validator runs."`
+	Vouch   bool   `help:"Date the roster of --from now, on your own word that it has not been replaced. This is for a network in which no validator runs."`
 	Out     string `placeholder:"FILE" help:"Where to write it (default: the path of genesis and \".anchor\")."`
 }
 
@@ -39,10 +40,12 @@ func (c *anchorCommand) Run(ctx context.Context, out *output) error {
 		return usagef("give --status, --from or --vouch")
 	} else if c.Headers && c.Status == "" {
 		return usagef("--headers needs --status")
+	} else if c.Vouch && c.From == "" {
+		return usagef("--vouch needs --from with the last roster: a validator's roster_file or, if there has been no amendment, genesis")
 	}
 	trust, err := c.save(ctx)
 	if err == nil && c.Headers {
-		err = anchors.HeadersBeside(c.Genesis).Extend(trust, node.HeadersOf(ctx, c.Status))
+		err = anchors.HeadersBeside(c.Genesis).Write(trust, node.HeadersOf(ctx, c.Status))
 	}
 	if err != nil {
 		return err
@@ -65,7 +68,7 @@ func (c *anchorCommand) save(ctx context.Context) (trust proof.Trust, err error)
 	} else if trust, err = anchors.Read(trust, c.Out); errors.Is(err, os.ErrNotExist) { // any other file is left alone
 		err = nil
 	}
-	if err == nil && c.From != "" {
+	if err == nil && c.From != "" && filepath.Clean(c.From) != filepath.Clean(c.Genesis) {
 		trust, err = anchors.Read(trust, c.From)
 	}
 	if err == nil && c.Status != "" {
@@ -90,6 +93,8 @@ func withPlan(ctx context.Context, trust proof.Trust, url string) (proof.Trust, 
 	trust, err := trust.With(keys.BLS, &plan.Anchor)
 	if err != nil {
 		return trust, fmt.Errorf("the anchor of %s: %w", url, err)
+	} else if len(plan.Amendments) < len(trust.Roster.Amendments) {
+		return trust, fmt.Errorf("the validator at %s shows a roster that has been replaced: it is behind, or runs on former keys", url)
 	}
 	return trust, nil
 }

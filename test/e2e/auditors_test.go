@@ -47,7 +47,7 @@ func vouchedFor(t *testing.T, genesis string) string {
 	if err := os.Symlink(genesis, path); err != nil {
 		t.Fatal(err)
 	}
-	Run(t, "anchor", "--genesis", path, "--vouch").Must(t)
+	Run(t, "anchor", "--genesis", path, "--from", path, "--vouch").Must(t)
 	return path
 }
 

@@ -151,7 +151,7 @@ func prepareRestore(t testing.TB, sources string, shape restoreShape) *restoring
 	})
 	writeHistory(t, disk, r.keys, uint64(shape.processors)*uint64(shape.accounts))
 	noError(t, errors.Join(disk.Close(), config.WriteGenesis(filepath.Join(home, "genesis.json"), r.keys.Genesis)))
-	Run(t, "anchor", "--genesis", filepath.Join(home, "genesis.json"), "--vouch").Must(t)
+	Run(t, "anchor", "--genesis", filepath.Join(home, "genesis.json"), "--from", filepath.Join(home, "genesis.json"), "--vouch").Must(t)
 
 	for id := range r.keys.Genesis.Validators {
 		path, seed := filepath.Join(home, fmt.Sprint(id)), r.keys.VoteSeed(id)

@@ -46,9 +46,13 @@ func (l *Local) keepAnchor() {
 	renew := func(v Validator) error {
 		trust = l.Dir.withAnchorOf(v.ID, trust)
 		defer keeper.Keep(trust)
+		headers := anchors.HeadersBeside(l.Dir.Genesis())
+		if !headers.Lacks(trust) {
+			return nil
+		}
 		asking, cancel := context.WithTimeout(ctx, headersWait)
 		defer cancel()
-		return anchors.HeadersBeside(l.Dir.Genesis()).Extend(trust, node.HeadersOf(asking, v.StatusURL))
+		return headers.Write(trust, node.HeadersOf(asking, v.StatusURL))
 	}
 	for _, v := range fleet {
 		_ = renew(v) // it may be down, or have pruned

@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -18,47 +19,76 @@ const hashSize = int64(len(canon.Hash{}))
 func HeadersBeside(genesis string) Headers { return Headers(genesis + ".headers") }
 
 // Has reports whether the file exists, and lists a header.
-func (path Headers) Has(h *proof.Header) bool {
+func (path Headers) Has(h *proof.Header) bool { return path.lists(h.Mark()) }
+
+func (path Headers) lists(m proof.Mark) bool {
 	file, err := os.Open(string(path))
 	if err != nil {
 		return false
 	}
 	defer file.Close()
 	var listed canon.Hash
-	_, err = file.ReadAt(listed[:], int64(h.Height-1)*hashSize)
-	return err == nil && listed == h.Hash()
+	_, err = file.ReadAt(listed[:], int64(m.Height-1)*hashSize)
+	return err == nil && listed == m.Header
 }
 
-// Extend adds the headers whose seals a trust does not confirm for ever, if there are any. Fetch gives one or more, from a height on.
-func (path Headers) Extend(t proof.Trust, fetch func(from uint64) ([]canon.Hash, error)) (err error) {
+// Lacks reports whether a trust leaves seals unconfirmed that the file does not reach.
+func (path Headers) Lacks(t proof.Trust) bool { return !upholdsAll(t) && !path.lists(t.Since) }
+
+var errOtherHeaders = errors.New("the validator's headers do not lead from genesis to the anchor")
+
+// Write replaces the file, unless the trust needs none. Fetch gives one or more headers from a height on, and is not trusted: the list
+// is a draft until it has led to the trust's own header. If fetch fails, the next call goes on with that draft.
+func (path Headers) Write(t proof.Trust, fetch func(from uint64) ([]proof.Header, error)) (err error) {
 	if upholdsAll(t) {
 		return nil
 	}
-	file, err := os.OpenFile(string(path), os.O_WRONLY|os.O_CREATE, 0o644)
+	draft, err := os.OpenFile(string(path)+".new", os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	info, err := file.Stat()
+	defer func() { err = errors.Join(err, draft.Close()) }()
+	if err := fill(draft, t, fetch); errors.Is(err, errOtherHeaders) {
+		return errors.Join(err, os.Remove(draft.Name()))
+	} else if err = errors.Join(err, draft.Sync()); err != nil {
+		return err
+	}
+	return durable.Rename(draft.Name(), string(path))
+}
+
+func fill(draft *os.File, t proof.Trust, fetch func(from uint64) ([]proof.Header, error)) error {
+	info, err := draft.Stat()
 	if err != nil {
 		return err
 	}
-	for count := info.Size() / hashSize; uint64(count) < t.Since.Height; {
-		hashes, err := fetch(uint64(count) + 1)
+	count, last := min(uint64(info.Size()/hashSize), t.Since.Height), t.Roster.Network
+	if count > 0 {
+		if _, err := draft.ReadAt(last[:], int64(count-1)*hashSize); err != nil {
+			return err
+		}
+	}
+	for count < t.Since.Height {
+		headers, err := fetch(count + 1)
 		if err != nil {
 			return err
 		}
 		var data []byte
-		for _, hash := range hashes {
-			data = append(data, hash[:]...)
+		for _, h := range headers[:min(uint64(len(headers)), t.Since.Height-count)] {
+			if h.Previous != last {
+				return errOtherHeaders
+			}
+			last = h.Hash()
+			data = append(data, last[:]...)
 		}
-		_, err = file.WriteAt(data, count*hashSize)
-		if err := errors.Join(err, file.Sync()); err != nil {
+		if _, err := draft.WriteAt(data, int64(count)*hashSize); err != nil {
 			return err
 		}
-		count += int64(len(hashes))
+		count += uint64(int64(len(data)) / hashSize)
 	}
-	return nil
+	if last != t.Since.Header {
+		return errOtherHeaders
+	}
+	return draft.Truncate(int64(count) * hashSize)
 }
 
 func upholdsAll(t proof.Trust) bool {

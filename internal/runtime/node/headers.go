@@ -11,12 +11,13 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // headersRead ends an answer of /headers once its blocks come to so many bytes.
 const headersRead = 4 << 20
 
-// showHeaders serves /headers?from=H: the hashes of the next headers. That reads their blocks, so all callers together get a quarter of one thread.
+// showHeaders serves /headers?from=H: the encodings of the next headers. That reads their blocks, so all callers together get a quarter of one thread.
 func (n *node) showHeaders() http.HandlerFunc {
 	var turn sync.Mutex
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -33,29 +34,35 @@ func (n *node) showHeaders() http.HandlerFunc {
 	}
 }
 
-func (n *node) headersFrom(ctx context.Context, height uint64) (hashes []canon.Hash, err error) {
+func (n *node) headersFrom(ctx context.Context, height uint64) (encoded []canon.Hex, err error) {
 	h := n.feed.latest()
-	if h.trust.Roster.Hash != h.books.Roster.Hash {
-		return nil, errNotCurrent
-	}
 	for size := 0; size < headersRead && height <= h.height && ctx.Err() == nil; height++ {
 		b, err := overlay{n.store, h}.Block(height)
-		if err != nil && len(hashes) == 0 {
+		if err != nil && len(encoded) == 0 {
 			return nil, err
 		} else if err != nil {
 			break
 		}
-		hashes, size = append(hashes, b.Header.Hash()), size+catchup.BlockSize(b)
+		encoded, size = append(encoded, canon.Encode(&b.Header)), size+catchup.BlockSize(b)
 	}
-	return hashes, nil
+	return encoded, nil
 }
 
-// HeadersOf returns what asks a validator's status port for one or more hashes of headers.
-func HeadersOf(ctx context.Context, url string) func(from uint64) ([]canon.Hash, error) {
-	return func(from uint64) (hashes []canon.Hash, err error) {
-		if err = Get(ctx, url, fmt.Sprint("/headers?from=", from), &hashes); err == nil && len(hashes) == 0 {
-			err = errors.New("the validator's log ends before the anchor")
+// HeadersOf returns what asks a validator's status port for one or more headers.
+func HeadersOf(ctx context.Context, url string) func(from uint64) ([]proof.Header, error) {
+	return func(from uint64) ([]proof.Header, error) {
+		var encoded []canon.Hex
+		if err := Get(ctx, url, fmt.Sprint("/headers?from=", from), &encoded); err != nil {
+			return nil, err
+		} else if len(encoded) == 0 {
+			return nil, errors.New("the validator's log ends before the anchor")
 		}
-		return hashes, err
+		headers := make([]proof.Header, len(encoded))
+		for i := range encoded {
+			if err := canon.Decode(encoded[i], &headers[i]); err != nil {
+				return nil, err
+			}
+		}
+		return headers, nil
 	}
 }

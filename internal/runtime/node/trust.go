@@ -19,7 +19,11 @@ func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
 		return trust, err
 	}
 	if head := state.Head(); head != nil {
-		if trust, err = trust.Join(proof.TrustHeader(&head.Header, state.Roster(), time.Now())); err != nil {
+		own := proof.TrustHeader(&head.Header, state.Roster(), time.Now())
+		if trust.AsOf.After(own.AsOf) { // an operator vouches for roster_file, and the log may have gone a little further
+			own.AsOf = trust.AsOf
+		}
+		if trust, err = trust.Join(own); err != nil {
 			return trust, fmt.Errorf("the log in %s: %w; start this validator on an empty disk, and delete its roster_file and "+
 				"anchors only if its peers' /plan contradicts them too", n.setup.DataDir, err)
 		}
@@ -29,7 +33,7 @@ func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
 
 func checkTrust(trust proof.Trust, now time.Time) error {
 	if err := trust.Check(now); err != nil {
-		return fmt.Errorf("%w, or with --vouch if no validator has run since", err)
+		return fmt.Errorf("%w, or with --vouch --from ROSTER_FILE if no validator has run since", err)
 	}
 	return nil
 }

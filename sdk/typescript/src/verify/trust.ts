@@ -62,15 +62,17 @@ export class Trust {
     this.join(history, since, Math.min(milliseconds(header.time_ns), Date.now()));
   }
 
-  /** Keeps the later roster, as of the later time. */
+  /** Keeps the later roster, as of the last time that is given for it. */
   private join(history: Roster[], since: Mark | undefined, asOf: number): void {
     this.demandSameLog(history);
     if (history.length > this.history.length) {
-      [this.history, this.since] = [history, since];
-    } else if (history.length === this.history.length && since && !(this.since && this.since.height <= since.height)) {
-      this.since = since;
+      [this.history, this.since, this.asOf] = [history, since, asOf];
+    } else if (history.length === this.history.length) {
+      this.asOf = Math.max(this.asOf, asOf);
+      if (since && !(this.since && this.since.height <= since.height)) {
+        this.since = since;
+      }
     }
-    this.asOf = Math.max(this.asOf, asOf);
   }
 
   private demandSameLog(history: Roster[]): void {
