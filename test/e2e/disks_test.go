@@ -171,13 +171,16 @@ func TestAWipedValidatorFetchesWhatItsArchivesLack(t *testing.T) {
 	Eventually(t, "a log that is too long to replay", func() bool { return replicaStatus(v).Height > 200 })
 	tr.finish()
 	v.Command = append(v.Command, "--set", "retention.archives=0,1", "--set", "retention.accept_risk_of_loss=true")
-	n.Wipe(&v.Process)
-	n.Restart(&v.Process)
-	awaitWhole(n, v)
-	if logged(v, "restore_done") == 0 {
-		t.Fatal("it replayed the log, which shows nothing")
+	// A replay may rightly finish before the restoration begins. It must give the whole log too, but does not count.
+	for range 4 {
+		n.Wipe(&v.Process)
+		n.Restart(&v.Process)
+		awaitWhole(n, v)
+		if checkServesTheLog(n, v); logged(v, "restore_done") > 0 {
+			return
+		}
 	}
-	checkServesTheLog(n, v)
+	t.Fatal("it replayed the log each time, which shows nothing")
 }
 
 // Two of seven may be faulty, so the log must outlive two archives.
