@@ -20,7 +20,7 @@ var ErrExpired = proof.ErrExpired
 func (o *Options) firstTrust(config *writer.Config) (proof.Trust, error) {
 	trust := proof.TrustGenesis(config.Founding)
 	if o.Landmark != nil {
-		switch given, err := trust.With(config.Scheme, o.Landmark); {
+		switch given, err := trust.With(config.Scheme, o.Landmark, time.Now()); {
 		case err != nil:
 			o.Logger.Warn("the landmark is passed over", "error", err)
 		case given.Since.Height == 0 && given.Roster != config.Founding:

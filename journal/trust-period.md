@@ -23,7 +23,7 @@ Every check of an old seal counted the old fleet's f. There were four such check
 | A copy of `/plan` | Only says whom to dial, unless genesis has expired (the prototype); always binds | It binds. Two meanings for one file was the larger risk. A liar's copy can stop a start, and with retired keys deceive, as a false genesis can |
 | Who writes the anchor beside genesis | Every running program; only people and `dev` | People and `dev`. One deceived process would otherwise poison all that share the file |
 | A genesis without a date | The file's time; never expires; has always expired | The last. Copying renews a file's time. Validators and gateways date their trust by their own stored logs, so they upgrade with no step |
-| Should the anchor beside genesis judge old seals while genesis is young? | Yes; no | No, offline. After a fleet has doubled it would refuse true receipts that the assumption still covers. It still refuses contradictions, and `--anchor` is strict |
+| Should the anchor beside genesis judge old seals while genesis is young? | Yes; no | Yes. I first chose no, since after a fleet has doubled it refuses true receipts. An independent try then had the founders' forgery pass beside a true anchor. The list of headers confirms the true ones |
 
 **Finding the fleet (H5v).** The mesh now speaks to the trusted roster's fleet until the log has come to it, and the syncer and the restoration ask that fleet. Before, a later roster only replaced the keys of founders, so nothing helped once all had been removed.
 While the trusted roster has outlived the log's, the validator takes no part in agreement and replays nothing before it has a head of that roster. `TestALostDiskAfterEveryFounderHasGone` shows both ways back.
@@ -46,3 +46,6 @@ The rules are shared; the fetching is still written in each of the writer, the a
 - A retired machine that a daily job still named renewed the true roster's date. "The later roster, as of the later time" is sound only if both sources are true. Now only the later roster's own time counts.
 - That machine also filled the list of headers. Validators now give whole headers, and the list counts only once it has led from genesis to the anchor.
 - A bare `--vouch` dated the founding roster if no anchor lay beside genesis. It now needs `--from`.
+
+It also found an anchor from the future believed, a gateway beyond its horizon taking a contradicting log, validators sealing on past their own anchor after all were restored from backups, and an outdated `audit --follow` ending with "correct". Each is mended, and has a test.
+A running console still takes a replaced log.

@@ -37,8 +37,11 @@ func (t Trust) Anchor() *Anchor {
 	return a
 }
 
+// maxSkew is the most by which a fast clock can lengthen the trust in an anchor.
+const maxSkew = 10 * time.Minute
+
 // With returns the trust that an anchor adds to t.
-func (t Trust) With(scheme keys.Scheme, a *Anchor) (Trust, error) {
+func (t Trust) With(scheme keys.Scheme, a *Anchor, now time.Time) (Trust, error) {
 	roster, err := t.Roster.Retrace(scheme, a.Amendments)
 	if err != nil {
 		return t, err
@@ -47,11 +50,14 @@ func (t Trust) With(scheme keys.Scheme, a *Anchor) (Trust, error) {
 	if bare := a.Sum.IsZero() && a.Since == (Mark{}) && a.AsOf.IsZero(); !bare && given.Anchor().Sum != a.Sum {
 		return t, errors.New("it is damaged, or of another network")
 	}
+	if a.AsOf.Sub(now) > maxSkew {
+		return t, errors.New("it is dated in the future, so this machine's clock or its maker's is wrong")
+	}
 	return t.Join(given)
 }
 
 // WithJSON is With for the text of an anchor. A validator's /plan is one. A receipt will do too, as of its time.
-func (t Trust) WithJSON(scheme keys.Scheme, text []byte) (Trust, error) {
+func (t Trust) WithJSON(scheme keys.Scheme, text []byte, now time.Time) (Trust, error) {
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	var fields map[string]json.RawMessage
 	if err := json.Unmarshal(text, &fields); err != nil {
@@ -67,15 +73,15 @@ func (t Trust) WithJSON(scheme keys.Scheme, text []byte) (Trust, error) {
 		if err != nil {
 			return t, err
 		}
-		return t.Join(TrustHeader(&r.Proof.Header, sealer, time.Unix(0, r.Time)))
-	case fields["amendments"] != nil && fields["version"] != nil: // the first has none
+		return t.Join(TrustHeader(&r.Proof.Header, sealer, now))
+	case fields["version"] != nil && fields["operators"] == nil: // the first has no version, and this is no genesis
 		return t, fmt.Errorf("%w for an anchor of version %.20s", ledger.ErrOutdated, fields["version"])
 	case fields["amendments"] != nil:
 		var a Anchor
 		if err := json.Unmarshal(text, &a); err != nil {
 			return t, err
 		}
-		return t.With(scheme, &a)
+		return t.With(scheme, &a, now)
 	}
 	return t, errors.New("it is neither an anchor nor a receipt")
 }

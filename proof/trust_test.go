@@ -168,16 +168,19 @@ func TestAnAnchorIsReadOnlyIfItIsIntact(t *testing.T) {
 	text, err := json.MarshalIndent(trust.Anchor(), "", " ")
 	want(t, "writing it", err, nil)
 	saved := "\ufeff" + strings.ReplaceAll(string(text), "\n", "\r\n")
-	if read, err := genesis.WithJSON(f.Scheme, []byte(saved)); err != nil || read.Anchor().Sum != trust.Anchor().Sum || read.Check(f.then) != nil {
+	if read, err := genesis.WithJSON(f.Scheme, []byte(saved), f.then); err != nil || read.Anchor().Sum != trust.Anchor().Sum || read.Check(f.then) != nil {
 		t.Errorf("it reads as %+v, %v", read, err)
 	}
 	for old, changed := range map[string]string{`"as_of": "2`: `"as_of": "3`, `"height": `: `"height": 1`, `"sum"`: `"mus"`, `"amendments"`: `"other"`} {
-		if _, err := genesis.WithJSON(f.Scheme, []byte(strings.Replace(string(text), old, changed, 1))); err == nil {
+		if _, err := genesis.WithJSON(f.Scheme, []byte(strings.Replace(string(text), old, changed, 1)), f.then); err == nil {
 			t.Errorf("it was taken with %s", changed)
 		}
 	}
-	if _, err := genesis.With(f.Scheme, testnet.New(testnet.Shape{Seed: 1}).Trust().Anchor()); err == nil {
+	if _, err := genesis.With(f.Scheme, testnet.New(testnet.Shape{Seed: 1}).Trust().Anchor(), time.Now()); err == nil {
 		t.Error("another network's was taken")
+	}
+	if _, err := genesis.WithJSON(f.Scheme, text, f.then.Add(-time.Hour)); err == nil {
+		t.Error("one from the future was taken")
 	}
 }
 

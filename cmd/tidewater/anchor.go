@@ -90,7 +90,7 @@ func withPlan(ctx context.Context, trust proof.Trust, url string) (proof.Trust, 
 	} else if plan.AsOf.IsZero() {
 		return trust, fmt.Errorf("the validator at %s gives no anchor: it is catching up, or its program is too old", url)
 	}
-	trust, err := trust.With(keys.BLS, &plan.Anchor)
+	trust, err := trust.With(keys.BLS, &plan.Anchor, time.Now())
 	if err != nil {
 		return trust, fmt.Errorf("the anchor of %s: %w", url, err)
 	} else if len(plan.Amendments) < len(trust.Roster.Amendments) {
@@ -100,23 +100,15 @@ func withPlan(ctx context.Context, trust proof.Trust, url string) (proof.Trust, 
 }
 
 // readTrust joins genesis, the anchor beside it, and one that the user has named, if any.
-//
-// A later roster can leave a true seal unconfirmed, and offline nobody can be asked. So for judging seals offline, the anchor
-// beside genesis counts only once the others have expired.
-func readTrust(genesis *ledger.Genesis, genesisFile, named string) (all, offline proof.Trust, err error) {
-	offline = proof.TrustGenesis(ledger.NewRoster(genesis))
-	if named != "" {
-		if offline, err = anchors.Read(offline, named); err != nil {
-			return all, offline, err
-		}
+func readTrust(genesis *ledger.Genesis, genesisFile, named string) (proof.Trust, error) {
+	trust, err := anchors.Read(proof.TrustGenesis(ledger.NewRoster(genesis)), anchors.Beside(genesisFile))
+	switch {
+	case err != nil && !errors.Is(err, os.ErrNotExist):
+		return trust, err
+	case named != "":
+		return anchors.Read(trust, named)
 	}
-	if all, err = anchors.Read(offline, anchors.Beside(genesisFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return all, offline, err
-	}
-	if offline.Check(time.Now()) != nil {
-		offline = all
-	}
-	return all, offline, nil
+	return trust, nil
 }
 
 // rosterFileFlag says where a gateway or a console renews its own anchor.

@@ -120,12 +120,8 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	if err := o.CheckNames(); err != nil { // a mistake of usage, whether or not the inputs can be opened
 		return usageError{err}
 	}
-	all, offline, err := readTrust(genesis, genesisFile, c.Anchor)
-	if err != nil {
+	if o.Trust, err = readTrust(genesis, genesisFile, c.Anchor); err != nil {
 		return err
-	}
-	if o.Trust = offline; c.online() {
-		o.Trust = all
 	}
 	for _, path := range c.File {
 		file, err := audit.OpenFile(path)

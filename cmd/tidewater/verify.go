@@ -50,19 +50,19 @@ type verified struct {
 }
 
 // check returns the receipt if it is of the log, with the log's hash up to its position.
-func (c *verifyCommand) check(all, offline proof.Trust) (r *proof.Receipt, logHash canon.Hash, err error) {
+func (c *verifyCommand) check(trust proof.Trust) (r *proof.Receipt, logHash canon.Hash, err error) {
 	if r, err = readReceipt(c.Receipt); err != nil {
 		return nil, logHash, err
 	}
-	sealer, err := r.Sealer(keys.BLS, all.Roster)
+	sealer, err := r.Sealer(keys.BLS, trust.Roster)
 	if err != nil {
 		return nil, logHash, err
 	}
 	logHash = audit.LogHash(r.Proof.Header.Hash(), r.Position)
-	switch err = all.Admits(&r.Proof.Header, sealer); {
+	switch err = trust.Admits(&r.Proof.Header, sealer); {
 	case err != nil:
 	case c.LogHash == nil:
-		err = offline.Confirms(&r.Proof.Sealed, sealer, time.Now())
+		err = trust.Confirms(&r.Proof.Sealed, sealer, time.Now())
 	case *c.LogHash != logHash:
 		err = fmt.Errorf("it contradicts --log-hash: it is of another log, or the hash is not of position %d", r.Position)
 	}
@@ -97,11 +97,11 @@ func (c *verifyCommand) Run(out *output) error {
 	if err != nil {
 		return err
 	}
-	all, offline, err := readTrust(genesis, c.Genesis, c.Anchor)
+	trust, err := readTrust(genesis, c.Genesis, c.Anchor)
 	if err != nil {
 		return err
 	}
-	r, logHash, err := c.check(all, offline)
+	r, logHash, err := c.check(trust)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Receipt, err)
 	}
@@ -110,7 +110,7 @@ func (c *verifyCommand) Run(out *output) error {
 	}
 	v := verified{
 		Valid: true, Kind: r.Entry.Kind, Key: r.Entry.Key, Processor: r.Processor(), Position: r.Position, Outcome: r.Outcome,
-		Network: all.Roster.Network, LogHash: logHash,
+		Network: trust.Roster.Network, LogHash: logHash,
 	}
 	v.Time, v.Reference = time.Unix(0, r.Time).UTC(), r.Entry.Reference
 	when := v.Time.Format(time.RFC3339)

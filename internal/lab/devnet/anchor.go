@@ -37,31 +37,34 @@ func (l *Local) vouch() error {
 // headersWait is how long one validator is asked for headers before the next has its turn.
 const headersWait = 3 * time.Second
 
+func (d Dir) listHeaders(ctx context.Context, trust proof.Trust, fleet []Validator) {
+	headers := anchors.HeadersBeside(d.Genesis())
+	for i := 0; i < len(fleet) && headers.Lacks(trust); i++ {
+		asking, cancel := context.WithTimeout(ctx, headersWait)
+		_ = headers.Write(trust, node.HeadersOf(asking, fleet[i].StatusURL)) // it may be down, or have pruned
+		cancel()
+	}
+}
+
 // keepAnchor renews the anchor and the headers beside genesis from one validator after another: at once, and then until Stop.
 func (l *Local) keepAnchor() {
 	ctx, cancel := context.WithCancel(context.Background())
 	l.endRenewal = cancel
 	trust, fleet := l.Dir.Trust(l.Genesis), append([]Validator{}, l.Validators...)
 	keeper := anchors.Keeper{Path: anchors.Beside(l.Dir.Genesis()), Log: slog.New(slog.NewTextHandler(l.progress, nil))}
-	renew := func(v Validator) error {
-		trust = l.Dir.withAnchorOf(v.ID, trust)
-		defer keeper.Keep(trust)
-		headers := anchors.HeadersBeside(l.Dir.Genesis())
-		if !headers.Lacks(trust) {
-			return nil
+	renew := func(from ...Validator) {
+		for _, v := range from {
+			trust = l.Dir.withAnchorOf(v.ID, trust)
 		}
-		asking, cancel := context.WithTimeout(ctx, headersWait)
-		defer cancel()
-		return headers.Write(trust, node.HeadersOf(asking, v.StatusURL))
+		l.Dir.listHeaders(ctx, trust, fleet) // first, since the anchor alone would leave true receipts unconfirmed
+		keeper.Keep(trust)
 	}
-	for _, v := range fleet {
-		_ = renew(v) // it may be down, or have pruned
-	}
+	renew(fleet...)
 	l.renewing.Go(func() {
 		for turn, ticks := 0, time.Tick(min(time.Second, trust.SaveEvery())); ; turn++ {
 			select {
 			case <-ticks:
-				_ = renew(fleet[turn%len(fleet)])
+				renew(fleet[turn%len(fleet)])
 			case <-ctx.Done():
 				return
 			}

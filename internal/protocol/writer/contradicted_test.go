@@ -65,3 +65,13 @@ func TestAFleetThatIsOnlyBehindIsWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoredLogThatIsOlderThanTheHorizonIsComparedToo(t *testing.T) {
+	w, index := newWorld(t, testnet.Shape{}), otherLog(t, 1)
+	w.start().commit(pay(1, 1))
+	w.run(5 * time.Minute)
+	stored := index.Cursor()
+	if w.start(withIndex(index), func(c *Config) { c.Horizon = MinHorizon }).requireContradicted(); index.Cursor() != stored {
+		t.Error("the index was changed")
+	}
+}

@@ -26,7 +26,7 @@ func Read(t proof.Trust, path string) (proof.Trust, error) {
 	if err != nil {
 		return t, err
 	}
-	if t, err = t.WithJSON(keys.BLS, text); err != nil {
+	if t, err = t.WithJSON(keys.BLS, text, time.Now()); err != nil {
 		return t, fmt.Errorf("%s is not an anchor of this log: %w", path, err)
 	}
 	return t, nil

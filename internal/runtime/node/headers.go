@@ -53,7 +53,7 @@ func HeadersOf(ctx context.Context, url string) func(from uint64) ([]proof.Heade
 	return func(from uint64) ([]proof.Header, error) {
 		var encoded []canon.Hex
 		if err := Get(ctx, url, fmt.Sprint("/headers?from=", from), &encoded); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("header %d needs a validator that holds that block, such as an archive: %w", from, err)
 		} else if len(encoded) == 0 {
 			return nil, errors.New("the validator's log ends before the anchor")
 		}

@@ -124,6 +124,10 @@ func (l *loop) carryOut(e *catchup.Effects) {
 }
 
 func (l *loop) publish(now time.Time, c *chain.Committed, timeline validator.Timeline) {
+	if err := checkLog(l.feed.latest().trust, &c.Block.Header, c.Books.Roster); err != nil {
+		l.stop(err)
+		return
+	}
 	l.mesh.SetBooks(c.Books)
 	summary := summarize(now, c.Block)
 	summary.Timeline = timeline

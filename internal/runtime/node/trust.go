@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -23,12 +24,27 @@ func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
 		if trust.AsOf.After(own.AsOf) { // an operator vouches for roster_file, and the log may have gone a little further
 			own.AsOf = trust.AsOf
 		}
+		if err := checkLog(trust, &head.Header, state.Roster()); err != nil {
+			return trust, err
+		}
 		if trust, err = trust.Join(own); err != nil {
-			return trust, fmt.Errorf("the log in %s: %w; start this validator on an empty disk, and delete its roster_file and "+
-				"anchors only if its peers' /plan contradicts them too", n.setup.DataDir, err)
+			return trust, adviseOnLog(err)
 		}
 	}
 	return trust, checkTrust(trust, time.Now())
+}
+
+// checkLog refuses a log whose last header cannot lead to the trusted roster, or come from it.
+func checkLog(trust proof.Trust, last *proof.Header, next *ledger.Roster) error {
+	if err := trust.Admits(last, chain.RosterOf(next, last)); err != nil {
+		return adviseOnLog(err)
+	}
+	return nil
+}
+
+func adviseOnLog(err error) error {
+	return fmt.Errorf("this validator's log: %w; start it on an empty disk, and delete its roster_file and "+
+		"anchors only if its peers' /plan contradicts them too", err)
 }
 
 func checkTrust(trust proof.Trust, now time.Time) error {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -113,4 +115,18 @@ func notedAtStart(t *testing.T, setup config.Setup) (noted *ledger.Roster, err e
 		return core
 	}})
 	return noted, err
+}
+
+// So it is when a whole fleet is restored from backups that are older than an amendment.
+func TestALogThatPassesItsAnchorUnderAFormerRosterStopsTheValidator(t *testing.T) {
+	f := start(t, Options{})
+	setup, p, addresses := *f.setup, &puppet{effects: make(chan catchup.Effects, 1), received: make(chan delivery, 64)}, freeAddresses(t)
+	setup.DataDir, setup.RosterFile, setup.Listen, setup.HTTP = t.TempDir(), filepath.Join(t.TempDir(), "roster"), addresses[0], addresses[1]
+	must(t, anchors.Write(setup.RosterFile, proof.Trust{Roster: f.amended("joiner"), Since: proof.Mark{Height: 1}, AsOf: time.Now()}))
+	p.effects <- catchup.Effects{Effects: validator.Effects{Committed: []chain.Committed{f.Sealer().Begin()}, Timelines: make([]validator.Timeline, 1)}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := Run(ctx, &setup, Options{Wrap: func(Core, validator.Config) Core { return p }}); !errors.Is(err, proof.ErrInvalid) {
+		t.Errorf("it ended with: %v", err)
+	}
 }

@@ -88,8 +88,8 @@ func (n *Network) Audit(ctx context.Context, o Options) (*Report, error) {
 	defer cancel()
 	defer context.AfterFunc(n.usable, cancel)()
 	report, err := Run(ctx, o)
-	if err != nil {
-		err = cmp.Or(context.Cause(n.usable), err)
+	if outdated := context.Cause(n.usable); outdated != nil && (err != nil || o.Follow) { // a follower takes any interruption for its end
+		return nil, outdated
 	}
 	return report, err
 }

@@ -89,6 +89,7 @@ test("trust lasts for the period, and old receipts then need a recent anchor", (
   away.trust(anchor).verify(anchor);
 
   const recent = vector("anchor.json");
+  refuses(() => away.trust(recent), "form"); // it is of the future
   mock.timers.setTime(Date.parse(JSON.parse(recent).as_of));
   refuses(() => away.verify(anchor), "expired");
   refuses(() => away.verify(vector("retired-operators.json")), "expired");

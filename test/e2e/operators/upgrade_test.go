@@ -205,9 +205,12 @@ func TestTheProtocolIsSwitchedUnderLoad(t *testing.T) {
 	u.await(straggler.ID, "say what it knows", func(s *validator.Status) bool { return s.Protocol == 3 && s.LatestProtocol == 3 })
 	u.await(0, "say what it knows", func(s *validator.Status) bool { return s.Protocol == 3 && s.LatestProtocol == ledger.LatestProtocol })
 
+	follower := &devnet.Process{Command: []string{u.old, "audit", "--dir", string(u.Dir), "--follow", "--patience", "2s"}, Log: u.path("follower.log")}
+	u.Restart(follower)
 	u.enact(submit, func() { u.Kill(&crashing.Process) }) // which leaves a bare quorum for the new protocol
 	u.stops("the old validator", &straggler.Process)
 	u.stops("the old gateway", &u.Authority.Process)
+	u.stops("an old audit that follows the log", follower)
 	u.judgeWaits(load, "the switch")
 	u.keepReceipt(load)
 

@@ -7,6 +7,8 @@ import { follow, type Roster } from "./roster.js";
 import { faults, fleetOf, quorum, signersOf } from "./votes.js";
 
 const DEFAULT_PERIOD_MS = 14 * 24 * 3600 * 1000;
+/** The most by which a fast clock can lengthen the trust in an anchor. */
+const MAX_SKEW_MS = 10 * 60 * 1000;
 
 const Mark = struct({ height: u64, position: u64, header: hash });
 type Mark = Value<typeof Mark>;
@@ -53,6 +55,7 @@ export class Trust {
     const mark = Mark.encode(since ?? { height: 0n, position: 0n, header: "00".repeat(32) });
     const sum = digest("landmark", this.last(history).hash, mark, u64.encode(BigInt(Math.floor(asOf / 1000))));
     demand(sum === anchor.get("sum"), "form", "the anchor is damaged, or of another network");
+    demand(asOf - Date.now() <= MAX_SKEW_MS, "form", "the anchor is dated in the future, so some clock is wrong");
     this.join(history, since, asOf);
   }
 

@@ -39,6 +39,9 @@ type Seek struct {
 
 	probe    *Fetch // nil between two
 	answered bool   // some probe has been, so head is no great lie
+
+	comparing    *Fetch // see CompareWith; nil once it is over
+	compareUntil time.Time
 }
 
 // NewSeek begins a search for a block that is at least so old.
@@ -46,11 +49,33 @@ func NewSeek(e *env.Env, s *Sources, f *Fetcher, retention time.Duration, owes f
 	return &Seek{env: e, sources: s, fetcher: f, present: e.Now.UnixNano(), retention: retention, owes: owes}
 }
 
-// Requests yields the request that is under way, if there is one.
+// Requests yields the requests that are under way.
 func (s *Seek) Requests(yield func(*Request) bool) {
-	if s.probe != nil {
-		yield(&s.probe.Request)
+	for _, f := range [...]*Fetch{s.probe, s.comparing} {
+		if f != nil && !yield(&f.Request) {
+			return
+		}
 	}
+}
+
+// CompareWith has the search also make sure that the log has a stored cursor, which it may pass over.
+func (s *Seek) CompareWith(stored env.Cursor) {
+	if s.env.Witnessed(stored) {
+		s.comparing = s.sources.head.compareWith(stored)
+	}
+}
+
+func (s *Seek) compared() bool {
+	if s.comparing == nil {
+		return true
+	}
+	if s.compareUntil.IsZero() {
+		s.compareUntil = s.env.Now.Add(comparePatience * s.env.Unit)
+	}
+	if _, answered := s.fetcher.Step(s.comparing); answered || s.env.Await(s.compareUntil) {
+		s.comparing = nil
+	}
+	return s.comparing == nil && !s.env.Stopped()
 }
 
 // Step goes on with the search, and returns the block's cursor once it is done.
@@ -73,6 +98,9 @@ func (s *Seek) Step() (at env.Cursor, done bool) {
 	gap := s.young - s.old.Height
 	switch {
 	case gap <= max(1, (s.head-s.old.Height)/slack):
+		if !s.compared() {
+			return at, false
+		}
 		s.env.Event("sought", "height %d of %d is older than the horizon", s.old.Height, s.head)
 		return s.old, true
 	case !s.answered:
