@@ -57,3 +57,5 @@ It now allows 5.8 MB for other modules, which have 5.71, and 3 MB for this one, 
 
 `TestAWipedValidatorFetchesWhatItsArchivesLack` failed once, on its guard that the validator had restored a checkpoint. In that setting, 29 of 30 wipes restored one, both at c7b185c and now.
 The likely cause is that the manifest is first asked of the dead archive, and the replay ends meanwhile, which is right. The test now wipes up to four times, checks the whole log after each, and still requires a restoration.
+
+The black-box judge reads references from the audit's entries through the documented unescaping. Without it, `iso-hostile` compared the escaped U+FFFF with the one that was sent, and reported P1, B8 and P26.

@@ -711,13 +711,20 @@ class Judge:
                 "events": sum(len(s["events"]) for s in self.lines["stream"]), "faults": sum(len(self.lines[k]) for k in ("fault", "gateway-fault", "mixed-fault"))}
 
 
+def unescaped(cell: str) -> str:
+    """A reference as it was sent, from its cell in the audit's entries, by the rule in docs/auditors.md."""
+    text = re.sub(r"""^'(?=['" ]*[-=+@－＝＋＠])""", "", cell)
+    return re.sub(r"\\u([0-9a-f]{4})", lambda code: chr(int(code[1], 16)), text)
+
+
 def load(folder):
     with open(os.path.join(folder, "record.jsonl")) as f:
         record = [json.loads(line) for line in f]
     if not any(x["k"] == "audit" and x["result"] for x in record) or not os.path.exists(os.path.join(folder, "balances.csv")):
         return record, None, None
     table = lambda name, reader: list(reader(open(os.path.join(folder, name + ".csv"), newline="")))
-    return record, table("entries", csv.DictReader), {name: table(name, csv.reader)[1:] for name in ("history", "balances")}
+    entries = [{**row, "reference": unescaped(row["reference"])} for row in table("entries", csv.DictReader)]
+    return record, entries, {name: table(name, csv.reader)[1:] for name in ("history", "balances")}
 
 
 def judge_folder(folder):
