@@ -45,6 +45,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,7 +86,8 @@ type Client struct {
 	rollTurn chan struct{} // holds a token while the roll is called
 	past     past
 	verdicts verdicts
-	memoKey  atomic.Pointer[keys.MemoPrivate] // the default, once it has been needed
+	held     heldKeys
+	memoLag  time.Duration // how far behind the log any client may be when it encrypts
 
 	mu       sync.Mutex
 	progress Progress
@@ -94,6 +96,10 @@ type Client struct {
 	leadKnown bool
 	least     leastLead
 	undos     []func(*loop) // see undo
+	signers   []keys.Signer // every long-term key that it was given
+	// memoChanges include all up to the position memoThrough.
+	memoChanges ledger.MemoChanges
+	memoThrough uint64
 
 	running context.Context
 	stop    context.CancelCauseFunc
@@ -139,6 +145,7 @@ func Open(options Options) (*Client, error) {
 		Addresses: options.Addresses, Outdated: c.stop,
 	})
 	l := newLoop(c, config)
+	c.signers, c.held.keys, c.memoLag = []keys.Signer{options.Key}, slices.Clone(options.MemoKeys), l.writer.LongestSilence()
 	l.setTrust(trust)
 	if options.NextKey != nil {
 		l.addKey(options.NextKey)

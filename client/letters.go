@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
-	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -30,7 +29,6 @@ const (
 // letters is one submission with memos.
 type letters struct {
 	*Client
-	key    *keys.MemoPrivate
 	given  []ledger.Entry // with their texts
 	answer func(index int, result Result)
 
@@ -45,11 +43,10 @@ type conflict struct {
 }
 
 func (c *Client) submitWithMemos(of *Backlog, entries []ledger.Entry, answer func(int, Result)) error {
-	own, err := c.memoKeys()
-	if err != nil {
+	if _, err := c.OwnMemoKeys(); err != nil {
 		return err
 	}
-	s := &letters{Client: c, key: own[0], given: slices.Clone(entries), answer: answer, left: len(entries)}
+	s := &letters{Client: c, given: slices.Clone(entries), answer: answer, left: len(entries)}
 	sent := slices.Clone(entries)
 	for i := range sent {
 		if sent[i].Body = bytes.Clone(sent[i].Body); hasText(&sent[i]) {
@@ -93,6 +90,13 @@ func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry, mayRefuse
 	if s.Progress().State == Learning { // its roster may be an old one
 		return ErrPending
 	}
+	if err := s.AwaitPresentMemoKeys(ctx); err != nil {
+		return err
+	}
+	own, err := s.OwnMemoKeys()
+	if err != nil {
+		return err
+	}
 	for i := range s.given {
 		e := &s.given[i]
 		if !hasText(e) {
@@ -102,11 +106,11 @@ func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry, mayRefuse
 		if err != nil {
 			return err
 		}
-		to := append(s.Roster().MemoKeys(other), s.key.Public())[0]
-		if sent[i].Memo, err = s.encrypt(e, s.key, to); err != nil && mayRefuse {
+		to := append(s.MemoKeys(other), own[0].Public())[0]
+		if sent[i].Memo, err = s.encrypt(e, own[0], to); err != nil && mayRefuse {
 			return fmt.Errorf("%w: entry %d has a memo for processor %d, which has no memo key; leave it out, or send it raw", ErrInvalid, i, other)
 		} else if err != nil {
-			sent[i].Memo, _ = s.encrypt(e, s.key, s.key.Public()) // its own key is sound
+			sent[i].Memo, _ = s.encrypt(e, own[0], own[0].Public()) // its own key is sound
 		}
 	}
 	return nil
@@ -152,6 +156,7 @@ func (s *letters) compareAll() {
 	for n := range s.conflicts {
 		c := &s.conflicts[n]
 		first, _ := s.loggedAt(ctx, c.Position, positions[n+1:]...) // it is zero after an error
+		_ = s.AwaitMemoKeys(ctx, c.Position)                        // without them it stays unread
 		s.OpenMemo(&first)
 		c.Status = statusOfCopy(s.given[c.index], &first)
 	}

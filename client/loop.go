@@ -19,7 +19,6 @@ type loop struct {
 	*Client
 	writer *writer.Writer
 	index  writer.Index
-	keys   []keys.Public
 
 	neighbours []ledger.ValidatorID
 
@@ -39,7 +38,7 @@ type loop struct {
 
 func newLoop(c *Client, config writer.Config) *loop {
 	return &loop{
-		Client: c, writer: writer.New(c.clock.now(), config), index: config.Index, keys: []keys.Public{c.options.Key.Public()},
+		Client: c, writer: writer.New(c.clock.now(), config), index: config.Index,
 		open: map[uint64]*submission{}, readers: map[uint64]chan<- writer.Reply{},
 	}
 }
@@ -163,6 +162,7 @@ func (l *loop) send(envelopes []wire.Envelope) {
 func (l *loop) publish(progress Progress) {
 	l.mu.Lock()
 	l.progress = progress
+	l.memoChanges, l.memoThrough = l.writer.MemoKeys()
 	l.lead, l.leadKnown = l.writer.Lead()
 	l.least.note(progress.Time, l.clock.now(), l.lead, l.leadKnown)
 	l.mu.Unlock()
@@ -204,8 +204,10 @@ func (l *loop) abandon() {
 }
 
 func (l *loop) addKey(key keys.Signer) {
-	if !slices.Contains(l.keys, key.Public()) {
-		l.keys = append(l.keys, key.Public())
+	if !slices.ContainsFunc(l.signers, func(held keys.Signer) bool { return held.Public() == key.Public() }) {
+		l.mu.Lock()
+		l.signers = append(l.signers, key)
+		l.mu.Unlock()
 		l.writer.AddKey(key)
 		l.pool.AddKey(key)
 	}

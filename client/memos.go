@@ -2,7 +2,6 @@ package client
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -21,35 +20,6 @@ const (
 	// MaxMemoText is the longest memo that can be encrypted.
 	MaxMemoText = ledger.MaxMemo - MemoOverhead
 )
-
-// MemoKeyOf returns the memo key of a processor that joined with a long-term key, or was given it by an amendment.
-// A key from package keyfile knows its memo key even after a rotation.
-func MemoKeyOf(key keys.Signer) (*keys.MemoPrivate, error) {
-	if file, ok := key.(interface {
-		Memo() (*keys.MemoPrivate, error)
-	}); ok {
-		return file.Memo()
-	}
-	seed, err := keys.MemoSeed(key)
-	if err != nil {
-		return nil, err
-	}
-	return keys.MemoFromSeed(seed), nil
-}
-
-func (c *Client) memoKeys() ([]*keys.MemoPrivate, error) {
-	if len(c.options.MemoKeys) > 0 {
-		return c.options.MemoKeys, nil
-	}
-	if c.memoKey.Load() == nil {
-		key, err := MemoKeyOf(c.options.Key)
-		if err != nil {
-			return nil, fmt.Errorf("deriving the memo key: %w", err)
-		}
-		c.memoKey.Store(key)
-	}
-	return []*keys.MemoPrivate{c.memoKey.Load()}, nil
-}
 
 // hasText reports whether an entry has a memo that is logged encrypted.
 func hasText(e *ledger.Entry) bool { return e.Memo != "" && !e.RawMemo }
@@ -71,7 +41,7 @@ func isMarked(memo ledger.Memo) bool {
 }
 
 // OpenMemo decrypts the memo of an entry as it was logged, such as one from EntryAt. It sets RawMemo instead if the memo was logged
-// raw, or Options.MemoKeys cannot read it.
+// raw, or the client has no key for it. Unless the entry is from the feed, call AwaitMemoKeys first.
 func (c *Client) OpenMemo(l *ledger.Logged) {
 	if l.RawMemo = l.Memo != ""; !isMarked(l.Memo) {
 		return
@@ -80,7 +50,7 @@ func (c *Client) OpenMemo(l *ledger.Logged) {
 	if l.Processor == c.options.Processor {
 		others = append(c.readersOf(l), others...)
 	}
-	own, _ := c.memoKeys() // without them it stays raw
+	own, _ := c.OwnMemoKeys() // without them it stays raw
 	for _, key := range own {
 		for _, other := range others {
 			if text, err := key.Decrypt(other, c.memoContext(l.Processor, l.Key), []byte(l.Memo[memoHead:])); err == nil {
@@ -93,16 +63,15 @@ func (c *Client) OpenMemo(l *ledger.Logged) {
 
 // readersOf returns the keys for which one of the processor's own memos may have been encrypted.
 func (c *Client) readersOf(l *ledger.Logged) []keys.MemoPublic {
-	roster := c.Roster()
 	switch {
 	case !l.Kind.Resolves():
-		return roster.MemoKeys(l.To.Processor)
+		return c.MemoKeys(l.To.Processor)
 	case l.Hold.Position != 0:
-		return roster.MemoKeys(l.Hold.From.Processor)
+		return c.MemoKeys(l.Hold.From.Processor)
 	}
-	all := roster.MemoKeys(ledger.Authority) // an answer that failed does not say whose hold it was for
-	for p := range roster.Processors {
-		all = append(all, roster.MemoKeys(ledger.ProcessorID(p))...)
+	all := c.MemoKeys(ledger.Authority) // an answer that failed does not say whose hold it was for
+	for p := range c.Roster().Processors {
+		all = append(all, c.MemoKeys(ledger.ProcessorID(p))...)
 	}
 	return all
 }

@@ -34,6 +34,11 @@ func (c *Client) Entry(ctx context.Context, key ledger.Key) (ledger.Entry, error
 		return ledger.Entry{}, err
 	}
 	logged := ledger.Logged{Entry: receipt.Entry, Processor: c.options.Processor, Hold: receipt.Hold}
+	if logged.Memo != "" {
+		if err := c.AwaitMemoKeys(ctx, receipt.Position); err != nil {
+			return ledger.Entry{}, err
+		}
+	}
 	c.OpenMemo(&logged)
 	return logged.Entry, nil
 }

@@ -30,7 +30,8 @@ type Options struct {
 	// Addresses are dialled in place of those that the roster gives the same validators, as behind a tunnel.
 	Addresses map[ledger.ValidatorID]string
 	// MemoKeys are the processor's memo key, and then any that it has had before, which read the memos of their time. The default
-	// is MemoKeyOf(Key). If you have rotated with Client.Rotate, give the MemoKeyOf the first key.
+	// is MemoKeyOf(Key). After Client.Rotate, give the MemoKeyOf each earlier key too. Under protocol 3 the first key's
+	// stays the processor's. A key from package keyfile brings them all.
 	MemoKeys []*keys.MemoPrivate
 	// Index holds the processor's logged keys; package diskindex has one that keeps them on disk. Once Open has
 	// succeeded, the client owns the index and closes it. The default is in memory, takes about 80 bytes a key,

@@ -236,10 +236,14 @@ func (c *Client) Amend(ctx context.Context, key ledger.Key, amendment *ledger.Am
 //
 // If the rotation is posted, Rotate returns only once this client has become the writer under next. Whoever has stolen the
 // old key may hold the key of a generation too, which signs payments until then. So after an error, repeat the call.
+//
+// Under protocol 4, MemoKeyOf(next) also becomes the memo key. The old key reads no memo that anyone submits after Rotate has returned.
 func (c *Client) Rotate(ctx context.Context, key ledger.Key, next keys.Signer) (Result, error) {
 	result, err := c.logRotation(ctx, key, next)
 	if err == nil && result.Status == Committed && result.Outcome == ledger.Posted {
-		err = c.Acquire(ctx)
+		if err = c.Acquire(ctx); err == nil {
+			err = c.AwaitSettled(ctx, result.Time)
+		}
 	}
 	return result, err
 }
@@ -284,11 +288,26 @@ func (c *Client) submitRotation(ctx context.Context, key ledger.Key, next keys.S
 	if old == nil {
 		return Result{Key: key}, fmt.Errorf("%w: the next key is the present one", ErrInvalid)
 	}
-	entry, err := ledger.Rotation(c.Roster().Network, c.options.Processor, key, old, next)
+	entry, err := c.rotation(key, old, next)
 	if err != nil {
 		return Result{Key: key}, err
 	}
 	return c.commitOne(ctx, entry)
+}
+
+// rotation replaces the memo key too, unless the protocol cannot, or next was made under one that could not and has the same.
+func (c *Client) rotation(key ledger.Key, old, next keys.Signer) (ledger.Entry, error) {
+	roster, p := c.Roster(), c.options.Processor
+	if roster.Protocol >= ledger.Protocol4 {
+		memo, err := MemoKeyOf(next)
+		if err != nil {
+			return ledger.Entry{}, fmt.Errorf("deriving the next memo key: %w", err)
+		}
+		if !slices.Contains(roster.MemoKeys(p), memo.Public()) {
+			return ledger.MemoRotation(roster.Network, p, key, old, next, memo.Public())
+		}
+	}
+	return ledger.Rotation(roster.Network, p, key, old, next)
 }
 
 // call runs a function on the loop and waits for it.

@@ -59,3 +59,5 @@ It now allows 5.8 MB for other modules, which have 5.71, and 3 MB for this one, 
 The likely cause is that the manifest is first asked of the dead archive, and the replay ends meanwhile, which is right. The test now wipes up to four times, checks the whole log after each, and still requires a restoration.
 
 The black-box judge reads references from the audit's entries through the documented unescaping. Without it, `iso-hostile` compared the escaped U+FFFF with the one that was sent, and reported P1, B8 and P26.
+| `TestARotatedKeyStillHasTheMemoKeyOfTheRoster`; the tests of `gateway/memos` | The first names protocol 3; the others give the keyring its key by a function | A rotation under protocol 4 replaces the memo key |
+| `TestARepeatedRotationEndsTheOldKeysGeneration` | Its key that signs once also gives its memo key | Deriving that would spend the signature that is meant for the rotation |

@@ -39,6 +39,20 @@ var ErrUnreadable = errors.New("the memo cannot be read with this key")
 // MemoSeed returns the seed of the memo key that follows from a long-term key.
 func MemoSeed(key Signer) ([32]byte, error) { return DeriveSecret(key, []byte("memo")) }
 
+// MemoKeysOf returns the memo key that goes with a long-term key, and then any former ones that are kept with it.
+func MemoKeysOf(key Signer) ([]*MemoPrivate, error) {
+	if file, ok := key.(interface {
+		MemoKeys() ([]*MemoPrivate, error)
+	}); ok {
+		return file.MemoKeys()
+	}
+	seed, err := MemoSeed(key)
+	if err != nil {
+		return nil, err
+	}
+	return []*MemoPrivate{MemoFromSeed(seed)}, nil
+}
+
 // MemoFromSeed derives a memo key from 32 secret bytes.
 func MemoFromSeed(seed [32]byte) *MemoPrivate {
 	key, _ := ecdh.X25519().NewPrivateKey(seed[:]) // any 32 bytes are a key

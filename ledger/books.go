@@ -31,10 +31,14 @@ type Tip struct {
 	Total      Money       // the sum of its accounts' available balances
 	Held       Money       // the sum of the open holds on its accounts
 	Ahead      Ahead       // the dates of its keys that were logged before their time
+	MemoKeys   MemoDigest  // of Books.MemoChanges, and so the same in every tip
 }
 
-// hasAhead is added to an encoded Tip's generation, which never comes near it, if Ahead follows. Few tips have one.
-const hasAhead = 1 << 63
+// These are added to an encoded Tip's generation, which never comes near them, if Ahead or MemoKeys follows.
+const (
+	hasAhead    = 1 << 63
+	hasMemoKeys = 1 << 62
+)
 
 // Code implements canon.Value.
 func (t *Tip) Code(c *canon.Codec) {
@@ -42,13 +46,21 @@ func (t *Tip) Code(c *canon.Codec) {
 	if t.Ahead != (Ahead{}) {
 		first |= hasAhead
 	}
+	if t.MemoKeys.Count > 0 {
+		first |= hasMemoKeys
+	}
 	canon.U64(c, &first)
 	if c.Reading() {
-		t.Generation, t.Ahead = first&^hasAhead, Ahead{}
+		t.Generation, t.Ahead, t.MemoKeys = first&^(hasAhead|hasMemoKeys), Ahead{}, MemoDigest{}
 	}
 	if first&hasAhead != 0 {
 		if t.Ahead.Code(c); t.Ahead == (Ahead{}) {
 			c.Fail("a tip announces dates, and has none")
+		}
+	}
+	if first&hasMemoKeys != 0 {
+		if t.MemoKeys.Code(c); t.MemoKeys.Count == 0 {
+			c.Fail("a tip announces memo keys, and has none")
 		}
 	}
 	canon.U32(c, &t.Accounts)
@@ -181,6 +193,7 @@ type Books struct {
 	Pending *Roster
 	// Outstanding is the money of genesis, plus what has been issued, less what has been redeemed.
 	Outstanding Money
+	MemoChanges MemoChanges
 }
 
 // NewBooks returns the books at genesis.

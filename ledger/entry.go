@@ -51,7 +51,7 @@ const (
 const MaxChain = 256
 
 // maxBody gives the longest body of each kind.
-var maxBody = [Upgrade + 1]uint64{Open: MaxProfile, Rotate: rotationSize, Amend: maxAmendment, Upgrade: maxAmendment}
+var maxBody = [Upgrade + 1]uint64{Open: MaxProfile, Rotate: rotationSize + keySize, Amend: maxAmendment, Upgrade: maxAmendment}
 
 // Moves reports whether entries of the kind have a payer, a payee and an amount.
 func (k Kind) Moves() bool { return k <= Redeem }

@@ -151,7 +151,7 @@ func (p *Params) Code(c *canon.Codec) {
 type Party struct {
 	Name string      `json:"name"`
 	Key  keys.Public `json:"key"`
-	// MemoKey is a processor's, and is what others encrypt their memos to. A rotation of Key leaves it as it is.
+	// MemoKey is a processor's, and is what others encrypt their memos to. MemoChanges may have replaced it.
 	MemoKey keys.MemoPublic `json:"memo_key,omitzero"`
 }
 

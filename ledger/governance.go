@@ -23,8 +23,25 @@ const (
 // stolen generation key cannot take the processor over. The next key signs it too, so that nobody can
 // claim a key that is another's, and thereby keep that other off the roster.
 func Rotation(network canon.Hash, p ProcessorID, key Key, old, next keys.Signer) (Entry, error) {
+	return rotation(network, p, key, old, next, nil)
+}
+
+// MemoRotation is Rotation, and also replaces the processor's memo key. This takes protocol 4.
+func MemoRotation(network canon.Hash, p ProcessorID, key Key, old, next keys.Signer, memo keys.MemoPublic) (Entry, error) {
+	return rotation(network, p, key, old, next, memo[:])
+}
+
+// NextMemoKey returns the memo key of a MemoRotation, and zero for any other entry.
+func (e *Entry) NextMemoKey() keys.MemoPublic {
+	if e.Kind != Rotate || len(e.Body) != rotationSize+keySize {
+		return keys.MemoPublic{}
+	}
+	return keys.MemoPublic(e.Body[rotationSize:])
+}
+
+func rotation(network canon.Hash, p ProcessorID, key Key, old, next keys.Signer, memo []byte) (Entry, error) {
 	public := next.Public()
-	message := rotationHash(network, p, key, public)
+	message := rotationHash(network, p, key, public, memo)
 	body := public[:]
 	for _, signer := range []keys.Signer{old, next} {
 		signature, err := signer.SignMessage(message[:])
@@ -33,11 +50,11 @@ func Rotation(network canon.Hash, p ProcessorID, key Key, old, next keys.Signer)
 		}
 		body = append(body, signature[:]...)
 	}
-	return Entry{Kind: Rotate, Key: key, Body: body}, nil
+	return Entry{Kind: Rotate, Key: key, Body: append(body, memo...)}, nil
 }
 
-func rotationHash(network canon.Hash, p ProcessorID, key Key, next keys.Public) canon.Hash {
-	return canon.Sum("rotation", network[:], binary.BigEndian.AppendUint16(nil, uint16(p)), key[:], next[:])
+func rotationHash(network canon.Hash, p ProcessorID, key Key, next keys.Public, memo []byte) canon.Hash {
+	return canon.Sum("rotation", network[:], binary.BigEndian.AppendUint16(nil, uint16(p)), key[:], next[:], memo)
 }
 
 // chargeCostly counts one costly entry against a processor, unless it has had its quota for this epoch.
@@ -51,7 +68,9 @@ func (b *Books) chargeCostly(p ProcessorID) bool {
 }
 
 func (b *Books) rotate(p ProcessorID, e *Entry) Outcome {
-	if len(e.Body) != rotationSize {
+	memo := e.NextMemoKey()
+	hasMemo := memo != keys.MemoPublic{} && b.Roster.Protocol >= Protocol4
+	if len(e.Body) != rotationSize && !hasMemo {
 		return Invalid
 	}
 	if !b.chargeCostly(p) {
@@ -59,7 +78,7 @@ func (b *Books) rotate(p ProcessorID, e *Entry) Outcome {
 	}
 	book, next := b.Of(p), keys.Public(e.Body)
 	consent, possession := keys.Signature(e.Body[keySize:]), keys.Signature(e.Body[keySize+signatureSize:])
-	message := rotationHash(b.Roster.Network, p, e.Key, next)
+	message := rotationHash(b.Roster.Network, p, e.Key, next, e.Body[rotationSize:])
 	switch {
 	case !book.Key.Verify(message, consent) || !next.Verify(message, possession):
 		return Unauthorized
@@ -67,6 +86,9 @@ func (b *Books) rotate(p ProcessorID, e *Entry) Outcome {
 		return Invalid
 	}
 	book.replaceKey(next)
+	if hasMemo {
+		b.replaceMemoKey(p, memo)
+	}
 	return Posted
 }
 
@@ -151,6 +173,9 @@ func (b *Books) amend(scheme keys.Scheme, p ProcessorID, e *Entry, endsBundle bo
 	b.Pending = next
 	for _, k := range a.ProcessorKeys {
 		b.Of(k.Processor).rekey(k.Key)
+		if b.Roster.Protocol >= Protocol4 {
+			b.replaceMemoKey(k.Processor, k.MemoKey)
+		}
 	}
 	return Posted
 }

@@ -185,7 +185,9 @@ func (s *State) BeginEpoch(roster *Roster) {
 		d.Books[i].CostlyEntries = 0
 	}
 	for _, p := range roster.Processors[len(d.Roster.Processors):] {
-		d.Books, s.Balances = append(d.Books, newBook(p, 0)), append(s.Balances, nil)
+		book := newBook(p, 0)
+		book.MemoKeys = d.Books[0].MemoKeys
+		d.Books, s.Balances = append(d.Books, book), append(s.Balances, nil)
 	}
 	d.Roster = roster
 }

@@ -9,7 +9,7 @@ import (
 
 // Load opens the key of a processor, or of the clearing authority. name is whatever a gateway takes as --key-file: a file that
 // tidewater keygen, dev or rotate-key has written, or a PKCS#11 URI. A file that other users can read is refused.
-// The key brings its memo key with it, for client.MemoKeyOf.
+// The key brings its memo key with it, and those that rotations have replaced.
 func Load(name string) (keys.Signer, error) {
 	key, err := config.LoadLongTermKey(name, config.Processor)
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -271,6 +272,12 @@ func (c *rotateKeyCommand) Run(ctx context.Context, out *output) error {
 	if result.PublicKey != nil {
 		text += fmt.Sprintf("\nthe new public key is %x\ncopy the key file of the gateway at %s to your other gateways and backups",
 			result.PublicKey[:], caller.URL)
+		if result.MemoKey != (keys.MemoPublic{}) {
+			text += fmt.Sprintf("\nthe new memo key is %x; the old key file reads no memo that is sent from now on", result.MemoKey[:])
+		} else {
+			text += "\nthe memo key stays, as in every rotation begun under protocol 3, so the old key file still reads new memos\n" +
+				"to replace it, rotate again once the network has protocol 4, or have an amendment replace the processor's key"
+		}
 	}
 	return cmp.Or(out.print(result, "%s", text), failure)
 }

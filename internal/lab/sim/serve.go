@@ -30,6 +30,8 @@ func (m *machine) serve(from wire.Peer, message wire.Message) bool {
 		}
 	case *wire.GetReceipt:
 		m.send(wire.Envelope{To: from, Message: m.receipt(request)})
+	case *wire.GetMemoKeys:
+		m.send(wire.Envelope{To: from, Message: request.Answer(m.w.referee.log[m.height].Books.MemoChanges)})
 	default:
 		if _, ok := catchup.Serves(message); !ok {
 			return false

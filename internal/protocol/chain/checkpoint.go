@@ -59,6 +59,9 @@ type Manifest struct {
 	Amendments   []*ledger.Amendment // the first InForce of them made the roster; the rest are pending
 	InForce      uint32
 	Epoch        *epoch.State
+
+	Parted      bool               // it is of protocol 4 or later
+	MemoChanges ledger.MemoChanges // only if so
 }
 
 // Code implements canon.Value.
@@ -70,10 +73,19 @@ func (m *Manifest) Code(c *canon.Codec) {
 	ledger.CodeAmendments(c, &m.Amendments)
 	canon.U32(c, &m.InForce)
 	canon.Required(c, &m.Epoch)
+	if m.Parted {
+		m.MemoChanges.Code(c)
+	}
 }
 
 func (m *Manifest) codeScan(c *canon.Codec) {
-	canon.Version(c, 3)
+	parted := canon.Tagged(c, uint8(ledger.Protocol4), m.Parted)
+	if !parted {
+		canon.Version(c, uint8(ledger.Protocol3))
+	}
+	if c.Reading() {
+		m.Parted = parted
+	}
 	canon.U64(c, &m.From)
 	canon.U64(c, &m.Height)
 	canon.Values(c, &m.Headers, maxChunks)
@@ -175,6 +187,7 @@ func (s *State) describe(m *Manifest) {
 	books := s.Books()
 	m.Height, m.Position, m.Books, m.Epoch = s.Height(), books.Position, books.Books, s.epoch
 	m.Amendments, m.InForce, m.Outstanding = books.Pending.Amendments, uint32(len(books.Roster.Amendments)), books.Outstanding
+	m.Parted, m.MemoChanges = books.Roster.Protocol >= ledger.Protocol4, books.MemoChanges
 }
 
 // books is the inverse of describe.
@@ -182,7 +195,7 @@ func (m *Manifest) books(founding *ledger.Roster, scheme keys.Scheme) (_ *ledger
 	if int(m.InForce) > len(m.Amendments) {
 		return nil, rejected("the manifest of checkpoint %d lacks amendments", m.Height)
 	}
-	books := &ledger.Books{Position: m.Position, Books: m.Books, Outstanding: m.Outstanding}
+	books := &ledger.Books{Position: m.Position, Books: m.Books, Outstanding: m.Outstanding, MemoChanges: m.MemoChanges}
 	if books.Roster, err = founding.Follow(scheme, m.Amendments[:m.InForce]); err != nil {
 		return nil, err
 	}

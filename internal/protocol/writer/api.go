@@ -236,3 +236,9 @@ func (w *Writer) Cancel(request uint64) { w.reads.Cancel(request) }
 
 // Schedule returns the latest that a verified header has named, or nil.
 func (w *Writer) Schedule() *proof.Schedule { return w.routes.Schedule() }
+
+// MemoKeys returns the verified changes of memo keys, which include all up to a position. Do not change them.
+func (w *Writer) MemoKeys() (changes ledger.MemoChanges, through uint64) { return w.memoKeys.Known() }
+
+// LongestSilence returns how far behind the log's time a header may be, and still speak for the present.
+func (w *Writer) LongestSilence() time.Duration { return w.env.LongestSilence() }

@@ -1,6 +1,8 @@
 package writer
 
 import (
+	"slices"
+
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 )
 
@@ -9,6 +11,8 @@ type feed struct {
 	env     *env.Env
 	cursor  Cursor // it may be from an earlier run, and so old or of another log
 	skipped bool   // the next News must say so
+	// waiting is news whose memos cannot be read yet, since memo keys are being fetched.
+	waiting []News
 }
 
 func newFeed(e *env.Env) feed {
@@ -27,7 +31,17 @@ func (f *feed) offer(n News) {
 	if f.skipped {
 		n.Start, f.skipped = new(f.cursor), false
 	}
-	f.cursor, f.env.Out.News = n.Cursor, append(f.env.Out.News, n)
+	f.cursor, f.waiting = n.Cursor, append(f.waiting, n)
+}
+
+// release gives the caller the news that needs no more changes of memo keys than are known.
+func (f *feed) release(known int) {
+	ready := 0
+	for ready < len(f.waiting) && int(f.waiting[ready].Cursor.Tip.MemoKeys.Count) <= known {
+		ready++
+	}
+	f.env.Out.News = append(f.env.Out.News, f.waiting[:ready]...)
+	f.waiting = slices.Delete(f.waiting, 0, ready)
 }
 
 // skipTo passes over the blocks up to a cursor, if the caller allows that.
@@ -38,7 +52,7 @@ func (f *feed) skipTo(at Cursor) {
 }
 
 func (f *feed) rewind(to Cursor) {
-	f.cursor, f.skipped, f.env.Out.News = to, false, nil
+	f.cursor, f.skipped, f.waiting = to, false, nil
 	f.env.Event("feed_rewound", "to height %d", to.Height)
 }
 

@@ -273,6 +273,8 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 		w.order(u, id, m)
 	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage:
 		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, m))
+	case *wire.GetMemoKeys:
+		w.post(id, u, m.Answer(w.State.Books().MemoChanges))
 	case *wire.GetReceipt:
 		w.post(id, u, w.answerFor(wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, m))
 	}

@@ -32,7 +32,7 @@ const (
 
 const (
 	keyVersion  = 1
-	maxKeyBytes = 4096
+	maxKeyBytes = 4096 + 128*ledger.MaxRotations
 )
 
 // Key is the contents of a key file.
@@ -41,8 +41,10 @@ type Key struct {
 	Role     Role      `json:"role"`
 	Seed     canon.Hex `json:"seed,omitempty"`
 	VoteSeed canon.Hex `json:"vote_seed,omitempty"` // a validator's only
-	// MemoSeed is a processor's, once its long-term key has been rotated. The roster still names the first memo key.
+	// MemoSeed is a processor's, once its long-term key has been rotated under protocol 3. The roster still names the first memo key.
 	MemoSeed canon.Hex `json:"memo_seed,omitempty"`
+	// FormerMemoSeeds are those that rotations have replaced, from the last one back. They only read the memos of their time.
+	FormerMemoSeeds []canon.Hex `json:"former_memo_seeds,omitempty"`
 
 	// These stand in place of the seed if the key is in an HSM.
 	URI       string      `json:"pkcs11,omitempty"`
@@ -142,7 +144,8 @@ func readKey(path string, roles ...Role) (_ *Key, err error) {
 	switch {
 	case k.Version != keyVersion:
 		return nil, fmt.Errorf("key file %s has version %d, but this program reads version %d", path, k.Version, keyVersion)
-	case k.URI == "" && (len(k.Seed) != 32 || k.Role == Validator && len(k.VoteSeed) != 32), len(k.MemoSeed) != 0 && len(k.MemoSeed) != 32:
+	case k.URI == "" && (len(k.Seed) != 32 || k.Role == Validator && len(k.VoteSeed) != 32), len(k.MemoSeed) != 0 && len(k.MemoSeed) != 32,
+		slices.ContainsFunc(k.FormerMemoSeeds, func(seed canon.Hex) bool { return len(seed) != 32 }):
 		return nil, fmt.Errorf("key file %s lacks a 32-byte seed", path)
 	case len(roles) > 0 && !slices.Contains(roles, k.Role):
 		return nil, fmt.Errorf("key file %s has the role %q, but one of %q is needed", path, k.Role, roles)

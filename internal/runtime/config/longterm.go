@@ -3,9 +3,12 @@ package config
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/hsm"
 	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // LongTermKey is an operator's, a processor's or the authority's key. Its secret is in its file, or else in an HSM,
@@ -13,10 +16,11 @@ import (
 type LongTermKey struct {
 	keys.Signer
 	file Key
+	memo atomic.Pointer[[32]byte] // the seed, once the HSM has given it
 }
 
 // LongTerm returns a key that holds its own secret as a LongTermKey.
-func (k *Key) LongTerm() *LongTermKey { return &LongTermKey{k.Private(), *k} }
+func (k *Key) LongTerm() *LongTermKey { return &LongTermKey{Signer: k.Private(), file: *k} }
 
 // NewLongTermKey makes a key in memory if uri is empty. Otherwise it takes the key that the URI names, or makes one
 // in the token that it names.
@@ -37,7 +41,7 @@ func inHSM(role Role, key *hsm.Key, err error) (*LongTermKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &LongTermKey{key, Key{Version: keyVersion, Role: role, URI: key.URI(), PublicKey: key.Public()}}, nil
+	return &LongTermKey{Signer: key, file: Key{Version: keyVersion, Role: role, URI: key.URI(), PublicKey: key.Public()}}, nil
 }
 
 // LoadLongTermKey opens the key that a name stands for: a key file of the role, or a PKCS#11 URI.
@@ -60,7 +64,7 @@ func LoadLongTermKey(name string, role Role) (*LongTermKey, error) {
 	if key.Public() != file.PublicKey {
 		return nil, invalid(fmt.Errorf("key file %s was made for the key %x, but its URI now leads to %x", name, file.PublicKey, key.Public()))
 	}
-	return &LongTermKey{key, *file}, nil
+	return &LongTermKey{Signer: key, file: *file}, nil
 }
 
 // ReadPublicKey says which key a file of the role holds or points to. It opens no HSM.
@@ -85,11 +89,31 @@ func (k *LongTermKey) memoSeed() ([32]byte, error) {
 	if len(k.file.MemoSeed) > 0 {
 		return [32]byte(k.file.MemoSeed), nil
 	}
-	return keys.MemoSeed(k.Signer)
+	if seed := k.memo.Load(); seed != nil {
+		return *seed, nil
+	}
+	seed, err := keys.MemoSeed(k.Signer)
+	if err == nil {
+		k.memo.Store(&seed)
+	}
+	return seed, err
 }
 
-// Successor makes a processor's next key, which inherits its memo key.
-func (k *LongTermKey) Successor() (*LongTermKey, error) {
+// MemoKeys returns a processor's memo key, and then those that rotations have replaced.
+func (k *LongTermKey) MemoKeys() ([]*keys.MemoPrivate, error) {
+	present, err := k.Memo()
+	if err != nil {
+		return nil, err
+	}
+	all := []*keys.MemoPrivate{present}
+	for _, seed := range k.file.FormerMemoSeeds {
+		all = append(all, keys.MemoFromSeed([32]byte(seed)))
+	}
+	return all, nil
+}
+
+// Successor makes a processor's next key. Under protocol 3 that inherits its memo key. Later it has its own, and keeps this one's for reading.
+func (k *LongTermKey) Successor(protocol ledger.Protocol) (*LongTermKey, error) {
 	seed, err := k.memoSeed()
 	if err != nil {
 		return nil, err
@@ -98,7 +122,11 @@ func (k *LongTermKey) Successor() (*LongTermKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	next.file.MemoSeed = seed[:]
+	if protocol < ledger.Protocol4 {
+		next.file.MemoSeed, next.file.FormerMemoSeeds = seed[:], k.file.FormerMemoSeeds
+	} else {
+		next.file.FormerMemoSeeds = append([]canon.Hex{seed[:]}, k.file.FormerMemoSeeds...)
+	}
 	return next, nil
 }
 

@@ -48,7 +48,10 @@ type request struct {
 
 // served reports whether the history server answers m, and if so its request number.
 func served(m wire.Message) (uint64, bool) {
-	if m, ok := m.(*wire.GetReceipt); ok {
+	switch m := m.(type) {
+	case *wire.GetReceipt:
+		return m.Request, true
+	case *wire.GetMemoKeys:
 		return m.Request, true
 	}
 	return catchup.Serves(m)
@@ -188,6 +191,11 @@ func (s *historyServer) read(disk *reading, from wire.Peer, r request) wire.Mess
 	}
 	if _, ok := r.message.(*wire.GetManifest); ok {
 		disk.charge(manifestWork)
+	}
+	if m, ok := r.message.(*wire.GetMemoKeys); ok {
+		const changeSize = 38
+		disk.charge(changeSize * len(h.books.MemoChanges))
+		return m.Answer(h.books.MemoChanges)
 	}
 	m, ok := r.message.(*wire.GetReceipt)
 	if !ok {

@@ -96,16 +96,16 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 		return err
 	}
 	keyring := &memos.Keyring{Network: c.Genesis.Hash(), Processor: c.Processor}
-	keyring.Key, err = key.Memo()
+	memoKeys, err := key.MemoKeys()
 	if err != nil {
 		return fmt.Errorf("deriving the memo key: %w", err)
 	}
 	for _, file := range c.FormerKeyFiles {
-		former, err := loadMemoKey(file)
+		former, err := loadMemoKeys(file)
 		if err != nil {
 			return fmt.Errorf("a former key: %w", err)
 		}
-		keyring.Former = append(keyring.Former, former)
+		memoKeys = append(memoKeys, former...)
 	}
 	keyFile, err := rotation.Open(c.KeyFile, key, c.Logger)
 	if err != nil {
@@ -134,7 +134,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 	g.client, err = client.Open(client.Options{
 		Genesis: c.Genesis, Processor: c.Processor, Key: first, NextKey: next, Landmark: landmark,
 		Index: index, MaxPending: c.MaxPending, Accounts: true, Addresses: c.Addresses,
-		MemoKeys: append([]*keys.MemoPrivate{keyring.Key}, keyring.Former...), History: store,
+		MemoKeys: memoKeys, History: store,
 		Feed: store.Append, FeedFrom: store.Cursor(), Horizon: c.Horizon, FeedMaySkip: true, OutliveKey: true,
 		AcceptAmendmentRisks: true, // each request must accept them for itself
 		Logger:               c.Logger,
@@ -146,7 +146,7 @@ func Run(ctx context.Context, c Config, listener net.Listener) (err error) {
 
 	defer g.keepLandmark(landmark)()
 
-	keyring.Roster = g.client.Roster
+	keyring.Own, keyring.Known = g.client.OwnMemoKeys, g.client.MemoKeys
 	g.view = &view.View{
 		Genesis: c.Genesis, Network: keyring.Network, Processor: c.Processor, Horizon: c.Horizon, Client: g.client, History: store, Logger: c.Logger,
 	}
@@ -178,10 +178,10 @@ func (g *gateway) server(keyFile *rotation.KeyFile, keyring *memos.Keyring) *ser
 	}
 }
 
-func loadMemoKey(keyFile string) (*keys.MemoPrivate, error) {
+func loadMemoKeys(keyFile string) ([]*keys.MemoPrivate, error) {
 	key, err := config.LoadLongTermKey(keyFile, config.Processor)
 	if err != nil {
 		return nil, err
 	}
-	return key.Memo()
+	return key.MemoKeys()
 }

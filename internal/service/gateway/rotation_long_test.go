@@ -219,6 +219,9 @@ func (s *signsOnce) SignMessage(message []byte) (keys.Signature, error) {
 	return s.Signer.SignMessage(message)
 }
 
+// MemoKeys leaves the one signature for the rotation.
+func (s *signsOnce) MemoKeys() ([]*keys.MemoPrivate, error) { return keys.MemoKeysOf(s.Signer) }
+
 // Whoever began the rotation is gone after it is logged, and before the old key's generation has ended. A standby is
 // given the next key, and the same call.
 func TestARepeatedRotationEndsTheOldKeysGeneration(t *testing.T) {

@@ -181,6 +181,7 @@ type Result struct {
 	Time       time.Time       `json:"time,omitzero" doc:"If committed, when it was executed, by the log's clock."`
 	Account    *ledger.Account `json:"account,omitzero" doc:"The new account, for a posted opening."`
 	PublicKey  *keys.Public    `json:"public_key,omitzero" doc:"The new long-term key, for a posted rotation."`
+	MemoKey    keys.MemoPublic `json:"memo_key,omitzero" doc:"The new memo key, for a posted rotation. Without it the memo key stays, as under protocol 3, and the old key file still reads new memos."`
 }
 
 // Lookup is a result with the entry that its key names. That is left out while the key is pending, and in the rare

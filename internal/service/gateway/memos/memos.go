@@ -17,9 +17,15 @@ import (
 type Keyring struct {
 	Network   canon.Hash
 	Processor ledger.ProcessorID
-	Key       *keys.MemoPrivate
-	Former    []*keys.MemoPrivate // they only read the memos of their time
-	Roster    func() *ledger.Roster
+	// Own and Known are the client's OwnMemoKeys and MemoKeys.
+	Own   func() ([]*keys.MemoPrivate, error)
+	Known func(ledger.ProcessorID) []keys.MemoPublic
+}
+
+// own cannot fail, since a gateway derives each memo key before the log can name it.
+func (k *Keyring) own() []*keys.MemoPrivate {
+	own, _ := k.Own()
+	return own
 }
 
 // memoContext ties a memo to one entry, so that it cannot be read in any other.
@@ -29,23 +35,24 @@ func (k *Keyring) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.H
 
 // CheckKey returns a problem if other processors could not read this gateway's memos, nor it theirs.
 func (k *Keyring) CheckKey() *api.Problem {
-	if known := k.Roster().MemoKeys(k.Processor); len(known) > 0 && known[0] == k.Key.Public() {
+	if known := k.Known(k.Processor); len(known) > 0 && known[0] == k.own()[0].Public() {
 		return nil
 	}
-	return api.Problemf(api.WrongKey, "the roster has another memo key for processor %d than this gateway's key file; "+
+	return api.Problemf(api.WrongKey, "the log has another memo key for processor %d than this gateway's key file; "+
 		"use the file that tidewater keygen or rotate-key wrote, or have an amendment replace the key", k.Processor)
 }
 
 // Encrypt gives an entry its memo. If the other party has no sound key, the memo is for this processor alone, which still
 // needs it to know the transaction again.
 func (k *Keyring) Encrypt(e *ledger.Entry, other ledger.ProcessorID, text []byte) {
-	k.encryptTo(e, k.Roster().MemoKeys(other), text)
+	k.encryptTo(e, k.Known(other), text)
 }
 
 // encryptTo takes the other party's keys from the present one back. A former key is never used, since it may have been stolen.
 func (k *Keyring) encryptTo(e *ledger.Entry, known []keys.MemoPublic, text []byte) {
-	for _, key := range append(slices.Clip(known[:min(len(known), 1)]), k.Key.Public()) {
-		if memo, err := k.Key.Encrypt(key, k.memoContext(k.Processor, e.Key), text); err == nil {
+	own := k.own()[0]
+	for _, key := range append(slices.Clip(known[:min(len(known), 1)]), own.Public()) {
+		if memo, err := own.Encrypt(key, k.memoContext(k.Processor, e.Key), text); err == nil {
 			e.Memo, e.RawMemo = ledger.Memo(memo), true
 			return
 		}
@@ -59,10 +66,10 @@ func (k *Keyring) Decrypt(e *ledger.Entry, sender, receiver ledger.ProcessorID) 
 		return nil, false
 	}
 	// Whoever stole a former key can make memos under it, but cannot log one in another's entry, nor any since its replacement.
-	for _, own := range append([]*keys.MemoPrivate{k.Key}, k.Former...) {
-		candidates := k.Roster().MemoKeys(sender)
+	for _, own := range k.own() {
+		candidates := k.Known(sender)
 		if sender == k.Processor {
-			candidates = append(k.Roster().MemoKeys(receiver), own.Public())
+			candidates = append(k.Known(receiver), own.Public())
 		}
 		for _, key := range candidates {
 			text, err := own.Decrypt(key, k.memoContext(sender, e.Key), []byte(e.Memo))

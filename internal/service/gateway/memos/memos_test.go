@@ -8,13 +8,17 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
+func keyringOf(seed [32]byte) *Keyring {
+	return &Keyring{Own: func() ([]*keys.MemoPrivate, error) { return []*keys.MemoPrivate{keys.MemoFromSeed(seed)}, nil }}
+}
+
 func TestNothingIsEncryptedToAKeyThatHasBeenReplaced(t *testing.T) {
-	g, stolen := &Keyring{Key: keys.MemoFromSeed([32]byte{1: 1})}, keys.MemoFromSeed([32]byte{1: 2})
+	g, stolen := keyringOf([32]byte{1: 1}), keys.MemoFromSeed([32]byte{1: 2})
 	for _, unsound := range []keys.MemoPublic{{}, {1}} { // none, and one of small order
 		var e ledger.Entry
 		g.encryptTo(&e, []keys.MemoPublic{unsound, stolen.Public()}, new(iso20022.Details).Encode())
-		_, byThief := stolen.Decrypt(g.Key.Public(), g.memoContext(0, e.Key), []byte(e.Memo))
-		_, bySender := g.Key.Decrypt(g.Key.Public(), g.memoContext(0, e.Key), []byte(e.Memo))
+		_, byThief := stolen.Decrypt(g.own()[0].Public(), g.memoContext(0, e.Key), []byte(e.Memo))
+		_, bySender := g.own()[0].Decrypt(g.own()[0].Public(), g.memoContext(0, e.Key), []byte(e.Memo))
 		if byThief == nil || bySender != nil {
 			t.Errorf("the former key reads the memo with the error %v, and its sender with %v", byThief, bySender)
 		}
@@ -27,7 +31,7 @@ func TestAMemoConfirmsNoGuessOfItsDetails(t *testing.T) {
 	payee, details := keys.MemoFromSeed([32]byte{1: 1}), &iso20022.Details{Digest: [16]byte{1, 2, 3}}
 	var logged, guessed ledger.Entry
 	for i, e := range []*ledger.Entry{&logged, &guessed} {
-		g := &Keyring{Key: keys.MemoFromSeed([32]byte{2: byte(i)})}
+		g := keyringOf([32]byte{2: byte(i)})
 		g.encryptTo(e, []keys.MemoPublic{payee.Public()}, details.Encode())
 	}
 	const run = 8

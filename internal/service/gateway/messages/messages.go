@@ -66,6 +66,9 @@ func (s *Service) awaitISO(ctx context.Context) error {
 			return call.Learning()
 		}
 	}
+	if s.Client.AwaitMemoKeys(ctx, s.Client.Progress().Position) != nil {
+		return call.Learning()
+	}
 	if p := s.memos.CheckKey(); p != nil {
 		return p
 	}
@@ -187,6 +190,8 @@ func asks(m *iso20022.Message) bool {
 // goes wrong leaves a status pending, and the sender asks again.
 type exchange struct {
 	*Service
+	awaitedKeys, tooFarBehind bool // see mayEncrypt
+
 	transactions []iso20022.Transaction
 	statuses     []iso20022.Status
 	caughtUp     func() error
@@ -217,7 +222,7 @@ func (x *exchange) pay(ctx context.Context) error {
 			x.reject(i, iso20022.Forbidden, x.Foreign(e.From).Detail)
 		case e.From == e.To:
 			x.reject(i, iso20022.WrongAccount, "the debtor's and the creditor's account are the same")
-		case t.Fault == nil:
+		case t.Fault == nil && x.mayEncrypt(ctx):
 			x.encrypt(e, e.To.Processor, &t.Details)
 			if t.Claim != (ledger.Key{}) {
 				entries = append(entries, ledger.Entry{Kind: ledger.Claim, Key: t.Claim, Linked: true})
@@ -240,6 +245,7 @@ func (x *exchange) pay(ctx context.Context) error {
 
 // lookUpFaulty rejects each transaction that has a fault, unless its key is logged. An earlier release may have taken it, or
 // a copy under another header, and it then gets the result that it would have got if it had been submitted.
+// So does one that could not be encrypted.
 func (x *exchange) lookUpFaulty(ctx context.Context, results []client.Result) {
 	const atOnce = 128 // each waits for a seal
 	overtime, _, cancel := x.Overtime(ctx)
@@ -247,11 +253,11 @@ func (x *exchange) lookUpFaulty(ctx context.Context, results []client.Result) {
 	var lookups errgroup.Group
 	lookups.SetLimit(atOnce)
 	for i, t := range x.open {
-		if t.Fault == nil || t.Entry.From == t.Entry.To { // a return has no accounts until its payment is found
+		if t.Fault == nil && !x.tooFarBehind || t.Entry.From == t.Entry.To { // a return has no accounts until its payment is found
 			continue
 		}
 		lookups.Go(func() error {
-			if result, err := x.Client.Lookup(overtime, t.Entry.Key); errors.Is(err, client.ErrNotFound) {
+			if result, err := x.Client.Lookup(overtime, t.Entry.Key); errors.Is(err, client.ErrNotFound) && t.Fault != nil {
 				x.statuses[i] = iso20022.Rejection(t.Fault)
 			} else if err == nil && result.Status == client.Committed {
 				result.Status = client.Conflict
@@ -385,6 +391,9 @@ func (x *exchange) answer(ctx context.Context) error {
 		}
 	}
 	answering = x.withoutContradictions(answering)
+	if len(answering) > 0 && !x.mayEncrypt(ctx) {
+		return nil
+	}
 	// An answer can fail and leave its hold open, as it does while a party is suspended. Its key is then spent, so an answer
 	// that comes after that takes the next.
 	began := x.Client.Progress().Position
@@ -536,7 +545,7 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		}
 		e := &t.Entry
 		e.From, e.To, e.Returns, e.Reference = payment.To, payment.From, paid.Position, client.StorableReference(payment.Reference)
-		if t.Fault == nil {
+		if t.Fault == nil && x.mayEncrypt(ctx) {
 			x.encrypt(e, e.To.Processor, &t.Details)
 			byPayment[e.Returns] = append(byPayment[e.Returns], i)
 		}

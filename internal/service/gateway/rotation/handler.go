@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -75,10 +76,14 @@ func (s *Service) Rotate(ctx context.Context, in *call.Upload) (*call.Answer[api
 		}
 		result := s.ResultOf(ledger.Rotate, r.result)
 		if result.Posted() {
-			if repeat && !s.confirmRotation(ctx) {
+			memo, err := r.secret.Memo()
+			if err != nil || repeat && !s.confirmRotation(ctx) {
 				return reply(api.Result{Key: key, Status: api.Pending}), nil
 			}
 			result.PublicKey = &r.next
+			if !slices.Contains(s.Client.Roster().MemoKeys(s.Processor), memo.Public()) && s.Client.Roster().Protocol >= ledger.Protocol4 {
+				result.MemoKey = memo.Public()
+			}
 		}
 		return reply(result), nil
 	}
@@ -93,10 +98,10 @@ func (s *Service) pastRotation(ctx context.Context, key ledger.Key, logged *proo
 		Key: key, Status: api.Committed, Position: logged.Position, Outcome: logged.Outcome.String(), Time: call.TimeOf(logged.Time),
 	}
 	if result.Posted() {
-		if !s.confirmRotation(ctx) {
+		if !s.confirmRotation(ctx) || s.Client.AwaitSettled(ctx, logged.Time) != nil {
 			return api.Result{Key: key, Status: api.Pending}
 		}
-		result.PublicKey = (*keys.Public)(logged.Entry.Body)
+		result.PublicKey, result.MemoKey = (*keys.Public)(logged.Entry.Body), logged.Entry.NextMemoKey()
 	}
 	return result
 }

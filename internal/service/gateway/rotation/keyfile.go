@@ -62,23 +62,25 @@ var errOvertaken = errors.New("the log has another key than the rotation began w
 // an HSM the files hold URIs, and no key is deleted at all.
 type KeyFile struct {
 	file   string
-	first  *config.LongTermKey // the key at the start; its successors are kept as it is
+	first  *config.LongTermKey // the key at the start
 	client *client.Client
 	log    *slog.Logger
 
 	// The rotation that Open found unfinished, if resumedNext is not nil.
 	resumed     ledger.Key
-	resumedNext keys.Signer
+	resumedNext *watchedKey
 
 	mu      sync.Mutex
-	running *rotation // the last to begin, even if it is done
+	running *rotation             // the last to begin, even if it is done
+	later   []*config.LongTermKey // the next keys of all that have begun
 }
 
 // rotation is steps 2 and 3. It outlives the request that began it.
 type rotation struct {
-	key  ledger.Key
-	next keys.Public
-	done chan struct{}
+	key    ledger.Key
+	next   keys.Public
+	secret *config.LongTermKey
+	done   chan struct{}
 	// Set before done is closed.
 	result client.Result
 	err    error
@@ -95,7 +97,12 @@ func Open(file string, key *config.LongTermKey, log *slog.Logger) (r *KeyFile, e
 }
 
 // Signers returns the keys to open a client with. Unless a rotation is unfinished, next is nil.
-func (r *KeyFile) Signers() (first, next keys.Signer) { return watched(r.first, r.log), r.resumedNext }
+func (r *KeyFile) Signers() (first, next keys.Signer) {
+	if r.resumedNext != nil {
+		next = r.resumedNext
+	}
+	return watched(r.first, r.log), next
+}
 
 // Start takes the client that has those keys, and goes on with an unfinished rotation.
 func (r *KeyFile) Start(c *client.Client) {
@@ -108,7 +115,7 @@ func (r *KeyFile) Start(c *client.Client) {
 func (r *KeyFile) path(suffix string, key ledger.Key) string { return r.file + suffix + key.String() }
 
 // unfinished returns the rotation that is between steps 1 and 3. If there is none, next is nil.
-func (r *KeyFile) unfinished() (key ledger.Key, next keys.Signer, err error) {
+func (r *KeyFile) unfinished() (key ledger.Key, next *watchedKey, err error) {
 	if hsm.IsURI(r.file) {
 		return key, nil, nil
 	}
@@ -120,6 +127,9 @@ func (r *KeyFile) unfinished() (key ledger.Key, next keys.Signer, err error) {
 		if name, ok := strings.CutPrefix(file.Name(), filepath.Base(r.file)+nextSuffix); ok && key.UnmarshalText([]byte(name)) == nil {
 			saved, err := config.LoadLongTermKey(r.path(nextSuffix, key), config.Processor)
 			if err != nil {
+				return key, nil, err
+			}
+			if _, err := saved.Memo(); err != nil { // the log may name it already
 				return key, nil, err
 			}
 			return key, watched(saved, r.log), nil
@@ -197,9 +207,9 @@ func (r *KeyFile) lock() (unlock func(), err error) {
 }
 
 // run starts step 2. The caller holds mu, or is alone.
-func (r *KeyFile) run(key ledger.Key, next keys.Signer) *rotation {
-	begun := &rotation{key: key, next: next.Public(), done: make(chan struct{})}
-	r.running = begun
+func (r *KeyFile) run(key ledger.Key, next *watchedKey) *rotation {
+	begun := &rotation{key: key, next: next.Public(), secret: next.LongTermKey, done: make(chan struct{})}
+	r.running, r.later = begun, append(r.later, next.LongTermKey)
 	go func() {
 		defer close(begun.done)
 		ctx := context.Background() // closing the client ends it
@@ -339,12 +349,18 @@ func freeName(name string) string {
 }
 
 // generate does step 1, so that the file appears whole or not at all.
-func (r *KeyFile) generate(key ledger.Key) (keys.Signer, error) {
-	next, err := r.first.Successor()
+func (r *KeyFile) generate(key ledger.Key) (*watchedKey, error) {
+	present, logged := r.first, r.client.Progress().Key
+	for _, later := range r.later {
+		if later.Public() == logged {
+			present = later
+		}
+	}
+	next, err := present.Successor(r.client.Roster().Protocol)
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.WriteJSON(r.path(fromSuffix, key), r.client.Progress().Key, 0o600); err != nil {
+	if err := durable.WriteJSON(r.path(fromSuffix, key), logged, 0o600); err != nil {
 		return nil, err
 	}
 	draft := r.file + ".draft-" + rand.Text()

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/keys"
 )
 
@@ -13,17 +14,17 @@ const remindEvery = 30 * time.Second
 
 // watchedKey tells the operator when an HSM fails. To the client that is only one more dial that did not work.
 type watchedKey struct {
-	keys.Signer
+	*config.LongTermKey
 	log       *slog.Logger
 	reminders rate.Sometimes
 }
 
-func watched(key keys.Signer, log *slog.Logger) keys.Signer {
-	return &watchedKey{Signer: key, log: log, reminders: rate.Sometimes{Interval: remindEvery}}
+func watched(key *config.LongTermKey, log *slog.Logger) *watchedKey {
+	return &watchedKey{LongTermKey: key, log: log, reminders: rate.Sometimes{Interval: remindEvery}}
 }
 
 func (k *watchedKey) SignMessage(message []byte) (keys.Signature, error) {
-	signature, err := k.Signer.SignMessage(message)
+	signature, err := k.LongTermKey.SignMessage(message)
 	if err != nil {
 		k.reminders.Do(func() {
 			k.log.Error("the long-term key does not sign, so the gateway can neither open connections nor become the writer", "error", err)

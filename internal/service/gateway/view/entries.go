@@ -25,7 +25,7 @@ func (v *View) Contents(ctx context.Context, result client.Result) (entry ledger
 		return entry, false
 	}
 	event, found, _ := v.History.Event(result.Position)
-	if found {
+	if found && (event.Memo == "" || v.Client.AwaitMemoKeys(ctx, event.Position) == nil) {
 		v.Client.OpenMemo(&event)
 		return event.Entry, true
 	}

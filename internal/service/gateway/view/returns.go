@@ -10,7 +10,13 @@ import (
 
 // CheckReturn clears an event's field Returns unless it is a true return, by client.IsReturn. Every event passes here before
 // it is shown. A return that cannot be checked, because validators no longer have the blocks, is not shown as one.
+// It also waits for the keys of the event's memo, which a gateway that has just started may lack.
 func (v *View) CheckReturn(ctx context.Context, e *history.Event) error {
+	if e.Memo != "" {
+		if err := v.Client.AwaitMemoKeys(ctx, e.Position); err != nil {
+			return err
+		}
+	}
 	if e.Returns == 0 {
 		return nil
 	}

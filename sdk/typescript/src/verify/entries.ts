@@ -42,7 +42,7 @@ const MEMO = 32;
 
 const MAX_REFERENCE = 64;
 const MAX_MEMO = 2048;
-const maxBody = { open: 256, rotate: 160, amend: 60_000, upgrade: 60_000, generation: 0, claim: 0 };
+const maxBody = { open: 256, rotate: 192, amend: 60_000, upgrade: 60_000, generation: 0, claim: 0 };
 
 // By default a decoder would drop a byte order mark, which is a part of a reference like any other.
 const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// MemoKeyOf returns the memo key that goes with a long-term key. A key from package keyfile knows it even after a rotation
+// under protocol 3, which keeps the one before.
+func MemoKeyOf(key keys.Signer) (*keys.MemoPrivate, error) {
+	all, err := keys.MemoKeysOf(key)
+	if err != nil {
+		return nil, err
+	}
+	return all[0], nil
+}
+
+// heldKeys are the processor's own memo keys. Deriving one may take an HSM, so that waits until it is needed, and never holds up the loop.
+type heldKeys struct {
+	sync.Mutex
+	keys    []*keys.MemoPrivate
+	derived int // of Client.signers
+}
+
+// OwnMemoKeys returns the key with which the processor encrypts, and then the others that the client holds. If one cannot
+// be derived, the rest come with the error, and are fit only for reading.
+func (c *Client) OwnMemoKeys() ([]*keys.MemoPrivate, error) {
+	c.mu.Lock()
+	signers, changes := c.signers, c.memoChanges
+	c.mu.Unlock()
+	held := &c.held
+	held.Lock()
+	defer held.Unlock()
+	for ; held.derived < len(signers) && (len(held.keys) == 0 || len(changes) > 0); held.derived++ {
+		more, err := keys.MemoKeysOf(signers[held.derived])
+		if err != nil {
+			return slices.Clone(held.keys), fmt.Errorf("deriving the memo key: %w", err)
+		}
+		for _, key := range more {
+			if indexOfKey(held.keys, key.Public()) < 0 {
+				held.keys = append(held.keys, key)
+			}
+		}
+	}
+	own := slices.Clone(held.keys)
+	if logged := changes.Of(c.options.Processor); len(logged) > 0 {
+		present := max(indexOfKey(own, logged[0]), 0)
+		own[0], own[present] = own[present], own[0]
+	}
+	return own, nil
+}
+
+func indexOfKey(among []*keys.MemoPrivate, public keys.MemoPublic) int {
+	return slices.IndexFunc(among, func(key *keys.MemoPrivate) bool { return key.Public() == public })
+}
+
+// MemoKeys returns the memo keys that a processor is known to have had, from the last one back. An unknown processor has none.
+func (c *Client) MemoKeys(p ledger.ProcessorID) []keys.MemoPublic {
+	c.mu.Lock()
+	changes := c.memoChanges
+	c.mu.Unlock()
+	return append(changes.Of(p), c.Roster().MemoKeys(p)...)
+}
+
+// AwaitMemoKeys returns once MemoKeys has all that were logged up to a position. It has those of the feed's news already.
+func (c *Client) AwaitMemoKeys(ctx context.Context, position uint64) error {
+	return c.until(ctx, func() bool { return c.memoThrough >= position })
+}
+
+// AwaitPresentMemoKeys returns once MemoKeys has those of all rotations that had settled before the call, which is nearly always at
+// once. Only one who encrypts memos without the client needs it.
+func (c *Client) AwaitPresentMemoKeys(ctx context.Context) error {
+	if c.Roster().Protocol < ledger.Protocol4 {
+		return nil
+	}
+	at := c.Progress()
+	if now, known := c.LogTime(); known && now.Sub(time.Unix(0, at.Time)) <= c.memoLag {
+		return c.AwaitMemoKeys(ctx, at.Position)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	present, err := c.Totals(ctx, 0)
+	if err != nil {
+		return err
+	}
+	return c.AwaitMemoKeys(ctx, present.Position)
+}
+
+// AwaitSettled returns once no processor's client can miss a memo key that was logged at a time, in Unix nanoseconds: any that is
+// still behind that knows it, and encrypts nothing. That takes about 3 s, and Rotate includes it.
+func (c *Client) AwaitSettled(ctx context.Context, logged int64) error {
+	return c.until(ctx, func() bool {
+		return c.Roster().Protocol < ledger.Protocol4 || c.progress.Time > logged+int64(c.memoLag)
+	})
+}
+
+// until waits for a condition on what mu guards.
+func (c *Client) until(ctx context.Context, holds func() bool) error {
+	for {
+		c.mu.Lock()
+		done := holds()
+		c.mu.Unlock()
+		if done {
+			return nil
+		}
+		if _, err := await(ctx, c, time.After(askEvery)); err != nil {
+			return err
+		}
+	}
+}
