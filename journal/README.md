@@ -81,6 +81,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Checking the returns that arrive](checked-returns.md): one rule in the client, judged when an event is shown.
 - [Memos are encrypted by default](encrypted-memos.md): in the client, with the same bytes for a retry.
 - [A rotation replaces the memo key](memo-keys.md): every tip commits to the list of changes.
+- [A processor gets only its own part of a checkpoint](own-part.md): a Merkle root over books, with a blank last leaf.
 - [Every element of a message is obeyed, carried or refused](every-element.md): one table says what is taken, and a memo grows without a new version.
 - [A payee declares its settlement accounts](settlement-accounts.md): its gateway refuses a customer's payment through any other.
 - [The TypeScript package](typescript.md): generated types, retries of the same bytes, and a verifier that shares no code.

@@ -34,6 +34,9 @@ type Tip struct {
 	MemoKeys   MemoDigest  // of Books.MemoChanges, and so the same in every tip
 }
 
+// MaxTips bounds a block's tips: the authority's, the processors' and, from protocol 4 on, a blank one.
+const MaxTips = MaxProcessors + 2
+
 // These are added to an encoded Tip's generation, which never comes near them, if Ahead or MemoKeys follows.
 const (
 	hasAhead    = 1 << 63

@@ -175,7 +175,7 @@ func (b *Block) Code(c *canon.Codec) {
 func (b *Block) CodeCanonical(c *canon.Codec) {
 	b.Header.Code(c)
 	canon.Values(c, &b.Slots, MaxSlots)
-	canon.Values(c, &b.Tips, ledger.MaxProcessors+1)
+	canon.Values(c, &b.Tips, ledger.MaxTips)
 	canon.Values(c, &b.Lapses, ledger.MaxLapses)
 }
 

@@ -89,7 +89,7 @@ func falsify(m wire.Message) wire.Message {
 		return &wire.Holdings{Request: m.Request, Head: m.Head, Amendments: m.Amendments, Archived: 1 << 50}
 	case *wire.Status:
 		return &wire.Status{Nonce: m.Nonce}
-	case *wire.Receipt, *wire.Blocks, *wire.Manifest, *wire.Chunk:
+	case *wire.Receipt, *wire.Blocks, *wire.Manifest, *wire.Part, *wire.MemoKeys, *wire.Chunk:
 		return garble(m)
 	}
 	return m

@@ -69,7 +69,7 @@ func (m *machine) feed() {
 				m.unfollow(f.peer)
 				break
 			}
-			update := proof.NewProver(block).Update(ledger.ProcessorID(f.peer.ID), f.credits)
+			update := catchup.UpdateFor(proof.NewProver(block), ledger.ProcessorID(f.peer.ID), f.credits)
 			m.send(wire.Envelope{To: f.peer, Message: &wire.Update{Update: *update}})
 		}
 	}

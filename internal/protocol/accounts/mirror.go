@@ -59,16 +59,15 @@ type chunk struct {
 	height  uint64  // the checkpoint's copy already includes the changes up to this height
 }
 
-func newMirror(processor ledger.ProcessorID, books []ledger.Book) *Mirror {
+func newMirror(processor ledger.ProcessorID, book *ledger.Book) *Mirror {
 	m := &Mirror{
 		processor: processor,
 		held:      map[uint32]int64{}, missing: map[int]chain.ChunkInfo{}, holds: chain.HoldSum{},
 		frozen: map[uint32]bool{}, embargoed: map[uint32]bool{},
 	}
-	if processor.Book() >= len(books) { // it had not joined yet
+	if book == nil { // it had not joined yet
 		return m
 	}
-	book := &books[processor.Book()]
 	m.opened, m.profiles = book.Accounts, slices.Clone(book.Profiles)
 	for _, account := range book.Frozen {
 		m.frozen[account] = true
@@ -81,7 +80,7 @@ func newMirror(processor ledger.ProcessorID, books []ledger.Book) *Mirror {
 
 // FromGenesis returns a processor's accounts as they were before the first block.
 func FromGenesis(founding *ledger.Roster, processor ledger.ProcessorID) *Mirror {
-	m := newMirror(processor, ledger.NewBooks(founding).Books)
+	m := newMirror(processor, ledger.NewBooks(founding).Of(processor))
 	m.header = founding.Network
 	if founders := founding.Genesis.Processors; int(processor) < len(founders) {
 		m.founded, m.opening = founders[processor].Accounts, founders[processor].OpeningBalance
@@ -95,18 +94,27 @@ func FromCheckpoint(sealed proof.Checkpoint, manifest *chain.Manifest, processor
 	if manifest.Checkpoint() != sealed {
 		return nil, fmt.Errorf("%w: the manifest is not that of checkpoint %d", proof.ErrInvalid, sealed.Height)
 	}
-	m := newMirror(processor, manifest.Books)
-	m.height, m.header, m.booksHeight = manifest.From, manifest.Headers[0], manifest.Height
-	for index, info := range manifest.Chunks {
-		if int(info.Book) != processor.Book() {
-			continue
-		}
-		m.missing[index] = info
+	return fromPart(manifest.Part(processor), processor), nil
+}
+
+// FromPart is FromCheckpoint from protocol 4 on, when a processor is given only its own part of a manifest.
+func FromPart(sealed proof.Checkpoint, part *chain.Part, processor ledger.ProcessorID) (*Mirror, error) {
+	if !part.Proves(sealed, processor) {
+		return nil, fmt.Errorf("%w: the part is not this processor's of checkpoint %d", proof.ErrInvalid, sealed.Height)
+	}
+	return fromPart(part, processor), nil
+}
+
+func fromPart(part *chain.Part, processor ledger.ProcessorID) *Mirror {
+	m := newMirror(processor, &part.Book)
+	m.height, m.header, m.booksHeight = part.From, part.Header, part.Height
+	for _, info := range part.Chunks {
+		m.missing[int(info.Index)] = info.ChunkInfo
 		if !info.Holds {
 			m.chunks = append(m.chunks, chunk{height: info.Height})
 		}
 	}
-	return m, nil
+	return m
 }
 
 // Height returns the height of the last block that has been applied.

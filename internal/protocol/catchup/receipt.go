@@ -23,9 +23,9 @@ func ServeReceipt(disk Disk, from wire.Peer, m *wire.GetReceipt, block *proof.Pr
 		if err != nil {
 			return nil, err
 		}
-		tip := proof.NewProver(before).Update(processor, false)
+		tip := UpdateFor(proof.NewProver(before), processor, false)
 		tip.Slots = nil
 		updates = append(updates, tip)
 	}
-	return &wire.Updates{Request: m.Request, Updates: append(updates, block.Update(processor, true))}, nil
+	return &wire.Updates{Request: m.Request, Updates: append(updates, UpdateFor(block, processor, true))}, nil
 }

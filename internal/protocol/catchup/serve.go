@@ -44,7 +44,7 @@ func Serve(disk Disk, from wire.Peer, m wire.Message) wire.Message {
 	var answer wire.Message
 	err := authorize(disk, from, m)
 	if err == nil {
-		answer, err = read(disk, m)
+		answer, err = read(disk, from, m)
 	}
 	switch {
 	case err == nil:
@@ -68,7 +68,7 @@ func authorize(disk Disk, from wire.Peer, m wire.Message) error {
 	processor, own := ledger.ProcessorID(from.ID), false
 	switch m := m.(type) {
 	case *wire.GetManifest:
-		own = true // it has every book's hashes and public keys, but no balance, profile or entry
+		own = true // it gets only its part, if the protocol can prove that
 	case *wire.GetUpdates:
 		own = m.Processor == processor
 	case *wire.GetPage:
@@ -96,12 +96,15 @@ func manifestFrom(disk Disk, from uint64) (*chain.Manifest, error) {
 	return nil, ErrGone
 }
 
-func read(disk Disk, m wire.Message) (wire.Message, error) {
+func read(disk Disk, from wire.Peer, m wire.Message) (wire.Message, error) {
 	switch m := m.(type) {
 	case *wire.GetBlocks:
 		return readBlocks(disk, m)
 	case *wire.GetManifest:
 		manifest, err := disk.Manifest(m.Height)
+		if err == nil && manifest.Parted && from.Role == wire.Processor {
+			return &wire.Part{Request: m.Request, Part: manifest.Part(ledger.ProcessorID(from.ID))}, nil
+		}
 		return &wire.Manifest{Request: m.Request, Manifest: manifest}, err
 	case *wire.GetChunk:
 		data, err := disk.Chunk(m.From, int(m.Index))
@@ -145,11 +148,19 @@ func readUpdates(disk Disk, m *wire.GetUpdates) (*wire.Updates, error) {
 		} else if err != nil {
 			break
 		}
-		update := proof.NewProver(block).Update(m.Processor, true)
+		update := UpdateFor(proof.NewProver(block), m.Processor, true)
 		answer.Updates = append(answer.Updates, update)
 		read, size = read+BlockSize(block), size+update.Size()
 	}
 	return answer, nil
+}
+
+// UpdateFor returns the update to send to a processor. From protocol 4 on, one that had not joined gets the blank tip, and nobody else's.
+func UpdateFor(block *proof.Prover, processor ledger.ProcessorID, credits bool) *proof.Update {
+	if b := block.Block; b.Header.Version >= ledger.Protocol4 {
+		processor = ledger.BookOwner(min(processor.Book(), len(b.Tips)-1))
+	}
+	return block.Update(processor, credits)
 }
 
 // BlockSize estimates the length of a block's encoding.

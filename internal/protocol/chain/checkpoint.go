@@ -60,7 +60,7 @@ type Manifest struct {
 	InForce      uint32
 	Epoch        *epoch.State
 
-	Parted      bool               // it is of protocol 4 or later
+	Parted      bool               // it is of protocol 4 or later; see Part
 	MemoChanges ledger.MemoChanges // only if so
 }
 
@@ -89,17 +89,23 @@ func (m *Manifest) codeScan(c *canon.Codec) {
 	canon.U64(c, &m.From)
 	canon.U64(c, &m.Height)
 	canon.Values(c, &m.Headers, maxChunks)
-	canon.List(c, &m.Chunks, maxChunks, func(c *canon.Codec, info *ChunkInfo) {
-		canon.U16(c, &info.Book)
-		canon.Bool(c, &info.Holds)
-		canon.U32(c, &info.Start)
-		canon.U64(c, &info.Height)
-		info.Hash.Code(c)
-	})
+	canon.List(c, &m.Chunks, maxChunks, codeChunkInfo)
+}
+
+func codeChunkInfo(c *canon.Codec, info *ChunkInfo) {
+	canon.U16(c, &info.Book)
+	canon.Bool(c, &info.Holds)
+	canon.U32(c, &info.Start)
+	canon.U64(c, &info.Height)
+	info.Hash.Code(c)
 }
 
 // Checkpoint returns what headers say of this manifest.
 func (m *Manifest) Checkpoint() proof.Checkpoint {
+	if m.Parted {
+		_, tree := m.parts()
+		return proof.Checkpoint{Height: m.Height, Root: tree.Root()}
+	}
 	return proof.Checkpoint{Height: m.Height, Root: canon.SumOf("manifest", m)}
 }
 

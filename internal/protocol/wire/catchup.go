@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// GetManifest asks for the manifest of the checkpoint at a height. Manifest or a Refusal answers it.
+// GetManifest asks for the manifest of the checkpoint at a height. Manifest, Part or a Refusal answers it.
 type GetManifest struct{ Request, Height uint64 }
 
 // Code implements canon.Value.
@@ -26,6 +26,18 @@ type Manifest struct {
 func (m *Manifest) Code(c *canon.Codec) {
 	canon.U64(c, &m.Request)
 	canon.Required(c, &m.Manifest)
+}
+
+// Part answers a processor's GetManifest, from protocol 4 on.
+type Part struct {
+	Request uint64
+	Part    *chain.Part
+}
+
+// Code implements canon.Value.
+func (m *Part) Code(c *canon.Codec) {
+	canon.U64(c, &m.Request)
+	canon.Required(c, &m.Part)
 }
 
 // GetChunk asks for a chunk of the checkpoint whose scan began at From. Chunk or a Refusal answers it.

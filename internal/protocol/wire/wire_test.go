@@ -42,7 +42,7 @@ func nested(t testing.TB) []Message {
 		&Found{Batch: batch, Candidate: &candidate}, &Status{Head: &b.Sealed, Amendments: amendments, Prepared: &b.Seal},
 		&Submit{Bundles: batch.Bundles}, &Blocks{Blocks: []*proof.Block{b}}, &Refusal{Detail: "why"},
 		&Routes{Amendments: amendments, Schedule: schedule}, &Update{*proof.NewProver(b).Update(batch.Bundles[0].ID.Processor, true)},
-		&Receipt{Receipt: receipt}, &Manifest{Manifest: manifest},
+		&Receipt{Receipt: receipt}, &Manifest{Manifest: manifest}, &Part{Part: manifest.Part(0)},
 		&Page{Profiles: [][]byte{nil, {1}}}, &Holdings{Head: &b.Sealed, Amendments: amendments},
 	}
 }

@@ -125,7 +125,7 @@ func (n *node) stream(ctx context.Context, to wire.Peer, request *wire.Follow) e
 func (n *node) update(ctx context.Context, h *head, height uint64, to wire.Peer, credits bool) (*proof.Update, error) {
 	p := ledger.ProcessorID(to.ID)
 	if r := h.find(height); r != nil {
-		update, quota := r.prover().Update(p, credits), n.quotas.of(to)
+		update, quota := catchup.UpdateFor(r.prover(), p, credits), n.quotas.of(to)
 		if quota.updateIsFree(height) {
 			return update, nil
 		}
@@ -140,7 +140,7 @@ func (n *node) update(ctx context.Context, h *head, height uint64, to wire.Peer,
 	if err != nil {
 		return nil, err
 	}
-	return proof.NewProver(block).Update(p, credits), nil
+	return catchup.UpdateFor(proof.NewProver(block), p, credits), nil
 }
 
 // refusal tells a peer no more of an error than it needs to choose another validator.

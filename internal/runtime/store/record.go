@@ -84,7 +84,7 @@ func (o *outline) Code(c *canon.Codec) {
 		slot.Slot.Code(c)
 		canon.Values(c, &slot.Results, ledger.MaxBundles)
 	})
-	canon.Values(c, &o.block.Tips, ledger.MaxProcessors+1)
+	canon.Values(c, &o.block.Tips, ledger.MaxTips)
 	canon.Values(c, &o.block.Lapses, ledger.MaxLapses)
 	if canon.Values(c, &o.batches, proof.MaxSlots); len(o.batches) != len(o.block.Slots) {
 		c.Fail("%d slots have %d batches", len(o.block.Slots), len(o.batches))

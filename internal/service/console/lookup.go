@@ -121,8 +121,12 @@ func (c *Console) findTotals(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	totals := make([]total, len(block.Tips))
-	for book, tip := range block.Tips {
+	tips := block.Tips
+	if block.Header.Version >= ledger.Protocol4 {
+		tips = tips[:len(tips)-1] // the last is blank
+	}
+	totals := make([]total, len(tips))
+	for book, tip := range tips {
 		totals[book] = total{Processor: ledger.BookOwner(book), Accounts: tip.Accounts, Total: tip.Total, Held: tip.Held}
 		if book <= len(roster.Processors) {
 			totals[book].Name = roster.Party(ledger.BookOwner(book)).Name

@@ -122,13 +122,19 @@ func (m *mirror) beginLoad(checkpoint proof.Checkpoint) {
 	question := func(request uint64) wire.Message {
 		return &wire.GetManifest{Request: request, Height: checkpoint.Height}
 	}
-	m.addFetch(l, question, follow.Expect(func(answer *wire.Manifest) error {
-		mirror, err := accounts.FromCheckpoint(checkpoint, answer.Manifest, m.env.Config.Processor)
+	m.addFetch(l, question, func(answer wire.Message) error {
+		err := follow.ErrWrongAnswer
+		switch answer := answer.(type) {
+		case *wire.Manifest:
+			l.mirror, err = accounts.FromCheckpoint(checkpoint, answer.Manifest, m.env.Config.Processor)
+		case *wire.Part:
+			l.mirror, err = accounts.FromPart(checkpoint, answer.Part, m.env.Config.Processor)
+		}
 		if err == nil {
-			l.mirror, l.from, l.unasked = mirror, answer.Manifest.From, mirror.MissingChunks()
+			l.from, l.unasked = l.mirror.Height(), l.mirror.MissingChunks()
 		}
 		return err
-	}))
+	})
 }
 
 func (m *mirror) addFetch(l *load, question func(uint64) wire.Message, accept func(wire.Message) error) {
