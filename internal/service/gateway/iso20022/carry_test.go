@@ -282,3 +282,12 @@ func TestTheSchemaIsWholeAndItsNamesHaveTheirOwnTags(t *testing.T) {
 		}
 	}
 }
+
+func TestASCIIAndUTF8AreReadUnderTheirOtherNames(t *testing.T) {
+	message := with(t, "pacs.008", "08", "</Nm>", " M&#252;ller")
+	for _, name := range []string{"US-ASCII", "us-ascii", "ASCII", "utf8"} {
+		if got, fault := passOn(t, strings.Replace(message, "UTF-8", name, 1)); !strings.Contains(got, tagged("Nm", "Ada Müller")) {
+			t.Errorf("%s gave %v and\n%s", name, fault, got)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func readTreeWithin(data []byte, mostBytes, mostElements int) (*element, *Fault)
 		return nil, faultf("the message is in UTF-16 or UTF-32, and only UTF-8 is read")
 	}
 	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) { return nil, errors.New("only UTF-8 is read") }
+	decoder.CharsetReader = asUTF8
 	top := new(element)
 	open, count := []*element{top}, 0
 	for {
@@ -95,6 +95,14 @@ func readTreeWithin(data []byte, mostBytes, mostElements int) (*element, *Fault)
 		return nil, faultf("the body must be XML and nothing else")
 	}
 	return top, nil
+}
+
+// asUTF8 takes the encodings that need no conversion, by the names that XML libraries give them.
+func asUTF8(encoding string, text io.Reader) (io.Reader, error) {
+	if !slices.Contains([]string{"us-ascii", "ascii", "utf8"}, strings.ToLower(encoding)) {
+		return nil, errors.New("only UTF-8 is read")
+	}
+	return text, nil
 }
 
 const (
