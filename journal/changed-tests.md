@@ -29,6 +29,10 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 | `TestARevocationHoldsUnderEveryNameOrFails` | A revocation through a hard link must hold, where it had to fail | The file is changed in place |
 | `TestAPeriodThatIsOverHasTheSameStatementInAStall` | With a horizon it must get 200, and the same pages. That case was an expected failure | It is mended |
 | The black-box check's memos in JSON | They are sent with `raw_memo` | Its judge compares them with the logged bytes, and some have 2,048 |
+| `TestInstantPayments`, `TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced`, the black-box scripts | They expect `AG09` for `NOOR` | The standard has no such reason of a status |
+| `TestInstantPayments`, its statements; `TestMessagesFollowThePublishedSchemas` | They expect no `PDNG` entry | A camt.053 has only booked entries |
+| `TestInstantPayments`, an unreadable memo | The expected failure "a final status" is gone. The answer must give its advice | No final status can be true, so it is a limit |
+| `TestOnePayersHoldsDoNotDelayAnothersMessage` | It fetches by `cursor`, allows one other message first in place of 100, and requires all 1,001 | One position cannot say what has been delivered out of order |
 
 ## The trust period
 
@@ -43,10 +47,6 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 - Tests of a genesis without a date vouch for it.
 - The simulator's long tests call `t.Parallel`, and the harness admits a network for every 1.5 cores, to shorten the checks.
 - The former keys of the black-box scenarios `retired` and `only-thief` get a copy of genesis, away from the true anchor.
-| `TestInstantPayments`, `TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced`, the black-box scripts | They expect `AG09` for `NOOR` | The standard has no such reason of a status |
-| `TestInstantPayments`, its statements; `TestMessagesFollowThePublishedSchemas` | They expect no `PDNG` entry | A camt.053 has only booked entries |
-| `TestInstantPayments`, an unreadable memo | The expected failure "a final status" is gone. The answer must give its advice | No final status can be true, so it is a limit |
-| `TestOnePayersHoldsDoNotDelayAnothersMessage` | It fetches by `cursor`, allows one other message first in place of 100, and requires all 1,001 | One position cannot say what has been delivered out of order |
 
 ## The size of the library's download
 
@@ -61,3 +61,37 @@ The likely cause is that the manifest is first asked of the dead archive, and th
 The black-box judge reads references from the audit's entries through the documented unescaping. Without it, `iso-hostile` compared the escaped U+FFFF with the one that was sent, and reported P1, B8 and P26.
 | `TestARotatedKeyStillHasTheMemoKeyOfTheRoster`; the tests of `gateway/memos` | The first names protocol 3; the others give the keyring its key by a function | A rotation under protocol 4 replaces the memo key |
 | `TestARepeatedRotationEndsTheOldKeysGeneration` | Its key that signs once also gives its memo key | Deriving that would spend the signature that is meant for the rotation |
+## An independent reading
+
+These verdicts are a model's, which wrote none of the changes above. It read the difference of every existing test and of `.ci/run` from c7b185c to 182d1be.
+They come from reading, and not from planting faults.
+
+**No stage has left CI.** Three tests have gone, and all are named above. The race detector skips `internal/protocol`, which has no goroutine. No seed or count of seeds has changed.
+A network now counts on 1.5 cores in place of four, so tests on real processes have less CPU under the same limits.
+
+These are less strict, or test less:
+
+| Test | Verdict |
+|---|---|
+| The three thieves' tests that were expected failures | **Their workload changed.** The victim has an anchor, or the period has passed, so they test the trust period's narrower promise. A theft within the period still deceives, as the guarantees say |
+| `TestOnePayersHoldsDoNotDelayAnothersMessage` | **Its workload changed.** It is stricter for `cursor`, but no longer tests `after`, for which the delay remains |
+| `TestAPeriodThatIsOverHasTheSameStatementInAStall` | **Its timing changed,** which the list omits. With a horizon, the request of 200 ms now follows one that may take 2 minutes. It is stricter about contents |
+| `TestTheClientIsALightLibrary` | It allows 8.8 MB in all, in place of 8 |
+| `TestImportsPointDownAndTheCoreIsPure` | Not listed. `proof/now.go` may read the clock, so a pure package could do so unnoticed, through `Receipt.Verify` |
+| `TestALostDiskAfterAllOthersHaveNewKeys` | It lost its forged `roster.json`. **Restored** in `TestRotInAGivenAnchorNeedsNoOperator`, where a forged anchor must not be believed |
+| The black-box scenario `iso-hostile` | Not listed. Its one reference with a control character had a NUL, so it was refused and silently skipped. **Restored** with U+0001 |
+| The black-box check's memos | As strict for raw memos, but it sends no encrypted one in JSON, which is now the default |
+| `TestAFormerFleetCannotForgeAReceiptOfItsOwnTime` | One honest case no longer goes through the command line |
+| `TestFeedIsGaplessFromAnyCursor`, `TestAFalseLogFromAnEarlierRunStopsTheNext` | As strict about the new promise, but no test now requires the event `feed_restarted` |
+| The simulator's searching liar | Not listed. It never edits a version or `NewOperators`, so that its seeds keep their plots. Sweeps also stay on protocol 3, while new networks begin with 4 |
+
+Every other listed change is as strict as before, or stricter, about the present promise. So are these, which the list omits:
+
+- `TestProposeRefuses` has the authority as what cannot be added, since operators now can. `TestMalformedEntries` takes the next unknown kind.
+- `test/check` expects format 4. The sieges and the mesh's tests offer the present TLS name.
+- Four of the simulator's transcripts have the reason for a change of view. Its clients check receipts by `Sealer`, with no clock.
+- The vectors' tests, in Go and TypeScript, have an anchor and a fixed clock.
+- `TestMessagesFollowThePublishedSchemas` gets its schemas from `internal/lab/published`.
+
+The reader itself changed some tests. The console's give their token in a file. The certificates of `TestOnlyAWholeRenewalIsServed` have dates. In `TestServersThatHaveNames`,
+a validator and a console also listen by name. That test and `TestServersAsTheyAreDeployed` have more cases.

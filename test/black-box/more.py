@@ -1261,7 +1261,7 @@ def iso_hostile(r):
     def delivered(at, g=b):
         got = until(lambda: s.next_message(g, at - 1), 6)
         return got[1] if got and got[0] == at else ""
-    odd = [dict(reference=x) for x in ("\x01\x00", "\uffff\ufffe", "x" * 64, " ", "]]><!--", "é" * 32)]
+    odd = [dict(reference=x) for x in ("\x01\x00", "\x01", "\uffff\ufffe", "x" * 64, " ", "]]><!--", "é" * 32)]
     odd += [dict(memo="00", raw_memo=True), dict(memo="ab" * 2048, raw_memo=True), dict(memo="ab" * 28, raw_memo=True), dict(hold_until=stamp(now() + 30 * 86400)), dict(hold_until=stamp(now() + 300), memo="cd" * 200, raw_memo=True)]
     odd += [dict(deadline="2262-04-11T00:00:00Z")]
     for terms in odd:

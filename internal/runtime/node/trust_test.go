@@ -94,6 +94,11 @@ func TestRotInAGivenAnchorNeedsNoOperator(t *testing.T) {
 	if _, err := notedAtStart(t, setup); !errors.Is(err, proof.ErrExpired) {
 		t.Errorf("with only a damaged anchor, the start gives: %v", err)
 	}
+	want.Amendments[0].Approvals = want.Amendments[0].Approvals[1:]
+	must(t, anchors.Write(given, proof.Trust{Roster: want, AsOf: time.Now()}))
+	if _, err := notedAtStart(t, setup); !errors.Is(err, proof.ErrExpired) {
+		t.Errorf("with only an anchor that lacks an approval, the start gives: %v", err)
+	}
 }
 
 func (f *fixture) amended(joiner string) *ledger.Roster {
