@@ -60,7 +60,7 @@ func serveNames(socket net.PacketConn) {
 			return
 		}
 		m.Response, m.RecursionAvailable, m.Additionals = true, true, nil
-		if q := m.Questions[0]; q.Name.String() != "ledger.test." {
+		if q := m.Questions[0]; !strings.EqualFold(q.Name.String(), "ledger.test.") {
 			m.RCode = dnsmessage.RCodeNameError
 		} else if q.Type == dnsmessage.TypeA {
 			m.Answers = []dnsmessage.Resource{{
@@ -111,10 +111,11 @@ func TestServersThatHaveNames(t *testing.T) {
 	console := []string{e2e.Binary(t), "console", "--genesis", n.Dir.Genesis(), "--listen", ":0"}
 	transfer := []string{"transfer", "0:0", "0:1", "1", "--url", byName(g.URL), "--token", g.Token, "--wait", "2m"}
 	logs := []*os.File{
-		serve(n.Validators[3].Command...), serve(with(console, byName(status))...),
+		serve(with(n.Validators[3].Command, "--set", "listen="+strings.ToUpper(byName(n.Genesis.Validators[3].Address)))...),
+		serve(with(console, byName(status))...),
 		serve(with(g.Command, "--behind-proxy", "--listen", strings.TrimPrefix(g.URL, "http://127.0.0.1"))...),
 	}
-	lost := serve(with(console, strings.Replace(status, "127.0.0.1", "no..name", 1))...)
+	lost := serve(with(console, "--listen", "LEDGER.TEST:0", strings.Replace(status, "127.0.0.1", "no..name", 1))...)
 
 	t.Run("two dead name servers of three stop nothing, and are logged", func(t *testing.T) {
 		awaitOK(t, node.URL(n.Validators[3].StatusURL, "/readyz"))
@@ -125,6 +126,7 @@ func TestServersThatHaveNames(t *testing.T) {
 		for _, log := range logs {
 			awaitLine(t, log, "a DNS server is slow or down")
 			awaitLine(t, log, "127.0.0.51:53")
+			awaitLine(t, log, "name=ledger.test servers") // for a connection, since they listen in capitals
 		}
 		awaitLine(t, lost, "a DNS look-up failed")
 	})
@@ -135,5 +137,11 @@ func TestServersThatHaveNames(t *testing.T) {
 		ca := filepath.Join(t.TempDir(), "ca")
 		must(t, os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw}), 0o600))
 		wantExit(t, 2, "in the clear", "status", "--url", proxy.URL, "--ca", ca, "--token", g.Token)
+
+		local := prepare(newLog(t), e2e.Binary(t), "status", "--url", strings.Replace(g.URL, "127.0.0.1", "LocalHost", 1), "--token", g.Token)
+		outside := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a call to this machine went to a proxy") }))
+		defer outside.Close()
+		local.Env = []string{"HTTP_PROXY=" + outside.URL}
+		must(t, local.Run())
 	})
 }

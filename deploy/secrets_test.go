@@ -6,10 +6,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -87,7 +91,7 @@ func testMountedSecrets(t *testing.T, n *e2e.Network) {
 		mountSecret(t, secret, files)
 	}
 	renew()
-	serve := func(args ...string) {
+	serve := func(args ...string) *exec.Cmd {
 		program, err := os.Open(e2e.Binary(t)) // its folder may be closed to the image's user
 		must(t, err)
 		defer program.Close()
@@ -96,12 +100,22 @@ func testMountedSecrets(t *testing.T, n *e2e.Network) {
 		if os.Geteuid() == 0 {
 			command.SysProcAttr.Credential = &syscall.Credential{Uid: imageUser, Gid: imageUser}
 		}
-		start(t, command)
+		return start(t, command)
 	}
-	serve("node", "--config", "config", "--set", "genesis=genesis", "--set", "key=validator", "--set", "roster_file=",
-		"--set", "data_dir="+filepath.Join(volume, "validator"))
-	serve("gateway", "--genesis", "genesis", "--processor", "0", "--key-file", "processor", "--token-file", "grants",
-		"--data-dir", filepath.Join(volume, "gateway"), "--listen", gateway, "--tls-cert", "tls.crt", "--tls-key", "tls.key")
+	for inner, command := range map[string][]string{
+		"validator/log": {"node", "--config", "config", "--set", "genesis=genesis", "--set", "key=validator", "--set", "roster_file=",
+			"--set", "data_dir=" + filepath.Join(volume, "validator")},
+		"gateway/history": {"gateway", "--genesis", "genesis", "--processor", "0", "--key-file", "processor", "--token-file", "grants",
+			"--data-dir", filepath.Join(volume, "gateway"), "--listen", gateway, "--tls-cert", "tls.crt", "--tls-key", "tls.key"},
+	} {
+		closed := filepath.Join(volume, inner) // as a start by another user leaves it
+		must(t, errors.Join(os.MkdirAll(closed, 0o700), os.Chmod(filepath.Dir(closed), 0o777), os.Chmod(closed, 0)))
+		if refused := serve(command...); refused.Wait() == nil || refused.ProcessState.ExitCode() != 2 {
+			t.Errorf("with no access to %s, it ends with %v", inner, refused.ProcessState)
+		}
+		must(t, os.Remove(closed))
+		serve(command...)
+	}
 	serve("console", n.Validators[0].StatusURL, "--genesis", "genesis", "--key-file", "auditor", "--token-file", "token",
 		"--listen", console, "--tls-cert", "tls.crt", "--tls-key", "tls.key")
 	caller := []string{"--url", "https://" + gateway, "--token", n.Gateways[0].Token, "--ca", filepath.Join(secret, "tls.crt"), "--wait", "2m"}
@@ -121,4 +135,42 @@ func testMountedSecrets(t *testing.T, n *e2e.Network) {
 	renew()
 	awaitService()
 	awaitOK(t, node.URL(n.Validators[3].StatusURL, "/readyz"))
+}
+
+// asWindowsSavesIt returns a copy of a file, with a byte-order mark and carriage returns.
+func asWindowsSavesIt(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	must(t, err)
+	path = filepath.Join(t.TempDir(), filepath.Base(path))
+	must(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(text), "\n", "\r\n")), 0o600))
+	return path
+}
+
+func testConsoleToken(t *testing.T, n *e2e.Network) {
+	address, file := freeAddress(t), filepath.Join(t.TempDir(), "token")
+	must(t, os.WriteFile(file, []byte("first\n"), 0o600))
+	start(t, prepare(newLog(t), with(consoleCommand(t, n), "--listen", address, "--token-file", file,
+		"--genesis", asWindowsSavesIt(t, n.Dir.Genesis()), "--key-file", asWindowsSavesIt(t, n.Dir.AuditorKey()))...))
+	awaitOK(t, "http://"+address)
+	const admitted = http.StatusBadRequest // since the request names no account
+	want := func(token string, status int) {
+		t.Helper()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/api/accounts/x", nil)
+		must(t, err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		defer response.Body.Close()
+		if response.StatusCode != status {
+			t.Errorf("the token %q gets %s, and not %d", token, response.Status, status)
+		}
+	}
+	want("first", admitted)
+	must(t, os.WriteFile(file, []byte("\ufeffsecond\r\n"), 0o600))
+	want("first", http.StatusUnauthorized)
+	want("second", admitted)
+	must(t, os.Truncate(file, 0))
+	want("", http.StatusServiceUnavailable)
+	must(t, os.Remove(file))
+	want("second", http.StatusServiceUnavailable)
 }

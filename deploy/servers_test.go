@@ -22,6 +22,7 @@ func TestServersAsTheyAreDeployed(t *testing.T) {
 	t.Run("the log's reader is stalled", func(t *testing.T) { testLogReader(t, n, stall) })
 	t.Run("secrets are mounted and renewed", func(t *testing.T) { testMountedSecrets(t, n) })
 	t.Run("a refused configuration exits with 2", func(t *testing.T) { testRefusals(t, n) })
+	t.Run("the console's token is replaced", func(t *testing.T) { testConsoleToken(t, n) })
 	t.Run("a validator is created once", func(t *testing.T) { testCreatedOnce(t, n) })
 }
 
@@ -81,6 +82,7 @@ func testRefusals(t *testing.T, n *e2e.Network) {
 			with(gateway, "--genesis", absent), with(gateway, "--key-file", absent), with(gateway, "--token-file", absent),
 			with(console, "--token-file", absent), with(validator, "--set", "key="+absent),
 		},
+		"no token":     {with(gateway, "--token-file", os.DevNull), with(console, "--token-file", os.DevNull)},
 		"the role":     {with(gateway, "--key-file", n.Dir.AuditorKey())},
 		"module-path":  {with(gateway, "--key-file", "pkcs11:token=a")},
 		"--tls-cert":   {with(gateway, "--tls-cert", junk, "--tls-key", junk), with(console, "--tls-cert", junk, "--tls-key", junk)},

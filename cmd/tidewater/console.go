@@ -5,8 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
@@ -46,11 +44,7 @@ func (c *consoleCommand) open() (*console.Console, error) {
 		if err != nil {
 			return nil, err
 		}
-		token, err := os.ReadFile(c.TokenFile)
-		if err != nil {
-			return nil, err
-		}
-		settings.Auditor, settings.Token = key.Private(), strings.TrimSpace(string(token))
+		settings.Auditor, settings.TokenFile = key.Private(), c.TokenFile
 		if settings.RosterFile, err = c.rosterFile(c.KeyFile); err != nil {
 			return nil, err
 		}

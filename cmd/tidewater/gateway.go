@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"time"
 
@@ -82,7 +83,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if errors.Is(err, client.ErrContradicted) {
 		return fmt.Errorf("%w; %s is kept as evidence: tell the operators, and move it aside only once you accept their log", err, c.DataDir)
 	}
-	if errors.Is(err, client.ErrInvalid) {
+	if errors.Is(err, client.ErrInvalid) || errors.Is(err, fs.ErrPermission) {
 		return usageError{err}
 	}
 	return err
@@ -110,7 +111,7 @@ func (c *gatewayCommand) setup() (gateway.Config, error) {
 			return setup, usagef("--address: %w", err)
 		}
 	}
-	if _, err := tokens.Load(c.TokenFile); err != nil {
+	if _, err := tokens.Open(c.TokenFile); err != nil {
 		return setup, usagef("the token file: %w", err)
 	}
 	return setup, config.MakeDataDir(c.DataDir)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -65,7 +66,7 @@ func (c *nodeStartCommand) Run(ctx context.Context) error {
 		log.Warn("nothing would stop node create after a lost disk", "error", err)
 	}
 	err = node.Run(ctx, setup, node.Options{Log: log, TrustJournal: c.TrustJournal, OwnsProcess: true})
-	if errors.Is(err, store.ErrMisplaced) {
+	if errors.Is(err, store.ErrMisplaced) || errors.Is(err, fs.ErrPermission) {
 		return usageError{err}
 	}
 	return err

@@ -96,18 +96,20 @@ func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, er
 // gatewayURL completes an address on this machine. It guesses no scheme for any other, since a wrong guess could
 // send the token in the clear.
 func (f *gatewayFlags) gatewayURL(text string) (string, error) {
-	if host, _, _ := net.SplitHostPort(text); isLoopback(host) {
+	if host, _, _ := net.SplitHostPort(text); isLoopback(strings.ToLower(host)) {
 		text = "http://" + text
 	}
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return "", usagef("--url needs a scheme and a host, such as https://gateway.example:8700, and %q is not that", text)
 	}
-	return text, f.checkPrivate(parsed)
+	parsed.Host = strings.ToLower(parsed.Host)
+	return parsed.String(), f.checkPrivate(parsed)
 }
 
+// isLoopback takes localhost only in lower case, since net/http sends any other spelling to HTTP_PROXY.
 func isLoopback(host string) bool {
-	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // checkPrivate refuses a URL on the way to which the token could be read.

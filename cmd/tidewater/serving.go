@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/certificate"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 )
 
 // tlsFlags say what keeps a server's tokens from being read on the way. Beyond loopback, something must.
@@ -28,7 +29,7 @@ func (f *tlsFlags) listen(ctx context.Context, address string, takesTokens bool)
 	if err := config.CheckAddress(address); err != nil {
 		return nil, "", usagef("--listen: %w", err)
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := dial.Listen(ctx, address)
 	if errors.Is(err, fs.ErrPermission) {
 		return nil, "", usagef("--listen: %w", err)
 	} else if err != nil {

@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +19,9 @@ import (
 )
 
 const (
-	readEvery   = time.Second
-	remindEvery = time.Minute
+	readEvery     = time.Second
+	remindEvery   = time.Minute
+	byteOrderMark = "\ufeff"
 )
 
 // Watch returns a function for tls.Config.GetCertificate. Until ctx ends, that gives the last sound pair that the files have held.
@@ -49,7 +52,7 @@ type watcher struct {
 func (w *watcher) read() (pair, error) {
 	chain, chainErr := os.ReadFile(w.chainFile)
 	key, keyErr := os.ReadFile(w.keyFile)
-	return pair{string(chain), string(key)}, errors.Join(chainErr, keyErr)
+	return pair{strings.TrimPrefix(string(chain), byteOrderMark), strings.TrimPrefix(string(key), byteOrderMark)}, errors.Join(chainErr, keyErr)
 }
 
 func (w *watcher) take(p pair) error {
@@ -60,9 +63,17 @@ func (w *watcher) take(p pair) error {
 	if isCut([]byte(p.chain)) { // the parser would leave out the rest of the chain, and clients would refuse what remains
 		return fmt.Errorf("%s ends in the middle of a certificate", w.chainFile)
 	}
+	if leaf, last := certificate.Leaf, w.current.Load(); last != nil && isValidNow(last.Leaf) && !isValidNow(leaf) {
+		return fmt.Errorf("%s is valid only from %v to %v", w.chainFile, leaf.NotBefore, leaf.NotAfter)
+	}
 	w.taken = p
 	w.current.Store(&certificate)
 	return nil
+}
+
+func isValidNow(leaf *x509.Certificate) bool {
+	now := time.Now()
+	return !now.Before(leaf.NotBefore) && !now.After(leaf.NotAfter)
 }
 
 func isCut(text []byte) bool {
@@ -73,12 +84,17 @@ func isCut(text []byte) bool {
 }
 
 func (w *watcher) run(ctx context.Context) {
-	reminders := rate.Sometimes{Interval: remindEvery}
+	reminders, alarms := rate.Sometimes{Interval: remindEvery}, rate.Sometimes{Interval: remindEvery}
 	for last := w.taken; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(readEvery):
+		}
+		if leaf := w.current.Load().Leaf; !isValidNow(leaf) {
+			alarms.Do(func() {
+				w.log.Error("the TLS certificate is not valid now, so clients will refuse it", "from", leaf.NotBefore, "expires", leaf.NotAfter)
+			})
 		}
 		now, err := w.read()
 		// A chain that is written piece by piece looks sound after each, so only files that have stopped changing count.

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,10 +22,13 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func issue(t *testing.T, serial int64) pair {
+func issue(t *testing.T, serial int64) pair { return issueFrom(t, serial, time.Now()) }
+
+// issueFrom returns a pair that is valid for an hour.
+func issueFrom(t *testing.T, serial int64, from time.Time) pair {
 	public, private, err := ed25519.GenerateKey(nil)
 	must(t, err)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotBefore: from, NotAfter: from.Add(time.Hour)}
 	leaf, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 	must(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(private)
@@ -44,7 +48,10 @@ func TestOnlyAWholeRenewalIsServed(t *testing.T) {
 		}
 		old, renewed, issuer := issue(t, 1), issue(t, 2), issue(t, 3).chain
 		write(old)
-		get, err := Watch(t.Context(), chainFile, keyFile, slog.New(slog.DiscardHandler))
+		log, err := os.CreateTemp(t.TempDir(), "log")
+		must(t, err)
+		defer log.Close()
+		get, err := Watch(t.Context(), chainFile, keyFile, slog.New(slog.NewTextHandler(log, nil)))
 		must(t, err)
 		time.Sleep(readEvery / 2)
 		want := func(when string, after time.Duration, serial int64, length int) {
@@ -72,5 +79,15 @@ func TestOnlyAWholeRenewalIsServed(t *testing.T) {
 		want("between the leaf and its issuer", readEvery, 1, 1)
 		write(pair{renewed.chain + issuer, renewed.key})
 		want("after the renewal", 2*readEvery, 2, 2)
+		write(issueFrom(t, 4, time.Now().Add(-2*time.Hour)))
+		want("with an expired pair", 10*readEvery, 2, 2)
+		early := issueFrom(t, 5, time.Now().Add(time.Minute))
+		write(pair{"\ufeff" + early.chain, "\ufeff" + early.key})
+		want("before the next is valid", 10*readEvery, 2, 2)
+		want("once that is valid", time.Minute, 5, 1)
+		want("after it has expired", time.Hour+remindEvery, 5, 1)
+		if text, _ := os.ReadFile(log.Name()); !strings.Contains(string(text), "clients will refuse") {
+			t.Errorf("the expiry is not in the log:\n%s", text)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -136,9 +137,13 @@ func readKey(path string, roles ...Role) (_ *Key, err error) {
 	if mode := info.Mode().Perm(); !isPrivate(mode, int(info.Sys().(*syscall.Stat_t).Uid), os.Geteuid()) {
 		return nil, fmt.Errorf("key file %s is open to other users (mode %04o): run chmod 600 on it, or mount it as root's with mode 0440", path, mode)
 	}
+	data, err := io.ReadAll(io.LimitReader(f, maxKeyBytes))
+	if err != nil {
+		return nil, fmt.Errorf("reading a key: %w", err)
+	}
 	var k Key
 	// The decoder's error is left out, since it may quote a secret.
-	if json.NewDecoder(io.LimitReader(f, maxKeyBytes)).Decode(&k) != nil {
+	if json.NewDecoder(bytes.NewReader(withoutByteOrderMark(data))).Decode(&k) != nil {
 		return nil, fmt.Errorf("%s is not a key file", path)
 	}
 	switch {
@@ -153,13 +158,15 @@ func readKey(path string, roles ...Role) (_ *Key, err error) {
 	return &k, nil
 }
 
+func withoutByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }
+
 // LoadGenesis reads and checks a genesis file.
 func LoadGenesis(path string) (*ledger.Genesis, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, invalid(fmt.Errorf("reading genesis: %w", err))
 	}
-	g, err := ledger.ParseGenesis(data)
+	g, err := ledger.ParseGenesis(withoutByteOrderMark(data))
 	if err != nil {
 		return nil, invalid(fmt.Errorf("%s: %w", path, err))
 	}

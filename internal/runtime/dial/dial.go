@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -43,10 +44,28 @@ func Context(ctx context.Context, network, address string) (net.Conn, error) {
 	return shared.DialContext(ctx, network, address)
 }
 
+// Listen is net.Listen for TCP, with the same look-up as for a connection. Like that, it prefers a name's first IPv4 address.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	if host, port, _ := net.SplitHostPort(address); isName(host) {
+		found, err := shared.lookUp(ctx, host)
+		if err != nil {
+			return nil, &net.OpError{Op: "listen", Net: "tcp", Err: err}
+		}
+		best := max(0, slices.IndexFunc(found, func(a net.IPAddr) bool { return a.IP.To4() != nil }))
+		address = net.JoinHostPort(found[best].String(), port)
+	}
+	return net.Listen("tcp", address)
+}
+
+func isName(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err != nil && host != ""
+}
+
 // DialContext is like that of net.Dialer.
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	host, port, _ := net.SplitHostPort(address) // the socket says what is wrong with it
-	if _, err := netip.ParseAddr(host); err == nil || host == "" {
+	if !isName(host) {
 		return d.socket.DialContext(ctx, network, address)
 	}
 	found, err := d.lookUp(ctx, host)

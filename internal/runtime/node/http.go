@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 )
 
 const (
@@ -36,7 +37,7 @@ func (n *node) serveHTTP() (stop func(), err error) {
 	if n.setup.HTTP == "" {
 		return func() {}, nil
 	}
-	listener, err := net.Listen("tcp", n.setup.HTTP)
+	listener, err := dial.Listen(n.ctx, n.setup.HTTP)
 	if err != nil {
 		return nil, err
 	}

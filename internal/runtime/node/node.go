@@ -30,6 +30,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
@@ -184,7 +185,7 @@ func (n *node) start() (Core, error) {
 		setThreads(n.setup.Threads) // only now, since loading has no wake-ups to spare and much to wait for
 	}
 	// Listening waits until now so that peers find a loading validator down, not slow.
-	listener, err := net.Listen("tcp", n.setup.Listen)
+	listener, err := dial.Listen(n.ctx, n.setup.Listen)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"embed"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -46,9 +47,9 @@ type Config struct {
 	// Trust is what look-ups start from; if it is zero, genesis must be recent. It is renewed in RosterFile, unless that is empty.
 	Trust      proof.Trust
 	RosterFile string
-	// Token is what a browser must present for a look-up.
-	Token  string
-	Logger *slog.Logger
+	// TokenFile holds what a browser must present for a look-up. It is read for each, so a change holds at once.
+	TokenFile string
+	Logger    *slog.Logger
 }
 
 // Console is an http.Handler for the page and its data.
@@ -70,8 +71,10 @@ func New(config Config) (*Console, error) {
 	if len(config.StatusURLs) == 0 {
 		return nil, errors.New("a console needs the status URL of at least one validator")
 	}
-	if config.Auditor != nil && config.Token == "" {
-		return nil, errors.New("a console that can read the ledger needs a token")
+	if config.Auditor != nil {
+		if _, err := readToken(config.TokenFile); err != nil {
+			return nil, fmt.Errorf("a console that can read the ledger needs a token: %w", err)
+		}
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Console{

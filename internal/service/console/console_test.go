@@ -7,6 +7,8 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -184,6 +186,40 @@ func get(c *Console, path, token string) *httptest.ResponseRecorder {
 	return w
 }
 
+func tokenFile(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "token")
+	if err := os.WriteFile(path, []byte("secret"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// onlyHost is a network on which one host may be asked, and is down.
+type onlyHost struct {
+	t    *testing.T
+	name string
+}
+
+func (h onlyHost) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host != h.name {
+		h.t.Errorf("%s was asked for", r.URL)
+	}
+	return nil, os.ErrDeadlineExceeded
+}
+
+func TestAConsoleThatFollowsNobodyAsksNoOtherHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := New(Config{Genesis: small.Genesis, StatusURLs: []string{"v0"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.client.Transport = onlyHost{t, "v0"}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		c.Run(ctx)
+	})
+}
+
 func TestLookUpsNeedTheToken(t *testing.T) {
 	config := Config{Genesis: small.Genesis, StatusURLs: []string{"nowhere"}}
 	keyless, err := New(config)
@@ -194,7 +230,7 @@ func TestLookUpsNeedTheToken(t *testing.T) {
 	if _, err := New(config); err == nil {
 		t.Error("a console with a key and no token")
 	}
-	config.Token = "secret"
+	config.TokenFile = tokenFile(t)
 	c, err := New(config)
 	if err != nil {
 		t.Fatal(err)

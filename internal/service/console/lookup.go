@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -31,14 +33,31 @@ func refuse(code int, format string, args ...any) error {
 	return refusal{fmt.Errorf(format, args...), code}
 }
 
+func readToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	token := strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff"))
+	if token == "" {
+		return "", fmt.Errorf("%s holds no token", path)
+	}
+	return token, nil
+}
+
 // guard serves a look-up to those who have the token.
 func (c *Console) guard(find func(*http.Request) (any, error)) http.Handler {
-	want := sha256.Sum256([]byte("Bearer " + c.config.Token))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c.reader == nil {
 			http.Error(w, "This console has no auditor's key, so it cannot read the ledger.", http.StatusForbidden)
 			return
 		}
+		token, err := readToken(c.config.TokenFile)
+		if err != nil {
+			http.Error(w, "The console's token file is missing, empty or unreadable, so no token works.", http.StatusServiceUnavailable)
+			return
+		}
+		want := sha256.Sum256([]byte("Bearer " + token))
 		if got := sha256.Sum256([]byte(r.Header.Get("Authorization"))); subtle.ConstantTimeCompare(got[:], want[:]) == 0 {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			http.Error(w, "The ledger's contents need the console's token.", http.StatusUnauthorized)

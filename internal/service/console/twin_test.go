@@ -82,7 +82,7 @@ func (a *amended) console(t *testing.T, shown ...[]*ledger.Amendment) *Console {
 		go m.Serve()
 		t.Cleanup(m.Close)
 	}
-	config := Config{Genesis: a.Network.Genesis, Trust: a.Network.Trust(), Auditor: a.Network.Auditor, Token: "secret"}
+	config := Config{Genesis: a.Network.Genesis, Trust: a.Network.Trust(), Auditor: a.Network.Auditor, TokenFile: tokenFile(t)}
 	for i, amendments := range shown {
 		var status node.Status
 		status.Height, status.Epoch = a.State.Height(), uint64(i+1)

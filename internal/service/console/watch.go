@@ -140,9 +140,13 @@ func (c *Console) sample(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		var followed string
-		c.with(func(p *picture) { followed = p.followed })
-		waits, sealing := receipts.read(ctx, c.client, c.config.Gateways...), seals.read(ctx, c.client, followed)
+		var followed []string
+		c.with(func(p *picture) {
+			if p.followed != "" {
+				followed = []string{p.followed}
+			}
+		})
+		waits, sealing := receipts.read(ctx, c.client, c.config.Gateways...), seals.read(ctx, c.client, followed...)
 		c.with(func(p *picture) {
 			p.gateways.Answering = receipts.answered
 			p.expire(time.Now().Add(-attention - c.pollPeriod()))

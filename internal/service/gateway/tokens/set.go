@@ -18,10 +18,14 @@ import (
 // settling is how long an editor is given to finish saving, once a change has been seen.
 const settling = 100 * time.Millisecond
 
+// patience is how long a read may take before the file counts as unreadable.
+const patience = 5 * time.Second
+
 // Set is the tokens of a file, as it was last read. One goroutine may call Reload while any number read.
 type Set struct {
 	path  string
-	mount mount // on which the file was last read
+	mount mount         // on which the file was last read
+	late  chan *reading // if not nil, a read is under way
 	last  atomic.Pointer[reading]
 }
 
@@ -48,10 +52,10 @@ func Open(path string) (*Set, error) {
 
 // Reload reads the file again. After an error the set is empty, since any token may have been revoked.
 func (s *Set) Reload() error {
-	next := s.read()
+	next := s.readInTime()
 	if next.text != s.last.Load().text {
 		time.Sleep(settling)
-		next = s.read()
+		next = s.readInTime()
 	}
 	s.last.Store(next)
 	return next.err
@@ -60,8 +64,27 @@ func (s *Set) Reload() error {
 // Err returns the error of the last Reload.
 func (s *Set) Err() error { return s.last.Load().err }
 
+// readInTime gives up on a read that hangs, as on a dead mount, and starts no other until that has ended.
+// It counts its wait in steps, so that a pause of the whole process does not use it up.
+func (s *Set) readInTime() *reading {
+	if s.late == nil {
+		done := make(chan *reading, 1)
+		s.late = done
+		go func() { done <- s.read() }()
+	}
+	for range patience / settling {
+		select {
+		case r := <-s.late:
+			s.late = nil
+			return r
+		case <-time.After(settling):
+		}
+	}
+	return &reading{err: fmt.Errorf("a read of %s hangs", s.path)}
+}
+
 func (s *Set) read() *reading {
-	file, err := os.Open(s.path)
+	file, err := os.OpenFile(s.path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // or a pipe with no writer would block it for ever
 	if err != nil {
 		return &reading{err: err}
 	}

@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 )
 
 func must(t *testing.T, err error) {
@@ -87,5 +89,29 @@ func TestEditsAtOnceAreAllKept(t *testing.T) {
 	editors.Wait()
 	if grants, err := Load(path); len(grants) != 8 {
 		t.Errorf("the file has %d grants, %v", len(grants), err)
+	}
+}
+
+// A pipe stands for a mount that hangs.
+func TestNoTokenWorksWhileAReadHangs(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "tokens")
+	token, err := Add(path, "payer", Pay)
+	must(t, err)
+	set, err := Open(path)
+	must(t, err)
+	must(t, os.Rename(path, path+".kept"))
+	must(t, syscall.Mkfifo(path, 0o600))
+	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	defer time.AfterFunc(time.Minute, func() { os.Remove(path); pipe.Close() }).Stop()
+	if err := set.Reload(); err == nil || !strings.Contains(err.Error(), "hangs") || admits(set, "Bearer "+token) {
+		t.Fatalf("a read that hangs gives %v", err)
+	}
+	must(t, os.Rename(path+".kept", path))
+	must(t, pipe.Close())
+	_ = set.Reload() // takes the end of that read
+	if must(t, set.Reload()); !admits(set, "Bearer "+token) {
+		t.Error("the file is back, and its token does not work")
 	}
 }
