@@ -63,7 +63,7 @@ The black-box judge reads references from the audit's entries through the docume
 | `TestARepeatedRotationEndsTheOldKeysGeneration` | Its key that signs once also gives its memo key | Deriving that would spend the signature that is meant for the rotation |
 ## An independent reading
 
-These verdicts are a model's, which wrote none of the changes above. It read the difference of every existing test and of `.ci/run` from c7b185c to 182d1be.
+These verdicts are a model's, which wrote none of the changes above. It read the difference of every existing test and of `.ci/run` from c7b185c to c795f40.
 They come from reading, and not from planting faults.
 
 **No stage has left CI.** Three tests have gone, and all are named above. The race detector skips `internal/protocol`, which has no goroutine. No seed or count of seeds has changed.
@@ -76,10 +76,11 @@ These are less strict, or test less:
 | The three thieves' tests that were expected failures | **Their workload changed.** The victim has an anchor, or the period has passed, so they test the trust period's narrower promise. A theft within the period still deceives, as the guarantees say |
 | `TestOnePayersHoldsDoNotDelayAnothersMessage` | **Its workload changed.** It is stricter for `cursor`, but no longer tests `after`, for which the delay remains |
 | `TestAPeriodThatIsOverHasTheSameStatementInAStall` | **Its timing changed,** which the list omits. With a horizon, the request of 200 ms now follows one that may take 2 minutes. It is stricter about contents |
-| `TestTheClientIsALightLibrary` | It allows 8.8 MB in all, in place of 8 |
+| `TestTheClientIsALightLibrary` | **Its limit changed,** to 8.8 MB in all from 8. It is no fault test, and still catches a new dependency of 0.1 MB |
+| `TestAWipedValidatorFetchesWhatItsArchivesLack` | **Its workload changed,** but it is as strict about its promise: every wipe must give the whole log, and one must restore. Only its guard is tried again, so it would notice less if restorations became rarer |
 | `TestImportsPointDownAndTheCoreIsPure` | Not listed. `proof/now.go` may read the clock, so a pure package could do so unnoticed, through `Receipt.Verify` |
 | `TestALostDiskAfterAllOthersHaveNewKeys` | It lost its forged `roster.json`. **Restored** in `TestRotInAGivenAnchorNeedsNoOperator`, where a forged anchor must not be believed |
-| The black-box scenario `iso-hostile` | Not listed. Its one reference with a control character had a NUL, so it was refused and silently skipped. **Restored** with U+0001 |
+| The black-box scenario `iso-hostile` | Not listed. Its one reference with a control character had a NUL, so it was refused and silently skipped. **Restored** with U+0001. The judge also took the export's escapes for changed references, and now undoes them |
 | The black-box check's memos | As strict for raw memos, but it sends no encrypted one in JSON, which is now the default |
 | `TestAFormerFleetCannotForgeAReceiptOfItsOwnTime` | One honest case no longer goes through the command line |
 | `TestFeedIsGaplessFromAnyCursor`, `TestAFalseLogFromAnEarlierRunStopsTheNext` | As strict about the new promise, but no test now requires the event `feed_restarted` |
