@@ -20,3 +20,5 @@ folders would leave a fleet that is upgraded all at once without any journal.
 
 **Tried by another.** On real processes, two folders that were swapped in a blackout were refused, also with `--trust-journal` and by `node create`. Swapped back, both journals were intact and the log went on.
 A folder that a wiped validator had filled was refused by its neighbour. With junk in `validator` and `network`, the owner still started. Joiners and new keys were not tried.
+
+A later tester gave that file `EIO`, and a validator then took its neighbour's journal for intact. So a damaged or unreadable mark now costs the Floor, as a damaged journal does. A missing one cannot, since older folders have none.

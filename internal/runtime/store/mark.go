@@ -16,7 +16,8 @@ type mark struct {
 	name  string
 	value atomic.Uint64
 	// unread is why the start could not read the file, which may be whole.
-	unread error
+	unread  error
+	damaged bool
 }
 
 func codeNumber(n *uint64) canon.Value { return canon.Func(func(c *canon.Codec) { canon.U64(c, n) }) }
@@ -25,7 +26,7 @@ func (m *mark) open(dir folder, name string) error {
 	m.dir, m.name = dir, name
 	var n uint64
 	err := dir.load(name, codeNumber(&n))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
+	if m.damaged = errors.Is(err, errDamaged); m.damaged || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if format.Refusal(err) == nil && disk.Unreadable(err) {

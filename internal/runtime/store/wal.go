@@ -28,7 +28,8 @@ func (s *Store) readWAL() error {
 		return err
 	}
 	head.live = found.live
-	lost := found.suspect || s.blocks.behind || found.unread != nil
+	ownerless := s.owner.damaged || s.owner.unread != nil // its Floor may be another validator's
+	lost := found.suspect || s.blocks.behind || found.unread != nil || ownerless
 	if lost {
 		head.live.Apply(new(wal.Lost))
 	}
