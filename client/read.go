@@ -57,7 +57,7 @@ func (c *Client) Receipt(ctx context.Context, key ledger.Key) (*proof.Receipt, e
 	if err != nil {
 		return nil, err
 	}
-	if receipt.Entry.Key != key || receipt.Proof.Bundle.ID.Processor != c.options.Processor {
+	if receipt.Entry.Key != key || receipt.Processor() != c.options.Processor {
 		return nil, fmt.Errorf("%w: position %d does not hold key %v", proof.ErrInvalid, result.Position, key)
 	}
 	return receipt, nil

@@ -32,15 +32,18 @@ type Tip struct {
 	Held       Money       // the sum of the open holds on its accounts
 	Ahead      Ahead       // the dates of its keys that were logged before their time
 	MemoKeys   MemoDigest  // of Books.MemoChanges, and so the same in every tip
+	// Credited is the root of the leaves of its credits in the last block alone. It is zero if there were none, and under protocol 3.
+	Credited canon.Hash
 }
 
 // MaxTips bounds a block's tips: the authority's, the processors' and, from protocol 4 on, a blank one.
 const MaxTips = MaxProcessors + 2
 
-// These are added to an encoded Tip's generation, which never comes near them, if Ahead or MemoKeys follows.
+// These are added to an encoded Tip's generation, which never comes near them, if Ahead, MemoKeys or Credited follows.
 const (
 	hasAhead    = 1 << 63
 	hasMemoKeys = 1 << 62
+	hasCredited = 1 << 61
 )
 
 // Code implements canon.Value.
@@ -49,12 +52,15 @@ func (t *Tip) Code(c *canon.Codec) {
 	if t.Ahead != (Ahead{}) {
 		first |= hasAhead
 	}
+	if !t.Credited.IsZero() {
+		first |= hasCredited
+	}
 	if t.MemoKeys.Count > 0 {
 		first |= hasMemoKeys
 	}
 	canon.U64(c, &first)
 	if c.Reading() {
-		t.Generation, t.Ahead, t.MemoKeys = first&^(hasAhead|hasMemoKeys), Ahead{}, MemoDigest{}
+		t.Generation, t.Ahead, t.MemoKeys, t.Credited = first&^(hasAhead|hasMemoKeys|hasCredited), Ahead{}, MemoDigest{}, canon.Hash{}
 	}
 	if first&hasAhead != 0 {
 		if t.Ahead.Code(c); t.Ahead == (Ahead{}) {
@@ -64,6 +70,11 @@ func (t *Tip) Code(c *canon.Codec) {
 	if first&hasMemoKeys != 0 {
 		if t.MemoKeys.Code(c); t.MemoKeys.Count == 0 {
 			c.Fail("a tip announces memo keys, and has none")
+		}
+	}
+	if first&hasCredited != 0 {
+		if t.Credited.Code(c); t.Credited.IsZero() {
+			c.Fail("a tip announces credits, and has none")
 		}
 	}
 	canon.U32(c, &t.Accounts)
@@ -77,7 +88,15 @@ func (t *Tip) Code(c *canon.Codec) {
 // AddBundle extends the tip by a logged bundle's Result.Leaf.
 func (t *Tip) AddBundle(leaf canon.Hash) { t.Bundles = canon.Sum("bundles", t.Bundles[:], leaf[:]) }
 
-// AddCredits extends the tip by one block's credits, as made by Logged.AppendCredit.
+// AddCreditLeaves extends the tip by one block's credits, of which it takes the leaves' hashes.
+func (t *Tip) AddCreditLeaves(leaves []canon.Hash) {
+	if t.Credited = (canon.Hash{}); len(leaves) > 0 {
+		t.Credited = canon.NewWideTree(leaves).Root()
+		t.Credits = canon.Sum("credit-roots", t.Credits[:], t.Credited[:])
+	}
+}
+
+// AddCredits is AddCreditLeaves for protocol 3. It takes the credits as made by Logged.AppendCredit.
 func (t *Tip) AddCredits(credits []byte) {
 	stream := creditStream{pending: credits}
 	stream.finish(t)
@@ -87,7 +106,18 @@ func (t *Tip) AddCredits(credits []byte) {
 // cache is much cheaper than gathering a whole block's credits first.
 type creditStream struct {
 	pending []byte
-	hash    hash.Hash // nil until there is a credit
+	hash    hash.Hash    // nil until there is a credit
+	leaves  []canon.Hash // in place of both, from protocol 4 on
+}
+
+// creditMark is a place in a creditStream at which nothing was pending.
+type creditMark struct {
+	hash   hash.Hash
+	leaves int
+}
+
+func (s *creditStream) rewind(to creditMark) {
+	*s = creditStream{pending: s.pending[:0], hash: to.hash, leaves: s.leaves[:to.leaves]}
 }
 
 const creditInstalment = 1 << 10
@@ -105,6 +135,7 @@ func (s *creditStream) flush(t *Tip) {
 }
 
 func (s *creditStream) finish(t *Tip) {
+	t.AddCreditLeaves(s.leaves)
 	if s.flush(t); s.hash != nil {
 		t.Credits, s.hash = canon.Hash(s.hash.Sum(nil)), nil
 	}

@@ -173,8 +173,9 @@ func (s *State) overflows(a Account, amount int64) bool {
 }
 
 // notifyPayee adds an entry of processor p to the credits of the processor whose account it names in To.
+// Entries that have leaves wait for notifyOfLeaf.
 func (s *State) notifyPayee(p ProcessorID, e *parsed, result *Result) {
-	if e.To.Processor == p {
+	if e.To.Processor == p || s.hasLeaves() {
 		return
 	}
 	payee := e.To.Processor.Book()
@@ -187,6 +188,9 @@ func (s *State) notifyPayee(p ProcessorID, e *parsed, result *Result) {
 
 // notifyEnd is notifyPayee for an entry of processor p that has ended a hold.
 func (s *State) notifyEnd(party ProcessorID, position uint64, p ProcessorID, entry []byte, h *Hold) {
+	if s.hasLeaves() {
+		return
+	}
 	credits := &s.credits[party.Book()]
 	credits.pending = h.append(appendCredit(credits.pending, position, p, entry))
 	if len(credits.pending) >= creditInstalment {

@@ -35,7 +35,12 @@ type Result struct {
 	Rejections   []Rejection   `json:"rejections,omitempty"`
 	Resolutions  []Resolution  `json:"resolutions,omitempty"`
 	Attestations []Attestation `json:"attestations,omitempty"`
+	// Entries is the root of its entries' leaves. It is zero under protocol 3.
+	Entries canon.Hash `json:"-"`
 }
+
+// hasEntries, which is no Skip, begins a Result that has Entries.
+const hasEntries = 0x80
 
 // Rejection is the outcome of an entry that changed nothing.
 type Rejection struct {
@@ -84,6 +89,11 @@ func (b *Balance) Code(c *canon.Codec) {
 
 // Code implements canon.Value.
 func (r *Result) Code(c *canon.Codec) {
+	if canon.Tagged(c, hasEntries, !r.Entries.IsZero()) {
+		if r.Entries.Code(c); r.Entries.IsZero() {
+			c.Fail("a result announces a root, and has none")
+		}
+	}
 	if canon.U8(c, &r.Skip); r.Skip != NotSkipped {
 		return
 	}

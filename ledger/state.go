@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
 )
 
@@ -38,6 +39,8 @@ type State struct {
 	entries     [stride]parsed
 	chain       []parsed // linked transfers that wait for their last
 	resolutions []Resolution
+	leaves      Leaves
+	hashes      []canon.Hash
 }
 
 // owned says of which lists in a book the draft has its own copy. It shares the others with the sealed book.
@@ -105,7 +108,8 @@ func (s *State) Begin(time int64) {
 		s.credits, s.owned = append(s.credits, creditStream{}), append(s.owned, owned{})
 	}
 	for i := range s.credits {
-		s.credits[i], s.owned[i] = creditStream{pending: s.credits[i].pending[:0]}, owned{}
+		s.credits[i].rewind(creditMark{})
+		s.owned[i] = owned{}
 	}
 }
 
@@ -135,6 +139,9 @@ func (s *State) Apply(b *Bundle) (Result, error) {
 
 	result := Result{First: s.draft.Position + 1, Accounts: book.Accounts}
 	s.executeAll(b, &result)
+	if s.hasLeaves() {
+		result.Entries = s.hashEntries(b, &result)
+	}
 	book.AddBundle(result.Leaf(&b.Label))
 	s.applied = append(s.applied, applied{b, result})
 	return result, nil
@@ -172,6 +179,9 @@ func (s *State) Finish() (books *Books, lapsed []Hold) {
 	}
 	d.Position += uint64(len(s.lapsed))
 	EachLapse(s.lapsed, d.Position, s.clock.now, s.lapse)
+	if s.hasLeaves() && len(s.lapsed) > 0 {
+		s.leaves.OfLapses(s.lapsed, d.Position, Secret(d.Tips()), func(l *Logged, salt []byte) { s.notifyOfLeaf(l, salt) })
+	}
 	for i := range d.Books {
 		s.credits[i].finish(&d.Books[i].Tip)
 	}

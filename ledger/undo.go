@@ -79,15 +79,15 @@ type mark struct {
 	books   *Books
 	applied int
 	clock   clock
-	credits []hash.Hash // by book
+	credits []creditMark // by book
 }
 
 // Mark notes the present place in an unfinished draft. The draft's marks are numbered from 0.
 func (s *State) Mark() {
-	m := mark{applied: len(s.applied), clock: s.clock, credits: make([]hash.Hash, len(s.draft.Books))}
+	m := mark{applied: len(s.applied), clock: s.clock, credits: make([]creditMark, len(s.draft.Books))}
 	for i := range s.draft.Books {
 		s.credits[i].flush(&s.draft.Books[i].Tip)
-		m.credits[i] = cloneHash(s.credits[i].hash)
+		m.credits[i] = creditMark{cloneHash(s.credits[i].hash), len(s.credits[i].leaves)}
 	}
 	m.books = s.draft.clone()
 	clear(s.owned) // the mark now shares the draft's lists
@@ -116,8 +116,8 @@ func (s *State) Rewind(number int) {
 	m := s.marks[number]
 	s.takeBack(work{before: m.books, applied: s.applied[m.applied:]})
 	s.draft, s.clock, s.applied, s.marks = m.books, m.clock, s.applied[:m.applied], s.marks[:number]
-	for i, stream := range m.credits {
-		s.credits[i] = creditStream{pending: s.credits[i].pending[:0], hash: stream}
+	for i, place := range m.credits {
+		s.credits[i].rewind(place)
 	}
 	clear(s.owned)
 }

@@ -115,7 +115,7 @@ func (f *Filled) Bundles() []*ledger.Bundle {
 func (f *Filled) tree() canon.Tree {
 	leaves := make([]canon.Hash, len(f.Results))
 	for i, bundle := range f.Bundles() {
-		leaves[i] = f.Results[i].Leaf(&bundle.Label)
+		leaves[i] = bundleLeaf(f.Results[i].Leaf(&bundle.Label), f.Results[i].Entries)
 	}
 	return canon.NewTree(leaves)
 }
@@ -233,8 +233,6 @@ func (b *Block) Nonces() (nonces []ledger.Nonce) {
 func noncesHash(nonces []ledger.Nonce) canon.Hash {
 	return canon.SumOf("nonces", canon.Func(func(c *canon.Codec) { canon.Values(c, &nonces, maxNonces) }))
 }
-
-func tipLeaf(tip *ledger.Tip) canon.Hash { return canon.SumOf("tip", tip) }
 
 // Summarize sets the header's commitments to the block's contents.
 func (b *Block) Summarize() { b.Header = NewProver(b).summary() }

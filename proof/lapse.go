@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Lapse leads from a hold that lapsed up to its header. No processor sent a lapse and no committee ordered it,
+// Lapse leads from a hold that lapsed up to its header, under protocol 3. No processor sent a lapse and no committee ordered it,
 // so in a receipt this takes the place of the run, the bundle and the slot.
 type Lapse struct {
 	Hold ledger.Hold `json:"hold"`
@@ -30,17 +30,13 @@ func lapseTree(lapses []ledger.Hold) canon.Tree {
 	return canon.NewTree(leaves)
 }
 
-// lapseReceipt returns the receipt of the lapse at a position, or nil if the block has none there.
-func (b *Block) lapseReceipt(position uint64, history []*ledger.Amendment) *Receipt {
-	after := b.Header.Position - position
-	if position > b.Header.Position || after >= uint64(len(b.Lapses)) {
-		return nil
-	}
-	i := len(b.Lapses) - 1 - int(after)
-	return &Receipt{Position: position, Proof: Evidence{
+// lapseReceipt returns the receipt of the block's lapse number i, which is at a position.
+func (b *Block) lapseReceipt(i int, position uint64, history []*ledger.Amendment) (*Receipt, error) {
+	r := &Receipt{Position: position, Proof: Evidence{
 		Amendments: historyOf(b.Header.Roster, history), Sealed: b.Sealed,
 		Lapse: &Lapse{Hold: b.Lapses[i], Path: lapseTree(b.Lapses).Path(i)},
 	}}
+	return r, r.derive()
 }
 
 func (r *Receipt) deriveLapse() error {

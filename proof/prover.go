@@ -14,8 +14,9 @@ type Prover struct {
 	Block *Block
 
 	slots, tips canon.Tree
-	results     []canon.Tree // by slot
-	credits     func() [][]byte
+	results     []canon.Tree     // by slot
+	credits     func() []credits // by book
+	secret      canon.Hash
 }
 
 // NewProver builds the trees of a block. It hashes labels and results, but no entries.
@@ -26,10 +27,13 @@ func NewProver(b *Block) *Prover {
 		p.results[i] = b.Slots[i].tree()
 		slots[i] = b.Slots[i].leaf(p.results[i].Root())
 	}
-	for i := range b.Tips {
-		tips[i] = tipLeaf(&b.Tips[i])
+	if b.Header.hasLeaves() {
+		p.secret = ledger.Secret(b.Tips)
 	}
-	p.slots, p.tips, p.credits = canon.NewTree(slots), canon.NewTree(tips), sync.OnceValue(b.credits)
+	for i := range b.Tips {
+		tips[i] = b.Header.tipLeaf(&b.Tips[i], p.tipSalt(i))
+	}
+	p.slots, p.tips, p.credits = canon.NewTree(slots), canon.NewTree(tips), sync.OnceValue(p.gatherCredits)
 	return p
 }
 
@@ -38,7 +42,7 @@ func (p *Prover) summary() Header {
 	closings := p.Block.Closings()
 	h.Closings, h.Endorsers = closings.Hash(), closings.Endorsers()
 	h.Slots, h.Tips, h.Nonces = p.slots.Root(), p.tips.Root(), noncesHash(p.Block.Nonces())
-	h.Lapses = lapseTree(p.Block.Lapses).Root()
+	h.Lapses = p.lapsesHash()
 	return h
 }
 
@@ -55,28 +59,34 @@ func (b *Block) Before() uint64 {
 	return position
 }
 
-// credits returns what the block added to each book's Tip.Credits.
-func (b *Block) credits() [][]byte {
-	credits := make([][]byte, len(b.Tips))
-	add := func(l *ledger.Logged) {
-		l.Notifies(func(p ledger.ProcessorID) {
-			if p.Book() >= len(credits) {
+// credits is what a block added to one Tip.Credits.
+type credits struct{ entries, salts []byte }
+
+func (p *Prover) gatherCredits() []credits {
+	b := p.Block
+	all := make([]credits, len(b.Tips))
+	add := func(l *ledger.Logged, salt []byte) {
+		l.Notifies(func(party ledger.ProcessorID) {
+			if party.Book() >= len(all) {
 				return
 			}
-			own := credits[p.Book()]
-			if cap(own)-len(own) < 2*len(l.Bytes)+ledger.HoldSize { // append would grow it by only a quarter
-				own = slices.Grow(own, len(own))
+			own := &all[party.Book()]
+			if cap(own.entries)-len(own.entries) < 2*len(l.Bytes)+ledger.HoldSize { // append would grow it by only a quarter
+				own.entries, own.salts = slices.Grow(own.entries, len(own.entries)), slices.Grow(own.salts, len(own.salts))
 			}
-			credits[p.Book()] = l.AppendCredit(own)
+			if own.entries = l.AppendCredit(own.entries); b.Header.hasLeaves() {
+				own.salts = append(own.salts, salt...)
+			}
 		})
 	}
+	var leaves ledger.Leaves
 	for s := range b.Slots {
 		for i, bundle := range b.Slots[s].Bundles() {
-			b.Slots[s].Results[i].EachWithoutText(bundle, add)
+			leaves.OfBundle(bundle, &b.Slots[s].Results[i], add)
 		}
 	}
-	ledger.EachLapse(b.Lapses, b.Header.Position, b.Header.Time, add)
-	return credits
+	leaves.OfLapses(b.Lapses, b.Header.Position, p.secret, add)
+	return all
 }
 
 // Update returns the block's news for one processor, with or without the payments made to it.
@@ -84,12 +94,14 @@ func (p *Prover) Update(processor ledger.ProcessorID, credits bool) *Update {
 	b := p.Block
 	u := &Update{Sealed: b.Sealed, Nonces: b.Nonces()}
 	if processor.Book() >= len(b.Tips) { // it had not joined yet; any path proves how many had
-		u.Tip, u.TipPath = b.Tips[0], p.tips.Path(0)
+		u.Tip, u.TipPath, u.TipSalt = b.Tips[0], p.tips.Path(0), p.tipSalt(0)
 		return u
 	}
-	u.Tip, u.TipPath = b.Tips[processor.Book()], p.tips.Path(processor.Book())
+	book := processor.Book()
+	u.Tip, u.TipPath, u.TipSalt = b.Tips[book], p.tips.Path(book), p.tipSalt(book)
 	if credits {
-		u.Credits = p.credits()[processor.Book()]
+		own := p.credits()[book]
+		u.Credits, u.Salts = own.entries, own.salts
 	}
 	for s := range b.Slots {
 		slot := &b.Slots[s]
@@ -106,29 +118,25 @@ func (p *Prover) Update(processor ledger.ProcessorID, credits bool) *Update {
 	return u
 }
 
-// Receipt returns the receipt of the entry at a position. History is the network's amendments, up to
-// those that made the block's roster or beyond.
+// Receipt returns the receipt of the entry at a position, as Receipt.Processor would cut it. History is the network's
+// amendments, up to those that made the block's roster or beyond.
 func (p *Prover) Receipt(position uint64, history []*ledger.Amendment) (*Receipt, error) {
-	lapse := p.Block.lapseReceipt(position, history)
-	if lapse != nil {
-		return lapse, lapse.derive()
+	b := p.Block
+	if after := b.Header.Position - position; position <= b.Header.Position && after < uint64(len(b.Lapses)) {
+		i := len(b.Lapses) - 1 - int(after)
+		if !b.Header.hasLeaves() {
+			return b.lapseReceipt(i, position, history)
+		}
+		return p.Update(b.Lapses[i].From.Processor, true).Receipt(position, history)
 	}
-	for s := range p.Block.Slots {
-		slot := &p.Block.Slots[s]
-		for i, bundle := range slot.Bundles() {
-			result := &slot.Results[i]
-			if result.Skip != ledger.NotSkipped || position < result.First || position-result.First >= uint64(bundle.Count) {
-				continue
+	for s := range b.Slots {
+		for i, bundle := range b.Slots[s].Bundles() {
+			if holds(bundle, &b.Slots[s].Results[i], position) {
+				return p.Update(bundle.ID.Processor, false).Receipt(position, history)
 			}
-			r := &Receipt{Position: position, Proof: Evidence{
-				Amendments: historyOf(p.Block.Header.Roster, history), Sealed: p.Block.Sealed,
-				Slot: slot.Slot, SlotPath: p.slots.Path(s),
-				Bundle: bundle.Label, Result: *result, BundlePath: p.results[s].Path(i),
-			}}
-			return r, r.quote(bundle)
 		}
 	}
-	return nil, fmt.Errorf("position %d is not in block %d", position, p.Block.Header.Height)
+	return nil, fmt.Errorf("position %d is not in block %d", position, b.Header.Height)
 }
 
 // historyOf cuts a history of amendments off after the one that made the given roster.
@@ -137,15 +145,4 @@ func historyOf(roster canon.Hash, history []*ledger.Amendment) []*ledger.Amendme
 		return history[:i]
 	}
 	return history
-}
-
-// quote fills in the entry at r.Position, and its way to the bundle's root.
-func (r *Receipt) quote(bundle *ledger.Bundle) error {
-	runs, _, err := ledger.SplitRuns(bundle.ID, bundle.Payload)
-	if err != nil {
-		return err
-	}
-	run := int(r.Position-r.Proof.Result.First) / ledger.RunLength
-	r.Proof.Run, r.Proof.RunPath = runs[run], ledger.RunTree(runs).Path(run)
-	return r.derive()
 }

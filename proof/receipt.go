@@ -19,6 +19,10 @@ type Receipt struct {
 
 // Processor returns the processor whose bundle had the entry or, for a lapse, the payer's.
 func (r *Receipt) Processor() ledger.ProcessorID {
+	if r.Proof.Header.hasLeaves() {
+		l, _ := ledger.ReadLeaf(r.Proof.Leaf)
+		return l.Processor
+	}
 	if r.Proof.Lapse != nil {
 		return r.Hold.From.Processor
 	}
@@ -34,17 +38,25 @@ func (r *Receipt) Concerns(p ledger.ProcessorID) bool {
 	return party
 }
 
-// Evidence leads from an entry up to genesis: run, bundle, slot, header, seal, roster.
+// Evidence leads from an entry up to genesis: leaf, bundle, slot, header, seal, roster. That of a credit or a lapse leads
+// through a tip, in place of a bundle and a slot.
 type Evidence struct {
-	// Run holds the entry among up to fifteen of its neighbours in the bundle, which it discloses.
-	Run        canon.Hex           `json:"run,omitzero"`
-	RunPath    canon.Path          `json:"run_path,omitzero"`
-	Bundle     ledger.Label        `json:"bundle,omitzero"`
-	Result     ledger.Result       `json:"result,omitzero"`
+	// Leaf is the entry with what it did, and its salt. Hidden stands for the rest of the bundle, or of the tip.
+	Leaf     canon.Hex      `json:"leaf,omitzero"`
+	LeafPath canon.WidePath `json:"leaf_path,omitzero"`
+	Hidden   canon.Hash     `json:"hidden,omitzero"`
+	TipPath  canon.Path     `json:"tip_path,omitzero"`
+
+	// Protocol 3 has these four instead. They disclose up to fifteen neighbours, and the results of the whole bundle.
+	Run     canon.Hex     `json:"run,omitzero"`
+	RunPath canon.Path    `json:"run_path,omitzero"`
+	Bundle  ledger.Label  `json:"bundle,omitzero"`
+	Result  ledger.Result `json:"result,omitzero"`
+
 	BundlePath canon.Path          `json:"bundle_path,omitzero"`
 	Slot       Slot                `json:"slot,omitzero"`
 	SlotPath   canon.Path          `json:"slot_path,omitzero"`
-	Lapse      *Lapse              `json:"lapse,omitempty"` // in place of all the above, if the entry is one
+	Lapse      *Lapse              `json:"lapse,omitempty"` // in place of all the above, for a lapse under protocol 3
 	Sealed                         // the header and its seal
 	Amendments []*ledger.Amendment `json:"amendments,omitempty"`
 }
@@ -53,8 +65,9 @@ type Evidence struct {
 func (r *Receipt) Code(c *canon.Codec) {
 	e := &r.Proof
 	canon.U64(c, &r.Position)
-	canon.Optional(c, &e.Lapse)
-	if e.Lapse == nil {
+	if canon.Tagged(c, hasLeaf, e.Leaf != nil) {
+		e.codeLeaf(c)
+	} else if canon.Optional(c, &e.Lapse); e.Lapse == nil {
 		canon.Bytes(c, &e.Run, ledger.MaxPayload)
 		e.RunPath.Code(c)
 		e.Bundle.Code(c)
@@ -75,6 +88,9 @@ func (r *Receipt) Code(c *canon.Codec) {
 // derive sets what the receipt states from its position and its evidence.
 func (r *Receipt) derive() error {
 	e := &r.Proof
+	if e.Header.hasLeaves() {
+		return r.deriveFromLeaf()
+	}
 	if e.Lapse != nil {
 		return r.deriveLapse()
 	}
@@ -133,7 +149,7 @@ func (r *Receipt) Sealer(scheme keys.Scheme, known *ledger.Roster) (*ledger.Rost
 			return nil, invalid("amendment %d is not the one that the next names", i+1)
 		}
 	}
-	if e.Lapse == nil {
+	if e.Lapse == nil && !e.throughTip() {
 		if err := e.Slot.Endorsed(roster, &e.Sealed); err != nil {
 			return nil, err
 		}
@@ -142,7 +158,12 @@ func (r *Receipt) Sealer(scheme keys.Scheme, known *ledger.Roster) (*ledger.Rost
 }
 
 func (e *Evidence) included() bool {
-	if e.Lapse != nil {
+	switch {
+	case e.mixesForms():
+		return false
+	case e.Header.hasLeaves():
+		return e.includesLeaf()
+	case e.Lapse != nil:
 		return e.includesLapse()
 	}
 	results, ok := e.BundlePath.Root(e.Result.Leaf(&e.Bundle))

@@ -17,6 +17,9 @@ type Update struct {
 	TipPath canon.Path
 	Slots   []SlotUpdate
 	Credits []byte // read with Logged.ReadCredit; empty unless asked for
+	// From protocol 4 on, Salts has one for each credit, end to end, and TipSalt hides the tip in receipts.
+	Salts   []byte
+	TipSalt canon.Hash
 }
 
 // maxCredits bounds one block's credits to a processor. A payment's is at most half as long again as its entry. The end
@@ -53,6 +56,10 @@ func (u *Update) Code(c *canon.Codec) {
 		})
 	})
 	canon.Bytes(c, &u.Credits, maxCredits)
+	if u.Header.hasLeaves() {
+		canon.Bytes(c, &u.Salts, maxCredits)
+		u.TipSalt.Code(c)
+	}
 }
 
 // Cursor is how far a processor has followed the log.
@@ -87,7 +94,15 @@ func (u *Update) Check(at Cursor, processor ledger.ProcessorID, credits bool) (C
 			return at, err
 		}
 	}
-	tip.AddCredits(u.Credits)
+	if h.hasLeaves() {
+		var leaves leafList
+		if err := u.eachSaltedCredit(leaves.add); err != nil {
+			return at, err
+		}
+		tip.AddCreditLeaves(leaves.hashes)
+	} else {
+		tip.AddCredits(u.Credits)
+	}
 	if tip.Bundles != next.Tip.Bundles || (credits || len(u.Credits) > 0) && tip.Credits != next.Tip.Credits {
 		return at, invalid("the update for header %d leaves out or adds entries", h.Height)
 	}
@@ -98,7 +113,7 @@ func (u *Update) Check(at Cursor, processor ledger.ProcessorID, credits bool) (C
 // and nothing else.
 func (u *Update) Cursor(processor ledger.ProcessorID) (Cursor, error) {
 	h := &u.Header
-	if noncesHash(u.Nonces) != h.Nonces || !u.TipPath.Proves(tipLeaf(&u.Tip), h.Tips) {
+	if noncesHash(u.Nonces) != h.Nonces || !u.TipPath.Proves(h.tipLeaf(&u.Tip, u.TipSalt), h.Tips) {
 		return Cursor{}, invalid("the nonces or the tip are not under header %d", h.Height)
 	}
 	next := Cursor{Height: h.Height, Header: h.Hash(), Tip: u.Tip}
@@ -114,7 +129,7 @@ func (s *SlotUpdate) check(h *Header, tip *ledger.Tip) error {
 	var results canon.Hash
 	for i, p := range s.Bundles {
 		leaf := p.Result.Leaf(&p.Bundle.Label)
-		root, ok := p.Path.Root(leaf)
+		root, ok := p.Path.Root(bundleLeaf(leaf, p.Result.Entries))
 		if !ok || i > 0 && root != results || p.Bundle.Payload == nil {
 			return invalid("bundle %v is not in its slot", p.Bundle.ID)
 		}
@@ -167,7 +182,7 @@ func (u *Update) EachWithCredits(visit func(*ledger.Logged)) {
 
 // Size estimates the memory that the update keeps alive.
 func (u *Update) Size() int {
-	size := len(u.Credits) + len(u.Nonces)*len(ledger.Nonce{})
+	size := len(u.Credits) + len(u.Salts) + len(u.Nonces)*len(ledger.Nonce{})
 	for i := range u.Slots {
 		size += 1 << 10
 		for _, p := range u.Slots[i].Bundles {
