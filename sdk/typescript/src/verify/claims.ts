@@ -1,8 +1,9 @@
 // Works out what a receipt must have in plain sight, from its position and its proof alone. The verifier demands
 // exactly that, so no field that a reader sees can go unchecked.
+import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Claims, Hold as ShownHold, Outcome, Transfer } from "../types.js";
-import { entryOfRun, type AnyEntry } from "./entries.js";
-import type { EntryProof, Hold, LapseProof, Proof } from "./formats.js";
+import { entryOfRun, nextEntry, Reader, type AnyEntry } from "./entries.js";
+import { outcomes, type EntryProof, type Hold, type LapseProof, type LeafProof, type Proof } from "./formats.js";
 import { demand } from "./invalid.js";
 import type { Json } from "./json.js";
 import { positionNumber, timeText } from "./text.js";
@@ -12,9 +13,44 @@ const RUN_LENGTH = 16;
 type Effects = Omit<Claims, "version" | "position" | "time">;
 
 export function claimsOf(proof: Proof, position: bigint): Claims {
-  const effects = "lapse" in proof ? effectsOfLapse(proof, position) : effectsOfEntry(proof, position);
+  const effects =
+    "leaf" in proof
+      ? effectsOfLeaf(proof, position)
+      : "lapse" in proof
+        ? effectsOfLapse(proof, position)
+        : effectsOfEntry(proof, position);
   const time = timeText(proof.header.time_ns);
   return { version: proof.header.version, ...effects, position: positionNumber(position), time };
+}
+
+function effectsOfLeaf({ leaf }: LeafProof, position: bigint): Effects {
+  const r = new Reader(hexToBytes(leaf));
+  const outcome = outcomes[r.byte()];
+  r.take(16); // the salt
+  demand(outcome !== undefined && r.uint(8) === position, "claims", `the leaf is not one of position ${position}`);
+  const entry = nextEntry(r, Number(r.uint(2)));
+  const { kind, ...fields } = entry;
+  const account = (): string => `${r.uint(2)}:${r.uint(4)}`;
+  let effects: Effects = kind === "transfer" ? { transfer: fields as Transfer, outcome } : { entry, outcome };
+  if (entry.hold !== undefined && ["posted", "released", "lapsed"].includes(outcome)) {
+    effects.resolved = shown({
+      position: r.uint(8),
+      from: account(),
+      to: account(),
+      amount: r.uint(8),
+      until_ns: r.uint(8),
+    });
+  } else if (kind === "attest" && outcome === "posted") {
+    effects = {
+      ...effects,
+      account: entry.from,
+      balance: `${r.uint(8)}`,
+      held: `${r.uint(8)}`,
+      frozen: r.byte() === 1,
+    };
+  }
+  demand(r.rest.length === 0, "claims", "the leaf has bytes left over");
+  return effects;
 }
 
 function effectsOfLapse({ lapse: { hold, path }, header }: LapseProof, position: bigint): Effects {

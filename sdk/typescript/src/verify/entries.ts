@@ -47,14 +47,18 @@ const maxBody = { open: 256, rotate: 192, amend: 60_000, upgrade: 60_000, genera
 // By default a decoder would drop a byte order mark, which is a part of a reference like any other.
 const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
-class Reader {
-  constructor(private rest: Uint8Array) {}
+export class Reader {
+  constructor(public rest: Uint8Array) {}
 
   take(length: number): Uint8Array {
     demand(length <= this.rest.length, "claims", "the run ends before the entry does");
     const taken = this.rest.subarray(0, length);
     this.rest = this.rest.subarray(length);
     return taken;
+  }
+
+  uint(width: number): bigint {
+    return BigInt(`0x${bytesToHex(this.take(width))}`);
   }
 
   byte(): number {
@@ -92,6 +96,12 @@ export function entryOfRun(run: Hex, index: number, processor: number): AnyEntry
   for (let i = 0; i < index; i++) {
     readEntry(reader, processor);
   }
+  const entry = nextEntry(reader, processor);
+  demand(entry.kind !== "lapse", "claims", "no bundle may have a lapse");
+  return entry;
+}
+
+export function nextEntry(reader: Reader, processor: number): AnyEntry {
   const { hold, returns, ...entry } = readEntry(reader, processor);
   return {
     ...entry,
@@ -103,7 +113,7 @@ export function entryOfRun(run: Hex, index: number, processor: number): AnyEntry
 function readEntry(reader: Reader, processor: number): Logged {
   const first = reader.byte();
   const kind = kinds[first & ~HAS_FLAGS];
-  demand(kind !== undefined && kind !== "lapse", "claims", "the run has a kind of entry that no bundle may have");
+  demand(kind !== undefined, "claims", "the run has a kind of entry that no bundle may have");
   const entry: Logged = { kind, key: keyText(BigInt(`0x${bytesToHex(reader.take(16))}`)) };
   switch (kind) {
     case "transfer":
@@ -115,6 +125,7 @@ function readEntry(reader: Reader, processor: number): Logged {
       break;
     case "accept":
     case "refuse":
+    case "lapse":
       entry.hold = reader.varint();
       break;
     case "freeze":

@@ -136,7 +136,7 @@ export const Label = struct({
 });
 
 /** In order of number. */
-const outcomes: Outcome[] = [
+export const outcomes: Outcome[] = [
   "posted",
   "insufficient_funds",
   "unknown_account",
@@ -240,7 +240,12 @@ export type EntryProof = Value<typeof EntryProof>;
 export const LapseProof = struct({ lapse: struct({ hold: Hold, path: Path }), ...sealed });
 export type LapseProof = Value<typeof LapseProof>;
 
-export type Proof = EntryProof | LapseProof;
+const leaf = { leaf: bytes, leaf_path: Path, hidden: hash, ...sealed };
+const ThroughSlot = struct({ ...leaf, bundle_path: Path, slot: Slot, slot_path: Path });
+const ThroughTip = struct({ ...leaf, tip_path: Path });
+export type LeafProof = Value<typeof ThroughSlot> | Value<typeof ThroughTip>;
+
+export type Proof = EntryProof | LapseProof | LeafProof;
 
 /** Reads a receipt's proof. JSON leaves out its header's `version`, which is the receipt's. */
 export function readProof(receipt: Map<string, Json>): Proof {
@@ -252,5 +257,8 @@ export function readProof(receipt: Map<string, Json>): Proof {
   const header = json.get("header");
   demand(header instanceof Map && !header.has("version"), "form", "proof.header must be an object without a version");
   const proof = new Map(json).set("header", new Map(header).set("version", BigInt(version)));
+  if (version >= 4) {
+    return (proof.has("tip_path") ? ThroughTip : ThroughSlot).read(proof, "proof");
+  }
   return proof.has("lapse") ? LapseProof.read(proof, "proof") : EntryProof.read(proof, "proof");
 }

@@ -1,4 +1,6 @@
 // Follows the Merkle paths from an entry up to its header.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { digest, u8, u32, type Hex } from "./codec.js";
 import { Hold, Label, Result, Slot, type Path, type Proof } from "./formats.js";
 import { demand } from "./invalid.js";
@@ -6,6 +8,18 @@ import { demand } from "./invalid.js";
 const NOT_SKIPPED = 0;
 
 export function checkInclusion(proof: Proof): void {
+  if ("leaf" in proof) {
+    const root = rootOf(proof.leaf_path, bytesToHex(sha256(hexToBytes(proof.leaf))), 16, "branch");
+    const included =
+      "tip_path" in proof
+        ? rootOf(proof.tip_path, digest("credited", proof.hidden, root)) === proof.header.tips
+        : rootOf(
+            proof.slot_path,
+            digest("slot", rootOf(proof.bundle_path, digest("entries", proof.hidden, root)), Slot.encode(proof.slot)),
+          ) === proof.header.slots;
+    demand(included, "inclusion", "the leaf is not under the header");
+    return;
+  }
   if ("lapse" in proof) {
     const lapses = rootOf(proof.lapse.path, digest("lapse", Hold.encode(proof.lapse.hold)));
     demand(lapses === proof.header.lapses, "inclusion", "the lapse is not under the header");
@@ -23,20 +37,21 @@ export function checkInclusion(proof: Proof): void {
   demand(slots === proof.header.slots, "inclusion", "the bundle and its result are not under the header");
 }
 
-function rootOf(path: Path, leaf: Hex): Hex {
+function rootOf(path: Path, leaf: Hex, fanout = 2, tag = "node"): Hex {
   demand(path.index < path.leaves, "inclusion", "a path starts outside its tree");
   let node = leaf;
   let index = path.index;
   let used = 0;
   // Bitwise operators would turn an index of 2^31 or more negative.
-  for (let width = path.leaves; width > 1; width = Math.ceil(width / 2)) {
-    const isLeft = index % 2 === 0;
-    if (!isLeft || index + 1 < width) {
-      const sibling = path.siblings[used++];
-      demand(sibling !== undefined, "inclusion", "a path has too few siblings");
-      node = isLeft ? digest("node", node, sibling) : digest("node", sibling, node);
+  for (let width = path.leaves; width > 1; width = Math.ceil(width / fanout)) {
+    const left = index % fanout;
+    const others = Math.min(fanout, width - index + left) - 1;
+    const siblings = path.siblings.slice(used, (used += others));
+    demand(siblings.length === others, "inclusion", "a path has too few siblings");
+    if (others > 0 || fanout > 2) {
+      node = digest(tag, ...siblings.slice(0, left), node, ...siblings.slice(left));
     }
-    index = Math.floor(index / 2);
+    index = Math.floor(index / fanout);
   }
   demand(used === path.siblings.length, "inclusion", "a path has a sibling left over");
   return digest("root", u32.encode(path.leaves), node);
