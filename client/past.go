@@ -45,6 +45,7 @@ type past struct {
 	mu                sync.Mutex
 	asked, neighbours shelf
 	fetches           []*fetch
+	alone             bool // the last receipt was of a protocol that shows no neighbours
 }
 
 type fetch struct {
@@ -66,14 +67,14 @@ func (p *past) get(position uint64) *ledger.Logged {
 // near returns a fetch whose run may have a position.
 func (p *past) near(position uint64) *fetch {
 	for _, f := range p.fetches {
-		if max(f.position, position)-min(f.position, position) < ledger.RunLength {
+		if f.position == position || !p.alone && max(f.position, position)-min(f.position, position) < ledger.RunLength {
 			return f
 		}
 	}
 	return nil
 }
 
-// keep takes a verified receipt, which proves its whole run and the results of its whole bundle. It returns the receipt's own entry.
+// keep takes a verified receipt, which under protocol 3 proves its whole run and the results of its whole bundle. It returns the receipt's own entry.
 func (p *past) keep(r *proof.Receipt) ledger.Logged {
 	plain := func(l ledger.Logged) *ledger.Logged {
 		if !l.EndsHold() {
@@ -84,7 +85,8 @@ func (p *past) keep(r *proof.Receipt) ledger.Logged {
 	}
 	own := plain(ledger.Logged{Entry: r.Entry, Position: r.Position, Time: r.Time, Outcome: r.Outcome, Hold: r.Hold})
 	p.asked.put(own, askedBytes)
-	if e := &r.Proof; e.Lapse == nil {
+	p.alone = r.Proof.Leaf != nil
+	if e := &r.Proof; e.Run != nil {
 		start := (r.Position - e.Result.First) / ledger.RunLength * ledger.RunLength
 		e.Result.EachFrom(uint16(start), e.Header.Time, r.Processor(), e.Run, func(l *ledger.Logged) {
 			p.neighbours.put(plain(*l), neighbourBytes)

@@ -3,10 +3,12 @@ package docs
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -34,5 +36,35 @@ func TestEachPartyCutsAReceiptOfOneEntry(t *testing.T) {
 				same(t, "whether another salt is refused", err != nil, true)
 			})
 		}
+	}
+}
+
+// leafCases returns each party's receipts for holds and their ends, and forgeries of the last, which is a payee's of a lapse.
+func leafCases(s *testnet.Sealer) []receiptCase {
+	f, block := &forger{Network: s.Network}, holdsAndAnswers(s, s.Writer(0), s.Writer(1))
+	var last *proof.Receipt
+	for party := range ledger.ProcessorID(2) {
+		u := proof.NewProver(block).Update(party, true)
+		u.EachWithCredits(func(l *ledger.Logged) {
+			last = must(u.Receipt(l.Position, nil))
+			f.add(fmt.Sprintf("%v at %d, for processor %d", l.Kind, l.Position, party), "", last, func(*proof.Evidence) {})
+		})
+	}
+	f.restate("another amount", "claims", last, func(r *proof.Receipt) { r.Hold.Amount++ })
+	f.add("a byte left over", "claims", last, func(e *proof.Evidence) { e.Leaf = append(e.Leaf, 0) })
+	f.add("another salt", "inclusion", last, func(e *proof.Evidence) { e.Leaf[1]++ })
+	f.add("another tip", "inclusion", last, func(e *proof.Evidence) { e.Hidden[0]++ })
+	f.add("a sibling left over", "inclusion", last, func(e *proof.Evidence) { e.LeafPath.Siblings = append(e.LeafPath.Siblings, e.Hidden) })
+	f.add("a run beside the leaf", "form", last, func(e *proof.Evidence) { e.Run = e.Leaf })
+	return f.cases
+}
+
+func TestLeavesVerifyAndTheirForgeriesDoNot(t *testing.T) {
+	var cases []receiptCase
+	roster := ledger.NewRoster(must(ledger.ParseGenesis(vector("switch/dated-genesis.json"))))
+	for _, c := range *must(&cases, json.Unmarshal(vector("switch/dated-cases.json"), &cases)) {
+		r := new(proof.Receipt)
+		_, err := must(r, json.Unmarshal(c.Receipt, r)).Sealer(keys.BLS, roster)
+		same(t, c.Name, err == nil, c.Fails == "")
 	}
 }

@@ -63,8 +63,8 @@ func switchStory() (*testnet.Sealer, map[string]any) {
 	operators := pay(s)
 	return s, map[string]any{
 		"receipt-before.json": before, "receipt-upgrade.json": upgrade, "receipt-after.json": after, "receipt-operators.json": operators,
-		"forged-early.json":  resealed(n, *before, n.Roster, ledger.Protocol4),
-		"forged-late.json":   resealed(n, *after, switched, ledger.Protocol3),
+		"forged-early.json":  resealed(n, *after, n.Roster, ledger.Protocol4),
+		"forged-late.json":   resealed(n, *before, switched, ledger.Protocol3),
 		"forged-leaver.json": resealed(n, *operators, must(replaced.Preview(keys.BLS, byLeaver)), ledger.Protocol4),
 	}
 }
@@ -79,6 +79,7 @@ func TestTheSwitchsVectorsAreWhatTheCodeWrites(t *testing.T) {
 	must(audit.Run(t.Context(), audit.Options{Genesis: s.Network.Genesis, Trust: s.Network.Trust(), Sources: []audit.Source{sealed{s}}, Files: files}))
 	dated := testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true, Protocol: ledger.Protocol4})
 	values["dated-genesis.json"], values["dated-receipt.json"] = dated.Genesis, pay(dated.Sealer())
+	values["dated-cases.json"] = leafCases(dated.Sealer())
 	for name, value := range values {
 		if err := os.WriteFile(filepath.Join(dir, name), append(must(json.MarshalIndent(value, "", "  ")), '\n'), 0o600); err != nil {
 			t.Fatal(err)
