@@ -564,7 +564,7 @@ def rotate(r):
     def writer():
         t = s.transfer(4, 61, 3, 1)
         s.answer(g, [t])
-        return s.c.call(g, "receipt", f"/v1/transfers/{t['key']}/receipt", wait=10)[1]["proof"]["bundle"]["writer"]
+        return s.get(g, "/v1/status")[1]["generation"]
     shutil.copy(key, s.path("old.key"))
     before, first = writer(), posted(g, "801")
     s.claim("P28", first and first == rotation(g, "801"), f"a rotation posts, and gets the same answer again: {first}")

@@ -32,3 +32,14 @@ test("an operator that has left approves nothing", () => {
 test("a dated genesis begins with its own protocol", () => {
   assert.equal(new Verifier(dated, { possessionChecked: true }).verify(vector("switch/dated-receipt")).version, 4);
 });
+
+for (const { name, fails, receipt } of JSON.parse(vector("switch/dated-cases"))) {
+  test(`under protocol 4, ${fails ? "refuses" : "accepts"} ${name}`, () => {
+    const verify = () => new Verifier(dated, { possessionChecked: true }).verify(JSON.stringify(receipt));
+    if (fails) {
+      assert.throws(verify, { check: fails });
+    } else {
+      assert.deepEqual({ ...verify(), proof: receipt.proof }, receipt);
+    }
+  });
+}
