@@ -96,3 +96,9 @@ Every other listed change is as strict as before, or stricter, about the present
 
 The reader itself changed some tests. The console's give their token in a file. The certificates of `TestOnlyAWholeRenewalIsServed` have dates. In `TestServersThatHaveNames`,
 a validator and a console also listen by name. That test and `TestServersAsTheyAreDeployed` have more cases.
+
+## Receipts of one entry
+
+- The switch's `forged-early` and `forged-late` swap the receipts that they start from, so that each has its version's form, and still only one flaw.
+- The black-box check of a rotation compares the gateway's generation, since a receipt no longer shows the writer's key.
+- Pure packages may import AES and its modes, which have no effects.

@@ -1,0 +1,15 @@
+# A receipt shows one entry
+
+Date: 2027-01-08. Commit: c7b185c. Status: current.
+
+**Problem.** A receipt showed fifteen neighbours and its bundle's results. A lapse's path had unsalted hashes of other holds.
+
+**Options,** in nanoseconds of hashing for each entry, in prototypes: protocol 3 takes 70. With four children to a node, salted leaves take 331 with the standard library's SHA-256,
+128 with an AVX-512 kernel for it, and 74 with one for BLAKE3.
+
+**Choice.** SHA-256 from the standard library, with sixteen children to a node. Salts come from the bundle's signature, and those of lapses from the tips.
+So bundles and holds keep their bytes, and those that cross the switch need nothing special.
+
+**Cost.** `BenchmarkPayment`, for plain transfers among six million accounts, alternating on a busy machine: a vote took 321, 354 and 392 ns for each payment under protocol 3,
+and 659, 563 and 618 under protocol 4. That adds about 265 ns, where the aim was 100. Each leaf and node is one independent message, so a
+multi-buffer kernel would change no byte. Execution also reads each entry a second time for its leaf.
