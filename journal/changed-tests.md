@@ -100,5 +100,5 @@ a validator and a console also listen by name. That test and `TestServersAsTheyA
 ## Receipts of one entry
 
 - The switch's `forged-early` and `forged-late` swap the receipts that they start from, so that each has its version's form, and still only one flaw.
-- The black-box check of a rotation compares the gateway's generation, since a receipt no longer shows the writer's key.
+- The black-box check of a rotation takes the writer's key from the audit's raw log, since a receipt no longer shows it.
 - Pure packages may import AES and its modes, which have no effects.

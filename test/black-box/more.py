@@ -552,6 +552,16 @@ def read(path):
         return f.read()
 
 
+def writer_of(log: bytes, processor: int, key: str) -> bytes:
+    """The key that signed the bundle of an entry, from a raw log. docs/formats.md has the offsets."""
+    entry = log.index(uuid.UUID(key).bytes)
+    for start in range(entry - 216, -1, -1):
+        count, length = (int.from_bytes(log[start + a:start + b], "big") for a, b in ((114, 116), (212, 216)))
+        if log[start:start + 2] == processor.to_bytes(2, "big") and 1 <= count <= 2048 and entry - start - 216 < length <= 96 << 10:
+            return log[start + 18:start + 50]
+    raise ValueError(f"no bundle has the key {key}")
+
+
 @scenario(shape="1x4", rate=LIGHT)
 def rotate(r):
     """D4, S3, W12, and the reuse of an old key."""
@@ -564,7 +574,8 @@ def rotate(r):
     def writer():
         t = s.transfer(4, 61, 3, 1)
         s.answer(g, [t])
-        return s.get(g, "/v1/status")[1]["generation"]
+        s.audit("--raw", raw := s.path(t["key"] + ".raw"))
+        return writer_of(read(raw), 4, t["key"])
     shutil.copy(key, s.path("old.key"))
     before, first = writer(), posted(g, "801")
     s.claim("P28", first and first == rotation(g, "801"), f"a rotation posts, and gets the same answer again: {first}")
