@@ -90,7 +90,7 @@ func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry, mayRefuse
 	if s.Progress().State == Learning { // its roster may be an old one
 		return ErrPending
 	}
-	if err := s.AwaitPresentMemoKeys(ctx); err != nil {
+	if err := s.awaitKeys(ctx); err != nil {
 		return err
 	}
 	own, err := s.OwnMemoKeys()
@@ -111,6 +111,23 @@ func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry, mayRefuse
 			return fmt.Errorf("%w: entry %d has a memo for processor %d, which has no memo key; leave it out, or send it raw", ErrInvalid, i, other)
 		} else if err != nil {
 			sent[i].Memo, _ = s.encrypt(e, own[0], own[0].Public()) // its own key is sound
+		}
+	}
+	return nil
+}
+
+// awaitKeys waits for the present memo keys, unless every memo is a retry under a logged key. Those are not sent again, so they
+// get their first results even while the log is stalled.
+func (s *letters) awaitKeys(ctx context.Context) error {
+	for i := range s.given {
+		if !hasText(&s.given[i]) {
+			continue
+		}
+		if ctx.Err() != nil { // there is no time to look
+			return s.AwaitPresentMemoKeys(ctx)
+		}
+		if first, err := s.Lookup(ctx, s.given[i].Key); err != nil || first.Status != Committed {
+			return s.AwaitPresentMemoKeys(ctx)
 		}
 	}
 	return nil

@@ -76,9 +76,7 @@ func (c *Client) AwaitMemoKeys(ctx context.Context, position uint64) error {
 // AwaitPresentMemoKeys returns once MemoKeys has those of all rotations that had settled before the call, which is nearly always at
 // once. Only one who encrypts memos without the client needs it.
 func (c *Client) AwaitPresentMemoKeys(ctx context.Context) error {
-	if c.Roster().Protocol < ledger.Protocol4 {
-		return nil
-	}
+	// This holds under protocol 3 as well, since a client that is behind may have missed the switch too.
 	at := c.Progress()
 	if now, known := c.LogTime(); known && now.Sub(time.Unix(0, at.Time)) <= c.memoLag {
 		return c.AwaitMemoKeys(ctx, at.Position)

@@ -19,6 +19,7 @@ Amendments add to the same list, so their memo keys also count at once.
 **A payer may be behind.** A fresh nonce before each memo would double its wait. So a client encrypts only while its last header is within 2.4 s of
 the latest that the log's time can be, or after a nonce of its own. A rotation is answered only once the log is 2.4 s past it. A memo that is
 submitted after that answer is therefore for the new key. This rests on validators' clocks as reads do.
+A client under protocol 3 waits in the same way. At first it did not, and one that had slept through the switch and a rotation encrypted to the old key.
 
 **Cost.** A rotation takes about 3 s longer. While the log is stalled, a gateway does not queue a new ISO 20022 transaction, which stays `PDNG` until it is sent again. A retry gets its status when its wait ends.
 A memo that was submitted before the answer may be logged after it, under the old key.

@@ -3,7 +3,9 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/client/keyfile"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -103,6 +106,7 @@ func TestAKeyFileReadsNoMemoAfterItsRotation(t *testing.T) {
 	both := pacs008(credit(5, tag("UETR", settled), "1", ""), credit(6, tag("UETR", uuid.NewString()), "1", ""))
 	report, _ := b.exchange(t, b.payer, messages+"?wait=1s", []byte(both))
 	want(t, "a retry and a new payment in a stall", report.all("TxSts"), "ACSC PDNG")
+	want(t, "a retry in JSON in a stall", pay(t, b.payer, withMemo(transfer(12, "0:12", "1:12", 1), "there"))[0].Position, positions[2][2])
 	resume()
 
 	n.Restart(&n.Gateways[0].Process, &n.Gateways[1].Process)
@@ -139,4 +143,44 @@ func TestARotationUnderProtocol3SaysThatTheMemoKeyStays(t *testing.T) {
 	said := n.Run("rotate-key", "--processor=1", "--wait=2m").Must(t).Stdout
 	want(t, "whether it says so", strings.Contains(said, "the memo key stays"), true)
 	want(t, "the file's memo key", n.memoKeysInFile(t)[0].Public(), n.Genesis.Processors[1].MemoKey)
+}
+
+func TestAPayerThatMissedTheSwitchEncryptsToNoReplacedKey(t *testing.T) {
+	t.Parallel()
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--epoch=5s", "--protocol=3")}
+	old := n.memoKeysInFile(t)
+	before := pay(t, callerOf(&n.Gateways[0]), withMemo(transfer(1, "0:1", "1:1", 1), "before"))[0].Position
+	n.Pause(&n.Gateways[0].Process)
+
+	amend := func(args ...string) {
+		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
+	}
+	files := []string{filepath.Join(t.TempDir(), "proposal")}
+	amend("propose", "--status", n.Validators[0].StatusURL, "--protocol=4", "--out", files[0])
+	for operator := range int(n.Genesis.Threshold) {
+		files = append(files, fmt.Sprint(files[0], operator))
+		amend("approve", files[0], "--key", n.Dir.OperatorKey(operator), "--out", files[operator+1])
+	}
+	amend(append([]string{"submit", "--wait=2m", "--accept-risk-of-stall", "--url", n.Gateways[1].URL, "--token", n.Gateways[1].Token}, files...)...)
+	e2e.Eventually(t, "the switch", func() bool {
+		var plan node.Plan
+		return node.Get(t.Context(), n.Validators[0].StatusURL, "/plan", &plan) == nil && len(plan.Amendments) == 1
+	})
+	pay(t, callerOf(&n.Gateways[1]), transfer(1, "1:2", "1:3", 1)) // so the payee knows of it
+	n.Run("rotate-key", "--processor=1", "--wait=2m").Must(t)
+
+	var calls []func() e2e.Result
+	for range 5 {
+		calls = append(calls, n.Go("transfer", "0:1", "1:1", "1", "--memo=after", "--wait=2m", "--json"))
+	}
+	time.Sleep(time.Second) // so that it finds them on waking, before it has heard from a validator
+	n.Continue(&n.Gateways[0].Process)
+	log := n.library(t, 0, client.Options{})
+	want(t, "what the old file reads from before", readable(t, log, old, []uint64{before}), 1)
+	for _, call := range calls {
+		var paid api.Result
+		must(t, json.Unmarshal([]byte(call().Must(t).Stdout), &paid))
+		want(t, "what the old file reads", readable(t, log, old, []uint64{paid.Position}), 0)
+		want(t, "what the new file reads", readable(t, log, n.memoKeysInFile(t), []uint64{paid.Position}), 1)
+	}
 }
