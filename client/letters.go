@@ -119,12 +119,14 @@ func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry, mayRefuse
 // awaitKeys waits for the present memo keys, unless every memo is a retry under a logged key. Those are not sent again, so they
 // get their first results even while the log is stalled.
 func (s *letters) awaitKeys(ctx context.Context) error {
+	atOnce, cancel := context.WithCancel(ctx)
+	cancel()
+	if err := s.AwaitPresentMemoKeys(atOnce); err == nil || ctx.Err() != nil { // to look up a new key takes a seal
+		return err
+	}
 	for i := range s.given {
 		if !hasText(&s.given[i]) {
 			continue
-		}
-		if ctx.Err() != nil { // there is no time to look
-			return s.AwaitPresentMemoKeys(ctx)
 		}
 		if first, err := s.Lookup(ctx, s.given[i].Key); err != nil || first.Status != Committed {
 			return s.AwaitPresentMemoKeys(ctx)

@@ -101,5 +101,4 @@ a validator and a console also listen by name. That test and `TestServersAsTheyA
 
 - The switch's `forged-early` and `forged-late` swap the receipts that they start from, so that each has its version's form, and still only one flaw.
 - The black-box check of a rotation takes the writer's key from the audit's raw log, since a receipt no longer shows it.
-- Pure packages may import AES and its modes, which have no effects.
-| `TestAKeyFileReadsNoMemoAfterItsRotation` | It also retries a transfer in JSON during the stall | That retry stayed `pending` |
+- Pure packages may use AES in counter mode, which has no effects.

@@ -59,10 +59,11 @@ var testPrograms = []string{"cmd/tidewater-sim", "cmd/tidewater-liar", "test/che
 // pureImports is all that a pure package may import from outside the module. Where names are listed,
 // the package can reach the clock, the console or shared randomness, and only those may be used.
 var pureImports = map[string][]string{
-	"bytes": nil, "cmp": nil, "container/heap": nil, "container/list": nil, "crypto/aes": nil, "crypto/cipher": nil, "crypto/sha256": nil, "encoding/binary": nil,
+	"bytes": nil, "cmp": nil, "container/heap": nil, "container/list": nil, "crypto/aes": nil, "crypto/sha256": nil, "encoding/binary": nil,
 	"encoding/hex": nil, "encoding/json": nil, "errors": nil, "hash": nil, "io": nil, "iter": nil, "maps": nil, "math": nil,
 	"math/big": nil, "math/bits": nil, "reflect": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode/utf8": nil,
 
+	"crypto/cipher":          {"NewCTR"},
 	"fmt":                    {"Errorf", "Sprint", "Sprintf", "Append", "Appendf", "Fprint", "Fprintf", "Stringer"},
 	"hash/maphash":           {"MakeSeed", "Bytes"}, // to seed a hash table whose order nothing sees, as every Go map is
 	"math/rand/v2":           {"New", "NewChaCha8", "NewPCG", "ChaCha8", "PCG", "Rand"},
