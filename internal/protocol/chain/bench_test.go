@@ -20,8 +20,10 @@ import (
 func BenchmarkTransfer(b *testing.B) {
 	s := testnet.New(testnet.Shape{Committees: 32, Size: 30, Operators: 60, Processors: 60, Accounts: 2_500_000, EpochRounds: 1 << 16}).Sealer()
 	state, traffic := chain.New(s.Network.Roster, s.Network.Scheme), s.Traffic(1)
-	if _, err := state.Replay(s.Blocks[0]); err != nil {
-		b.Fatal(err)
+	for _, block := range s.Blocks {
+		if _, err := state.Replay(block); err != nil {
+			b.Fatal(err)
+		}
 	}
 	for _, each := range []int{1, 16, 160, 2000} {
 		b.Run(fmt.Sprint(each, "-in-a-bundle"), func(b *testing.B) {
