@@ -115,7 +115,7 @@ func (c *cursor) since(rest []byte) []byte { return rest[:len(rest)-len(c.rest)]
 
 // readSlots takes what follows the header of the last block, and that block's votes.
 func (e *evidence) readSlots(body, votes []byte) error {
-	const restOfTip, holdSize = 132, 36
+	const holdSize = 36
 	v := &cursor{rest: votes}
 	var endorsement certificate
 	v.certificate() // the seal
@@ -124,12 +124,7 @@ func (e *evidence) readSlots(body, votes []byte) error {
 	}
 	c := &cursor{rest: body}
 	c.list(func() { e.slots = append(e.slots, c.slot(len(e.blocks)-1, endorsement)) })
-	c.list(func() {
-		if generation := c.u64(); generation>>63 == 1 {
-			c.take(8 + 8) // the dates of keys that were logged early
-		}
-		c.take(restOfTip)
-	})
+	c.list(c.tip)
 	lapses := c.u32()
 	c.take(lapses * holdSize)
 	e.blocks[len(e.blocks)-1].lapses = lapses
@@ -137,6 +132,18 @@ func (e *evidence) readSlots(body, votes []byte) error {
 		return errors.New("it is not laid out as the formats say")
 	}
 	return nil
+}
+
+// tip skips one. The top bits of its generation say which of three parts follow.
+func (c *cursor) tip() {
+	const earlyDates, memoKeys, credited, rest = 8 + 8, 4 + 32, 32, 132
+	generation := c.u64()
+	for i, size := range []int{earlyDates, memoKeys, credited} {
+		if generation>>(63-i)&1 == 1 {
+			c.take(size)
+		}
+	}
+	c.take(rest)
 }
 
 type bundleResult struct {
@@ -163,7 +170,12 @@ func (c *cursor) slot(block int, endorsement certificate) slot {
 }
 
 func (c *cursor) result() (r bundleResult) {
-	if r.skip = c.u8(); r.skip == 0 {
+	const withRoot = 128 // of the bundle's leaves
+	if r.skip = c.u8(); r.skip == withRoot {
+		c.take(32)
+		r.skip = c.u8()
+	}
+	if r.skip == 0 {
 		r.first, r.accounts = c.u64(), c.u32()
 		c.sparse(func() {
 			r.rejected = append(r.rejected, c.u16())
