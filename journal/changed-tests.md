@@ -102,3 +102,6 @@ a validator and a console also listen by name. That test and `TestServersAsTheyA
 - The switch's `forged-early` and `forged-late` swap the receipts that they start from, so that each has its version's form, and still only one flaw.
 - The black-box check of a rotation takes the writer's key from the audit's raw log, since a receipt no longer shows it.
 - Pure packages may use AES in counter mode, which has no effects.
+- `test/check` reads the new parts of results and tips from the raw log.
+- Nine tests of execution, receipts and checkpoints run under protocol 4 as well as 3, and so do two sweeps of the simulator. The rest of the simulator still begins with protocol 3.
+- `TestAKeyFileReadsNoMemoAfterItsRotation` also retries a transfer in JSON during its stall.

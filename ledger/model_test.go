@@ -185,7 +185,11 @@ func (m *machine) check(t *rapid.T) {
 }
 
 func TestStateAgainstAModel(t *testing.T) {
-	n := testnet.New(testnet.Shape{Accounts: 2, OpeningBalance: 1 << 62})
+	testnet.UnderEachProtocol(t, stateAgainstAModel)
+}
+
+func stateAgainstAModel(t *testing.T, protocol ledger.Protocol) {
+	n := testnet.New(testnet.Shape{Protocol: protocol, Accounts: 2, OpeningBalance: 1 << 62})
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{network: n, state: ledger.NewState(n.Roster, n.Scheme), draft: model{
 			balances: map[ledger.Account]*big.Int{{Processor: ledger.Authority}: new(big.Int)},
@@ -208,7 +212,11 @@ func TestStateAgainstAModel(t *testing.T) {
 
 // Validators execute different losing blocks, and must still agree on every byte after the winning one.
 func TestAnUndoneDraftLeavesNoTrace(t *testing.T) {
-	n := testnet.New(testnet.Shape{Accounts: 2, OpeningBalance: 1 << 62})
+	testnet.UnderEachProtocol(t, anUndoneDraftLeavesNoTrace)
+}
+
+func anUndoneDraftLeavesNoTrace(t *testing.T, protocol ledger.Protocol) {
+	n := testnet.New(testnet.Shape{Protocol: protocol, Accounts: 2, OpeningBalance: 1 << 62})
 	rapid.Check(t, func(t *rapid.T) {
 		plain, disturbed := ledger.NewState(n.Roster, n.Scheme), ledger.NewState(n.Roster, n.Scheme)
 		draft := func(generation uint64) (bundles []*ledger.Bundle) {

@@ -54,7 +54,11 @@ func verifyJSON(n *testnet.Network, text []byte) error {
 }
 
 func TestEveryPositionHasAReceipt(t *testing.T) {
-	s, last := amended(testnet.Shape{})
+	testnet.UnderEachProtocol(t, everyPositionHasAReceipt)
+}
+
+func everyPositionHasAReceipt(t *testing.T, protocol ledger.Protocol) {
+	s, last := amended(testnet.Shape{Protocol: protocol})
 	for _, b := range s.Blocks {
 		b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 			r, text := receiptAt(t, s, b, l.Position)
@@ -140,7 +144,11 @@ func paymentReceipts(t *testing.T, s *testnet.Sealer) map[string][]byte {
 }
 
 func TestAReceiptWithAnyFieldChangedIsRefused(t *testing.T) {
-	s, last := amended(testnet.Shape{BLS: true})
+	testnet.UnderEachProtocol(t, aReceiptWithAnyFieldChangedIsRefused)
+}
+
+func aReceiptWithAnyFieldChangedIsRefused(t *testing.T, protocol ledger.Protocol) {
+	s, last := amended(testnet.Shape{Protocol: protocol, BLS: true})
 	samples := map[string][]byte{}
 	_, samples["a swap in a bare block"] = receiptAt(t, s, s.Blocks[1], 1)
 	last.Each(func(_ *ledger.Bundle, l *ledger.Logged) {

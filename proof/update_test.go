@@ -57,7 +57,11 @@ func TestUpdatesHoldAllOfAProcessorsNews(t *testing.T) {
 }
 
 func TestAnUpdateCannotOmitOrAdd(t *testing.T) {
-	s, last := amended(testnet.Shape{})
+	testnet.UnderEachProtocol(t, anUpdateCannotOmitOrAdd)
+}
+
+func anUpdateCannotOmitOrAdd(t *testing.T, protocol ledger.Protocol) {
+	s, last := amended(testnet.Shape{Protocol: protocol})
 	at, other := cursorAfter(t, s, s.Blocks[:len(s.Blocks)-1], 0), updateOf(t, last, 1)
 	busy := slices.IndexFunc(updateOf(t, last, 0).Slots, func(s proof.SlotUpdate) bool { return len(s.Bundles) > 1 })
 	for name, lie := range map[string]func(*proof.Update, *proof.SlotUpdate){

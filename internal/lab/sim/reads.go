@@ -198,6 +198,8 @@ func (m *machine) forgeRead(p ledger.ProcessorID, message wire.Message) wire.Mes
 		return m.forgeUpdates(honest)
 	case *wire.Manifest:
 		return m.forgeManifest(p, honest)
+	case *wire.Part:
+		return m.forgePart(honest)
 	case *wire.Chunk:
 		return &wire.Chunk{Request: honest.Request, Data: falseChunk(honest.Data)}
 	case *wire.Page:
@@ -257,6 +259,21 @@ func (m *machine) forgeManifest(p ledger.ProcessorID, honest *wire.Manifest) wir
 		}
 	}
 	return &wire.Manifest{Request: honest.Request, Manifest: &forged}
+}
+
+// forgePart tells the same lies in a processor's part of a manifest.
+func (m *machine) forgePart(honest *wire.Part) wire.Message {
+	forged := *honest.Part
+	if m.w.chance(0.5) {
+		forged.Book.Accounts, forged.Book.Profiles = 1, nil
+	} else {
+		forged.Chunks = slices.Clone(forged.Chunks)
+		for i := range forged.Chunks {
+			data, _ := m.disk.Chunk(forged.From, int(forged.Chunks[i].Index))
+			forged.Chunks[i].Hash = chain.ChunkHash(falseChunk(data))
+		}
+	}
+	return &wire.Part{Request: honest.Request, Part: &forged}
 }
 
 func falseChunk(honest []byte) []byte {

@@ -26,8 +26,9 @@ type Shape struct {
 	BatchWork                  uint32        // each processor's quota; the usual one if zero
 	Round                      time.Duration // the usual one if zero; faults and clients keep their pace whatever it is
 	Storm                      time.Duration
-	BLS                        bool // real vote signatures
-	Encoded                    bool // messages go through their encoding, and not by pointer
+	BLS                        bool            // real vote signatures
+	Encoded                    bool            // messages go through their encoding, and not by pointer
+	Protocol                   ledger.Protocol // to begin with; the first if zero
 }
 
 func (s Shape) String() string {
@@ -37,6 +38,9 @@ func (s Shape) String() string {
 	}
 	if s.Computers > 0 {
 		text += fmt.Sprintf(", %d computers a region", s.Computers)
+	}
+	if s.Protocol != 0 {
+		text += fmt.Sprint(", protocol ", s.Protocol)
 	}
 	if s.BLS {
 		text += ", BLS"
@@ -98,7 +102,7 @@ type world struct {
 func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *world {
 	secrets := testnet.New(testnet.Shape{
 		Seed: seed, Committees: shape.Committees, Size: shape.Size, Reserves: shape.Reserves, Regions: len(oneWay),
-		Operators: shape.Operators, Processors: processors, EpochRounds: shape.EpochRounds, BLS: shape.BLS,
+		Operators: shape.Operators, Processors: processors, EpochRounds: shape.EpochRounds, BLS: shape.BLS, Protocol: shape.Protocol,
 		Edit: func(g *ledger.Genesis) {
 			g.Params.Window, g.Params.CheckpointEpochs, g.Params.BatchBytes = shape.Window, 1+seed%2, cmp.Or(shape.BatchBytes, 256<<10)
 			g.Params.Round = cmp.Or(shape.Round, ledger.DefaultRound)

@@ -147,11 +147,15 @@ func (g guesser) act(coming []contest) {
 
 // One state only replays. The other anticipates, goes ahead, rewinds and reverts.
 func TestWorkAheadOfTheSealChangesNothing(t *testing.T) {
+	testnet.UnderEachProtocol(t, workAheadOfTheSealChangesNothing)
+}
+
+func workAheadOfTheSealChangesNothing(t *testing.T, protocol ledger.Protocol) {
 	var carried, rewound, bookmarks, checkpoints int
 	for seed := range uint64(16) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		s := testnet.New(testnet.Shape{
-			Seed: seed, Committees: 4, Accounts: []uint32{6, 6, 40, chain.ChunkAccounts - 30}[seed%4], EpochRounds: 5 + seed,
+			Protocol: protocol, Seed: seed, Committees: 4, Accounts: []uint32{6, 6, 40, chain.ChunkAccounts - 30}[seed%4], EpochRounds: 5 + seed,
 			Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 },
 		}).Sealer()
 		coming := contests(t, s, random, 60)

@@ -41,10 +41,14 @@ func TestAFencedEmptyBatchDoesNotUndoTheWorkAhead(t *testing.T) {
 // One state never guesses. The other guesses rightly or wrongly, and may first execute a header that loses.
 // Slots are fenced, passed, empty or have only nonces, and epochs end.
 func TestGuessesNeverChangeABlock(t *testing.T) {
+	testnet.UnderEachProtocol(t, guessesNeverChangeABlock)
+}
+
+func guessesNeverChangeABlock(t *testing.T, protocol ledger.Protocol) {
 	const committees = 4
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		s := testnet.New(testnet.Shape{Seed: seed, Committees: committees, Size: 4, EpochRounds: 7}).Sealer()
+		s := testnet.New(testnet.Shape{Protocol: protocol, Seed: seed, Committees: committees, Size: 4, EpochRounds: 7}).Sealer()
 		traffic := s.Traffic(seed)
 		guesser := follower(t, s)
 		some := func() []int { return random.Perm(committees)[:random.IntN(2)*random.IntN(committees+1)] }
@@ -151,7 +155,11 @@ func TestHoldsThatEndDoNotStopTheWorkAhead(t *testing.T) {
 
 // A deadline that falls between a guess and the header costs the rounds from its own on, and no others.
 func TestAWrongGuessOfTheTimeKeepsTheRoundsBeforeIt(t *testing.T) {
-	s := testnet.New(testnet.Shape{Committees: 1}).Sealer()
+	testnet.UnderEachProtocol(t, aWrongGuessOfTheTimeKeepsTheRoundsBeforeIt)
+}
+
+func aWrongGuessOfTheTimeKeepsTheRoundsBeforeIt(t *testing.T, protocol ledger.Protocol) {
+	s := testnet.New(testnet.Shape{Protocol: protocol, Committees: 1}).Sealer()
 	w, round := s.Writer(0), int64(s.State.Params().Round)
 	replica, at := follower(t, s), s.State.Epoch()
 	h := proof.Header{

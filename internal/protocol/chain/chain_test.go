@@ -80,10 +80,14 @@ func newAccounts(s *testnet.Sealer, traffic *testnet.Traffic, p ledger.Processor
 }
 
 func TestAFuzzyCheckpointRestoresExactly(t *testing.T) {
+	testnet.UnderEachProtocol(t, aFuzzyCheckpointRestoresExactly)
+}
+
+func aFuzzyCheckpointRestoresExactly(t *testing.T, protocol ledger.Protocol) {
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		s := testnet.New(testnet.Shape{
-			Seed: seed, Processors: 3, Accounts: chain.ChunkAccounts - 50 - 40*uint32(seed), EpochRounds: 4 + seed%3*3,
+			Protocol: protocol, Seed: seed, Processors: 3, Accounts: chain.ChunkAccounts - 50 - 40*uint32(seed), EpochRounds: 4 + seed%3*3,
 			Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 },
 		}).Sealer()
 		traffic := s.Traffic(seed)
