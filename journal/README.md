@@ -292,3 +292,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S2a: `--remove-auditor` could leave the stolen key](bug-s2a-two-auditors-of-one-name.md): a name has one key, and a removal takes all that it has.
 - [S4d: a message's look-ups outlasted its wait, its caller and its token](bug-s4d-look-ups-that-outlived-their-request.md): they end with the request, and each costs far less.
 - [W4y: `send` could not read a report of over 1 MiB](bug-w4y-a-report-too-large-to-read.md): a report has bounds of its own.
+- [The black-box check under protocol 4](black-box-under-protocol-4.md): 56 of 60 scenarios break no promise.

@@ -28,6 +28,8 @@ shared cores with whatever else ran, and [failed by luck](bug-t7-tests-that-need
 | Each stage starts when its cores are free, the longest first | 17 | Narrow stages take the cores as they come free, and the wide ones end up last |
 | The same, in an order found by search, with times that vary by a sixth | 15 | Chosen. A stage has the same cores on any machine that has so many, so it can be tried alone |
 
+**Result.** A whole run on a fresh clone of e6b9273 took 850 s on 32 quiet cores, with the tools installed and Go's caches warm.
+
 **What else changed.** The simulator's long tests run side by side. The race detector skips `internal/protocol`, where `test/layers` forbids goroutines. A test's network counts on 1.5 cores and not four:
 four networks kept about three cores busy. No limit, workload or seed has changed.
 
