@@ -105,3 +105,8 @@ a validator and a console also listen by name. That test and `TestServersAsTheyA
 - `test/check` reads the new parts of results and tips from the raw log.
 - Nine tests of execution, receipts and checkpoints run under protocol 4 as well as 3, and so do two sweeps of the simulator. The rest of the simulator still begins with protocol 3.
 - `TestAKeyFileReadsNoMemoAfterItsRotation` also retries a transfer in JSON during its stall.
+
+## Two payers with one TxId
+
+`test/check` once reported two returns as paid though refused. Two processors had each used the `TxId` T24008, with returns of the same amount, and the judge took their four messages for two.
+In the record, each payment has one return with `ACSC` and one with `AM09`, which is right. The judge now matches the payer's processor as well.

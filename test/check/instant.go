@@ -250,9 +250,10 @@ func (j *judge) messagesByPayment() map[string][]*message {
 // judgeRefusedReturns requires no return to be paid by messages that were all told, at some time, that they are too much.
 // The sum of the returns cannot show that, since a retry's own amount is in it.
 func (j *judge) judgeRefusedReturns(e entry, messages []*message) {
-	refused := map[string]bool{} // by RtrId
+	payer, _, _ := strings.Cut(e.To, ":") // another processor may have used the same TxId
+	refused := map[string]bool{}          // by RtrId
 	for _, m := range messages {
-		if m.Family == "pacs.004" && m.Amount == amountOf(e) {
+		if m.Family == "pacs.004" && m.Amount == amountOf(e) && strings.HasPrefix(m.From, payer+":") {
 			refused[m.ID] = refused[m.ID] || m.Got.Reason == "AM09"
 		}
 	}
