@@ -135,6 +135,17 @@ func (p *Plan) Code(c *canon.Codec) {
 	CodeIDs(c, &p.Succession)
 }
 
+// SealViews is how many views of the seal make one leader's turn: a first try at each height, and a second.
+const SealViews = 2
+
+// Turn returns the first view of the turn that a view of the seal belongs to.
+func Turn(view uint32) uint32 { return view - view%SealViews }
+
+// SealLeader returns who leads a view of the seal.
+func (p *Plan) SealLeader(view uint32) ledger.ValidatorID {
+	return p.Succession[view/SealViews%uint32(len(p.Succession))]
+}
+
 // Lacking returns those of some committees that have no quorum among a set of the fleet's seats.
 func (p *Plan) Lacking(fleet Group, among Committees, signers Signers) (lacking Committees) {
 	for c := range among.All() {

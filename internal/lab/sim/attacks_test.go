@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -118,7 +117,7 @@ func staller(m *machine) {
 				due[call] += timeout
 			}
 			w.after(due[call]-w.now+timeout, func() {
-				if vote, ok := m.sign(voteFor(call)).(*wire.Vote); ok && view%pbft.SealViews == 0 {
+				if vote, ok := m.sign(voteFor(call)).(*wire.Vote); ok && view%proof.SealViews == 0 {
 					m.tellFleet(&wire.Certified{Certificate: vote.Certificate})
 					m.process.deliver(m.host, &wire.Certified{Certificate: vote.Certificate})
 				}
@@ -127,7 +126,7 @@ func staller(m *machine) {
 		return max(due[call]-w.now, 0)
 	}
 	leads := func(height uint64, view uint32) bool {
-		return w.referee.log[height-1].Epoch.SealLeaderAfter(view/pbft.SealViews) == m.id
+		return w.referee.log[height-1].Epoch.SealLeaderAfter(view/proof.SealViews) == m.id
 	}
 	m.say = func(e wire.Envelope) {
 		switch message := unwrapped(e.Message).(type) {

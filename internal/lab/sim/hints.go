@@ -55,8 +55,19 @@ func falseBooker(m *machine) {
 func falseRollCaller(m *machine) {
 	w := m.w
 	w.every(beat, func() bool {
-		other := w.referee.head().Epoch.SealLeaderAfter(w.random.Uint32N(30))
-		m.tellAll(w.some(w.founding.Fleet), &wire.Alive{Successor: pick(w.random, m.id, other)})
+		head := w.referee.head()
+		if m.core == nil || !slices.Contains(head.Epoch.Plan.Succession, m.id) {
+			return true
+		}
+		status := m.core.Status()
+		call := &wire.Call{Statement: proof.Statement{
+			Instance: proof.Instance{Committee: proof.Fleet, Term: status.Height + 1}, Phase: proof.Complaint, View: proof.Turn(status.SealView) + proof.SealViews,
+		}}
+		for head.Epoch.Plan.SealLeader(call.View) != m.id {
+			call.View += proof.SealViews
+		}
+		call.Signature = m.config.Identity.Sign(call.ProposalMessage(w.founding.Network))
+		m.tellAll(w.some(w.founding.Fleet), &wire.Relay{Inner: call})
 		w.result.Events["false roll call"]++
 		return true
 	})

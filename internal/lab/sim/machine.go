@@ -191,7 +191,7 @@ func (m *machine) send(e wire.Envelope) {
 	if p, ok := e.Message.(*wire.Proposal); ok && m.w.shape.Computers > 0 && !m.faulty && m.w.referee.groupOf(p.Instance).Seat(m.id) < 0 {
 		m.w.result.Events["batch passed on within a computer"]++
 	}
-	if _, ok := e.Message.(*wire.Alive); ok && !m.faulty {
+	if _, ok := e.Message.(*wire.Call); ok && !m.faulty {
 		m.w.result.Events["roll call"]++
 	}
 	if e.To != m.peer {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -228,7 +227,7 @@ func (a *author) completeCertificate(c *proof.Certificate) bool {
 	}
 	w.secrets.Sign(group, c)
 	switch {
-	case c.Phase == proof.Complaint && c.Committee == proof.Fleet && c.View%pbft.SealViews != 0:
+	case c.Phase == proof.Complaint && c.Committee == proof.Fleet && c.View%proof.SealViews != 0:
 		return w.leaderOf(c.Instance, c.View).faulty
 	case c.Phase == proof.Complaint:
 		return c.Signers.Count() > faults(len(group.Members))

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -336,7 +335,7 @@ func (a *author) view() uint32 {
 func (a *author) turn(later uint64) uint64 {
 	cycle := uint64(a.w.shape.Size)
 	if a.instance.Committee == proof.Fleet {
-		cycle = pbft.SealViews * uint64(len(a.plan.Succession))
+		cycle = proof.SealViews * uint64(len(a.plan.Succession))
 	}
 	first := uint64(a.view()) + 1
 	for view := first; view < first+cycle; view++ {
@@ -353,7 +352,7 @@ func (w *world) leaderOf(instance proof.Instance, view uint32) *machine {
 	case w.referee.groupOf(instance).Members == nil:
 		return nil
 	case instance.Committee == proof.Fleet:
-		return w.byID[w.referee.log[instance.Term-1].Epoch.SealLeaderAfter(view/pbft.SealViews)]
+		return w.byID[w.referee.log[instance.Term-1].Epoch.SealLeaderAfter(view/proof.SealViews)]
 	default:
 		return w.byID[plan.Committees[instance.Committee].Leader(view)]
 	}

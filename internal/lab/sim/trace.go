@@ -141,8 +141,8 @@ func describe(message wire.Message) string {
 		detail = fmt.Sprintf("round %d, booked=%t", m.Round, m.Booked)
 	case *wire.Pass:
 		detail = fmt.Sprint(describeInstance(m.Instance), " round ", m.Round)
-	case *wire.Alive:
-		detail = fmt.Sprint("v", m.Successor)
+	case *wire.Call:
+		return "Call " + describeStatement(&m.Statement)
 	case *wire.Hello:
 		detail = fmt.Sprintf("%x", m.Nonce[:3])
 	case *wire.Blocks:

@@ -37,7 +37,7 @@ func staleReporter(m *machine) {
 	c := m.w.conspire()
 	m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
 		vote, ok := message.(*wire.Vote)
-		if !ok || vote.Committee != proof.Fleet || vote.Phase != proof.Report || vote.View < pbft.SealViews {
+		if !ok || vote.Committee != proof.Fleet || vote.Phase != proof.Report || vote.View < proof.SealViews {
 			return message
 		}
 		oldest := c.oldestLock(vote.Instance)

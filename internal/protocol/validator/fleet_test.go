@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -208,7 +207,7 @@ func TestDeadSuccessorsArePassedOverTogether(t *testing.T) {
 			}
 			took := c.until("a successor is found", func() bool { return c.events["seal_view"] > 0 })
 			c.until("a header is sealed", func() bool { return c.log.Height() > height })
-			if h := c.head(); h.Header.Proposer != at.SealLeaderAfter(dead) || h.Seal.View != dead*pbft.SealViews {
+			if h := c.head(); h.Header.Proposer != at.SealLeaderAfter(dead) || h.Seal.View != dead*proof.SealViews {
 				t.Errorf("with %d dead, view %d was sealed", dead, h.Seal.View)
 			}
 			return took

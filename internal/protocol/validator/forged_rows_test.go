@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -54,7 +53,7 @@ type rowForgers struct {
 func (f *rowForgers) see(from, to ledger.ValidatorID, m wire.Message) {
 	vote, ok := m.(*wire.Vote)
 	if !ok || vote.Committee != proof.Fleet || vote.Phase != proof.Report || f.members[from].liar || f.members[to].liar ||
-		f.plan.Succession[int(vote.View/pbft.SealViews)%len(f.members)] != to {
+		f.plan.Succession[int(vote.View/proof.SealViews)%len(f.members)] != to {
 		return
 	}
 	if vote.Statement != f.statement {

@@ -194,14 +194,14 @@ func TestComplaintsCannotKeepAnAggregatorBusy(t *testing.T) {
 		}
 	}
 	for n := range uint32(100) {
-		complain(pbft.SealViews*(1+n), s.others(0)[:9])
+		complain(proof.SealViews*(1+n), s.others(0)[:9])
 	}
 	if s.run(s.params.Round); s.checks.claims > 0 {
 		t.Errorf("nine liars cost %d signature checks", s.checks.claims)
 	}
 	s.checks.claims, s.sent = 0, nil
 	for range 10 {
-		complain(pbft.SealViews, s.others(0)[:10])
+		complain(proof.SealViews, s.others(0)[:10])
 		s.run(s.timing().Aggregator / 2)
 	}
 	summed := slices.ContainsFunc(s.sent, func(e wire.Envelope) bool {
@@ -250,7 +250,7 @@ func TestAForgedCertificateCannotSilenceANewSealLeader(t *testing.T) {
 	if s.run(0); !s.preparedHeader() {
 		t.Fatal("it has not voted in the first view")
 	}
-	s.enterView(proof.Fleet, pbft.SealViews)
+	s.enterView(proof.Fleet, proof.SealViews)
 	other := (s.committee() + 1) % 4
 	s.hear(s.members(other)[0], &wire.Certified{Certificate: *forged(s.signed(prepared(s.batch(other), 0)))})
 	if h := s.ownDraft().Header; h.Proposer != s.config.Self {

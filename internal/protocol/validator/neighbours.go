@@ -12,20 +12,23 @@ type neighbours struct {
 	announced bool
 	present   present
 	warming   bool
+	near      bool // to leading the seal
 }
 
 // reviewNeighbours returns the validators to stay connected to, or nil if they are as before.
 func (v *Validator) reviewNeighbours() []ledger.ValidatorID {
 	// While the whole fleet is starting, most peers are gone and there is nothing to choose.
 	newSources := v.rejoiner.Current() && v.spreader.ReviewSources()
-	ids, newAggregators := v.sealer.Neighbours()
-	now := neighbours{announced: true, present: v.present(), warming: v.warming()}
+	now := neighbours{announced: true, present: v.present(), warming: v.warming(), near: v.sealer.Near()}
 	now.present.height = 0 // heights come and go without changing anything
-	if now == v.neighbours && !newSources && !newAggregators {
+	if now == v.neighbours && !newSources {
 		return nil
 	}
 	v.neighbours = now
-	ids = slices.Concat(ids, v.grids.Current.Near, v.spreader.Sources())
+	ids := slices.Concat(v.grids.Current.Near, v.spreader.Sources())
+	if now.near {
+		ids = append(ids, v.sealer.Neighbours()...)
+	}
 	if now.warming {
 		ids = append(ids, v.grids.Next.Near...)
 	}

@@ -80,6 +80,16 @@ func (s *seats) sealed(summary *env.Summary, recovered *wal.Live) {
 	s.update(recovered)
 }
 
+// doubted returns the leaders that seem to have missed a slot.
+func (s *seats) doubted() (leaders []ledger.ValidatorID) {
+	for _, m := range s.members {
+		if id := m.Leader(); id != s.parts.Env.Self && !slices.Contains(leaders, id) && m.Doubts() {
+			leaders = append(leaders, id)
+		}
+	}
+	return leaders
+}
+
 // MayCommit implements seal.Committee.
 func (s *seats) MayCommit(prepared proof.Statement) bool {
 	m := s.in(prepared.Instance)

@@ -51,7 +51,7 @@ func (o *Outbox) alarmIfKeptBack() {
 		return
 	}
 	f := o.parcels[0]
-	if s := o.routes.Aim(o.env.Now, f.bundle.ID, 0, anySlot); s.Round != 0 && !o.way.fits(s, f.bundle.Size()) {
+	if s := o.routes.Aim(o.env.Now, f.bundle.ID, 0, o.way.silent, anySlot); s.Round != 0 && !o.way.fits(s, f.bundle.Size()) {
 		o.raiseAlarm(f, s)
 	}
 }
