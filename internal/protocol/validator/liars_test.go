@@ -267,10 +267,10 @@ func TestLiarsCannotFloodAHealthyFleetWithRollCalls(t *testing.T) {
 	call := func() (passedOn int) {
 		s.sent = nil
 		for range 20 {
-			s.hear(successor, &wire.Alive{Successor: successor})
+			s.hear(successor, &wire.Call{})
 		}
 		s.run(0)
-		return len(slices.DeleteFunc(sentOf[*wire.Alive](s), func(m *wire.Alive) bool { return m.Successor != successor }))
+		return len(slices.DeleteFunc(sentOf[*wire.Call](s), func(m *wire.Call) bool { return ledger.ValidatorID(m.View) != successor }))
 	}
 	if passedOn := call(); passedOn > 0 {
 		t.Errorf("it passed on %d while the seal was not late", passedOn)

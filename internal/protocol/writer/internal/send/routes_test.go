@@ -45,7 +45,7 @@ func TestADeadCommitteesStandInIsUsedAfterOneLateAnswer(t *testing.T) {
 	const tries = 500
 	wasted := 0
 	for ms := range time.Duration(tries) {
-		if s := r.Aim(due.Add((30+ms)*time.Millisecond), ledger.BundleID{Number: 2}, 0, anySlot); s.Round == 0 || s.Committee != standIn {
+		if s := r.Aim(due.Add((30+ms)*time.Millisecond), ledger.BundleID{Number: 2}, 0, func(ledger.ValidatorID) bool { return false }, anySlot); s.Round == 0 || s.Committee != standIn {
 			wasted++
 		}
 	}
