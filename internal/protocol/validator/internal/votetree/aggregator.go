@@ -24,7 +24,7 @@ func (t *Tree) passOn(p *topic, question wire.Message) {
 		return
 	}
 	if p.sum.passedAt = t.env.Now; p.sum.votes == nil {
-		p.sum.votes = pbft.NewTally(t.fleet(), t.env.Scheme)
+		p.sum.votes = pbft.NewTally(t.env.Fleet(), t.env.Scheme)
 	}
 	t.TellRow(question, t.top(p.statement.View))
 }
