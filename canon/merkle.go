@@ -21,12 +21,14 @@ func NewTree(leaves []Hash) Tree {
 	height := bits.Len(uint(len(leaves)))
 	t := Tree{levels: append(make([][]Hash, 0, height+1), leaves)}
 	nodes := make([]Hash, 0, len(leaves)+height) // of all levels
+	m := manies.Get().(*Many)
+	defer manies.Put(m)
 	for level := leaves; len(level) > 1; {
 		start := len(nodes)
 		for ; len(level) > 1; level = level[2:] {
-			nodes = append(nodes, join(level[0], level[1]))
+			m.addNode(nodeTag, level[:2])
 		}
-		nodes = append(nodes, level...)
+		nodes = append(append(nodes, m.Sums()...), level...)
 		level = nodes[start:]
 		t.levels = append(t.levels, level)
 	}
@@ -89,7 +91,9 @@ func (p *Path) Code(c *Codec) {
 	Values(c, &p.Siblings, 32)
 }
 
-func join(left, right Hash) Hash { return Sum("node", left[:], right[:]) }
+const nodeTag = "node"
+
+func join(left, right Hash) Hash { return Sum(nodeTag, left[:], right[:]) }
 
 func crown(leaves uint32, top Hash) Hash {
 	return Sum("root", binary.BigEndian.AppendUint32(nil, leaves), top[:])

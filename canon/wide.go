@@ -17,13 +17,13 @@ type WidePath Path
 
 // NewWideTree builds the tree over one or more leaves, which it keeps.
 func NewWideTree(leaves []Hash) WideTree {
-	t := WideTree{leaves}
+	t, m := WideTree{leaves}, manies.Get().(*Many)
+	defer manies.Put(m)
 	for level := leaves; len(level) > 1; t = append(t, level) {
-		above := make([]Hash, 0, (len(level)+Fanout-1)/Fanout)
 		for children := range slices.Chunk(level, Fanout) {
-			above = append(above, branch(children))
+			m.addNode(branchTag, children)
 		}
-		level = above
+		level = slices.Clone(m.Sums())
 	}
 	return t
 }
@@ -66,10 +66,8 @@ func (p *WidePath) Code(c *Codec) {
 	Values(c, &p.Siblings, 8*(Fanout-1))
 }
 
+const branchTag = "branch"
+
 func branch(children []Hash) Hash {
-	text := appendPrefix(make([]byte, 0, 32+32*Fanout), "branch")
-	for i := range children {
-		text = append(text, children[i][:]...)
-	}
-	return sha256.Sum256(text)
+	return sha256.Sum256(appendNode(make([]byte, 0, 32+32*Fanout), branchTag, children))
 }

@@ -71,6 +71,7 @@ var pureImports = map[string][]string{
 	"time":                   {"Time", "Duration", "Unix", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
 	"github.com/google/uuid": {"Parse", "UUID"},
 
+	"github.com/klauspost/cpuid/v2":    nil,                                                           // to choose among kernels that give the same hashes
 	"github.com/klauspost/reedsolomon": {"New", "Encoder", "WithMaxGoroutines", "WithInversionCache"}, // with one goroutine
 }
 

@@ -15,10 +15,14 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
+var fullSize = testnet.Shape{
+	Committees: 32, Size: 30, Operators: 60, Processors: 60, Accounts: 2_500_000, EpochRounds: 1 << 16, Protocol: ledger.LatestProtocol,
+}
+
 // BenchmarkTransfer gives what one transfer costs a validator, between random accounts out of 150 million,
 // for bundles of several lengths. It leaves out votes, sockets and disks.
 func BenchmarkTransfer(b *testing.B) {
-	s := testnet.New(testnet.Shape{Committees: 32, Size: 30, Operators: 60, Processors: 60, Accounts: 2_500_000, EpochRounds: 1 << 16}).Sealer()
+	s := testnet.New(fullSize).Sealer()
 	state, traffic := chain.New(s.Network.Roster, s.Network.Scheme), s.Traffic(1)
 	for _, block := range s.Blocks {
 		if _, err := state.Replay(block); err != nil {
@@ -76,7 +80,7 @@ func steps(state *chain.State, data []byte) []func() error {
 // Blocks have a tenth of a second of 200,000 payments a second, and about 80,000 holds are open.
 func BenchmarkPayment(b *testing.B) {
 	for _, form := range []string{"transfer", "hold", "hold-with-terms"} {
-		s := testnet.New(testnet.Shape{Committees: 32, Size: 30, Operators: 60, Processors: 60, Accounts: 2_500_000, EpochRounds: 1 << 16}).Sealer()
+		s := testnet.New(fullSize).Sealer()
 		payers := &payers{sealer: s, traffic: s.Traffic(1), random: rand.New(rand.NewPCG(1, 1)), form: form}
 		state := chain.New(s.Network.Roster, s.Network.Scheme)
 		for range 2 * answerDelay {
