@@ -48,6 +48,19 @@ var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // expanded remembers decompressed keys. It changes the time that a check takes, never its answer.
 var expanded = cache.NewVerifier(cache.NewLRUCache(512))
 
+// Shortcut shows some signatures to be valid more quickly than the library can. It must be safe for concurrent use.
+type Shortcut interface {
+	// Confirm is true only for signatures that ZIP-215 accepts. False is no verdict.
+	Confirm(all []Signed) []bool
+	// Missed is told the key of each valid signature that Confirm did not confirm.
+	Missed(key Public)
+}
+
+var shortcut Shortcut
+
+// UseShortcut is for a program that checks many signatures, before it checks any. Others need not link one.
+func UseShortcut(s Shortcut) { shortcut = s }
+
 // recent remembers signatures that were valid, each in the place that its first bytes name. One grant comes
 // with many bundles, and in the simulator one proposal is checked by a whole fleet.
 var recent [1 << 12]atomic.Pointer[Signed]
@@ -58,7 +71,7 @@ func (p Public) Verify(message canon.Hash, signature Signature) bool {
 	if known := place.Load(); known != nil && *known == signed {
 		return true
 	}
-	valid := expanded.VerifyWithOptions(p[:], message[:], signature[:], zip215)
+	valid := verify([]Signed{signed})[0]
 	if valid {
 		place.Store(&Signed{p, message, signature})
 	}
@@ -80,13 +93,46 @@ type Signed struct {
 	Signature Signature
 }
 
-// VerifyEach gives the answers of Verify, in about half the time when most are valid.
+// VerifyEach gives the answers of Verify, in less time when most are valid.
 func VerifyEach(all []Signed) []bool {
 	switch len(all) {
 	case 0:
 		return nil
 	case 1:
 		return []bool{all[0].Key.Verify(all[0].Message, all[0].Signature)}
+	}
+	return verify(all)
+}
+
+// verify asks the library about the signatures that no shortcut confirms.
+func verify(all []Signed) []bool {
+	if shortcut == nil {
+		return judge(all)
+	}
+	valid := shortcut.Confirm(all)
+	var open []Signed
+	var places []int
+	for i := range all {
+		if !valid[i] {
+			open, places = append(open, all[i]), append(places, i)
+		}
+	}
+	for i, verdict := range judge(open) {
+		if valid[places[i]] = verdict; verdict {
+			shortcut.Missed(open[i].Key)
+		}
+	}
+	return valid
+}
+
+// judge returns the library's verdicts.
+func judge(all []Signed) []bool {
+	switch len(all) {
+	case 0:
+		return nil
+	case 1:
+		s := &all[0]
+		return []bool{expanded.VerifyWithOptions(s.Key[:], s.Message[:], s.Signature[:], zip215)}
 	}
 	batch := ed25519.NewBatchVerifierWithCapacity(len(all))
 	for i := range all {

@@ -24,6 +24,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/regulars"
+	"github.com/tidewater-ledger/tidewater/keys"
 )
 
 const (
@@ -90,6 +92,7 @@ func (o *output) announce(value any, format string, args ...any) error {
 func outliveShell() { signal.Ignore(syscall.SIGHUP) }
 
 func main() {
+	keys.UseShortcut(regulars.New())
 	stops := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
 		stops = append(stops, syscall.SIGHUP) // so that dev takes its children with it
