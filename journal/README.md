@@ -89,7 +89,8 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [A receipt shows one entry](one-entry-receipts.md): salted leaves, from which payers and payees cut their own receipts.
 - [Exports that outlast a kill](whole-exports.md): a pipe gets only whole records, and balances are renamed into place.
 - [Users' text stays text](text-stays-text.md): outputs escape it, only NUL is refused, and a trace drops no row.
-- [The audit: speed, repeated keys, and where a log ends](audit.md): keys are dealt to 256 files, so that the exact check for repeats has bounded memory.
+- [The audit: speed, repeated keys, and where a log ends](audit.md): signatures are checked ahead, and keys are kept on disk.
+- [An audit keeps its keys in sorted runs](audit-keys-in-sorted-runs.md): a check no longer reads every earlier key.
 - [The console](console.md): follow summaries from one status port, and blame only who was seen to be out of step.
 - [Releases](releases.md): one static, portable and reproducible binary, packaged with Debian's own tools.
 - [What surrounds a process](ordinary-deployments.md): logs that never block, rival DNS look-ups, mounted secrets, renewed certificates and proxies.

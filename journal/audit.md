@@ -26,22 +26,11 @@ cache miss waited for the one before. Execution and bookkeeping still share one 
 
 ## Repeated keys
 
-The check must be exact, and a day at peak has 17 billion keys. The sizes here are arithmetic; only the chosen way was built.
-
-| Option | Memory for 100 million keys | Drawback |
-|---|---|---|
-| A set in memory | over 1.8 GB | Grows without bound |
-| 64-bit fingerprints, confirmed on disk | about 1 GB | Likewise |
-| An LSM tree, with a look-up for each key | bounded | A random read for each transfer |
-| **Deal keys to 256 files, and check each file in a table** | bounded | A repeat is found at the next check, not at once |
+The check must be exact, and a day at peak has 17 billion keys, so they are on disk. They were first dealt to 256 unsorted files, which each
+check read again. [Sorted runs](audit-keys-in-sorted-runs.md) have replaced those.
 
 A check runs every 30 s, or less often if that would take over a fifth of the time, and always before progress is saved or a
 result is given. When another fault stops the audit, the keys are checked too. A repeat [no longer stops it](current-gateways.md#audits).
-Each check reads all earlier keys again, once for every million new keys in a file. Following a log of many billions of keys
-would therefore need sorted runs instead.
-
-`go test ./internal/service/audit -run '^$' -bench KeyLog -benchtime 1x` tries 100 million keys and reports its memory. It has not been
-run yet: the largest check so far is the 10 million keys of the benchmark above.
 
 ## Where a log ends
 

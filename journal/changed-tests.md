@@ -110,3 +110,10 @@ a validator and a console also listen by name. That test and `TestServersAsTheyA
 
 `test/check` once reported two returns as paid though refused. Two processors had each used the `TxId` T24008, with returns of the same amount, and the judge took their four messages for two.
 In the record, each payment has one return with `ACSC` and one with `AM09`, which is right. The judge now matches the payer's processor as well.
+
+## An audit's keys in sorted runs
+
+- `TestKeyLogIsExactAcrossTablesAndFiles`, `TestAFloodOfOneKeyTakesOnePass` and `TestAProcessorCannotChooseWhereItsKeysAreFiled` used the unsorted files' fields. The first now repeats all of its million keys,
+  where it repeated three. The second also counts the keys that are kept.
+- `TestProgressOfALaterVersionIsRefusedAndLeftAlone` edits version 2, which is now the one written.
+- `BenchmarkAudit` failed for lack of an anchor. It has one, and runs under both protocols. `BenchmarkKeyLog` reports the cost of a key at four ages.

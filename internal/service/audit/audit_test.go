@@ -119,33 +119,6 @@ func TestOneProcessorsRepeatsAreBoundedAndHideNoOthers(t *testing.T) {
 	}
 }
 
-// repeatsIn returns the positions that a check of the keys reports.
-func repeatsIn(t testing.TB, k *keyLog) (positions []uint64) {
-	if err := k.check(func(_ ledger.ProcessorID, r Repeat) { positions = append(positions, r.Position) }); err != nil {
-		t.Fatal(err)
-	}
-	return positions
-}
-
-func TestKeyLogIsExactAcrossTablesAndFiles(t *testing.T) {
-	const count = 1_000_000 // enough to spill every shard to disk
-	for _, repeat := range []uint64{0, 1, count / 2, count} {
-		k, err := openKeyLog(t.TempDir(), nil, newKeySalt())
-		if err != nil {
-			t.Fatal(err)
-		}
-		k.table = 1500
-		for position := uint64(1); position <= count; position++ {
-			k.add(3, ledger.KeyOf(position), position)
-		}
-		k.add(4, ledger.KeyOf(1), count+1)
-		k.add(3, ledger.KeyOf(repeat), count+2)
-		if got := repeatsIn(t, k); repeat == 0 && got != nil || repeat > 0 && !slices.Equal(got, []uint64{count + 2}) {
-			t.Errorf("key %d at the end: %v", repeat, got)
-		}
-	}
-}
-
 func TestOutstandingMoneyBeyond64Bits(t *testing.T) {
 	s := testnet.New(testnet.Shape{Accounts: 10, OpeningBalance: math.MaxInt64 - 9}).Sealer()
 	authority := testnet.Account("65535:0")

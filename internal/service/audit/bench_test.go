@@ -1,62 +1,108 @@
 package audit
 
 import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
 	"path/filepath"
-	"runtime"
+	"runtime/debug"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
+var (
+	benchBlocks = flag.Uint64("blocks", 250, "the blocks in BenchmarkAudit's log, of 1.5 MB each")
+	benchFolder = flag.String("logs", "", "a folder in which BenchmarkAudit keeps its logs for later runs")
+)
+
+const benchBundles, benchEach = 250, 160
+
 // BenchmarkAudit audits an exported log of the full network at peak: 32 committees of 30 with real
-// signatures, 150 million accounts, and blocks of 40,000 transfers in 250 bundles, with one checkpoint.
+// signatures, 150 million accounts, and blocks of 40,000 transfers in 250 bundles, with a checkpoint nearly always under way.
 // The time covers all of Run, from the proofs of possession to the last check of keys and sums.
 func BenchmarkAudit(b *testing.B) {
-	const blocks, bundles, each = 250, 250, 160
-	s := testnet.New(testnet.Shape{
-		Committees: 32, Size: 30, Operators: 60, Regions: 4, Processors: 60, Accounts: 2_500_000,
-		EpochRounds: 120, BLS: true, Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 },
-	}).Sealer()
-	raw := filepath.Join(b.TempDir(), "raw")
-	out, err := openExports(Files{Raw: raw}, "", extents{})
-	for traffic := s.Traffic(1); err == nil && s.State.Height() <= blocks+1; s.Seal(traffic.Transfers(bundles, each)...) {
-		err, s.Blocks = out.block(s.Blocks[0], 0), nil
+	for _, protocol := range []ledger.Protocol{ledger.Protocol3, ledger.Protocol4} {
+		b.Run(fmt.Sprint("protocol", int(protocol)), func(b *testing.B) {
+			n := testnet.New(testnet.Shape{
+				Protocol: protocol, Committees: 32, Size: 30, Operators: 60, Regions: 4, Processors: 60, Accounts: 2_500_000,
+				EpochRounds: 120, BLS: true, Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 },
+			})
+			raw := filepath.Join(cmp.Or(*benchFolder, b.TempDir()), fmt.Sprintf("%d-%d.raw", protocol, *benchBlocks))
+			if _, err := os.Stat(raw); err != nil {
+				writeBenchLog(b, n.Sealer(), raw)
+			}
+			transfers := *benchBlocks * benchBundles * benchEach
+			debug.FreeOSMemory()
+			for b.Loop() {
+				file, err := OpenFile(raw)
+				if err != nil {
+					b.Fatal(err)
+				}
+				if r := run(b, Options{Genesis: n.Genesis, Trust: n.Trust(), Sources: []Source{file}}); r.Posted != transfers || file.Close() != nil {
+					b.Fatalf("got %+v", r)
+				}
+			}
+			b.ReportMetric(float64(b.N)*float64(transfers)/b.Elapsed().Seconds(), "transfers/s")
+		})
 	}
-	if err != nil || out.close() != nil {
-		b.Fatal(err)
-	}
-	genesis := s.Network.Genesis
-	runtime.GC()
-	for b.Loop() {
-		file, err := OpenFile(raw)
-		if err != nil {
-			b.Fatal(err)
-		}
-		if r := run(b, Options{Genesis: genesis, Sources: []Source{file}}); r.Posted != blocks*bundles*each || file.Close() != nil {
-			b.Fatalf("got %+v", r)
-		}
-	}
-	b.ReportMetric(float64(b.N)*blocks*bundles*each/b.Elapsed().Seconds(), "transfers/s")
 }
 
-// BenchmarkKeyLog finds the one repeat among 100 million keys. It writes 2.6 GB.
-func BenchmarkKeyLog(b *testing.B) {
-	const count = 100_000_000
-	for b.Loop() {
-		k, err := openKeyLog(b.TempDir(), nil, newKeySalt())
-		if err != nil {
-			b.Fatal(err)
+func writeBenchLog(b *testing.B, s *testnet.Sealer, raw string) {
+	var records [2][]byte
+	for traffic := s.Traffic(1); s.State.Height() <= *benchBlocks+1; s.Seal(traffic.Transfers(benchBundles, benchEach)...) {
+		for i, part := range []canon.Func{s.Blocks[0].CodeCanonical, s.Blocks[0].CodeVotes} {
+			data := canon.Encode(part)
+			records[i] = append(binary.BigEndian.AppendUint32(records[i], uint32(len(data))), data...)
 		}
-		for position := range uint64(count + 1) {
-			k.add(0, ledger.KeyOf(position%count), position)
-		}
-		if got := repeatsIn(b, k); len(got) != 1 || got[0] != count {
-			b.Fatal("missed the repeat")
-		}
+		s.Blocks = nil
 	}
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.Sys>>20), "peak-MiB")
-	b.ReportMetric(float64(b.N)*count/b.Elapsed().Seconds(), "keys/s")
+	if err := errors.Join(os.WriteFile(SealsOf(raw), records[1], 0o600), os.WriteFile(raw, records[0], 0o600)); err != nil {
+		b.Fatal(err)
+	}
+}
+
+// BenchmarkKeyLog checks keys as a follower does at 50,000 entries a second, and reports the processor's time for each key
+// as the log grows to 192 million. It needs 6 GB of disk.
+func BenchmarkKeyLog(b *testing.B) {
+	for _, form := range []string{"dated", "random"} {
+		b.Run(form, func(b *testing.B) {
+			k, uses, position := newKeyLog(b, b.TempDir(), nil), make([]use, 1_500_000), uint64(0)
+			var first use
+			for _, until := range []uint64{3e6, 12e6, 48e6, 192e6} {
+				began, from := processorTime(b), position
+				for position < until {
+					for i := range uses {
+						position++
+						if uses[i] = (use{rand.Uint64(), rand.Uint64(), position, ledger.ProcessorID(i % 60)}); form == "dated" {
+							uses[i].high = (position/50+uses[i].high%500)<<16 | uses[i].high>>48
+						}
+					}
+					if first = cmp.Or(first, uses[0]); repeatsAfter(b, k, uses...) != nil {
+						b.Fatal("a false repeat")
+					}
+				}
+				b.ReportMetric(float64(processorTime(b)-began)/float64(position-from), fmt.Sprintf("ns/key-to-%03dM", until/1e6))
+			}
+			if first.position = position + 1; len(repeatsAfter(b, k, first)) != 1 {
+				b.Fatal("missed the repeat")
+			}
+		})
+	}
+}
+
+func processorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -72,7 +72,7 @@ func stateWith(name string) (state string, found bool) {
 	for _, state := range []string{dir, filepath.Join(dir, "..")} {
 		_, noLock := os.Stat(lockIn(state))
 		_, noKeys := os.Stat(keysIn(state))
-		if noLock == nil && noKeys == nil && slices.ContainsFunc(filesOf(state), func(own string) bool { return p.is(placeOf(own)) }) {
+		if noLock == nil && noKeys == nil && slices.ContainsFunc(filesOf(state, name), func(own string) bool { return p.is(placeOf(own)) }) {
 			return state, true
 		}
 	}
@@ -94,17 +94,22 @@ func (o *Options) written() (names []string) {
 		names = append(names, draft)
 	}
 	if o.State != "" {
-		names = append(append(names, o.State), filesOf(o.State)...)
+		names = append(append(names, o.State), filesOf(o.State, slices.Concat(names, o.Spare)...)...)
 	}
 	return names
 }
 
-// filesOf names all that an audit keeps in its folder.
-func filesOf(state string) []string {
+// filesOf names all that an audit keeps in its folder. Its keys take ever new names, so beside those that they have, it
+// gives any that they may come to share with some other files.
+func filesOf(state string, others ...string) []string {
 	anchor := filepath.Join(state, anchorFile)
 	names := []string{anchor, anchor + ".new", lockIn(state), progressIn(state), nextProgressIn(state), sentIn(state), tornIn(state), keysIn(state)}
-	for i := range keyShards {
-		names = append(names, shardIn(keysIn(state), i))
+	names = append(names, keyFilesIn(keysIn(state))...)
+	for _, other := range others {
+		base := filepath.Base(resolve(other, maxLinks))
+		if name := filepath.Join(keysIn(state), base); keyFileName.MatchString(base) && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
 	}
 	return names
 }

@@ -16,7 +16,7 @@ func (a *auditor) record(b *proof.Block, before *ledger.Books) error {
 		last, a.beyond, a.before = *a.Until, b, before
 	}
 	netted := a.net.observe(&b.Header, a.report.Position, last)
-	a.debits = a.debits[:0]
+	a.debits, a.uses = a.debits[:0], a.uses[:0]
 	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 		if l.Position <= last {
 			a.count(l, netted)
@@ -28,7 +28,7 @@ func (a *auditor) record(b *proof.Block, before *ledger.Books) error {
 	if last > a.report.Position {
 		a.report.Position, a.report.LogHash = last, LogHash(a.state.HeadHash(), last)
 	}
-	if err := errors.Join(a.exports.block(b, a.report.Position), a.keys.err); err != nil {
+	if err := errors.Join(a.exports.block(b, a.report.Position), a.keys.add(a.keys.salt.deal(a.uses))); err != nil {
 		return fmt.Errorf("%w: %w", errOutput, err)
 	}
 	return nil
@@ -38,7 +38,7 @@ var errOutput = errors.New("cannot write")
 
 func (a *auditor) count(l *ledger.Logged, netted bool) {
 	if l.Kind != ledger.Generation && l.Kind != ledger.Lapse {
-		a.keys.add(l.Processor, l.Key, l.Position)
+		a.uses = append(a.uses, useOf(l.Processor, l.Key, l.Position))
 	}
 	if l.From.Processor == ledger.Authority || l.To.Processor == ledger.Authority {
 		a.authorityNamed = true

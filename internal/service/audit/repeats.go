@@ -56,12 +56,18 @@ func addRepeat(all []Repeats, p ledger.ProcessorID, repeat Repeat) []Repeats {
 	return all
 }
 
+func cloneRepeats(all []Repeats) []Repeats {
+	all = slices.Clone(all)
+	for i := range all {
+		all[i].Listed = slices.Clone(all[i].Listed)
+	}
+	return all
+}
+
 // checkKeys adds to the report the repeats among the keys that have come since it was last called.
 func (a *auditor) checkKeys() error {
-	found := false
-	err := a.keys.check(func(p ledger.ProcessorID, repeat Repeat) {
-		a.report.Repeats, found = addRepeat(a.report.Repeats, p, repeat), true
-	})
+	all, found, err := a.keys.check()
+	a.report.Repeats = all
 	if found && a.Repeated != nil {
 		a.Repeated(a.repeatError())
 	}

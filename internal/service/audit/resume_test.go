@@ -115,7 +115,7 @@ func TestProgressOfALaterVersionIsRefusedAndLeftAlone(t *testing.T) {
 	o.State, o.Files = "saved", filesIn(".")
 	run(t, o)
 	saved := read(t, progressIn(o.State))
-	body := strings.Replace(saved[:len(saved)-sha256.Size], `"Version":1,`, `"Version":9,`, 1)
+	body := strings.Replace(saved[:len(saved)-sha256.Size], `"Version":2,`, `"Version":9,`, 1)
 	sum := sha256.Sum256([]byte(body))
 	write(t, progressIn(o.State), body+string(sum[:]))
 	before := filesHere(t)
