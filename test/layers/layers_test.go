@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
 	{"internal/lab/testdisk", "internal/lab/published", "internal/runtime/hsm", "internal/runtime/escape"},
-	{"internal/runtime/anchors", "internal/runtime/certificate", "internal/runtime/dial", "internal/runtime/logsink"},
+	{"internal/runtime/anchors", "internal/runtime/certificate", "internal/runtime/dial", "internal/runtime/logsink", "internal/runtime/regulars"},
 	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/disk", "internal/runtime/format", "internal/runtime/release", "internal/lab/harm", "internal/lab/expected"},
 	// From here down, all but keys is pure.
 	{"internal/protocol/catchup", "internal/protocol/writer"},
@@ -71,6 +71,7 @@ var pureImports = map[string][]string{
 	"time":                   {"Time", "Duration", "Unix", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
 	"github.com/google/uuid": {"Parse", "UUID"},
 
+	"github.com/klauspost/cpuid/v2":    nil,                                                           // to choose among kernels that give the same hashes
 	"github.com/klauspost/reedsolomon": {"New", "Encoder", "WithMaxGoroutines", "WithInversionCache"}, // with one goroutine
 }
 
