@@ -87,6 +87,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [The TypeScript package](typescript.md): generated types, retries of the same bytes, and a verifier that shares no code.
 - [Receipts only for their parties](receipts-for-parties.md): a validator proves a refusal with the asker's own update.
 - [A receipt shows one entry](one-entry-receipts.md): salted leaves, from which payers and payees cut their own receipts.
+- [A header states its pace](pace-in-the-header.md): pacing and the speed of checkpoints are no longer formats.
 - [Exports that outlast a kill](whole-exports.md): a pipe gets only whole records, and balances are renamed into place.
 - [Users' text stays text](text-stays-text.md): outputs escape it, only NUL is refused, and a trace drops no row.
 - [The audit: speed, repeated keys, and where a log ends](audit.md): signatures are checked ahead, and keys are kept on disk.

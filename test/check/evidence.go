@@ -252,18 +252,22 @@ func (e *evidence) readBlocks(path string) error {
 			return err
 		}
 		size, hailedSize := binary.BigEndian.Uint32(start[:]), binary.BigEndian.Uint32(start[4+hailedAt:])
-		if uint64(hailedSize)+hailedAt+4 > uint64(size) {
+		var afterHailed uint32
+		if version := start[4]; version >= 4 {
+			afterHailed = 11
+		}
+		if uint64(hailedSize)+hailedAt+4+uint64(afterHailed) > uint64(size) {
 			return fmt.Errorf("%s: the header of block %d is longer than the block", path, len(e.blocks)+1)
 		}
-		hailed := make([]byte, hailedSize)
-		if _, err := io.ReadFull(in, hailed); err != nil {
+		rest := make([]byte, hailedSize+afterHailed)
+		if _, err := io.ReadFull(in, rest); err != nil {
 			return err
 		}
-		header := append(start[4:], hailed...)
+		header := append(start[4:], rest...)
 		e.blocks = append(e.blocks, block{
 			position: binary.BigEndian.Uint64(header[positionAt:]), time: int64(binary.BigEndian.Uint64(header[timeAt:])),
 			hash: tagged("header", header), previous: [32]byte(header[previousAt:]),
-			version: header[0], height: binary.BigEndian.Uint64(header[heightAt:]), hailed: len(hailed),
+			version: header[0], height: binary.BigEndian.Uint64(header[heightAt:]), hailed: int(hailedSize),
 		})
 		body := make([]byte, int(size)-len(header))
 		if _, err := io.ReadFull(in, body); err != nil {

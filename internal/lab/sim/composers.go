@@ -91,7 +91,7 @@ func (m *machine) recompose(change func(*forgery) bool) {
 			f := &forgery{
 				world: m.w, view: d.View, header: d.Header, closings: slices.Clone(d.Closings), shown: slices.Clone(d.Prepared),
 			}
-			instead[original] = d
+			f.header.Pace, instead[original] = proof.Pace{}, d // execution chooses the pace that suits the lie
 			if d.Header.Height == m.w.referee.height()+1 && m.signedDraft(d) && change(f) {
 				instead[original] = c.issue(m, f, d)
 			}

@@ -158,6 +158,10 @@ func (a *author) completeDraft(d *wire.Draft) bool {
 		held = held && (batches[i] != nil || !closing.HasBatch())
 	}
 	if held {
+		h.Pace = proof.Pace{} // execution chooses the one that suits the other lies
+		if slices.ContainsFunc(a.Edits, func(e Edit) bool { return strings.HasPrefix(e.Field, "Header.Pace") }) {
+			h.Pace = written.Pace
+		}
 		if block, err := state.Execute(*h, d.Closings, batches); err == nil {
 			*h = block.Header
 		}

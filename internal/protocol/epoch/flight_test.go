@@ -18,13 +18,16 @@ type timetable struct {
 	params ledger.Params
 	height uint64
 	now    time.Time
+	// choose gives each header its pace, under protocol 4.
+	choose func(*proof.Header) proof.Pace
 }
 
-func newTimetable() *timetable {
-	roster := testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
+func newTimetable(protocol ledger.Protocol) *timetable {
+	roster := testnet.New(testnet.Shape{Protocol: protocol, Edit: func(g *ledger.Genesis) {
 		g.Params.Round, g.Params.Window, g.Params.EpochRounds = 50*time.Millisecond, 48, 1<<16
 	}}).Roster
 	t := &timetable{State: epoch.New(roster), roster: roster, params: roster.Genesis.Params, now: testnet.Start}
+	t.choose = func(h *proof.Header) proof.Pace { return epoch.Tuned(t.params).Pace(t.State, h) }
 	t.seal(0, 0)
 	return t
 }
@@ -33,50 +36,60 @@ func newTimetable() *timetable {
 func (t *timetable) seal(after time.Duration, rounds uint64) {
 	t.now, t.height = t.now.Add(after), t.height+1
 	last := min(t.Round+rounds, t.Gate(t.Round), t.RoundAt(t.params, t.now))
-	t.State = t.After(t.roster, &proof.Header{Height: t.height, Round: last, Time: t.now.UnixNano(), Proposer: t.SealLeader}, nil)
+	h := &proof.Header{Version: t.roster.Protocol, Height: t.height, Round: last, Time: t.now.UnixNano(), Proposer: t.SealLeader}
+	if h.Version >= ledger.Protocol4 {
+		h.Pace = t.choose(h)
+	}
+	t.State = t.After(t.roster, h, nil)
 }
 
 func TestTheScheduleOfAFleetThatKeepsUpNeverChanges(t *testing.T) {
-	table, random := newTimetable(), rand.New(rand.NewPCG(1, 2))
-	first := table.Schedule
-	for range 1000 {
-		table.seal(time.Duration(1+random.IntN(900))*time.Millisecond, 100)
-		if !table.Same(&first) {
-			t.Fatalf("at height %d the flight is %d, and the timetable has slipped by %d ns", table.height, table.Flight, table.Origin-first.Origin)
+	testnet.UnderEachProtocol(t, func(t *testing.T, protocol ledger.Protocol) {
+		table, random := newTimetable(protocol), rand.New(rand.NewPCG(1, 2))
+		first := table.Schedule
+		for range 1000 {
+			table.seal(time.Duration(1+random.IntN(900))*time.Millisecond, 100)
+			if !table.Same(&first) {
+				t.Fatalf("at height %d the flight is %d, and the timetable has slipped by %d ns", table.height, table.Flight, table.Origin-first.Origin)
+			}
 		}
-	}
+	})
 }
 
 func TestTheFlightIsWhatTheFleetHasLatelySealed(t *testing.T) {
-	for _, roundsPerSecond := range []uint64{2, 6, 10} {
-		table := newTimetable()
-		for range 100 {
-			table.seal(500*time.Millisecond, roundsPerSecond/2)
-		}
-		if flight := uint64(table.Flight); flight > roundsPerSecond+2 || flight < roundsPerSecond/2+1 {
-			t.Errorf("at %d rounds a second, the flight is %d", roundsPerSecond, flight)
-		}
-		if late := table.now.Sub(table.Due(table.params, table.Gate(table.Round))); late > 0 {
-			t.Errorf("at %d rounds a second, the last round to open is %v overdue already", roundsPerSecond, late)
-		}
-		began := table.now
-		for uint64(table.Flight) < epoch.MostFlight(table.params) {
-			if table.seal(150*time.Millisecond, 100); table.now.Sub(began) > 3*time.Second {
-				t.Fatalf("3 s after %d rounds a second, the flight is still %d", roundsPerSecond, table.Flight)
+	testnet.UnderEachProtocol(t, func(t *testing.T, protocol ledger.Protocol) {
+		for _, roundsPerSecond := range []uint64{2, 6, 10} {
+			table := newTimetable(protocol)
+			for range 100 {
+				table.seal(500*time.Millisecond, roundsPerSecond/2)
+			}
+			if flight := uint64(table.Flight); flight > roundsPerSecond+2 || flight < roundsPerSecond/2+1 {
+				t.Errorf("at %d rounds a second, the flight is %d", roundsPerSecond, flight)
+			}
+			if late := table.now.Sub(table.Due(table.params, table.Gate(table.Round))); late > 0 {
+				t.Errorf("at %d rounds a second, the last round to open is %v overdue already", roundsPerSecond, late)
+			}
+			began := table.now
+			for uint64(table.Flight) < epoch.MostFlight(table.params) {
+				if table.seal(150*time.Millisecond, 100); table.now.Sub(began) > 3*time.Second {
+					t.Fatalf("3 s after %d rounds a second, the flight is still %d", roundsPerSecond, table.Flight)
+				}
 			}
 		}
-	}
+	})
 }
 
 // A leader that has filled a slot must be able to count on its being closed, and a writer on a round's not coming sooner.
 func TestNoHeaderClosesTheGateOrAdvancesTheTimetable(t *testing.T) {
-	table, random := newTimetable(), rand.New(rand.NewPCG(3, 4))
-	for range 20000 {
-		before := table.State
-		table.seal(1<<random.IntN(42), uint64(random.IntN(1<<random.IntN(6))))
-		if table.Gate(table.Round) < before.Gate(before.Round) || table.Origin < before.Origin || table.Flight < 2 ||
-			uint64(table.Flight) > epoch.MostFlight(table.params) || table.Gate(table.Round) > table.Horizon(table.params) {
-			t.Fatalf("round %d with a flight of %d follows round %d with %d", table.Round, table.Flight, before.Round, before.Flight)
+	testnet.UnderEachProtocol(t, func(t *testing.T, protocol ledger.Protocol) {
+		table, random := newTimetable(protocol), rand.New(rand.NewPCG(3, 4))
+		for range 20000 {
+			before := table.State
+			table.seal(1<<random.IntN(42), uint64(random.IntN(1<<random.IntN(6))))
+			if table.Gate(table.Round) < before.Gate(before.Round) || table.Origin < before.Origin || table.Flight < 2 ||
+				uint64(table.Flight) > epoch.MostFlight(table.params) || table.Gate(table.Round) > table.Horizon(table.params) {
+				t.Fatalf("round %d with a flight of %d follows round %d with %d", table.Round, table.Flight, before.Round, before.Flight)
+			}
 		}
-	}
+	})
 }
