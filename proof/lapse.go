@@ -20,6 +20,11 @@ func (l *Lapse) Code(c *canon.Codec) {
 	l.Path.Code(c)
 }
 
+// position is the lapse's, since lapses take the last positions under their header.
+func (l *Lapse) position(h *Header) uint64 {
+	return h.Position - uint64(l.Path.Leaves) + uint64(l.Path.Index) + 1
+}
+
 func lapseLeaf(hold *ledger.Hold) canon.Hash { return canon.SumOf("lapse", hold) }
 
 func lapseTree(lapses []ledger.Hold) canon.Tree {
@@ -41,7 +46,7 @@ func (b *Block) lapseReceipt(i int, position uint64, history []*ledger.Amendment
 
 func (r *Receipt) deriveLapse() error {
 	lapse, h := r.Proof.Lapse, &r.Proof.Header
-	if r.Position != h.Position-uint64(lapse.Path.Leaves)+uint64(lapse.Path.Index)+1 {
+	if r.Position != lapse.position(h) {
 		return invalid("the lapse is not at position %d", r.Position)
 	}
 	r.Entry, r.Outcome = ledger.Entry{Kind: ledger.Lapse, Resolves: lapse.Hold.Position}, ledger.Lapsed

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -15,12 +17,14 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
 	maxRequests    = 512                  // in flight to one gateway
 	requestSpacing = 5 * time.Millisecond // between requests that are not full
 	requestTimeout = 30 * time.Second     // a paused gateway never answers
+	maxPositions   = 1024                 // in a request for receipts
 	retryPause     = 100 * time.Millisecond
 
 	unknownCommittee = math.MaxUint8 // a gateway does not say which one ordered a transfer
@@ -32,6 +36,7 @@ type gatewaySender struct {
 	ctx      context.Context
 	caller   api.Caller
 	warnings io.Writer
+	picker   picker // without an outsider, no receipts are asked for
 
 	lastSent time.Time
 	inFlight atomic.Int32
@@ -62,20 +67,48 @@ func (s *gatewaySender) Submit(entries []ledger.Entry, answer func(int, client.R
 			transfers[i].HoldUntil = time.Unix(0, e.HoldUntil).UTC()
 		}
 	}
-	s.lastSent = time.Now()
+	request := gatewayRequest{answer: answer, sample: s.picker.due(entries)}
+	if s.lastSent = time.Now(); request.sample != nil {
+		s.picker.taken()
+	}
 	s.inFlight.Add(1)
 	go func() {
 		defer s.inFlight.Add(-1)
-		s.deliver(transfers, indexes, answer)
+		s.deliver(transfers, indexes, request)
 	}()
 	return nil
 }
 
-func (s *gatewaySender) deliver(transfers []api.Transfer, indexes []int, answer func(int, client.Result)) {
+// gatewayRequest is what stays the same when a submission is repeated or split.
+type gatewayRequest struct {
+	answer func(int, client.Result)
+	sample *ledger.Entry // the first, if its receipt is to be verified
+}
+
+// transfer counts a committed result as wrong if it lacks a receipt that was asked for.
+func (s *gatewaySender) transfer(transfers []api.Transfer) (api.Results, error) {
+	if s.picker.outsider == nil {
+		return s.caller.TransferWith(s.ctx, "", transfers...)
+	}
+	answer, err := s.caller.TransferWith(s.ctx, api.Shared, transfers...)
+	answer.Shared = cmp.Or(answer.Shared, new(proof.Shared))
+	proved := newPositions()
+	for _, position := range answer.Shared.Positions() {
+		proved.add(position)
+	}
+	for i := range answer.Results {
+		if r := &answer.Results[i]; !proved.Has(r.Position) {
+			r.Position = 0
+		}
+	}
+	return answer, err
+}
+
+func (s *gatewaySender) deliver(transfers []api.Transfer, indexes []int, request gatewayRequest) {
 	for len(transfers) > 0 && s.ctx.Err() == nil {
-		results, err := s.caller.Transfer(s.ctx, transfers...)
+		answer, err := s.transfer(transfers)
 		if problem := new(api.Problem); errors.As(err, &problem) && problem.Status < 500 && !problem.Passing() {
-			s.refused(problem, transfers, indexes, answer)
+			s.refused(problem, transfers, indexes, request)
 			return
 		} else if err != nil {
 			s.resting.Add(1)
@@ -84,12 +117,16 @@ func (s *gatewaySender) deliver(transfers []api.Transfer, indexes []int, answer 
 			continue
 		}
 		pending := 0
-		for i, r := range results {
-			if r.Status == api.Pending {
+		for i, r := range answer.Results {
+			switch {
+			case r.Status == api.Pending:
 				transfers[pending], indexes[pending] = transfers[i], indexes[i]
 				pending++
-			} else {
-				answer(indexes[i], convert(r))
+			case r.Status == api.Committed && indexes[i] == 0 && request.sample != nil:
+				result := convert(r)
+				go func() { request.answer(0, s.picker.confirm(answer.Shared, request.sample, result)) }()
+			default:
+				request.answer(indexes[i], convert(r))
 			}
 		}
 		transfers, indexes = transfers[:pending], indexes[:pending]
@@ -97,16 +134,33 @@ func (s *gatewaySender) deliver(transfers []api.Transfer, indexes []int, answer 
 }
 
 // refused sends each half of a request again by itself, so that only the transfers at fault are lost.
-func (s *gatewaySender) refused(problem *api.Problem, transfers []api.Transfer, indexes []int, answer func(int, client.Result)) {
+func (s *gatewaySender) refused(problem *api.Problem, transfers []api.Transfer, indexes []int, request gatewayRequest) {
 	if half := len(transfers) / 2; half > 0 {
-		s.deliver(transfers[:half], indexes[:half], answer)
-		s.deliver(transfers[half:], indexes[half:], answer)
+		s.deliver(transfers[:half], indexes[:half], request)
+		s.deliver(transfers[half:], indexes[half:], request)
 		return
 	}
 	if !s.warned.Swap(true) {
 		fmt.Fprintf(s.warnings, "%s refused transfer %v: %v\n", s.caller.URL, transfers[0].Key, problem)
 	}
-	answer(indexes[0], client.Result{Key: transfers[0].Key, Status: client.Pending})
+	request.answer(indexes[0], client.Result{Key: transfers[0].Key, Status: client.Pending})
+}
+
+// receiptsAt is a receiptSource.
+func (s *gatewaySender) receiptsAt(ctx context.Context, positions []uint64) (*proof.Shared, error) {
+	all := new(proof.Shared)
+	for some := range slices.Chunk(positions, maxPositions) {
+		path := []byte("/v1/receipts?receipts=shared&positions=")
+		for _, position := range some {
+			path = append(strconv.AppendUint(path, position, 10), ',')
+		}
+		var answer api.Results
+		if err := s.caller.Get(ctx, string(path[:len(path)-1]), &answer); err != nil || answer.Shared == nil {
+			return nil, cmp.Or(err, errors.New("the gateway gave no receipts"))
+		}
+		all.Blocks = append(all.Blocks, answer.Shared.Blocks...)
+	}
+	return all, nil
 }
 
 // accept sends acceptances of holds, and reports whether all have their answers.

@@ -31,9 +31,13 @@ type Target struct {
 	// Holds, if it is set before that, makes each sender accept the holds that are payable to its processor, and
 	// answer for a hold only once that has been accepted.
 	Holds bool
+	// Portable, likewise, makes each sender answer only once it has the transfer's receipt, and verifies a sample of those.
+	Portable bool
 
-	fleet   []devnet.Validator
-	clients []*client.Client
+	outsider *outsider // nil unless Portable is set
+	fleet    []devnet.Validator
+	clients  []*client.Client
+	gateway  *api.Caller // any one
 }
 
 // OpenTarget reads the network in a folder.
@@ -66,6 +70,7 @@ func (s *Share) UnmarshalText(text []byte) error {
 func (t *Target) UseLibrary(ctx context.Context, share Share, indexDir string, warnings io.Writer) error {
 	t.Senders = make([]Sender, len(t.Genesis.Processors))
 	logger := slog.New(slog.NewTextHandler(warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	t.bringOutsider(warnings)
 	anchor := t.Dir.Trust(t.Genesis).Anchor()
 	for _, p := range load.Share(len(t.Senders), share.Host, share.Hosts) {
 		key, err := config.LoadLongTermKey(t.Dir.ProcessorKey(p), config.Processor)
@@ -93,8 +98,13 @@ func (t *Target) UseLibrary(ctx context.Context, share Share, indexDir string, w
 			return err
 		}
 		t.Senders[p], t.clients = c, append(t.clients, c)
+		if t.Portable {
+			prover := startProver(ctx, t.outsider, receiptsFrom(c))
+			t.Senders[p] = &portableSender{Sender: c, prover: prover, picker: picker{outsider: t.outsider}}
+			holds.proveWith(prover)
+		}
 		if t.Holds {
-			holds.Sender, t.Senders[p] = c, holds
+			holds.Sender, t.Senders[p] = t.Senders[p], holds
 			holds.accept = func(ctx context.Context, entries []ledger.Entry) bool {
 				_, err := c.Commit(ctx, entries...)
 				return err == nil || errors.Is(err, client.ErrClosed)
@@ -129,9 +139,10 @@ func (t *Target) UseGateways(ctx context.Context, share Share, warnings io.Write
 		return fmt.Errorf("every processor must accept holds, but only %d have a gateway", len(manifest.Gateways))
 	}
 	t.Senders = make([]Sender, len(manifest.Gateways))
+	t.bringOutsider(warnings)
 	for _, p := range load.Share(len(t.Senders), share.Host, share.Hosts) {
 		sender := newGatewaySender(ctx, manifest.Gateways[p].URL, manifest.Gateways[p].Token, warnings)
-		t.Senders[p] = sender
+		t.Senders[p], sender.picker.outsider = sender, t.outsider
 		if !t.Holds {
 			continue
 		}
@@ -140,11 +151,28 @@ func (t *Target) UseGateways(ctx context.Context, share Share, warnings io.Write
 			return err
 		}
 		holds := newHoldSender(p)
-		holds.Sender, holds.accept, t.Senders[p] = sender, sender.accept, holds
+		holds.Sender, holds.accept, t.Senders[p], t.gateway = sender, sender.accept, holds, &sender.caller
+		if t.Portable {
+			holds.proveWith(startProver(ctx, t.outsider, sender.receiptsAt))
+		}
 		go holds.run(ctx)
 		go sender.follow(status.EventPosition, holds.see)
 	}
 	return nil
+}
+
+func (t *Target) bringOutsider(warnings io.Writer) {
+	if t.Portable {
+		t.outsider = &outsider{trust: t.Dir.Trust(t.Genesis), warnings: warnings}
+	}
+}
+
+// Verified returns how many receipts have been verified offline.
+func (t *Target) Verified() uint64 {
+	if t.outsider == nil {
+		return 0
+	}
+	return t.outsider.verified.Load()
 }
 
 // Generate returns the senders' part of a profile.

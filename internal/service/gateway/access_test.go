@@ -56,6 +56,8 @@ func testScopes(t *testing.T, n network) {
 	}
 	refused(t, callers["read"], "GET", "/debug/pprof/heap", nil, api.MissingScope, "Authorization")
 	refused(t, callers["read"], "GET", "/v1/accounts/1:60/proof", nil, api.MissingScope, "Authorization") // it would depose a writer
+	withReceipt := strings.NewReader(`{"transfers": [{"key": "612", "from": "1:60", "to": "1:61", "amount": "1"}]}`)
+	refused(t, callers["pay"], "POST", "/v1/transfers?receipts=shared", withReceipt, api.MissingScope, "Authorization")
 	paid := pay(t, callers["pay"], transfer(610, "1:60", "1:61", 1))[0]
 
 	// A stream that is open when its token is revoked shows nothing more.

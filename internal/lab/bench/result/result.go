@@ -44,6 +44,9 @@ type Result struct {
 	Wrong    uint64                    `json:"wrong"`
 	Problems []string                  `json:"problems,omitempty"` // the first few, in words
 	Audited  bool                      `json:"audited"`
+	// Portable says that every wait ended with a receipt for a third party, and Verified how many of those were checked offline.
+	Portable bool   `json:"portable,omitzero"`
+	Verified uint64 `json:"verified_offline,omitzero"`
 }
 
 // Processor is what one processor saw.
@@ -178,6 +181,7 @@ func (r *Result) mergeTotals(part *Result) {
 	}
 	r.Duration, r.LastAnswer = max(r.Duration, part.Duration), max(r.LastAnswer, part.LastAnswer)
 	r.Wrong, r.Audited, r.Lateness = r.Wrong+part.Wrong, r.Audited && part.Audited, max(r.Lateness, part.Lateness)
+	r.Portable, r.Verified = r.Portable && part.Portable, r.Verified+part.Verified
 	for outcome, count := range part.Outcomes {
 		r.CountOutcome(outcome, count)
 	}

@@ -85,6 +85,8 @@ type Summary struct {
 	Epochs   uint64                    `json:"epochs"` // that the span touched: one more than the changes
 	Outcomes map[ledger.Outcome]uint64 `json:"outcomes"`
 	Audited  bool                      `json:"audited"`
+	Portable bool                      `json:"portable"`
+	Verified uint64                    `json:"verified_offline"` // receipts, in the whole run
 	Problems []string                  `json:"problems,omitempty"`
 	Cost     *Cost                     `json:"validator_cost,omitempty"`
 }
@@ -124,7 +126,7 @@ func (r *Result) Summarize(span Span) *Summary {
 	s.P999, s.Max = all.Quantile(0.999, s.Offered), all.Quantile(1, s.Offered)
 	r.summarizeRates(s, span)
 	r.summarizeCommittees(s, span)
-	s.Epochs, s.Lateness = r.epochs(span), millis(r.Lateness)
+	s.Epochs, s.Lateness, s.Portable, s.Verified = r.epochs(span), millis(r.Lateness), r.Portable, r.Verified
 	return s
 }
 
@@ -220,6 +222,9 @@ func (s *Summary) Lines() [][2]string {
 		{"epochs", fmt.Sprint(s.Epochs)},
 		{"answers", fmt.Sprintf("%d missing, %d wrong; %s", s.Unanswered, s.Wrong, audit)},
 	}...)
+	if s.Portable {
+		lines = append(lines, [2]string{"receipts", fmt.Sprintf("one for each transfer; %d verified offline", s.Verified)})
+	}
 	if s.Cost != nil {
 		lines = append(lines, [2]string{"a validator", s.Cost.String()})
 	}

@@ -144,14 +144,24 @@ func (c *Caller) Receive(ctx context.Context, after uint64, wait time.Duration) 
 
 // Transfer submits transfers, and waits for as long as the gateway does by default.
 func (c *Caller) Transfer(ctx context.Context, transfers ...Transfer) ([]Result, error) {
+	answer, err := c.TransferWith(ctx, "", transfers...)
+	return answer.Results, err
+}
+
+// TransferWith is Transfer with receipts in some form, unless that is empty. It does not verify them.
+func (c *Caller) TransferWith(ctx context.Context, receipts ReceiptForm, transfers ...Transfer) (Results, error) {
+	path := "/v1/transfers"
+	if receipts != "" {
+		path += "?receipts=" + string(receipts)
+	}
 	var answer Results
-	if err := c.Post(ctx, "/v1/transfers", Transfers{transfers}, &answer); err != nil {
-		return nil, err
+	if err := c.Post(ctx, path, Transfers{transfers}, &answer); err != nil {
+		return Results{}, err
 	}
 	if len(answer.Results) != len(transfers) {
-		return nil, fmt.Errorf("the gateway gave %d results for %d transfers", len(answer.Results), len(transfers))
+		return Results{}, fmt.Errorf("the gateway gave %d results for %d transfers", len(answer.Results), len(transfers))
 	}
-	return answer.Results, nil
+	return answer, nil
 }
 
 // Events calls visit for each event after a position, until visit returns false. It resumes by itself, at each gateway

@@ -8,6 +8,15 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
+// ReceiptForm is how an answer gives its receipts.
+type ReceiptForm string
+
+// The forms.
+const (
+	Each   ReceiptForm = "each"   // a whole receipt in each committed result
+	Shared ReceiptForm = "shared" // one proof.Shared for them all
+)
+
 // Receipt describes the JSON of a proof.Receipt, for the OpenAPI document.
 type Receipt struct {
 	Version  int       `json:"version" doc:"Of the log's format."`
@@ -48,4 +57,22 @@ type Hold struct {
 	To        ledger.Account `json:"to"`
 	Amount    int64          `json:"amount,string"`
 	HoldUntil time.Time      `json:"hold_until"`
+}
+
+// ResultOf returns the result that a receipt proves.
+func ResultOf(r *proof.Receipt) Result {
+	return Result{Key: r.Entry.Key, Status: Committed, Position: r.Position, Outcome: r.Outcome.String(), Time: time.Unix(0, r.Time).UTC()}
+}
+
+// Fits reports whether a result says what a receipt does. No receipt shows the index of an account that was opened.
+func (r *Result) Fits(receipt *proof.Receipt) bool {
+	said, given := *r, r.Key
+	if r.KeyAsGiven != "" && given.UnmarshalText([]byte(r.KeyAsGiven)) != nil {
+		return false
+	}
+	if receipt.Entry.Kind == ledger.Open {
+		said.Account = nil
+	}
+	said.KeyAsGiven, said.Receipt, said.Time = "", nil, r.Time.UTC()
+	return given == r.Key && said == ResultOf(receipt)
 }

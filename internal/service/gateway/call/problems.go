@@ -26,6 +26,9 @@ func Refuse(w http.ResponseWriter, p *api.Problem) {
 
 // WriteJSON writes a value and a line break.
 func WriteJSON(w io.Writer, value any) error {
+	if results, ok := value.(*Results); ok {
+		return results.write(w)
+	}
 	text, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true)) // a problem may quote the request
 	if err == nil {
 		_, _ = w.Write(append(text, '\n')) // if the caller has gone, there is nobody to tell

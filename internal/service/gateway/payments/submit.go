@@ -15,12 +15,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
+// Submission is the input of a call that submits entries.
+type Submission struct {
+	call.Upload
+	Receipts api.ReceiptForm `query:"receipts" enum:"each,shared" doc:"each gives every committed result its receipt, and shared gives them together, with common evidence once. It needs the scope read too. A result whose receipt is not in hand when the wait ends is pending."`
+}
+
 // Submitter returns the handler that takes a form.
-func (s *Service) Submitter(f *forms.Form) func(context.Context, *call.Upload) (*call.Answer[api.Results], error) {
-	return func(ctx context.Context, in *call.Upload) (*call.Answer[api.Results], error) {
-		drafts, p := admission.Receive(ctx, in, func(body io.Reader) ([]forms.Draft, *api.Problem) {
+func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*call.Answer[*call.Results], error) {
+	return func(ctx context.Context, in *Submission) (*call.Answer[*call.Results], error) {
+		drafts, p := admission.Receive(ctx, &in.Upload, func(body io.Reader) ([]forms.Draft, *api.Problem) {
 			return f.Read(body, in.Request.ContentLength)
 		})
 		if p != nil {
@@ -42,6 +49,13 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *call.Upload) (
 				return nil, p
 			}
 		}
+		// A receipt shows more than was sent: the hold that it ends and, under protocol 3, its neighbours.
+		if in.Receipts != "" {
+			if p := admission.Authorize(in.Request, tokens.Read); p != nil {
+				p.Detail = "receipts are only for those who may read: " + p.Detail
+				return nil, p
+			}
+		}
 		if p := s.complete(f, entries); p != nil {
 			return nil, p
 		}
@@ -49,14 +63,32 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *call.Upload) (
 		if err != nil {
 			return nil, err
 		}
+		answer := &call.Results{Form: in.Receipts}
+		if in.Receipts != "" {
+			answer.Receipts = s.receiptsOf(ctx, results)
+		}
 		out := make([]api.Result, len(results))
 		for i, result := range results {
 			out[i] = s.ResultOf(f.Kind, result)
 			out[i].KeyAsGiven = drafts[i].KeyAsGiven
 		}
 		behind := slices.ContainsFunc(results, view.IsPending) && s.CheckCurrent() != nil
-		return &call.Answer[api.Results]{Body: api.Results{Results: out, Behind: behind}}, nil
+		answer.Plain = api.Results{Results: out, Behind: behind}
+		return &call.Answer[*call.Results]{Body: answer}, nil
 	}
+}
+
+// receiptsOf returns the receipt of each committed result. One whose receipt does not come in time becomes pending.
+func (s *Service) receiptsOf(ctx context.Context, results []client.Result) []proof.Proved {
+	overtime, _, cancel := s.Overtime(ctx)
+	defer cancel()
+	receipts, _ := s.Client.ReceiptsOf(overtime, results) // the error only says why some are missing
+	for i, r := range results {
+		if r.Status == client.Committed && receipts[i].IsZero() {
+			results[i] = client.Result{Key: r.Key, Status: client.Pending}
+		}
+	}
+	return receipts
 }
 
 // Commit submits all of the entries or none. Those that have no answer when ctx ends are pending.

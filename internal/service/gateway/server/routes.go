@@ -37,6 +37,7 @@ func (s *Server) routes(r router) {
 		"Get the receipt of a key, which verifies offline", s.Reads.ReceiptOfKey)
 	get(read, "/v1/receipts/{position}", "getReceiptAt",
 		"Get the receipt of a position, such as an incoming payment's", s.Reads.ReceiptAt)
+	get(read, "/v1/receipts", "getReceipts", "Get the results and receipts of many positions", s.Reads.ReceiptsAt)
 	get(read, "/v1/accounts/{account}", "getBalance", "Read a balance", s.Reads.Balance)
 	get(read.and(tokens.Pay), "/v1/accounts/{account}/proof", "proveBalance",
 		"Log a balance, and get a proof of it that verifies offline", s.Reads.BalanceProof)

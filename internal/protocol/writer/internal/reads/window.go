@@ -75,6 +75,11 @@ func (w *windows) noteReceipt(id ledger.ValidatorID, until time.Time) {
 	w.given[id] = append(latest[max(0, len(latest)+1-widest):], until)
 }
 
+// HoldsPlace reports whether a request is in a validator's window.
+func (rs *Reads) HoldsPlace(id ledger.ValidatorID, request uint64) bool {
+	return slices.ContainsFunc(rs.windows.asked[id], func(u unanswered) bool { return u.request == request })
+}
+
 // OnAnswer notes that a validator has answered a request, in whatever way, or was never sent it.
 func (rs *Reads) OnAnswer(from ledger.ValidatorID, request uint64) {
 	asked := rs.windows.asked

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// An update is kept for so long by the log's clock, and all but the last that was added fit in so much memory.
+const blockAge, blockBytes = time.Minute, 128 << 20
+
+// blocks is the processor's updates that the client has lately verified, each with its own votes. Their receipts need no validator.
+type blocks struct {
+	mu         sync.RWMutex
+	byPosition []*block
+	byAge      []*block
+	bytes      int
+	now        int64 // the latest header's time
+}
+
+type block struct {
+	*proof.Cutter
+	last  uint64 // position
+	added int64
+}
+
+func (bs *blocks) search(position uint64) (index int, isLast bool) {
+	return slices.BinarySearchFunc(bs.byPosition, position, func(b *block, position uint64) int { return cmp.Compare(b.last, position) })
+}
+
+// add returns the update's cutter, or nil if it has no entries.
+func (bs *blocks) add(u *proof.Update, history []*ledger.Amendment) (cutter *proof.Cutter) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	bs.now = max(bs.now, u.Header.Time)
+	if len(u.Slots)+len(u.Salts) > 0 {
+		i, kept := bs.search(u.Header.Position)
+		if !kept {
+			b := &block{proof.NewCutter(u, history), u.Header.Position, bs.now}
+			bs.byPosition, bs.byAge, bs.bytes = slices.Insert(bs.byPosition, i, b), append(bs.byAge, b), bs.bytes+b.Size()
+		}
+		cutter = bs.byPosition[i].Cutter
+	}
+	for len(bs.byAge) > 0 && (bs.bytes > blockBytes && len(bs.byAge) > 1 || bs.now-bs.byAge[0].added > int64(blockAge)) {
+		old := bs.byAge[0]
+		i, _ := bs.search(old.last)
+		bs.byPosition, bs.byAge, bs.bytes = slices.Delete(bs.byPosition, i, i+1), slices.Delete(bs.byAge, 0, 1), bs.bytes-old.Size()
+	}
+	return cutter
+}
+
+// find returns the only block that may have a position, or nil.
+func (bs *blocks) find(position uint64) *proof.Cutter {
+	bs.mu.RLock()
+	defer bs.mu.RUnlock()
+	if i, _ := bs.search(position); i < len(bs.byPosition) {
+		return bs.byPosition[i].Cutter
+	}
+	return nil
+}

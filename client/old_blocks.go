@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// This file gets the receipts that are not at hand. The first of a block is asked for by itself, which also tells its height.
+// Once a second is wanted, by any caller, the processor's update for that block is fetched, and the rest are cut from it.
+
+const (
+	// A caller waits so long, and so many times, for a question that may bring its block. Then it asks by itself.
+	questionPatience, maxWaits = time.Second, 3
+	// updatePatience is how long an update is awaited. Without it, receipts still come one at a time.
+	updatePatience = 5 * time.Second
+	// firstReach is the guess at a block's length before any has been asked for.
+	firstReach = 1 << 16
+	// maxAskedOnce bounds the blocks that are remembered for having given one receipt.
+	maxAskedOnce = 1024
+)
+
+// questions is the receipts that validators are being asked for.
+type questions struct {
+	mu        sync.Mutex
+	open      []*question
+	askedOnce []uint64 // heights
+	// reach is how far apart two positions of one block have lately been, if answered is set.
+	reach    uint64
+	answered bool
+}
+
+type question struct {
+	position uint64
+	line     ReceiptLine // nobody waits behind another's line
+	last     uint64      // of its block, once that is known
+	awaited  uint64      // the lowest position of those who wait for it, or 0
+	done     chan struct{}
+}
+
+// begin returns a question that may bring a position's block, if the caller may wait, and otherwise the caller's own.
+func (qs *questions) begin(position uint64, line ReceiptLine, mayWait bool) (q *question, own bool) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	reach := qs.reach
+	if !qs.answered {
+		reach = firstReach
+	}
+	for _, q := range qs.open {
+		near := max(q.position, position)-min(q.position, position) < reach && (q.last == 0 || position <= q.last)
+		if mayWait && near && q.line == line {
+			if q.awaited == 0 || position < q.awaited {
+				q.awaited = position
+			}
+			return q, false
+		}
+	}
+	q = &question{position: position, line: line, done: make(chan struct{})}
+	qs.open = append(qs.open, q)
+	return q, true
+}
+
+// wantsUpdate notes a question's answer, and reports whether more is wanted of its block. Next is the caller's next position, or 0.
+func (qs *questions) wantsUpdate(q *question, h *proof.Header, next uint64, inUpdate bool) bool {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	if q.last, qs.answered = h.Position, true; !inUpdate {
+		qs.reach = 0
+		return false
+	}
+	qs.reach = max(qs.reach/2, 2*(h.Position-q.position))
+	if i := slices.Index(qs.askedOnce, h.Height); i >= 0 {
+		qs.askedOnce = slices.Delete(qs.askedOnce, i, i+1)
+		return true
+	}
+	if next != 0 && next <= h.Position || q.awaited != 0 && q.awaited <= h.Position {
+		return true
+	}
+	qs.askedOnce = append(qs.askedOnce[max(0, len(qs.askedOnce)+1-maxAskedOnce):], h.Height)
+	return false
+}
+
+func (qs *questions) end(q *question) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	qs.open = slices.DeleteFunc(qs.open, func(other *question) bool { return other == q })
+	close(q.done)
+}
+
+// fetchReceipt returns a cutter that has a position, or else its receipt. Next is the caller's next position, or 0.
+func (c *Client) fetchReceipt(ctx context.Context, position, next uint64) (*proof.Receipt, *proof.Cutter, error) {
+	line, _ := ctx.Value(lineKey{}).(ReceiptLine)
+	for waits := 0; ; waits++ {
+		cutter := c.blocks.find(position)
+		if _, found := cutter.Cut(position); found {
+			return nil, cutter, nil
+		}
+		q, own := c.questions.begin(position, line, waits < maxWaits)
+		if own {
+			return c.ask(ctx, q, next)
+		}
+		select {
+		case <-q.done:
+		case <-time.After(questionPatience):
+			waits = maxWaits
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
+	}
+}
+
+func (c *Client) ask(ctx context.Context, q *question, next uint64) (*proof.Receipt, *proof.Cutter, error) {
+	defer c.questions.end(q)
+	reply, err := c.readInLine(ctx, q.line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, q.position, q.line) })
+	if err != nil {
+		return nil, nil, err
+	}
+	r, p := reply.Receipt, c.options.Processor
+	inUpdate := r.Proof.Leaf != nil && r.Concerns(p) || r.Proof.Run != nil && r.Processor() == p
+	if !c.questions.wantsUpdate(q, &r.Proof.Header, next, inUpdate) {
+		return r, nil, nil
+	}
+	cutter := c.blocks.find(q.position)
+	if _, found := cutter.Cut(q.position); found { // another caller was quicker
+		return nil, cutter, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, updatePatience)
+	defer cancel()
+	header := r.Proof.Header.Mark()
+	reply, _ = c.readInLine(ctx, q.line, func(w *writer.Writer, request uint64) { w.UpdateInLine(request, header, q.line) })
+	if reply.Update != nil {
+		cutter = c.blocks.add(reply.Update, c.Roster().Amendments)
+		if _, found := cutter.Cut(q.position); found {
+			return nil, cutter, nil
+		}
+	}
+	return r, nil, nil
+}

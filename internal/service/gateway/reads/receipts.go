@@ -1,0 +1,42 @@
+package reads
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+)
+
+type positionsInput struct {
+	Positions []uint64        `query:"positions" required:"true" minItems:"1" maxItems:"1024" doc:"With commas between them. The parameter may also be repeated."`
+	Receipts  api.ReceiptForm `query:"receipts" enum:"each,shared" default:"each" doc:"As for a submission."`
+	call.Deadline
+}
+
+// ReceiptsAt answers with a result for each position, and with their receipts.
+func (s *Service) ReceiptsAt(ctx context.Context, in *positionsInput) (*call.Answer[*call.Results], error) {
+	foreign := api.Problemf(api.ForeignEntry, "processor %d is no party to one of the positions", s.Processor).At("positions")
+	receipts, err := s.Client.ReceiptsAt(ctx, in.Positions...)
+	switch {
+	case errors.Is(err, client.ErrNotFound):
+		return nil, api.Problemf(api.UnknownPosition, "one of the positions is 0, or the log has not reached it").At("positions")
+	case errors.Is(err, client.ErrForeignEntry):
+		return nil, foreign
+	case err != nil:
+		return nil, err
+	}
+	answer := &call.Results{Plain: api.Results{Results: make([]api.Result, len(receipts))}, Form: in.Receipts, Receipts: receipts}
+	for i, proved := range receipts {
+		r, err := proved.Receipt()
+		if err != nil {
+			return nil, err
+		}
+		if !r.Concerns(s.Processor) {
+			return nil, foreign
+		}
+		answer.Plain.Results[i] = api.ResultOf(r)
+	}
+	return &call.Answer[*call.Results]{Body: answer}, nil
+}
