@@ -87,3 +87,16 @@ func (c *benchMergeCommand) Run(ctx context.Context, out *output) error {
 	}
 	return c.report(out, merged, err)
 }
+
+type benchTableCommand struct {
+	Folder string `arg:"" type:"existingdir" help:"It has every host's results of one run, at any depth."`
+}
+
+func (c *benchTableCommand) Run(out *output) error {
+	table, err := report.ReadTable(c.Folder)
+	if err != nil {
+		return err
+	}
+	text := table.String()
+	return errors.Join(out.print(map[string]string{"table": text}, "%s", text), table.Complete(), table.Summarize(result.Span{}).Err())
+}

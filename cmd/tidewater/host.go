@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -22,15 +24,17 @@ func init() {
 type hostCommand struct {
 	Dir devnet.Dir `default:".tidewater" help:"The network's folder on this machine."`
 
-	Found  hostFoundCommand  `cmd:"" help:"Derive the network from a list of hosts and a seed. For tests only."`
-	Start  hostStartCommand  `cmd:"" help:"Start validators in the background."`
-	Stop   hostStopCommand   `cmd:"" help:"Stop validators cleanly."`
-	Kill   hostKillCommand   `cmd:"" help:"End validators with SIGKILL."`
-	Wipe   hostWipeCommand   `cmd:"" help:"Kill validators and empty their disks."`
-	Pause  hostPauseCommand  `cmd:"" help:"Freeze validators for a time."`
-	Status hostStatusCommand `cmd:"" help:"Count the voting validators on all hosts."`
-	Choose hostChooseCommand `cmd:"" help:"Draw validators from every committee, as a list for --ids."`
-	Sample hostSampleCommand `cmd:"" help:"Record the CPU, memory and traffic of this machine's validators."`
+	Found   hostFoundCommand   `cmd:"" help:"Derive the network from a list of hosts and a seed. For tests only."`
+	Start   hostStartCommand   `cmd:"" help:"Start validators in the background."`
+	Stop    hostStopCommand    `cmd:"" help:"Stop validators cleanly."`
+	Kill    hostKillCommand    `cmd:"" help:"End validators with SIGKILL."`
+	Wipe    hostWipeCommand    `cmd:"" help:"Kill validators and empty their disks."`
+	Pause   hostPauseCommand   `cmd:"" help:"Freeze validators for a time."`
+	Status  hostStatusCommand  `cmd:"" help:"Count the voting validators on all hosts."`
+	Choose  hostChooseCommand  `cmd:"" help:"Draw validators from every committee, as a list for --ids."`
+	Sample  hostSampleCommand  `cmd:"" help:"Record the CPU, memory and traffic of this machine's validators."`
+	Began   hostBeganCommand   `cmd:"" help:"Wait for the network's first blocks, and print their Unix time."`
+	Profile hostProfileCommand `cmd:"" help:"Record a CPU profile of one of this machine's validators."`
 }
 
 type hostFoundCommand struct {
@@ -63,6 +67,7 @@ func (c *hostFoundCommand) Run(host *hostCommand, out *output) error {
 // given the same one.
 type selection struct {
 	IDs        []ledger.ValidatorID `name:"ids" placeholder:"ID" xor:"which" help:"Only these validators, if they are here. Default: all here."`
+	Except     []ledger.ValidatorID `placeholder:"ID" xor:"which" help:"All here but these."`
 	LeaderOf   *int                 `placeholder:"COMMITTEE" xor:"which" help:"Only that committee's leader, if it is here."`
 	SealLeader bool                 `xor:"which" help:"Only the seal's leader, if it is here."`
 	At         moment               `placeholder:"TIME" help:"Wait until then: Unix seconds or RFC 3339."`
@@ -81,6 +86,8 @@ func (s *selection) act(ctx context.Context, host *hostCommand, out *output, ver
 	switch {
 	case s.IDs != nil:
 		group = slices.DeleteFunc(group, func(v devnet.Validator) bool { return !slices.Contains(s.IDs, v.ID) })
+	case s.Except != nil:
+		group = slices.DeleteFunc(group, func(v devnet.Validator) bool { return slices.Contains(s.Except, v.ID) })
 	case s.LeaderOf != nil:
 		group = group.Where(ctx, func(v *validator.Status) bool { return v.LeadsCommittee && v.Committee == *s.LeaderOf })
 	case s.SealLeader:
@@ -174,6 +181,8 @@ type hostChooseCommand struct {
 	Operators    int  `required:"" xor:"how" help:"All of the first N operators. The network need not run."`
 	Minority     bool `required:"" xor:"how" help:"As many as each committee tolerates, with the seal's leader. Every validators' machine gives the same list."`
 	Quarter      bool `required:"" xor:"how" help:"A quarter of all, in the same way."`
+
+	Draw uint64 `help:"With --minority or --quarter, each number gives another list."`
 }
 
 func (c *hostChooseCommand) choose(ctx context.Context, dir devnet.Dir) ([]ledger.ValidatorID, error) {
@@ -199,13 +208,21 @@ func (c *hostChooseCommand) chooseByPlan(ctx context.Context, dir devnet.Dir) ([
 	if err != nil {
 		return nil, err
 	}
+	placed, err := dir.ReadPlan()
+	if err != nil {
+		return nil, err
+	}
+	const others = 3 // since all on this machine may be catching up
+	for fleet, i := placed.Fleet(), 0; i < others; i++ {
+		group = append(group, fleet[rand.IntN(len(fleet))])
+	}
 	switch plan, err := group.Plan(ctx); {
 	case err != nil:
 		return nil, err
 	case c.Quarter:
-		return devnet.Quarter(&plan), nil
+		return devnet.Quarter(&plan, c.Draw), nil
 	default:
-		return devnet.Minority(&plan), nil
+		return devnet.Minority(&plan, c.Draw), nil
 	}
 }
 
@@ -243,4 +260,46 @@ func (c *hostSampleCommand) Run(ctx context.Context, host *hostCommand, out *out
 	}
 	cost := r.Summarize(result.Span{}).Cost
 	return out.print(map[string]any{"validator_cost": cost}, "A validator: %v", cost)
+}
+
+type hostBeganCommand struct {
+	Wait time.Duration `default:"90s" help:"How long to wait."`
+}
+
+func (c *hostBeganCommand) Run(ctx context.Context, host *hostCommand, out *output) error {
+	plan, err := host.Dir.ReadPlan()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Wait)
+	defer cancel()
+	began, err := devnet.Began(ctx, plan.Fleet())
+	if err != nil {
+		return fmt.Errorf("no validator shows the network's first blocks: %w", err)
+	}
+	return out.print(map[string]any{"time": began}, "%d", began.Unix())
+}
+
+type hostProfileCommand struct {
+	selection
+	For time.Duration `default:"8s" help:"How long, from 1s to 9s."`
+	Out string        `required:"" placeholder:"PREFIX" help:"The file is PREFIX-ID.pprof."`
+}
+
+func (c *hostProfileCommand) Run(ctx context.Context, host *hostCommand, out *output) error {
+	if c.For < time.Second || c.For > 9*time.Second {
+		return usagef("--for must be from 1s to 9s")
+	}
+	return c.act(ctx, host, out, "Profiled the first of", func(g devnet.Group) error {
+		if len(g) == 0 {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, c.For+3*time.Second)
+		defer cancel()
+		profile, err := g[0].Profile(ctx, c.For)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(fmt.Sprintf("%s-%d.pprof", c.Out, g[0].ID), profile, 0o644)
+	})
 }

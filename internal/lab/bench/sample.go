@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Sample measures this machine and its validators at intervals, until ctx ends. It needs Linux.
@@ -55,13 +57,17 @@ type sampler struct {
 type reading struct {
 	result.Sample
 	cpu map[int]float64 // by PID
+	ids map[int]ledger.ValidatorID
 }
 
 // read skips what it cannot read: a validator may end at any moment.
 func (s *sampler) read(ctx context.Context) reading {
-	r := reading{Sample: result.Sample{Time: time.Now()}, cpu: map[int]float64{}}
+	r := reading{Sample: result.Sample{Time: time.Now()}, cpu: map[int]float64{}, ids: map[int]ledger.ValidatorID{}}
 	if len(s.running) < len(s.group) {
 		s.running = s.group.Running()
+	}
+	for i := range s.group {
+		r.ids[s.group[i].PID] = s.group[i].ID
 	}
 	for _, p := range s.running {
 		process, err := s.system.Proc(p.PID)
@@ -92,8 +98,10 @@ func (r reading) since(before reading) result.Sample {
 	s := r.Sample
 	s.Seconds, s.HostCPU = r.Time.Sub(before.Time).Seconds(), r.HostCPU-before.HostCPU
 	s.Received, s.Sent = r.Received-min(r.Received, before.Received), r.Sent-min(r.Sent, before.Sent)
+	s.MillisOf = map[ledger.ValidatorID]int{}
 	for pid, total := range r.cpu {
 		used := total - before.cpu[pid]
+		s.MillisOf[r.ids[pid]] = int(math.Round(1000 * used))
 		s.CPU, s.BusiestCPU = s.CPU+used, max(s.BusiestCPU, used)
 	}
 	return s

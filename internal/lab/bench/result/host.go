@@ -3,6 +3,8 @@ package result
 import (
 	"fmt"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Host has samples of one machine and the validators on it.
@@ -25,6 +27,8 @@ type Sample struct {
 	LargestRSS uint64  `json:"largest_rss"`
 	Received   uint64  `json:"received"` // bytes, on all of the machine's interfaces
 	Sent       uint64  `json:"sent"`
+
+	MillisOf map[ledger.ValidatorID]int `json:"cpu_ms_of,omitempty"` // each validator's CPU
 }
 
 // Cost is what a running validator used, on average unless the name says otherwise.

@@ -1,0 +1,98 @@
+package report
+
+import (
+	"bufio"
+	"compress/gzip"
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	sealView, committeeView = "seal_view", "committee_view"
+	// hearsay is the reason of a validator that has none of its own.
+	hearsay = "others have complained"
+	// sameChange is within how long equal lines are of one change. A committee's views begin again in each epoch.
+	sameChange = 30 * time.Second
+)
+
+var (
+	changeLine = regexp.MustCompile(`^time=(\S+) .*msg=(` + sealView + `|` + committeeView + `) .*detail="([^"]*?), since ([^"]*)"`)
+	figures    = regexp.MustCompile(`[0-9][0-9.]*(ms|s\b)?`)
+)
+
+// change is a change of leader, as a validator has logged it.
+type change struct {
+	at                 time.Time
+	kind, what, reason string
+}
+
+type changes []change
+
+func (all *changes) read(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	log, err := gzip.NewReader(file)
+	if err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(log)
+	for lines.Scan() {
+		if m := changeLine.FindStringSubmatch(lines.Text()); m != nil {
+			at, err := time.Parse(time.RFC3339, m[1])
+			if err != nil {
+				return err
+			}
+			*all = append(*all, change{at, m[2], m[3], figures.ReplaceAllString(m[4], "N")})
+		}
+	}
+	return lines.Err()
+}
+
+// distinct returns each change once, with the reason that most validators had of their own.
+func (all changes) distinct() (once changes) {
+	slices.SortFunc(all, func(a, b change) int { return a.at.Compare(b.at) })
+	latest := map[string]int{}
+	var given []map[string]int
+	for _, c := range all {
+		i, seen := latest[c.what]
+		if !seen || c.at.Sub(once[i].at) > sameChange {
+			i, once, given = len(once), append(once, c), append(given, map[string]int{})
+			latest[c.what] = i
+		}
+		if c.reason != hearsay {
+			given[i][c.reason]++
+		}
+		if given[i][c.reason] > given[i][once[i].reason] {
+			once[i].reason = c.reason
+		}
+	}
+	return once
+}
+
+func (all changes) between(from, to time.Time) changes {
+	return slices.DeleteFunc(slices.Clone(all), func(c change) bool { return c.at.Before(from) || !c.at.Before(to) })
+}
+
+func (all changes) count(kind string) int {
+	return len(slices.DeleteFunc(slices.Clone(all), func(c change) bool { return c.kind != kind }))
+}
+
+func (all changes) reasons() string {
+	counts := map[string]int{}
+	for _, c := range all {
+		counts[c.kind+", since "+c.reason]++
+	}
+	var text strings.Builder
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&text, "  %d × %s\n", counts[reason], reason)
+	}
+	return text.String()
+}

@@ -1,0 +1,173 @@
+package report
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// window is how long after a fault the table looks.
+const window = 10 * time.Second
+
+// Table is what all machines have left of one run of scripts/faults.sh.
+type Table struct {
+	*result.Result
+	rows    []*row
+	changes changes
+}
+
+// row is a span of the load that begins with a fault, or with its end.
+type row struct {
+	name string
+	result.Span
+	draws map[string]int // how many machines drew each list of victims
+}
+
+// ReadTable reads a folder and all below it.
+func ReadTable(folder string) (*Table, error) {
+	t := new(Table)
+	var results []string
+	err := filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case strings.HasSuffix(path, ".load"), strings.HasSuffix(path, ".cost"):
+			results = append(results, path)
+		case strings.HasSuffix(path, ".spans"):
+			err = t.readRows(path)
+		case strings.HasSuffix(path, ".log.gz"):
+			err = t.changes.read(path)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if t.Result, err = result.Load(results...); err != nil {
+		return nil, err
+	}
+	if len(t.Processors) == 0 || len(t.rows) == 0 {
+		return nil, fmt.Errorf("%s has no results of a load with faults; each machine.txt says what its machine did", folder)
+	}
+	return t, nil
+}
+
+// readRows reads lines of a name, a span, and any victims.
+func (t *Table) readRows(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	for i, line := range slices.Collect(strings.Lines(string(text))) {
+		fields := append(strings.Fields(line), "", "", "")
+		r := &row{name: fields[0], draws: map[string]int{}}
+		if err := r.UnmarshalText([]byte(fields[1])); err != nil {
+			return err
+		}
+		if i == len(t.rows) {
+			t.rows = append(t.rows, r)
+		} else if t.rows[i].name != r.name || t.rows[i].Span != r.Span {
+			return errors.New("it comes from another run")
+		}
+		t.rows[i].draws[fields[2]]++
+	}
+	return nil
+}
+
+func (r *row) victims() map[ledger.ValidatorID]bool {
+	victims := map[ledger.ValidatorID]bool{}
+	for list := range r.draws {
+		for text := range strings.SplitSeq(list, ",") {
+			if id, err := strconv.ParseUint(text, 10, 16); err == nil {
+				victims[ledger.ValidatorID(id)] = true
+			}
+		}
+	}
+	return victims
+}
+
+// String returns the table in Markdown, and then each row by the second.
+func (t *Table) String() string {
+	var table, details strings.Builder
+	table.WriteString("| Row | Seconds | p99 of the first 10 s | Of the worst 10 s | p50 | p99 | Worst processor | Committed a second " +
+		"| First receipts, s | New leaders of the seal | Of committees |\n" + strings.Repeat("|---", 11) + "|\n")
+	changes := t.changes.distinct()
+	for _, r := range t.rows {
+		var windows []result.Millis
+		for from := r.From; from == r.From || from < r.To; from += window {
+			windows = append(windows, t.Summarize(result.Span{From: from, To: min(from+window, r.To)}).P99)
+		}
+		whole, own := t.Summarize(r.Span), changes.between(t.Start.Add(r.From), t.Start.Add(r.To))
+		fmt.Fprintf(&table, "| %s | %.0f to %.0f | %v | %v | %v | %v | %v | %.0f | %s | %d | %d |\n", r.name, r.From.Seconds(), r.To.Seconds(),
+			windows[0], slices.Max(windows), whole.P50, whole.P99, whole.WorstProcessorP99, whole.CommittedPerS, t.firstReceipts(r),
+			own.count(sealView), own.count(committeeView))
+		fmt.Fprintf(&details, "\n%s, by the second:\n%s%s", r.name, t.bySecond(r), own.reasons())
+		if len(r.draws) > 1 {
+			fmt.Fprintf(&details, "  Machines drew %d different lists of victims, so a committee may have lost too many.\n", len(r.draws))
+		}
+	}
+	return fmt.Sprintf("%s%s\nThe whole run, with samples of %d machines:\n%v", &table, &details, len(t.Hosts), t.Summarize(result.Span{}))
+}
+
+// firstReceipts returns the seconds within which a row's first receipts came.
+func (t *Table) firstReceipts(r *row) string {
+	for i, arrivals := range t.Arrivals[min(int(r.From.Seconds()), len(t.Arrivals)):] {
+		if arrivals.Committed > 0 {
+			return strconv.Itoa(i + 1)
+		}
+	}
+	return "none"
+}
+
+func (t *Table) bySecond(r *row) string {
+	lines := []string{"p99, ms", "thousands committed", "validators voting", "a victim's CPU, ms", "another's CPU, ms",
+		"median machine's CPU, ms", "busiest machine's CPU, ms"}
+	for i := range lines {
+		lines[i] = fmt.Sprintf("  %-25s", lines[i])
+	}
+	victims := r.victims()
+	for from := r.From; from < r.To; from += time.Second {
+		s, u := t.Summarize(result.Span{From: from, To: from + time.Second}), t.usageAt(from, victims)
+		for i, figure := range []any{strings.TrimSuffix(s.P99.String(), " ms"), s.Committed / 1000, u.voting, u.victim, u.other, u.median, u.busiest} {
+			lines[i] += fmt.Sprintf(" %4v", figure)
+		}
+	}
+	return strings.Join(lines, "\n") + "\n"
+}
+
+// usage is what one second cost, in milliseconds of CPU.
+type usage struct{ voting, victim, other, median, busiest int }
+
+func (t *Table) usageAt(second time.Duration, victims map[ledger.ValidatorID]bool) (u usage) {
+	var machines []int
+	used, count := map[bool]float64{}, map[bool]float64{}
+	for _, host := range t.Hosts {
+		i, _ := slices.BinarySearchFunc(host.Samples, t.Start.Add(second+time.Second/2), func(s result.Sample, at time.Time) int { return s.Time.Compare(at) })
+		if i == len(host.Samples) || host.Samples[i].Seconds <= 0 {
+			continue
+		}
+		s := &host.Samples[i]
+		machines, u.voting = append(machines, int(1000*s.HostCPU/s.Seconds)), u.voting+s.Voting
+		for id, millis := range s.MillisOf {
+			used[victims[id]] += float64(millis) / s.Seconds
+			count[victims[id]]++
+		}
+	}
+	if slices.Sort(machines); len(machines) > 0 {
+		u.median, u.busiest = machines[len(machines)/2], machines[len(machines)-1]
+	}
+	u.victim, u.other = int(used[true]/max(count[true], 1)), int(used[false]/max(count[false], 1))
+	return u
+}
