@@ -59,7 +59,10 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 	config := m.tls.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		m.noteOffer(hello)
-		return nil, m.lobby.charge(tcp)
+		if err := m.lobby.charge(tcp); err != nil || !s.abandoned() {
+			return nil, err
+		}
+		return nil, errAbandoned // as are most of those that a thawed validator finds
 	}
 	c, err := handshake(s, config, false, func(key keys.Public) error {
 		m.mu.Lock()

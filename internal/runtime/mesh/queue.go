@@ -11,6 +11,9 @@ import (
 const (
 	// stale is the age at which a prompt message is dropped unsent. The protocol has moved on by then.
 	stale = 5 * time.Second
+	// A validator that is down, or has taken nothing for stuck, is kept only the batches of the last fresh. It will fetch
+	// the rest as blocks, at a pace that spares the voters.
+	stuck, fresh = time.Second, 250 * time.Millisecond
 	// crowded is the sum of all queues beyond which those that are not moving get less room.
 	crowded = 96 << 20
 	// clientQueueBytes is the room for a client, whose prompt messages are only refusals and short answers.
@@ -62,7 +65,7 @@ func (q *queue) push(h *hub, item queued, limit int) {
 	}
 	q.account(h, item.size())
 	for q.bytes > limit && q.len() > 1 {
-		q.dropOldest(h)
+		q.drop(h, q.oldest())
 	}
 }
 
@@ -73,12 +76,19 @@ func (q *queue) pushFirst(h *hub, item queued) {
 
 func (q *queue) expire(h *hub, now time.Time) {
 	for q.len() > 0 && now.Sub((*q.oldest())[0].at) > stale {
-		q.dropOldest(h)
+		q.drop(h, q.oldest())
 	}
 }
 
-func (q *queue) dropOldest(h *hub) {
-	h.news.tellDropped(q.peer, q.pop(h, q.oldest()).fetch)
+// thin drops the payloads that are not fresh.
+func (q *queue) thin(h *hub, now time.Time) {
+	for len(q.payloads) > 0 && now.Sub(q.payloads[0].at) > fresh {
+		q.drop(h, &q.payloads)
+	}
+}
+
+func (q *queue) drop(h *hub, class *[]queued) {
+	h.news.tellDropped(q.peer, q.pop(h, class).fetch)
 	h.meter.dropped.Add(1)
 }
 

@@ -28,6 +28,7 @@ const (
 
 var (
 	errStranger  = errors.New("the key is not that of a known validator, processor or auditor")
+	errAbandoned = errors.New("the peer gave up before its hello was read")
 	errUnwelcome = errors.New("the validator did not accept this key")
 )
 
