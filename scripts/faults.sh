@@ -46,7 +46,7 @@ spans=(step:10) length=0
 for row in "${rows[@]}"; do
 	case $row in
 	healthy) spans+=("healthy:$healthy") ;;
-	leader) spans+=(leader:10 leader-thaws:10) ;;
+	leader) spans+=(leader:11 leader-thaws:11) ;;
 	freeze) spans+=(freeze:20 thaw:30) ;;
 	die) spans+=(die:12 restart:30) ;;
 	wipe) spans+=(wipe:50) ;;

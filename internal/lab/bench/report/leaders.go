@@ -2,6 +2,7 @@ package report
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip"
 	"fmt"
 	"maps"
@@ -16,12 +17,15 @@ const (
 	sealView, committeeView = "seal_view", "committee_view"
 	// hearsay is the reason of a validator that has none of its own.
 	hearsay = "others have complained"
+	// unexplained is the reason where a program logs none. Such a program also logs only one change in five seconds.
+	unexplained = "no reason is logged"
+	secondTry   = "a second try" // a new view under the same leader
 	// sameChange is within how long equal lines are of one change. A committee's views begin again in each epoch.
 	sameChange = 30 * time.Second
 )
 
 var (
-	changeLine = regexp.MustCompile(`^time=(\S+) .*msg=(` + sealView + `|` + committeeView + `) .*detail="([^"]*?), since ([^"]*)"`)
+	changeLine = regexp.MustCompile(`^time=(\S+) .*msg=(` + sealView + `|` + committeeView + `) .*detail="([^"]*?)(?:, since ([^"]*))?"`)
 	figures    = regexp.MustCompile(`[0-9][0-9.]*(ms|s\b)?`)
 )
 
@@ -45,12 +49,12 @@ func (all *changes) read(path string) error {
 	}
 	lines := bufio.NewScanner(log)
 	for lines.Scan() {
-		if m := changeLine.FindStringSubmatch(lines.Text()); m != nil {
+		if m := changeLine.FindStringSubmatch(lines.Text()); m != nil && !strings.HasSuffix(m[3], secondTry) {
 			at, err := time.Parse(time.RFC3339, m[1])
 			if err != nil {
 				return err
 			}
-			*all = append(*all, change{at, m[2], m[3], figures.ReplaceAllString(m[4], "N")})
+			*all = append(*all, change{at, m[2], m[3], cmp.Or(figures.ReplaceAllString(m[4], "N"), unexplained)})
 		}
 	}
 	return lines.Err()

@@ -105,13 +105,18 @@ func (t *Table) String() string {
 		"| First receipts, s | New leaders of the seal | Of committees |\n" + strings.Repeat("|---", 11) + "|\n")
 	changes := t.changes.distinct()
 	for _, r := range t.rows {
-		var windows []result.Millis
-		for from := r.From; from == r.From || from < r.To; from += window {
-			windows = append(windows, t.Summarize(result.Span{From: from, To: min(from+window, r.To)}).P99)
+		// A fault also hits the transfers that are under way, so the second before it belongs to its row.
+		hit := result.Span{From: max(r.From-time.Second, 0), To: r.To}
+		if r.To < t.Duration {
+			hit.To -= time.Second
 		}
-		whole, own := t.Summarize(r.Span), changes.between(t.Start.Add(r.From), t.Start.Add(r.To))
+		first, worst := t.Summarize(result.Span{From: r.From, To: min(r.From+window, hit.To)}).P99, result.Millis(0)
+		for from := hit.From; from == hit.From || from+window <= hit.To; from += time.Second {
+			worst = max(worst, t.Summarize(result.Span{From: from, To: min(from+window, hit.To)}).P99)
+		}
+		whole, own := t.Summarize(hit), changes.between(t.Start.Add(r.From), t.Start.Add(r.To))
 		fmt.Fprintf(&table, "| %s | %.0f to %.0f | %v | %v | %v | %v | %v | %.0f | %s | %d | %d |\n", r.name, r.From.Seconds(), r.To.Seconds(),
-			windows[0], slices.Max(windows), whole.P50, whole.P99, whole.WorstProcessorP99, whole.CommittedPerS, t.firstReceipts(r),
+			first, worst, whole.P50, whole.P99, whole.WorstProcessorP99, whole.CommittedPerS, t.firstReceipts(r),
 			own.count(sealView), own.count(committeeView))
 		fmt.Fprintf(&details, "\n%s, by the second:\n%s%s", r.name, t.bySecond(r), own.reasons())
 		if len(r.draws) > 1 {

@@ -1,0 +1,53 @@
+package report
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func TestTheTableGivesEachFaultItsOwnWaitsAndCountsEachChangeOnce(t *testing.T) {
+	start, p, host := time.Unix(1e9, 0), &result.Processor{AllWaits: result.Histogram{}}, &result.Host{Name: "a"}
+	for second, wait := range []time.Duration{1, 1, 1, 9, 5, 1} {
+		waits := result.Histogram{}
+		waits.Add(wait*time.Millisecond, result.Fine)
+		p.Seconds = append(p.Seconds, result.Second{Offered: 1, Waits: waits})
+		p.AllWaits.Merge(waits)
+		at := start.Add(time.Duration(second+1) * time.Second)
+		host.Samples = append(host.Samples, result.Sample{Time: at, Seconds: 1, MillisOf: map[ledger.ValidatorID]int{0: 200, 1: second}})
+	}
+	var log bytes.Buffer
+	zipped := gzip.NewWriter(&log)
+	for _, change := range []string{"validator 0 replaces 1, since " + hearsay, "validator 0 replaces 1, since it was 250ms late", secondTry} {
+		fmt.Fprintf(zipped, "time=%s level=INFO msg=seal_view validator=0 detail=\"height 7: %s\"\n", start.Add(5*time.Second).Format(time.RFC3339), change)
+	}
+	r, dir := result.Result{Start: start, Duration: 6 * time.Second, Processors: []*result.Processor{p}, Hosts: []*result.Host{host}}, t.TempDir()
+	if _, err := ReadTable(dir); err == nil {
+		t.Error("an empty folder has a table")
+	}
+	if err := errors.Join(zipped.Close(), r.Save(filepath.Join(dir, "a.load")), os.WriteFile(filepath.Join(dir, "a.log.gz"), log.Bytes(), 0o600),
+		os.WriteFile(filepath.Join(dir, "a.spans"), []byte("step 0s..4s\nfreeze 4s..6s 1,3\n"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	table, err := ReadTable(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{
+		`step \| 0 to 4 \| 1 ms \| 1 ms .* 0 \| 0 \|\n`, `freeze \| 4 to 6 \| 5 ms \| 9 ms .* 1 \| 0 \|\n`,
+		`victim's CPU, ms +4 +5\n`, `1 × seal_view, since it was N late`,
+	} {
+		if !regexp.MustCompile(want).MatchString(table.String()) {
+			t.Errorf("no %s in\n%v", want, table)
+		}
+	}
+}
