@@ -48,6 +48,14 @@ type auditCommand struct {
 	Balances string `group:"Exports" placeholder:"FILE" help:"Write every balance as CSV."`
 	Raw      string `group:"Exports" placeholder:"FILE" help:"Write the log's canonical bytes, and their seals to FILE.seals."`
 
+	From            string        `group:"Stretches" placeholder:"CHECKPOINT" help:"Start at this checkpoint's file, in place of genesis."`
+	To              string        `group:"Stretches" placeholder:"CHECKPOINT" help:"Stop at this checkpoint's file."`
+	Result          string        `group:"Stretches" placeholder:"FILE" help:"Write a result for --join, signed by the auditor's key."`
+	Join            bool          `group:"Stretches" help:"Join the results that are given as arguments into one audit from genesis. It reads no log."`
+	Results         []string      `arg:"" optional:"" name:"result" help:"With --join, the results of the stretches, in any order."`
+	Checkpoints     string        `group:"Stretches" placeholder:"FOLDER" help:"Save checkpoints here as the audit passes them."`
+	CheckpointEvery time.Duration `group:"Stretches" default:"24h" help:"How much of the log's time lies between those checkpoints; 0s saves all."`
+
 	Net       bool      `group:"Net positions" help:"Print what processors owe one another. The flags below imply it."`
 	NetFrom   uint64    `group:"Net positions" placeholder:"POSITION" help:"The first position to count."`
 	NetTo     uint64    `group:"Net positions" placeholder:"POSITION" help:"The last position to count."`
@@ -59,13 +67,23 @@ func (c *auditCommand) check() error {
 	switch {
 	case c.Dir != "" && c.Genesis != "":
 		return usagef("give --dir or --genesis, not both")
+	case c.Join && len(c.Results) == 0:
+		return usagef("--join needs the files of results as arguments")
+	case !c.Join && len(c.Results) > 0:
+		return usagef("unexpected argument %s: only --join takes any", c.Results[0])
+	case c.Join && c.readsLog():
+		return usagef("--join reads no log: it takes only --dir, --genesis, --key-file, --anchor, --log-hash and --balances")
+	case c.Genesis != "" && c.KeyFile == "" && c.signs():
+		return usagef("--genesis needs --key-file to sign or join results")
+	case c.CheckpointEvery < 0:
+		return usagef("--checkpoint-every must not be negative")
 	case c.Genesis != "" && c.KeyFile == "" && c.online():
 		return usagef("--genesis needs --key-file to ask validators, or --file to work offline")
 	case c.Follow && len(c.File) > 0:
 		return usagef("--follow reads from validators, not from --file")
 	case c.NetTo > 0 && c.NetFrom > c.NetTo || !c.NetBefore.IsZero() && c.NetSince.After(c.NetBefore):
 		return usagef("the range for net positions ends before it starts")
-	case c.LogHash != nil && c.online() && c.Until == nil:
+	case c.LogHash != nil && c.online() && c.Until == nil && c.To == "":
 		return usagef("--log-hash needs --until, or only --file")
 	case c.Patience <= 0:
 		return usagef("--patience must be positive")
@@ -83,7 +101,22 @@ func redirected() (names []string) {
 	return names
 }
 
-func (c *auditCommand) online() bool { return len(c.File) == 0 || len(c.Validator) > 0 }
+func (c *auditCommand) online() bool { return !c.Join && (len(c.File) == 0 || len(c.Validator) > 0) }
+
+func (c *auditCommand) signs() bool { return c.Join || c.Result != "" }
+
+// readsLog reports whether a flag is set that --join has no use for.
+func (c *auditCommand) readsLog() bool {
+	return len(c.Validator)+len(c.Address)+len(c.File) > 0 || c.Until != nil || c.Follow || c.netRange() != nil ||
+		cmp.Or(c.State, c.History, c.Entries, c.Raw, c.From, c.To, c.Result, c.Checkpoints) != ""
+}
+
+func (c *auditCommand) netRange() *audit.Range {
+	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince, Before: c.NetBefore}); c.Net || r != (audit.Range{}) {
+		return &r
+	}
+	return nil
+}
 
 func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	if err := c.check(); err != nil {
@@ -98,9 +131,9 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	headers := anchors.HeadersBeside(genesisFile)
 	o := audit.Options{
 		Genesis: genesis, LogHash: c.LogHash, Listed: headers.Has, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
-		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Raw: c.Raw},
+		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Raw: c.Raw, Result: c.Result},
 		Spare:    append(redirected(), genesisFile, anchors.Beside(genesisFile), string(headers), keyFile),
-		Progress: auditProgress(),
+		Progress: auditProgress(), Net: c.netRange(), From: c.From, To: c.To, Checkpoints: c.Checkpoints, CheckpointEvery: c.CheckpointEvery,
 	}
 	if c.Follow {
 		o.Repeated = func(err error) {
@@ -108,16 +141,13 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 			stderr.Flush() // a reader that is only slow misses no finding
 		}
 	}
-	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince, Before: c.NetBefore}); c.Net || r != (audit.Range{}) {
-		o.Net = &r
-	}
 	if c.Anchor != "" {
 		o.Spare = append(o.Spare, c.Anchor)
 	}
 	for _, path := range c.File {
 		o.Spare = append(o.Spare, path, audit.SealsOf(path))
 	}
-	if err := o.CheckNames(); err != nil { // a mistake of usage, whether or not the inputs can be opened
+	if err := cmp.Or(o.CheckStretch(), o.CheckNames()); err != nil { // a mistake of usage, whether or not the inputs can be opened
 		return usageError{err}
 	}
 	if o.Trust, err = readTrust(genesis, genesisFile, c.Anchor); err != nil {
@@ -132,12 +162,21 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		o.Sources = append(o.Sources, file)
 	}
 	run := audit.Run
-	if c.online() {
+	if c.online() || c.signs() {
 		key, err := config.LoadKey(keyFile, config.Auditor)
-		if err != nil {
+		if err != nil && c.signs() {
+			return fmt.Errorf("results are signed and joined with an auditor's key: %w", err)
+		} else if err != nil {
 			return fmt.Errorf("an audit needs an auditor's key, or an exported --file: %w", err)
 		}
-		network := audit.Dial(genesis, key.Private(), c.Address)
+		o.Key = key.Private()
+	}
+	if c.Join {
+		run = func(ctx context.Context, o audit.Options) (*audit.Report, error) {
+			return audit.Join(ctx, o, c.Results)
+		}
+	} else if c.online() {
+		network := audit.Dial(genesis, o.Key, c.Address)
 		defer network.Close()
 		network.Patience = c.Patience
 		o.Sources, run = append(o.Sources, network.Sources(c.Validator...)...), network.Audit
@@ -181,6 +220,9 @@ func auditText(r *audit.Report) string {
 	}
 	fmt.Fprintf(w, "The log of %s %s.\n", strings.Join(r.Sources, " and "), verdict)
 	fmt.Fprintf(w, "position\t%d (block %d, epoch %d)\n", r.Position, r.Height, r.Epoch)
+	if r.From != nil {
+		fmt.Fprintf(w, "after\t%d (a checkpoint at block %d: nothing before it was checked or is counted)\n", r.From.Position, r.From.Height)
+	}
 	if r.ResumedAt > 0 {
 		fmt.Fprintf(w, "resumed at\t%d (validators were not asked again for what came before)\n", r.ResumedAt)
 	}

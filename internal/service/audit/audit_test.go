@@ -148,7 +148,7 @@ func TestBalancesThatDoNotAddUp(t *testing.T) {
 	if balances[1][1] -= 1001; a.settle() == nil {
 		t.Error("a negative balance went unnoticed")
 	}
-	if a.debits = []debit{{testnet.Account("0:1"), 1}}; a.checkDebits() == nil {
+	if a.checkDebits([]debit{{testnet.Account("0:1"), 1}}) == nil {
 		t.Error("a payer's negative balance went unnoticed after its block")
 	}
 }

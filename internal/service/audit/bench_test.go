@@ -58,10 +58,14 @@ func BenchmarkAudit(b *testing.B) {
 
 func writeBenchLog(b *testing.B, s *testnet.Sealer, raw string) {
 	var records [2][]byte
-	for traffic := s.Traffic(1); s.State.Height() <= *benchBlocks+1; s.Seal(traffic.Transfers(benchBundles, benchEach)...) {
-		for i, part := range []canon.Func{s.Blocks[0].CodeCanonical, s.Blocks[0].CodeVotes} {
-			data := canon.Encode(part)
-			records[i] = append(binary.BigEndian.AppendUint32(records[i], uint32(len(data))), data...)
+	traffic := s.Traffic(1)
+	for range *benchBlocks {
+		s.Seal(traffic.Transfers(benchBundles, benchEach)...)
+		for _, block := range s.Blocks {
+			for i, part := range []canon.Func{block.CodeCanonical, block.CodeVotes} {
+				data := canon.Encode(part)
+				records[i] = append(binary.BigEndian.AppendUint32(records[i], uint32(len(data))), data...)
+			}
 		}
 		s.Blocks = nil
 	}

@@ -76,7 +76,7 @@ func (a *auditor) replay(ctx context.Context) error {
 			}
 		}
 	}
-	return a.checkPresent(ctx)
+	return a.checkEnd(ctx)
 }
 
 // endWait is called when a source has not reached Until in time. A file lacks it for good. Validators may lie or be behind, and what
@@ -166,6 +166,11 @@ func (a *auditor) begin(ctx context.Context) error {
 			return err
 		}
 	}
+	if a.unstarted() {
+		if err := a.startStretch(ctx); err != nil {
+			return err
+		}
+	}
 	a.began = true
 	return nil
 }
@@ -188,7 +193,7 @@ func (a *auditor) survey(ctx context.Context) error {
 	return nil
 }
 
-// checkResumed makes sure that a source has the log that an earlier run checked. A file is read again from its start.
+// checkResumed makes sure that a source has the log that an earlier run checked. A file is read again from where the audit began.
 // Of a validator only the last of those blocks is asked, since it may have pruned the others.
 func (a *auditor) checkResumed(ctx context.Context, source Source) error {
 	last := a.state.Height()
@@ -197,7 +202,9 @@ func (a *auditor) checkResumed(ctx context.Context, source Source) error {
 		return err
 	}
 	height, before := last, &proof.Header{}
-	if claimed == Unknown {
+	if claimed == Unknown && a.from != nil {
+		height = a.from.Height
+	} else if claimed == Unknown {
 		height = 1
 	}
 	for height <= last {
@@ -216,7 +223,7 @@ func (a *auditor) checkResumed(ctx context.Context, source Source) error {
 			err = a.checkAgain(b, height, before)
 		}
 		if err == nil {
-			height, before = height+1, &b.Header
+			height, before, a.last = height+1, &b.Header, b
 			continue
 		}
 		fault := &Fault{Position: before.Position + 1, Height: height, Origin: source.Origin(), Problem: err.Error()}

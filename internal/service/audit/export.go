@@ -18,6 +18,8 @@ type Files struct {
 	// Raw gets the canonical bytes of the blocks up to the one that holds the last position. Their
 	// seals, which differ between validators, go to SealsOf(Raw).
 	Raw string
+	// Result gets what Join needs to know of this audit, signed by Options.Key.
+	Result string
 }
 
 // SealsOf returns the name of the file that has the seals of a raw log.
@@ -26,17 +28,18 @@ func SealsOf(raw string) string { return raw + ".seals" }
 // growing names the files that a resumed audit continues.
 func (f Files) growing() []string {
 	if f.Raw == "" {
-		return []string{f.History, f.Entries}
+		return []string{f.History, f.Entries, f.Result}
 	}
-	return []string{f.History, f.Entries, f.Raw, SealsOf(f.Raw)}
+	return []string{f.History, f.Entries, f.Result, f.Raw, SealsOf(f.Raw)}
 }
 
 // extents describes the growing files.
-type extents struct{ History, Entries, Raw, Seals extent }
+type extents struct{ History, Entries, Raw, Seals, Result extent }
 
 // exports writes the Files.
 type exports struct {
 	history, entries, raw, seals *output
+	result                       *output
 	balances                     *whole
 	position                     uint64  // the last one recorded
 	atPosition                   extents // after the block that holds it
@@ -63,6 +66,7 @@ func openExports(files Files, state string, at extents) (*exports, error) {
 	}
 	e.history = open(files.History, at.History, "position,key,from,to,amount,outcome\n")
 	e.entries = open(files.Entries, at.Entries, entriesHeading)
+	e.result = open(files.Result, at.Result, resultHeading)
 	if files.Raw != "" {
 		e.raw, e.seals = open(files.Raw, at.Raw, ""), open(SealsOf(files.Raw), at.Seals, "")
 	}
@@ -74,24 +78,29 @@ func openExports(files Files, state string, at extents) (*exports, error) {
 	return e, nil
 }
 
-func (e *exports) entry(l *ledger.Logged) {
-	repeating(l.Position <= e.sent.position, e.history, e.entries)
+// rows are a block's lines for the history and the entries: first those that an earlier run has sent, and then the others.
+type rows [2]struct{ history, entries []byte }
+
+// format adds an entry to rows. It changes nothing else.
+func (e *exports) format(r *rows, l *ledger.Logged) {
+	part := &r[1]
+	if l.Position <= e.sent.position {
+		part = &r[0]
+	}
 	if e.history != nil && l.Kind == ledger.Transfer {
-		e.transfer(l)
+		part.history = appendTransfer(part.history, l)
 	}
 	if e.entries != nil {
-		e.scratch = appendEntry(e.scratch[:0], l)
-		e.entries.write(e.scratch)
+		part.entries = appendEntry(part.entries, l)
 	}
 }
 
-func (e *exports) transfer(l *ledger.Logged) {
-	row := append(strconv.AppendUint(e.scratch[:0], l.Position, 10), ',')
+func appendTransfer(row []byte, l *ledger.Logged) []byte {
+	row = append(strconv.AppendUint(row, l.Position, 10), ',')
 	row = append(append(row, l.Key.String()...), ',')
 	row = appendAccount(appendAccount(row, l.From), l.To)
 	row = append(strconv.AppendInt(row, l.Amount, 10), ',')
-	e.scratch = append(append(row, l.Outcome.String()...), '\n')
-	e.history.write(e.scratch)
+	return append(append(row, l.Outcome.String()...), '\n')
 }
 
 // appendAccount appends a cell and its comma.
@@ -100,17 +109,25 @@ func appendAccount(row []byte, a ledger.Account) []byte {
 	return append(strconv.AppendUint(row, uint64(a.Index), 10), ',')
 }
 
-// block ends a block, after which the audit stands at a position. Whoever follows the files sees it at once.
-func (e *exports) block(b *proof.Block, position uint64) error {
+// block writes a block as far as its tally goes. Whoever follows the files sees it at once.
+func (e *exports) block(b *proof.Block, t *tally) error {
+	for i, part := range t.rows {
+		repeating(i == 0, e.history, e.entries)
+		e.history.writeLines(part.history)
+		e.entries.writeLines(part.entries)
+	}
+	if e.result != nil {
+		e.record(e.result, t)
+	}
 	if e.raw != nil {
 		repeating(b.Header.Height <= e.sent.height, e.raw, e.seals)
 		e.record(e.raw, canon.Func(b.CodeCanonical))
 		e.record(e.seals, canon.Func(b.CodeVotes))
 	}
-	if position > e.position {
+	if position := t.sums.Position; position > e.position {
 		e.position, e.atPosition = position, e.extents()
 	}
-	return errors.Join(e.history.flush(), e.entries.flush(), e.raw.flush(), e.seals.flush())
+	return errors.Join(e.history.flush(), e.entries.flush(), e.raw.flush(), e.seals.flush(), e.result.flush())
 }
 
 // record writes a value after its length.
@@ -126,11 +143,11 @@ func (e *exports) headsAPipe() bool {
 }
 
 func (e *exports) extents() extents {
-	return extents{e.history.extent(), e.entries.extent(), e.raw.extent(), e.seals.extent()}
+	return extents{e.history.extent(), e.entries.extent(), e.raw.extent(), e.seals.extent(), e.result.extent()}
 }
 
 func (e *exports) sync() error {
-	return errors.Join(e.history.sync(), e.entries.sync(), e.raw.sync(), e.seals.sync())
+	return errors.Join(e.history.sync(), e.entries.sync(), e.raw.sync(), e.seals.sync(), e.result.sync())
 }
 
 // finish writes the balances, with or without the authority's.
@@ -160,5 +177,5 @@ func (e *exports) writeBalances(o *output, balances [][]int64, withAuthority boo
 }
 
 func (e *exports) close() error {
-	return errors.Join(e.history.close(), e.entries.close(), e.raw.close(), e.seals.close(), e.balances.close())
+	return errors.Join(e.history.close(), e.entries.close(), e.raw.close(), e.seals.close(), e.result.close(), e.balances.close())
 }

@@ -34,7 +34,7 @@ func OpenFile(path string) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("a raw log needs its seals: %w", err), raw.Close())
 	}
-	return &File{files: [2]*os.File{raw, seals}, raw: bufio.NewReaderSize(raw, 1<<20), seals: bufio.NewReader(seals), next: 1}, nil
+	return &File{files: [2]*os.File{raw, seals}, raw: bufio.NewReader(raw), seals: bufio.NewReader(seals), next: 1}, nil
 }
 
 // Close closes the files.
@@ -59,7 +59,7 @@ func (f *File) Block(ctx context.Context, height uint64) (*proof.Block, error) {
 		}
 	}
 	for ; f.next < height && ctx.Err() == nil; f.next++ {
-		if _, err := readRecord(f.raw); err != nil {
+		if err := f.skipBlock(); err != nil {
 			return nil, err
 		}
 		if _, err := readRecord(f.seals); err != nil {
@@ -85,6 +85,20 @@ func (f *File) Block(ctx context.Context, height uint64) (*proof.Block, error) {
 		return b, err
 	}
 	return b, rawErr
+}
+
+// skipBlock passes over a record of the raw log, if it can without reading it. A cut then shows at the next read.
+func (f *File) skipBlock() error {
+	if length, err := f.raw.Peek(4); err == nil {
+		if unread := 4 + int64(binary.BigEndian.Uint32(length)) - int64(f.raw.Buffered()); unread > 0 {
+			if _, err := f.files[0].Seek(unread, io.SeekCurrent); err == nil {
+				f.raw.Reset(f.files[0])
+				return nil
+			}
+		}
+	}
+	_, err := readRecord(f.raw)
+	return err
 }
 
 func (f *File) rewind() error {

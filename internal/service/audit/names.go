@@ -16,8 +16,10 @@ var ErrSameFile = errors.New("an audit cannot write to a file that it has anothe
 // It touches nothing, so a refusal leaves every file as it was. Run begins with it.
 func (o *Options) CheckNames() error {
 	var used []place
-	for _, name := range o.Spare {
-		used = append(used, placeOf(name))
+	for _, name := range append([]string{o.From, o.To, o.Checkpoints}, o.Spare...) {
+		if name != "" {
+			used = append(used, placeOf(name))
+		}
 	}
 	for _, source := range o.Sources {
 		if f, ok := source.(*File); ok {
@@ -41,6 +43,9 @@ func (o *Options) CheckNames() error {
 		used = append(used, p)
 	}
 	for _, export := range append(o.Files.growing(), o.Files.Balances) {
+		if path := resolve(export, maxLinks); o.Checkpoints != "" && filepath.Ext(path) == checkpointSuffix && placeOf(filepath.Dir(path)).is(placeOf(o.Checkpoints)) {
+			return fmt.Errorf("%w: %s could be the name of a checkpoint", ErrSameFile, export)
+		}
 		if state, found := stateWith(export); found {
 			return fmt.Errorf("%w: %s belongs to the audit that is saved in %s", ErrSameFile, export, state)
 		}

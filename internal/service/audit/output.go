@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -112,6 +114,23 @@ func (o *output) write(record []byte) {
 		o.drain()
 	}
 	o.buffer = append(o.buffer, record...)
+}
+
+// writeLines writes records that are lines.
+func (o *output) writeLines(lines []byte) {
+	if o == nil || !o.pipe {
+		o.write(lines)
+		return
+	}
+	for line := range bytes.Lines(lines) {
+		o.write(line)
+	}
+}
+
+// writeRecord writes bytes to a file after their length.
+func (o *output) writeRecord(data []byte) {
+	o.write(binary.BigEndian.AppendUint32(nil, uint32(len(data))))
+	o.write(data)
 }
 
 // drain hands the buffer to the system.

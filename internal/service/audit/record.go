@@ -5,30 +5,36 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // record does an auditor's own work on a block that the state has just executed, given the books as they were before it.
-func (a *auditor) record(b *proof.Block, before *ledger.Books) error {
-	last := b.Header.Position
-	if a.Until != nil && last > *a.Until {
-		last, a.beyond, a.before = *a.Until, b, before
+func (a *auditor) record(b *proof.Block, t *tally, done *chain.Committed, before *ledger.Books) error {
+	last := t.sums.Position
+	if a.last = b; last < b.Header.Position {
+		a.beyond, a.before = b, before
 	}
-	netted := a.net.observe(&b.Header, a.report.Position, last)
-	a.debits, a.uses = a.debits[:0], a.uses[:0]
-	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
-		if l.Position <= last {
-			a.count(l, netted)
-		}
-	})
-	if err := a.checkDebits(); err != nil {
+	if err := a.checkDebits(t.debits); err != nil {
 		return err
 	}
-	if last > a.report.Position {
-		a.report.Position, a.report.LogHash = last, LogHash(a.state.HeadHash(), last)
+	if netted := a.net.observe(&b.Header, a.report.Position, last); netted || a.Entry != nil {
+		b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+			if from, to, amount, pays := payment(l); pays && netted {
+				a.net.add(l.Position, from, to, amount)
+			}
+			if a.Entry != nil && l.Position <= last {
+				a.Entry(l)
+			}
+		})
 	}
-	if err := errors.Join(a.exports.block(b, a.report.Position), a.keys.add(a.keys.salt.deal(a.uses))); err != nil {
+	if done.Manifest != nil {
+		t.completes = done.Manifest.Checkpoint()
+	}
+	a.report.add(t)
+	a.authorityNamed = a.authorityNamed || t.authorityNamed
+	if err := errors.Join(a.exports.block(b, t), a.keys.add(a.keys.salt.deal(t.uses)), a.keepCheckpoint(done)); err != nil {
 		return fmt.Errorf("%w: %w", errOutput, err)
 	}
 	return nil
@@ -36,66 +42,11 @@ func (a *auditor) record(b *proof.Block, before *ledger.Books) error {
 
 var errOutput = errors.New("cannot write")
 
-func (a *auditor) count(l *ledger.Logged, netted bool) {
-	if l.Kind != ledger.Generation && l.Kind != ledger.Lapse {
-		a.uses = append(a.uses, useOf(l.Processor, l.Key, l.Position))
-	}
-	if l.From.Processor == ledger.Authority || l.To.Processor == ledger.Authority {
-		a.authorityNamed = true
-	}
-	if l.Kind == ledger.Transfer {
-		a.report.Transfers++
-	}
-	a.exports.entry(l)
-	if l.Outcome.Succeeded() {
-		a.countMoney(l, netted)
-	}
-	if a.Entry != nil {
-		a.Entry(l)
-	}
-}
-
-// countMoney adds up an entry that succeeded. The money that is held is summed from the log here, and not taken
-// from the state, so that checkSum sets the one against the other.
-func (a *auditor) countMoney(l *ledger.Logged, netted bool) {
-	if l.Kind.Moves() {
-		a.debits = append(a.debits, debit{l.From, l.Position})
-	}
-	if l.EndsHold() {
-		a.report.Held = a.report.Held.Minus(ledger.MoneyOf(l.Hold.Amount))
-	}
-	switch {
-	case l.Outcome == ledger.Held:
-		a.report.Held.Add(l.Amount)
-	case l.Kind == ledger.Transfer:
-		a.countPayment(l.Position, l.From, l.To, l.Amount, netted)
-	case l.Kind == ledger.Accept:
-		a.countPayment(l.Position, l.Hold.From, l.Hold.To, l.Hold.Amount, netted)
-	case l.Kind == ledger.Issue:
-		a.report.Issued.Add(l.Amount)
-	case l.Kind == ledger.Redeem:
-		a.report.Redeemed.Add(l.Amount)
-	}
-}
-
-func (a *auditor) countPayment(position uint64, from, to ledger.Account, amount int64, netted bool) {
-	a.report.Posted++
-	if netted {
-		a.net.add(position, from.Processor, to.Processor, amount)
-	}
-}
-
-// debit is a position at which an account paid.
-type debit struct {
-	ledger.Account
-	position uint64
-}
-
 // checkDebits looks at the balance of each payer in the last block. It has a loop of its own so that
 // the cache misses overlap: taken one at a time, they cost more than execution.
-func (a *auditor) checkDebits() error {
+func (a *auditor) checkDebits(debits []debit) error {
 	balances := a.state.AllBalances()
-	for _, d := range a.debits {
+	for _, d := range debits {
 		if balances[d.Processor.Book()][d.Index] < 0 {
 			return &Fault{Position: d.position, Height: a.state.Height(), Problem: fmt.Sprintf("account %s is overdrawn", d.Account)}
 		}
@@ -116,8 +67,8 @@ func (a *auditor) settle() error {
 	if a.beyond != nil { // progress was saved before that block
 		return a.saveSent()
 	}
-	if err := a.checkSum(a.state.AllBalances()); err != nil {
-		return err
+	if fault := a.report.checkSum(a.opening(), a.state.AllBalances()); fault != nil {
+		return fault
 	}
 	if err := a.checkHolds(); err != nil {
 		return err
@@ -145,33 +96,39 @@ func (a *auditor) checkHolds() error {
 }
 
 // checkSum checks balances as of the report's position, with what is held then, against what is outstanding.
-func (a *auditor) checkSum(balances [][]int64) error {
-	sum := a.report.Held
+func (r *Report) checkSum(opening ledger.Money, balances [][]int64) *Fault {
+	sum := r.Held
 	for book, accounts := range balances {
-		for index, balance := range accounts {
-			if balance < 0 {
-				account := ledger.Account{Processor: ledger.BookOwner(book), Index: uint32(index)}
-				return &Fault{Position: a.report.Position, Problem: fmt.Sprintf("account %s is overdrawn", account)}
-			}
-			sum.Add(balance)
+		own, negative := sumOf(accounts)
+		if negative >= 0 {
+			account := ledger.Account{Processor: ledger.BookOwner(book), Index: uint32(negative)}
+			return &Fault{Position: r.Position, Problem: fmt.Sprintf("account %s is overdrawn", account)}
 		}
+		sum = sum.Plus(own)
 	}
-	outstanding := a.report.Issued.Minus(a.report.Redeemed)
-	for _, p := range a.Genesis.Processors {
-		outstanding = outstanding.Plus(p.Opening())
-	}
-	if a.report.Outstanding = outstanding; sum != outstanding {
-		return &Fault{Position: a.report.Position, Problem: fmt.Sprintf("the balances add up to %s, but %s is outstanding", sum, outstanding)}
+	if r.Outstanding = opening.Plus(r.Issued).Minus(r.Redeemed); sum != r.Outstanding {
+		return &Fault{Position: r.Position, Problem: fmt.Sprintf("the balances add up to %s, but %s is outstanding", sum, r.Outstanding)}
 	}
 	return nil
+}
+
+// sumOf adds up balances, and returns -1, or else the index of the first that is negative.
+func sumOf(balances []int64) (sum ledger.Money, negative int) {
+	for index, balance := range balances {
+		if balance < 0 {
+			return sum, index
+		}
+		sum = sum.Plus(ledger.MoneyOf(balance))
+	}
+	return sum, -1
 }
 
 func (a *auditor) finish() (*Report, error) {
 	balances := a.state.AllBalances()
 	if a.beyond != nil {
 		balances = rewind(balances, a.beyond, a.report.Position)
-		if err := a.checkSum(balances); err != nil {
-			return nil, err
+		if fault := a.report.checkSum(a.opening(), balances); fault != nil {
+			return nil, fault
 		}
 	}
 	if err := a.exports.finish(balances, a.authorityNamed, a.State == ""); err != nil {
@@ -185,7 +142,13 @@ func (a *auditor) finish() (*Report, error) {
 		a.report.Sources = append(a.report.Sources, source.String())
 	}
 	a.report.Net = a.net.settlement()
-	return &a.report, a.repeatError()
+	if a.from != nil {
+		a.report.From = &Start{a.from.Position, a.from.Height}
+	}
+	if err := a.conclude(balances); err != nil {
+		return nil, err
+	}
+	return &a.report, a.report.repeatError()
 }
 
 // sanctions returns who is suspended at the report's position, and how many accounts are under an embargo.

@@ -69,19 +69,19 @@ func (a *auditor) checkKeys() error {
 	all, found, err := a.keys.check()
 	a.report.Repeats = all
 	if found && a.Repeated != nil {
-		a.Repeated(a.repeatError())
+		a.Repeated(a.report.repeatError())
 	}
 	return err
 }
 
 // repeatError returns nil unless a repeat has been found.
-func (a *auditor) repeatError() error {
-	if len(a.report.Repeats) == 0 {
+func (r *Report) repeatError() error {
+	if len(r.Repeats) == 0 {
 		return nil
 	}
 	var texts []string
-	for _, r := range a.report.Repeats {
-		texts = append(texts, r.String())
+	for _, own := range r.Repeats {
+		texts = append(texts, own.String())
 	}
 	return fmt.Errorf("%w: %s", ErrRepeatedKeys, strings.Join(texts, "; "))
 }

@@ -60,9 +60,9 @@ func (a *auditor) renewTrust(h *proof.Header, sealer *ledger.Roster) error {
 func (a *auditor) checkPresent(ctx context.Context) error {
 	last := a.state.Head()
 	switch {
-	case a.LogHash != nil && *a.LogHash != a.report.LogHash:
-		return fmt.Errorf("the log up to position %d has the hash %s, which contradicts the one that was given; %s", a.report.Position, a.report.LogHash, discard)
-	case a.LogHash != nil || last == nil && a.network == nil:
+	case a.LogHash != nil:
+		return a.report.checkHash(*a.LogHash)
+	case last == nil && a.network == nil:
 		return nil
 	case a.network == nil:
 		return a.checkFiles(ctx, last)
@@ -83,6 +83,13 @@ func (a *auditor) checkPresent(ctx context.Context) error {
 			return a.retiredKeys(ahead)
 		}
 	}
+}
+
+func (r *Report) checkHash(given canon.Hash) error {
+	if given != r.LogHash {
+		return fmt.Errorf("the log up to position %d has the hash %s, which contradicts the one that was given; %s", r.Position, r.LogHash, discard)
+	}
+	return nil
 }
 
 // checkFiles is checkPresent with nobody to ask. A file that goes on beyond the last block may lead to the trusted roster.
