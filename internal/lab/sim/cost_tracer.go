@@ -16,8 +16,9 @@ import (
 
 // tracer notes how far each view of each height got, and when. It sees only messages, records, events and status.
 type tracer struct {
-	silent []time.Duration // by validator: since when, or zero
-	mute   []bool          // by validator: its votes never leave
+	silent []time.Duration   // by validator: since when, or zero
+	mute   []bool            // by validator: its votes never leave
+	busy   [][]time.Duration // by second, each machine's CPU time, in rising order
 
 	mu       sync.Mutex
 	attempts map[uint64][]*attempt          // by height, in the order of their views
@@ -100,6 +101,19 @@ func (v *costedValidator) traceEffects(effects *catchup.Effects) {
 			earliest(&t.attempt(status.Height+1, status.SealView).entered, v.now)
 		}
 	}
+}
+
+// watchMachines notes in each second from now how busy the validators' machines were.
+func (f *Fleet) watchMachines(before usage) {
+	f.after(time.Second, func() {
+		now, busy := f.usage(), make([]time.Duration, len(before.machines))
+		for i := range busy {
+			busy[i] = now.machines[i] - before.machines[i]
+		}
+		slices.Sort(busy)
+		f.tracer.busy = append(f.tracer.busy, busy)
+		f.watchMachines(now)
+	})
 }
 
 // nth returns when so many had got somewhere.

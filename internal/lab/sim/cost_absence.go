@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file is what it costs a validator to come back, on machines whose Absences is set.
+
+// These stand for the bounds of packages node and mesh.
+const (
+	// turnOfReading is the half of the loop's longest turn that is left when checks take the other.
+	turnOfReading = 10 * ms
+	// socketBytes is what two kernels hold for a process that does not read. Beyond that, messages wait in their
+	// sender's queue, which drops them at staleAge.
+	socketBytes, staleAge = 1 << 20, 5 * time.Second
+	// sharedBusier is how much busier a node takes a machine to be if it shares it.
+	sharedBusier = 1.5
+)
+
+func (p *packet) priceOfReading() time.Duration {
+	return priceOfMessage + perKiB(priceOfKiBReceived, p.bytes)
+}
+
+// thaw leaves in a frozen task's inbox what its connections would have kept, in the order of a fair queue.
+func (t *task) thaw() {
+	type sender struct {
+		bytes int
+		spent time.Duration
+	}
+	senders, turns := map[*task]sender{}, map[*packet]time.Duration{}
+	t.inbox = slices.DeleteFunc(t.inbox, func(p *packet) bool {
+		s := senders[p.from]
+		if p.handshake {
+			t.spend(&t.thread, t.hardware.Handshake, t.resume)
+			return true
+		}
+		if s.bytes > socketBytes && t.now-p.arrives > staleAge {
+			return true
+		}
+		senders[p.from], turns[p] = sender{s.bytes + p.bytes, s.spent + p.priceOfReading()}, s.spent
+		return false
+	})
+	slices.SortStableFunc(t.inbox, func(a, b *packet) int { return cmp.Compare(turns[a], turns[b]) })
+}
+
+// bringBack is restore for a fault's victims. A process that starts must first lay out its balances.
+func (f *Fleet) bringBack(ids []ledger.ValidatorID) {
+	lives := map[ledger.ValidatorID]int{}
+	for _, id := range ids {
+		v := f.validators[id]
+		if lives[id] = v.life; v.tenant == nil && v.hardware.Absences {
+			v.spend(&v.thread, priceOfStart, func() {})
+		}
+	}
+	f.restoreWhenReady(ids, lives)
+}
+
+// restoreWhenReady polls, since a process may come up only while all computers stand still.
+func (f *Fleet) restoreWhenReady(ids []ledger.ValidatorID, lives map[ledger.ValidatorID]int) {
+	var ready, starting []ledger.ValidatorID
+	for _, id := range ids {
+		switch v := f.validators[id]; {
+		case v.life != lives[id]: // it has been killed again
+		case v.tenant == nil && len(v.thread.jobs) > 0:
+			starting = append(starting, id)
+		default:
+			ready = append(ready, id)
+		}
+	}
+	if len(ready) > 0 {
+		f.restore(ready)
+		f.probeSoon()
+	}
+	if len(starting) > 0 {
+		f.after(resetDelay, func() { f.restoreWhenReady(starting, lives) })
+	}
+}
+
+// measureBusy returns a function for catchup.Config.Busy.
+func (c *computer) measureBusy() func() float64 {
+	at, worked := c.now, c.worked
+	return func() float64 {
+		if c.now == at {
+			return 1
+		}
+		share := float64(c.worked-worked) / float64(c.now-at) / float64(c.hardware.Cores)
+		if at, worked = c.now, c.worked; len(c.guests) > 1 {
+			share *= sharedBusier
+		}
+		return share
+	}
+}
