@@ -270,7 +270,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W12a: an amendment that had been refused once was refused for good](bug-w12a-a-refusal-that-stuck.md): the command tries again under a fresh key.
 - [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt. Offline, nothing can refuse an abandoned seal that f+1 faulty keys have finished.
 - [H4a: a slow fleet spent its time on repeated questions and void bundles](bug-h4a-reads-and-duels-in-a-slow-fleet.md): reads wait in proportion to the fleet's pace, and a busy writer keeps its turn.
-- [S5b: a key in the log confirms a guess of a TxId (open)](bug-s5b-guessing-a-txid.md): a keyed hash would let a resent message pay twice.
+- [S5b: a key in the log confirms a guess of a TxId](bug-s5b-guessing-a-txid.md): keys are derived under the memo key, and the writer checks the former ones.
 - [W10a: the command line read 0002500 as 1344](bug-w10a-octal-amounts.md): every integer there is decimal now.
 - [W10b: the command line changed what it was given](bug-w10b-empty-lists-and-other-bytes.md): an empty list, and an argument that is not UTF-8, are errors of usage.
 - [S3b: a stolen key paid behind the amendment that replaced it](bug-s3b-spending-behind-the-amendment.md): such an amendment must end its bundle.

@@ -1,6 +1,6 @@
-# S5b: a key in the log confirms a guess of a TxId (open)
+# S5b: a key in the log confirms a guess of a TxId
 
-Date: 2027-01-05. Commit: f94e435. Status: current.
+Date: 2027-01-08. Commit: 9ed71e6. Status: current.
 
 **How it shows.** By reading, and then in a test. The guide says that only the two processors can read a `TxId` or a `RtrId`. But a key or a claim in the log is a hash of it, so a validator or an auditor that tries
 numbers in turn finds it. Nothing else of the memo can be guessed that way, and no money is at risk.
@@ -8,21 +8,26 @@ Who found it was not recorded.
 
 **Cause.** The key must be the same whenever the message is sent again, or it would pay twice ([W4p](bug-w4p-pending-after-a-lost-key.md) has the same difficulty).
 
-**Why it is open.** The plain fix derives keys under the memo secret, and also looks under the public derivation and each former key. It was worked through and not built, since it can pay twice in two ways.
+**Options.** Any fix derives keys under a secret, and must still find a copy that has another derivation.
 
-| When | What happens |
+| Option | Result |
 |---|---|
-| An entry under the former derivation is on its way | The look-up finds nothing, and both are logged. A gateway that was cut off sends its entries when it returns, and a return has no time limit |
-| A lost key is replaced | No gateway can derive the older keys. It must pay again, or refuse for ever whatever has no UETR. `CreDtTm` cannot tell old from new, since a sender may repack a transaction |
+| The memo secret, with look-ups of the former keys first | Pays twice if an entry under a former derivation is still on its way. Each look-up also waits for a seal |
+| A naming secret in the roster, and an era in every bundle | Sound, but changes three formats, and adds a secret to keep. A stolen one confirms guesses for ever |
+| The first memo key, which rotations keep | Its thief confirms guesses after a rotation. Gateways with and without `--former-key-file` derive different keys |
+| The present memo key, with a condition that the writer checks | Chosen. No format changes, and nothing waits for another seal |
 
-Hiding only the claim of a payment that has a UETR pays no message twice. But in the same cases its `TxId` could be paid again under another UETR.
+**Fix.** An entry's `Condition` lists its keys under the plain hash and under every former memo key. The writer checks them as it does the entry's own key, so also after each swap of generations, and logs none of them.
+A gateway that was cut off cannot list a later derivation. So the condition also names the protocol and the long-term key. If either has changed, the writer gives the entry back to be named again.
+Protocol 3 keeps the plain hash, since a gateway of c7b185c may run beside a new one and would pay again.
 
-**What a fix needs of a new protocol.**
+**A lost key.** If a gateway with only the log and a new secret could know an old `TxId` again, so could an auditor. But a copy has the same accounts, amount and reference, which are public.
+So the first entry of each such kind takes a claim of those, once for each memo key. A gateway that lacks a memo key leaves `PDNG` whatever meets that key's claim.
 
-1. A *naming secret* for each processor, apart from its keys, which no rotation or amendment of a key changes. The roster has its hash, and a gateway without it takes no message.
-2. A *naming era* in the processor's book, and in each bundle that has derived keys. Execution skips a bundle of an earlier era. So once a gateway has seen the era begin, its look-ups under earlier derivations are final, and an older gateway pays nothing.
-3. An amendment that begins a new era with a new secret, for a processor that has lost its own. By asking for it, that processor gives up the check against its earlier identifiers.
+**Cost.** One claim for most transactions, and one look-up in the index for each former memo key. After a lost key, a different transaction can reuse an older `TxId`,
+and a new one that looks like an older one needs another `EndToEndId`.
 
-The last cannot be avoided. If a gateway with only the log and a new secret could know an old `TxId` again, so could an auditor.
+**The rest of the kind.** The keys of answers and of returns' turns come from positions. A transaction's digest is inside its memo, and a memo's nonce is keyed.
 
-**Test.** `TestALoggedKeyConfirmsNoGuessOfATxId` is expected to fail.
+**Tests.** `TestALoggedKeyConfirmsNoGuessOfATxId` sends every message again after a switch, a rotation, a lost disk and an amendment, on real processes, and tries right guesses on an auditor's export.
+`TestAConditionIsCheckedAgainAfterARivalsTurn` has the entry that is still on its way.

@@ -117,3 +117,6 @@ In the record, each payment has one return with `ACSC` and one with `AM09`, whic
   where it repeated three. The second also counts the keys that are kept.
 - `TestProgressOfALaterVersionIsRefusedAndLeftAlone` edits version 2, which is now the one written.
 - `BenchmarkAudit` failed for lack of an anchor. It has one, and runs under both protocols. `BenchmarkKeyLog` reports the cost of a key at four ages.
+## Keys that confirm no guess
+
+`TestALoggedKeyConfirmsNoGuessOfATxId` was an expected failure of the parser's plain key, which is no longer what is logged. It now runs on real processes, searches an auditor's export, and must pass.

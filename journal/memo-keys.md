@@ -21,7 +21,7 @@ the latest that the log's time can be, or after a nonce of its own. A rotation i
 submitted after that answer is therefore for the new key. This rests on validators' clocks as reads do.
 A client under protocol 3 waits in the same way. At first it did not, and one that had slept through the switch and a rotation encrypted to the old key.
 
-**Cost.** A rotation takes about 3 s longer. While the log is stalled, a gateway does not queue a new ISO 20022 transaction, which stays `PDNG` until it is sent again. A retry gets its status when its wait ends.
+**Cost.** A rotation takes about 3 s longer. While the log is stalled, a gateway cannot encrypt, so it queues a new ISO 20022 message as it came, and takes it again later. At first it dropped the message, and answered `PDNG` up to 4 s late.
 A memo that was submitted before the answer may be logged after it, under the old key.
 
 **Test.** `TestAKeyFileReadsNoMemoAfterItsRotation` rotates twice on real processes, with the payer's gateway frozen each time, and tries every file on every memo.

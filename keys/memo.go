@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -61,6 +62,14 @@ func MemoFromSeed(seed [32]byte) *MemoPrivate {
 
 // Public returns the key that goes into the roster.
 func (k *MemoPrivate) Public() MemoPublic { return MemoPublic(k.key.PublicKey().Bytes()) }
+
+// Tag returns a hash of a text that only k's holder can compute.
+func (k *MemoPrivate) Tag(text []byte) canon.Hash {
+	secret := canon.Sum("memo-tag", k.key.Bytes())
+	mac := hmac.New(sha256.New, secret[:])
+	mac.Write(text)
+	return canon.Hash(mac.Sum(nil))
+}
 
 // Encrypt makes a memo that only k and the other party can read, and only with the same context. It fails for a key
 // of small order, which would let everyone read.

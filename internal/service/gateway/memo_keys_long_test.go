@@ -152,21 +152,7 @@ func TestAPayerThatMissedTheSwitchEncryptsToNoReplacedKey(t *testing.T) {
 	before := pay(t, callerOf(&n.Gateways[0]), withMemo(transfer(1, "0:1", "1:1", 1), "before"))[0].Position
 	n.Pause(&n.Gateways[0].Process)
 
-	amend := func(args ...string) {
-		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
-	}
-	files := []string{filepath.Join(t.TempDir(), "proposal")}
-	amend("propose", "--status", n.Validators[0].StatusURL, "--protocol=4", "--out", files[0])
-	for operator := range int(n.Genesis.Threshold) {
-		files = append(files, fmt.Sprint(files[0], operator))
-		amend("approve", files[0], "--key", n.Dir.OperatorKey(operator), "--out", files[operator+1])
-	}
-	amend(append([]string{"submit", "--wait=2m", "--accept-risk-of-stall", "--url", n.Gateways[1].URL, "--token", n.Gateways[1].Token}, files...)...)
-	e2e.Eventually(t, "the switch", func() bool {
-		var plan node.Plan
-		return node.Get(t.Context(), n.Validators[0].StatusURL, "/plan", &plan) == nil && len(plan.Amendments) == 1
-	})
-	pay(t, callerOf(&n.Gateways[1]), transfer(1, "1:2", "1:3", 1)) // so the payee knows of it
+	n.switchToProtocol4(t)
 	n.Run("rotate-key", "--processor=1", "--wait=2m").Must(t)
 
 	var calls []func() e2e.Result
@@ -183,4 +169,23 @@ func TestAPayerThatMissedTheSwitchEncryptsToNoReplacedKey(t *testing.T) {
 		want(t, "what the old file reads", readable(t, log, old, []uint64{paid.Position}), 0)
 		want(t, "what the new file reads", readable(t, log, n.memoKeysInFile(t), []uint64{paid.Position}), 1)
 	}
+}
+
+// switchToProtocol4 returns once the gateway of processor 1 knows of the switch.
+func (n network) switchToProtocol4(t *testing.T) {
+	amend := func(args ...string) {
+		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
+	}
+	files := []string{filepath.Join(t.TempDir(), "proposal")}
+	amend("propose", "--status", n.Validators[0].StatusURL, "--protocol=4", "--out", files[0])
+	for operator := range int(n.Genesis.Threshold) {
+		files = append(files, fmt.Sprint(files[0], operator))
+		amend("approve", files[0], "--key", n.Dir.OperatorKey(operator), "--out", files[operator+1])
+	}
+	amend(append([]string{"submit", "--wait=2m", "--accept-risk-of-stall", "--url", n.Gateways[1].URL, "--token", n.Gateways[1].Token}, files...)...)
+	e2e.Eventually(t, "the switch", func() bool {
+		var plan node.Plan
+		return node.Get(t.Context(), n.Validators[0].StatusURL, "/plan", &plan) == nil && len(plan.Amendments) == 1
+	})
+	pay(t, callerOf(&n.Gateways[1]), transfer(1, "1:2", "1:3", 1))
 }

@@ -23,6 +23,7 @@ const (
 	Streams               // of events
 	Uploads               // bodies that are being read
 	MessageBytes          // of ISO 20022, until they are answered
+	QueuedBytes           // of those that were answered in a stall, until they are submitted
 	Parsers               // of those messages
 	Receipts              // that validators are being asked for
 	resources
@@ -30,7 +31,7 @@ const (
 
 var resourceNames = [resources]string{
 	"connections", "reads", "streams", "bodies that are still arriving", "bytes of messages that await answers",
-	"messages that are being read", "receipts",
+	"bytes of queued messages", "messages that are being read", "receipts",
 }
 
 // Limit bounds one resource. A field that is zero sets no bound.
@@ -50,6 +51,7 @@ func defaultLimits(connections int) Limits {
 		Streams:      {All: 512},
 		Uploads:      {Each: 128},
 		MessageBytes: {Each: 64 << 20},
+		QueuedBytes:  {Each: 64 << 20},
 		Parsers:      {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},
 		Receipts:     {Each: 64},
 	}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -351,22 +349,6 @@ func TestAMessageKeepsNothingThatIsNotRead(t *testing.T) {
 		t.Errorf("a message of %d KiB keeps %d KiB, with the fault %v", len(padded)>>10, kept>>10, fault)
 	}
 	runtime.KeepAlive(message)
-}
-
-// A key is in the log in clear. The stranger knows nothing else of the payment, and tries numbers in turn.
-func TestALoggedKeyConfirmsNoGuessOfATxId(t *testing.T) {
-	const secret = "TX-4711"
-	withID := func(id string) string {
-		return regexp.MustCompile(`<TxId>[^<]*`).ReplaceAllString(sample(t, "sepa.008"), "<TxId>"+id)
-	}
-	logged, found := read(t, withID(secret), now)[0].Entry.Key, ""
-	for n := 4700; n < 4720; n++ {
-		guess := fmt.Sprint("TX-", n)
-		if sum := canon.Sum("message-key", []byte("pacs.008/TxId/"+guess)); asUETR(ledger.Key(sum[:])) == logged {
-			found = guess
-		}
-	}
-	expected.Require(t, found == "", "the stranger found %s", found)
 }
 
 func TestAReportThatIsLargerThanAnyMessageIsRead(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
@@ -156,20 +155,14 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		ctx, cancel = s.WhileCurrent(ctx)
 		defer cancel()
 	}
-	x := &exchange{Service: s, transactions: message.Transactions, statuses: make([]iso20022.Status, len(message.Transactions))}
-	x.caughtUp = sync.OnceValue(func() error { return s.CatchUp(ctx) })
-	for i, t := range x.transactions {
-		if !t.Identified {
-			x.statuses[i] = iso20022.Rejection(t.Fault)
-		}
-	}
-	take := map[iso20022.Family]func(context.Context) error{
-		iso20022.CreditTransfer: x.pay, iso20022.StatusReport: x.answer, iso20022.PaymentReturn: x.giveBack,
-	}
-	if err := take[message.Family](ctx); errors.Is(err, context.Canceled) {
+	x := s.exchangeOf(ctx, message)
+	if err := x.take(ctx, message.Family); errors.Is(err, context.Canceled) {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	} else if err != nil {
 		return nil, err
+	}
+	if x.tooFarBehind {
+		s.queue(in.Request, data, now, x.statuses)
 	}
 	report := &xmlAnswer{ContentType: MediaType, Body: message.Report(x.statuses, time.Now())}
 	if slices.ContainsFunc(x.statuses, func(s iso20022.Status) bool { return !s.Final() }) && s.CheckCurrent() != nil {
@@ -190,11 +183,31 @@ func asks(m *iso20022.Message) bool {
 // goes wrong leaves a status pending, and the sender asks again.
 type exchange struct {
 	*Service
-	awaitedKeys, tooFarBehind bool // see mayEncrypt
+	tooFarBehind bool // see mayEncrypt
 
 	transactions []iso20022.Transaction
 	statuses     []iso20022.Status
+	outcomes     []outcome // of payments and returns
 	caughtUp     func() error
+}
+
+func (s *Service) exchangeOf(ctx context.Context, m *iso20022.Message) *exchange {
+	x := &exchange{
+		Service: s, transactions: m.Transactions, statuses: make([]iso20022.Status, len(m.Transactions)),
+		outcomes: make([]outcome, len(m.Transactions)), caughtUp: sync.OnceValue(func() error { return s.CatchUp(ctx) }),
+	}
+	for i, t := range x.transactions {
+		if !t.Identified {
+			x.statuses[i] = iso20022.Rejection(t.Fault)
+		}
+	}
+	return x
+}
+
+func (x *exchange) take(ctx context.Context, family iso20022.Family) error {
+	return map[iso20022.Family]func(context.Context) error{
+		iso20022.CreditTransfer: x.pay, iso20022.StatusReport: x.answer, iso20022.PaymentReturn: x.giveBack,
+	}[family](ctx)
 }
 
 // reject prefers the transaction's own fault, if it has one.
@@ -214,76 +227,71 @@ func (x *exchange) open(yield func(int, *iso20022.Transaction) bool) {
 // pay logs each payment's hold, and waits for its end. A payment with both a UETR and a TxId takes the keys of both or
 // neither, in one chain, so that a second payment can reuse neither.
 func (x *exchange) pay(ctx context.Context) error {
-	var entries []ledger.Entry
-	places := map[int]int{}
+	var sound []int
 	for i, t := range x.open {
 		switch e := &t.Entry; {
 		case e.From.Processor != x.Processor:
 			x.reject(i, iso20022.Forbidden, x.Foreign(e.From).Detail)
 		case e.From == e.To:
 			x.reject(i, iso20022.WrongAccount, "the debtor's and the creditor's account are the same")
-		case t.Fault == nil && x.mayEncrypt(ctx):
-			x.encrypt(e, e.To.Processor, &t.Details)
-			if t.Claim != (ledger.Key{}) {
-				entries = append(entries, ledger.Entry{Kind: ledger.Claim, Key: t.Claim, Linked: true})
-			}
-			places[i], entries = len(entries), append(entries, *e)
+		case t.Fault == nil:
+			sound = append(sound, i)
 		}
 	}
-	results, err := x.payments.Commit(ctx, entries)
+	overtime, deadline, cancel := x.Overtime(ctx)
+	defer cancel()
+	err := x.log(overtime, x.submittable(ctx, overtime, sound), func(entries []ledger.Entry) ([]client.Result, error) {
+		return x.payments.CommitBy(overtime, deadline, entries)
+	})
 	if err != nil {
 		return err
 	}
-	own := make([]client.Result, len(x.transactions))
-	for i, place := range places {
-		own[i] = results[place]
-	}
-	x.noteAll(ctx, own)
+	x.noteAll(ctx)
 	x.awaitEnds(ctx)
 	return nil
 }
 
 // lookUpFaulty rejects each transaction that has a fault, unless its key is logged. An earlier release may have taken it, or
 // a copy under another header, and it then gets the result that it would have got if it had been submitted.
-// So does one that could not be encrypted.
-func (x *exchange) lookUpFaulty(ctx context.Context, results []client.Result) {
-	const atOnce = 128 // each waits for a seal
+func (x *exchange) lookUpFaulty(ctx context.Context) {
 	overtime, _, cancel := x.Overtime(ctx)
 	defer cancel()
-	var lookups errgroup.Group
-	lookups.SetLimit(atOnce)
+	var faulty []int
 	for i, t := range x.open {
-		if t.Fault == nil && !x.tooFarBehind || t.Entry.From == t.Entry.To { // a return has no accounts until its payment is found
-			continue
+		if t.Fault != nil && t.Entry.From != t.Entry.To { // a return has no accounts until its payment is found
+			faulty = append(faulty, i)
 		}
-		lookups.Go(func() error {
-			if result, err := x.Client.Lookup(overtime, t.Entry.Key); errors.Is(err, client.ErrNotFound) && t.Fault != nil {
-				x.statuses[i] = iso20022.Rejection(t.Fault)
-			} else if err == nil && result.Status == client.Committed {
-				result.Status = client.Conflict
-				results[i] = result
-			}
-			return nil // after any other error it stays pending
-		})
 	}
-	_ = lookups.Wait()
+	// After any error they stay pending.
+	if faulty, _ = x.recall(overtime, faulty); len(faulty) == 0 || x.CatchUp(overtime) != nil {
+		return
+	}
+	faulty, _ = x.recall(overtime, faulty)
+	for _, i := range faulty {
+		x.statuses[i] = iso20022.Rejection(x.transactions[i].Fault)
+	}
 }
 
-// noteAll takes a result for each transaction, which is zero if that was not submitted. It goes through them in turn, so a message
+// noteAll gives each transaction the status of its outcome. It goes through them in turn, so a message
 // has one question of its own at the validators, however large it is. More would be refused once the client had too many.
-func (x *exchange) noteAll(ctx context.Context, results []client.Result) {
-	x.lookUpFaulty(ctx, results)
+func (x *exchange) noteAll(ctx context.Context) {
+	x.lookUpFaulty(ctx)
 	var rejected []uint64 // where copies are logged that only validators can show, in the order in which they are needed
-	for _, r := range results {
+	for _, r := range x.outcomes {
 		if r.Status == client.Conflict && r.Position != 0 && !r.Outcome.Succeeded() {
 			rejected = append(rejected, r.Position)
 		}
 	}
 	for i := range x.open {
-		if len(rejected) > 0 && rejected[0] == results[i].Position {
+		if len(rejected) > 0 && rejected[0] == x.outcomes[i].Position {
 			rejected = rejected[1:]
 		}
-		x.note(ctx, i, results[i], rejected...)
+		if o := x.outcomes[i]; o.lookAlike {
+			x.statuses[i] = iso20022.Undecided(fmt.Sprintf("a transaction with these accounts, this amount and this reference is logged just after "+
+				"position %d, under a memo key that this gateway lacks, so it cannot tell whether this one is logged too. ", o.Position), giveFormerKey)
+		} else {
+			x.note(ctx, i, o.Result, rejected...)
+		}
 	}
 }
 
@@ -315,7 +323,7 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 			return
 		}
 		sent := t.Entry
-		sent.Memo, sent.HoldUntil, sent.Deadline = logged.Memo, logged.HoldUntil, logged.Deadline
+		sent.Key, sent.Memo, sent.HoldUntil, sent.Deadline = logged.Key, logged.Memo, logged.HoldUntil, logged.Deadline
 		details, read := x.decrypt(&logged, x.Processor, logged.To.Processor)
 		if !sent.Equal(&logged) || logged.Memo == "" || read && details.Digest != t.Details.Digest {
 			result.Status = client.Conflict
@@ -519,7 +527,7 @@ func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
 
 // giveBack logs each return. Those of one payment take turns, as they would if they came in separate messages.
 func (x *exchange) giveBack(ctx context.Context) error {
-	byPayment := map[uint64][]int{}
+	var sound []int
 	overtime, deadline, cancel := x.Overtime(ctx)
 	defer cancel()
 	for i, t := range x.open {
@@ -545,30 +553,33 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		}
 		e := &t.Entry
 		e.From, e.To, e.Returns, e.Reference = payment.To, payment.From, paid.Position, client.StorableReference(payment.Reference)
-		if t.Fault == nil && x.mayEncrypt(ctx) {
-			x.encrypt(e, e.To.Processor, &t.Details)
-			byPayment[e.Returns] = append(byPayment[e.Returns], i)
+		if t.Fault == nil {
+			sound = append(sound, i)
 		}
 	}
+	byPayment := map[uint64][]int{}
+	for _, i := range x.submittable(ctx, overtime, sound) {
+		payment := x.transactions[i].Entry.Returns
+		byPayment[payment] = append(byPayment[payment], i)
+	}
+	commit := func(chain []ledger.Entry) ([]client.Result, error) {
+		return x.payments.Returns(deadline).Commit(overtime, chain...)
+	}
 	var returning sync.WaitGroup
-	own := make([]client.Result, len(x.transactions))
 	for _, indexes := range byPayment {
 		returning.Go(func() {
 			for _, i := range indexes {
 				if call.BrokenOff(ctx) != nil {
 					return
 				}
-				results, err := x.payments.Returns(deadline).Commit(overtime, x.transactions[i].Entry)
-				if errors.Is(err, client.ErrNotReturnable) {
+				if err := x.log(overtime, []int{i}, commit); errors.Is(err, client.ErrNotReturnable) {
 					x.reject(i, iso20022.NotReturnable, err.Error())
-				} else if len(results) > 0 {
-					own[i] = results[0]
 				}
 			}
 		})
 	}
 	returning.Wait()
-	x.noteAll(ctx, own)
+	x.noteAll(ctx)
 	return nil
 }
 

@@ -3,8 +3,6 @@
 package messages
 
 import (
-	"context"
-
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/memos"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/payments"
@@ -20,21 +18,12 @@ type Service struct {
 	scheme   iso20022.Scheme
 
 	settlement []AccountRange
+	backlog    backlog
 }
 
 // New returns a service that submits through p, and takes payments for customers on the settlement accounts.
 func New(v *view.View, p *payments.Service, keyring *memos.Keyring, settlement []AccountRange) *Service {
 	return &Service{View: v, payments: p, memos: keyring, scheme: iso20022.SchemeOf(v.Genesis), settlement: settlement}
-}
-
-// mayEncrypt waits, once, until the gateway knows the present memo keys. If it is too far behind for that, new transactions stay pending.
-func (x *exchange) mayEncrypt(ctx context.Context) bool {
-	if !x.awaitedKeys {
-		overtime, _, cancel := x.Overtime(ctx)
-		defer cancel()
-		x.awaitedKeys, x.tooFarBehind = true, x.Client.AwaitPresentMemoKeys(overtime) != nil
-	}
-	return !x.tooFarBehind
 }
 
 // encrypt puts a transaction's details into its entry's memo.

@@ -44,6 +44,9 @@ func checkChains(entries []ledger.Entry) error {
 	}
 	start := 0
 	for i := range entries {
+		if entries[i].Linked && entries[i].Condition != nil {
+			return fmt.Errorf("%w: entry %d has a condition, and does not end its chain", env.ErrInvalid, i)
+		}
 		for j := start; j < i; j++ {
 			if entries[j].Key == entries[i].Key {
 				return fmt.Errorf("%w: entries %d and %d are in one chain, and have the same key", env.ErrInvalid, j, i)
@@ -57,13 +60,20 @@ func checkChains(entries []ledger.Entry) error {
 }
 
 func (s *Set) submitChain(chain []ledger.Entry, waiters []Waiter) {
-	for i := range chain {
-		if s.isPending(chain[i].Key) {
-			s.park(chain[i].Key, chain, waiters)
-			return
-		}
+	if key, found := s.awaited(chain); found {
+		s.park(key, chain, waiters)
+		return
 	}
-	records, broken := s.findChain(chain)
+	last := &chain[len(chain)-1]
+	records, broken := s.findChain(chain, last.Condition)
+	if goesWithoutFirst(chain, records, last.Condition) {
+		s.tell(waiters[0], &records[0])
+		s.submitChain(chain[1:], waiters[1:])
+		return
+	}
+	if broken == env.Pending && last.Condition != nil {
+		s.conditions[last.Key] = last.Condition
+	}
 	for i := range chain {
 		switch {
 		case broken == env.Pending:
@@ -78,7 +88,7 @@ func (s *Set) submitChain(chain []ledger.Entry, waiters []Waiter) {
 
 // findChain returns the record of each key, which is zero if it is not logged, and the status that such keys get:
 // Pending, if the chain may be queued. So it is while the index is not ready, since the queue will be checked again.
-func (s *Set) findChain(chain []ledger.Entry) (records []env.Record, broken env.Status) {
+func (s *Set) findChain(chain []ledger.Entry, condition *ledger.Condition) (records []env.Record, broken env.Status) {
 	records = make([]env.Record, len(chain))
 	for i := range chain {
 		record, found := s.keys.Find(chain[i].Key)
@@ -90,6 +100,12 @@ func (s *Set) findChain(chain []ledger.Entry) (records []env.Record, broken env.
 			broken = env.Conflict
 		} else if broken == env.Pending {
 			broken = env.Forgotten
+		}
+	}
+	if last := &records[len(chain)-1]; condition != nil && last.Position == 0 {
+		var status env.Status
+		if *last, status = s.unmet(condition); broken == env.Pending {
+			broken = status
 		}
 	}
 	if !s.keys.Ready() {
@@ -109,7 +125,13 @@ func (s *Set) deduplicateChain(chain []ledger.Entry, waiters []Waiter) {
 	if !slices.ContainsFunc(chain, func(entry ledger.Entry) bool { return s.isPending(entry.Key) }) {
 		return
 	}
-	records, broken := s.findChain(chain)
+	condition := s.conditions[chain[len(chain)-1].Key]
+	records, broken := s.findChain(chain, condition)
+	if goesWithoutFirst(chain, records, condition) {
+		s.Answer(&records[0])
+		s.deduplicateChain(chain[1:], waiters[1:])
+		return
+	}
 	if broken == env.Forgotten && s.recalled {
 		broken = env.Pending
 	}
@@ -119,9 +141,13 @@ func (s *Set) deduplicateChain(chain []ledger.Entry, waiters []Waiter) {
 		switch {
 		case broken == env.Pending:
 			s.queue.add(&chain[i], waiters[i])
-		case records[i].Position != 0:
+		case records[i].Position != 0 && records[i].Key == key:
 			s.Answer(&records[i])
-		case pending && first == waiters[i]:
+		case !pending || first != waiters[i]:
+		case records[i].Position != 0:
+			s.tell(first, &records[i])
+			s.settle(key)
+		default:
 			s.tellBroken(first, key, broken)
 			s.settle(key)
 		}
@@ -137,6 +163,9 @@ func (s *Set) park(key ledger.Key, chain []ledger.Entry, waiters []Waiter) {
 // settle ends a key's time as a pending one, and releases what was parked behind it.
 func (s *Set) settle(key ledger.Key) {
 	s.answered = append(s.answered, key)
+	if len(s.conditions) > 0 {
+		delete(s.conditions, key)
+	}
 	if len(s.parked) > 0 {
 		s.released = append(s.released, s.parked[key]...)
 		delete(s.parked, key)
@@ -148,7 +177,7 @@ func (s *Set) resubmitReleased() {
 	released := s.released
 	s.released = nil
 	for _, p := range released {
-		if len(p.entries) == 1 {
+		if !p.waiters[0].chained {
 			s.submit(&p.entries[0], p.waiters[0])
 		} else {
 			s.submitChain(p.entries, p.waiters)
