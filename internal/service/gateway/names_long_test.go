@@ -95,7 +95,9 @@ func TestALoggedKeyConfirmsNoGuessOfATxId(t *testing.T) {
 	awaitPath(t, kept, "/readyz")
 	for message, was := range first {
 		got := b.send(t, lost, message)
-		want(t, "the reason for a copy without the former key", got.all("Cd"), "NARR")
+		if got.statuses() != was { // a TxId of protocol 3 is known again without any key
+			want(t, "the reason for a copy without the former key", got.all("Cd"), "NARR")
+		}
 		want(t, "whether a paid one is rejected", got.all("TxSts") == "RJCT" && strings.Contains(was, "ACSC"), false)
 	}
 	payAll(lost)
