@@ -16,7 +16,7 @@ import (
 
 const (
 	// So many receipts are fetched in the background, each for so long, from among so many of a caller's next positions.
-	fetchesAtOnce, fetchPatience, lookAhead = 32, time.Minute, 1024
+	fetchesAtOnce, fetchPatience, lookAhead = 128, time.Minute, 1024
 	// A shelf always keeps its latest so many bytes. Those for entries that were asked for suffice for the payments of a gateway's
 	// largest request, with the longest memos. Their neighbours are many more, and have a shelf of their own so as not to displace them.
 	askedBytes, neighbourBytes = 40 << 20, 8 << 20

@@ -18,3 +18,5 @@ and from an empty folder with one archive down. With every copy of the block des
 
 **Tried by another.** On real processes, 4,000 returns, 3,500 of them without cover, were sent again after cover had come: each twice and once altered, shuffled into twelve messages at once. All 12,000 statuses were right and final within 4 s,
 also at a standby, and from an empty folder with a validator frozen. Nothing was found.
+
+**Under protocol 4** a receipt shows no neighbours, so the test needs 6,000 of them. With 32 read at once it took 43 s, and beside another network its copies missed their wait of 45 s. With 128 it takes 17 s.
