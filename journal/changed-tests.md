@@ -120,3 +120,8 @@ In the record, each payment has one return with `ACSC` and one with `AM09`, whic
 ## Keys that confirm no guess
 
 `TestALoggedKeyConfirmsNoGuessOfATxId` was an expected failure of the parser's plain key, which is no longer what is logged. It now runs on real processes, searches an auditor's export, and must pass.
+
+## One index of a gateway's events
+
+- `TestReturnsAreFoundInTheTailAndInSegmentsOfEitherKind` cleared a flag of segments that is gone. It now drops the index, which is what an older folder lacks.
+- `TestASearchOfTheTailMissesNothingAndReadsLittle` uses lists of 64 bits, and the history's test cursors have their headers' times, as real ones do.

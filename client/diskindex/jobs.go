@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 )
 
 // job writes a table in the background: a save, from the records in Index.saving, or a merge of some tables.
@@ -77,21 +78,21 @@ func sorted(records *writer.MemoryIndex, salt uint64) source {
 	}
 }
 
-// beginMerge restores the rule that each table has more records than all the newer ones together. So the number
-// of tables, and of the times that a record is written, is the logarithm of the index's size. A long merge does
-// not hold up those of newer tables.
+// beginMerge begins the merge that is due, if any. A table without spans counts as empty, so that it is soon written anew.
 func (x *Index) beginMerge() {
-	first, records, newer := -1, int64(0), int64(0)
-	for i := len(x.tables) - 1; i >= 0 && x.mayMerge(x.tables[i]); i-- {
-		if i < len(x.tables)-1 && x.tables[i].records <= newer {
-			first, records = i, newer+x.tables[i].records
+	inputs := logcache.ToMerge(x.tables, func(t *table) int64 {
+		if t.spans == nil {
+			return 0
 		}
-		newer += x.tables[i].records
-	}
-	if first < 0 || x.failure != nil {
+		return t.records
+	}, x.mayMerge)
+	if len(inputs) == 0 || x.failure != nil {
 		return
 	}
-	inputs, to, l := slices.Clone(x.tables[first:]), x.saved(), layout{salt: x.salt, records: records}
+	to, l := x.saved(), layout{salt: x.salt}
+	for _, t := range inputs {
+		l.records += t.records
+	}
 	x.begin(inputs, func(ctx context.Context) (*table, error) {
 		var sources []source
 		for _, t := range inputs {

@@ -23,8 +23,6 @@ const (
 	keyEnd = 1 + len(ledger.Key{})
 	// probeSlots are read at once. At six records in seven slots, few searches need more.
 	probeSlots = 24
-	// maxFiltered is the most keys that a table may have and get a filter, which takes two bytes of memory for each.
-	maxFiltered = 1 << 26
 )
 
 var slotBytes = int64(keyEnd + len(canon.Encode(new(writer.Record))))
@@ -33,7 +31,8 @@ var slotBytes = int64(keyEnd + len(canon.Encode(new(writer.Record))))
 type layout struct {
 	salt    uint64 // of the hash; it is the same for all tables of an index, and keeps anyone from choosing collisions
 	records int64
-	slots   int64 // a few records may lie beyond the last home
+	slots   int64  // a few records may lie beyond the last home
+	spans   *spans // tables of the first release have none
 }
 
 // Code implements canon.Value.
@@ -41,6 +40,9 @@ func (l *layout) Code(c *canon.Codec) {
 	canon.U64(c, &l.salt)
 	canon.U64(c, &l.records)
 	canon.U64(c, &l.slots)
+	if canon.Tagged(c, 1, l.spans != nil) {
+		canon.Required(c, &l.spans)
+	}
 }
 
 func (l *layout) home(hash uint64) int64 { return scale(hash, l.records+l.records/6) }
@@ -76,7 +78,7 @@ func openTable(part *logcache.Part) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.filter, err = t.reader.Read(new([]byte), t.slots*slotBytes, part.Size-t.slots*slotBytes)
+	t.filter, err = openFilter(t.reader, t.slots*slotBytes, part.Size-t.slots*slotBytes)
 	if err != nil {
 		_ = t.reader.Close()
 		return nil, err
@@ -86,8 +88,8 @@ func openTable(part *logcache.Part) (*table, error) {
 
 // get returns the record of a key, or nil if the table has none.
 func (t *table) get(buffer *[]byte, key *ledger.Key, hash uint64) (*writer.Record, error) {
-	if !t.filter.mayHold(hash) {
-		return nil, nil
+	if may, err := t.filter.mayHold(buffer, hash); !may {
+		return nil, err
 	}
 	for at := t.home(hash); at < t.slots; at += probeSlots {
 		slots, err := t.reader.Read(buffer, at*slotBytes, min(probeSlots, t.slots-at)*slotBytes)
@@ -148,17 +150,26 @@ func (t *table) all(ctx context.Context) source {
 // writeTable merges sources that have l.records records in all into a new table.
 func writeTable(folder *logcache.Folder, from, to writer.Cursor, l layout, sources []source) (*table, error) {
 	part, err := folder.Write(from, to, &l, func(d *logcache.Draft) error {
-		empty, filter := make([]byte, slotBytes), newFilter(l.records)
-		err := merge(sources, func(slot []byte, hash uint64) {
+		scratch, err := d.Scratch()
+		if err != nil {
+			return err
+		}
+		defer scratch.Close()
+		empty, filter := make([]byte, slotBytes), newFilterWriter(scratch, l.records)
+		l.spans = emptySpans()
+		err = merge(sources, func(slot []byte, hash uint64) {
 			for home := l.home(hash); l.slots < home; l.slots++ {
 				d.Append(empty)
 			}
 			d.Append(slot)
 			l.slots++
 			filter.add(hash)
+			l.spans.add(rankOf((*ledger.Key)(slot[1:keyEnd])))
 		})
-		d.Append(filter)
-		return err
+		if err != nil {
+			return err
+		}
+		return filter.appendTo(d)
 	})
 	if err != nil {
 		return nil, err
@@ -186,48 +197,4 @@ func merge(sources []source, visit func(slot []byte, hash uint64)) (err error) {
 		slots[least], hashes[least], err = sources[least]()
 	}
 	return err
-}
-
-// filter is a blocked Bloom filter: a key sets one bit in each of the eight words of one block, so a test costs
-// one miss of the processor's cache. An empty filter may hold any key.
-type filter []byte
-
-const filterBlock = 64
-
-func newFilter(records int64) filter {
-	if records > maxFiltered {
-		return nil
-	}
-	return make(filter, (2*records/filterBlock+1)*filterBlock)
-}
-
-// place returns a key's block, and six bits of choice for each word of it.
-func (f filter) place(hash uint64) (block []byte, choices uint64) {
-	start := scale(hash, int64(len(f)/filterBlock)) * filterBlock
-	return f[start : start+filterBlock], hash * 0x9e3779b97f4a7c15 >> 16
-}
-
-func (f filter) add(hash uint64) {
-	if len(f) == 0 {
-		return
-	}
-	block, choices := f.place(hash)
-	for word := 0; word < filterBlock; word += 8 {
-		block[word+int(choices>>3&7)] |= 1 << (choices & 7)
-		choices >>= 6
-	}
-}
-
-func (f filter) mayHold(hash uint64) bool {
-	if len(f) == 0 {
-		return true
-	}
-	block, choices := f.place(hash)
-	for word := 0; word < filterBlock; word += 8 {
-		if block[word+int(choices>>3&7)]&(1<<(choices&7)) == 0 {
-			return false
-		}
-		choices >>= 6
-	}
-	return true
 }

@@ -69,7 +69,7 @@ func readAll(path string) ([]byte, error) {
 
 func TestAnyChangeOfAPartIsDamage(t *testing.T) {
 	f, _ := open(t, t.TempDir(), 0)
-	contents := make([]byte, 3*pageData+5)
+	contents := make([]byte, 3*PageData+5)
 	rand.NewChaCha8([32]byte{}).Read(contents)
 	part, twin := write(t, f, at(0, 0), at(0, 1), contents), write(t, f, at(0, 0), at(0, 1), contents)
 	got, err := readAll(part.path)
@@ -160,7 +160,7 @@ func TestAnUnknownFormatIsRefusedAndNothingIsDeleted(t *testing.T) {
 			page, err := os.ReadFile(part.path)
 			must(t, err)
 			page[2]++ // its version
-			must(t, os.WriteFile(part.path, binary.BigEndian.AppendUint64(page[:pageData], part.checksum(lastPage, page[:pageData])), 0o600))
+			must(t, os.WriteFile(part.path, binary.BigEndian.AppendUint64(page[:PageData], part.checksum(lastPage, page[:PageData])), 0o600))
 		}
 		_, _, refusal := Open(dir, owner, 0, f.log)
 		files, err := os.ReadDir(dir)

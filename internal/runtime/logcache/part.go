@@ -26,7 +26,8 @@ import (
 // A part is a whole number of pages, each of which ends with its checksum. The last page describes the part.
 const (
 	pageBytes = 4096
-	pageData  = pageBytes - 8
+	// PageData is how much of the contents a page holds. A read costs whole pages.
+	PageData = pageBytes - 8
 	// lastPage stands for the last page's number in its checksum, so that no other page can be taken for it.
 	lastPage = math.MaxInt64
 )
@@ -66,7 +67,7 @@ func (p *Part) checksum(number int64, data []byte) uint64 {
 }
 
 func (p *Part) intact(number int64, page []byte) bool {
-	return binary.BigEndian.Uint64(page[pageData:]) == p.checksum(number, page[:pageData])
+	return binary.BigEndian.Uint64(page[PageData:]) == p.checksum(number, page[:PageData])
 }
 
 // Damage is the error that a part is not as it was written. Its owner must drop that part and all after it.
@@ -110,11 +111,11 @@ func readPart(path string) (*Part, error) {
 	if !p.intact(lastPage, page) {
 		return nil, p.blame(errors.New("its last page is missing or has a wrong checksum"))
 	}
-	length := min(int(binary.BigEndian.Uint16(page)), pageData-2)
+	length := min(int(binary.BigEndian.Uint16(page)), PageData-2)
 	if err := p.Decode(slices.Clone(page[2:2+length]), p); err != nil {
 		return p, err
 	}
-	pages := (p.Size+pageData-1)/pageData + 1
+	pages := (p.Size+PageData-1)/PageData + 1
 	if info.Size() != pages*pageBytes || p.To.Height <= p.From.Height {
 		return nil, p.blame(errors.New("it does not match its own description"))
 	}
@@ -144,7 +145,7 @@ func (r *Reader) Read(buffer *[]byte, offset, length int64) ([]byte, error) {
 	if offset < 0 || length < 0 || offset+length > r.part.Size {
 		return nil, r.part.blame(fmt.Errorf("it does not have %d bytes at %d", length, offset))
 	}
-	first, end := offset/pageData, (offset+length+pageData-1)/pageData
+	first, end := offset/PageData, (offset+length+PageData-1)/PageData
 	size := int(end-first) * pageBytes
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
 	pages := *buffer
@@ -158,10 +159,10 @@ func (r *Reader) Read(buffer *[]byte, offset, length int64) ([]byte, error) {
 			return nil, r.part.blame(fmt.Errorf("page %d has a wrong checksum", first+i))
 		}
 		if i > 0 {
-			copy(pages[i*pageData:], page[:pageData]) // close the gap that the checksums leave
+			copy(pages[i*PageData:], page[:PageData]) // close the gap that the checksums leave
 		}
 	}
-	return pages[offset-first*pageData:][:length], nil
+	return pages[offset-first*PageData:][:length], nil
 }
 
 // Draft is a part that is being written. After a failure it ignores what it is given, and Folder.Write reports it.
@@ -177,18 +178,36 @@ func (d *Draft) Size() int64 { return d.part.Size }
 // Append adds to the contents.
 func (d *Draft) Append(data []byte) {
 	for len(data) > 0 {
-		n := min(len(data), pageData-len(d.page))
+		n := min(len(data), PageData-len(d.page))
 		d.page, data = append(d.page, data[:n]...), data[n:]
 		d.part.Size += int64(n)
-		if len(d.page) == pageData {
-			d.endPage(d.part.Size/pageData - 1)
+		if len(d.page) == PageData {
+			d.endPage(d.part.Size/PageData - 1)
 		}
 	}
 }
 
+// Write is Append as an io.Writer.
+func (d *Draft) Write(data []byte) (int, error) {
+	d.Append(data)
+	return len(data), nil
+}
+
+// Scratch returns an empty file on the folder's disk, which is gone once the caller has closed it.
+func (d *Draft) Scratch() (*os.File, error) {
+	file, err := os.CreateTemp(filepath.Dir(d.part.path), "*"+draftSuffix)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
 func (d *Draft) endPage(number int64) {
-	clear(d.page[len(d.page):pageData])
-	data := d.page[:pageData]
+	clear(d.page[len(d.page):PageData])
+	data := d.page[:PageData]
 	_, _ = d.out.Write(binary.BigEndian.AppendUint64(data, d.part.checksum(number, data))) // Flush repeats any error
 	d.page = d.page[:0]
 }
@@ -239,7 +258,7 @@ func (p *Part) write(file io.Writer, layout canon.Value, fill func(*Draft) error
 		return err
 	}
 	if len(d.page) > 0 {
-		d.endPage(p.Size / pageData)
+		d.endPage(p.Size / PageData)
 	}
 	p.Layout = canon.Encode(layout)
 	description := canon.Encode(p)

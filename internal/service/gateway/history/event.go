@@ -7,12 +7,11 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// format names the encoding of events, postings and balances. Change it with any of them: a history in another
-// format is deleted, and read from the log again.
+// format names the encoding of events and balances.
 const format = "history 6"
 
 // chunkBytes is about how much is read to find one event.
-const chunkBytes = 8 << 10
+const chunkBytes = 2 << 10
 
 // Event is an entry that moved money from or to the processor, or began or ended a hold to which it is a party.
 // Its Bytes are nil.
@@ -21,13 +20,13 @@ type Event = ledger.Logged
 // timeBytes begin each chunk: its events are of one block, and so have one time.
 const timeBytes = 8
 
-// chunksOf encodes a block's events, as pages whose key is the position of their last event.
+// chunksOf encodes a block's events.
 func chunksOf(news *client.News) []page {
 	var chunks []page
 	var data []byte
 	var last uint64
 	endChunk := func() {
-		chunks = append(chunks, page{pageKey{position: last}, append([]byte(nil), data...)})
+		chunks = append(chunks, page{last, append([]byte(nil), data...)})
 		data = data[:0]
 	}
 	news.Update.EachWithCredits(func(l *ledger.Logged) {

@@ -56,7 +56,8 @@ func (s *Store) forget() {
 	}
 	old := v.segments[:first]
 	v.floor, v.segments = v.segments[first].From, slices.Clone(v.segments[first:])
-	s.publish()
+	gone := slices.IndexFunc(v.runs, func(r *run) bool { return r.To.Height > v.floor.Height || s.isMerging(r) })
+	s.replaceRuns(0, gone)
 	s.folder.Remove(partsOf(old)...)
 }
 
@@ -75,14 +76,14 @@ func (s *Store) AnchoredStatement(account uint32, after uint64, limit int, ancho
 	if v.Position < anchor.Position {
 		return Statement{}, ErrRebuilding
 	}
-	since, err := s.statement(&v, account, anchor.Position, 1)
+	since, err := s.statement(&v, uint64(account), anchor.Position, 1)
 	if err != nil {
 		return Statement{}, err
 	}
 	if len(since.Lines) > 0 {
 		running = since.Lines[0].Balance - since.Lines[0].Change
 	}
-	page, err := s.statement(&v, account, after, limit)
+	page, err := s.statement(&v, uint64(account), after, limit)
 	for i := range page.Lines {
 		page.Lines[i].Balance += anchor.Balance - running
 	}

@@ -36,8 +36,11 @@ func TestReturnsAreFoundInTheTailAndInSegmentsOfEitherKind(t *testing.T) {
 		t.Fatal("it lacks a segment, a tail or a second page, so the test shows nothing")
 	}
 	for _, listed := range []bool{true, false} {
-		for _, segment := range s.view().segments {
-			segment.listsReturns = listed
+		if !listed { // as in a folder from before there was an index
+			must(t, s.stopMerges())
+			s.replaceRuns(0, len(s.next.runs))
+			must(t, s.restore(s.chain(), nil))
+			f.feed(t, s)
 		}
 		for payment := range wanted {
 			var found []uint64

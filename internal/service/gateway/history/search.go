@@ -1,5 +1,7 @@
 package history
 
+import "sort"
+
 // next returns the first event after a position.
 func (v *view) next(after uint64) (first Event, found bool, err error) {
 	err = v.scan(after, func(e *Event) bool {
@@ -37,7 +39,10 @@ func (s *Store) PositionBefore(time int64) (uint64, error) {
 		return 0, nil
 	}
 	// Every event up to low is earlier than the time, and none after high is.
-	low, high := v.floor.Position, v.Position
+	low, high := v.tailStart().Position, v.Position
+	if i := sort.Search(len(v.segments), func(i int) bool { return v.segments[i].To.Time >= time }); i < len(v.segments) {
+		low, high = v.segments[i].From.Position, v.segments[i].To.Position
+	}
 	for low < high {
 		middle := low + (high-low)/2
 		e, found, err := v.next(middle)
