@@ -2,6 +2,7 @@ package keys
 
 import (
 	"crypto/rand"
+	"sync/atomic"
 
 	blst "github.com/supranational/blst/bindings/go"
 
@@ -66,7 +67,10 @@ func NewVoter(seed [32]byte) Voter { return blsVoter{blst.KeyGen(seed[:])} }
 
 func (v blsVoter) Key() VoteKey { return VoteKey(new(blst.P2Affine).From(v.secret).Compress()) }
 
-func (v blsVoter) Sign(message canon.Hash) VoteSignature { return v.sign(message[:], voteSuite) }
+// Sign multiplies in constant time, as the library's own signing does.
+func (v blsVoter) Sign(message canon.Hash) VoteSignature {
+	return VoteSignature(hashToCurve(message).MultAssign(v.secret).ToAffine().Compress())
+}
 
 func (v blsVoter) Possession() VoteSignature {
 	key := v.Key()
@@ -75,6 +79,26 @@ func (v blsVoter) Possession() VoteSignature {
 
 func (v blsVoter) sign(message, suite []byte) VoteSignature {
 	return VoteSignature(new(blst.P1Affine).Sign(v.secret, message, suite).Compress())
+}
+
+type hashed struct {
+	message canon.Hash
+	point   blst.P1
+}
+
+// recentlyHashed has messages in the place that their first byte names. Nearly every certificate that a validator checks is
+// of a message that it has just signed.
+var recentlyHashed [256]atomic.Pointer[hashed]
+
+// hashToCurve returns a point that the caller may change.
+func hashToCurve(message canon.Hash) *blst.P1 {
+	place := &recentlyHashed[message[0]]
+	known := place.Load()
+	if known == nil || known.message != message {
+		known = &hashed{message, *blst.HashToG1(message[:], voteSuite)}
+		place.Store(known)
+	}
+	return new(known.point)
 }
 
 // Verify checks that e(Σ wᵢ·signatureᵢ, −generator) · Π e(wᵢ·hashᵢ, keyᵢ) = 1, with one Miller loop for all
@@ -97,7 +121,7 @@ func (b *bls) Verify(claims ...Claim) bool {
 		if key == nil || key.Equals(new(blst.P2Affine)) { // the Miller loop is not defined at infinity
 			return false
 		}
-		hash := blst.HashToG1(c.Message[:], voteSuite)
+		hash := hashToCurve(c.Message)
 		if i > 0 {
 			hash.MultAssign(weights[i*weightBytes:][:weightBytes])
 		}

@@ -124,3 +124,17 @@ func TestKeyringSumsAreThePlainOnes(t *testing.T) {
 		t.Error("a full keyring did not start afresh")
 	}
 }
+
+func TestRememberedHashesChangeNoVote(t *testing.T) {
+	first, second := canon.Hash{1, 1}, canon.Hash{1, 2} // which share a place
+	for _, message := range []canon.Hash{first, first, second, first} {
+		if voter(0).Sign(message) != voter(0).(blsVoter).sign(message[:], voteSuite) {
+			t.Fatal("a vote is not the library's")
+		}
+		genuine, moved := claim(message, 0, 1), claim(second, 0, 1)
+		moved.Message = first
+		if BLS.Verify(moved) || !BLS.Verify(genuine, genuine) || !BLS.Verify(genuine) {
+			t.Fatal("a verdict depends on what was hashed before")
+		}
+	}
+}
