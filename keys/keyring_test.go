@@ -38,3 +38,19 @@ func TestTablesNeverChangeASum(t *testing.T) {
 		t.Error("a table was never built")
 	}
 }
+
+func TestASumOfNearlyAllKeysIsRightWhileTheKeyringGrows(t *testing.T) {
+	var ring keyring
+	var all []*VoteKey
+	for i := range 3*groupSize + 2 {
+		key := voter(i / 2).Key()
+		key[0] ^= byte(i%2) * negativeBit // so every other total is infinity
+		all = append(all, &key)
+		for missing := range len(all) + 1 {
+			named := slices.Concat(all[:missing], all[min(missing+1, len(all)):])
+			if !ring.sum(named).Equals(plainSum(named)) {
+				t.Fatalf("the sum of %d keys without number %d is wrong", len(all), missing)
+			}
+		}
+	}
+}
