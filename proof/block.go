@@ -114,8 +114,8 @@ func (f *Filled) Bundles() []*ledger.Bundle {
 
 func (f *Filled) tree() canon.Tree {
 	leaves := make([]canon.Hash, len(f.Results))
-	for i, bundle := range f.Bundles() {
-		leaves[i] = bundleLeaf(f.Results[i].Leaf(&bundle.Label), f.Results[i].Entries)
+	for i, result := range ledger.ResultLeaves(f.Bundles(), f.Results) {
+		leaves[i] = bundleLeaf(result, f.Results[i].Entries)
 	}
 	return canon.NewTree(leaves)
 }
