@@ -106,7 +106,6 @@ func (c *Client) fetchReceipt(ctx context.Context, position, next uint64) (*proo
 		select {
 		case <-q.done:
 		case <-time.After(questionPatience):
-			waits = maxWaits
 		case <-ctx.Done():
 			return nil, nil, ctx.Err()
 		}

@@ -125,3 +125,10 @@ In the record, each payment has one return with `ACSC` and one with `AM09`, whic
 
 - `TestReturnsAreFoundInTheTailAndInSegmentsOfEitherKind` cleared a flag of segments that is gone. It now drops the index, which is what an older folder lacks.
 - `TestASearchOfTheTailMissesNothingAndReadsLittle` uses lists of 64 bits, and the history's test cursors have their headers' times, as real ones do.
+
+## Receipts that are cut in the client
+
+Four tests need receipts that each take a question to a validator. Only a payee's under protocol 3 still do, so they now ask for those. Their counts, times and limits are the same.
+
+- `TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon` waits for a stream to fall behind. Under protocol 4 it fetched two blocks in 3 s, and never did.
+- `TestOneTokensReceiptsDoNotHoldUpTheOthers`, `TestOneTokensReceiptsLeaveSomeOfASmallQuota` and `TestReceiptsAskedForInAnOutageHoldUpNoneAfterIt` passed without asking any validator.

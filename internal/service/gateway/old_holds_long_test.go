@@ -82,7 +82,7 @@ func relay(caller net.Conn, address string, delay *atomic.Int64) {
 func TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon(t *testing.T) {
 	t.Parallel()
 	const horizon, runs = 3 * time.Second, 1000
-	n := start(t)
+	n := startProtocol3(t)
 	delay, whole := n.distance(t), callerOf(&n.Gateways[1])
 	batch := make([]api.Transfer, runs*ledger.RunLength)
 	for i := range batch {

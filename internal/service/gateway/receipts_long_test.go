@@ -8,7 +8,12 @@ import (
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
+// startProtocol3 is start for a network in which a payee must ask validators for each receipt.
+func startProtocol3(t testing.TB) network {
+	return network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--epoch=5s", "--protocol=3")}
+}
+
 func TestResultsCarryTheirReceiptsUnderProtocol3(t *testing.T) {
 	t.Parallel()
-	resultsCarryTheirReceipts(t, network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--protocol=3")})
+	resultsCarryTheirReceipts(t, startProtocol3(t))
 }
