@@ -16,5 +16,8 @@ or if its fresh nonce is sealed below its height. The second also stops a client
 **Left.** A folder that is older than its horizon is skipped without being compared. A killed gateway has not saved its last 15 s.
 If the feed is behind the index, it gets the other log's blocks up to the index's height before the stop; a gateway is not ready meanwhile.
 
+**The console** followed such a log without a word. It now keeps the last header that it has verified, and reads it again before each look-up. Without an auditor's key it has only status ports, so it compares
+up to five of them with their own earlier blocks, one each second. Comparing one port with another would let a single liar raise the alarm. It takes two, unless only one is given. Nothing is kept across a restart.
+
 **Tests.** `TestAStoredLogThatIsContradictedStopsEveryStartAndIsKept`, `TestARunningWriterStopsWhenTheLogIsReplaced`, `TestAFleetThatIsOnlyBehindIsWaitedFor`,
-and on real processes `TestAGatewayKeepsItsEvidenceOfAReplacedLog`.
+and on real processes `TestAGatewayKeepsItsEvidenceOfAReplacedLog` and `TestARunningConsoleSaysThatTheLogHasBeenReplaced`.

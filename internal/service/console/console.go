@@ -62,8 +62,9 @@ type Console struct {
 	reader   *reader      // nil without an auditor's key
 	viewed   atomic.Int64 // when a browser last asked, in Unix nanoseconds
 
-	mu      sync.Mutex
-	picture *picture
+	mu       sync.Mutex
+	picture  *picture
+	recanted []landmark // what status ports had shown before they contradicted it
 }
 
 // New returns a console that shows nothing until Run is called.
@@ -119,6 +120,7 @@ func (c *Console) Run(ctx context.Context) {
 	for i := range c.urls {
 		group.Go(func() { c.poll(ctx, i) })
 	}
+	group.Go(func() { c.hearWitnesses(ctx) })
 	group.Wait()
 	c.client.CloseIdleConnections()
 	if c.reader != nil {
@@ -146,6 +148,9 @@ func (c *Console) serveView(w http.ResponseWriter, _ *http.Request) {
 	c.viewed.Store(now.UnixNano())
 	var v *view
 	c.with(func(p *picture) { v = p.view(now) })
+	if err := c.contradiction(); err != nil {
+		v.Verdict = verdict{"bad", fmt.Sprintf("Two logs have been sealed: %v.", err)}
+	}
 	writeJSON(w, v)
 }
 

@@ -66,7 +66,13 @@ func (c *Console) guard(find func(*http.Request) (any, error)) http.Handler {
 		ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout)
 		defer cancel()
 		r.Body = http.MaxBytesReader(w, r.Body, maxReceiptBytes)
-		found, err := find(r.WithContext(ctx))
+		var found any
+		if c.recheck(ctx); c.contradiction() == nil {
+			found, err = find(r.WithContext(ctx))
+		}
+		if lost := c.contradiction(); lost != nil {
+			err = refusal{lost, http.StatusConflict}
+		}
 		if err == nil {
 			writeJSON(w, found)
 			return

@@ -38,6 +38,8 @@ type reader struct {
 
 	mu    sync.Mutex
 	trust proof.Trust
+	last  proof.Header // the highest that has been believed
+	lost  bool         // another that was believed contradicts it
 }
 
 type answer struct {
@@ -125,7 +127,11 @@ func (r *reader) trusted() proof.Trust {
 func (r *reader) learn(h *proof.Header, sealer *ledger.Roster) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.trust.Admits(h, sealer) != nil {
+	admitted := r.trust.Admits(h, sealer) == nil
+	if admitted || h.Roster == r.last.Roster {
+		r.note(h)
+	}
+	if !admitted || r.lost {
 		return false
 	}
 	r.trust = r.trust.Renew(h, sealer, time.Now())

@@ -42,17 +42,22 @@ func newAmended(t *testing.T) *amended {
 		}
 	}}
 	a.Sealer = testnet.New(a.shape).Sealer()
-	w := a.Writer(0)
-	logged := &ledger.Amendment{Quotas: []ledger.QuotaChange{{Processor: 1, Quota: a.Network.Genesis.Quota}}}
-	a.Seal(w.Bundle(a.Network.Approve(a.Network.Roster, ledger.KeyOf(1), logged)))
-	a.EndEpoch()
-	a.EndEpoch()
+	w, logged := amendQuota(a.Sealer)
 	a.Seal(w.Bundle(testnet.Transfer(2, "0:1", "1:2", 5)))
 	twin := *logged
 	twin.Approvals = slices.Clone(twin.Approvals)
 	slices.Reverse(twin.Approvals)
 	a.twin = &twin
 	return a
+}
+
+func amendQuota(s *testnet.Sealer) (*testnet.Writer, *ledger.Amendment) {
+	w := s.Writer(0)
+	logged := &ledger.Amendment{Quotas: []ledger.QuotaChange{{Processor: 1, Quota: s.Network.Genesis.Quota}}}
+	s.Seal(w.Bundle(s.Network.Approve(s.Network.Roster, ledger.KeyOf(1), logged)))
+	s.EndEpoch()
+	s.EndEpoch()
+	return w, logged
 }
 
 // console serves the log from every validator, and returns a console that has read a status port for each list of amendments.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -14,20 +15,11 @@ import (
 func TestAGatewayKeepsItsEvidenceOfAReplacedLog(t *testing.T) {
 	t.Parallel()
 	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "2", "--accounts", "200", "--gateways", "1")
-	validators, gateway, backup := n.Processes()[:len(n.Validators)], &n.Gateways[0].Process, t.TempDir()
-	n.Kill(validators...)
-	for _, v := range validators {
-		check(t, os.CopyFS(filepath.Join(backup, filepath.Base(v.DataDir)), os.DirFS(v.DataDir)))
-	}
-	n.Restart(validators...)
+	gateway, restore := &n.Gateways[0].Process, backUp(t, n)
 	payment := transfers(transfer(firstKey, "0:1", "1:1", ""))
 	submit(t, n, payment)
 	n.Stop()
-	n.Wipe(validators...)
-	for _, v := range validators {
-		check(t, os.CopyFS(v.DataDir, os.DirFS(filepath.Join(backup, filepath.Base(v.DataDir)))))
-	}
-	n.Restart(validators...)
+	restore()
 
 	parts := filepath.Join(gateway.DataDir, "*", "*.part") // which never change
 	evidence, err := filepath.Glob(parts)
@@ -47,5 +39,43 @@ func TestAGatewayKeepsItsEvidenceOfAReplacedLog(t *testing.T) {
 	e2e.Eventually(t, "the gateway to listen", func() bool { return n.Run("status").Code == 0 })
 	if again := submit(t, n, payment); again.Outcome != "posted" {
 		t.Errorf("on the new log, the payment gave %+v", again)
+	}
+}
+
+// The console is that of dev, which keeps running.
+func TestARunningConsoleSaysThatTheLogHasBeenReplaced(t *testing.T) {
+	t.Parallel()
+	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "2", "--accounts", "200", "--gateways", "1")
+	restore := backUp(t, n)
+	submit(t, n, transfers(transfer(firstKey, "0:1", "1:1", "")))
+	var view struct {
+		Head    struct{ Height uint64 }
+		Verdict struct{ Text string }
+	}
+	read := func() bool { return node.Get(t.Context(), n.ConsoleURL, "/api/view", &view) == nil }
+	e2e.Eventually(t, "the console", read)
+	paid := view.Head.Height
+	e2e.Eventually(t, "some seconds of blocks", func() bool { return read() && view.Head.Height > paid+10 })
+	if strings.Contains(view.Verdict.Text, "contradicts") {
+		t.Fatalf("after a restart it says: %s", view.Verdict.Text)
+	}
+	restore()
+	e2e.Eventually(t, "the verdict", func() bool { return read() && strings.Contains(view.Verdict.Text, "contradicts") })
+}
+
+// backUp copies every validator's disk, and returns a function that starts them all on those copies.
+func backUp(t *testing.T, n *e2e.Network) (restore func()) {
+	validators, backup := n.Processes()[:len(n.Validators)], t.TempDir()
+	n.Kill(validators...)
+	for _, v := range validators {
+		check(t, os.CopyFS(filepath.Join(backup, filepath.Base(v.DataDir)), os.DirFS(v.DataDir)))
+	}
+	n.Restart(validators...)
+	return func() {
+		n.Wipe(validators...)
+		for _, v := range validators {
+			check(t, os.CopyFS(v.DataDir, os.DirFS(filepath.Join(backup, filepath.Base(v.DataDir)))))
+		}
+		n.Restart(validators...)
 	}
 }

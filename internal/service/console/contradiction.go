@@ -1,0 +1,116 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// This file notices that the log is no longer the one that the console has shown, as after most validators were restored from
+// backups. Two verified headers prove it. So do two status ports that each contradict themselves; one may lie. The console then says
+// so and answers no look-up, until it is restarted.
+
+// maxWitnesses bounds the status ports whose blocks are compared with their earlier ones.
+const maxWitnesses = 5
+
+// landmark is enough of a header to tell that another is not of its log, in which every header is later than the one before.
+type landmark struct {
+	height, position uint64
+	time             time.Time
+}
+
+func (a landmark) contradicts(b landmark) bool {
+	if a.height > b.height {
+		a, b = b, a
+	}
+	if a.height == b.height {
+		return a.position != b.position || !a.time.Equal(b.time)
+	}
+	return a.position > b.position || a.time.After(b.time)
+}
+
+func (a landmark) lost() error {
+	return fmt.Errorf("the validators' log contradicts the one that this console has shown, which had position %d at height %d, sealed at %s; "+
+		"payments may be missing, so stop the validators, and restart the console only once that is settled",
+		a.position, a.height, a.time.UTC().Format(time.RFC3339))
+}
+
+// hearWitnesses asks one each second, so that each comes round while it still lists the block that it showed last.
+func (c *Console) hearWitnesses(ctx context.Context) {
+	n := min(len(c.urls), maxWitnesses)
+	shown, recanted := make([]landmark, n), make([]bool, n)
+	for i := 0; pause(ctx, time.Second); i = (i + 1) % n {
+		target := i * len(c.urls) / n
+		if recanted[i] || c.upholds(ctx, target, &shown[i]) {
+			continue
+		}
+		c.config.Logger.Error("a validator shows another log than it did", "url", c.urls[target], "height", shown[i].height, "position", shown[i].position)
+		c.mu.Lock()
+		recanted[i], c.recanted = true, append(c.recanted, shown[i])
+		c.mu.Unlock()
+	}
+}
+
+// upholds reports false if a status port contradicts what it has shown, and otherwise moves that on.
+func (c *Console) upholds(ctx context.Context, target int, shown *landmark) bool {
+	var blocks []node.Block
+	if c.getJSON(ctx, target, fmt.Sprint("/blocks?after=", max(shown.height, 1)-1), &blocks) == nil && len(blocks) == 0 {
+		_ = c.getJSON(ctx, target, "/blocks?after=0", &blocks) // it has gone back, which one with an old disk may
+	}
+	for _, b := range blocks {
+		if seen := (landmark{b.Height, b.Position, b.Time}); shown.height > 0 && shown.contradicts(seen) {
+			return false
+		} else if seen.height > shown.height {
+			*shown = seen
+		}
+	}
+	return true
+}
+
+// contradiction returns an error once the log is known to have been replaced.
+func (c *Console) contradiction() error {
+	if c.reader != nil {
+		if last, lost := c.reader.lastShown(); lost {
+			return landmarkOf(&last).lost()
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.recanted) >= min(2, len(c.urls)) {
+		return c.recanted[0].lost()
+	}
+	return nil
+}
+
+func landmarkOf(h *proof.Header) landmark {
+	return landmark{h.Height, h.Position, time.Unix(0, h.Time)}
+}
+
+// note compares a believed header with the last. The caller holds mu.
+func (r *reader) note(h *proof.Header) {
+	if r.last.Height > 0 && (landmarkOf(h).contradicts(landmarkOf(&r.last)) || h.Height == r.last.Height && h.Hash() != r.last.Hash()) {
+		r.lost = true
+	}
+	if !r.lost && h.Height > r.last.Height {
+		r.last = *h
+	}
+}
+
+func (r *reader) lastShown() (last proof.Header, lost bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.last, r.lost
+}
+
+// recheck reads the last believed header again, since no later one shows whether it descends from that.
+func (c *Console) recheck(ctx context.Context) {
+	if last, _ := c.reader.lastShown(); last.Height > 0 {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		roster, _ := c.present()
+		_, _, _ = c.reader.block(ctx, roster, last.Height) // it may have been pruned
+	}
+}
