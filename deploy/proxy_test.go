@@ -3,6 +3,7 @@ package deploy_test
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -138,6 +139,14 @@ func TestAGatewayWithStandardClientsAndProxies(t *testing.T) {
 		must(t, err)
 		if _, text := newCaller(next.String(), g).read(t, "GET", ""); !strings.Contains(text, "<PgNb>2</PgNb>") {
 			t.Errorf("the link %q leads to %s", link, text)
+		}
+		var document struct{ Servers [1]struct{ URL string } }
+		served, text := proxied.read(t, "GET", "/openapi.json")
+		must(t, json.Unmarshal([]byte(text), &document))
+		server, err := served.Request.URL.Parse(document.Servers[0].URL)
+		must(t, err)
+		if status, _ := newCaller(server.JoinPath("v1/status").String(), g).read(t, "GET", ""); status.StatusCode != http.StatusOK {
+			t.Errorf("the OpenAPI document leads to %s, which gives %s", server, status.Status)
 		}
 	})
 	t.Run("a restart behind the shipped nginx", func(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"net/http"
@@ -128,6 +130,16 @@ func testMountedSecrets(t *testing.T, n *e2e.Network) {
 				return err == nil && c.Close() == nil
 			})
 		}
+		pair, err := tls.X509KeyPair(files["tls.crt"], files["tls.key"])
+		must(t, err)
+		scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+		must(t, node.Read(t.Context(), scraper, "https://"+gateway, "/metrics", func(body io.Reader) error {
+			text, err := io.ReadAll(body)
+			if want := fmt.Sprintln("tidewater_gateway_certificate_expiry_seconds", float64(pair.Leaf.NotAfter.Unix())); !strings.Contains(string(text), want) {
+				t.Errorf("the metrics lack %s", want)
+			}
+			return err
+		}))
 		e2e.Run(t, with([]string{"transfer", "0:0", "0:1", "1"}, caller...)...).Must(t)
 		wantExit(t, 1, "can write the folder of its key", with([]string{"rotate-key"}, caller...)...)
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/certificate"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -22,6 +23,8 @@ type tlsFlags struct {
 	// This lets a proxy on another address end TLS. It is off since only you can know that the way from there is private. Turn it
 	// on if it is. See journal/ordinary-deployments.md.
 	BehindProxy bool `help:"Take tokens in plain HTTP beyond loopback, since a proxy with TLS is the only way in."`
+
+	validity func() (from, until time.Time) // of the present certificate, once listen has loaded one
 }
 
 // listen opens a server's port, and returns its URL too.
@@ -47,6 +50,10 @@ func (f *tlsFlags) listen(ctx context.Context, address string, takesTokens bool)
 	if err != nil {
 		listener.Close()
 		return nil, "", usagef("--tls-cert and --tls-key: %w", err)
+	}
+	f.validity = func() (from, until time.Time) {
+		chain, _ := current(nil) // it never fails
+		return certificate.Validity(chain)
 	}
 	// Only HTTP/1 has one request on a connection, so that a bound on connections bounds all that they hold.
 	secure := &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}

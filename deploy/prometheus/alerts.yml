@@ -132,6 +132,26 @@ groups:
           summary: "{{ $labels.instance }} runs, but cannot be used."
           action: Its /readyz says why. After a rotation, restart it with the present key. Meanwhile, send its work to another gateway.
 
+      - alert: CertificateInvalid
+        expr: >-
+          (last_over_time(tidewater_gateway_certificate_expiry_seconds[3m]) > 0) < time()
+          or last_over_time(tidewater_gateway_certificate_start_seconds[3m]) > time()
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} serves a TLS certificate that has expired, or is not valid yet."
+          action: Replace the files of --tls-cert and --tls-key. It needs no restart, and its log says if it cannot use them.
+
+      - alert: CertificateExpiring
+        expr: >-
+          (last_over_time(tidewater_gateway_certificate_expiry_seconds[3m]) > 0) - time()
+          < clamp_max((last_over_time(tidewater_gateway_certificate_expiry_seconds[3m])
+          - last_over_time(tidewater_gateway_certificate_start_seconds[3m])) / 10, 14 * 86400)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The TLS certificate of {{ $labels.instance }} has under 14 days and a tenth of its life left.
+          action: Renew it.
+
       - alert: ReceiptsSlow
         expr: histogram_quantile(0.99, rate(tidewater_gateway_wait_seconds_bucket[2m]) or irate(tidewater_gateway_wait_seconds_bucket[7m])) > 2
         for: 2m

@@ -101,10 +101,12 @@ tests:
       - {series: 'tidewater_gateway_wait_seconds_bucket{instance="g", le="+Inf"}', values: *rising}
       - {series: 'tidewater_gateway_entries_total{instance="g", status="refused"}', values: *rising}
       - {series: 'tidewater_gateway_ready{instance="g"}', values: *zero}
+      - {series: 'tidewater_gateway_certificate_start_seconds{instance="g"}', values: *zero}
+      - {series: 'tidewater_gateway_certificate_expiry_seconds{instance="g"}', values: *one}
       - {series: 'up{job="tidewater-gateway", instance="h"}', values: 0x17}
       - {series: 'up{job="tidewater-validator", instance="b"}', values: 0x17}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 17m, exp_samples: [{value: 15}]} # every rule
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 17m, exp_samples: [{value: 17}]} # every rule
 
   - name: old evidence does not page an hour after a gap
     interval: 1m
@@ -120,3 +122,15 @@ tests:
       - {series: 'tidewater_height{instance="b"}', values: 0+10x30 300x30}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="LogStalled", alertstate="firing"})', eval_time: 6m10s, exp_samples: [{value: 1}]}
+
+  - name: a certificate gets a ticket before it pages, and a gateway without one gets neither
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_gateway_certificate_start_seconds{instance="g"}', values: 0x110}
+      - {series: 'tidewater_gateway_certificate_expiry_seconds{instance="g"}', values: 6000x110}
+      - {series: 'tidewater_gateway_certificate_start_seconds{instance="plain"}', values: 0x110}
+      - {series: 'tidewater_gateway_certificate_expiry_seconds{instance="plain"}', values: 0x110}
+    promql_expr_test:
+      - {expr: 'count(ALERTS)', eval_time: 89m, exp_samples: []}
+      - {expr: 'count by (severity) (ALERTS{alertstate="firing"})', eval_time: 99m, exp_samples: [{labels: '{severity="ticket"}', value: 1}]}
+      - {expr: 'count(ALERTS{alertstate="firing", severity="page"})', eval_time: 101m, exp_samples: [{value: 1}]}

@@ -39,6 +39,21 @@ func Watch(ctx context.Context, chainFile, keyFile string, log *slog.Logger) (fu
 	return func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return w.current.Load(), nil }, nil
 }
 
+// Validity returns the time in which every certificate of a chain is valid.
+func Validity(chain *tls.Certificate) (from, until time.Time) {
+	from, until = chain.Leaf.NotBefore, chain.Leaf.NotAfter
+	issuers, _ := x509.ParseCertificates(bytes.Join(chain.Certificate[1:], nil)) // a client may do without them
+	for _, c := range issuers {
+		if c.NotBefore.After(from) {
+			from = c.NotBefore
+		}
+		if c.NotAfter.Before(until) {
+			until = c.NotAfter
+		}
+	}
+	return from, until
+}
+
 // pair is the text of the files.
 type pair struct{ chain, key string }
 

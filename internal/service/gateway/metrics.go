@@ -37,6 +37,18 @@ func (g *gateway) metrics(registry *prometheus.Registry, read *reads.Service) ht
 		return uint64(g.view.History.Cursor().Time / int64(time.Second))
 	})
 	gauge("tidewater_gateway_pending", "Entries accepted and not yet committed.", func() uint64 { return uint64(g.client.Progress().Pending) })
+	valid := g.Certificate
+	if valid == nil {
+		valid = func() (from, until time.Time) { return from, until }
+	}
+	gauge("tidewater_gateway_certificate_start_seconds", "When the TLS certificate becomes valid, in Unix seconds; 0 without one.", func() uint64 {
+		from, _ := valid()
+		return uint64(max(from.Unix(), 0))
+	})
+	gauge("tidewater_gateway_certificate_expiry_seconds", "When the TLS certificate expires, in Unix seconds; 0 without one.", func() uint64 {
+		_, until := valid()
+		return uint64(max(until.Unix(), 0))
+	})
 
 	// Strangers may ask, so they take turns on one core, and none holds a compressor's megabyte.
 	var turn sync.Mutex

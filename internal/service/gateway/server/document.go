@@ -63,7 +63,7 @@ func apiConfig() huma.Config {
 	c := huma.DefaultConfig("Tidewater gateway", "1")
 	c.Info.Description = overview
 	c.Info.License = &huma.License{Name: "Apache 2.0", Identifier: "Apache-2.0"}
-	c.Servers = []*huma.Server{{URL: "/", Description: "The gateway that served this document."}}
+	c.Servers = []*huma.Server{{URL: ".", Description: "The gateway that served this document."}}
 	c.Tags = []*huma.Tag{
 		{Name: string(tokens.Pay), Description: "Calls that move money. They need a token with the scope pay."},
 		{Name: string(tokens.Read), Description: "The processor's own business. These need the scope read."},
