@@ -2,12 +2,16 @@ package gateway_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 // These are more parts of TestInstantPayments.
@@ -40,6 +44,21 @@ func (b *banks) testRefusedButLogged(t *testing.T) {
 	want(t, "another under its UETR", b.send(t, b.payer, strings.Replace(payment, "Ada", "Eve", 1)).statuses(), "RJCT DT01")
 	want(t, "a faulty return", b.send(t, b.payee, pacs004("R-172", tag("OrgnlUETR", uetr)+"<Novel/>", "1")).statuses(), "RJCT FF01")
 	want(t, "its correction", b.send(t, b.payee, pacs004("R-172", tag("OrgnlUETR", uetr), "1")).statuses(), "ACSC")
+	for _, change := range [][2]string{
+		{"</GrpHdr>", "<Novel/></GrpHdr>"}, {"<GrpHdr>", `<GrpHdr novel="1">`}, {"</GrpHdr>", "</GrpHdr><SplmtryData><Envlp/></SplmtryData>"},
+		{"<NbOfTxs>", "<CreDtTm>today</CreDtTm><NbOfTxs>"}, {"</Document>", "<Novel/></Document>"},
+	} {
+		changed := strings.NewReplacer(change[0], change[1]).Replace
+		for paid, c := range map[string]*api.Caller{payment: b.payer, answer: b.payee, pacs004("R-172", tag("OrgnlUETR", uetr), "1"): b.payee} {
+			want(t, "a paid message with "+change[1], b.send(t, c, changed(paid)).statuses(), "ACSC")
+		}
+		response, _ := send(t, b.payer, "POST", messages, strings.NewReader(changed(pacs008(credit(172, "", "1", "")))))
+		want(t, "a new one", response.StatusCode, http.StatusBadRequest)
+	}
+	signed := tag("Envelope", tag("AppHdr", tag("MsgDefIdr", "pacs.008.001.08")+"<Sgntr/>")+payment)
+	want(t, "a paid message with a signature", b.send(t, b.payer, signed).statuses(), "ACSC")
+	both := strings.NewReplacer("</CdtTrfTxInf>", "</CdtTrfTxInf>"+credit(172, "", "1", ""), "<NbOfTxs>1", "<NbOfTxs>2").Replace(signed)
+	e2e.Eventually(t, "a new payment beside it to be rejected", func() bool { return b.send(t, b.payer, both).statuses() == "ACSC RJCT FF01" })
 	want(t, "the balances", b.balances(t, 172), "-1000 1000")
 }
 

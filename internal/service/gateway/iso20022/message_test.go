@@ -116,7 +116,9 @@ func TestWhatTransactionsShareCannotMultiplyTheCostOfAMessage(t *testing.T) {
 		message := fmt.Appendf(nil, `<Document xmlns="%s%s">%s</Document>`, namespacePrefix, c.definition, body)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, _ = scheme.Read(message, now)
+		if _, fault := scheme.Read(message, now); fault != nil {
+			scheme.Identify(message, now, fault)
+		}
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; used > 64<<20 {
 			t.Errorf("%s: a message of %d KiB took %d MiB", name, len(message)>>10, used>>20)

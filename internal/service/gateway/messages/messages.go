@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -98,6 +99,7 @@ func (s *Service) awaitMessageTime(ctx context.Context, who *admission.Share, da
 
 // parse reads a message in its token's turn. A large one takes a core for many milliseconds, and a token may have hundreds
 // under way, so each token gets only half of the cores. Time limits run from the turn, and not from the call.
+// A message that is refused may come with its error, for recallRefused.
 func (s *Service) parse(ctx context.Context, who *admission.Share, data []byte, now time.Time) (*iso20022.Message, error) {
 	overtime, _, cancel := s.Overtime(ctx)
 	defer cancel()
@@ -111,7 +113,7 @@ func (s *Service) parse(ctx context.Context, who *admission.Share, data []byte, 
 	defer who.GiveBack(admission.Parsers, 1)
 	message, fault := s.scheme.Read(data, now.Add(time.Since(began)))
 	if fault != nil {
-		return nil, api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
+		return s.scheme.Identify(data, now, fault), api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
 	}
 	return message, nil
 }
@@ -144,6 +146,9 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	}
 	message, err := s.parse(ctx, who, data, now)
 	if err != nil {
+		if statuses := s.recallRefused(in.Request, message); statuses != nil {
+			return s.report(message, statuses), nil
+		}
 		return nil, err
 	}
 	if p := admission.Authorize(in.Request, tokens.Read); p != nil && asks(message) {
@@ -164,11 +169,34 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	if x.tooFarBehind {
 		s.queue(in.Request, data, now, x.statuses)
 	}
-	report := &xmlAnswer{ContentType: MediaType, Body: message.Report(x.statuses, time.Now())}
-	if slices.ContainsFunc(x.statuses, func(s iso20022.Status) bool { return !s.Final() }) && s.CheckCurrent() != nil {
+	return s.report(message, x.statuses), nil
+}
+
+func (s *Service) report(message *iso20022.Message, statuses []iso20022.Status) *xmlAnswer {
+	report := &xmlAnswer{ContentType: MediaType, Body: message.Report(statuses, time.Now())}
+	if slices.ContainsFunc(statuses, func(s iso20022.Status) bool { return !s.Final() }) && s.CheckCurrent() != nil {
 		report.Behind = "true"
 	}
-	return report, nil
+	return report
+}
+
+// recallRefused returns the statuses of a refused message if the log has any of its transactions. It submits nothing, and waits
+// only for a moment, since a refusal says nothing of them.
+func (s *Service) recallRefused(r *http.Request, m *iso20022.Message) []iso20022.Status {
+	if m == nil || asks(m) && admission.Authorize(r, tokens.Read) != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), s.MaxLag()/5)
+	defer cancel()
+	ctx = call.Begin(ctx) // so it gets no overtime
+	x := s.exchangeOf(ctx, m)
+	logged := func(s iso20022.Status) bool {
+		return s.Position != 0 && (s.Final() || m.Family != iso20022.StatusReport)
+	}
+	if x.take(ctx, m.Family) != nil || !slices.ContainsFunc(x.statuses, logged) {
+		return nil
+	}
+	return x.statuses
 }
 
 // asks reports whether a message could be used to read. Anyone can guess a position, and the statuses would then tell which
