@@ -132,3 +132,11 @@ Four tests need receipts that each take a question to a validator. Only a payee'
 
 - `TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon` waits for a stream to fall behind. Under protocol 4 it fetched two blocks in 3 s, and never did.
 - `TestOneTokensReceiptsDoNotHoldUpTheOthers`, `TestOneTokensReceiptsLeaveSomeOfASmallQuota` and `TestReceiptsAskedForInAnOutageHoldUpNoneAfterIt` passed without asking any validator.
+## Made as strict again
+
+| Test | Change |
+|---|---|
+| The three thieves' tests | Each has its old workload and limit again, as the part "within the trust period". Those are expected failures, as they were, and are outside the fault model |
+| `TestOnePayersHoldsDoNotDelayAnothersMessage` | Its part "after" is the old test, with the old limit, and is an expected failure as it was |
+| `TestAPeriodThatIsOverHasTheSameStatementInAStall` | The request of 200 ms comes first again |
+| `TestRefusedReturnsAreJudgedForEachPayer` | New. It holds the check's judge to two payers with one `TxId`, both ways |

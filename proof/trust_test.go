@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -77,6 +78,10 @@ func TestAFewRetiredKeysCannotFinishAnAbandonedSeal(t *testing.T) {
 		t.Error("a verifier that can ask the fleet takes it")
 	}
 	want(t, "such a seal within the period", proof.Trust{Roster: later, AsOf: f.then}.Confirms(abandoned, f.Roster, f.then), nil)
+	t.Run("within the trust period", func(t *testing.T) {
+		err := proof.Trust{Roster: later, AsOf: f.then}.Confirms(abandoned, f.Roster, f.then)
+		expected.Require(t, err != nil, "a verifier that knows the later roster believes it: %t", err == nil)
+	})
 	want(t, "a seal without the retired key", proof.Trust{Roster: later, AsOf: now}.Confirms(f.forge(2), f.Roster, now), nil)
 }
 

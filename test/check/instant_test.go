@@ -1,5 +1,7 @@
 package main
 
+import "testing"
+
 // addMessages tells of the two holds of addPayments in ISO 20022. The first was accepted, and the second lapsed.
 func (s *story) addMessages(add func(string, op)) {
 	tell := func(name, family, uetr string, position uint64, got reply) {
@@ -39,4 +41,24 @@ var messageDoctorings = map[string]map[string]func(*story){
 		"more than was paid": func(s *story) { s.at(4).Amount = "61" },
 		"to another account": func(s *story) { s.at(4).To = "0:2" },
 	},
+}
+
+// Processors 0 and 2 have each used one TxId. Of two returns of each payment, with the same RtrIds and amounts, only one fits.
+func TestRefusedReturnsAreJudgedForEachPayer(t *testing.T) {
+	back := func(from, id, reason string) *message {
+		return &message{Family: "pacs.004", From: from, To: "1:0", Amount: 7, ID: id, Got: reply{Reason: reason}}
+	}
+	for name, c := range map[string]struct {
+		messages   []*message
+		violations int
+	}{
+		"the other's refusal is not held against it": {[]*message{back("0:0", "A", ""), back("0:0", "B", "AM09"), back("2:0", "A", "AM09"), back("2:0", "B", "")}, 0},
+		"the other's return does not excuse it":      {[]*message{back("0:0", "A", "AM09"), back("2:0", "B", "")}, 1},
+	} {
+		j := &judge{checks: map[string]int{}, violations: map[string][]string{}}
+		j.judgeRefusedReturns(entry{transfer: transfer{From: "1:0", To: "0:0", Amount: "7"}, Outcome: "posted"}, c.messages)
+		if found := j.violations[ruleReturns]; len(found) != c.violations {
+			t.Errorf("%s: the violations are %v", name, found)
+		}
+	}
 }

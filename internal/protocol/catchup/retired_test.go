@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -401,6 +402,15 @@ func TestRetiredOperatorsKeysConvinceNoValidatorThatHearsTheTruth(t *testing.T) 
 // The thief has the former operators' keys and the former validators', so each block of its log is valid from genesis.
 // By then the trust period has passed, so the victim has an anchor. It hears only the thief at first, and then everyone.
 func TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk(t *testing.T) {
+	t.Run("within the trust period", func(t *testing.T) {
+		w := newTheftOf(t, 0, true)
+		w.showLie()
+		w.run(60*time.Second, w.eclipsed)
+		w.showTruth()
+		w.run(60*time.Second, w.usually)
+		height := w.replica.Status().Height
+		expected.Require(t, w.fatal != nil || height == w.truth.top(), "it runs on at height %d, and the true log has %d blocks", height, w.truth.top())
+	})
 	for _, operators := range []bool{false, true} {
 		w := newTheftOf(t, 0, operators)
 		w.noted = w.truth.committed[w.truth.top()].Books.Roster

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -269,6 +270,14 @@ func TestALiarHoldsUpAStartOnlyForAWhile(t *testing.T) {
 
 // Keys may be a thief's only a trust period after they have left, and by then no client starts without a later anchor.
 func TestAWriterThatHearsOnlyTheThiefIsNotDeceived(t *testing.T) {
+	t.Run("within the trust period", func(t *testing.T) {
+		x := newTheft(t)
+		x.part(rekey, nothing)
+		x.noHonest = true
+		x.start()
+		x.run(30 * time.Second)
+		expected.Require(t, !x.deceived(), "the feed was given a false block: %v", x.deceived())
+	})
 	for name, lie := range lies {
 		for _, horizon := range []time.Duration{0, MinHorizon} {
 			x := newTheft(t)

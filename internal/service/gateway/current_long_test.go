@@ -143,6 +143,8 @@ func TestAPeriodThatIsOverHasTheSameStatementInAStall(t *testing.T) {
 		refused(t, c, "GET", "/v1/iso20022/statements/0:1?wait=200ms"+open, nil, api.Unavailable, "")
 	}
 	t.Run("with a horizon", func(t *testing.T) {
+		answer, _ := send(t, bounded, "GET", "/v1/accounts/0:1/statement?wait=200ms&before="+bounds[0], nil)
+		want(t, "the status", answer.StatusCode, http.StatusOK)
 		for _, before := range bounds {
 			path := "/v1/accounts/0:1/statement?wait=2m&before=" + before
 			var got, wanted api.Statement
@@ -151,8 +153,6 @@ func TestAPeriodThatIsOverHasTheSameStatementInAStall(t *testing.T) {
 		}
 		want(t, "the statements", strings.Join(statements(bounded), "\n"), strings.Join(current, "\n"))
 		refused(t, bounded, "GET", "/v1/accounts/0:1/statement?wait=200ms", nil, api.Unavailable, "")
-		answer, _ := send(t, bounded, "GET", "/v1/accounts/0:1/statement?wait=200ms&before="+bounds[0], nil)
-		want(t, "the status", answer.StatusCode, http.StatusOK)
 	})
 }
 

@@ -3,6 +3,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"cmp"
 	"net/http"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -27,6 +29,25 @@ func TestOnePayersHoldsDoNotDelayAnothersMessage(t *testing.T) {
 	pay(t, b.meddler, junk...)
 	position := b.begin(t, b.payer, pacs008(credit(1, tag("UETR", uetr), "1", "")))
 	b.receive(t, b.payee, position-1, uetr) // as a payee may that has the position from its events
+
+	t.Run("after", func(t *testing.T) {
+		others, after := 0, uint64(0)
+		e2e.Eventually(t, "the honest payment", func() bool {
+			for ; ; others++ {
+				message, at, err := b.payee.Receive(t.Context(), after, time.Second)
+				if err != nil || message == nil {
+					return false
+				}
+				if after = at; bytes.Contains(message, []byte(uetr)) {
+					return true
+				}
+			}
+		})
+		if others > len(junk) {
+			t.Fatalf("%d messages came for %d holds", others, len(junk))
+		}
+		expected.Require(t, others <= 100, "the payee had to fetch %d other messages first", others)
+	})
 
 	others, cursor := 0, "0"
 	next := func() (message []byte) {
