@@ -87,10 +87,13 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [The TypeScript package](typescript.md): generated types, retries of the same bytes, and a verifier that shares no code.
 - [Receipts only for their parties](receipts-for-parties.md): a validator proves a refusal with the asker's own update.
 - [A receipt shows one entry](one-entry-receipts.md): salted leaves, from which payers and payees cut their own receipts.
+- [A header states its pace](pace-in-the-header.md): pacing and the speed of checkpoints are no longer formats.
+- [A portable receipt for every transfer](portable-receipts.md): clients cut them from the updates that they keep, and share their common evidence.
 - [Exports that outlast a kill](whole-exports.md): a pipe gets only whole records, and balances are renamed into place.
 - [Users' text stays text](text-stays-text.md): outputs escape it, only NUL is refused, and a trace drops no row.
 - [The audit: speed, repeated keys, and where a log ends](audit.md): signatures are checked ahead, and keys are kept on disk.
 - [An audit keeps its keys in sorted runs](audit-keys-in-sorted-runs.md): a check no longer reads every earlier key.
+- [An audit in stretches](audit-in-stretches.md): machines start from sealed checkpoints, and their signed results are joined block by block.
 - [The console](console.md): follow summaries from one status port, and blame only who was seen to be out of step.
 - [Releases](releases.md): one static, portable and reproducible binary, packaged with Debian's own tools.
 - [What surrounds a process](ordinary-deployments.md): logs that never block, rival DNS look-ups, mounted secrets, renewed certificates and proxies.
@@ -267,7 +270,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W12a: an amendment that had been refused once was refused for good](bug-w12a-a-refusal-that-stuck.md): the command tries again under a fresh key.
 - [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt. Offline, nothing can refuse an abandoned seal that f+1 faulty keys have finished.
 - [H4a: a slow fleet spent its time on repeated questions and void bundles](bug-h4a-reads-and-duels-in-a-slow-fleet.md): reads wait in proportion to the fleet's pace, and a busy writer keeps its turn.
-- [S5b: a key in the log confirms a guess of a TxId (open)](bug-s5b-guessing-a-txid.md): a keyed hash would let a resent message pay twice.
+- [S5b: a key in the log confirms a guess of a TxId](bug-s5b-guessing-a-txid.md): keys are derived under the memo key, and the writer checks the former ones.
 - [W10a: the command line read 0002500 as 1344](bug-w10a-octal-amounts.md): every integer there is decimal now.
 - [W10b: the command line changed what it was given](bug-w10b-empty-lists-and-other-bytes.md): an empty list, and an argument that is not UTF-8, are errors of usage.
 - [S3b: a stolen key paid behind the amendment that replaced it](bug-s3b-spending-behind-the-amendment.md): such an amendment must end its bundle.

@@ -117,3 +117,26 @@ In the record, each payment has one return with `ACSC` and one with `AM09`, whic
   where it repeated three. The second also counts the keys that are kept.
 - `TestProgressOfALaterVersionIsRefusedAndLeftAlone` edits version 2, which is now the one written.
 - `BenchmarkAudit` failed for lack of an anchor. It has one, and runs under both protocols. `BenchmarkKeyLog` reports the cost of a key at four ages.
+## Keys that confirm no guess
+
+`TestALoggedKeyConfirmsNoGuessOfATxId` was an expected failure of the parser's plain key, which is no longer what is logged. It now runs on real processes, searches an auditor's export, and must pass.
+
+## One index of a gateway's events
+
+- `TestReturnsAreFoundInTheTailAndInSegmentsOfEitherKind` cleared a flag of segments that is gone. It now drops the index, which is what an older folder lacks.
+- `TestASearchOfTheTailMissesNothingAndReadsLittle` uses lists of 64 bits, and the history's test cursors have their headers' times, as real ones do.
+
+## Receipts that are cut in the client
+
+Four tests need receipts that each take a question to a validator. Only a payee's under protocol 3 still do, so they now ask for those. Their counts, times and limits are the same.
+
+- `TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon` waits for a stream to fall behind. Under protocol 4 it fetched two blocks in 3 s, and never did.
+- `TestOneTokensReceiptsDoNotHoldUpTheOthers`, `TestOneTokensReceiptsLeaveSomeOfASmallQuota` and `TestReceiptsAskedForInAnOutageHoldUpNoneAfterIt` passed without asking any validator.
+## Made as strict again
+
+| Test | Change |
+|---|---|
+| The three thieves' tests | Each has its old workload and limit again, as the part "within the trust period". Those are expected failures, as they were, and are outside the fault model |
+| `TestOnePayersHoldsDoNotDelayAnothersMessage` | Its part "after" is the old test, with the old limit, and is an expected failure as it was |
+| `TestAPeriodThatIsOverHasTheSameStatementInAStall` | The request of 200 ms comes first again |
+| `TestRefusedReturnsAreJudgedForEachPayer` | New. It holds the check's judge to two payers with one `TxId`, both ways |

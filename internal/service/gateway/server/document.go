@@ -63,7 +63,7 @@ func apiConfig() huma.Config {
 	c := huma.DefaultConfig("Tidewater gateway", "1")
 	c.Info.Description = overview
 	c.Info.License = &huma.License{Name: "Apache 2.0", Identifier: "Apache-2.0"}
-	c.Servers = []*huma.Server{{URL: "/", Description: "The gateway that served this document."}}
+	c.Servers = []*huma.Server{{URL: ".", Description: "The gateway that served this document."}}
 	c.Tags = []*huma.Tag{
 		{Name: string(tokens.Pay), Description: "Calls that move money. They need a token with the scope pay."},
 		{Name: string(tokens.Read), Description: "The processor's own business. These need the scope read."},
@@ -75,6 +75,7 @@ func apiConfig() huma.Config {
 	}
 	c.Components.Schemas = huma.NewMapRegistry(schemaPrefix, schemaName)
 	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[proof.Receipt](), reflect.TypeFor[api.Receipt]())
+	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[call.Results](), reflect.TypeFor[api.Results]())
 	c.CreateHooks, c.DocsPath, c.SchemasPath = nil, "", "" // no links in answers, and no page that loads scripts from elsewhere
 	c.RejectUnknownQueryParameters = true                  // a misspelt min_position must not give a stale read
 	format := huma.Format{Marshal: call.WriteJSON}
