@@ -1,4 +1,4 @@
-export { Gateway, newKey, type CallOptions, type FinalResult } from "./gateway.js";
+export { Gateway, newKey, type Answered, type BulkOptions, type CallOptions, type FinalResult } from "./gateway.js";
 export { InDoubt, Refusal } from "./errors.js";
 export type { GatewayOptions } from "./transport.js";
 export { InvalidProof, type Check } from "./verify/invalid.js";

@@ -60,6 +60,43 @@ describe("a live network", { timeout: 300_000 }, () => {
     assert.match(stdout, new RegExp(`^${shown!.replaceAll("…", "\\S+")}$`));
   });
 
+  for (const receipts of ["each", "shared"] as const) {
+    test(`results carry their receipts as ${receipts}`, async () => {
+      const transfers = Array.from({ length: 40 }, (_, i) => transfer("0:37", "1:37", i === 3 ? 5_000_000 : i + 1));
+      await payer.pay({ ...transfers[0]!, amount: "7" });
+      const { results, answer } = await payer.transferWithReceipts(transfers, { receipts });
+      const [conflict, ...claims] = verifier.verifyAnswer(answer);
+      assert.equal(conflict, undefined);
+      assert.deepEqual(
+        claims.map((proved) => proved?.transfer),
+        transfers.slice(1),
+      );
+      assert.equal(results[1]!.receipt !== undefined, receipts === "each");
+
+      const paid = [1, 5, 6, 39];
+      const credits = await payee.receiptsAt(
+        paid.map((i) => results[i]!.position!),
+        { receipts },
+      );
+      assert.deepEqual(
+        verifier.verifyAnswer(credits).map((proved) => proved?.transfer),
+        paid.map((i) => transfers[i]),
+      );
+
+      const lie = answer.replace('"outcome":"insufficient_funds"', '"outcome":"posted"');
+      assert.throws(() => verifier.verifyAnswer(lie), { check: "claims" });
+      // The last digit of every value counts, although the verifier has seen the true votes.
+      for (const { index } of credits.matchAll(/[0-9a-f](?="?[,\]}])/g)) {
+        const changed = credits.slice(0, index) + (credits[index] === "1" ? "2" : "1") + credits.slice(index + 1);
+        assert.throws(
+          () => verifier.verifyAnswer(changed),
+          { name: "InvalidProof" },
+          credits.slice(index - 80, index + 1),
+        );
+      }
+    });
+  }
+
   test("a key is logged once, and each final answer has a receipt", async () => {
     assert.equal((await payer.status()).network, verifier.trust(await payer.anchor()).network);
     const paid = transfer("0:1", "1:1", 250, { reference: "Café <7>", deadline: inFuture(600_000) });

@@ -43,3 +43,22 @@ for (const { name, fails, receipt } of JSON.parse(vector("switch/dated-cases")))
     }
   });
 }
+
+for (const name of ["receipt-transfer", "receipt-lapse"]) {
+  test(`the shared form of ${name}, of protocol 3, proves the same`, () => {
+    const { proof, ...claims } = JSON.parse(vector(name));
+    const { header, seal, endorsement, amendments, run, run_path, ...group } = proof;
+    const { version, position, outcome, time } = claims;
+    const results = [{ key: (claims.transfer ?? claims.entry).key, status: "committed", position, outcome, time }];
+    const answerWith = (runs: object[] | undefined) => {
+      const block = { version, header, seal, endorsement, amendments, groups: [{ ...group, runs }] };
+      return JSON.stringify({ results, shared: { blocks: [block] } });
+    };
+    assert.deepEqual(fresh().verifyAnswer(answerWith(run && [{ run, run_path }])), [claims]);
+    const forged = [
+      { run, run_path },
+      { run: `${run}00`, run_path },
+    ];
+    assert.throws(() => fresh().verifyAnswer(answerWith(forged)), { name: "InvalidProof" });
+  });
+}
