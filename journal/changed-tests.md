@@ -140,3 +140,13 @@ Four tests need receipts that each take a question to a validator. Only a payee'
 | `TestOnePayersHoldsDoNotDelayAnothersMessage` | Its part "after" is the old test, with the old limit, and is an expected failure as it was |
 | `TestAPeriodThatIsOverHasTheSameStatementInAStall` | The request of 200 ms comes first again |
 | `TestRefusedReturnsAreJudgedForEachPayer` | New. It holds the check's judge to two payers with one `TxId`, both ways |
+
+## Three changes of the black-box check
+
+Nobody but their author has read these yet.
+
+| What | Change | Why |
+|---|---|---|
+| The judge's count of claims | The first of a processor's messages that look alike may have one more, until a key changes. Other entries may not | Gateways now log that mark |
+| `iso-scheme` | Its claims are now made with `--former-key-file`. Before that, it sends the same copies without: each must get its first status, or stay pending at the processor that lacks its key, and none may be paid | Without the key [no final status can be true](bug-w4p-pending-after-a-lost-key.md) |
+| `stranded` | The validator is given an anchor, as the guide says, and must then vote within the same 60 s | Without one it cannot tell its peers from a thief's |

@@ -405,6 +405,14 @@ class Judge:
         rotations = {(x["p"], number(json.loads(x["body"])["key"])) for x in self.lines["sent"] if x["path"] == "/v1/rotations"}
         proofs = Counter((c["p"], c["path"].split("/")[3]) for c in self.calls if c["path"].endswith("/proof"))
         keys, amendments, claims, due = {key for key, _ in sent}, len(self.lines["amendment"]), [], 0
+        marked: set[tuple[str, ...]] = set()
+
+        def takes_mark(e: dict[str, str]) -> bool:
+            """Of a processor's messages that look alike in the log, the first under each memo key takes one more claim."""
+            terms = tuple(e[name] for name in ("from", "to", "amount", "reference", "returns"))
+            first = terms not in marked
+            marked.add(terms)
+            return first
         for e in self.log:
             kind, p, key = e["kind"], e["processor"], number(e["key"])
             if kind in ("generation", "lapse"):
@@ -417,10 +425,12 @@ class Judge:
             elif kind == "transfer" and e["returns"]:
                 names = returns[p, int(e["amount"]), (self.entry(int(e["returns"])) or e)["reference"] or self.held_as(int(e["returns"]))]
                 ok = names and names.pop()
+                due += takes_mark(e)
             elif kind == "transfer":
                 names = payments[p, e["from"], e["to"], int(e["amount"]), e["reference"]]
                 name = key if key in names else next((x for x in names if not isinstance(x, int)), None)
                 ok = name is not None and (e["hold_until"] or e["outcome"] == "expired")
+                due += bool(name != key or names[name]) and takes_mark(e)  # unless its UETR is its only identifier
                 due += names.pop(name, 0)  # a TxId beside a UETR takes a claim
             elif kind in ("accept", "refuse"):
                 ok = (p, kind) in answers and ((self.entry(int(e["hold"])) or e)["reference"], kind) in answered
@@ -434,6 +444,8 @@ class Judge:
                 ok = kind == "rotate" and (p, key) in rotations
             self.check("B8", ok, lambda: f"nobody sent {e}")
             due += bool(e["returns"])
+            if kind in ("rotate", "amend", "upgrade"):
+                marked.clear()
             if not e["linked"]:
                 if claims:
                     self.check("B8", len(claims) <= due, lambda: f"nobody sent {claims[0]}: its chain has {len(claims)} claims, and needs {due}")

@@ -1503,10 +1503,22 @@ def iso_scheme(r):
             folder = s.path(f"new-{p}")
             r.net.tool("keygen", "processor", f"processor-{p}", "--dir", folder, "--genesis", r.net.genesis_file)
             s.enact("--rekey-processor", folder + "/descriptor.json", through=s.c.of[3][0], wait=False)
+            former = s.c.of[p][0].command[s.c.of[p][0].command.index("--key-file") + 1]
             for g in s.c.of[p]:
                 g.kill()
                 set_flag(g, "--key-file", f"{folder}/processor-processor-{p}.key")
         time.sleep(2 * s.epoch)
+
+        # Without the former key, only that processor's own copies may stay pending, and none is paid.
+        copies = [(a, x, was) for x, was in zip(sent, first)] + [(a, order(8, uetr=uuid.uuid4(), txid="L"), ("RJCT", "AM05", 0)), (b, back, returned)]
+        for (g, _, was), got in zip(copies, s.together(*[lambda g=g, x=x: s.send([g], x, 25) for g, x, _ in copies])):
+            s.claim("I1", got == was or g.processor == p and got[0] is None, f"what must get {was} got {got}, without the former key of processor {p}")
+        s.claim("P24", [s.balance(a, n) for n in (5, 6, 7, 8)] == [996] + [990] * 3, f"nothing is paid again without the former key of processor {p}")
+        s.claim("I5", (x := s.send([b], pacs004(f"K3{p}", ("iso-5", by(u)), 5)))[:2] == ("RJCT", "AM09"), f"too large a return, without the former key of processor {p}: {x}")
+        with r.fault(f"give processor {p} its former key", "O7"):
+            for g in s.c.of[p]:
+                g.kill()
+                g.command += ["--former-key-file", former]
         again = s.together(*[lambda x=x: s.send([a], x, 25) for x in sent])
         s.claim("I1", again == first, f"payments that got {first} got {again}, when they were sent again after the key of processor {p} was replaced")
         s.claim("P24", [s.balance(a, n) for n in (6, 7, 8)] == [990] * 3, f"payments that were sent again after the key of processor {p} was replaced are paid once")
