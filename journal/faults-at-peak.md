@@ -1,0 +1,9 @@
+# Nine faults in every committee, at the full rate
+
+Date: 2027-01-08. Commit: 9ed71e6. Status: current.
+
+## The question for 240 machines
+
+The cost model gives the new rules a p99 of 0.9 to 1.4 s after nine in every committee freeze. It once promised 1 s for a freeze that took 6.
+960 validators do not fit one machine, and a smaller fleet has other races: fewer rows, fewer sources, and slack in its quorum.
+So: what do the rules cost on 240 two-core machines, healthy and after each fault, and is any sound leader replaced?
