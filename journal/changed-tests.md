@@ -121,6 +121,9 @@ In the record, each payment has one return with `ACSC` and one with `AM09`, whic
 
 `TestALoggedKeyConfirmsNoGuessOfATxId` was an expected failure of the parser's plain key, which is no longer what is logged. It now runs on real processes, searches an auditor's export, and must pass.
 
+The judge of `test/check` is **less strict** in one case. A second payment with a `TxId` from before its processor lost its key may now be `PDNG`, where it had to be `AM05`. It still must not be logged.
+A gateway that could say `AM05` without the former key would be confirming a guess.
+
 ## One index of a gateway's events
 
 - `TestReturnsAreFoundInTheTailAndInSegmentsOfEitherKind` cleared a flag of segments that is gone. It now drops the index, which is what an older folder lacks.

@@ -25,6 +25,7 @@ var messageDoctorings = map[string]map[string]func(*story){
 		"another amount":          func(s *story) { s.named["delivered"].Message.Got.Amount = "500" },
 		"a TxId used twice":       func(s *story) { s.named["rival"].Message.UETR = "21" },
 		"undecided, with its key": func(s *story) { s.named["paid"].Message.Got = reply{Status: "PDNG", Reason: "NARR"} },
+		"an undecided rival":      func(s *story) { s.named["rival"].Message.Got = reply{Status: "PDNG", Reason: "NARR"} },
 		"a return of nothing":     func(s *story) { s.named["too large a return"].Message.Got = reply{Status: "ACSC"} },
 	},
 	ruleReturns: {
