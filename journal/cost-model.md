@@ -43,8 +43,8 @@ large machines send the benchmark's own schedule.
 **Wrong guess: that all of a validator's CPU is in its loop.** That fitted the quick machines at once (p50 500 ms, p99 662, 0.149 core). But on the slow ones, the slowness that
 should have given 0.23 core gave medians of 815 to 1,040 ms in three seeds, where 711 was measured. The runtime's share was added for that reason.
 
-**Left out:** handshakes, pauses of the collector, a host that withholds its cores, TCP's windows, and executing a round again after a fence. Nothing is charged for the size
-of the state, so checkpoints, replay and restoring are far too cheap.
+**Left out:** TCP's windows, executing a round again after a fence, fetching a checkpoint, and replaying a validator's own disk.
+Only the [rough machines](#rough-machines) have handshakes, pauses and the cost of an absence.
 
 ## The trials on real machines, and what the model says of them
 
@@ -108,3 +108,53 @@ too hopeful about draining the backlog, or about something that it leaves out, s
     go run ./cmd/tidewater-sim cost --machines quick --rate 190000 --fault kill:seal-leader@2s --range 2s..8s
 
 **Its own cost.** 10 s of 32 × 30 take 170 to 300 s of CPU, and 3 to 4 GB now that the disks share their blocks (8 to 18 GB before). On four cores of a busy machine that was 65 s.
+
+## Rough machines
+
+On `slow`, the death of nine in every committee gave a p99 of 0.95 s, where real machines gave 2.6 to 4.9. With handshakes and pauses added,
+a wipe still gave 1.5 s against 3.7 to 11.7, and no trial had a long freeze, a checkpoint or a step in the load.
+
+| Added, at slowness 1 | | Source |
+|---|---|---|
+| Slowness; a packet; a pause about every 2 s | 1.05; 115 µs; 22 ms | **Fitted** to the healthy seconds of [results 46](../results/46-pacing/README.md) |
+| The same on `rougher`, and stolen time | 1.2; 125 µs; 18 ms; 3% | **Fitted** to how busy a slower set was. Its waits are longer than that set's |
+| A handshake, at each end | 1.5 ms, and three round trips | Guessed |
+| Starting with 150 million accounts; ending | 550; 100 ms | Guessed, knowing that wiped validators reconnected after 0.8 s and left machines 86% busy |
+| Serving a block | 3 µs a KiB | Guessed. A fetched block is also written, and catching up sees how busy its machine is |
+| What a frozen process finds | 1 MiB from each sender, and its last 5 s | The first is guessed; the second is the mesh's rule. Senders are read in turn, with a step after each 10 ms of reading |
+| A chunk copied and hashed; written | 350; 200 µs | **Fitted** to the 40 ms a second that a scan added to real validators. It is charged only with `--scan`, on any machines |
+
+No price was changed after the trials below had run. [The manual](../docs/benchmarks.md#in-the-simulator) has their flags. They ran c7b185c, and a prototype on top of it with standing views and racing
+sources, at 32 × 30 and 200,000/s. For speed, that build shared execution among validators, skipped the fleet's first start, and had a warm-up of 1 s unless the trial sets one.
+Neither it nor the prototype is in this repository. Each figure is one real run, or one seed, in ms.
+
+| Trial | Real p50 | Model | Real p99 | Model |
+|---|---|---|---|---|
+| c7b185c, healthy | 430; 410 | 442; 386 | 664; 770 | 815; 725 |
+| A step: the first 9 s, and in the model 4 s | 451; 614 | 433; 417 | 1,180; 1,180 | 682; 805 |
+| Nine in every committee thaw after 20 s | 1,573; 4,325 | 3,551; 4,067 | 2,425; 10,093 | 6,100; 6,577 |
+| 240 are wiped | 5,767; 1,475 | 4,211; 2,474 | 11,665; 3,736 | 7,543; 5,234 |
+| A scan at 80 chunks a second: over a minute, and in the model 10 s | 647; 578 | 500; 439 | 2,097; 3,213 | **896; 804** |
+| The prototype, a step | 451; 1,049 | 486; 387 | 827; 3,310 | 953; 602 |
+| Its thaw | 4,653 | 3,527 | 12,321 | 7,758 |
+| Its wipe | 770 | **1,860** | 2,327 | **4,028** |
+
+| Also | Real | Model |
+|---|---|---|
+| Machines busy in a wipe's first second, p50/p90 | 86/98% | 84/99; 81/99% |
+| Blocks fetched in its 10 s | 37,000 | 29,000; 33,000 |
+| Machines busy in a thaw's first second | 87/97% | 77/99; 79/99% |
+| What a scan adds to a height | 60 ms | 28; 27 ms |
+| The prototype's duplicate batches in a step's first second | 19,000 to 40,000 | 49,000; 35,000 |
+
+Thaws and wipes of c7b185c fall between the two real runs, but those differ three- to fourfold. Trust such a p99 only to a factor of two or three.
+
+**Misses.**
+
+- **A scan's p99 is about a third of the real one.** Real leaders were deposed about once in half a minute, and none was in these 10 s. On `rougher` the p99 is 1,335.
+- Healthy machines are about 48% busy, against 58%, so there is too much room for added work. A step's p99 is over a third too low.
+- The real wipes came before the first checkpoint, and so replayed the log, as the model does. Nothing here says what restoring a checkpoint costs.
+- Connections never close from idleness, and a dial to a frozen process succeeds.
+
+**Wrong guess: that the prototype's duplicates come from the size of the step.** A step to 2,000/s gives as many. They come on waking from rest,
+from asking ahead for overdue slots: without that rule there were 122.
