@@ -58,13 +58,21 @@ func (t Tree) Path(index int) Path {
 
 // Root returns the root that the path gives for leaf; ok is false if the path has the wrong shape.
 func (p *Path) Root(leaf Hash) (root Hash, ok bool) {
-	if p.Index >= p.Leaves {
+	top, ok := Climb(leaf, uint64(p.Index), uint64(p.Leaves), p.Siblings)
+	if !ok {
 		return Hash{}, false
 	}
-	siblings := p.Siblings
-	for index, width := p.Index, uint64(p.Leaves); width > 1; index, width = index/2, (width+1)/2 {
+	return crown(p.Leaves, top), true
+}
+
+// Climb returns the node at the top of a tree, given a leaf and its siblings; ok is false if they have the wrong shape.
+func Climb(leaf Hash, index, leaves uint64, siblings []Hash) (top Hash, ok bool) {
+	if index >= leaves {
+		return Hash{}, false
+	}
+	for width := leaves; width > 1; index, width = index/2, width-width/2 {
 		switch {
-		case uint64(index^1) >= width:
+		case index^1 >= width:
 			continue
 		case len(siblings) == 0:
 			return Hash{}, false
@@ -75,7 +83,10 @@ func (p *Path) Root(leaf Hash) (root Hash, ok bool) {
 		}
 		siblings = siblings[1:]
 	}
-	return crown(p.Leaves, leaf), len(siblings) == 0
+	if len(siblings) > 0 {
+		return Hash{}, false
+	}
+	return leaf, true
 }
 
 // Proves reports whether the path leads from leaf to root.

@@ -26,26 +26,37 @@ type block struct {
 	*proof.Cutter
 	last  uint64 // position
 	added int64
+	rests proof.Sealed // on which its receipts rest
+}
+
+// stale reports whether a validator would now give the block's receipts under a later seal. Callers get a moment to collect theirs.
+func (b *block) stale(now int64, roster *ledger.Roster) bool {
+	h := &b.rests.Header
+	return h.Roster != roster.Hash && h.Version >= ledger.Protocol4 && now-b.added > int64(2*time.Second) && !b.rests.StandsUnder(roster)
 }
 
 func (bs *blocks) search(position uint64) (index int, isLast bool) {
 	return slices.BinarySearchFunc(bs.byPosition, position, func(b *block, position uint64) int { return cmp.Compare(b.last, position) })
 }
 
-// add returns the update's cutter, or nil if it has no entries.
-func (bs *blocks) add(u *proof.Update, history []*ledger.Amendment) (cutter *proof.Cutter) {
+// add returns the update's cutter, or nil if it has no entries. Later may be nil.
+func (bs *blocks) add(u *proof.Update, later *proof.Later, roster *ledger.Roster) (cutter *proof.Cutter) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	bs.now = max(bs.now, u.Header.Time)
 	if len(u.Slots)+len(u.Salts) > 0 {
 		i, kept := bs.search(u.Header.Position)
 		if !kept {
-			b := &block{proof.NewCutter(u, history), u.Header.Position, bs.now}
+			b := &block{proof.NewCutterUnder(later, u, roster.Amendments), u.Header.Position, bs.now, u.Sealed}
+			if later != nil {
+				b.rests = later.Sealed
+			}
 			bs.byPosition, bs.byAge, bs.bytes = slices.Insert(bs.byPosition, i, b), append(bs.byAge, b), bs.bytes+b.Size()
 		}
 		cutter = bs.byPosition[i].Cutter
 	}
-	for len(bs.byAge) > 0 && (bs.bytes > blockBytes && len(bs.byAge) > 1 || bs.now-bs.byAge[0].added > int64(blockAge)) {
+	for len(bs.byAge) > 0 && (bs.bytes > blockBytes && len(bs.byAge) > 1 || bs.now-bs.byAge[0].added > int64(blockAge) ||
+		bs.byAge[0].stale(bs.now, roster)) {
 		old := bs.byAge[0]
 		i, _ := bs.search(old.last)
 		bs.byPosition, bs.byAge, bs.bytes = slices.Delete(bs.byPosition, i, i+1), slices.Delete(bs.byAge, 0, 1), bs.bytes-old.Size()

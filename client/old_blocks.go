@@ -132,7 +132,7 @@ func (c *Client) ask(ctx context.Context, q *question, next uint64) (*proof.Rece
 	header := r.Proof.Header.Mark()
 	reply, _ = c.readInLine(ctx, q.line, func(w *writer.Writer, request uint64) { w.UpdateInLine(request, header, q.line) })
 	if reply.Update != nil {
-		cutter = c.blocks.add(reply.Update, c.Roster().Amendments)
+		cutter = c.blocks.add(reply.Update, r.Proof.Later, c.Roster())
 		if _, found := cutter.Cut(q.position); found {
 			return nil, cutter, nil
 		}

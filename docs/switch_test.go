@@ -61,7 +61,13 @@ func switchStory() (*testnet.Sealer, map[string]any) {
 	s.EndEpoch()
 	s.EndEpoch()
 	operators := pay(s)
+	reissued := must(after.Reissue(s.State.Head(), s.State.Roster(), s.Block))
+	backdated := *after
+	backdated.Time, backdated.Proof.Header.Time = after.Time-1, after.Time-1
+	stray := resealed(n, backdated, switched, ledger.Protocol4)
+	stray.Proof.Later, stray.Proof.Amendments = reissued.Proof.Later, reissued.Proof.Amendments
 	return s, map[string]any{
+		"receipt-reissued.json": reissued, "receipt-abridged.json": reissued.Abridged(1), "forged-history.json": stray,
 		"receipt-before.json": before, "receipt-upgrade.json": upgrade, "receipt-after.json": after, "receipt-operators.json": operators,
 		"forged-early.json":  resealed(n, *after, n.Roster, ledger.Protocol4),
 		"forged-late.json":   resealed(n, *before, switched, ledger.Protocol3),
@@ -95,6 +101,7 @@ func TestTheSwitchsVectorsAreWhatTheCodeWrites(t *testing.T) {
 func TestReceiptsVerifyAcrossTheSwitchAndForgeriesDoNot(t *testing.T) {
 	for name, reason := range map[string]string{
 		"receipt-before": "", "receipt-upgrade": "", "receipt-after": "", "receipt-operators": "",
+		"receipt-reissued": "", "receipt-abridged": "leaves out amendments", "forged-history": "is not in the history",
 		"forged-early": "its roster's protocol is 3", "forged-late": "its roster's protocol is 4", "forged-leaver": "has no validator",
 	} {
 		var r proof.Receipt

@@ -73,7 +73,7 @@ func (t Trust) WithJSON(scheme keys.Scheme, text []byte, now time.Time) (Trust, 
 		if err != nil {
 			return t, err
 		}
-		return t.Join(TrustHeader(&r.Proof.Header, sealer, now))
+		return t.Join(TrustHeader(&r.Proof.Latest().Header, sealer, now))
 	case fields["version"] != nil && fields["operators"] == nil: // the first has no version, and this is no genesis
 		return t, fmt.Errorf("%w for an anchor of version %.20s", ledger.ErrOutdated, fields["version"])
 	case fields["amendments"] != nil:

@@ -163,6 +163,10 @@ type Block struct {
 	Tips  []ledger.Tip // after the block, by ProcessorID.Book
 	// Lapses are the holds that lapsed after the slots were executed. They take the block's last positions.
 	Lapses []ledger.Hold
+
+	// From protocol 4 on, Parent is the votes that the header names, and Ancestry leads from the header before to its History.
+	Parent   *Votes
+	Ancestry HistoryPath
 }
 
 // Code implements canon.Value: the canonical bytes, and then the votes.
@@ -177,6 +181,15 @@ func (b *Block) CodeCanonical(c *canon.Codec) {
 	canon.Values(c, &b.Slots, MaxSlots)
 	canon.Values(c, &b.Tips, ledger.MaxTips)
 	canon.Values(c, &b.Lapses, ledger.MaxLapses)
+	b.CodeLinks(c)
+}
+
+// CodeLinks codes Parent and Ancestry, after the header.
+func (b *Block) CodeLinks(c *canon.Codec) {
+	if b.Header.hasHistory() {
+		canon.Optional(c, &b.Parent)
+		b.Ancestry.Code(c)
+	}
 }
 
 // Each calls visit for every entry in order of position. The value is reused. A lapse has a nil bundle.

@@ -254,7 +254,7 @@ func (e *evidence) readBlocks(path string) error {
 		size, hailedSize := binary.BigEndian.Uint32(start[:]), binary.BigEndian.Uint32(start[4+hailedAt:])
 		var afterHailed uint32
 		if version := start[4]; version >= 4 {
-			afterHailed = 11
+			afterHailed = 11 + 2*sha256.Size
 		}
 		if uint64(hailedSize)+hailedAt+4+uint64(afterHailed) > uint64(size) {
 			return fmt.Errorf("%s: the header of block %d is longer than the block", path, len(e.blocks)+1)

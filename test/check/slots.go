@@ -127,6 +127,14 @@ func (e *evidence) readSlots(body, votes []byte) error {
 	c.list(c.tip)
 	lapses := c.u32()
 	c.take(lapses * holdSize)
+	if e.blocks[len(e.blocks)-1].version >= 4 {
+		if c.u8() == 1 { // the votes for the block before
+			if c.certificate(); c.u8() == 1 {
+				c.certificate()
+			}
+		}
+		c.take(c.u32() * sha256.Size) // the ancestry
+	}
 	e.blocks[len(e.blocks)-1].lapses = lapses
 	if c.short || v.short || len(c.rest)+len(v.rest) > 0 {
 		return errors.New("it is not laid out as the formats say")

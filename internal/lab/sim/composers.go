@@ -108,6 +108,7 @@ func (c *coalition) issue(m *machine, f *forgery, original *wire.Draft) *wire.Dr
 	}
 	header := f.header
 	header.Closings, header.Endorsers = f.closings.Hash(), f.closings.Endorsers()
+	_ = c.present().TakeVotes(original.Parent) // or else Execute fails
 	if block, err := c.present().Execute(f.header, f.closings, batches); err == nil {
 		header = block.Header
 	}
@@ -117,7 +118,7 @@ func (c *coalition) issue(m *machine, f *forgery, original *wire.Draft) *wire.Dr
 	if header == original.Header {
 		return original
 	}
-	draft := m.draft(wire.Candidate{Header: header, Closings: f.closings}, original.View, original.Previous)
+	draft := m.draft(wire.Candidate{Header: header, Closings: f.closings, Parent: original.Parent}, original.View, original.Previous)
 	draft.Prepared, c.backed[header.Hash()] = f.shown, true
 	c.w.referee.noteHeader(&draft.Candidate)
 	if f.madeUp != nil {

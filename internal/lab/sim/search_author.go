@@ -157,7 +157,7 @@ func (a *author) completeDraft(d *wire.Draft) bool {
 		batches[i] = w.referee.batches[closing.Digest]
 		held = held && (batches[i] != nil || !closing.HasBatch())
 	}
-	if held {
+	if h.ParentVotes = d.Parent.Hash(); held && state.TakeVotes(d.Parent) == nil {
 		h.Pace = proof.Pace{} // execution chooses the one that suits the other lies
 		if slices.ContainsFunc(a.Edits, func(e Edit) bool { return strings.HasPrefix(e.Field, "Header.Pace") }) {
 			h.Pace = written.Pace

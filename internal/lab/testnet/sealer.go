@@ -40,6 +40,9 @@ type Content struct {
 	Passed   []int          // committees whose slots are passed; likewise
 }
 
+// Block returns one of Blocks, as a disk would.
+func (s *Sealer) Block(height uint64) (*proof.Block, error) { return s.Blocks[height-1], nil }
+
 // Seal logs bundles in a block of one round.
 func (s *Sealer) Seal(bundles ...*ledger.Bundle) *proof.Block {
 	return s.Commit(Content{Bundles: bundles}).Block

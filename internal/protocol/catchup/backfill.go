@@ -21,6 +21,8 @@ const (
 	// a small one counts as blockToll, for its seal. By default that allows 32 MiB or 128 blocks a second.
 	blockFraction = 16
 	blockToll     = 256 << 10
+	// A seal that the next header names needs no check, which allows 1,024 blocks a second.
+	namedBlockToll = 32 << 10
 )
 
 // backfill fetches the profiles and blocks that a running validator lacks, whether it never had them or

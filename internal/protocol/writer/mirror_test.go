@@ -32,6 +32,8 @@ func (p *past) keep(done chain.Committed) {
 	}
 }
 
+func (p *past) Height() uint64 { return p.sealer.State.Height() }
+
 func (p *past) Checkpoints() []catchup.Span {
 	return []catchup.Span{{First: p.manifest.From, Last: p.manifest.Height}}
 }

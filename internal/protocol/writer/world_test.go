@@ -309,7 +309,7 @@ func (w *world) receipt(position uint64) *proof.Receipt {
 
 func (w *world) answerFor(from wire.Peer, m *wire.GetReceipt) wire.Message {
 	i := slices.IndexFunc(w.Blocks, func(b *proof.Block) bool { return b.Header.Position >= m.Position })
-	answer, err := catchup.ServeReceipt(w.past, from, m, proof.NewProver(w.Blocks[i]), w.State.Roster().Amendments)
+	answer, err := catchup.ServeReceipt(w.past, from, m, proof.NewProver(w.Blocks[i]), w.State.Roster())
 	if err != nil {
 		w.Fatal(err)
 	}

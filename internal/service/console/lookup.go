@@ -169,7 +169,7 @@ func (c *Console) checkReceipt(r *http.Request) (any, error) {
 		sealer, err = receipt.Sealer(keys.BLS, trust.Roster)
 	}
 	if err == nil {
-		err = trust.Admits(&receipt.Proof.Header, sealer) // whoever gave it to the asker may have forged it
+		err = trust.Admits(&receipt.Proof.Latest().Header, sealer) // whoever gave it to the asker may have forged it
 	}
 	if err != nil {
 		return nil, refuse(http.StatusUnprocessableEntity, "not a valid receipt of this network: %w", err)
@@ -178,7 +178,7 @@ func (c *Console) checkReceipt(r *http.Request) (any, error) {
 		return nil, fmt.Errorf("the receipt is unconfirmed: %w", err)
 	}
 	roster, _ := c.present()
-	if receipt.Proof.StandsUnder(c.reader.inquire(roster).roster) {
+	if receipt.Proof.Latest().StandsUnder(c.reader.inquire(roster).roster) {
 		return &receipt, nil
 	}
 	logged, err := c.reader.receipt(r.Context(), roster, receipt.Position)

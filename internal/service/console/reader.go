@@ -237,11 +237,18 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 		func(request uint64) wire.Message { return &wire.GetReceipt{Request: request, Position: position} },
 		func(_ ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Receipt)
-			if !ok || a.Receipt.Position != position || q.seconds(&a.Receipt.Proof.Sealed) {
+			if !ok || a.Receipt.Position != position {
 				return false
 			}
-			if sealer, err := a.Receipt.Sealer(keys.BLS, q.roster); err == nil && r.believes(q, &a.Receipt.Proof.Sealed, sealer) {
-				receipt = a.Receipt
+			given := a.Receipt
+			if !given.Proof.Latest().StandsUnder(q.roster) { // witnesses agree only on the first header
+				given = given.Original()
+			}
+			if q.seconds(given.Proof.Latest()) {
+				return false
+			}
+			if sealer, err := given.Sealer(keys.BLS, q.roster); err == nil && r.believes(q, given.Proof.Latest(), sealer) {
+				receipt = given
 			}
 			return receipt != nil
 		})

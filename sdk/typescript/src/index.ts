@@ -1,4 +1,12 @@
-export { Gateway, newKey, type Answered, type BulkOptions, type CallOptions, type FinalResult } from "./gateway.js";
+export {
+  Gateway,
+  newKey,
+  type Answered,
+  type BulkOptions,
+  type CallOptions,
+  type FinalResult,
+  type ReceiptOptions,
+} from "./gateway.js";
 export { InDoubt, Refusal } from "./errors.js";
 export type { GatewayOptions } from "./transport.js";
 export { InvalidProof, type Check } from "./verify/invalid.js";

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { mock, test } from "node:test";
-import { Verifier } from "../src/index.js";
+import { logHashOf, Verifier } from "../src/index.js";
 
 const vector = (name: string) =>
   readFileSync(new URL(`../../../../docs/vectors/${name}.json`, import.meta.url), "utf8");
@@ -27,6 +27,32 @@ test("a header must be of its roster's protocol", () => {
 
 test("an operator that has left approves nothing", () => {
   assert.throws(() => fresh().verify(vector("switch/forged-leaver")), /approval of operator 0/);
+});
+
+test("a receipt under a later seal proves the same, and gives that seal's roster", () => {
+  const verifier = fresh();
+  assert.deepEqual(verifier.verify(vector("switch/receipt-reissued")), fresh().verify(vector("switch/receipt-after")));
+  assert.equal(verifier.knownAmendments, 3);
+  assert.throws(() => fresh().verify(vector("switch/forged-history")), { check: "inclusion" });
+});
+
+test("the log's hash vouches for no later seal", () => {
+  const [verifier, receipt] = [fresh(), vector("switch/receipt-reissued")];
+  verifier.verify(receipt, { logHash: logHashOf(receipt) });
+  assert.equal(verifier.knownAmendments, 1);
+});
+
+test("a receipt may leave out only the amendments that its verifier has", () => {
+  const receipt = vector("switch/receipt-abridged");
+  assert.throws(() => fresh().verify(receipt), /leaves out amendments/);
+  for (const known of ["after", "operators"]) {
+    assert.equal(
+      fresh()
+        .trust(vector(`switch/receipt-${known}`))
+        .verify(receipt).outcome,
+      "posted",
+    );
+  }
 });
 
 test("a dated genesis begins with its own protocol", () => {

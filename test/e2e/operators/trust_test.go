@@ -142,6 +142,9 @@ func TestALostDiskAfterEveryFounderHasGone(t *testing.T) {
 					}
 				}
 			}
+			// A receipt that is fetched again needs no list.
+			check(t, os.WriteFile(receipt, c.receipt(2), 0o600))
+			e2e.Run(t, "verify", receipt, "--genesis", alone).Must(t)
 		})
 	}
 }

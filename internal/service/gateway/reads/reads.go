@@ -89,8 +89,19 @@ func showEntry(e *ledger.Entry) (*api.Transfer, *api.Entry) {
 	return nil, shown
 }
 
+// Abridgement says what a receipt may leave out.
+type Abridgement struct {
+	Known uint32 `query:"known_amendments" maximum:"4096" doc:"Leave out the network's first so many amendments. Only a verifier that has them can check such a receipt."`
+}
+
+type receiptInput struct {
+	Key string `path:"key" doc:"A UUID or an unsigned decimal."`
+	Abridgement
+	call.Deadline
+}
+
 // ReceiptOfKey answers with the receipt of a committed key.
-func (s *Service) ReceiptOfKey(ctx context.Context, in *keyInput) (*call.Answer[*proof.Receipt], error) {
+func (s *Service) ReceiptOfKey(ctx context.Context, in *receiptInput) (*call.Answer[*proof.Receipt], error) {
 	found, err := s.find(ctx, in.Key)
 	if err != nil {
 		return nil, err
@@ -99,11 +110,15 @@ func (s *Service) ReceiptOfKey(ctx context.Context, in *keyInput) (*call.Answer[
 		return nil, api.Problemf(api.NotCommitted, "key %s is pending, and has no receipt yet; ask again shortly", in.Key)
 	}
 	r, err := s.Client.ReceiptAt(ctx, found.Position)
-	return &call.Answer[*proof.Receipt]{Body: r}, err
+	if err != nil {
+		return nil, err
+	}
+	return &call.Answer[*proof.Receipt]{Body: r.Abridged(in.Known)}, nil
 }
 
 type positionInput struct {
 	Position int64 `path:"position" minimum:"1"`
+	Abridgement
 	call.Deadline
 }
 
@@ -117,7 +132,10 @@ func (s *Service) ReceiptAt(ctx context.Context, in *positionInput) (*call.Answe
 		return nil, api.Problemf(api.ForeignEntry,
 			"processor %d is no party to position %d", s.Processor, in.Position).At("position")
 	}
-	return &call.Answer[*proof.Receipt]{Body: r}, err
+	if err != nil {
+		return nil, err
+	}
+	return &call.Answer[*proof.Receipt]{Body: r.Abridged(in.Known)}, nil
 }
 
 type balanceInput struct {

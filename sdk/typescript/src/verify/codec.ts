@@ -152,7 +152,7 @@ export function list<T>(element: Format<T>): Format<T[]> {
 }
 
 /** A field that JSON leaves out exactly if it is `empty`. */
-export function unlessEmpty<T>(format: Format<T>, empty: "" | 0n | false | []): Format<T> {
+export function unlessEmpty<T>(format: Format<T>, empty: string | 0n | false | []): Format<T> {
   return {
     read(json, at) {
       const isEmpty = json === empty || (Array.isArray(json) && json.length === 0);

@@ -38,8 +38,25 @@ export class Trust {
     this.period = "trust_period_ns" in genesis ? milliseconds(genesis.trust_period_ns) : DEFAULT_PERIOD_MS;
   }
 
-  follow(amendments: Amendment[]): Roster[] {
-    return follow(this.founding, amendments, this.history);
+  get amendments(): number {
+    return this.history.length;
+  }
+
+  /** Applies amendments to the known roster that has a hash. */
+  follow(amendments: Amendment[], from = this.founding.hash): Roster[] {
+    const omitted = this.upTo(this.history, from);
+    const start = this.last(omitted);
+    demand(
+      start.hash === from,
+      "roster",
+      "it belongs to another network or roster, or leaves out amendments that this verifier lacks",
+    );
+    return [...omitted, ...follow(start, amendments, this.history.slice(omitted.length))];
+  }
+
+  /** Cuts a history off after a roster. It is empty if it lacks that one. */
+  upTo(history: Roster[], roster: string): Roster[] {
+    return history.slice(0, history.findIndex(({ hash }) => hash === roster) + 1);
   }
 
   last(history: Roster[]): Roster {
