@@ -38,6 +38,15 @@ func (c *Client) Accept(ctx context.Context, key ledger.Key, hold uint64) (Resul
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Accept, Key: key, Resolves: hold})
 }
 
+// AcceptPart pays out only an amount of the hold, and gives the rest back to its payer. It needs protocol 4. If the hold
+// has less, the outcome is Invalid, and the hold stays open.
+func (c *Client) AcceptPart(ctx context.Context, key ledger.Key, hold uint64, amount int64) (Result, error) {
+	if amount <= 0 {
+		return Result{}, fmt.Errorf("%w: the amount must be at least 1", ErrInvalid)
+	}
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Accept, Key: key, Resolves: hold, Amount: amount})
+}
+
 // Refuse gives the hold at a position back to its payer.
 func (c *Client) Refuse(ctx context.Context, key ledger.Key, hold uint64) (Result, error) {
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Refuse, Key: key, Resolves: hold})

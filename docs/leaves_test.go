@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -56,6 +57,11 @@ func leafCases(s *testnet.Sealer) []receiptCase {
 	f.add("another tip", "inclusion", last, func(e *proof.Evidence) { e.Hidden[0]++ })
 	f.add("a sibling left over", "inclusion", last, func(e *proof.Evidence) { e.LeafPath.Siblings = append(e.LeafPath.Siblings, e.Hidden) })
 	f.add("a run beside the leaf", "form", last, func(e *proof.Evidence) { e.Run = e.Leaf })
+	hold := testnet.Transfer(40, "0:1", "1:1", 9)
+	hold.HoldUntil = s.State.Time() + int64(time.Minute)
+	held := s.Seal(s.Writer(0).Bundle(hold)).Header.Position
+	part := s.Seal(s.Writer(1).Bundle(ledger.Entry{Kind: ledger.Accept, Resolves: held, Amount: 4, Memo: "\x01"}))
+	f.add("part of a hold", "", lastReceipt(s, part), func(*proof.Evidence) {})
 	return f.cases
 }
 

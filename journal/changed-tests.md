@@ -4,6 +4,8 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 
 | Test | Change | Why |
 |---|---|---|
+| `TestEntriesThatNoProcessorMaySend` | Its answer with an amount is a refusal | An acceptance may now have one |
+| The three tests of `epoch/flight_test.go` | They run under both protocols | A header of protocol 4 states its pace |
 | `TestMalformedEntries` | Its unknown kind is 17, not 16 | 16 is now `upgrade` |
 | `TestProposeRefuses` | The authority is "fixed at founding", and a founding operator is "an operator already" | Operators can join |
 | The independent check, and the processors' guide | They expect version 4 of headers and receipts | New networks begin with the latest protocol |

@@ -66,7 +66,7 @@ func TestEntriesThatNoProcessorMaySend(t *testing.T) {
 		"a lapse":                     {Kind: ledger.Lapse, Resolves: 1},
 		"a freeze of another's":       {Kind: ledger.Freeze, From: testnet.Account("1:0")},
 		"an attestation of another's": {Kind: ledger.Attest, From: testnet.Account("1:0")},
-		"an answer with an amount":    {Kind: ledger.Accept, Amount: 1},
+		"a refusal with an amount":    {Kind: ledger.Refuse, Amount: 1},
 		"a transfer that resolves":    {Resolves: 1},
 		"a linked answer":             linked(accept(1)),
 		"a held issue":                {Kind: ledger.Issue, HoldUntil: 1},

@@ -228,7 +228,7 @@ func (c *cursor) batch(s *slot, results []bundleResult) {
 }
 
 func (c *cursor) entry() (kind int, key, body []byte) {
-	const withOptions, deadline, reference, memo = 128, 2, 16, 32
+	const withOptions, deadline, reference, memo, amount = 128, 2, 16, 32, 64
 	first := c.u8()
 	kind, key = first%withOptions, c.take(16)
 	switch {
@@ -257,6 +257,9 @@ func (c *cursor) entry() (kind int, key, body []byte) {
 		if flags&flag != 0 {
 			c.take(c.varint())
 		}
+	}
+	if flags&amount != 0 {
+		c.varint()
 	}
 	return kind, key, body
 }

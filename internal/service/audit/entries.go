@@ -26,7 +26,7 @@ func appendEntry(row []byte, l *ledger.Logged) []byte {
 	case l.Kind.Moves():
 		row = strconv.AppendInt(appendAccount(appendAccount(row, l.From), l.To), l.Amount, 10)
 	case l.EndsHold():
-		row, until = strconv.AppendInt(appendAccount(appendAccount(row, l.Hold.From), l.Hold.To), l.Hold.Amount, 10), l.Hold.Until
+		row, until = strconv.AppendInt(appendAccount(appendAccount(row, l.Hold.From), l.Hold.To), l.Hold.Settled(&l.Entry), 10), l.Hold.Until
 	case l.Kind == ledger.Attest && l.Outcome == ledger.Posted:
 		row = strconv.AppendInt(append(appendAccount(row, l.From), ','), l.Balance.Available, 10)
 	case l.Kind.NamesAccount():

@@ -76,7 +76,7 @@ func (t *tally) count(l *ledger.Logged) {
 // payment returns what an entry paid, if it is a posted transfer or has accepted a hold.
 func payment(l *ledger.Logged) (from, to ledger.ProcessorID, amount int64, pays bool) {
 	if l.Kind == ledger.Accept {
-		return l.Hold.From.Processor, l.Hold.To.Processor, l.Hold.Amount, l.Outcome.Succeeded()
+		return l.Hold.From.Processor, l.Hold.To.Processor, l.Hold.Settled(&l.Entry), l.Outcome.Succeeded()
 	}
 	return l.From.Processor, l.To.Processor, l.Amount, l.Kind == ledger.Transfer && l.Outcome == ledger.Posted
 }

@@ -59,7 +59,7 @@ func playInstantPayments(t *testing.T) [][]byte {
 			"one identifier twice in a message": b.testOneIdentifierTwiceInAMessage,
 			"two payments named":                b.testTwoPaymentsNamed, "contradictions": b.testContradictions, "another zone": b.testAnotherZone,
 			"an unreadable memo": b.testUnreadableMemo, "only pay": b.testOnlyPay, "dates of balances": b.testDatesOfBalances,
-			"exit codes": b.testExitCodes, "answers by position": b.testAnswersByPosition,
+			"exit codes": b.testExitCodes, "answers by position": b.testAnswersByPosition, "part of a payment": b.testPartOfAPayment,
 			"holds in statements": b.testHoldsInStatements, "identifiers as they were": b.testIdentifiersAsTheyWere,
 			"nothing is dropped": b.testNothingIsDropped, "refused but logged": b.testRefusedButLogged, "rules of statements": b.testRulesOfStatements,
 		} {

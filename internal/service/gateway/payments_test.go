@@ -37,7 +37,7 @@ func TestPayments(t *testing.T) {
 		for name, test := range map[string]func(*testing.T){
 			"bad fields": p.testBadFields, "terms": p.testTerms, "holds": p.testHolds, "racing answers": p.testRacingAnswers,
 			"chains": p.testChains, "freezes and proofs": p.testFreezesAndProofs, "returns": p.testReturns,
-			"dates": p.testDates, "commands": p.testCommands, "issues": p.testIssues,
+			"dates": p.testDates, "commands": p.testCommands, "issues": p.testIssues, "part of a hold": p.testPartOfAHold,
 		} {
 			parts.Go(func() { t.Run(name, test) })
 		}

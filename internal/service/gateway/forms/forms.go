@@ -56,7 +56,7 @@ var (
 		keyField, fromField, toField, amountField, referenceField, deadlineField, holdUntilField, linkedField, returnsField, memoField, rawMemoField,
 	}}
 	Resolutions = &Form{"resolutions", ledger.Accept, []field{
-		keyField, holdField, actionField, referenceField, deadlineField, memoField, rawMemoField,
+		keyField, holdField, actionField, {"amount", true, readAmount}, referenceField, deadlineField, memoField, rawMemoField,
 	}}
 	Freezes = &Form{"freezes", ledger.Freeze, []field{
 		keyField, accountField, frozenField, referenceField, deadlineField,

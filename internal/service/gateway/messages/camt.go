@@ -153,11 +153,24 @@ func (s *Service) bookings(ctx context.Context, p view.Period, limit int) (page 
 	}
 	page.Lines = slices.DeleteFunc(page.Lines, func(l history.Line) bool { return l.Position > page.Through })
 	slices.SortFunc(page.Lines, func(a, b history.Line) int { return cmp.Compare(a.Position, b.Position) })
+	page.Lines = netted(page.Lines)
 	if len(page.Lines) > limit {
 		page.Lines, page.Through, page.More = page.Lines[:limit], page.Lines[limit-1].Position, true
 	}
 	page.More = page.More && page.Through < p.Last
 	return page, opening, nil
+}
+
+// netted joins a payer's two lines for a hold that is accepted in part: the whole hold ends, and the rest comes back.
+func netted(lines []history.Line) (net []history.Line) {
+	for _, line := range lines {
+		if last := len(net) - 1; last >= 0 && net[last].Position == line.Position {
+			net[last].Change += line.Change
+		} else {
+			net = append(net, line)
+		}
+	}
+	return net
 }
 
 // anchors returns what the account can spend and what its holds have set aside, at a position that the history has, and that

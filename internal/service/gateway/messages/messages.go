@@ -522,6 +522,9 @@ func (x *exchange) lookForEnd(i int, after uint64) (through uint64, err error) {
 	}
 	answer, _ := x.decrypt(&end.Entry, end.Hold.To.Processor, end.Hold.From.Processor)
 	x.statuses[i] = iso20022.StatusOf(hold, end.Outcome, end.Time, answer)
+	if paid := end.Hold.Settled(&end.Entry); paid < end.Hold.Amount {
+		x.statuses[i] = x.statuses[i].InPart(paid, end.Hold.Amount)
+	}
 	return math.MaxUint64, nil
 }
 

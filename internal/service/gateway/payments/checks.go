@@ -41,6 +41,8 @@ func (s *Service) checkEntry(e *ledger.Entry) *api.Problem {
 			client.MaxMemoText, ledger.MaxMemo).At("memo")
 	case e.Kind.NamesAccount() && e.From.Processor != s.Processor:
 		return s.Foreign(e.From).At("account")
+	case e.Kind == ledger.Refuse && e.Amount != 0:
+		return api.Problemf(api.InvalidAmount, "a refusal releases the whole hold; to release part, accept the rest").At("amount")
 	case !e.Kind.Moves():
 		return nil
 	case e.From.Processor != s.Processor:

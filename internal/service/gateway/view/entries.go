@@ -44,7 +44,8 @@ func (v *View) EventOf(e, hold *history.Event) api.Event {
 		Memo: e.Memo, RawMemo: e.RawMemo,
 	}
 	if e.EndsHold() {
-		event.From, event.To, event.Amount, event.Hold = e.Hold.From, e.Hold.To, e.Hold.Amount, e.Hold.Position
+		event.From, event.To, event.Amount, event.Hold = e.Hold.From, e.Hold.To, e.Hold.Settled(&e.Entry), e.Hold.Position
+		event.Released = e.Hold.Amount - event.Amount
 	}
 	if shown := client.StorableReference(event.Reference); shown != event.Reference {
 		event.Reference, event.ReferenceHex = shown, hex.EncodeToString([]byte(event.Reference))
