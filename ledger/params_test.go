@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -86,6 +87,24 @@ func TestAnEpochLastsForAFewSeals(t *testing.T) {
 	for epoch, allowed := range map[time.Duration]bool{ledger.MinEpoch: true, ledger.MinEpoch - ledger.DefaultRound: false} {
 		if err := ledger.DefaultParams(4, 4, ledger.DefaultRound, epoch).Check(); (err == nil) != allowed {
 			t.Errorf("an epoch of %v: %v", epoch, err)
+		}
+	}
+}
+
+func TestOnlyLargerBatchesUnderProtocol4RaiseTheLimits(t *testing.T) {
+	const usual, wide = ledger.MaxBatchBytes, ledger.WideScale * ledger.MaxBatchBytes
+	for _, c := range []struct {
+		protocol     ledger.Protocol
+		batch, holds uint32
+		block        int // zero if it is refused
+	}{
+		{4, usual, 1 << 18, 16 << 20}, {4, wide, 1 << 20, 64 << 20},
+		{4, usual, 1<<18 + 1, 0}, {4, wide, 1<<20 + 1, 0}, {4, wide + 1, 1, 0}, {3, usual + 1, 1, 0},
+	} {
+		g := *testnet.New(testnet.Shape{Protocol: c.protocol}).Genesis
+		g.Params.BatchBytes, g.Quota.OpenHolds = c.batch, c.holds
+		if err := g.Check(); (err == nil) != (c.block > 0) || err == nil && g.Params.BlockBytes() != c.block {
+			t.Errorf("%+v: blocks hold %d bytes, and %v", c, g.Params.BlockBytes(), err)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 // Limits on a block.
 const (
 	MaxSlots = ledger.MaxWindow * ledger.MaxCommittees
-	// MaxBlockBytes bounds the batches under a header. One round always fits.
+	// MaxBlockBytes bounds the batches under a header, in a network whose Params.Scale is 1.
 	MaxBlockBytes = ledger.MaxRoundBytes
 	maxNonces     = MaxSlots * ledger.MaxNonces
 )

@@ -36,6 +36,7 @@ type Shape struct {
 	Round            *time.Duration   `placeholder:"50ms" help:"Length of a round. On one machine with few cores for its validators, the default is longer."`
 	Wave             *int64           `placeholder:"4" help:"Committees that have a slot in each round. The default is at most half of them."`
 	CheckpointEpochs *int64           `placeholder:"4" help:"Epochs from one checkpoint to the next."`
+	BatchBytes       *int64           `placeholder:"BYTES" help:"The largest batch. The default admits about 1.8 million transfers a second. Over 4 MiB, blocks and quotas of open holds are four times as large."`
 	BatchWork        *int64           `placeholder:"BYTES" help:"Each processor's quota of work in a batch. The default admits about 500,000 transfers a second."`
 }
 
@@ -76,7 +77,8 @@ func (s Shape) check() error {
 		{"--profile-bytes", or(s.ProfileBytes, 0), 0, ledger.MaxProfile},
 		{"--wave", or(s.Wave, 1), 1, ledger.MaxCommittees},
 		{"--checkpoint-epochs", or(s.CheckpointEpochs, 1), 1, 1 << 20},
-		{"--batch-work", or(s.BatchWork, ledger.MaxBundleWork), ledger.MaxBundleWork, 2 * ledger.MaxBatchBytes},
+		{"--batch-work", or(s.BatchWork, ledger.MaxBundleWork), ledger.MaxBundleWork, 2 * ledger.WideScale * ledger.MaxBatchBytes},
+		{"--batch-bytes", or(s.BatchBytes, ledger.MaxBatchBytes), 2 * ledger.MaxPayload, ledger.WideScale * ledger.MaxBatchBytes},
 	} {
 		if limit.value < limit.lo || limit.value > limit.hi {
 			return fmt.Errorf("%w: %s must be from %d to %d, not %d", ErrShape, limit.name, limit.lo, limit.hi, limit.value)
@@ -101,6 +103,7 @@ func (s Shape) params(defaultRound time.Duration) (ledger.Params, error) {
 		p.BatchBytes = uint32(min(max(int64(p.BatchBytes)*int64(p.Wave) / *s.Wave, 256<<10), ledger.MaxBatchBytes))
 		p.Wave = uint16(*s.Wave)
 	}
+	p.BatchBytes = uint32(or(s.BatchBytes, int64(p.BatchBytes)))
 	if err := p.Check(); err != nil {
 		return p, fmt.Errorf("%w: %w", ErrShape, err)
 	}
@@ -141,6 +144,7 @@ func (s Shape) Matches(g *ledger.Genesis) error {
 		same("wave", s.Wave, int64(p.Wave)),
 		same("round", s.Round, p.Round),
 		same("checkpoint-epochs", s.CheckpointEpochs, int64(p.CheckpointEpochs)),
+		same("batch-bytes", s.BatchBytes, int64(p.BatchBytes)),
 		same("batch-work", s.BatchWork, int64(g.Quota.BatchWork)),
 	)
 	if err != nil {

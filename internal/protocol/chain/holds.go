@@ -12,7 +12,7 @@ import (
 const (
 	// chunkHolds makes a chunk of holds no longer than one of balances.
 	chunkHolds = (8*ChunkAccounts - 4) / ledger.HoldSize
-	maxHolds   = (ledger.MaxProcessors + 1) * ledger.MaxOpenHolds
+	maxHolds   = (ledger.MaxProcessors + 1) * ledger.WideScale * ledger.MaxOpenHolds
 )
 
 func holdList(holds *[]ledger.Hold) canon.Value {

@@ -18,7 +18,7 @@ type Fragment struct {
 
 // Code implements canon.Value.
 func (s *Fragment) Code(c *canon.Codec) {
-	canon.Bytes(c, &s.Data, ledger.MaxBatchBytes)
+	canon.Bytes(c, &s.Data, ledger.WideScale*ledger.MaxBatchBytes)
 	canon.U32(c, &s.Whole)
 	canon.Values(c, &s.Hashes, ledger.MaxCommitteeSize)
 }
