@@ -21,6 +21,7 @@ type Config struct {
 	// MaxPace caps fetching, in bytes a second. Old blocks cost more to check, and come slower.
 	MaxPace int
 	// Busy, if not nil, returns the share of the machine's processors that has been in use since it was last called.
+	// It counts for more, even over 1, where other processes may be voting.
 	// With it, profiles came at 95 to 208 MB/s beside a busy log, against 20 at the pace before it. It is off unless given, since
 	// the protocol cannot see its machine. Give it wherever there is one to measure, as a node on Linux does. See
 	// journal/catching-up-under-load.md.

@@ -8,7 +8,7 @@ import (
 // Catching up must yield to ordering, on the machines of its sources as well as on its own. With a quarter of the
 // fleet fetching as fast as it could, every machine was saturated and the log all but stopped. So there is one pace
 // for all of it: checkpoints, the validator's replay, profiles and old blocks. It has an allowance, which is the less
-// the busier the log is, and goes beyond that only while the machine has time to spare.
+// the busier the log is, and goes beyond that only while the machine has time to spare. Beside voters that are short of time, it takes half.
 const (
 	// spare is the product of the allowance and the log's rate, in bytes a second: 18 MiB/s beside a log of 5.3 MiB/s.
 	spare = 96 << 40
@@ -21,6 +21,9 @@ const (
 
 	// busiest is the share of the machine up to which the pace may rise. The rest is for bursts.
 	busiest = 0.75
+	// crowded is the measure beyond which the pace falls below the allowance, down to leastFactor of it. Only a machine that
+	// is shared with others can measure over 1: this is 70% of its processors.
+	crowded, leastFactor = 1.05, 0.5
 	// The pace is reviewed this often, and then rises by this factor at most.
 	reviewEvery, steepestRise = 250 * time.Millisecond, 1.5
 )
@@ -53,7 +56,7 @@ type pacer struct {
 	busy    func() float64 // nil if nothing is known of the machine
 	traffic traffic
 
-	factor   float64 // of the allowance; never below 1
+	factor   float64 // of the allowance; never below leastFactor
 	reviewed time.Time
 }
 
@@ -84,9 +87,13 @@ func (p *pacer) review(now time.Time, most float64) {
 	if p.busy == nil || elapsed < reviewEvery {
 		return
 	}
-	p.factor, p.reviewed = min(max(p.factor*min(busiest/p.busy(), steepestRise), 1), most), now
+	busy := p.busy()
+	towards := func(share float64) float64 { return p.factor * min(share/busy, steepestRise) }
+	p.factor, p.reviewed = max(min(towards(busiest), most), min(towards(crowded), 1), leastFactor), now
 	if elapsed > 8*reviewEvery { // nothing was being fetched, so the measure says nothing of what that costs
-		p.factor = 1
+		if p.factor = 1; busy > busiest {
+			p.factor = leastFactor
+		}
 	}
 }
 

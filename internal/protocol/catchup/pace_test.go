@@ -66,3 +66,15 @@ func TestPaceKeepsItsLimitOnAMachineThatSeemsIdle(t *testing.T) {
 		t.Errorf("the pace has only fallen to %d", m.fetched)
 	}
 }
+
+func TestPaceYieldsToVotersAndStillOvertakesTheLog(t *testing.T) {
+	m, busy := newMachine(0), 1.3
+	m.busy = func() float64 { return busy }
+	if m.pass(5*time.Second, true); m.fetched > m.allowance(m.now)/2 || m.fetched < logRate*3/2 {
+		t.Errorf("on a crowded machine the pace is %d, and the allowance %d", m.fetched, m.allowance(m.now))
+	}
+	busy = 0.9
+	if m.pass(2*time.Second, true); m.fetched != m.allowance(m.now) {
+		t.Errorf("the pace has only come back to %d", m.fetched)
+	}
+}

@@ -43,7 +43,7 @@ func (u usage) busySince(before usage, threads int) float64 {
 	if threads < u.cores {
 		machine *= neighbourly
 	}
-	return min(max(machine, own, 0), 1)
+	return max(machine, min(own, 1), 0)
 }
 
 // readUsage returns the zero usage if the system does not tell.

@@ -13,6 +13,7 @@ func TestBusyIsTheTightestOfMachineThreadsAndQuota(t *testing.T) {
 	for name, c := range map[string]struct{ got, want float64 }{
 		"its own machine":   {after.busySince(before, 8), 0.25},
 		"a shared machine":  {after.busySince(before, 4), 0.25 * neighbourly},
+		"a crowded machine": {usage{at: after.at, worked: 58, idle: 50, cores: 8, throttled: "3"}.busySince(before, 4), neighbourly},
 		"its one thread":    {after.busySince(before, 1), 0.5},
 		"its container":     {throttled.busySince(before, 4), 1},
 		"the first measure": {after.busySince(usage{}, 4), 1},
