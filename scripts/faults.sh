@@ -82,8 +82,7 @@ start() {
 # strike SPAN AT SECONDS begins a span.
 strike() {
 	case $1 in
-	leader) host pause --seal-leader --at "$2" --for "$3s" ;;
-	freeze) host pause --ids "${victims:?}" --at "$2" --for "$3s" ;;
+	leader | freeze) host pause --ids "${victims:?}" --at "$2" --for "$3s" ;;
 	die) host kill --ids "${victims:?}" --at "$2" ;;
 	wipe) host wipe --ids "${victims:?}" --at "$2" && start ;;
 	blackout) host kill --at "$2" ;;
@@ -105,10 +104,11 @@ validate() {
 		name=${spans[i]%:*} seconds=${spans[i]#*:}
 		wait_until $((begin + from - 2)) # victims are chosen late, since members move at each epoch
 		case $name in
+		leader) victims=$(host choose --seal-leader) || status=1 ;;
 		freeze | die) victims=$(host choose --minority --draw "$i") || status=1 ;;
 		wipe) victims=$(host choose --quarter --draw "$i") || status=1 ;;
 		lie) victims=$lying ;;
-		thaw | restart) ;;
+		leader-thaws | thaw | restart) ;;
 		*) victims='' ;;
 		esac
 		echo "$name ${from}s..$((from + seconds))s $victims" >>"$out/machine.spans"

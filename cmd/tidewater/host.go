@@ -181,6 +181,7 @@ type hostChooseCommand struct {
 	Operators    int  `required:"" xor:"how" help:"All of the first N operators. The network need not run."`
 	Minority     bool `required:"" xor:"how" help:"As many as each committee tolerates, with the seal's leader. Every validators' machine gives the same list."`
 	Quarter      bool `required:"" xor:"how" help:"A quarter of all, in the same way."`
+	SealLeader   bool `required:"" xor:"how" help:"The seal's leader alone."`
 
 	Draw uint64 `help:"With --minority or --quarter, each number gives another list."`
 }
@@ -193,7 +194,7 @@ func (c *hostChooseCommand) choose(ctx context.Context, dir devnet.Dir) ([]ledge
 		}
 		return devnet.OperatedBy(g, c.Operators)
 	}
-	if c.Minority || c.Quarter {
+	if c.Minority || c.Quarter || c.SealLeader {
 		return c.chooseByPlan(ctx, dir)
 	}
 	plan, err := dir.ReadPlan()
@@ -219,6 +220,8 @@ func (c *hostChooseCommand) chooseByPlan(ctx context.Context, dir devnet.Dir) ([
 	switch plan, err := group.Plan(ctx); {
 	case err != nil:
 		return nil, err
+	case c.SealLeader:
+		return []ledger.ValidatorID{plan.SealLeader}, nil
 	case c.Quarter:
 		return devnet.Quarter(&plan, c.Draw), nil
 	default:

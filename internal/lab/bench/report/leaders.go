@@ -25,14 +25,14 @@ const (
 )
 
 var (
-	changeLine = regexp.MustCompile(`^time=(\S+) .*msg=(` + sealView + `|` + committeeView + `) .*detail="([^"]*?)(?:, since ([^"]*))?"`)
+	changeLine = regexp.MustCompile(`^time=(\S+) .*msg=(` + sealView + `|` + committeeView + `) validator=(\d+) .*detail="([^"]*?)(?:, since ([^"]*))?"`)
 	figures    = regexp.MustCompile(`[0-9][0-9.]*(ms|s\b)?`)
 )
 
 // change is a change of leader, as a validator has logged it.
 type change struct {
-	at                 time.Time
-	kind, what, reason string
+	at                     time.Time
+	kind, by, what, reason string
 }
 
 type changes []change
@@ -49,12 +49,12 @@ func (all *changes) read(path string) error {
 	}
 	lines := bufio.NewScanner(log)
 	for lines.Scan() {
-		if m := changeLine.FindStringSubmatch(lines.Text()); m != nil && !strings.HasSuffix(m[3], secondTry) {
+		if m := changeLine.FindStringSubmatch(lines.Text()); m != nil && !strings.HasSuffix(m[4], secondTry) {
 			at, err := time.Parse(time.RFC3339, m[1])
 			if err != nil {
 				return err
 			}
-			*all = append(*all, change{at, m[2], m[3], cmp.Or(figures.ReplaceAllString(m[4], "N"), unexplained)})
+			*all = append(*all, change{at, m[2], m[3], m[4], cmp.Or(figures.ReplaceAllString(m[5], "N"), unexplained)})
 		}
 	}
 	return lines.Err()

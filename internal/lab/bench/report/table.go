@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // window is how long after a fault the table looks.
@@ -29,7 +28,8 @@ type Table struct {
 type row struct {
 	name string
 	result.Span
-	draws map[string]int // how many machines drew each list of victims
+	draws   map[string]int // how many machines drew each list of victims
+	victims map[string]bool
 }
 
 // ReadTable reads a folder and all below it.
@@ -72,7 +72,7 @@ func (t *Table) readRows(path string) error {
 	}
 	for i, line := range slices.Collect(strings.Lines(string(text))) {
 		fields := append(strings.Fields(line), "", "", "")
-		r := &row{name: fields[0], draws: map[string]int{}}
+		r := &row{name: fields[0], draws: map[string]int{}, victims: map[string]bool{}}
 		if err := r.UnmarshalText([]byte(fields[1])); err != nil {
 			return err
 		}
@@ -82,20 +82,11 @@ func (t *Table) readRows(path string) error {
 			return errors.New("it comes from another run")
 		}
 		t.rows[i].draws[fields[2]]++
-	}
-	return nil
-}
-
-func (r *row) victims() map[ledger.ValidatorID]bool {
-	victims := map[ledger.ValidatorID]bool{}
-	for list := range r.draws {
-		for text := range strings.SplitSeq(list, ",") {
-			if id, err := strconv.ParseUint(text, 10, 16); err == nil {
-				victims[ledger.ValidatorID(id)] = true
-			}
+		for id := range strings.SplitSeq(fields[2], ",") {
+			t.rows[i].victims[id] = true
 		}
 	}
-	return victims
+	return nil
 }
 
 // String returns the table in Markdown, and then each row by the second.
@@ -103,7 +94,7 @@ func (t *Table) String() string {
 	var table, details strings.Builder
 	table.WriteString("| Row | Seconds | p99 of the first 10 s | Of the worst 10 s | p50 | p99 | Worst processor | Committed a second " +
 		"| First receipts, s | New leaders of the seal | Of committees |\n" + strings.Repeat("|---", 11) + "|\n")
-	changes := t.changes.distinct()
+	changes := slices.DeleteFunc(slices.Clone(t.changes), t.byVictim).distinct()
 	for _, r := range t.rows {
 		// A fault also hits the transfers that are under way, so the second before it belongs to its row.
 		hit := result.Span{From: max(r.From-time.Second, 0), To: r.To}
@@ -126,6 +117,12 @@ func (t *Table) String() string {
 	return fmt.Sprintf("%s%s\nThe whole run, with samples of %d machines:\n%v", &table, &details, len(t.Hosts), t.Summarize(result.Span{}))
 }
 
+// byVictim reports whether a line is that of a fault's victim, which may be going through changes that are long past.
+func (t *Table) byVictim(c change) bool {
+	at := c.at.Sub(t.Start)
+	return slices.ContainsFunc(t.rows, func(r *row) bool { return at >= r.From && at < r.To && r.victims[c.by] })
+}
+
 // firstReceipts returns the seconds within which a row's first receipts came.
 func (t *Table) firstReceipts(r *row) string {
 	for i, arrivals := range t.Arrivals[min(int(r.From.Seconds()), len(t.Arrivals)):] {
@@ -142,9 +139,8 @@ func (t *Table) bySecond(r *row) string {
 	for i := range lines {
 		lines[i] = fmt.Sprintf("  %-25s", lines[i])
 	}
-	victims := r.victims()
 	for from := r.From; from < r.To; from += time.Second {
-		s, u := t.Summarize(result.Span{From: from, To: from + time.Second}), t.usageAt(from, victims)
+		s, u := t.Summarize(result.Span{From: from, To: from + time.Second}), t.usageAt(from, r.victims)
 		for i, figure := range []any{strings.TrimSuffix(s.P99.String(), " ms"), s.Committed / 1000, u.voting, u.victim, u.other, u.median, u.busiest} {
 			lines[i] += fmt.Sprintf(" %4v", figure)
 		}
@@ -155,7 +151,7 @@ func (t *Table) bySecond(r *row) string {
 // usage is what one second cost, in milliseconds of CPU.
 type usage struct{ voting, victim, other, median, busiest int }
 
-func (t *Table) usageAt(second time.Duration, victims map[ledger.ValidatorID]bool) (u usage) {
+func (t *Table) usageAt(second time.Duration, victims map[string]bool) (u usage) {
 	var machines []int
 	used, count := map[bool]float64{}, map[bool]float64{}
 	for _, host := range t.Hosts {
@@ -166,8 +162,9 @@ func (t *Table) usageAt(second time.Duration, victims map[ledger.ValidatorID]boo
 		s := &host.Samples[i]
 		machines, u.voting = append(machines, int(1000*s.HostCPU/s.Seconds)), u.voting+s.Voting
 		for id, millis := range s.MillisOf {
-			used[victims[id]] += float64(millis) / s.Seconds
-			count[victims[id]]++
+			victim := victims[strconv.Itoa(int(id))]
+			used[victim] += float64(millis) / s.Seconds
+			count[victim]++
 		}
 	}
 	if slices.Sort(machines); len(machines) > 0 {
