@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -26,6 +27,7 @@ import (
 // damage the state may be below Live.Height. Call it before Append or Keep. A later call must follow a Flush, and
 // leaves the scrub as it is.
 func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State, wal.Live, error) {
+	began := time.Now()
 	if err := s.accept(founding); err != nil {
 		return nil, wal.Live{}, err
 	}
@@ -56,7 +58,7 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 		}
 	}
 	s.loaded.top, s.loaded.unread = s.Height(), unread
-	s.scrub.once.Do(s.startScrub)
+	s.scrub.once.Do(func() { s.startScrub(time.Since(began)) })
 	return state, s.Live(), s.Err()
 }
 

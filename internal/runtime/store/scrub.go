@@ -22,6 +22,9 @@ const (
 	scrubShare = 8
 	// minScrubPace, in bytes a second, cuts a rest short, so that the scrub ends on a starved machine too.
 	minScrubPace = 4 << 20
+	// It first waits for scrubDelay times what loading took beyond longStart, up to maxScrubDelay. If the whole fleet has lost
+	// power, its handshakes and its backlog need the processors first.
+	longStart, scrubDelay, maxScrubDelay = 2 * time.Second, 3, 30 * time.Second
 	// scrubRetry is the pause before it returns to what it could not open.
 	scrubRetry = 5 * time.Second
 )
@@ -79,12 +82,13 @@ func (s *Store) Sound() uint64 {
 	return height
 }
 
-func (s *Store) startScrub() {
+func (s *Store) startScrub(loading time.Duration) {
+	delay := min(scrubDelay*(loading-longStart), maxScrubDelay)
 	pages := s.profiles.indexed()
 	blocks := catchup.Span{First: 1, Last: s.Height()}
 	s.scrub.update(func() { s.scrub.begun, s.scrub.blocks, s.scrub.pages = true, blocks, len(pages) })
 	s.background.Go(func() {
-		for s.Err() == nil {
+		for s.pause(delay); s.Err() == nil; {
 			var blockErr, pageErr error
 			s.scrub.woke = time.Now()
 			blocks, blockErr = s.scrubBlocks(blocks)
