@@ -18,8 +18,8 @@ type pulse struct {
 	felt, woke time.Time
 }
 
-// thawing feels the pulse, and reports whether the process has only just woken.
-func (p *pulse) thawing() bool {
+// awake feels the pulse, and returns how long ago the process last stood still.
+func (p *pulse) awake() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -27,5 +27,5 @@ func (p *pulse) thawing() bool {
 		p.woke = now
 	}
 	p.felt = now
-	return now.Sub(p.woke) < thawTime
+	return now.Sub(p.woke)
 }

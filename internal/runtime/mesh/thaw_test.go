@@ -29,22 +29,30 @@ func TestAValidatorThatReturnsIsSentNoOldBatches(t *testing.T) {
 	}
 }
 
-func TestOnlyAThawedValidatorSkipsABacklogOfProposals(t *testing.T) {
-	proposal, other := encode(new(wire.Proposal))[lengthBytes:], encode(note(1))[lengthBytes:]
-	for name, c := range map[string]struct {
-		stood         time.Duration
-		frame         []byte
-		behind, skips bool
-	}{
-		"an old proposal":     {2 * frozenAfter, proposal, true, true},
-		"the newest proposal": {2 * frozenAfter, proposal, false, false},
-		"another message":     {2 * frozenAfter, other, true, false},
-		"a busy validator":    {-time.Hour, proposal, true, false},
-	} {
-		l := link{hub: &hub{validates: true, pulse: pulse{felt: time.Now().Add(-c.stood)}}}
-		if skips := l.outdated(&conn{socket: &socket{behind: c.behind}}, c.frame); skips != c.skips {
-			t.Errorf("%s is skipped: %t", name, skips)
-		}
+func TestAThawedValidatorSkipsOnlyTheAgreementsThatItMissed(t *testing.T) {
+	f := newFixture(t)
+	a, _ := f.start(0)
+	b, heard := f.start(1)
+	wakes := func(at time.Time) {
+		b.pulse.mu.Lock()
+		defer b.pulse.mu.Unlock()
+		b.pulse.woke = at
+	}
+	wakes(time.Now().Add(time.Hour)) // so it is just awake, however slow this test is
+	a.Send(to(1, new(wire.Want)), to(1, note(1)))
+	heard.expect(1)
+
+	wakes(time.Now().Add(-thawTime))
+	a.Send(to(1, new(wire.Want)))
+	if m := heard.next().message; wire.Name(m) != "Want" {
+		t.Errorf("it got a %s", wire.Name(m))
+	}
+}
+
+func TestOnlyALongGapIsAFreeze(t *testing.T) {
+	frozen, fresh := pulse{felt: time.Now().Add(-2 * frozenAfter)}, pulse{}
+	if frozen.awake() != 0 || fresh.awake() < thawTime {
+		t.Errorf("the frozen one has been awake for %v, and a new one for %v", frozen.awake(), fresh.awake())
 	}
 }
 
