@@ -1,9 +1,10 @@
 package call
 
 import (
-	"bytes"
 	"io"
+	"strconv"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -21,49 +22,80 @@ type Results struct {
 // flushBytes is how much of an answer is sent at once.
 const flushBytes = 128 << 10
 
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// resultWriter writes the usual result by hand, since reflection would take a fifth of a busy gateway's time.
+type resultWriter struct {
+	text     []byte
+	time     time.Time // the last that was written; a block's results all have the same
+	timeText []byte
+}
 
-func (r *Results) write(w io.Writer) error {
-	if r.Form == api.Shared {
-		r.Plain.Shared = proof.Share(r.Receipts)
-	}
-	if r.Form != api.Each {
-		return WriteJSON(w, &r.Plain)
-	}
-	b := buffers.Get().(*bytes.Buffer)
-	defer buffers.Put(b)
-	b.Reset()
-	b.WriteString(`{"results":[`)
-	for i, receipt := range r.Receipts {
+var resultWriters = sync.Pool{New: func() any { return new(resultWriter) }}
+
+func (r *Results) write(to io.Writer) error {
+	w := resultWriters.Get().(*resultWriter)
+	defer resultWriters.Put(w)
+	w.text = append(w.text[:0], `{"results":[`...)
+	for i := range r.Plain.Results {
 		if i > 0 {
-			b.WriteByte(',')
+			w.text = append(w.text, ',')
 		}
-		if err := json.MarshalWrite(b, &r.Plain.Results[i]); err != nil {
+		err := w.open(&r.Plain.Results[i])
+		if err == nil && r.Form == api.Each && !r.Receipts[i].IsZero() {
+			w.text, err = r.Receipts[i].AppendJSON(append(w.text, `,"receipt":`...))
+		}
+		if err != nil {
 			return err
 		}
-		if !receipt.IsZero() {
-			b.Truncate(b.Len() - 1)
-			text, err := receipt.AppendJSON(append(b.AvailableBuffer(), `,"receipt":`...))
-			if err != nil {
-				return err
-			}
-			b.Write(append(text, '}'))
-		}
-		if b.Len() >= flushBytes && !flush(w, b) {
+		if w.text = append(w.text, '}'); len(w.text) >= flushBytes && !w.flush(to) {
 			return nil
 		}
 	}
-	b.WriteByte(']')
-	if r.Plain.Behind {
-		b.WriteString(`,"behind":true`)
+	if w.text = append(w.text, ']'); r.Form == api.Shared {
+		w.text = append(w.text, `,"shared":`...)
+		w.flush(to)
+		if err := json.MarshalWrite(quietWriter{to}, proof.Share(r.Receipts)); err != nil {
+			return err
+		}
 	}
-	b.WriteString("}\n")
-	flush(w, b)
+	if r.Plain.Behind {
+		w.text = append(w.text, `,"behind":true`...)
+	}
+	w.text = append(w.text, "}\n"...)
+	w.flush(to)
 	return nil
 }
 
-// flush reports whether the caller is still there. If not, there is nobody to tell.
-func flush(w io.Writer, b *bytes.Buffer) bool {
-	_, err := b.WriteTo(w)
+// open appends a result without its closing brace.
+func (w *resultWriter) open(r *api.Result) error {
+	usual := api.Result{Key: r.Key, Status: api.Committed, Position: r.Position, Outcome: r.Outcome, Time: r.Time}
+	if *r != usual || r.Time.IsZero() {
+		text, err := json.Marshal(r)
+		if err == nil {
+			w.text = append(w.text, text[:len(text)-1]...)
+		}
+		return err
+	}
+	if !r.Time.Equal(w.time) {
+		w.time, w.timeText = r.Time, r.Time.UTC().AppendFormat(w.timeText[:0], time.RFC3339Nano)
+	}
+	b := append(append(w.text, `{"key":"`...), r.Key.String()...)
+	b = strconv.AppendUint(append(b, `","status":"committed","position":`...), r.Position, 10)
+	b = append(append(b, `,"outcome":"`...), r.Outcome...)
+	w.text = append(append(append(b, `","time":"`...), w.timeText...), '"')
+	return nil
+}
+
+// flush reports whether the caller is still there.
+func (w *resultWriter) flush(to io.Writer) bool {
+	_, err := to.Write(w.text)
+	w.text = w.text[:0]
 	return err == nil
+}
+
+// quietWriter drops errors: if the caller has gone, there is nobody to tell.
+type quietWriter struct{ io.Writer }
+
+func (q quietWriter) Write(text []byte) (int, error) {
+	_, _ = q.Writer.Write(text)
+	return len(text), nil
 }
