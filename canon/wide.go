@@ -34,6 +34,7 @@ func (t WideTree) Root() Hash { return crown(uint32(len(t[0])), t[len(t)-1][0]) 
 // Path returns the path of the leaf at index.
 func (t WideTree) Path(index int) WidePath {
 	p := WidePath{Index: uint32(index), Leaves: uint32(len(t[0]))}
+	p.Siblings = slices.Grow(p.Siblings, (len(t)-1)*(Fanout-1))
 	for _, level := range t {
 		first := index - index%Fanout
 		p.Siblings = append(append(p.Siblings, level[first:index]...), level[index+1:min(first+Fanout, len(level))]...)

@@ -79,13 +79,14 @@ type user struct {
 	verifies  int
 	answering time.Duration // real time, in the Steps that gave answers
 
-	results map[uint64][]Result
-	replies map[uint64]Reply
-	news    []News
-	sent    []wire.Envelope
-	asked   []*wire.GetUpdates
-	events  map[string]int
-	fatal   error
+	results  map[uint64][]Result
+	replies  map[uint64]Reply
+	news     []News
+	verified []*proof.Update // the latest few
+	sent     []wire.Envelope
+	asked    []*wire.GetUpdates
+	events   map[string]int
+	fatal    error
 
 	dials, known *ledger.Roster
 	knownSince   proof.Mark
@@ -234,6 +235,7 @@ func (u *user) step() {
 		id := ledger.ValidatorID(e.To.ID)
 		u.world.of(id).serve(u, id, u.world.copyOf(e.Message))
 	}
+	u.verified = append(u.verified[max(0, len(u.verified)-100):], effects.Verified...)
 	u.news, u.sent, u.fatal = append(u.news, effects.News...), append(u.sent, effects.Send...), effects.Fatal
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -136,10 +137,23 @@ func (f *Form) At(i int, name string) string {
 // usualEntryBytes is a little less than a transfer takes in JSON.
 const usualEntryBytes = 80
 
+// Lists of drafts, all zero, and decoders are used again.
+var (
+	spareDrafts   = sync.Pool{New: func() any { return new([]Draft) }}
+	spareDecoders = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
+)
+
+// Release lets a later Read use the memory of what an earlier one returned.
+func Release(drafts []Draft) {
+	clear(drafts)
+	spareDrafts.Put(new(drafts[:0]))
+}
+
 // Read returns the entries of a body. Its length, which need not be known, saves growing the list.
 func (f *Form) Read(body io.Reader, length int64) (entries []Draft, p *api.Problem) {
-	entries = make([]Draft, 0, min(max(length, 0)/usualEntryBytes, api.MaxEntries))
+	entries = slices.Grow(*spareDrafts.Get().(*[]Draft), int(min(max(length, 0)/usualEntryBytes, api.MaxEntries)))
 	r := newReader(body)
+	defer r.release()
 	if p := r.expect('{', `an object, such as {"`+f.list+`": [...]}`); p != nil {
 		return nil, p
 	}
@@ -196,7 +210,16 @@ func ReadOnlyKey(body io.Reader) (Draft, *api.Problem) {
 // reader is a JSON decoder whose errors are problems.
 type reader struct{ decoder *jsontext.Decoder }
 
-func newReader(body io.Reader) reader { return reader{jsontext.NewDecoder(body)} }
+func newReader(body io.Reader) reader {
+	decoder := spareDecoders.Get().(*jsontext.Decoder)
+	decoder.Reset(body)
+	return reader{decoder}
+}
+
+func (r reader) release() {
+	r.decoder.Reset(http.NoBody)
+	spareDecoders.Put(r.decoder)
+}
 
 // more reports whether the open object or list goes on. After a fault it does, so that next reports it.
 func (r reader) more() bool {

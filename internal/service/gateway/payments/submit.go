@@ -33,15 +33,16 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		if p != nil {
 			return nil, p
 		}
-		entries := make([]ledger.Entry, len(drafts))
+		entries, keysAsGiven := make([]ledger.Entry, len(drafts)), make([]string, len(drafts))
 		for i := range drafts {
-			entries[i] = drafts[i].Entry
+			entries[i], keysAsGiven[i] = drafts[i].Entry, drafts[i].KeyAsGiven
 			// The gateway cannot judge a roll call, since it knows nothing of the pending amendments that this one may follow.
 			if client.ChangesValidators(&entries[i]) && !drafts[i].AcceptRisks {
 				return nil, api.Problemf(api.MissingField, "a change of validators or of protocol could stop the log or lose old blocks; "+
 					"use tidewater amend submit, which asks the fleet first, or set this to true").At(f.At(i, "accept_risks"))
 			}
 		}
+		forms.Release(drafts)
 		// Anyone can guess a position, and whether a return is taken tells if its accounts and amount fit that payment.
 		if slices.ContainsFunc(entries, isReturn) {
 			if p := admission.Authorize(in.Request, tokens.Read); p != nil {
@@ -70,7 +71,7 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		out := make([]api.Result, len(results))
 		for i, result := range results {
 			out[i] = s.ResultOf(f.Kind, result)
-			out[i].KeyAsGiven = drafts[i].KeyAsGiven
+			out[i].KeyAsGiven = keysAsGiven[i]
 		}
 		behind := slices.ContainsFunc(results, view.IsPending) && s.CheckCurrent() != nil
 		answer.Plain = api.Results{Results: out, Behind: behind}
