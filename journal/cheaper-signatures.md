@@ -2,7 +2,7 @@
 
 Date: 2027-01-04. Commit: f12aab9. Status: current.
 
-*The counts of checks in a round are from before [waves](waves.md). Tables of key sums, dropped here, were [built later](votes-first.md#kept).*
+*The counts of checks in a round are from before [waves](waves.md). Tables of key sums, dropped here, were [built later](votes-first.md#kept). So were [remembered hashes, and tables for Ed25519](tables-for-frequent-keys.md).*
 
 Profiles of running validators put BLS checks at 26% of the CPU or more, and Ed25519 batches at 12%. In a round of the full network
 a validator checks two certificates of 20 keys alone, two of 640 to 700 keys, 32 more in groups of 11, and 240 bundles from 60 writers.

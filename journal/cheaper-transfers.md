@@ -2,6 +2,8 @@
 
 Date: 2027-01-04. Commit: 986e24a. Status: current.
 
+*Messages are now [hashed side by side](hashing-side-by-side.md), with kernels of our own.*
+
 The p99 wait is set by validators contending for CPU in bursts, so every nanosecond of a transfer counts. In a profile of 120
 validators at 200,000 transfers/s, `ledger.State.Apply` took 23% of a validator (9.5% in loading balances ahead of execution,
 and about 4% in waiting for them *again* when executing), decoding 7.5% and allocation 4%. No byte, hash or outcome could change.

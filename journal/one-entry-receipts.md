@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Commit: c7b185c. Status: current.
 
+*Leaves are now made during execution, and [hashed side by side](hashing-side-by-side.md).*
+
 **Problem.** A receipt showed fifteen neighbours and its bundle's results. A lapse's path had unsalted hashes of other holds.
 
 **Options,** in nanoseconds of hashing for each entry, in prototypes: protocol 3 takes 70. With four children to a node, salted leaves take 331 with the standard library's SHA-256,
