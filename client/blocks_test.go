@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -15,7 +16,7 @@ func TestKeptBlocksAreBoundedInSizeAndAge(t *testing.T) {
 	add := func(last uint64, time int64, salts int) {
 		u := &proof.Update{Credits: credits, Salts: credits[:salts]}
 		u.Header.Position, u.Header.Time = last, time
-		bs.add(u, nil)
+		bs.add(u, nil, new(ledger.Roster))
 	}
 	for i := range uint64(200) {
 		last := 1 + i*37%101 // in no order, and some twice
