@@ -95,6 +95,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [The audit: speed, repeated keys, and where a log ends](audit.md): signatures are checked ahead, and keys are kept on disk.
 - [An audit keeps its keys in sorted runs](audit-keys-in-sorted-runs.md): a check no longer reads every earlier key.
 - [An audit in stretches](audit-in-stretches.md): machines start from sealed checkpoints, and their signed results are joined block by block.
+- [An audit on all cores](audit-on-all-cores.md): recorded results are hashed ahead, and execution confirms them.
 - [The console](console.md): follow summaries from one status port, and blame only who was seen to be out of step.
 - [Releases](releases.md): one static, portable and reproducible binary, packaged with Debian's own tools.
 - [What surrounds a process](ordinary-deployments.md): logs that never block, rival DNS look-ups, mounted secrets, renewed certificates and proxies.

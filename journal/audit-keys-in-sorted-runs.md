@@ -14,7 +14,7 @@ at 50,000 entries a second fell behind on day 37. The check must stay exact for 
 
 Only the last was built. A run is a B-tree in the keys' own order, with a Bloom filter for each leaf. Dated and counted keys touch
 only the ends of old runs. Random keys touch filters all over them: 2 bytes for each old key in a check, and never more than one path in each run for a new key.
-The 64 shards merge at different sizes, so the largest merge takes a 64th of the keys.
+The 64 shards merge at different sizes, so the largest merge takes a 64th of the keys. Large merges run in the background, or 63 shards would wait for one.
 
     go test ./internal/service/audit -run '^$' -bench KeyLog -benchtime 1x
 

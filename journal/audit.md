@@ -22,7 +22,7 @@ validator, and writes no exports.
 
 I expected signatures to be the limit. They run ahead on other cores, and took 6 s of CPU in the first run. The limit was my
 own line that looked at each payer's balance while decoding the entry: 5.1 s, more than the 3.8 s of execution, because each
-cache miss waited for the one before. Execution and bookkeeping still share one goroutine, which is the next thing to split.
+cache miss waited for the one before. Hashing and bookkeeping have since [left the goroutine that executes](audit-on-all-cores.md).
 
 ## Repeated keys
 

@@ -118,6 +118,7 @@ In the record, each payment has one return with `ACSC` and one with `AM09`, whic
 - `TestKeyLogIsExactAcrossTablesAndFiles`, `TestAFloodOfOneKeyTakesOnePass` and `TestAProcessorCannotChooseWhereItsKeysAreFiled` used the unsorted files' fields. The first now repeats all of its million keys,
   where it repeated three. The second also counts the keys that are kept.
 - `TestProgressOfALaterVersionIsRefusedAndLeftAlone` edits version 2, which is now the one written.
+- `TestBalancesThatDoNotAddUp` passes its debits as an argument.
 - `BenchmarkAudit` failed for lack of an anchor. It has one, and runs under both protocols. `BenchmarkKeyLog` reports the cost of a key at four ages.
 ## Keys that confirm no guess
 

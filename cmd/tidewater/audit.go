@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/garbage"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -181,6 +182,7 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		network.Patience = c.Patience
 		o.Sources, run = append(o.Sources, network.Sources(c.Validator...)...), network.Audit
 	}
+	go garbage.Limit(ctx)
 	report, err := run(ctx, o)
 	if fault := new(audit.Fault); errors.As(err, &fault) && out.JSON {
 		return errors.Join(err, out.print(map[string]any{"error": err.Error(), "first_bad_position": fault.Position, "fault": fault}, ""))

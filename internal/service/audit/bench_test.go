@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/garbage"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -42,6 +43,7 @@ func BenchmarkAudit(b *testing.B) {
 			}
 			transfers := *benchBlocks * benchBundles * benchEach
 			debug.FreeOSMemory()
+			go garbage.Limit(b.Context()) // as the command does
 			for b.Loop() {
 				file, err := OpenFile(raw)
 				if err != nil {

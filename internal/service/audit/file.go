@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -17,11 +19,17 @@ import (
 // maxRecord bounds a block in a raw log. It is more than a header may cover.
 const maxRecord = 1 << 29
 
+// decodedAhead is how many blocks of a file are decoded side by side.
+const decodedAhead = 6
+
 // File is a Source that reads a raw log and its seals, as Files.Raw wrote them.
 type File struct {
 	files      [2]*os.File
 	raw, seals *bufio.Reader
-	next       uint64 // the height of the next record
+	next       uint64                         // the height of the next record
+	ahead      []func() (*proof.Block, error) // the blocks just before that, if they have not been taken
+	depth      int                            // the most of those
+	stopped    bool                           // the last could not be read
 }
 
 // OpenFile opens a raw log, and the file of seals beside it.
@@ -34,7 +42,13 @@ func OpenFile(path string) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("a raw log needs its seals: %w", err), raw.Close())
 	}
-	return &File{files: [2]*os.File{raw, seals}, raw: bufio.NewReader(raw), seals: bufio.NewReader(seals), next: 1}, nil
+	depth := decodedAhead
+	for _, file := range []*os.File{raw, seals} {
+		if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+			depth = 1 // a pipe's next block may be long in coming
+		}
+	}
+	return &File{files: [2]*os.File{raw, seals}, raw: bufio.NewReader(raw), seals: bufio.NewReader(seals), next: 1, depth: depth}, nil
 }
 
 // Close closes the files.
@@ -53,38 +67,60 @@ func (*File) Reject(string) bool { return false }
 
 // Block implements Source.
 func (f *File) Block(ctx context.Context, height uint64) (*proof.Block, error) {
-	if height < f.next {
-		if err := f.rewind(); err != nil {
-			return nil, err
-		}
-	}
-	for ; f.next < height && ctx.Err() == nil; f.next++ {
-		if err := f.skipBlock(); err != nil {
-			return nil, err
-		}
-		if _, err := readRecord(f.seals); err != nil {
+	if f.next-uint64(len(f.ahead)) != height {
+		if err := f.seek(ctx, height); err != nil {
 			return nil, err
 		}
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	f.next++
+	for len(f.ahead) == 0 || len(f.ahead) < f.depth && !f.stopped {
+		f.readAhead()
+	}
+	next := f.ahead[0]
+	f.ahead = slices.Delete(f.ahead, 0, 1)
+	return next()
+}
+
+// readAhead reads the next block, and has it decoded meanwhile, since that hashes every entry.
+func (f *File) readAhead() {
 	raw, rawErr := readRecord(f.raw)
 	seal, sealErr := readRecord(f.seals)
-	if rawEnded, sealsEnded := errors.Is(rawErr, io.EOF), errors.Is(sealErr, io.EOF); rawEnded && sealsEnded {
-		return nil, io.EOF
-	} else if rawEnded || sealsEnded {
-		return nil, fmt.Errorf("%w: the block or its seal is missing", canon.ErrMalformed)
+	decoded := sync.OnceValues(func() (*proof.Block, error) {
+		if rawEnded, sealsEnded := errors.Is(rawErr, io.EOF), errors.Is(sealErr, io.EOF); rawEnded && sealsEnded {
+			return nil, io.EOF
+		} else if rawEnded || sealsEnded {
+			return nil, fmt.Errorf("%w: the block or its seal is missing", canon.ErrMalformed)
+		}
+		b := new(proof.Block)
+		if err := errors.Join(sealErr, canon.Decode(seal, canon.Func(b.CodeVotes))); err != nil {
+			return nil, fmt.Errorf("its seal: %w", err)
+		}
+		if err := canon.Decode(raw, canon.Func(b.CodeCanonical)); rawErr == nil {
+			return b, err
+		}
+		return b, rawErr
+	})
+	go func() { _, _ = decoded() }() // Block takes the result
+	f.ahead, f.next, f.stopped = append(f.ahead, decoded), f.next+1, rawErr != nil || sealErr != nil
+}
+
+func (f *File) seek(ctx context.Context, height uint64) error {
+	if f.ahead = nil; height < f.next {
+		if err := f.rewind(); err != nil {
+			return err
+		}
 	}
-	b := new(proof.Block)
-	if err := errors.Join(sealErr, canon.Decode(seal, canon.Func(b.CodeVotes))); err != nil {
-		return nil, fmt.Errorf("its seal: %w", err)
+	for ; f.next < height && ctx.Err() == nil; f.next++ {
+		if err := f.skipBlock(); err != nil {
+			return err
+		}
+		if _, err := readRecord(f.seals); err != nil {
+			return err
+		}
 	}
-	if err := canon.Decode(raw, canon.Func(b.CodeCanonical)); rawErr == nil {
-		return b, err
-	}
-	return b, rawErr
+	return nil
 }
 
 // skipBlock passes over a record of the raw log, if it can without reading it. A cut then shows at the next read.

@@ -45,6 +45,7 @@ func newKeyLog(t testing.TB, state string, saved *progress) *keyLog {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { _ = k.close() })
 	return k
 }
 
@@ -112,7 +113,11 @@ func TestKeyLogAgreesWithAMapThroughSavesAndCrashes(t *testing.T) {
 		if round%7 == 0 {
 			var p progress
 			err = json.Unmarshal(saved, &p)
+			if k != nil {
+				_ = k.close()
+			}
 			k = newKeyLog(t, state, &p)
+			k.batch = 4000 // so that merges are left running
 			repeatsAfter(t, k, unsaved...)
 		}
 		uses := make([]use, 1<<random.IntN(15))
@@ -131,9 +136,13 @@ func TestKeyLogAgreesWithAMapThroughSavesAndCrashes(t *testing.T) {
 			t.Fatalf("in round %d the repeats are not %v", round, want)
 		}
 		if round%9 == 3 {
+			if round%2 == 0 {
+				k.finishMerges()
+				repeatsAfter(t, k)
+			}
 			runs, synced := k.sync()
 			saved, err = json.Marshal(progress{KeySalt: salt, KeyRuns: runs, Repeats: want})
-			if unsaved, err = nil, errors.Join(synced, err, k.prune()); len(keyFilesIn(k.dir)) != len(slices.Concat(runs...)) {
+			if unsaved, err = nil, errors.Join(synced, err, k.prune()); round%2 == 0 && len(keyFilesIn(k.dir)) != len(slices.Concat(runs...)) {
 				t.Fatal("files are left that no run needs")
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -101,20 +102,25 @@ type keyRun struct {
 	Levels int // above the leaves
 	Root   nodePlace
 
-	saved bool // the saved progress may name it
+	saved bool   // the saved progress may name it
+	into  *merge // if it is being merged
 }
 
 // runReader reads a run.
 type runReader struct {
 	keyRun
-	file  *os.File
-	salt  keySalt
-	nodes [][]byte // the last that was read at each level
-	err   error
+	file   *os.File
+	salt   keySalt
+	closed *atomic.Bool // stops a merge
+	nodes  [][]byte     // the last that was read at each level
+	err    error
 }
 
 // node returns nothing once a read has failed.
 func (r *runReader) node(at nodePlace, level int) []byte {
+	if r.closed.Load() {
+		r.err = os.ErrClosed
+	}
 	if r.err != nil {
 		return nil
 	}
@@ -232,7 +238,7 @@ func (w *runWriter) endNode(level int) {
 	w.nodes[level], w.nodes[level+1] = w.nodes[level][:0], parent
 }
 
-// writeRun merges some runs and at least one fresh use, none of which share a key.
+// writeRun merges some runs and fresh uses, none of which share a key.
 func writeRun(path string, salt keySalt, runs []*runReader, fresh []use) (keyRun, error) {
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -242,7 +248,10 @@ func writeRun(path string, salt keySalt, runs []*runReader, fresh []use) (keyRun
 		uses []use
 		more func() ([]use, bool)
 	}
-	inputs := []input{{fresh, func() ([]use, bool) { return nil, false }}}
+	var inputs []input
+	if len(fresh) > 0 {
+		inputs = append(inputs, input{fresh, func() ([]use, bool) { return nil, false }})
+	}
 	count := int64(len(fresh))
 	for _, r := range runs {
 		more, stop := iter.Pull(r.leaves)

@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -34,7 +35,7 @@ func (a *auditor) record(b *proof.Block, t *tally, done *chain.Committed, before
 	}
 	a.report.add(t)
 	a.authorityNamed = a.authorityNamed || t.authorityNamed
-	if err := errors.Join(a.exports.block(b, t), a.keys.add(a.keys.salt.deal(t.uses)), a.keepCheckpoint(done)); err != nil {
+	if err := errors.Join(a.exports.block(b, t), a.keys.add(t.dealt), a.keepCheckpoint(done)); err != nil {
 		return fmt.Errorf("%w: %w", errOutput, err)
 	}
 	return nil
@@ -46,9 +47,14 @@ var errOutput = errors.New("cannot write")
 // the cache misses overlap: taken one at a time, they cost more than execution.
 func (a *auditor) checkDebits(debits []debit) error {
 	balances := a.state.AllBalances()
-	for _, d := range debits {
-		if balances[d.Processor.Book()][d.Index] < 0 {
-			return &Fault{Position: d.position, Height: a.state.Height(), Problem: fmt.Sprintf("account %s is overdrawn", d.Account)}
+	parts := slices.Collect(slices.Chunk(debits, 4096))
+	first := make([]int, len(parts))
+	onAllCores(len(parts), func(i int) {
+		first[i] = slices.IndexFunc(parts[i], func(d debit) bool { return balances[d.Processor.Book()][d.Index] < 0 })
+	})
+	for i, at := range first {
+		if at >= 0 {
+			return &Fault{Position: parts[i][at].position, Height: a.state.Height(), Problem: fmt.Sprintf("account %s is overdrawn", parts[i][at].Account)}
 		}
 	}
 	return nil
@@ -98,13 +104,14 @@ func (a *auditor) checkHolds() error {
 // checkSum checks balances as of the report's position, with what is held then, against what is outstanding.
 func (r *Report) checkSum(opening ledger.Money, balances [][]int64) *Fault {
 	sum := r.Held
-	for book, accounts := range balances {
-		own, negative := sumOf(accounts)
+	sums, negatives := make([]ledger.Money, len(balances)), make([]int, len(balances))
+	onAllCores(len(balances), func(book int) { sums[book], negatives[book] = sumOf(balances[book]) })
+	for book, negative := range negatives {
 		if negative >= 0 {
 			account := ledger.Account{Processor: ledger.BookOwner(book), Index: uint32(negative)}
 			return &Fault{Position: r.Position, Problem: fmt.Sprintf("account %s is overdrawn", account)}
 		}
-		sum = sum.Plus(own)
+		sum = sum.Plus(sums[book])
 	}
 	if r.Outstanding = opening.Plus(r.Issued).Minus(r.Redeemed); sum != r.Outstanding {
 		return &Fault{Position: r.Position, Problem: fmt.Sprintf("the balances add up to %s, but %s is outstanding", sum, r.Outstanding)}

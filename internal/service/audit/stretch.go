@@ -79,6 +79,7 @@ func (a *auditor) startStretch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	prepareBalances(r.Balances())
 	err = a.from.addChunks(r)
 	for height := m.From; height <= m.Height && err == nil; height++ {
 		err = a.takeBlock(ctx, height, r.AddBlock)

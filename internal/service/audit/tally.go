@@ -15,6 +15,7 @@ type tally struct {
 	uses           []use
 	completes      proof.Checkpoint // the checkpoint that execution completes after the block, if any
 
+	dealt  *dealt // the uses
 	debits []debit
 	rows   rows
 }
@@ -39,6 +40,7 @@ func (a *auditor) tallyOf(b *proof.Block) *tally {
 			a.exports.format(&t.rows, l)
 		}
 	})
+	t.dealt = a.keys.salt.deal(t.uses)
 	return t
 }
 
