@@ -5,13 +5,14 @@ Date: 2027-01-08. Commit: e1931be. Status: current.
 **Problem.** Ten million entries a second leave 100 ns for whatever one goroutine must do. The one that executed took 500 ns, and another decoded every block.
 
 **Choice.** A block records what each entry did, so leaves, credits, keys, totals and rows can be worked out for many blocks at once, before execution (`ledger/digests.go`).
-Execution then takes those hashes, and must give the recorded results, lapses and tips. No check is dropped: `TestADigestedReplayAcceptsOnlyWhatExecutionGives` seals nine kinds of lie.
+Execution then takes those hashes, and must give the recorded results, lapses and tips. No check is dropped: `TestADigestedReplayAcceptsOnlyWhatExecutionGives` seals ten kinds of lie.
 Files are decoded ahead. A checkpoint's chunks, the payers' balances and the sums are shared among cores. Balances are on huge pages, and the heap no longer doubles.
 
 | Option | Why not |
 |---|---|
 | Stretches within one process | 1.2 GB each, and a first audit has no checkpoints |
 | Checking each account's history on its own core | A second copy of the rules of execution |
+| Comparing the results, in place of hashing the executed block again | It saves under 10 ns, and the figures below include it. It was taken out, since it would have passed over the header's new root of earlier headers |
 | A prefetch of each balance as its entry is read | Built again, and [lost again](cheaper-transfers.md): execution went from 87–101 ns to 133–195 |
 
     go test ./internal/service/audit -run '^$' -bench BenchmarkAudit -benchtime 1x

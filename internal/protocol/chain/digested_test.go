@@ -33,6 +33,7 @@ func TestADigestedReplayAcceptsOnlyWhatExecutionGives(t *testing.T) {
 		"nobody's lapse": func(b *proof.Block) {
 			b.Lapses = append(b.Lapses, ledger.Hold{Position: 1, From: testnet.Account("900:0")})
 		},
+		"earlier headers": func(b *proof.Block) { clear(b.Ancestry) },
 		"a committee": func(b *proof.Block) {
 			for _, slot := range b.Slots {
 				slices.Reverse(slot.Members)
@@ -45,6 +46,9 @@ func TestADigestedReplayAcceptsOnlyWhatExecutionGives(t *testing.T) {
 			s.Seal(traffic.Payments(3, 20)...)
 		}
 		state, told := chain.New(s.Network.Roster, s.Network.Scheme), map[string]bool{}
+		if s.Network.Roster.Protocol < ledger.Protocol4 {
+			told["earlier headers"] = true // its headers do not commit to them
+		}
 		state.UseCores(func(n int, do func(int)) {
 			for i := range n {
 				do(n - 1 - i)
