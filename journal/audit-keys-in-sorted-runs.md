@@ -18,14 +18,14 @@ The 64 shards merge at different sizes, so the largest merge takes a 64th of the
 
     go test ./internal/service/audit -run '^$' -bench KeyLog -benchtime 1x
 
-This is the processor's time for a key, in ns, in checks of 1.5 million. It is one run on three cores of a busy AMD EPYC, with the files in the page cache.
+This is the processor's time for a key, in ns, in checks of 1.5 million. There are two runs, before and after merges went to the background, on three cores of a busy AMD EPYC, with the files in the page cache.
 
 | Keys so far, millions | 0 to 3 | to 12 | to 48 | to 192 |
 |---|---|---|---|---|
-| Dated | 416 | 451 | 480 | 546 |
-| Random | 316 | 528 | 677 | 847 |
+| Dated | 416, 243 | 451, 373 | 480, 426 | 546, 563 |
+| Random | 316, 415 | 528, 561 | 677, 684 | 847, 822 |
 
-**What it misses.** The aim was a cost that does not grow at all. Dated keys gain about 45 ns for each fourfold growth, which would be under 1 µs after ten years.
+**What it misses.** The aim was a cost that does not grow at all. Dated keys gain 45 to 110 ns for each fourfold growth, which by calculation gives 1 to 1.5 µs after ten years.
 Random keys gain more, and once their filters outgrow memory each costs a read of the disk in every large run. Nothing beyond 192 million keys was run.
 
 Progress is now of version 2. The 256 unsorted files of earlier versions are sorted into runs when the folder is opened, and deleted after the next save.

@@ -28,7 +28,7 @@ Before is commit 9ed71e6 for protocol 3. For protocol 4 it already has sorted ru
 | Millions a second, protocol 4 | 1.25, 1.22, 1.36 | 1.54, 2.04, 1.95 |
 
 Collecting at a tenth of the heap then took protocol 3 from 1.79, 1.87 and 1.49 million to 2.13, 2.50 and 1.93, and memory from 2.6 to 1.5 GB: fresh pages are dear.
-In single runs on one, two and three cores, protocol 4 did 1.03, 2.01 and 2.81 million, and protocol 3 did 1.04, 1.84 and 2.45.
+In single runs on one, two and three cores, protocol 4 did 1.03, 2.01 and 2.81 million, and protocol 3 did 1.04, 1.84 and 2.45. The final code did 2.46 and 1.63 on three.
 
 **What it misses.** Nothing was run on 32 cores. On this busy machine one goroutine would bound an audit to 8 or 9 million a second, and a third of its time is cache misses.
 That goroutine also writes the exports and adds up net positions. An audit of validators still reads from one at a time.
