@@ -78,18 +78,21 @@ func sorted(records *writer.MemoryIndex, salt uint64) source {
 	}
 }
 
-// beginMerge begins the merge that is due, if any. A table without spans counts as empty, so that it is soon written anew.
-func (x *Index) beginMerge() {
-	inputs := logcache.ToMerge(x.tables, func(t *table) int64 {
+// beginMerge begins the merge that is due, if any.
+func (x *Index) beginMerge() { x.mergeAmong(x.tables, x.mayMerge) }
+
+// mergeAmong counts a table without spans as empty, so that it is soon written anew.
+func (x *Index) mergeAmong(tables []*table, free func(*table) bool) {
+	inputs := logcache.ToMerge(tables, func(t *table) int64 {
 		if t.spans == nil {
 			return 0
 		}
 		return t.records
-	}, x.mayMerge)
+	}, free)
 	if len(inputs) == 0 || x.failure != nil {
 		return
 	}
-	to, l := x.saved(), layout{salt: x.salt}
+	to, l := inputs[len(inputs)-1].To, layout{salt: x.salt, thinned: inputs[0].thinned}
 	for _, t := range inputs {
 		l.records += t.records
 	}
@@ -104,7 +107,7 @@ func (x *Index) beginMerge() {
 
 // mayMerge reports whether a table may be merged with all the newer ones.
 func (x *Index) mayMerge(t *table) bool {
-	return !x.isMerging(t) && (x.retention == 0 || x.saved().Time-t.From.Time <= int64(x.retention/2))
+	return !t.thinned && !x.isMerging(t) && (x.retention == 0 || x.saved().Time-t.From.Time <= int64(x.retention/2))
 }
 
 func (x *Index) isMerging(t *table) bool {
@@ -137,6 +140,7 @@ func (x *Index) takeIn(j *job) {
 		first := slices.Index(x.tables, j.inputs[0])
 		x.tables = slices.Replace(x.tables, first, first+len(j.inputs), j.output)
 		x.discard(j.inputs)
+		x.findFloor()
 	}
 	x.limitFilters()
 }

@@ -33,6 +33,7 @@ type layout struct {
 	records int64
 	slots   int64  // a few records may lie beyond the last home
 	spans   *spans // tables of the first release have none
+	thinned bool   // its dated keys are forgotten
 }
 
 // Code implements canon.Value.
@@ -43,6 +44,7 @@ func (l *layout) Code(c *canon.Codec) {
 	if canon.Tagged(c, 1, l.spans != nil) {
 		canon.Required(c, &l.spans)
 	}
+	l.thinned = canon.Tagged(c, 2, l.thinned)
 }
 
 func (l *layout) home(hash uint64) int64 { return scale(hash, l.records+l.records/6) }

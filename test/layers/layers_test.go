@@ -31,7 +31,7 @@ var layers = [][]string{
 	{gateway + "payments"},
 	{gateway + "view", gateway + "admission", gateway + "forms"},
 	{gateway + "call", gateway + "memos"},
-	{gateway + "api", gateway + "history", gateway + "iso20022", gateway + "tokens"},
+	{gateway + "api", gateway + "deputy", gateway + "history", gateway + "iso20022", gateway + "tokens"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
 	{"internal/lab/testdisk", "internal/lab/published", "internal/runtime/hsm", "internal/runtime/escape"},

@@ -3,6 +3,7 @@ package writer
 import (
 	"fmt"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -19,7 +20,7 @@ func (w *Writer) resume() {
 	config, from := &w.env.Config, w.lowerCursor()
 	retention := pending.Retention(config.Horizon)
 	stale := func(at Cursor) bool { return at.Time < w.env.Now.Add(-retention-retention/4).UnixNano() }
-	if retention > 0 && (stale(w.keys.Cursor()) || config.FeedMaySkip && stale(from)) {
+	if retention > 0 && !env.KeepsUndated(config.Index) && (stale(w.keys.Cursor()) || config.FeedMaySkip && stale(from)) {
 		seek := follow.NewSeek(w.env, w.sources, w.fetcher, retention, w.keys.Owes)
 		seek.CompareWith(w.higherCursor())
 		w.restart(Cursor{}, seek)

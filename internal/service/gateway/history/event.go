@@ -17,6 +17,11 @@ const chunkBytes = 2 << 10
 // Its Bytes are nil.
 type Event = ledger.Logged
 
+// IsEvent reports whether an entry is an event for those who are party to it.
+func IsEvent(l *ledger.Logged) bool {
+	return l.Outcome.Succeeded() && (l.Kind.Moves() || l.Kind.Resolves())
+}
+
 // timeBytes begin each chunk: its events are of one block, and so have one time.
 const timeBytes = 8
 
@@ -30,7 +35,7 @@ func chunksOf(news *client.News) []page {
 		data = data[:0]
 	}
 	news.Update.EachWithCredits(func(l *ledger.Logged) {
-		if !l.Outcome.Succeeded() || !l.Kind.Moves() && !l.Kind.Resolves() {
+		if !IsEvent(l) {
 			return
 		}
 		if len(data) == 0 {

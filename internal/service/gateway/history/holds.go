@@ -19,16 +19,32 @@ func (s *Store) End(hold, after uint64) (end Event, through uint64, err error) {
 	return s.first(endList(hold), max(hold, after), func(e *Event) bool { return e.Hold.Position == hold })
 }
 
+// first returns the first event of a list that is wanted. If that is older than the horizon, and is known even so, the error is Forgotten.
 func (s *Store) first(list, after uint64, wanted func(*Event) bool) (first Event, through uint64, err error) {
 	v := s.view()
-	for page := (Statement{Through: max(after, v.floor.Position), More: true}); page.More; through = page.Through {
-		page, err = s.statement(&v, list, page.Through, 1)
-		if err != nil {
+	if !v.proved {
+		return Event{}, after, ErrRebuilding
+	}
+	if through = after; !s.keepUndated {
+		through = max(after, v.floor.Position)
+	}
+	for {
+		q := query{list: list, limit: 1, through: through}
+		if err := s.search(&v, &q); err != nil {
 			return Event{}, after, err
 		}
-		if len(page.Lines) > 0 && wanted(&page.Lines[0].Event) {
-			return page.Lines[0].Event, page.Through, nil
+		if through = q.through; !q.full() {
+			return Event{}, through, nil
+		}
+		if through <= v.floor.Position {
+			return Event{}, after, &Forgotten{through}
+		}
+		lines, err := s.lines(&v, q.found)
+		if err != nil {
+			return Event{}, after, s.failed(err)
+		}
+		if wanted(&lines[0].Event) {
+			return lines[0].Event, through, nil
 		}
 	}
-	return Event{}, through, nil
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/tidewater-ledger/tidewater/client"
 )
@@ -51,14 +52,18 @@ func (s *Store) forget() {
 			first = i
 		}
 	}
-	if first == 0 {
-		return
+	if first > 0 {
+		old := v.segments[:first]
+		v.floor, v.segments = v.segments[first].From, slices.Clone(v.segments[first:])
+		s.publish()
+		s.folder.Remove(partsOf(old)...)
 	}
-	old := v.segments[:first]
-	v.floor, v.segments = v.segments[first].From, slices.Clone(v.segments[first:])
-	gone := slices.IndexFunc(v.runs, func(r *run) bool { return r.To.Height > v.floor.Height || s.isMerging(r) })
-	s.replaceRuns(0, gone)
-	s.folder.Remove(partsOf(old)...)
+	old := v.runs[:sort.Search(len(v.runs), func(i int) bool { return v.runs[i].To.Height > v.floor.Height })]
+	if s.keepUndated {
+		s.thin(old)
+	} else if len(old) > 0 && !slices.ContainsFunc(old, s.isMerging) {
+		s.replaceRuns(0, len(old))
+	}
 }
 
 // Anchor is an account's verified balance at a position.

@@ -68,30 +68,30 @@ func byList(postings []posting) []uint32 {
 // tendIndex takes in the merges that have ended, and begins the one that is due.
 func (s *Store) tendIndex() error {
 	err := s.endMerges()
-	if inputs := logcache.ToMerge(s.next.runs, func(r *run) int64 { return r.postings }, s.mayMerge); err == nil && len(inputs) > 0 {
-		s.beginMerge(inputs)
+	if inputs := logcache.ToMerge(s.next.runs, (*run).size, s.mayMerge); err == nil && len(inputs) > 0 {
+		s.beginMerge(inputs, false, mergeRuns)
 	}
 	return err
 }
 
 // mayMerge reports whether a run may be merged with all the newer ones. None grows to span more than half the retention.
 func (s *Store) mayMerge(r *run) bool {
-	return !s.isMerging(r) && (s.retention == 0 || s.next.indexed().Time-r.From.Time <= int64(s.retention/2))
+	return !r.thinned && !s.isMerging(r) && (s.retention == 0 || s.next.indexed().Time-r.From.Time <= int64(s.retention/2))
 }
 
 func (s *Store) isMerging(r *run) bool {
 	return slices.ContainsFunc(s.merges, func(m *merge) bool { return slices.Contains(m.inputs, r) })
 }
 
-func (s *Store) beginMerge(inputs []*run) {
+func (s *Store) beginMerge(inputs []*run, thinned bool, each func(context.Context, []*run, func(posting)) error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &merge{inputs: inputs, cancel: cancel, done: make(chan struct{})}
 	s.merges = append(s.merges, m)
 	go func() {
 		defer close(m.done)
 		defer cancel()
-		m.output, m.err = writeRun(s.index, inputs[0].From, inputs[len(inputs)-1].To, runLayout{origin: inputs[0].origin},
-			func(add func(posting)) error { return mergeRuns(ctx, inputs, add) })
+		m.output, m.err = writeRun(s.index, inputs[0].From, inputs[len(inputs)-1].To, runLayout{origin: inputs[0].origin, thinned: thinned},
+			func(add func(posting)) error { return each(ctx, inputs, add) })
 	}()
 }
 

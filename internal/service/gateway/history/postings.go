@@ -13,7 +13,7 @@ const (
 	heldLists = ledger.MaxAccounts // by account: what its holds have set aside, as a running balance
 
 	listsOfAKind = 1 << 61
-	endLists     = 1 * listsOfAKind // by a hold's position: its end
+	endLists     = 1 * listsOfAKind // by a hold's position: the hold itself if its key is undated, and its end
 	returnLists  = 2 * listsOfAKind // by a payment's position: the transfers that name it in Returns
 	keyLists     = 3 * listsOfAKind // by the hash of an undated key: the holds that are payable to the processor
 )
@@ -66,8 +66,11 @@ func (s *Store) post(postings []posting, e *Event) []posting {
 	if e.EndsHold() {
 		add(endList(e.Hold.Position))
 	}
-	if _, dated := e.Key.Date(); e.Outcome == ledger.Held && !dated && e.To.Processor == s.processor {
-		add(keyList(e.Key))
+	if _, dated := e.Key.Date(); e.Outcome == ledger.Held && !dated {
+		add(endList(e.Position))
+		if e.To.Processor == s.processor {
+			add(keyList(e.Key))
+		}
 	}
 	s.sinceCopy += max(1, len(postings)-had) + len(e.Memo)/recordBytes
 	return postings

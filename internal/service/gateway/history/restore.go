@@ -101,6 +101,9 @@ func (s *Store) load(chain []*logcache.Part) error {
 		s.next.Cursor = part.To
 	}
 	s.replaceRuns(s.next.fittingRuns(), len(s.next.runs))
+	if s.keepUndated && (s.next.origin != 0 || s.next.floor.Height > 0 && len(s.next.runs) == 0) {
+		return &logcache.Damage{Part: chain[0], Err: errors.New("the index lacks the holds before it")}
+	}
 	err := s.replay()
 	for _, piece := range s.pieces {
 		if err != nil {
@@ -117,10 +120,10 @@ func (s *Store) load(chain []*logcache.Part) error {
 // fittingRuns returns how many of the runs index the first segments. They may be from another life, whose segments ended elsewhere.
 func (v *view) fittingRuns() (count int) {
 	for i, r := range v.runs {
-		if r.origin != v.origin || v.runs[0].From.Height > v.floor.Height {
+		if r.origin != v.origin || v.runs[0].From.Height > v.floor.Height || r.thinned && r.To.Height > v.floor.Height {
 			break
 		}
-		if slices.ContainsFunc(v.segments, func(s *segment) bool { return s.To == r.To }) {
+		if r.To == v.floor || slices.ContainsFunc(v.segments, func(s *segment) bool { return s.To == r.To }) {
 			count = i + 1
 		}
 	}

@@ -34,13 +34,17 @@ type run struct {
 type runLayout struct {
 	origin   uint64 // as in a view
 	postings int64
+	thinned  bool // see undated.go
 }
 
 // Code implements canon.Value.
 func (l *runLayout) Code(c *canon.Codec) {
 	canon.U64(c, &l.origin)
 	canon.U64(c, &l.postings)
+	l.thinned = canon.Tagged(c, 1, l.thinned)
 }
+
+func (r *run) size() int64 { return r.postings }
 
 // errRetired asks a reader to take a new view.
 var errRetired = errors.New("the file has been replaced")
@@ -211,5 +215,5 @@ func mergeRuns(ctx context.Context, runs []*run, visit func(posting)) error {
 			cursors = append(cursors[:least], cursors[least+1:]...)
 		}
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }

@@ -58,8 +58,8 @@ type xmlAnswer struct {
 
 // awaitISO returns once the gateway can take and deliver messages, or reports why it cannot.
 func (s *Service) awaitISO(ctx context.Context) error {
-	if s.Horizon != 0 {
-		return api.Problemf(api.UndatedKey, "the identifiers of ISO 20022 carry no date, so use a gateway that has no horizon")
+	if s.Horizon != 0 && !s.KeepUndated {
+		return api.Problemf(api.UndatedKey, "the identifiers of ISO 20022 carry no date, so use a gateway that has --keep-undated, or no horizon")
 	}
 	if _, known := s.Client.LogTime(); !known || s.IsLearning() {
 		if err := s.AwaitPeriod(ctx, 0); err != nil {
@@ -356,7 +356,7 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 		if !sent.Equal(&logged) || logged.Memo == "" || read && details.Digest != t.Details.Digest {
 			result.Status = client.Conflict
 		} else if !read {
-			x.noteUnread(i, result)
+			x.noteUnread(ctx, i, result)
 			return
 		}
 	}
@@ -375,8 +375,8 @@ const giveFormerKey = "Sending the same again will not help, unless the gateway 
 
 // noteUnread is for a transaction that may or may not be the one that is logged under its key. If that was not paid, this
 // one is rejected either way, since the key is spent, and only the reason is in doubt. Otherwise no final status is sure.
-func (x *exchange) noteUnread(i int, logged client.Result) {
-	end, err := x.paidAt(&iso20022.Payment{Logged: ledger.Logged{Position: logged.Position, Outcome: logged.Outcome}})
+func (x *exchange) noteUnread(ctx context.Context, i int, logged client.Result) {
+	end, err := x.paidAt(ctx, &iso20022.Payment{Logged: ledger.Logged{Position: logged.Position, Outcome: logged.Outcome}})
 	reason := fmt.Sprintf("this identifier is logged at position %d, with a memo that this gateway's keys cannot read, "+
 		"so it cannot tell whether that is the same transaction; ", logged.Position)
 	if err != nil || end.Position == 0 || end.Outcome == ledger.Posted {
@@ -397,12 +397,12 @@ func (x *exchange) answer(ctx context.Context) error {
 		if err := call.SearchEnded(overtime); err != nil {
 			return err
 		}
-		payment := x.original(i)
+		payment := x.original(ctx, i)
 		if payment == nil {
 			continue
 		}
 		x.statuses[i], payers[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{}), payment.Processor
-		_, _ = x.lookForEnd(i, 0) // if that fails, the log itself tells that the hold has ended
+		_, _ = x.lookForEnd(ctx, i, 0) // if that fails, the log itself tells that the hold has ended
 		if t.Fault == nil {
 			t.Fault = t.Answering(&x.scheme, payment)
 		}
@@ -410,7 +410,7 @@ func (x *exchange) answer(ctx context.Context) error {
 			if err := x.caughtUp(); err != nil {
 				continue
 			}
-			if _, err := x.lookForEnd(i, 0); err != nil {
+			if _, err := x.lookForEnd(ctx, i, 0); err != nil {
 				continue
 			}
 		}
@@ -490,12 +490,12 @@ func (s *Service) answerEntry(kind ledger.Kind, hold uint64, payer ledger.Proces
 }
 
 // original returns the payment that a transaction names. If it returns nil, the transaction is rejected or stays pending.
-func (x *exchange) original(i int) *iso20022.Payment {
+func (x *exchange) original(ctx context.Context, i int) *iso20022.Payment {
 	o := &x.transactions[i].Original
-	payment, err := x.findOriginal(o)
+	payment, err := x.findOriginal(ctx, o)
 	if payment == nil && err == nil { // another gateway may have delivered what this one has not heard of yet
 		if err = x.caughtUp(); err == nil {
-			payment, err = x.findOriginal(o)
+			payment, err = x.findOriginal(ctx, o)
 		}
 	}
 	switch {
@@ -511,12 +511,12 @@ func (x *exchange) original(i int) *iso20022.Payment {
 }
 
 // lookForEnd gives a transaction the status of its hold's end, if that lies after a position. It returns how far it looked.
-func (x *exchange) lookForEnd(i int, after uint64) (through uint64, err error) {
+func (x *exchange) lookForEnd(ctx context.Context, i int, after uint64) (through uint64, err error) {
 	hold := x.statuses[i].Position
 	if x.statuses[i].Final() {
 		return math.MaxUint64, nil
 	}
-	end, through, err := x.History.End(hold, after)
+	end, through, err := x.End(ctx, hold, after)
 	if end.Position == 0 {
 		return through, err
 	}
@@ -539,7 +539,7 @@ func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
 				return
 			}
 			if x.statuses[i].Position != 0 && !slices.Contains(except, i) {
-				looked, err := x.lookForEnd(i, after)
+				looked, err := x.lookForEnd(ctx, i, after)
 				through, failed = min(through, looked), failed || err != nil
 			}
 		}
@@ -565,17 +565,21 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		if err := call.SearchEnded(overtime); err != nil {
 			return err
 		}
-		payment := x.original(i)
+		payment := x.original(ctx, i)
 		if payment == nil {
 			continue
 		}
-		paid, err := x.paidAt(payment)
+		paid, err := x.paidAt(ctx, payment)
 		if err != nil {
 			continue
 		}
 		// A rejection that is not logged must stay true, since another copy of the return may come after the acceptance.
 		if paid.Position == 0 && t.Entry.Amount <= payment.Amount && t.Fault == nil {
 			x.statuses[i] = iso20022.Undecided("its payment is still a hold; send this again once that has been accepted")
+			if _, dated := payment.Key.Date(); dated && payment.Position <= x.History.Floor() {
+				x.statuses[i] = iso20022.Undecided("its payment is a hold with a dated key, from before this gateway's horizon; " +
+					"return it in JSON, by the position of its acceptance, or at a gateway that has no horizon")
+			}
 			continue
 		}
 		if _, isPaid := client.PaymentOf(&paid); !isPaid {
@@ -615,14 +619,14 @@ func (x *exchange) giveBack(ctx context.Context) error {
 }
 
 // paidAt returns the event that ended a payment: its own, unless it is a hold. That of an open hold is zero.
-func (x *exchange) paidAt(payment *iso20022.Payment) (history.Event, error) {
+func (x *exchange) paidAt(ctx context.Context, payment *iso20022.Payment) (history.Event, error) {
 	if payment.Outcome != ledger.Held {
 		return payment.Logged, nil
 	}
-	end, _, err := x.History.End(payment.Position, 0)
+	end, _, err := x.End(ctx, payment.Position, 0)
 	if end.Position == 0 && err == nil {
 		if err = x.caughtUp(); err == nil {
-			end, _, err = x.History.End(payment.Position, 0)
+			end, _, err = x.End(ctx, payment.Position, 0)
 		}
 	}
 	return end, err

@@ -83,7 +83,7 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 func (s *Service) receiptsOf(ctx context.Context, results []client.Result) []proof.Proved {
 	overtime, _, cancel := s.Overtime(ctx)
 	defer cancel()
-	receipts, _ := s.Client.ReceiptsOf(overtime, results) // the error only says why some are missing
+	receipts, _ := s.Writers.Foremost().ReceiptsOf(overtime, results) // the error only says why some are missing
 	for i, r := range results {
 		if r.Status == client.Committed && receipts[i].IsZero() {
 			results[i] = client.Result{Key: r.Key, Status: client.Pending}
@@ -120,7 +120,7 @@ func (s *Service) CommitBy(ctx context.Context, deadline time.Time, entries []le
 		return s.commitWithReturns(ctx, entries)
 	}
 	start := time.Now()
-	results, err := s.Client.CommitBy(ctx, deadline, entries...)
+	results, err := s.Writers.CommitBy(ctx, deadline, entries...)
 	if len(results) != len(entries) { // otherwise the error only says why some are pending
 		s.metrics.refused.Add(float64(len(entries)))
 		return nil, err

@@ -199,7 +199,7 @@ func (s *Service) read(ctx context.Context, floor call.Floor, field string, name
 			return api.Balances{}, p.At(field)
 		}
 	}
-	read, err := s.Client.Balances(ctx, uint64(floor.MinPosition), accounts...)
+	read, err := s.Client.Balances(ctx, s.Least(floor), accounts...)
 	if err != nil {
 		return api.Balances{}, err
 	}
@@ -223,7 +223,7 @@ type totalsInput struct {
 
 // Totals reads the sums over the processor's accounts.
 func (s *Service) Totals(ctx context.Context, in *totalsInput) (*call.Answer[api.Position], error) {
-	read, err := s.Client.Totals(ctx, uint64(in.MinPosition))
+	read, err := s.Client.Totals(ctx, s.Least(in.Floor))
 	return &call.Answer[api.Position]{Body: api.Position{Total: read.Total, Held: read.Held, Position: read.Position}}, err
 }
 
@@ -236,7 +236,7 @@ type holdsInput struct {
 
 // Holds lists open holds.
 func (s *Service) Holds(ctx context.Context, in *holdsInput) (*call.Answer[api.Holds], error) {
-	read, err := s.Client.Holds(ctx, uint64(in.MinPosition), uint64(in.After), in.Limit)
+	read, err := s.Client.Holds(ctx, s.Least(in.Floor), uint64(in.After), in.Limit)
 	page := api.Holds{Holds: make([]api.Hold, len(read.Holds)), More: read.More, Position: read.Position}
 	for i, h := range read.Holds {
 		page.Holds[i] = api.Hold{Position: h.Position, From: h.From, To: h.To, Amount: h.Amount, HoldUntil: call.TimeOf(h.Until)}

@@ -96,9 +96,13 @@ func Open(file string, key *config.LongTermKey, log *slog.Logger) (r *KeyFile, e
 	return r, err
 }
 
-// Signers returns the keys to open a client with. Unless a rotation is unfinished, next is nil.
+// Signers returns the keys to open a client with. Unless a rotation was unfinished at the start, or has begun since, next is nil.
 func (r *KeyFile) Signers() (first, next keys.Signer) {
-	if r.resumedNext != nil {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.later) > 0 {
+		next = watched(r.later[len(r.later)-1], r.log)
+	} else if r.resumedNext != nil {
 		next = r.resumedNext
 	}
 	return watched(r.first, r.log), next

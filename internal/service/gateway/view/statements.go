@@ -58,7 +58,7 @@ func (v *View) PeriodOf(ctx context.Context, in *StatementQuery) (Period, error)
 		return Period{}, err
 	}
 	// The history trails the answers a little, and a statement must show all that the gateway has confirmed.
-	if err := v.History.Await(ctx, max(v.Client.Progress().Position, uint64(in.MinPosition))); err != nil {
+	if err := v.History.Await(ctx, max(v.Client.Progress().Position, v.Least(in.Floor))); err != nil {
 		return Period{}, err
 	}
 	progress := v.Client.Progress()

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/deputy"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -21,13 +22,21 @@ type View struct {
 	Network   canon.Hash // of Genesis
 	Processor ledger.ProcessorID
 	Horizon   time.Duration
-	Client    *client.Client
-	History   *history.Store
-	Logger    *slog.Logger
+	// KeepUndated says that the horizon spares undated keys.
+	KeepUndated bool
+	Client      *client.Client
+	Writers     *deputy.Clients // Client, and its deputy while that is learning
+	History     *history.Store
+	Logger      *slog.Logger
 
 	keyError    atomic.Pointer[error] // set while validators refuse the key
 	keyGood     keyGood
 	keyAccepted time.Time // only CheckKey uses it
+}
+
+// Least returns the lowest position at which a read may be answered.
+func (v *View) Least(floor call.Floor) uint64 {
+	return max(uint64(floor.MinPosition), v.Writers.Answered())
 }
 
 // Overtime is call.Overtime, for the time of a few seals.

@@ -30,6 +30,12 @@ type Index interface {
 	Forget(retention time.Duration)
 }
 
+// KeepsUndated reports whether an index has every undated key since genesis, whatever its Floor. StartAt must not be called on such a one.
+func KeepsUndated(index Index) bool {
+	keeper, says := index.(interface{ KeepsUndated() bool })
+	return says && keeper.KeepsUndated()
+}
+
 // Record is what an Index holds for one key. It takes 64 bytes and has no pointers.
 type Record struct {
 	Key       ledger.Key

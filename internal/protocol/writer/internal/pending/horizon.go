@@ -21,9 +21,9 @@ func premature(key ledger.Key, now int64) bool {
 
 // CheckDates reports why a client with a horizon should refuse the entries at once. Safety does not depend on it: it tells
 // the caller of a mistake, and keeps keys from the future from waiting for long.
-func CheckDates(entries []ledger.Entry, now time.Time) error {
+func CheckDates(entries []ledger.Entry, now time.Time, mayBeUndated bool) error {
 	for i := range entries {
-		if _, dated := entries[i].Key.Date(); !dated {
+		if _, dated := entries[i].Key.Date(); !dated && !mayBeUndated {
 			return fmt.Errorf("%w: entry %d: %w", env.ErrInvalid, i, env.ErrUndatedKey)
 		}
 		if premature(entries[i].Key, now.UnixNano()) {

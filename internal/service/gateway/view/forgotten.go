@@ -1,0 +1,47 @@
+package view
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// These are the history's searches, for events that may be older than the horizon. Validators are asked for those.
+
+// EventAt returns the event at a position, if the processor has one there.
+func (v *View) EventAt(ctx context.Context, position uint64) (history.Event, bool, error) {
+	e, found, err := v.History.Event(position)
+	if found || err != nil || position == 0 || position > v.History.Floor() {
+		return e, found, err
+	}
+	overtime, _, cancel := v.Overtime(ctx)
+	defer cancel()
+	e, err = v.Client.EntryAt(overtime, position)
+	if errors.Is(err, client.ErrForeignEntry) {
+		return e, false, nil
+	}
+	ours := e.Processor == v.Processor
+	e.Notifies(func(p ledger.ProcessorID) { ours = ours || p == v.Processor })
+	return e, err == nil && ours && history.IsEvent(&e), err
+}
+
+// End is that of the history.
+func (v *View) End(ctx context.Context, hold, after uint64) (end history.Event, through uint64, err error) {
+	end, through, err = v.History.End(hold, after)
+	if old, forgotten := errors.AsType[*history.Forgotten](err); forgotten {
+		end, _, err = v.EventAt(ctx, old.Position)
+	}
+	return end, through, err
+}
+
+// FirstHold returns the position of the first hold with an undated key that is payable to the processor, or zero.
+func (v *View) FirstHold(key ledger.Key) (uint64, error) {
+	hold, _, err := v.History.FirstHold(key)
+	if old, forgotten := errors.AsType[*history.Forgotten](err); forgotten {
+		return old.Position, nil
+	}
+	return hold.Position, err
+}
