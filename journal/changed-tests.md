@@ -131,6 +131,7 @@ A gateway that could say `AM05` without the former key would be confirming a gue
 
 - `TestReturnsAreFoundInTheTailAndInSegmentsOfEitherKind` cleared a flag of segments that is gone. It now drops the index, which is what an older folder lacks.
 - `TestASearchOfTheTailMissesNothingAndReadsLittle` uses lists of 64 bits, and the history's test cursors have their headers' times, as real ones do.
+- The test of bad reads expected `wrong_method` for `GET /v1/transfers`, which is now a call. It asks for `/v1/resolutions` instead.
 
 ## Receipts that are cut in the client
 

@@ -91,7 +91,7 @@ func testBadCalls(t *testing.T, c *api.Caller) {
 		field string
 	}{
 		{"/v1/nothing", api.NoSuchCall, ""},
-		{"/v1/transfers", api.WrongMethod, ""},
+		{"/v1/resolutions", api.WrongMethod, ""},
 		{"/v1/transfers/x", api.InvalidKey, "key"},
 		{"/v1/transfers/100/receipt?wait=2m", api.UnknownKey, "key"},
 		{"/v1/receipts/0", api.InvalidParameter, "position"},

@@ -170,6 +170,18 @@ describe("a live network", { timeout: 300_000 }, () => {
     assert.equal((await payer.totals()).held, "10");
   });
 
+  test("the payee finds a payment by its reference, and in its net position", async () => {
+    const paid = await payer.pay(transfer("0:9", "1:9", 7, { reference: "A & B+1" }));
+    await takeEvents(payee, paid.position! - 1, 1);
+    const found = [];
+    for await (const payment of payee.payments("A & B+1")) {
+      found.push(payment.position);
+    }
+    assert.deepEqual(found, [paid.position]);
+    const { counterparties } = await payee.netPositions({ from: paid.time! });
+    assert.deepEqual(counterparties, [{ processor: 0, sent: "0", received: "7", net: "7" }]);
+  });
+
   test("the authority's embargo has a receipt that the account's processor can verify", async () => {
     const authority = new Gateway(network.processes.authority);
     const [placed] = await authority.embargo([{ key: newKey(), account: "1:2", frozen: true }]);

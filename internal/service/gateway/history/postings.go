@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -12,20 +13,28 @@ import (
 const (
 	heldLists = ledger.MaxAccounts // by account: what its holds have set aside, as a running balance
 
-	listsOfAKind = 1 << 61
-	endLists     = 1 * listsOfAKind // by a hold's position: the hold itself if its key is undated, and its end
-	returnLists  = 2 * listsOfAKind // by a payment's position: the transfers that name it in Returns
-	keyLists     = 3 * listsOfAKind // by the hash of an undated key: the holds that are payable to the processor
+	listsOfAKind   = 1 << 61
+	endLists       = 1 * listsOfAKind // by a hold's position: the hold itself if its key is undated, and its end
+	returnLists    = 2 * listsOfAKind // by a payment's position: the transfers that name it in Returns
+	keyLists       = 3 * listsOfAKind // by the hash of an undated key: the holds that are payable to the processor
+	referenceLists = 4 * listsOfAKind // by the hash of a reference: the payments that have it
+	markList       = 5 * listsOfAKind // and those after it: see totals.go
 )
 
 func endList(hold uint64) uint64 { return endLists + hold%listsOfAKind }
 
 func returnList(payment uint64) uint64 { return returnLists + payment%listsOfAKind }
 
-// keyList uses a strong hash, since payers choose the keys.
-func keyList(key ledger.Key) uint64 {
-	sum := canon.Sum("key-list", key[:])
-	return keyLists + binary.BigEndian.Uint64(sum[:])%listsOfAKind
+func keyList(key ledger.Key) uint64 { return keyLists + listOf(key[:]) }
+
+func referenceList(reference string) uint64 {
+	return referenceLists + listOf([]byte(client.StorableReference(reference)))
+}
+
+// listOf uses a strong hash, since payers choose what is hashed.
+func listOf(name []byte) uint64 {
+	sum := canon.Sum("key-list", name)
+	return binary.BigEndian.Uint64(sum[:]) % listsOfAKind
 }
 
 // posting says that the event at a position is in a list. In an account's, it has the balance that the event left.
@@ -56,10 +65,14 @@ func (s *Store) changes(e *Event, change func(list uint32, amount int64)) {
 // post applies an event to the running balances, and appends its postings.
 func (s *Store) post(postings []posting, e *Event) []posting {
 	had := len(postings)
+	postings = s.count(postings, e)
 	s.changes(e, func(list uint32, amount int64) {
 		postings = append(postings, posting{uint64(list), e.Position, s.balances.add(list, amount)})
 	})
 	add := func(list uint64) { postings = append(postings, posting{list: list, position: e.Position}) }
+	if e.Reference != "" && e.Kind.Moves() {
+		add(referenceList(e.Reference))
+	}
 	if e.Returns != 0 {
 		add(returnList(e.Returns))
 	}

@@ -80,7 +80,8 @@ func (s *Store) restore(chain, damaged []*logcache.Part) error {
 
 // load rebuilds the balances, the tail, and what the index lacks.
 func (s *Store) load(chain []*logcache.Part) error {
-	s.next, s.pieces, s.tailBytes = view{runs: s.next.runs}, nil, 0
+	s.next, s.pieces, s.tailBytes = view{runs: s.next.runs, loads: s.next.loads + 1}, nil, 0
+	s.subtotals = subtotals{byList: map[uint64]int64{}}
 	for i, part := range chain {
 		next := &segment{Part: part}
 		err := canon.Decode(part.Layout, &next.layout)
@@ -147,7 +148,7 @@ func (s *Store) replay() error {
 				postings = postings[:0]
 			}
 		})
-		if err == nil && !indexed {
+		if postings = s.subtotals.mark(postings); err == nil && !indexed {
 			err = s.addRun(segment, postings)
 		}
 		if err != nil {

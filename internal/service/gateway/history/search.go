@@ -1,6 +1,11 @@
 package history
 
-import "sort"
+import (
+	"slices"
+	"sort"
+
+	"github.com/tidewater-ledger/tidewater/client"
+)
 
 // next returns the first event after a position.
 func (v *view) next(after uint64) (first Event, found bool, err error) {
@@ -25,6 +30,16 @@ func (s *Store) Event(position uint64) (Event, bool, error) {
 		return Event{}, false, s.failed(err)
 	}
 	return e, found && e.Position == position, nil
+}
+
+// WithReference returns up to limit payments that have a reference, after a position. Their lines have no balances.
+func (s *Store) WithReference(reference string, after uint64, limit int) (Statement, error) {
+	v := s.view()
+	page, err := s.statement(&v, referenceList(reference), after, limit)
+	page.Lines = slices.DeleteFunc(page.Lines, func(l Line) bool {
+		return client.StorableReference(l.Reference) != client.StorableReference(reference)
+	})
+	return page, err
 }
 
 // PositionBefore returns a position that divides the events so far: those up to it are earlier than a time, in Unix

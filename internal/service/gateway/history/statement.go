@@ -54,9 +54,8 @@ func (s *Store) statement(v *view, list, after uint64, limit int) (Statement, er
 // search answers a query. If runs are merged under it, it replaces the view with a later one of the same history, and goes on.
 func (s *Store) search(v *view, q *query) error {
 	err := q.searchRuns(v)
-	for origin := v.origin; errors.Is(err, errRetired); err = q.searchRuns(v) {
-		reached := v.Position
-		if *v = s.view(); !v.proved || v.origin != origin || v.Position < reached {
+	for loads := v.loads; errors.Is(err, errRetired); err = q.searchRuns(v) {
+		if *v = s.view(); !v.proved || v.loads != loads {
 			return ErrRebuilding
 		}
 	}

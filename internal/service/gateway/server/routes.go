@@ -32,6 +32,8 @@ func (s *Server) routes(r router) {
 	post[string](pay, messages.Path, "submitMessage",
 		"Submit a pacs.008, pacs.002 or pacs.004, and get the final statuses in a pacs.002", s.Messages.SubmitMessage)
 
+	get(read, "/v1/transfers", "findPayments", "Find the payments, sent or received, that have a reference", s.Reads.FindPayments)
+	get(read, "/v1/net-positions", "getNetPositions", "Add up what you and each other processor have paid each other in a period", s.Reads.NetPositions)
 	get(read, "/v1/transfers/{key}", "lookUp", "Look up the result of a key, and what it names", s.Reads.LookUp)
 	get(read, "/v1/transfers/{key}/receipt", "getReceipt",
 		"Get the receipt of a key, which verifies offline", s.Reads.ReceiptOfKey)

@@ -25,13 +25,15 @@ type StatementQuery struct {
 	call.Deadline
 }
 
-// Period is the part of an account's history that a query asks for.
+// Period is the part of the history, or of an account's, that a query asks for.
 type Period struct {
 	Account       ledger.Account
 	Since, Before int64  // Unix nanoseconds; zero if not given
 	After, Last   uint64 // positions: the lines are above the one, and not above the other
 	LogTime       int64  // the history was complete up to this time when the positions were found,
 	LogPosition   uint64 // and this was its position then
+	Accounts      uint32 // how many the processor had by then,
+	Processors    int    // and how many the network had
 }
 
 // PeriodOf finds the period that a query asks for, once the history can speak for it.
@@ -40,52 +42,65 @@ func (v *View) PeriodOf(ctx context.Context, in *StatementQuery) (Period, error)
 	if p != nil {
 		return Period{}, p.At("account")
 	}
-	since, p := parseBound(in.Since)
+	period, p := ParsePeriod("since", in.Since, "before", in.Before)
 	if p != nil {
-		return Period{}, p.At("since")
+		return Period{}, p
 	}
-	before, p := parseBound(in.Before)
-	if p != nil {
-		return Period{}, p.At("before")
+	period.Account, period.After = account, uint64(in.After)
+	period, err := v.Place(ctx, period, in.Floor)
+	if err == nil && account.Index >= period.Accounts {
+		return Period{}, call.Unopened(account, period.LogPosition).At("account")
 	}
-	if before != 0 && before <= since {
-		return Period{}, api.Problemf(api.InvalidTime, "before must be later than since").At("before")
+	return period, err
+}
+
+// ParsePeriod reads the two parameters that give a period's times.
+func ParsePeriod(sinceName, since, beforeName, before string) (period Period, p *api.Problem) {
+	if period.Since, p = parseBound(since); p != nil {
+		return Period{}, p.At(sinceName)
 	}
+	if period.Before, p = parseBound(before); p != nil {
+		return Period{}, p.At(beforeName)
+	}
+	if period.Before != 0 && period.Before <= period.Since {
+		return Period{}, api.Problemf(api.InvalidTime, "%s must be later than %s", beforeName, sinceName).At(beforeName)
+	}
+	return period, nil
+}
+
+// Place finds the positions of a period's times, once the history can speak for it.
+func (v *View) Place(ctx context.Context, p Period, floor call.Floor) (Period, error) {
 	if v.IsLearning() {
 		return Period{}, call.Learning()
 	}
-	if err := v.AwaitPeriod(ctx, before); err != nil {
+	if err := v.AwaitPeriod(ctx, p.Before); err != nil {
 		return Period{}, err
 	}
 	// The history trails the answers a little, and a statement must show all that the gateway has confirmed.
-	if err := v.History.Await(ctx, max(v.Client.Progress().Position, v.Least(in.Floor))); err != nil {
+	if err := v.History.Await(ctx, max(v.Client.Progress().Position, v.Least(floor))); err != nil {
 		return Period{}, err
 	}
-	progress := v.Client.Progress()
-	if progress.State == client.Learning { // it has begun again meanwhile, so its count of accounts is an old one
+	at, progress := v.History.Cursor(), v.Client.Progress()
+	if progress.State == client.Learning { // it has begun again meanwhile, so its counts are old ones
 		return Period{}, call.Learning()
 	}
-	if account.Index >= progress.Accounts {
-		return Period{}, call.Unopened(account, progress.Position).At("account")
-	}
-
-	at := v.History.Cursor()
-	found := Period{account, since, before, uint64(in.After), math.MaxUint64, at.Time, at.Position}
-	if since != 0 {
-		start, err := v.History.PositionBefore(since)
+	p.Last, p.LogTime, p.LogPosition = math.MaxUint64, at.Time, at.Position
+	p.Accounts, p.Processors = progress.Accounts, progress.Processors
+	if p.Since != 0 {
+		start, err := v.History.PositionBefore(p.Since)
 		if err != nil {
 			return Period{}, err
 		}
-		found.After = max(found.After, start)
+		p.After = max(p.After, start)
 	}
 	var err error
-	if before != 0 {
-		found.Last, err = v.History.PositionBefore(before)
+	if p.Before != 0 {
+		p.Last, err = v.History.PositionBefore(p.Before)
 	}
-	if since > found.LogTime { // whatever is appended meanwhile may still be earlier
-		found.Last = at.Position
+	if p.Since > p.LogTime { // whatever is appended meanwhile may still be earlier
+		p.Last = at.Position
 	}
-	return found, err
+	return p, err
 }
 
 func parseBound(text string) (int64, *api.Problem) {

@@ -1,0 +1,103 @@
+package reads
+
+import (
+	"context"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+type referenceInput struct {
+	Reference string `query:"reference" required:"true" doc:"The whole reference, exactly as events show it."`
+	After     int64  `query:"after" minimum:"0" doc:"Start after this position."`
+	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	call.Floor
+	call.Deadline
+}
+
+// FindPayments answers with a page of the payments that have a reference.
+func (s *Service) FindPayments(ctx context.Context, in *referenceInput) (*call.Answer[api.Payments], error) {
+	if len(in.Reference) > ledger.MaxReference {
+		return nil, api.Problemf(api.InvalidReference, "a reference has at most %d bytes", ledger.MaxReference).At("reference")
+	}
+	if _, err := s.Place(ctx, view.Period{}, in.Floor); err != nil {
+		return nil, err
+	}
+	page, err := s.History.WithReference(in.Reference, uint64(in.After), in.Limit)
+	if err != nil {
+		return nil, err
+	}
+	overtime, _, cancel := s.Overtime(ctx)
+	defer cancel()
+	found := api.Payments{NextAfter: page.Through, More: page.More}
+	for i := range page.Lines {
+		payment, err := s.showPayment(overtime, &page.Lines[i].Event)
+		if err != nil && i == 0 {
+			return nil, err
+		} else if err != nil {
+			found.NextAfter, found.More = page.Lines[i-1].Position, true
+			break
+		}
+		found.Results = append(found.Results, payment)
+	}
+	return &call.Answer[api.Payments]{Body: found}, nil
+}
+
+func (s *Service) showPayment(ctx context.Context, e *history.Event) (api.Payment, error) {
+	if err := s.CheckReturn(ctx, e); err != nil {
+		return api.Payment{}, err
+	}
+	payment := api.Payment{Status: api.Committed, Event: s.EventOf(e, e)}
+	if e.Outcome != ledger.Held {
+		return payment, nil
+	}
+	end, _, err := s.History.End(e.Position, 0)
+	if end.Position != 0 {
+		err = s.CheckReturn(ctx, &end)
+		payment.End = new(s.EventOf(&end, e))
+	}
+	return payment, err
+}
+
+type netPositionsInput struct {
+	From string `query:"from" doc:"The first time to count, by the log's clock: RFC 3339, or a date for its start in UTC."`
+	To   string `query:"to" doc:"The first time to leave out, in the same form."`
+	call.Floor
+	call.Deadline
+}
+
+// NetPositions answers with what the processor has sent to each other one in a period, and received from it.
+func (s *Service) NetPositions(ctx context.Context, in *netPositionsInput) (*call.Answer[api.NetPositions], error) {
+	period, p := view.ParsePeriod("from", in.From, "to", in.To)
+	if p != nil {
+		return nil, p
+	}
+	period, err := s.Place(ctx, period, in.Floor)
+	if err != nil {
+		return nil, err
+	}
+	if period.After < s.History.Floor() {
+		return nil, api.Problemf(api.BeyondHorizon, "this gateway keeps only the events of the last %v; start within that, "+
+			"or ask a gateway that has no horizon", s.Horizon).At("from")
+	}
+	var counterparties []ledger.ProcessorID
+	for p := range period.Processors {
+		counterparties = append(counterparties, ledger.ProcessorID(p))
+	}
+	counterparties = append(counterparties, ledger.Authority)
+	totals, err := s.History.Totals(ctx, period.After, min(period.Last, period.LogPosition), counterparties)
+	if err != nil {
+		return nil, err
+	}
+	positions := api.NetPositions{Position: period.LogPosition, AsOf: call.TimeOf(period.LogTime)}
+	for _, p := range counterparties {
+		sent, received := totals[history.Flow{Counterparty: p}], totals[history.Flow{Counterparty: p, Received: true}]
+		if sent.Plus(received) != (ledger.Money{}) {
+			positions.Counterparties = append(positions.Counterparties, api.Counterparty{Processor: p, Sent: sent, Received: received, Net: received.Minus(sent)})
+		}
+	}
+	return &call.Answer[api.NetPositions]{Body: positions}, nil
+}
