@@ -205,3 +205,18 @@ func TestAHistoryOfTheFirstReleaseOpensWholeWhereverItsIndexingIsCutShort(t *tes
 		must(t, s.Close())
 	}
 }
+
+func TestAStartAfterACleanStopReplaysLittle(t *testing.T) {
+	f, dir := newFixture(agedAccounts, 1), t.TempDir()
+	s := f.open(t, dir)
+	for range 100 {
+		f.payIn(t, s)
+	}
+	balance, end := s.balances.get(1), s.Cursor()
+	must(t, s.Close())
+	s = f.open(t, dir)
+	defer s.Close()
+	if s.Cursor() != end || s.balances.get(1) != balance || s.sinceCopy != 0 {
+		t.Errorf("it replayed %d postings, up to height %d of %d, and has a balance of %d for %d", s.sinceCopy, s.Cursor().Height, end.Height, s.balances.get(1), balance)
+	}
+}
