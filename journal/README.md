@@ -70,6 +70,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [A client whose stored log is contradicted](contradicted-logs.md): it stops and keeps its files, on the word of seals alone.
 - [Stored files outlive the program that wrote them](unknown-formats.md): a sound checksum over unknown contents stops a start that has written nothing; fixtures of c7b185c.
 - [Forgetting keys](forgetting-keys.md): a horizon needs keys that carry their date; deadlines are not enough.
+- [An old gateway](an-old-gateway.md): one merged index of events, spans of keys, a deputy for dated keys, and a horizon that spares undated ones.
 - [Gateways that know whether they are current](current-gateways.md): a nonce bounds the log's time, and readiness, streams and statements rest on that.
 - [A light library](light-library.md): the index on disk is a package of its own, and a test weighs the client.
 - [One gateway at 100,000 transfers a second](gateway.md): sorted segments for statements, a strict reader of JSON, and a warm standby.
@@ -89,11 +90,13 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [A receipt shows one entry](one-entry-receipts.md): salted leaves, from which payers and payees cut their own receipts.
 - [A header states its pace](pace-in-the-header.md): pacing and the speed of checkpoints are no longer formats.
 - [A portable receipt for every transfer](portable-receipts.md): clients cut them from the updates that they keep, and share their common evidence.
+- [A header commits to its history](history-in-the-header.md): old blocks prove their own votes, and old receipts are issued again.
 - [Exports that outlast a kill](whole-exports.md): a pipe gets only whole records, and balances are renamed into place.
 - [Users' text stays text](text-stays-text.md): outputs escape it, only NUL is refused, and a trace drops no row.
 - [The audit: speed, repeated keys, and where a log ends](audit.md): signatures are checked ahead, and keys are kept on disk.
 - [An audit keeps its keys in sorted runs](audit-keys-in-sorted-runs.md): a check no longer reads every earlier key.
 - [An audit in stretches](audit-in-stretches.md): machines start from sealed checkpoints, and their signed results are joined block by block.
+- [An audit on all cores](audit-on-all-cores.md): recorded results are hashed ahead, and execution confirms them.
 - [The console](console.md): follow summaries from one status port, and blame only who was seen to be out of step.
 - [Releases](releases.md): one static, portable and reproducible binary, packaged with Debian's own tools.
 - [What surrounds a process](ordinary-deployments.md): logs that never block, rival DNS look-ups, mounted secrets, renewed certificates and proxies.
@@ -106,6 +109,8 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [What a transfer and a certificate cost](unit-costs.md): bundles of hundreds, and BLS for its size.
 - [Cheaper transfers](cheaper-transfers.md): load balances in a loop of their own; prefetching lost.
 - [Cheaper signature checks](cheaper-signatures.md): one Miller loop, and the total of keys minus the missing.
+- [Tables for frequent keys](tables-for-frequent-keys.md): Ed25519 in half the time, with the same verdicts; BLS had little left.
+- [Hashing side by side](hashing-side-by-side.md): two small kernels for SHA-256 win back most of what salted leaves cost.
 - [Votes first, and what the runtime can still save](votes-first.md): votes overtake batches; the runtime had only 2% more to give.
 - [The runtime's wake-ups](wake-ups.md): half a millisecond of timer slack, and one thread on a crowded machine.
 - [What the gateway adds to the wait](gateway-wait.md): about 10 ms at the median, and a target for the p99 that is not shown to be met.

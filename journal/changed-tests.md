@@ -4,6 +4,8 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 
 | Test | Change | Why |
 |---|---|---|
+| `TestEntriesThatNoProcessorMaySend` | Its answer with an amount is a refusal | An acceptance may now have one |
+| The three tests of `epoch/flight_test.go` | They run under both protocols | A header of protocol 4 states its pace |
 | `TestMalformedEntries` | Its unknown kind is 17, not 16 | 16 is now `upgrade` |
 | `TestProposeRefuses` | The authority is "fixed at founding", and a founding operator is "an operator already" | Operators can join |
 | The independent check, and the processors' guide | They expect version 4 of headers and receipts | New networks begin with the latest protocol |
@@ -116,15 +118,20 @@ In the record, each payment has one return with `ACSC` and one with `AM09`, whic
 - `TestKeyLogIsExactAcrossTablesAndFiles`, `TestAFloodOfOneKeyTakesOnePass` and `TestAProcessorCannotChooseWhereItsKeysAreFiled` used the unsorted files' fields. The first now repeats all of its million keys,
   where it repeated three. The second also counts the keys that are kept.
 - `TestProgressOfALaterVersionIsRefusedAndLeftAlone` edits version 2, which is now the one written.
+- `TestBalancesThatDoNotAddUp` passes its debits as an argument.
 - `BenchmarkAudit` failed for lack of an anchor. It has one, and runs under both protocols. `BenchmarkKeyLog` reports the cost of a key at four ages.
 ## Keys that confirm no guess
 
 `TestALoggedKeyConfirmsNoGuessOfATxId` was an expected failure of the parser's plain key, which is no longer what is logged. It now runs on real processes, searches an auditor's export, and must pass.
 
+The judge of `test/check` is **less strict** in one case. A second payment with a `TxId` from before its processor lost its key may now be `PDNG`, where it had to be `AM05`. It still must not be logged.
+A gateway that could say `AM05` without the former key would be confirming a guess.
+
 ## One index of a gateway's events
 
 - `TestReturnsAreFoundInTheTailAndInSegmentsOfEitherKind` cleared a flag of segments that is gone. It now drops the index, which is what an older folder lacks.
 - `TestASearchOfTheTailMissesNothingAndReadsLittle` uses lists of 64 bits, and the history's test cursors have their headers' times, as real ones do.
+- The test of bad reads expected `wrong_method` for `GET /v1/transfers`, which is now a call. It asks for `/v1/resolutions` instead.
 
 ## Receipts that are cut in the client
 

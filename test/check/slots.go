@@ -127,6 +127,14 @@ func (e *evidence) readSlots(body, votes []byte) error {
 	c.list(c.tip)
 	lapses := c.u32()
 	c.take(lapses * holdSize)
+	if e.blocks[len(e.blocks)-1].version >= 4 {
+		if c.u8() == 1 { // the votes for the block before
+			if c.certificate(); c.u8() == 1 {
+				c.certificate()
+			}
+		}
+		c.take(c.u32() * sha256.Size) // the ancestry
+	}
 	e.blocks[len(e.blocks)-1].lapses = lapses
 	if c.short || v.short || len(c.rest)+len(v.rest) > 0 {
 		return errors.New("it is not laid out as the formats say")
@@ -220,7 +228,7 @@ func (c *cursor) batch(s *slot, results []bundleResult) {
 }
 
 func (c *cursor) entry() (kind int, key, body []byte) {
-	const withOptions, deadline, reference, memo = 128, 2, 16, 32
+	const withOptions, deadline, reference, memo, amount = 128, 2, 16, 32, 64
 	first := c.u8()
 	kind, key = first%withOptions, c.take(16)
 	switch {
@@ -249,6 +257,9 @@ func (c *cursor) entry() (kind int, key, body []byte) {
 		if flags&flag != 0 {
 			c.take(c.varint())
 		}
+	}
+	if flags&amount != 0 {
+		c.varint()
 	}
 	return kind, key, body
 }

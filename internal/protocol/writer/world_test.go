@@ -79,13 +79,14 @@ type user struct {
 	verifies  int
 	answering time.Duration // real time, in the Steps that gave answers
 
-	results map[uint64][]Result
-	replies map[uint64]Reply
-	news    []News
-	sent    []wire.Envelope
-	asked   []*wire.GetUpdates
-	events  map[string]int
-	fatal   error
+	results  map[uint64][]Result
+	replies  map[uint64]Reply
+	news     []News
+	verified []*proof.Update // the latest few
+	sent     []wire.Envelope
+	asked    []*wire.GetUpdates
+	events   map[string]int
+	fatal    error
 
 	dials, known *ledger.Roster
 	knownSince   proof.Mark
@@ -234,6 +235,7 @@ func (u *user) step() {
 		id := ledger.ValidatorID(e.To.ID)
 		u.world.of(id).serve(u, id, u.world.copyOf(e.Message))
 	}
+	u.verified = append(u.verified[max(0, len(u.verified)-100):], effects.Verified...)
 	u.news, u.sent, u.fatal = append(u.news, effects.News...), append(u.sent, effects.Send...), effects.Fatal
 }
 
@@ -309,7 +311,7 @@ func (w *world) receipt(position uint64) *proof.Receipt {
 
 func (w *world) answerFor(from wire.Peer, m *wire.GetReceipt) wire.Message {
 	i := slices.IndexFunc(w.Blocks, func(b *proof.Block) bool { return b.Header.Position >= m.Position })
-	answer, err := catchup.ServeReceipt(w.past, from, m, proof.NewProver(w.Blocks[i]), w.State.Roster().Amendments)
+	answer, err := catchup.ServeReceipt(w.past, from, m, proof.NewProver(w.Blocks[i]), w.State.Roster())
 	if err != nil {
 		w.Fatal(err)
 	}

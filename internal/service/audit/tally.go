@@ -15,6 +15,7 @@ type tally struct {
 	uses           []use
 	completes      proof.Checkpoint // the checkpoint that execution completes after the block, if any
 
+	dealt  *dealt // the uses
 	debits []debit
 	rows   rows
 }
@@ -39,6 +40,7 @@ func (a *auditor) tallyOf(b *proof.Block) *tally {
 			a.exports.format(&t.rows, l)
 		}
 	})
+	t.dealt = a.keys.salt.deal(t.uses)
 	return t
 }
 
@@ -76,7 +78,7 @@ func (t *tally) count(l *ledger.Logged) {
 // payment returns what an entry paid, if it is a posted transfer or has accepted a hold.
 func payment(l *ledger.Logged) (from, to ledger.ProcessorID, amount int64, pays bool) {
 	if l.Kind == ledger.Accept {
-		return l.Hold.From.Processor, l.Hold.To.Processor, l.Hold.Amount, l.Outcome.Succeeded()
+		return l.Hold.From.Processor, l.Hold.To.Processor, l.Hold.Settled(&l.Entry), l.Outcome.Succeeded()
 	}
 	return l.From.Processor, l.To.Processor, l.Amount, l.Kind == ledger.Transfer && l.Outcome == ledger.Posted
 }

@@ -80,7 +80,8 @@ func (s *Store) restore(chain, damaged []*logcache.Part) error {
 
 // load rebuilds the balances, the tail, and what the index lacks.
 func (s *Store) load(chain []*logcache.Part) error {
-	s.next, s.pieces, s.tailBytes = view{runs: s.next.runs}, nil, 0
+	s.next, s.pieces, s.tailBytes = view{runs: s.next.runs, loads: s.next.loads + 1}, nil, 0
+	s.subtotals = subtotals{byList: map[uint64]int64{}}
 	for i, part := range chain {
 		next := &segment{Part: part}
 		err := canon.Decode(part.Layout, &next.layout)
@@ -101,6 +102,9 @@ func (s *Store) load(chain []*logcache.Part) error {
 		s.next.Cursor = part.To
 	}
 	s.replaceRuns(s.next.fittingRuns(), len(s.next.runs))
+	if s.keepUndated && (s.next.origin != 0 || s.next.floor.Height > 0 && len(s.next.runs) == 0) {
+		return &logcache.Damage{Part: chain[0], Err: errors.New("the index lacks the holds before it")}
+	}
 	err := s.replay()
 	for _, piece := range s.pieces {
 		if err != nil {
@@ -117,10 +121,10 @@ func (s *Store) load(chain []*logcache.Part) error {
 // fittingRuns returns how many of the runs index the first segments. They may be from another life, whose segments ended elsewhere.
 func (v *view) fittingRuns() (count int) {
 	for i, r := range v.runs {
-		if r.origin != v.origin || v.runs[0].From.Height > v.floor.Height {
+		if r.origin != v.origin || v.runs[0].From.Height > v.floor.Height || r.thinned && r.To.Height > v.floor.Height {
 			break
 		}
-		if slices.ContainsFunc(v.segments, func(s *segment) bool { return s.To == r.To }) {
+		if r.To == v.floor || slices.ContainsFunc(v.segments, func(s *segment) bool { return s.To == r.To }) {
 			count = i + 1
 		}
 	}
@@ -144,7 +148,7 @@ func (s *Store) replay() error {
 				postings = postings[:0]
 			}
 		})
-		if err == nil && !indexed {
+		if postings = s.subtotals.mark(postings); err == nil && !indexed {
 			err = s.addRun(segment, postings)
 		}
 		if err != nil {

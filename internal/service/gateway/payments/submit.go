@@ -33,15 +33,16 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		if p != nil {
 			return nil, p
 		}
-		entries := make([]ledger.Entry, len(drafts))
+		entries, keysAsGiven := make([]ledger.Entry, len(drafts)), make([]string, len(drafts))
 		for i := range drafts {
-			entries[i] = drafts[i].Entry
+			entries[i], keysAsGiven[i] = drafts[i].Entry, drafts[i].KeyAsGiven
 			// The gateway cannot judge a roll call, since it knows nothing of the pending amendments that this one may follow.
 			if client.ChangesValidators(&entries[i]) && !drafts[i].AcceptRisks {
 				return nil, api.Problemf(api.MissingField, "a change of validators or of protocol could stop the log or lose old blocks; "+
 					"use tidewater amend submit, which asks the fleet first, or set this to true").At(f.At(i, "accept_risks"))
 			}
 		}
+		forms.Release(drafts)
 		// Anyone can guess a position, and whether a return is taken tells if its accounts and amount fit that payment.
 		if slices.ContainsFunc(entries, isReturn) {
 			if p := admission.Authorize(in.Request, tokens.Read); p != nil {
@@ -70,7 +71,7 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		out := make([]api.Result, len(results))
 		for i, result := range results {
 			out[i] = s.ResultOf(f.Kind, result)
-			out[i].KeyAsGiven = drafts[i].KeyAsGiven
+			out[i].KeyAsGiven = keysAsGiven[i]
 		}
 		behind := slices.ContainsFunc(results, view.IsPending) && s.CheckCurrent() != nil
 		answer.Plain = api.Results{Results: out, Behind: behind}
@@ -82,7 +83,7 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 func (s *Service) receiptsOf(ctx context.Context, results []client.Result) []proof.Proved {
 	overtime, _, cancel := s.Overtime(ctx)
 	defer cancel()
-	receipts, _ := s.Client.ReceiptsOf(overtime, results) // the error only says why some are missing
+	receipts, _ := s.Writers.Foremost().ReceiptsOf(overtime, results) // the error only says why some are missing
 	for i, r := range results {
 		if r.Status == client.Committed && receipts[i].IsZero() {
 			results[i] = client.Result{Key: r.Key, Status: client.Pending}
@@ -119,7 +120,7 @@ func (s *Service) CommitBy(ctx context.Context, deadline time.Time, entries []le
 		return s.commitWithReturns(ctx, entries)
 	}
 	start := time.Now()
-	results, err := s.Client.CommitBy(ctx, deadline, entries...)
+	results, err := s.Writers.CommitBy(ctx, deadline, entries...)
 	if len(results) != len(entries) { // otherwise the error only says why some are pending
 		s.metrics.refused.Add(float64(len(entries)))
 		return nil, err

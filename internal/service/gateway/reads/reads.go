@@ -89,8 +89,19 @@ func showEntry(e *ledger.Entry) (*api.Transfer, *api.Entry) {
 	return nil, shown
 }
 
+// Abridgement says what a receipt may leave out.
+type Abridgement struct {
+	Known uint32 `query:"known_amendments" maximum:"4096" doc:"Leave out the network's first so many amendments. Only a verifier that has them can check such a receipt."`
+}
+
+type receiptInput struct {
+	Key string `path:"key" doc:"A UUID or an unsigned decimal."`
+	Abridgement
+	call.Deadline
+}
+
 // ReceiptOfKey answers with the receipt of a committed key.
-func (s *Service) ReceiptOfKey(ctx context.Context, in *keyInput) (*call.Answer[*proof.Receipt], error) {
+func (s *Service) ReceiptOfKey(ctx context.Context, in *receiptInput) (*call.Answer[*proof.Receipt], error) {
 	found, err := s.find(ctx, in.Key)
 	if err != nil {
 		return nil, err
@@ -99,11 +110,15 @@ func (s *Service) ReceiptOfKey(ctx context.Context, in *keyInput) (*call.Answer[
 		return nil, api.Problemf(api.NotCommitted, "key %s is pending, and has no receipt yet; ask again shortly", in.Key)
 	}
 	r, err := s.Client.ReceiptAt(ctx, found.Position)
-	return &call.Answer[*proof.Receipt]{Body: r}, err
+	if err != nil {
+		return nil, err
+	}
+	return &call.Answer[*proof.Receipt]{Body: r.Abridged(in.Known)}, nil
 }
 
 type positionInput struct {
 	Position int64 `path:"position" minimum:"1"`
+	Abridgement
 	call.Deadline
 }
 
@@ -117,7 +132,10 @@ func (s *Service) ReceiptAt(ctx context.Context, in *positionInput) (*call.Answe
 		return nil, api.Problemf(api.ForeignEntry,
 			"processor %d is no party to position %d", s.Processor, in.Position).At("position")
 	}
-	return &call.Answer[*proof.Receipt]{Body: r}, err
+	if err != nil {
+		return nil, err
+	}
+	return &call.Answer[*proof.Receipt]{Body: r.Abridged(in.Known)}, nil
 }
 
 type balanceInput struct {
@@ -181,7 +199,7 @@ func (s *Service) read(ctx context.Context, floor call.Floor, field string, name
 			return api.Balances{}, p.At(field)
 		}
 	}
-	read, err := s.Client.Balances(ctx, uint64(floor.MinPosition), accounts...)
+	read, err := s.Client.Balances(ctx, s.Least(floor), accounts...)
 	if err != nil {
 		return api.Balances{}, err
 	}
@@ -205,7 +223,7 @@ type totalsInput struct {
 
 // Totals reads the sums over the processor's accounts.
 func (s *Service) Totals(ctx context.Context, in *totalsInput) (*call.Answer[api.Position], error) {
-	read, err := s.Client.Totals(ctx, uint64(in.MinPosition))
+	read, err := s.Client.Totals(ctx, s.Least(in.Floor))
 	return &call.Answer[api.Position]{Body: api.Position{Total: read.Total, Held: read.Held, Position: read.Position}}, err
 }
 
@@ -218,7 +236,7 @@ type holdsInput struct {
 
 // Holds lists open holds.
 func (s *Service) Holds(ctx context.Context, in *holdsInput) (*call.Answer[api.Holds], error) {
-	read, err := s.Client.Holds(ctx, uint64(in.MinPosition), uint64(in.After), in.Limit)
+	read, err := s.Client.Holds(ctx, s.Least(in.Floor), uint64(in.After), in.Limit)
 	page := api.Holds{Holds: make([]api.Hold, len(read.Holds)), More: read.More, Position: read.Position}
 	for i, h := range read.Holds {
 		page.Holds[i] = api.Hold{Position: h.Position, From: h.From, To: h.To, Amount: h.Amount, HoldUntil: call.TimeOf(h.Until)}
