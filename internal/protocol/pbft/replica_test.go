@@ -12,48 +12,38 @@ import (
 )
 
 func TestTwentyOfThirtyDecideAndNineteenDoNot(t *testing.T) {
-	forBoth(t, func(t *testing.T, start func(*testing.T, int) *group) {
-		start(t, 30).decide(digestA, seats(0, 20))
+	newGroup(t, 30).decide(digestA, seats(0, 20))
 
-		g := start(t, 30)
-		for seat := range 19 {
-			g.replicas[seat].Accept(next, digestA, 0)
-		}
-		if g.settle(seats(0, 19)); g.replicas[0].Highest(next) != nil {
-			t.Error("nineteen made a certificate")
-		}
-	})
+	g := newGroup(t, 30)
+	for seat := range 19 {
+		g.replicas[seat].Accept(next, digestA)
+	}
+	if g.settle(seats(0, 19)); g.replicas[0].Highest(next) != nil {
+		t.Error("nineteen made a certificate")
+	}
 }
 
 // deceive has the liars lead one side through both phases. They add their own votes to all that they get,
-// and show the sum however short it is. It reports whether anyone on that side decided.
+// and show the sum however short it is. It reports whether a quorum has committed.
 func (g *group) deceive(liars, side []int, digest canon.Hash) bool {
+	statement, voters := about(proof.Prepare, 0, digest), slices.Clone(liars)
 	for _, seat := range side {
-		g.replicas[seat].Accept(next, digest, 0)
-	}
-	for _, phase := range []proof.Phase{proof.Prepare, proof.Commit} {
-		if phase == proof.Commit && !g.config.seals() {
-			committed := slices.DeleteFunc(slices.Clone(side), func(seat int) bool { return !g.commit(seat) })
-			return len(committed) > 0 && len(liars)+len(committed) >= g.Quorum()
-		}
-		statement, voters := about(phase, 0, digest), slices.Clone(liars)
-		statement.Instance = g.config.Instance
-		for _, seat := range side {
-			if slices.ContainsFunc(g.drain(seat).Votes, func(v *Vote) bool { return v.Statement == statement }) {
-				voters = append(voters, seat)
-			}
-		}
-		for _, seat := range side {
-			_ = g.replicas[seat].Certified(g.sign(statement, voters...))
+		g.replicas[seat].Accept(next, digest)
+		if slices.ContainsFunc(g.drain(seat).Votes, func(v *Vote) bool { return v.Statement == statement }) {
+			voters = append(voters, seat)
 		}
 	}
-	return slices.ContainsFunc(side, func(seat int) bool { return g.replicas[seat].Decision(next) != nil })
+	for _, seat := range side {
+		_ = g.replicas[seat].Certified(g.sign(statement, voters...))
+	}
+	committed := slices.DeleteFunc(slices.Clone(side), func(seat int) bool { return !g.commit(seat) })
+	return len(committed) > 0 && len(liars)+len(committed) >= g.Quorum()
 }
 
 // forks reports whether some split of the honest members lets the liars have two digests decided.
-func forks(t *testing.T, start func(*testing.T, int) *group, size, liars int) bool {
+func forks(t *testing.T, size, liars int) bool {
 	for split := liars; split <= size; split++ {
-		g := start(t, size)
+		g := newGroup(t, size)
 		if g.deceive(seats(0, liars), seats(liars, split), digestA) && g.deceive(seats(0, liars), seats(split, size), digestB) {
 			return true
 		}
@@ -62,17 +52,15 @@ func forks(t *testing.T, start func(*testing.T, int) *group, size, liars int) bo
 }
 
 // With a quorum of 2f+1 = 19, nine liars would fork thirty: 9+10 on one side and 9+11 on the other.
-func TestTheNineteenOfThirtyFork(t *testing.T) { forBoth(t, theNineteenOfThirtyFork) }
-
-func theNineteenOfThirtyFork(t *testing.T, start func(*testing.T, int) *group) {
-	if forks(t, start, 30, 9) {
+func TestTheNineteenOfThirtyFork(t *testing.T) {
+	if forks(t, 30, 9) {
 		t.Error("nine liars forked a committee of thirty")
 	}
-	if !forks(t, start, 30, 10) {
+	if !forks(t, 30, 10) {
 		t.Error("ten liars could not, so the attack is too weak to show anything")
 	}
 	for size := 4; size <= 12; size++ {
-		if forks(t, start, size, (size-1)/3) {
+		if forks(t, size, (size-1)/3) {
 			t.Errorf("%d liars forked a committee of %d", (size-1)/3, size)
 		}
 	}
@@ -81,56 +69,36 @@ func theNineteenOfThirtyFork(t *testing.T, start func(*testing.T, int) *group) {
 func TestOneDigestForEachViewAcrossARestart(t *testing.T) {
 	g := newGroup(t, 4)
 	r := g.replicas[1]
-	if r.Accept(base, digestA, 0) || r.Accept(base+r.Window+1, digestA, 0) {
+	if r.Accept(base, digestA) || r.Accept(base+r.Window+1, digestA) {
 		t.Error("it voted outside the window")
 	}
-	if !r.Accept(next, digestA, 0) || r.Accept(next, digestB, 0) {
+	if !r.Accept(next, digestA) || r.Accept(next, digestB) {
 		t.Error("it did not accept exactly the first digest")
 	}
-	if r.Vote(proof.Prepare, next) != nil {
-		t.Error("a vote could be repeated before it was in the journal")
+	if out := g.drain(1); len(out.Votes) != 1 || !slices.Equal(out.Accepted, []proof.Statement{out.Votes[0].Statement}) {
+		t.Error("its vote does not come with its record for the journal")
 	}
-	if g.drain(1); r.Vote(proof.Prepare, next) == nil {
-		t.Error("a drained vote could not be repeated")
-	}
-	if r = g.restart(1); r.Accept(next, digestB, 0) || !r.Accept(next, digestA, 0) {
+	if r = g.restart(1); r.Accept(next, digestB) || !r.Accept(next, digestA) {
 		t.Error("a restart changed its mind")
 	}
 }
 
-func TestCommitsOnlyWhatItAccepted(t *testing.T) {
-	g := newFleet(t, 4)
-	r := g.replicas[3]
-	r.Accept(next, digestA, 0)
-	g.drain(3)
-	g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestB))))
-	g.must(r.Certified(g.certify(about(proof.Prepare, 1, digestA))))
-	if out := g.drain(3); len(out.Votes) > 0 {
-		t.Errorf("it voted %+v", out.Votes[0].Statement)
-	}
-}
-
 func TestAListenerCastsNothing(t *testing.T) {
-	g := newFleet(t, 4)
+	g := newGroup(t, 4)
 	r := g.replicas[3]
 	r.Voting = false
-	r.Accept(next, digestA, 0)
+	r.Accept(next, digestA)
 	g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestA))))
-	g.must(r.Certified(g.certify(about(proof.Commit, 0, digestA))))
-	g.summon(g.viewOf(1), []int{3})
+	g.commit(3)
+	g.summon(1, []int{3})
 	r.Tick(dawn, true, time.Second, nobody)
-	if out := g.drain(3); len(out.Votes) > 0 || r.Decision(next) == nil {
-		t.Errorf("it cast %d votes, and learnt the decision %v", len(out.Votes), r.Decision(next))
+	if out := g.drain(3); len(out.Votes) > 0 || len(out.Prepared) > 0 || r.Highest(next) == nil {
+		t.Errorf("it cast %d votes, and learnt the certificate %v", len(out.Votes), r.Highest(next))
 	}
 }
 
-func TestBadCertificatesAreRefused(t *testing.T) { forBoth(t, badCertificatesAreRefused) }
-
-func badCertificatesAreRefused(t *testing.T, start func(*testing.T, int) *group) {
-	g, good, other := start(t, 7), about(proof.Commit, 0, digestA), about(proof.Prepare, 0, digestA)
-	if !g.config.seals() {
-		good, other = other, good
-	}
+func TestBadCertificatesAreRefused(t *testing.T) {
+	g, good, other := newGroup(t, 7), about(proof.Prepare, 0, digestA), about(proof.Commit, 0, digestA)
 	g.must(g.replicas[5].Certified(g.certify(good)))
 	for name, spoil := range map[string]func(*proof.Certificate){
 		"a vote short":      func(c *proof.Certificate) { *c = *g.sign(good, 0, 1, 2, 3) },
@@ -141,7 +109,7 @@ func badCertificatesAreRefused(t *testing.T, start func(*testing.T, int) *group)
 		"another epoch":     func(c *proof.Certificate) { c.Term++; g.secrets.Sign(g.Group, c) },
 		"another committee": func(c *proof.Certificate) { c.Committee++; g.secrets.Sign(g.Group, c) },
 		"reports":           func(c *proof.Certificate) { c.Phase = proof.Report; g.secrets.Sign(g.Group, c) },
-		"liars' complaints": func(c *proof.Certificate) { *c = *g.sign(complaint(g.viewOf(1)), 0, 1) },
+		"liars' complaints": func(c *proof.Certificate) { *c = *g.sign(complaint(1), 0, 1) },
 		"the other phase":   func(c *proof.Certificate) { c.Signature = g.certify(other).Signature },
 	} {
 		c, r := g.certify(good), g.restart(6)
@@ -156,7 +124,7 @@ func badCertificatesAreRefused(t *testing.T, start func(*testing.T, int) *group)
 func TestAForgedVoteCostsOnlyItsSender(t *testing.T) {
 	g := newGroup(t, 7)
 	leader, prepare := g.replicas[0], about(proof.Prepare, 0, digestA)
-	leader.Accept(next, digestA, 0)
+	leader.Accept(next, digestA)
 	forged := g.sign(prepare, 0, 1, 2, 3)
 	forged.Signature[0]++
 	g.must(leader.Collect(6, &Vote{Certificate: *forged}))

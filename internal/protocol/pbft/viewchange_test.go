@@ -14,61 +14,55 @@ var dawn = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 func nobody(ledger.ValidatorID) bool { return false }
 
 func TestTenComplaintsChangeTheViewAndNineDoNot(t *testing.T) {
-	forBoth(t, func(t *testing.T, start func(*testing.T, int) *group) {
-		g := start(t, 30)
-		for seat := range 10 {
-			if view, _ := g.replicas[29].View(); view != 0 {
-				t.Fatalf("%d complaints opened view %d", seat, view)
-			}
-			g.replicas[seat].Tick(dawn, true, time.Second, nobody)
-			g.settle(seats(0, 30))
+	g := newGroup(t, 30)
+	for seat := range 10 {
+		if view, _ := g.replicas[29].View(); view != 0 {
+			t.Fatalf("%d complaints opened view %d", seat, view)
 		}
-		if view, active := g.replicas[29].View(); view != g.viewOf(1) || !active {
-			t.Fatalf("ten complaints led to view %d (active: %t)", view, active)
-		}
-		g.decide(digestA, seats(0, 30))
-	})
+		g.replicas[seat].Tick(dawn, true, time.Second, nobody)
+		g.settle(seats(0, 30))
+	}
+	if view, active := g.replicas[29].View(); view != 1 || !active {
+		t.Fatalf("ten complaints led to view %d (active: %t)", view, active)
+	}
+	g.decide(digestA, seats(0, 30))
 }
 
 // Nine liars and eleven others may have decided. The next quorum of reports has just one of the eleven.
 func TestOneReporterKeepsWhatMayBeDecided(t *testing.T) {
-	forBoth(t, func(t *testing.T, start func(*testing.T, int) *group) {
-		for _, restart := range []bool{false, true} {
-			g := start(t, 30)
-			g.replicas[19].Accept(next, digestA, 0)
-			g.must(g.replicas[19].Certified(g.certify(about(proof.Prepare, 0, digestA))))
-			g.commit(19)
-			if g.drain(19); restart {
-				g.restart(19)
-			}
-			g.summon(g.viewOf(20), seats(19, 30))
-			g.must(g.replicas[20].Collect(0, g.report(g.viewOf(20), base, nil, seats(0, 9)...)))
-			g.settle(seats(19, 30))
-			for _, r := range g.replicas[19:] {
-				if r.Permits(next, digestB) || !r.Permits(next, digestA) || !r.seals() && !r.Permits(next+1, digestB) {
-					t.Fatalf("member %d is not locked to what was prepared, and to that alone (restart: %t)", r.Self, restart)
-				}
+	for _, restart := range []bool{false, true} {
+		g := newGroup(t, 30)
+		g.replicas[19].Accept(next, digestA)
+		g.must(g.replicas[19].Certified(g.certify(about(proof.Prepare, 0, digestA))))
+		g.commit(19)
+		if g.drain(19); restart {
+			g.restart(19)
+		}
+		g.summon(20, seats(19, 30))
+		g.must(g.replicas[20].Collect(0, g.report(20, base, nil, seats(0, 9)...)))
+		g.settle(seats(19, 30))
+		for _, r := range g.replicas[19:] {
+			if r.Permits(next, digestB) || !r.Permits(next, digestA) || !r.Permits(next+1, digestB) {
+				t.Fatalf("member %d is not locked to what was prepared, and to that alone (restart: %t)", r.Self, restart)
 			}
 		}
-	})
+	}
 }
 
 func TestAReportEndsAllLowerViews(t *testing.T) {
-	forBoth(t, func(t *testing.T, start func(*testing.T, int) *group) {
-		for _, restart := range []bool{false, true} {
-			g := start(t, 4)
-			r := g.replicas[3]
-			r.Accept(next, digestA, 0)
-			g.summon(g.viewOf(1), []int{3})
-			if g.settle([]int{3}); restart {
-				r = g.restart(3)
-			}
-			g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestA))))
-			if r.Accept(next, digestA, 0) || r.Accept(next+1, digestA, 0) || g.commit(3) || len(g.drain(3).Votes) > 0 {
-				t.Errorf("it voted after reporting (restart: %t)", restart)
-			}
+	for _, restart := range []bool{false, true} {
+		g := newGroup(t, 4)
+		r := g.replicas[3]
+		r.Accept(next, digestA)
+		g.summon(1, []int{3})
+		if g.settle([]int{3}); restart {
+			r = g.restart(3)
 		}
-	})
+		g.must(r.Certified(g.certify(about(proof.Prepare, 0, digestA))))
+		if r.Accept(next, digestA) || r.Accept(next+1, digestA) || g.commit(3) || len(g.drain(3).Votes) > 0 {
+			t.Errorf("it voted after reporting (restart: %t)", restart)
+		}
+	}
 }
 
 func TestTheHighestCertificateAboveTheFloorLocks(t *testing.T) {
@@ -156,22 +150,20 @@ func TestALiarCannotRaiseTheFloor(t *testing.T) {
 
 // Word of who is gone may be false, so it must delay a successor's turn and never cancel it.
 func TestComplaintsSkipTheGoneAtFirstAndReachEveryMember(t *testing.T) {
-	forBoth(t, func(t *testing.T, start func(*testing.T, int) *group) {
-		const gone = 15
-		g := start(t, 30)
-		r, asked := g.replicas[0], map[ledger.ValidatorID]bool{}
-		for now, tries := dawn, 0; tries < 100; tries++ {
-			now = r.Tick(now, true, time.Second, func(id ledger.ValidatorID) bool { return id >= 1 && id <= gone })
-			view := g.drain(0).Votes[0].View
-			asked[r.Leader(view)] = true
-			if tries == 0 && view != g.viewOf(gone+1) || tries < pass && view <= g.viewOf(gone) || view%r.stride() != 0 {
-				t.Fatalf("try %d asks for view %d", tries, view)
-			}
+	const gone = 15
+	g := newGroup(t, 30)
+	r, asked := g.replicas[0], map[ledger.ValidatorID]bool{}
+	for now, tries := dawn, 0; tries < 100; tries++ {
+		now = r.Tick(now, true, time.Second, func(id ledger.ValidatorID) bool { return id >= 1 && id <= gone })
+		view := g.drain(0).Votes[0].View
+		asked[r.Leader(view)] = true
+		if tries == 0 && view != gone+1 || tries < pass && view <= gone {
+			t.Fatalf("try %d asks for view %d", tries, view)
 		}
-		if len(asked) != 30 {
-			t.Errorf("it asked only %v", asked)
-		}
-	})
+	}
+	if len(asked) != 30 {
+		t.Errorf("it asked only %v", asked)
+	}
 }
 
 type countingScheme struct {

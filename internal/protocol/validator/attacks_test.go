@@ -62,7 +62,7 @@ func TestADeadDraftIsNotFetchedFromTheNextLeader(t *testing.T) {
 	}
 	s.hear(s.drafted(h, closings))
 	s.run(s.timing().Seal)
-	s.enterView(proof.Fleet, 2)
+	s.enterSealView(2, nil)
 	s.run(0)
 	s.sent = nil
 	s.run(10 * time.Second)

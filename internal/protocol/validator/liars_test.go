@@ -89,7 +89,7 @@ func TestAFalseDraftCannotBlockAFetch(t *testing.T) {
 	s.hear(s.drafted(block.Header, proof.Closings{lie}))
 	s.run(2 * s.params.Round)
 
-	s.enterView(proof.Fleet, 1)
+	s.enterSealView(1, nil)
 	s.hear(s.draft(block))
 	s.run(0)
 	for _, slot := range block.Slots {
@@ -250,7 +250,7 @@ func TestAForgedCertificateCannotSilenceANewSealLeader(t *testing.T) {
 	if s.run(0); !s.preparedHeader() {
 		t.Fatal("it has not voted in the first view")
 	}
-	s.enterView(proof.Fleet, proof.SealViews)
+	s.enterSealView(proof.SealViews, nil)
 	other := (s.committee() + 1) % 4
 	s.hear(s.members(other)[0], &wire.Certified{Certificate: *forged(s.signed(prepared(s.batch(other), 0)))})
 	if h := s.ownDraft().Header; h.Proposer != s.config.Self {
@@ -275,7 +275,7 @@ func TestLiarsCannotFloodAHealthyFleetWithRollCalls(t *testing.T) {
 	if passedOn := call(); passedOn > 0 {
 		t.Errorf("it passed on %d while the seal was not late", passedOn)
 	}
-	s.until("it complains", func() bool { return s.vote(proof.Fleet, proof.Complaint) != nil })
+	s.until("it complains", func() bool { return s.complains() })
 	if passedOn := call(); passedOn != len(s.others(0)) {
 		t.Errorf("it passed on %d once it was", passedOn)
 	}

@@ -67,10 +67,10 @@ func TestNothingThatALeaderDoesMovesItsDeadline(t *testing.T) {
 			if dawdles {
 				s.run(s.sealer.Overdue().Sub(s.now) - time.Millisecond)
 			}
-			s.enterView(proof.Fleet, view)
+			s.enterSealView(view, nil)
 			s.run(0)
 		}
-		s.until("it complains", func() bool { return s.vote(proof.Fleet, proof.Complaint) != nil })
+		s.until("it complains", func() bool { return s.complains() })
 		if lasted = append(lasted, s.now.Sub(called)); s.now.Sub(called) > s.env.Timing.Tenure {
 			t.Errorf("a leader has had %v", s.now.Sub(called))
 		}
@@ -135,7 +135,7 @@ func TestALeaderCannotLengthenItsTenureBySealingSlowly(t *testing.T) {
 	s.run(s.env.Timing.Tenure * 7 / 20)
 	s.seal(&block.Header)
 	s.hear(s.proposal(s.batch(1, owned(fleet, w, 1, 1)), 0))
-	s.enterView(proof.Fleet, 1)
+	s.enterSealView(1, nil)
 	if s.run(0); s.sealer.Overdue().Sub(s.now) > s.env.Timing.Tenure {
 		t.Errorf("with work waiting, it has %v for the height", s.sealer.Overdue().Sub(s.now))
 	}
@@ -160,8 +160,8 @@ func learnsItsPace(t *testing.T, tenths time.Duration) {
 	settled := len(c.blocks)
 	c.run(time.Minute)
 	late := 0
-	for _, block := range c.blocks[settled:] {
-		if block.Seal.View > 0 {
+	for i, block := range c.blocks[settled:] {
+		if block.Seal.View != proof.Turn(c.blocks[settled+i-1].Seal.View) {
 			late++
 		}
 	}

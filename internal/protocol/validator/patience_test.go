@@ -55,7 +55,7 @@ func (s *trial) sealsSlowly(delay, ahead time.Duration) (seals int) {
 		s.offer(block)
 		s.run(delay)
 		s.seal(&block.Header)
-		if s.vote(proof.Fleet, proof.Complaint) != nil {
+		if s.complains() {
 			return seals
 		}
 	}
@@ -71,7 +71,7 @@ func TestSlowLeadersOfTheSealAreNotToleratedLongerAndLonger(t *testing.T) {
 	}
 	var lasted []int
 	for range 3 {
-		s.enterView(proof.Fleet, 2)
+		s.enterSealView(s.nextTurn(), nil)
 		lasted = append(lasted, s.sealsSlowly(s.timing().Seal, 0))
 		if last := lasted[len(lasted)-1]; last == 0 || last > lasted[0] {
 			t.Fatalf("slow leaders lasted for %v seals", lasted)
@@ -84,7 +84,7 @@ func TestALeaderCannotExcuseItsDelayByDatingHeadersAhead(t *testing.T) {
 	fleet := newFleet(2, 7)
 	s := voting(t, fleet, follower(fleet, 0))
 	s.sealsSlowly(s.timing().Seal/10, 0)
-	s.enterView(proof.Fleet, 2)
+	s.enterSealView(s.nextTurn(), nil)
 	if delay := s.timing().Seal; s.sealsSlowly(delay, s.timing().Skew+delay) == 0 {
 		t.Error("it never complains")
 	}
@@ -140,7 +140,7 @@ func (s *trial) stalling(most time.Duration, delay func() time.Duration) time.Du
 	s.run(s.pace.Due(batch.Round).Sub(s.now))
 	s.hear(s.proposal(batch, 0))
 	began := s.now
-	for s.vote(proof.Fleet, proof.Complaint) == nil && s.now.Sub(began) < most {
+	for !s.complains() && s.now.Sub(began) < most {
 		block := s.emptyHeader(s.round(), s.now.Add(1))
 		s.hear(s.draft(block))
 		s.run(0)
@@ -158,7 +158,7 @@ func TestALeaderCannotHideItsDelayInHeadersWithoutBatches(t *testing.T) {
 	for range 20 {
 		batch := s.busy(0)
 		waits = append(waits, s.stalling(1, func() time.Duration { return s.sealer.Overdue().Sub(s.now) - 50*time.Millisecond }))
-		if s.vote(proof.Fleet, proof.Complaint) != nil {
+		if s.complains() {
 			if len(waits) > 2 {
 				t.Errorf("batches have waited for %v before it complains", waits)
 			}
@@ -187,8 +187,8 @@ func TestALeaderOfTheSealHoldsABatchForOneTenureAtMost(t *testing.T) {
 	s.run(s.pace.Due(batch.Round).Sub(s.now))
 	s.hear(s.proposal(batch, 0))
 	began := s.now
-	for s.vote(proof.Fleet, proof.Complaint) == nil && s.now.Sub(began) < time.Minute {
-		s.enterView(proof.Fleet, 1)
+	for !s.complains() && s.now.Sub(began) < time.Minute {
+		s.enterSealView(1, nil)
 		s.run(0)
 		block := s.emptyHeader(s.round(), s.now.Add(1))
 		s.hear(s.draft(block))

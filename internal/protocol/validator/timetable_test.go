@@ -28,14 +28,14 @@ func TestALeaderThatLeavesDueRoundsOpenIsDeposed(t *testing.T) {
 	for rounds, blamed := range map[uint64]bool{0: true, 1: true, 4: false} {
 		fleet := newFleet(2, 4)
 		s := voting(t, fleet, follower(fleet, 0))
-		for i := 0; i < 20 && s.vote(proof.Fleet, proof.Complaint) == nil; i++ {
+		for i := 0; i < 20 && !s.complains(); i++ {
 			s.run(4 * s.params.Round)
 			block := s.emptyHeader(s.round()+rounds, s.now)
 			s.hear(s.draft(block))
 			s.run(0)
 			s.seal(&block.Header)
 		}
-		if complains := s.vote(proof.Fleet, proof.Complaint) != nil; complains != blamed {
+		if complains := s.complains(); complains != blamed {
 			t.Errorf("with %d of every 4 rounds closed, it complains: %t", rounds, complains)
 		}
 	}
@@ -72,7 +72,7 @@ func TestALeaderThatShowsItsSealOnlyAfterAViewChangeIsDeposed(t *testing.T) {
 		s.run(s.timing().Seal)
 		s.certify(proof.Statement{Instance: s.instance(proof.Fleet), Phase: proof.Complaint, View: 2})
 		s.certify(block.Header.Statement(proof.Commit, 0))
-		if s.run(0); s.vote(proof.Fleet, proof.Complaint) != nil {
+		if s.run(0); s.complains() {
 			return
 		}
 	}
@@ -102,7 +102,7 @@ func TestTheLogsClockComesRoundToItsLeaders(t *testing.T) {
 	block := s.emptyHeader(s.round(), s.now.Add(s.timing().Skew/8))
 	s.hear(s.draft(block))
 	s.seal(&block.Header)
-	s.enterView(proof.Fleet, 2)
+	s.enterSealView(2, nil)
 	for range 300 {
 		draft := s.ownDraft()
 		s.run(s.params.Round / 4)
