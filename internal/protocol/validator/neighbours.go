@@ -18,7 +18,7 @@ type neighbours struct {
 // reviewNeighbours returns the validators to stay connected to, or nil if they are as before.
 func (v *Validator) reviewNeighbours() []ledger.ValidatorID {
 	// While the whole fleet is starting, most peers are gone and there is nothing to choose.
-	newSources := v.caughtUp() && v.spreader.ReviewSources()
+	newSources := v.abreast() && v.spreader.ReviewSources()
 	now := neighbours{announced: true, present: v.present(), warming: v.warming(), near: v.sealer.Near()}
 	now.present.height = 0 // heights come and go without changing anything
 	if now == v.neighbours && !newSources {
