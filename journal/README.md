@@ -91,6 +91,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [A header states its pace](pace-in-the-header.md): pacing and the speed of checkpoints are no longer formats.
 - [A portable receipt for every transfer](portable-receipts.md): clients cut them from the updates that they keep, and share their common evidence.
 - [A header commits to its history](history-in-the-header.md): old blocks prove their own votes, and old receipts are issued again.
+- [An idle log is packed](idle-log.md): finished segments lose their votes and repetition.
 - [Exports that outlast a kill](whole-exports.md): a pipe gets only whole records, and balances are renamed into place.
 - [Users' text stays text](text-stays-text.md): outputs escape it, only NUL is refused, and a trace drops no row.
 - [The audit: speed, repeated keys, and where a log ends](audit.md): signatures are checked ahead, and keys are kept on disk.

@@ -37,6 +37,10 @@ func (c *catalog) block(height uint64) (*proof.Block, error) {
 		return b, err
 	}
 	c.mu.Lock()
+	if now := c.holder(height); now != g && now != nil { // it has been packed meanwhile
+		c.mu.Unlock()
+		return c.block(height)
+	}
 	defer c.mu.Unlock()
 	if c.holder(height) == g {
 		c.log.Warn("a block is damaged, and will be fetched again", "height", height, "segment", g.name(), "error", err)
@@ -109,7 +113,7 @@ func (c *catalog) read(g *segment, height uint64) (*proof.Block, error) {
 }
 
 func (file segmentFile) readEntry(e entry) (*proof.Block, error) {
-	b, err := file.readBlock(e.at)
+	b, err := file.readBlock(e)
 	switch {
 	case errors.Is(err, errDamaged) || format.Refusal(err) != nil:
 		return nil, err

@@ -41,6 +41,7 @@ type catalog struct {
 	segments []*segment
 	runs     []run // ascending and disjoint
 	cached   []*segment
+	quiet    []*segment // finished, and waiting to be packed
 	recent   [cachedBlocks]*proof.Block
 	damaged  time.Time // when a block last became a hole
 	unread   []run     // holes that a failed read has made, and whose blocks may be whole

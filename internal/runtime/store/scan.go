@@ -62,7 +62,7 @@ func scan(dir folder, g *segment) (*scanned, error) {
 				found.unread = cmp.Or(found.unread, err)
 			}
 			found.damaged++
-			found.suspect = found.suspect || f.kind != kindBatch && f.kind != kindFilling && f.kind != kindBlock
+			found.suspect = found.suspect || f.kind != kindBatch && f.kind != kindFilling && f.kind != kindBlock && f.kind != kindLull
 		}
 	}
 	if g.indexed {
@@ -88,6 +88,11 @@ func (s *scanned) add(f frame, body canon.Value) {
 		s.live.Apply(&wal.Sealed{Block: &o.block})
 		if !slices.ContainsFunc(o.batches, func(at extent) bool { return at != extent{} && !s.sound[at] }) {
 			s.entries = append(s.entries, entryOf(&o.block, f.extent))
+		}
+	case kindLull:
+		for _, b := range body.(*lull).blocks {
+			s.live.Apply(&wal.Sealed{Block: b})
+			s.entries = append(s.entries, entryOf(b, f.extent))
 		}
 	case kindFilling:
 		s.sound[f.extent] = true

@@ -127,7 +127,11 @@ func (s *Store) rotate() error {
 	if err := s.beginSegment(); err != nil {
 		return err
 	}
-	return s.blocks.finish(old.segment)
+	err := s.blocks.finish(old.segment)
+	if err == nil && old.quiet() {
+		s.blocks.noteQuiet(old.segment)
+	}
+	return err
 }
 
 // Sync makes every record that was appended before the call durable. Appends may go on meanwhile.
