@@ -16,3 +16,14 @@ Date: 2027-01-08. Commit: e6b9273. Status: current.
 | `refetch` | No verdict | It was stopped at 600 s in its last step, as before |
 
 The simulator's two sweeps under protocol 4 also passed once with `-seeds 9000`, which is 2,400 runs.
+
+**Since then,** three of those ran again with seed 1, on a busy machine.
+
+| Scenario | Cause | Now |
+|---|---|---|
+| `iso-scheme` | The scenario gave no `--former-key-file` | It tries [both ways](changed-tests.md), and breaks nothing |
+| `stranded` | It gave no anchor | It gives one, and breaks nothing |
+| `refetch` | The product's [rate of old blocks](bug-h12a-an-archive-refills-slowly.md) | At 55d1213 it ends in 460 s, and every validator is complete in time. It broke B1, on receipts that carry a later header and its amendments |
+
+Halving the toll of an old block also let `refetch` end, in 500 s. That was dropped once headers named their parents' votes, since it took the time from votes.
+`fast-clocks` was not run again, and is left failing: [no rule keeps both promises](bug-h10-fast-clocks.md) that it tests.
