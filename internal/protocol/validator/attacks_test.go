@@ -75,7 +75,7 @@ func TestADeadDraftIsNotFetchedFromTheNextLeader(t *testing.T) {
 }
 
 // The source passes on no true batch at all. One empty offer for a far view, in each turn, wipes its record.
-func TestASourceThatPassesOnNothingIsDropped(t *testing.T) {
+func TestASourceThatPassesOnNothingGetsARival(t *testing.T) {
 	for name, excuses := range map[string]bool{"in silence": false, "with empty offers": true} {
 		fleet := newFleet(2, 7)
 		s := voting(t, fleet, follower(fleet, 0))
@@ -96,8 +96,8 @@ func TestASourceThatPassesOnNothingIsDropped(t *testing.T) {
 			s.hear(source, &wire.Presence{Current: true})
 		}
 		t.Run(name, func(t *testing.T) {
-			changes := s.count("source_changed")
-			expected.Require(t, changes > 0, "it has fetched %d batches in a row, and changed its source %d times", s.count("batch_fetched"), changes)
+			changes := len(except(s.subscribedAt(1), source))
+			expected.Require(t, changes > 0, "it has fetched %d batches in a row, and has %d other sources", s.count("batch_fetched"), changes)
 		})
 	}
 }

@@ -124,12 +124,8 @@ func TestASecondTryThatIsSpoiltIsFollowedByOneWithoutBatches(t *testing.T) {
 	c.withholds(c.apart())
 	withheld := c.drop
 	c.drop = func(from, to ledger.ValidatorID, m wire.Message) bool {
-		inner := m
-		if relay, relayed := m.(*wire.Relay); relayed {
-			inner = relay.Inner
-		}
-		draft, isDraft := inner.(*wire.Draft)
-		return isDraft && draft.View%2 == 1 && draft.Header.Endorsers != 0 || withheld(from, to, m)
+		vote, isVote := m.(*wire.Vote)
+		return isVote && vote.Committee == proof.Fleet && vote.View%2 == 1 && vote.Endorsers != 0 || withheld(from, to, m)
 	}
 	withholding := func(b *proof.Block) bool {
 		return slices.ContainsFunc(b.Slots, func(f proof.Filled) bool { return f.State == proof.Withheld })

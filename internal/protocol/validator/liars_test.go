@@ -183,14 +183,15 @@ func TestLiarsCannotCrowdOutAnEarlyMessage(t *testing.T) {
 	}
 }
 
-// Complaints are well signed and nobody asks for them, so they could keep any validator checking sums.
+// Complaints are well signed, and liars can send them unasked, so they could keep any validator checking sums.
 func TestComplaintsCannotKeepAnAggregatorBusy(t *testing.T) {
 	fleet := newFleet(5, 30)
 	s := voting(t, fleet, follower(fleet, 0))
 	complain := func(view uint32, members []ledger.ValidatorID) {
+		s.hear(relayed(s.call(s.complaint(view))))
+		s.run(0)
 		for _, id := range members {
-			complaint := proof.Statement{Instance: s.instance(proof.Fleet), Phase: proof.Complaint, View: view}
-			s.hear(id, &wire.Vote{Vote: pbft.Vote{Certificate: *s.signed(complaint, id)}})
+			s.hear(id, &wire.Vote{Vote: pbft.Vote{Certificate: *s.signed(s.complaint(view), id)}})
 		}
 	}
 	for n := range uint32(100) {
@@ -199,17 +200,24 @@ func TestComplaintsCannotKeepAnAggregatorBusy(t *testing.T) {
 	if s.run(s.params.Round); s.checks.claims > 0 {
 		t.Errorf("nine liars cost %d signature checks", s.checks.claims)
 	}
+	s.until("it passes on a call", func() bool { return len(sentOf[*wire.Call](s)) > 0 })
 	s.checks.claims, s.sent = 0, nil
+	s.now = s.sealer.Overdue() // so that its own complaint is in the first sum
 	for range 10 {
 		complain(proof.SealViews, s.others(0)[:10])
 		s.run(s.timing().Aggregator / 2)
 	}
-	summed := slices.ContainsFunc(s.sent, func(e wire.Envelope) bool {
-		vote, ok := e.Message.(*wire.Vote)
-		return ok && vote.Signers.Count() == 10 && e.To == wire.ToValidator(s.state.Epoch().SealLeaderAfter(1))
-	})
-	if !summed || s.checks.claims > 1 {
-		t.Errorf("ten members' complaints were passed on: %t, for %d checks", summed, s.checks.claims)
+	summed, otherViews := false, map[uint32]bool{}
+	for _, e := range s.sent {
+		if vote, ok := e.Message.(*wire.Vote); ok && vote.Committee == proof.Fleet && e.To != wire.ToValidator(s.config.Self) {
+			summed = summed || vote.Signers.Count() == 11 && e.To == wire.ToValidator(s.state.Epoch().SealLeaderAfter(1))
+			if vote.View != proof.SealViews {
+				otherViews[vote.View] = true // each has only its own complaint
+			}
+		}
+	}
+	if checks := s.checks.claims - len(otherViews); !summed || checks > 1 {
+		t.Errorf("ten members' complaints were passed on: %t, for %d checks", summed, checks)
 	}
 }
 
@@ -258,25 +266,23 @@ func TestAForgedCertificateCannotSilenceANewSealLeader(t *testing.T) {
 	}
 }
 
-// Each is passed to a whole row, so one from every column would reach the whole fleet.
-func TestLiarsCannotFloodAHealthyFleetWithRollCalls(t *testing.T) {
-	fleet := newFleet(2, 4)
-	successor := except(fleet.State.Epoch().Plan.Committees[1].Members, fleet.State.Epoch().SealLeader)[0]
-	column := slices.Index(fleet.State.Epoch().Plan.Committees[1].Members, successor)
-	s := voting(t, fleet, fleet.State.Epoch().Plan.Committees[0].Members[column])
+// Each is passed to a whole row, so one to every row would reach the whole fleet.
+func TestLiarsCannotFloodAHealthyFleetWithCalls(t *testing.T) {
+	s := bystander(t)
+	view := s.nextTurn()
 	call := func() (passedOn int) {
-		s.sent = nil
 		for range 20 {
-			s.hear(successor, &wire.Call{})
+			s.hear(relayed(s.call(s.complaint(view))))
+			s.hear(relayed(s.call(s.lastingComplaint(view, 1))))
 		}
 		s.run(0)
-		return len(slices.DeleteFunc(sentOf[*wire.Call](s), func(m *wire.Call) bool { return ledger.ValidatorID(m.View) != successor }))
+		return len(slices.DeleteFunc(sentOf[*wire.Call](s), func(m *wire.Call) bool { return m.View != view }))
 	}
 	if passedOn := call(); passedOn > 0 {
 		t.Errorf("it passed on %d while the seal was not late", passedOn)
 	}
-	s.until("it complains", func() bool { return s.complains() })
-	if passedOn := call(); passedOn != len(s.others(0)) {
+	s.until("it complains", func() bool { return s.answered(view) })
+	if passedOn := call(); passedOn != len(except(s.others(0), s.plan().SealLeader(view))) {
 		t.Errorf("it passed on %d once it was", passedOn)
 	}
 }

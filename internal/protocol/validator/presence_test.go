@@ -7,29 +7,28 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-func TestASourceThatRestartsIsNotUsedUntilItHasCaughtUp(t *testing.T) {
+func TestASourceThatRestartsHasAStandInUntilItBringsBatchesAgain(t *testing.T) {
 	fleet := newFleet(2, 4)
 	s := voting(t, fleet, follower(fleet, 0))
 	source := s.grids.Current.Source(s.config.Self, 1)
-	isSource := func() bool {
+	alone := func() bool {
 		s.step()
-		return s.spreader.IsSource(source, s.instance(1))
+		return len(except(s.subscribedAt(1), source)) == 0
 	}
-	s.Link(s.now, source, false)
-	if isSource() {
-		t.Fatal("it is the source while it is down")
+	if s.Link(s.now, source, false); alone() {
+		t.Fatal("it is the only source while it is down")
 	}
-	s.Link(s.now, source, true)
-	if isSource() {
-		t.Error("it is the source as soon as it has connected")
+	if s.Link(s.now, source, true); alone() {
+		t.Error("it is the only source as soon as it has connected")
 	}
-	s.hear(source, &wire.Presence{})
-	if isSource() {
-		t.Error("it is the source while it is catching up")
+	if s.hear(source, &wire.Presence{}); alone() {
+		t.Error("it is the only source while it is catching up")
 	}
 	s.hear(source, &wire.Presence{Current: true})
-	if !isSource() {
-		t.Error("it is not the source once it has caught up")
+	_, proposal := s.proposal(s.busy(1), 0)
+	s.hear(source, proposal)
+	if s.hear(s.subscribedAt(1)[0], proposal); !alone() {
+		t.Error("it is not the only source once it is the first with a batch")
 	}
 }
 

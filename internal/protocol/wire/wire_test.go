@@ -33,12 +33,12 @@ func nested(t testing.TB) []Message {
 	report := pbft.Vote{Certificate: b.Seal, Base: 3, Prepared: []*proof.Certificate{&b.Seal}}
 	report.Phase = proof.Report
 	draft, newView := &Draft{Candidate: candidate, Previous: &b.Seal}, &NewView{pbft.NewView{View: 2, Reports: []pbft.Vote{report}}}
-	draft.Prepared = []Prepared{{Certificate: b.Seal, Lateness: 1}}
+	draft.Prepared, draft.Summons, draft.Lock = []Prepared{{Certificate: b.Seal, Lateness: 1}}, &b.Seal, b.Endorsement
 	schedule := s.State.Epoch().Schedule
 	schedule.Next = schedule.Plan
 	return []Message{
 		&Proposal{Fragment: &Fragment{Data: []byte{1, 2, 3}, Whole: 5, Hashes: make([]canon.Hash, 4)}},
-		&Proposal{Batch: batch}, draft, &Vote{report}, newView, &Relay{Inner: draft}, &Relay{Inner: newView}, &Relay{Inner: &Certified{b.Seal}},
+		&Proposal{Batch: batch}, draft, &Vote{report}, newView, &Relay{Inner: draft}, &Relay{Inner: &Call{}}, &Relay{Inner: &Certified{b.Seal}},
 		&Found{Batch: batch, Candidate: &candidate}, &Status{Head: &b.Sealed, Amendments: amendments, Prepared: &b.Seal},
 		&Submit{Bundles: batch.Bundles}, &Blocks{Blocks: []*proof.Block{b}}, &Refusal{Detail: "why"},
 		&Routes{Amendments: amendments, Schedule: schedule}, &Update{*proof.NewProver(b).Update(batch.Bundles[0].ID.Processor, true)},

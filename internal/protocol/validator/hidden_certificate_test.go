@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -29,18 +28,18 @@ func spreadLiars(plan *proof.Plan) (liars []ledger.ValidatorID) {
 }
 
 // A liar that leads the seal keeps one prepare certificate to itself. From then on liars cast no prepare or commit. When one
-// of them passes an honest leader's NewView to its row, it adds the first liar's report, which has that certificate. The row
-// is then locked to another header than the leader's, in view after view.
-func TestAReportAddedToANewViewCannotStopTheLog(t *testing.T) {
+// of them passes an honest leader's draft to its row, it sends that certificate first. The row
+// then knows of another prepared header than the leader's, in view after view.
+func TestAHiddenCertificateShownWithADraftCannotStopTheLog(t *testing.T) {
 	for _, doctored := range []bool{false, true} {
 		t.Run(fmt.Sprint("doctored=", doctored), func(t *testing.T) {
 			r := newRig(t, riggedNetwork(testnet.Shape{Seed: *rigSeed, Committees: *rigCommittees, Size: *rigSize}))
 			for _, id := range spreadLiars(r.plan) {
 				r.members[id].liar = true
 			}
-			first, height := r.plan.Succession[0], r.height()+1
+			height := r.height() + 1
 			var hidden *proof.Certificate
-			r.lie = func(_, _ ledger.ValidatorID, message wire.Message) wire.Message {
+			r.lie = func(from, to ledger.ValidatorID, message wire.Message) wire.Message {
 				switch m := inner(message).(type) {
 				case *wire.Certified:
 					if m.Committee == proof.Fleet && m.Term == height && m.Phase == proof.Prepare {
@@ -48,14 +47,12 @@ func TestAReportAddedToANewViewCannotStopTheLog(t *testing.T) {
 						return nil
 					}
 				case *wire.Vote:
-					if m.Committee == proof.Fleet && m.Term == height && (len(m.Prepared) > 0 || m.Phase <= proof.Commit && m.View > 0) {
+					if m.Committee == proof.Fleet && m.Term == height && m.Phase <= proof.Commit && m.View > 0 {
 						return nil
 					}
-				case *wire.NewView:
-					if doctored && hidden != nil && m.Committee == proof.Fleet && m.Term == height {
-						changed := *m
-						changed.Reports = append([]pbft.Vote{r.report(first, r.network.Voters[first], m.View, hidden)}, m.Reports...)
-						return &changed
+				case *wire.Draft:
+					if doctored && hidden != nil && m.Header.Height == height && m.View > hidden.View {
+						r.post(from, to, &wire.Certified{Certificate: *hidden})
 					}
 				}
 				return message
