@@ -157,3 +157,37 @@ Nobody but their author has read these yet.
 | The judge's count of claims | The first of a processor's messages that look alike may have one more, until a key changes. Other entries may not | Gateways now log that mark |
 | `iso-scheme` | Its claims are now made with `--former-key-file`. Before that, it sends the same copies without: each must get its first status, or stay pending at the processor that lacks its key, and none may be paid | Without the key [no final status can be true](bug-w4p-pending-after-a-lost-key.md) |
 | `stranded` | The validator is given an anchor, as the guide says, and must then vote within the same 60 s | Without one it cannot tell its peers from a thief's |
+
+## The seal without reports
+
+Views of the seal now outlast heights, and change by calls and locks. A voter complains only to a caller, so a trial has the next leader call (`complains`). It also answers probes, and sends the seal's certificates from their leader. Nobody but their author has read these changes yet.
+
+Package `pbft` serves only committees. Its tests of the seal have moved to package `validator`.
+
+| Test in `pbft` | Promise | Now |
+|---|---|---|
+| `TestTwentyOfThirtyDecideAndNineteenDoNot`, `TestTheNineteenOfThirtyFork` and `TestBadCertificatesAreRefused`, for the fleet | Only a true quorum seals, and nine liars cannot fork thirty | `TestBadSealsAreRefused` with `TestOneHeaderForEachViewAcrossARestart`. The search of all splits runs only for committees |
+| `TestCommitsOnlyWhatItAccepted` | No commit for an unknown header | `TestAVoterCommitsOnlyAHeaderThatItHolds` |
+| `TestAListenerCastsNothing` | No vote before rejoining | It runs on a committee, beside `TestAValidatorThatMayNotVoteOnlyLearnsTheSeal` |
+| `TestTenComplaintsChangeTheViewAndNineDoNot` for the fleet, `TestNobodyElseCanCallAViewAlone`, `TestALeaderHasOneSecondTry` | Only f+1 end a turn, which has two views | `TestOnlyEnoughTrueComplaintsOpenAView`, and the two cluster tests of second tries |
+| `TestOneReporterKeepsWhatMayBeDecided` for the fleet, `TestASecondTryKeepsWhatMayBeSealed` | What may be sealed is kept | `TestOnlyALaterCertificateReleasesALock` |
+| `TestAReportEndsAllLowerViews`, for the fleet | No vote in a view that was left | `TestAVoterCommitsInNoViewThatItHasLeft`, `TestRecordsOfAViewChangeWithReportsStillBind` |
+| `TestAMemberThatIsBehindCanBeBroughtToASecondTry` | As named | `TestADraftAloneBringsAVoterToALaterLeadersSecondTry` |
+| `TestTheLeaderWaitsForAQuorumOfEachEndorser`, `TestAPrepareCertificateWithoutACommitteeCountsNowhere` | As named | The same names |
+| `TestOneDigestForEachViewAcrossARestart` | No vote leaves without its record | Votes are not repeated on request, so it checks that both are drained together |
+
+| Test in `validator` | Promise | Now |
+|---|---|---|
+| `TestAFalseHeaderGetsAComplaintAndNoVote`, `TestOneHeaderForEachViewAcrossARestart` | A refuted leader is not waited out | The complaint may take `Aggregator`, in which successors call. It came at once |
+| `TestADeposedLeaderDoesNotKeepTheSealByItsLockedHeader` | As named | The next height has the new leader, with no complaint |
+| `TestVotersComeToAgreeOnWhoHasHadATurn` | A later seal reaches all | The voter enters that turn. Only an aggregator passes the seal on |
+| `TestAVoterThatAloneBlamesTheLeaderVotesAgain` | A lone grievance costs no quorum | It may withhold no vote, where it withheld one |
+| `TestAFleetLearnsItsPaceFromSealsInLaterViews` | At most one height in ten changes its view | It counts seals outside their height's first view, which need not be 0 |
+| `TestASecondTryThatIsSpoiltIsFollowedByOneWithoutBatches` | Spoilers cost one leader its place | The second try's votes are lost, in place of its draft. Only the draft now tells anyone of a second try |
+| `TestComplaintsCannotKeepAnAggregatorBusy` | Liars cost no check, and a sum one | Complaints follow calls. Once the seal is overdue, each further caller that is answered costs one check too |
+| `TestLiarsCannotFloodAHealthyFleetWithRollCalls` | Nothing is passed on until the seal is late | `TestLiarsCannotFloodAHealthyFleetWithCalls` |
+| `TestAReportAddedToANewViewCannotStopTheLog` | Aggregators cannot use a hidden certificate to stop the log | `TestAHiddenCertificateShownWithADraftCannotStopTheLog`, with the same bound |
+| `TestVoteKeysThatCancelCannotStopViewChanges` | As named | The liars' complaints and prepares cancel, in place of their reports |
+| `TestASourceThatPassesOnNothingIsDropped` | Another source is found | `TestASourceThatPassesOnNothingGetsARival` |
+| `TestASourceThatRestartsIsNotUsedUntilItHasCaughtUp` | Nobody depends on it meanwhile | `TestASourceThatRestartsHasAStandInUntilItBringsBatchesAgain` |
+| `TestFramesAreCanonicalWhereverTheyAreDamaged`, in `wire` | Each frame has one encoding | It relays a `Call` in place of a `NewView`, and its draft has a lock and a summons |

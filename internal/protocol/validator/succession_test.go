@@ -181,6 +181,9 @@ func TestACommitteesLeaderThatMissesASlotStaysOnlyIfItIsThere(t *testing.T) {
 		"it is silent, but has passed": {silent: true},
 	} {
 		s := bystander(t)
+		for began := s.now; s.now.Sub(began) < s.env.Timing.Heartbeat; { // probes are spaced, and it made one as it rejoined
+			s.sealed(idle(s.fleet, 1))
+		}
 		if s.silent = c.silent; c.restarted {
 			s.hear(s.leader(), &wire.Presence{})
 		}
