@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Refuse writes a problem from outside a call's handler.
@@ -26,8 +27,11 @@ func Refuse(w http.ResponseWriter, p *api.Problem) {
 
 // WriteJSON writes a value and a line break.
 func WriteJSON(w io.Writer, value any) error {
-	if results, ok := value.(*Results); ok {
-		return results.write(w)
+	switch value := value.(type) {
+	case *Results:
+		return value.write(w)
+	case proof.Proved:
+		return writeReceipt(w, value)
 	}
 	text, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true)) // a problem may quote the request
 	if err == nil {

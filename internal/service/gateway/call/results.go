@@ -65,6 +65,16 @@ func (r *Results) write(to io.Writer) error {
 	return nil
 }
 
+func writeReceipt(to io.Writer, receipt proof.Proved) (err error) {
+	w := resultWriters.Get().(*resultWriter)
+	defer resultWriters.Put(w)
+	if w.text, err = receipt.AppendJSON(w.text[:0]); err == nil {
+		w.text = append(w.text, '\n')
+		w.flush(to)
+	}
+	return err
+}
+
 // open appends a result without its closing brace.
 func (w *resultWriter) open(r *api.Result) error {
 	usual := api.Result{Key: r.Key, Status: api.Committed, Position: r.Position, Outcome: r.Outcome, Time: r.Time}

@@ -101,7 +101,7 @@ type receiptInput struct {
 }
 
 // ReceiptOfKey answers with the receipt of a committed key.
-func (s *Service) ReceiptOfKey(ctx context.Context, in *receiptInput) (*call.Answer[*proof.Receipt], error) {
+func (s *Service) ReceiptOfKey(ctx context.Context, in *receiptInput) (*call.Answer[proof.Proved], error) {
 	found, err := s.find(ctx, in.Key)
 	if err != nil {
 		return nil, err
@@ -109,11 +109,7 @@ func (s *Service) ReceiptOfKey(ctx context.Context, in *receiptInput) (*call.Ans
 	if found.Status != client.Committed {
 		return nil, api.Problemf(api.NotCommitted, "key %s is pending, and has no receipt yet; ask again shortly", in.Key)
 	}
-	r, err := s.Client.ReceiptAt(ctx, found.Position)
-	if err != nil {
-		return nil, err
-	}
-	return &call.Answer[*proof.Receipt]{Body: r.Abridged(in.Known)}, nil
+	return s.ReceiptAt(ctx, &positionInput{Position: int64(found.Position), Abridgement: in.Abridgement})
 }
 
 type positionInput struct {
@@ -123,8 +119,12 @@ type positionInput struct {
 }
 
 // ReceiptAt answers with the receipt of a position to which the processor is a party.
-func (s *Service) ReceiptAt(ctx context.Context, in *positionInput) (*call.Answer[*proof.Receipt], error) {
-	r, err := s.Client.ReceiptAt(ctx, uint64(in.Position))
+func (s *Service) ReceiptAt(ctx context.Context, in *positionInput) (*call.Answer[proof.Proved], error) {
+	var r *proof.Receipt
+	proved, err := s.Client.ReceiptsAt(ctx, uint64(in.Position))
+	if err == nil {
+		r, err = proved[0].Receipt()
+	}
 	if errors.Is(err, client.ErrNotFound) {
 		return nil, api.Problemf(api.UnknownPosition, "the log has not reached position %d", in.Position).At("position")
 	}
@@ -135,7 +135,10 @@ func (s *Service) ReceiptAt(ctx context.Context, in *positionInput) (*call.Answe
 	if err != nil {
 		return nil, err
 	}
-	return &call.Answer[*proof.Receipt]{Body: r.Abridged(in.Known)}, nil
+	if in.Known > 0 {
+		proved[0] = r.Abridged(in.Known).Proved()
+	}
+	return &call.Answer[proof.Proved]{Body: proved[0]}, nil
 }
 
 type balanceInput struct {

@@ -76,6 +76,7 @@ func apiConfig() huma.Config {
 	c.Components.Schemas = huma.NewMapRegistry(schemaPrefix, schemaName)
 	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[proof.Receipt](), reflect.TypeFor[api.Receipt]())
 	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[call.Results](), reflect.TypeFor[api.Results]())
+	c.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[proof.Proved](), reflect.TypeFor[api.Receipt]())
 	c.CreateHooks, c.DocsPath, c.SchemasPath = nil, "", "" // no links in answers, and no page that loads scripts from elsewhere
 	c.RejectUnknownQueryParameters = true                  // a misspelt min_position must not give a stale read
 	format := huma.Format{Marshal: call.WriteJSON}
