@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -31,6 +32,7 @@ func (t *task) thaw() {
 		bytes int
 		spent time.Duration
 	}
+	long := len(t.inbox) > 0 && t.now-t.inbox[0].arrives > 3*time.Second // as package mesh has it
 	senders, turns := map[*task]sender{}, map[*packet]time.Duration{}
 	t.inbox = slices.DeleteFunc(t.inbox, func(p *packet) bool {
 		s := senders[p.from]
@@ -38,7 +40,7 @@ func (t *task) thaw() {
 			t.spend(&t.thread, t.hardware.Handshake, t.resume)
 			return true
 		}
-		if s.bytes > socketBytes && t.now-p.arrives > staleAge {
+		if long && wire.Perishable(p.message) || s.bytes > socketBytes && t.now-p.arrives > staleAge {
 			return true
 		}
 		senders[p.from], turns[p] = sender{s.bytes + p.bytes, s.spent + p.priceOfReading()}, s.spent
