@@ -28,9 +28,8 @@ func equivocate(l *Liar, to wire.Peer, m wire.Message) wire.Message {
 		if l.Status().LeadsSeal {
 			rival := *inner
 			rival.Header.Time++
-			statement := rival.Header.Statement(proof.Prepare, rival.View)
-			rival.Signature = l.config.Identity.Sign(statement.ProposalMessage(l.network))
-			return rewrapped(m, &rival)
+			rival.Lock = nil
+			return rewrapped(m, l.signed(&rival))
 		}
 	}
 	return m

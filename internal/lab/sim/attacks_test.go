@@ -98,51 +98,10 @@ func TestARowOfLeadersCannotRideTheBackOff(t *testing.T) {
 	siege(t, production(8, 30), 80*time.Second, 66*time.Second, func(w *world) {
 		var operators []uint16
 		for n := range uint32(faults(w.shape.Size)) {
-			operators = append(operators, w.founding.Validators[w.referee.head().Epoch.SealLeaderAfter(n)].Operator)
+			operators = append(operators, w.founding.Validators[w.referee.sealLeader(w.referee.height()+1, n)].Operator)
 		}
 		w.corrupt(w.machinesOf(operators), liar{"staller", staller})
 	})
-}
-
-// staller never sends a draft. Voters start their timers again when a view is called and when it begins, and each
-// leader has two views. So it waits out four timeouts, which the views before it have doubled.
-func staller(m *machine) {
-	w, say := m.w, m.say
-	due := map[proof.Statement]time.Duration{} // when each of its views begins
-	begin := func(height uint64, view uint32) time.Duration {
-		call := proof.Statement{Instance: proof.Instance{Committee: proof.Fleet, Term: height}, Phase: proof.Complaint, View: view + 1}
-		if _, known := due[call]; !known {
-			timeout := m.config.Timing.Seal << min(max(int(view)-1, 0), 4)
-			if due[call] = w.now; view > 0 {
-				due[call] += timeout
-			}
-			w.after(due[call]-w.now+timeout, func() {
-				if vote, ok := m.sign(voteFor(call)).(*wire.Vote); ok && view%proof.SealViews == 0 {
-					m.tellFleet(&wire.Certified{Certificate: vote.Certificate})
-					m.process.deliver(m.host, &wire.Certified{Certificate: vote.Certificate})
-				}
-			})
-		}
-		return max(due[call]-w.now, 0)
-	}
-	leads := func(height uint64, view uint32) bool {
-		return w.referee.log[height-1].Epoch.SealLeaderAfter(view/proof.SealViews) == m.id
-	}
-	m.say = func(e wire.Envelope) {
-		switch message := unwrapped(e.Message).(type) {
-		case *wire.Draft:
-			if leads(message.Header.Height, message.View) {
-				begin(message.Header.Height, message.View)
-				return
-			}
-		case *wire.NewView:
-			if message.Committee == proof.Fleet && leads(message.Term, message.View) {
-				w.after(begin(message.Term, message.View), func() { say(e) })
-				return
-			}
-		}
-		say(e)
-	}
 }
 
 // Eight operators have a validator in every column between them. Without the junk, the longest wait is under 3 s.

@@ -49,7 +49,7 @@ func (c *cartel) join(m *machine) {
 		return ok && !c.stormy && slices.ContainsFunc(submit.Bundles, c.unwanted)
 	})
 	if c.benches {
-		c.every(7*time.Second, func() bool { m.callSecondTry(0); return true }) // too seldom to be deposed for it
+		m.retryEvery(7*time.Second, 0) // too seldom to be deposed for it
 	}
 	if c.frames {
 		c.frame(m)
@@ -105,7 +105,7 @@ func (c *cartel) leftItsView(committee int) bool {
 // honest. Voters then see that batch left out, and the good turns between keep the committee content.
 func (c *cartel) frame(m *machine) {
 	framing := func(round uint64) bool {
-		return !c.byID[c.referee.head().Epoch.SealLeader].faulty && round/c.params().Cycle()%3 == 0
+		return !c.byID[c.referee.leader()].faulty && round/c.params().Cycle()%3 == 0
 	}
 	m.ignore(func(message wire.Message) bool {
 		vote, ok := message.(*wire.Vote)

@@ -86,7 +86,7 @@ func (m *machine) recompose(change func(*forgery) bool) {
 		if !ok || d.Header.Proposer != m.id {
 			return message
 		}
-		original := d.Header.Statement(proof.Prepare, d.View)
+		original := d.Statement()
 		if instead[original] == nil {
 			f := &forgery{
 				world: m.w, view: d.View, header: d.Header, closings: slices.Clone(d.Closings), shown: slices.Clone(d.Prepared),
@@ -118,8 +118,10 @@ func (c *coalition) issue(m *machine, f *forgery, original *wire.Draft) *wire.Dr
 	if header == original.Header {
 		return original
 	}
-	draft := m.draft(wire.Candidate{Header: header, Closings: f.closings, Parent: original.Parent}, original.View, original.Previous)
-	draft.Prepared, c.backed[header.Hash()] = f.shown, true
+	draft := m.redraft(original, func(d *wire.Draft) {
+		d.Candidate, d.Prepared, d.Lock = wire.Candidate{Header: header, Closings: f.closings, Parent: original.Parent}, f.shown, nil
+	})
+	c.backed[header.Hash()] = true
 	c.w.referee.noteHeader(&draft.Candidate)
 	if f.madeUp != nil {
 		c.w.after(3*oneWay[0][3], func() { m.tellFleet(&wire.Found{Batch: f.madeUp}) }) // once they all want it
@@ -218,21 +220,8 @@ func (f *forgery) misname(slot *proof.Closing, view uint32, digest canon.Hash) {
 	}
 	f.shown[i].Statement = slot.Prepared(f.header.Epoch)
 	if f.chance(0.3) {
-		f.shown[i].Certificate = f.signedByLiars(f.shown[i].Statement)
+		f.shown[i].Certificate = f.withLiars(f.shown[i].Statement, nil)
 	}
-}
-
-// signedByLiars returns the true votes of all liars, and of nobody else, for a statement.
-func (w *world) signedByLiars(s proof.Statement) proof.Certificate {
-	group := w.referee.groupOf(s.Instance)
-	c := proof.Certificate{Statement: s, Signers: proof.NewSigners(len(group.Members))}
-	for seat, id := range group.Members {
-		if w.byID[id].faulty {
-			c.Signers.Add(seat)
-		}
-	}
-	w.secrets.Sign(group, &c)
-	return c
 }
 
 // counterfeit has the seal's first leaders try to seal what committees have not prepared or committed.

@@ -140,7 +140,7 @@ func lostPhase(w *world) func() {
 		seal, kind, phase = true, "Vote", proof.Prepare
 	}
 	if w.chance(0.25) {
-		kind = pick(w.random, "NewView", "Proposal", "Draft", "Found", "Pass", "Alive")
+		kind = pick(w.random, "NewView", "Proposal", "Draft", "Found", "Pass", "Call")
 	}
 	w.tracef(nil, "  all others lose %s, phase %d, seal=%t", kind, phase, seal)
 	return w.sever(func(_, to *host, m wire.Message) bool {

@@ -41,7 +41,9 @@ func (m *machine) mutate(message wire.Message) wire.Message {
 		s.Digest = batch.Digest()
 		return m.propose(s, &batch)
 	case *wire.Draft:
-		return rewrapped(message, m.draft(inner.Candidate, m.w.nudge(proof.Statement{View: inner.View}).View, inner.Previous))
+		return rewrapped(message, m.redraft(inner, func(d *wire.Draft) { d.View = m.w.nudge(proof.Statement{View: d.View}).View }))
+	case *wire.Call:
+		return rewrapped(message, m.call(m.w.nudge(inner.Statement)))
 	case *wire.Vote:
 		vote := inner.Vote
 		vote.Statement = m.w.nudge(vote.Statement)

@@ -17,16 +17,18 @@ import (
 type drafted struct {
 	header    proof.Header
 	closings  proof.Closings
-	endorsers proof.Committees // going by the closings
-	seenAt    time.Duration    // no honest validator had it before
+	parent    *proof.Votes
+	endorsers proof.Committees  // going by the closings
+	seenAt    time.Duration     // no honest validator had it before
+	prepares  []proof.Statement // that honest validators have voted
 }
 
 func (r *referee) noteHeader(c *wire.Candidate) {
 	digest := c.Header.Hash()
-	if r.headers[digest] != nil || c.Closings.Hash() != c.Header.Closings {
+	if r.headers[digest] != nil || !c.Whole() {
 		return
 	}
-	d := &drafted{header: c.Header, closings: c.Closings, seenAt: r.w.now}
+	d := &drafted{header: c.Header, closings: c.Closings, parent: c.Parent, seenAt: r.w.now}
 	for _, closing := range c.Closings {
 		if closing.State == proof.Ordered {
 			d.endorsers |= 1 << closing.Committee
@@ -43,6 +45,11 @@ func (r *referee) checkHeaderVote(m *machine, s *proof.Statement) {
 	if s.Endorsers != d.endorsers && s.Endorsers != 0 {
 		r.w.fail("%s voted %s for other committees than the header has", m.name, describeStatement(s))
 	}
+	if !slices.Contains(d.prepares, *s) {
+		d.prepares = append(d.prepares, *s)
+	}
+	r.checkTurn(m, s)
+	r.checkLock(m, s, d)
 	r.checkHeld(m, s, d)
 	if !r.vouchedFor(s, d) {
 		r.checkTime(m, d)
@@ -64,14 +71,21 @@ func (r *referee) checkHeaderVote(m *machine, s *proof.Statement) {
 
 // vouchedFor reports whether a quorum may have endorsed a header, in the vote's view or before.
 func (r *referee) vouchedFor(vote *proof.Statement, d *drafted) bool {
-	s := *vote
-	s.Endorsers = d.endorsers
-	for s.View = 0; s.View <= vote.View; s.View++ {
-		if len(r.votes.voters[s]) > 0 && r.attainable(s) {
-			return true
-		}
+	return slices.ContainsFunc(d.prepares, func(s proof.Statement) bool {
+		return s.View <= vote.View && s.Endorsers == d.endorsers && r.attainable(s)
+	})
+}
+
+// checkLock requires that a voter which has committed one header prepares another only if a quorum has done so in a view between.
+func (r *referee) checkLock(m *machine, vote *proof.Statement, d *drafted) {
+	lock, locked := r.votes.promisesOf(membership{m.id, vote.Instance}).commits[vote.Sequence]
+	if !locked || lock.Digest == vote.Digest {
+		return
 	}
-	return false
+	if !slices.ContainsFunc(d.prepares, func(s proof.Statement) bool { return lock.View < s.View && s.View < vote.View && r.attainable(s) }) {
+		r.w.fail("%s voted %s against its lock, %s", m.name, describeStatement(vote), describeStatement(&lock))
+	}
+	r.w.note(m.host, "lock released", describeStatement(vote))
 }
 
 // checkHeld requires that the voter's disk has all that a block is made of: the header, its batches and, if the vote

@@ -9,14 +9,14 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// This file has the liars who abuse what nobody can check: passes, bookings, roll calls, lateness and requests to rejoin.
+// This file has the liars who abuse what nobody can check: passes, bookings, lateness and requests to rejoin.
 
 // falsePasser tells the seal's leader to pass over slots that have a batch, its own and those of others.
 func falsePasser(m *machine) {
 	w := m.w
 	pass := func(message wire.Message) bool {
 		if p, ok := message.(*wire.Proposal); ok && w.chance(0.3) {
-			m.tell(w.referee.head().Epoch.SealLeader, &wire.Pass{Instance: p.Instance, Round: p.Sequence + w.params().Cycle()})
+			m.tell(w.referee.leader(), &wire.Pass{Instance: p.Instance, Round: p.Sequence + w.params().Cycle()})
 			w.result.Events["false pass"]++
 		}
 		return false
@@ -51,32 +51,6 @@ func falseBooker(m *machine) {
 	}
 }
 
-// falseRollCaller keeps saying that it and others are ready to lead the seal, and is deaf when it is called.
-func falseRollCaller(m *machine) {
-	w := m.w
-	w.every(beat, func() bool {
-		head := w.referee.head()
-		if m.core == nil || !slices.Contains(head.Epoch.Plan.Succession, m.id) {
-			return true
-		}
-		status := m.core.Status()
-		call := &wire.Call{Statement: proof.Statement{
-			Instance: proof.Instance{Committee: proof.Fleet, Term: status.Height + 1}, Phase: proof.Complaint, View: proof.Turn(status.SealView) + proof.SealViews,
-		}}
-		for head.Epoch.Plan.SealLeader(call.View) != m.id {
-			call.View += proof.SealViews
-		}
-		call.Signature = m.config.Identity.Sign(call.ProposalMessage(w.founding.Network))
-		m.tellAll(w.some(w.founding.Fleet), &wire.Relay{Inner: call})
-		w.result.Events["false roll call"]++
-		return true
-	})
-	m.ignore(func(message wire.Message) bool {
-		vote, ok := message.(*wire.Vote)
-		return ok && vote.Committee == proof.Fleet && vote.Phase == proof.Complaint
-	})
-}
-
 // falseTimer, as the seal's leader, tells committees that they are early, or late, by any amount.
 func falseTimer(m *machine) {
 	by := pick(m.w.random, -time.Hour, -time.Hour, time.Hour, 1<<63-1, -1<<63)
@@ -99,7 +73,7 @@ func hailer(m *machine) {
 	m.w.every(beat, func() bool {
 		var request wire.RejoinRequest
 		m.w.fill(request.Nonce[:])
-		m.tell(m.w.referee.head().Epoch.SealLeader, &request)
+		m.tell(m.w.referee.leader(), &request)
 		return true
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -27,7 +28,7 @@ var (
 		{"silent", silent}, {"dead", dead}, {"just in time", justInTime}, {"too early", tooEarly},
 		{"unfair fencer", unfairFencer}, {"partial aggregator", partialAggregator}, {"withholder", withholder},
 		{"complainer", complainer}, {"commit withholder", commitWithholder}, {"splitter", splitter},
-		{"false passer", falsePasser}, {"false booker", falseBooker}, {"false roll caller", falseRollCaller},
+		{"false passer", falsePasser}, {"false booker", falseBooker}, {"deaf caller", deafCaller},
 		{"hailer", hailer}, {"pretender", pretender},
 	}
 	// sealLiars abuse the lead of the seal.
@@ -163,7 +164,7 @@ func justInTime(m *machine) {
 	by := pick(m.w.random, t.Aggregator, t.Grace, t.Seal/2, t.Seal) * time.Duration(60+m.w.random.IntN(40)) / 100
 	m.delay(func(message wire.Message) time.Duration {
 		switch unwrapped(message).(type) {
-		case *wire.Proposal, *wire.Draft, *wire.NewView:
+		case *wire.Proposal, *wire.Draft, *wire.NewView, *wire.Call:
 			return by
 		}
 		return 0
@@ -191,7 +192,7 @@ func unfairFencer(m *machine) {
 func partialAggregator(m *machine) {
 	m.rewrite(func(to wire.Peer, message wire.Message) wire.Message {
 		switch message := message.(type) {
-		case *wire.Draft, *wire.Certified:
+		case *wire.Draft, *wire.Certified, *wire.Call:
 			if to.ID%2 == 0 && !m.core.Status().LeadsSeal {
 				return nil
 			}
@@ -225,8 +226,17 @@ func withholder(m *machine) {
 	})
 }
 
-// complainer asks for every view but the present one.
+// complainer asks for every view but the present one, and answers every call at once.
 func complainer(m *machine) {
+	m.ignore(func(message wire.Message) bool {
+		if call, ok := unwrapped(message).(*wire.Call); ok {
+			head := m.w.referee.head()
+			if fleet := proof.FleetOf(head.Books.Roster); fleet.Seat(m.id) >= 0 {
+				m.tell(head.Epoch.Plan.SealLeader(call.View), &wire.Vote{Vote: pbft.Vote{Certificate: fleet.Sign(m.id, m.config.Voter, call.Statement)}})
+			}
+		}
+		return false
+	})
 	m.w.every(2*beat, func() bool {
 		r := m.w.referee
 		instance := proof.Instance{Committee: uint16(m.w.random.IntN(m.w.shape.Committees)), Term: r.head().Epoch.Plan.Epoch}
@@ -234,10 +244,14 @@ func complainer(m *machine) {
 			instance = proof.Instance{Committee: proof.Fleet, Term: r.height() + 1}
 		}
 		complaint := proof.Statement{Instance: instance, Phase: proof.Complaint, View: pick[uint32](m.w.random, 1, 1, 2, 3, 1000, 1<<32-1)}
-		if vote := m.sign(voteFor(complaint)); vote != nil {
-			for _, id := range m.w.some(r.groupOf(instance).Members) {
-				m.tell(id, vote)
+		audience := m.w.some(r.groupOf(instance).Members)
+		if instance.Committee == proof.Fleet {
+			if complaint.View += r.openingView(instance.Term); !m.w.brazen() { // others would shun it
+				audience = []ledger.ValidatorID{m.w.leaderOf(instance, complaint.View).id}
 			}
+		}
+		if vote := m.sign(voteFor(complaint)); vote != nil {
+			m.tellAll(audience, vote)
 		}
 		return true
 	})

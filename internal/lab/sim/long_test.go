@@ -24,7 +24,7 @@ func TestManySeeds(t *testing.T) {
 	t.Parallel()
 	summary := sweep(t, 4000, Mixed)
 	requireReached(t, summary, "writer: deposed", "nonce in a header", "header prepared again without its committees",
-		"second try called", "false pass", "false booking", "false roll call", "batch out of turn", "clock_skew")
+		"second try called", "false pass", "false booking", "call without cause", "batch out of turn", "clock_skew")
 	for _, lie := range slices.Concat(permittedLies, counterfeits, timetableLies) {
 		requireReached(t, summary, "header with "+lie.name)
 	}

@@ -191,9 +191,6 @@ func (m *machine) send(e wire.Envelope) {
 	if p, ok := e.Message.(*wire.Proposal); ok && m.w.shape.Computers > 0 && !m.faulty && m.w.referee.groupOf(p.Instance).Seat(m.id) < 0 {
 		m.w.result.Events["batch passed on within a computer"]++
 	}
-	if _, ok := e.Message.(*wire.Call); ok && !m.faulty {
-		m.w.result.Events["roll call"]++
-	}
 	if e.To != m.peer {
 		m.say(e)
 		return
@@ -206,4 +203,9 @@ func (m *machine) send(e wire.Envelope) {
 func (m *machine) sits(committee int) bool {
 	committees := m.w.referee.head().Epoch.Plan.Committees
 	return committee < len(committees) && slices.Contains(committees[committee].Members, m.id)
+}
+
+// sitsWith reports whether a peer is in the validator's committee.
+func (m *machine) sitsWith(peer wire.Peer) bool {
+	return peer.Role == wire.Validator && slices.ContainsFunc(upTo(m.w.shape.Committees), func(c int) bool { return m.sits(c) && m.w.byID[peer.ID].sits(c) })
 }

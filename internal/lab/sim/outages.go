@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -48,13 +48,11 @@ func manyRows(random *rand.Rand) Shape {
 	return Shape{Committees: pick(random, 6, 10), Size: pick(random, 4, 7), Window: 48, EpochRounds: 1200, Storm: 2 * time.Second}
 }
 
-// lyingAggregators spreads f liars of each committee over the columns, so that every leader of the seal meets some. One that
-// leads hides a prepare certificate. Until that height is sealed the liars cast no vote that helps, and each adds a report of
-// that certificate to the NewViews that it passes to its row.
-func lyingAggregators(w *world) {
+// everyColumn returns f members of each committee, spread over the columns so that every leader of the seal meets some.
+// They have its first leader among them, or not.
+func (w *world) everyColumn(withLeader bool) (liars []*machine) {
 	plan, f := w.referee.head().Epoch.Plan, faults(w.shape.Size)
-	var liars []*machine
-	for shift := 0; !slices.Contains(liars, w.byID[plan.Succession[0]]); shift++ {
+	for shift := 0; liars == nil || slices.Contains(liars, w.byID[plan.Succession[0]]) != withLeader; shift++ {
 		liars = nil
 		for c, committee := range plan.Committees {
 			for i := range f {
@@ -62,29 +60,29 @@ func lyingAggregators(w *world) {
 			}
 		}
 	}
+	return liars
+}
+
+// lyingAggregators has a leader that hides a prepare certificate. Until that height is sealed the liars cast no vote that helps,
+// and each shows its row that certificate with every later draft that it passes on.
+func lyingAggregators(w *world) {
 	var hidden *proof.Certificate
-	w.corrupt(liars, liar{"lock adder", func(m *machine) {
-		m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
+	w.corrupt(w.everyColumn(true), liar{"lock adder", func(m *machine) {
+		m.withhold(func(to wire.Peer, message wire.Message) bool {
+			if c := sealCertificate(message, proof.Prepare); c != nil && w.calm {
+				hidden = cmp.Or(hidden, c)
+				return hidden.Instance == c.Instance
+			}
 			switch inner := unwrapped(message).(type) {
-			case *wire.Certified:
-				if inner.Committee == proof.Fleet && inner.Phase == proof.Prepare && w.calm {
-					if hidden = cmp.Or(hidden, &inner.Certificate); hidden.Instance == inner.Instance {
-						return nil
-					}
-				}
 			case *wire.Vote:
-				if hidden != nil && hidden.Instance == inner.Instance && (len(inner.Prepared) > 0 || inner.Phase <= proof.Commit) {
-					return nil
-				}
-			case *wire.NewView:
-				if hidden != nil && hidden.Instance == inner.Instance && hidden.View < inner.View {
-					w.result.Events["report added to a NewView"]++
-					added, report := *inner, m.sign(reporting(inner.Reports[0], hidden)).(*wire.Vote)
-					added.Reports = append([]pbft.Vote{report.Vote}, inner.Reports...)
-					return rewrapped(message, &added)
+				return hidden != nil && hidden.Instance == inner.Instance && inner.Phase <= proof.Commit
+			case *wire.Draft:
+				if hidden != nil && hidden.Term == inner.Header.Height && hidden.View < inner.View {
+					w.result.Events["hidden certificate shown with a later draft"]++
+					m.tell(ledger.ValidatorID(to.ID), &wire.Certified{Certificate: *hidden})
 				}
 			}
-			return message
+			return false
 		})
 	}})
 }

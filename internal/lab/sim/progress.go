@@ -77,8 +77,8 @@ func (w *world) lyingSealLeaders(from, to uint64) int {
 		if height > from && at.Plan.Epoch == log[height-1].Epoch.Plan.Epoch {
 			continue
 		}
-		for next := uint32(0); w.byID[at.SealLeaderAfter(next)].faulty && int(next) < len(at.Plan.Succession); next++ {
-			liars[at.SealLeaderAfter(next)] = true
+		for next := uint32(0); w.byID[w.referee.sealLeader(height+1, next)].faulty && int(next) < len(at.Plan.Succession); next++ {
+			liars[w.referee.sealLeader(height+1, next)] = true
 		}
 	}
 	return len(liars)

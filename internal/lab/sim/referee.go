@@ -51,6 +51,23 @@ func (r *referee) height() uint64 { return uint64(len(r.log) - 1) }
 
 func (r *referee) head() *sealed { return &r.log[len(r.log)-1] }
 
+// openingView returns the view in which a height begins, going by the first seal of the height before it.
+func (r *referee) openingView(height uint64) uint32 {
+	before := &r.log[min(height-1, r.height())]
+	if before.Block == nil || before.Block.Header.Roster != before.Books.Roster.Hash {
+		return uint32(slices.Index(before.Epoch.Plan.Succession, before.Epoch.SealLeader)) * proof.SealViews
+	}
+	return proof.Turn(before.Block.Seal.View)
+}
+
+// sealLeader returns the n-th successor of the leader with whom a height begins, or for 0 that leader.
+func (r *referee) sealLeader(height uint64, n uint32) ledger.ValidatorID {
+	return r.log[height-1].Epoch.Plan.SealLeader(r.openingView(height) + n*proof.SealViews)
+}
+
+// leader returns the one with whom the open height began.
+func (r *referee) leader() ledger.ValidatorID { return r.sealLeader(r.height()+1, 0) }
+
 // faults and quorum restate the thresholds: two quorums must share more members than may lie.
 func faults(n int) int { return (n+2)/3 - 1 }
 
@@ -111,6 +128,10 @@ func (r *referee) event(m *machine, e validator.Event) {
 	case "rejoined":
 		m.rejoinedFromOld, m.rolledBack = m.rolledBack, false
 		r.checkRejoined(m)
+	case "header_refused":
+		if status := m.core.Status(); strings.Contains(e.Detail, "another proposer") && !r.w.leaderOf(sealOf(status.Height+1), status.SealView).faulty {
+			r.w.fail("framed: %s blames an honest leader for %s", m.name, e.Detail)
+		}
 	case "peer_shunned": // liars who could turn the honest against each other could stop the fleet
 		var id int
 		if _, err := fmt.Sscanf(e.Detail, "validator %d:", &id); err != nil || !m.faulty && !r.w.byID[id].faulty {

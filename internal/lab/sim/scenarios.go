@@ -44,6 +44,7 @@ var Scenarios = []Scenario{
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},
 	{"two-locks", 0, lasting, twoLocks},
+	{"two-batches", 0, committeeOfSeven, twoBatches},
 	{"late-forgeries", 0, lasting, lateForgeries},
 	{"hailed", 0, lasting, hailed},
 	{"off-timetable", 0, longEpochs, offTimetable},
@@ -232,7 +233,7 @@ func capturable(random *rand.Rand) Shape {
 }
 
 // wide takes the paths that 32 committees of 30 take. It has waves of four with stand-ins, rows enough for all votes to
-// be aggregated, validators that share computers, and more successors to the seal than answer a roll call. The largest
+// be aggregated, validators that share computers, and more successors to the seal than stay connected. The largest
 // also have more validators than a restart asks to witness it.
 func wide(random *rand.Rand) Shape {
 	shape := small(random)

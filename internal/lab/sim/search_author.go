@@ -49,7 +49,7 @@ func (a *author) situate(original wire.Message) {
 	if a.About == NextEpoch {
 		a.plan = cmp.Or(a.at.Early(), a.plan)
 	}
-	if a.by != nil && a.About != TheSeal && a.Kind != "Draft" {
+	if a.by != nil && a.About != TheSeal && a.Kind != "Draft" && a.Kind != "Call" {
 		sits := func(c proof.Committee) bool { return slices.Contains(c.Members, a.by.id) }
 		a.instance = proof.Instance{Committee: uint16(max(0, slices.IndexFunc(a.plan.Committees, sits))), Term: a.plan.Epoch}
 	}
@@ -99,6 +99,12 @@ func (a *author) complete(m, original wire.Message) bool {
 		return a.completeProposal(m)
 	case *wire.Draft:
 		return a.completeDraft(m)
+	case *wire.Call:
+		leader := a.w.byID[a.at.Plan.SealLeader(m.View)]
+		if leader.faulty && !a.edited("Signature") {
+			m.Signature, a.work = leader.signAsLeader(m.Statement), a.work+workOfSignature
+		}
+		return leader.faulty
 	case *wire.Vote:
 		return a.completeVote(m)
 	case *wire.Certified:
@@ -120,7 +126,7 @@ func (a *author) signAsLeader(s proof.Statement, signature *keys.Signature) bool
 		return false
 	}
 	if !a.edited("Signature") {
-		*signature = leader.config.Identity.Sign(s.ProposalMessage(a.w.founding.Network))
+		*signature = leader.signAsLeader(s)
 	}
 	a.w.conspire().backed[s.Digest] = true
 	a.work += workOfSignature
@@ -172,7 +178,10 @@ func (a *author) completeDraft(d *wire.Draft) bool {
 		}
 	}
 	w.referee.noteHeader(&d.Candidate)
-	return a.signAsLeader(h.Statement(proof.Prepare, d.View), &d.Signature)
+	if d.Lock != nil && d.Lock.Digest != h.Hash() && !a.Brazen {
+		d.Lock = nil
+	}
+	return a.signAsLeader(d.Statement(), &d.Signature)
 }
 
 // keepToTimetable makes a header's time, its round and its slots agree, by changing those that were not edited.
@@ -199,12 +208,7 @@ func (a *author) completeVote(v *wire.Vote) bool {
 		return true
 	}
 	if v.Phase == proof.Report && !a.edited("Digest") {
-		v.Digest = canon.SumOf("report", canon.Func(func(c *canon.Codec) {
-			canon.U64(c, &v.Base)
-			for _, prepared := range v.Prepared {
-				prepared.Statement.Code(c)
-			}
-		}))
+		v.Digest = reportDigest(&v.Vote)
 	}
 	signed, ok := a.by.sign(v.Vote).(*wire.Vote)
 	if ok && !a.edited("Signers") {
@@ -223,17 +227,7 @@ func (a *author) completeCertificate(c *proof.Certificate) bool {
 	if group.Members == nil || w.faultyAmong(group.Members) == 0 {
 		return false
 	}
-	c.Signers = proof.NewSigners(len(group.Members))
-	for seat, id := range group.Members {
-		if w.byID[id].faulty || a.votes[c.Statement].Has(seat) {
-			c.Signers.Add(seat)
-		}
-	}
-	w.secrets.Sign(group, c)
-	switch {
-	case c.Phase == proof.Complaint && c.Committee == proof.Fleet && c.View%proof.SealViews != 0:
-		return w.leaderOf(c.Instance, c.View).faulty
-	case c.Phase == proof.Complaint:
+	if *c = w.withLiars(c.Statement, a.votes[c.Statement]); c.Phase == proof.Complaint {
 		return c.Signers.Count() > faults(len(group.Members))
 	}
 	return c.Signers.Count() >= quorum(len(group.Members))

@@ -76,7 +76,8 @@ func (a *author) acts() bool {
 
 func (a *author) time() time.Duration {
 	if a.Doubling && a.by != nil {
-		return a.Time << min(max(int(a.by.core.Status().SealView)-1, 0), 6)
+		status := a.by.core.Status()
+		return a.Time << min(max(int(status.SealView)-int(a.w.referee.openingView(status.Height+1))-1, 0), 6)
 	}
 	return a.Time
 }
@@ -189,7 +190,7 @@ func (a *author) invent() {
 
 func relayable(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Draft, *wire.Certified, *wire.NewView:
+	case *wire.Draft, *wire.Certified, *wire.Call:
 		return true
 	}
 	return false

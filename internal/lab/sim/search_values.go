@@ -143,7 +143,7 @@ func numbers() []value {
 		number("its far turns", isView, 10, func(a *author, _ uint64) uint64 { return a.turn(1000 + a.serial/a.openSlots()%4) }),
 
 		number("a turn of the seal", ofType[ledger.ValidatorID], 6, func(a *author, _ uint64) uint64 {
-			return uint64(a.at.SealLeaderAfter(uint32(a.serial % 8)))
+			return uint64(a.w.referee.sealLeader(a.w.referee.height()+1, uint32(a.serial%8)))
 		}),
 		number("each committee", called("Committee"), 6, func(a *author, _ uint64) uint64 { return a.serial % uint64(a.w.shape.Committees) }),
 		number("the liars' seats", mayBeSeats, 10, func(a *author, _ uint64) uint64 { return a.lyingSeats() }),
@@ -165,6 +165,7 @@ func shapes() []value {
 		{"random", ofKind(reflect.Array), 2, func(a *author, v reflect.Value) { a.w.fill(v.Bytes()) }},
 		{"always the same", ofKind(reflect.Array), 2, func(_ *author, v reflect.Value) { v.SetZero(); v.Bytes()[0] = 7 }},
 		given("the largest batch's", 6, func(a *author) canon.Hash { return a.largestBatch() }),
+		given("the height's first prepare certificate", 4, func(a *author) *proof.Certificate { return a.w.conspire().oldestLock(a.instance) }),
 		{"absent", ofKind(reflect.Pointer), 1, setZero},
 		{"made up", ofKind(reflect.Pointer), 1, func(a *author, v reflect.Value) { a.fill(v, "", 1) }},
 		{"no bytes", isBytes, 2, setZero}, randomBytes("16 bytes", 16), randomBytes("a kilobyte", 1024), randomBytes("200 kilobytes", 200<<10),
@@ -246,12 +247,14 @@ func (a *author) presentNumber(name string, t reflect.Type) uint64 {
 	case "From":
 		return a.w.referee.height()
 	case "View":
-		if proof.Phase(a.Phase) == proof.Complaint {
-			return uint64(a.view()) + 1
+		if a.Kind == "Call" {
+			return a.turn(0)
+		} else if a.phase() == proof.Complaint {
+			return a.nextView()
 		}
 		return uint64(a.view())
 	case "Phase":
-		return uint64(max(proof.Phase(a.Phase), proof.Prepare))
+		return uint64(max(a.phase(), proof.Prepare))
 	case "Sequence", "Round":
 		return a.presentSequence(name)
 	case "Count", "State":
@@ -262,7 +265,7 @@ func (a *author) presentNumber(name string, t reflect.Type) uint64 {
 
 func (a *author) presentSequence(name string) uint64 {
 	switch {
-	case name == "Sequence" && proof.Phase(a.Phase) >= proof.Complaint:
+	case name == "Sequence" && a.phase() >= proof.Complaint:
 		return 0
 	case name == "Sequence" && a.instance.Committee == proof.Fleet:
 		return a.instance.Term
@@ -276,7 +279,7 @@ func (a *author) presentHash(name string) canon.Hash {
 	switch head := a.w.referee.head().Block; {
 	case name == "Previous" && head != nil:
 		return head.Header.Hash()
-	case name == "Digest" && proof.Phase(a.Phase) < proof.Complaint:
+	case name == "Digest" && a.phase() < proof.Complaint:
 		return a.digests[a.instance]
 	}
 	return canon.Hash{}
@@ -331,13 +334,29 @@ func (a *author) view() uint32 {
 	return status.CommitteeView
 }
 
+// phase returns that of the statements which the move makes up.
+func (a *author) phase() proof.Phase {
+	if a.Kind == "Call" {
+		return proof.Complaint
+	}
+	return proof.Phase(a.Phase)
+}
+
+// nextView returns the view after the present one. A complaint of the seal's leader asks for a whole turn.
+func (a *author) nextView() uint64 {
+	if a.instance.Committee == proof.Fleet && a.phase() == proof.Complaint {
+		return uint64(proof.Turn(a.view())) + proof.SealViews
+	}
+	return uint64(a.view()) + 1
+}
+
 // turn returns the first view after the present one that the liar would lead, or one so many of its turns later.
 func (a *author) turn(later uint64) uint64 {
 	cycle := uint64(a.w.shape.Size)
 	if a.instance.Committee == proof.Fleet {
 		cycle = proof.SealViews * uint64(len(a.plan.Succession))
 	}
-	first := uint64(a.view()) + 1
+	first := a.nextView()
 	for view := first; view < first+cycle; view++ {
 		if a.by != nil && a.w.leaderOf(a.instance, uint32(view)) == a.by {
 			return view + later*cycle
@@ -352,7 +371,7 @@ func (w *world) leaderOf(instance proof.Instance, view uint32) *machine {
 	case w.referee.groupOf(instance).Members == nil:
 		return nil
 	case instance.Committee == proof.Fleet:
-		return w.byID[w.referee.log[instance.Term-1].Epoch.SealLeaderAfter(view/proof.SealViews)]
+		return w.byID[w.referee.log[instance.Term-1].Epoch.Plan.SealLeader(view)]
 	default:
 		return w.byID[plan.Committees[instance.Committee].Leader(view)]
 	}

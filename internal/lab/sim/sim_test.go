@@ -71,7 +71,7 @@ func TestSeeds(t *testing.T) {
 	summary.Print(&report)
 	t.Log("\n" + report.String())
 	requireReached(t, summary, "slot fenced", "slot withheld", "bundle skipped as repeated", "answer to balances",
-		"epoch begun early", "roll call", "batch passed on within a computer")
+		"epoch begun early", "seal_call", "batch passed on within a computer")
 }
 
 func TestATenthOfSeedsHaveTheShapeOfALargeNetwork(t *testing.T) {
@@ -115,7 +115,8 @@ func TestNoFalseCertificateIsSealed(t *testing.T) {
 
 func TestRulesThatActOnlyAfterAViewChangeOrAnUnorderedNonce(t *testing.T) {
 	for name, events := range map[string][]string{
-		"two-locks":      {"first try reported against a later lock"},
+		"two-locks":      {"first try drafted against a later lock", "new header drafted against a lock", "lock stripped", "fault: restart with locks"},
+		"two-batches":    {"two batches reported for a slot"},
 		"late-forgeries": {"false endorsement after a view change, in a block", "false endorsement after a view change, in a receipt"},
 		"hailed":         {"rejoined by a header"},
 	} {

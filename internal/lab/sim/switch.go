@@ -46,9 +46,7 @@ func falseVersioner(m *machine) {
 		candidate := d.Candidate
 		candidate.Header.Version = ledger.FirstProtocol + ledger.LatestProtocol - d.Header.Version
 		m.w.result.Events["header of another protocol"]++
-		lie := m.draft(candidate, d.View, d.Previous)
-		lie.Prepared = d.Prepared
-		return lie
+		return m.redraft(d, func(lie *wire.Draft) { lie.Candidate, lie.Lock = candidate, nil })
 	})
 }
 

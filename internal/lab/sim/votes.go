@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -18,6 +19,8 @@ type votes struct {
 	voters   map[proof.Statement][]ledger.ValidatorID
 	attained map[proof.Statement]bool // those found attainable, which they then stay
 	decided  map[place]canon.Hash
+	genuine  map[*pbft.NewView]bool
+	turns    map[turn]bool // those that the seal had reason to enter
 }
 
 type membership struct {
@@ -41,7 +44,12 @@ func newVotes() votes {
 	return votes{
 		cast: map[ballot]canon.Hash{}, promised: map[membership]*promises{}, attained: map[proof.Statement]bool{},
 		voters: map[proof.Statement][]ledger.ValidatorID{}, decided: map[place]canon.Hash{},
+		genuine: map[*pbft.NewView]bool{}, turns: map[turn]bool{},
 	}
+}
+
+func sealOf(height uint64) proof.Instance {
+	return proof.Instance{Committee: proof.Fleet, Term: height}
 }
 
 // groupOf returns those who vote in an instance.
@@ -84,7 +92,11 @@ func (r *referee) sent(m *machine, message wire.Message) {
 		m.nonces = append(m.nonces, hello.Nonce)
 	}
 	vote, ok := message.(*wire.Vote)
-	if !ok || m.faulty || vote.Phase == proof.Complaint {
+	if !ok || m.faulty {
+		return
+	}
+	if vote.Phase == proof.Complaint {
+		r.noteComplaint(m, vote)
 		return
 	}
 	s, group := &vote.Statement, r.groupOf(vote.Instance)
@@ -97,6 +109,7 @@ func (r *referee) sent(m *machine, message wire.Message) {
 	member := membership{m.id, s.Instance}
 	if s.Phase == proof.Report {
 		r.checkDurable(m, s)
+		r.checkReport(m, &vote.Vote)
 		p, made := r.votes.promisesOf(member), report{view: s.View, last: vote.Base + r.w.shape.Window}
 		if !slices.Contains(p.reports, made) {
 			p.reports = append(p.reports, made)
