@@ -45,7 +45,12 @@ func TestFloodsHoldNoMoreMemoryForLastingLonger(t *testing.T) {
 		"later rounds":    func(a attack) wire.Message { return proposal(a, 0, a.n, 0) },
 		"later epochs":    func(a attack) wire.Message { return proposal(a, a.n, 1, 0) },
 		"later heights": func(a attack) wire.Message {
-			return a.liar.draft(wire.Candidate{Header: proof.Header{Version: ledger.FirstProtocol, Height: 1 + a.n}}, 0, nil)
+			return a.liar.redraft(new(wire.Draft), func(d *wire.Draft) { d.Header = proof.Header{Version: ledger.FirstProtocol, Height: 1 + a.n} })
+		},
+		"calls": func(a attack) wire.Message {
+			complaint := a.liar.ambition()
+			complaint.View += uint32(a.n-1) * 4 * proof.SealViews
+			return &wire.Relay{Inner: a.liar.call(complaint)}
 		},
 		"subscriptions": func(a attack) wire.Message {
 			return &wire.Subscribe{Instance: proof.Instance{Term: a.n % 2 * a.n}, On: true}

@@ -71,6 +71,8 @@ func (r *recording) add(now time.Duration, message wire.Message) {
 		signatures = append(signatures, m.Signature[:])
 	case *wire.Vote:
 		signatures = append(signatures, m.Signature[:])
+	case *wire.Call:
+		signatures = append(signatures, m.Signature[:])
 	case *wire.NewView:
 		signatures = append(signatures, m.Reports[0].Signature[:])
 	case *wire.Certified:
@@ -156,8 +158,9 @@ func (m *machine) endorse(message wire.Message) wire.Message {
 		signed.Fragment = inner.Fragment
 		return signed
 	case *wire.Draft:
-		inner.Header.Closings = inner.Closings.Hash()
-		return rewrapped(message, m.draft(inner.Candidate, inner.View, inner.Previous))
+		return rewrapped(message, m.redraft(inner, func(d *wire.Draft) { d.Header.Closings = d.Closings.Hash() }))
+	case *wire.Call:
+		return rewrapped(message, m.call(inner.Statement))
 	case *wire.Vote:
 		if vote := m.sign(inner.Vote); vote != nil {
 			return vote

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -115,6 +116,57 @@ func (c *coalition) certificate(s proof.Statement) *proof.Certificate {
 	return &certificate
 }
 
+// lostEndorsement has a leader keep a header's endorsement to itself, show it once the next turn has begun, and say no more. So the honest have
+// it only as a certificate of an earlier view.
+func lostEndorsement(w *world) {
+	var hidden *proof.Certificate
+	leader := w.byID[w.referee.leader()]
+	w.corrupt([]*machine{leader})
+	leader.withhold(func(_ wire.Peer, message wire.Message) bool {
+		if c := sealCertificate(message, proof.Prepare); c != nil && c.Endorsers != 0 {
+			hidden = cmp.Or(hidden, c)
+		}
+		return hidden != nil
+	})
+	w.remedy = append(w.remedy, w.sever(func(_, _ *host, m wire.Message) bool { // so that no other header overtakes it
+		s := statementOf(m)
+		return hidden != nil && s != nil && s.Instance == hidden.Instance && s.Phase == proof.Prepare && s.Digest != hidden.Digest
+	}))
+	for _, m := range w.machines {
+		w.when(func() bool { return hidden != nil && m != leader && m.core.Status().SealView > hidden.View }, func() {
+			w.note(leader.host, "hidden certificate shown late", describeStatement(&hidden.Statement))
+			w.arrive(leader.host, m.host, &wire.Certified{Certificate: *hidden})
+		})
+	}
+}
+
+// hiddenSeals has a row of leaders that each keep a seal to themselves until the fleet has gone on to the next. The seal then
+// brings back their turn. They order no batch.
+func hiddenSeals(w *world) {
+	w.corrupt(w.sealLeaders(), liar{"seal hider", func(m *machine) {
+		m.ignore(func(message wire.Message) bool {
+			s := statementOf(message)
+			return s != nil && s.Committee != proof.Fleet && w.calm
+		})
+		var hidden, shown uint64
+		m.withhold(func(_ wire.Peer, message wire.Message) bool {
+			if c := sealCertificate(message, proof.Commit); c != nil && w.calm && c.Term > hidden && w.leaderOf(c.Instance, c.View) == m {
+				hidden = c.Term
+				left := func(other *machine) bool { return !other.faulty && proof.Turn(other.core.Status().SealView) > c.View }
+				w.every(2*ms, func() bool {
+					if slices.ContainsFunc(w.machines, left) {
+						w.note(m.host, "hidden seal shown late", describeStatement(&c.Statement))
+						m.tellFleet(unwrapped(message))
+						shown = c.Term
+					}
+					return shown < c.Term
+				})
+			}
+			return shown < hidden
+		})
+	}})
+}
+
 // committeeOfSeven bears two liars, and has a window that outlasts two changes of view.
 func committeeOfSeven(*rand.Rand) Shape {
 	return Shape{Committees: 1, Size: 7, Window: 48, EpochRounds: 1200, Storm: 12 * time.Second}
@@ -150,7 +202,7 @@ func twoBatches(w *world) {
 		reports := []*wire.Vote{liars[0].report(2, first), liars[1].report(2, second)}
 		if w.brazen() {
 			reports = []*wire.Vote{liars[0].report(2, second), liars[1].report(2, w.falsified(second))}
-			reports[0].Base--
+			reports[0].Base-- // which its signature is not of
 			reports[0].Digest = reportDigest(&reports[0].Vote)
 		}
 		w.note(liars[0].host, "two batches reported for a slot", describeStatement(&second.Statement))

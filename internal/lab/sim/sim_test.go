@@ -124,6 +124,18 @@ func TestRulesThatActOnlyAfterAViewChangeOrAnUnorderedNonce(t *testing.T) {
 	}
 }
 
+func TestLiarsAimAtEachRuleOfSuccessionAndEachRace(t *testing.T) {
+	for name, events := range map[string][]string{
+		"lost-endorsement": {"hidden certificate shown late", "header prepared again without its committees"},
+		"hidden-seals":     {"hidden seal shown late"},
+		"succession":       {"call without cause", "summons used at once", "hoarded summons shown", "summons shown to a few", "summons of liars alone"},
+		"races":            {"row starved", "subscribed to everything", "junk sent first"},
+		"swallowers":       {"booking swallowed"},
+	} {
+		t.Run(name, func(t *testing.T) { requireReached(t, sweep(t, *seeds/30, only(t, name)), events...) })
+	}
+}
+
 func TestShardsAmongFaultsAndLiars(t *testing.T) {
 	summary := sweep(t, *seeds/10, only(t, "shards"))
 	requireReached(t, summary, "batch_rebuilt", "false shard shown", "misdeal")

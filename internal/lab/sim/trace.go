@@ -114,6 +114,9 @@ func describe(message wire.Message) string {
 	case *wire.Draft:
 		statement := m.Header.Statement(proof.Prepare, m.View)
 		detail = fmt.Sprintf("%s, to round %d", describeStatement(&statement), m.Header.Round)
+		if m.Lock != nil {
+			detail += fmt.Sprint(", prepared in view ", m.Lock.View)
+		}
 	case *wire.Vote:
 		detail = fmt.Sprintf("%s x%d", describeStatement(&m.Statement), m.Signers.Count())
 	case *wire.Certified:

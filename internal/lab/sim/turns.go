@@ -50,3 +50,13 @@ func (r *referee) summoned(t turn) bool {
 	}
 	return enough(t.height, canon.Hash{})
 }
+
+// complainedOf reports whether all the honest validators that a complaint names have made it. Liars also hear false ones.
+func (r *referee) complainedOf(c *proof.Certificate) bool {
+	for seat, id := range r.groupOf(sealOf(min(c.Term, r.height()+1))).Members {
+		if c.Signers.Has(seat) && !r.w.byID[id].faulty && !slices.Contains(r.votes.voters[c.Statement], id) {
+			return false
+		}
+	}
+	return true
+}
