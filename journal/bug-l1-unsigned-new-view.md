@@ -10,7 +10,7 @@ report of it to the leader's NewView. Their rows were then locked to another hea
 
 **Fix.** The view's leader signs its NewView, and `internal/protocol/pbft` takes no other. A lying leader can still sign two, which spoils only its own view.
 
-**Tests.** `TestOnlyItsLeaderChoosesTheReportsOfANewView`, and `TestAReportAddedToANewViewCannotStopTheLog`, which at 32 × 30 now has three blocks after 1.6 s. The simulator's
+**Tests.** `TestOnlyItsLeaderChoosesTheReportsOfANewView`, and `TestAHiddenCertificateShownWithADraftCannotStopTheLog`, whose form with reports had, at 32 × 30, three blocks after 1.6 s. The simulator's
 scenario `aggregators` failed 79 seeds of 100 before, and none of 150 after.
 
 **Cost.** Messages are at version 5, so validators and clients must be replaced together. A change of view takes one more Ed25519 signature, and each member checks it.

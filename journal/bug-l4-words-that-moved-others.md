@@ -16,7 +16,7 @@ An independent review that attacked the core found it.
 | A row of leaders | `TestARowOfLeadersCannotRideTheBackOff` |
 | A draft of missing batches | `TestUnderLoadOneDraftOfMissingBatches`, `TestADeadDraftIsNotFetchedFromTheNextLeader` |
 | An early draft | `TestUnderLoadOneEarlyDraft` |
-| A silent source | `TestASourceThatPassesOnNothingIsDropped` |
+| A silent source | `TestASourceThatPassesOnNothingGetsARival` |
 
 **Cost.** Timeouts no longer double, so a network on which a height takes over 2 s seals nothing. The seal's leader stays until it is deposed, even if it is in a poor place.
 

@@ -188,6 +188,8 @@ Package `pbft` serves only committees. Its tests of the seal have moved to packa
 | `TestLiarsCannotFloodAHealthyFleetWithRollCalls` | Nothing is passed on until the seal is late | `TestLiarsCannotFloodAHealthyFleetWithCalls` |
 | `TestAReportAddedToANewViewCannotStopTheLog` | Aggregators cannot use a hidden certificate to stop the log | `TestAHiddenCertificateShownWithADraftCannotStopTheLog`, with the same bound |
 | `TestVoteKeysThatCancelCannotStopViewChanges` | As named | The liars' complaints and prepares cancel, in place of their reports |
+| `TestAnOutageWithALockedHeaderIsNotGoneThroughAgain` | The next height revisits no leader | A stall no longer runs through the order by itself, so the test shows the complaints for each turn |
+| `TestForgedSumsCannotHideTheRowsThatALeaderLacks` | As named | The liars forge prepares, for any row that is not heard yet. `TestOnlyALateRowGetsMoreAggregatorsAndTheWinnerKeepsIt` has the exact case |
 | `TestASourceThatPassesOnNothingIsDropped` | Another source is found | `TestASourceThatPassesOnNothingGetsARival` |
 | `TestASourceThatRestartsIsNotUsedUntilItHasCaughtUp` | Nobody depends on it meanwhile | `TestASourceThatRestartsHasAStandInUntilItBringsBatchesAgain` |
 | `TestFramesAreCanonicalWhereverTheyAreDamaged`, in `wire` | Each frame has one encoding | It relays a `Call` in place of a `NewView`, and its draft has a lock and a summons |

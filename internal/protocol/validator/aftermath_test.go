@@ -39,8 +39,22 @@ func TestAnOutageWithALockedHeaderIsNotGoneThroughAgain(t *testing.T) {
 		m.liar = false
 	}
 	turn := func() int { return int(r.members[order[1]].core.Status().SealView / 2) }
-	took, _ := r.until(time.Hour, func() bool { return turn() >= len(order)-8 })
-	t.Logf("the outage lasts %v, and %d leaders have had turns", took, turn())
+	r.run(20 * time.Second)
+	// Callers soon wait for a quorum, but the complaints of those that run are enough for any number of turns.
+	var running []ledger.ValidatorID
+	for i := 1; i < len(order); i += 2 {
+		running = append(running, order[i])
+	}
+	for next := turn() + 1; next <= len(order)-8; next++ {
+		complaints := r.call(proof.FleetOf(r.network.Roster), proof.Instance{Committee: proof.Fleet, Term: height}, uint32(next)*proof.SealViews, running...)
+		for _, id := range running {
+			r.post(running[0], id, complaints)
+		}
+		r.run(200 * time.Millisecond)
+	}
+	if turn() < len(order)-8 {
+		t.Fatalf("only %d leaders have had turns", turn())
+	}
 	for i := 0; i < len(order); i += 2 {
 		r.start(order[i])
 	}

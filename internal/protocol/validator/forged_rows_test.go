@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Liars take no part in the seal, and as aggregators pass nothing on. They forge their rows' reports instead, but only so many that
+// Liars take no part in the seal, and as aggregators pass nothing on. They forge their rows' prepares instead, but only so many that
 // the leader stays just short of a quorum. It checks no sum until then, so it goes after few rows at a time.
 func TestForgedSumsCannotHideTheRowsThatALeaderLacks(t *testing.T) {
 	for _, forging := range []bool{false, true} {
@@ -42,7 +42,7 @@ func TestForgedSumsCannotHideTheRowsThatALeaderLacks(t *testing.T) {
 	}
 }
 
-// rowForgers is what the liars know of the reports that the latest view's leader has.
+// rowForgers is what the liars know of the prepares that the latest view's leader has.
 type rowForgers struct {
 	*rig
 	statement    proof.Statement
@@ -52,7 +52,7 @@ type rowForgers struct {
 
 func (f *rowForgers) see(from, to ledger.ValidatorID, m wire.Message) {
 	vote, ok := m.(*wire.Vote)
-	if !ok || vote.Committee != proof.Fleet || vote.Phase != proof.Report || f.members[from].liar || f.members[to].liar ||
+	if !ok || vote.Committee != proof.Fleet || vote.Phase != proof.Prepare || f.members[from].liar || f.members[to].liar ||
 		f.plan.Succession[int(vote.View/proof.SealViews)%len(f.members)] != to {
 		return
 	}
@@ -74,7 +74,7 @@ func (f *rowForgers) see(from, to ledger.ValidatorID, m wire.Message) {
 	for c := range f.plan.Committees {
 		row := &f.plan.Committees[c]
 		honest := slices.DeleteFunc(slices.Clone(row.Members), func(id ledger.ValidatorID) bool { return f.members[id].liar })
-		if f.members[row.Members[f.column(to)]].liar && slices.ContainsFunc(honest, func(id ledger.ValidatorID) bool { return !f.real[id] }) {
+		if slices.ContainsFunc(honest, func(id ledger.ValidatorID) bool { return !f.real[id] }) {
 			dark = append(dark, row)
 		} else {
 			room -= len(honest)
@@ -101,11 +101,4 @@ func (f *rowForgers) see(from, to ledger.ValidatorID, m wire.Message) {
 		}
 		f.post(row.Members[forger], to, &forgery)
 	}
-}
-
-func (f *rowForgers) column(id ledger.ValidatorID) (column int) {
-	for _, row := range f.plan.Committees {
-		column = max(column, slices.Index(row.Members, id))
-	}
-	return column
 }

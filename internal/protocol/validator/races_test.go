@@ -37,6 +37,11 @@ func recipients[M wire.Message](s *trial, among ...ledger.ValidatorID) (ids []le
 }
 
 func TestOnlyALateRowGetsMoreAggregatorsAndTheWinnerKeepsIt(t *testing.T) {
+	t.Run("in silence", func(t *testing.T) { aLateRowGetsMoreAggregators(t, false) })
+	t.Run("behind a forged sum", func(t *testing.T) { aLateRowGetsMoreAggregators(t, true) })
+}
+
+func aLateRowGetsMoreAggregators(t *testing.T, forging bool) {
 	fleet := newFleet(3, 10)
 	s := voting(t, fleet, fleet.State.Epoch().SealLeader)
 	prompt, late := s.members((s.committee()+1)%3), s.members((s.committee()+2)%3)
@@ -48,7 +53,9 @@ func TestOnlyALateRowGetsMoreAggregatorsAndTheWinnerKeepsIt(t *testing.T) {
 		return aggregator
 	}
 	tried := recipients[*wire.Relay](s, late...)
-	serve(prompt)
+	if serve(prompt); forging { // a quorum of the row, which leaves the fleet just short of one
+		s.hear(tried[0], &wire.Vote{Vote: pbft.Vote{Certificate: *forged(s.signed(answer, late[:7]...))}})
+	}
 	s.run(s.env.Timing.Aggregator)
 	if len(except(recipients[*wire.Relay](s, late...), tried...)) == 0 || len(recipients[*wire.Relay](s, prompt...)) > 0 {
 		t.Fatal("the late row has no new aggregator, or the prompt one has")
