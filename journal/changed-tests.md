@@ -158,6 +158,12 @@ Nobody but their author has read these yet.
 | `iso-scheme` | Its claims are now made with `--former-key-file`. Before that, it sends the same copies without: each must get its first status, or stay pending at the processor that lacks its key, and none may be paid | Without the key [no final status can be true](bug-w4p-pending-after-a-lost-key.md) |
 | `stranded` | The validator is given an anchor, as the guide says, and must then vote within the same 60 s | Without one it cannot tell its peers from a thief's |
 
+## The judge and receipts that are issued again
+
+The black-box judge read an endorsement's bits by the fleet after all of a receipt's amendments. One that is issued again lists later amendments too, so after a removal
+the judge took the wrong bits, and reported B1 in `roster` and `refetch`. It now stops at the roster that the header names, as [the formats](../docs/formats.md#votes) say.
+It also requires a quorum of each seal, the later one included. The failed record of `roster` has 80 such receipts: all pass, and each of 233 copies with too few signers is caught.
+
 ## The seal without reports
 
 Views of the seal now outlast heights, and change by calls and locks. A voter complains only to a caller, so a trial has the next leader call (`complains`). It also answers probes, and sends the seal's certificates from their leader. Nobody but their author has read these changes yet.

@@ -9,6 +9,7 @@ import re
 import time
 import uuid
 from collections import Counter, defaultdict
+from itertools import takewhile
 from urllib.parse import parse_qsl, urlsplit
 
 from net import quorum, tolerated
@@ -34,6 +35,11 @@ def number(key):
 
 def owner(account):
     return int(account.split(":")[0]) if account else None
+
+
+def signers(certificate, fleet):
+    bits = int.from_bytes(bytes.fromhex(certificate["signers"]), "little")
+    return {v for place, v in enumerate(fleet) if bits >> place & 1}
 
 
 def tag(name, xml):
@@ -598,12 +604,22 @@ class Judge:
         if "balance" in a:
             true = true and (int(a["balance"]), int(a["held"]), a["frozen"]) == self.state_at(a["account"], a["position"])
         self.check("G12 P11", true and (parts[2] != "transfers" or number(parts[3]) == number(e["key"])), f"the receipt of {a['position']} is not true to {e}", c)
-        if "slot" in a["proof"]:
-            signers, members = bytes.fromhex(a["proof"]["endorsement"]["signers"]), a["proof"]["slot"]["members"]
-            gone = {v["id"] for x in a["proof"].get("amendments") or [] for v in x.get("validators") or [] if v.get("removed")}
-            places = {m - sum(g < m for g in gone) for m in members}  # bit i is the fleet's i-th member
-            votes = sum(signers[m // 8] >> m % 8 & 1 for m in places)
+        proof = a["proof"]
+        if "slot" in proof:
+            votes = len(signers(proof["endorsement"], self.fleet_of(proof["header"], proof)) & set(proof["slot"]["members"]))
             self.check("B1", votes > 2 * tolerated(self.start["params"]["committee_size"]), f"only {votes} of its committee signed", c)
+        for sealed in filter(None, (proof, proof.get("later"))):
+            fleet = self.fleet_of(sealed["header"], proof)
+            votes = len(signers(sealed["seal"], fleet))
+            self.check("B1", votes >= quorum(len(fleet)), f"only {votes} of {len(fleet)} sealed header {sealed['header']['height']}", c)
+
+    def fleet_of(self, header, proof):
+        """The validators of a header's roster, in order. A receipt that was issued again lists later amendments too."""
+        fleet = set(range(self.start["validators"]))
+        for amendment in takewhile(lambda x: x["previous"] != header["roster"], proof.get("amendments") or []):
+            for v in amendment.get("validators") or []:
+                (fleet.discard if v.get("removed") else fleet.add)(v["id"])
+        return sorted(fleet)
 
     def beyond_horizon(self, c, after):
         e = self.entry(after) or self.log[0]

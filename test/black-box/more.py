@@ -545,6 +545,49 @@ def staged(r):
     r.ruined = not all(v.back for v in r.all)
 
 
+def seal_order(s):
+    """The seal's leader, and then its successors."""
+    plan = json.loads(fetch(s.status_port() + "/plan")[2])
+    by_id = {v.id: v for v in s.r.all}
+    return [by_id[n] for n in [plan["seal_leader"], *plan["seal_successors"]]]
+
+
+@scenario(epoch="4s", shape="1x10", rate=LIGHT)
+def succession(r):
+    """The seal's leaders fail in a row, in a stall, and across changes of the roster."""
+    s = Operator(r)
+    for fail in (Process.kill, Process.pause):
+        with r.fault(f"{fail.__name__} each new leader of the seal", "O1"), r.quick("G15", 3.2):
+            for _ in range(r.f):
+                fail(seal_order(s)[0])
+                time.sleep(4)
+    with r.fault("freeze the seal's leader with its successors", "O1"), r.quick("G15", 3.2):
+        each(seal_order(s)[:r.f], Process.pause)
+        time.sleep(5)
+    with r.fault("leaders die until nothing is sealed, then all do, and a bare quorum returns", "O4", "B2", within=20):
+        order = seal_order(s)
+        for v in order[:r.f + 3]:
+            v.kill()
+            time.sleep(r.rng.uniform(0.3, 2))
+        power_cut(r)
+        each(order[:r.f + 1] + order[2 * r.f + 1:] + r.net.gateways, Process.start)
+        s.claim("O4", s.pays(s.payer), "the log moves without those who were to lead next")
+    with r.fault("remove the seal's leader, which is dead like its successor", "O7"):
+        gone, heir = seal_order(s)[:2]
+        each([gone, heir], Process.kill)
+        s.enact("--remove", str(gone.id))
+        r.all.remove(gone)
+        r.net.processes.remove(gone)
+        s.claim("O7", s.pays(s.payer), "the log moves under the new roster")
+    with r.fault("freeze each leader of the seal for a moment, while amendments come into force", "O7"):
+        for holds in (998, 999):
+            s.enact("--quota", f"4=open_holds:{holds}", wait=False)
+            for _ in range(8):
+                (leader := seal_order(s)[0]).pause()
+                time.sleep(r.rng.uniform(0.3, 1.5))
+                leader.resume()
+
+
 # Keys and tokens.
 
 def read(path):
