@@ -47,7 +47,7 @@ func (n *Node) settings() []setting {
 		{"timing.heartbeat", &t.Heartbeat, "No timer can cause a wrong answer. Their defaults are in units of half a round, or of 50ms if that is longer.\nThe longest time between seals when the network is idle. Default: 20 units."},
 		{"timing.grace", &t.Grace, "The wait for a slot, beyond what batches usually take, before it is fenced. Default: 2 units."},
 		{"timing.seal", &t.Seal, "The wait for a due seal before complaining of its leader. Default: 5 units."},
-		{"timing.skip", &t.Skip, "The wait for a sign of life from a new leader. Default: 8/5 of a unit."},
+		{"timing.skip", &t.Skip, "The wait for a successor to use complaints, before the next gets them. The seal waits twice as long. Default: 8/5 of a unit."},
 		{"timing.aggregator", &t.Aggregator, "The wait for a late row of votes before going round its aggregator. Default: 6/5 of a unit."},
 		{"timing.fetch", &t.Fetch, "The wait for a missing batch before asking for it. Default: 1/2 of a unit."},
 		{"timing.resume", &t.Resume, "After a start, the wait for the fleet to move before trusting the journal. Default: 40 units."},

@@ -175,7 +175,7 @@ func (n *node) ready() error {
 	switch {
 	case !status.Current:
 		return errNotCurrent
-	case status.KnownHeight > status.Height+n.setup.Founding.Genesis.Params.Window:
+	case status.KnownHeight > status.Height+n.setup.Founding.Genesis.Params.Window, status.Replaying():
 		return fmt.Errorf("%d blocks behind", status.KnownHeight-status.Height)
 	case !status.Voting:
 		return errors.New("not voting yet")

@@ -86,7 +86,7 @@ func TestVerdict(t *testing.T) {
 				"validators 0 (operator 0), 1 (operator 1), 4 (operator 0) and 1 more are down.",
 		},
 		{func(p *picture) { halt(p); lose(p, 3) }, "bad: Nothing sealed for 9s: the seal's leader, validator 3 (operator 3), is down"},
-		{halt, "bad: Nothing sealed for 9s: the seal is in view 0, and a quorum seems to run"},
+		{halt, "bad: Nothing sealed for 9s: a quorum seems to run"},
 		{func(p *picture) { p.samples = []sample{{P99: 4200}, {P99: 200}} }, "late: Clients have waited 4.2 s."},
 		{func(p *picture) { p.heard = start.Add(-time.Minute) }, "bad: No validator answers."},
 	} {
@@ -140,6 +140,15 @@ func TestAValidatorThatNeverAnsweredIsNamedIfItCanBe(t *testing.T) {
 	want := []laggard{{-1, "http://other/?a=b", down, 0}, {5, "http://five", down, 0}}
 	if v := p.view(start); !slices.Equal(v.Laggards, want) || v.Health[5] != down {
 		t.Errorf("got %v and %v", v.Laggards, v.Health)
+	}
+}
+
+func TestAValidatorThatStopsVotingToReplayIsLagging(t *testing.T) {
+	p, s := healthy(), statusOf(2, 14)
+	s.Voting, s.KnownHeight = false, 20
+	p.report(2, s, 20)
+	if got := p.view(start).Laggards; !slices.Equal(got, []laggard{{2, "", lagging, 6}}) {
+		t.Errorf("the laggards are %v", got)
 	}
 }
 
