@@ -572,13 +572,15 @@ def succession(r):
         power_cut(r)
         each(order[:r.f + 1] + order[2 * r.f + 1:] + r.net.gateways, Process.start)
         s.claim("O4", s.pays(s.payer), "the log moves without those who were to lead next")
-    with r.fault("remove the seal's leader, which is dead like its successor", "O7"):
+    with r.fault("replace the seal's leader, which is dead like its successor", "O7"):
         gone, heir = seal_order(s)[:2]
         each([gone, heir], Process.kill)
-        s.enact("--remove", str(gone.id))
+        descriptor, key, port = s.new_keys("new")
+        s.enact("--remove", str(gone.id), "--add", descriptor)
         r.all.remove(gone)
         r.net.processes.remove(gone)
         s.claim("O7", s.pays(s.payer), "the log moves under the new roster")
+        r.all.append(s.joiner("new", key, port))
     with r.fault("freeze each leader of the seal for a moment, while amendments come into force", "O7"):
         for holds in (998, 999):
             s.enact("--quota", f"4=open_holds:{holds}", wait=False)
