@@ -134,7 +134,8 @@ func (c *Console) sample(ctx context.Context) {
 	receipts, seals := &meter{metric: "tidewater_gateway_wait_seconds"}, &meter{metric: "tidewater_seal_wait_seconds"}
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	for {
+	var sealing histogram
+	for tick := 0; ; tick++ {
 		select {
 		case <-ctx.Done():
 			return
@@ -146,7 +147,10 @@ func (c *Console) sample(ctx context.Context) {
 				followed = []string{p.followed}
 			}
 		})
-		waits, sealing := receipts.read(ctx, c.client, c.config.Gateways...), seals.read(ctx, c.client, followed...)
+		waits := receipts.read(ctx, c.client, c.config.Gateways...)
+		if c.watched() || tick%2 == 0 { // the metrics are a validator's longest page
+			sealing = seals.read(ctx, c.client, followed...)
+		}
 		c.with(func(p *picture) {
 			p.gateways.Answering = receipts.answered
 			p.expire(time.Now().Add(-attention - c.pollPeriod()))
