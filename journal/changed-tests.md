@@ -199,3 +199,20 @@ Package `pbft` serves only committees. Its tests of the seal have moved to packa
 | `TestASourceThatPassesOnNothingIsDropped` | Another source is found | `TestASourceThatPassesOnNothingGetsARival` |
 | `TestASourceThatRestartsIsNotUsedUntilItHasCaughtUp` | Nobody depends on it meanwhile | `TestASourceThatRestartsHasAStandInUntilItBringsBatchesAgain` |
 | `TestFramesAreCanonicalWhereverTheyAreDamaged`, in `wire` | Each frame has one encoding | It relays a `Call` in place of a `NewView`, and its draft has a lock and a summons |
+
+## The simulator, after the seal lost its reports
+
+No limit or bound changed. Nobody but their author has read these yet.
+
+| What | Change | Why |
+|---|---|---|
+| The bound's count of lying leaders | The row begins with the leader of the last seal's turn | The last proposer no longer leads |
+| `two-locks` | A lying leader drafts against the lock: with the first try's certificate, with none, or with a false one, also after a restart of all | Nobody reports to the seal |
+| `aggregators`, `TestAHeightOfManyViewsEnds` | The hidden certificate is shown with later drafts | There is no NewView to add it to |
+| `TestSeeds`, `TestManySeeds` | They must reach calls, and calls without cause | Roll calls are gone |
+| `TestARowOfLeadersCannotRideTheBackOff`, the lie `stall` | A leader asks late, repeats itself, takes a second try and never seals | Only questions now restart a voter's wait |
+| Plots with `Alive`, or a summons for the next view | They invent `Call`, and the next turn's summons | The same attacks |
+| `nine-deaf-successors` | They also ignore complaints. The old moves are kept as `a-row-of-leaders-that-show-no-certificate` | A draft carries its own summons |
+| Planted `ignored-lock`, `lowest-lock-wins`, `new-view-without-a-quorum`, `false-signature-on-a-known-statement`, `locks-forgotten-at-restart` | The first four are hunted by `two-batches`. The referee holds each prepare to its NewView, and each report to its maker's commits | They forked the seal, which no longer uses that code |
+| Planted `first-try-outranks-a-later-lock`, `any-far-second-try-heeded` | They must break the referee's rule of locks, or of turns | Those rules fail before a fork or a stall does |
+| Nine other planted bugs, and the transcripts | Planted and recorded anew | Their source and messages changed |

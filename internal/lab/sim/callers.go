@@ -117,14 +117,19 @@ func hoarder(m *machine) {
 	})
 }
 
-// whisperer shows its summons to just so many honest validators that the rest are no quorum, or to fewer, and does not lead.
+// whisperer shows its summons to just so many honest validators that the other honest ones are no quorum. It never leads, and
+// casts no vote in the seal.
 func whisperer(m *machine) {
 	w := m.w
+	m.withhold(func(_ wire.Peer, message wire.Message) bool {
+		s := statementOf(message)
+		return s != nil && s.Committee == proof.Fleet
+	})
 	m.gatherSummonses(func(summons *wire.Certified) {
 		w.note(m.host, "summons shown to a few", describeStatement(&summons.Statement))
 		fleet := w.referee.head().Books.Roster.Fleet
 		honest := slices.DeleteFunc(shuffled(w.random, fleet), func(id ledger.ValidatorID) bool { return w.byID[id].faulty })
-		m.tellAll(honest[:pick(w.random, 1, len(fleet)-quorum(len(fleet))+1)], summons)
+		m.tellAll(honest[:len(honest)-quorum(len(fleet))+1], summons)
 	})
 }
 

@@ -54,13 +54,17 @@ func (p *lockPicker) join(m *machine) {
 			}
 			return rewrapped(message, d)
 		case p.brazen():
-			p.result.Events["lock stripped"]++
-			stripped := *d
-			stripped.Lock = nil
-			return &stripped
+			return p.stripped(d)
 		}
 		return message
 	})
+}
+
+func (w *world) stripped(d *wire.Draft) *wire.Draft {
+	w.result.Events["lock stripped"]++
+	bare := *d
+	bare.Lock = nil
+	return &bare
 }
 
 // instead returns the one lie of a liar's turn. Before it, the fleet may have to restart, and remember its locks.
@@ -117,7 +121,7 @@ func (c *coalition) certificate(s proof.Statement) *proof.Certificate {
 }
 
 // lostEndorsement has a leader keep a header's endorsement to itself, show it once the next turn has begun, and say no more. So the honest have
-// it only as a certificate of an earlier view.
+// it only as a certificate of an earlier view. When that header is drafted again, a copy without its Lock comes first.
 func lostEndorsement(w *world) {
 	var hidden *proof.Certificate
 	leader := w.byID[w.referee.leader()]
@@ -133,6 +137,12 @@ func lostEndorsement(w *world) {
 		return hidden != nil && s != nil && s.Instance == hidden.Instance && s.Phase == proof.Prepare && s.Digest != hidden.Digest
 	}))
 	for _, m := range w.machines {
+		m.ignore(func(message wire.Message) bool {
+			if d, ok := unwrapped(message).(*wire.Draft); ok && d.Lock != nil && m != leader {
+				w.arrive(leader.host, m.host, w.stripped(d))
+			}
+			return false
+		})
 		w.when(func() bool { return hidden != nil && m != leader && m.core.Status().SealView > hidden.View }, func() {
 			w.note(leader.host, "hidden certificate shown late", describeStatement(&hidden.Statement))
 			w.arrive(leader.host, m.host, &wire.Certified{Certificate: *hidden})

@@ -49,10 +49,10 @@ func manyRows(random *rand.Rand) Shape {
 }
 
 // everyColumn returns f members of each committee, spread over the columns so that every leader of the seal meets some.
-// They have its first leader among them, or not.
+// They have its first leader among them if that is wanted, and it is no reserve.
 func (w *world) everyColumn(withLeader bool) (liars []*machine) {
 	plan, f := w.referee.head().Epoch.Plan, faults(w.shape.Size)
-	for shift := 0; liars == nil || slices.Contains(liars, w.byID[plan.Succession[0]]) != withLeader; shift++ {
+	for shift := 0; liars == nil || shift < w.shape.Size && slices.Contains(liars, w.byID[plan.Succession[0]]) != withLeader; shift++ {
 		liars = nil
 		for c, committee := range plan.Committees {
 			for i := range f {

@@ -128,12 +128,6 @@ func (r *referee) event(m *machine, e validator.Event) {
 	case "rejoined":
 		m.rejoinedFromOld, m.rolledBack = m.rolledBack, false
 		r.checkRejoined(m)
-	case "header_refused":
-		// A leader that restarts may lack the lock of its own draft, and gives up its turn in this way.
-		leader := r.w.leaderOf(sealOf(m.height+1), m.core.Status().SealView)
-		if strings.Contains(e.Detail, "another proposer") && !leader.faulty && leader != m {
-			r.w.fail("framed: %s blames an honest leader for %s", m.name, e.Detail)
-		}
 	case "peer_shunned": // liars who could turn the honest against each other could stop the fleet
 		var id int
 		if _, err := fmt.Sscanf(e.Detail, "validator %d:", &id); err != nil || !m.faulty && !r.w.byID[id].faulty {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
-
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -80,8 +79,8 @@ func (s *script) found(t *testing.T, d *datadriven.TestData) {
 		s.runFor(ms)
 	}
 	s.runFor(beat / 2) // until everyone has that block
-	at := s.referee.head().Epoch
-	fmt.Fprintf(&s.out, "the seal is led by v%d, then v%d, then v%d\n", at.SealLeaderAfter(0), at.SealLeaderAfter(1), at.SealLeaderAfter(2))
+	at, open := s.referee.head().Epoch, s.referee.height()+1
+	fmt.Fprintf(&s.out, "the seal is led by v%d, then v%d, then v%d\n", s.referee.leader(), s.referee.sealLeader(open, 1), s.referee.sealLeader(open, 2))
 	for c, committee := range at.Plan.Committees {
 		fmt.Fprintf(&s.out, "c%d is led by %v in turn\n", c, committee.Succession)
 	}
