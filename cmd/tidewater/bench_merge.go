@@ -89,11 +89,11 @@ func (c *benchMergeCommand) Run(ctx context.Context, out *output) error {
 }
 
 type benchTableCommand struct {
-	Folder string `arg:"" type:"existingdir" help:"It has every host's results of one run, at any depth."`
+	Folders []string `arg:"" help:"They have every host's results of one run, at any depth."`
 }
 
 func (c *benchTableCommand) Run(out *output) error {
-	table, err := report.ReadTable(c.Folder)
+	table, err := report.ReadTable(c.Folders...)
 	if err != nil {
 		return err
 	}

@@ -32,11 +32,11 @@ type row struct {
 	victims map[string]bool
 }
 
-// ReadTable reads a folder and all below it.
-func ReadTable(folder string) (*Table, error) {
+// ReadTable reads some folders and all below them.
+func ReadTable(folders ...string) (*Table, error) {
 	t := new(Table)
 	var results []string
-	err := filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
+	visit := func(path string, _ fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
@@ -51,17 +51,30 @@ func ReadTable(folder string) (*Table, error) {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		return nil
-	})
-	if err != nil {
-		return nil, err
+	}
+	var err error
+	for _, folder := range folders {
+		if err = filepath.WalkDir(folder, visit); err != nil {
+			return nil, err
+		}
 	}
 	if t.Result, err = result.Load(results...); err != nil {
 		return nil, err
 	}
 	if len(t.Processors) == 0 || len(t.rows) == 0 {
-		return nil, fmt.Errorf("%s has no results of a load with faults; each machine.txt says what its machine did", folder)
+		return nil, errors.New("there are no results of a load with faults; each machine.txt says what its machine did")
 	}
 	return t, nil
+}
+
+// Complete reports a load host whose part is missing, or that gave up early.
+func (t *Table) Complete() error {
+	for _, p := range t.Processors {
+		if float64(len(p.Seconds)) < t.Duration.Seconds()*0.9-1 {
+			return fmt.Errorf("processor %d sent for only %d s; its load host's machine.txt may say why", p.ID, len(p.Seconds))
+		}
+	}
+	return t.Result.Complete()
 }
 
 // readRows reads lines of a name, a span, and any victims.
@@ -92,6 +105,9 @@ func (t *Table) readRows(path string) error {
 // String returns the table in Markdown, and then each row by the second.
 func (t *Table) String() string {
 	var table, details strings.Builder
+	if err := t.Complete(); err != nil {
+		fmt.Fprintf(&table, "**This was not the whole load:** %v.\n\n", err)
+	}
 	table.WriteString("| Row | Seconds | p99 of the first 10 s | Of the worst 10 s | p50 | p99 | Worst processor | Committed a second " +
 		"| First receipts, s | New leaders of the seal | Of committees |\n" + strings.Repeat("|---", 11) + "|\n")
 	changes := slices.DeleteFunc(slices.Clone(t.changes), t.byVictim).distinct()
@@ -101,9 +117,12 @@ func (t *Table) String() string {
 		if r.To < t.Duration {
 			hit.To -= time.Second
 		}
-		first, worst := t.Summarize(result.Span{From: r.From, To: min(r.From+window, hit.To)}).P99, result.Millis(0)
+		var first, worst result.Millis
 		for from := hit.From; from == hit.From || from+window <= hit.To; from += time.Second {
 			worst = max(worst, t.Summarize(result.Span{From: from, To: min(from+window, hit.To)}).P99)
+			if from <= r.From {
+				first = worst
+			}
 		}
 		whole, own := t.Summarize(hit), changes.between(t.Start.Add(r.From), t.Start.Add(r.To))
 		fmt.Fprintf(&table, "| %s | %.0f to %.0f | %v | %v | %v | %v | %v | %.0f | %s | %d | %d |\n", r.name, r.From.Seconds(), r.To.Seconds(),
@@ -160,7 +179,8 @@ func (t *Table) usageAt(second time.Duration, victims map[string]bool) (u usage)
 			continue
 		}
 		s := &host.Samples[i]
-		machines, u.voting = append(machines, int(1000*s.HostCPU/s.Seconds)), u.voting+s.Voting
+		machines = append(machines, int(1000*s.HostCPU/s.Seconds))
+		u.voting += host.Samples[max(i-1, 0)].Voting // as the second began
 		for id, millis := range s.MillisOf {
 			victim := victims[strconv.Itoa(int(id))]
 			used[victim] += float64(millis) / s.Seconds

@@ -43,11 +43,16 @@ func TestTheTableGivesEachFaultItsOwnWaitsAndCountsEachChangeOnce(t *testing.T) 
 		t.Fatal(err)
 	}
 	for _, want := range []string{
-		`step \| 0 to 4 \| 1 ms \| 1 ms .* 0 \| 0 \|\n`, `freeze \| 4 to 6 \| 5 ms \| 9 ms .* 1 \| 0 \|\n`,
+		`step \| 0 to 4 \| 1 ms \| 1 ms .* 0 \| 0 \|\n`, `freeze \| 4 to 6 \| 9 ms \| 9 ms .* 1 \| 0 \|\n`,
 		`victim's CPU, ms +4 +5\n`, `1 × seal_view, since it was N late`,
 	} {
 		if !regexp.MustCompile(want).MatchString(table.String()) {
 			t.Errorf("no %s in\n%v", want, table)
 		}
+	}
+	whole := table.Complete()
+	table.Processors = append(table.Processors, &result.Processor{ID: 1})
+	if whole != nil || table.Complete() == nil {
+		t.Errorf("a whole load gives %v, and one whose host gave up gives %v", whole, table.Complete())
 	}
 }
