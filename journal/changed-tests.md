@@ -157,3 +157,7 @@ Nobody but their author has read these yet.
 | The judge's count of claims | The first of a processor's messages that look alike may have one more, until a key changes. Other entries may not | Gateways now log that mark |
 | `iso-scheme` | Its claims are now made with `--former-key-file`. Before that, it sends the same copies without: each must get its first status, or stay pending at the processor that lacks its key, and none may be paid | Without the key [no final status can be true](bug-w4p-pending-after-a-lost-key.md) |
 | `stranded` | The validator is given an anchor, as the guide says, and must then vote within the same 60 s | Without one it cannot tell its peers from a thief's |
+
+## Drawing victims
+
+`TestEveryMachineFindsTheSameTolerableVictims` passes the number of a draw, since several faults now share one network. It asserts what it did before.

@@ -28,6 +28,7 @@ type queued struct {
 	at      time.Time
 	fetch   wire.Message // the message itself, if it asks for a bulk answer
 	payload bool         // it is of a kind that carries bundles
+	aside   bool         // it is not worth a connection of its own
 	// history is the amendments that it has been abridged of. They are shared, and count for nothing.
 	history []*ledger.Amendment
 }
@@ -38,9 +39,11 @@ func newQueued(m wire.Message, now time.Time) queued {
 	if wire.Fetches(m) {
 		q.fetch = m
 	}
-	switch m.(type) {
+	switch m := m.(type) {
 	case *wire.Proposal, *wire.Submit, *wire.Found:
 		q.payload = true
+	case *wire.Presence:
+		q.aside = !m.Asks
 	}
 	return q
 }

@@ -49,6 +49,19 @@ func TestAThawedValidatorSkipsOnlyTheAgreementsThatItMissed(t *testing.T) {
 	}
 }
 
+func TestWordOfPresenceWaitsForAConnection(t *testing.T) {
+	f := newFixture(t)
+	a, _ := f.start(0)
+	_, heard := f.start(1)
+	a.Send(to(1, &wire.Presence{Height: 1}))
+	a.Send(to(1, &wire.Presence{Height: 2, Current: true}))
+	a.Send(to(1, note(1)))
+	if m, ok := heard.next().message.(*wire.Presence); !ok || m.Height != 2 {
+		t.Fatalf("it first heard %+v", m)
+	}
+	heard.expect(1)
+}
+
 func TestOnlyALongGapIsAFreeze(t *testing.T) {
 	frozen, fresh := pulse{felt: time.Now().Add(-2 * frozenAfter)}, pulse{}
 	if frozen.awake() != 0 || fresh.awake() < thawTime {
