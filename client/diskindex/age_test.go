@@ -45,6 +45,8 @@ func BenchmarkAges(b *testing.B) {
 				for ; n < size; n += perBlock {
 					putNew(b, x, keyOf, n)
 				}
+				x.awaitSave()
+				x.beginSave()
 				settle(x)
 				adding, began := (cpuTime()-began)/added, cpuTime()
 				const lookUps = 500_000

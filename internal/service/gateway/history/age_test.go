@@ -55,8 +55,13 @@ func BenchmarkAges(b *testing.B) {
 	f, dir := newFixture(agedAccounts, 1), b.TempDir()
 	s := f.open(b, dir)
 	for size := uint64(3e6); s.Cursor().Position < *millions*1e6; size = min(10*size, *millions*1e6) {
-		event := cpuOfEach(int(size-s.Cursor().Position)/agedBlock, func() { f.payIn(b, s) }) / agedBlock
-		must(b, s.Close())
+		added := size - s.Cursor().Position
+		event := cpuOfEach(1, func() {
+			for range added / agedBlock {
+				f.payIn(b, s)
+			}
+			must(b, s.Close()) // so that all are indexed
+		}) / time.Duration(added)
 		start := cpuOfEach(1, func() { s = f.open(b, dir) })
 		for idle := false; !idle; idle = cpuOfEach(1, func() { time.Sleep(time.Second) }) < 10*time.Millisecond {
 			f.payIn(b, s) // so that merges end

@@ -7,9 +7,25 @@ func (s *Store) HeldStatement(account uint32, after uint64, limit int, anchor An
 	return s.AnchoredStatement(heldLists+account, after, limit, anchor)
 }
 
+// firstHold is an answer of FirstHold. A payment's key is asked for several times, and only the first need search the older runs.
+type firstHold struct {
+	key      ledger.Key
+	position uint64
+	loads    int // as in a view
+}
+
+const recentHolds = 1 << 14
+
 // FirstHold returns the first hold with an undated key that is payable to the processor. Different payers can use the same key.
 func (s *Store) FirstHold(key ledger.Key) (hold Event, found bool, err error) {
-	hold, _, err = s.first(keyList(key), 0, func(e *Event) bool { return e.Key == key })
+	list, loads, after := keyList(key), s.view().loads, uint64(0)
+	recent := &s.firstHolds[list%recentHolds]
+	if known := recent.Load(); known != nil && known.key == key && known.loads == loads {
+		after = known.position - 1
+	}
+	if hold, _, err = s.first(list, after, func(e *Event) bool { return e.Key == key }); hold.Position != 0 {
+		recent.Store(&firstHold{key, hold.Position, loads})
+	}
 	return hold, hold.Position != 0, err
 }
 

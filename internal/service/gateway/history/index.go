@@ -16,7 +16,7 @@ import (
 // folder from before there was an index, is made again from the segments: see restore.go.
 const (
 	indexFolder = "index"
-	indexFormat = "history index 1"
+	indexFormat = "history index 2"
 )
 
 // merge is a run that is being written in the background, in place of some neighbours.

@@ -38,7 +38,7 @@ func TestARunOfAnySizeGivesBackItsPostings(t *testing.T) {
 	defer s.Close()
 	var to client.Cursor
 	to.Height, to.Position = 1, math.MaxUint64-1
-	for _, size := range []int{0, 1, 2, 70, 71, 72, 73, 74, 75, 76, 77, 78, 79, 80, 500, 40_000} {
+	for _, size := range []int{0, 1, 2, 50, 52, 54, 56, 58, 60, 62, 64, 66, 68, 70, 500, 40_000} {
 		postings, lists := make([]posting, size), map[uint64][]posting{math.MaxUint64: nil, 7: nil}
 		for i := range postings {
 			list := []uint64{0, f.random.Uint64N(300), f.random.Uint64()}[i%3]
@@ -74,7 +74,7 @@ func TestHoldsAreFoundInFewFilesHoweverManySegmentsThereAre(t *testing.T) {
 	}
 	events, _, err := s.Events(0, math.MaxInt)
 	must(t, err)
-	for _, e := range events {
+	for _, e := range slices.Repeat(events, 2) {
 		found := e
 		if e.EndsHold() {
 			found, _, err = s.End(e.Hold.Position, 0)

@@ -1,9 +1,12 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
+	"math/bits"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -20,7 +23,7 @@ const (
 	nodeBytes = logcache.PageData / 4
 	nodeHead  = 1 + 2
 	// maxPosting is the most bytes that a posting can take.
-	maxPosting = 3 * binary.MaxVarintLen64
+	maxPosting = 1 + 3*8
 	// maxReadNodes are read at once by a cursor that goes far.
 	maxReadNodes = 256
 )
@@ -28,6 +31,7 @@ const (
 type run struct {
 	*logcache.Part
 	runLayout
+	upper   sync.Map    // the nodes above the two lowest levels that have been read, by number
 	retired atomic.Bool // it is in no new view, and its file may be gone
 }
 
@@ -85,9 +89,30 @@ func (w *treeWriter) add(level int, p posting) {
 	if len(n.data)+maxPosting > nodeBytes {
 		w.add(level+1, w.write(level))
 	}
-	n.data = binary.AppendUvarint(n.data, p.list-n.last.list)
-	n.data = binary.AppendVarint(n.data, int64(p.position-n.last.position))
-	n.data, n.last = binary.AppendVarint(n.data, p.balance-n.last.balance), p
+	list, position, balance := p.list-n.last.list, fold(int64(p.position-n.last.position)), fold(p.balance-n.last.balance)
+	code, j, k := listCodes[(bits.Len64(list)+7)/8], (bits.Len64(position|1)+7)/8, (bits.Len64(balance|1)+7)/8
+	data, i := n.data[len(n.data):][:maxPosting], listBytes[code]
+	data[0] = byte(code<<6 | (j-1)<<3 | (k - 1))
+	binary.LittleEndian.PutUint64(data[1:], list)
+	binary.LittleEndian.PutUint64(data[1+i:], position)
+	binary.LittleEndian.PutUint64(data[1+i+j:], balance)
+	n.data, n.last = n.data[:len(n.data)+1+i+j+k], p
+}
+
+// A posting's first byte has the lengths of its three differences, so that coding them takes no branch. A list's has one of four.
+var (
+	listBytes = [4]int{0, 1, 5, 8}
+	listCodes = [9]int{0, 1, 2, 2, 2, 2, 3, 3, 3}
+)
+
+// fold moves the sign to the lowest bit.
+func fold(n int64) uint64 { return uint64(n<<1 ^ n>>63) }
+
+func unfold(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }
+
+// leading returns the number in some first bytes. There must be room for eight.
+func leading(data []byte, length int) uint64 {
+	return binary.LittleEndian.Uint64(data[:8]) & (1<<(8*length) - 1)
 }
 
 // write ends a level's node, and returns what its parent must say of it.
@@ -116,7 +141,8 @@ type cursor struct {
 	reader  *logcache.Reader
 	nodes   int64
 	buffer  *[]byte
-	rest    []byte // of the present node
+	node    []byte // the present one
+	rest    []byte // of its postings
 	ahead   []byte // the nodes that have been read beyond it
 	unread  int64  // the node after those
 	stride  int64  // how many were last read
@@ -127,7 +153,12 @@ type cursor struct {
 func (r *run) seek(reader *logcache.Reader, buffer *[]byte, from posting) (c cursor, found bool) {
 	for number := r.Size/nodeBytes - 1; number >= 0; number = c.balance {
 		c = cursor{reader: reader, nodes: r.Size / nodeBytes, buffer: buffer, unread: number}
+		kept, known := r.upper.Load(number)
+		c.ahead, _ = kept.([]byte)
 		level, entered := c.enter()
+		if level > 1 && !known {
+			r.upper.Store(number, bytes.Clone(c.node))
+		}
 		for found = entered && c.step(); found && c.before(from); {
 			found = c.step()
 		}
@@ -166,6 +197,7 @@ func (c *cursor) enter() (level byte, entered bool) {
 		c.unread += c.stride
 	}
 	data := c.ahead[:nodeBytes]
+	c.node = data
 	c.posting, c.rest, c.ahead = posting{}, data[nodeHead:][:binary.BigEndian.Uint16(data[1:])], c.ahead[nodeBytes:]
 	return data[0], true
 }
@@ -175,10 +207,12 @@ func (c *cursor) step() bool {
 	if len(c.rest) == 0 {
 		return false
 	}
-	list, i := binary.Uvarint(c.rest)
-	position, j := binary.Varint(c.rest[i:])
-	balance, k := binary.Varint(c.rest[i+j:])
-	c.posting, c.rest = posting{c.list + list, c.position + uint64(position), c.balance + balance}, c.rest[i+j+k:]
+	data := c.rest[1:]
+	i, j, k := listBytes[c.rest[0]>>6], int(c.rest[0]>>3&7)+1, int(c.rest[0]&7)+1
+	c.list += leading(data, i)
+	c.position += uint64(unfold(leading(data[i:], j)))
+	c.balance += unfold(leading(data[i+j:], k))
+	c.rest = data[i+j+k:]
 	return true
 }
 
