@@ -24,6 +24,27 @@ that with no change of format, but one key from the future would then spoil ever
 
 Every table has a filter, which is read in pieces when first needed. A random key must cost either memory or a read for each table; no index avoids that. The bound on that memory rose to 1 GiB.
 
+## Measured
+
+[The guide](../docs/benchmarks.md#an-old-gateway) has the two stores by themselves. Before, at 30 million, a new UETR took 899 µs, a page 4.8 ms, opening the history 750 ms, and opening the keys 100 to 290 ms.
+
+These are whole gateways, of two processors among four, in CPU time: medians of five, or three for the restart. The machine was busy, and tests shared the cores at the larger size.
+
+| Entries in the log | 3 million | 60 million |
+|---|---|---|
+| A dated transfer: payer; payee, µs | 5.2; 1.3 | 6.0; 1.5 |
+| A transfer with a random key: payer, µs | 6.4 | **8.0** |
+| An instant payment: payer; payee, µs | 145; 654 | 173; 763 |
+| A lookup, µs; a page, ms | 236; 2.2 | 270; 2.3 |
+| A restart until ready, s of wall time | 0.19, and 0.64 in another run | 0.25 |
+| With an empty folder: the first dated transfer; ready, s of wall time | | 5.1; 72 |
+
+Three changes came after that run. A restart depended on how many events it replayed, so a clean stop now saves the balances: opening went from about 1 s to 20 ms.
+With varints, an event cost 22% more at 300 million than at 30; with the lengths in one byte it costs the same. And a run's upper nodes and recent UETRs are kept in memory.
+
+**The aim of a fifth more at a hundred times the age is missed for random keys.** Each tenfold adds about 1 µs, in merges and filters, so 300 million would cost about 35% more, and dated ones about 15%.
+A start still reads one page of each segment, which adds 7 ms for 300 million events. No run had files beyond memory.
+
 ## ISO 20022 under a horizon
 
 | Option | Why not |

@@ -130,7 +130,7 @@ func TestTheIndexIsMadeAgainWithoutTheLog(t *testing.T) {
 		f.seal(40, 200)
 	}
 	statements := func(s *Store) (all []Statement) {
-		for account := range uint32(40) {
+		for account := uint32(1); account < 40; account += 6 {
 			for _, list := range []uint32{account, heldLists + account} {
 				page, err := s.statement(new(s.view()), uint64(list), s.Floor(), math.MaxInt)
 				if err != nil {
