@@ -216,3 +216,6 @@ No limit or bound changed. Nobody but their author has read these yet.
 | Planted `ignored-lock`, `lowest-lock-wins`, `new-view-without-a-quorum`, `false-signature-on-a-known-statement`, `locks-forgotten-at-restart` | The first four are hunted by `two-batches`. The referee holds each prepare to its NewView, and each report to its maker's commits | They forked the seal, which no longer uses that code |
 | Planted `first-try-outranks-a-later-lock`, `any-far-second-try-heeded` | They must break the referee's rule of locks, or of turns | Those rules fail before a fork or a stall does |
 | Nine other planted bugs, and the transcripts | Planted and recorded anew | Their source and messages changed |
+## Drawing victims
+
+`TestEveryMachineFindsTheSameTolerableVictims` passes the number of a draw, since several faults now share one network. It asserts what it did before.
