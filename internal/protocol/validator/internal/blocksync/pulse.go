@@ -1,0 +1,52 @@
+package blocksync
+
+import (
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+)
+
+const (
+	// yieldFactor is how many times as long a replay pauses while the fleet's heights are slow.
+	yieldFactor = 5
+	// mostYielded bounds the delay of a replay by that, beyond half of its time. So neither liars nor a lasting overload can prevent it.
+	mostYielded = 10 * time.Second
+)
+
+// pulse follows the fleet's heights from behind, by the messages that are too early to be checked. Voters that share a machine
+// with replaying validators, or serve them, have little time to spare, and a backlog would take the rest.
+type pulse struct {
+	height  uint64
+	heardAt time.Time // of that height, first
+	slowAt  time.Time // when a slow height last ended
+
+	yielded   time.Duration
+	yieldedAt time.Time
+}
+
+func (p *pulse) hear(e *env.Env, height uint64) {
+	quiet := e.Now.Sub(p.heardAt)
+	if height <= p.height && quiet < e.Timing.Tenure { // or a liar has named one far ahead
+		return
+	}
+	if height == p.height+1 && quiet > slowHeight(e) {
+		p.slowAt = e.Now
+	}
+	if height != p.height {
+		p.height, p.heardAt = height, e.Now
+	}
+}
+
+func slowHeight(e *env.Env) time.Duration { return e.Timing.Heartbeat / 3 }
+
+// stretch returns how long to pause in place of the usual time. A fleet that has stopped altogether may be waiting for this validator.
+func (p *pulse) stretch(e *env.Env, usual time.Duration) time.Duration {
+	quiet := e.Now.Sub(p.heardAt)
+	p.yielded, p.yieldedAt = max(p.yielded-e.Now.Sub(p.yieldedAt)/2, 0), e.Now
+	if p.yielded > mostYielded || quiet > 2*e.Timing.Heartbeat || quiet < slowHeight(e) && e.Now.Sub(p.slowAt) > e.Timing.Heartbeat/2 {
+		return usual
+	}
+	more := min((yieldFactor-1)*usual, e.Timing.Heartbeat/2)
+	p.yielded += more
+	return usual + more
+}
