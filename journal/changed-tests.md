@@ -219,3 +219,4 @@ No limit or bound changed. Nobody but their author has read these yet.
 ## Drawing victims
 
 `TestEveryMachineFindsTheSameTolerableVictims` passes the number of a draw, since several faults now share one network. It asserts what it did before.
+| `spec/seal.m` and `spec/turns.m` | The seal's reports and NewViews | They model locks and standing turns, and the old rules only before the upgrade. The flaw `SecondTryUnreported` went with its rule. "A locked header can be prepared again" is now "a leader that knows the highest lock can seal". `turns.m` has three heights, and two honest validators for three |
