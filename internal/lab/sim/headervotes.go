@@ -23,6 +23,10 @@ type drafted struct {
 	prepares  []proof.Statement // that honest validators have voted
 }
 
+func (d *drafted) candidate() wire.Candidate {
+	return wire.Candidate{Header: d.header, Closings: d.closings, Parent: d.parent}
+}
+
 func (r *referee) noteHeader(c *wire.Candidate) {
 	digest := c.Header.Hash()
 	if r.headers[digest] != nil || !c.Whole() {

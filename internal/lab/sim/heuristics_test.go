@@ -33,6 +33,7 @@ var stresses = map[string]func(*Trial){
 	"frozen committee":        func(t *Trial) { t.Faults = once(Freeze, Targets["committee"], 0) },
 	"frozen seal leader":      func(t *Trial) { t.Faults = once(Freeze, sealLeaders(1), 0) },
 	"16 frozen seal leaders":  func(t *Trial) { t.Faults = once(Freeze, sealLeaders(16), 0) },
+	"deaf seal leaders":       func(t *Trial) { t.Faults = once("deaf", sealLeaders(2), 0) },
 	"frozen operators":        func(t *Trial) { t.Faults = once(Freeze, Targets["operators"], 0) },
 	"frozen third":            func(t *Trial) { t.Faults = once(Freeze, Targets["minority"], 0) },
 	"dead quarter":            func(t *Trial) { t.Faults = once(Kill, Targets["quarter"], 0) },
@@ -117,8 +118,8 @@ func TestEachTimeoutEarnsItsPlace(t *testing.T) {
 		{"hardly any grace", "healthy", func(t *timing) { t.Grace = 10 * ms }},
 		{"no fences", "frozen committee leader", func(t *timing) { t.Grace = 2 * time.Second }},
 		{"no complaints of the seal", "frozen seal leader", func(t *timing) { t.Seal = 3 * time.Second }},
-		{"no skipping of successors", "16 frozen seal leaders", func(t *timing) { t.Skip = 5 * time.Second }},
-		{"no wait for aggregators", "healthy", func(t *timing) { t.Aggregator = 5 * ms }},
+		{"no skipping of successors", "deaf seal leaders", func(t *timing) { t.Skip = 5 * time.Second }},
+		{"no going round aggregators", "frozen operators", func(t *timing) { t.Aggregator = 2 * time.Second }},
 		{"no fetching", "withholding liars", func(t *timing) { t.Fetch = 2 * time.Second }},
 		{"no resuming", "blackout", func(t *timing) { t.Resume = 20 * time.Second }},
 	} {

@@ -13,7 +13,7 @@ import (
 
 // The lies of real processes are tried here, where the run is repeatable. All leaders begin to tell one within the load.
 func TestTheLiesOfRealProcessesAreToldOnlyOnceSwitchedOn(t *testing.T) {
-	for _, lie := range []string{"attendance", "stall", "early", "phantoms", "greet", "junk"} {
+	for _, lie := range []string{"attendance", "stall", "deaf", "early", "phantoms", "greet", "junk"} {
 		t.Run(lie, func(t *testing.T) {
 			t.Parallel()
 			var log bytes.Buffer

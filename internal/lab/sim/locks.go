@@ -89,11 +89,8 @@ func (p *lockPicker) instead(m *machine, d *wire.Draft) *wire.Draft {
 func (p *lockPicker) forgeDraft(m *machine, d *wire.Draft) *wire.Draft {
 	if old := p.coalition.oldestLock(d.Lock.Instance); old != nil && old.Digest != d.Lock.Digest && p.chance(0.7) {
 		p.note(m.host, "first try drafted against a later lock", describeStatement(&old.Statement))
-		first := p.referee.headers[old.Digest]
 		p.coalition.backed[old.Digest] = true
-		return m.redraft(d, func(d *wire.Draft) {
-			d.Candidate, d.Lock = wire.Candidate{Header: first.header, Closings: first.closings, Parent: first.parent}, old
-		})
+		return m.redraft(d, func(d *wire.Draft) { d.Candidate, d.Lock = p.referee.headers[old.Digest].candidate(), old })
 	}
 	f := &forgery{world: p.world, view: d.View, header: d.Header}
 	f.header.Time, f.header.Proposer, f.header.Pace = max(m.now().UnixNano(), d.Header.Time+1), m.id, proof.Pace{}
@@ -148,6 +145,53 @@ func lostEndorsement(w *world) {
 			w.arrive(leader.host, m.host, &wire.Certified{Certificate: *hidden})
 		})
 	}
+}
+
+// swappedLock has the first leader get two headers prepared, and lock one victim on the second. The next leader has the
+// first prepared again. Then the liars fall silent, so the victim's vote is needed, and show it each draft with the oldest Lock.
+func swappedLock(w *world) {
+	plan, c := w.referee.head().Epoch.Plan, w.conspire()
+	first, second, victim := w.byID[plan.Succession[0]], w.byID[plan.Succession[1]], w.byID[plan.Succession[len(plan.Succession)-1]]
+	var again *proof.Certificate
+	w.corrupt([]*machine{first, second})
+	first.ignore(func(m wire.Message) bool { return statementOf(m) != nil && first.core.Status().SealView == 0 })
+	w.when(func() bool { return c.oldestLock(sealOf(1)) != nil }, func() {
+		old := c.oldestLock(sealOf(1))
+		second.tellCore(&wire.Certified{Certificate: *old})
+		d := &wire.Draft{Candidate: w.referee.headers[old.Digest].candidate(), View: 1}
+		f := &forgery{world: w, header: d.Header}
+		f.header.Time++
+		first.tellCore(c.issue(first, f, d))
+	})
+	w.sever(func(from, to *host, m wire.Message) bool {
+		if prepared := sealCertificate(m, proof.Prepare); prepared != nil && prepared.Term == 1 {
+			switch prepared.View {
+			case 0:
+				return true
+			case 1:
+				return to != victim.host
+			case 2:
+				again = prepared
+				return to == victim.host
+			}
+		}
+		s := statementOf(m)
+		return again != nil && s != nil && s.Instance == again.Instance && (w.lies(from) || w.lies(to))
+	})
+	victim.ignore(func(m wire.Message) bool {
+		if d, ok := unwrapped(m).(*wire.Draft); ok && d.Lock != nil && d.Lock.Term == 1 && d.Lock.View == 2 {
+			w.result.Events["lock swapped"]++
+			swapped := *d
+			swapped.Lock = c.oldestLock(sealOf(1))
+			w.arrive(first.host, victim.host, &swapped)
+		}
+		return false
+	})
+	w.when(func() bool { return w.referee.height() > 0 }, func() {
+		if view := w.referee.log[1].Block.Seal.View; int(view/proof.SealViews) >= len(plan.Succession)-1 {
+			w.fail("no progress until view %d, since a swapped lock kept %s from voting", view, victim.name)
+		}
+	})
 }
 
 // hiddenSeals has a row of leaders that each keep a seal to themselves until the fleet has gone on to the next. The seal then

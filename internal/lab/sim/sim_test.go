@@ -127,6 +127,8 @@ func TestRulesThatActOnlyAfterAViewChangeOrAnUnorderedNonce(t *testing.T) {
 func TestLiarsAimAtEachRuleOfSuccessionAndEachRace(t *testing.T) {
 	for name, events := range map[string][]string{
 		"lost-endorsement": {"hidden certificate shown late", "header prepared again without its committees"},
+		"swapped-lock":     {"lock swapped", "lock released"},
+		"stallers":         {"second try called", "seal_view"},
 		"hidden-seals":     {"hidden seal shown late"},
 		"succession":       {"call without cause", "summons used at once", "hoarded summons shown", "summons shown to a few", "summons of liars alone"},
 		"races":            {"row starved", "subscribed to everything", "junk sent first"},
