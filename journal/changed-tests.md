@@ -161,3 +161,8 @@ Nobody but their author has read these yet.
 ## Drawing victims
 
 `TestEveryMachineFindsTheSameTolerableVictims` passes the number of a draw, since several faults now share one network. It asserts what it did before.
+
+## Equal returns beyond a horizon
+
+`TestMessagesAndUndatedKeysOutlastAHorizonThatKeepsThem` also returns a payment in two equal halves, one on each side of the horizon. It asserts all that it did before.
+The second half used to stay pending and keep a core busy: the mark that the two share was taken for the chain's own key, so its turns were never searched for.

@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -52,6 +53,11 @@ func TestMessagesAndUndatedKeysOutlastAHorizonThatKeepsThem(t *testing.T) {
 	giveBack := func(id, dinars string) document {
 		return b.send(t, b.payee, pacs004(id, tag("OrgnlUETR", uetr), dinars))
 	}
+	halved := pay(t, b.payer, transfer(8, "0:3", "1:3", 2000))[0].Position
+	giveBackHalf := func(id string) document {
+		return b.send(t, b.payee, pacs004(id, tag("OrgnlClrSysRef", strconv.FormatUint(halved, 10)), "1"))
+	}
+	want(t, "a return of half", giveBackHalf("H1").statuses(), "ACSC")
 	returned := giveBack("R1", "3").position()
 
 	checkRetries := func() {
@@ -72,6 +78,8 @@ func TestMessagesAndUndatedKeysOutlastAHorizonThatKeepsThem(t *testing.T) {
 	}
 	both.Wait()
 	checkRetries()
+	want(t, "a return that looks like an old one", giveBackHalf("H2").statuses(), "ACSC")
+	want(t, "a third half", giveBackHalf("H3").statuses(), "RJCT AM09")
 	want(t, "a return of more than is left", giveBack("R2", "8").statuses(), "RJCT AM09")
 	late := giveBack("R3", "7")
 	want(t, "a return of the rest", late.statuses(), "ACSC")
