@@ -19,6 +19,7 @@ type pulse struct {
 	height  uint64
 	heardAt time.Time // of that height, first
 	slowAt  time.Time // when a slow height last ended
+	brisk   int       // how many in a row have been quick
 
 	yielded   time.Duration
 	yieldedAt time.Time
@@ -33,16 +34,23 @@ func (p *pulse) hear(e *env.Env, height uint64) {
 		p.slowAt = e.Now
 	}
 	if height != p.height {
+		if p.brisk++; height != p.height+1 || quiet > slowHeight(e)/2 {
+			p.brisk = 0
+		}
 		p.height, p.heardAt = height, e.Now
 	}
 }
 
 func slowHeight(e *env.Env) time.Duration { return e.Timing.Heartbeat / 3 }
 
-// stretch returns how long to pause in place of the usual time. A fleet that has stopped altogether may be waiting for this validator.
+// stretch returns how long to pause in place of the usual time: less beside a brisk fleet, and more beside a slow one.
+// A fleet that has stopped altogether may be waiting for this validator.
 func (p *pulse) stretch(e *env.Env, usual time.Duration) time.Duration {
 	quiet := e.Now.Sub(p.heardAt)
 	p.yielded, p.yieldedAt = max(p.yielded-e.Now.Sub(p.yieldedAt)/2, 0), e.Now
+	if p.brisk >= nearBlocks && quiet < slowHeight(e)/2 {
+		return usual * 2 / 3
+	}
 	if p.yielded > mostYielded || quiet > 2*e.Timing.Heartbeat || quiet < slowHeight(e) && e.Now.Sub(p.slowAt) > e.Timing.Heartbeat/2 {
 		return usual
 	}

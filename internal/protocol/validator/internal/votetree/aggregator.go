@@ -26,7 +26,13 @@ func (t *Tree) passOn(p *topic, question wire.Message) {
 	if p.sum.passedAt = t.env.Now; p.sum.votes == nil {
 		p.sum.votes = pbft.NewTally(t.env.Fleet(), t.env.Scheme)
 	}
-	t.TellRow(question, t.top(p.statement.View))
+	// A leader's repeat shows that it is alive. A caller's is only for those who have not answered.
+	fleet, top, heard := t.env.Fleet(), t.top(p.statement.View), p.sum.votes.Heard(func(s proof.Statement) bool { return s.Phase == proof.Complaint })
+	t.sendToRow(func(id ledger.ValidatorID, m wire.Message) {
+		if !heard.Has(fleet.Seat(id)) {
+			t.env.Send(id, m)
+		}
+	}, question, top)
 }
 
 // gather takes one vote of this row.
