@@ -224,6 +224,26 @@ func (f *forgery) misname(slot *proof.Closing, view uint32, digest canon.Hash) {
 	}
 }
 
+// overreaching has leaders of the seal that behave until the end of an epoch is near, and then close slots beyond it, or rounds that are not due.
+func overreaching(w *world) {
+	w.corrupt(w.sealLeaders(), liar{"overreacher", func(m *machine) {
+		m.recompose(func(f *forgery) bool {
+			at := w.referee.head().Epoch
+			if f.header.Round != at.Plan.LastRound {
+				return false
+			}
+			if w.chance(0.5) {
+				f.header.Round++
+				f.fenceLast(w.params().CommitteeAt(f.header.Round, 0))
+				f.header.Time = max(f.header.Time, at.Due(*w.params(), f.header.Round).UnixNano())
+			} else {
+				f.header.Time = max(at.Due(*w.params(), f.header.Round-1).UnixNano(), w.referee.head().Block.Header.Time+1)
+			}
+			return true
+		})
+	}})
+}
+
 // counterfeit has the seal's first leaders try to seal what committees have not prepared or committed.
 func counterfeit(w *world) {
 	w.corrupt(w.sealLeaders(), pick(w.random, counterfeiter, counterfeiter, liar{"false endorser", falseEndorser}))

@@ -47,6 +47,7 @@ var Scenarios = []Scenario{
 	{"lost-endorsement", 0, lasting, lostEndorsement},
 	{"swapped-lock", 0, committeeOfSeven, swappedLock},
 	{"stallers", 0, longEpochs, func(w *world) { w.corrupt(w.sealLeaders(), liar{"staller", staller}) }},
+	{"overreachers", 0, shortEpochs, overreaching},
 	{"hidden-seals", 0, longEpochs, hiddenSeals},
 	{"two-batches", 0, committeeOfSeven, twoBatches},
 	{"succession", 0, func(r *rand.Rand) Shape { return pick(r, small, lasting, lasting, raceable)(r) }, succession},

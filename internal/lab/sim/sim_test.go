@@ -90,7 +90,7 @@ func TestATenthOfSeedsHaveTheShapeOfALargeNetwork(t *testing.T) {
 
 // The mix gives these too few seeds to be sure of one.
 func TestRareScenarios(t *testing.T) {
-	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "slow", "slow-censors", "slow-healthy"} {
+	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "overreachers", "slow", "slow-censors", "slow-healthy"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			requirePassed(t, Run(1, named(t, name), Options{}))
