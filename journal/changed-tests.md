@@ -217,7 +217,8 @@ No limit or bound changed. Nobody but their author has read these yet.
 | Planted `first-try-outranks-a-later-lock`, `any-far-second-try-heeded` | They must break the referee's rule of locks, or of turns | Those rules fail before a fork or a stall does |
 | `TestEachTimeoutEarnsItsPlace`, for `Skip` | Its trial has a deaf leader and successor, in place of 16 frozen ones | Nobody waits for a successor that does not call: the old trial gave 1,193 ms without it, and 1,202 with |
 | The same, for `Aggregator` | It is made too long to act among frozen operators, in place of too short in a healthy fleet | A false alarm now only adds a rival: at 5 ms the p99 was 321 ms, against 332. So no test shows that it must be as long as it is |
-| Nine other planted bugs, and the transcripts | Planted and recorded anew | Their source and messages changed |
+| Planted `slot-beyond-the-epoch`, `round-closed-before-it-is-due`, `endorsement-not-taken-from-the-lock`, `deposed-leader-keeps-its-votes` | Each is hunted by an aimed scenario | The mix found them late: the first, not in 600 seeds |
+| Other planted bugs, and the transcripts | Planted and recorded anew | Their source and messages changed |
 ## Drawing victims
 
 `TestEveryMachineFindsTheSameTolerableVictims` passes the number of a draw, since several faults now share one network. It asserts what it did before.
