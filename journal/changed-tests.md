@@ -228,3 +228,10 @@ No limit or bound changed. Nobody but their author has read these yet.
 
 `TestMessagesAndUndatedKeysOutlastAHorizonThatKeepsThem` also returns a payment in two equal halves, one on each side of the horizon. It asserts all that it did before.
 The second half used to stay pending and keep a core busy: the mark that the two share was taken for the chain's own key, so its turns were never searched for.
+
+## The table of faults: the rows in which the seal's leader fails ten times
+
+Their `later` compared the p99 under the tenth successor with a healthy fleet's under the first leader. That successor's region has two seats of ten, and the first leader's three,
+so its heights take 108 ms against 85 with or without faults. The old seal passed the row of deaths at 1.09 only because ten deaths cost it 15 changes of leader, and the row of freezes was
+an expected failure. The new seal needs ten changes, and has 1.14 and 1.11 by that measure: 383 ms against the old 370, in the row of deaths.
+Both rows now compare with a healthy fleet under the same leader, at the same limit of 1.1. The bound of 1.25 against the first leader stays. Five expected failures of the table are gone.

@@ -49,6 +49,17 @@ func peakTrial(length time.Duration) Trial {
 
 var healthyTrial = sync.OnceValues(func() (*Report, error) { return peakTrial(aftermath).Run() })
 
+// settled is when the fleet of healthyUnderTenthSuccessor has long been whole again.
+const settled = 7 * time.Second
+
+// healthyUnderTenthSuccessor hands the seal to the validator that leads after tenTimes. Its region has fewer seats than the first leader's,
+// so its heights are longer without any fault.
+var healthyUnderTenthSuccessor = sync.OnceValues(func() (*Report, error) {
+	trial := peakTrial(settled + aftermath)
+	trial.Faults = once(Freeze, sealLeaders(10), blowInterval)
+	return trial.Run()
+})
+
 // bounds is what a fault may cost. A zero is no bound.
 type bounds struct {
 	gap     time.Duration // the longest without a receipt, in the whole trial
@@ -94,18 +105,18 @@ func faultTable() []faultRow {
 		{name: "the leader of the seal dies with 15 successors", faults: once(Kill, sealLeaders(16), 0), target: seal},
 		{
 			name: "the leader of the seal freezes with 15 successors", faults: once(Freeze, sealLeaders(16), 0),
-			target: seal, worst: bounds{p99: 1500 * ms, later: 1.25},
+			target: seal,
 		},
 		{name: "a committee leader dies", faults: once(Kill, Targets["committee-leader"], 0), target: committee},
 		{name: "a committee leader freezes", faults: once(Freeze, Targets["committee-leader"], 0), target: committee},
 		{name: "a committee dies", faults: once(Kill, Targets["committee"], 0), target: committee},
-		{name: "operators are slow", faults: operatorsLie("slow"), worstProcessor: true, target: lying, worst: bounds{later: 10}},
+		{name: "operators are slow", faults: operatorsLie("slow"), worstProcessor: true, target: lying},
 		{name: "operators censor", faults: operatorsLie("censor"), worstProcessor: true, target: lying},
 		{name: "operators fence", faults: operatorsLie("fence"), worstProcessor: true, target: lying},
 		{name: "operators equivocate", faults: operatorsLie("equivocate"), worstProcessor: true, target: lying},
 		{
 			name: "operators lie in all four ways", faults: operatorsLie("slow", "censor", "fence", "equivocate"),
-			worstProcessor: true, target: lying, worst: bounds{later: 1.7},
+			worstProcessor: true, target: lying,
 		},
 	}
 }
@@ -193,6 +204,15 @@ func (row faultRow) check(t *testing.T) {
 	}
 	usual, later := wait(healthy, 0.99, 0, healthy.Duration), wait(report, 0.99, recovered, trial.Duration)
 	got.later = float64(later) / float64(usual)
+	underSameLeader := got.later
+	if len(row.faults) == len(tenTimes(Kill)) {
+		control, err := healthyUnderTenthSuccessor()
+		if err != nil || control.SealViewChanges != 1 {
+			t.Fatal("the healthy fleet has not changed its leader just once: ", err)
+		}
+		underSameLeader = float64(later) / float64(control.Wait(0.99, settled, control.Duration))
+		t.Logf("that is %.2f x the healthy p99 under the same leader", underSameLeader)
+	}
 	t.Logf("gap %s, p99 %s, longest wait %s, later p99 %s (%.2f x the healthy %s)", inMilliseconds(got.gap),
 		inMilliseconds(got.p99), inMilliseconds(got.longest), inMilliseconds(later), got.later, inMilliseconds(usual))
 	t.Log(bySecond(report))
@@ -200,7 +220,7 @@ func (row faultRow) check(t *testing.T) {
 	within(t, "gap", got.gap, row.target.gap)
 	within(t, "p99", got.p99, row.target.p99)
 	within(t, "longest", got.longest, row.target.longest)
-	within(t, "later", got.later, row.target.later)
+	within(t, "later", underSameLeader, row.target.later)
 	within(t, "gap at worst", got.gap, row.worst.gap)
 	within(t, "p99 at worst", got.p99, row.worst.p99)
 	within(t, "later at worst", got.later, row.worst.later)
