@@ -49,7 +49,7 @@ func (p *pulse) stretch(e *env.Env, usual time.Duration) time.Duration {
 	quiet := e.Now.Sub(p.heardAt)
 	p.yielded, p.yieldedAt = max(p.yielded-e.Now.Sub(p.yieldedAt)/2, 0), e.Now
 	if p.brisk >= nearBlocks && quiet < slowHeight(e)/2 {
-		return usual * 2 / 3
+		return usual / 2
 	}
 	if p.yielded > mostYielded || quiet > 2*e.Timing.Heartbeat || quiet < slowHeight(e) && e.Now.Sub(p.slowAt) > e.Timing.Heartbeat/2 {
 		return usual
