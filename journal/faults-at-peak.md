@@ -10,3 +10,5 @@ So: what do the rules cost on 240 two-core machines, healthy and after each faul
 
 The first run found that a thaw collapses the log, which the model does not show. The second question: does it still, now that spare copies are bounded by their bytes,
 a validator that is far behind keeps out of the present, and it replays from its own machine? And what do the rows cost that the collapse spoilt?
+
+The third: what does the whole table cost beside c7b185c on one set of machines, with a lying leader of the seal and through a checkpoint? Does a replay that yields help a thaw, and would a lower priority?
