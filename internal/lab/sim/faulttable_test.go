@@ -204,14 +204,14 @@ func (row faultRow) check(t *testing.T) {
 	}
 	usual, later := wait(healthy, 0.99, 0, healthy.Duration), wait(report, 0.99, recovered, trial.Duration)
 	got.later = float64(later) / float64(usual)
-	underSameLeader := got.later
 	if len(row.faults) == len(tenTimes(Kill)) {
 		control, err := healthyUnderTenthSuccessor()
 		if err != nil || control.SealViewChanges != 1 {
 			t.Fatal("the healthy fleet has not changed its leader just once: ", err)
 		}
-		underSameLeader = float64(later) / float64(control.Wait(0.99, settled, control.Duration))
+		underSameLeader := float64(later) / float64(control.Wait(0.99, settled, control.Duration))
 		t.Logf("that is %.2f x the healthy p99 under the same leader", underSameLeader)
+		within(t, "later under the same leader", underSameLeader, row.target.later)
 	}
 	t.Logf("gap %s, p99 %s, longest wait %s, later p99 %s (%.2f x the healthy %s)", inMilliseconds(got.gap),
 		inMilliseconds(got.p99), inMilliseconds(got.longest), inMilliseconds(later), got.later, inMilliseconds(usual))
@@ -220,7 +220,7 @@ func (row faultRow) check(t *testing.T) {
 	within(t, "gap", got.gap, row.target.gap)
 	within(t, "p99", got.p99, row.target.p99)
 	within(t, "longest", got.longest, row.target.longest)
-	within(t, "later", underSameLeader, row.target.later)
+	within(t, "later", got.later, row.target.later)
 	within(t, "gap at worst", got.gap, row.worst.gap)
 	within(t, "p99 at worst", got.p99, row.worst.p99)
 	within(t, "later at worst", got.later, row.worst.later)

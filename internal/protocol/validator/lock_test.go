@@ -275,3 +275,41 @@ func TestTheLeaderWaitsForAQuorumOfEachEndorser(t *testing.T) {
 		t.Error("three did not")
 	}
 }
+
+// sealedAmong has a lying leader take one side of the fleet through both phases, and show each sum however short it is. One
+// voter stands for the honest ones of that side, who all hear the same. It reports whether that voter commits, and takes the seal.
+func sealedAmong(t *testing.T, size, side int) bool {
+	fleet := newFleet(1, size)
+	s := voting(t, fleet, except(fleet.Network.Roster.Fleet, fleet.State.Epoch().SealLeader)[0])
+	signers, block := append(s.others(0)[:side-1], s.config.Self), s.freshHeader()
+	s.hear(s.draft(block))
+	s.run(0)
+	s.hear(s.sealLeader(), &wire.Certified{Certificate: *s.signed(block.Header.Statement(proof.Prepare, 0), signers...)})
+	s.run(0)
+	s.hear(s.neighbour(), &wire.Certified{Certificate: *s.signed(block.Header.Statement(proof.Commit, 0), signers...)})
+	commits, sealed := s.vote(proof.Fleet, proof.Commit) != nil, s.sealer.Status().Seal != nil
+	if commits != sealed {
+		t.Errorf("on %d votes of %d, it commits: %t, and takes the seal: %t", side, size, commits, sealed)
+	}
+	return sealed
+}
+
+// With a quorum of 2f+1 = 19, nine liars would fork thirty: 9+10 on one side and 9+11 on the other.
+func TestNoSplitOfTheFleetSealsTwoHeaders(t *testing.T) {
+	forks := func(size, liars int) bool {
+		for honest := 1; 2*honest <= size-liars; honest++ {
+			if sealedAmong(t, size, liars+honest) && sealedAmong(t, size, size-honest) {
+				return true
+			}
+		}
+		return false
+	}
+	for _, size := range []int{4, 5, 6, 7, 8, 9, 10, 11, 12, 30} {
+		if liars := (size - 1) / 3; forks(size, liars) {
+			t.Errorf("%d liars forked a fleet of %d", liars, size)
+		}
+	}
+	if !forks(30, 10) {
+		t.Error("ten liars could not fork thirty, so the attack is too weak to show anything")
+	}
+}
