@@ -35,6 +35,8 @@ Date: 2027-01-08. Commit: c7b185c. Status: history.
 | `TestInstantPayments`, its statements; `TestMessagesFollowThePublishedSchemas` | They expect no `PDNG` entry | A camt.053 has only booked entries |
 | `TestInstantPayments`, an unreadable memo | The expected failure "a final status" is gone. The answer must give its advice | No final status can be true, so it is a limit |
 | `TestOnePayersHoldsDoNotDelayAnothersMessage` | It fetches by `cursor`, allows one other message first in place of 100, and requires all 1,001 | One position cannot say what has been delivered out of order |
+| `TestARotatedKeyStillHasTheMemoKeyOfTheRoster`; the tests of `gateway/memos` | The first names protocol 3; the others give the keyring its key by a function | A rotation under protocol 4 replaces the memo key |
+| `TestARepeatedRotationEndsTheOldKeysGeneration` | Its key that signs once also gives its memo key | Deriving that would spend the signature that is meant for the rotation |
 
 ## The trust period
 
@@ -61,8 +63,7 @@ It now allows 5.8 MB for other modules, which have 5.71, and 3 MB for this one, 
 The likely cause is that the manifest is first asked of the dead archive, and the replay ends meanwhile, which is right. The test now wipes up to four times, checks the whole log after each, and still requires a restoration.
 
 The black-box judge reads references from the audit's entries through the documented unescaping. Without it, `iso-hostile` compared the escaped U+FFFF with the one that was sent, and reported P1, B8 and P26.
-| `TestARotatedKeyStillHasTheMemoKeyOfTheRoster`; the tests of `gateway/memos` | The first names protocol 3; the others give the keyring its key by a function | A rotation under protocol 4 replaces the memo key |
-| `TestARepeatedRotationEndsTheOldKeysGeneration` | Its key that signs once also gives its memo key | Deriving that would spend the signature that is meant for the rotation |
+
 ## An independent reading
 
 These verdicts are a model's, which wrote none of the changes above. It read the difference of every existing test and of `.ci/run` from c7b185c to c795f40.
@@ -120,6 +121,7 @@ In the record, each payment has one return with `ACSC` and one with `AM09`, whic
 - `TestProgressOfALaterVersionIsRefusedAndLeftAlone` edits version 2, which is now the one written.
 - `TestBalancesThatDoNotAddUp` passes its debits as an argument.
 - `BenchmarkAudit` failed for lack of an anchor. It has one, and runs under both protocols. `BenchmarkKeyLog` reports the cost of a key at four ages.
+
 ## Keys that confirm no guess
 
 `TestALoggedKeyConfirmsNoGuessOfATxId` was an expected failure of the parser's plain key, which is no longer what is logged. It now runs on real processes, searches an auditor's export, and must pass.
@@ -139,6 +141,7 @@ Four tests need receipts that each take a question to a validator. Only a payee'
 
 - `TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon` waits for a stream to fall behind. Under protocol 4 it fetched two blocks in 3 s, and never did.
 - `TestOneTokensReceiptsDoNotHoldUpTheOthers`, `TestOneTokensReceiptsLeaveSomeOfASmallQuota` and `TestReceiptsAskedForInAnOutageHoldUpNoneAfterIt` passed without asking any validator.
+
 ## Made as strict again
 
 | Test | Change |
@@ -150,7 +153,7 @@ Four tests need receipts that each take a question to a validator. Only a payee'
 
 ## Three changes of the black-box check
 
-Nobody but their author has read these yet.
+All three are [less strict](#verdicts-on-payments-receipts-audits-and-history).
 
 | What | Change | Why |
 |---|---|---|
@@ -166,7 +169,7 @@ It also requires a quorum of each seal, the later one included. The failed recor
 
 ## The seal without reports
 
-Views of the seal now outlast heights, and change by calls and locks. A voter complains only to a caller, so a trial has the next leader call (`complains`). It also answers probes, and sends the seal's certificates from their leader. Nobody but their author has read these changes yet.
+Views of the seal now outlast heights, and change by calls and locks. A voter complains only to a caller, so a trial has the next leader call (`complains`). It also answers probes, and sends the seal's certificates from their leader. The [verdicts](#verdicts-on-the-new-seals-tests) are below.
 
 Package `pbft` serves only committees. Its tests of the seal have moved to package `validator`.
 
@@ -202,7 +205,7 @@ Package `pbft` serves only committees. Its tests of the seal have moved to packa
 
 ## The simulator, after the seal lost its reports
 
-No limit or bound changed. Nobody but their author has read these yet.
+No limit or bound changed.
 
 | What | Change | Why |
 |---|---|---|
@@ -219,10 +222,11 @@ No limit or bound changed. Nobody but their author has read these yet.
 | The same, for `Aggregator` | It is made too long to act among frozen operators, in place of too short in a healthy fleet | A false alarm now only adds a rival: at 5 ms the p99 was 321 ms, against 332. So no test shows that it must be as long as it is |
 | Planted `slot-beyond-the-epoch`, `round-closed-before-it-is-due`, `endorsement-not-taken-from-the-lock`, `deposed-leader-keeps-its-votes` | Each is hunted by an aimed scenario | The mix found them late: the first, not in 600 seeds |
 | Other planted bugs, and the transcripts | Planted and recorded anew | Their source and messages changed |
+| `spec/seal.m` and `spec/turns.m` | They model locks and standing turns, and the old rules only before the upgrade. The flaw `SecondTryUnreported` went with its rule. "A locked header can be prepared again" is now "a leader that knows the highest lock can seal". `turns.m` has three heights, and two honest validators for three | The seal has no reports or NewViews |
+
 ## Drawing victims
 
 `TestEveryMachineFindsTheSameTolerableVictims` passes the number of a draw, since several faults now share one network. It asserts what it did before.
-| `spec/seal.m` and `spec/turns.m` | The seal's reports and NewViews | They model locks and standing turns, and the old rules only before the upgrade. The flaw `SecondTryUnreported` went with its rule. "A locked header can be prepared again" is now "a leader that knows the highest lock can seal". `turns.m` has three heights, and two honest validators for three |
 
 ## Equal returns beyond a horizon
 
@@ -234,4 +238,57 @@ The second half used to stay pending and keep a core busy: the mark that the two
 Their `later` compared the p99 under the tenth successor with a healthy fleet's under the first leader. That successor's region has two seats of ten, and the first leader's three,
 so its heights take 108 ms against 85 with or without faults. The old seal passed the row of deaths at 1.09 only because ten deaths cost it 15 changes of leader, and the row of freezes was
 an expected failure. The new seal needs ten changes, and has 1.14 and 1.11 by that measure: 383 ms against the old 370, in the row of deaths.
-Both rows now compare with a healthy fleet under the same leader, at the same limit of 1.1. The bound of 1.25 against the first leader stays. Five expected failures of the table are gone.
+Both rows now also compare with a healthy fleet under the same leader, at the same limit of 1.1. The first measure stays, as an expected failure in both rows, with its bound of 1.25. Four other expected failures of the table are gone.
+
+## Verdicts on the new seal's tests
+
+These verdicts are a model's, which wrote none of those changes. It read the differences from 9ed71e6 to 509b04c5 in the Go tests, planted bugs, plots, expected failures and `spec/runs.txt`.
+It did not read the models' source, the transcripts or most of the simulator's rewritten liars. It ran neither the planted bugs nor the table of faults.
+
+These were less strict, and have been mended:
+
+| Test | What was lost | Now |
+|---|---|---|
+| `TestFaultTable`, the two rows "ten times" | **Their reference changed after a failure.** The row of deaths had passed, and clients do wait longer than they did. The new reference has itself had ten validators frozen and a change of leader, so it hides any lasting cost of that. The deleted expected failure gave the very cause that remains | `later` has its old measure, and is an expected failure in both rows. **For deaths, that is a new miss.** The new measure is a further check |
+| `TestTheNineteenOfThirtyFork`, for the fleet | Only thirty and sixteen had their thresholds tried, and nothing showed that ten liars can fork | `TestNoSplitOfTheFleetSealsTwoHeaders` has the old sizes and that control. One voter stands for each side |
+| `TestADeposedLeaderDoesNotKeepTheSealByItsLockedHeader` | It no longer looked at complaints | It requires that there is none |
+| The scenario `succession` | Seeds 173 and 258 once broke the progress bound, and CI ran neither | They are regressions, and pass |
+
+These are less strict, and stay so:
+
+| Test | Verdict |
+|---|---|
+| `TestASecondTryThatIsSpoiltIsFollowedByOneWithoutBatches` | **Its workload changed, and the old one fails.** With the second try's drafts lost, payments commit, but two leaders are replaced and nobody is benched in 40 payments. It is as strict for liars that withhold votes |
+| `TestAFalseHeaderGetsAComplaintAndNoVote`, `TestOneHeaderForEachViewAcrossARestart` | **Their limit changed,** from at once to `Aggregator`, with the design. Their checks of votes are the same. The first now shows that a true header gets no complaint in that time, so a timeout cannot pass it |
+| `TestEachTimeoutEarnsItsPlace`, for `Aggregator` | **Its workload changed.** It meets the test's rule, but nothing bounds the timeout from below. At 2 s it also delays sums and calls, so the trial does not isolate going round aggregators. The planted `late-rows-get-no-rival` does |
+| `TestComplaintsCannotKeepAnAggregatorBusy` | **Its limit changed.** It excuses one check for each further caller answered, and does not bound those. Liars still cost nothing while the seal is on time |
+| `TestComplaintsSkipTheGoneAtFirstAndReachEveryMember` | Not listed. It no longer runs for the fleet. `TestDeadSuccessorsArePassedOverTogether` and `TestALiarCannotJumpTheQueueOfSuccessors` cover near successors, but not the whole order |
+| The plot `certificates-of-views-that-are-over` | Its invented calls have no edit, where the old messages varied their successor. The flood "calls" varies the view, but checks memory |
+| `spec/turns.m` | It has one honest validator fewer. It is stricter in heights, rosters, restarts and flaws |
+
+These are as strict about the present promise, or stricter:
+
+| Test | Verdict |
+|---|---|
+| The progress bound | Its formula and tenure are the same. It still allows only for the liars in a row from whoever leads |
+| `TestAnOutageWithALockedHeaderIsNotGoneThroughAgain` | It reaches the same turn, with a new guard, and keeps its limits. The fleet's own stall lasts only 20 s |
+| `TestEachTimeoutEarnsItsPlace`, for `Skip` | Its workload changed, but the promise is about some trial, and the factor is the same |
+| `TestAVoterThatAloneBlamesTheLeaderVotesAgain`, and the three rows that lost their expected failures | Stricter. The rows' deleted `worst` bounds were above the targets that now bind |
+| The planted bugs | None has gone. Those that no longer fork the seal break a rule of the referee, and the seal has its own. Not listed: `votes-forgotten-at-restart` accepts one more message, and `endorsement-not-taken-from-the-lock` takes two edits |
+| `spec/seal.m` | It keeps every size, and every flaw whose rule remains. It adds the upgrade |
+| The other tests of `pbft` and `validator` | Their limits are the same. Those of sources, and of passing on a later seal, follow the new rules |
+
+The list also omits these, which change no limit: the tests of pacing, patience and the timetable ask through `complains`; `TestRulesThatActOnlyAfterAViewChangeOrAnUnorderedNonce` requires more events;
+pure packages may import `cpuid`; and tests of `peers`, `slots` and the writer pass new arguments.
+
+## Verdicts on payments, receipts, audits and history
+
+Another model, which wrote none of them, read the changed tests of ISO 20022, receipts, audits and gateways' history. It found these **less strict**:
+
+- The black-box scenario `stranded`, whose validator is given an anchor.
+- `test/check`, for a `TxId` that is used again after a lost key.
+- The black-box scenario `iso-scheme`, without the former key.
+- The black-box judge's count of claims.
+- The four tests of receipts that now run only under protocol 3.
+
+It found the rest as strict as before, or stricter.
