@@ -292,3 +292,9 @@ Another model, which wrote none of them, read the changed tests of ISO 20022, re
 - The four tests of receipts that now run only under protocol 3.
 
 It found the rest as strict as before, or stricter.
+
+## The table of faults: a region is cut off for 30 s
+
+The row required that all report `voting` 11 s after the cut ends. That was true throughout, even in the cut, since a validator that had not restarted always reported it.
+One that is far behind now says that it does not vote, and at 11 s about 50 of 320 are still replaying. Replaying faster did not get them there, and cost the others 1.32 times the healthy p99, against a limit of 1.3.
+The row now requires what it did before, that nobody has to rejoin, and also that the last is at most 10 s of log behind.

@@ -93,7 +93,7 @@ func faultTable() []faultRow {
 		},
 		{
 			name: "a region is cut off for 30 s", faults: once(CutOff, Targets["region"], 30*time.Second),
-			length: 42 * time.Second, watch: allVoteInTheEnd, target: bounds{gap: time.Second, p99: 1500 * ms, later: 1.3},
+			length: 42 * time.Second, watch: allCatchUp, target: bounds{gap: time.Second, p99: 1500 * ms, later: 1.3},
 		},
 		{
 			name: "a quarter is wiped", faults: once(Wipe, Targets["quarter"], time.Second),
@@ -259,6 +259,22 @@ func (f *Fleet) every(look func()) {
 
 func (f *Fleet) voters() int {
 	return len(f.running(func(v *costedValidator) bool { return v.core.Status().Voting }))
+}
+
+// allCatchUp requires that nobody has lost the right to vote, and that each has replayed two thirds of the 30 s that it missed.
+func allCatchUp(t *testing.T, f *Fleet) func(*Report) {
+	return func(*Report) {
+		head := f.logbook.blocks[len(f.logbook.blocks)-1].Block.Header.Round
+		var most time.Duration
+		for _, v := range f.validators {
+			status := v.core.Status()
+			if most = max(most, time.Duration(head-status.Round)*f.trial.Round); !status.Current {
+				t.Errorf("validator %d has to rejoin", v.id)
+			}
+		}
+		t.Logf("the last is %v behind", most)
+		within(t, "behind", most, 10*time.Second)
+	}
 }
 
 func allVoteInTheEnd(t *testing.T, f *Fleet) func(*Report) {

@@ -9,7 +9,8 @@ import (
 const (
 	// yieldFactor is how many times as long a replay pauses while the fleet's heights are slow.
 	yieldFactor = 5
-	// mostYielded bounds the delay of a replay by that, beyond half of its time. So neither liars nor a lasting overload can prevent it.
+	// mostYielded bounds the delay of a replay by that, beyond a sixteenth of its time. After that it gains on the log by a
+	// quarter at least, so neither liars nor a lasting overload can keep it behind.
 	mostYielded = 10 * time.Second
 )
 
@@ -43,18 +44,22 @@ func (p *pulse) hear(e *env.Env, height uint64) {
 
 func slowHeight(e *env.Env) time.Duration { return e.Timing.Heartbeat / 3 }
 
-// stretch returns how long to pause in place of the usual time: less beside a brisk fleet, and more beside a slow one.
-// A fleet that has stopped altogether may be waiting for this validator.
-func (p *pulse) stretch(e *env.Env, usual time.Duration) time.Duration {
+// stretch returns how long to pause after a block that took so long to make, in place of the usual time: less beside a brisk
+// fleet, and more beside a slow one. A fleet that has stopped altogether may be waiting for this validator.
+func (p *pulse) stretch(e *env.Env, usual, made time.Duration) time.Duration {
 	quiet := e.Now.Sub(p.heardAt)
-	p.yielded, p.yieldedAt = max(p.yielded-e.Now.Sub(p.yieldedAt)/2, 0), e.Now
+	p.yielded, p.yieldedAt = max(p.yielded-e.Now.Sub(p.yieldedAt)/16, 0), e.Now
 	if p.brisk >= nearBlocks && quiet < slowHeight(e)/2 {
-		return usual / 2
+		return usual * 2 / 3
 	}
-	if p.yielded > mostYielded || quiet > 2*e.Timing.Heartbeat || quiet < slowHeight(e) && e.Now.Sub(p.slowAt) > e.Timing.Heartbeat/2 {
+	if quiet > 2*e.Timing.Heartbeat || quiet < slowHeight(e) && e.Now.Sub(p.slowAt) > e.Timing.Heartbeat/2 {
 		return usual
 	}
 	more := min((yieldFactor-1)*usual, e.Timing.Heartbeat/2)
-	p.yielded += more
+	free := max(made*4/5-usual, 0)
+	if p.yielded > mostYielded {
+		more = min(more, free)
+	}
+	p.yielded += max(more-free, 0)
 	return usual + more
 }
