@@ -57,7 +57,10 @@ func (s *Store) first(list, after uint64, wanted func(*Event) bool) (first Event
 		}
 		lines, err := s.lines(&v, q.found)
 		if err != nil {
-			return Event{}, after, s.failed(err)
+			if err = s.failed(err); s.keepUndated && through <= s.Floor() { // it was forgotten under the read
+				err = &Forgotten{through}
+			}
+			return Event{}, after, err
 		}
 		if wanted(&lines[0].Event) {
 			return lines[0].Event, through, nil

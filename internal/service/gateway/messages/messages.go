@@ -323,7 +323,7 @@ func (x *exchange) noteAll(ctx context.Context) {
 	}
 }
 
-// loggedAs returns the entry that a result belongs to. A rejected one is not in the history, and costs a question to a validator. One
+// loggedAs returns the entry that a result belongs to. A rejected or forgotten one is not in the history, and costs a question to a validator. One
 // after another, those of a large message would outlast any wait, so the next positions are read meanwhile, and all are kept for a retry.
 func (x *exchange) loggedAs(ctx context.Context, result client.Result, next []uint64) (entry ledger.Entry, known bool) {
 	if result.Outcome.Succeeded() {
@@ -331,10 +331,27 @@ func (x *exchange) loggedAs(ctx context.Context, result client.Result, next []ui
 		if entry, known = x.Contents(ctx, result); !known && x.History.Await(ctx, result.Position) == nil {
 			entry, known = x.Contents(ctx, result)
 		}
-		return entry, known
+		if known {
+			return entry, true
+		}
 	}
 	logged, err := x.Client.EntryAt(ctx, result.Position, next...)
 	return logged.Entry, err == nil
+}
+
+// persist repeats a search that fails, until the sender's wait ends or no validator has the entry. The history may be unreadable for a while.
+func persist[T any](ctx context.Context, search func() (T, error)) (T, error) {
+	for {
+		found, err := search()
+		if err == nil || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrClosed) {
+			return found, err
+		}
+		select {
+		case <-time.After(view.RecheckEvery):
+		case <-ctx.Done():
+			return found, err
+		}
+	}
 }
 
 // note gives a payment or a return the status of its result.
@@ -492,10 +509,11 @@ func (s *Service) answerEntry(kind ledger.Kind, hold uint64, payer ledger.Proces
 // original returns the payment that a transaction names. If it returns nil, the transaction is rejected or stays pending.
 func (x *exchange) original(ctx context.Context, i int) *iso20022.Payment {
 	o := &x.transactions[i].Original
-	payment, err := x.findOriginal(ctx, o)
+	find := func() (*iso20022.Payment, error) { return x.findOriginal(ctx, o) }
+	payment, err := persist(ctx, find)
 	if payment == nil && err == nil { // another gateway may have delivered what this one has not heard of yet
 		if err = x.caughtUp(); err == nil {
-			payment, err = x.findOriginal(ctx, o)
+			payment, err = persist(ctx, find)
 		}
 	}
 	switch {
@@ -623,10 +641,14 @@ func (x *exchange) paidAt(ctx context.Context, payment *iso20022.Payment) (histo
 	if payment.Outcome != ledger.Held {
 		return payment.Logged, nil
 	}
-	end, _, err := x.End(ctx, payment.Position, 0)
+	find := func() (history.Event, error) {
+		end, _, err := x.End(ctx, payment.Position, 0)
+		return end, err
+	}
+	end, err := persist(ctx, find)
 	if end.Position == 0 && err == nil {
 		if err = x.caughtUp(); err == nil {
-			end, _, err = x.End(ctx, payment.Position, 0)
+			end, err = persist(ctx, find)
 		}
 	}
 	return end, err

@@ -14,6 +14,9 @@ import (
 // EventAt returns the event at a position, if the processor has one there.
 func (v *View) EventAt(ctx context.Context, position uint64) (history.Event, bool, error) {
 	e, found, err := v.History.Event(position)
+	if errors.As(err, new(*history.BeyondHorizon)) { // it was forgotten under the read
+		err = nil
+	}
 	if found || err != nil || position == 0 || position > v.History.Floor() {
 		return e, found, err
 	}
