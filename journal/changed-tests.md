@@ -298,3 +298,6 @@ It found the rest as strict as before, or stricter.
 The row required that all report `voting` 11 s after the cut ends. That was true throughout, even in the cut, since a validator that had not restarted always reported it.
 One that is far behind now says that it does not vote, and at 11 s about 50 of 320 are still replaying. Replaying faster did not get them there, and cost the others 1.32 times the healthy p99, against a limit of 1.3.
 The row now requires what it did before, that nobody has to rejoin, and also that the last is at most 10 s of log behind.
+
+Another model, which did not write the change, read both checks and ran neither. It found the new one stricter on lag, which the old never bounded, but **less strict** in one respect:
+`Current` is only part of the old `Voting`, which also required being in the fleet and past the floor's height and round, and nothing in the row now requires that a validator that has caught up votes again.
