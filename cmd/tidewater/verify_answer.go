@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -24,7 +24,7 @@ type receiptsFile struct {
 
 // readReceipts checks that an answer's results say what their receipts do. It verifies no receipt.
 func readReceipts(path string) (*receiptsFile, error) {
-	data, err := os.ReadFile(path)
+	data, err := anchors.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -22,7 +24,7 @@ func Beside(genesis string) string { return genesis + ".anchor" }
 
 // Read adds the anchor in a file to a trust.
 func Read(t proof.Trust, path string) (proof.Trust, error) {
-	text, err := os.ReadFile(path)
+	text, err := ReadText(path)
 	if err != nil {
 		return t, err
 	}
@@ -30,6 +32,16 @@ func Read(t proof.Trust, path string) (proof.Trust, error) {
 		return t, fmt.Errorf("%s is not an anchor of this log: %w", path, err)
 	}
 	return t, nil
+}
+
+// ReadText returns the file of an anchor or a receipt in UTF-8. It may begin with a byte-order mark, of UTF-8 or UTF-16.
+func ReadText(path string) ([]byte, error) {
+	saved, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), saved)
+	return text, err
 }
 
 // Load adds the anchors in those files that exist. One that is damaged is passed over, which is safe: the rest count only if they are

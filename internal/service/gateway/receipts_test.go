@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -99,6 +101,16 @@ func resultsCarryTheirReceipts(t *testing.T, n network) {
 	var shown api.Event
 	if n.verifyText(t, []byte(one.Stdout)).Must(t).JSON(t, &shown); shown.Key != transfers[7].Key || shown.Reference != transfers[7].Reference {
 		t.Errorf("the extracted receipt shows %+v", shown)
+	}
+	for _, saved := range []encoding.Encoding{
+		unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), unicode.UTF16(unicode.BigEndian, unicode.UseBOM),
+	} {
+		marked, err := saved.NewEncoder().Bytes([]byte(one.Stdout))
+		if err != nil {
+			t.Fatal(err)
+		}
+		again := n.verifyText(t, marked, "--extract", fmt.Sprint(answer.Results[7].Position)).Must(t)
+		want(t, fmt.Sprint("a receipt in ", saved), again.Stdout, one.Stdout)
 	}
 	refused(t, payer, "POST", "/v1/transfers?receipts=all", bytes.NewReader(body), api.InvalidParameter, "receipts")
 	refused(t, payer, "GET", "/v1/receipts?positions=1,x", nil, api.InvalidParameter, "positions")
