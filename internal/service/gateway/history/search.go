@@ -22,7 +22,7 @@ func (s *Store) Event(position uint64) (Event, bool, error) {
 	if !v.proved {
 		return Event{}, false, ErrRebuilding
 	}
-	if position == 0 {
+	if position <= v.floor.Position { // a search would read the oldest segment, which is the next to be deleted
 		return Event{}, false, nil
 	}
 	e, found, err := v.next(position - 1)

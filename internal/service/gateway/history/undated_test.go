@@ -89,3 +89,28 @@ func TestOnlyHoldsWithUndatedKeysOutlastTheHorizon(t *testing.T) {
 	}
 	must(t, s.Close())
 }
+
+func TestTheSearchForAForgottenEventNeedsNoSegment(t *testing.T) {
+	f := newFixture(100, 1)
+	for range 400 {
+		entries := make([]ledger.Entry, 100)
+		for i := range entries {
+			f.keys++
+			entries[i] = testnet.Transfer(f.keys, "1:0", "0:0", 1)
+			entries[i].From.Index = uint32(i)
+		}
+		f.sealer.Seal(f.writers[1].Bundle(entries...))
+	}
+	options := f.options(0)
+	options.Horizon, options.KeepUndated, options.Pace.Records = time.Second, true, 1000
+	s, err := Open(t.TempDir(), options)
+	must(t, err)
+	defer s.Close()
+	if f.feedPatiently(t, s); s.Floor() == 0 {
+		t.Fatal("nothing was forgotten")
+	}
+	s.folder.Remove(partsOf(s.next.segments[:1])...) // as if that came just after the search had taken its view
+	if _, found, err := s.Event(s.Floor()); found || err != nil {
+		t.Errorf("the search gives %v and %v", found, err)
+	}
+}
