@@ -256,6 +256,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W3a: a validator on another's folder voted twice](bug-w3a-another-validators-folder.md): a folder now names its validator.
 - [W4: ISO 20022 moved the wrong money](bug-w4-iso-20022.md): all that a message says must fit, and the log decides between copies.
 - [W4h: a copy of a message was told `PDNG` too soon](bug-w4h-a-copy-pending-too-soon.md): it waits for the history to have the first.
+- [An old message was told `PDNG` just after a wipe](bug-an-old-message-pending-after-a-wipe.md): it searches for as long as its sender waits.
 - [W4p: a message that is sent again after a lost key stays pending (a limit)](bug-w4p-pending-after-a-lost-key.md): mended where a copy of the key is left, or nothing was paid; the rest has no fix.
 - [W5: a gateway that was behind answered as if it were not](bug-w5-a-gateway-behind.md): it goes by the sealed time.
 - [W5a: a statement called an account unopened while its gateway learnt again](bug-w5a-statement-while-relearning.md): it answers `learning`.
