@@ -301,3 +301,4 @@ The row now requires what it did before, that nobody has to rejoin, and also tha
 
 Another model, which did not write the change, read both checks and ran neither. It found the new one stricter on lag, which the old never bounded, but **less strict** in one respect:
 `Current` is only part of the old `Voting`, which also required being in the fleet and past the floor's height and round, and nothing in the row now requires that a validator that has caught up votes again.
+The row has since been made to require `Voting` of every validator that is within four blocks of the highest that it knows.

@@ -271,6 +271,9 @@ func allCatchUp(t *testing.T, f *Fleet) func(*Report) {
 			if most = max(most, time.Duration(head-status.Round)*f.trial.Round); !status.Current {
 				t.Errorf("validator %d has to rejoin", v.id)
 			}
+			if !status.Voting && status.Height+4 >= status.KnownHeight {
+				t.Errorf("validator %d has caught up, and does not vote", v.id)
+			}
 		}
 		t.Logf("the last is %v behind", most)
 		within(t, "behind", most, 10*time.Second)

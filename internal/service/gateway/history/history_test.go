@@ -335,12 +335,26 @@ func TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt(t *testing.T) {
 			must(t, err)
 		}
 		s := f.open(t, dir)
-		for f.feed(t, s); f.compare(t, s) != nil; f.feed(t, s) {
+		for f.follow(t, s); f.compare(t, s) != nil; f.follow(t, s) {
 			if dropped, err := s.dropDamaged(); !dropped {
 				t.Fatalf("a read failed, but nothing was dropped: %v", err)
 			}
 		}
 		must(t, s.Close())
+	}
+}
+
+// follow is feed, but goes back when the Store asks, as a client does. A merge may find damage before a read does.
+func (f *fixture) follow(t *testing.T, s *Store) {
+	t.Helper()
+	for next := s.Cursor().Height; next < uint64(len(f.sealer.Blocks)); {
+		err := s.Append(newsOf(f.sealer.Blocks[next]))
+		if rewind, ok := errors.AsType[*client.Rewind](err); ok {
+			next = rewind.To.Height
+			continue
+		}
+		must(t, err)
+		next++
 	}
 }
 

@@ -15,7 +15,7 @@ func replayed(height, length time.Duration) (log time.Duration) {
 	e := &env.Env{Now: began, Timing: env.Deadlines{Timing: env.DefaultTiming(ledger.DefaultRound)}}
 	var p pulse
 	for rested := began; e.Now.Sub(began) < length; e.Now = e.Now.Add(time.Millisecond) {
-		p.hear(e, 1+uint64(e.Now.Sub(began)/height))
+		p.hear(e, 100+uint64(e.Now.Sub(began)/height))
 		if !e.Now.Before(rested) {
 			rested, log = e.Now.Add(p.stretch(e, usual, made)), log+made
 		}
