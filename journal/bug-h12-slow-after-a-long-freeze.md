@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Commit: f94e435. Status: current.
 
+*A validator that hears of a later block now asks again sooner, so "within the bound" passes, in 1.6 s. See [faults at peak](faults-at-peak.md). A long replay can still pass the bound.*
+
 **How it showed.** On real processes at 3 × 4, with no stand-ins, two members of one committee were frozen for 80 s. After the thaw, its transfers waited 8.0 to 12.6 s in four runs at f94e435,
 against 6.6 s allowed. At 0305e46 one run took 6.7 s.
 Who found it was not recorded.

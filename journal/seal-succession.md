@@ -2,7 +2,7 @@
 
 Date: 2027-01-05. Commit: b146759. Status: current.
 
-*The seal no longer changes hands at each epoch, and a leader has [one deadline](bounding-liars.md).*
+*The seal no longer changes hands at each epoch, and a leader has [one deadline](bounding-liars.md). Successors now [call for complaints](faults-at-peak.md), and nobody probes them.*
 
 ## The problem
 
