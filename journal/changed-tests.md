@@ -302,3 +302,11 @@ The row now requires what it did before, that nobody has to rejoin, and also tha
 Another model, which did not write the change, read both checks and ran neither. It found the new one stricter on lag, which the old never bounded, but **less strict** in one respect:
 `Current` is only part of the old `Voting`, which also required being in the fleet and past the floor's height and round, and nothing in the row now requires that a validator that has caught up votes again.
 The row has since been made to require `Voting` of every validator that is within four blocks of the highest that it knows.
+A second reader still found it **less strict**, since it did not show that those who were cut off finish catching up. So the first requirement is back, as the part "all vote", and is **expected to fail**.
+
+## Mixtures of damaged backups
+
+`TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt` failed once on a busy machine. A merge had found the damage before a read did, so `Append` rightly asked for a rewind, which the test took for an error.
+The test now follows it. An independent reader found that as strict about "right or rebuilt", but noted that a needless or endless rewind would pass.
+Rewinds are now bounded by the number of restored files. So a needless one still passes here, and fails every other test of the package.
+In 1 of 96 crowded runs, an index was dropped after the last block had been saved. No block was left to prove the history, so it stayed `Rebuilding` and the test read nothing. The test now seals one more. No reader has seen these two changes.

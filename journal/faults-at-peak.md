@@ -50,6 +50,11 @@ These were tried in the cost model, but for the last. Their code was not kept.
 - `cartel` 7100565, **still failing**. The seal's leader left out three of a lane's four committees, which is one wrong too few. A liar led the fourth. The simulator's sender draws the committee that it tells of
   an overdue bundle, and in 12 s did not draw that one. The bound assumes that it does. Either the sender must take them in turn, or repeated wrongs must count.
 
+The searching liar broke a limit in 2 of 3,000 plots, from 7200000. The old core is well within both.
+
+- 7202013. After a leader had passed over successors, voters waited a tenure and more for further ones that they already shunned. Those no longer count. Dead ones still do.
+- 7200847, **still failing**. One of four validators sends malformed messages for 2 s, and is shunned. Ten seconds later transfers wait 257 ms, and before it 112, which is 104% of the limit. The cause is not known.
+
 ## The question for 240 machines
 
 The cost model gives the new rules a p99 of 0.9 to 1.4 s after nine in every committee freeze. It once promised 1 s for a freeze that took 6.

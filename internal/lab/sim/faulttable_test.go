@@ -261,7 +261,7 @@ func (f *Fleet) voters() int {
 	return len(f.running(func(v *costedValidator) bool { return v.core.Status().Voting }))
 }
 
-// allCatchUp requires that nobody has lost the right to vote, and that each has replayed two thirds of the 30 s that it missed.
+// allCatchUp requires that all vote in the end. Short of that, each must still have the right to, and have replayed two thirds of the 30 s that it missed.
 func allCatchUp(t *testing.T, f *Fleet) func(*Report) {
 	return func(*Report) {
 		head := f.logbook.blocks[len(f.logbook.blocks)-1].Block.Header.Round
@@ -277,6 +277,9 @@ func allCatchUp(t *testing.T, f *Fleet) func(*Report) {
 		}
 		t.Logf("the last is %v behind", most)
 		within(t, "behind", most, 10*time.Second)
+		t.Run("all vote", func(t *testing.T) {
+			expected.Require(t, f.voters() == len(f.validators), "%d of %d validators vote", f.voters(), len(f.validators))
+		})
 	}
 }
 

@@ -345,16 +345,21 @@ func TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt(t *testing.T) {
 }
 
 // follow is feed, but goes back when the Store asks, as a client does. A merge may find damage before a read does.
+// Only what was restored can be damaged, so there is at most one rewind for each such file.
 func (f *fixture) follow(t *testing.T, s *Store) {
 	t.Helper()
-	for next := s.Cursor().Height; next < uint64(len(f.sealer.Blocks)); {
+	files := len(s.view().segments) + len(s.view().runs) + 1 // and the tail
+	for next, proved := s.Cursor().Height, false; next < uint64(len(f.sealer.Blocks)) || !proved; {
+		if next == uint64(len(f.sealer.Blocks)) {
+			f.sealer.Seal() // only an index was dropped, and what is left needs a block to prove it
+		}
 		err := s.Append(newsOf(f.sealer.Blocks[next]))
-		if rewind, ok := errors.AsType[*client.Rewind](err); ok {
-			next = rewind.To.Height
+		if rewind, ok := errors.AsType[*client.Rewind](err); ok && files > 0 {
+			next, files, proved = rewind.To.Height, files-1, false
 			continue
 		}
 		must(t, err)
-		next++
+		next, proved = next+1, true
 	}
 }
 
