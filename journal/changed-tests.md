@@ -309,4 +309,4 @@ A second reader still found it **less strict**, since it did not show that those
 `TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt` failed once on a busy machine. A merge had found the damage before a read did, so `Append` rightly asked for a rewind, which the test took for an error.
 The test now follows it. An independent reader found that as strict about "right or rebuilt", but noted that a needless or endless rewind would pass.
 Rewinds are now bounded by the number of restored files. So a needless one still passes here, and fails every other test of the package.
-In 1 of 96 crowded runs, an index was dropped after the last block had been saved. No block was left to prove the history, so it stayed `Rebuilding` and the test read nothing. The test now seals one more. No reader has seen these two changes.
+In 2 of 384 crowded runs, a merge found the damage after the last block. The history then says `Rebuilding` and has no position, so the test read nothing, and took that for an empty answer. It now reads, and gets the error. No reader has seen these two changes.

@@ -146,7 +146,7 @@ func (f *fixture) compare(t *testing.T, s *Store) error {
 		})
 	}
 	var streamed []Event
-	for after := uint64(0); after < s.Position(); {
+	for after := uint64(0); after < s.Position() || s.Rebuilding(); {
 		page, through, err := s.Events(after, 1+f.random.IntN(700))
 		if err != nil {
 			return err
@@ -349,17 +349,14 @@ func TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt(t *testing.T) {
 func (f *fixture) follow(t *testing.T, s *Store) {
 	t.Helper()
 	files := len(s.view().segments) + len(s.view().runs) + 1 // and the tail
-	for next, proved := s.Cursor().Height, false; next < uint64(len(f.sealer.Blocks)) || !proved; {
-		if next == uint64(len(f.sealer.Blocks)) {
-			f.sealer.Seal() // only an index was dropped, and what is left needs a block to prove it
-		}
+	for next := s.Cursor().Height; next < uint64(len(f.sealer.Blocks)); {
 		err := s.Append(newsOf(f.sealer.Blocks[next]))
 		if rewind, ok := errors.AsType[*client.Rewind](err); ok && files > 0 {
-			next, files, proved = rewind.To.Height, files-1, false
+			next, files = rewind.To.Height, files-1
 			continue
 		}
 		must(t, err)
-		next, proved = next+1, true
+		next++
 	}
 }
 
