@@ -301,7 +301,7 @@ The row now requires what it did before, that nobody has to rejoin, and also tha
 
 Another model, which did not write the change, read both checks and ran neither. It found the new one stricter on lag, which the old never bounded, but **less strict** in one respect:
 `Current` is only part of the old `Voting`, which also required being in the fleet and past the floor's height and round, and nothing in the row now requires that a validator that has caught up votes again.
-The row has since been made to require `Voting` of every validator that is within four blocks of the highest that it knows.
+The row has since been made to require `Voting` of every validator that is within four blocks of the log's head.
 A second reader still found it **less strict**, since it did not show that those who were cut off finish catching up. So the first requirement is back, as the part "all vote", and is **expected to fail**.
 
 ## Mixtures of damaged backups

@@ -264,14 +264,14 @@ func (f *Fleet) voters() int {
 // allCatchUp requires that all vote in the end. Short of that, each must still have the right to, and have replayed two thirds of the 30 s that it missed.
 func allCatchUp(t *testing.T, f *Fleet) func(*Report) {
 	return func(*Report) {
-		head := f.logbook.blocks[len(f.logbook.blocks)-1].Block.Header.Round
+		head := f.logbook.blocks[len(f.logbook.blocks)-1].Block.Header
 		var most time.Duration
 		for _, v := range f.validators {
 			status := v.core.Status()
-			if most = max(most, time.Duration(head-status.Round)*f.trial.Round); !status.Current {
+			if most = max(most, time.Duration(head.Round-status.Round)*f.trial.Round); !status.Current {
 				t.Errorf("validator %d has to rejoin", v.id)
 			}
-			if !status.Voting && status.Height+4 >= status.KnownHeight {
+			if !status.Voting && status.Height+4 >= head.Height {
 				t.Errorf("validator %d has caught up, and does not vote", v.id)
 			}
 		}
