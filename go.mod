@@ -25,6 +25,7 @@ require (
 	github.com/prometheus/client_model v0.6.3
 	github.com/prometheus/common v0.75.0
 	github.com/prometheus/procfs v0.23.0
+	github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
 	github.com/supranational/blst v0.3.17
 	go.yaml.in/yaml/v2 v2.4.5
 	golang.org/x/net v0.65.0

@@ -3,19 +3,17 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/certificate"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -44,6 +42,9 @@ type gatewayFlags struct {
 	// This reaches a gateway that has no TLS. It is off since anyone on the way could read the token and pay with it. Turn it on where
 	// something else encrypts, such as a service mesh. See journal/ordinary-deployments.md.
 	AllowHTTP bool `name:"allow-http" env:"TIDEWATER_ALLOW_HTTP" help:"Send the token in plain HTTP beyond loopback."`
+
+	ClientCert string `and:"client" env:"TIDEWATER_CLIENT_CERT" placeholder:"FILE" help:"Your PEM certificate chain, for a gateway that has mutual TLS."`
+	ClientKey  string `and:"client" env:"TIDEWATER_CLIENT_KEY" placeholder:"FILE" help:"That certificate's PEM key."`
 }
 
 func (f *gatewayFlags) isLocal() bool { return f.URL == "" || f.Dir != "" }
@@ -51,13 +52,12 @@ func (f *gatewayFlags) isLocal() bool { return f.URL == "" || f.Dir != "" }
 // caller returns the way to a processor's gateway. With orAny, any gateway of a local network will do.
 func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, error) {
 	caller := &api.Caller{URL: f.URL, Token: f.Token, HTTP: &http.Client{Timeout: f.Wait + 10*time.Second, CheckRedirect: f.checkRedirect}}
-	if f.CA != "" {
-		pem, err := os.ReadFile(f.CA)
-		roots := x509.NewCertPool()
-		if err != nil || !roots.AppendCertsFromPEM(pem) {
-			return nil, usageError{cmp.Or(err, fmt.Errorf("%s holds no PEM certificate", f.CA))}
+	if f.CA != "" || f.ClientCert != "" {
+		secure, err := certificate.ForClient(f.CA, f.ClientCert, f.ClientKey)
+		if err != nil {
+			return nil, usageError{err}
 		}
-		caller.HTTP.Transport = &http.Transport{DialContext: dial.Context, TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}}
+		caller.HTTP.Transport = &http.Transport{DialContext: dial.Context, TLSClientConfig: secure}
 	}
 	if !f.isLocal() {
 		if f.Token == "" {
@@ -96,7 +96,7 @@ func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, er
 // gatewayURL completes an address on this machine. It guesses no scheme for any other, since a wrong guess could
 // send the token in the clear.
 func (f *gatewayFlags) gatewayURL(text string) (string, error) {
-	if host, _, _ := net.SplitHostPort(text); isLoopback(strings.ToLower(host)) {
+	if host, _, _ := net.SplitHostPort(text); dial.IsLoopback(strings.ToLower(host)) {
 		text = "http://" + text
 	}
 	parsed, err := url.Parse(text)
@@ -107,14 +107,9 @@ func (f *gatewayFlags) gatewayURL(text string) (string, error) {
 	return parsed.String(), f.checkPrivate(parsed)
 }
 
-// isLoopback takes localhost only in lower case, since net/http sends any other spelling to HTTP_PROXY.
-func isLoopback(host string) bool {
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
-}
-
 // checkPrivate refuses a URL on the way to which the token could be read.
 func (f *gatewayFlags) checkPrivate(to *url.URL) error {
-	if to.Scheme == "https" || isLoopback(to.Hostname()) || f.AllowHTTP {
+	if to.Scheme == "https" || dial.IsLoopback(to.Hostname()) || f.AllowHTTP {
 		return nil
 	}
 	return usagef("the token would cross the network to %s in the clear; use https://, or give --allow-http if that way is private", to.Host)

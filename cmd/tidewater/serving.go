@@ -29,27 +29,39 @@ type tlsFlags struct {
 
 // listen opens a server's port, and returns its URL too.
 func (f *tlsFlags) listen(ctx context.Context, address string, takesTokens bool) (net.Listener, string, error) {
+	listener, secure, err := f.open(ctx, address, takesTokens)
+	if err != nil {
+		return nil, "", err
+	}
+	if secure == nil {
+		return listener, "http://" + listener.Addr().String(), nil
+	}
+	return tls.NewListener(listener, secure), "https://" + listener.Addr().String(), nil
+}
+
+// open returns a plain listener, and the TLS that must be spoken on it, if any.
+func (f *tlsFlags) open(ctx context.Context, address string, takesTokens bool) (net.Listener, *tls.Config, error) {
 	if err := config.CheckAddress(address); err != nil {
-		return nil, "", usagef("--listen: %w", err)
+		return nil, nil, usagef("--listen: %w", err)
 	}
 	listener, err := dial.Listen(ctx, address)
 	if errors.Is(err, fs.ErrPermission) {
-		return nil, "", usagef("--listen: %w", err)
+		return nil, nil, usagef("--listen: %w", err)
 	} else if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	if f.TLSCert == "" && f.TLSKey == "" {
 		if takesTokens && !f.BehindProxy && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 			listener.Close()
-			return nil, "", usagef("at %s, tokens and payments would cross the network in the clear; "+
+			return nil, nil, usagef("at %s, tokens and payments would cross the network in the clear; "+
 				"listen on loopback, or give --tls-cert and --tls-key, or --behind-proxy", address)
 		}
-		return listener, "http://" + listener.Addr().String(), nil
+		return listener, nil, nil
 	}
 	current, err := certificate.Watch(ctx, f.TLSCert, f.TLSKey, slog.Default())
 	if err != nil {
 		listener.Close()
-		return nil, "", usagef("--tls-cert and --tls-key: %w", err)
+		return nil, nil, usagef("--tls-cert and --tls-key: %w", err)
 	}
 	f.validity = func() (from, until time.Time) {
 		chain, _ := current(nil) // it never fails
@@ -57,5 +69,5 @@ func (f *tlsFlags) listen(ctx context.Context, address string, takesTokens bool)
 	}
 	// Only HTTP/1 has one request on a connection, so that a bound on connections bounds all that they hold.
 	secure := &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
-	return tls.NewListener(listener, secure), "https://" + listener.Addr().String(), nil
+	return listener, secure, nil
 }

@@ -152,6 +152,14 @@ groups:
           summary: The TLS certificate of {{ $labels.instance }} has under 14 days and a tenth of its life left.
           action: Renew it.
 
+      - alert: WebhookFailing
+        expr: last_over_time(tidewater_gateway_webhooks_failing[3m]) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver a webhook's events."
+          action: Its log says which, and why. It keeps trying, and skips nothing.
+
       - alert: ReceiptsSlow
         expr: histogram_quantile(0.99, rate(tidewater_gateway_wait_seconds_bucket[2m]) or irate(tidewater_gateway_wait_seconds_bucket[7m])) > 2
         for: 2m
@@ -166,4 +174,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps turning entries away."
-          action: More is offered than the log takes. If the log is on time, raise --max-pending.
+          action: More is offered than the log takes, or the access log cannot be written. If the log is on time, raise --max-pending.

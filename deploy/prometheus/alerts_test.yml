@@ -101,12 +101,13 @@ tests:
       - {series: 'tidewater_gateway_wait_seconds_bucket{instance="g", le="+Inf"}', values: *rising}
       - {series: 'tidewater_gateway_entries_total{instance="g", status="refused"}', values: *rising}
       - {series: 'tidewater_gateway_ready{instance="g"}', values: *zero}
+      - {series: 'tidewater_gateway_webhooks_failing{instance="g"}', values: *one}
       - {series: 'tidewater_gateway_certificate_start_seconds{instance="g"}', values: *zero}
       - {series: 'tidewater_gateway_certificate_expiry_seconds{instance="g"}', values: *one}
       - {series: 'up{job="tidewater-gateway", instance="h"}', values: 0x17}
       - {series: 'up{job="tidewater-validator", instance="b"}', values: 0x17}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 17m, exp_samples: [{value: 17}]} # every rule
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 17m, exp_samples: [{value: 18}]} # every rule
 
   - name: old evidence does not page an hour after a gap
     interval: 1m

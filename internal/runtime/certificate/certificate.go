@@ -1,4 +1,4 @@
-// Package certificate serves TLS from a pair of files that are renewed while the server runs.
+// Package certificate takes the certificates of TLS from files that are renewed while the program runs.
 package certificate
 
 import (
@@ -10,33 +10,58 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
-const (
-	readEvery     = time.Second
-	remindEvery   = time.Minute
-	byteOrderMark = "\ufeff"
-)
-
 // Watch returns a function for tls.Config.GetCertificate. Until ctx ends, that gives the last sound pair that the files have held.
 // They are read by name and compared by content, so it does not matter how they are replaced.
 func Watch(ctx context.Context, chainFile, keyFile string, log *slog.Logger) (func(*tls.ClientHelloInfo) (*tls.Certificate, error), error) {
-	w := &watcher{chainFile: chainFile, keyFile: keyFile, log: log}
-	first, err := w.read()
+	w := &watcher{chainFile: chainFile, keyFile: keyFile}
+	expires := func() time.Time { return w.current.Load().Leaf.NotAfter }
+	err := follow(ctx, w.read, w.take,
+		func() { log.Info("serving a new TLS certificate", "expires", expires()) },
+		func(err error) {
+			log.Error("the TLS files cannot be used, so the last certificate stays", "expires", expires(), "error", err)
+		})
 	if err != nil {
 		return nil, err
 	}
-	if err := w.take(first); err != nil {
-		return nil, err
-	}
-	go w.run(ctx)
+	alarms := rate.Sometimes{Interval: remindEvery}
+	go repeat(ctx, func() {
+		if leaf := w.current.Load().Leaf; !isValidNow(leaf) {
+			alarms.Do(func() {
+				log.Error("the TLS certificate is not valid now, so clients will refuse it", "from", leaf.NotBefore, "expires", leaf.NotAfter)
+			})
+		}
+	})
 	return func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return w.current.Load(), nil }, nil
+}
+
+// ForClient returns a client's settings. It trusts the system's authorities if caFile is empty, and shows no certificate if
+// chainFile is. The pair is read again for each connection, and the last sound one is shown.
+func ForClient(caFile, chainFile, keyFile string) (*tls.Config, error) {
+	settings := &tls.Config{MinVersion: tls.VersionTLS12}
+	if caFile != "" {
+		text, err := readText(caFile)
+		if err != nil {
+			return nil, err
+		}
+		if settings.RootCAs, err = parseAuthorities(caFile, []byte(text)); err != nil {
+			return nil, err
+		}
+	}
+	if chainFile == "" {
+		return settings, nil
+	}
+	w := &watcher{chainFile: chainFile, keyFile: keyFile}
+	settings.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		_ = w.load() // a renewal may be under way
+		return w.current.Load(), nil
+	}
+	return settings, w.load()
 }
 
 // Validity returns the time in which every certificate of a chain is valid.
@@ -59,15 +84,21 @@ type pair struct{ chain, key string }
 
 type watcher struct {
 	chainFile, keyFile string
-	log                *slog.Logger
 	current            atomic.Pointer[tls.Certificate]
-	taken              pair
 }
 
 func (w *watcher) read() (pair, error) {
-	chain, chainErr := os.ReadFile(w.chainFile)
-	key, keyErr := os.ReadFile(w.keyFile)
-	return pair{strings.TrimPrefix(string(chain), byteOrderMark), strings.TrimPrefix(string(key), byteOrderMark)}, errors.Join(chainErr, keyErr)
+	chain, chainErr := readText(w.chainFile)
+	key, keyErr := readText(w.keyFile)
+	return pair{chain, key}, errors.Join(chainErr, keyErr)
+}
+
+func (w *watcher) load() error {
+	p, err := w.read()
+	if err != nil {
+		return err
+	}
+	return w.take(p)
 }
 
 func (w *watcher) take(p pair) error {
@@ -81,7 +112,6 @@ func (w *watcher) take(p pair) error {
 	if leaf, last := certificate.Leaf, w.current.Load(); last != nil && isValidNow(last.Leaf) && !isValidNow(leaf) {
 		return fmt.Errorf("%s is valid only from %v to %v", w.chainFile, leaf.NotBefore, leaf.NotAfter)
 	}
-	w.taken = p
 	w.current.Store(&certificate)
 	return nil
 }
@@ -96,36 +126,4 @@ func isCut(text []byte) bool {
 		return isCut(rest)
 	}
 	return bytes.HasPrefix(bytes.TrimSpace(text), []byte("-")) || bytes.Contains(text, []byte("-----BEGIN"))
-}
-
-func (w *watcher) run(ctx context.Context) {
-	reminders, alarms := rate.Sometimes{Interval: remindEvery}, rate.Sometimes{Interval: remindEvery}
-	for last := w.taken; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(readEvery):
-		}
-		if leaf := w.current.Load().Leaf; !isValidNow(leaf) {
-			alarms.Do(func() {
-				w.log.Error("the TLS certificate is not valid now, so clients will refuse it", "from", leaf.NotBefore, "expires", leaf.NotAfter)
-			})
-		}
-		now, err := w.read()
-		// A chain that is written piece by piece looks sound after each, so only files that have stopped changing count.
-		settled := now == last
-		if last = now; !settled || now == w.taken {
-			continue
-		}
-		if err == nil {
-			err = w.take(now)
-		}
-		if expires := w.current.Load().Leaf.NotAfter; err == nil {
-			w.log.Info("serving a new TLS certificate", "expires", expires)
-		} else {
-			reminders.Do(func() {
-				w.log.Error("the TLS files cannot be used, so the last certificate stays", "expires", expires, "error", err)
-			})
-		}
-	}
 }

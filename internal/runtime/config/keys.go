@@ -122,12 +122,11 @@ func isPrivate(mode fs.FileMode, owner, reader int) bool {
 	return mode&0o077 == 0 || handedOut
 }
 
-// readKey refuses a file that is not private. One that has no secret still says which library to load.
-func readKey(path string, roles ...Role) (_ *Key, err error) {
-	defer func() { err = invalid(err) }()
+// ReadSecret reads up to limit bytes of a file of some kind, and refuses one that is not private.
+func ReadSecret(kind, path string, limit int64) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("reading a key: %w", err)
+		return nil, fmt.Errorf("reading a %s: %w", kind, err)
 	}
 	defer f.Close()
 	info, err := f.Stat()
@@ -135,11 +134,21 @@ func readKey(path string, roles ...Role) (_ *Key, err error) {
 		return nil, err
 	}
 	if mode := info.Mode().Perm(); !isPrivate(mode, int(info.Sys().(*syscall.Stat_t).Uid), os.Geteuid()) {
-		return nil, fmt.Errorf("key file %s is open to other users (mode %04o): run chmod 600 on it, or mount it as root's with mode 0440", path, mode)
+		return nil, fmt.Errorf("%s file %s is open to other users (mode %04o): run chmod 600 on it, or mount it as root's with mode 0440", kind, path, mode)
 	}
-	data, err := io.ReadAll(io.LimitReader(f, maxKeyBytes))
+	data, err := io.ReadAll(io.LimitReader(f, limit))
 	if err != nil {
-		return nil, fmt.Errorf("reading a key: %w", err)
+		return nil, fmt.Errorf("reading a %s: %w", kind, err)
+	}
+	return data, nil
+}
+
+// readKey refuses a file that is not private. One that has no secret still says which library to load.
+func readKey(path string, roles ...Role) (_ *Key, err error) {
+	defer func() { err = invalid(err) }()
+	data, err := ReadSecret("key", path, maxKeyBytes)
+	if err != nil {
+		return nil, err
 	}
 	var k Key
 	// The decoder's error is left out, since it may quote a secret.

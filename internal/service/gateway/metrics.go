@@ -37,6 +37,11 @@ func (g *gateway) metrics(registry *prometheus.Registry, read *reads.Service) ht
 		return uint64(g.view.History.Cursor().Time / int64(time.Second))
 	})
 	gauge("tidewater_gateway_pending", "Entries accepted and not yet committed.", func() uint64 { return uint64(g.client.Progress().Pending) })
+	if g.AccessLog != nil {
+		with.NewCounterFunc(prometheus.CounterOpts{
+			Name: "tidewater_gateway_access_log_lost_total", Help: "Lines that were left out of the access log, or could not be written.",
+		}, func() float64 { return float64(g.AccessLog.Lost()) })
+	}
 	valid := g.Certificate
 	if valid == nil {
 		valid = func() (from, until time.Time) { return from, until }

@@ -13,7 +13,9 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/certificate"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/accesslog"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
@@ -48,10 +50,11 @@ type visit struct {
 
 // Gate is safe for concurrent use.
 type Gate struct {
-	tokens     *tokens.Set
-	pool       *Pool
-	strangers  *connlimit.List
-	noteBehind func(*api.Problem) *api.Problem
+	tokens      *tokens.Set
+	pool        *Pool
+	strangers   *connlimit.List
+	noteBehind  func(*api.Problem) *api.Problem
+	authorities *certificate.Authorities // nil unless callers need certificates
 
 	mu      sync.Mutex
 	byToken map[[sha256.Size]byte]*caller
@@ -97,7 +100,7 @@ type (
 
 // ConnContext is for http.Server.ConnContext.
 func ConnContext(ctx context.Context, c net.Conn) context.Context {
-	return context.WithValue(ctx, connKey{}, c)
+	return context.WithValue(context.WithValue(ctx, peerKey{}, &peer{Conn: c}), connKey{}, c)
 }
 
 func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
@@ -107,9 +110,16 @@ func ShareOf(r *http.Request) *Share { return callerOf(r).Share }
 
 // Serve passes on a request that has a token, if that token has room for it.
 func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFunc) {
+	client, p := g.checkCertificate(r)
+	if p != nil {
+		w.Header().Set("Connection", "close")
+		call.Refuse(w, p)
+		return
+	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	v, p := g.admit(r, cancel)
+	v, token, p := g.admit(r, cancel)
+	accesslog.Caller(ctx, token, client)
 	if p != nil {
 		if p.Code == api.Overloaded {
 			w.Header().Set("Connection", "close")
@@ -131,14 +141,14 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFu
 	}
 }
 
-// admit gives a request's connection to its token. The token is looked up under the lock, so a request is either refused
+// admit gives a request's connection to its token, which it names. The token is looked up under the lock, so a request is either refused
 // here or found by Reload.
-func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (*visit, *api.Problem) {
+func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, token string, _ *api.Problem) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	grant, p := g.authenticate(r)
+	grant, p := g.findToken(r)
 	if p != nil {
-		return nil, p
+		return nil, "", p
 	}
 	who := g.byToken[grant.Hash]
 	if who == nil {
@@ -148,14 +158,14 @@ func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (*visit, *api.P
 	c := r.Context().Value(connKey{}).(net.Conn)
 	if v := g.visits[c]; v == nil || v.caller != who {
 		if p := who.Take(Connections, 1); p != nil {
-			return nil, p
+			return nil, grant.Name, p
 		}
 		g.disown(c)
 		g.strangers.Excuse(c)
 		g.visits[c] = &visit{caller: who}
 	}
 	g.visits[c].cancel = cancel
-	return g.visits[c], nil
+	return g.visits[c], grant.Name, nil
 }
 
 // Using holds a resource while serve runs, or refuses the request.

@@ -33,6 +33,13 @@ func (g *Gate) Guarded(scope tokens.Scope, serve http.HandlerFunc) http.HandlerF
 }
 
 func (g *Gate) authenticate(r *http.Request) (*tokens.Grant, *api.Problem) {
+	if _, p := g.checkCertificate(r); p != nil {
+		return nil, p
+	}
+	return g.findToken(r)
+}
+
+func (g *Gate) findToken(r *http.Request) (*tokens.Grant, *api.Problem) {
 	grant, err := g.tokens.Find(r.Header.Get("Authorization"))
 	switch {
 	case err != nil:

@@ -144,11 +144,25 @@ func (s *Service) awaitHold(ctx context.Context, events []history.Event) error {
 	return err
 }
 
-// writeEvents stops at an error, or at the first event whose hold is not at hand or whose return is slow to check.
-// It returns the events from there on.
+// writeEvents is show, into the text of a stream.
 func (s *Service) writeEvents(ctx context.Context, text *bytes.Buffer, events []history.Event) (unsent []history.Event, err error) {
+	return s.show(ctx, events, func(event *api.Event) error {
+		text.Write(strconv.AppendUint(append(text.AvailableBuffer(), "id: "...), event.Position, 10))
+		text.WriteString("\ndata: ")
+		if err := json.MarshalWrite(text, event); err != nil {
+			return err
+		}
+		text.WriteString("\n\n")
+		return nil
+	})
+}
+
+// show stops at an error, or at the first event whose hold is not at hand or whose return is slow to check.
+// It returns the events from there on. The value that visit gets is reused.
+func (s *Service) show(ctx context.Context, events []history.Event, visit func(*api.Event) error) (unsent []history.Event, err error) {
 	brief, cancel := context.WithTimeout(ctx, view.RecheckEvery)
 	defer cancel()
+	var event api.Event
 	for i := range events {
 		hold, found, err := s.HoldAtHand(view.LendingHold(&events[i]))
 		if !found {
@@ -159,13 +173,10 @@ func (s *Service) writeEvents(ctx context.Context, text *bytes.Buffer, events []
 		} else if err != nil {
 			return events[i:], err
 		}
-		event := s.EventOf(&events[i], &hold)
-		text.Write(strconv.AppendUint(append(text.AvailableBuffer(), "id: "...), event.Position, 10))
-		text.WriteString("\ndata: ")
-		if err := json.MarshalWrite(text, &event); err != nil {
+		event = s.EventOf(&events[i], &hold)
+		if err := visit(&event); err != nil {
 			return events[i:], err
 		}
-		text.WriteString("\n\n")
 	}
 	return nil, nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/accesslog"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
@@ -616,6 +617,9 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		byPayment[payment] = append(byPayment[payment], i)
 	}
 	commit := func(chain []ledger.Entry) ([]client.Result, error) {
+		if err := accesslog.Submitting(overtime, chain...); err != nil {
+			return nil, err
+		}
 		return x.payments.Returns(deadline).Commit(overtime, chain...)
 	}
 	var returning sync.WaitGroup

@@ -2,6 +2,8 @@ package server
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"net/http"
@@ -48,4 +50,12 @@ func (c *headConn) Read(data []byte) (int, error) {
 	n, err := c.Conn.Read(data)
 	c.lines.Add(int64(bytes.Count(data[:n], []byte("\n"))))
 	return n, err
+}
+
+// PeerCertificates is for the gate, from which this connection hides its TLS.
+func (c *headConn) PeerCertificates() []*x509.Certificate {
+	if secure, is := c.Conn.(*tls.Conn); is {
+		return secure.ConnectionState().PeerCertificates
+	}
+	return nil
 }

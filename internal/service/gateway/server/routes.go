@@ -13,6 +13,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/accesslog"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/events"
@@ -115,8 +116,7 @@ func (s *Server) handler() http.Handler {
 		}
 		mux.ServeHTTP(w, r)
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w = events.ForEventSource(w, r)
+	admit := func(w http.ResponseWriter, r *http.Request) {
 		if !s.running.TryRLock() {
 			call.Refuse(w, call.ProblemOf(client.ErrClosed))
 			return
@@ -126,6 +126,14 @@ func (s *Server) handler() http.Handler {
 			route(w, r)
 		} else {
 			s.Gate.Serve(w, r, route)
+		}
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		id := accesslog.Identify(w, r)
+		if w = events.ForEventSource(w, r); s.AccessLog == nil || isPublic(r.URL.Path) {
+			admit(w, r)
+		} else {
+			s.AccessLog.Serve(w, r, id, admit)
 		}
 	})
 }

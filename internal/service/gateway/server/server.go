@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/accesslog"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/events"
@@ -33,6 +34,8 @@ type Server struct {
 	Messages *messages.Service
 	Rotation *rotation.Service
 	Metrics  http.Handler
+
+	AccessLog *accesslog.File // or nil
 
 	running sync.RWMutex // each handler holds it for reading
 }

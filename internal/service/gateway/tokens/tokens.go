@@ -120,3 +120,27 @@ func parseLine(words []string) (Grant, error) {
 	}
 	return grant, grant.check()
 }
+
+// tokenLength is that of rand.Text, whose alphabet is base32.
+const tokenLength = 26
+
+// Mask replaces whatever in a text has the form of a token with asterisks.
+func Mask(text string) string {
+	var masked []byte
+	run := 0
+	for i, c := range []byte(text) {
+		if run++; (c < 'A' || c > 'Z') && (c < '2' || c > '7') {
+			run = 0
+		}
+		if run >= tokenLength {
+			if masked == nil {
+				masked = []byte(text)
+			}
+			copy(masked[i+1-tokenLength:], strings.Repeat("*", tokenLength))
+		}
+	}
+	if masked == nil {
+		return text
+	}
+	return string(masked)
+}

@@ -1,0 +1,117 @@
+package webhooks
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+)
+
+const (
+	// fullBody ends a message. With its last event, that stays under the megabyte that nginx takes by default.
+	fullBody = 990_000
+	// maxAnswer is how much of an answer is read, so that its connection can be used again.
+	maxAnswer = 64 << 10
+)
+
+// message has the events that follow a position. Its ID and body depend only on which those are.
+type message struct {
+	id      string
+	body    []byte // nil if there are none
+	through uint64 // none up to here is left out
+}
+
+// compose returns the message that follows a cursor.
+func (s *sender) compose(ctx context.Context, at cursor) (message, error) {
+	var body bytes.Buffer
+	fmt.Fprintf(&body, `{"type":"ledger.events","data":{"processor":%d,"events":[`, s.Processor)
+	var first, last uint64
+	var lastTime time.Time
+	for after, room := at.After, s.Batch; room > 0; {
+		events, through, err := s.Source.Read(ctx, after, room)
+		if err != nil {
+			return message{}, err
+		}
+		if len(events) == 0 && first == 0 {
+			return message{through: through}, nil
+		}
+		if len(events) == 0 && through >= at.Sending {
+			break
+		}
+		if len(events) == 0 { // a crash has cost the history its end, which is being read again
+			if err := s.Source.Await(ctx, at.Sending); err != nil {
+				return message{}, err
+			}
+		}
+		for i := 0; i < len(events) && room > 0; i++ {
+			if last, lastTime = events[i].Position, events[i].Time; first == 0 {
+				first = last
+			} else {
+				body.WriteByte(',')
+			}
+			if err := json.MarshalWrite(&body, &events[i]); err != nil {
+				return message{}, err
+			}
+			if room--; last == at.Sending || body.Len() >= fullBody {
+				room = 0
+			}
+		}
+		after = through
+	}
+	fmt.Fprintf(&body, `]},"timestamp":"%s"}`, lastTime.Format(time.RFC3339Nano))
+	return message{"msg_" + s.digest(first, last), body.Bytes(), last}, nil
+}
+
+// refusal is an answer other than 2xx.
+type refusal struct {
+	status     int
+	retryAfter time.Duration
+}
+
+func (r *refusal) Error() string {
+	if r.status == http.StatusRequestEntityTooLarge {
+		return "the receiver answered 413; let it take bodies of a megabyte, or lower batch"
+	}
+	return fmt.Sprint("the receiver answered ", r.status)
+}
+
+// post makes one attempt, with a fresh signature.
+func (s *sender) post(ctx context.Context, m message) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.URL, bytes.NewReader(m.body))
+	if err != nil {
+		return err
+	}
+	now, signatures := time.Now(), make([]string, len(s.signers))
+	for i, signer := range s.signers {
+		if signatures[i], err = signer.Sign(m.id, now, m.body); err != nil {
+			return err
+		}
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("User-Agent", "tidewater")
+	request.Header.Set(standardwebhooks.HeaderWebhookID, m.id)
+	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
+	response, err := s.http.Do(request)
+	if quoting, is := errors.AsType[*url.Error](err); is {
+		return quoting.Err // a URL may hold a secret
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxAnswer) // only the status counts
+	if response.StatusCode/100 == 2 {
+		return nil
+	}
+	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // zero if there is none
+	return &refusal{response.StatusCode, time.Duration(seconds) * time.Second}
+}

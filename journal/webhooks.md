@@ -1,0 +1,20 @@
+# Webhooks
+
+Date: 2027-01-08. Commit: 38d1013. Status: current.
+
+**Problem.** A processor could get its events only by holding a stream open. The busiest has 84,000 a second.
+
+**Choice.** A webhook is a cursor in the gateway's history, with one message under way. A queue on disk would have been a second copy of the history, and a cost for every payment.
+
+**Messages have many events.** In order and one at a time, a receiver 20 ms away would get 50 a second.
+But the convention has receivers drop repeats by the message's ID, and a batch's bounds depend on timing. The options:
+
+| | |
+|---|---|
+| One message for each block | Any gateway makes the same messages. Not built: a receiver that takes longer than a round would never catch up |
+| Save the cursor after a message is taken | After a kill, the same events come in a larger message with another ID |
+| Save the message's last position before it is sent (chosen) | The same one write, and a kill repeats the same message. Only a lost folder or a second gateway regroups events, so the guide has receivers go by position |
+
+**Nothing is skipped.** The convention suggests giving up after some days, or at a 410. Either would leave a gap in somebody's books.
+A cursor has a checksum that names the ledger and the processor, since a damaged digit could otherwise skip events.
+Behind a horizon the webhook stops. A message that announced the gap would be ignored by any receiver that does not know its type.
