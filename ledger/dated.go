@@ -21,7 +21,7 @@ func DatedKey(made time.Time, random [16]byte) Key {
 
 // Date returns the time in a version 7 UUID, in Unix nanoseconds. Any other key has none.
 func (k Key) Date() (date int64, dated bool) {
-	if k[6]>>4 != 7 || k[8]>>6 != 2 {
+	if (k[6]>>4^7)|(k[8]>>6^2) != 0 {
 		return 0, false
 	}
 	const millisecond = int64(time.Millisecond)
