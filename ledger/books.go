@@ -90,8 +90,15 @@ func (t *Tip) AddBundle(leaf canon.Hash) { t.Bundles = canon.Sum("bundles", t.Bu
 
 // AddCreditLeaves extends the tip by one block's credits, of which it takes the leaves' hashes.
 func (t *Tip) AddCreditLeaves(leaves []canon.Hash) {
-	if t.Credited = (canon.Hash{}); len(leaves) > 0 {
-		t.Credited = canon.NewWideTree(leaves).Root()
+	var root canon.Hash
+	if len(leaves) > 0 {
+		root = canon.NewWideTree(leaves).Root()
+	}
+	t.addCreditRoot(root)
+}
+
+func (t *Tip) addCreditRoot(root canon.Hash) {
+	if t.Credited = root; !root.IsZero() {
 		t.Credits = canon.Sum("credit-roots", t.Credits[:], t.Credited[:])
 	}
 }
@@ -106,19 +113,11 @@ func (t *Tip) AddCredits(credits []byte) {
 // cache is much cheaper than gathering a whole block's credits first.
 type creditStream struct {
 	pending []byte
-	hash    hash.Hash    // nil until there is a credit
-	leaves  []canon.Hash // in place of both, from protocol 4 on
+	hash    hash.Hash // nil until there is a credit
 }
 
-// creditMark is a place in a creditStream at which nothing was pending.
-type creditMark struct {
-	hash   hash.Hash
-	leaves int
-}
-
-func (s *creditStream) rewind(to creditMark) {
-	*s = creditStream{pending: s.pending[:0], hash: to.hash, leaves: s.leaves[:to.leaves]}
-}
+// rewind goes back to the hash of a place at which nothing was pending.
+func (s *creditStream) rewind(to hash.Hash) { *s = creditStream{pending: s.pending[:0], hash: to} }
 
 const creditInstalment = 1 << 10
 
@@ -135,7 +134,6 @@ func (s *creditStream) flush(t *Tip) {
 }
 
 func (s *creditStream) finish(t *Tip) {
-	t.AddCreditLeaves(s.leaves)
 	if s.flush(t); s.hash != nil {
 		t.Credits, s.hash = canon.Hash(s.hash.Sum(nil)), nil
 	}

@@ -4,6 +4,8 @@ import (
 	"hash"
 	"slices"
 	"sort"
+
+	"github.com/tidewater-ledger/tidewater/canon"
 )
 
 // A validator executes bundles before it knows whether they will be sealed, so all of that work can be taken back:
@@ -76,18 +78,19 @@ func (s *State) Undo() {
 
 // mark is a place in a draft to which it can be rewound.
 type mark struct {
-	books   *Books
-	applied int
-	clock   clock
-	credits []creditMark // by book
+	books    *Books
+	applied  int
+	clock    clock
+	credits  []hash.Hash // by book
+	credited canon.ForestMark
 }
 
 // Mark notes the present place in an unfinished draft. The draft's marks are numbered from 0.
 func (s *State) Mark() {
-	m := mark{applied: len(s.applied), clock: s.clock, credits: make([]creditMark, len(s.draft.Books))}
+	m := mark{applied: len(s.applied), clock: s.clock, credits: make([]hash.Hash, len(s.draft.Books)), credited: s.credited.Mark()}
 	for i := range s.draft.Books {
 		s.credits[i].flush(&s.draft.Books[i].Tip)
-		m.credits[i] = creditMark{cloneHash(s.credits[i].hash), len(s.credits[i].leaves)}
+		m.credits[i] = cloneHash(s.credits[i].hash)
 	}
 	m.books = s.draft.clone()
 	clear(s.owned) // the mark now shares the draft's lists
@@ -119,6 +122,7 @@ func (s *State) Rewind(number int) {
 	for i, place := range m.credits {
 		s.credits[i].rewind(place)
 	}
+	s.credited.Rewind(m.credited)
 	clear(s.owned)
 }
 

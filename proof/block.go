@@ -112,14 +112,6 @@ func (f *Filled) Bundles() []*ledger.Bundle {
 	return f.Batch.Bundles
 }
 
-func (f *Filled) tree() canon.Tree {
-	leaves := make([]canon.Hash, len(f.Results))
-	for i, result := range ledger.ResultLeaves(f.Bundles(), f.Results) {
-		leaves[i] = bundleLeaf(result, f.Results[i].Entries)
-	}
-	return canon.NewTree(leaves)
-}
-
 // logged returns the batch as the log keeps it: without the payloads of skipped bundles.
 func (f *Filled) logged() *ledger.Batch {
 	if f.Batch == nil {

@@ -171,7 +171,7 @@ func workAheadOfTheSealChangesNothing(t *testing.T, protocol ledger.Protocol) {
 			if random.IntN(10) == 0 {
 				sameState(t, g.State, plain)
 			}
-			guessed := slices.Clone(g.Applied())
+			guessed, before := slices.Clone(g.Applied()), g.Books()
 			got, err := g.Replay(coming[0].sealed)
 			must(t, err)
 			want, err := plain.Replay(coming[0].sealed)
@@ -179,6 +179,7 @@ func workAheadOfTheSealChangesNothing(t *testing.T, protocol ledger.Protocol) {
 			if !bytes.Equal(encodeCommitted(got), encodeCommitted(want)) {
 				t.Fatalf("seed %d: what comes of block %d differs", seed, plain.Height())
 			}
+			checkUpdates(t, got, before)
 			published, wanted = append(published, got), append(wanted, want)
 			kept := len(slices.DeleteFunc(slices.Clone(guessed), func(f proof.Filled) bool { return !usesResults(got.Block, f) }))
 			carried, rewound = carried+min(len(g.Applied()), 1), rewound+min(kept, len(guessed)-kept, 1)
@@ -204,6 +205,21 @@ func workAheadOfTheSealChangesNothing(t *testing.T, protocol ledger.Protocol) {
 			bookmarks,
 			checkpoints,
 		)
+	}
+}
+
+// checkUpdates compares what execution hands to a prover with what the block alone gives.
+func checkUpdates(t *testing.T, done chain.Committed, before *ledger.Books) {
+	handed, h := done.Prover()(), &done.Block.Header
+	handed.CutCredits(1, ledger.Authority, 1, 0, ledger.MaxProcessors)
+	for book, tip := range before.Tips() {
+		p := ledger.BookOwner(book)
+		u := handed.Update(p, true)
+		if !bytes.Equal(canon.Encode(u), canon.Encode(proof.NewProver(done.Block).Update(p, true))) {
+			t.Fatalf("processor %d has two updates of block %d", p, h.Height)
+		}
+		_, err := u.Check(proof.Cursor{Height: h.Height - 1, Header: h.Previous, Tip: tip}, p, true)
+		must(t, err)
 	}
 }
 

@@ -76,7 +76,7 @@ func steps(state *chain.State, data []byte) []func() error {
 // BenchmarkPayment gives what one payment costs a voting validator, as a plain transfer or as a hold with its
 // acceptance. It decodes the batches, checks their signatures, executes them ahead of the header, commits, and encodes
 // the results for its disk. If the guess is wrong, it also takes all of that work back and executes it again.
-// A validator that some processor follows must also cut the block's credits, which is counted apart.
+// A validator that some processor follows must also cut the block's credits, which is counted apart. So is, again, what is left to do once the draft has come.
 // Blocks have a tenth of a second of 200,000 payments a second, and about 80,000 holds are open.
 func BenchmarkPayment(b *testing.B) {
 	for _, form := range []string{"transfer", "hold", "hold-with-terms"} {
@@ -94,7 +94,7 @@ func BenchmarkPayment(b *testing.B) {
 		for _, guess := range []string{"right", "wrong"} {
 			b.Run(form+"/guess-"+guess, func(b *testing.B) {
 				var disk []byte
-				var voting, serving time.Duration
+				var voting, drafted, serving time.Duration
 				for b.Loop() {
 					b.StopTimer()
 					block := payers.seal()
@@ -105,12 +105,17 @@ func BenchmarkPayment(b *testing.B) {
 					s.Blocks = nil
 					b.StartTimer()
 					began := cpuTime(b)
-					disk = vote(b, state, block, sent, guess == "wrong", disk[:0])
+					done, afterDraft := vote(b, state, block, sent, guess == "wrong")
+					disk = disk[:0]
+					for _, slot := range done.Block.Slots {
+						disk = canon.Append(disk, canon.Func(func(c *canon.Codec) { canon.Values(c, &slot.Results, ledger.MaxBundles) }))
+					}
 					voted := cpuTime(b)
-					proof.NewProver(block).Update(0, true)
-					voting, serving = voting+voted-began, serving+cpuTime(b)-voted
+					done.Prover()().Update(0, true)
+					voting, drafted, serving = voting+voted-began, drafted+afterDraft, serving+cpuTime(b)-voted
 				}
 				b.ReportMetric(float64(voting)/float64(b.N*blockPayments), "vote-ns/payment")
+				b.ReportMetric(float64(drafted)/float64(b.N*blockPayments), "after-draft-ns/payment")
 				b.ReportMetric(float64(serving)/float64(b.N*blockPayments), "serve-ns/payment")
 			})
 		}
@@ -126,7 +131,7 @@ func cpuTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func vote(b *testing.B, state *chain.State, block *proof.Block, sent [][]byte, wrong bool, disk []byte) []byte {
+func vote(b *testing.B, state *chain.State, block *proof.Block, sent [][]byte, wrong bool) (done chain.Committed, afterDraft time.Duration) {
 	batches := make([]*ledger.Batch, len(sent))
 	for i, data := range sent {
 		batches[i] = new(ledger.Batch)
@@ -139,15 +144,14 @@ func vote(b *testing.B, state *chain.State, block *proof.Block, sent [][]byte, w
 			batches[i] = new(*batches[i]) // to the state, that is another batch
 		}
 	}
+	began := cpuTime(b)
 	open, err := state.Execute(block.Header, block.Closings(), batches)
 	if err != nil || open.Header != block.Header {
 		b.Fatal("another header: ", err)
 	}
+	afterDraft = cpuTime(b) - began
 	state.GoAhead()
-	for _, slot := range state.Commit(block.Seal, block.Endorsement).Block.Slots {
-		disk = canon.Append(disk, canon.Func(func(c *canon.Codec) { canon.Values(c, &slot.Results, ledger.MaxBundles) }))
-	}
-	return disk
+	return state.Commit(block.Seal, block.Endorsement), afterDraft
 }
 
 const (

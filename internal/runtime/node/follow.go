@@ -23,9 +23,10 @@ type followers struct {
 
 type follower struct {
 	// ctx ends when a later Follow replaces this one. It never interrupts a message that has begun.
-	ctx    context.Context
-	cancel context.CancelFunc
-	done   chan struct{}
+	ctx     context.Context
+	cancel  context.CancelFunc
+	done    chan struct{}
+	credits bool
 }
 
 // follow runs on the client's reader. It waits for the stream that it replaces, so the two never mix.
@@ -40,7 +41,7 @@ func (fs *followers) follow(n *node, from wire.Peer, request *wire.Follow) {
 	if request.From == 0 {
 		return
 	}
-	f := &follower{done: make(chan struct{})}
+	f := &follower{done: make(chan struct{}), credits: request.Credits && from.Role == wire.Processor}
 	f.ctx, f.cancel = context.WithCancel(n.ctx)
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -80,6 +81,18 @@ func (fs *followers) count() int {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	return len(fs.byPeer)
+}
+
+// credited returns the processors that follow with their credits.
+func (fs *followers) credited() (processors []ledger.ProcessorID) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for peer, f := range fs.byPeer {
+		if f.credits {
+			processors = append(processors, ledger.ProcessorID(peer.ID))
+		}
+	}
+	return processors
 }
 
 // stream sends updates until it cannot. An auditor has none, and gets only the Routes, for its amendments.
@@ -125,6 +138,9 @@ func (n *node) stream(ctx context.Context, to wire.Peer, request *wire.Follow) e
 func (n *node) update(ctx context.Context, h *head, height uint64, to wire.Peer, credits bool) (*proof.Update, error) {
 	p := ledger.ProcessorID(to.ID)
 	if r := h.find(height); r != nil {
+		if credits && height == h.height {
+			r.prover().CutCredits(n.followers.credited()...)
+		}
 		update, quota := catchup.UpdateFor(r.prover(), p, credits), n.quotas.of(to)
 		if quota.updateIsFree(height) {
 			return update, nil

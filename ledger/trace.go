@@ -1,0 +1,111 @@
+package ledger
+
+import "github.com/tidewater-ledger/tidewater/canon"
+
+// Trace is what execution has found out about a logged bundle, and a prover would otherwise work out again.
+type Trace struct {
+	Leaf  canon.Hash // its Result.Leaf
+	Steps Steps      // nil under protocol 3, and if the draft has Digests
+}
+
+// Steps has, for each of a bundle's entries, the book that it notifies above where it ends in the payload.
+type Steps []uint32
+
+const (
+	endBits = 17 // enough for MaxPayload
+	noBook  = 1<<(32-endBits) - 1
+	_       = uint(1<<endBits - 1 - MaxPayload)
+)
+
+// Trace returns that of the last bundle that Apply did not skip.
+func (s *State) Trace() Trace { return s.trace }
+
+// StepsOf reads the steps off a bundle and its result.
+func StepsOf(b *Bundle, r *Result) Steps {
+	steps := make(Steps, 0, b.Count)
+	r.EachWithoutText(b, func(l *Logged) {
+		book := noBook
+		l.Notifies(func(party ProcessorID) { book = min(party.Book(), noBook) })
+		steps = steps.with(book, len(l.Bytes))
+	})
+	return steps
+}
+
+func (steps Steps) with(book, size int) Steps {
+	return append(steps, uint32(book<<endBits|(steps.start(len(steps))+size)))
+}
+
+func (steps Steps) start(index int) int {
+	if index == 0 {
+		return 0
+	}
+	return int(steps[index-1] % (1 << endBits))
+}
+
+// book returns the book that an entry notifies, or a number beyond all books.
+func (steps Steps) book(index int) int { return int(steps[index] >> endBits) }
+
+// Credits are one book's credits in a block, as Logged.AppendCredit makes them, and the salt of each.
+type Credits struct {
+	Text, Salts []byte
+
+	size, count int // that are expected
+}
+
+// CreditsByBook gathers the credits of the books for which it is not nil.
+type CreditsByBook []*Credits
+
+func (all CreditsByBook) of(book int) *Credits {
+	if book >= len(all) {
+		return nil
+	}
+	return all[book]
+}
+
+// Expect notes how much room a bundle's credits will take.
+func (all CreditsByBook) Expect(r *Result, steps Steps) {
+	for i := range steps {
+		if c := all.of(steps.book(i)); c != nil {
+			c.size, c.count = c.size+creditStart+steps.start(i+1)-steps.start(i), c.count+1
+		}
+	}
+	for i := range r.Resolutions {
+		if c := all.of(r.Resolutions[i].Hold.From.Processor.Book()); c != nil {
+			c.size += HoldSize
+		}
+	}
+}
+
+// AddBundle gives what Leaves.OfBundle with Add would, but reads no entry.
+func (all CreditsByBook) AddBundle(b *Bundle, r *Result, steps Steps, leaves *Leaves) {
+	resolutions, salted := r.Resolutions, false
+	for i := range steps {
+		c := all.of(steps.book(i))
+		if c == nil {
+			continue
+		}
+		if !salted {
+			leaves.saltBundle(b, r.First)
+			salted = true
+		}
+		if c.Text == nil {
+			c.Text, c.Salts = make([]byte, 0, c.size), make([]byte, 0, c.count*SaltSize)
+		}
+		c.Text = appendCredit(c.Text, r.First+uint64(i), b.ID.Processor, b.Payload[steps.start(i):steps.start(i+1)])
+		c.Salts = append(c.Salts, leaves.salts[i*SaltSize:][:SaltSize]...)
+		for ; len(resolutions) > 0 && int(resolutions[0].Index) <= i; resolutions = resolutions[1:] {
+			if int(resolutions[0].Index) == i {
+				c.Text = resolutions[0].Hold.append(c.Text)
+			}
+		}
+	}
+}
+
+// Add takes any entry, with its salt.
+func (all CreditsByBook) Add(l *Logged, salt []byte) {
+	l.Notifies(func(party ProcessorID) {
+		if c := all.of(party.Book()); c != nil {
+			c.Text, c.Salts = l.AppendCredit(c.Text), append(c.Salts, salt...)
+		}
+	})
+}
