@@ -47,6 +47,7 @@ type auditCommand struct {
 	History  string `group:"Exports" placeholder:"FILE" help:"Write every transfer as CSV."`
 	Entries  string `group:"Exports" placeholder:"FILE" help:"Write every entry as CSV, with its time and reference: answers to holds and lapses too."`
 	Balances string `group:"Exports" placeholder:"FILE" help:"Write every balance as CSV."`
+	Flows    string `group:"Exports" placeholder:"FILE" help:"Write what processors have paid one another, from which net-positions answers for any period."`
 	Raw      string `group:"Exports" placeholder:"FILE" help:"Write the log's canonical bytes, and their seals to FILE.seals."`
 
 	From            string        `group:"Stretches" placeholder:"CHECKPOINT" help:"Start at this checkpoint's file, in place of genesis."`
@@ -109,7 +110,7 @@ func (c *auditCommand) signs() bool { return c.Join || c.Result != "" }
 // readsLog reports whether a flag is set that --join has no use for.
 func (c *auditCommand) readsLog() bool {
 	return len(c.Validator)+len(c.Address)+len(c.File) > 0 || c.Until != nil || c.Follow || c.netRange() != nil ||
-		cmp.Or(c.State, c.History, c.Entries, c.Raw, c.From, c.To, c.Result, c.Checkpoints) != ""
+		cmp.Or(c.State, c.History, c.Entries, c.Flows, c.Raw, c.From, c.To, c.Result, c.Checkpoints) != ""
 }
 
 func (c *auditCommand) netRange() *audit.Range {
@@ -132,7 +133,7 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	headers := anchors.HeadersBeside(genesisFile)
 	o := audit.Options{
 		Genesis: genesis, LogHash: c.LogHash, Listed: headers.Has, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
-		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Raw: c.Raw, Result: c.Result},
+		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Flows: c.Flows, Raw: c.Raw, Result: c.Result},
 		Spare:    append(redirected(), genesisFile, anchors.Beside(genesisFile), string(headers), keyFile),
 		Progress: auditProgress(), Net: c.netRange(), From: c.From, To: c.To, Checkpoints: c.Checkpoints, CheckpointEvery: c.CheckpointEvery,
 	}

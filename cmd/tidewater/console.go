@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
@@ -30,6 +32,9 @@ type consoleCommand struct {
 	// account. Turn them on only where the key and the token are safe. See journal/console.md.
 	KeyFile   string `and:"lookups" placeholder:"FILE" help:"An auditor's key, for looking up positions and accounts."`
 	TokenFile string `and:"lookups" placeholder:"FILE" help:"The secret that a browser must give for a look-up."`
+	// This finds payments by reference or UETR. It is off since it needs a token from each processor, whose gateway then sees what is
+	// searched for. Name the gateways of those who agree to that. See journal/settling-a-day.md.
+	Search map[string]string `placeholder:"URL=FILE" mapsep:"none" help:"A gateway in which to search for references and UETRs, and the file of a token that may read there. It can be repeated."`
 	rosterFileFlag
 }
 
@@ -39,6 +44,13 @@ func (c *consoleCommand) open() (*console.Console, error) {
 		return nil, err
 	}
 	settings := console.Config{Genesis: genesis, StatusURLs: c.StatusURLs, Gateways: c.Gateway, Logger: slog.Default()}
+	for _, gateway := range slices.Sorted(maps.Keys(c.Search)) {
+		url, err := new(gatewayFlags).gatewayURL(gateway)
+		if err != nil || c.KeyFile == "" {
+			return nil, errors.New("--search needs --key-file, and a URL that has https:// or is on loopback")
+		}
+		settings.Indexes = append(settings.Indexes, console.Index{URL: url, TokenFile: c.Search[gateway]})
+	}
 	if c.KeyFile != "" {
 		key, err := config.LoadKey(c.KeyFile, config.Auditor)
 		if err != nil {

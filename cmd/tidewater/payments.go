@@ -299,17 +299,7 @@ func (c *balanceCommand) Run(ctx context.Context, out *output) error {
 			return err
 		}
 		for _, b := range read.Balances {
-			fmt.Fprintf(&table, "%-14s %19d", b.Account, b.Balance)
-			if b.Held > 0 {
-				fmt.Fprintf(&table, ", and %d held", b.Held)
-			}
-			if b.Frozen {
-				table.WriteString(", frozen")
-			}
-			if b.Embargoed {
-				table.WriteString(" by the authority")
-			}
-			table.WriteByte('\n')
+			fmt.Fprintln(&table, describeBalance(&b))
 		}
 		fmt.Fprintf(&table, "as of position %d\n", read.Position)
 		all.Position, all.Balances = read.Position, append(all.Balances, read.Balances...)

@@ -20,7 +20,7 @@ import (
 
 // These commands fetch a processor's records from its gateway, and carry ISO 20022 messages to and from it.
 func init() {
-	register("statement", "Show an account's statement.", &statementCommand{})
+	register("find", "Find your payments, sent or received, by reference or UETR.", &findCommand{})
 	register("events", "Follow a processor's debits, credits and holds until interrupted.", &eventsCommand{})
 	register("receipt", "Print the receipt of a key, for tidewater verify.", &receiptCommand{})
 	register("prove", "Print a proof of an account's balance, for tidewater verify.", &proveCommand{})
@@ -29,38 +29,36 @@ func init() {
 	register("iban", "Print an account's IBAN.", &ibanCommand{})
 }
 
-type statementCommand struct {
-	Account ledger.Account `arg:"" help:"One of your accounts."`
-	Since   string         `placeholder:"TIME" help:"The first time to show: a date in UTC, or an RFC 3339 time."`
-	Before  string         `placeholder:"TIME" help:"The first time to leave out."`
-	Camt    bool           `help:"Print a camt.053 document for each thousand lines."`
+type findCommand struct {
+	Reference string             `required:"" xor:"by" help:"The whole reference."`
+	UETR      string             `required:"" xor:"by" name:"uetr" help:"The UETR that a payment was sent with, or delivered to you with."`
+	After     uint64             `placeholder:"POSITION" help:"Start after this position."`
+	Processor ledger.ProcessorID `help:"Whose payments, in a local network."`
 	gatewayFlags
 }
 
-func (c *statementCommand) Run(ctx context.Context, out *output) error {
-	caller, err := c.caller(c.Account.Processor, false)
+func (c *findCommand) Run(ctx context.Context, out *output) error {
+	caller, err := c.caller(c.Processor, false)
+	query := url.Values{"reference": {c.Reference}, "uetr": {c.UETR}, "limit": {"1000"}, "wait": {c.Wait.String()}}
+	all := api.Payments{Results: []api.Payment{}, NextAfter: c.After, More: true}
+	for all.More && err == nil {
+		query.Set("after", strconv.FormatUint(all.NextAfter, 10))
+		var page api.Payments
+		if err = caller.Get(ctx, "/v1/transfers?"+query.Encode(), &page); err == nil {
+			all.NextAfter, all.More, err = page.NextAfter, page.More, printOrKeep(out, &all.Results, page.Results, describePayment)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	query := url.Values{"since": {c.Since}, "before": {c.Before}, "limit": {"1000"}, "wait": {c.Wait.String()}}
-	if c.Camt {
-		return printXML(ctx, out, caller, fmt.Sprintf("/v1/iso20022/statements/%s?%s", c.Account, query.Encode()))
+	return out.print(all, "searched up to position %d", all.NextAfter)
+}
+
+func describePayment(p *api.Payment) string {
+	if p.End == nil {
+		return describeEvent(&p.Event)
 	}
-	whole := api.Statement{Account: c.Account, Lines: []api.Line{}, More: true}
-	for whole.More {
-		query.Set("after", strconv.FormatUint(whole.NextAfter, 10))
-		var page api.Statement
-		if err := caller.Get(ctx, fmt.Sprintf("/v1/accounts/%s/statement?%s", c.Account, query.Encode()), &page); err != nil {
-			return err
-		}
-		whole.Lines, whole.NextAfter, whole.More = append(whole.Lines, page.Lines...), page.NextAfter, page.More
-		whole.AsOf = page.AsOf
-	}
-	var table strings.Builder
-	for _, line := range whole.Lines {
-		fmt.Fprintf(&table, "%+12d %12d  %s\n", line.Change, line.Balance, describeEvent(&line.Event))
-	}
-	return out.print(whole, "%scomplete up to position %d", &table, whole.NextAfter)
+	return describeEvent(&p.Event) + "\n  " + describeEvent(p.End)
 }
 
 func describeEvent(e *api.Event) string {
@@ -71,6 +69,9 @@ func describeEvent(e *api.Event) string {
 	}
 	if e.Hold != 0 {
 		text += fmt.Sprintf(", ending the hold at %d", e.Hold)
+	}
+	if e.Released != 0 {
+		text += fmt.Sprintf(", releasing %d", e.Released)
 	}
 	if e.Returns != 0 {
 		text += fmt.Sprintf(", returning %d", e.Returns)

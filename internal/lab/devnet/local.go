@@ -190,7 +190,7 @@ func (l *Local) describeConsole(program, address string) *Process {
 	command := []string{program, "console", "--genesis", d.Genesis(), "--listen", address,
 		"--key-file", d.AuditorKey(), "--token-file", d.ConsoleToken()}
 	for _, g := range l.Gateways {
-		command = append(command, "--gateway", g.URL)
+		command = append(command, "--gateway", g.URL, "--search", g.URL+"="+d.GatewayToken(g.Processor))
 	}
 	for _, v := range l.Validators {
 		command = append(command, fmt.Sprint(v.ID, "=", v.StatusURL))

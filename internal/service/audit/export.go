@@ -15,6 +15,7 @@ type Files struct {
 	History  string // CSV: every transfer
 	Entries  string // CSV: every entry of any kind, with its time and all its fields
 	Balances string // CSV: every account
+	Flows    string // for ReadFlows
 	// Raw gets the canonical bytes of the blocks up to the one that holds the last position. Their
 	// seals, which differ between validators, go to SealsOf(Raw).
 	Raw string
@@ -28,18 +29,18 @@ func SealsOf(raw string) string { return raw + ".seals" }
 // growing names the files that a resumed audit continues.
 func (f Files) growing() []string {
 	if f.Raw == "" {
-		return []string{f.History, f.Entries, f.Result}
+		return []string{f.History, f.Entries, f.Flows, f.Result}
 	}
-	return []string{f.History, f.Entries, f.Result, f.Raw, SealsOf(f.Raw)}
+	return []string{f.History, f.Entries, f.Flows, f.Result, f.Raw, SealsOf(f.Raw)}
 }
 
 // extents describes the growing files.
-type extents struct{ History, Entries, Raw, Seals, Result extent }
+type extents struct{ History, Entries, Raw, Seals, Result, Flows extent }
 
 // exports writes the Files.
 type exports struct {
 	history, entries, raw, seals *output
-	result                       *output
+	result, flows                *output
 	balances                     *whole
 	position                     uint64  // the last one recorded
 	atPosition                   extents // after the block that holds it
@@ -67,6 +68,7 @@ func openExports(files Files, state string, at extents) (*exports, error) {
 	e.history = open(files.History, at.History, "position,key,from,to,amount,outcome\n")
 	e.entries = open(files.Entries, at.Entries, entriesHeading)
 	e.result = open(files.Result, at.Result, resultHeading)
+	e.flows = open(files.Flows, at.Flows, flowsHeading)
 	if files.Raw != "" {
 		e.raw, e.seals = open(files.Raw, at.Raw, ""), open(SealsOf(files.Raw), at.Seals, "")
 	}
@@ -127,7 +129,7 @@ func (e *exports) block(b *proof.Block, t *tally) error {
 	if position := t.sums.Position; position > e.position {
 		e.position, e.atPosition = position, e.extents()
 	}
-	return errors.Join(e.history.flush(), e.entries.flush(), e.raw.flush(), e.seals.flush(), e.result.flush())
+	return errors.Join(e.history.flush(), e.entries.flush(), e.raw.flush(), e.seals.flush(), e.result.flush(), e.flows.flush())
 }
 
 // record writes a value after its length.
@@ -143,11 +145,11 @@ func (e *exports) headsAPipe() bool {
 }
 
 func (e *exports) extents() extents {
-	return extents{e.history.extent(), e.entries.extent(), e.raw.extent(), e.seals.extent(), e.result.extent()}
+	return extents{e.history.extent(), e.entries.extent(), e.raw.extent(), e.seals.extent(), e.result.extent(), e.flows.extent()}
 }
 
 func (e *exports) sync() error {
-	return errors.Join(e.history.sync(), e.entries.sync(), e.raw.sync(), e.seals.sync(), e.result.sync())
+	return errors.Join(e.history.sync(), e.entries.sync(), e.raw.sync(), e.seals.sync(), e.result.sync(), e.flows.sync())
 }
 
 // finish writes the balances, with or without the authority's.
@@ -177,5 +179,5 @@ func (e *exports) writeBalances(o *output, balances [][]int64, withAuthority boo
 }
 
 func (e *exports) close() error {
-	return errors.Join(e.history.close(), e.entries.close(), e.raw.close(), e.seals.close(), e.result.close(), e.balances.close())
+	return errors.Join(e.history.close(), e.entries.close(), e.raw.close(), e.seals.close(), e.result.close(), e.flows.close(), e.balances.close())
 }

@@ -47,7 +47,34 @@ type NetPosition struct {
 // netting sums up a range as it passes. A nil one does nothing.
 type netting struct {
 	Settlement
-	Sent [][]ledger.Money // by the payer's book, then the payee's; as long as needed so far
+	Sent paid
+}
+
+// paid is by the payer's book, then the payee's. It is as long as needed so far.
+type paid [][]ledger.Money
+
+// of returns the sum that one processor has paid another.
+func (p *paid) of(from, to ledger.ProcessorID) *ledger.Money {
+	payer, payee := from.Book(), to.Book()
+	for len(*p) <= max(payer, payee) {
+		*p = append(*p, nil)
+	}
+	row := &(*p)[payer]
+	for len(*row) <= payee {
+		*row = append(*row, ledger.Money{})
+	}
+	return &(*row)[payee]
+}
+
+// each visits the sums that are not zero.
+func (p *paid) each(visit func(from, to ledger.ProcessorID, sum ledger.Money)) {
+	for payer, row := range *p {
+		for payee, sum := range row {
+			if sum != (ledger.Money{}) {
+				visit(ledger.BookOwner(payer), ledger.BookOwner(payee), sum)
+			}
+		}
+	}
 }
 
 // observe notes a block that holds the positions after previous up to last, and reports whether any of
@@ -73,17 +100,9 @@ func (n *netting) observe(h *proof.Header, previous, last uint64) bool {
 
 // add takes a payment at a position of the block last observed. A hold is one where it is accepted.
 func (n *netting) add(position uint64, from, to ledger.ProcessorID, amount int64) {
-	payer, payee := from.Book(), to.Book()
-	if payer == payee || position < n.First || position > n.Last {
-		return
+	if from != to && n.First <= position && position <= n.Last {
+		n.Sent.of(from, to).Add(amount)
 	}
-	for len(n.Sent) <= max(payer, payee) {
-		n.Sent = append(n.Sent, nil)
-	}
-	for len(n.Sent[payer]) <= payee {
-		n.Sent[payer] = append(n.Sent[payer], ledger.Money{})
-	}
-	n.Sent[payer][payee].Add(amount)
 }
 
 func (n *netting) sent(payer, payee int) ledger.Money {

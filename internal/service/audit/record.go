@@ -33,6 +33,9 @@ func (a *auditor) record(b *proof.Block, t *tally, done *chain.Committed, before
 	if done.Manifest != nil {
 		t.completes = done.Manifest.Checkpoint()
 	}
+	if a.Files.Flows != "" && last == b.Header.Position {
+		a.writeFlows(t, b.Before())
+	}
 	a.report.add(t)
 	a.authorityNamed = a.authorityNamed || t.authorityNamed
 	if err := errors.Join(a.exports.block(b, t), a.keys.add(t.dealt), a.keepCheckpoint(done)); err != nil {

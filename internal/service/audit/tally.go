@@ -18,6 +18,7 @@ type tally struct {
 	dealt  *dealt // the uses
 	debits []debit
 	rows   rows
+	paid   paid // only for Files.Flows
 }
 
 // debit is a position at which an account paid.
@@ -38,6 +39,9 @@ func (a *auditor) tallyOf(b *proof.Block) *tally {
 		if l.Position <= t.sums.Position {
 			t.count(l)
 			a.exports.format(&t.rows, l)
+			if from, to, amount, pays := payment(l); a.Files.Flows != "" && pays && from != to {
+				t.paid.of(from, to).Add(amount)
+			}
 		}
 	})
 	t.dealt = a.keys.salt.deal(t.uses)

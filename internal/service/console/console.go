@@ -49,7 +49,9 @@ type Config struct {
 	RosterFile string
 	// TokenFile holds what a browser must present for a look-up. It is read for each, so a change holds at once.
 	TokenFile string
-	Logger    *slog.Logger
+	// Indexes are the gateways in which to search for references and UETRs: see --search in cmd/tidewater/console.go.
+	Indexes []Index
+	Logger  *slog.Logger
 }
 
 // Console is an http.Handler for the page and its data.
@@ -75,6 +77,11 @@ func New(config Config) (*Console, error) {
 	if config.Auditor != nil {
 		if _, err := readToken(config.TokenFile); err != nil {
 			return nil, fmt.Errorf("a console that can read the ledger needs a token: %w", err)
+		}
+	}
+	for _, index := range config.Indexes {
+		if _, err := readToken(index.TokenFile); err != nil {
+			return nil, fmt.Errorf("the token for %s: %w", index.URL, err)
 		}
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -104,6 +111,7 @@ func New(config Config) (*Console, error) {
 	c.mux.HandleFunc("GET /api/fleet", c.serveFleet)
 	c.mux.Handle("GET /api/positions/{position}", c.guard(c.findPosition))
 	c.mux.Handle("GET /api/accounts/{account}", c.guard(c.findAccount))
+	c.mux.Handle("GET /api/payments", c.guard(c.findPayments))
 	c.mux.Handle("GET /api/totals", c.guard(c.findTotals))
 	c.mux.Handle("POST /api/receipts", c.guard(c.checkReceipt))
 	return c, nil

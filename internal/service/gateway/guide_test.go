@@ -25,21 +25,25 @@ func TestGuide(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the guide needs curl")
 	}
-	steps := regexp.MustCompile("(?s)```sh\n(.*?)```\n```text\n(.*?)```").FindAllStringSubmatch(string(guide), -1)
-	if len(steps) == 0 || len(steps) != strings.Count(string(guide), "```sh") {
+	n, dir := e2e.Start(t, "--committees=1", "--committee-size=4", "--gateways=2", "--time-limit=90s"), t.TempDir()
+	runGuide(t, n, dir, string(guide))
+	e2e.Run(t, "verify", "--genesis", n.Dir.Genesis(), filepath.Join(dir, "receipt.json")).Must(t)
+	e2e.Run(t, "verify", "--genesis", n.Dir.Genesis(), filepath.Join(dir, "proof.json")).Must(t)
+}
+
+func runGuide(t *testing.T, n *e2e.Network, dir, guide string) {
+	steps := regexp.MustCompile("(?s)```sh\n(.*?)```\n```text\n(.*?)```").FindAllStringSubmatch(guide, -1)
+	if len(steps) == 0 || len(steps) != strings.Count(guide, "```sh") {
 		t.Fatal("a command of the guide has no output after it")
 	}
-	n, dir := e2e.Start(t, "--committees=1", "--committee-size=4", "--gateways=2", "--time-limit=90s"), t.TempDir()
 	squeeze := func(text string) string { return strings.Join(strings.Fields(text), "") }
 	for _, step := range steps {
 		want := regexp.MustCompile("^(:waiting)?" + strings.ReplaceAll(regexp.QuoteMeta(squeeze(step[2])), "…", ".+") + "$")
 		shell := exec.CommandContext(t.Context(), "sh", "-c", step[1])
-		shell.Dir, shell.Env = dir, append(os.Environ(), "no_proxy=127.0.0.1", "SOURCE="+e2e.Root(),
+		shell.Dir, shell.Env = dir, append(os.Environ(), "no_proxy=127.0.0.1", "SOURCE="+e2e.Root(), "PATH="+filepath.Dir(e2e.Binary(t))+":"+os.Getenv("PATH"),
 			"URL="+n.Gateways[0].URL, "TOKEN="+n.Gateways[0].Token, "PAYEE_URL="+n.Gateways[1].URL, "PAYEE_TOKEN="+n.Gateways[1].Token)
 		if output, err := shell.CombinedOutput(); !want.MatchString(squeeze(string(output))) {
 			t.Fatalf("%s\ngave (%v)\n%s\nand not\n%s", step[1], err, output, step[2])
 		}
 	}
-	e2e.Run(t, "verify", "--genesis", n.Dir.Genesis(), filepath.Join(dir, "receipt.json")).Must(t)
-	e2e.Run(t, "verify", "--genesis", n.Dir.Genesis(), filepath.Join(dir, "proof.json")).Must(t)
 }

@@ -21,6 +21,10 @@ export type Holds = Schemas["Holds"];
 export type Payment = Schemas["Payment"];
 export type Payments = Schemas["Payments"];
 export type NetPositions = Schemas["NetPositions"];
+export type Settlement = Schemas["Settlement"];
+export type Accounts = Schemas["Accounts"];
+export type AccountLine = Schemas["AccountLine"];
+export type AccountLines = Schemas["AccountLines"];
 export type Profile = Schemas["Profile"];
 export type Statement = Schemas["Statement"];
 export type Line = Schemas["Line"];
@@ -34,6 +38,9 @@ export type Outcome = Receipt["outcome"];
 
 /** Chooses the lines of a statement, by position or by time. */
 export type Period = Omit<NonNullable<operations["getStatement"]["parameters"]["query"]>, "wait" | "min_position">;
+
+/** Chooses among the processor's accounts. Both ends are included, and either may be left out. */
+export type AccountRange = { first?: string; last?: string };
 
 /** What a receipt has in plain sight. */
 export type Claims = Omit<Receipt, "proof">;

@@ -1,5 +1,6 @@
 // The package against real validators and gateways. Each test has accounts of its own.
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, describe, test } from "node:test";
@@ -25,6 +26,14 @@ async function takeEvents(gateway: Gateway, after: number, count: number): Promi
     if (taken.push(event) === count) {
       break;
     }
+  }
+  return taken;
+}
+
+async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
+  const taken = [];
+  for await (const item of items) {
+    taken.push(item);
   }
   return taken;
 }
@@ -180,6 +189,39 @@ describe("a live network", { timeout: 300_000 }, () => {
     assert.deepEqual(found, [paid.position]);
     const { counterparties } = await payee.netPositions({ from: paid.time! });
     assert.deepEqual(counterparties, [{ processor: 0, sent: "0", received: "7", net: "7" }]);
+  });
+
+  test("a hold that is accepted in part warns, is found by its UETR, and is settled", async () => {
+    const after = (await payer.status()).position;
+    const warnings = payer.lowBalances({ below: "500", after, first: "0:44" }, { signal: streams.signal });
+    const warned = warnings.next();
+    const uetr = randomUUID();
+    const hold = await payer.pay(transfer("0:44", "1:44", 99_900, { key: uetr, hold_until: inFuture(600_000) }));
+    const { value: low } = await warned;
+    assert.deepEqual(low && [low.account, low.balance, low.position], ["0:44", "100", hold.position]);
+    const [paid] = await payee.resolve([{ key: newKey(), hold: hold.position!, action: "accept", amount: "99700" }]);
+    const { entry, resolved } = verifier.verify(await payee.receiptAt(paid!.position!));
+    assert.deepEqual([entry?.amount, resolved?.amount], ["99700", "99900"]);
+    await takeEvents(payer, paid!.position! - 1, 1);
+
+    for (const gateway of [payer, payee]) {
+      const found = await all(gateway.payments({ uetr }));
+      assert.deepEqual(found.map((p) => [p.position, p.end?.amount, p.end?.released]), [[hold.position, "99700", "200"]]);
+    }
+    const lines = await all(payer.wholeStatement({ since: hold.time!, limit: 1 }));
+    assert.equal(lines.map((l) => `${l.account} ${l.change} ${l.balance}`).join(), "0:44 -99900 100,0:44 200 300");
+    assert.equal((await all(payer.accounts())).length, 50);
+    assert.equal((await all(payer.accounts({ below: "500" }))).map((a) => a.account).join(), "0:44");
+
+    const period = { from: hold.time!, to: new Date(Date.parse(paid!.time!) + 1).toISOString() };
+    await payer.pay(transfer("0:45", "1:45", 1)); // which is after the period
+    await network.tidewater("audit", "--flows", network.path("flows"));
+    const { pairs } = await new Gateway(network.processes.authority).settlement(period);
+    assert.deepEqual(pairs, [{ payer: 0, payee: 1, sent: "99700", returned: "0", net: "99700" }]);
+
+    const ended = warnings.next();
+    streams.abort();
+    assert.ok((await ended).done);
   });
 
   test("the authority's embargo has a receipt that the account's processor can verify", async () => {

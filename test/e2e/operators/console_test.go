@@ -121,7 +121,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 	b.await("verdict", "Every committee is on time")
 
 	var paid api.Result
-	n.Run("transfer", "0:150", "1:150", "1234", "--json").Must(t).JSON(t, &paid)
+	n.Run("transfer", "0:150", "1:150", "1234", "--reference=<b>Lot: 7", "--json").Must(t).JSON(t, &paid)
 	position := fmt.Sprint(paid.Position)
 	load := startLoad(t, n)
 	b.awaitColour("grid", "batch")
@@ -131,10 +131,15 @@ func TestTheConsoleInABrowser(t *testing.T) {
 
 	b.lookUp(position, "need the console's token")
 	b.lookUp("1:150", "need the console's token")
+	b.lookUp("<b>Lot: 7", "need the console's token")
 	b.await("totals-note", "Give the token")
 	b.do(chromedp.SetValue("#token", n.ConsoleToken, chromedp.ByQuery))
 	b.lookUp(position, "1,234 from 0:150 to 1:150")
 	b.lookUp("1:150", "101,234")
+	b.lookUp(`"1:150"`, "None found among the payments of processors 0, 1.")
+	b.lookUp("<b>Lot: 7", "1,234 from 0:150 to 1:150, posted")
+	b.do(chromedp.Click("#answer button", chromedp.ByQuery))
+	b.await("answer", "Save the receipt")
 	b.await("totals", "40,000,000")
 	b.await("totals", "processor-1")
 	b.lookUp("1:9999", "had not been opened")

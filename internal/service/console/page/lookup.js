@@ -22,10 +22,30 @@ function takeToken() {
 takeToken();
 addEventListener("hashchange", takeToken);
 
-function request(query) {
-  if (query.startsWith("{")) return ["api/receipts", { method: "POST", body: query }];
-  if (query.includes(":")) return [`api/accounts/${encodeURIComponent(query)}`, {}];
-  return [`api/positions/${encodeURIComponent(query.replaceAll(",", ""))}`, {}];
+function request(query, after) {
+  if (/^\{[^]*"proof"/.test(query)) return ["api/receipts", { method: "POST", body: query }];
+  if (/^\d+:\d+$/.test(query)) return [`api/accounts/${query}`, {}];
+  if (/^\d[\d,]*$/.test(query)) return [`api/positions/${query.replaceAll(",", "")}`, {}];
+  return [`api/payments?${new URLSearchParams({ q: query.replace(/^"(.*)"$/, "$1"), after })}`, {}];
+}
+
+function addButton(parent, text, onclick) {
+  Object.assign(parent.appendChild(document.createElement("button")), { textContent: text, onclick });
+}
+
+function showPayments(found, query) {
+  const list = Object.assign(document.createElement("div"), { className: "scroll" });
+  const table = list.appendChild(document.createElement("table"));
+  for (const p of found.payments.flatMap((p) => (p.end ? [p, p.end] : [p]))) {
+    const row = table.insertRow();
+    addButton(row.insertCell(), count(p.position), () => lookUp(p.position));
+    row.insertCell().textContent = `${BigInt(p.amount).toLocaleString("en")} from ${p.from} to ${p.to}, ${p.outcome}`;
+  }
+  if (found.next_after) addButton(list, "Later ones", () => lookUp(query, found.next_after));
+  const note = Object.assign(document.createElement("p"), { className: "note" });
+  const among = `${found.payments.length ? "Found" : "None found"} among the payments of processors ${found.processors.toSorted((a, b) => a - b).join(", ")}.`;
+  note.textContent = [among, ...(found.gaps ?? [])].join(" ");
+  $("answer").replaceChildren(note, list);
 }
 
 function facts(found) {
@@ -54,17 +74,19 @@ function show(found, text) {
   link.textContent = "Save the receipt";
 }
 
-export async function lookUp(query) {
+export async function lookUp(query, after = 0) {
   $("query").value = query;
   $("answer").className = "";
   $("answer").textContent = "Looking…";
   sessionStorage.setItem("token", $("token").value);
   try {
-    const [path, options] = request(String(query).trim());
+    const [path, options] = request(String(query).trim(), after);
     const response = await fetch(path, { ...options, headers: authorization() });
     const text = await response.text();
     if (!response.ok) throw new Error(text);
-    show(JSON.parse(text), text);
+    const found = JSON.parse(text);
+    if (found.payments) showPayments(found, query);
+    else show(found, text);
   } catch (error) {
     $("answer").className = "refused";
     $("answer").textContent = error.message;

@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Payments is one page of the payments that have a reference.
+// Payments is one page of the payments that have a reference, or a UETR.
 type Payments struct {
 	Results   []Payment `json:"results" doc:"By position. A rejected transfer has paid nothing, and is left out."`
 	NextAfter uint64    `json:"next_after" doc:"The page is complete up to this position. Give it as after to read on."`
@@ -33,4 +33,21 @@ type Counterparty struct {
 	Sent      ledger.Money       `json:"sent"`
 	Received  ledger.Money       `json:"received"`
 	Net       ledger.Money       `json:"net" doc:"Received less sent."`
+}
+
+// Settlement is what all processors have paid one another in a period.
+type Settlement struct {
+	Processors []Counterparty `json:"processors" doc:"What each has sent to all others, and received from them. The nets add up to zero."`
+	Pairs      []Pair         `json:"pairs"`
+	Position   uint64         `json:"position" doc:"The sums have every payment of the period up to this position, and none after it."`
+	AsOf       time.Time      `json:"as_of" doc:"The log's time there. The sums are final once it has reached the period's end."`
+}
+
+// Pair is what two processors have paid each other.
+type Pair struct {
+	Payer    ledger.ProcessorID `json:"payer" doc:"The one that has sent at least as much."`
+	Payee    ledger.ProcessorID `json:"payee"`
+	Sent     ledger.Money       `json:"sent"`
+	Returned ledger.Money       `json:"returned" doc:"All that went the other way."`
+	Net      ledger.Money       `json:"net" doc:"Sent less returned."`
 }

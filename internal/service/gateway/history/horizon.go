@@ -75,22 +75,28 @@ type Anchor struct {
 // AnchoredStatement is Statement for a history that may not have started at genesis. Such a history knows only by how
 // much each balance has changed since it began, so one true balance is needed to give the lines theirs.
 func (s *Store) AnchoredStatement(account uint32, after uint64, limit int, anchor Anchor) (Statement, error) {
+	offset, v, err := s.offset(account, anchor)
+	if err != nil {
+		return Statement{}, err
+	}
+	page, err := s.statement(&v, uint64(account), after, limit)
+	for i := range page.Lines {
+		page.Lines[i].Balance += offset
+	}
+	return page, err
+}
+
+// offset returns what an account's running balances lack, and the view in which that is so.
+func (s *Store) offset(account uint32, anchor Anchor) (int64, view, error) {
 	s.applying.RLock()
 	v, running := s.view(), s.balances.get(account)
 	s.applying.RUnlock()
 	if v.Position < anchor.Position {
-		return Statement{}, ErrRebuilding
+		return 0, v, ErrRebuilding
 	}
 	since, err := s.statement(&v, uint64(account), anchor.Position, 1)
-	if err != nil {
-		return Statement{}, err
-	}
 	if len(since.Lines) > 0 {
 		running = since.Lines[0].Balance - since.Lines[0].Change
 	}
-	page, err := s.statement(&v, uint64(account), after, limit)
-	for i := range page.Lines {
-		page.Lines[i].Balance += anchor.Balance - running
-	}
-	return page, err
+	return anchor.Balance - running, v, err
 }

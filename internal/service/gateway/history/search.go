@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // next returns the first event after a position.
@@ -39,6 +40,14 @@ func (s *Store) WithReference(reference string, after uint64, limit int) (Statem
 	page.Lines = slices.DeleteFunc(page.Lines, func(l Line) bool {
 		return client.StorableReference(l.Reference) != client.StorableReference(reference)
 	})
+	return page, err
+}
+
+// HoldsWithKey is WithReference for the holds with an undated key that are payable to the processor.
+func (s *Store) HoldsWithKey(key ledger.Key, after uint64, limit int) (Statement, error) {
+	v := s.view()
+	page, err := s.statement(&v, keyList(key), after, limit)
+	page.Lines = slices.DeleteFunc(page.Lines, func(l Line) bool { return l.Key != key })
 	return page, err
 }
 

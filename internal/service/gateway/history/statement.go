@@ -92,25 +92,31 @@ func (q *query) searched(position uint64) {
 	}
 }
 
+// nearPositions are cheaper to read through than to pass with a new search.
+const nearPositions = 128
+
 // lines fetches the event of each posting.
 func (s *Store) lines(v *view, postings []posting) ([]Line, error) {
-	lines := make([]Line, len(postings))
-	for i, p := range postings {
-		line := &lines[i]
-		var err error
-		line.Event, _, err = v.next(p.position - 1)
+	lines := make([]Line, 0, len(postings))
+	for len(postings) > 0 {
+		left := len(postings)
+		err := v.scan(postings[0].position-1, func(e *Event) bool {
+			if p := postings[0]; e.Position == p.position {
+				line := Line{Event: *e, Balance: p.balance}
+				s.changes(e, func(list uint32, amount int64) {
+					if uint64(list) == p.list {
+						line.Change = amount
+					}
+				})
+				lines, postings = append(lines, line), postings[1:]
+			}
+			return len(postings) > 0 && e.Position < postings[0].position && postings[0].position <= e.Position+nearPositions
+		})
 		if err != nil {
 			return nil, err
+		} else if len(postings) == left {
+			return nil, fmt.Errorf("the event at position %d is missing", postings[0].position)
 		}
-		if line.Position != p.position {
-			return nil, fmt.Errorf("the event at position %d is missing", p.position)
-		}
-		line.Balance = p.balance
-		s.changes(&line.Event, func(list uint32, amount int64) {
-			if uint64(list) == p.list {
-				line.Change = amount
-			}
-		})
 	}
 	return lines, nil
 }

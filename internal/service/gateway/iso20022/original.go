@@ -58,7 +58,7 @@ func (r *reader) original(n, shared node) Transaction {
 	if t.UETR != "" {
 		o.UETR = ledger.Key(uuid.MustParse(t.UETR))
 	}
-	if position, isStandIn := r.positionOf(o.UETR); isStandIn {
+	if position, isStandIn := r.PositionOf(o.UETR); isStandIn {
 		o.UETR, o.Positions = ledger.Key{}, []uint64{position}
 	}
 	for _, group := range []node{n.at("OrgnlGrpInf"), shared} {

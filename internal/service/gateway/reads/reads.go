@@ -19,7 +19,8 @@ import (
 // Service is safe for concurrent use.
 type Service struct {
 	*view.View
-	Gate *admission.Gate
+	Gate      *admission.Gate
+	FlowsFile string // see Settlement
 }
 
 type keyInput struct {
@@ -211,12 +212,15 @@ func (s *Service) read(ctx context.Context, floor call.Floor, field string, name
 		if amount < 0 {
 			return api.Balances{}, call.Unopened(accounts[i], read.Position).At(field)
 		}
-		balances.Balances = append(balances.Balances, api.Balance{
-			Account: accounts[i], Balance: amount, Held: read.Held[i], Frozen: read.Frozen[i], Embargoed: read.Embargoed[i],
-			Position: read.Position,
-		})
+		balances.Balances = append(balances.Balances, showBalance(accounts[i], &read, i))
 	}
 	return balances, nil
+}
+
+func showBalance(account ledger.Account, read *client.Balances, i int) api.Balance {
+	return api.Balance{
+		Account: account, Balance: read.Amounts[i], Held: read.Held[i], Frozen: read.Frozen[i], Embargoed: read.Embargoed[i], Position: read.Position,
+	}
 }
 
 type totalsInput struct {

@@ -1,32 +1,38 @@
 package reads
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-type referenceInput struct {
-	Reference string `query:"reference" required:"true" doc:"The whole reference, exactly as events show it."`
+type searchInput struct {
+	Reference string `query:"reference" doc:"The whole reference, exactly as events show it. Give either this or uetr."`
+	UETR      string `query:"uetr" doc:"The UETR that a payment was sent with, or delivered to you with."`
 	After     int64  `query:"after" minimum:"0" doc:"Start after this position."`
 	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 	call.Floor
 	call.Deadline
 }
 
-// FindPayments answers with a page of the payments that have a reference.
-func (s *Service) FindPayments(ctx context.Context, in *referenceInput) (*call.Answer[api.Payments], error) {
-	if len(in.Reference) > ledger.MaxReference {
-		return nil, api.Problemf(api.InvalidReference, "a reference has at most %d bytes", ledger.MaxReference).At("reference")
+// FindPayments answers with a page of the payments that have a reference, or a UETR.
+func (s *Service) FindPayments(ctx context.Context, in *searchInput) (*call.Answer[api.Payments], error) {
+	search := s.byReference
+	if (in.Reference == "") == (in.UETR == "") {
+		return nil, api.Problemf(api.InvalidParameter, "give either reference or uetr").At("reference")
+	} else if in.UETR != "" {
+		search = s.byUETR
 	}
-	if _, err := s.Place(ctx, view.Period{}, in.Floor); err != nil {
-		return nil, err
-	}
-	page, err := s.History.WithReference(in.Reference, uint64(in.After), in.Limit)
+	page, err := search(ctx, in)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +50,56 @@ func (s *Service) FindPayments(ctx context.Context, in *referenceInput) (*call.A
 		found.Results = append(found.Results, payment)
 	}
 	return &call.Answer[api.Payments]{Body: found}, nil
+}
+
+func (s *Service) byReference(ctx context.Context, in *searchInput) (history.Statement, error) {
+	if len(in.Reference) > ledger.MaxReference {
+		return history.Statement{}, api.Problemf(api.InvalidReference, "a reference has at most %d bytes", ledger.MaxReference).At("reference")
+	}
+	if _, err := s.Place(ctx, view.Period{}, in.Floor); err != nil {
+		return history.Statement{}, err
+	}
+	return s.History.WithReference(in.Reference, uint64(in.After), in.Limit)
+}
+
+// byUETR needs no index of its own. A UETR is the key of a payment that was sent or of a hold that was received, or else it
+// stands in for a position.
+func (s *Service) byUETR(ctx context.Context, in *searchInput) (page history.Statement, err error) {
+	scheme := iso20022.Scheme{Network: s.Network}
+	key, err := ledger.ParseKey(in.UETR)
+	position, isStandIn := scheme.PositionOf(key)
+	if err != nil || !isStandIn && !scheme.IsUETR(key) {
+		return page, api.Problemf(api.InvalidKey, "a UETR is a UUID of version 4; look other keys up at /v1/transfers/{key}").At("uetr")
+	} else if !isStandIn && s.Horizon != 0 && !s.KeepUndated {
+		return page, api.Problemf(api.BeyondHorizon, "a gateway with a horizon knows UETRs only with --keep-undated").At("uetr")
+	}
+	if _, err := s.Place(ctx, view.Period{}, in.Floor); err != nil {
+		return page, err
+	}
+	if page, err = s.History.HoldsWithKey(key, uint64(in.After), in.Limit); err != nil {
+		return page, err
+	}
+	if !isStandIn { // the keys are never behind the history
+		known, err := s.Client.Known(ctx, key)
+		if errors.Is(err, client.ErrPending) {
+			return page, call.Learning()
+		} else if err != nil {
+			return page, err
+		}
+		position = known[key].Position
+	}
+	i, listed := slices.BinarySearchFunc(page.Lines, position, func(l history.Line, p uint64) int { return cmp.Compare(l.Position, p) })
+	if listed || position <= uint64(in.After) || position > page.Through {
+		return page, nil
+	}
+	e, found, err := s.EventAt(ctx, position)
+	if found && e.Kind == ledger.Transfer {
+		page.Lines = slices.Insert(page.Lines, i, history.Line{Event: e})
+	}
+	if len(page.Lines) > in.Limit {
+		page = history.Statement{Lines: page.Lines[:in.Limit], Through: page.Lines[in.Limit-1].Position, More: true}
+	}
+	return page, err
 }
 
 func (s *Service) showPayment(ctx context.Context, e *history.Event) (api.Payment, error) {

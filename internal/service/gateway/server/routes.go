@@ -33,8 +33,12 @@ func (s *Server) routes(r router) {
 	post[string](pay, messages.Path, "submitMessage",
 		"Submit a pacs.008, pacs.002 or pacs.004, and get the final statuses in a pacs.002", s.Messages.SubmitMessage)
 
-	get(read, "/v1/transfers", "findPayments", "Find the payments, sent or received, that have a reference", s.Reads.FindPayments)
+	get(read, "/v1/transfers", "findPayments", "Find the payments, sent or received, that have a reference or a UETR", s.Reads.FindPayments)
 	get(read, "/v1/net-positions", "getNetPositions", "Add up what you and each other processor have paid each other in a period", s.Reads.NetPositions)
+	get(read, "/v1/settlement", "getSettlement", "Read everyone's net positions for a period (the clearing authority only)", s.Reads.Settlement)
+	get(read, "/v1/accounts", "listAccounts", "List your accounts, or those that are low", s.Reads.Accounts)
+	get(read, "/v1/statement", "getWholeStatement", "Read a page of one statement for all your accounts", s.Reads.WholeStatement)
+	get(read, "/v1/low-balances", "awaitLowBalances", "Wait for the next debits that take an account below an amount", s.Reads.LowBalances)
 	get(read, "/v1/transfers/{key}", "lookUp", "Look up the result of a key, and what it names", s.Reads.LookUp)
 	get(read, "/v1/transfers/{key}/receipt", "getReceipt",
 		"Get the receipt of a key, which verifies offline", s.Reads.ReceiptOfKey)

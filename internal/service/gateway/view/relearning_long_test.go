@@ -78,7 +78,7 @@ func TestAStatementCallsNoAccountUnopenedWhileItsGatewayLearnsAgain(t *testing.T
 
 	const transfers = 100
 	awaited.Store(g.Client.Progress().Position + transfers)
-	query := &StatementQuery{Account: "0:1", Before: "2001-01-01", Floor: call.Floor{MinPosition: int64(awaited.Load())}}
+	query := &StatementQuery{Account: "0:1", PeriodQuery: PeriodQuery{Before: "2001-01-01", Floor: call.Floor{MinPosition: int64(awaited.Load())}}}
 	waiting, answered := make(chan struct{}), make(chan error, 1)
 	go func() {
 		_, err := g.PeriodOf(watchedContext{ctx, sync.OnceFunc(func() { close(waiting) })}, query)

@@ -17,10 +17,15 @@ import (
 // StatementQuery is the parameters of a statement, in JSON or in ISO 20022.
 type StatementQuery struct {
 	Account string `path:"account" doc:"One of your accounts, as processor:index."`
-	After   int64  `query:"after" minimum:"0" doc:"Start after this position."`
-	Since   string `query:"since" doc:"The first time to show, by the log's clock: RFC 3339, or a date for its start in UTC."`
-	Before  string `query:"before" doc:"The first time to leave out, in the same form."`
-	Limit   int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	PeriodQuery
+	Limit int `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+}
+
+// PeriodQuery is the parameters that choose a statement's period.
+type PeriodQuery struct {
+	After  int64  `query:"after" minimum:"0" doc:"Start after this position."`
+	Since  string `query:"since" doc:"The first time to show, by the log's clock: RFC 3339, or a date for its start in UTC."`
+	Before string `query:"before" doc:"The first time to leave out, in the same form."`
 	call.Floor
 	call.Deadline
 }
@@ -42,16 +47,21 @@ func (v *View) PeriodOf(ctx context.Context, in *StatementQuery) (Period, error)
 	if p != nil {
 		return Period{}, p.At("account")
 	}
+	period, err := v.PlaceQuery(ctx, &in.PeriodQuery)
+	if period.Account = account; err == nil && account.Index >= period.Accounts {
+		return Period{}, call.Unopened(account, period.LogPosition).At("account")
+	}
+	return period, err
+}
+
+// PlaceQuery is Place for a statement's parameters.
+func (v *View) PlaceQuery(ctx context.Context, in *PeriodQuery) (Period, error) {
 	period, p := ParsePeriod("since", in.Since, "before", in.Before)
 	if p != nil {
 		return Period{}, p
 	}
-	period.Account, period.After = account, uint64(in.After)
-	period, err := v.Place(ctx, period, in.Floor)
-	if err == nil && account.Index >= period.Accounts {
-		return Period{}, call.Unopened(account, period.LogPosition).At("account")
-	}
-	return period, err
+	period.After = uint64(in.After)
+	return v.Place(ctx, period, in.Floor)
 }
 
 // ParsePeriod reads the two parameters that give a period's times.
@@ -148,12 +158,9 @@ func (v *View) readStatement(ctx context.Context, account ledger.Account, after 
 	if v.Horizon == 0 {
 		return v.History.Statement(account.Index, after, limit)
 	}
-	last, err := v.Client.LastBalances(ctx, v.History.Position(), account)
-	if err == nil {
-		err = v.History.Await(ctx, last.Position)
-	}
+	anchors, err := v.anchors(ctx, account.Index)
 	if err != nil {
 		return history.Statement{}, err
 	}
-	return v.History.AnchoredStatement(account.Index, after, limit, history.Anchor{Position: last.Position, Balance: last.Amounts[0]})
+	return v.History.AnchoredStatement(account.Index, after, limit, anchors[0])
 }

@@ -1,0 +1,74 @@
+package reads
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/audit"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// rereadEvery is how often a call that waits for the audit looks at its file.
+const rereadEvery = 250 * time.Millisecond
+
+// Settlement answers the clearing authority with everyone's net positions. Validators show others' payments only to an auditor,
+// so these come from the flows that an audit writes.
+func (s *Service) Settlement(ctx context.Context, in *netPositionsInput) (*call.Answer[api.Settlement], error) {
+	if s.Processor != ledger.Authority {
+		return nil, api.Problemf(api.NotAuthority, "only the clearing authority's gateway has everyone's net positions; yours are at /v1/net-positions")
+	}
+	period, p := view.ParsePeriod("from", in.From, "to", in.To)
+	if p != nil {
+		return nil, p
+	}
+	for least := uint64(math.MaxUint64); ; { // a period that is final needs no news of the log
+		flows, err := s.readFlows(period, least)
+		if err == nil {
+			return &call.Answer[api.Settlement]{Body: SettlementOf(flows)}, nil
+		} else if errors.Is(err, audit.ErrBeforeFlows) {
+			return nil, api.Problemf(api.BeyondHorizon, "%v", err).At("from")
+		}
+		if least == math.MaxUint64 && s.CatchUp(ctx) == nil {
+			least = max(s.Client.Progress().Position, s.Least(in.Floor))
+		}
+		select {
+		case <-time.After(rereadEvery):
+		case <-ctx.Done():
+			return nil, api.Problemf(api.Unavailable, "%v; keep this running: tidewater audit --follow --state FOLDER --flows %s", err, s.FlowsFile)
+		}
+	}
+}
+
+// readFlows fails unless the file has all of a period that may be over, and is current for any other.
+func (s *Service) readFlows(period view.Period, least uint64) (*audit.Flows, error) {
+	flows, err := audit.ReadFlows(s.FlowsFile, call.TimeOf(period.Since), call.TimeOf(period.Before))
+	if err != nil {
+		return nil, err
+	} else if flows.Network != s.Network {
+		return nil, errors.New("the flows are of another network")
+	}
+	now, known := s.Client.LogTime()
+	isOpen := known && (period.Before == 0 || period.Before > now.UnixNano())
+	if flows.Closed || isOpen && flows.Position >= least && now.Sub(flows.Time) <= s.MaxLag() {
+		return flows, nil
+	}
+	return nil, fmt.Errorf("the flows reach only to position %d, at %s", flows.Position, flows.Time.Format(time.RFC3339))
+}
+
+// SettlementOf shows an audit's sums.
+func SettlementOf(flows *audit.Flows) api.Settlement {
+	shown := api.Settlement{Processors: []api.Counterparty{}, Pairs: []api.Pair{}, Position: flows.Position, AsOf: flows.Time}
+	for _, p := range flows.Processors {
+		shown.Processors = append(shown.Processors, api.Counterparty(p))
+	}
+	for _, p := range flows.Pairs {
+		shown.Pairs = append(shown.Pairs, api.Pair(p))
+	}
+	return shown
+}
