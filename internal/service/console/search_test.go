@@ -57,12 +57,16 @@ func TestAGatewayCannotInventAPaymentOrItsEnd(t *testing.T) {
 	payment.Reference = "Rent"
 	block := sealer.Seal(sealer.Writer(0).Bundle(payment))
 	position := block.Header.Position
+	receipt, err := proof.NewProver(block).Receipt(position, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
 	c := &Console{reader: newReader(n.Trust(), n.Auditor), picture: newPicture(n.Roster, nil)}
 	t.Cleanup(c.reader.pool.Close)
 	go func() {
 		for pause(t.Context(), 20*time.Millisecond) {
 			for _, id := range n.Roster.Fleet {
-				c.reader.receive(id, &wire.Receipt{Request: c.reader.requests.Load(), Receipt: proof.NewProver(block).Receipt(n.Roster, position)})
+				c.reader.receive(id, &wire.Receipt{Request: c.reader.requests.Load(), Receipt: receipt})
 			}
 		}
 	}()

@@ -206,7 +206,10 @@ describe("a live network", { timeout: 300_000 }, () => {
 
     for (const gateway of [payer, payee]) {
       const found = await all(gateway.payments({ uetr }));
-      assert.deepEqual(found.map((p) => [p.position, p.end?.amount, p.end?.released]), [[hold.position, "99700", "200"]]);
+      assert.deepEqual(
+        found.map((p) => [p.position, p.end?.amount, p.end?.released]),
+        [[hold.position, "99700", "200"]],
+      );
     }
     const lines = await all(payer.wholeStatement({ since: hold.time!, limit: 1 }));
     assert.equal(lines.map((l) => `${l.account} ${l.change} ${l.balance}`).join(), "0:44 -99900 100,0:44 200 300");

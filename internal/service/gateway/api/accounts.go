@@ -9,7 +9,7 @@ import (
 // Accounts is one page of the processor's accounts.
 type Accounts struct {
 	Accounts []Balance       `json:"accounts" doc:"By index. A page may be short or empty although others follow."`
-	Next     *ledger.Account `json:"next,omitzero" doc:"Give it as first to read on. The last page has none."`
+	Next     *ledger.Account `json:"next,omitzero" nullable:"false" doc:"Give it as first to read on. The last page has none."`
 	Position uint64          `json:"position" doc:"No account was read at an earlier position."`
 }
 
