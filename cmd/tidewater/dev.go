@@ -24,11 +24,15 @@ type networkFlags struct {
 type devCommand struct {
 	Dir devnet.Dir `default:".tidewater" help:"The network's folder. If it holds a ledger, that one is resumed."`
 	networkFlags
+	directoryFlag
 }
 
 func (c *devCommand) Run(ctx context.Context, out *output) error {
+	if _, err := c.directory(); err != nil {
+		return err
+	}
 	ctx = untilGoRunEnds(ctx)
-	network, err := devnet.Start(ctx, devnet.Options{Dir: c.Dir, Shape: c.Shape, Gateways: c.Gateways, Progress: stderr})
+	network, err := devnet.Start(ctx, devnet.Options{Dir: c.Dir, Shape: c.Shape, Gateways: c.Gateways, Directory: c.Directory, Progress: stderr})
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil // being told to stop is no failure, however early

@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"internal/lab/sim"}, // its cost model sends the benchmark's load
 	{"internal/lab/bench"},
 	{"internal/lab/devnet"},
-	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/lab/liar"},
+	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/service/payfile", "internal/lab/liar"},
 	{gateway + "server"},
 	{gateway + "messages", gateway + "reads", gateway + "events", gateway + "rotation", gateway + "webhooks"},
 	{gateway + "payments"},
@@ -34,7 +34,7 @@ var layers = [][]string{
 	{gateway + "api", gateway + "deputy", gateway + "history", gateway + "iso20022", gateway + "tokens"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
-	{"internal/lab/testdisk", "internal/lab/published", "internal/runtime/hsm", "internal/runtime/escape"},
+	{"internal/lab/testdisk", "internal/lab/published", "internal/runtime/hsm", "internal/runtime/escape", "internal/runtime/sheet"},
 	{"internal/runtime/anchors", "internal/runtime/certificate", "internal/runtime/dial", "internal/runtime/logsink", "internal/runtime/regulars"},
 	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/disk", "internal/runtime/format", "internal/runtime/garbage", "internal/runtime/hugepages", "internal/runtime/release", "internal/lab/harm", "internal/lab/expected"},
 	// From here down, all but keys is pure.

@@ -28,6 +28,8 @@ type Options struct {
 	Shape Shape
 	// Gateways is how many of the first processors get one. Nil means all, up to four.
 	Gateways *int64
+	// Directory, if not empty, is the file by which those route ISO 20022 payments.
+	Directory string
 	// Bare leaves out the console and the authority's gateway.
 	Bare bool
 	// Progress hears of slow starts and of children that end.
@@ -171,6 +173,9 @@ func (l *Local) describe(options Options) error {
 	for p := range l.Gateways {
 		if l.Gateways[p], err = l.Dir.gateway(program, ledger.ProcessorID(p), plan.Gateways[p]); err != nil {
 			return err
+		}
+		if options.Directory != "" {
+			l.Gateways[p].Command = append(l.Gateways[p].Command, "--directory", options.Directory)
 		}
 	}
 	if options.Bare {

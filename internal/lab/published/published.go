@@ -40,14 +40,15 @@ func Fetch(t *testing.T) Schemas {
 
 // File returns the path of a definition's schema, or nothing.
 func (s Schemas) File(definition string) string {
-	files, _ := filepath.Glob(filepath.Join(string(s), "docs", "specifications", "*", definition+".xsd"))
+	files, _ := filepath.Glob(filepath.Join(string(s), "docs", "specifications", "*", definition+"*.xsd"))
 	return append(files, "")[0]
 }
 
 var (
-	// The module has only the next version of the three, which adds to them.
+	// The module has only the next version of each, which adds to them.
 	next = strings.NewReplacer("xsd:pacs.008.001.08", "xsd:pacs.008.001.09", "xsd:pacs.004.001.09", "xsd:pacs.004.001.10",
-		"xsd:pacs.002.001.10", "xsd:pacs.002.001.11")
+		"xsd:pacs.002.001.10", "xsd:pacs.002.001.11", "xsd:pacs.028.001.03", "xsd:pacs.028.001.04", "xsd:camt.056.001.08", "xsd:camt.056.001.09",
+		"xsd:camt.029.001.09", "xsd:camt.029.001.10", "xsd:pain.001.001.09", "xsd:pain.001.001.10")
 	definitionForm = regexp.MustCompile(`xsd:([a-z0-9.]+)`)
 )
 

@@ -22,10 +22,14 @@ func TestGuide(t *testing.T) {
 	messages, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "iso20022.md"))
 	must(t, err)
 	guide = append(append(guide, sequel...), messages...)
+	files, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "files.md"))
+	must(t, err)
+	guide = append(guide, strings.ReplaceAll(string(files), "\ntidewater ", "\n'"+e2e.Binary(t)+"' ")...)
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the guide needs curl")
 	}
-	n, dir := e2e.Start(t, "--committees=1", "--committee-size=4", "--gateways=2", "--time-limit=90s"), t.TempDir()
+	n, dir := e2e.Start(t, "--committees=1", "--committee-size=4", "--gateways=2", "--time-limit=90s",
+		"--directory", filepath.Join(e2e.Root(), "docs", "directory.csv")), t.TempDir()
 	runGuide(t, n, dir, string(guide))
 	e2e.Run(t, "verify", "--genesis", n.Dir.Genesis(), filepath.Join(dir, "receipt.json")).Must(t)
 	e2e.Run(t, "verify", "--genesis", n.Dir.Genesis(), filepath.Join(dir, "proof.json")).Must(t)

@@ -44,7 +44,7 @@ func TestInstantPayments(t *testing.T) {
 // playInstantPayments shares one network among parts that each use accounts of their own. It returns all that the gateways wrote.
 func playInstantPayments(t *testing.T) [][]byte {
 	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=3", "--accounts=1500", "--epoch=5s",
-		"--currency=TND:3", "--time-limit=90s")}
+		"--currency=TND:3", "--time-limit=90s", "--directory", filepath.Join(e2e.Root(), "docs", "directory.csv"))}
 	b := &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1]), meddler: callerOf(&n.Gateways[2])}
 	for _, c := range []*api.Caller{b.payer, b.payee, b.meddler} {
 		awaitPath(t, c, "/readyz")
@@ -61,6 +61,7 @@ func playInstantPayments(t *testing.T) [][]byte {
 			"an unreadable memo": b.testUnreadableMemo, "only pay": b.testOnlyPay, "dates of balances": b.testDatesOfBalances,
 			"exit codes": b.testExitCodes, "answers by position": b.testAnswersByPosition, "part of a payment": b.testPartOfAPayment,
 			"holds in statements": b.testHoldsInStatements, "identifiers as they were": b.testIdentifiersAsTheyWere,
+			"inquiries": b.testInquiries, "recalls": b.testRecalls, "a pain.001": b.testInitiation,
 			"nothing is dropped": b.testNothingIsDropped, "refused but logged": b.testRefusedButLogged, "rules of statements": b.testRulesOfStatements,
 		} {
 			parts.Go(func() { t.Run(name, test) })
@@ -70,6 +71,8 @@ func playInstantPayments(t *testing.T) [][]byte {
 	t.Run("an acceptance that fails", b.testAcceptanceThatFails)
 	t.Run("two gateways", b.testTwoGateways)
 	t.Run("settlement accounts", b.testSettlementAccounts)
+	t.Run("routing", b.testRouting)
+	t.Run("false recalls", b.testFalseRecalls)
 	t.Run("a new key and a lost disk", b.testNewKeyAndLostDisk)
 	t.Run("validators read nothing", b.testValidatorsReadNothing)
 	return b.written
@@ -78,7 +81,7 @@ func playInstantPayments(t *testing.T) [][]byte {
 // sample returns a message of the guide, or one in a scheme's shape, with this network's currency and a time of acceptance.
 func sample(t *testing.T, name string, replacements ...string) string {
 	dir := "internal/service/gateway/iso20022/testdata"
-	if strings.HasPrefix(name, "pacs") {
+	if slices.Contains([]string{"pacs", "camt", "pain"}, name[:4]) {
 		dir = "docs"
 	}
 	text, err := os.ReadFile(filepath.Join(e2e.Root(), dir, name+".xml"))
@@ -187,7 +190,11 @@ func (b *banks) receive(t *testing.T, c *api.Caller, after uint64, text string) 
 			}
 			if after = position; bytes.Contains(message, []byte(text)) {
 				found = b.keep(t, message)
-				want(t, "the position in the header", position, found.position())
+				if bytes.Contains(message, []byte("<Assgnmt>")) { // a recall has no ClrSysRef
+					want(t, "the position in the header", fmt.Sprint("TIDEWATER-", position), strings.Fields(found.all("Id"))[0])
+				} else {
+					want(t, "the position in the header", position, found.position())
+				}
 				return true
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/sheet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -21,7 +22,7 @@ type Trace struct {
 	// nil unless a comment at the top gives it.
 	Processors, Accounts, OpeningBalance *int64
 
-	table *table
+	table *sheet.Table
 	first *Row // until Next has given it
 	last  time.Duration
 }
@@ -29,7 +30,7 @@ type Trace struct {
 // NewTrace reads as far as the first row.
 func NewTrace(r io.Reader) (_ *Trace, err error) {
 	t, first := new(Trace), new(Row)
-	if t.table, err = newTable(r, []string{"at_us", "key", "from", "to", "amount"}, t.readComment); err != nil {
+	if t.table, err = sheet.New(r, []string{"at_us", "key", "from", "to", "amount"}, t.readComment); err != nil {
 		return nil, fmt.Errorf("trace, %w", err)
 	}
 	if err := t.Next(first); errors.Is(err, io.EOF) {
@@ -37,7 +38,7 @@ func NewTrace(r io.Reader) (_ *Trace, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	t.first, t.table.comment = first, func(string) error { return nil }
+	t.first, t.table.Comment = first, func(string) error { return nil }
 	return t, nil
 }
 
@@ -64,14 +65,14 @@ func (t *Trace) Next(row *Row) error {
 		*row, t.first = *t.first, nil
 		return nil
 	}
-	fields, err := t.table.next()
+	fields, err := t.table.Next()
 	if errors.Is(err, io.EOF) {
 		return io.EOF
 	} else if err != nil {
 		return fmt.Errorf("trace, %w", err)
 	}
 	if err := t.parse(fields, row); err != nil {
-		return fmt.Errorf("trace, %w", t.table.at(err))
+		return fmt.Errorf("trace, %w", t.table.At(err))
 	}
 	return nil
 }

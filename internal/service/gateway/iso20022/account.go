@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -19,12 +20,27 @@ var (
 
 // IBAN returns an account's IBAN.
 func IBAN(a ledger.Account) string {
-	const countryAndZeros = "332900" // XT00, with each letter counted from A = 10
-	number, remainder := fmt.Sprintf("%05d%010d", a.Processor, a.Index), 0
-	for _, digit := range number + countryAndZeros {
-		remainder = (10*remainder + int(digit-'0')) % 97
+	number := fmt.Sprintf("%05d%010d", a.Processor, a.Index)
+	return fmt.Sprintf("%s%02d%s", ibanCountry, 98-modulo97(number+ibanCountry+"00"), number)
+}
+
+// modulo97 counts each letter as two digits, from A = 10.
+func modulo97(text string) (remainder int) {
+	for _, c := range strings.ToUpper(text) {
+		if c <= '9' {
+			remainder = (10*remainder + int(c-'0')) % 97
+		} else {
+			remainder = (100*remainder + int(c-'A') + 10) % 97
+		}
 	}
-	return fmt.Sprintf("%s%02d%s", ibanCountry, 98-remainder, number)
+	return remainder
+}
+
+const wrongIBAN = "this IBAN has the wrong length or check digits"
+
+// checksOut reports whether the IBAN of any country has the right check digits.
+func checksOut(iban string) bool {
+	return ibanForm.MatchString(iban) && modulo97(iban[4:]+iban[:4]) == 1
 }
 
 // accountOf reads an account of the ledger, as its IBAN or as processor:index. Any other account is not one, and no fault.
@@ -38,15 +54,38 @@ func accountOf(n node) (account ledger.Account, ours bool) {
 		account, err := ledger.ParseAccount(other.optional())
 		return account, err == nil
 	}
+	account, valid := parseIBAN(text)
+	if !valid {
+		iban.rejectf(WrongAccount, wrongIBAN)
+	}
+	return account, true
+}
+
+// parseIBAN is the inverse of IBAN.
+func parseIBAN(text string) (account ledger.Account, valid bool) {
 	if parts := ownIBANForm.FindStringSubmatch(text); parts != nil {
 		processor, _ := strconv.ParseUint(parts[1], 10, 16) // one that is too large fails the comparison below
 		index, _ := strconv.ParseUint(parts[2], 10, 32)
 		account = ledger.Account{Processor: ledger.ProcessorID(processor), Index: uint32(index)}
 	}
-	if IBAN(account) != text {
-		iban.rejectf(WrongAccount, "this IBAN has the wrong length or check digits")
+	return account, IBAN(account) == text
+}
+
+// ParseCell reads an account of the ledger in a table, as processor:index or its IBAN. It refuses a leading zero, since a spreadsheet
+// that takes 1:67 for a time saves it as 2:07.
+func ParseCell(text string) (ledger.Account, error) {
+	processor, index, plain := strings.Cut(text, ":")
+	if !plain {
+		if account, valid := parseIBAN(strings.ToUpper(strings.Join(strings.Fields(text), ""))); valid {
+			return account, nil
+		}
+		return ledger.Account{}, fmt.Errorf("account %.40q is neither processor:index, such as 0:17, nor a sound IBAN of the ledger", text)
 	}
-	return account, true
+	padded := func(number string) bool { return len(number) > 1 && number[0] == '0' }
+	if padded(processor) || padded(index) || strings.Contains(index, ":") {
+		return ledger.Account{}, fmt.Errorf("account %.40q looks like a time, so a spreadsheet may have changed it; make the column text, or use IBANs", text)
+	}
+	return ledger.ParseAccount(text)
 }
 
 // settlementAccount returns the account that pays or is paid for a party, Dbtr or Cdtr. It is the party's own if the

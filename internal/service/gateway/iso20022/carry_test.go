@@ -37,7 +37,9 @@ func passOn(t testing.TB, text string) (string, *Fault) {
 	p.Entry, p.Details = sent.Entry, details
 	var written []byte
 	switch m.Family {
-	case CreditTransfer:
+	case Recall, Resolution:
+		written, err = scheme.Notice(Case{7, sent.Answer}, &p, &original)
+	case CreditTransfer, Initiation:
 		written, err = scheme.CreditTransfer(&p)
 	case PaymentReturn:
 		written, err = scheme.PaymentReturn(&p, &original)

@@ -2,7 +2,6 @@ package iso20022
 
 import (
 	"cmp"
-	"errors"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -92,17 +91,20 @@ func (p *Payment) unread(f Family, d *Details) *element {
 // CreditTransfer returns the pacs.008 that tells a payee of a payment. A hold has SttlmTmReq/RjctTm, by which it must be
 // answered. A transfer that needed no answer has SttlmTmIndctn/CdtDtTm.
 func (s *Scheme) CreditTransfer(p *Payment) ([]byte, error) {
-	return deliver(CreditTransfer, &p.Details, func(d *Details) (header, transaction *element, err error) { return s.creditTransfer(p, d) })
+	return deliver(CreditTransfer, &p.Details, func(d *Details) ([]*element, error) {
+		header, transaction, err := s.creditTransfer(p, d)
+		return []*element{header, transaction}, err
+	})
 }
 
 // deliver writes a message with its details or, if their sender has made up ones that no edition takes, without them.
-func deliver(f Family, d *Details, build func(*Details) (header, transaction *element, err error)) ([]byte, error) {
+func deliver(f Family, d *Details, build func(*Details) ([]*element, error)) ([]byte, error) {
 	for _, d := range []*Details{d, {}} {
-		header, transaction, err := build(d)
+		parts, err := build(d)
 		if err != nil {
 			return nil, err
 		}
-		if message := f.write(header, transaction); message != nil {
+		if message := f.write(parts...); message != nil {
 			return message, nil
 		}
 	}
@@ -141,43 +143,51 @@ func (s *Scheme) creditTransfer(p *Payment, d *Details) (header, e *element, err
 	return p.header(d, schema["PaymentHeader"]), e, nil
 }
 
-// PaymentReturn returns the pacs.004 that tells a payer of the return of its payment. That payment's identifiers, amount and
-// accounts are from the payer's own entry.
+// PaymentReturn returns the pacs.004 that tells a payer of the return of its payment.
 func (s *Scheme) PaymentReturn(returned, original *Payment) ([]byte, error) {
-	amount, _, err1 := s.Currency.format(returned.Amount)
-	originalAmount, _, err2 := s.Currency.format(original.Amount)
-	if err := errors.Join(err1, err2); err != nil {
+	amount, _, err := s.Currency.format(returned.Amount)
+	if err != nil {
 		return nil, err
 	}
-	var group *element
-	if id := original.Details.text("MsgId"); id != "" {
-		group = branch("OrgnlGrpInf", leaf("OrgnlMsgId", id), leaf("OrgnlMsgNmId", string(CreditTransfer)))
-	}
-	return deliver(PaymentReturn, &returned.Details, func(d *Details) (header, e *element, err error) {
-		e = d.as("TxInf", schema["TxInf"])
-		var said Original
-		n := node{element: e}.quiet()
-		if (&reader{Scheme: s}).describe(&said, n); *n.fault != nil || !said.FitsLog(original) || !original.Unread && !said.FitsDetails(original) {
-			e.take("OrgnlTxRef", "RtrChain") // no gateway sends such a return
+	return deliver(PaymentReturn, &returned.Details, func(d *Details) ([]*element, error) {
+		e := d.as("TxInf", schema["TxInf"])
+		if err := s.refer(e, original, original.Details.text("MsgId")); err != nil {
+			return nil, err
 		}
-		reference := empty("OrgnlTxRef")
-		for _, stated := range e.take("OrgnlTxRef") {
-			reference.add(stated.children...)
-		}
-		showAccount(reference, "Dbtr", original.From)
-		showAccount(reference, "Cdtr", original.To)
 		for _, stated := range e.take("RtrChain") {
 			chain := empty("RtrChain")
 			chain.add(stated.children...)
 			chain.fill(empty("Dbtr/Pty"), empty("Cdtr/Pty"))
 			e.add(chain)
 		}
-		e.add(group, leaf("OrgnlInstrId", original.Details.text("PmtId/InstrId")),
-			leaf("OrgnlEndToEndId", original.endToEnd()), leaf("OrgnlTxId", original.Details.text("PmtId/TxId")),
-			leaf("OrgnlUETR", original.uetr()), leaf("OrgnlClrSysRef", original.position()),
-			originalAmount.element("OrgnlIntrBkSttlmAmt"), amount.element("RtrdIntrBkSttlmAmt"),
-			leaf("IntrBkSttlmDt", logTime(returned.Time).Format(time.DateOnly)), leaf("ClrSysRef", returned.position()),
-			reference, returned.unread(PaymentReturn, d))
-		return returned.header(d, schema["ReturnHeader"]), e, nil
+		e.add(amount.element("RtrdIntrBkSttlmAmt"), leaf("IntrBkSttlmDt", logTime(returned.Time).Format(time.DateOnly)),
+			leaf("ClrSysRef", returned.position()), returned.unread(PaymentReturn, d))
+		return []*element{returned.header(d, schema["ReturnHeader"]), e}, nil
 	})
+}
+
+// refer gives a transaction its payment's identifiers, amount and accounts, as the log has them. The reader knows that payment from a message.
+func (s *Scheme) refer(e *element, original *Payment, message string) error {
+	amount, _, err := s.Currency.format(original.Amount)
+	if err != nil {
+		return err
+	}
+	var said Original
+	n := node{element: e}.quiet()
+	if (&reader{Scheme: s}).describe(&said, n); *n.fault != nil || !said.FitsLog(original) || !original.Unread && !said.FitsDetails(original) {
+		e.take("OrgnlTxRef", "RtrChain") // no gateway sends such a transaction
+	}
+	reference := empty("OrgnlTxRef")
+	for _, stated := range e.take("OrgnlTxRef") {
+		reference.add(stated.children...)
+	}
+	showAccount(reference, "Dbtr", original.From)
+	showAccount(reference, "Cdtr", original.To)
+	if message != "" {
+		e.add(branch("OrgnlGrpInf", leaf("OrgnlMsgId", message), leaf("OrgnlMsgNmId", string(CreditTransfer))))
+	}
+	e.add(leaf("OrgnlInstrId", original.Details.text("PmtId/InstrId")), leaf("OrgnlEndToEndId", original.endToEnd()),
+		leaf("OrgnlTxId", original.Details.text("PmtId/TxId")), leaf("OrgnlUETR", original.uetr()),
+		leaf("OrgnlClrSysRef", original.position()), amount.element("OrgnlIntrBkSttlmAmt"), reference)
+	return nil
 }

@@ -35,12 +35,21 @@ func carriedBy(families ...Family) *elementType {
 	t := new(elementType)
 	for _, f := range families {
 		body := schema[layouts[f].body]
-		t.members = slices.Concat(t.members, schema[layouts[f].transaction].members, body.members[body.place("GrpHdr")].of.members)
+		header := body.members[:1] // an Assgnmt stays whole, since a transaction has elements of the same names
+		if header[0].name == "GrpHdr" {
+			header = header[0].of.members
+		}
+		t.members = slices.Concat(t.members, layouts[f].transactionType().members, header)
 	}
 	return t
 }
 
-var anyDetails = carriedBy(CreditTransfer, PaymentReturn, StatusReport)
+var (
+	anyDetails = carriedBy(CreditTransfer, PaymentReturn, StatusReport)
+	carried    = map[Family]*elementType{
+		CreditTransfer: carriedBy(CreditTransfer), PaymentReturn: carriedBy(PaymentReturn), Recall: carriedBy(Recall), Resolution: carriedBy(Resolution),
+	}
+)
 
 // Encode returns the text of a memo: the version, the digest, the core, the elements that the core does not hold whole, and zeros.
 // Processors upgrade one by one, and a gateway that knows only the core reads that much.
@@ -90,7 +99,8 @@ func DecodeDetails(data []byte) (Details, error) {
 		}
 		root.add(e)
 	}
-	if _, fault := anyDetails.fit(root, lastEdition); fault != nil {
+	fits := func(t *elementType) bool { _, fault := t.fit(root, lastEdition); return fault == nil }
+	if !fits(anyDetails) && !fits(carried[Recall]) && !fits(carried[Resolution]) {
 		return Details{}, errDetails
 	}
 	root.fill(part.children...)

@@ -19,14 +19,14 @@ import (
 )
 
 var (
-	scheme = Scheme{Currency{"EUR", 2}, 20 * time.Second, canon.Hash{1}}
+	scheme = Scheme{Currency{"EUR", 2}, 20 * time.Second, canon.Hash{1}, nil}
 	now    = time.Date(2026, 3, 2, 9, 30, 5, 0, time.UTC)
 )
 
 // sample returns a message of the guide, such as pacs.008, or one in a scheme's shape, such as sepa.008.
 func sample(t testing.TB, name string) string {
 	dir := "testdata"
-	if strings.HasPrefix(name, "pacs") {
+	if strings.HasPrefix(name, "pa") || strings.HasPrefix(name, "camt") {
 		dir = "../../../../docs"
 	}
 	text, err := os.ReadFile(filepath.Join(dir, name+".xml"))
@@ -85,7 +85,7 @@ func TestHostileAndFaultyMessagesAreRefused(t *testing.T) {
 		{"<Nm>", "<Nm" + strings.Repeat(` a="1"`, maxAttributes+1) + ">", "attributes"},
 		{"</Document>", "", "well-formed"},
 		{"</Document>", "</Document><Document/>", "one Document"},
-		{"pacs.008.001.08", "pain.001.001.09", "must be a pacs.008"},
+		{"pacs.008.001.08", "pain.008.001.08", "must be a pacs.008"},
 		{"<Document", "<AppHdr><MsgDefIdr>pacs.004.001.09</MsgDefIdr></AppHdr><Document", "the Document is a pacs.008.001.08"},
 		{`<IntrBkSttlmAmt Ccy="EUR">12`, `<IntrBkSttlmAmt Ccy="USD" Ccy="EUR">12`, "repeats an attribute"},
 		{twelveFifty, strings.Replace(twelveFifty, "50", "51", 1), "do not add up"},

@@ -16,7 +16,8 @@ import (
 type Original struct {
 	// UETR and Positions each name it. At least one is given, unless the transaction is to find no payment.
 	UETR      ledger.Key // zero if it is not given, or is a stand-in
-	Positions []uint64   // of its transfer, or of the end of its hold
+	Positions []uint64   // of its transfer, or of the end of its hold; that of a stand-in comes first
+	Key       ledger.Key // the UETR as it is given
 
 	instruction, endToEnd, transaction string
 	amounts                            []int64
@@ -58,6 +59,7 @@ func (r *reader) original(n, shared node) Transaction {
 	if t.UETR != "" {
 		o.UETR = ledger.Key(uuid.MustParse(t.UETR))
 	}
+	o.Key = o.UETR
 	if position, isStandIn := r.PositionOf(o.UETR); isStandIn {
 		o.UETR, o.Positions = ledger.Key{}, []uint64{position}
 	}

@@ -86,11 +86,14 @@ func TestEveryElementOfThePublishedSchemasArrivesOrIsRefusedByName(t *testing.T)
 	decisive := []string{
 		"PmtId", "IntrBkSttlmAmt", "RtrdIntrBkSttlmAmt", "IntrBkSttlmDt", "SttlmTmReq", "TxSts", "OrgnlGrpInf", "OrgnlInstrId",
 		"OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR", "OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt", "DbtrAcct", "CdtrAcct",
-		"OrgnlTxRef/DbtrAcct", "OrgnlTxRef/CdtrAcct", "RtrChain/DbtrAcct", "RtrChain/CdtrAcct",
+		"OrgnlTxRef/DbtrAcct", "OrgnlTxRef/CdtrAcct", "RtrChain/DbtrAcct", "RtrChain/CdtrAcct", "Amt/InstdAmt", "TxCxlSts",
 	}
-	refusable := []string{"SplmtryData", "DrctDbtMndt", "UndrlygCstmrCdtTrf", "RmbrsmntAgt"}
+	refusable := []string{"SplmtryData", "DrctDbtMndt", "UndrlygCstmrCdtTrf", "RmbrsmntAgt", "RsltnRltdInf", "EqvtAmt", "XchgRateInf", "ChqInstr", "InstrForDbtrAgt"}
 	schemas := published.Fetch(t)
 	for f, l := range layouts {
+		if f == Inquiry { // it goes to nobody
+			continue
+		}
 		file, err := os.ReadFile(schemas.File(f.definition(firstEdition + 1)))
 		var root xsd
 		if err := cmp.Or(err, xml.Unmarshal(file, &root)); err != nil {
@@ -101,15 +104,18 @@ func TestEveryElementOfThePublishedSchemasArrivesOrIsRefusedByName(t *testing.T)
 			types[each.Name] = each
 		}
 		parts := types[types["Document"].Parts[0].Parts[0].Type].Parts[0].Parts
+		if schema[l.body].place(l.transaction) < 0 {
+			parts = types[parts[slices.IndexFunc(parts, func(m xsd) bool { return m.Name == l.group })].Type].Parts[0].Parts
+		}
 		transaction := parts[slices.IndexFunc(parts, func(m xsd) bool { return m.Name == l.transaction })]
 		var written []string
 		refused := 0
 		for _, m := range types[transaction.Type].Parts[0].Parts {
-			before, after, had := strings.Cut(sample(t, string(f)), "<"+m.Name+">")
-			if _, after, _ = strings.Cut(after, "</"+m.Name+">"); !had {
-				before, after, _ = strings.Cut(before, "</"+l.transaction+">")
-				after = "</" + l.transaction + ">" + after
-			}
+			text := sample(t, string(f))
+			start, end := strings.Index(text, "<"+l.transaction+">"), strings.Index(text, "</"+l.transaction+">")
+			before, after, _ := strings.Cut(text[start:end], "<"+m.Name+">")
+			_, after, _ = strings.Cut(after, "</"+m.Name+">")
+			before, after = text[:start]+before, after+text[end:]
 			for _, e := range examples(types, m.Name, m.Type) {
 				if slices.ContainsFunc(decisive, func(path string) bool { return strings.HasPrefix(e.path+"/", path+"/") }) {
 					continue

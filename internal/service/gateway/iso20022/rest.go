@@ -18,9 +18,10 @@ const (
 	formBits    = 2
 )
 
-func tagOf(name string) uint16 { return uint16(crc32.ChecksumIEEE([]byte(name))) }
+// tagOf is never zero, which begins the padding.
+func tagOf(name string) uint16 { return max(1, uint16(crc32.ChecksumIEEE([]byte(name)))) }
 
-// names has every name of the schema by its tag. A test shows that no two share one, and that none is zero.
+// names has every name of the schema by its tag. A test shows that no two share one.
 var names = func() map[uint16]string {
 	all := map[uint16]string{}
 	for _, t := range schema {

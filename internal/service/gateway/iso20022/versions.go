@@ -14,12 +14,16 @@ const (
 	CreditTransfer Family = "pacs.008"
 	PaymentReturn  Family = "pacs.004"
 	StatusReport   Family = "pacs.002"
+	Inquiry        Family = "pacs.028"
+	Recall         Family = "camt.056"
+	Resolution     Family = "camt.029"
+	Initiation     Family = "pain.001"
 )
 
-// layout names the parts of a family's messages. The body and the transaction are types of the schema too.
+// layout names the parts of a family's messages. The body is a type of the schema too.
 type layout struct {
 	body, transaction string
-	group             string // says something of the payments' message
+	group             string // says something of the payments' message, or else holds the transactions
 	note              string // free text for the other bank
 	ahead             int    // of pacs.008, in the number of its version
 }
@@ -28,7 +32,22 @@ var layouts = map[Family]layout{
 	CreditTransfer: {"FIToFICstmrCdtTrf", "CdtTrfTxInf", "", "InstrForNxtAgt/InstrInf", 0},
 	PaymentReturn:  {"PmtRtr", "TxInf", "OrgnlGrpInf", "RtrRsnInf/AddtlInf", 1},
 	StatusReport:   {"FIToFIPmtStsRpt", "TxInfAndSts", "OrgnlGrpInfAndSts", "StsRsnInf/AddtlInf", 2},
+	Inquiry:        {"FIToFIPmtStsReq", "TxInf", "OrgnlGrpInf", "", -5},
+	Recall:         {"FIToFIPmtCxlReq", "TxInf", "Undrlyg", "CxlRsnInf/AddtlInf", 0},
+	Resolution:     {"RsltnOfInvstgtn", "TxInfAndSts", "CxlDtls", "CxlStsRsnInf/AddtlInf", 1},
+	Initiation:     {"CstmrCdtTrfInitn", "CdtTrfTxInf", "PmtInf", "", 1},
 }
+
+func (l layout) transactionType() *elementType {
+	t := schema[l.body]
+	if t.place(l.transaction) < 0 {
+		t = t.members[t.place(l.group)].of
+	}
+	return t.members[t.place(l.transaction)].of
+}
+
+// Pays reports whether the family's transactions are new payments.
+func (f Family) Pays() bool { return f == CreditTransfer || f == Initiation }
 
 func (f Family) definition(ed edition) string {
 	return fmt.Sprintf("%s.001.%02d", f, int(ed)+layouts[f].ahead)
@@ -45,7 +64,7 @@ var renamed = map[[2]string]string{
 // deepened has the elements whose text has since moved into a child.
 var deepened = map[[2]string]string{
 	{"PstlAdr", "AdrTp"}: "Cd", {"Adr", "AdrTp"}: "Cd", {"OrgnlTxRef", "ReqdExctnDt"}: "Dt",
-	{"RfrdDocAmt", "DscntApldAmt"}: "Amt", {"RfrdDocAmt", "TaxAmt"}: "Amt",
+	{"RfrdDocAmt", "DscntApldAmt"}: "Amt", {"RfrdDocAmt", "TaxAmt"}: "Amt", {"PmtInf", "ReqdExctnDt"}: "Dt",
 }
 
 var parties = []string{"UltmtDbtr", "Dbtr", "Cdtr", "UltmtCdtr"}

@@ -148,7 +148,7 @@ func (s *Service) bookings(ctx context.Context, p view.Period, limit int) (page 
 		opening += balance
 		page.Through, page.More = min(page.Through, some.Through), page.More || some.More
 		page.Lines = append(page.Lines, slices.DeleteFunc(some.Lines, func(l history.Line) bool {
-			return l.Outcome != ledger.Posted
+			return l.Outcome != ledger.Posted || l.IsNotice()
 		})...)
 	}
 	page.Lines = slices.DeleteFunc(page.Lines, func(l history.Line) bool { return l.Position > page.Through })

@@ -156,7 +156,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		p.Detail = "with only pay, a message must name each payment by its own UETR, and not just ask for a status: " + p.Detail
 		return nil, p
 	}
-	if message.Family == iso20022.StatusReport { // its payments' time runs out while it waits here
+	if message.Family == iso20022.StatusReport || message.Family == iso20022.Inquiry { // its payments' time runs out while it waits here
 		var cancel context.CancelFunc
 		ctx, cancel = s.WhileCurrent(ctx)
 		defer cancel()
@@ -203,7 +203,7 @@ func (s *Service) recallRefused(r *http.Request, m *iso20022.Message) []iso20022
 // asks reports whether a message could be used to read. Anyone can guess a position, and the statuses would then tell which
 // guesses at that payment are right. A payment's own UETR is known only to those who were told of it.
 func asks(m *iso20022.Message) bool {
-	return m.Family != iso20022.CreditTransfer && slices.ContainsFunc(m.Transactions, func(t iso20022.Transaction) bool {
+	return m.Family == iso20022.Inquiry || !m.Family.Pays() && slices.ContainsFunc(m.Transactions, func(t iso20022.Transaction) bool {
 		return t.Identified && (t.Original.UETR == ledger.Key{} || m.Family == iso20022.StatusReport && t.Entry.Kind == 0)
 	})
 }
@@ -236,12 +236,18 @@ func (s *Service) exchangeOf(ctx context.Context, m *iso20022.Message) *exchange
 func (x *exchange) take(ctx context.Context, family iso20022.Family) error {
 	return map[iso20022.Family]func(context.Context) error{
 		iso20022.CreditTransfer: x.pay, iso20022.StatusReport: x.answer, iso20022.PaymentReturn: x.giveBack,
+		iso20022.Initiation: x.pay, iso20022.Inquiry: x.inquire, iso20022.Recall: x.notify, iso20022.Resolution: x.notify,
 	}[family](ctx)
 }
 
-// reject prefers the transaction's own fault, if it has one.
+// blame gives a transaction a fault, unless it has its own.
+func (x *exchange) blame(i int, code, reason string) {
+	x.transactions[i].Fault = cmp.Or(x.transactions[i].Fault, &iso20022.Fault{Code: code, Reason: reason})
+}
+
 func (x *exchange) reject(i int, code, reason string) {
-	x.statuses[i] = iso20022.Rejection(cmp.Or(x.transactions[i].Fault, &iso20022.Fault{Code: code, Reason: reason}))
+	x.blame(i, code, reason)
+	x.statuses[i] = iso20022.Rejection(x.transactions[i].Fault)
 }
 
 // open yields the transactions that have no final status yet.
@@ -258,26 +264,39 @@ func (x *exchange) open(yield func(int, *iso20022.Transaction) bool) {
 func (x *exchange) pay(ctx context.Context) error {
 	var sound []int
 	for i, t := range x.open {
+		reject := x.reject
+		if isRouted(t) { // a copy may have been paid by another directory, so the log is asked first
+			reject = x.blame
+		}
 		switch e := &t.Entry; {
 		case e.From.Processor != x.Processor:
-			x.reject(i, iso20022.Forbidden, x.Foreign(e.From).Detail)
+			reject(i, iso20022.Forbidden, x.Foreign(e.From).Detail)
 		case e.From == e.To:
-			x.reject(i, iso20022.WrongAccount, "the debtor's and the creditor's account are the same")
+			reject(i, iso20022.WrongAccount, "the debtor's and the creditor's account are the same")
 		case t.Fault == nil:
 			sound = append(sound, i)
 		}
 	}
 	overtime, deadline, cancel := x.Overtime(ctx)
 	defer cancel()
+	if err := x.submit(ctx, overtime, deadline, sound); err != nil {
+		return err
+	}
+	x.awaitEnds(ctx)
+	return nil
+}
+
+func isRouted(t *iso20022.Transaction) bool { return t.FromRouted || t.ToRouted }
+
+// submit logs the sound transactions, and gives all their statuses.
+func (x *exchange) submit(ctx, overtime context.Context, deadline time.Time, sound []int) error {
 	err := x.log(overtime, x.submittable(ctx, overtime, sound), func(entries []ledger.Entry) ([]client.Result, error) {
 		return x.payments.CommitBy(overtime, deadline, entries)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		x.noteAll(ctx)
 	}
-	x.noteAll(ctx)
-	x.awaitEnds(ctx)
-	return nil
+	return err
 }
 
 // lookUpFaulty rejects each transaction that has a fault, unless its key is logged. An earlier release may have taken it, or
@@ -287,7 +306,7 @@ func (x *exchange) lookUpFaulty(ctx context.Context) {
 	defer cancel()
 	var faulty []int
 	for i, t := range x.open {
-		if t.Fault != nil && t.Entry.From != t.Entry.To { // a return has no accounts until its payment is found
+		if t.Fault != nil && (t.Entry.From != t.Entry.To || isRouted(t)) { // a return has no accounts until its payment is found
 			faulty = append(faulty, i)
 		}
 	}
@@ -370,6 +389,12 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 		}
 		sent := t.Entry
 		sent.Key, sent.Memo, sent.HoldUntil, sent.Deadline = logged.Key, logged.Memo, logged.HoldUntil, logged.Deadline
+		if t.FromRouted {
+			sent.From = logged.From
+		}
+		if t.ToRouted {
+			sent.To = logged.To
+		}
 		details, read := x.decrypt(&logged, x.Processor, logged.To.Processor)
 		if !sent.Equal(&logged) || logged.Memo == "" || read && details.Digest != t.Details.Digest {
 			result.Status = client.Conflict
@@ -415,7 +440,7 @@ func (x *exchange) answer(ctx context.Context) error {
 		if err := call.SearchEnded(overtime); err != nil {
 			return err
 		}
-		payment := x.original(ctx, i)
+		payment := x.original(ctx, i, x.findOriginal)
 		if payment == nil {
 			continue
 		}
@@ -507,10 +532,12 @@ func (s *Service) answerEntry(kind ledger.Kind, hold uint64, payer ledger.Proces
 	return e
 }
 
+type finder func(context.Context, *iso20022.Original) (*iso20022.Payment, error)
+
 // original returns the payment that a transaction names. If it returns nil, the transaction is rejected or stays pending.
-func (x *exchange) original(ctx context.Context, i int) *iso20022.Payment {
+func (x *exchange) original(ctx context.Context, i int, search finder) *iso20022.Payment {
 	o := &x.transactions[i].Original
-	find := func() (*iso20022.Payment, error) { return x.findOriginal(ctx, o) }
+	find := func() (*iso20022.Payment, error) { return search(ctx, o) }
 	payment, err := persist(ctx, find)
 	if payment == nil && err == nil { // another gateway may have delivered what this one has not heard of yet
 		if err = x.caughtUp(); err == nil {
@@ -524,7 +551,7 @@ func (x *exchange) original(ctx context.Context, i int) *iso20022.Payment {
 		x.statuses[i] = iso20022.Undecided(fmt.Sprintf("the payment at position %d has a memo that this gateway's keys cannot read, so "+
 			"it cannot compare what is said of it here; name the payment by only its UETR. ", payment.Position), giveFormerKey)
 	default:
-		x.reject(i, iso20022.NoOriginal, "no payment to this processor fits all that is said of it here")
+		x.reject(i, iso20022.NoOriginal, "no payment to this processor, or from it for a recall, fits all that is said of it here")
 	}
 	return nil
 }
@@ -584,7 +611,7 @@ func (x *exchange) giveBack(ctx context.Context) error {
 		if err := call.SearchEnded(overtime); err != nil {
 			return err
 		}
-		payment := x.original(ctx, i)
+		payment := x.original(ctx, i, x.findOriginal)
 		if payment == nil {
 			continue
 		}

@@ -72,7 +72,13 @@ func (n *naming) of(t *iso20022.Transaction) names {
 	if m.claim == m.key {
 		m.claim = ledger.Key{}
 	}
-	e := &t.Entry
+	e := t.Entry
+	if t.FromRouted { // a copy has the same mark under any directory
+		e.From = ledger.Account{}
+	}
+	if t.ToRouted {
+		e.To = ledger.Account{}
+	}
 	visible := (&ledger.Entry{From: e.From, To: e.To, Amount: e.Amount, Returns: e.Returns, Reference: e.Reference}).Append(nil)
 	mark := func(public keys.MemoPublic) ledger.Key {
 		return iso20022.KeyLike(plain, canon.Sum("message-mark", public[:], visible))

@@ -1,4 +1,4 @@
-// Package messages serves ISO 20022: it takes pacs.008, pacs.002 and pacs.004, delivers payments and returns, and writes camt.053.
+// Package messages serves ISO 20022: it takes a processor's messages, delivers payments, returns and recalls, and writes camt.053.
 // Package iso20022 reads and writes the XML.
 package messages
 
@@ -21,9 +21,12 @@ type Service struct {
 	backlog    backlog
 }
 
-// New returns a service that submits through p, and takes payments for customers on the settlement accounts.
-func New(v *view.View, p *payments.Service, keyring *memos.Keyring, settlement []AccountRange) *Service {
-	return &Service{View: v, payments: p, memos: keyring, scheme: iso20022.SchemeOf(v.Genesis), settlement: settlement}
+// New returns a service that submits through p, and takes payments for customers on the settlement accounts and those that
+// the directory lists for it.
+func New(v *view.View, p *payments.Service, keyring *memos.Keyring, settlement []AccountRange, directory iso20022.Directory) *Service {
+	scheme := iso20022.SchemeOf(v.Genesis)
+	scheme.Directory = directory
+	return &Service{View: v, payments: p, memos: keyring, scheme: scheme, settlement: settlement}
 }
 
 // encrypt puts a transaction's details into its entry's memo.

@@ -1,12 +1,16 @@
 package messages
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -35,9 +39,24 @@ func (r *AccountRange) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// Directory answers with the banks to which the gateway routes payments.
+func (s *Service) Directory(context.Context, *struct{}) (*call.Answer[api.Directory], error) {
+	d := api.Directory{Currency: s.scheme.Currency.Code, Digits: s.scheme.Currency.Digits}
+	for _, bic := range slices.Sorted(maps.Keys(s.scheme.Directory)) {
+		d.Banks = append(d.Banks, api.Bank{BIC: bic, Account: s.scheme.Directory[bic]})
+	}
+	return &call.Answer[api.Directory]{Body: d}, nil
+}
+
 // misdirected reports whether a payment for a customer goes to an account that this processor has not declared for that.
 func (s *Service) misdirected(p *iso20022.Payment) bool {
-	return p.ThroughAgent() && !slices.ContainsFunc(s.settlement, func(r AccountRange) bool {
+	if !p.ThroughAgent() {
+		return false
+	}
+	if right, decided := s.scheme.Directory.Judge(p); decided {
+		return !right
+	}
+	return !slices.ContainsFunc(s.settlement, func(r AccountRange) bool {
 		return r.First.Index <= p.To.Index && p.To.Index <= r.Last
 	})
 }

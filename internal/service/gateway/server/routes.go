@@ -31,7 +31,7 @@ func (s *Server) routes(r router) {
 	post[api.Resolutions](pay, "/v1/resolutions", "resolve",
 		"Accept or refuse holds that are payable to you", s.Payments.Submitter(forms.Resolutions))
 	post[string](pay, messages.Path, "submitMessage",
-		"Submit a pacs.008, pacs.002 or pacs.004, and get the final statuses in a pacs.002", s.Messages.SubmitMessage)
+		"Submit a pacs.008, pacs.002, pacs.004, pacs.028, camt.056, camt.029 or pain.001, and get the statuses in a pacs.002", s.Messages.SubmitMessage)
 
 	get(read, "/v1/transfers", "findPayments", "Find the payments, sent or received, that have a reference or a UETR", s.Reads.FindPayments)
 	get(read, "/v1/net-positions", "getNetPositions", "Add up what you and each other processor have paid each other in a period", s.Reads.NetPositions)
@@ -58,7 +58,8 @@ func (s *Server) routes(r router) {
 	get(read, messages.StatementsPath+"{account}", "getStatementMessage",
 		"Read a page of a statement as a camt.053", s.Messages.StatementMessage)
 	get(read, messages.Path, "getMessage",
-		"Wait for the next payment or return to you, as a pacs.008 or pacs.004", s.Messages.Deliver)
+		"Wait for the next message to you: a pacs.008, pacs.004, camt.056 or camt.029", s.Messages.Deliver)
+	get(read, "/v1/iso20022/directory", "getDirectory", "Read the currency, and the banks that payments are routed to", s.Messages.Directory)
 	get(read, events.Path, "streamEvents",
 		"Follow every debit, credit and hold, in order and without gaps", s.Events.Events)
 	get(read, "/v1/status", "getStatus", "Describe the gateway", s.Reads.Status)

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
+)
+
+func init() { register("pay", "Pay every row of a file.", &payCommand{}) }
+
+type payCommand struct {
+	File         string   `arg:"" help:"A pain.001, or a CSV with the columns key, from, to, amount (in minor units) and optionally reference. It is safe to pay again."`
+	Results      string   `placeholder:"FILE" help:"Where to write each row's result (default: beside the file, with .results.csv added to its name)."`
+	IgnoreColumn []string `placeholder:"NAME" help:"Columns of the CSV that are no part of its payments."`
+	Batch        int      `placeholder:"N" help:"Rows in one request (default: 4096 of a CSV, 1000 of a pain.001, or 100 if payees must answer)."`
+	gatewayFlags
+}
+
+func (c *payCommand) Run(ctx context.Context, out *output) error {
+	if c.Batch < 0 || c.Batch > api.MaxEntries || c.Wait <= 0 {
+		return usagef("--batch is from 1 to %d, and --wait is positive", api.MaxEntries)
+	}
+	file, err := c.read(ctx)
+	if err != nil {
+		return fmt.Errorf("nothing of %s is submitted:\n%w", c.File, err)
+	}
+	if err := c.checkResults(); err != nil {
+		return usagef("nothing is submitted, since the results could not be written: %w; give another file in --results", err)
+	}
+	caller, err := c.caller(file.Rows[0].From.Processor, false)
+	if err != nil {
+		return err
+	}
+	var before api.Health
+	_ = caller.Get(ctx, "/v1/status", &before) // a token that may only pay is not told which rows are old
+
+	failure := c.pay(ctx, file, caller)
+	summary := file.Summary(before.Position)
+	switch {
+	case failure != nil:
+		failure = fmt.Errorf("%w\n%d rows have no result, and may be paid; run the same file again, which pays no row twice", failure, summary.Rows-file.Answered())
+	case summary.Posted < summary.Rows:
+		failure = fmt.Errorf("not every row is posted; %s says why", c.Results)
+	}
+	if file.Answered() == 0 { // an earlier run's results say more
+		return failure
+	}
+	return errors.Join(durable.WriteFile(c.Results, file.Results(), 0o600), c.report(out, summary), failure)
+}
+
+func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {
+	if info, err := os.Stat(c.File); err == nil && (!info.Mode().IsRegular() || info.Size() > payfile.MaxBytes) {
+		return nil, fmt.Errorf("it must be a regular file of at most %d bytes", payfile.MaxBytes)
+	}
+	text, err := os.ReadFile(c.File)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(bytes.TrimLeft(text, "\ufeff\xff\x00 \t\r\n"), []byte("<")) {
+		return payfile.ReadCSV(text, c.IgnoreColumn, c.Batch)
+	}
+	caller, err := c.caller(0, true)
+	if err != nil {
+		return nil, err
+	}
+	var directory api.Directory
+	if err := caller.Get(ctx, "/v1/iso20022/directory", &directory); err != nil {
+		return nil, err
+	}
+	return payfile.ReadInitiation(text, &directory, c.Batch)
+}
+
+// checkResults finds out, before anything is paid, whether the results can be written.
+func (c *payCommand) checkResults() error {
+	if c.Results == "" {
+		c.Results = c.File + ".results.csv"
+	}
+	source, _ := os.Stat(c.File)
+	if target, err := os.Lstat(c.Results); err == nil && (!target.Mode().IsRegular() || os.SameFile(source, target)) {
+		return fmt.Errorf("%s is the file to pay, or no regular file", c.Results)
+	}
+	trial, err := os.CreateTemp(filepath.Dir(c.Results), ".results")
+	if err != nil {
+		return err
+	}
+	return errors.Join(trial.Close(), os.Remove(trial.Name()))
+}
+
+// pay shows its progress every second.
+func (c *payCommand) pay(ctx context.Context, file *payfile.File, caller *api.Caller) error {
+	fmt.Fprintf(stderr, "checked %d rows\n", len(file.Rows))
+	done := make(chan error)
+	go func() { done <- file.Pay(ctx, caller, c.Wait) }()
+	for shown := 0; ; {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(time.Second):
+			if now := file.Answered(); shown < now && now < len(file.Rows) {
+				fmt.Fprintf(stderr, "%d of %d rows have a result\n", now, len(file.Rows))
+				shown = now
+			}
+		}
+	}
+}
+
+func (c *payCommand) report(out *output, s payfile.Summary) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d of %d rows posted", s.Posted, s.Rows)
+	if s.PostedBefore > 0 {
+		fmt.Fprintf(&text, ", %d of them before this run", s.PostedBefore)
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Others)) {
+		fmt.Fprintf(&text, "\n%d %s", s.Others[name], name)
+	}
+	return out.print(struct {
+		payfile.Summary
+		Results string `json:"results"`
+	}{s, c.Results}, "%s\nresults are in %s", &text, c.Results)
+}

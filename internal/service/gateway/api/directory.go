@@ -1,0 +1,16 @@
+package api
+
+import "github.com/tidewater-ledger/tidewater/ledger"
+
+// Directory is what a gateway reads messages of ISO 20022 by.
+type Directory struct {
+	Currency string `json:"currency" doc:"The network's, by ISO 4217."`
+	Digits   int    `json:"digits" doc:"How many an amount has after the decimal point."`
+	Banks    []Bank `json:"banks" doc:"By BIC."`
+}
+
+// Bank is a row of the directory.
+type Bank struct {
+	BIC     string         `json:"bic" doc:"One of eight characters stands for every branch that is not listed itself."`
+	Account ledger.Account `json:"account" doc:"Where its customers' payments are settled."`
+}

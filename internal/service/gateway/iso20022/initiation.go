@@ -1,0 +1,185 @@
+package iso20022
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file reads a customer's file of payments. Each transaction is rewritten as one of a pacs.008, and is read as that.
+
+// ofTheInstruction are the elements of a PmtInf that are obeyed. Any other is carried with each of its transactions.
+var ofTheInstruction = []string{"PmtInfId", "PmtMtd", "NbOfTxs", "CtrlSum", "ReqdExctnDt"}
+
+// asInitiated gives the elements of a path the names that they were sent with.
+var asInitiated = strings.NewReplacer("IntrBkSttlmAmt", "Amt/InstdAmt", "IntrBkSttlmDt", "ReqdExctnDt")
+
+// source is a transaction and its PmtInf, both normalized.
+type source struct{ instruction, transaction *element }
+
+func (r *reader) readInitiation(document node) {
+	groups := r.takeGrouped(document)
+	body := r.checked(document)
+	r.header = body.at("GrpHdr")
+	if r.ID = identifier(r.header.at("MsgId")); r.ID == "" || !r.counted(body, len(slices.Concat(groups...)), r.most) {
+		return
+	}
+	r.created = parseStamp(r.header.at("CreDtTm").optional())
+	for i, instruction := range body.all(r.group) {
+		before := len(r.Transactions)
+		if !r.readInstruction(instruction, groups[i]) {
+			r.Transactions = nil
+			return
+		}
+		r.checkTotals(instruction, r.Transactions[before:])
+	}
+	r.checkTotals(r.header, r.Transactions)
+	// Two that are alike would both get the status of the one that is paid.
+	places := make(map[ledger.Key]int, len(r.Transactions))
+	for i, t := range r.Transactions {
+		if first, taken := places[t.Entry.Key]; taken && t.Identified {
+			body.failf("transactions %d and %d have the same identifiers; give each its own EndToEndId or InstrId, and its own UETR", first+1, i+1)
+			r.Transactions[i].Identified = false
+		}
+		places[t.Entry.Key] = i
+	}
+}
+
+func (r *reader) readInstruction(instruction node, transactions []node) (read bool) {
+	as := *r
+	as.Family, as.layout = CreditTransfer, layouts[CreditTransfer]
+	header := branch("GrpHdr", r.header.child("MsgId"), leaf("IntrBkSttlmDt", instruction.at("ReqdExctnDt/Dt").word()))
+	as.header = node{header, instruction.path, instruction.fault}
+	as.shared = append(r.header.named("InitgPty"), instruction.children...)
+	if !as.sharesLittle(instruction) {
+		return false
+	}
+	as.shared = slices.DeleteFunc(as.shared, func(e *element) bool { return slices.Contains(ofTheInstruction, e.name.Local) })
+	scope := []string{r.ID, instruction.at("PmtInfId").optional(), accountName(instruction.at("DbtrAcct"))}
+	for _, sent := range transactions {
+		n := r.alone(sent)
+		r.sources = append(r.sources, source{instruction.element, n.element})
+		r.conform(n, r.transactionType())
+		t := as.initiated(n, instruction)
+		if t.Derived {
+			t.Entry.Key = initiatedKey(scope, n, &t.IDs)
+		}
+		if fault := *n.fault; fault != nil {
+			fault.Path = asInitiated.Replace(fault.Path)
+		}
+		r.Transactions = append(r.Transactions, as.concluded(t, n.quiet(), *n.fault))
+	}
+	return true
+}
+
+// initiated reads a transaction as a payment. One to an account of the ledger is paid at once. One to a customer of another
+// bank is a hold, since only that bank knows whether it has such a customer, and on which account it takes the money.
+func (r *reader) initiated(sent, instruction node) Transaction {
+	n := node{&element{name: sent.name, children: sent.children}, sent.path, sent.fault}
+	amount := n.at("Amt/InstdAmt")
+	if n.take("Amt"); amount.present() {
+		n.add(nest("IntrBkSttlmAmt", &element{currency: amount.currency, text: amount.text}))
+	}
+	n.fill(instruction.child("DbtrAcct"), instruction.child("DbtrAgt"), instruction.child("DbtrAgtAcct"))
+	_, atOnce := accountOf(n.at("CdtrAcct"))
+	if id := n.at("PmtId/UETR"); atOnce && id.present() { // only a hold is delivered under its own
+		n.add(leaf(r.note, "PmtId/UETR: "+id.word()))
+	}
+	t := r.payment(n)
+	if atOnce {
+		t.Entry.HoldUntil = 0
+	}
+	if at := instruction.at("ReqdExctnDt/DtTm"); at.present() {
+		at.fault = n.fault
+		if wait := r.moment(at, at.optional()).Sub(r.now); wait > nearMidnight {
+			at.rejectf(wrongDate, "the ledger settles at once, so give a time that has come")
+		} else if wait > 0 {
+			t.Entry.Deadline = Void
+		}
+	}
+	return t
+}
+
+// initiatedKey does not depend on a transaction's place, so a file can be split, or corrected and sent again. A customer's identifiers
+// are unique only for that customer. Changing this would make a resent file pay again.
+func initiatedKey(scope []string, n node, id *IDs) ledger.Key {
+	names := []string{id.Instruction, id.EndToEnd}
+	if provided(id.Instruction)+provided(id.EndToEnd) == "" {
+		names = []string{accountName(n.at("CdtrAcct"))}
+	}
+	sum := canon.Sum("message-key", fmt.Appendf(nil, "%s/%q/%q", Initiation, scope, names))
+	return asUETR(ledger.Key(sum[:]))
+}
+
+// accountName is the same for both ways to write an account of the ledger.
+func accountName(n node) string {
+	if account, ours := accountOf(n.quiet()); ours {
+		return account.String()
+	}
+	return accountText(n.quiet())
+}
+
+// Bounds on a file that is sent in parts.
+const (
+	MaxFileBytes        = 128 << 20
+	maxFileTransactions = 200_000
+	maxFileElements     = 1 << 22
+)
+
+// File is a pain.001 that may be larger than a gateway takes at once.
+type File struct {
+	Transactions []Transaction
+
+	definition string
+	header     *element
+	sources    []source
+}
+
+// ReadFile is Read for such a file. A transaction that a gateway would log as Void has a fault.
+func (s *Scheme) ReadFile(data []byte, now time.Time) (*File, *Fault) {
+	top, fault := readTreeWithin(data, MaxFileBytes, maxFileElements)
+	if fault != nil {
+		return nil, fault
+	}
+	r := reader{Scheme: s, now: now, most: maxFileTransactions}
+	if fault := r.readTop(top); r.Family != Initiation {
+		return nil, faultf("the Document must be a pain.001, of version 001.03 to 001.16")
+	} else if fault != nil {
+		return nil, fault
+	}
+	for i := range r.Transactions {
+		if t := &r.Transactions[i]; t.Fault == nil && t.Entry.Deadline == Void {
+			t.Fault = &Fault{wrongDate, "ReqdExctnDt", "the ledger settles at once, so pay this file when that has come"}
+		}
+	}
+	return &File{r.Transactions, r.Definition, r.header.element, r.sources}, nil
+}
+
+// Part returns a message with the transactions from start until end, or with fewer if a gateway would not take so many. It
+// has none of the file's totals, which ReadFile has checked.
+func (f *File) Part(start, end int) (message []byte, count int) {
+	without := func(e *element) *element {
+		part := *e
+		part.take("NbOfTxs", "CtrlSum")
+		return &part
+	}
+	header := without(f.header)
+	header.add(leaf("NbOfTxs", strconv.Itoa(end-start)))
+	parts := []*element{header}
+	for i := start; i < end; i++ {
+		if i == start || f.sources[i].instruction != f.sources[i-1].instruction {
+			parts = append(parts, without(f.sources[i].instruction))
+		}
+		parts[len(parts)-1].add(f.sources[i].transaction)
+	}
+	// As it is written here, an element takes more than MaxBytes/maxElements.
+	if message = document(f.definition, branch(layouts[Initiation].body, parts...)); len(message) > MaxBytes && end > start+1 {
+		return f.Part(start, (start+end)/2)
+	}
+	return message, end - start
+}

@@ -1,0 +1,47 @@
+package iso20022
+
+import "github.com/tidewater-ledger/tidewater/ledger"
+
+// readInquiry takes a status inquiry. Any fault refuses it whole, since a rejection would read as that of the payment.
+func (r *reader) readInquiry(document node) {
+	body := r.checked(document)
+	r.header = body.at("GrpHdr")
+	if r.ID = r.header.at("MsgId").required(); *body.fault != nil || r.refusal != nil {
+		return
+	}
+	all := grouped(body.all(r.transaction), body.all(r.group))
+	if !r.counted(body, len(all), MaxTransactions) {
+		return
+	}
+	for _, a := range all {
+		n := node{a.sent.element, a.sent.path, body.fault}
+		t := r.original(n, node{a.group.element, a.group.path, body.fault})
+		t.Original.takePosition(n, "ClrSysRef")
+		t.Original.requireName(n)
+		t.Identified = true
+		r.Transactions = append(r.Transactions, t)
+	}
+}
+
+// requireName is for a payer, whose gateway finds a payment by its keys or its position.
+func (o *Original) requireName(n node) {
+	if o.Key == (ledger.Key{}) && o.transaction == "" && len(o.Positions) == 0 {
+		n.failf("name each payment by OrgnlUETR, OrgnlTxId or the ClrSysRef that it was given")
+	}
+}
+
+// Claim returns the key that follows from the payment's TxId, as Transaction has it. It is zero if none is given.
+func (o *Original) Claim() ledger.Key {
+	if o.transaction == "" {
+		return ledger.Key{}
+	}
+	return (&reader{Message: Message{Family: CreditTransfer}}).key("TxId", o.transaction)
+}
+
+// NotLogged answers an inquiry that finds no payment. It is not final, since the payment may be on its way through any gateway.
+func NotLogged() Status {
+	s := Undecided("No payment that this gateway finds in the log fits all that is said here.",
+		"One may be on its way: send the payment itself again.", "Name a payment to you by the ClrSysRef or OrgnlMsgId of its delivery.")
+	s.reasons[0].children[0] = leaf("Rsn/Cd", NoOriginal)
+	return s
+}

@@ -1,0 +1,115 @@
+package messages
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// inquire gives the status that each payment has now. It submits nothing, and does not wait for a hold to end.
+func (x *exchange) inquire(ctx context.Context) error {
+	overtime, _, cancel := x.Overtime(ctx)
+	defer cancel()
+	look := func(i int) {
+		o := &x.transactions[i].Original
+		switch payment, err := x.findEither(overtime, o); {
+		case err != nil:
+		case payment == nil || !o.FitsDetails(payment):
+			x.statuses[i] = iso20022.NotLogged()
+		case payment.Deadline == iso20022.Void:
+			x.statuses[i] = iso20022.TooEarly()
+		default:
+			x.statuses[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{})
+			_, _ = x.lookForEnd(ctx, i, 0) // or it stays pending
+		}
+	}
+	for i := range x.open {
+		if overtime.Err() != nil {
+			break
+		}
+		if look(i); !x.statuses[i].Final() && x.caughtUp() == nil { // another gateway may know more
+			look(i)
+		}
+	}
+	return nil
+}
+
+// findEither is findOriginal for a payment that this processor has sent, even a rejected one. It finds one to this processor only by
+// position: a bank that passes a payment on keeps its UETR, and must not take the status of the first for that of the second.
+func (s *Service) findEither(ctx context.Context, o *iso20022.Original) (payment *iso20022.Payment, err error) {
+	if payment, err = s.sentUnder(ctx, o); err != nil {
+		return nil, err
+	}
+	positions, standIn := o.Positions, o.Key != o.UETR
+	if payment != nil && standIn { // it was sent under the stand-in of another, whose position that is
+		positions = positions[1:]
+	}
+	for i, position := range positions {
+		named, err := s.paymentAt(ctx, position)
+		if named == nil && err == nil {
+			named, err = s.sentAt(ctx, position)
+		}
+		if named == nil || i > 0 && named.Position != payment.Position {
+			return nil, err
+		}
+		payment = named
+	}
+	if payment == nil || payment.Kind != ledger.Transfer || payment.IsNotice() || !o.FitsLog(payment) ||
+		standIn && len(o.Positions) == 1 && payment.Processor != s.Processor ||
+		!slices.Contains([]ledger.Key{{}, payment.Key, s.scheme.StandIn(payment.Position)}, o.Key) {
+		return nil, nil
+	}
+	return payment, nil
+}
+
+// sentUnder returns this processor's entry with a transaction's UETR or, if it gives none, its TxId.
+func (s *Service) sentUnder(ctx context.Context, o *iso20022.Original) (*iso20022.Payment, error) {
+	wanted := []ledger.Key{o.Key}
+	if o.Key == (ledger.Key{}) {
+		n, err := s.naming(ctx)
+		if err != nil || o.Claim() == (ledger.Key{}) {
+			return nil, err
+		}
+		m := n.of(&iso20022.Transaction{Claim: o.Claim()})
+		wanted = append(m.former, m.claim)
+	}
+	known, err := s.Client.Known(ctx, wanted...)
+	for _, key := range wanted {
+		result, found := known[key]
+		if !found {
+			continue
+		} else if result.Status != client.Committed {
+			return nil, client.ErrPending
+		}
+		entry, err := s.sentAt(ctx, result.Position)
+		if entry != nil && entry.Kind == ledger.Claim && key != o.Key { // it stands just before its payment
+			return s.sentAt(ctx, result.Position+1)
+		}
+		return entry, err
+	}
+	return nil, err
+}
+
+// sentAt returns the entry at a position, if this processor has sent it. Only validators have one that was rejected.
+func (s *Service) sentAt(ctx context.Context, position uint64) (*iso20022.Payment, error) {
+	if position == 0 || position > s.Client.Progress().Position {
+		return nil, nil
+	}
+	e, found, _ := s.History.Event(position)
+	if !found {
+		var err error
+		if e, err = s.Client.EntryAt(ctx, position); errors.Is(err, client.ErrForeignEntry) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if e.Processor != s.Processor {
+		return nil, nil
+	}
+	return s.paymentOf(&e)
+}

@@ -1,0 +1,116 @@
+package messages
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// notify logs each recall, or each answer to one, as a notice between its payment's accounts.
+func (x *exchange) notify(ctx context.Context) error {
+	var sound []int
+	overtime, deadline, cancel := x.Overtime(ctx)
+	defer cancel()
+	for i, t := range x.open {
+		if err := call.SearchEnded(overtime); err != nil {
+			return err
+		}
+		find, check := x.findSent, x.checkRecall
+		if t.Answer != "" {
+			find, check = x.findOriginal, x.checkResolution
+		}
+		payment := x.original(ctx, i, find)
+		if payment == nil {
+			continue
+		}
+		fault, err := check(ctx, payment)
+		if err != nil {
+			continue
+		}
+		if x.Client.Progress().Protocol < ledger.Protocol4 {
+			fault = &iso20022.Fault{Code: iso20022.Forbidden, Reason: "the network carries recalls only once it has switched to protocol 4"}
+		}
+		c := iso20022.Case{Payment: payment.Position, Answer: t.Answer}
+		t.Entry.From, t.Entry.To = c.Accounts(payment)
+		if t.Entry.Reference, t.Fault = c.Reference(), cmp.Or(t.Fault, fault); t.Fault == nil {
+			sound = append(sound, i)
+		}
+	}
+	return x.submit(ctx, overtime, deadline, sound)
+}
+
+func (s *Service) findSent(ctx context.Context, o *iso20022.Original) (*iso20022.Payment, error) {
+	payment, err := s.findEither(ctx, o)
+	if payment == nil || payment.Processor != s.Processor || !payment.Outcome.Succeeded() {
+		return nil, err
+	}
+	return payment, nil
+}
+
+// checkRecall lets an open hold be recalled, since its payee may yet accept it.
+func (x *exchange) checkRecall(ctx context.Context, payment *iso20022.Payment) (*iso20022.Fault, error) {
+	end, err := x.paidAt(ctx, payment)
+	if _, paid := client.PaymentOf(&end); end.Position != 0 && !paid {
+		return &iso20022.Fault{Code: iso20022.NotReturnable, Reason: "that was never paid, or is a return itself, so it cannot be recalled"}, nil
+	}
+	return nil, err
+}
+
+func (x *exchange) checkResolution(ctx context.Context, payment *iso20022.Payment) (*iso20022.Fault, error) {
+	find := func() (bool, error) { return x.mayBeRecalled(payment) }
+	recalled, err := persist(ctx, find)
+	if !recalled && err == nil {
+		if err = x.caughtUp(); err == nil {
+			recalled, err = persist(ctx, find)
+		}
+	}
+	if !recalled && err == nil {
+		return &iso20022.Fault{Code: iso20022.NoOriginal, Reason: "that payment has not been recalled"}, nil
+	}
+	return nil, err
+}
+
+// mayBeRecalled reports whether the history has a recall of a payment, or may have forgotten one.
+func (s *Service) mayBeRecalled(payment *iso20022.Payment) (bool, error) {
+	reference := iso20022.Case{Payment: payment.Position}.Reference()
+	for after := payment.Position; after >= s.History.Floor(); {
+		page, err := s.History.WithReference(reference, after, view.EventsAtOnce)
+		found := slices.ContainsFunc(page.Lines, func(l history.Line) bool { return l.IsNotice() && l.From == payment.From && l.To == payment.To })
+		if after = page.Through; err != nil || found || !page.More {
+			return found, err
+		}
+	}
+	return true, nil
+}
+
+// noticeOf returns the message of a notice, or nil if that is not between the accounts of an earlier payment. Its sender may lie.
+func (s *Service) noticeOf(ctx context.Context, notice *iso20022.Payment) ([]byte, error) {
+	c, valid := iso20022.CaseOf(notice.Reference)
+	if !valid || c.Payment >= notice.Position {
+		return nil, nil
+	}
+	payment, err := s.paymentAt(ctx, c.Payment)
+	if errors.Is(err, client.ErrUnavailable) { // an error would hold up every later message
+		s.Logger.Warn("a recall or its answer is not delivered, since its payment is beyond the horizon, and validators do not give it; "+
+			"ask a gateway that has no horizon", "position", notice.Position, "payment", c.Payment)
+		return nil, nil
+	}
+	if payment == nil || payment.Kind != ledger.Transfer || payment.IsNotice() {
+		return nil, err
+	}
+	if from, to := c.Accounts(payment); notice.From != from || notice.To != to {
+		return nil, nil
+	}
+	if c.Answer != "" {
+		payment.ShowToPayer()
+	}
+	return s.scheme.Notice(c, notice, payment)
+}

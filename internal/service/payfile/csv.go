@@ -1,0 +1,125 @@
+package payfile
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/sheet"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Bounds on a CSV, since all of it is in memory.
+const (
+	MaxRows  = 10_000_000
+	MaxBytes = 1 << 30
+)
+
+const usualBatch = 4096
+
+var columns = []string{"key", "from", "to", "amount", "reference"}
+
+// ReadCSV reads and checks a whole table, but for some columns. A request will have up to batch rows, unless that is zero.
+func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
+	names := slices.Concat(columns, ignored)
+	table, err := sheet.NewStrict(bytes.NewReader(text), names, len(columns)-1)
+	if err != nil {
+		return nil, err
+	}
+	withReference := !slices.ContainsFunc(ignored, func(name string) bool { return strings.EqualFold(name, "reference") })
+	expected := min(bytes.Count(text, []byte("\n")), len(text)/len("1,0:0,1:0,1"), MaxRows)
+	f, lines := &File{Rows: make([]Row, 0, expected), atOnce: partsAtOnce}, make(map[ledger.Key]int, expected)
+	var found faults
+	for !found.full() {
+		cells, err := table.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if errors.Is(err, sheet.ErrUnread) {
+			err = fmt.Errorf("%w, since a row has only %s; if it does not matter, name it in --ignore-column", err, strings.Join(columns, ", "))
+		} else if len(f.Rows) == MaxRows {
+			err = fmt.Errorf("a file has at most %d rows; split it", MaxRows)
+		}
+		if err != nil {
+			return nil, append(found, err).err()
+		}
+		if !withReference {
+			cells[len(columns)-1] = ""
+		}
+		row, err := parseRow(cells)
+		if row.Line = table.Line(); err == nil {
+			f.Rows = append(f.Rows, row)
+			if err = row.checkAccounts(&f.Rows[0]); lines[row.Key] != 0 {
+				err = fmt.Errorf("line %d has the key %s too, so only one would be paid; give each row its own", lines[row.Key], row.Key)
+			}
+			lines[row.Key] = row.Line
+		}
+		if err != nil {
+			found = append(found, table.At(err))
+		}
+	}
+	if len(found) > 0 || len(f.Rows) == 0 {
+		return nil, cmp.Or(found.err(), errors.New("there are no rows under a heading such as key,from,to,amount"))
+	}
+	for rows := range slices.Chunk(f.Rows, cmp.Or(batch, usualBatch)) {
+		f.parts = append(f.parts, part{rows, transfers(rows).send})
+	}
+	return f, nil
+}
+
+func parseRow(cells []string) (Row, error) {
+	key, err1 := ledger.ParseKey(cells[0])
+	from, err2 := iso20022.ParseCell(cells[1])
+	to, err3 := iso20022.ParseCell(cells[2])
+	// Nothing but digits is taken: 12.00 and 1,200 may each mean two amounts.
+	amount, err4 := strconv.ParseUint(cells[3], 10, 63)
+	if err4 != nil || amount == 0 {
+		err4 = fmt.Errorf("amount %.40q is not a whole number of minor units from 1 to 2^63-1; write only digits, as in 1250 for 12.50", cells[3])
+	}
+	row := Row{Key: key, From: from, To: to, Amount: int64(amount), Reference: cells[4]}
+	return row, cmp.Or(err1, err2, err3, err4, checkReference(row.Reference))
+}
+
+func checkReference(text string) error {
+	if !utf8.ValidString(text) {
+		return fmt.Errorf("reference %.70q is not UTF-8; save the file as CSV UTF-8", text)
+	}
+	if len(text) > ledger.MaxReference {
+		return fmt.Errorf("reference %.70q has more than %d bytes", text, ledger.MaxReference)
+	}
+	return client.CheckReference(text)
+}
+
+// transfers are rows that travel as JSON.
+type transfers []Row
+
+func (rows transfers) send(ctx context.Context, c *api.Caller, wait time.Duration) error {
+	request := make([]api.Transfer, len(rows))
+	for i := range rows {
+		r := &rows[i]
+		request[i] = api.Transfer{Key: r.Key, From: r.From, To: r.To, Amount: r.Amount, Reference: r.Reference}
+	}
+	var answer api.Results
+	if err := c.Post(ctx, "/v1/transfers?wait="+wait.String(), api.Transfers{Transfers: request}, &answer); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(answer.Results, rows, func(result api.Result, r Row) bool { return result.Key == r.Key }) {
+		return errors.New("the gateway gave results for other keys than it was sent")
+	}
+	for i := range rows {
+		if r, result := &rows[i], &answer.Results[i]; !r.Final() {
+			r.Status, r.Position, r.Outcome = result.Status, result.Position, result.Outcome
+		}
+	}
+	return nil
+}

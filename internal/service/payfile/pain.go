@@ -1,0 +1,89 @@
+package payfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+)
+
+// holdsAtOnce is as many as a slow bank answers within a time limit. A hold that lapses has spent its identifier.
+const holdsAtOnce = 100
+
+// ReadInitiation checks a whole pain.001 as a gateway with a directory would. A request will have up to batch rows, unless that is zero.
+func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, error) {
+	scheme := iso20022.Scheme{Currency: iso20022.Currency{Code: directory.Currency, Digits: directory.Digits}, Directory: iso20022.Directory{}}
+	for _, bank := range directory.Banks {
+		scheme.Directory[bank.BIC] = bank.Account
+	}
+	whole, fault := scheme.ReadFile(text, time.Now())
+	if fault != nil {
+		return nil, fault
+	}
+	f, usual := &File{Rows: make([]Row, len(whole.Transactions)), atOnce: partsAtOnce}, iso20022.MaxTransactions
+	var found faults
+	for i := 0; i < len(f.Rows) && !found.full(); i++ {
+		t, r := &whole.Transactions[i], &f.Rows[i]
+		*r = Row{Line: i + 1, Key: t.Entry.Key, keyless: t.Derived, From: t.Entry.From, To: t.Entry.To, Amount: t.Entry.Amount, Reference: t.EndToEnd}
+		if t.Entry.HoldUntil != 0 {
+			f.atOnce, usual = 1, holdsAtOnce
+		}
+		if t.Fault != nil {
+			found = append(found, fmt.Errorf("transaction %d: %w", r.Line, t.Fault))
+		} else if err := r.checkAccounts(&f.Rows[0]); err != nil && whole.Transactions[0].Fault == nil {
+			found = append(found, fmt.Errorf("transaction %d: %w", r.Line, err))
+		}
+	}
+	if len(found) > 0 {
+		return nil, found.err()
+	}
+	for start := 0; start < len(f.Rows); {
+		text, count := whole.Part(start, min(start+min(cmp.Or(batch, usual), iso20022.MaxTransactions), len(f.Rows)))
+		m := message{f.Rows[start : start+count], text}
+		f.parts, start = append(f.parts, part{m.rows, m.send}), start+count
+	}
+	return f, nil
+}
+
+// message is rows that travel as a pain.001.
+type message struct {
+	rows []Row
+	text []byte
+}
+
+// rejected is the status of a transaction that is not paid. Its outcome is the standard's code for the reason.
+const rejected api.Status = "rejected"
+
+func (m message) send(ctx context.Context, c *api.Caller, wait time.Duration) error {
+	report, _, err := c.Exchange(ctx, "/v1/iso20022/messages?wait="+wait.String(), m.text)
+	if err != nil {
+		return err
+	}
+	statuses := iso20022.ReadReport(report)
+	if len(statuses) != len(m.rows) {
+		return errors.New("the gateway's report is not of the transactions that it was sent")
+	}
+	for i, s := range statuses {
+		r := &m.rows[i]
+		switch {
+		case r.Final():
+			continue
+		case s.Status == "ACSC":
+			r.Status, r.Outcome = api.Committed, "posted"
+		case s.Status == "ACWC":
+			r.Status, r.Outcome = api.Committed, "posted_in_part"
+		case s.Status == "RJCT" && s.Reason == iso20022.Duplicate && s.Position == 0:
+			r.Status = api.Conflict
+		case s.Status == "RJCT":
+			r.Status, r.Outcome = rejected, s.Reason
+		default:
+			r.Status = api.Pending
+		}
+		r.Position = s.Position
+	}
+	return nil
+}

@@ -1,0 +1,14 @@
+package ledger
+
+// IsNotice reports whether a transfer only carries its memo to the processor of To. It has no amount, so an account that is empty or
+// frozen can send one. It is Invalid under protocol 3.
+func (e *Entry) IsNotice() bool {
+	return e.Amount == 0 && e.Kind == Transfer && e.Memo != "" && e.HoldUntil == 0 && e.Returns == 0
+}
+
+// takesAsNotice reads the entry again, since execution leaves out the memo.
+func (s *State) takesAsNotice(l *Logged) bool {
+	var whole Entry
+	whole.Read(l.Processor, l.Bytes)
+	return whole.IsNotice() && s.draft.Roster.Protocol >= Protocol4
+}
