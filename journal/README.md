@@ -61,6 +61,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [One pace for catching up, set by what the machine can spare](catching-up-under-load.md): an allowance by the log's rate, more while processors are idle, and requests evenly spaced.
 - [What a returning validator costs the voters](returning.md): it skips what it missed, asks for less at a time, and halves its pace on a crowded machine.
 - [Starting again in seconds, and within the same memory](quick-starts.md): a bookmark and the log's recorded changes replace executing it again.
+- [A start gives way to the voters on its machine](yielding-starts.md): the idle class alone makes their tail worse.
 - [What one key can cost a validator](request-quotas.md): each key has a ration of work, which it earns back by being logged.
 
 ## Clients, gateways and tools

@@ -33,6 +33,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/polite"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -56,7 +57,7 @@ type Options struct {
 	// TrustJournal is as in validator.Config.
 	// It is off by default: see --trust-journal in cmd/tidewater/node.go.
 	TrustJournal bool
-	// OwnsProcess lets the node set the number of threads and the pace of garbage collection.
+	// OwnsProcess lets the node set the number of threads, their priority while it loads, and the pace of garbage collection.
 	// With that, a validator with 1.2 GB of balances peaked at 1,474 MiB, where Go would let its heap double; no run without it
 	// was recorded. It is off since those settings are the whole process's, which tests share among nodes. Turn it on when the
 	// node is alone in its process. See journal/the-loop.md.
@@ -135,6 +136,11 @@ func runOnce(ctx context.Context, setup *config.Setup, options Options) (err err
 		return err
 	}
 	defer closeHTTP()
+	loaded := func() error { return nil }
+	if options.OwnsProcess {
+		loaded = polite.Begin()
+		defer func() { _ = loaded() }() // if the start fails
+	}
 	options.Store.Log, options.Store.SegmentBytes = n.log, int64(setup.SegmentKiB)<<10
 	options.Store.Prepare, options.Store.Owner = n.prepareBalances, &setup.ID
 	if n.store, err = store.Open(setup.DataDir, options.Store); err != nil {
@@ -150,7 +156,7 @@ func runOnce(ctx context.Context, setup *config.Setup, options Options) (err err
 		return err
 	}
 	defer yielder.close()
-	core, err := n.start()
+	core, err := n.start(loaded)
 	if err != nil {
 		return err
 	}
@@ -171,7 +177,7 @@ func adviseOnReading(err error) error {
 }
 
 // start loads the state, and builds the core and the mesh on it. Only the core keeps the state.
-func (n *node) start() (Core, error) {
+func (n *node) start(loaded func() error) (Core, error) {
 	began := time.Now()
 	state, live, err := n.store.Load(n.setup.Founding, keys.BLS)
 	if err != nil {
@@ -183,6 +189,10 @@ func (n *node) start() (Core, error) {
 	}
 	if n.options.OwnsProcess {
 		setThreads(n.setup.Threads) // only now, since loading has no wake-ups to spare and much to wait for
+		n.touchHeap(state.AllBalances())
+	}
+	if err := loaded(); err != nil {
+		return nil, fmt.Errorf("taking back the priority that the start gave up: %w", err)
 	}
 	// Listening waits until now so that peers find a loading validator down, not slow.
 	listener, err := dial.Listen(n.ctx, n.setup.Listen)

@@ -196,13 +196,17 @@ func (s *Store) ahead(span catchup.Span, network canon.Hash) iter.Seq[*proof.Blo
 		var reading []chan *proof.Block
 		stream := logStream{catalog: s.blocks}
 		defer stream.close()
+		start := s.background.Go
+		if runtime.GOMAXPROCS(0) == 1 { // the caller's thread may have a lower priority
+			start = func(read func()) { read() }
+		}
 		for next := span.First; next <= span.Last || len(reading) > 0; reading = reading[1:] {
 			for ; next <= span.Last && len(reading) < min(4, runtime.GOMAXPROCS(0)); next++ {
 				read := make(chan *proof.Block, 1)
 				reading = append(reading, read)
 				height := next
 				stream.reach(height)
-				s.background.Go(func() {
+				start(func() {
 					b, err := s.Block(height)
 					if err == nil && !network.IsZero() {
 						ledger.CheckSignatures(network, wire.Bundles(&wire.Blocks{Blocks: []*proof.Block{b}}))

@@ -1,0 +1,93 @@
+package polite
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Linux needs three settings, and none is enough alone:
+//
+//   - The idle class has a waking thread treat the processor as free, and gives reads the idle priority.
+//   - A long slice lets a waking thread take the processor at once, even from another group.
+//   - Each session is a group, whose weight is its own, whatever the class of its threads.
+const (
+	longSlice = 8 * time.Millisecond // the default is at most 3; on a full machine, a turn comes after hundreds of these
+	groupFile = "/proc/self/autogroup"
+)
+
+// priority is that of one thread, and of its group. It changes only what has its default, and what it may change back.
+type priority struct {
+	id            int
+	lowest        uint32
+	thread, group bool // have been lowered
+}
+
+func ownPriority() *priority { return &priority{id: unix.Gettid(), lowest: lowestPolicy()} }
+
+// lower ignores errors: where a setting is refused, the neighbours only wait longer.
+func (p *priority) lower() {
+	if now, err := unix.SchedGetAttr(p.id, 0); err == nil && now.Policy == unix.SCHED_NORMAL {
+		p.thread = set(p.id, p.lowest, longSlice) == nil
+	}
+	if session, _ := unix.Getsid(0); !p.group && session == os.Getpid() { // and so not a shell's
+		if now, _ := os.ReadFile(groupFile); bytes.HasSuffix(now, []byte(" nice 0\n")) {
+			p.group = os.WriteFile(groupFile, []byte("15"), 0) == nil
+		}
+	}
+}
+
+func (p *priority) restore() (err error) {
+	for p.group {
+		err = os.WriteFile(groupFile, []byte("0"), 0)
+		if p.group = errors.Is(err, unix.EAGAIN); p.group { // the machine takes ten such changes a second
+			time.Sleep(interval)
+		}
+	}
+	if p.thread {
+		p.thread, err = false, errors.Join(err, set(p.id, unix.SCHED_NORMAL, 0))
+	}
+	return err
+}
+
+func set(thread int, policy uint32, slice time.Duration) error {
+	attr, err := unix.SchedGetAttr(thread, 0)
+	if err != nil {
+		return err
+	}
+	attr.Policy, attr.Runtime = unix.SCHED_BATCH, uint64(slice) // the idle class keeps a slice, and cannot be given one
+	if err := unix.SchedSetAttr(thread, attr, 0); err != nil {
+		return err
+	}
+	attr.Policy = policy
+	return unix.SchedSetAttr(thread, attr, 0)
+}
+
+// lowestPolicy returns the lowest class that a thread may leave again. To leave the idle one takes CAP_SYS_NICE, or a
+// RLIMIT_NICE of 20.
+var lowestPolicy = sync.OnceValue(func() uint32 {
+	found := make(chan uint32)
+	go tryIdle(found)
+	return <-found
+})
+
+// tryIdle ends locked to its thread, which then ends too. The main thread would not, so it holds that one while another tries.
+func tryIdle(found chan<- uint32) {
+	runtime.LockOSThread()
+	switch {
+	case unix.Gettid() == os.Getpid():
+		defer runtime.UnlockOSThread()
+		other := make(chan uint32)
+		go tryIdle(other)
+		found <- <-other
+	case set(0, unix.SCHED_IDLE, 0) == nil && set(0, unix.SCHED_NORMAL, 0) == nil:
+		found <- unix.SCHED_IDLE
+	default:
+		found <- unix.SCHED_BATCH
+	}
+}

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package polite
+
+// priority does nothing outside Linux.
+type priority struct{}
+
+func ownPriority() priority     { return priority{} }
+func (priority) lower()         {}
+func (priority) restore() error { return nil }
