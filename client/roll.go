@@ -31,6 +31,9 @@ type Presence struct {
 	// Archived is the height up to which it holds every block, and will go on doing so. It is zero if it prunes.
 	// After a start it covers only what the validator has read back from its disk.
 	Archived uint64 `json:"archived"`
+	// Origin is the first height of coded history. Of each block from there to Shared, it has read back its share or has the whole.
+	Origin uint64 `json:"origin,omitzero"`
+	Shared uint64 `json:"shared,omitzero"`
 	// LatestProtocol is the last that its program knows.
 	LatestProtocol ledger.Protocol `json:"latest_protocol"`
 	// Committee is where it sits by the sealed schedule, or -1.
@@ -109,7 +112,7 @@ func (r *roll) hear(from ledger.ValidatorID, m wire.Message) bool {
 	defer r.mu.Unlock()
 	if h, ok := m.(*wire.Holdings); ok && h.Request == r.request {
 		if h.Head != nil && h.Head.Header.Height >= r.height {
-			r.holdings[from] = Presence{Validator: from, Checkpoint: h.Head.Header.Checkpoint.Height, Archived: h.Archived}
+			r.holdings[from] = Presence{Validator: from, Checkpoint: h.Head.Header.Checkpoint.Height, Archived: h.Archived, Origin: h.Origin, Shared: h.Shared}
 		}
 	} else if u, ok := m.(*wire.Updates); ok && u.Request == r.request {
 		r.current[from] = true

@@ -275,7 +275,7 @@ func withRemedies(err error) error {
 		err = fmt.Errorf("%w\nWait until more vote, or remove or replace those that are lost; --accept-risk-of-stall overrides this", err)
 	}
 	if errors.Is(err, founding.ErrLoss) {
-		err = fmt.Errorf("%w\nRun more validators without retention, until they are complete; --accept-risk-of-loss overrides this", err)
+		err = fmt.Errorf("%w\nWait until more validators are complete, or have more keep the whole log; --accept-risk-of-loss overrides this", err)
 	}
 	return err
 }

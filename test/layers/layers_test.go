@@ -38,6 +38,7 @@ var layers = [][]string{
 	{"internal/runtime/anchors", "internal/runtime/certificate", "internal/runtime/dial", "internal/runtime/logsink", "internal/runtime/regulars"},
 	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/disk", "internal/runtime/format", "internal/runtime/garbage", "internal/runtime/hugepages", "internal/runtime/polite", "internal/runtime/release", "internal/lab/harm", "internal/lab/expected"},
 	// From here down, all but keys is pure.
+	{"internal/protocol/shares"},
 	{"internal/protocol/catchup", "internal/protocol/writer"},
 	{"internal/protocol/validator", "internal/protocol/accounts"},
 	{"internal/protocol/wal", "internal/protocol/erasure"},
@@ -71,8 +72,10 @@ var pureImports = map[string][]string{
 	"time":                   {"Time", "Duration", "Unix", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
 	"github.com/google/uuid": {"Parse", "UUID"},
 
-	"github.com/klauspost/cpuid/v2":    nil,                                                           // to choose among kernels that give the same hashes
-	"github.com/klauspost/reedsolomon": {"New", "Encoder", "WithMaxGoroutines", "WithInversionCache"}, // with one goroutine
+	"github.com/klauspost/cpuid/v2": nil, // to choose among kernels that give the same hashes
+	"github.com/klauspost/reedsolomon": { // with one goroutine
+		"New", "Encoder", "AllocAligned", "WithMaxGoroutines", "WithInversionCache", "WithCauchyMatrix", "WithLeopardGF16",
+	},
 }
 
 // place returns the line of layers that holds a package, or -1, and the name under which it does.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -127,7 +128,12 @@ func (l *Local) foundOrResume(shape Shape) (err error) {
 	if l.Genesis, err = l.Dir.ReadGenesis(); err != nil {
 		return err
 	}
-	return shape.Matches(l.Genesis)
+	if err := errors.Join(shape.Matches(l.Genesis), shape.checkKeep()); err != nil || !l.Resumed || shape.Keep == nil {
+		return err
+	}
+	return each(len(l.Genesis.Validators), func(id int) error {
+		return config.Change(l.Dir.ValidatorConfig(ledger.ValidatorID(id)), "retention.keep", shape.keep().String())
+	})
 }
 
 func foundLocal(d Dir, shape Shape) error {

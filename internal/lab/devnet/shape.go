@@ -38,6 +38,9 @@ type Shape struct {
 	CheckpointEpochs *int64           `placeholder:"4" help:"Epochs from one checkpoint to the next."`
 	BatchBytes       *int64           `placeholder:"BYTES" help:"The largest batch. The default admits about 1.8 million transfers a second. Over 4 MiB, blocks and quotas of open holds are four times as large."`
 	BatchWork        *int64           `placeholder:"BYTES" help:"Each processor's quota of work in a batch. The default admits about 500,000 transfers a second."`
+
+	// Keep is a setting of the validators, and not of genesis, so a network may be resumed with another.
+	Keep *time.Duration `placeholder:"DURATION" help:"How long validators keep whole blocks, before only their coded shares. It takes 16 seats or more. Default: for ever."`
 }
 
 // paceFor returns the round for validators that share a machine. A seal follows every round or two, and each
@@ -92,7 +95,22 @@ func (s Shape) check() error {
 	if or(s.Epoch, 1) <= 0 {
 		return fmt.Errorf("%w: --epoch must be positive", ErrShape)
 	}
+	return s.checkKeep()
+}
+
+func (s Shape) checkKeep() error {
+	if or(s.Keep, 0) < 0 {
+		return fmt.Errorf("%w: --keep cannot be negative", ErrShape)
+	}
 	return nil
+}
+
+// keep returns the validators' setting, in which zero is the default.
+func (s Shape) keep() time.Duration {
+	if s.Keep == nil {
+		return 0
+	}
+	return max(*s.Keep, time.Millisecond)
 }
 
 // params returns the rules of a shape that has passed check.

@@ -85,10 +85,10 @@ func falsify(m wire.Message) wire.Message {
 		}
 		return forged
 	case *wire.Holdings:
-		return &wire.Holdings{Request: m.Request, Head: m.Head, Amendments: m.Amendments, Archived: 1 << 50}
+		return &wire.Holdings{Request: m.Request, Head: m.Head, Amendments: m.Amendments, Archived: 1 << 50, Origin: min(m.Origin, 1), Shared: 1 << 50}
 	case *wire.Status:
 		return &wire.Status{Nonce: m.Nonce}
-	case *wire.Receipt, *wire.Blocks, *wire.Manifest, *wire.Part, *wire.MemoKeys, *wire.Chunk:
+	case *wire.Receipt, *wire.Blocks, *wire.Manifest, *wire.Part, *wire.MemoKeys, *wire.Chunk, *wire.Shard, *wire.Claims:
 		return garble(m)
 	}
 	return m

@@ -24,6 +24,7 @@ type disk struct {
 	chunks    map[chunkID][]byte
 	manifests map[uint64]*chain.Manifest // by height
 	profiles  map[ledger.Account][]byte
+	*shelf
 }
 
 // kept is a background write, made when the journal had so many records.
@@ -42,7 +43,7 @@ const checkpointsKept = 2
 
 func newDisk(records ...wal.Record) *disk {
 	d := &disk{blocks: map[uint64]*proof.Block{}, chunks: map[chunkID][]byte{}, manifests: map[uint64]*chain.Manifest{}}
-	d.profiles = map[ledger.Account][]byte{}
+	d.profiles, d.shelf = map[ledger.Account][]byte{}, newShelf()
 	d.write(records)
 	d.sync(len(records))
 	return d
@@ -59,6 +60,7 @@ func (d *disk) write(records []wal.Record) {
 
 func (d *disk) put(block *proof.Block) {
 	d.blocks[block.Header.Height], d.height = block, max(d.height, block.Header.Height)
+	delete(d.dropped, block.Header.Height)
 	d.putProfiles(block)
 }
 
@@ -112,7 +114,8 @@ func (d *disk) prefix(n, unwritten int) *disk {
 	for _, k := range writes[:max(0, len(writes)-unwritten)] {
 		old.keep(k.Keep)
 	}
-	old.kept = writes[:len(old.kept)]
+	old.kept, old.shelf = writes[:len(old.kept)], d.shelf
+	maps.DeleteFunc(old.blocks, func(height uint64, _ *proof.Block) bool { return d.dropped[height] })
 	return old
 }
 

@@ -47,6 +47,7 @@ type memory struct {
 	held      []wire.Envelope // votes that wait for the disk
 	syncing   bool
 	followers []*follower
+	keeping
 }
 
 // addMachine creates a validator. If one has the ID already, the new one is its twin.
@@ -87,7 +88,7 @@ func (m *machine) start() {
 	// A liar's core must not stand down on seeing the votes that are cast in its name.
 	m.config.TrustJournal = m.config.TrustJournal || m.faulty
 	m.memory = memory{height: state.Height(), startedAt: w.now}
-	m.core = catchup.New(m.now(), catchup.Config{Config: m.config}, m.disk, state, live)
+	m.core = catchup.New(m.now(), m.replicaConfig(), m.disk, state, live)
 	w.launch(m.host, m)
 }
 
@@ -128,12 +129,16 @@ func (m *machine) receive(from wire.Peer, message wire.Message) { m.hear(from, m
 
 func (m *machine) handle(from wire.Peer, message wire.Message) {
 	m.w.referee.saw(m, message)
-	if !m.serve(from, message) {
+	if !m.hearAsKeeper(from, message) && !m.serve(from, message) {
 		m.core.Receive(m.now(), from, message)
 	}
 }
 
-func (m *machine) link(peer ledger.ValidatorID, up bool) { m.core.Link(m.now(), peer, up) }
+func (m *machine) link(peer ledger.ValidatorID, up bool) {
+	if m.core.Link(m.now(), peer, up); m.keeper != nil && !up {
+		m.keeper.Unreachable(peer)
+	}
+}
 
 func (m *machine) step() time.Time {
 	effects, deadline := m.core.Step(m.now())
@@ -159,7 +164,7 @@ func (m *machine) step() time.Time {
 		m.height = max(m.height, effects.Committed[n-1].Block.Header.Height)
 		m.feed()
 	}
-	return deadline
+	return m.stepKeeper(deadline)
 }
 
 // flush lets held votes go once everything written before them is durable.

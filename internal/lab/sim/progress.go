@@ -119,6 +119,9 @@ func (w *world) checkProgress() {
 	w.result.Recovery = w.now - w.shape.Storm
 	height := w.referee.height()
 	w.await("catching up", func() string { return w.laggard(height) })
+	if w.coding != nil {
+		w.coding.finish(height)
+	}
 	for _, m := range shuffled(w.random, w.machines)[:3] {
 		w.checkDisk(m)
 	}
@@ -152,7 +155,7 @@ func (w *world) laggard(height uint64) string {
 		if status := m.core.Status(); !status.Voting || !status.Current || status.Height < height {
 			return fmt.Sprintf("%s is at height %d of %d, voting=%t, current=%t", m.name, status.Height, w.referee.height(), status.Voting, status.Current)
 		}
-		if holes := m.disk.Holes(); height > 0 && len(holes) > 0 {
+		if holes := m.disk.Holes(); height > 0 && len(holes) > 0 && (w.coding == nil || !m.core.Status().Complete) {
 			return fmt.Sprintf("%s lacks blocks %v", m.name, holes)
 		}
 	}

@@ -38,6 +38,7 @@ var Scenarios = []Scenario{
 	{"thirty-shards", 0, thirtyCuttable, sharded},
 	{"switch", 0, shortEpochs, switchAmongLiars},
 	{"switch-crash", 0, briefStorm, anyCrashInSwitch},
+	{"coded-history", 0, codable, codedHistory},
 	{"forged-reads", 0, readable, forgedReads},
 	{"payments", 0, payable, payments},
 	{"stuck", 0, stickable, sticking},

@@ -29,14 +29,15 @@ func (m *machine) serve(from wire.Peer, message wire.Message) bool {
 			m.feed()
 		}
 	case *wire.GetReceipt:
-		m.send(wire.Envelope{To: from, Message: m.receipt(request)})
+		height := m.w.referee.heightOf(request.Position)
+		m.withBlocks(catchup.Span{First: height, Last: height}, func(d gathered) { m.send(wire.Envelope{To: from, Message: m.receipt(d, request)}) })
 	case *wire.GetMemoKeys:
 		m.send(wire.Envelope{To: from, Message: request.Answer(m.w.referee.log[m.height].Books.MemoChanges)})
 	default:
 		if _, ok := catchup.Serves(message); !ok {
 			return false
 		}
-		m.send(wire.Envelope{To: from, Message: catchup.Serve(m.disk, from, message)})
+		m.withBlocks(m.blocksOf(from, message), func(d gathered) { m.send(wire.Envelope{To: from, Message: catchup.Serve(d, from, message)}) })
 	}
 	return true
 }
@@ -55,7 +56,10 @@ func (f *follower) needs(routes *wire.Routes) bool {
 }
 
 // feed brings every follower up to date.
-func (m *machine) feed() {
+func (m *machine) feed() { m.feedFrom(gathered{disk: m.disk}, 0) }
+
+// feedFrom is told the height that has just been sought among the shares, if any.
+func (m *machine) feedFrom(disk gathered, sought uint64) {
 	routes := routesAfter(m.height, &m.w.referee.log[m.height].Committed)
 	for _, f := range slices.Clone(m.followers) {
 		if f.needs(routes) {
@@ -63,8 +67,14 @@ func (m *machine) feed() {
 			m.send(wire.Envelope{To: f.peer, Message: routes})
 		}
 		for ; f.next <= m.height; f.next++ {
-			block, err := m.disk.Block(f.next)
-			if err != nil {
+			block, err := disk.Block(f.next)
+			if next := f.next; err != nil && m.keeper != nil && next != sought {
+				if !m.feeding {
+					m.feeding = true
+					m.withBlocks(catchup.Span{First: next, Last: next + 16}, func(d gathered) { m.feeding = false; m.feedFrom(d, next) })
+				}
+				break
+			} else if err != nil {
 				m.send(wire.Envelope{To: f.peer, Message: &wire.Refusal{Reason: wire.Gone}})
 				m.unfollow(f.peer)
 				break
@@ -75,12 +85,12 @@ func (m *machine) feed() {
 	}
 }
 
-func (m *machine) receipt(request *wire.GetReceipt) wire.Message {
+func (m *machine) receipt(disk gathered, request *wire.GetReceipt) wire.Message {
 	height := m.w.referee.heightOf(request.Position)
 	if height > m.height {
 		return &wire.Refusal{Request: request.Request, Reason: wire.Lagging}
 	}
-	if block, err := m.disk.Block(height); err == nil {
+	if block, err := disk.Block(height); err == nil {
 		history := m.w.referee.log[m.height].Books.Roster.Amendments
 		if receipt, err := proof.NewProver(block).Receipt(request.Position, history); err == nil {
 			return &wire.Receipt{Request: request.Request, Receipt: receipt}

@@ -75,6 +75,7 @@ type world struct {
 	sender    *sender
 	authority *sender    // nil unless the world is governed
 	coalition *coalition // nil unless liars collude
+	coding    *coding    // nil unless history is coded
 	referee   *referee
 	result    Result
 

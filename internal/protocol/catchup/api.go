@@ -18,6 +18,8 @@ const DefaultMaxPace = 512 << 20
 type Config struct {
 	validator.Config
 	Retention Retention
+	// Coded, if not nil, says how the validator's shares of coded history stand. Package shares keeps those.
+	Coded func() Coded
 	// MaxPace caps fetching, in bytes a second. Old blocks cost more to check, and come slower.
 	MaxPace int
 	// Busy, if not nil, returns the share of the machine's processors that has been in use since it was last called.
@@ -38,7 +40,7 @@ type Config struct {
 	Prepare func(balances [][]int64)
 }
 
-// Retention says what a validator may prune. With no archives it keeps, and backfills, the whole log.
+// Retention says what a validator may prune. With no archives it keeps, and backfills, every block that is not safely coded.
 type Retention struct {
 	// Naming Archives turns pruning on, which bounds the disk: about 26 MiB after an hour's load, against an archive's 384
 	// (results/an-hour). It is off since a validator that prunes cannot be audited from genesis, and others must keep the log.
@@ -46,10 +48,11 @@ type Retention struct {
 	// journal/an-hour.md and journal/bug-d2-two-archives-were-all-the-history.md.
 	Archives []ledger.ValidatorID // validators that keep everything
 	Copies   int                  // the fewest of them that must show that they hold a block; 2 if zero
-	// Keep lets this validator serve recent blocks that otherwise only archives would; that gain was not measured. It is zero
-	// since safety rests on the archives, and more takes disk. Set it to the longest absence that clients should make up from
-	// here. No journal entry is about it; journal/catching-up.md has pruning.
-	Keep time.Duration // the least stretch of recent log to keep even so
+	// Keep is the least stretch of recent log that stays whole, although it is coded or archives hold it. See KeepsWhole for zero.
+	Keep time.Duration
+	// Whole keeps every block, beside the shares. It gains audits and backups that ask no other validator. It is off since the disk
+	// then grows with the whole log. Turn it on for an archive. See journal/coded-history.md.
+	Whole bool
 	// AcceptRiskOfLoss makes Copies enough, although that many archives may all be faulty.
 	// Fewer validators then keep the whole log, where a third of the fleet must otherwise; the saving was not measured. It is off
 	// since committed blocks are gone for good if those few lie or lose their disks. Turn it on only for a log that you can afford
@@ -69,8 +72,10 @@ func (r Retention) copies() int {
 // Check reports why validator self could never prune safely under r.
 func (r Retention) Check(self ledger.ValidatorID) error {
 	switch distinct := slices.Compact(slices.Sorted(slices.Values(r.Archives))); {
-	case !r.prunes() && (r.Copies != 0 || r.Keep != 0 || r.AcceptRiskOfLoss):
+	case !r.prunes() && (r.Copies != 0 || r.AcceptRiskOfLoss):
 		return errors.New("retention needs archives: a validator prunes only what they hold")
+	case r.Whole && r.prunes():
+		return errors.New("a validator that keeps the whole log names no archives")
 	case r.Keep < 0:
 		return errors.New("the time to keep blocks for cannot be negative")
 	case len(distinct) < len(r.Archives) || slices.Contains(r.Archives, self):
@@ -96,6 +101,7 @@ type Status struct {
 	MissingChunks int    `json:"missing_chunks"`
 	MissingBlocks uint64 `json:"missing_blocks"` // of those that it means to keep
 	MissingPages  int    `json:"missing_profile_pages"`
-	// Complete means that it has looked, and holds every block and profile that it means to.
+	Coded         Coded  `json:"coded,omitzero"`
+	// Complete means that it has looked, and holds every block, share and profile that it means to.
 	Complete bool `json:"complete"`
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -83,17 +84,16 @@ func within(bounds Span, spans []Span) (inside []Span) {
 }
 
 func (b *backfill) sweepBlocks(r *Replica) {
-	wanted := Span{r.fetchFrom(), r.height()}
-	holes := within(wanted, r.disk.Holes())
-	b.holes, b.missingBlocks = within(wanted, b.holes), 0
+	holes := r.wanted(r.disk.Holes())
+	b.holes, b.missingBlocks = r.wanted(b.holes), 0
 	for _, hole := range holes {
 		b.missingBlocks += hole.Last - hole.First + 1
 	}
-	if b.descent != nil && b.descent.hole.First < wanted.First { // the archives have shown more since
+	if d := b.descent; d != nil && !slices.Contains(r.wanted([]Span{d.hole}), d.hole) { // archives or shares have been shown since
 		b.descent.abandon()
 		b.descent = nil
 	}
-	if len(b.holes) > 0 || b.descent != nil {
+	if len(b.holes) > 0 || b.descent != nil || r.coded().Unsettled && !r.config.Retention.Whole {
 		return
 	}
 	if b.holes = holes; len(holes) == 0 {

@@ -125,7 +125,7 @@ func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
 		return
 	}
 	if ask, ok := m.(*wire.GetHoldings); ok {
-		r.effects.Send = append(r.effects.Send, wire.Envelope{To: from, Message: r.holdings(ask.Request)})
+		r.effects.Send = append(r.effects.Send, wire.Envelope{To: from, Message: r.holdings(from, ask.Request)})
 	} else if r.core != nil {
 		r.core.Receive(now, from, m)
 	}
@@ -136,6 +136,12 @@ func (r *Replica) Receive(now time.Time, from wire.Peer, m wire.Message) {
 func Fetched(m wire.Message) bool {
 	request, ok := answers(m)
 	return ok && request >= ownRequests
+}
+
+// Backfills reports whether m asks for blocks on behalf of a replica rather than its validator.
+func Backfills(m wire.Message) bool {
+	ask, ok := m.(*wire.GetBlocks)
+	return ok && ask.Request >= ownRequests
 }
 
 // answers returns the request that m answers, if it is a kind that a replica may have asked for.
@@ -246,7 +252,8 @@ func (r *Replica) Status() Status {
 	if r.core != nil {
 		status.Status = r.core.Status()
 	}
-	status.Complete = r.backfill.swept && status.MissingBlocks == 0 && status.MissingPages == 0
+	status.Coded = r.coded()
+	status.Complete = r.backfill.swept && status.MissingBlocks == 0 && status.MissingPages == 0 && status.Coded.Unchecked == 0
 	if r.restoration != nil {
 		status.Restoring, status.MissingChunks = r.restoration.target.Height, r.restoration.missingChunks
 	}

@@ -86,20 +86,28 @@ func (r *Replica) keepFrom() uint64 {
 	if held := r.disk.Checkpoints(); len(held) > 0 {
 		from = min(from, held[0].First)
 	}
+	if next := r.coded().Next; next > 0 {
+		from = min(from, next)
+	}
 	return max(from, 1)
 }
 
 func getHoldings(request uint64) wire.Message { return &wire.GetHoldings{Request: request} }
 
 // holdings claims nothing above the newest checkpoint, before which the disk is known to be synced.
-func (r *Replica) holdings(request uint64) *wire.Holdings {
+func (r *Replica) holdings(to wire.Peer, request uint64) *wire.Holdings {
 	answer := &wire.Holdings{Request: request, Head: r.head, Amendments: r.books.Roster.Amendments}
-	if held := r.disk.Checkpoints(); len(held) > 0 && !r.config.Retention.prunes() {
-		answer.Archived = held[len(held)-1].Last
+	var synced uint64
+	if held := r.disk.Checkpoints(); len(held) > 0 {
+		synced = held[len(held)-1].Last
+	}
+	if !r.config.Retention.prunes() {
+		answer.Archived = synced
 		if holes := r.disk.Holes(); len(holes) > 0 {
 			answer.Archived = min(answer.Archived, holes[0].First-1)
 		}
 	}
+	r.addCoded(answer, to, synced)
 	return answer
 }
 
@@ -120,6 +128,9 @@ func (p *pruner) begin(r *Replica) {
 	held := r.disk.Checkpoints()
 	if p.inquiries, p.below = nil, max(p.below, 1); len(held) == 0 || held[0].First == p.settled || r.keepFrom() <= p.below {
 		return
+	}
+	if coded := r.coded(); coded.Origin > 0 && p.below >= coded.Origin && r.keepFrom() <= coded.Safe+1 {
+		return // the archives could allow nothing that is not safely coded
 	}
 	if roster := r.books.Roster; !r.config.Retention.Suffice(roster, r.config.Retention.Archives) {
 		r.note("too_few_archives", "nothing is pruned, since these archives could all be faulty: name %d of the fleet, of %d operators, "+

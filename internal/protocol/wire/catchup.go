@@ -149,6 +149,8 @@ type Holdings struct {
 	// Archived says that the blocks from 1 to this height are on the sender's disk, to stay. It is zero
 	// from a validator that prunes.
 	Archived uint64
+	// Of every block from Origin to Shared, the sender has read back its share, or has the whole to code. Both are zero before protocol 4.
+	Origin, Shared uint64
 }
 
 // Code implements canon.Value.
@@ -157,4 +159,10 @@ func (m *Holdings) Code(c *canon.Codec) {
 	canon.Optional(c, &m.Head)
 	ledger.CodeAmendments(c, &m.Amendments)
 	canon.U64(c, &m.Archived)
+	if canon.Tagged(c, 1, m.Origin > 0) {
+		canon.U64(c, &m.Shared)
+		if canon.U64(c, &m.Origin); m.Origin == 0 {
+			c.Fail("coded history cannot begin at height 0")
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -52,12 +53,13 @@ func (n *Node) settings() []setting {
 		{"timing.fetch", &t.Fetch, "The wait for a missing batch before asking for it. Default: 1/2 of a unit."},
 		{"timing.resume", &t.Resume, "After a start, the wait for the fleet to move before trusting the journal. Default: 40 units."},
 		{"timing.skew", &t.Skew, "How far a header's time may be from this machine's clock. Default: 1.5s, or four rounds if that is longer."},
-		// Pruning, accept_risk_of_loss and keep are off by default. The fields of catchup.Retention say what each gains, why it is off
+		// Pruning, accept_risk_of_loss and whole are off by default. The fields of catchup.Retention say what each gains, why it is off
 		// and when to turn it on.
-		{"retention.archives", &n.Retention.Archives, "Validators that keep the whole log. This one prunes only what they show that they hold.\nDefault: none, and it keeps everything."},
+		{"retention.archives", &n.Retention.Archives, "Validators that keep the whole log. This one prunes only what they show that they hold.\nDefault: none, and it keeps every block that is not safely coded."},
 		{"retention.copies", &n.Retention.Copies, "The fewest archives that must hold a block before it is pruned. They must also be more than may be faulty,\nand belong to more operators than may be. Default: 2."},
 		{"retention.accept_risk_of_loss", &n.Retention.AcceptRiskOfLoss, "Prune once retention.copies archives hold a block, however few that is. If they lie or lose their disks,\ncommitted blocks are gone for good. Default: false."},
-		{"retention.keep", &n.Retention.Keep, "How much of the recent log to keep even so, such as \"72h\". Default: what the checkpoints need."},
+		{"retention.keep", &n.Retention.Keep, "How long to keep blocks whole, such as \"72h\", although they are coded or archives hold them. Setting it turns coding on.\nDefault: with archives, what the checkpoints need."},
+		{"retention.whole", &n.Retention.Whole, "Keep every block for good, beside this validator's shares of coded history. Default: false."},
 	}
 }
 
@@ -65,13 +67,9 @@ func (n *Node) settings() []setting {
 // The setting timing.grace, for example, is TIDEWATER_TIMING_GRACE in the environment and
 // "timing.grace=300ms" as an override. Lists are separated by commas.
 func Load(path string, overrides ...string) (Node, error) {
-	var n Node
-	var file map[string]any
-	if _, err := toml.DecodeFile(path, &file); err != nil {
-		return n, fmt.Errorf("configuration %s: %w", path, err)
-	}
-	if err := n.setAll("", file); err != nil {
-		return n, fmt.Errorf("configuration %s: %w", path, err)
+	n, err := read(path)
+	if err != nil {
+		return n, err
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
@@ -193,3 +191,26 @@ func (n Node) Text() string {
 
 // Write writes Text to a file.
 func (n Node) Write(path string) error { return os.WriteFile(path, []byte(n.Text()), 0o644) }
+
+// read returns just what a file says.
+func read(path string) (Node, error) {
+	var n Node
+	var file map[string]any
+	if _, err := toml.DecodeFile(path, &file); err != nil {
+		return n, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	if err := n.setAll("", file); err != nil {
+		return n, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	return n, nil
+}
+
+// Change writes a file again with one setting changed, unless it has that value already.
+func Change(path, name, text string) error {
+	n, err := read(path)
+	before := n.Text()
+	if err := errors.Join(err, n.set(name, text)); err != nil || n.Text() == before {
+		return err
+	}
+	return durable.WriteFile(path, []byte(n.Text()), 0o644)
+}

@@ -38,6 +38,9 @@ func (n *node) headersFrom(ctx context.Context, height uint64) (encoded []canon.
 	h := n.feed.latest()
 	for size := 0; size < headersRead && height <= h.height && ctx.Err() == nil; height++ {
 		b, err := overlay{n.store, h}.Block(height)
+		if errors.Is(err, catchup.ErrGone) {
+			b, err = n.codedBlock(ctx, height)
+		}
 		if err != nil && len(encoded) == 0 {
 			return nil, err
 		} else if err != nil {
@@ -46,6 +49,15 @@ func (n *node) headersFrom(ctx context.Context, height uint64) (encoded []canon.
 		encoded, size = append(encoded, canon.Encode(&b.Header)), size+catchup.BlockSize(b)
 	}
 	return encoded, nil
+}
+
+func (n *node) codedBlock(ctx context.Context, height uint64) (*proof.Block, error) {
+	disk, err := n.history.beginReading(ctx, n.self)
+	if err != nil {
+		return nil, err
+	}
+	defer disk.end()
+	return disk.Block(height)
 }
 
 // HeadersOf returns what asks a validator's status port for one or more headers.

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
@@ -90,6 +91,7 @@ type node struct {
 	feed      *feed
 	followers followers
 	history   historyServer
+	coded     *coded
 	quotas    quotas
 	evidence  evidence
 	metrics   *metrics
@@ -143,6 +145,7 @@ func runOnce(ctx context.Context, setup *config.Setup, options Options) (err err
 	}
 	options.Store.Log, options.Store.SegmentBytes = n.log, int64(setup.SegmentKiB)<<10
 	options.Store.Prepare, options.Store.Owner = n.prepareBalances, &setup.ID
+	options.Store.SegmentSpan = n.segmentSpan()
 	if n.store, err = store.Open(setup.DataDir, options.Store); err != nil {
 		return adviseOnReading(err)
 	}
@@ -207,6 +210,7 @@ func (n *node) start(loaded func() error) (Core, error) {
 	n.checkers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) - 1))
 	n.quotas.idleHistoryRate = n.setup.HistoryMiB << 20
 	n.history.start(n)
+	n.coded = newCoded(n)
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
 		Addresses: n.setup.Addresses, Later: trust.Roster, Receive: n.receive, Admit: n.quotas.admit, Tell: n.quotas.tell, Link: n.link, Log: n.log,
@@ -218,7 +222,7 @@ func (n *node) start(loaded func() error) (Core, error) {
 	}
 	rand.Read(c.Nonce[:])
 	replica := catchup.Config{
-		Config: c, Retention: n.setup.Retention, Busy: measureBusy(), Collect: runtime.GC, Prepare: n.prepareBalances,
+		Config: c, Retention: n.setup.Retention, Coded: n.coded.status, Busy: measureBusy(), Collect: runtime.GC, Prepare: n.prepareBalances,
 	}
 	var core Core = &checked{Core: catchup.New(time.Now(), replica, n.store, state, live), disk: n.store, sweep: c.Timing.Heartbeat}
 	if n.options.Wrap != nil {
@@ -233,6 +237,7 @@ func (n *node) run(l *loop) {
 	workers.Go(n.mesh.Serve)
 	workers.Go(n.wal.run)
 	workers.Go(n.watch)
+	workers.Go(n.coded.run)
 	if n.options.OwnsProcess {
 		workers.Go(n.paceCollector)
 	}
@@ -270,6 +275,8 @@ func (n *node) receive(from wire.Peer, m wire.Message, size int) {
 			n.inbox.put(input{from: from, message: m, size: size}) // an archive must not fetch what it is asked to show
 		}
 		n.history.queue(from, request, m)
+	} else if shares.Takes(m) {
+		n.coded.put(input{from: from, message: m, size: size})
 	} else {
 		n.inbox.put(input{from: from, message: m, size: size, cost: n.precheck(m)})
 	}
@@ -297,6 +304,7 @@ func (n *node) precheck(m wire.Message) time.Duration {
 func (n *node) link(peer wire.Peer, up bool) {
 	if peer.Role == wire.Validator {
 		n.inbox.putLink(input{from: peer, up: up})
+		n.coded.put(input{from: peer, up: up})
 	} else if !up {
 		n.followers.end(peer)
 	}

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -21,11 +23,12 @@ const (
 // charges all that is read to the quota of whoever asked.
 type reading struct {
 	catchup.Disk
-	ctx     context.Context
-	server  *historyServer
-	quota   *quota
-	working bool
-	stint   int // bytes since it took its place
+	ctx       context.Context
+	server    *historyServer
+	quota     *quota
+	working   bool
+	wholeOnly bool // no block is to be gathered from shares
+	stint     int  // bytes since it took its place
 }
 
 // beginReading waits for the peer's quota, and then for its turn. The caller must end the reading.
@@ -66,6 +69,8 @@ func (r *reading) Block(height uint64) (*proof.Block, error) {
 	block, err := r.Disk.Block(height)
 	if err == nil {
 		r.charge(catchup.BlockSize(block))
+	} else if errors.Is(err, catchup.ErrGone) {
+		return r.fromShares((*shares.Library).Block, height)
 	}
 	return block, err
 }

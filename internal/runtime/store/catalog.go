@@ -254,10 +254,10 @@ func (c *catalog) delete(g *segment) error {
 	return errors.Join(c.dir.remove(g.name()+indexSuffix), c.dir.remove(g.name()))
 }
 
-// prune deletes the finished segments that have no block from a height on.
-func (c *catalog) prune(height uint64) error {
+// prune deletes the finished segments whose blocks are all from one height on, and below another.
+func (c *catalog) prune(first, height uint64) error {
 	c.mu.Lock()
-	old := slices.DeleteFunc(slices.Clone(c.segments), func(g *segment) bool { return !g.indexed || !g.summary.below(height) })
+	old := slices.DeleteFunc(slices.Clone(c.segments), func(g *segment) bool { return !g.indexed || !g.summary.between(first, height) })
 	c.mu.Unlock()
 	for _, g := range old {
 		if err := c.delete(g); err != nil {

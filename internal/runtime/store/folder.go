@@ -91,6 +91,14 @@ func (f folder) remove(name string) error {
 	return nil
 }
 
+// uncache drops a file from the page cache.
+func (f folder) uncache(name string) {
+	if file, err := f.open(name); err == nil {
+		file.Uncache(0)
+		_ = file.Close()
+	}
+}
+
 func (f folder) sync() error { return f.fs.SyncDir(f.path) }
 
 // publish gives a file its name only once data is durable, and returns it open for more.

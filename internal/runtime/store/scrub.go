@@ -128,7 +128,7 @@ func (s *Store) scrubBlocks(span catchup.Span) (left catchup.Span, failure error
 			s.scrub.update(func() { s.scrub.blocks.First = height })
 		}
 		if last != nil && last != g {
-			s.blocks.uncache(last)
+			s.blocks.dir.uncache(last.name()) // an archive's log would otherwise fill the page cache
 		}
 		last = g
 		b, err := s.Block(height)
@@ -237,12 +237,4 @@ func (c *catalog) nextHeld(height uint64) (uint64, *segment) {
 		return 0, nil
 	}
 	return max(height, c.runs[i].First), c.runs[i].segment
-}
-
-// uncache drops a segment from the page cache, which an archive's log would otherwise fill.
-func (c *catalog) uncache(g *segment) {
-	if file, err := c.dir.open(g.name()); err == nil {
-		file.Uncache(0)
-		_ = file.Close()
-	}
 }

@@ -6,8 +6,10 @@
 //	profiles/     one file for each book
 //	pruned        the height below which blocks are gone on purpose, once some are
 //	pruned-fleet  the fleet for which that was safe, unless it is the founding one
+//	safe          the height up to which enough validators have shown their shares
 //	tentative     the first segment of a restoration that has not finished
 //	validator     whose folder it is: the validator's ID, plus one
+//	volumes/      coded history: each volume's descriptor, with this validator's share
 //
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
@@ -26,6 +28,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
@@ -46,7 +49,9 @@ var ErrClosed = errors.New("the store is closed")
 type Options struct {
 	FS           disk.FS
 	SegmentBytes int64
-	Log          *slog.Logger
+	// SegmentSpan, unless it is zero, ends a segment of the write-ahead log once it covers about so much of the log's time.
+	SegmentSpan time.Duration
+	Log         *slog.Logger
 	// Owner is the validator that will vote by the write-ahead log. Create and Load mark the folder as its own, and Load
 	// refuses another's. Whoever only reads or fills a folder leaves it nil.
 	Owner *ledger.ValidatorID
@@ -60,6 +65,7 @@ type Options struct {
 type Store struct {
 	log          *slog.Logger
 	segmentBytes int64
+	segmentSpan  time.Duration
 	prepare      func(balances [][]int64)
 	lock         io.Closer
 	begin        func() error // calls recover, once
@@ -70,6 +76,8 @@ type Store struct {
 	pruned      mark
 	prunedFleet mark
 	tentative   mark
+	safe        mark
+	volumes     volumes
 	protocol    protocolMark
 	blocks      *catalog
 	wal         walHead
@@ -123,7 +131,7 @@ func open(path string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)), stopped: make(chan struct{}),
-		segmentBytes: min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes),
+		segmentBytes: min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes), segmentSpan: options.SegmentSpan,
 	}
 	if options.Owner != nil {
 		s.self = uint64(*options.Owner) + 1
@@ -150,8 +158,8 @@ func (s *Store) read(root folder) (err error) {
 	if err := s.protocol.open(root); err != nil {
 		return err
 	}
-	marks := []*mark{&s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.tentative}
-	for i, name := range []string{"network", "validator", "pruned", "pruned-fleet", "tentative"} {
+	marks := []*mark{&s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.tentative, &s.safe}
+	for i, name := range []string{"network", "validator", "pruned", "pruned-fleet", "tentative", "safe"} {
 		if err := marks[i].open(root, name); err != nil {
 			return err
 		}
@@ -161,6 +169,9 @@ func (s *Store) read(root folder) (err error) {
 	}
 	if s.tentative.unread != nil { // nothing else tells an unfinished restoration's blocks from true ones
 		return s.tentative.unread
+	}
+	if err := s.volumes.open(root); err != nil {
+		return err
 	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {
 		return err

@@ -112,7 +112,7 @@ func (s *Store) appendBlock(sealed *wal.Sealed) error {
 	head.live.Apply(sealed)
 	s.blocks.remember(b)
 	s.blocks.add(head.active.segment, e)
-	if head.active.full(s.segmentBytes) {
+	if head.active.full(s.segmentBytes) || head.active.outlasts(b, s.segmentSpan) {
 		return s.rotate()
 	}
 	return nil

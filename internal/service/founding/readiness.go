@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -90,7 +91,8 @@ func (r *Readiness) checkPrograms(inForce *ledger.Roster, present []client.Prese
 	return err
 }
 
-// checkArchives asks of the new fleet what validators ask of the present one before they prune.
+// checkArchives asks of the new fleet what validators ask of the present one before they prune: enough archives or,
+// for coded history, enough shares.
 func (r *Readiness) checkArchives(inForce *ledger.Roster, present []client.Presence) error {
 	if r.needed == 0 {
 		if quorum := ledger.Quorum(len(inForce.Fleet)); len(present) < quorum {
@@ -104,14 +106,41 @@ func (r *Readiness) checkArchives(inForce *ledger.Roster, present []client.Prese
 		// Liars can move this neither above nor below all honest answers.
 		r.needed = heights[len(heights)-1-ledger.Faults(len(inForce.Fleet))]
 	}
+	whole := r.checkWhole(present, r.needed)
+	if whole == nil {
+		return nil
+	}
+	after, holders := r.Review.After, map[uint64]int{}
+	staying, stayingOn := shares.Staying(inForce, after), shares.Staying(r.Review.Before, after)
+	for _, p := range present {
+		if p.Origin > 0 && p.Shared >= r.needed && staying[p.Validator] && stayingOn[p.Validator] {
+			holders[p.Origin]++
+		}
+	}
+	code, coded := shares.CodeOf(after.Genesis)
+	most, enough := 0, code.Enough(len(after.Fleet))
+	for origin, count := range holders {
+		if most = max(most, count); coded && count >= enough && count > ledger.Faults(len(inForce.Fleet)) {
+			return r.checkWhole(present, min(origin-1, r.needed))
+		}
+	}
+	if !coded || most == 0 {
+		return whole
+	}
+	return fmt.Errorf("%w: only %d validators hold all their shares of coded history and would keep them, and it takes %d",
+		ErrLoss, most, enough)
+}
+
+// checkWhole counts those who keep every block up to a height.
+func (r *Readiness) checkWhole(present []client.Presence, height uint64) error {
 	after := r.Review.After
 	var holders []ledger.ValidatorID
 	for _, p := range present {
-		if after.Has(p.Validator) && p.Archived >= r.needed {
+		if after.Has(p.Validator) && p.Archived >= height {
 			holders = append(holders, p.Validator)
 		}
 	}
-	if r.needed > 0 && !(catchup.Retention{}).Suffice(after, holders) {
+	if height > 0 && !(catchup.Retention{}).Suffice(after, holders) {
 		return fmt.Errorf("%w: of the new fleet only %v keep the whole log, and all of those could be faulty: it takes %d validators, "+
 			"of a third of the operators", ErrLoss, holders, ledger.Faults(len(after.Fleet))+1)
 	}

@@ -1,0 +1,75 @@
+package catchup
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+)
+
+// CodedByDefault has every validator of a large enough network code its history, whatever its retention says. At full size a disk
+// then grows by a 78th of the log, in place of all of it. It is off until the rule for dropping whole blocks has been attacked by
+// someone who did not write it. See journal/coded-history.md.
+const CodedByDefault = false
+
+// DefaultKeep is how long a validator that names no archives keeps whole the blocks that it has coded.
+const DefaultKeep = 24 * time.Hour
+
+// Codes reports whether the validator is to hold shares of coded history, if its network is large enough.
+func (r Retention) Codes() bool { return CodedByDefault || r.Keep > 0 || r.Whole }
+
+// KeepsWhole returns for how long coded blocks stay whole too.
+func (r Retention) KeepsWhole() time.Duration {
+	if r.prunes() {
+		return r.Keep
+	}
+	return cmp.Or(r.Keep, DefaultKeep)
+}
+
+// Coded is how a validator's coded history stands. It is zero if there is none to come.
+type Coded struct {
+	Origin uint64 `json:"origin"` // the first height that is ever coded; zero while that is unknown
+	Next   uint64 `json:"next"`   // from this height on it needs every block, to code it
+	Safe   uint64 `json:"safe"`   // from Origin to this height it may do without whole blocks
+	// Unsettled means that it lacks blocks from Next on, and is asking whether the fleet has coded them.
+	Unsettled   bool   `json:"unsettled"`
+	Dropped     uint64 `json:"dropped"` // the highest block that this process has let its store delete
+	Volumes     uint64 `json:"volumes"`
+	Unchecked   uint64 `json:"unchecked_shares"` // that it has yet to read back or to fetch
+	Claims      int    `json:"claims"`           // validators whose fresh claims it has
+	RepairBytes uint64 `json:"repair_bytes"`     // that this process has fetched for its shares
+}
+
+func (r *Replica) coded() Coded {
+	if r.config.Coded == nil {
+		return Coded{}
+	}
+	return r.config.Coded()
+}
+
+// wanted returns the parts of some holes that must be filled.
+func (r *Replica) wanted(holes []Span) []Span {
+	all, coded := Span{r.fetchFrom(), r.height()}, r.coded()
+	if held := r.disk.Checkpoints(); len(held) > 0 {
+		coded.Safe = min(coded.Safe, max(held[0].First, 1)-1)
+	}
+	if holes = within(all, holes); coded.Origin == 0 || coded.Safe < coded.Origin || r.config.Retention.Whole {
+		return holes
+	}
+	return append(within(Span{1, coded.Origin - 1}, holes), within(Span{coded.Safe + 1, all.Last}, holes)...)
+}
+
+// addCoded completes an answer that speaks of the blocks up to a height.
+func (r *Replica) addCoded(answer *wire.Holdings, to wire.Peer, height uint64) {
+	coded := r.coded()
+	if coded.Next == 0 {
+		return
+	}
+	// Those who prune may count on a block until it is safely coded. Whoever amends the fleet may not: the shares could be the leavers'.
+	if to.Role != wire.Validator && !r.config.Retention.Whole {
+		answer.Archived = min(answer.Archived, max(coded.Origin, 1)-1)
+	}
+	if coded.Origin > 0 && coded.Unchecked == 0 && len(within(Span{coded.Next, height}, r.disk.Holes())) == 0 {
+		answer.Origin, answer.Shared = coded.Origin, height
+	}
+}

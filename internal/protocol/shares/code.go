@@ -1,0 +1,117 @@
+package shares
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/klauspost/reedsolomon"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	// twins is how many validators hold each shard, in a fleet without reserves.
+	twins = 4
+	// MinSeats is the fewest seats in committees with which a network codes its history.
+	MinSeats = 16
+	// Up to maxMatrix shards, a matrix codes quickly enough. Beyond it, Leopard's transform is worth its 75 MiB of tables.
+	maxMatrix = 64
+)
+
+// Code is a network's Reed-Solomon code. Genesis fixes it, so nothing is ever coded again. The first shards are the plain data.
+type Code struct{ Shards, Needed int }
+
+// CodeOf returns the code under which a volume outlives the liars once a quorum holds its shards, unless the network is too small.
+func CodeOf(g *ledger.Genesis) (_ Code, ok bool) {
+	n := g.Params.Seats()
+	return Code{Shards: ceil(n, twins), Needed: ceil(ledger.Quorum(n)-ledger.Faults(n), twins)}, n >= MinSeats
+}
+
+func ceil(a, b int) int { return (a + b - 1) / b }
+
+func (c Code) encoder() (reedsolomon.Encoder, error) {
+	kind := reedsolomon.WithCauchyMatrix()
+	if c.Shards > maxMatrix {
+		kind = reedsolomon.WithLeopardGF16(true)
+	}
+	return reedsolomon.New(c.Needed, c.Shards-c.Needed, kind, reedsolomon.WithMaxGoroutines(1))
+}
+
+// Deal returns the shard that each of so many places holds of a volume. Each layer of Shards places holds every shard once, and
+// is turned by its own amount, so that no few liars are anyone's twins for long. More places change nothing for the first.
+func (c Code) Deal(volume uint64, places int) []int {
+	deal := make([]int, 0, places)
+	for layer := uint16(0); len(deal) < places; layer++ {
+		lot := canon.Sum("deal", binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, volume), layer))
+		turn := int(binary.BigEndian.Uint64(lot[:]) % uint64(c.Shards))
+		for i := range min(c.Shards, places-len(deal)) {
+			deal = append(deal, (i+turn)%c.Shards)
+		}
+	}
+	return deal
+}
+
+// Enough returns how many of a fleet must hold their shares for the honest among them to have Needed different shards,
+// wherever the liars sit. It is 640 of 960.
+func (c Code) Enough(fleet int) int {
+	tooFew := (c.Needed-1)*(fleet/c.Shards) + min(c.Needed-1, fleet%c.Shards)
+	return tooFew + 1 + ledger.Faults(fleet)
+}
+
+// Places lists a fleet in the order in which shards are dealt. Founders stand by region, which puts twins in different ones.
+// A newcomer takes a leaver's place, or else the next. The last in the list move into places that stay empty.
+func Places(roster *ledger.Roster) []ledger.ValidatorID {
+	founders := roster.After(0)
+	places, next := slices.Clone(founders.Fleet), len(founders.Validators)
+	slices.SortStableFunc(places, func(a, b ledger.ValidatorID) int {
+		return cmp.Compare(founders.Validators[a].Region, founders.Validators[b].Region)
+	})
+	for _, a := range roster.Amendments {
+		var leavers []ledger.ValidatorID
+		for _, change := range a.Validators {
+			if int(change.ID) == next {
+				places, next = append(places, change.ID), next+1
+			}
+			if change.Removed {
+				leavers = append(leavers, change.ID)
+			}
+		}
+		for p := len(places) - 1; p >= 0 && len(leavers) > 0; p-- {
+			if last := len(places) - 1; slices.Contains(leavers, places[p]) {
+				places[p] = places[last]
+				places = places[:last]
+			}
+		}
+	}
+	return places
+}
+
+// Staying returns the validators that have the same place under both rosters.
+func Staying(before, after *ledger.Roster) map[ledger.ValidatorID]bool {
+	staying, then := map[ledger.ValidatorID]bool{}, Places(after)
+	for p, id := range Places(before) {
+		if p < len(then) && then[p] == id {
+			staying[id] = true
+		}
+	}
+	return staying
+}
+
+// Roomy reports whether these members of a fleet would still be Enough without any one region. A region that the fleet
+// could not seal without counts as a quarter of the fleet, and none counts as less.
+func (c Code) Roomy(roster *ledger.Roster, holders []ledger.ValidatorID) bool {
+	n, size, held := len(roster.Fleet), map[string]int{}, map[string]int{}
+	for _, id := range roster.Fleet {
+		size[roster.Validators[id].Region]++
+	}
+	spare := n / 4
+	for _, id := range holders {
+		if region := roster.Validators[id].Region; size[region] <= n-max(ledger.Quorum(n), c.Enough(n)) {
+			held[region]++
+			spare = max(spare, held[region])
+		}
+	}
+	return len(holders)-spare >= c.Enough(n)
+}

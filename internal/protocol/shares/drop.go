@@ -1,0 +1,140 @@
+package shares
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// The rules by which a validator does without whole blocks. spec/shares.m models them.
+
+// review acts on new claims, a few times in a beat.
+func (k *Keeper) review(now time.Time) bool {
+	if !k.news || len(k.unchecked) > 0 || now.Before(k.nextReview) && !k.unsettled {
+		return false
+	}
+	k.news, k.nextReview, k.whole = false, now.Add(k.about(k.period/6)), nil
+	var agreeing []*wire.Claim
+	var heard []uint64
+	for _, id := range k.places {
+		c := k.claims[id]
+		if c == nil {
+			continue
+		}
+		if heard = append(heard, c.Safe); c.Whole && id != k.Self {
+			k.whole = append(k.whole, id)
+		}
+		if v := k.recalled(c.Volumes); v != nil && v.hash == c.Head && v.last == c.Through {
+			agreeing = append(agreeing, c)
+		}
+	}
+	k.weighWitnesses()
+
+	// One honest validator's word that shares were once enough excuses fetching those blocks. It deletes none.
+	safe := k.disk.Safe()
+	if slices.Sort(heard); len(heard) > k.faults() {
+		safe = max(safe, heard[len(heard)-1-k.faults()])
+	}
+	safe = max(safe, k.reach(agreeing, safe+1))
+	if safe > k.disk.Safe() && k.disk.SetSafe(safe) != nil {
+		return true
+	}
+	k.drop(agreeing)
+	return true
+}
+
+// roomy requires room under the roster in force, and under the pending one among those who keep their places.
+func (k *Keeper) roomy(claims []*wire.Claim) bool {
+	var now, then []ledger.ValidatorID
+	for _, c := range claims {
+		if now = append(now, c.Validator); k.staying[c.Validator] {
+			then = append(then, c.Validator)
+		}
+	}
+	return k.code.Roomy(k.view.Books.Roster, now) && k.code.Roomy(k.view.Books.Pending, then)
+}
+
+// decisive sorts the claims that cover a height, and returns the one with which they become roomy, or nil.
+func (k *Keeper) decisive(claims []*wire.Claim, height uint64, order func(a, b *wire.Claim) int) *wire.Claim {
+	claims = slices.DeleteFunc(slices.Clone(claims), func(c *wire.Claim) bool { return c.From > height || c.Through < height })
+	slices.SortStableFunc(claims, order)
+	if i := sort.Search(len(claims), func(i int) bool { return k.roomy(claims[:i+1]) }); i < len(claims) {
+		return claims[i]
+	}
+	return nil
+}
+
+// reach returns how far up from a height the claims are roomy, or zero.
+func (k *Keeper) reach(claims []*wire.Claim, from uint64) uint64 {
+	if c := k.decisive(claims, max(from, k.origin), func(a, b *wire.Claim) int { return cmp.Compare(b.Through, a.Through) }); c != nil {
+		return c.Through
+	}
+	return 0
+}
+
+// drop deletes the whole blocks that are old enough, whose share it has read back, and for which fresh claims are roomy.
+func (k *Keeper) drop(claims []*wire.Claim) {
+	checkpoints := k.disk.Checkpoints()
+	if k.Retention.Whole || k.safe() == 0 || len(checkpoints) == 0 {
+		return
+	}
+	last, cutoff := min(k.safe(), max(checkpoints[0].First, 1)-1), k.view.Time-int64(k.Retention.KeepsWhole())
+	if k.last.Time > cutoff {
+		young, err := search(k.disk, func(v *Volume) bool { return v.Time > cutoff })
+		if err != nil {
+			return
+		}
+		last = min(last, young.First()-1)
+	}
+	c := k.decisive(claims, last, func(a, b *wire.Claim) int { return cmp.Compare(a.From, b.From) })
+	if c == nil {
+		return
+	}
+	if span := (catchup.Span{First: max(c.From, k.heldFrom, k.origin), Last: last}); span.First <= last && k.disk.Drop(span) == nil && last > k.dropped {
+		k.dropped = last
+		k.note("drop", "blocks %d to %d, whose shares are held widely enough", span.First, last)
+	}
+}
+
+// weighWitnesses looks for the latest head that more have named than may be faulty. It is true, so the keeper takes it if it
+// cannot code that far by itself, or has coded something else.
+func (k *Keeper) weighWitnesses() {
+	var best *mark
+	for m, by := range k.witnesses {
+		if len(by) > k.faults() && (best == nil || m.volumes > best.volumes) {
+			best = &m
+		}
+	}
+	if best == nil || k.adoption != nil {
+		return
+	}
+	own := k.recalled(best.volumes)
+	differs := own != nil && own.hash != best.head
+	if differs {
+		k.note("volume_differs", "the fleet has coded volume %d otherwise, so this validator checks all its shares", own.number)
+	}
+	if differs || best.volumes > k.count() && !k.stuckSince.IsZero() {
+		k.adoption = descriptorGathering(best.volumes-1, best.head)
+		k.Gather(k.adoption)
+	} else {
+		k.unsettled = false
+	}
+}
+
+func (k *Keeper) adopt(time.Time) bool {
+	if k.adoption == nil || !k.adoption.ended {
+		return false
+	}
+	if v, err := k.adoption.described(); err == nil {
+		k.resume(v)
+		k.note("volumes_adopted", "%d, up to block %d", k.count(), v.Last)
+		k.news, k.nextReview = true, time.Time{}
+	}
+	k.adoption = nil
+	return true
+}

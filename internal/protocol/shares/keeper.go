@@ -1,0 +1,308 @@
+// Package shares codes the log's history across the fleet, so that each validator need keep only its share.
+//
+// The log is cut into volumes. Every validator has seen every block, so each codes every volume by itself, and keeps the
+// descriptor and one shard. No shard is sent, and nobody can deal false ones. A few twins hold the same shard, so a repair is
+// usually a plain copy. Descriptors form a chain of hashes, which names every shard.
+//
+// Validators sign claims of what they hold, and pass them on. One drops whole blocks only while fresh claims show that their
+// shares would outlive all the liars and the loss of a region. Any validator serves such blocks by gathering their shards.
+//
+// The package is pure: it has no goroutine or clock, and touches the disk only through Disk.
+package shares
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// maxRecent is how many of the last volumes a keeper can compare claims with.
+const maxRecent = 4096
+
+// Share is the shard that a validator holds of a volume. It has no data if only the descriptor could be had.
+type Share struct {
+	Index uint16
+	Data  []byte
+}
+
+// Code implements canon.Value.
+func (s *Share) Code(c *canon.Codec) {
+	canon.U16(c, &s.Index)
+	canon.Bytes(c, &s.Data, wire.MaxShard)
+}
+
+// Disk is a validator's store. Every write is durable when it returns.
+type Disk interface {
+	// These are as in catchup.Disk.
+	Block(height uint64) (*proof.Block, error)
+	Holes() []catchup.Span
+	Checkpoints() []catchup.Span
+
+	// Volumes returns the highest number that has been put, plus one.
+	Volumes() uint64
+	Volume(number uint64) (*Volume, error)
+	Share(number uint64) (Share, error)
+	PutVolume(v *Volume, share Share) error
+	// Safe returns the last height given to SetSafe, or zero if that is lost.
+	Safe() uint64
+	SetSafe(height uint64) error
+	// Drop may delete any of these whole blocks.
+	Drop(span catchup.Span) error
+}
+
+// Config describes a keeper. Its network must have a code.
+type Config struct {
+	Self      ledger.ValidatorID
+	Identity  *keys.Private
+	Seed      [32]byte // secret, and fresh for each process
+	Timing    validator.Timing
+	Retention catchup.Retention
+}
+
+// View is what a keeper knows of its validator.
+type View struct {
+	Height     uint64
+	Time       int64 // of that block
+	Books      *ledger.Books
+	Current    bool
+	Neighbours []ledger.ValidatorID // that it is connected to anyway
+}
+
+// Effects is what a keeper leaves for its caller.
+type Effects struct {
+	Send     []wire.Envelope
+	Events   []validator.Event
+	Gathered []*Gathering
+	// Step and Work are when each must next be called.
+	Step, Work time.Time
+}
+
+// Keeper looks after one validator's shares. It is not safe for concurrent use, and no vote waits for it.
+type Keeper struct {
+	Config
+	code   Code
+	period time.Duration // of a beat
+	disk   Disk
+	blocks inOrder
+	random *rand.Rand
+
+	view    View
+	beat    uint64
+	fleet   canon.Hash // of the last roster that changed a validator
+	places  []ledger.ValidatorID
+	place   int                         // its own, or -1
+	staying map[ledger.ValidatorID]bool // in their places, under the pending roster
+
+	origin   uint64    // the first height that is ever coded; zero until known
+	last     *Volume   // nil until there is one
+	recent   []summary // consecutive, and ending with last
+	heldFrom uint64    // it has read back its shares from this height to the end of last
+	dropped  uint64
+
+	stuckSince time.Time // it lacks a block that it would have to code; zero if not
+	unsettled  bool      // and has yet to hear whether the fleet has coded that block
+	adoption   *Gathering
+
+	gossip
+	gatherer
+	coder
+	bench workbench
+	pass  pass
+
+	nextReview, nextSearch, tablesAt time.Time
+	repairBytes                      uint64
+	turn                             int // of the jobs
+	effects                          Effects
+}
+
+type summary struct {
+	number, last uint64
+	time         int64
+	hash         canon.Hash
+}
+
+func summarize(v *Volume) summary { return summary{v.Number, v.Last, v.Time, v.Hash()} }
+
+// New starts a keeper on what its disk holds.
+func New(now time.Time, config Config, disk Disk, view View) *Keeper {
+	founding := view.Books.Roster.After(0)
+	k := &Keeper{Config: config, period: beatOf(founding.Genesis), disk: disk, random: rand.New(rand.NewChaCha8(config.Seed))}
+	k.code, _ = CodeOf(founding.Genesis)
+	k.bench.Code, k.blocks.Disk, k.phase = k.code, disk, time.Duration(k.random.Int64N(int64(k.period*3/4)))
+	k.requests, k.costs, k.told = map[uint64]*request{}, map[ledger.ValidatorID]time.Duration{}, map[ledger.ValidatorID]int{}
+	if founding.Protocol >= ledger.Protocol4 {
+		k.origin, k.heldFrom = 1, 1
+	}
+	for n := disk.Volumes(); n > 0 && k.last == nil && disk.Volumes()-n < maxRecent; n-- {
+		if v, err := disk.Volume(n - 1); err == nil {
+			k.resume(v)
+		}
+	}
+	k.See(now, view)
+	return k
+}
+
+// resume goes on from a volume that is known to be true.
+func (k *Keeper) resume(v *Volume) {
+	k.origin, k.last, k.recent, k.coder = v.Origin, v, []summary{summarize(v)}, coder{}
+	k.doubt()
+}
+
+func (k *Keeper) count() uint64 {
+	if k.last == nil {
+		return 0
+	}
+	return k.last.Number + 1
+}
+
+// recalled returns the last of so many volumes, if it is recent.
+func (k *Keeper) recalled(volumes uint64) *summary {
+	if volumes > k.count() || k.count()-volumes >= uint64(len(k.recent)) {
+		return nil
+	}
+	return &k.recent[volumes-1-k.recent[0].number]
+}
+
+func (k *Keeper) safe() uint64 {
+	if k.last == nil {
+		return 0
+	}
+	return min(k.disk.Safe(), k.last.Last)
+}
+
+func (k *Keeper) faults() int { return ledger.Faults(len(k.places)) }
+
+func (k *Keeper) codes() bool { return k.view.Books.Roster.Protocol >= ledger.Protocol4 }
+
+// active is false until the validator has reached the present, since only the present fleet's claims may count.
+func (k *Keeper) active() bool {
+	return k.codes() && k.view.Current && k.view.Height > 0 && k.place >= 0
+}
+
+// See tells the keeper how its validator stands. Call it before the other methods, whenever time has passed.
+func (k *Keeper) See(now time.Time, view View) {
+	old := k.view.Books
+	if k.view = view; old == nil || old.Roster.Hash != view.Books.Roster.Hash || old.Pending.Hash != view.Books.Pending.Hash {
+		k.seeRoster(view.Books.Roster)
+	}
+	if beat := uint64(view.Time / int64(k.period)); beat != k.beat {
+		k.beat = beat
+		k.forgetStale()
+	}
+	switch holes := k.disk.Holes(); {
+	case len(holes) == 0 || holes[len(holes)-1].Last < k.frontier():
+		k.stuckSince, k.unsettled = time.Time{}, false
+	case k.stuckSince.IsZero() || !k.active():
+		k.stuckSince, k.unsettled, k.news, k.nextPull = now, true, true, now
+	case now.Sub(k.stuckSince) > max(k.period, 5*k.Timing.Resume):
+		k.unsettled = false
+	}
+}
+
+func (k *Keeper) seeRoster(roster *ledger.Roster) {
+	k.staying = Staying(roster, k.view.Books.Pending)
+	if fleet := FleetOf(roster); fleet != k.fleet {
+		k.fleet, k.places, k.unchecked, k.pulled = fleet, Places(roster), nil, 0
+		k.claims, k.witnesses = map[ledger.ValidatorID]*wire.Claim{}, map[mark]map[ledger.ValidatorID]bool{}
+	}
+	if place := slices.Index(k.places, k.Self); place != k.place {
+		k.place, k.coder = place, coder{}
+		k.doubt()
+	}
+}
+
+// Takes reports whether m is for Receive.
+func Takes(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Shard, *wire.GetClaims, *wire.Claims:
+		return true
+	}
+	return false
+}
+
+// Receive handles another validator's message.
+func (k *Keeper) Receive(now time.Time, from ledger.ValidatorID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Shard:
+		k.receiveShard(now, from, m)
+	case *wire.GetClaims:
+		k.tell(from, m)
+	case *wire.Claims:
+		k.receiveClaims(now, from, m)
+	}
+}
+
+// Work does one slice of what takes computing or the disk. The jobs take turns. A caller may put it off, to leave time for votes.
+func (k *Keeper) Work(now time.Time) {
+	jobs := []func(time.Time) bool{k.answerOwn, k.findOrigin, k.pack, k.encode, k.scrub, k.repair, k.claim, k.checkClaims, k.review, k.adopt}
+	if !k.active() {
+		jobs = jobs[:1]
+	}
+	k.effects.Work = now.Add(k.about(k.Timing.Seal))
+	for range jobs {
+		if k.turn = (k.turn + 1) % len(jobs); jobs[k.turn](now) {
+			k.workAt(now)
+			return
+		}
+	}
+}
+
+// Step sends what is due. It is quick. Call it after any other input.
+func (k *Keeper) Step(now time.Time) Effects {
+	k.effects.Step = now.Add(k.period)
+	if k.stepGatherings(now); k.active() {
+		k.pull(now)
+	}
+	effects := k.effects
+	k.effects = Effects{Work: effects.Work}
+	return effects
+}
+
+// Status tells the replica what it may do without, and the operator how things stand.
+func (k *Keeper) Status() catchup.Coded {
+	if !k.codes() {
+		return catchup.Coded{}
+	}
+	status := catchup.Coded{
+		Origin: k.origin, Next: k.frontier(), Safe: k.safe(), Dropped: k.dropped, Volumes: k.count(), Unsettled: k.unsettled,
+		Claims: len(k.claims), RepairBytes: k.repairBytes,
+	}
+	if k.last != nil && k.heldFrom > k.origin {
+		status.Unchecked = max(1, k.pass.left+k.pass.lost+uint64(len(k.pass.repairs)))
+	}
+	return status
+}
+
+// about returns from half to one and a half times a length, so that the fleet does nothing in step.
+func (k *Keeper) about(d time.Duration) time.Duration {
+	return d/2 + time.Duration(k.random.Int64N(int64(d)+1))
+}
+
+func (k *Keeper) wake(at time.Time) {
+	if at.Before(k.effects.Step) {
+		k.effects.Step = at
+	}
+}
+
+func (k *Keeper) workAt(at time.Time) {
+	if at.Before(k.effects.Work) {
+		k.effects.Work = at
+	}
+}
+
+func (k *Keeper) send(to ledger.ValidatorID, m wire.Message) {
+	k.effects.Send = append(k.effects.Send, wire.Envelope{To: wire.ToValidator(to), Message: m})
+}
+
+func (k *Keeper) note(kind, format string, args ...any) {
+	k.effects.Events = append(k.effects.Events, validator.Event{Kind: kind, Detail: fmt.Sprintf(format, args...)})
+}

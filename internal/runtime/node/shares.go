@@ -1,0 +1,263 @@
+package node
+
+import (
+	"cmp"
+	"crypto/rand"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// After each slice of work the keeper rests for keeperRest times as long, so it takes at most a quarter of a thread.
+	// Only so much of a slice counts, since a long one has waited for the disk.
+	keeperRest, maxSlice = 3, 5 * time.Millisecond
+	// maxGatherings is how many readers may wait for shards at once. Each may need two volumes' worth of memory.
+	maxGatherings = 4
+)
+
+// coded runs the keeper of coded history, on a goroutine of its own. A nil one does nothing.
+type coded struct {
+	node       *node
+	keeper     *shares.Keeper
+	library    shares.Library
+	inbox      *inbox
+	orders     chan order
+	gatherings chan struct{} // a token for each
+	waiting    map[*shares.Gathering]chan struct{}
+	neighbours atomic.Pointer[[]ledger.ValidatorID]
+	standing   atomic.Pointer[catchup.Coded]
+}
+
+type order struct {
+	gathering *shares.Gathering
+	done      chan struct{}
+}
+
+// recentFirst gives the keeper new blocks from memory.
+type recentFirst struct {
+	shares.Disk
+	feed *feed
+}
+
+func (d recentFirst) Block(height uint64) (*proof.Block, error) {
+	if r := d.feed.latest().find(height); r != nil {
+		return r.block, nil
+	}
+	return d.Disk.Block(height)
+}
+
+// segmentSpan is the most of the log's time in one file, so that whole blocks are not kept for much longer than was asked.
+func (n *node) segmentSpan() time.Duration {
+	genesis, retention := n.setup.Founding.Genesis, n.setup.Retention
+	if _, ok := shares.CodeOf(genesis); !ok || !retention.Codes() || retention.Whole {
+		return 0
+	}
+	return max(retention.KeepsWhole()/4, time.Duration(genesis.Params.EpochRounds)*genesis.Params.Round)
+}
+
+// newCoded returns nil unless the validator codes its history. One that has shares goes on whatever its settings, since others count on it.
+func newCoded(n *node) *coded {
+	code, ok := shares.CodeOf(n.setup.Founding.Genesis)
+	if !ok && n.setup.Retention.Keep > 0 && len(n.setup.Retention.Archives) == 0 {
+		n.log.Warn("every block is kept whole, since this network is too small to code its history and retention.archives names none",
+			"least_seats", shares.MinSeats)
+	}
+	if !ok || !n.setup.Retention.Codes() && n.store.Volumes() == 0 {
+		return nil
+	}
+	c := &coded{
+		node: n, library: shares.Library{Code: code, Disk: n.store}, inbox: newInbox(), orders: make(chan order),
+		gatherings: make(chan struct{}, maxGatherings), waiting: map[*shares.Gathering]chan struct{}{},
+	}
+	c.neighbours.Store(new([]ledger.ValidatorID))
+	config := shares.Config{Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Timing: n.setup.Timing, Retention: n.setup.Retention}
+	rand.Read(config.Seed[:])
+	c.keeper = shares.New(time.Now(), config, recentFirst{n.store, n.feed}, c.view())
+	c.standing.Store(new(c.keeper.Status()))
+	return c
+}
+
+func (c *coded) view() shares.View {
+	h := c.node.feed.latest()
+	return shares.View{Height: h.height, Time: h.time, Books: h.books, Current: h.current, Neighbours: *c.neighbours.Load()}
+}
+
+func (c *coded) status() catchup.Coded {
+	if c == nil {
+		return catchup.Coded{}
+	}
+	return *c.standing.Load()
+}
+
+func (c *coded) setNeighbours(ids []ledger.ValidatorID) {
+	if c != nil {
+		c.neighbours.Store(new(slices.DeleteFunc(slices.Clone(ids), func(id ledger.ValidatorID) bool { return id == c.node.setup.ID })))
+	}
+}
+
+func (c *coded) run() {
+	if c == nil {
+		return
+	}
+	n, timer := c.node, time.NewTimer(0)
+	defer timer.Stop()
+	events := eventLogs{}
+	for rested, due := time.Now(), time.Now(); ; {
+		select {
+		case <-n.ctx.Done():
+			c.inbox.close()
+			return
+		case o := <-c.orders:
+			c.waiting[o.gathering] = o.done
+			c.keeper.Gather(o.gathering)
+		case <-c.inbox.ready:
+		case <-timer.C:
+		}
+		now := time.Now()
+		if c.keeper.See(now, c.view()); !now.Before(due) {
+			c.keeper.Work(now)
+			rested = time.Now().Add(keeperRest * min(time.Since(now), maxSlice))
+		}
+		c.deliver(time.Now())
+		effects := c.keeper.Step(time.Now())
+		c.standing.Store(new(c.keeper.Status()))
+		c.send(effects.Send)
+		for _, event := range effects.Events {
+			events.note(n, now, event)
+		}
+		for _, g := range effects.Gathered {
+			close(c.waiting[g])
+			delete(c.waiting, g)
+		}
+		if due = effects.Work; due.Before(rested) {
+			due = rested
+		}
+		timer.Reset(min(time.Until(due), time.Until(effects.Step)))
+	}
+}
+
+func (c *coded) send(envelopes []wire.Envelope) {
+	for _, e := range envelopes {
+		if replace := c.node.options.Answer; replace != nil {
+			e.Message = replace(e.To, e.Message)
+		}
+		if e.Message != nil {
+			c.node.mesh.Send(e)
+		}
+	}
+}
+
+// put takes a validator's message, or news of its link.
+func (c *coded) put(in input) {
+	switch {
+	case c != nil && in.message == nil:
+		c.inbox.putLink(in)
+	case c != nil && in.from.Role == wire.Validator:
+		c.inbox.put(in)
+	case in.message != nil:
+		time.Sleep(breather)
+	}
+}
+
+// deliver hands the keeper what has come, so that no answer counts as late for having waited here.
+func (c *coded) deliver(began time.Time) {
+	for now := began; now.Sub(began) < maxTurn; now = time.Now() {
+		in, ok := c.inbox.take()
+		if !ok {
+			return
+		} else if in.message != nil {
+			c.keeper.Receive(now, ledger.ValidatorID(in.from.ID), in.message)
+		} else if !in.up {
+			c.keeper.Unreachable(ledger.ValidatorID(in.from.ID))
+		}
+		c.inbox.charge(time.Since(now))
+		runtime.Gosched()
+	}
+	c.inbox.signal()
+}
+
+// gather returns nil once the keeper has handed a gathering back.
+func (c *coded) gather(g *shares.Gathering) error {
+	o := order{g, make(chan struct{})}
+	for orders := c.orders; ; orders = nil {
+		select {
+		case orders <- o:
+		case <-o.done:
+			return nil
+		case <-c.node.ctx.Done():
+			return c.node.ctx.Err()
+		}
+	}
+}
+
+// shardDisk charges whole blocks to whoever has a shard cut from them.
+type shardDisk struct {
+	shares.Disk
+	reading *reading
+}
+
+func (d shardDisk) Block(height uint64) (*proof.Block, error) { return d.reading.Block(height) }
+
+func (r *reading) shard(from wire.Peer, m *wire.GetShard) wire.Message {
+	c := r.server.coded
+	if from.Role != wire.Validator {
+		return &wire.Refusal{Request: m.Request, Reason: wire.Forbidden, Detail: "only a validator may read a shard"}
+	} else if c == nil {
+		return &wire.Shard{Request: m.Request}
+	}
+	answer := c.library.Code.Serve(shardDisk{r.server.store, r}, m)
+	r.charge(len(answer.Data))
+	return answer
+}
+
+// finder is Block or BlockAt of a shares.Library.
+type finder func(*shares.Library, uint64, *shares.Gathering) (*proof.Block, *shares.Gathering, error)
+
+// fromShares reads a block that is not held whole.
+func (r *reading) fromShares(find finder, at uint64) (*proof.Block, error) {
+	c := r.server.coded
+	if c == nil || r.wholeOnly {
+		return nil, catchup.ErrGone
+	}
+	block, g, err := find(&c.library, at, nil)
+	if g != nil {
+		if err = cmp.Or(r.gather(g), r.resume()); err == nil {
+			block, _, err = find(&c.library, at, g)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.charge(catchup.BlockSize(block))
+	return block, nil
+}
+
+// gather gives up the reading's place for work while it waits for other validators.
+func (r *reading) gather(g *shares.Gathering) (err error) {
+	c := r.server.coded
+	r.end()
+	select {
+	case c.gatherings <- struct{}{}:
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
+	if err = c.gather(g); err == nil {
+		r.quota.history.add(g.Fetched)
+	}
+	for done := false; err == nil && !done; {
+		if err = r.server.beginWork(r.ctx); err == nil {
+			done, err = g.Decode()
+			r.server.endWork(0)
+		}
+	}
+	<-c.gatherings
+	return err
+}

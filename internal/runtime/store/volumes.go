@@ -1,0 +1,125 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+)
+
+// volumesInFolder keeps folders small, so that a start lists little however long the log is.
+const volumesInFolder = 4096
+
+// volumes is coded history: a file for each volume, with its descriptor and this validator's share. Nothing of them stays in memory.
+type volumes struct {
+	dir   folder
+	count atomic.Uint64
+	ready folder // that put has last made durable
+}
+
+var _ shares.Disk = (*Store)(nil)
+
+// open finds the highest volume. What it cannot list counts as missing, and is fetched again.
+func (v *volumes) open(root folder) error {
+	dir, groups, err := root.sub("volumes")
+	v.dir = dir
+	for _, group := range slices.Backward(groups) {
+		var names []string
+		_, names, err = dir.sub(group)
+		for _, name := range slices.Backward(names) {
+			number, _ := strconv.ParseUint(name, 10, 62)
+			if in, file := v.locate(number); in.path == dir.join(group) && file == name {
+				v.count.Store(number + 1)
+				return nil
+			}
+		}
+	}
+	if disk.Unreadable(err) {
+		return nil
+	}
+	return err
+}
+
+func (v *volumes) locate(number uint64) (folder, string) {
+	return folder{v.dir.fs, v.dir.join(fmt.Sprintf("%07d", number/volumesInFolder))}, fmt.Sprintf("%010d", number)
+}
+
+// Volumes implements shares.Disk.
+func (s *Store) Volumes() uint64 { return s.volumes.count.Load() }
+
+// Volume implements shares.Disk.
+func (s *Store) Volume(number uint64) (*shares.Volume, error) { return s.loadVolume(number, nil) }
+
+// Share implements shares.Disk. It leaves nothing in the page cache, so that the next reading is of the disk too.
+func (s *Store) Share(number uint64) (share shares.Share, err error) {
+	_, err = s.loadVolume(number, &share)
+	dir, name := s.volumes.locate(number)
+	dir.uncache(name)
+	return share, err
+}
+
+func (s *Store) loadVolume(number uint64, share canon.Value) (*shares.Volume, error) {
+	v := new(shares.Volume)
+	dir, name := s.volumes.locate(number)
+	if err := s.stopIfUnknown(dir.load(name, v, share)); err != nil {
+		return nil, err
+	} else if v.Number != number {
+		return nil, errDamaged
+	}
+	return v, nil
+}
+
+// PutVolume implements shares.Disk. Only one goroutine may call it.
+func (s *Store) PutVolume(v *shares.Volume, share shares.Share) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	dir, name := s.volumes.locate(v.Number)
+	if dir.path != s.volumes.ready.path {
+		if _, err := makeFolder(dir.fs, s.volumes.dir.path); err != nil {
+			return s.fail(err)
+		}
+		if err := s.volumes.dir.prepare(dir); err != nil {
+			return s.fail(err)
+		}
+	}
+	s.volumes.ready = folder{}
+	if err := dir.save(name, v, &share); errors.Is(err, fs.ErrNotExist) {
+		return err // the folder has been deleted, and the next call makes it again
+	} else if err != nil {
+		return s.fail(err)
+	}
+	dir.uncache(name)
+	s.volumes.ready = dir
+	s.volumes.count.Store(max(s.Volumes(), v.Number+1))
+	return nil
+}
+
+// Safe implements shares.Disk.
+func (s *Store) Safe() uint64 { return s.safe.value.Load() }
+
+// SetSafe implements shares.Disk. Only one goroutine may call it.
+func (s *Store) SetSafe(height uint64) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.fail(s.safe.set(height))
+}
+
+// Drop implements shares.Disk. It spares the blocks that any checkpoint needs, whatever it is told.
+func (s *Store) Drop(span catchup.Span) error {
+	s.keeping.Lock()
+	defer s.keeping.Unlock()
+	held := s.Checkpoints()
+	if err := s.Err(); err != nil || len(held) == 0 {
+		return err
+	}
+	return s.fail(s.deleteBetween(span.First, min(span.Last+1, held[0].First)))
+}
