@@ -72,3 +72,11 @@ func TestMoreScenariosAreReproduced(t *testing.T) {
 	t.Parallel()
 	requireReproduced(t, "disks", "amendments", "duel", "twins", "forkers", "captured", "shards", "withheld", "cartel")
 }
+
+func TestCodedHistoryOutlivesEveryFaultAtOnce(t *testing.T) {
+	t.Parallel()
+	requireReached(t, sweep(t, 12, only(t, "coded-history")), "drop in the storm", "shares wiped", "volumes_adopted", "fault: rot",
+		"fault: blackout", "amendment", "block read from shares", "false_source")
+	requirePassed(t, Run(147, named(t, "coded-history"), Options{})) // a newcomer must fetch the blocks below the coded ones
+	requireReproduced(t, "coded-history")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 )
 
@@ -28,9 +29,10 @@ func (r Retention) KeepsWhole() time.Duration {
 
 // Coded is how a validator's coded history stands. It is zero if there is none to come.
 type Coded struct {
-	Origin uint64 `json:"origin"` // the first height that is ever coded; zero while that is unknown
-	Next   uint64 `json:"next"`   // from this height on it needs every block, to code it
-	Safe   uint64 `json:"safe"`   // from Origin to this height it may do without whole blocks
+	Origin uint64     `json:"origin"` // the first height that is ever coded; zero while that is unknown
+	Next   uint64     `json:"next"`   // from this height on it needs every block, to code it
+	Safe   uint64     `json:"safe"`   // from Origin to this height it may do without whole blocks
+	Prior  canon.Hash `json:"-"`      // of the header before Origin; zero while that is unknown
 	// Unsettled means that it lacks blocks from Next on, and is asking whether the fleet has coded them.
 	Unsettled   bool   `json:"unsettled"`
 	Dropped     uint64 `json:"dropped"` // the highest block that this process has let its store delete

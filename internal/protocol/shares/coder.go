@@ -93,7 +93,7 @@ func (k *Keeper) pack(now time.Time) (worked bool) {
 
 func (k *Keeper) add(b *proof.Block) {
 	if k.filling == nil {
-		k.filling, k.first = &Volume{Origin: k.origin}, b.Header
+		k.filling, k.first = &Volume{Origin: k.origin, Prior: b.Header.Previous}, b.Header
 	}
 	v, before := k.filling, k.before
 	if len(v.Runs) == 0 || len(k.data)-int(v.Runs[len(v.Runs)-1].Offset) >= runBytes {
@@ -106,7 +106,7 @@ func (k *Keeper) add(b *proof.Block) {
 func (k *Keeper) beginEncoding(now time.Time) {
 	v := k.filling
 	if v.Number = k.count(); k.last != nil {
-		v.Previous = k.last.Hash()
+		v.Previous, v.Prior = k.last.Hash(), k.last.Prior
 	}
 	k.encoding = &encoding{volume: v, data: k.data, share: Share{Index: uint16(k.indexOf(v.Number))}}
 	k.filling, k.data, k.spare = nil, k.spare[:0], nil

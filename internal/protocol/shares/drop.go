@@ -45,7 +45,20 @@ func (k *Keeper) review(now time.Time) bool {
 		return true
 	}
 	k.drop(agreeing)
+	k.warnIfStuck(now)
 	return true
+}
+
+// warnIfStuck tells the operator why the disk grows, if coded blocks have long waited for claims.
+func (k *Keeper) warnIfStuck(now time.Time) {
+	const beats = 10
+	if k.last == nil || k.safe() == k.last.Last || k.safe() != k.wasSafe || k.safeSince.IsZero() {
+		k.wasSafe, k.safeSince = k.safe(), now
+	} else if now.Sub(k.safeSince) > beats*k.period {
+		k.safeSince = now
+		k.note("too_few_shares", "blocks after %d stay whole: it takes at least %d validators that are complete, and %d are heard from",
+			max(k.safe()+1, k.origin)-1, k.code.Enough(len(k.places))+len(k.places)/4, len(k.claims))
+	}
 }
 
 // roomy requires room under the roster in force, and under the pending one among those who keep their places.

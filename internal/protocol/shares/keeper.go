@@ -102,11 +102,13 @@ type Keeper struct {
 	place   int                         // its own, or -1
 	staying map[ledger.ValidatorID]bool // in their places, under the pending roster
 
-	origin   uint64    // the first height that is ever coded; zero until known
-	last     *Volume   // nil until there is one
-	recent   []summary // consecutive, and ending with last
-	heldFrom uint64    // it has read back its shares from this height to the end of last
-	dropped  uint64
+	origin    uint64    // the first height that is ever coded; zero until known
+	last      *Volume   // nil until there is one
+	recent    []summary // consecutive, and ending with last
+	heldFrom  uint64    // it has read back its shares from this height to the end of last
+	dropped   uint64
+	wasSafe   uint64
+	safeSince time.Time // when that last moved, or had no need to
 
 	stuckSince time.Time // it lacks a block that it would have to code; zero if not
 	unsettled  bool      // and has yet to hear whether the fleet has coded that block
@@ -276,7 +278,10 @@ func (k *Keeper) Status() catchup.Coded {
 		Origin: k.origin, Next: k.frontier(), Safe: k.safe(), Dropped: k.dropped, Volumes: k.count(), Unsettled: k.unsettled,
 		Claims: len(k.claims), RepairBytes: k.repairBytes,
 	}
-	if k.last != nil && k.heldFrom > k.origin {
+	if k.last == nil {
+		return status
+	}
+	if status.Prior = k.last.Prior; k.heldFrom > k.origin {
 		status.Unchecked = max(1, k.pass.left+k.pass.lost+uint64(len(k.pass.repairs)))
 	}
 	return status

@@ -26,6 +26,7 @@ type Volume struct {
 	Number   uint64     // from 0
 	Previous canon.Hash // of the descriptor before
 	Origin   uint64     // the first height of volume 0
+	Prior    canon.Hash // of the header before Origin, or of genesis; it leads on to the blocks that are never coded
 	Runs     []Run
 	// These are of its last block.
 	Last, Position uint64
@@ -54,6 +55,7 @@ func (v *Volume) Code(c *canon.Codec) {
 	canon.U64(c, &v.Number)
 	v.Previous.Code(c)
 	canon.U64(c, &v.Origin)
+	v.Prior.Code(c)
 	canon.Values(c, &v.Runs, maxRuns)
 	canon.U64(c, &v.Last)
 	canon.U64(c, &v.Position)

@@ -44,6 +44,7 @@ func nested(t testing.TB) []Message {
 		&Routes{Amendments: amendments, Schedule: schedule}, &Update{*proof.NewProver(b).Update(batch.Bundles[0].ID.Processor, true)},
 		&Receipt{Receipt: receipt}, &Manifest{Manifest: manifest}, &Part{Part: manifest.Part(0)},
 		&Page{Profiles: [][]byte{nil, {1}}}, &Holdings{Head: &b.Sealed, Amendments: amendments},
+		&Shard{Data: []byte{1}}, &GetClaims{Lacks: []byte{3}}, &Claims{Claims: []Claim{{Beat: 1, Whole: true}}},
 	}
 }
 

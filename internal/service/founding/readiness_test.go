@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -105,6 +107,37 @@ func TestJoinersThatNeedEarlierOnesWaitUntilThoseVote(t *testing.T) {
 	} {
 		if err := (&Readiness{Review: review}).Check(c.inForce, roll(c.roll)); !errors.Is(err, c.want) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// Of 28 validators, 18 must hold their shares. In the rolls, s has all of them, and r is being repaired. The capitals are of a
+// network that began to code at block 20, and A keeps the blocks before that. The liar l says that there are none.
+func TestAnAmendmentCannotOutrunRepairs(t *testing.T) {
+	network := testnet.New(testnet.Shape{Committees: 4, Size: 7, Reserves: 1, Protocol: ledger.LatestProtocol})
+	leaver := network.Roster.Validators[shares.Places(network.Roster)[0]]
+	leaver.Removed = true
+	after := must(network.Roster.Preview(network.Scheme, &ledger.Amendment{Validators: []ledger.Change{{ID: shares.Places(network.Roster)[0], Validator: leaver}}}))
+	for letters, loss := range map[string]bool{ // by place: the first leaves, and the last moves there
+		"sssssssssssssssssssssssssssss": false,
+		"-ssssssssssssssssssrrrrrrrrrr": false,
+		"ssssssssssssssssssrrrrrrrrrrs": true,
+		"SAAAAAAAAAASSSSSSSSSSSSSSSSSS": false,
+		"AAAAAAAAAASSSSSSSSSSSSSSSSSSS": true,
+		"SlllllllllSSSSSSSSSSSSSSSSSSS": true,
+	} {
+		var present []client.Presence
+		for place, id := range shares.Places(network.Roster) {
+			p, ok := map[byte]client.Presence{
+				's': {Origin: 1, Shared: 50}, 'l': {Origin: 1, Shared: 50}, 'r': {}, 'S': {Origin: 20, Shared: 50}, 'A': {Origin: 20, Shared: 50, Archived: 19},
+			}[letters[place]]
+			if p.Validator, p.Checkpoint = id, 50; ok {
+				present = append(present, p)
+			}
+		}
+		r := Readiness{Review: &Review{Before: network.Roster, After: after}}
+		if err := r.Check(network.Roster, present); errors.Is(err, ErrLoss) != loss {
+			t.Errorf("%s: %v", letters, err)
 		}
 	}
 }
