@@ -58,3 +58,9 @@ Old and new execution gave the same books after 89,222 random entries and lapses
 
 - **Two varints from each word, without branches:** 17 to 22 ns.
 - **Only a transfer's length, on arrival:** 9 to 10 ns. That is about 1% of a validator, for a second parser that decides what is well formed.
+
+## Review
+
+A second reading found no fault, and added three tests. `TestKernelsStayWithinTheirMemory` puts the text, at every alignment, before a page that faults. It alone notices
+if the room for a kernel's reading ahead is too small. The others give one lane every length, and move stacks and send signals meanwhile.
+A kernel cannot be preempted, but the longest message is a bundle's payload, of 96 KiB.

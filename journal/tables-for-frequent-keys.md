@@ -30,6 +30,9 @@ A signature that a table does not confirm is checked twice.
 - Tables with the library's own `Point.Add` took about 23 µs where its batch took 26. [The patch](tables-for-frequent-keys.patch) has them.
 - The tables began in `keys`. CIRCL is a download of 55 MB, which `TestTheClientIsALightLibrary` refused. So only the program links them.
 
+**Review.** A second reading found no fault. `TestEveryPathFollowsTheRule` holds single checks, batches and tables to ZIP-215 as a third library computes it, and
+`TestTheFieldCarriesAtEveryEdge` holds CIRCL's field to `math/big`. Both run again without ADX and AVX2.
+
 ## BLS
 
 | | Before | After |
