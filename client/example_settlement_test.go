@@ -12,8 +12,7 @@ import (
 
 // A processor accepts part of a hold, and then looks for accounts that are low.
 func ExampleClient_Accounts() {
-	genesis, key := exampleNetwork(7)
-	c, err := client.Open(client.Options{Genesis: genesis, Processor: 7, Key: key})
+	c, err := client.Open(loadOptions(7))
 	if err != nil {
 		log.Fatal(err)
 	}

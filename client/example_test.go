@@ -19,27 +19,22 @@ import (
 // networkFolder returns the folder of the network that the examples use.
 var networkFolder = func() string { return ".tidewater" }
 
-// exampleNetwork loads the two files that a processor needs.
-func exampleNetwork(p ledger.ProcessorID) (*ledger.Genesis, keys.Signer) {
-	text, err := os.ReadFile(networkFolder() + "/genesis.json")
+// loadOptions reads the files that a processor needs.
+func loadOptions(p ledger.ProcessorID) client.Options {
+	genesis, anchor, err := keyfile.LoadNetwork(networkFolder() + "/genesis.json")
 	if err != nil {
 		log.Fatal(err, "; start a network with: tidewater dev --accounts 400 --opening-balance 1000")
-	}
-	genesis, err := ledger.ParseGenesis(text)
-	if err != nil {
-		log.Fatal(err)
 	}
 	key, err := keyfile.Load(fmt.Sprintf("%s/keys/processor-%d.key", networkFolder(), p))
 	if err != nil {
 		log.Fatal(err)
 	}
-	return genesis, key
+	return client.Options{Genesis: genesis, Landmark: anchor, Processor: p, Key: key}
 }
 
 // A processor pays, tries again as if it had crashed, and checks the receipt as anyone could.
 func Example() {
-	genesis, key := exampleNetwork(0)
-	c, err := client.Open(client.Options{Genesis: genesis, Processor: 0, Key: key})
+	c, err := client.Open(loadOptions(0))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -67,7 +62,7 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	fmt.Println(receipt.Entry.Amount, receipt.Outcome, receipt.Verify(keys.BLS, ledger.NewRoster(genesis)))
+	fmt.Println(receipt.Entry.Amount, receipt.Outcome, c.Trust().Verify(keys.BLS, receipt, time.Now()))
 	// Output:
 	// 250 committed
 	// 250 committed
@@ -78,8 +73,7 @@ func Example() {
 
 // At high rates, entries go in by the slice and results come out through a callback.
 func ExampleClient_Submit() {
-	genesis, key := exampleNetwork(1)
-	c, err := client.Open(client.Options{Genesis: genesis, Processor: 1, Key: key})
+	c, err := client.Open(loadOptions(1))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -112,29 +106,27 @@ func ExampleClient_Submit() {
 // The feed tells a processor of every debit and credit. A real one would store news.Cursor with them, and
 // start from it next time.
 func Example_feed() {
-	genesis, key := exampleNetwork(2)
+	options := loadOptions(2)
 	dir, err := os.MkdirTemp("", "index")
 	if err != nil {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(dir)
-	index, err := diskindex.Open(dir, diskindex.Options{Network: genesis.Hash(), Processor: 2})
+	options.Index, err = diskindex.Open(dir, diskindex.Options{Network: options.Genesis.Hash(), Processor: 2})
 	if err != nil {
 		log.Fatal(err)
 	}
 
 	fed := make(chan ledger.Entry, 1)
-	c, err := client.Open(client.Options{
-		Genesis: genesis, Processor: 2, Key: key, Index: index,
-		Feed: func(news *client.News) error {
-			news.Each(func(l *ledger.Logged) {
-				if l.Kind.Moves() && l.Outcome == ledger.Posted {
-					fed <- l.Entry
-				}
-			})
-			return nil
-		},
-	})
+	options.Feed = func(news *client.News) error {
+		news.Each(func(l *ledger.Logged) {
+			if l.Kind.Moves() && l.Outcome == ledger.Posted {
+				fed <- l.Entry
+			}
+		})
+		return nil
+	}
+	c, err := client.Open(options)
 	if err != nil {
 		log.Fatal(err)
 	}

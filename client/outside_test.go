@@ -9,12 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
-// Each example is taken as the reference shows it, as a whole program, and run in a module of its own.
+// Each example is taken as the reference or the guide shows it, as a whole program, and run in a module of its own.
 func TestTheExamplesWorkOutsideTheRepository(t *testing.T) {
 	const module = "github.com/tidewater-ledger/tidewater"
 	dir, files := t.TempDir(), token.NewFileSet()
@@ -46,6 +47,9 @@ func TestTheExamplesWorkOutsideTheRepository(t *testing.T) {
 		check(os.Mkdir(filepath.Join(dir, "example"+example.Name), 0o700))
 		check(os.WriteFile(filepath.Join(dir, "example"+example.Name, "main.go"), program.Bytes(), 0o600))
 	}
+	guide, err := os.ReadFile("../docs/go.md")
+	check(err)
+	check(os.WriteFile(filepath.Join(dir, "main.go"), regexp.MustCompile("(?s)```go\n(.*?)```").FindSubmatch(guide)[1], 0o600))
 	run("go", "build", "-buildvcs=false", "-ldflags=-s", "-o", "bin/", "./...")
 
 	n := e2e.Start(t, "--accounts", "400", "--opening-balance", "1000", "--committees", "1", "--committee-size", "4", "--gateways", "0")
@@ -54,5 +58,9 @@ func TestTheExamplesWorkOutsideTheRepository(t *testing.T) {
 		if got := run(filepath.Join(dir, "bin", "example"+example.Name)); got != example.Output {
 			t.Errorf("Example%s prints:\n%s", example.Name, got)
 		}
+	}
+	for range 2 {
+		run("sh", "-c", "bin/processor .tidewater/genesis.json .tidewater/keys/processor-3.key 1001 3:7 0:9 750 > receipt.json") // of 1000
+		run(e2e.Binary(t), "verify", "--genesis", ".tidewater/genesis.json", "receipt.json")
 	}
 }
