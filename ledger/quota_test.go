@@ -72,23 +72,12 @@ func TestAProcessorCannotVetoAnAmendmentByClaimingItsKey(t *testing.T) {
 	b.want(b.other, []ledger.Entry{amendment}, ledger.Posted)
 }
 
-// countingScheme counts the proofs of possession that it checks, which are most of what an amendment costs.
-type countingScheme struct {
-	keys.Scheme
-	checks *int
-}
-
-func (s countingScheme) Possessed(key keys.VoteKey, proof keys.VoteSignature) bool {
-	*s.checks++
-	return s.Scheme.Possessed(key, proof)
-}
-
 func TestReplaysOfAFailedAmendmentAreBounded(t *testing.T) {
 	n, checks := testnet.New(testnet.Shape{}), 0
 	joiner, _, _ := n.Validator(8)
 	failing := n.Approve(n.Roster, ledger.Key{}, &ledger.Amendment{Validators: []ledger.Change{{ID: 9, Validator: joiner}}})
 	w := n.Writer(0, 1)
-	execute(t, ledger.NewState(n.Roster, countingScheme{n.Scheme, &checks}), false, w.Swap, w.Bundle(slices.Repeat([]ledger.Entry{failing}, 100)...))
+	execute(t, ledger.NewState(n.Roster, testnet.CountPossessions(n.Scheme, &checks)), false, w.Swap, w.Bundle(slices.Repeat([]ledger.Entry{failing}, 100)...))
 	if checks != int(n.Genesis.Quota.CostlyEntries) {
 		t.Errorf("100 replays were checked %d times", checks)
 	}

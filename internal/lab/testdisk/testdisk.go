@@ -1,5 +1,5 @@
 // Package testdisk lends Pebble's file systems to tests of the store: the one in memory that can lose power, and
-// the one that injects errors.
+// the one that injects errors. It also lets a test mount.
 package testdisk
 
 import (

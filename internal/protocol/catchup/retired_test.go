@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
-	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -527,17 +526,6 @@ func TestADisputeEndsOnceTheLogContradictsBothSides(t *testing.T) {
 	w.requireTheTrueLog()
 }
 
-// countingScheme counts the proofs of possession that it checks, of which an amendment has one for each new key.
-type countingScheme struct {
-	keys.Scheme
-	checked *int
-}
-
-func (s countingScheme) Possessed(key keys.VoteKey, possession keys.VoteSignature) bool {
-	*s.checked++
-	return s.Scheme.Possessed(key, possession)
-}
-
 // The liar has no old keys. It shows a false seal, with the true amendments, to an empty disk that has checked those already.
 func TestAFalseSealHasNoAmendmentCheckedAgain(t *testing.T) {
 	w := newTheft(t, false)
@@ -545,7 +533,7 @@ func TestAFalseSealHasNoAmendmentCheckedAgain(t *testing.T) {
 	forged := *truth.Sealed
 	forged.Header.Height++
 	books := chain.New(w.truth.Roster, w.truth.Scheme).Books()
-	_, _, err := chain.WeighHead(countingScheme{w.truth.Scheme, &checked}, books, truth.Roster, &forged, w.amendments)
+	_, _, err := chain.WeighHead(testnet.CountPossessions(w.truth.Scheme, &checked), books, truth.Roster, &forged, w.amendments)
 	if err == nil || checked > 0 {
 		t.Errorf("it checked %d keys again, and ended with %v", checked, err)
 	}

@@ -212,16 +212,6 @@ func largeRekeyed(t *testing.T) *world {
 	return w
 }
 
-type countedPossessions struct {
-	keys.Scheme
-	count *int
-}
-
-func (s countedPossessions) Possessed(key keys.VoteKey, proof keys.VoteSignature) bool {
-	*s.count++
-	return s.Scheme.Possessed(key, proof)
-}
-
 // A proof of possession costs a pairing, and the Writer does nothing else meanwhile. These lies need no key.
 func TestLiarsCannotHaveTheSameKeysCheckedAgainAndAgain(t *testing.T) {
 	for name, lie := range map[string]func(m *wire.Routes){
@@ -236,7 +226,7 @@ func TestLiarsCannotHaveTheSameKeysCheckedAgainAndAgain(t *testing.T) {
 				}
 				return m
 			}
-			u := w.start(func(c *Config) { c.Scheme = countedPossessions{c.Scheme, &count} })
+			u := w.start(func(c *Config) { c.Scheme = testnet.CountPossessions(c.Scheme, &count) })
 			w.until("the survey has found the roster", func() bool { return u.trace != nil })
 			if count > 3*60 { // a source's hint is checked too
 				t.Errorf("%d proofs were checked for 60 keys", count)

@@ -3,30 +3,15 @@ package tokens
 import (
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 )
 
-// The test runs itself again in namespaces of its own, where it may mount.
 func TestNoChangeOutsideAMountLeavesATokenWorking(t *testing.T) {
-	const variable = "TIDEWATER_TEST_MAY_MOUNT"
-	if os.Getenv(variable) == "" {
-		again := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-		again.Env = append(os.Environ(), variable+"=1")
-		again.SysProcAttr = &syscall.SysProcAttr{
-			Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
-			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-		}
-		output, err := again.CombinedOutput()
-		if errors.As(err, new(*exec.ExitError)) {
-			t.Fatalf("%s", output)
-		} else if err != nil || strings.Contains(string(output), "--- SKIP") {
-			t.Skipf("this system allows no private mounts: %v %s", err, output)
-		}
+	if !testdisk.MayMount(t) {
 		return
 	}
 	for name, c := range map[string]struct {
