@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
@@ -14,10 +15,11 @@ import (
 func init() { register("node", "Run a validator.", &nodeCommand{}) }
 
 type nodeCommand struct {
-	Start    nodeStartCommand    `cmd:"" default:"withargs" help:"Run the validator (the default)."`
-	Create   nodeCreateCommand   `cmd:"" help:"Write a new validator's first journal. It works once, and a lost disk does not need it."`
-	Check    nodeCheckCommand    `cmd:"" help:"Check the configuration, and print it with its defaults filled in."`
-	Template nodeTemplateCommand `cmd:"" help:"Print a configuration file with every setting explained."`
+	Start        nodeStartCommand    `cmd:"" default:"withargs" help:"Run the validator (the default)."`
+	Create       nodeCreateCommand   `cmd:"" help:"Write a new validator's first journal. It works once, and a lost disk does not need it."`
+	MarkRestored nodeRestoredCommand `cmd:"" help:"Record that data_dir comes from a backup, and say how far that reaches."`
+	Check        nodeCheckCommand    `cmd:"" help:"Check the configuration, and print it with its defaults filled in."`
+	Template     nodeTemplateCommand `cmd:"" help:"Print a configuration file with every setting explained."`
 }
 
 type nodeFlags struct {
@@ -86,6 +88,21 @@ func (c *nodeCreateCommand) Run(out *output) error {
 		return err
 	}
 	return out.print(map[string]any{"id": setup.ID, "data_dir": setup.DataDir}, "Created validator %d in %s.", setup.ID, setup.DataDir)
+}
+
+type nodeRestoredCommand struct{ nodeFlags }
+
+func (c *nodeRestoredCommand) Run(out *output) error {
+	setup, err := c.setup()
+	if err != nil {
+		return err
+	}
+	r, err := node.MarkRestored(setup, slog.Default())
+	if err != nil {
+		return err
+	}
+	return out.print(r, "%s reaches position %d, at height %d, of %s. Validator %d will vote once others have sealed without it.",
+		setup.DataDir, r.Position, r.Height, r.Time.Format(time.RFC3339), setup.ID)
 }
 
 type nodeCheckCommand struct{ nodeFlags }

@@ -73,8 +73,14 @@ type load struct {
 	longest  time.Duration
 }
 
-func startLoad(t *testing.T, n *e2e.Network) *load {
-	l := &load{t: t, n: n, auditor: e2e.Binary(t), answers: map[string]string{}, answered: make([]int, len(n.Gateways))}
+func startLoad(t *testing.T, n *e2e.Network) *load { return newLoad(t, n).start() }
+
+func newLoad(t *testing.T, n *e2e.Network) *load {
+	return &load{t: t, n: n, auditor: e2e.Binary(t), answers: map[string]string{}, answered: make([]int, len(n.Gateways))}
+}
+
+func (l *load) start() *load {
+	t, n := l.t, l.n
 	for i := range 4 * len(n.Gateways) {
 		l.senders.Go(func() {
 			for !l.stopped.Load() && t.Context().Err() == nil {
