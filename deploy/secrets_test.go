@@ -76,6 +76,19 @@ func issueCertificate(t *testing.T, address string) (chain, key []byte) {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: chain}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
 }
 
+// startAsTheImage runs the program as the image's user, if the test may.
+func startAsTheImage(t *testing.T, dir string, variables, args []string) *exec.Cmd {
+	program, err := os.Open(e2e.Binary(t)) // its folder may be closed to the image's user
+	must(t, err)
+	defer program.Close()
+	command := prepare(newLog(t), with([]string{"/proc/self/fd/3"}, args...)...)
+	command.Dir, command.Env, command.ExtraFiles = dir, variables, []*os.File{program}
+	if os.Geteuid() == 0 {
+		command.SysProcAttr.Credential = &syscall.Credential{Uid: imageUser, Gid: imageUser}
+	}
+	return start(t, command)
+}
+
 func testMountedSecrets(t *testing.T, n *e2e.Network) {
 	secret, volume := openFolder(t, 0o755), openFolder(t, 0o777)
 	files := map[string][]byte{}
@@ -93,17 +106,7 @@ func testMountedSecrets(t *testing.T, n *e2e.Network) {
 		mountSecret(t, secret, files)
 	}
 	renew()
-	serve := func(args ...string) *exec.Cmd {
-		program, err := os.Open(e2e.Binary(t)) // its folder may be closed to the image's user
-		must(t, err)
-		defer program.Close()
-		command := prepare(newLog(t), with([]string{"/proc/self/fd/3"}, args...)...)
-		command.Dir, command.ExtraFiles = secret, []*os.File{program}
-		if os.Geteuid() == 0 {
-			command.SysProcAttr.Credential = &syscall.Credential{Uid: imageUser, Gid: imageUser}
-		}
-		return start(t, command)
-	}
+	serve := func(args ...string) *exec.Cmd { return startAsTheImage(t, secret, nil, args) }
 	for inner, command := range map[string][]string{
 		"validator/log": {"node", "--config", "config", "--set", "genesis=genesis", "--set", "key=validator", "--set", "roster_file=",
 			"--set", "data_dir=" + filepath.Join(volume, "validator")},

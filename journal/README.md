@@ -108,6 +108,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [The console](console.md): follow summaries from one status port, and blame only who was seen to be out of step.
 - [Releases](releases.md): one static, portable and reproducible binary, packaged with Debian's own tools.
 - [What surrounds a process](ordinary-deployments.md): logs that never block, rival DNS look-ups, mounted secrets, renewed certificates and proxies.
+- [Backups and manifests](backups-and-manifests.md): copy a running folder, and mark it when it is restored; one StatefulSet for each key.
 - [Keys in an HSM](hsm.md): a key file may hold a PKCS#11 URI in place of its seed, and the client knows only an interface.
 
 ## Speed
