@@ -44,7 +44,7 @@ func (s *State) fillChunks(chunks []Chunk, balances [][]int64) {
 	chunks = chunks[len(chunks)-len(balances):]
 	if s.each == nil {
 		for i := range chunks {
-			chunks[i].Data = encodeBalances(balances[i])
+			chunks[i].Data = EncodeBalances(balances[i])
 			s.scan.unhashed = append(s.scan.unhashed, chunks[i].Data)
 		}
 		return
@@ -55,7 +55,7 @@ func (s *State) fillChunks(chunks []Chunk, balances [][]int64) {
 		if at := i - len(holds); at < 0 {
 			infos[i].Hash = ChunkHash(holds[i])
 		} else {
-			chunks[at].Data = encodeBalances(balances[at])
+			chunks[at].Data = EncodeBalances(balances[at])
 			infos[i].Hash = ChunkHash(chunks[at].Data)
 		}
 	})

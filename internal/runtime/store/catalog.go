@@ -102,12 +102,12 @@ func (c *catalog) learn(g *segment) error {
 		return nil
 	}
 	g.summary = summary{}
-	_, err = c.learnByScan(g)
+	_, err = c.learnByScan(g, nil)
 	return err
 }
 
-func (c *catalog) learnByScan(g *segment) (*scanned, error) {
-	found, err := scan(c.dir, g)
+func (c *catalog) learnByScan(g *segment, from *waypoint) (*scanned, error) {
+	found, err := scanFrom(c.dir, g, from)
 	if err != nil {
 		return nil, err
 	}

@@ -19,9 +19,12 @@ import (
 // A checkpoint's chunks share one file, each at the place that its index gives it, behind its length, a
 // checksum and its name. So they can come in any order, and a download that a crash cut short is found
 // again by reading. The checkpoint is complete once its manifest has a file.
+//
+// From protocol 4 on a chunk is packed if that makes it smaller, and the rest of its place is a gap in the file.
 const (
 	chunkHeaderBytes = 4 + 4 + 8 + 4
 	chunkStride      = chunkHeaderBytes + 8*chain.ChunkAccounts
+	packedFlag       = 1 << 31 // in the length
 	maxChunkIndex    = 1 << 20
 	keptCheckpoints  = 2 // so that one outlives a download of it, and damage to the other
 
@@ -38,8 +41,10 @@ type checkpoints struct {
 	file     disk.File // the last written to
 	from     uint64
 	unnamed  bool // the name of file may not be durable yet
+	packs    bool // no program of protocol 3 will open this folder
 	unsynced int
 	scratch  []byte // for the chunk being written
+	changes  changeFiles
 
 	manifests [keptCheckpoints]atomic.Pointer[chain.Manifest] // as last read: the older and the newest
 
@@ -49,11 +54,13 @@ type checkpoints struct {
 
 func openCheckpoints(root folder) (*checkpoints, error) {
 	dir, names, err := root.sub("checkpoints")
-	c := &checkpoints{dir: dir}
+	c := &checkpoints{dir: dir, changes: changeFiles{dir: dir}}
 	for _, name := range names {
 		var span catchup.Span
 		if _, err := fmt.Sscanf(name, manifestName, &span.First, &span.Last); err == nil {
 			c.held = append(c.held, span)
+		} else if _, err := fmt.Sscanf(name, changesName, &span.First, &span.Last); err == nil {
+			c.changes.held = append(c.changes.held, span)
 		} else if _, err := fmt.Sscanf(name, chunksName, &span.First); err == nil {
 			c.files = append(c.files, span.First)
 		}
@@ -91,14 +98,11 @@ func (c *checkpoints) put(chunks []chain.Chunk) error {
 		if err := c.use(chunk.From); err != nil {
 			return err
 		}
-		if old, err := readChunk(c.file, chunk.From, chunk.Index, nil); err == nil && slices.Equal(old, chunk.Data) {
+		if old, err := readChunk(c.file, chunk.From, chunk.Index); err == nil && slices.Equal(old, chunk.Data) {
 			c.unsynced += len(old) // a start has replayed it, but a killed process may not have synced it
 			continue
 		}
-		data := binary.BigEndian.AppendUint32(append(c.scratch[:0], 0, 0, 0, 0), uint32(len(chunk.Data)))
-		data = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data, chunk.From), uint32(chunk.Index)), chunk.Data...)
-		binary.BigEndian.PutUint32(data, checksum(data[4:]))
-		c.scratch = data
+		data := c.encode(chunk)
 		if _, err := c.file.WriteAt(data, int64(chunk.Index)*chunkStride); err != nil {
 			return err
 		}
@@ -109,6 +113,23 @@ func (c *checkpoints) put(chunks []chain.Chunk) error {
 		}
 	}
 	return nil
+}
+
+// encode returns bytes that are valid until the next call.
+func (c *checkpoints) encode(chunk chain.Chunk) []byte {
+	data, flag := append(c.scratch[:0], make([]byte, chunkHeaderBytes)...), uint32(0)
+	if c.packs && len(chunk.Data)%8 == 0 && len(chunk.Data) <= 8*chain.ChunkAccounts {
+		data, flag = appendPacked(data, chunk.Data), packedFlag
+	}
+	if flag == 0 || len(data) >= chunkHeaderBytes+len(chunk.Data) {
+		data, flag = append(data[:chunkHeaderBytes], chunk.Data...), 0
+	}
+	binary.BigEndian.PutUint32(data[4:], flag|uint32(len(data)-chunkHeaderBytes))
+	binary.BigEndian.PutUint64(data[8:], chunk.From)
+	binary.BigEndian.PutUint32(data[16:], uint32(chunk.Index))
+	binary.BigEndian.PutUint32(data, checksum(data[4:]))
+	c.scratch = data
+	return data
 }
 
 // use turns to a checkpoint's file, and deletes the incomplete ones before it.
@@ -230,7 +251,7 @@ func readChunkHeader(file io.ReaderAt, from uint64, index int) (length int, err 
 	if err != nil {
 		return 0, err
 	}
-	length = int(binary.BigEndian.Uint32(header[4:]))
+	length = int(binary.BigEndian.Uint32(header[4:]) &^ packedFlag)
 	if length == 0 || length > 8*chain.ChunkAccounts ||
 		binary.BigEndian.Uint64(header[8:]) != from || binary.BigEndian.Uint32(header[16:]) != uint32(index) {
 		return 0, errDamaged
@@ -238,18 +259,26 @@ func readChunkHeader(file io.ReaderAt, from uint64, index int) (length int, err 
 	return length, nil
 }
 
-// readChunk reads into room, unless that is too small.
-func readChunk(file io.ReaderAt, from uint64, index int, room []byte) ([]byte, error) {
+// readStored reads into room, unless that is too small.
+func readStored(file io.ReaderAt, from uint64, index int, room []byte) (storedChunk, error) {
 	length, err := readChunkHeader(file, from, index)
 	if err != nil {
-		return nil, err
+		return storedChunk{}, err
 	}
 	data := slices.Grow(room[:0], chunkHeaderBytes+length)[:chunkHeaderBytes+length]
 	err = readFull(file, int64(index)*chunkStride, data)
 	if err != nil || binary.BigEndian.Uint32(data) != checksum(data[4:]) {
-		return nil, cmp.Or(err, errDamaged)
+		return storedChunk{}, cmp.Or(err, errDamaged)
 	}
-	return data[chunkHeaderBytes:], nil
+	return storedChunk{data[chunkHeaderBytes:], binary.BigEndian.Uint32(data[4:])&packedFlag != 0}, nil
+}
+
+func readChunk(file io.ReaderAt, from uint64, index int) ([]byte, error) {
+	stored, err := readStored(file, from, index, nil)
+	if err != nil {
+		return nil, err
+	}
+	return stored.plain()
 }
 
 // Checkpoints implements catchup.Disk.
@@ -263,7 +292,7 @@ func (s *Store) Chunk(from uint64, index int) (data []byte, err error) {
 	file, err := s.checkpoints.dir.open(fmt.Sprintf(chunksName, from))
 	if err == nil {
 		defer file.Close()
-		data, err = readChunk(file, from, index, nil)
+		data, err = readChunk(file, from, index)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("chunk %d of the checkpoint from %d: %w: %w", index, from, catchup.ErrGone, err)

@@ -59,15 +59,15 @@ func crashes(fs *vfs.MemFS, seed uint64, p *progress, report func(crash)) vfs.FS
 // The long tests try every case, and this one a sample.
 func TestASampleOfCrashesAndDamage(t *testing.T) {
 	const every = 16
-	t.Run("power loss", func(t *testing.T) { losePowerAtWrites(t, every) })
-	t.Run("failed writes", func(t *testing.T) { failWrites(t, every) })
-	t.Run("power loss after a restart", func(t *testing.T) { losePowerAfterRestarts(t, every) })
-	t.Run("flipped bits", func(t *testing.T) { flipBits(t, every) })
+	t.Run("power loss", func(t *testing.T) { told().losePowerAtWrites(t, every) })
+	t.Run("failed writes", func(t *testing.T) { told().failWrites(t, every) })
+	t.Run("power loss after a restart", func(t *testing.T) { told().losePowerAfterRestarts(t, every) })
+	t.Run("flipped bits", func(t *testing.T) { told().flipBits(t, every) })
 }
 
-func losePowerAtWrites(t *testing.T, every int) {
+func (s *story) losePowerAtWrites(t *testing.T, every int) {
 	t.Parallel()
-	s, found, p := told(), make(chan crash), new(progress)
+	found, p := make(chan crash), new(progress)
 	fs := crashes(created(t), 1, p, func(c crash) { found <- c })
 	var err error
 	go func() {
@@ -131,9 +131,8 @@ func TestUnsyncedTailMayBeAnything(t *testing.T) {
 	must(t, store.Close())
 }
 
-func failWrites(t *testing.T, every int64) {
+func (s *story) failWrites(t *testing.T, every int64) {
 	t.Parallel()
-	s := told()
 	for failAt, reached := int64(1), true; reached; failAt += every * (1 + failAt/60) {
 		fs, p := created(t), new(progress)
 		var writes atomic.Int64
@@ -177,9 +176,8 @@ func checkRefuses(t *testing.T, store *Store) {
 }
 
 // A start reads what a killed process had not synced, and acts on it, so it must make that durable.
-func losePowerAfterRestarts(t *testing.T, every int64) {
+func (s *story) losePowerAfterRestarts(t *testing.T, every int64) {
 	t.Parallel()
-	s := told()
 	for killAt, reached := int64(1), true; reached; killAt += every * (1 + killAt/200) {
 		fs := created(t)
 		var writes atomic.Int64

@@ -74,9 +74,8 @@ func (s *story) survive(t testing.TB, fs vfs.FS, healthy *Store) (lost bool) {
 	return store.live.Floor == nil
 }
 
-func flipBits(t *testing.T, every int) {
+func (s *story) flipBits(t *testing.T, every int) {
 	t.Parallel()
-	s := told()
 	fs := s.written(t)
 	healthy := s.start(t, killed(fs))
 	defer healthy.Close()

@@ -126,9 +126,7 @@ func (f folder) publish(name string, data []byte) (disk.File, error) {
 func (f folder) save(name string, values ...canon.Value) error {
 	var data []byte
 	for _, v := range values {
-		body := canon.Encode(v)
-		data = binary.BigEndian.AppendUint32(data, uint32(len(body)))
-		data = append(binary.BigEndian.AppendUint32(data, checksum(body)), body...)
+		data = appendValue(data, v)
 	}
 	file, err := f.publish(name, data)
 	if err != nil {
@@ -169,6 +167,12 @@ func (f folder) load(name string, values ...canon.Value) error {
 }
 
 const valueHeaderBytes = 8
+
+func appendValue(data []byte, v canon.Value) []byte {
+	body := canon.Encode(v)
+	data = binary.BigEndian.AppendUint32(data, uint32(len(body)))
+	return append(binary.BigEndian.AppendUint32(data, checksum(body)), body...)
+}
 
 // readValue returns the bytes of a saved value, if they are sound. None is empty, so that zeros cannot pass for one.
 func readValue(file io.ReaderAt, at, size int64) ([]byte, error) {

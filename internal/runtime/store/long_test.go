@@ -4,7 +4,9 @@ package store
 
 import "testing"
 
-func TestPowerLossAtEveryWrite(t *testing.T)    { losePowerAtWrites(t, 1) }
-func TestFailedWriteStopsTheStore(t *testing.T) { failWrites(t, 1) }
-func TestPowerLossAfterARestart(t *testing.T)   { losePowerAfterRestarts(t, 1) }
-func TestFlippedBits(t *testing.T)              { flipBits(t, 1) }
+func TestPowerLossAtEveryWrite(t *testing.T)    { told().losePowerAtWrites(t, 1) }
+func TestFailedWriteStopsTheStore(t *testing.T) { told().failWrites(t, 1) }
+func TestPowerLossAfterARestart(t *testing.T)   { told().losePowerAfterRestarts(t, 1) }
+func TestFlippedBits(t *testing.T)              { told().flipBits(t, 1) }
+
+func TestShortcutsThroughManyCrashes(t *testing.T) { crashWithShortcuts(t, 3) }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,7 +13,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// The quick way to start: see chain.Bookmark. It reads gigabytes, and so the disk must be kept busy.
+// The quick way to start: see chain.Bookmark. It reads hundreds of megabytes, and so the disk must be kept busy.
+
+// keepShortcuts saves what only makes a start quicker. A folder of protocol 3 has none, so that the first programs can take it back.
+func (s *Store) keepShortcuts(c *chain.Committed) error {
+	if c.Block.Header.Version < ledger.Protocol4 {
+		return nil
+	}
+	s.checkpoints.packs = true
+	if err := s.checkpoints.changes.add(c, s.segmentBytes); err != nil {
+		return err
+	}
+	return s.keepWaypoint()
+}
 
 // usefulBookmark returns the bookmark, or nil if there is none or a fetched checkpoint has overtaken it.
 func (s *Store) usefulBookmark() *chain.Bookmark {
@@ -37,35 +50,99 @@ func (s *Store) recoverAt(founding *ledger.Roster, scheme keys.Scheme, b *chain.
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkpoints.readAll(recovery.Chunks, recovery.SetChunk); err != nil {
+	added, err := s.checkpoints.fill(recovery, b.Height())
+	if err != nil {
 		return nil, err
 	}
-	for block := range s.ahead(catchup.Span{First: recovery.First, Last: b.Height()}, canon.Hash{}) {
-		if err := recovery.AddBlock(block); err != nil {
+	next := recovery.First
+	for _, changes := range added {
+		if err := cmp.Or(s.addBlocks(recovery, next, changes.First-1), recovery.Pass(&changes)); err != nil {
 			return nil, err
 		}
+		next = changes.Last + 1
+	}
+	if err := s.addBlocks(recovery, next, b.Height()); err != nil {
+		return nil, err
 	}
 	return recovery.State()
 }
 
-// readAll hands the data of each chunk to take, which must not keep it.
-func (c *checkpoints) readAll(chunks []chain.Chunk, take func(i int, data []byte) error) error {
-	var stream fileStream
-	defer stream.close()
-	room := make([]byte, chunkStride)
-	for i, chunk := range chunks {
-		if err := stream.reach(c.dir, fmt.Sprintf(chunksName, chunk.From), int64(chunk.Index)*chunkStride); err != nil {
+func (s *Store) addBlocks(recovery *chain.Recovery, first, last uint64) error {
+	for block := range s.ahead(catchup.Span{First: first, Last: last}, canon.Hash{}) {
+		if err := recovery.AddBlock(block); err != nil {
 			return err
-		}
-		data, err := readChunk(stream.file, chunk.From, chunk.Index, room)
-		if err == nil {
-			err = take(i, data)
-		}
-		if err != nil {
-			return fmt.Errorf("chunk %d of the checkpoint from %d: %w", chunk.Index, chunk.From, err)
 		}
 	}
 	return nil
+}
+
+// fill gives a recovery the copies of its chunks, and the changes below a height that have files. It returns those, without their runs.
+func (c *checkpoints) fill(recovery *chain.Recovery, below uint64) (added []chain.Changes, err error) {
+	copies := chunkStream{dir: c.dir, room: make([]byte, chunkStride)}
+	defer copies.close()
+	for next, more := recovery.First, true; more && err == nil; {
+		var sources []chain.Source
+		var files []disk.File
+		for len(sources) < maxOpenChanges {
+			var span catchup.Span
+			if span, more = c.changes.next(next, below, next == recovery.First); !more {
+				break
+			}
+			next = span.Last + 1
+			if reader, err := c.changes.open(span); err == nil { // or else the log has them
+				sources, files = append(sources, chain.Source{Changes: &reader.Changes, Read: reader.run}), append(files, reader.file)
+			}
+		}
+		err = recovery.AddChanges(sources, copies.read)
+		for i, source := range sources {
+			_, source.Runs = files[i].Close(), nil
+			added = append(added, *source.Changes)
+		}
+	}
+	return added, err
+}
+
+// chunksAhead is how many chunks the kernel reads before they are needed.
+const chunksAhead = 16
+
+// chunkStream reads chunks in the order of their files.
+type chunkStream struct {
+	dir     folder
+	room    []byte
+	file    disk.File
+	from    uint64
+	fetched int
+}
+
+func (c *chunkStream) read(chunk chain.Chunk, balances []int64) (err error) {
+	if c.file == nil || c.from != chunk.From {
+		c.close()
+		if c.file, err = c.dir.open(fmt.Sprintf(chunksName, chunk.From)); err != nil {
+			return err
+		}
+		c.from, c.fetched = chunk.From, 0
+	}
+	stored, err := readStored(c.file, chunk.From, chunk.Index, c.room)
+	if err == nil {
+		// The next are probably about as long. Reading the gaps between them would fill the page cache with zeros.
+		for c.fetched = max(c.fetched, chunk.Index+1); c.fetched <= chunk.Index+chunksAhead; c.fetched++ {
+			c.file.Prefetch(int64(c.fetched)*chunkStride, int64(min(chunkHeaderBytes+len(stored.data)*9/8, chunkStride)))
+		}
+		if chunk.Index%chunksAhead == chunksAhead-1 {
+			c.file.Uncache(int64(chunk.Index) * chunkStride)
+		}
+		err = stored.fill(balances)
+	}
+	if err != nil {
+		return fmt.Errorf("chunk %d of the checkpoint from %d: %w", chunk.Index, chunk.From, err)
+	}
+	return nil
+}
+
+func (c *chunkStream) close() {
+	if c.file != nil {
+		_ = c.file.Close()
+	}
 }
 
 const (

@@ -15,7 +15,12 @@ import (
 // Bookmarks fall before the first checkpoint, during scans and at their ends. Each must give the very state
 // that execution gave, so that the next blocks lead to the same headers and checkpoints.
 func TestEveryBookmarkGivesTheStateThatExecutionDid(t *testing.T) {
-	s, fs := told(), created(t)
+	told().recoverAtEveryBookmark(t)
+	toldAnew().recoverAtEveryBookmark(t)
+}
+
+func (s *story) recoverAtEveryBookmark(t *testing.T) {
+	fs := created(t)
 	store, bookmarks := s.start(t, fs), 0
 	defer store.Close()
 	for _, turn := range s.turns {

@@ -21,12 +21,15 @@ type scanned struct {
 	// unread is the first read that failed. What it missed may be whole, so nothing durable may be based on this scan.
 	unread error
 
+	from  uint32          // a waypoint stands for what is before this offset
 	sound map[extent]bool // batches
 }
 
 // scan reads a segment up to its torn tail, if any, and syncs it: after a process is killed, what can be
 // read need not be durable yet.
-func scan(dir folder, g *segment) (*scanned, error) {
+func scan(dir folder, g *segment) (*scanned, error) { return scanFrom(dir, g, nil) }
+
+func scanFrom(dir folder, g *segment, w *waypoint) (*scanned, error) {
 	file, err := dir.openSegment(g)
 	if errors.Is(err, fs.ErrNotExist) {
 		return &scanned{suspect: true}, nil
@@ -38,10 +41,11 @@ func scan(dir folder, g *segment) (*scanned, error) {
 	if err != nil {
 		return unopened(err)
 	}
-	frames, err := walk(file, info.Size(), g.salt)
-	begun := slices.ContainsFunc(frames, func(f frame) bool { return f.kind == kindMark })
-	found := &scanned{suspect: err != nil || !begun, unread: err, sound: map[extent]bool{}}
-	var durable uint32
+	found := w.resume(file, info.Size())
+	frames, err := walk(file, int64(found.from), info.Size(), g.salt)
+	begun := found.from > 0 || slices.ContainsFunc(frames, func(f frame) bool { return f.kind == kindMark })
+	found.suspect, found.unread, found.sound = err != nil || !begun, err, map[extent]bool{}
+	durable := found.from
 	for _, f := range frames {
 		durable = max(durable, f.durable)
 	}
@@ -86,7 +90,7 @@ func (s *scanned) add(f frame, body canon.Value) {
 	case kindBlock:
 		o := body.(*outline)
 		s.live.Apply(&wal.Sealed{Block: &o.block})
-		if !slices.ContainsFunc(o.batches, func(at extent) bool { return at != extent{} && !s.sound[at] }) {
+		if !slices.ContainsFunc(o.batches, func(at extent) bool { return at != extent{} && at.offset >= s.from && !s.sound[at] }) {
 			s.entries = append(s.entries, entryOf(&o.block, f.extent))
 		}
 	case kindLull:

@@ -1,7 +1,7 @@
 // Package store is a validator's disk.
 //
 //	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one; the protocol's mark
-//	checkpoints/  chunks and manifests, and the latest bookmark
+//	checkpoints/  chunks and manifests; recent changes to the balances; the latest bookmark and waypoint
 //	network       the first bytes of the hash of the genesis under which it was loaded
 //	profiles/     one file for each book
 //	pruned        the height below which blocks are gone on purpose, once some are

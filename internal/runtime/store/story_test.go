@@ -45,8 +45,13 @@ type turn struct {
 
 // told has several checkpoints, skipped bundles, fences, batches that only come with their block, and
 // profiles on both sides of a page's end.
-var told = sync.OnceValue(func() *story {
-	network := testnet.New(testnet.Shape{Accounts: ledger.ProfilePage - 8, EpochRounds: 4, Edit: func(g *ledger.Genesis) {
+var told = sync.OnceValue(func() *story { return tell(0) })
+
+// toldAnew is of the latest protocol, and so has packed chunks, files of changes and waypoints.
+var toldAnew = sync.OnceValue(func() *story { return tell(ledger.LatestProtocol) })
+
+func tell(protocol ledger.Protocol) *story {
+	network := testnet.New(testnet.Shape{Protocol: protocol, Accounts: ledger.ProfilePage - 8, EpochRounds: 4, Edit: func(g *ledger.Genesis) {
 		g.Params.CheckpointEpochs = 2
 	}})
 	s := &story{network: network, blocks: []*proof.Block{nil}, profiles: map[ledger.Account][]byte{}}
@@ -73,7 +78,7 @@ var told = sync.OnceValue(func() *story {
 	next := s.height() + 1
 	s.vote(proof.Statement{Instance: proof.Instance{Committee: proof.Fleet, Term: next}, Phase: proof.Prepare, Sequence: next})
 	return s
-})
+}
 
 func copyBalances(state *chain.State) (all [][]int64) {
 	for _, book := range state.AllBalances() {

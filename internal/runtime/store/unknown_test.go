@@ -40,7 +40,7 @@ func laterFrames(t *testing.T, g *segment, data []byte) (variants [][]byte) {
 		longer, _ := appendFrame(bytes.Clone(data), 0, g.salt, 0, k, rawBytes([]byte{200}))
 		variants = append(variants, longer)
 	}
-	frames, err := walk(bytes.NewReader(data), int64(len(data)), g.salt)
+	frames, err := walk(bytes.NewReader(data), 0, int64(len(data)), g.salt)
 	must(t, err)
 	for _, f := range frames {
 		if f.kind == kindStart || f.kind == kindBlock {

@@ -23,7 +23,7 @@ func (s *Store) readWAL() error {
 	if head.series = walSeries; newest == nil {
 		return nil
 	}
-	found, err := s.blocks.learnByScan(newest)
+	found, err := s.blocks.learnByScan(newest, s.checkpoints.waypoint(newest))
 	if err != nil {
 		return err
 	}
