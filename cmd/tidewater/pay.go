@@ -67,6 +67,9 @@ func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if bytes.HasPrefix(text, []byte("PK\x03\x04")) {
+		return nil, errors.New("it is a workbook or an archive; save the sheet as CSV UTF-8")
+	}
 	if !bytes.HasPrefix(bytes.TrimLeft(text, "\ufeff\xff\x00 \t\r\n"), []byte("<")) {
 		return payfile.ReadCSV(text, c.IgnoreColumn, c.Batch)
 	}

@@ -177,7 +177,7 @@ func (c *sendCommand) Run(ctx context.Context, out *output) error {
 
 type receiveCommand struct {
 	Processor ledger.ProcessorID `help:"The receiving processor, in a local network."`
-	After     uint64             `placeholder:"POSITION" help:"The position of the last message that you have handled, which is its ClrSysRef."`
+	After     uint64             `placeholder:"POSITION" help:"The position of the last message that you have handled, which is its ClrSysRef, or the number in its Assgnmt/Id."`
 	gatewayFlags
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -116,6 +117,11 @@ func (b *banks) testRecalls(t *testing.T) {
 		"HARBNL2AXXX QUAYIE2DXXX "+uetr+" 100.000 DUPL")
 
 	refused(t, b.payee, "POST", messages, strings.NewReader(strings.ReplaceAll(refusal, "RJCR", "CNCL")), api.InvalidMessage, "/Document/RsltnOfInvstgtn/Sts/Conf")
+	wait := sample(t, "camt.029", "CXS-1", "CXS-0", "RJCR", "PDCR", tag("OrgnlUETR", routedUETR),
+		tag("OrgnlGrpInf", tag("OrgnlMsgId", fmt.Sprint("TIDEWATER-", sent.position()))+tag("OrgnlMsgNmId", "camt.056.001.08")))
+	wait = regexp.MustCompile("<Assgn[re]>.*").ReplaceAllString(wait, "")
+	want(t, "an answer that names the recall, and no banks", b.send(t, b.payee, wait).statuses(), "ACTC")
+	want(t, "what the payer reads of that", b.receive(t, b.payer, position, "CXS-0").all("Conf|OrgnlUETR"), "PDCR "+uetr)
 	want(t, "the refusal", b.send(t, b.payee, refusal).statuses(), "ACTC")
 	want(t, "what the payer reads", b.receive(t, b.payer, position, "CXS-1").all("Conf|OrgnlUETR|TxCxlSts|Cd"), "RJCR "+uetr+" RJCR CUST")
 	want(t, "the balances", b.balances(t, 310), "-100000 100000")

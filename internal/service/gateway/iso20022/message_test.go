@@ -270,7 +270,7 @@ func TestAMemoCannotSayWhatWasPaid(t *testing.T) {
 
 // FuzzRead checks that whatever is accepted can be logged, carried and answered. It tries each input as a memo too.
 func FuzzRead(f *testing.F) {
-	for _, name := range []string{"pacs.008", "pacs.002", "pacs.004", "cbpr.008", "sepa.002", "sepa.004"} {
+	for _, name := range []string{"pacs.008", "pacs.002", "pacs.004", "cbpr.008", "sepa.002", "sepa.004", "pacs.028", "camt.056", "camt.029", "pain.001"} {
 		f.Add(sample(f, name))
 		f.Add(string(read(f, sample(f, name), now)[0].Details.Encode()))
 	}
@@ -286,7 +286,7 @@ func FuzzRead(f *testing.F) {
 				statuses[i] = Rejection(transaction.Fault)
 				continue
 			}
-			if e := transaction.Entry; e.Amount <= 0 && message.Family != StatusReport || e.Check(e.From.Processor) != nil {
+			if e := transaction.Entry; (e.Amount > 0) != (message.Family.Pays() || message.Family == PaymentReturn) || e.Check(e.From.Processor) != nil {
 				t.Fatalf("accepted %+v", e)
 			}
 			memo := transaction.Details.Encode()

@@ -66,8 +66,9 @@ func (r *reader) original(n, shared node) Transaction {
 	for _, group := range []node{n.at("OrgnlGrpInf"), shared} {
 		o.notePosition(group.at("OrgnlMsgId"), deliveryPrefix)
 		name := group.at("OrgnlMsgNmId")
-		if f := Family(familyForm.FindString(name.word())); f != "" && f != CreditTransfer && f != PaymentReturn {
-			name.failf("a gateway delivers only %s and %s", CreditTransfer, PaymentReturn)
+		if f := Family(familyForm.FindString(name.word())); f != "" && f != CreditTransfer && f != PaymentReturn &&
+			(f != Recall || r.Family != Resolution) {
+			name.failf("name the payment's own message, which is a %s or a %s", CreditTransfer, PaymentReturn)
 		}
 	}
 	o.takePosition(n, "OrgnlClrSysRef")

@@ -25,7 +25,7 @@ func (x *exchange) notify(ctx context.Context) error {
 		}
 		find, check := x.findSent, x.checkRecall
 		if t.Answer != "" {
-			find, check = x.findOriginal, x.checkResolution
+			find, check = x.findRecalled, x.checkResolution
 		}
 		payment := x.original(ctx, i, find)
 		if payment == nil {
@@ -53,6 +53,20 @@ func (s *Service) findSent(ctx context.Context, o *iso20022.Original) (*iso20022
 		return nil, err
 	}
 	return payment, nil
+}
+
+// findRecalled is findOriginal for an answer, which may name the recall in place of its payment.
+func (s *Service) findRecalled(ctx context.Context, o *iso20022.Original) (*iso20022.Payment, error) {
+	for i, position := range o.Positions {
+		e, _, err := s.EventAt(ctx, position)
+		if err != nil {
+			return nil, err
+		}
+		if c, valid := iso20022.CaseOf(e.Reference); valid && e.Position == position && e.IsNotice() {
+			o.Positions[i] = c.Payment
+		}
+	}
+	return s.findOriginal(ctx, o)
 }
 
 // checkRecall lets an open hold be recalled, since its payee may yet accept it.
