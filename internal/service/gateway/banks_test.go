@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 const routedUETR = "3f0c9a52-7d1e-4b6a-9c44-0e5b8d27a1f3" // in the guide's messages
@@ -169,4 +170,14 @@ func (b *banks) testInitiation(t *testing.T) {
 	want(t, "the same, whole", b.send(t, b.payer, text).statuses(), "ACSC ACSC")
 	want(t, "the balances", b.balances(t, 330), "-42500 42500")
 	want(t, "what the payee reads", b.receive(t, b.payee, 0, "Invoice 31").all("Nm|Ustrd|RjctTm"), "Ada&#39;s Workshop Ada Ben Oak boards")
+}
+
+func TestARecallUnderProtocol3IsRefusedAndNotLogged(t *testing.T) {
+	t.Parallel()
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=10", "--gateways=1", "--protocol=3")}
+	b := &banks{network: n, payer: callerOf(&n.Gateways[0])}
+	position := pay(t, b.payer, transfer(1, "0:1", "1:1", 5))[0].Position
+	report := b.send(t, b.payer, sample(t, "camt.056", tag("OrgnlUETR", routedUETR), tag("OrgnlClrSysRef", position)))
+	want(t, "the recall", report.all("TxSts|Cd|ClrSysRef"), "RJCT AG01")
+	want(t, "an inquiry", b.send(t, b.payer, pacs028(t, tag("ClrSysRef", position))).statuses(), "ACSC")
 }

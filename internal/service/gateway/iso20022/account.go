@@ -45,6 +45,9 @@ func checksOut(iban string) bool {
 
 // accountOf reads an account of the ledger, as its IBAN or as processor:index. Any other account is not one, and no fault.
 func accountOf(n node) (account ledger.Account, ours bool) {
+	if !n.present() {
+		return account, false
+	}
 	iban, other := n.at("Id/IBAN"), n.at("Id/Othr/Id")
 	if iban.present() && other.present() {
 		n.failf("give the account in one way only")

@@ -77,7 +77,10 @@ var core = group("",
 // partOf returns what the shape holds of an element, or nil if that is nothing.
 func (s *shape) partOf(e *element) *element {
 	if s.children != nil {
-		return branch(s.name, s.partsOf(e)...)
+		if parts := s.partsOf(e); len(parts) == 0 || !slices.Equal(parts, e.children) || len(e.text)+len(e.currency) > 0 {
+			return branch(s.name, parts...)
+		}
+		return e
 	}
 	if len(e.text) == 0 || utf8.RuneCount(e.text) > s.length || s.form != nil && !s.form.Match(e.text) {
 		return nil
@@ -90,9 +93,12 @@ func (s *shape) partsOf(e *element) []*element {
 	var parts element
 	for i := range s.children {
 		child, before := &s.children[i], len(parts.children)
-		found := e.named(child.name)
-		for _, each := range found[:min(len(found), max(child.most, 1))] {
-			parts.add(child.partOf(each))
+		room := max(child.most, 1)
+		for _, each := range e.children {
+			if room > 0 && each.name.Local == child.name {
+				parts.add(child.partOf(each))
+				room--
+			}
 		}
 		if child.required && len(parts.children) == before || s.choice && len(parts.children) > 1 {
 			return nil

@@ -32,15 +32,14 @@ var names = func() map[uint16]string {
 	return all
 }()
 
-func textsOf(e *element) (texts [][]byte) {
-	if e == nil {
-		return nil
-	}
+func textsOf(e *element) [][]byte { return appendTexts(nil, e) }
+
+func appendTexts(texts [][]byte, e *element) [][]byte {
 	if e.children == nil {
-		return [][]byte{e.text}
+		return append(texts, e.text)
 	}
 	for _, child := range e.children {
-		texts = append(texts, textsOf(child)...)
+		texts = appendTexts(texts, child)
 	}
 	return texts
 }

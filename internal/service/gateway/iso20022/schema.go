@@ -127,6 +127,9 @@ func (t *elementType) fit(e *element, last edition) (ed edition, fault *Fault) {
 	}
 }
 
+// usualMembers are counted on the stack.
+const usualMembers = 64
+
 // check looks at every element, attribute and character, so that what nobody has thought of is a fault.
 func (t *elementType) check(e *element, ed edition) *Fault {
 	switch {
@@ -139,17 +142,17 @@ func (t *elementType) check(e *element, ed edition) *Fault {
 	case len(bytes.TrimSpace(e.text)) > 0:
 		return malformed("", "this element must hold other elements, and no text")
 	}
-	counts := make([]int, len(t.members))
+	counts := append(make([]int32, 0, usualMembers), make([]int32, len(t.members))...)
 	for _, child := range e.children {
 		name := child.name.Local
-		i := slices.IndexFunc(t.members, func(m member) bool { return m.name == name && m.in(ed) })
+		i := t.placeIn(name, ed)
 		if child.name.Space != "" {
 			return malformed("/"+name, otherNamespace)
 		}
 		if i < 0 {
 			return malformed("/"+name, "this element is neither obeyed nor carried in this version; leave it out")
 		}
-		if counts[i]++; counts[i] > t.members[i].most {
+		if counts[i]++; int(counts[i]) > t.members[i].most {
 			return malformed("/"+name, "this element is repeated too often")
 		}
 		if fault := t.members[i].of.check(child, ed); fault != nil {
@@ -188,21 +191,34 @@ func malformed(path, reason string) *Fault {
 
 // place returns where a member stands in the standard's order, or -1.
 func (t *elementType) place(name string) int {
-	return slices.IndexFunc(t.members, func(m member) bool { return m.name == name })
+	return t.placeIn(name, 0)
 }
 
-// arranged returns a copy of an element that fits an edition, in the standard's order.
+// placeIn is place in one edition, unless that is zero.
+func (t *elementType) placeIn(name string, ed edition) int {
+	for i := range t.members {
+		if m := &t.members[i]; m.name == name && (ed == 0 || m.in(ed)) {
+			return i
+		}
+	}
+	return -1
+}
+
+// arranged returns an element that fits an edition, in the standard's order. It copies what it changes.
 func (t *elementType) arranged(e *element, ed edition) *element {
-	out := &element{name: e.name, currency: e.currency, text: e.text}
+	text, children := e.text, make([]*element, 0, 8)
 	if t.trimmed || t.valid == nil {
-		out.text = bytes.TrimSpace(e.text)
+		text = bytes.TrimSpace(text)
 	}
 	for i := range t.members {
 		for _, child := range e.children {
 			if m := &t.members[i]; m.name == child.name.Local && m.in(ed) {
-				out.children = append(out.children, m.of.arranged(child, ed))
+				children = append(children, m.of.arranged(child, ed))
 			}
 		}
 	}
-	return out
+	if len(text) == len(e.text) && slices.Equal(children, e.children) {
+		return e
+	}
+	return &element{name: e.name, currency: e.currency, text: text, children: append([]*element(nil), children...)}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -172,6 +173,10 @@ func (e *element) child(name string) *element {
 
 // take removes the children with some names, and returns them. It leaves alone a list that another element shares.
 func (e *element) take(names ...string) (taken []*element) {
+	if !slices.ContainsFunc(e.children, func(child *element) bool { return slices.Contains(names, child.name.Local) }) {
+		e.children = slices.Clip(e.children)
+		return nil
+	}
 	kept := make([]*element, 0, len(e.children))
 	for _, child := range e.children {
 		if slices.Contains(names, child.name.Local) {
@@ -186,6 +191,7 @@ func (e *element) take(names ...string) (taken []*element) {
 
 // add appends those that are not nil.
 func (e *element) add(children ...*element) {
+	e.children = slices.Grow(e.children, len(children))
 	for _, child := range children {
 		if child != nil {
 			e.children = append(e.children, child)
@@ -279,7 +285,7 @@ func (n node) all(name string) (found []node) {
 		if child.name.Local != name {
 			continue
 		}
-		found = append(found, node{child, fmt.Sprintf("%s/%s[%d]", n.path, name, len(found)+1), n.fault})
+		found = append(found, node{child, n.path + "/" + name + "[" + strconv.Itoa(len(found)+1) + "]", n.fault})
 		if child.name.Space != n.name.Space {
 			found[len(found)-1].failf(otherNamespace)
 		}
@@ -289,16 +295,25 @@ func (n node) all(name string) (found []node) {
 
 // at follows a path on which no element may be repeated.
 func (n node) at(path string) node {
-	for name := range strings.SplitSeq(path, "/") {
-		found := n.all(name)
-		n = node{nil, n.path + "/" + name, n.fault}
-		if len(found) > 0 {
-			n.element = found[0].element
+	whole := n.path + "/" + path
+	for rest := path; rest != "" && n.present(); {
+		var name string
+		name, rest, _ = strings.Cut(rest, "/")
+		next := node{nil, whole[:len(n.path)+1+len(name)], n.fault}
+		for _, child := range n.children {
+			switch {
+			case child.name.Local != name:
+			case next.present():
+				next.failf("this element is repeated")
+			default:
+				if next.element = child; child.name.Space != n.name.Space {
+					next.failf(otherNamespace)
+				}
+			}
 		}
-		if len(found) > 1 {
-			n.failf("this element is repeated")
-		}
+		n = next
 	}
+	n.path = whole
 	return n
 }
 

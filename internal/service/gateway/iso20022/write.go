@@ -53,8 +53,9 @@ func logTime(nanoseconds int64) time.Time { return time.Unix(0, nanoseconds).UTC
 // document returns a whole message of a definition, such as pacs.002.001.10.
 func document(definition string, body *element) []byte {
 	var out bytes.Buffer
+	out.Grow(body.weight() + 256)
 	fmt.Fprintf(&out, "%s<Document xmlns=\"%s%s\">\n", xml.Header, namespacePrefix, definition)
-	body.write(&out, "  ")
+	body.write(&out, 1)
 	out.WriteString("</Document>\n")
 	return out.Bytes()
 }
@@ -69,8 +70,9 @@ func asWritten(text string) string {
 	}, text)
 }
 
-func (e *element) write(out *bytes.Buffer, indent string) {
-	out.WriteString(indent + "<" + e.name.Local)
+func (e *element) write(out *bytes.Buffer, depth int) {
+	indent := strings.Repeat("  ", depth)
+	writeAll(out, indent, "<", e.name.Local)
 	if e.currency != "" {
 		fmt.Fprintf(out, " Ccy=%q", e.currency)
 	}
@@ -79,9 +81,15 @@ func (e *element) write(out *bytes.Buffer, indent string) {
 	if len(e.children) > 0 {
 		out.WriteString("\n")
 		for _, child := range e.children {
-			child.write(out, indent+"  ")
+			child.write(out, depth+1)
 		}
 		out.WriteString(indent)
 	}
-	out.WriteString("</" + e.name.Local + ">\n")
+	writeAll(out, "</", e.name.Local, ">\n")
+}
+
+func writeAll(out *bytes.Buffer, texts ...string) {
+	for _, text := range texts {
+		out.WriteString(text)
+	}
 }

@@ -70,7 +70,7 @@ type inbox struct {
 // search returns the first wanted message after a position and up to another, if it finds one within its budget. No other that
 // is wanted lies up to through.
 func (in inbox) search(after, until uint64, wanted func(*history.Event) bool) (found *history.Event, through uint64, err error) {
-	const firstPage, largestPage = 16, 1024
+	const firstPage, largestPage = 2, 1024
 	for read, limit := 0, firstPage; read < searchBudget && after < until; read, limit = read+limit, min(2*limit, largestPage) {
 		events, through, err := in.events(after, limit)
 		if err != nil {
