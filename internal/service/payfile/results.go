@@ -15,7 +15,8 @@ const unsent api.Status = "unsent"
 
 // Results returns a CSV that has each row and its result.
 func (f *File) Results() []byte {
-	text := []byte("line,key,from,to,amount,status,position,outcome,reference\n")
+	const usualRow = 128 // bytes
+	text := append(make([]byte, 0, usualRow*len(f.Rows)), "line,key,from,to,amount,status,position,outcome,reference\n"...)
 	for i := range f.Rows {
 		r, key, position := &f.Rows[i], "", ""
 		if !r.keyless {
