@@ -88,10 +88,10 @@ func (s *shape) partOf(e *element) *element {
 	return e
 }
 
-// partsOf does so for its children.
+// partsOf does so for its children. The element may be nil.
 func (s *shape) partsOf(e *element) []*element {
 	var parts element
-	for i := range s.children {
+	for i := 0; e != nil && i < len(s.children); i++ {
 		child, before := &s.children[i], len(parts.children)
 		room := max(child.most, 1)
 		for _, each := range e.children {
