@@ -301,7 +301,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [W4q: a copy of a large rejected message stayed pending](bug-w4q-a-large-copy-stays-pending.md): its payments are looked up side by side.
 - [S4c: one token's receipts kept the others from theirs](bug-s4c-a-flood-of-receipts.md): each token may have 64 under way and four at any one validator, also if it hangs up.
 - [H4b: an overload drains late on a core that others use too](bug-h4b-overload-on-a-shared-core.md): seals in later views count for the pace, and slow sources get the time that they need.
-- [H12a: an archive refills slowly (open)](bug-h12a-an-archive-refills-slowly.md): still open; 128 old blocks a second, since their seals are checked beside the votes.
+- [H12a: an archive refills slowly](bug-h12a-an-archive-refills-slowly.md): old seals are named by the next header, or checked in batches.
 - [S6c: lowered quotas let more accounts be frozen than the bound](bug-s6c-frozen-beyond-the-bound.md): a freeze is now also held to the total.
 - [H4c: a large update on a gateway's narrow link (open)](bug-h4c-a-large-update-on-a-narrow-link.md): still open; each change of source puts another copy on the link.
 - [H7d: a finished period's statement was refused in a stall](bug-h7d-a-finished-period-in-a-stall.md): it is counted back from the last verified balance, however old.

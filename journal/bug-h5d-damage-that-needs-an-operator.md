@@ -34,6 +34,10 @@ On four real validators, `strace` gave `EIO` for every read of the newest segmen
 With all four, none voted for the fault's 15 s, and all resumed from their journals 7 s after it. `TestNoUnreadableFileStopsAStartOrCostsAnything` fails each file in turn.
 `TestAfterRejoiningTheOldBlocksComeBackAndTheOldFloorDoesNot` and `TestBlocksOfAnInterimHideNoForgottenVote` have the two flaws above.
 
+**Files that cannot be opened.** An `EIO` on opening `lock`, chunks or profiles still stopped a start. The folder is now locked as well as the file, and is enough alone. A checkpoint whose file cannot be opened is given up.
+A book's profiles go to a spare file. Renaming the bad one would have been simpler, but a name whose inode cannot be read can be neither renamed nor used again, and the fault may pass.
+See `TestALockNeedsNoFileThatOpens` and `TestFilesThatCannotBeOpenedStopNoStart`.
+
 **Tests.** Since [the trust period](trust-period.md) a damaged `roster.json` is passed over, and none is deleted: `TestRotInAGivenAnchorNeedsNoOperator`.
 
 **Cost of what is open.** Such a validator counts as down until its operator acts. The refusal itself deletes nothing.

@@ -18,10 +18,10 @@ const (
 	maxLag = 2
 	// pageSweeps is how many heartbeats pass between looks at every page's hash.
 	pageSweeps = 10
-	// A block is checked on the protocol's goroutine, so blocks may take only this fraction of the highest pace, and
-	// a small one counts as blockToll, for its seal. By default that allows 32 MiB or 128 blocks a second.
-	blockFraction = 16
-	blockToll     = 256 << 10
+	// A block is checked on the protocol's goroutine, so blocks may take only this fraction of the highest pace. A small one counts
+	// as blockToll for its seal, or as batchedToll if that is checked together with another's. By default that allows 32 MiB or about 200 blocks a second.
+	blockFraction          = 16
+	blockToll, batchedToll = 256 << 10, 152 << 10
 	// A seal that the next header names needs no check, which allows 1,024 blocks a second.
 	namedBlockToll = 32 << 10
 )

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -111,7 +112,9 @@ func TestSmallOldBlocksComeInTime(t *testing.T) {
 	w := pastOf(t, sealer).world(t, 0, catchup.Config{})
 	w.restore(w.top(), time.Minute)
 	took := w.until("the whole log", time.Minute, func() bool { return len(w.disk.Holes()) == 0 })
-	t.Run("six seconds", func(t *testing.T) { expected.Require(t, took <= 6*time.Second, "900 blocks took %v", took) })
+	if t.Logf("900 blocks took %v", took); took > 6*time.Second {
+		t.Error("that is over six seconds")
+	}
 }
 
 // The machine is so slow that the validator needs four fifths of it for new blocks, and could check 25 old ones in a second if it did
@@ -337,4 +340,25 @@ func TestAValidatorThatIsCutOffTakesNoForgeryBelowAGap(t *testing.T) {
 	w.settlesOn(hole)
 	w.conduct = honest
 	w.complete(5 * time.Minute)
+}
+
+// The tolls of old blocks are in proportion to these.
+func BenchmarkEightOldSeals(b *testing.B) {
+	sealer := testnet.New(testnet.Shape{BLS: true}).Sealer()
+	traffic := sealer.Traffic(1)
+	var claims []keys.Claim
+	for range 512 { // more than the scheme remembers the hashes of
+		some, err := sealer.Seal(traffic.Mixed(1, 1)...).Claims(sealer.Network.Roster)
+		must(b, err)
+		claims = append(claims, some...)
+	}
+	for _, blocks := range []int{1, 8} {
+		b.Run(fmt.Sprint(blocks, " at a time"), func(b *testing.B) {
+			for i := 0; b.Loop(); i += 16 {
+				for batch := range slices.Chunk(claims[i%(len(claims)-16):][:16], 2*blocks) {
+					keys.BLS.Verify(batch...)
+				}
+			}
+		})
+	}
 }

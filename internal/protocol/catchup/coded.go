@@ -71,7 +71,7 @@ func (r *Replica) addCoded(answer *wire.Holdings, to wire.Peer, height uint64) {
 	if to.Role != wire.Validator && !r.config.Retention.Whole {
 		answer.Archived = min(answer.Archived, max(coded.Origin, 1)-1)
 	}
-	if coded.Origin > 0 && coded.Unchecked == 0 && len(within(Span{coded.Next, height}, r.disk.Holes())) == 0 {
-		answer.Origin, answer.Shared = coded.Origin, height
+	if answer.Origin = coded.Origin; coded.Origin > 0 && coded.Unchecked == 0 && len(within(Span{coded.Next, height}, r.disk.Holes())) == 0 {
+		answer.Shared = height
 	}
 }

@@ -88,11 +88,12 @@ func Places(roster *ledger.Roster) []ledger.ValidatorID {
 	return places
 }
 
-// Staying returns the validators that have the same place under both rosters.
+// Staying returns the validators that have the same place under both rosters. One that is moved or re-keyed does not
+// count, since it may come back with an empty disk.
 func Staying(before, after *ledger.Roster) map[ledger.ValidatorID]bool {
 	staying, then := map[ledger.ValidatorID]bool{}, Places(after)
 	for p, id := range Places(before) {
-		if p < len(then) && then[p] == id {
+		if p < len(then) && then[p] == id && before.Validators[id] == after.Validators[id] {
 			staying[id] = true
 		}
 	}

@@ -82,11 +82,12 @@ func (g *Gathering) has(indexes []int) bool {
 	return !slices.ContainsFunc(indexes, func(i int) bool { return g.shards[i] == nil })
 }
 
-func (g *Gathering) hashOf(index int) canon.Hash {
+// accepts hashes nothing that is too long to be true.
+func (g *Gathering) accepts(index int, data []byte) bool {
 	if g.volume == nil {
-		return g.descriptor
+		return len(data) <= maxDescriptor && canon.Sum(shardTag, data) == g.descriptor
 	}
-	return g.volume.Hashes[index]
+	return len(data) == g.bench.shardSize(g.volume) && canon.Sum(shardTag, data) == g.volume.Hashes[index]
 }
 
 // gatherer runs a keeper's gatherings, and remembers who serves well.
@@ -255,7 +256,7 @@ func (k *Keeper) receiveShard(now time.Time, from ledger.ValidatorID, m *wire.Sh
 	if h.waiting == r {
 		h.waiting = nil
 	}
-	if canon.Sum(shardTag, m.Data) != g.hashOf(h.index) {
+	if !g.accepts(h.index, m.Data) {
 		if k.rate(from, failed); len(m.Data) > 0 {
 			k.note("false_source", "validator %d: not shard %d of volume %d", from, h.index, g.number)
 		}

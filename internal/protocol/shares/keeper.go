@@ -120,10 +120,10 @@ type Keeper struct {
 	bench workbench
 	pass  pass
 
-	nextReview, nextSearch, tablesAt time.Time
-	repairBytes                      uint64
-	turn                             int // of the jobs
-	effects                          Effects
+	nextLook, nextReview, nextSearch, tablesAt time.Time
+	repairBytes                                uint64
+	turn                                       int // of the jobs
+	effects                                    Effects
 }
 
 type summary struct {
@@ -200,6 +200,10 @@ func (k *Keeper) See(now time.Time, view View) {
 		k.beat = beat
 		k.forgetStale()
 	}
+	if now.Before(k.nextLook) && k.stuckSince.IsZero() { // a whole copy has many files to look through
+		return
+	}
+	k.nextLook = now.Add(k.Timing.Seal)
 	switch holes := k.disk.Holes(); {
 	case len(holes) == 0 || holes[len(holes)-1].Last < k.frontier():
 		k.stuckSince, k.unsettled = time.Time{}, false

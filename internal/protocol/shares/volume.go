@@ -18,7 +18,8 @@ const (
 	shardBytes, minVolumeBytes = 256 << 10, 4 << 20
 	// A run ends once it has runBytes.
 	runBytes = 192 << 10
-	maxRuns  = 1 << 12
+	// No descriptor comes near these.
+	maxRuns, maxDescriptor = 1 << 12, 256 << 10
 )
 
 // Volume describes consecutive blocks that are coded together. Every honest validator makes the same one, and keeps it.

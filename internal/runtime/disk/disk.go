@@ -3,10 +3,12 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/gofrs/flock"
@@ -28,7 +30,7 @@ type FS interface {
 	// List returns the names in a folder, in any order.
 	List(path string) ([]string, error)
 	Stat(path string) (fs.FileInfo, error)
-	// Lock fails if anyone holds the lock at this path, in this process or another. Closing it, or dying, lets it go.
+	// Lock fails if anyone holds a lock in this path's folder, in this process or another. Closing it, or dying, lets it go.
 	Lock(path string) (io.Closer, error)
 	// Space returns how many bytes may still be written under a path, and the size of its disk.
 	Space(path string) (free, total uint64, err error)
@@ -99,15 +101,21 @@ func (osFS) List(path string) ([]string, error) {
 	return dir.Readdirnames(0)
 }
 
+// Lock takes the file's folder, which needs no sector of its own. It takes the file too, since earlier programs take only that.
+// They cannot start if that file is unreadable.
 func (osFS) Lock(path string) (io.Closer, error) {
-	lock := flock.New(path)
-	if free, err := lock.TryLock(); err != nil {
-		return nil, err
-	} else if !free {
-		return nil, errors.New("the lock is held")
+	both := locks{flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY)), flock.New(path)}
+	for _, lock := range both {
+		if free, err := lock.TryLock(); !free && (lock != both[1] || !Unreadable(err)) {
+			return nil, errors.Join(cmp.Or(err, errors.New("the lock is held")), both.Close())
+		}
 	}
-	return lock, nil
+	return both, nil
 }
+
+type locks [2]*flock.Flock
+
+func (l locks) Close() error { return errors.Join(l[1].Close(), l[0].Close()) }
 
 func (osFS) Space(path string) (free, total uint64, err error) {
 	var stat unix.Statfs_t

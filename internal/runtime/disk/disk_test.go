@@ -46,3 +46,18 @@ func TestOnlyCreateEmptiesAFile(t *testing.T) {
 		t.Errorf("%d of %d bytes are free: %v", free, total, err)
 	}
 }
+
+func TestALockNeedsNoFileThatOpens(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lock")
+	if err := OS.MkdirAll(path); err != nil { // which makes opening it fail, as a bad sector would
+		t.Fatal(err)
+	}
+	first, err := OS.Lock(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	if _, err := OS.Lock(path); err == nil {
+		t.Error("two hold the lock")
+	}
+}

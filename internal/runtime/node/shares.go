@@ -198,13 +198,19 @@ func (c *coded) gather(g *shares.Gathering) error {
 	}
 }
 
-// shardDisk charges whole blocks to whoever has a shard cut from them.
+// shardDisk charges all that is read to whoever asks for a shard.
 type shardDisk struct {
 	shares.Disk
 	reading *reading
 }
 
 func (d shardDisk) Block(height uint64) (*proof.Block, error) { return d.reading.Block(height) }
+
+func (d shardDisk) Share(number uint64) (shares.Share, error) {
+	share, err := d.Disk.Share(number)
+	d.reading.charge(len(share.Data))
+	return share, err
+}
 
 func (r *reading) shard(from wire.Peer, m *wire.GetShard) wire.Message {
 	c := r.server.coded
@@ -213,9 +219,7 @@ func (r *reading) shard(from wire.Peer, m *wire.GetShard) wire.Message {
 	} else if c == nil {
 		return &wire.Shard{Request: m.Request}
 	}
-	answer := c.library.Code.Serve(shardDisk{r.server.store, r}, m)
-	r.charge(len(answer.Data))
-	return answer
+	return c.library.Code.Serve(shardDisk{r.server.store, r}, m)
 }
 
 // finder is Block or BlockAt of a shares.Library.

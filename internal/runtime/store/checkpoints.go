@@ -97,6 +97,8 @@ func (c *checkpoints) put(chunks []chain.Chunk) error {
 		}
 		if err := c.use(chunk.From); err != nil {
 			return err
+		} else if c.file == nil {
+			continue
 		}
 		if old, err := readChunk(c.file, chunk.From, chunk.Index); err == nil && slices.Equal(old, chunk.Data) {
 			c.unsynced += len(old) // a start has replayed it, but a killed process may not have synced it
@@ -132,7 +134,8 @@ func (c *checkpoints) encode(chunk chain.Chunk) []byte {
 	return data
 }
 
-// use turns to a checkpoint's file, and deletes the incomplete ones before it.
+// use turns to a checkpoint's file, and deletes the incomplete ones before it. If that file is there and cannot be opened,
+// it leaves none open: the checkpoint is given up, and another will come.
 func (c *checkpoints) use(from uint64) (err error) {
 	if c.file != nil && c.from == from {
 		return nil
@@ -144,19 +147,22 @@ func (c *checkpoints) use(from uint64) (err error) {
 	if err := c.sweep(from); err != nil {
 		return err
 	}
-	if !slices.Contains(c.files, from) {
+	existed := slices.Contains(c.files, from)
+	if !existed {
 		c.files = append(c.files, from)
 	}
 	c.from, c.unnamed = from, true
-	c.file, err = c.dir.edit(fmt.Sprintf(chunksName, from))
+	if c.file, err = c.dir.edit(fmt.Sprintf(chunksName, from)); existed && disk.Unreadable(err) {
+		return nil
+	}
 	return err
 }
 
 func (c *checkpoints) sweep(below uint64) (err error) {
 	c.files = slices.DeleteFunc(c.files, func(from uint64) bool {
 		stale := from < below && !c.isComplete(from)
-		if stale {
-			err = errors.Join(err, c.dir.remove(fmt.Sprintf(chunksName, from)))
+		if name := fmt.Sprintf(chunksName, from); stale && !c.dir.unreachable(name) {
+			err = errors.Join(err, c.dir.remove(name))
 		}
 		return stale
 	})
@@ -184,7 +190,7 @@ func (c *checkpoints) complete(m *chain.Manifest) error {
 	if c.outdated(m.From) || c.isComplete(m.From) {
 		return nil
 	}
-	if err := c.use(m.From); err != nil {
+	if err := c.use(m.From); err != nil || c.file == nil {
 		return err
 	}
 	for index := range m.Chunks {

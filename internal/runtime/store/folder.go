@@ -91,6 +91,12 @@ func (f folder) remove(name string) error {
 	return nil
 }
 
+// unreachable reports whether a file's name or inode cannot be read, so that it cannot be deleted either.
+func (f folder) unreachable(name string) bool {
+	_, err := f.fs.Stat(f.join(name))
+	return disk.Unreadable(err) && !errors.Is(err, fs.ErrNotExist)
+}
+
 // uncache drops a file from the page cache.
 func (f folder) uncache(name string) {
 	if file, err := f.open(name); err == nil {

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -28,12 +29,16 @@ import (
 // An index has the running hash of each page's cells, whatever they hold. A page is whole exactly if
 // that equals the hash in the sealed books, so there is nothing else to track: a gap, a torn write and
 // rot all show as a page to fetch again.
+//
+// A book whose file cannot be opened gets a spare, which takes all its writes from then on. The first file is kept, since the fault
+// may pass, and every validator may have met it. A cell of the spare counts unless it is empty.
 const (
 	cellBytes = 2 + ledger.MaxProfile
 	pageBytes = ledger.ProfilePage * cellBytes
 	// indexEvery is how much of a backfill a crash can lose.
-	indexEvery = 256 << 20
-	pagesName  = "index"
+	indexEvery  = 256 << 20
+	pagesName   = "index"
+	spareSuffix = ".spare"
 )
 
 // pageSum describes the first cells of a page. The rest count as empty.
@@ -46,6 +51,8 @@ type pageSum struct {
 type profiles struct {
 	dir folder
 	log *slog.Logger
+	// names has the files of books, and their spares.
+	names sync.Map
 
 	// For the background writer.
 	files     map[uint16]disk.File
@@ -95,6 +102,9 @@ func openProfiles(root folder, log *slog.Logger) (*profiles, error) {
 		pages: map[wire.PageID]pageSum{}, books: new(ledger.Books), damaged: map[wire.PageID]bool{}, unread: map[wire.PageID]bool{},
 		unsummed: map[wire.PageID]bool{},
 	}
+	for _, name := range names {
+		p.names.Store(name, true)
+	}
 	var lines []pageLine
 	if err := dir.load(pagesName, codePages(&lines)); format.Refusal(err) != nil {
 		return nil, err
@@ -110,12 +120,15 @@ func openProfiles(root folder, log *slog.Logger) (*profiles, error) {
 // reindex reads every page. That is slow, but imported profiles may exist nowhere else.
 func (p *profiles) reindex(names []string) error {
 	for _, name := range names {
-		book, err := strconv.ParseUint(name, 10, 16)
+		book, err := strconv.ParseUint(strings.TrimSuffix(name, spareSuffix), 10, 16)
 		if err != nil {
 			continue
 		}
 		info, err := p.dir.fs.Stat(p.dir.join(name))
-		if err != nil {
+		if disk.Unreadable(err) {
+			p.setUnsummed(wire.PageID{Book: uint16(book)}, true) // so that no index is written without this book
+			continue
+		} else if err != nil {
 			return err
 		}
 		for number := int64(0); number*pageBytes < info.Size(); number++ {
@@ -151,8 +164,35 @@ func (p *profiles) setBooks(books *ledger.Books) {
 
 // read returns a page's first cells.
 func (p *profiles) read(id wire.PageID, cells uint16) ([]byte, error) {
+	name, spare := p.fileOf(id.Book)
+	data, err := p.readFile(name, id, cells)
+	if err != nil || !spare {
+		return data, err
+	}
+	if sum, _ := p.sum(id); sum.cells == cells && sum.checksum == checksum(data) {
+		return data, nil
+	}
+	first, err := p.readFile(strings.TrimSuffix(name, spareSuffix), id, cells)
+	for at := 0; at < len(first); at += cellBytes {
+		if binary.BigEndian.Uint16(data[at:]) == 0 {
+			copy(data[at:at+cellBytes], first[at:])
+		}
+	}
+	return data, err
+}
+
+// fileOf returns the name of the file that takes a book's writes.
+func (p *profiles) fileOf(book uint16) (name string, spare bool) {
+	name = strconv.Itoa(int(book))
+	if _, spare = p.names.Load(name + spareSuffix); spare {
+		name += spareSuffix
+	}
+	return name, spare
+}
+
+func (p *profiles) readFile(name string, id wire.PageID, cells uint16) ([]byte, error) {
 	data := make([]byte, int(cells)*cellBytes)
-	file, err := p.dir.open(strconv.Itoa(int(id.Book)))
+	file, err := p.dir.open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return data, nil
 	} else if disk.Unreadable(err) {
@@ -212,10 +252,17 @@ func (p *profiles) setUnsummed(id wire.PageID, unsummed bool) {
 // edit returns a book's file, which the next sync will cover.
 func (p *profiles) edit(book uint16) (disk.File, error) {
 	if p.files[book] == nil {
-		file, err := p.dir.edit(strconv.Itoa(int(book)))
+		name, spare := p.fileOf(book)
+		file, err := p.dir.edit(name)
+		if _, existed := p.names.Load(name); existed && !spare && disk.Unreadable(err) {
+			p.log.Warn("a file of profiles cannot be opened; it is kept, and another takes its place", "book", book, "error", err)
+			name += spareSuffix
+			file, err = p.dir.edit(name)
+		}
 		if err != nil {
 			return nil, err
 		}
+		p.names.Store(name, true)
 		p.files[book] = file
 	}
 	p.dirty[book] = true

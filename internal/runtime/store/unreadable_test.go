@@ -353,3 +353,41 @@ func TestAFaultAfterTheScrubCostsNothingOnceItHasPassed(t *testing.T) {
 		}
 	})
 }
+
+// The files of chunks and profiles cannot even be opened, and the start has all their writes to repeat. Either a page is then
+// fetched, or the index and the manifests are gone too.
+func TestFilesThatCannotBeOpenedStopNoStart(t *testing.T) {
+	s, id := told(), wire.PageID{Book: uint16(ledger.ProcessorID(0).Book())}
+	healthy := s.start(t, s.written(t))
+	profiles, err := healthy.Page(id, ledger.ProfilePage)
+	must(t, errors.Join(err, healthy.Close()))
+	for _, fetched := range []bool{false, true} {
+		fs, faulty := s.written(t), map[string]bool{}
+		for _, path := range list(t, fs, "checkpoints", "profiles") {
+			if faulty[path] = strings.HasSuffix(path, ".chunks") || strings.Contains(path, "profiles") && !strings.HasSuffix(path, pagesName); !faulty[path] && !fetched {
+				must(t, fs.Remove(path))
+			}
+		}
+		store := s.start(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if faulty[op.Path] {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		if _, err := store.Page(id, 1); store.state.Height() != s.height() || err != nil && !store.PageHash(id).IsZero() {
+			t.Fatalf("it starts at height %d of %d, and a page gives %v", store.state.Height(), s.height(), err)
+		}
+		if page := wire.NewPage(id, profiles); fetched {
+			must(t, errors.Join(store.Keep(catchup.Keep{Pages: []*wire.Page{page}}), store.Flush()))
+			if got, err := store.Page(id, ledger.ProfilePage); err != nil || wire.NewPage(id, got).Hash() != page.Hash() {
+				t.Errorf("a fetched page cannot be read: %v", err)
+			}
+		}
+		must(t, store.Close())
+		after := s.start(t, fs)
+		if holes, pages := s.checkTruth(t, after); holes+pages > 0 {
+			t.Errorf("once the fault has passed, %d blocks and %d pages are lost", holes, pages)
+		}
+		must(t, after.Close())
+	}
+}

@@ -34,7 +34,14 @@ type Readiness struct {
 func (r *Readiness) Matters() bool {
 	before, after := r.Review.Before, r.Review.After
 	mayStall := before.Protocol != after.Protocol || !slices.Equal(before.Validators, after.Validators)
-	return !r.AcceptStall && mayStall || !r.AcceptLoss && !slices.Equal(before.Fleet, after.Fleet)
+	return !r.AcceptStall && mayStall || !r.AcceptLoss && r.mayLose()
+}
+
+// mayLose reports whether archives or shares may go. An archive that is moved or re-keyed is taken to keep its disk.
+func (r *Readiness) mayLose() bool {
+	before, after := r.Review.Before, r.Review.After
+	_, coded := shares.CodeOf(after.Genesis)
+	return !slices.Equal(before.Fleet, after.Fleet) || coded && !slices.Equal(before.Validators, after.Validators)
 }
 
 // Check takes a call of the roll under the roster in force. The amendment may come into force together with all that
@@ -58,7 +65,7 @@ func (r *Readiness) Check(inForce *ledger.Roster, present []client.Presence) err
 	if !r.AcceptStall && before.Protocol != after.Protocol {
 		errs = append(errs, r.checkPrograms(inForce, present))
 	}
-	if !r.AcceptLoss && !slices.Equal(before.Fleet, after.Fleet) {
+	if !r.AcceptLoss && (!slices.Equal(before.Fleet, after.Fleet) || r.mayLose() && originOf(inForce, present) > 0) {
 		errs = append(errs, r.checkArchives(inForce, present))
 	}
 	return errors.Join(errs...)
@@ -106,29 +113,37 @@ func (r *Readiness) checkArchives(inForce *ledger.Roster, present []client.Prese
 		// Liars can move this neither above nor below all honest answers.
 		r.needed = heights[len(heights)-1-ledger.Faults(len(inForce.Fleet))]
 	}
-	whole := r.checkWhole(present, r.needed)
-	if whole == nil {
-		return nil
+	origin := originOf(inForce, present)
+	if err := r.checkWhole(present, r.needed); err == nil || origin == 0 {
+		return err
 	}
-	after, holders := r.Review.After, map[uint64]int{}
+	return errors.Join(r.checkShares(inForce, present), r.checkWhole(present, min(origin-1, r.needed)))
+}
+
+// originOf returns the height at which coded history begins, if more name one than may be faulty.
+func originOf(inForce *ledger.Roster, present []client.Presence) uint64 {
+	named := map[uint64]int{}
+	for _, p := range present {
+		if named[p.Origin]++; p.Origin > 0 && named[p.Origin] > ledger.Faults(len(inForce.Fleet)) {
+			return p.Origin
+		}
+	}
+	return 0
+}
+
+func (r *Readiness) checkShares(inForce *ledger.Roster, present []client.Presence) error {
+	after, holders := r.Review.After, 0
 	staying, stayingOn := shares.Staying(inForce, after), shares.Staying(r.Review.Before, after)
 	for _, p := range present {
-		if p.Origin > 0 && p.Shared >= r.needed && staying[p.Validator] && stayingOn[p.Validator] {
-			holders[p.Origin]++
+		if p.Shared >= r.needed && staying[p.Validator] && stayingOn[p.Validator] {
+			holders++
 		}
 	}
-	code, coded := shares.CodeOf(after.Genesis)
-	most, enough := 0, code.Enough(len(after.Fleet))
-	for origin, count := range holders {
-		if most = max(most, count); coded && count >= enough && count > ledger.Faults(len(inForce.Fleet)) {
-			return r.checkWhole(present, min(origin-1, r.needed))
-		}
+	if code, _ := shares.CodeOf(after.Genesis); holders < code.Enough(len(after.Fleet)) {
+		return fmt.Errorf("%w: only %d validators hold all their shares of coded history and would keep them, and it takes %d",
+			ErrLoss, holders, code.Enough(len(after.Fleet)))
 	}
-	if !coded || most == 0 {
-		return whole
-	}
-	return fmt.Errorf("%w: only %d validators hold all their shares of coded history and would keep them, and it takes %d",
-		ErrLoss, most, enough)
+	return nil
 }
 
 // checkWhole counts those who keep every block up to a height.

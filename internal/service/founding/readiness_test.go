@@ -3,6 +3,7 @@ package founding
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -116,6 +117,8 @@ func TestJoinersThatNeedEarlierOnesWaitUntilThoseVote(t *testing.T) {
 func TestAnAmendmentCannotOutrunRepairs(t *testing.T) {
 	network := testnet.New(testnet.Shape{Committees: 4, Size: 7, Reserves: 1, Protocol: ledger.LatestProtocol})
 	leaver := network.Roster.Validators[shares.Places(network.Roster)[0]]
+	leaver.Address = "elsewhere:1"
+	moved := must(network.Roster.Preview(network.Scheme, &ledger.Amendment{Validators: []ledger.Change{{ID: shares.Places(network.Roster)[0], Validator: leaver}}}))
 	leaver.Removed = true
 	after := must(network.Roster.Preview(network.Scheme, &ledger.Amendment{Validators: []ledger.Change{{ID: shares.Places(network.Roster)[0], Validator: leaver}}}))
 	for letters, loss := range map[string]bool{ // by place: the first leaves, and the last moves there
@@ -129,7 +132,7 @@ func TestAnAmendmentCannotOutrunRepairs(t *testing.T) {
 		var present []client.Presence
 		for place, id := range shares.Places(network.Roster) {
 			p, ok := map[byte]client.Presence{
-				's': {Origin: 1, Shared: 50}, 'l': {Origin: 1, Shared: 50}, 'r': {}, 'S': {Origin: 20, Shared: 50}, 'A': {Origin: 20, Shared: 50, Archived: 19},
+				's': {Origin: 1, Shared: 50}, 'l': {Origin: 1, Shared: 50}, 'r': {Origin: 1}, 'S': {Origin: 20, Shared: 50}, 'A': {Origin: 20, Shared: 50, Archived: 19},
 			}[letters[place]]
 			if p.Validator, p.Checkpoint = id, 50; ok {
 				present = append(present, p)
@@ -138,6 +141,10 @@ func TestAnAmendmentCannotOutrunRepairs(t *testing.T) {
 		r := Readiness{Review: &Review{Before: network.Roster, After: after}}
 		if err := r.Check(network.Roster, present); errors.Is(err, ErrLoss) != loss {
 			t.Errorf("%s: %v", letters, err)
+		}
+		r = Readiness{Review: &Review{Before: network.Roster, After: moved}, AcceptStall: true}
+		if err := r.Check(network.Roster, present); !r.Matters() || strings.Contains(letters, "r") && !errors.Is(err, ErrLoss) {
+			t.Errorf("%s: 29 validators need 19 holders, but one may move: %v", letters, err)
 		}
 	}
 }
