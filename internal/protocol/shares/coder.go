@@ -95,6 +95,9 @@ func (k *Keeper) add(b *proof.Block) {
 	if k.filling == nil {
 		k.filling, k.first = &Volume{Origin: k.origin, Prior: b.Header.Previous}, b.Header
 	}
+	if len(k.data) > minVolumeBytes/2 && cap(k.data) < k.volumeBytes() { // once, since each growth copies it all
+		k.data = slices.Grow(k.data, k.volumeBytes())
+	}
 	v, before := k.filling, k.before
 	if len(v.Runs) == 0 || len(k.data)-int(v.Runs[len(v.Runs)-1].Offset) >= runBytes {
 		v.Runs, before = append(v.Runs, Run{b.Header.Height, b.Before(), uint32(len(k.data))}), nil
