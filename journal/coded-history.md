@@ -1,0 +1,50 @@
+# History is coded across the fleet
+
+Date: 2027-01-08. Commit: bd725b13. Status: current.
+
+## The problem
+
+By calculation, an 8 TB validator is full after 58 days at 50,000 transfers a second. Pruning still needs 320 whole copies, and a wiped archive fetches the whole log.
+[docs/history.md](../docs/history.md) describes what was built.
+
+## The choices
+
+| Question | Chosen | Others, and why not |
+|---|---|---|
+| The code | 81 of 240, four twins: 12 copies, and a repair copies one share | Plain Reed-Solomon keeps 3 copies, but each repair fetches the whole log. Two dimensions keep 4.5, but a prototype coded at 14 ns a byte, and its sources read twice the log for a repair |
+| The coder | Leopard above 64 shards: 0.4 ns a byte, 75 MiB of tables, 0.19 s to build them | A matrix took 4 to 5 ns a byte for 159 parity shards. It is used for small fleets, since it needs no tables |
+| Learning who holds shares | Signed claims, pulled from neighbours: 18 questions a minute at 960 | Asking everyone is 959 connections for each validator. Claims in the log would change its format and load the committees. BLS would add up, but costs a pairing for each part that may be false |
+| Who decodes for a reader | The validator that was asked | A shard has every processor's entries, so a gateway may not see one. Audits then needed no change either |
+| A fleet of another size | The code follows the seats in genesis, and more validators are more twins | A code for each volume would need a rule for each code, and old volumes would still have to outlive the larger fleet's liars |
+| Protocol 3 | Never coded | Validators hold different votes for those blocks, so they would code different bytes |
+| Shards of 256 KiB | Hashes add 4%; two volumes in memory are 45 MB | With volumes of 64 MiB they add 1%, but a receipt that must be decoded costs three times as much |
+
+## What was wrong at first
+
+- **Being coded must not excuse a wiped validator from fetching a block.** That is [D2](bug-d2-two-archives-were-all-the-history.md) again: each lost disk would cost a copy before the shares are safe.
+  But asking it to see 880 claims itself would have 240 wiped validators all fetch the whole log. So claims pass on the height that was once shown safe. That excuses fetching, and never deletes. `FLAW=CodedIsSafe` has it.
+- **Claims of the newest volume never agree** at a volume every 3 s, so no head would have 320 witnesses. A claim names the last volume that ended well before its beat.
+- **A newcomer to an upgraded network never became complete.** Fetching goes down from the block above a hole, and the first coded block had been dropped. The simulator found it in 2 seeds of 220, 119 and 147.
+  Each descriptor now names the last header that is not coded.
+- **The first model could not tell 640 claims from 880.** It gave every honest validator the whole block, so those that had not claimed were the slack. It now starts with the fewest copies, and finds the loss in six steps.
+  A flaw in which a newcomer inherits a leaver's claim broke nothing in that first model, and was taken out; the code signs each claim for one fleet.
+- **Re-keying was not counted as a loss of shares,** as it is not for archives. It is how a lost validator is replaced, so it now is.
+
+## Measurements
+
+All are from one shared AMD EPYC machine. Nothing has run on a fleet.
+
+Four one-thread validators shared two cores at 200,000 transfers a second, with the code forced to 81 of 240. Runs of 20 s alternated, each after 14 s of load. The machine's noise is larger than any difference in time.
+
+| Coding | p50, ms | p99, ms | CPU of a validator, % of a core | Memory, MiB |
+|---|---|---|---|---|
+| Off | 84, 79, 87 | 177, 432, 154 | 30, 26, 32 | 118, 116, 112 |
+| On | 73, 82, 87 | 121, 136, 154 | 25, 31, 32 | 371, 396, 386 |
+
+An earlier pair had no warming up, so all four built Leopard's tables during it: p99 was 164 ms without coding, and 203 with it. The other figures are in [the guide](../docs/history.md#costs).
+
+## What is open
+
+- Silence stops dropping: 81 of 960 are enough. Falling back to 640 claims when a disk fills was left out, since then 319 liars and one lost disk lose blocks.
+- Nobody checks that a claim is true. The count allows for 319 false ones.
+- The log itself does not refuse an amendment that outruns repairs. Only `amend submit` does.
