@@ -141,6 +141,7 @@ func TestAPrunedLedgerIsCodedFromItsUpgradeOn(t *testing.T) {
 	setAll(c.Validators[7:], "# segment_kib = 0", "segment_kib = 64")
 	c.Resume()
 	l := startLoad(t, c.Network)
+	l.auditor = cmp.Or(*foundingProgram, l.auditor)
 	pruned := l.position()
 	c.awaitDropping(c.Validators[7:])
 	l.finish()
