@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -50,13 +53,15 @@ func (c *statementCommand) Run(ctx context.Context, out *output) error {
 		describe, err = statementRow, out.print(nil, statementHeading)
 	}
 	whole := wholeStatement{c.Account, api.AccountLines{Lines: []api.AccountLine{}, More: true}}
+	printing, ctx := errgroup.WithContext(ctx) // while the next page comes
+	printing.SetLimit(1)
 	for whole.More && err == nil {
 		var lines []api.AccountLine
 		if lines, err = whole.readOn(ctx, caller, path, query); err == nil {
-			err = printOrKeep(out, &whole.Lines, lines, describe)
+			printing.Go(func() error { return printOrKeep(out, &whole.Lines, lines, describe) })
 		}
 	}
-	if err != nil || c.CSV {
+	if err := cmp.Or(printing.Wait(), err); err != nil || c.CSV {
 		return err
 	}
 	return out.print(whole, "complete up to position %d", whole.NextAfter)

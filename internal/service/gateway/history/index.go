@@ -166,6 +166,17 @@ func (q *query) searchRuns(v *view) error {
 }
 
 func (q *query) searchRun(r *run) error {
+	return r.read(func(reader *logcache.Reader, buffer *[]byte) error {
+		c, found := r.seek(reader, buffer, posting{list: q.list, position: q.through + 1})
+		for ; found && c.list == q.list && !q.full(); found = c.next() {
+			q.offer(c.posting)
+		}
+		return c.err
+	})
+}
+
+// read lends what seek needs.
+func (r *run) read(use func(*logcache.Reader, *[]byte) error) error {
 	scans <- struct{}{}
 	defer func() { <-scans }()
 	reader, err := r.Open()
@@ -175,9 +186,5 @@ func (q *query) searchRun(r *run) error {
 	defer reader.Close()
 	room := takeBuffers()
 	defer buffers.Put(room)
-	c, found := r.seek(reader, &room.packed, posting{list: q.list, position: q.through + 1})
-	for ; found && c.list == q.list && !q.full(); found = c.next() {
-		q.offer(c.posting)
-	}
-	return c.err
+	return use(reader, &room.packed)
 }

@@ -1,10 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -16,9 +19,14 @@ type Selection struct {
 	First, Last  uint32 // accounts, both included
 	After, Until uint64 // the lines are above the one position, and not above the other
 	Limit        int    // an event's two lines are never parted, so there may be one more
-	OnlyDebits   bool
-	// Anchors gives one for each account. It is called only if the history did not start at genesis.
+	Below        int64  // if not zero, only the lines that take an account below this amount
+	// Anchors gives one for each account. With Below, it may drop credits. It is called only if the history did not start at genesis.
 	Anchors func(accounts []uint32) ([]Anchor, error)
+}
+
+// omits reports whether Below rules out a change that has left a balance.
+func (of *Selection) omits(change, balance int64) bool {
+	return of.Below != 0 && (balance >= of.Below || balance-change < of.Below)
 }
 
 // AccountLine is a line of one among several accounts.
@@ -33,14 +41,29 @@ func (s *Store) Lines(of Selection) (lines []AccountLine, through uint64, err er
 	if err := v.readable(of.After); err != nil {
 		return nil, 0, err
 	}
-	through, scanned := max(of.After, min(of.Until, v.Position)), 0
+	through = max(of.After, min(of.Until, v.Position))
+	runs := v.runs[sort.Search(len(v.runs), func(i int) bool { return v.runs[i].To.Position > of.After }):]
+	inTail := len(runs) == 0
+	if !inTail { // a page needs only one run
+		through = min(through, runs[0].To.Position)
+	}
+	// The tail's postings are in the order of its events, so whoever keeps up with the log needs no search.
+	tail, scanned := v.postings[sort.Search(len(v.postings), func(i int) bool { return v.postings[i].position > of.After }):], 0
 	err = v.scan(of.After, func(e *Event) bool {
 		if e.Position > through {
 			return false
 		}
 		e.Changes(func(a ledger.Account, change int64) {
-			if a.Processor == s.processor && of.First <= a.Index && a.Index <= of.Last {
-				lines = append(lines, AccountLine{Line{Event: *e, Change: change}, a.Index})
+			if a.Processor != s.processor || a.Index < of.First || a.Index > of.Last {
+				return
+			}
+			var balance int64
+			if inTail {
+				tail = tail[slices.IndexFunc(tail, func(p posting) bool { return p.position == e.Position && p.list == uint64(a.Index) }):]
+				balance = tail[0].balance
+			}
+			if isTrue := inTail && v.origin == 0; !isTrue || !of.omits(change, balance) {
+				lines = append(lines, AccountLine{Line{*e, change, balance}, a.Index})
 			}
 		})
 		if scanned++; len(lines) >= of.Limit || scanned == eventsInAPage {
@@ -48,51 +71,64 @@ func (s *Store) Lines(of Selection) (lines []AccountLine, through uint64, err er
 		}
 		return true
 	})
-	if err != nil {
-		return nil, 0, s.failed(err)
-	}
-
-	unwanted := func(l AccountLine) bool { return of.OnlyDebits && l.Change > 0 }
-	running := make(map[uint32]int64, len(lines))
-	for i := range lines {
-		line := &lines[i]
-		if before, known := running[line.Account]; known {
-			line.Balance = before + line.Change
-		} else if unwanted(*line) {
-			continue
-		} else if line.Balance, err = s.balanceAfter(&v, line); err != nil {
-			return nil, 0, err
+	if err = s.failed(err); err == nil && !inTail {
+		lines, err = s.findBalances(runs[0], lines, bookmark{v.loads, of.First, of.Last, of.After}, through, of.Below != 0)
+		if err != nil && runs[0].retired.Load() {
+			return s.Lines(of)
 		}
-		running[line.Account] = line.Balance
+		err = s.failed(err)
 	}
-	if lines = slices.DeleteFunc(lines, unwanted); v.origin != 0 {
-		err = s.anchor(&v, lines, slices.Collect(maps.Keys(running)), of.Anchors)
+	if err == nil && v.origin != 0 {
+		err = s.anchor(&v, lines, of.Anchors)
 	}
-	return lines, through, err
+	if err != nil {
+		return nil, 0, err
+	}
+	return slices.DeleteFunc(lines, func(l AccountLine) bool { return of.omits(l.Change, l.Balance) }), through, nil
 }
 
-// balanceAfter finds a line's running balance in the index.
-func (s *Store) balanceAfter(v *view, line *AccountLine) (int64, error) {
-	q := query{list: uint64(line.Account), limit: 1, through: line.Position - 1}
-	if err := s.search(v, &q); err != nil {
-		return 0, err
+// findBalances gives running balances to the lines from a bookmark up to a position. With onlyDebits, it may drop the others.
+func (s *Store) findBalances(in *run, lines []AccountLine, at bookmark, through uint64, onlyDebits bool) ([]AccountLine, error) {
+	r, kept := s.takeReading(at)
+	if kept {
+		defer r.putBack()
 	}
-	if err := v.readable(line.Position - 1); err != nil { // it may be a later view
-		return 0, err
-	}
-	if !q.full() || q.through != line.Position {
-		return 0, fmt.Errorf("the index lacks position %d", line.Position)
-	}
-	return q.found[0].balance, nil
+	found := lines[:0]
+	err := in.read(func(reader *logcache.Reader, buffer *[]byte) error {
+		for _, line := range lines {
+			before, known := r.running[line.Account]
+			switch {
+			case known:
+				line.Balance = before + line.Change
+			case onlyDebits && line.Change >= 0:
+				continue
+			default:
+				c, exists := in.seek(reader, buffer, posting{list: uint64(line.Account), position: line.Position})
+				if !exists || c.list != uint64(line.Account) || c.position != line.Position {
+					return cmp.Or(c.err, fmt.Errorf("the index lacks position %d", line.Position))
+				}
+				line.Balance = c.balance
+			}
+			found, r.running[line.Account] = append(found, line), line.Balance
+		}
+		at.position = through
+		r.at = at
+		return nil
+	})
+	return found, err
 }
 
-// anchor turns the running balances of some accounts' lines into true ones.
-func (s *Store) anchor(v *view, lines []AccountLine, accounts []uint32, anchorsOf func([]uint32) ([]Anchor, error)) error {
+// anchor turns the running balances of some lines into true ones.
+func (s *Store) anchor(v *view, lines []AccountLine, anchorsOf func([]uint32) ([]Anchor, error)) error {
+	offsets := make(map[uint32]int64, len(lines))
+	for i := range lines {
+		offsets[lines[i].Account] = 0
+	}
+	accounts := slices.Collect(maps.Keys(offsets))
 	anchors, err := anchorsOf(accounts)
 	if err != nil {
 		return err
 	}
-	offsets := make(map[uint32]int64, len(accounts))
 	for i, account := range accounts {
 		offset, later, err := s.offset(account, anchors[i])
 		if err != nil {

@@ -45,7 +45,7 @@ func TestLinesAreThoseOfTheAccountsOwnStatements(t *testing.T) {
 	slices.SortFunc(all, inOrder)
 	for i := range 40 {
 		s := []*Store{whole, late}[i%2]
-		of := Selection{First: f.random.Uint32N(3), Last: 2 + f.random.Uint32N(50), Limit: 1 + f.random.IntN(300), OnlyDebits: i%4 > 1}
+		of := Selection{First: f.random.Uint32N(3), Last: 9 + f.random.Uint32N(50), Limit: 1 + f.random.IntN(300), Below: int64(i / 2 % 2 * 700)}
 		of.After = s.Floor() + f.random.Uint64N(s.Position()/2)
 		of.Until = of.After + 1000 + f.random.Uint64N(s.Position())
 		of.Anchors = func(accounts []uint32) (given []Anchor, _ error) {
@@ -55,7 +55,8 @@ func TestLinesAreThoseOfTheAccountsOwnStatements(t *testing.T) {
 			return given, nil
 		}
 		want := slices.DeleteFunc(slices.Clone(all), func(l AccountLine) bool {
-			return l.Account < of.First || l.Account > of.Last || l.Position <= of.After || l.Position > of.Until || of.OnlyDebits && l.Change > 0
+			return l.Account < of.First || l.Account > of.Last || l.Position <= of.After || l.Position > of.Until ||
+				of.Below > 0 && (l.Balance >= 700 || l.Balance-l.Change < 700)
 		})
 		var got []AccountLine
 		for of.After < min(of.Until, s.Position()) {
@@ -67,6 +68,21 @@ func TestLinesAreThoseOfTheAccountsOwnStatements(t *testing.T) {
 		}
 		if slices.SortFunc(got, inOrder); len(got) == 0 || !reflect.DeepEqual(got, want) {
 			t.Fatalf("%+v has %d lines, which differ from the %d of the statements", of, len(got), len(want))
+		}
+	}
+}
+
+// BenchmarkLines reads pages of 10,000 lines from the files, without a reading to go on from.
+func BenchmarkLines(b *testing.B) {
+	f := newFixture(agedAccounts, 1)
+	s := f.open(b, b.TempDir())
+	defer s.Close()
+	for range 4_000_000 / agedBlock {
+		f.payIn(b, s)
+	}
+	for b.Loop() {
+		if lines, _, err := s.Lines(Selection{Last: agedAccounts, After: f.random.Uint64N(1_000_000), Until: math.MaxUint64, Limit: 10_000}); len(lines) != 10_000 {
+			b.Fatal(len(lines), err)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package reads
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -117,7 +116,7 @@ func (s *Service) LowBalances(ctx context.Context, in *lowBalancesInput) (*call.
 	defer cancel()
 	waiting, stop := s.WhileCurrent(ctx)
 	defer stop()
-	of := history.Selection{First: first, Last: last, After: uint64(in.After), Until: period.Last, Limit: linesAtOnce, OnlyDebits: true}
+	of := history.Selection{First: first, Last: last, After: uint64(in.After), Until: period.Last, Limit: linesAtOnce, Below: in.Below}
 	for {
 		at := s.History.Cursor()
 		period.LogPosition, period.LogTime = at.Position, at.Time
@@ -125,7 +124,6 @@ func (s *Service) LowBalances(ctx context.Context, in *lowBalancesInput) (*call.
 		if lines, of.After, err = s.Lines(overtime, of); err != nil {
 			return nil, err
 		}
-		lines = slices.DeleteFunc(lines, func(l history.AccountLine) bool { return l.Balance >= in.Below || l.Balance-l.Change < in.Below })
 		if len(lines) > 0 {
 			return s.pageOf(overtime, period, lines, of.After)
 		}
