@@ -75,6 +75,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Stored files outlive the program that wrote them](unknown-formats.md): a sound checksum over unknown contents stops a start that has written nothing; fixtures of c7b185c.
 - [Forgetting keys](forgetting-keys.md): a horizon needs keys that carry their date; deadlines are not enough.
 - [An old gateway](an-old-gateway.md): one merged index of events, spans of keys, a deputy for dated keys, and a horizon that spares undated ones.
+- [Settling a day](settling-a-day.md): running sums from an audit for the authority; statements and warnings that cost a payment nothing until they are read.
 - [Gateways that know whether they are current](current-gateways.md): a nonce bounds the log's time, and readiness, streams and statements rest on that.
 - [A light library](light-library.md): the index on disk is a package of its own, and a test weighs the client.
 - [One gateway at 100,000 transfers a second](gateway.md): sorted segments for statements, a strict reader of JSON, and a warm standby.
