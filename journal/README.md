@@ -84,6 +84,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [The whole instant payment, and money that goes where the message says](instant-payments.md): memos are encrypted to keys in the roster, and claims give a payment a second key and its returns their turns.
 - [The gateway's packages](gateway-packages.md): one job each, and one table of limits for a token.
 - [Webhooks](webhooks.md): a cursor in the history, saved before each message.
+- [What a gateway's core carries](a-gateways-core.md): single transfers are bound by net/http.
 - [The access log and mutual TLS](access-log-and-mutual-tls.md): keys are written before they are submitted, and certificates are judged for each request.
 - [An unusable token file](unusable-token-file.md): it admits nobody, and the file is changed in place.
 - [Checking the returns that arrive](checked-returns.md): one rule in the client, judged when an event is shown.

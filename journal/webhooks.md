@@ -18,3 +18,15 @@ But the convention has receivers drop repeats by the message's ID, and a batch's
 **Nothing is skipped.** The convention suggests giving up after some days, or at a 410. Either would leave a gap in somebody's books.
 A cursor has a checksum that names the ledger and the processor, since a damaged digit could otherwise skip events.
 Behind a horizon the webhook stops. A message that announced the gap would be ignored by any receiver that does not know its type.
+
+**Speed.** Everything shared two cores of a busy machine. The first version composed, saved and posted in turn, with JSON by reflection, which was two thirds of its time.
+The second writes the usual event by hand, for streams too, and composes the next message while a full one is under way. The two changes were measured together.
+
+| Events a second | First (one run) | Second |
+|---|---|---|
+| Catching up | 156,000 | 396,000; 324,000; 363,000 |
+| The same, with 50 ms at the receiver | 60,000 | 80,000, three times |
+| 84,000 offered, with 20 ms at the receiver | 54,000, falling behind | Keeps up (one run) |
+
+With a frozen receiver, payments' p99 at 84,000 a second was 594, 361, 295, 438, 362, 218 and 457 ms, against 264, 250, 233, 222, 309, 223 and 197 with no webhook.
+That looks like a cost, and its cause was not found: a profile of such a gateway has no sample in the webhook, which holds no lock while it waits. It needs a quiet machine.

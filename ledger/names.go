@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"strconv"
@@ -48,8 +49,11 @@ func ParseAccount(text string) (Account, error) {
 	return Account{ProcessorID(processor), uint32(index)}, nil
 }
 
-func (a Account) String() string {
-	return strconv.Itoa(int(a.Processor)) + ":" + strconv.FormatUint(uint64(a.Index), 10)
+func (a Account) String() string { return string(a.Append(make([]byte, 0, 16))) }
+
+// Append appends String.
+func (a Account) Append(text []byte) []byte {
+	return strconv.AppendUint(append(strconv.AppendUint(text, uint64(a.Processor), 10), ':'), uint64(a.Index), 10)
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -108,15 +112,21 @@ func parseWideKey(text string) (k Key, ok bool) {
 }
 
 // String gives a decimal below 2^64 and a UUID otherwise.
-func (k Key) String() string {
+func (k Key) String() string { return string(k.Append(make([]byte, 0, 36))) }
+
+// Append appends String.
+func (k Key) Append(text []byte) []byte {
 	if binary.BigEndian.Uint64(k[:8]) == 0 {
-		return strconv.FormatUint(binary.BigEndian.Uint64(k[8:]), 10)
+		return strconv.AppendUint(text, binary.BigEndian.Uint64(k[8:]), 10)
 	}
-	return uuid.UUID(k).String()
+	for _, group := range [][]byte{k[:4], k[4:6], k[6:8], k[8:10]} {
+		text = append(hex.AppendEncode(text, group), '-')
+	}
+	return hex.AppendEncode(text, k[10:])
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (k Key) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+func (k Key) MarshalText() ([]byte, error) { return k.Append(make([]byte, 0, 36)), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *Key) UnmarshalText(text []byte) (err error) {

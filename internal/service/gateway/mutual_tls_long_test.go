@@ -16,8 +16,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,15 +51,49 @@ func writeCertificates(t *testing.T, path string, certificates ...*tls.Certifica
 	return path
 }
 
+func writeKey(t *testing.T, path string, c *tls.Certificate) string {
+	key, err := x509.MarshalPKCS8PrivateKey(c.PrivateKey)
+	must(t, errors.Join(err, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600)))
+	return path
+}
+
+func TestAWebhookShowsItsRenewedCertificate(t *testing.T) {
+	t.Parallel()
+	authority, roots, dir := issue(t, nil, "ca", time.Hour), x509.NewCertPool(), t.TempDir()
+	roots.AddCert(authority.Leaf)
+	var shown atomic.Value
+	receiver := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		shown.Store(r.TLS.PeerCertificates[0].Subject.CommonName)
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	own := issue(t, authority, "books", time.Hour, x509.ExtKeyUsageServerAuth)
+	receiver.TLS = &tls.Config{Certificates: []tls.Certificate{*own}, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert}
+	receiver.StartTLS()
+	t.Cleanup(receiver.Close)
+	renew := func(name string) {
+		c := issue(t, authority, name, time.Hour, x509.ExtKeyUsageClientAuth)
+		writeCertificates(t, dir+"/cert", c)
+		writeKey(t, dir+"/key", c)
+	}
+	renew("first")
+	writeCertificates(t, dir+"/ca", authority)
+	const file = "[[webhook]]\nname = 'books'\nurl = %q\nsecrets = [%q]\nca = 'ca'\nclient_cert = 'cert'\nclient_key = 'key'"
+	must(t, os.WriteFile(dir+"/webhooks", fmt.Appendf(nil, file, receiver.URL, webhookSecret), 0o600))
+	n := start(t)
+	n.another(t, &n.Gateways[1], "--webhook-file", dir+"/webhooks", "--standby")
+	pay(t, callerOf(&n.Gateways[0]), transfer(1, "0:1", "1:1", 1))
+	e2e.Eventually(t, "the first certificate", func() bool { return shown.Load() == "first" })
+	renew("second")
+	e2e.Eventually(t, "the second certificate", func() bool { return shown.Load() == "second" })
+}
+
 func TestMutualTLSThroughRenewals(t *testing.T) {
 	t.Parallel()
 	const forClient, forServer = x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth
 	n, dir := start(t), t.TempDir()
 	old, next := issue(t, nil, "old", time.Hour), issue(t, nil, "next", time.Hour)
 	own := issue(t, old, "gateway", time.Hour, forServer)
-	key, err := x509.MarshalPKCS8PrivateKey(own.PrivateKey)
-	must(t, errors.Join(err, os.WriteFile(dir+"/key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600)))
-	g := n.another(t, &n.Gateways[0], "--tls-cert", writeCertificates(t, dir+"/cert", own), "--tls-key", dir+"/key",
+	g := n.another(t, &n.Gateways[0], "--tls-cert", writeCertificates(t, dir+"/cert", own), "--tls-key", writeKey(t, dir+"/key", own),
 		"--tls-client-ca", writeCertificates(t, dir+"/ca", old), "--access-log", dir+"/log", "--standby")
 
 	roots := x509.NewCertPool()

@@ -87,7 +87,7 @@ func Submitting(ctx context.Context, entries ...ledger.Entry) error {
 	const keyBytes = 39
 	line := append(r.begin("submit", len(entries)*keyBytes), `,"keys":[`...)
 	for i := range entries {
-		line = append(append(append(line, '"'), entries[i].Key.String()...), `",`...)
+		line = append(entries[i].Key.Append(append(line, '"')), `",`...)
 	}
 	if !r.file.write(append(line[:len(line)-1], "]}\n"...)) {
 		return api.Problemf(api.Unavailable, "this gateway cannot write its access log, and so submits nothing; ask again, or ask another")

@@ -88,7 +88,7 @@ func (w *resultWriter) open(r *api.Result) error {
 	if !r.Time.Equal(w.time) {
 		w.time, w.timeText = r.Time, r.Time.UTC().AppendFormat(w.timeText[:0], time.RFC3339Nano)
 	}
-	b := append(append(w.text, `{"key":"`...), r.Key.String()...)
+	b := r.Key.Append(append(w.text, `{"key":"`...))
 	b = strconv.AppendUint(append(b, `","status":"committed","position":`...), r.Position, 10)
 	b = append(append(b, `,"outcome":"`...), r.Outcome...)
 	w.text = append(append(append(b, `","time":"`...), w.timeText...), '"')

@@ -12,7 +12,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"github.com/go-json-experiment/json"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -147,13 +146,12 @@ func (s *Service) awaitHold(ctx context.Context, events []history.Event) error {
 // writeEvents is show, into the text of a stream.
 func (s *Service) writeEvents(ctx context.Context, text *bytes.Buffer, events []history.Event) (unsent []history.Event, err error) {
 	return s.show(ctx, events, func(event *api.Event) error {
-		text.Write(strconv.AppendUint(append(text.AvailableBuffer(), "id: "...), event.Position, 10))
-		text.WriteString("\ndata: ")
-		if err := json.MarshalWrite(text, event); err != nil {
-			return err
+		head := append(strconv.AppendUint(append(text.AvailableBuffer(), "id: "...), event.Position, 10), "\ndata: "...)
+		whole, err := call.AppendEvent(head, event)
+		if err == nil {
+			text.Write(append(whole, "\n\n"...))
 		}
-		text.WriteString("\n\n")
-		return nil
+		return err
 	})
 }
 

@@ -24,7 +24,7 @@ import (
 const overview = `One processor's way to the ledger. Give every transfer an idempotency key of your own, and send it until
 the answer is committed or conflict: a key is logged once, however often and through whichever gateway it is sent, and
 always gets its first outcome. Errors are RFC 9457 problems with a stable code. After 429 and 503, wait for Retry-After
-and send the same again.`
+and send the same again. Every answer has an X-Request-ID, which is the request's own if it has a plain one.`
 
 // publicTag groups the calls that need no token. Every other call is grouped by the scope that it needs.
 const publicTag = "public"

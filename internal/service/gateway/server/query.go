@@ -15,6 +15,9 @@ var listParameters = []string{"accounts", "positions"}
 // normalizeQuery sees to it that no part of a query is silently ignored. The framework would read only the first
 // value of a parameter, and would skip one that it cannot parse.
 func normalizeQuery(r *http.Request) *api.Problem {
+	if r.URL.RawQuery == "" {
+		return nil
+	}
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return api.Problemf(api.InvalidParameter, "the query cannot be read: %v", err)

@@ -209,8 +209,7 @@ func register[I, O any](a group, op huma.Operation, handle func(context.Context,
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, wait)
 			defer cancel()
-			ctx, cancel = a.server.View.WhileKeyGood(ctx)
-			defer cancel()
+			defer a.server.View.OnWrongKey(cancel)()
 		}
 		out, err := handle(ctx, in)
 		if err == nil {

@@ -61,9 +61,7 @@ func (k *keyGood) set(good bool) {
 	}
 }
 
-// WhileKeyGood returns a context that lasts for no more than keylessWait of a wrong key.
-func (v *View) WhileKeyGood(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(*v.keyGood.while.Load(), func() { time.AfterFunc(keylessWait, cancel) })
-	return ctx, func() { stop(); cancel() }
+// OnWrongKey calls cancel after keylessWait of a wrong key, unless stop has been called by the time that the key is wrong.
+func (v *View) OnWrongKey(cancel context.CancelFunc) (stop func() bool) {
+	return context.AfterFunc(*v.keyGood.while.Load(), func() { time.AfterFunc(keylessWait, cancel) })
 }

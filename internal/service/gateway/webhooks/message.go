@@ -12,8 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 )
 
 const (
@@ -28,15 +29,16 @@ type message struct {
 	id      string
 	body    []byte // nil if there are none
 	through uint64 // none up to here is left out
+	full    bool   // so more may be waiting
 }
 
-// compose returns the message that follows a cursor.
-func (s *sender) compose(ctx context.Context, at cursor) (message, error) {
-	var body bytes.Buffer
-	fmt.Fprintf(&body, `{"type":"ledger.events","data":{"processor":%d,"events":[`, s.Processor)
+// compose returns the message that follows a cursor. Its likely size saves growing it.
+func (s *sender) compose(ctx context.Context, at cursor, size int) (message, error) {
+	body := fmt.Appendf(make([]byte, 0, size), `{"type":"ledger.events","data":{"processor":%d,"events":[`, s.Processor)
 	var first, last uint64
 	var lastTime time.Time
-	for after, room := at.After, s.Batch; room > 0; {
+	after, room := at.After, s.Batch
+	for room > 0 {
 		events, through, err := s.Source.Read(ctx, after, room)
 		if err != nil {
 			return message{}, err
@@ -56,19 +58,19 @@ func (s *sender) compose(ctx context.Context, at cursor) (message, error) {
 			if last, lastTime = events[i].Position, events[i].Time; first == 0 {
 				first = last
 			} else {
-				body.WriteByte(',')
+				body = append(body, ',')
 			}
-			if err := json.MarshalWrite(&body, &events[i]); err != nil {
+			if body, err = call.AppendEvent(body, &events[i]); err != nil {
 				return message{}, err
 			}
-			if room--; last == at.Sending || body.Len() >= fullBody {
+			if room--; last == at.Sending || len(body) >= fullBody {
 				room = 0
 			}
 		}
 		after = through
 	}
-	fmt.Fprintf(&body, `]},"timestamp":"%s"}`, lastTime.Format(time.RFC3339Nano))
-	return message{"msg_" + s.digest(first, last), body.Bytes(), last}, nil
+	body = fmt.Appendf(body, `]},"timestamp":"%s"}`, lastTime.Format(time.RFC3339Nano))
+	return message{"msg_" + s.digest(first, last), body, last, room == 0}, nil
 }
 
 // refusal is an answer other than 2xx.

@@ -1,7 +1,7 @@
 // Package webhooks posts a processor's events to its receivers, in order and at least once, signed by the Standard Webhooks convention.
 //
 // A webhook is a cursor in the history of events, and has one message under way at a time. There is no queue, so a receiver
-// that is dead or slow costs one message's memory, and nothing else waits for it.
+// that is dead or slow costs two messages' memory, and nothing else waits for it.
 package webhooks
 
 import (
@@ -52,7 +52,7 @@ type Options struct {
 	Logger    *slog.Logger
 }
 
-// sender serves one webhook, on one goroutine.
+// sender serves one webhook. Only run changes it.
 type sender struct {
 	Options
 	Webhook
@@ -94,15 +94,14 @@ func (s *sender) run(ctx context.Context) {
 	defer s.http.CloseIdleConnections()
 	s.load()
 	defer s.save()
-	for s.Source.Await(ctx, s.at.After+1) == nil {
-		var m message
-		if !s.persist(ctx, func() (err error) { m, err = s.compose(ctx, s.at); return err }) {
+	for next := (message{}); s.Source.Await(ctx, s.at.After+1) == nil; {
+		m := next
+		if m.body == nil && !s.persist(ctx, func() (err error) { m, err = s.compose(ctx, s.at, 0); return err }) {
 			return
 		}
 		if m.body != nil {
-			s.at.Sending = m.through
-			s.save()
-			if !s.persist(ctx, func() error { return s.post(ctx, m) }) {
+			var taken bool
+			if next, taken = s.deliver(ctx, m); !taken {
 				return
 			}
 		}
@@ -112,6 +111,19 @@ func (s *sender) run(ctx context.Context) {
 			s.save()
 		}
 	}
+}
+
+// deliver sends a message until it is taken, or ctx ends. Behind a full one, it composes the next meanwhile.
+func (s *sender) deliver(ctx context.Context, m message) (next message, taken bool) {
+	var ahead sync.WaitGroup
+	if m.full {
+		ahead.Go(func() { next, _ = s.compose(ctx, cursor{After: m.through}, cap(m.body)) }) // after an error, run composes it again
+	}
+	s.at.Sending = m.through
+	s.save()
+	taken = s.persist(ctx, func() error { return s.post(ctx, m) })
+	ahead.Wait()
+	return next, taken
 }
 
 // persist repeats a step until it succeeds, and returns false if ctx ends first.
