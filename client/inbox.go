@@ -112,9 +112,11 @@ func (b *inbox) accept(now time.Time, of *Backlog, entries int) error {
 func (b *inbox) add(s submission, entries []ledger.Entry) {
 	m := &b.waiting
 	m.submissions = append(m.submissions, s)
-	for _, e := range entries {
-		e.Body = bytes.Clone(e.Body)
-		m.entries = append(m.entries, e)
+	m.entries = append(m.entries, entries...)
+	for i := len(m.entries) - len(entries); i < len(m.entries); i++ {
+		if e := &m.entries[i]; e.Body != nil {
+			e.Body = bytes.Clone(e.Body)
+		}
 	}
 	select {
 	case b.filled <- struct{}{}:

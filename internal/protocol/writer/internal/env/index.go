@@ -30,6 +30,9 @@ type Index interface {
 	Forget(retention time.Duration)
 }
 
+// WorthCores is so many entries that the work on them takes far longer than waking another thread.
+const WorthCores = 4096
+
 // KeepsUndated reports whether an index has every undated key since genesis, whatever its Floor. StartAt must not be called on such a one.
 func KeepsUndated(index Index) bool {
 	keeper, says := index.(interface{ KeepsUndated() bool })

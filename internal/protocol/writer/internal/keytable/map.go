@@ -31,8 +31,14 @@ func NewMap[V any](seed [32]byte) Map[V] {
 
 func (m *Map[V]) tag(key ledger.Key) uint32 { return uint32(hashOf(key, m.salt)) }
 
-// Warm readies the cache for a use of the key.
-func (m *Map[V]) Warm(key ledger.Key) { m.table.warm(m.tag(key)) }
+// Warm readies the cache for a use of up to Stride keys.
+func (m *Map[V]) Warm(keys []ledger.Key) {
+	cells := make([]*uint64, 0, Stride)
+	for _, key := range keys {
+		cells = m.table.homeCell(cells, m.tag(key))
+	}
+	load(cells)
+}
 
 // find returns the index of a key's cell, and the number of its slot, which is zero if it has none.
 func (m *Map[V]) find(key ledger.Key) (cell int, number uint32) {
@@ -75,9 +81,7 @@ func (m *Map[V]) Add(key ledger.Key, value V) {
 // Remove deletes those of the keys that are there.
 func (m *Map[V]) Remove(keys []ledger.Key) {
 	for some := range slices.Chunk(keys, Stride) {
-		for _, key := range some {
-			m.Warm(key)
-		}
+		m.Warm(some)
 		for _, key := range some {
 			cell, number := m.find(key)
 			if number > 0 {

@@ -12,6 +12,7 @@ import (
 const (
 	pageRecords = 1 << 12
 	tableBits   = 8
+	putParts    = 4
 )
 
 // MemoryIndex is an env.Index that takes about 80 bytes a key, and gives the collector nothing to scan.
@@ -25,6 +26,7 @@ type MemoryIndex struct {
 	count  uint32
 	pages  []*[pageRecords]env.Record
 	tables [1 << tableBits]table
+	each   func(n int, do func(int)) // see UseCores
 }
 
 // NewMemoryIndex returns an empty index. A secret salt keeps anyone from choosing keys that collide.
@@ -46,7 +48,8 @@ func (m *MemoryIndex) Get(key ledger.Key) (env.Record, bool, error) {
 }
 
 func (m *MemoryIndex) find(key ledger.Key) *env.Record {
-	t, tag := m.place(key)
+	table, tag := m.place(key)
+	t := &m.tables[table]
 	if t.used == 0 {
 		return nil
 	}
@@ -66,25 +69,59 @@ func (m *MemoryIndex) Put(records []env.Record, at env.Cursor) error {
 	if uint64(m.count)+uint64(len(records)) >= math.MaxUint32 {
 		return errors.New("the index in memory is full")
 	}
-	for i := range records {
-		if i%Stride == 0 {
-			for j := range records[i:min(i+Stride, len(records))] {
-				m.Warm(records[i+j].Key)
+	first := m.count
+	m.count, m.cursor = first+uint32(len(records)), at
+	for len(m.pages)*pageRecords < int(m.count) {
+		m.pages = append(m.pages, nil)
+	}
+	if m.each == nil || len(records) < env.WorthCores {
+		m.putPart(records, first, 0, 1)
+	} else {
+		m.each(putParts, func(part int) { m.putPart(records, first, uint32(part), putParts) })
+	}
+	return nil
+}
+
+// UseCores has a large Put shared out through each, which must call do for every number below n, and may do so side by side.
+func (m *MemoryIndex) UseCores(each func(n int, do func(int))) { m.each = each }
+
+// putPart touches only its own share of the pages and of the tables. Parts is a power of two.
+func (m *MemoryIndex) putPart(records []env.Record, first, part, parts uint32) {
+	for done := uint32(0); int(done) < len(records); done += pageRecords - (first+done)%pageRecords {
+		if page := (first + done) / pageRecords; page&(parts-1) == part {
+			if m.pages[page] == nil {
+				m.pages[page] = new([pageRecords]env.Record)
+			}
+			copy(m.pages[page][(first+done)%pageRecords:], records[done:])
+		}
+	}
+	var tables [Stride]uint8
+	var cells [Stride]uint64
+	for i := 0; i < len(records); {
+		n := 0
+		for ; n < Stride && i < len(records); i++ {
+			table, tag := m.place(records[i].Key)
+			if tables[n], cells[n] = table, uint64(tag)<<32|uint64(first+uint32(i)+1); uint32(table)*parts>>tableBits == part {
+				n++
 			}
 		}
-		if m.count%pageRecords == 0 {
-			m.pages = append(m.pages, new([pageRecords]env.Record))
-		}
-		m.pages[m.count/pageRecords][m.count%pageRecords] = records[i]
-		m.count++
-		t, tag := m.place(records[i].Key)
-		if 4*t.used >= 3*len(t.cells) {
-			t.grow(32 + int(m.count%32)) // tables fill at the same pace, so they start at different sizes to grow at different times
-		}
-		t.insert(uint64(tag)<<32 | uint64(m.count))
+		m.insert(tables[:n], cells[:n])
 	}
-	m.cursor = at
-	return nil
+}
+
+func (m *MemoryIndex) insert(tables []uint8, cells []uint64) {
+	homes := make([]*uint64, 0, Stride)
+	for i, cell := range cells {
+		homes = m.tables[tables[i]].homeCell(homes, uint32(cell>>32))
+	}
+	load(homes)
+	for i, cell := range cells {
+		t := &m.tables[tables[i]]
+		if 4*t.used >= 3*len(t.cells) {
+			t.grow(32 + int(tables[i]%32)) // tables fill at the same pace, so they start at different sizes to grow at different times
+		}
+		t.insert(cell)
+	}
 }
 
 // Reset implements env.Index.
@@ -92,7 +129,7 @@ func (m *MemoryIndex) Reset() error { return m.StartAt(env.Cursor{}) }
 
 // StartAt implements env.Index.
 func (m *MemoryIndex) StartAt(at env.Cursor) error {
-	*m = MemoryIndex{salt: m.salt, start: at, cursor: at}
+	*m = MemoryIndex{salt: m.salt, each: m.each, start: at, cursor: at}
 	return nil
 }
 
@@ -110,7 +147,7 @@ func (m *MemoryIndex) Forget(retention time.Duration) {
 	if m.cursor.Time-m.start.Time >= int64(retention) {
 		older := *m
 		older.older = nil
-		*m = MemoryIndex{salt: m.salt, start: m.cursor, cursor: m.cursor, older: &older}
+		*m = MemoryIndex{salt: m.salt, each: m.each, start: m.cursor, cursor: m.cursor, older: &older}
 	}
 }
 
@@ -126,13 +163,19 @@ func (m *MemoryIndex) All(yield func(*env.Record) bool) {
 	}
 }
 
-// Warm readies the cache for a Get or a Put of the key.
-func (m *MemoryIndex) Warm(key ledger.Key) {
-	t, tag := m.place(key)
-	t.warm(tag)
+// Warm readies the cache for a Get of up to Stride keys.
+func (m *MemoryIndex) Warm(keys ...ledger.Key) {
+	homes := make([]*uint64, 0, 2*Stride)
+	for _, key := range keys {
+		table, tag := m.place(key)
+		if homes = m.tables[table].homeCell(homes, tag); m.older != nil {
+			homes = m.older.tables[table].homeCell(homes, tag)
+		}
+	}
+	load(homes)
 }
 
-func (m *MemoryIndex) place(key ledger.Key) (*table, uint32) {
+func (m *MemoryIndex) place(key ledger.Key) (table uint8, tag uint32) {
 	hash := hashOf(key, m.salt)
-	return &m.tables[hash>>(64-tableBits)], uint32(hash)
+	return uint8(hash >> (64 - tableBits)), uint32(hash)
 }

@@ -17,7 +17,6 @@ const Stride = 64
 type table struct {
 	cells []uint64
 	used  int
-	sink  uint64 // keeps the compiler from dropping warm's load
 }
 
 func hashOf(key ledger.Key, salt uint64) uint64 {
@@ -38,10 +37,22 @@ func (t *table) next(i int) int {
 	return 0
 }
 
-func (t *table) warm(tag uint32) {
-	if t.used > 0 {
-		t.sink += t.cells[t.home(tag)]
+// homeCell appends where a search for a tag begins, unless the table is empty.
+func (t *table) homeCell(cells []*uint64, tag uint32) []*uint64 {
+	if t.used == 0 {
+		return cells
 	}
+	return append(cells, &t.cells[t.home(tag)])
+}
+
+// load does nothing but miss the cache, so that many misses overlap. It is not inlined, or its loads would be dropped.
+//
+//go:noinline
+func load(cells []*uint64) (sum uint64) {
+	for _, cell := range cells {
+		sum += *cell
+	}
+	return sum
 }
 
 // grow doubles the table, to at least the given size.

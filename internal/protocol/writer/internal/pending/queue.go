@@ -40,7 +40,11 @@ func (q *Entries) measure(limit int) (size, count int) {
 	}
 	var entry ledger.Entry
 	for end, read := 0, 1; read <= min(len(q.Waiters), ledger.MaxEntries); read++ {
-		end += entry.Read(0, q.Payload[end:])
+		if q.Waiters[read-1].chained {
+			end += entry.Read(0, q.Payload[end:])
+		} else {
+			end += ledger.EntryLength(q.Payload[end:])
+		}
 		if count > 0 && end > limit {
 			break
 		}
