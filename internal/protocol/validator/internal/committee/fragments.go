@@ -28,9 +28,10 @@ type assembly struct {
 }
 
 // cut returns the form in which each seat gets a proposal. Fragments cost a hop and many messages, so a batch that
-// every leader must be able to send goes whole.
+// every leader must be able to send goes whole. So does any among four with wide batches: fragments would only halve what
+// the leader sends, and have every member hash and decode the log on its loop.
 func (m *Member) cut(p *wire.Proposal) []*wire.Proposal {
-	if p.Size() > mempool.LeastRoom {
+	if p.Size() > mempool.LeastRoom && (len(m.members) > 4 || m.env.Params.Scale() == 1) {
 		if parts, err := erasure.Cut(p, len(m.members)); err == nil { // no committee is too large for the erasure code
 			return parts
 		}
