@@ -189,7 +189,7 @@ func (r *run) enqueue(rows []load.Row, now time.Duration) []load.Row {
 		*result.At(&l.offered, row.At)++
 		r.lateness = max(r.lateness, now-row.At)
 		if r.lastDue = row.At; r.backlog < maxBacklog {
-			l.queue = append(l.queue, *row)
+			l.add(row)
 			r.backlog++
 		}
 	}

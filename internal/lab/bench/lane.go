@@ -21,8 +21,8 @@ type lane struct {
 	clock  func() time.Duration
 
 	// These belong to the scheduling goroutine.
-	offered []uint64   // by second
-	queue   []load.Row // due, and not yet taken by the sender
+	offered []uint64     // by second
+	queue   [][]load.Row // due, and not yet taken by the sender; in chunks, so that a backlog is never copied
 	entries []ledger.Entry
 
 	mu    sync.Mutex
@@ -37,10 +37,18 @@ type answer struct {
 	client.Result
 }
 
+func (l *lane) add(row *load.Row) {
+	if n := len(l.queue); n == 0 || len(l.queue[n-1]) == cap(l.queue[n-1]) {
+		l.queue = append(l.queue, make([]load.Row, 0, maxSubmission))
+	}
+	last := &l.queue[len(l.queue)-1]
+	*last = append(*last, *row)
+}
+
 // send offers the queue to the sender until that is overloaded, and returns how many rows left it.
 func (l *lane) send() (sent int) {
-	for size := maxSubmission; len(l.queue) > 0; {
-		rows := l.queue[:min(size, len(l.queue))]
+	for size := maxSubmission; len(l.queue) > 0 && len(l.queue[0]) > 0; {
+		rows := l.queue[0][:min(size, len(l.queue[0]))]
 		l.entries = l.entries[:0]
 		for i := range rows {
 			l.entries = append(l.entries, l.terms.Entry(&rows[i]))
@@ -57,7 +65,10 @@ func (l *lane) send() (sent int) {
 		case err != nil:
 			l.deliver(answer{row: &rows[0], at: l.clock(), refusal: err})
 		}
-		l.queue, sent, size = l.queue[len(rows):], sent+len(rows), min(2*size, maxSubmission)
+		l.queue[0], sent, size = l.queue[0][len(rows):], sent+len(rows), min(2*size, maxSubmission)
+		if cap(l.queue[0]) == 0 {
+			l.queue[0], l.queue = nil, l.queue[1:]
+		}
 	}
 	return sent
 }
