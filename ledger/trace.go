@@ -17,22 +17,17 @@ const (
 	_       = uint(1<<endBits - 1 - MaxPayload)
 )
 
-// Trace returns that of the last bundle that Apply did not skip.
-func (s *State) Trace() Trace { return s.trace }
-
 // StepsOf reads the steps off a bundle and its result.
 func StepsOf(b *Bundle, r *Result) Steps {
 	steps := make(Steps, 0, b.Count)
-	r.EachWithoutText(b, func(l *Logged) {
-		book := noBook
-		l.Notifies(func(party ProcessorID) { book = min(party.Book(), noBook) })
-		steps = steps.with(book, len(l.Bytes))
-	})
+	r.EachWithoutText(b, func(l *Logged) { steps = steps.with(l) })
 	return steps
 }
 
-func (steps Steps) with(book, size int) Steps {
-	return append(steps, uint32(book<<endBits|(steps.start(len(steps))+size)))
+func (steps Steps) with(l *Logged) Steps {
+	book := noBook
+	l.Notifies(func(party ProcessorID) { book = min(party.Book(), noBook) })
+	return append(steps, uint32(book<<endBits|(steps.start(len(steps))+len(l.Bytes))))
 }
 
 func (steps Steps) start(index int) int {

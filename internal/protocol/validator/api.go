@@ -26,6 +26,8 @@ type Config struct {
 	// Noted, if not nil, is a roster that is trusted to have been in force. Until its log has come to that, the validator asks that
 	// fleet for blocks. It takes no log that contradicts it.
 	Noted *ledger.Roster
+	// Cores executes large batches. It is nil on a single thread.
+	Cores ledger.Cores
 	// Pace, if not nil, returns how many bytes of missed blocks it may replay in a second.
 	// That leaves the machine time for ordering; the gain was not measured apart. It is nil here since the pace of all catching up
 	// belongs to package catchup, which always sets it. Set it in anything else that runs a validator beside a busy log. See

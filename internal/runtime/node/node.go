@@ -31,6 +31,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/cores"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
@@ -218,7 +219,7 @@ func (n *node) start(loaded func() error) (Core, error) {
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
-		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal, Noted: trust.Roster,
+		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal, Noted: trust.Roster, Cores: cores.IfSeveral(),
 	}
 	rand.Read(c.Nonce[:])
 	replica := catchup.Config{
@@ -291,8 +292,9 @@ func (n *node) isArchive(peer wire.Peer) bool {
 // here the core checks if it needs to, at the expense of the sender's place in the inbox.
 func (n *node) precheck(m wire.Message) time.Duration {
 	bundles := wire.Bundles(m)
-	// A round's proposals come all at once. The core checks them together, and after its urgent messages.
-	if _, proposal := m.(*wire.Proposal); proposal || catchup.Fetched(m) || len(bundles) == 0 || !n.checkers.TryAcquire(1) {
+	// A round's proposals come all at once. The core checks small ones together, and after its urgent messages.
+	const worthAThread = 128
+	if _, proposal := m.(*wire.Proposal); proposal && len(bundles) < worthAThread || catchup.Fetched(m) || len(bundles) == 0 || !n.checkers.TryAcquire(1) {
 		return 0
 	}
 	defer n.checkers.Release(1)

@@ -26,7 +26,7 @@ type MemoryIndex struct {
 	count  uint32
 	pages  []*[pageRecords]env.Record
 	tables [1 << tableBits]table
-	each   func(n int, do func(int)) // see UseCores
+	each   ledger.Cores
 }
 
 // NewMemoryIndex returns an empty index. A secret salt keeps anyone from choosing keys that collide.
@@ -82,8 +82,8 @@ func (m *MemoryIndex) Put(records []env.Record, at env.Cursor) error {
 	return nil
 }
 
-// UseCores has a large Put shared out through each, which must call do for every number below n, and may do so side by side.
-func (m *MemoryIndex) UseCores(each func(n int, do func(int))) { m.each = each }
+// UseCores has a large Put shared out among cores, unless that is nil.
+func (m *MemoryIndex) UseCores(each ledger.Cores) { m.each = each }
 
 // putPart touches only its own share of the pages and of the tables. Parts is a power of two.
 func (m *MemoryIndex) putPart(records []env.Record, first, part, parts uint32) {
