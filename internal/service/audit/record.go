@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/cores"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -52,7 +53,7 @@ func (a *auditor) checkDebits(debits []debit) error {
 	balances := a.state.AllBalances()
 	parts := slices.Collect(slices.Chunk(debits, 4096))
 	first := make([]int, len(parts))
-	onAllCores(len(parts), func(i int) {
+	cores.Each(len(parts), func(i int) {
 		first[i] = slices.IndexFunc(parts[i], func(d debit) bool { return balances[d.Processor.Book()][d.Index] < 0 })
 	})
 	for i, at := range first {
@@ -108,7 +109,7 @@ func (a *auditor) checkHolds() error {
 func (r *Report) checkSum(opening ledger.Money, balances [][]int64) *Fault {
 	sum := r.Held
 	sums, negatives := make([]ledger.Money, len(balances)), make([]int, len(balances))
-	onAllCores(len(balances), func(book int) { sums[book], negatives[book] = sumOf(balances[book]) })
+	cores.Each(len(balances), func(book int) { sums[book], negatives[book] = sumOf(balances[book]) })
 	for book, negative := range negatives {
 		if negative >= 0 {
 			account := ledger.Account{Processor: ledger.BookOwner(book), Index: uint32(negative)}
