@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // A sender with more than this waiting is not read until the loop has caught up with it.
@@ -28,6 +29,7 @@ type input struct {
 // least time has been spent lately, so a flood delays only its own sender. Each sender's order is kept.
 type inbox struct {
 	ready chan struct{} // holds a token if there may be inputs
+	scale int           // of what a sender may have waiting
 
 	mu      sync.Mutex
 	room    sync.Cond // for news of links
@@ -49,10 +51,19 @@ type sender struct {
 	room   sync.Cond
 }
 
-func (s *sender) full() bool { return len(s.inputs) > senderMessages || s.bytes > senderBytes }
+func (b *inbox) full(s *sender) bool {
+	return len(s.inputs) > b.scale*senderMessages || s.bytes > b.scale*senderBytes
+}
+
+// widen suits a network with wide batches. The busiest processor sends a quarter of one while the loop executes another.
+func (b *inbox) widen(params ledger.Params) {
+	if params.Scale() > 1 {
+		b.scale = int(params.BatchBytes) / 4 / senderBytes
+	}
+}
 
 func newInbox() *inbox {
-	b := &inbox{ready: make(chan struct{}, 1), senders: map[wire.Peer]*sender{}}
+	b := &inbox{ready: make(chan struct{}, 1), scale: 1, senders: map[wire.Peer]*sender{}}
 	b.room.L = &b.mu
 	return b
 }
@@ -80,7 +91,7 @@ func (b *inbox) put(in input) {
 		heap.Push(&b.waiting, s)
 	}
 	b.signal()
-	for s.full() && !b.closed {
+	for b.full(s) && !b.closed {
 		s.room.Wait()
 	}
 }
@@ -114,7 +125,7 @@ func (b *inbox) take() (in input, ok bool) {
 		s := heap.Pop(&b.waiting).(*sender)
 		in = shift(&s.inputs)
 		b.serving, b.clock, s.bytes = s, s.spent, s.bytes-in.size
-		if !s.full() {
+		if !b.full(s) {
 			s.room.Broadcast()
 		}
 	default:

@@ -128,6 +128,7 @@ func Run(ctx context.Context, setup *config.Setup, options Options) error {
 
 func runOnce(ctx context.Context, setup *config.Setup, options Options) (err error) {
 	n := &node{setup: setup, options: options, log: options.Log, self: wire.ToValidator(setup.ID), inbox: newInbox()}
+	n.inbox.widen(setup.Founding.Genesis.Params)
 	if n.log == nil {
 		n.log = slog.New(slog.DiscardHandler)
 	}
