@@ -56,6 +56,16 @@ type mail struct {
 	entries     []ledger.Entry
 }
 
+// cut removes the fewest submissions from the front that have enough entries, or all.
+func (m *mail) cut(enough int) (front mail) {
+	n, entries := 0, 0
+	for ; n < len(m.submissions) && entries < enough; n++ {
+		entries += m.submissions[n].count
+	}
+	front, *m = mail{m.submissions[:n], m.entries[:entries]}, mail{m.submissions[n:], m.entries[entries:]}
+	return front
+}
+
 type submission struct {
 	count  int
 	at     time.Time
