@@ -3,6 +3,7 @@ package keytable
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
@@ -12,7 +13,7 @@ import (
 const (
 	pageRecords = 1 << 12
 	tableBits   = 8
-	putParts    = 4
+	parts       = 4 // of a job for several cores
 )
 
 // MemoryIndex is an env.Index that takes about 80 bytes a key, and gives the collector nothing to scan.
@@ -27,6 +28,9 @@ type MemoryIndex struct {
 	pages  []*[pageRecords]env.Record
 	tables [1 << tableBits]table
 	each   ledger.Cores
+
+	// lacking has keys of the last Prefetch that the index lacks, and unasked those that Get has yet to come to.
+	lacking, unasked []ledger.Key
 }
 
 // NewMemoryIndex returns an empty index. A secret salt keeps anyone from choosing keys that collide.
@@ -37,14 +41,48 @@ func (m *MemoryIndex) Cursor() env.Cursor { return m.cursor }
 
 // Get implements env.Index.
 func (m *MemoryIndex) Get(key ledger.Key) (env.Record, bool, error) {
-	record := m.find(key)
-	if record == nil && m.older != nil {
-		record = m.older.find(key)
+	if len(m.unasked) > 0 && m.unasked[0] == key {
+		m.unasked = m.unasked[1:]
+		return env.Record{}, false, nil
 	}
+	m.unasked = nil
+	record := m.findAnywhere(key)
 	if record == nil {
 		return env.Record{}, false, nil
 	}
 	return *record, true, nil
+}
+
+// Prefetch looks many entries up on several cores. If all are new, the next calls of Get for them, in order, need not look again.
+func (m *MemoryIndex) Prefetch(entries []ledger.Entry) {
+	if m.unasked = nil; m.each == nil || len(entries) < env.WorthCores {
+		return
+	}
+	m.lacking = env.RoomFor(m.lacking[:0], len(entries))[:len(entries)]
+	var found [parts]bool
+	m.each(parts, func(part int) {
+		first, end := len(entries)*part/parts, len(entries)*(part+1)/parts
+		for i := first; i < end; i++ {
+			m.lacking[i] = entries[i].Key
+		}
+		for keys := range slices.Chunk(m.lacking[first:end], Stride) {
+			m.Warm(keys...)
+			if slices.ContainsFunc(keys, func(key ledger.Key) bool { return m.findAnywhere(key) != nil }) {
+				found[part] = true
+				return
+			}
+		}
+	})
+	if found == [parts]bool{} {
+		m.unasked = m.lacking
+	}
+}
+
+func (m *MemoryIndex) findAnywhere(key ledger.Key) *env.Record {
+	if record := m.find(key); record != nil || m.older == nil {
+		return record
+	}
+	return m.older.find(key)
 }
 
 func (m *MemoryIndex) find(key ledger.Key) *env.Record {
@@ -70,14 +108,14 @@ func (m *MemoryIndex) Put(records []env.Record, at env.Cursor) error {
 		return errors.New("the index in memory is full")
 	}
 	first := m.count
-	m.count, m.cursor = first+uint32(len(records)), at
+	m.count, m.cursor, m.unasked = first+uint32(len(records)), at, nil
 	for len(m.pages)*pageRecords < int(m.count) {
 		m.pages = append(m.pages, nil)
 	}
 	if m.each == nil || len(records) < env.WorthCores {
 		m.putPart(records, first, 0, 1)
 	} else {
-		m.each(putParts, func(part int) { m.putPart(records, first, uint32(part), putParts) })
+		m.each(parts, func(part int) { m.putPart(records, first, uint32(part), parts) })
 	}
 	return nil
 }
@@ -165,6 +203,9 @@ func (m *MemoryIndex) All(yield func(*env.Record) bool) {
 
 // Warm readies the cache for a Get of up to Stride keys.
 func (m *MemoryIndex) Warm(keys ...ledger.Key) {
+	if len(m.unasked) > 0 {
+		return
+	}
 	homes := make([]*uint64, 0, 2*Stride)
 	for _, key := range keys {
 		table, tag := m.place(key)

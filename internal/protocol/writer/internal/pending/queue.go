@@ -24,7 +24,8 @@ type Entries struct {
 }
 
 func (q *Entries) add(entry *ledger.Entry, w Waiter) {
-	q.Payload, q.Waiters = entry.Append(q.Payload), append(q.Waiters, w)
+	const usualEntry = 128 // bytes at most
+	q.Payload, q.Waiters = entry.Append(env.RoomFor(q.Payload, usualEntry)), append(env.RoomFor(q.Waiters, 1), w)
 }
 
 // Extend appends a copy of more.
