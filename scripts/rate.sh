@@ -10,7 +10,7 @@ work=$(mktemp -d)
 program=${PROGRAM:-$work/tidewater}
 [ -n "${PROGRAM:-}" ] || go build -o "$program" ./cmd/tidewater
 
-TIDEWATER_THREADS=8 "$program" dev --dir "$work/net" --committees 1 --committee-size 4 --processors 60 --accounts 150000000 --gateways 0 \
+TIDEWATER_THREADS=8 TIDEWATER_MEMORY_MIB=4096 "$program" dev --dir "$work/net" --committees 1 --committee-size 4 --processors 60 --accounts 150000000 --gateways 0 \
 	--round "${ROUND:-50ms}" --batch-bytes 16777216 --batch-work 33554432 >&2 &
 network=$!
 trap 'kill $network; wait; rm -rf "$work"' EXIT

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // A sender with more than this waiting is not read until the loop has caught up with it.
@@ -53,13 +52,6 @@ type sender struct {
 
 func (b *inbox) full(s *sender) bool {
 	return len(s.inputs) > b.scale*senderMessages || s.bytes > b.scale*senderBytes
-}
-
-// widen suits a network with wide batches. The busiest processor sends a quarter of one while the loop executes another.
-func (b *inbox) widen(params ledger.Params) {
-	if params.Scale() > 1 {
-		b.scale = int(params.BatchBytes) / 4 / senderBytes
-	}
 }
 
 func newInbox() *inbox {

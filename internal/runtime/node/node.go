@@ -128,7 +128,9 @@ func Run(ctx context.Context, setup *config.Setup, options Options) error {
 
 func runOnce(ctx context.Context, setup *config.Setup, options Options) (err error) {
 	n := &node{setup: setup, options: options, log: options.Log, self: wire.ToValidator(setup.ID), inbox: newInbox()}
-	n.inbox.widen(setup.Founding.Genesis.Params)
+	if params := setup.Founding.Genesis.Params; params.Scale() > 1 { // the busiest processor sends a quarter of a batch while the loop executes one
+		n.inbox.scale, n.quotas.savedCredit = int(params.BatchBytes)/4/senderBytes, wideCredit
+	}
 	if n.log == nil {
 		n.log = slog.New(slog.DiscardHandler)
 	}

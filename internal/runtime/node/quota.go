@@ -23,6 +23,9 @@ const (
 	// A client may send sendRate a second, and sendCredit times the work of each of its bundles that is logged.
 	// So a busy processor never meets this quota, and one that sends junk gets little for it.
 	sendRate, sendCredit = 4 << 20, 4
+	// Credit comes only with the seal, so quotaBurst bounds what one leader has of a processor unsealed: 450,000 transfers.
+	// Where batches are wide, credit that has been earned can be saved beyond that, up to wideCredit.
+	wideCredit = 96 << 20
 	// messageWork is the least that a message counts for, and questionWork one that lists the amendments in answer.
 	messageWork, questionWork = 2 << 10, 64 << 10
 
@@ -52,10 +55,13 @@ type bucket struct {
 }
 
 // add charges work, or gives it back if it is negative.
-func (b *bucket) add(work int) {
+func (b *bucket) add(work int) { b.addSaving(work, 0) }
+
+// addSaving is add, but what is given back may be saved beyond quotaBurst, up to most.
+func (b *bucket) addSaving(work, most int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.spent = max(0, b.spent+float64(work))
+	b.spent = max(min(b.spent, -float64(most)), b.spent+float64(work))
 }
 
 // take charges work unless the bucket is in debt. If it is, take says how long the debt will last.
@@ -63,7 +69,7 @@ func (b *bucket) take(now time.Time, rate float64, work int) (wait time.Duration
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now.After(b.at) {
-		b.spent, b.at = max(0, b.spent-rate*now.Sub(b.at).Seconds()), now
+		b.spent, b.at = max(min(b.spent, 0), b.spent-rate*now.Sub(b.at).Seconds()), now
 	}
 	if debt := b.spent - quotaBurst; debt > 0 {
 		return max(breather, time.Duration(debt/rate*float64(time.Second)))
@@ -144,6 +150,7 @@ func (q *quota) heavy(now time.Time) bool {
 // quotas has a quota for each member that has needed one. The roster bounds their number.
 type quotas struct {
 	idleHistoryRate int // zero for the default
+	savedCredit     int // zero, or wideCredit
 
 	mu     sync.Mutex
 	byPeer map[wire.Peer]*quota
@@ -177,7 +184,7 @@ func (qs *quotas) sealed(now time.Time, b *proof.Block) {
 		for i, bundle := range b.Slots[s].Bundles() {
 			q := qs.byPeer[wire.Peer{Role: wire.Processor, ID: uint16(bundle.ID.Processor)}]
 			if q != nil && b.Slots[s].Results[i].Skip == ledger.NotSkipped {
-				q.sent.add(-sendCredit * bundle.Work())
+				q.sent.addSaving(-sendCredit*bundle.Work(), qs.savedCredit)
 			}
 		}
 	}
