@@ -106,7 +106,33 @@ func TestOnRealValidators(t *testing.T) {
 			})
 		}
 	})
+	t.Run("large backlog", func(t *testing.T) { testLargeBacklog(newProcessor(t, n, 1)) })
 	t.Run("blackout", func(t *testing.T) { testBlackout(newProcessor(t, n, 5)) })
+}
+
+// testLargeBacklog has enough entries for several turns of the loop, and for several cores. Every key comes twice.
+func testLargeBacklog(p *processor) {
+	const firstKey, parts, each = 1 << 40, 8, 5000
+	c := p.open(client.Options{})
+	p.must(c.Acquire(p.ctx))
+	results := make([]client.Result, 2*parts*each)
+	var answers sync.WaitGroup
+	answers.Add(len(results))
+	for part := range 2 * parts {
+		p.must(c.Submit(p.payments(firstKey+uint64(part%parts*each), each), func(i int, r client.Result) {
+			results[part*each+i] = r
+			answers.Done()
+		}))
+	}
+	if _, err := c.Lookup(p.ctx, ledger.KeyOf(firstKey+parts*each-1)); err != nil {
+		p.Errorf("a key that was submitted before the lookup: %v", err)
+	}
+	answers.Wait()
+	first := results[:parts*each]
+	if !slices.Equal(first, results[len(first):]) || !slices.Equal(first, p.commit(c, p.payments(firstKey, parts*each)...)) {
+		p.Error("retries got other answers")
+	}
+	p.audit(first)
 }
 
 func testAnyDisk(p *processor) {

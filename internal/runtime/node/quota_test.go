@@ -297,3 +297,17 @@ func TestOnlyAKeyThatHoldsPlacesForLongIsHeavy(t *testing.T) {
 		t.Errorf("a key that does not read is heavy until %v later", q.clearAt.Sub(now))
 	}
 }
+
+func TestOnlyEarnedCreditIsSavedBeyondTheBurst(t *testing.T) {
+	for _, c := range []struct{ earned, most, want int }{{0, 8, 0}, {5, 8, 5}, {50, 8, 8}, {50, 0, 0}} {
+		var b bucket
+		now, sent := time.Unix(1e9, 0), 0
+		b.addSaving(-c.earned<<20, c.most<<20)
+		for ; b.take(now, sendRate, 1<<19) == 0; sent++ {
+			b.add(1 << 19)
+		}
+		if beyond := sent - 1 - quotaBurst>>20; beyond != c.want {
+			t.Errorf("%+v: %d MiB were sent beyond the burst", c, beyond)
+		}
+	}
+}

@@ -32,3 +32,26 @@ func TestPutsOnSeveralCoresKeepEveryRecordInOrder(t *testing.T) {
 		t.Errorf("%d of %d records are listed; a new key is found: %v", position, count, found)
 	}
 }
+
+func TestPrefetchChangesNoAnswer(t *testing.T) {
+	m, entries := NewMemoryIndex(1), make([]ledger.Entry, env.WorthCores+3)
+	m.UseCores(cores.Each)
+	for i := range entries {
+		entries[i].Key = ledger.KeyOf(uint64(i))
+	}
+	for _, logged := range []int{0, len(entries) / parts, len(entries) - 1} {
+		put := func() { _ = m.Put([]env.Record{{Key: entries[logged].Key}}, env.Cursor{}) }
+		prefetch, setAside := func() { m.Prefetch(entries) }, func() { m.Forget(0) }
+		for order, steps := range [][]func(){{put, prefetch}, {prefetch, put}, {put, setAside, prefetch}} {
+			_ = m.Reset()
+			for _, step := range steps {
+				step()
+			}
+			for i := range entries {
+				if _, found, _ := m.Get(entries[i].Key); found != (i == logged) {
+					t.Fatalf("in order %d, key %d is logged, and key %d is found: %v", order, logged, i, found)
+				}
+			}
+		}
+	}
+}
