@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // heap is so many entries that looking up their keys would delay a bundle, if that were left until it is due.
 const heap = 256
+
+// turnEntries are a few milliseconds' work. A longer turn of the loop would have its bundles leave too late for the slots that it books.
+const turnEntries = 8192
 
 // MaxPending suits a log that answers in well under a second. A slow one would take minutes over so many, and whatever was
 // accepted next would wait behind them all. So while an entry has waited for longer than lateAfter, a submission is accepted
@@ -47,23 +51,14 @@ type inbox struct {
 	pending int       // entries that are accepted and unanswered
 	oldest  time.Time // when the first of those was accepted; never later than that
 	closed  bool
-	waiting mail
+	waiting []mail // each for one turn of the loop
+	spare   []mail
 }
 
 // mail is submissions with their entries, one after another.
 type mail struct {
 	submissions []submission
 	entries     []ledger.Entry
-}
-
-// cut removes the fewest submissions from the front that have enough entries, or all.
-func (m *mail) cut(enough int) (front mail) {
-	n, entries := 0, 0
-	for ; n < len(m.submissions) && entries < enough; n++ {
-		entries += m.submissions[n].count
-	}
-	front, *m = mail{m.submissions[:n], m.entries[:entries]}, mail{m.submissions[n:], m.entries[entries:]}
-	return front
 }
 
 type submission struct {
@@ -120,7 +115,16 @@ func (b *inbox) accept(now time.Time, of *Backlog, entries int) error {
 }
 
 func (b *inbox) add(s submission, entries []ledger.Entry) {
-	m := &b.waiting
+	if n := len(b.waiting); n == 0 || len(b.waiting[n-1].entries)+len(entries) > turnEntries {
+		var next mail
+		if last := len(b.spare) - 1; last >= 0 {
+			next, b.spare = b.spare[last], b.spare[:last]
+		} else if n > 0 {
+			next.entries = make([]ledger.Entry, 0, turnEntries)
+		}
+		b.waiting = append(b.waiting, next)
+	}
+	m := &b.waiting[len(b.waiting)-1]
 	m.submissions = append(m.submissions, s)
 	m.entries = append(m.entries, entries...)
 	for i := len(m.entries) - len(entries); i < len(m.entries); i++ {
@@ -128,30 +132,46 @@ func (b *inbox) add(s submission, entries []ledger.Entry) {
 			e.Body = bytes.Clone(e.Body)
 		}
 	}
-	select {
-	case b.filled <- struct{}{}:
-	default:
-	}
-	if len(m.entries) >= heap {
-		select {
-		case b.heaped <- struct{}{}:
-		default:
-		}
+	if signal(b.filled); len(m.entries) >= heap {
+		signal(b.heaped)
 	}
 }
 
-// swap returns what is waiting, and takes used mail to fill next.
-func (b *inbox) swap(used mail) mail {
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// turns returns how many times swap must be called for all that is waiting.
+func (b *inbox) turns() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.waiting)
+}
+
+// swap returns the oldest mail, if there is any, and takes used mail to fill again.
+func (b *inbox) swap(used mail) (oldest mail) {
+	const mostSpare = 4
 	clear(used.submissions)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	waiting := b.waiting
-	b.waiting = mail{used.submissions[:0], used.entries[:0]}
+	if used.entries != nil && len(b.spare) < mostSpare {
+		b.spare = append(b.spare, mail{used.submissions[:0], used.entries[:0]})
+	}
+	if len(b.waiting) > 0 {
+		oldest = b.waiting[0]
+		b.waiting = slices.Delete(b.waiting, 0, 1)
+	}
+	if len(b.waiting) > 0 {
+		signal(b.heaped)
+	}
 	select {
 	case <-b.filled:
 	default:
 	}
-	return waiting
+	return oldest
 }
 
 // release notes that entries have been answered. Oldest is the first submission that the loop has left, if it has any.
@@ -161,8 +181,8 @@ func (b *inbox) release(entries int, oldest *submission) {
 	b.pending -= entries
 	if oldest != nil {
 		b.oldest = oldest.at
-	} else if len(b.waiting.submissions) > 0 {
-		b.oldest = b.waiting.submissions[0].at
+	} else if len(b.waiting) > 0 {
+		b.oldest = b.waiting[0].submissions[0].at
 	}
 }
 

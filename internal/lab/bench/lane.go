@@ -2,6 +2,7 @@ package bench
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,7 @@ type lane struct {
 	offered []uint64     // by second
 	queue   [][]load.Row // due, and not yet taken by the sender; in chunks, so that a backlog is never copied
 	entries []ledger.Entry
+	made    *load.Row // the first of those
 
 	mu    sync.Mutex
 	inbox []answer // at most one for each row that is in flight
@@ -49,9 +51,11 @@ func (l *lane) add(row *load.Row) {
 func (l *lane) send() (sent int) {
 	for size := maxSubmission; len(l.queue) > 0 && len(l.queue[0]) > 0; {
 		rows := l.queue[0][:min(size, len(l.queue[0]))]
-		l.entries = l.entries[:0]
-		for i := range rows {
-			l.entries = append(l.entries, l.terms.Entry(&rows[i]))
+		if l.made != &rows[0] || len(l.entries) != len(rows) { // or they have just been refused for overload
+			l.entries, l.made = l.entries[:0], &rows[0]
+			for i := range rows {
+				l.entries = append(l.entries, l.terms.Entry(&rows[i]))
+			}
 		}
 		err := l.sender.Submit(l.entries, func(i int, result client.Result) {
 			l.deliver(answer{row: &rows[i], at: l.clock(), Result: result})
@@ -76,6 +80,9 @@ func (l *lane) send() (sent int) {
 func (l *lane) deliver(a answer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(l.inbox) == cap(l.inbox) { // append would grow it by only a quarter
+		l.inbox = slices.Grow(l.inbox, len(l.inbox))
+	}
 	l.inbox = append(l.inbox, a)
 }
 
