@@ -43,6 +43,15 @@ Four one-thread validators shared two cores at 200,000 transfers a second, with 
 
 An earlier pair had no warming up, so all four built Leopard's tables during it: p99 was 164 ms without coding, and 203 with it. The other figures are in [the guide](../docs/history.md#costs).
 
+## Profiles
+
+Four validators cannot share 8 GiB if each must first hold 40 GB whole, so the founding itself codes the profiles, and there is no rule for dropping. A second keeper runs the same scrub and repair over them.
+That doubles the claims. One claim for both would not, but needs a keeper with two chains. Volumes of 81 pages, each page a shard, would take 85 MB for each repair that must decode, so pages are packed as runs are.
+
+`host found` for 960 validators and 150 million profiles of 256 bytes took 161 s on two cores, and gave each of its four validators 500 MB. That network was not run.
+Among 16 validators with a million profiles, at 20,000 transfers a second, four that were wiped voted after 3.7 s and were complete after 10. Each fetched its 130 MB once, and its files came back byte for byte.
+The simulator has no coded profiles.
+
 ## What is open
 
 - Silence stops dropping: 81 of 960 are enough. Falling back to 640 claims when a disk fills was left out, since then 319 liars and one lost disk lose blocks.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
@@ -198,7 +199,8 @@ func (f *founding) writeValidators(d Dir, g *ledger.Genesis) error {
 	if err := each(len(own), func(i int) error { return f.writeValidator(d, own[i]) }); err != nil {
 		return err
 	}
-	return importProfiles(g, int(or(f.shape.ProfileBytes, 0)), disks)
+	_, codable := shares.CodeOf(g)
+	return importProfiles(g, int(or(f.shape.ProfileBytes, 0)), codable && f.shape.Keep != nil && g.Protocol >= ledger.Protocol4, own, disks)
 }
 
 func (f *founding) writeValidator(d Dir, id ledger.ValidatorID) error {

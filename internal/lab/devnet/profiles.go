@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -28,8 +29,9 @@ func firstPage(processor int) wire.PageID {
 	return wire.PageID{Book: uint16(ledger.ProcessorID(processor).Book())}
 }
 
-// importProfiles gives every account a profile: its hash goes into genesis, and its text onto each of the disks.
-func importProfiles(g *ledger.Genesis, profileBytes int, folders []string) (err error) {
+// importProfiles gives every account a profile: its hash goes into genesis, and its text onto the disk of each owner.
+// If they are to be coded, a disk gets only its shares of the full pages.
+func importProfiles(g *ledger.Genesis, profileBytes int, coded bool, owners []ledger.ValidatorID, folders []string) (err error) {
 	if profileBytes == 0 {
 		return nil
 	}
@@ -42,12 +44,23 @@ func importProfiles(g *ledger.Genesis, profileBytes int, folders []string) (err 
 		}
 		disks = append(disks, disk)
 	}
-	if err := checkRoom(g, disks); err != nil {
+	if err := checkRoom(g, coded, disks); err != nil {
 		return err
 	}
+	if coded {
+		var full []wire.PageID
+		for i := range g.Processors {
+			for id, p := firstPage(i), &g.Processors[i]; id.First()+ledger.ProfilePage <= p.Accounts; id.Number++ {
+				full, p.Profiles = append(full, id), append(p.Profiles, canon.Hash{})
+			}
+		}
+		if err := codeProfiles(g, profileBytes, full, owners, disks); err != nil {
+			return err
+		}
+	}
 	return each(len(g.Processors), func(i int) error {
-		p := &g.Processors[i]
-		for id := firstPage(i); id.First() < p.Accounts; id.Number++ {
+		id, p := firstPage(i), &g.Processors[i]
+		for id.Number = uint32(len(p.Profiles)); id.First() < p.Accounts; id.Number++ {
 			page := ProfilePage(id, p.Accounts, profileBytes)
 			p.Profiles = append(p.Profiles, page.Hash())
 			for _, disk := range disks {
@@ -61,13 +74,16 @@ func importProfiles(g *ledger.Genesis, profileBytes int, folders []string) (err 
 }
 
 // checkRoom refuses to fill the device that the disks share. A profile takes the room of the largest.
-func checkRoom(g *ledger.Genesis, disks []*store.Store) error {
+func checkRoom(g *ledger.Genesis, coded bool, disks []*store.Store) error {
 	if len(disks) == 0 {
 		return nil
 	}
 	var need uint64
 	for _, p := range g.Processors {
 		need += uint64(len(disks)) * uint64(p.Accounts) * ledger.MaxProfile
+	}
+	if code, _ := shares.CodeOf(g); coded {
+		need /= uint64(code.Needed)
 	}
 	free, _, err := disks[0].Space()
 	if err == nil && need > free {

@@ -27,7 +27,7 @@ type Shape struct {
 	// Profiles gain nothing here: they make the state as large as a real one, 39.9 GB for 150 million accounts, of which 1.2 are
 	// balances. They are off for that disk, which every validator needs. Turn them on to measure catching up. See
 	// journal/catching-up.md.
-	ProfileBytes     *int64           `placeholder:"0" help:"Give every account a profile of this size, up to 256. Each validator keeps them all on disk."`
+	ProfileBytes     *int64           `placeholder:"0" help:"Give every account a profile of this size, up to 256. Each validator keeps them all on disk or, if founded with --keep, its coded share."`
 	Currency         *ledger.Currency `placeholder:"EUR:2" help:"What the money is: a code of ISO 4217, and the digits after the decimal point."`
 	TimeLimit        *time.Duration   `placeholder:"20s" help:"How long a payee's processor has to accept an instant payment."`
 	TrustPeriod      *time.Duration   `placeholder:"336h" help:"How long a roster is believed after it was last known to be in force."`

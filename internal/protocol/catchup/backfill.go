@@ -38,6 +38,7 @@ type backfill struct {
 	bridge        bridge
 	missingBlocks uint64
 	missingPages  int
+	pagesCoded    bool // at the last sweep
 	yielding      yielding
 
 	swept      bool
@@ -124,6 +125,9 @@ func (b *backfill) descend(r *Replica, now time.Time) {
 // sweepPages compares every page with the books. The disk may be a block behind them, which at worst
 // fetches a book's last page needlessly.
 func (b *backfill) sweepPages(r *Replica) {
+	if b.pagesCoded != r.pagesCoded() {
+		b.pagesCoded, b.pages, b.untilPages = !b.pagesCoded, nil, 0
+	}
 	if !idle(b.pages) {
 		return
 	} else if b.untilPages > 0 {
@@ -133,9 +137,13 @@ func (b *backfill) sweepPages(r *Replica) {
 	b.untilPages, b.missingPages = pageSweeps, 0
 	for i := range r.books.Books {
 		book := &r.books.Books[i]
+		coded := 0
+		if p, founders := int(ledger.BookOwner(i)), r.books.Roster.Genesis.Processors; b.pagesCoded && p < len(founders) {
+			coded = int(FoundingPages(founders[p : p+1]))
+		}
 		for number, hash := range book.Profiles {
 			id := wire.PageID{Book: uint16(i), Number: uint32(number)}
-			if hash.IsZero() || r.disk.PageHash(id) == hash {
+			if number < coded || hash.IsZero() || r.disk.PageHash(id) == hash {
 				continue
 			}
 			if b.pages == nil {

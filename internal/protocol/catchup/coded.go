@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // CodedByDefault has every validator of a large enough network code its history, whatever its retention says. At full size a disk
@@ -40,6 +41,9 @@ type Coded struct {
 	Unchecked   uint64 `json:"unchecked_shares"` // that it has yet to read back or to fetch
 	Claims      int    `json:"claims"`           // validators whose fresh claims it has
 	RepairBytes uint64 `json:"repair_bytes"`     // that this process has fetched for its shares
+	// Pages is how many of the founding pages of profiles are coded. PagesUnsettled means that it is asking whether any are.
+	Pages          uint64 `json:"profile_pages,omitzero"`
+	PagesUnsettled bool   `json:"-"`
 }
 
 func (r *Replica) coded() Coded {
@@ -71,7 +75,30 @@ func (r *Replica) addCoded(answer *wire.Holdings, to wire.Peer, height uint64) {
 	if to.Role != wire.Validator && !r.config.Retention.Whole {
 		answer.Archived = min(answer.Archived, max(coded.Origin, 1)-1)
 	}
-	if answer.Origin = coded.Origin; coded.Origin > 0 && coded.Unchecked == 0 && len(within(Span{coded.Next, height}, r.disk.Holes())) == 0 {
+	if answer.Origin = coded.Origin; coded.Origin > 0 && coded.Unchecked == 0 && !coded.PagesUnsettled && len(within(Span{coded.Next, height}, r.disk.Holes())) == 0 {
 		answer.Shared = height
 	}
+}
+
+// FoundingPages counts the full pages of profiles that some processors of genesis have. Only those are ever coded.
+func FoundingPages(processors []ledger.Processor) (count uint64) {
+	for i := range processors {
+		count += uint64(min(len(processors[i].Profiles), int(processors[i].Accounts/ledger.ProfilePage)))
+	}
+	return count
+}
+
+// FoundingPage numbers those pages from 1, and returns zero for any other.
+func FoundingPage(g *ledger.Genesis, id wire.PageID) uint64 {
+	p := int(ledger.BookOwner(int(id.Book)))
+	if p >= len(g.Processors) || uint64(id.Number) >= FoundingPages(g.Processors[p:p+1]) {
+		return 0
+	}
+	return FoundingPages(g.Processors[:p]) + uint64(id.Number) + 1
+}
+
+// pagesCoded reports whether the validator does without the founding pages, at least for now.
+func (r *Replica) pagesCoded() bool {
+	coded := r.coded()
+	return !r.config.Retention.Whole && (coded.Pages > 0 || coded.PagesUnsettled)
 }

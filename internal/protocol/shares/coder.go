@@ -30,10 +30,10 @@ type coder struct {
 // ends reports whether the volume that is being filled is complete: it is large enough, or has reached the next checkpoint's epoch.
 func (k *Keeper) ends() bool {
 	every := k.view.Books.Roster.Genesis.Params.CheckpointEpochs
-	return k.filling != nil && (len(k.data) >= k.volumeBytes() || k.before.Header.Epoch/every != k.first.Epoch/every)
+	return k.filling != nil && (len(k.data) >= k.code.volumeBytes() || k.before.Header.Epoch/every != k.first.Epoch/every)
 }
 
-func (k *Keeper) volumeBytes() int { return max(k.code.Needed*shardBytes, minVolumeBytes) }
+func (c Code) volumeBytes() int { return max(c.Needed*shardBytes, minVolumeBytes) }
 
 // frontier returns the first height that is in no volume on this disk. It is 1 while the origin is unknown.
 func (k *Keeper) frontier() uint64 {
@@ -95,8 +95,8 @@ func (k *Keeper) add(b *proof.Block) {
 	if k.filling == nil {
 		k.filling, k.first = &Volume{Origin: k.origin, Prior: b.Header.Previous}, b.Header
 	}
-	if len(k.data) > minVolumeBytes/2 && cap(k.data) < k.volumeBytes() { // once, since each growth copies it all
-		k.data = slices.Grow(k.data, k.volumeBytes())
+	if len(k.data) > minVolumeBytes/2 && cap(k.data) < k.code.volumeBytes() { // once, since each growth copies it all
+		k.data = slices.Grow(k.data, k.code.volumeBytes())
 	}
 	v, before := k.filling, k.before
 	if len(v.Runs) == 0 || len(k.data)-int(v.Runs[len(v.Runs)-1].Offset) >= runBytes {

@@ -218,7 +218,7 @@ func (k *Keeper) press(now time.Time, h *hunt) bool {
 	}
 	if h.waiting == nil && len(h.holders) > 0 {
 		h.waiting, h.holders, h.gathering.asked = &request{h, h.holders[0], now}, h.holders[1:], now
-		m := &wire.GetShard{Request: k.random.Uint64(), Volume: h.gathering.number, Index: uint16(h.index)}
+		m := &wire.GetShard{Request: k.random.Uint64(), Volume: k.series | h.gathering.number, Index: uint16(h.index)}
 		if k.requests[m.Request] = h.waiting; h.waiting.to == k.Self {
 			k.own = append(k.own, m)
 			k.workAt(now)
@@ -293,14 +293,14 @@ func (k *Keeper) answerOwn(now time.Time) bool {
 
 // Serve answers a validator, and nobody else may ask: a shard has every processor's entries. It may wait for the disk.
 func (c Code) Serve(disk Disk, m *wire.GetShard) *wire.Shard {
-	answer := &wire.Shard{Request: m.Request}
+	answer, number := &wire.Shard{Request: m.Request}, m.Volume&^ofProfiles
 	if m.Index == wire.Descriptor {
-		if v, err := disk.Volume(m.Volume); err == nil {
+		if v, err := disk.Volume(number); err == nil {
 			answer.Data = canon.Encode(v)
 		}
-	} else if share, err := disk.Share(m.Volume); err == nil && share.Index == m.Index && len(share.Data) > 0 {
+	} else if share, err := disk.Share(number); err == nil && share.Index == m.Index && len(share.Data) > 0 {
 		answer.Data = share.Data
-	} else if v, err := disk.Volume(m.Volume); err == nil && int(m.Index) < c.Needed {
+	} else if v, err := disk.Volume(number); err == nil && int(m.Index) < c.Needed && !ForProfiles(m) {
 		answer.Data, _ = c.cut(disk, v, int(m.Index)) // none, if it lacks those blocks
 	}
 	return answer

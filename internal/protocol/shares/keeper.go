@@ -40,6 +40,15 @@ func (s *Share) Code(c *canon.Codec) {
 	canon.Bytes(c, &s.Data, wire.MaxShard)
 }
 
+// Shelf holds one chain of volumes.
+type Shelf interface {
+	// Volumes returns the highest number that has been put, plus one.
+	Volumes() uint64
+	Volume(number uint64) (*Volume, error)
+	Share(number uint64) (Share, error)
+	PutVolume(v *Volume, share Share) error
+}
+
 // Disk is a validator's store. Every write is durable when it returns.
 type Disk interface {
 	// These are as in catchup.Disk.
@@ -47,11 +56,7 @@ type Disk interface {
 	Holes() []catchup.Span
 	Checkpoints() []catchup.Span
 
-	// Volumes returns the highest number that has been put, plus one.
-	Volumes() uint64
-	Volume(number uint64) (*Volume, error)
-	Share(number uint64) (Share, error)
-	PutVolume(v *Volume, share Share) error
+	Shelf
 	// Safe returns the last height given to SetSafe, or zero if that is lost.
 	Safe() uint64
 	SetSafe(height uint64) error
@@ -92,6 +97,7 @@ type Keeper struct {
 	code   Code
 	period time.Duration // of a beat
 	disk   Disk
+	series uint64 // ofProfiles, or zero for history
 	blocks inOrder
 	random *rand.Rand
 
@@ -141,6 +147,9 @@ func New(now time.Time, config Config, disk Disk, view View) *Keeper {
 	k.code, _ = CodeOf(founding.Genesis)
 	k.bench.Code, k.blocks.Disk, k.phase = k.code, disk, time.Duration(k.random.Int64N(int64(k.period*3/4)))
 	k.requests, k.costs, k.told = map[uint64]*request{}, map[ledger.ValidatorID]time.Duration{}, map[ledger.ValidatorID]int{}
+	if _, profiles := disk.(ProfileDisk); profiles {
+		k.series = ofProfiles
+	}
 	if founding.Protocol >= ledger.Protocol4 {
 		k.origin, k.heldFrom = 1, 1
 	}
@@ -216,7 +225,11 @@ func (k *Keeper) See(now time.Time, view View) {
 
 func (k *Keeper) seeRoster(roster *ledger.Roster) {
 	k.staying = Staying(roster, k.view.Books.Pending)
-	if fleet := FleetOf(roster); fleet != k.fleet {
+	fleet := FleetOf(roster)
+	if k.series == ofProfiles { // so that neither keeper takes the other's claims
+		fleet = canon.Sum("profile claims", fleet[:])
+	}
+	if fleet != k.fleet {
 		k.fleet, k.places, k.unchecked, k.pulled = fleet, Places(roster), nil, 0
 		k.claims, k.witnesses = map[ledger.ValidatorID]*wire.Claim{}, map[mark]map[ledger.ValidatorID]bool{}
 	}
@@ -313,5 +326,8 @@ func (k *Keeper) send(to ledger.ValidatorID, m wire.Message) {
 }
 
 func (k *Keeper) note(kind, format string, args ...any) {
+	if k.series == ofProfiles {
+		format += " (profiles)"
+	}
 	k.effects.Events = append(k.effects.Events, validator.Event{Kind: kind, Detail: fmt.Sprintf(format, args...)})
 }

@@ -86,5 +86,9 @@ func (r *reading) Page(id wire.PageID, count int) ([][]byte, error) {
 	if !r.PageHash(id).IsZero() {
 		r.charge(ledger.ProfilePage * ledger.MaxProfile)
 	}
-	return r.Disk.Page(id, count)
+	profiles, err := r.Disk.Page(id, count)
+	if errors.Is(err, catchup.ErrGone) {
+		return r.pageFromShares(id, count)
+	}
+	return profiles, err
 }

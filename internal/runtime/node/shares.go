@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,7 @@ type coded struct {
 	waiting    map[*shares.Gathering]chan struct{}
 	neighbours atomic.Pointer[[]ledger.ValidatorID]
 	standing   atomic.Pointer[catchup.Coded]
+	profiles   *coded // the same for coded profiles, if genesis has any pages that could be
 }
 
 type order struct {
@@ -73,14 +75,22 @@ func newCoded(n *node) *coded {
 	if !ok || !n.setup.Retention.Codes() && n.store.Volumes() == 0 {
 		return nil
 	}
+	c := startKeeper(n, code, recentFirst{n.store, n.feed})
+	if pages := catchup.FoundingPages(n.setup.Founding.Genesis.Processors); pages > 0 && n.setup.Founding.Protocol >= ledger.Protocol4 {
+		c.profiles = startKeeper(n, code, shares.ProfileDisk{Shelf: n.store.ProfileShelf(), Pages: pages})
+	}
+	return c
+}
+
+func startKeeper(n *node, code shares.Code, disk shares.Disk) *coded {
 	c := &coded{
-		node: n, library: shares.Library{Code: code, Disk: n.store}, inbox: newInbox(), orders: make(chan order),
+		node: n, library: shares.Library{Code: code, Disk: disk}, inbox: newInbox(), orders: make(chan order),
 		gatherings: make(chan struct{}, maxGatherings), waiting: map[*shares.Gathering]chan struct{}{},
 	}
 	c.neighbours.Store(new([]ledger.ValidatorID))
 	config := shares.Config{Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Timing: n.setup.Timing, Retention: n.setup.Retention}
 	rand.Read(config.Seed[:])
-	c.keeper = shares.New(time.Now(), config, recentFirst{n.store, n.feed}, c.view())
+	c.keeper = shares.New(time.Now(), config, disk, c.view())
 	c.standing.Store(new(c.keeper.Status()))
 	return c
 }
@@ -94,11 +104,18 @@ func (c *coded) status() catchup.Coded {
 	if c == nil {
 		return catchup.Coded{}
 	}
-	return *c.standing.Load()
+	status, profiles := *c.standing.Load(), c.profiles.status()
+	status.Unchecked, status.RepairBytes = status.Unchecked+profiles.Unchecked, status.RepairBytes+profiles.RepairBytes
+	status.Pages, status.PagesUnsettled = profiles.Safe, profiles.Unsettled
+	if status.Pages > 0 && status.Pages < catchup.FoundingPages(c.node.setup.Founding.Genesis.Processors) { // its last volumes are lost
+		status.PagesUnsettled = true
+	}
+	return status
 }
 
 func (c *coded) setNeighbours(ids []ledger.ValidatorID) {
 	if c != nil {
+		c.profiles.setNeighbours(ids)
 		c.neighbours.Store(new(slices.DeleteFunc(slices.Clone(ids), func(id ledger.ValidatorID) bool { return id == c.node.setup.ID })))
 	}
 }
@@ -107,6 +124,9 @@ func (c *coded) run() {
 	if c == nil {
 		return
 	}
+	var other sync.WaitGroup
+	other.Go(c.profiles.run)
+	defer other.Wait()
 	n, timer := c.node, time.NewTimer(0)
 	defer timer.Stop()
 	events := eventLogs{}
@@ -155,8 +175,11 @@ func (c *coded) send(envelopes []wire.Envelope) {
 	}
 }
 
-// put takes a validator's message, or news of its link.
+// put takes a validator's message, or news of its link. Each keeper ignores what is for the other.
 func (c *coded) put(in input) {
+	if c != nil && c.profiles != nil {
+		c.profiles.put(in)
+	}
 	switch {
 	case c != nil && in.message == nil:
 		c.inbox.putLink(in)
@@ -214,29 +237,36 @@ func (d shardDisk) Share(number uint64) (shares.Share, error) {
 
 func (r *reading) shard(from wire.Peer, m *wire.GetShard) wire.Message {
 	c := r.server.coded
+	if c != nil && shares.ForProfiles(m) {
+		c = c.profiles
+	}
 	if from.Role != wire.Validator {
 		return &wire.Refusal{Request: m.Request, Reason: wire.Forbidden, Detail: "only a validator may read a shard"}
 	} else if c == nil {
 		return &wire.Shard{Request: m.Request}
 	}
-	return c.library.Code.Serve(shardDisk{r.server.store, r}, m)
+	return c.library.Code.Serve(shardDisk{c.library.Disk, r}, m)
 }
 
-// finder is Block or BlockAt of a shares.Library.
-type finder func(*shares.Library, uint64, *shares.Gathering) (*proof.Block, *shares.Gathering, error)
+// finder is Block, BlockAt or Page of a shares.Library.
+type finder[T any] func(*shares.Library, uint64, *shares.Gathering) (*T, *shares.Gathering, error)
 
-// fromShares reads a block that is not held whole.
-func (r *reading) fromShares(find finder, at uint64) (*proof.Block, error) {
-	c := r.server.coded
-	if c == nil || r.wholeOnly {
-		return nil, catchup.ErrGone
-	}
-	block, g, err := find(&c.library, at, nil)
+func readCoded[T any](r *reading, c *coded, find finder[T], at uint64) (*T, error) {
+	found, g, err := find(&c.library, at, nil)
 	if g != nil {
-		if err = cmp.Or(r.gather(g), r.resume()); err == nil {
-			block, _, err = find(&c.library, at, g)
+		if err = cmp.Or(r.gather(c, g), r.resume()); err == nil {
+			found, _, err = find(&c.library, at, g)
 		}
 	}
+	return found, err
+}
+
+// fromShares reads a block that is not held whole.
+func (r *reading) fromShares(find finder[proof.Block], at uint64) (*proof.Block, error) {
+	if r.server.coded == nil || r.wholeOnly {
+		return nil, catchup.ErrGone
+	}
+	block, err := readCoded(r, r.server.coded, find, at)
 	if err != nil {
 		return nil, err
 	}
@@ -244,9 +274,22 @@ func (r *reading) fromShares(find finder, at uint64) (*proof.Block, error) {
 	return block, nil
 }
 
+// pageFromShares is fromShares for profiles.
+func (r *reading) pageFromShares(id wire.PageID, count int) ([][]byte, error) {
+	c, height := r.server.coded, catchup.FoundingPage(r.server.setup.Founding.Genesis, id)
+	if c == nil || c.profiles == nil || height == 0 {
+		return nil, catchup.ErrGone
+	}
+	page, err := readCoded(r, c.profiles, (*shares.Library).Page, height)
+	if err != nil {
+		return nil, err
+	}
+	r.charge(ledger.ProfilePage * ledger.MaxProfile)
+	return page.Profiles[:count], nil
+}
+
 // gather gives up the reading's place for work while it waits for other validators.
-func (r *reading) gather(g *shares.Gathering) (err error) {
-	c := r.server.coded
+func (r *reading) gather(c *coded, g *shares.Gathering) (err error) {
 	r.end()
 	select {
 	case c.gatherings <- struct{}{}:

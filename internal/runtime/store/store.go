@@ -2,6 +2,7 @@
 //
 //	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one; the protocol's mark
 //	checkpoints/  chunks and manifests; recent changes to the balances; the latest bookmark and waypoint
+//	coded-profiles/  as volumes/, if the network was founded with its profiles coded
 //	network       the first bytes of the hash of the genesis under which it was loaded
 //	profiles/     one file for each book
 //	pruned        the height below which blocks are gone on purpose, once some are
@@ -71,23 +72,24 @@ type Store struct {
 	begin        func() error // calls recover, once
 	self         uint64       // the mark of Options.Owner, or zero
 
-	network     mark
-	owner       mark
-	pruned      mark
-	prunedFleet mark
-	tentative   mark
-	safe        mark
-	volumes     volumes
-	protocol    protocolMark
-	blocks      *catalog
-	wal         walHead
-	history     *writer // for fetched blocks; nil until there are some
-	checkpoints *checkpoints
-	profiles    *profiles
-	scrub       scrub
-	loaded      loaded
-	queue       queue
-	keeping     sync.Mutex // held while writing anything but the write-ahead log
+	network      mark
+	owner        mark
+	pruned       mark
+	prunedFleet  mark
+	tentative    mark
+	safe         mark
+	shelf        // of history
+	profileShelf shelf
+	protocol     protocolMark
+	blocks       *catalog
+	wal          walHead
+	history      *writer // for fetched blocks; nil until there are some
+	checkpoints  *checkpoints
+	profiles     *profiles
+	scrub        scrub
+	loaded       loaded
+	queue        queue
+	keeping      sync.Mutex // held while writing anything but the write-ahead log
 
 	background sync.WaitGroup
 	stopOnce   sync.Once
@@ -170,7 +172,7 @@ func (s *Store) read(root folder) (err error) {
 	if s.tentative.unread != nil { // nothing else tells an unfinished restoration's blocks from true ones
 		return s.tentative.unread
 	}
-	if err := s.volumes.open(root); err != nil {
+	if err := cmp.Or(s.open(s, root, "volumes"), s.profileShelf.open(s, root, "coded-profiles")); err != nil {
 		return err
 	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {

@@ -17,8 +17,9 @@ import (
 // volumesInFolder keeps folders small, so that a start lists little however long the log is.
 const volumesInFolder = 4096
 
-// volumes is coded history: a file for each volume, with its descriptor and this validator's share. Nothing of them stays in memory.
-type volumes struct {
+// shelf is coded history, or coded profiles: a file for each volume, with its descriptor and this validator's share. Nothing of them stays in memory.
+type shelf struct {
+	store *Store
 	dir   folder
 	count atomic.Uint64
 	ready folder // that put has last made durable
@@ -27,16 +28,16 @@ type volumes struct {
 var _ shares.Disk = (*Store)(nil)
 
 // open finds the highest volume. What it cannot list counts as missing, and is fetched again.
-func (v *volumes) open(root folder) error {
-	dir, groups, err := root.sub("volumes")
-	v.dir = dir
+func (h *shelf) open(s *Store, root folder, name string) error {
+	dir, groups, err := root.sub(name)
+	h.store, h.dir = s, dir
 	for _, group := range slices.Backward(groups) {
 		var names []string
 		_, names, err = dir.sub(group)
 		for _, name := range slices.Backward(names) {
 			number, _ := strconv.ParseUint(name, 10, 62)
-			if in, file := v.locate(number); in.path == dir.join(group) && file == name {
-				v.count.Store(number + 1)
+			if in, file := h.locate(number); in.path == dir.join(group) && file == name {
+				h.count.Store(number + 1)
 				return nil
 			}
 		}
@@ -47,28 +48,28 @@ func (v *volumes) open(root folder) error {
 	return err
 }
 
-func (v *volumes) locate(number uint64) (folder, string) {
-	return folder{v.dir.fs, v.dir.join(fmt.Sprintf("%07d", number/volumesInFolder))}, fmt.Sprintf("%010d", number)
+func (h *shelf) locate(number uint64) (folder, string) {
+	return folder{h.dir.fs, h.dir.join(fmt.Sprintf("%07d", number/volumesInFolder))}, fmt.Sprintf("%010d", number)
 }
 
-// Volumes implements shares.Disk.
-func (s *Store) Volumes() uint64 { return s.volumes.count.Load() }
+// Volumes implements shares.Shelf.
+func (h *shelf) Volumes() uint64 { return h.count.Load() }
 
-// Volume implements shares.Disk.
-func (s *Store) Volume(number uint64) (*shares.Volume, error) { return s.loadVolume(number, nil) }
+// Volume implements shares.Shelf.
+func (h *shelf) Volume(number uint64) (*shares.Volume, error) { return h.loadVolume(number, nil) }
 
-// Share implements shares.Disk. It leaves nothing in the page cache, so that the next reading is of the disk too.
-func (s *Store) Share(number uint64) (share shares.Share, err error) {
-	_, err = s.loadVolume(number, &share)
-	dir, name := s.volumes.locate(number)
+// Share implements shares.Shelf. It leaves nothing in the page cache, so that the next reading is of the disk too.
+func (h *shelf) Share(number uint64) (share shares.Share, err error) {
+	_, err = h.loadVolume(number, &share)
+	dir, name := h.locate(number)
 	dir.uncache(name)
 	return share, err
 }
 
-func (s *Store) loadVolume(number uint64, share canon.Value) (*shares.Volume, error) {
+func (h *shelf) loadVolume(number uint64, share canon.Value) (*shares.Volume, error) {
 	v := new(shares.Volume)
-	dir, name := s.volumes.locate(number)
-	if err := s.stopIfUnknown(dir.load(name, v, share)); err != nil {
+	dir, name := h.locate(number)
+	if err := h.store.stopIfUnknown(dir.load(name, v, share)); err != nil {
 		return nil, err
 	} else if v.Number != number {
 		return nil, errDamaged
@@ -76,31 +77,34 @@ func (s *Store) loadVolume(number uint64, share canon.Value) (*shares.Volume, er
 	return v, nil
 }
 
-// PutVolume implements shares.Disk. Only one goroutine may call it.
-func (s *Store) PutVolume(v *shares.Volume, share shares.Share) error {
-	if err := s.Err(); err != nil {
+// PutVolume implements shares.Shelf. Only one goroutine may call it.
+func (h *shelf) PutVolume(v *shares.Volume, share shares.Share) error {
+	if err := h.store.Err(); err != nil {
 		return err
 	}
-	dir, name := s.volumes.locate(v.Number)
-	if dir.path != s.volumes.ready.path {
-		if _, err := makeFolder(dir.fs, s.volumes.dir.path); err != nil {
-			return s.fail(err)
+	dir, name := h.locate(v.Number)
+	if dir.path != h.ready.path {
+		if _, err := makeFolder(dir.fs, h.dir.path); err != nil {
+			return h.store.fail(err)
 		}
-		if err := s.volumes.dir.prepare(dir); err != nil {
-			return s.fail(err)
+		if err := h.dir.prepare(dir); err != nil {
+			return h.store.fail(err)
 		}
 	}
-	s.volumes.ready = folder{}
+	h.ready = folder{}
 	if err := dir.save(name, v, &share); errors.Is(err, fs.ErrNotExist) {
 		return err // the folder has been deleted, and the next call makes it again
 	} else if err != nil {
-		return s.fail(err)
+		return h.store.fail(err)
 	}
 	dir.uncache(name)
-	s.volumes.ready = dir
-	s.volumes.count.Store(max(s.Volumes(), v.Number+1))
+	h.ready = dir
+	h.count.Store(max(h.Volumes(), v.Number+1))
 	return nil
 }
+
+// ProfileShelf returns the volumes of profiles.
+func (s *Store) ProfileShelf() shares.Shelf { return &s.profileShelf }
 
 // Safe implements shares.Disk.
 func (s *Store) Safe() uint64 { return s.safe.value.Load() }

@@ -12,9 +12,11 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -70,10 +72,10 @@ func (l *load) position() uint64 {
 
 func isComplete(s node.Status) bool { return s.Complete && s.Voting }
 
-// Nobody has the early blocks whole. Five of sixteen validators give false answers, and four others lose their disks.
+// Nobody has the early blocks whole, or the full pages of profiles. Five of sixteen validators give false answers, and four others lose their disks.
 func TestCodedHistoryOutlivesLiarsAndLostDisks(t *testing.T) {
 	t.Parallel()
-	c := &changer{Network: e2e.Start(t, append(slices.Clip(sixteen), "--keep", "1s")...), t: t, dir: t.TempDir()}
+	c := &changer{Network: e2e.Start(t, append(slices.Clip(sixteen), "--keep", "1s", "--accounts", "50000", "--profile-bytes", "200")...), t: t, dir: t.TempDir()}
 	l := startLoad(t, c.Network)
 	early := l.position()
 	c.awaitDropping(c.Validators)
@@ -86,7 +88,7 @@ func TestCodedHistoryOutlivesLiarsAndLostDisks(t *testing.T) {
 	c.awaitAll(c.Validators[11:], "vote", isComplete)
 	shares := map[string][]byte{}
 	for id := range 5 {
-		for _, file := range c.stored(id, "volumes/*/*[0-9]") {
+		for _, file := range slices.Concat(c.stored(id, "volumes/*/*[0-9]"), c.stored(id, "coded-profiles/*/*")) {
 			shares[file], _ = os.ReadFile(file)
 		}
 	}
@@ -105,6 +107,18 @@ func TestCodedHistoryOutlivesLiarsAndLostDisks(t *testing.T) {
 	c.Restart(&c.Gateways[0].Process)
 	l.awaitProgress() // which takes every key that it has ever used
 	c.verifyReceipt(early)
+	if s := c.standing(1); s.Coded.Pages != 12 {
+		t.Errorf("a repaired validator has %+v", s.Coded)
+	}
+	for _, index := range []uint32{0, 5000, 12287, 12499} {
+		id := wire.PageID{Book: uint16(ledger.ProcessorID(0).Book()), Number: index / ledger.ProfilePage}
+		var got api.Profile
+		caller := api.Caller{URL: c.Gateways[0].URL, Token: c.Gateways[0].Token}
+		check(t, caller.Get(t.Context(), fmt.Sprintf("/v1/accounts/0:%d/profile?wait=1m", index), &got))
+		if want := devnet.ProfilePage(id, 12500, 200).Profiles[index%ledger.ProfilePage]; got.Profile != string(want) {
+			t.Errorf("account %d has the profile %q, not %q", index, got.Profile, want)
+		}
+	}
 	l.finish(1)
 
 	c.KillAll()

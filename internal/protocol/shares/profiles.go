@@ -1,0 +1,93 @@
+package shares
+
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// A network may be founded with its profiles coded, so that no disk ever holds them all. They are then a second chain of
+// volumes, whose runs are pages and whose heights are those of catchup.FoundingPage. A second keeper scrubs and repairs them.
+// It finds no whole block, so it codes and drops nothing.
+
+// ofProfiles is set in the number by which such a volume is asked for.
+const ofProfiles = 1 << 63
+
+// ForProfiles reports whether a request is for a volume of profiles.
+func ForProfiles(m *wire.GetShard) bool { return m.Volume&ofProfiles != 0 }
+
+// ProfileDisk is the Disk of a keeper of profiles.
+type ProfileDisk struct {
+	Shelf
+	Pages uint64 // as catchup.FoundingPages counts them
+}
+
+// Block implements Disk.
+func (ProfileDisk) Block(uint64) (*proof.Block, error) { return nil, catchup.ErrGone }
+
+// Holes implements Disk.
+func (d ProfileDisk) Holes() []catchup.Span { return []catchup.Span{{First: 1, Last: d.Pages}} }
+
+// Checkpoints implements Disk.
+func (ProfileDisk) Checkpoints() []catchup.Span { return nil }
+
+// Safe implements Disk.
+func (d ProfileDisk) Safe() uint64 { return d.Pages }
+
+// SetSafe implements Disk.
+func (ProfileDisk) SetSafe(uint64) error { return nil }
+
+// Drop implements Disk.
+func (ProfileDisk) Drop(catchup.Span) error { return nil }
+
+// PagesInVolume returns how many pages make a volume, if each profile has so many bytes.
+func (c Code) PagesInVolume(profileBytes int) int {
+	return ceil(c.volumeBytes(), max(ledger.ProfilePage*profileBytes, runBytes))
+}
+
+// CodePages makes a volume of consecutive founding pages, and returns the shares of some places. The caller must set Previous.
+func (c Code) CodePages(number, first uint64, pages []*wire.Page, places []int) (*Volume, []Share, error) {
+	e := encoding{volume: &Volume{Number: number, Origin: 1, Last: first + uint64(len(pages)) - 1}}
+	for i, page := range pages {
+		e.volume.Runs = append(e.volume.Runs, Run{First: first + uint64(i), Offset: uint32(len(e.data))})
+		if e.data = canon.Append(e.data, page); i == 0 {
+			e.data = slices.Grow(e.data, (len(pages)-1)*len(e.data))
+		}
+	}
+	e.volume.Size = uint32(len(e.data))
+	bench, shares := workbench{Code: c}, make([]Share, len(places))
+	for i, place := range places {
+		shares[i].Index = uint16(c.Deal(number, place+1)[place])
+	}
+	for {
+		done, err := e.step(&bench)
+		if err != nil {
+			return nil, nil, err
+		}
+		for i := range shares {
+			shares[i].Data = append(shares[i].Data, bench.pieces[shares[i].Index]...)
+		}
+		if done {
+			return e.volume, shares, nil
+		}
+	}
+}
+
+// Page is Block for a library of profiles.
+func (l *Library) Page(height uint64, gathered *Gathering) (*wire.Page, *Gathering, error) {
+	v, err := search(l.Disk, func(v *Volume) bool { return v.Last >= height })
+	if err != nil || v.First() > height {
+		return nil, nil, catchup.ErrGone
+	}
+	shards, _ := l.take(gathered)
+	data, needed := l.assemble(shards, v, int(height-v.First()), 0)
+	if needed != nil {
+		return nil, needed, nil
+	}
+	page := new(wire.Page)
+	return page, nil, canon.Decode(data, page)
+}
