@@ -13,6 +13,9 @@ import (
 // sliceBytes is about how much of the log is packed at a time. A block counts for blockWork more than its bytes.
 const sliceBytes, blockWork = 512 << 10, 16 << 10
 
+// A backlog is coded at backlogPace bytes a second, or four times as fast as it was logged if that is more. The whole fleet may have one.
+const backlogPace = 16 << 20
+
 // coder packs blocks into the next volume as they are sealed, while it encodes the one before. That is spread over most of
 // the time that the volume took to fill, so the work is even, and validators finish at different moments.
 type coder struct {
@@ -21,10 +24,10 @@ type coder struct {
 	before  *proof.Block // the last that was packed
 	first   proof.Header
 
-	encoding *encoding
-	pause    time.Duration // between stripes
-	due      time.Time
-	spare    []byte
+	encoding       *encoding
+	pause, hurried time.Duration // between stripes; the second if the next volume is waiting
+	coded          time.Time     // the last stripe
+	spare          []byte
 }
 
 // ends reports whether the volume that is being filled is complete: it is large enough, or has reached the next checkpoint's epoch.
@@ -113,23 +116,26 @@ func (k *Keeper) beginEncoding(now time.Time) {
 	}
 	k.encoding = &encoding{volume: v, data: k.data, share: Share{Index: uint16(k.indexOf(v.Number))}}
 	k.filling, k.data, k.spare = nil, k.spare[:0], nil
-	took := min(time.Duration(v.Time-k.first.Time), k.period/2)
-	k.pause, k.due = k.about(took/2)/time.Duration(ceil(k.code.shardSize(v), k.code.stripe())), now
+	took, stripes := min(time.Duration(v.Time-k.first.Time), k.period/2), time.Duration(ceil(k.code.shardSize(v), k.code.stripe()))
+	k.pause, k.hurried = k.about(took/2)/stripes, min(took/4, time.Duration(v.Size)*time.Second/backlogPace)/stripes
 	if k.bench.rs == nil && k.code.Shards > maxMatrix { // the fleet must not build Leopard's tables all at once
 		k.tablesAt = now.Add(time.Duration(k.random.Int64N(int64(k.period / 2))))
 	}
 }
 
-// encode codes a stripe when that is due, or at once if the next volume is waiting.
+// encode codes a stripe when that is due.
 func (k *Keeper) encode(now time.Time) bool {
-	e := k.encoding
+	e, due := k.encoding, k.coded.Add(k.pause)
+	if k.ends() {
+		due = k.coded.Add(k.hurried)
+	}
 	if e == nil || now.Before(k.tablesAt) {
 		return false
-	} else if now.Before(k.due) && !k.ends() {
-		k.workAt(k.due)
+	} else if now.Before(due) {
+		k.workAt(due)
 		return false
 	}
-	k.due = now.Add(k.pause)
+	k.coded = now
 	done, err := e.step(&k.bench)
 	if err != nil {
 		k.note("coding_failed", "volume %d: %v", e.volume.Number, err)

@@ -10,7 +10,7 @@ import (
 const (
 	// In bytes a second, shares are fetched at repairPace, read back at checkPace until all are known to be sound, and
 	// from then on at scrubPace. A file counts for fileWork more than its shard.
-	repairPace, checkPace, scrubPace, fileWork = 16 << 20, 128 << 20, 2 << 20, 32 << 10
+	repairPace, checkPace, scrubPace, fileWork = 16 << 20, 32 << 20, 2 << 20, 32 << 10
 	// maxRepairs is how many shares are fetched at once. Each may need a volume's worth of memory.
 	maxRepairs = 4
 )
