@@ -29,4 +29,5 @@ The second writes the usual event by hand, for streams too, and composes the nex
 | 84,000 offered, with 20 ms at the receiver | 54,000, falling behind | Keeps up (one run) |
 
 With a frozen receiver, payments' p99 at 84,000 a second was 594, 361, 295, 438, 362, 218 and 457 ms, against 264, 250, 233, 222, 309, 223 and 197 with no webhook.
-That looks like a cost, and its cause was not found: a profile of such a gateway has no sample in the webhook, which holds no lock while it waits. It needs a quiet machine.
+That looked like a cost, although a profile of such a gateway has no sample in the webhook. So each got 16 more runs of 3 s, interleaved on one network.
+The median p50 and p99 were 150 and 386 ms with the frozen receiver, and 155 and 373 without. Single runs' p99 ranged from 0.1 to 1.1 s, so a small cost would not show.
