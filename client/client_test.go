@@ -107,6 +107,7 @@ func TestOnRealValidators(t *testing.T) {
 		}
 	})
 	t.Run("large backlog", func(t *testing.T) { testLargeBacklog(newProcessor(t, n, 1)) })
+	t.Run("forward", func(t *testing.T) { testForward(newProcessor(t, n, 0)) })
 	t.Run("blackout", func(t *testing.T) { testBlackout(newProcessor(t, n, 5)) })
 }
 
@@ -188,6 +189,19 @@ func testDuel(p *processor) {
 	}
 	writers.Wait()
 	p.audit(slices.Concat(results[:]...))
+}
+
+// A slow machine may have the second client take over, so it tries again until the first has logged its entries.
+func testForward(p *processor) {
+	holder, other := p.open(client.Options{}), p.open(client.Options{Forward: true})
+	for key := uint64(1 << 40); ; key += 100 {
+		p.must(holder.Acquire(p.ctx))
+		results := p.commit(other, p.payments(key, 100)...)
+		if other.Progress().State == client.Standby {
+			p.audit(results)
+			return
+		}
+	}
 }
 
 func testRotation(p *processor) {

@@ -64,7 +64,7 @@ var pureImports = map[string][]string{
 	"encoding/hex": nil, "encoding/json": nil, "errors": nil, "hash": nil, "io": nil, "iter": nil, "maps": nil, "math": nil,
 	"math/big": nil, "math/bits": nil, "reflect": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode/utf8": nil,
 
-	"crypto/cipher":          {"NewCTR"},
+	"crypto/cipher":          {"NewCTR", "AEAD", "NewGCM"},
 	"fmt":                    {"Errorf", "Sprint", "Sprintf", "Append", "Appendf", "Fprint", "Fprintf", "Stringer"},
 	"hash/maphash":           {"MakeSeed", "Bytes"}, // to seed a hash table whose order nothing sees, as every Go map is
 	"math/rand/v2":           {"New", "NewChaCha8", "NewPCG", "ChaCha8", "PCG", "Rand"},

@@ -275,6 +275,12 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 		w.order(u, id, m)
 	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage:
 		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, m))
+	case *wire.Forward:
+		for _, other := range w.users {
+			if other != u {
+				w.post(id, other, m)
+			}
+		}
 	case *wire.GetMemoKeys:
 		w.post(id, u, m.Answer(w.State.Books().MemoChanges))
 	case *wire.GetReceipt:

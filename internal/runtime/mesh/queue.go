@@ -40,7 +40,7 @@ func newQueued(m wire.Message, now time.Time) queued {
 		q.fetch = m
 	}
 	switch m := m.(type) {
-	case *wire.Proposal, *wire.Submit, *wire.Found:
+	case *wire.Proposal, *wire.Submit, *wire.Found, *wire.Forward:
 		q.payload = true
 	case *wire.Presence:
 		q.aside = !m.Asks

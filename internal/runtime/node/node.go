@@ -279,6 +279,8 @@ func (n *node) receive(from wire.Peer, m wire.Message, size int) {
 			n.inbox.put(input{from: from, message: m, size: size}) // an archive must not fetch what it is asked to show
 		}
 		n.history.queue(from, request, m)
+	} else if forward, ok := m.(*wire.Forward); ok {
+		n.forward(from, forward, size)
 	} else if shares.Takes(m) {
 		n.coded.put(input{from: from, message: m, size: size})
 	} else {

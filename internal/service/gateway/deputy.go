@@ -29,6 +29,6 @@ func (g *gateway) openDeputy(keyFile *rotation.KeyFile, stored client.Cursor) (*
 	return client.Open(client.Options{
 		Genesis: g.Genesis, Processor: g.Processor, Key: key, NextKey: next, Landmark: landmark, Addresses: g.Addresses,
 		Index: index, Horizon: min(cmp.Or(g.Horizon, deputy.Horizon), deputy.Horizon),
-		MaxPending: g.MaxPending, MemoKeys: memoKeys, Logger: g.Logger.With("client", "deputy"),
+		MaxPending: g.MaxPending, Forward: g.Forward, MemoKeys: memoKeys, Logger: g.Logger.With("client", "deputy"),
 	})
 }

@@ -116,8 +116,7 @@ func (s *Set) findChain(chain []ledger.Entry, condition *ledger.Condition) (reco
 
 // tellBroken answers for a key that is not logged, in a chain that is not submitted.
 func (s *Set) tellBroken(w Waiter, key ledger.Key, status env.Status) {
-	s.waiters--
-	s.env.Out.Answers = append(s.env.Out.Answers, w.answer(env.Result{Key: key, Status: status}))
+	s.give(w, env.Result{Key: key, Status: status})
 }
 
 // deduplicateChain puts a chain back in the queue, or answers for all that is left of it.
@@ -132,7 +131,11 @@ func (s *Set) deduplicateChain(chain []ledger.Entry, waiters []Waiter) {
 		s.deduplicateChain(chain[1:], waiters[1:])
 		return
 	}
-	if broken == env.Forgotten && s.recalled {
+	taken := false
+	for i := range chain {
+		taken = taken || records[i].Position != 0 && records[i].Key == chain[i].Key && !records[i].Forgotten()
+	}
+	if s.recalled && !taken { // neither a horizon nor a condition stops a copy that is on its way
 		broken = env.Pending
 	}
 	for i := range chain {

@@ -1,0 +1,166 @@
+// Package forward lets several of a processor's Writers take work at once without deposing one another. One that does not hold
+// the generation sends its queue to the one that does, through a validator, and reads the results off the log.
+//
+// To the holder that is one more retry, so no answer depends on it. Its invariants are these:
+//
+//   - Only a holder of the processor's present long-term key can read or make a Forward.
+//   - A Forward is good for one generation. A swap voids it, as it does a bundle.
+//   - What has been forwarded is back in the queue before this Writer sends a swap.
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/send"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	// What has been forwarded must be logged within so many Units, or else so many seals. Otherwise the Writer takes the generation.
+	patience, patienceSeals = 5, 2 * send.Tenure
+	// gather is the least time between two messages that are not full.
+	gather = 5 * time.Millisecond
+	// mostUnlogged messages keep a backlog from flooding the validator's queue to the holder.
+	mostUnlogged = 512
+	// mostSenders are heard in a generation.
+	mostSenders = 1024
+)
+
+// Parts are those that a Forwarder works with.
+type Parts struct {
+	Head       *follow.Head
+	Peers      *follow.Peers
+	Routes     *send.Routes
+	Pending    *pending.Set
+	Generation *send.Generation
+}
+
+// Forwarder has both sides. It sends only if Config.Forward is set.
+type Forwarder struct {
+	env *env.Env
+	Parts
+	secrets secrets
+
+	self     ledger.Nonce
+	number   uint64
+	unlogged []message // oldest first
+	sentIn   uint64    // their generation
+	sentAt   time.Time
+	via      ledger.ValidatorID
+	failed   uint64 // the last generation whose holder has not logged one, or at first the zeroth, which has no holder
+
+	heard map[ledger.Nonce]uint64 // each sender's last number
+}
+
+type message struct {
+	pending.Entries
+	at     time.Time
+	height uint64
+}
+
+// New returns a Forwarder that has sent and heard nothing.
+func New(e *env.Env, parts Parts) *Forwarder {
+	self := canon.Sum("forwarder", e.Config.Seed[:])
+	return &Forwarder{env: e, Parts: parts, self: ledger.Nonce(self[:]), heard: map[ledger.Nonce]uint64{}}
+}
+
+func (f *Forwarder) generation() uint64 { return f.Head.Cursor().Tip.Generation }
+
+// Receive takes what some validator says that another Writer has sent.
+func (f *Forwarder) Receive(m *wire.Forward) {
+	last, known := f.heard[m.Sender]
+	if !f.Generation.Held() || m.Generation != f.generation() || m.Number <= last || !known && len(f.heard) >= mostSenders || !f.hasSecret() {
+		return
+	}
+	if entries, genuine := f.secrets.open(m, f.env.Config.Processor); genuine {
+		f.heard[m.Sender] = m.Number
+		f.Pending.Host(entries)
+	}
+}
+
+func (f *Forwarder) hasSecret() bool {
+	return f.secrets.derive(&f.env.Config, f.generation(), f.Generation.LongTerm())
+}
+
+// Active reports whether the Writer leaves its work to the holder, and so must not take the generation.
+func (f *Forwarder) Active() bool {
+	return f.env.Config.Forward && f.Generation.StandsBy() && f.Head.Current() && f.generation() != f.failed &&
+		f.Head.Roster().Protocol >= ledger.Protocol4
+}
+
+// Settle acts on the blocks that have been learnt. It must come before the queue is checked.
+func (f *Forwarder) Settle() {
+	if !f.Generation.Held() {
+		f.Pending.DropGuests()
+		clear(f.heard)
+	}
+	for len(f.unlogged) > 0 && !f.Pending.Waiting(&f.unlogged[0].Entries) {
+		f.unlogged[0], f.unlogged = message{}, f.unlogged[1:]
+	}
+	if len(f.unlogged) == 0 {
+		return
+	}
+	oldest, same := &f.unlogged[0], f.sentIn == f.generation()
+	if same && f.Head.Cursor().Height >= oldest.height+patienceSeals && f.env.Await(oldest.at.Add(patience*f.env.Unit*f.env.Slowness)) {
+		f.env.Event("forward_failed", "the writer of generation %d has not logged what it was sent through validator %d", f.sentIn, f.via)
+		f.failed = f.sentIn
+	}
+	if same && f.Active() {
+		return
+	}
+	var all pending.Entries
+	for _, m := range f.unlogged {
+		all.Extend(m.Entries)
+	}
+	f.unlogged = nil
+	f.Pending.PutBack(all)
+}
+
+// Send forwards the queue, while the Forwarder is Active.
+func (f *Forwarder) Send() {
+	for f.Pending.Sendable() && len(f.unlogged) < mostUnlogged && (f.Pending.Fills(send.UsualPayload) || f.env.Await(f.sentAt.Add(gather))) {
+		if f.sentIn != f.generation() { // the last holder may have logged a part of the queue
+			f.sentIn, f.via = f.generation(), ledger.MaxValidators // which is nobody
+			f.Pending.Recheck()
+			f.env.WakeAfter(time.Microsecond)
+			return
+		}
+		if !f.chooseWay() {
+			return
+		}
+		taken := f.Pending.Take(send.UsualPayload)
+		f.unlogged, f.sentAt, f.number = append(f.unlogged, message{taken, f.env.Now, f.Head.Cursor().Height}), f.env.Now, f.number+1
+		m := &wire.Forward{Generation: f.sentIn, Sender: f.self, Number: f.number}
+		if !f.hasSecret() || !f.secrets.seal(m, f.letterOf(taken)) {
+			f.failed = f.sentIn
+			f.env.WakeAfter(time.Microsecond)
+			return
+		}
+		f.env.Send(f.via, m)
+	}
+}
+
+// chooseWay keeps to one leader, since every Writer is connected to those, and one connection keeps its order.
+func (f *Forwarder) chooseWay() bool {
+	leaders := slices.DeleteFunc(f.Routes.Leaders(), f.Peers.Down)
+	if len(leaders) > 0 && !slices.Contains(leaders, f.via) {
+		f.via = leaders[f.env.Random.IntN(len(leaders))]
+		secret := f.env.Secret()
+		f.self = ledger.Nonce(secret[:]) // or later messages could overtake those on the old way, and shut them out
+	}
+	return len(leaders) > 0
+}
+
+func (f *Forwarder) letterOf(taken pending.Entries) *letter {
+	l := &letter{payload: taken.Payload}
+	f.Pending.Conditions(taken, func(index int, c *ledger.Condition) {
+		l.conditions = append(l.conditions, condition{uint16(index), *c})
+	})
+	return l
+}
