@@ -79,6 +79,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Gateways that know whether they are current](current-gateways.md): a nonce bounds the log's time, and readiness, streams and statements rest on that.
 - [A light library](light-library.md): the index on disk is a package of its own, and a test weighs the client.
 - [One gateway at 100,000 transfers a second](gateway.md): sorted segments for statements, a strict reader of JSON, and a warm standby.
+- [Several gateways at once](several-gateways.md): the others forward their entries to the writer, through a validator.
 - [Who may see and do what at a gateway](least-privilege.md): a file of hashed tokens with scopes, and no view of another processor's business.
 - [Payments at the gateway: chains, returns, dates and ISO 20022](payments-api.md): a chain is submitted whole or not at all, and a UETR is a key.
 - [The whole instant payment, and money that goes where the message says](instant-payments.md): memos are encrypted to keys in the roster, and claims give a payment a second key and its returns their turns.
