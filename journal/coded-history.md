@@ -25,7 +25,8 @@ By calculation, an 8 TB validator is full after 58 days at 50,000 transfers a se
   But asking it to see 880 claims itself would have 240 wiped validators all fetch the whole log. So claims pass on the height that was once shown safe. That excuses fetching, and never deletes. `FLAW=CodedIsSafe` has it.
 - **Claims of the newest volume never agree** at a volume every 3 s, so no head would have 320 witnesses. A claim names the last volume that ended well before its beat.
 - **A newcomer to an upgraded network never became complete.** Fetching goes down from the block above a hole, and the first coded block had been dropped. The simulator found it in 2 seeds of 220, 119 and 147.
-  Each descriptor now names the last header that is not coded.
+  Each descriptor now names the last header that is not coded: `TestBlocksBelowAndAboveTheSafelyCodedOnesAreFetched`.
+- **The simulator at first missed a planted rule of 640,** in all of 8 seeds, since nearly everyone had coded before anything could be dropped. It now stalls just enough coders, and catches that in 7 of 12. The true rule then passed 200 seeds.
 - **The first model could not tell 640 claims from 880.** It gave every honest validator the whole block, so those that had not claimed were the slack. It now starts with the fewest copies, and finds the loss in six steps.
   A flaw in which a newcomer inherits a leaver's claim broke nothing in that first model, and was taken out; the code signs each claim for one fleet.
 - **Re-keying was not counted as a loss of shares,** as it is not for archives. It is how a lost validator is replaced, so it now is.

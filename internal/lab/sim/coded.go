@@ -144,10 +144,14 @@ func (c *coding) rot(w *world) func() {
 	})
 }
 
+// stall leaves so few honest keepers at work that their claims and the hoarders' are about enough, but have no room.
 func (c *coding) stall(w *world) func() {
-	for _, m := range w.victims() {
-		c.stalled[m] = !c.hoarders[m]
-		w.after(w.between(0, 40*beat), func() { delete(c.stalled, m) })
+	if len(c.stalled) == 0 {
+		honest := slices.DeleteFunc(shuffled(w.random, w.machines), func(m *machine) bool { return c.hoarders[m] })
+		for _, m := range honest[min(len(honest), c.Enough(w.smallest)-len(c.hoarders)+w.random.IntN(w.smallest/4+2)):] {
+			c.stalled[m] = true
+		}
+		w.after(w.between(20*beat, 40*beat), func() { clear(c.stalled) })
 	}
 	return func() {}
 }

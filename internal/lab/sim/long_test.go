@@ -77,7 +77,7 @@ func TestCodedHistoryOutlivesEveryFaultAtOnce(t *testing.T) {
 	t.Parallel()
 	requireReached(t, sweep(t, 12, only(t, "coded-history")), "drop in the storm", "shares wiped", "volumes_adopted", "fault: rot",
 		"fault: blackout", "amendment", "block read from shares", "false_source")
-	first := Run(147, named(t, "coded-history"), Options{}) // a newcomer must fetch the blocks below the coded ones
+	first := Run(147, named(t, "coded-history"), Options{})
 	if requirePassed(t, first); Run(147, named(t, "coded-history"), Options{}).Digest != first.Digest {
 		t.Error("two runs of one seed differ")
 	}

@@ -362,3 +362,14 @@ func BenchmarkEightOldSeals(b *testing.B) {
 		})
 	}
 }
+
+func TestBlocksBelowAndAboveTheSafelyCodedOnesAreFetched(t *testing.T) {
+	sealer := testnet.New(testnet.Shape{EpochRounds: 20, Edit: everyEpoch}).Sealer()
+	for sealer.State.Head() == nil || sealer.State.Head().Header.Checkpoint.Height < 50 {
+		sealer.Seal()
+	}
+	coded := catchup.Coded{Origin: 10, Prior: sealer.Blocks[9].Header.Previous, Safe: 20, Next: 31}
+	w := pastOf(t, sealer).world(t, 0, catchup.Config{Coded: func() catchup.Coded { return coded }})
+	w.restore(w.top(), time.Minute)
+	w.until("all other blocks", time.Minute, func() bool { return slices.Equal(w.disk.Holes(), []catchup.Span{{First: 10, Last: 20}}) })
+}
