@@ -77,31 +77,20 @@ func (s *State) sample() canon.Hash {
 	return canon.Sum("sample", data)
 }
 
-// Recovery rebuilds the state at a bookmark from a validator's own disk. Call AddChanges once or more. Then call AddBlock for each
-// height from First to the bookmark's, or Pass for those whose changes were added, and then State. The bookmark's own block
-// cannot be passed. Unlike a Restoration it trusts the disk's checksums, and hashes neither chunks nor entries.
+// Recovery rebuilds the state at a bookmark from a validator's own disk. Fill the Balances of each of Chunks,
+// then call AddBlock for each height from First to the bookmark's, and then State. Unlike a Restoration it
+// trusts the disk's checksums, and hashes neither chunks nor entries.
 type Recovery struct {
-	// First is the height of the first block that a copy lacks.
+	// Chunks names the copies of the balances to start from, in the order in which they were written.
+	Chunks []Chunk
+	// First is the height of the first block to add.
 	First uint64
 
 	bookmark *Bookmark
 	state    *State
-	copies   [][]chunkCopy // the newest of each book's chunks
-	filled   bool
-	reached  canon.Hash // the last header that was added or passed
+	places   []ChunkInfo // of Chunks
+	heights  [][]uint64  // of each book's chunks; zero for one that has no copy
 	last     *proof.Block
-}
-
-// chunkCopy is zero for a chunk that has no copy.
-type chunkCopy struct {
-	Chunk
-	height uint64
-}
-
-// Source is Changes with a way to the data of each run. That is asked for in order, and not kept.
-type Source struct {
-	*Changes
-	Read func(run int) ([]byte, error)
 }
 
 // Recover starts from a bookmark and the manifest of its Checkpoint, which is nil if there is none. It
@@ -127,119 +116,84 @@ func Recover(
 
 	r := &Recovery{bookmark: b, state: state}
 	for _, book := range state.accounts.Balances {
-		r.copies = append(r.copies, make([]chunkCopy, (len(book)+ChunkAccounts-1)/ChunkAccounts))
+		r.heights = append(r.heights, make([]uint64, (len(book)+ChunkAccounts-1)/ChunkAccounts))
+	}
+	if state.scan != nil {
+		r.choose(&state.scan.manifest)
 	}
 	earliest := uint64(0) // an account without a copy has its opening balance at this height
 	if base != nil {
 		r.choose(base)
 		earliest = base.From
+	} else {
+		r.fillOpeningBalances(founding.Genesis)
 	}
-	if state.scan != nil {
-		r.choose(&state.scan.manifest)
-	}
-	r.First = b.Height() // the state remembers its last block
-	for _, copied := range slices.Concat(r.copies...) {
-		r.First = min(r.First, max(copied.height, earliest)+1)
-	}
+	oldest := slices.Min(slices.Concat(r.heights...))
+	r.First = min(max(oldest, earliest)+1, b.Height()) // the state remembers its last block
 	return r, nil
 }
 
+// fillOpeningBalances starts the chunks that have no copy from genesis.
+func (r *Recovery) fillOpeningBalances(genesis *ledger.Genesis) {
+	for id, p := range genesis.Processors {
+		book := ledger.ProcessorID(id).Book()
+		founded := r.state.accounts.Balances[book][:p.Accounts]
+		for start := 0; start < len(founded); start += ChunkAccounts {
+			if r.heights[book][start/ChunkAccounts] > 0 {
+				continue
+			}
+			chunk := founded[start:min(start+ChunkAccounts, len(founded))]
+			for i := range chunk {
+				chunk[i] = p.OpeningBalance
+			}
+		}
+	}
+}
+
+// choose takes those of a scan's chunks of which no newer copy has been chosen.
 func (r *Recovery) choose(m *Manifest) {
 	for index, info := range m.Chunks {
-		if !info.Holds { // the bookmark has its own
-			r.copies[info.Book][info.Start/ChunkAccounts] = chunkCopy{Chunk{From: m.From, Index: index}, info.Height}
+		if info.Holds { // the bookmark has its own
+			continue
+		}
+		height := &r.heights[info.Book][info.Start/ChunkAccounts]
+		if *height == 0 {
+			*height = info.Height
+			r.Chunks = append(r.Chunks, Chunk{From: m.From, Index: index})
+			r.places = append(r.places, info)
 		}
 	}
 }
 
-// AddChanges passes over the balances once, and adds to each chunk what its copy lacks of some changes.
-// The first call starts each chunk from that copy, which read must put into the first of the balances.
-func (r *Recovery) AddChanges(sources []Source, read func(copied Chunk, balances []int64) error) error {
-	next := make([]int, len(sources))
-	for book, balances := range r.state.accounts.Balances {
-		for number, copied := range r.copies[book] {
-			at, chunk := place{uint16(book), uint32(number)}, balances[number*ChunkAccounts:min((number+1)*ChunkAccounts, len(balances))]
-			if err := r.fill(at, chunk, read); err != nil {
-				return err
-			}
-			for i, source := range sources {
-				if next[i] < len(source.Runs) && source.Runs[next[i]].place == at {
-					if err := source.add(next[i], chunk, copied.height); err != nil {
-						return err
-					}
-					next[i]++
-				}
-			}
-		}
-	}
-	r.filled = true
-	for i, source := range sources {
-		if next[i] < len(source.Runs) {
-			return source.misfit()
-		}
-	}
-	return nil
-}
-
-func (r *Recovery) fill(at place, chunk []int64, read func(Chunk, []int64) error) error {
-	founders, owner := r.state.Roster().Genesis.Processors, int(ledger.BookOwner(int(at.book)))
-	switch copied := r.copies[at.book][at.number]; {
-	case r.filled:
-	case copied.height > 0:
-		return read(copied.Chunk, chunk)
-	case r.bookmark.Checkpoint().Height == 0 && owner < len(founders):
-		opening, founded := founders[owner].OpeningBalance, int(founders[owner].Accounts)-int(at.number)*ChunkAccounts
-		for i := range min(founded, len(chunk)) {
-			chunk[i] = opening
-		}
-	}
-	return nil
-}
-
-func (s Source) add(run int, chunk []int64, copied uint64) error {
-	if copied >= s.Last {
-		return nil
-	}
-	data, err := s.Read(run)
-	if err == nil && (s.Runs[run].after != max(copied, s.First-1) || !addRun(chunk, data)) {
-		return s.misfit()
-	}
-	return err
-}
-
-func (s Source) misfit() error {
-	return rejected("the changes of blocks %d to %d do not fit the bookmark", s.First, s.Last)
-}
-
-// Pass stands for AddBlock of the blocks whose changes have been added. The first may begin before First.
-func (r *Recovery) Pass(c *Changes) error { return r.link(c.First, c.Previous, c.Head) }
-
-func (r *Recovery) link(height uint64, previous, head canon.Hash) error {
-	if r.reached.IsZero() && height > r.First || !r.reached.IsZero() && previous != r.reached {
-		return rejected("block %d does not follow the one before", height)
-	}
-	r.reached = head
-	return nil
+// Balances returns those that begin with Chunks[i].
+func (r *Recovery) Balances(i int) []int64 {
+	return r.state.accounts.Balances[r.places[i].Book][r.places[i].Start:]
 }
 
 // AddBlock adds the next block's changes to the chunks that were copied before it.
 func (r *Recovery) AddBlock(b *proof.Block) error {
 	height := b.Header.Height
-	if err := r.link(height, b.Header.Previous, b.Header.Hash()); err != nil {
-		return err
+	if r.last == nil && height != r.First || r.last != nil && b.Header.Previous != r.last.Header.Hash() {
+		return rejected("block %d does not follow the one before", height)
 	}
 	r.last = b
 
 	var changes ledger.ChangeBuffer
 	balances, known := r.state.accounts.Balances, true
-	eachChange(b, func(a ledger.Account, amount int64) {
+	change := func(a ledger.Account, amount int64) {
 		book := a.Processor.Book()
 		if book >= len(balances) || int(a.Index) >= len(balances[book]) {
 			known = false
-		} else if height > r.copies[book][a.Index/ChunkAccounts].height {
+		} else if height > r.heights[book][a.Index/ChunkAccounts] {
 			changes.Add(&balances[book][a.Index], amount)
 		}
-	})
+	}
+	for s := range b.Slots {
+		for i, bundle := range b.Slots[s].Bundles() {
+			b.Slots[s].Results[i].Changes(bundle, change)
+		}
+	}
+	ledger.EachLapse(b.Lapses, b.Header.Position, b.Header.Time, func(l *ledger.Logged) { l.Changes(change) })
 	changes.Flush()
 	if !known {
 		return rejected("block %d changes an account that the bookmark lacks", height)

@@ -44,7 +44,6 @@ type checkpoints struct {
 	packs    bool // no program of protocol 3 will open this folder
 	unsynced int
 	scratch  []byte // for the chunk being written
-	changes  changeFiles
 
 	manifests [keptCheckpoints]atomic.Pointer[chain.Manifest] // as last read: the older and the newest
 
@@ -54,13 +53,11 @@ type checkpoints struct {
 
 func openCheckpoints(root folder) (*checkpoints, error) {
 	dir, names, err := root.sub("checkpoints")
-	c := &checkpoints{dir: dir, changes: changeFiles{dir: dir}}
+	c := &checkpoints{dir: dir}
 	for _, name := range names {
 		var span catchup.Span
 		if _, err := fmt.Sscanf(name, manifestName, &span.First, &span.Last); err == nil {
 			c.held = append(c.held, span)
-		} else if _, err := fmt.Sscanf(name, changesName, &span.First, &span.Last); err == nil {
-			c.changes.held = append(c.changes.held, span)
 		} else if _, err := fmt.Sscanf(name, chunksName, &span.First); err == nil {
 			c.files = append(c.files, span.First)
 		}

@@ -111,18 +111,13 @@ func (f *readFailure) Error() string { return "a checkpoint cannot be read: " + 
 
 // firstState returns the state from which Load replays, and the newest checkpoint that it could not read, if any.
 func (s *Store) firstState(founding *ledger.Roster, scheme keys.Scheme) (_ *chain.State, unread readFailure) {
-	for bookmark := s.usefulBookmark(); bookmark != nil; {
+	if bookmark := s.usefulBookmark(); bookmark != nil {
 		state, err := s.recoverAt(founding, scheme, bookmark)
 		if err == nil {
 			return state, unread
 		}
 		s.log.Warn("the bookmark cannot be used, so this start will be slower", "height", bookmark.Height(), "error", err)
 		debug.FreeOSMemory() // before the next state is allocated
-		changes := &s.checkpoints.changes
-		if len(changes.held) == 0 || changes.doubted {
-			break
-		}
-		changes.doubted = true // the log may do without them
 	}
 	for _, span := range slices.Backward(s.Checkpoints()) {
 		state, err := s.restore(founding, scheme, span)

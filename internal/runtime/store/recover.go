@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,7 +12,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// The quick way to start: see chain.Bookmark. It reads hundreds of megabytes, and so the disk must be kept busy.
+// The quick way to start: see chain.Bookmark. It reads over a gigabyte, and so the disk must be kept busy.
 
 // keepShortcuts saves what only makes a start quicker. A folder of protocol 3 has none, so that the first programs can take it back.
 func (s *Store) keepShortcuts(c *chain.Committed) error {
@@ -21,9 +20,6 @@ func (s *Store) keepShortcuts(c *chain.Committed) error {
 		return nil
 	}
 	s.checkpoints.packs = true
-	if err := s.checkpoints.changes.add(c, s.segmentBytes); err != nil {
-		return err
-	}
 	return s.keepWaypoint()
 }
 
@@ -50,56 +46,19 @@ func (s *Store) recoverAt(founding *ledger.Roster, scheme keys.Scheme, b *chain.
 	if err != nil {
 		return nil, err
 	}
-	added, err := s.checkpoints.fill(recovery, b.Height())
-	if err != nil {
-		return nil, err
-	}
-	next := recovery.First
-	for _, changes := range added {
-		if err := cmp.Or(s.addBlocks(recovery, next, changes.First-1), recovery.Pass(&changes)); err != nil {
+	copies := chunkStream{dir: s.checkpoints.dir, room: make([]byte, chunkStride)}
+	defer copies.close()
+	for i, chunk := range recovery.Chunks {
+		if err := copies.read(chunk, recovery.Balances(i)); err != nil {
 			return nil, err
 		}
-		next = changes.Last + 1
 	}
-	if err := s.addBlocks(recovery, next, b.Height()); err != nil {
-		return nil, err
+	for block := range s.ahead(catchup.Span{First: recovery.First, Last: b.Height()}, canon.Hash{}) {
+		if err := recovery.AddBlock(block); err != nil {
+			return nil, err
+		}
 	}
 	return recovery.State()
-}
-
-func (s *Store) addBlocks(recovery *chain.Recovery, first, last uint64) error {
-	for block := range s.ahead(catchup.Span{First: first, Last: last}, canon.Hash{}) {
-		if err := recovery.AddBlock(block); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// fill gives a recovery the copies of its chunks, and the changes below a height that have files. It returns those, without their runs.
-func (c *checkpoints) fill(recovery *chain.Recovery, below uint64) (added []chain.Changes, err error) {
-	copies := chunkStream{dir: c.dir, room: make([]byte, chunkStride)}
-	defer copies.close()
-	for next, more := recovery.First, true; more && err == nil; {
-		var sources []chain.Source
-		var files []disk.File
-		for len(sources) < maxOpenChanges {
-			var span catchup.Span
-			if span, more = c.changes.next(next, below, next == recovery.First); !more {
-				break
-			}
-			next = span.Last + 1
-			if reader, err := c.changes.open(span); err == nil { // or else the log has them
-				sources, files = append(sources, chain.Source{Changes: &reader.Changes, Read: reader.run}), append(files, reader.file)
-			}
-		}
-		err = recovery.AddChanges(sources, copies.read)
-		for i, source := range sources {
-			_, source.Runs = files[i].Close(), nil
-			added = append(added, *source.Changes)
-		}
-	}
-	return added, err
 }
 
 // chunksAhead is how many chunks the kernel reads before they are needed.

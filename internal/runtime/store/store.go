@@ -1,7 +1,7 @@
 // Package store is a validator's disk.
 //
 //	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one; the protocol's mark
-//	checkpoints/  chunks and manifests; recent changes to the balances; the latest bookmark and waypoint
+//	checkpoints/  chunks and manifests, and the latest bookmark and waypoint
 //	coded-profiles/  as volumes/, if the network was founded with its profiles coded
 //	network       the first bytes of the hash of the genesis under which it was loaded
 //	profiles/     one file for each book

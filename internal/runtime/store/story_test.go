@@ -47,7 +47,7 @@ type turn struct {
 // profiles on both sides of a page's end.
 var told = sync.OnceValue(func() *story { return tell(0) })
 
-// toldAnew is of the latest protocol, and so has packed chunks, files of changes and waypoints.
+// toldAnew is of the latest protocol, and so has packed chunks and waypoints.
 var toldAnew = sync.OnceValue(func() *story { return tell(ledger.LatestProtocol) })
 
 func tell(protocol ledger.Protocol) *story {
