@@ -63,6 +63,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [What a returning validator costs the voters](returning.md): it skips what it missed, asks for less at a time, and halves its pace on a crowded machine.
 - [Starting again in seconds, and within the same memory](quick-starts.md): a bookmark and the log's recorded changes replace executing it again.
 - [A start gives way to the voters on its machine](yielding-starts.md): the idle class alone makes their tail worse.
+- [Reading less at a start](smaller-starts.md): packed chunks are free, and sorted changes cost every transfer too much.
 - [What one key can cost a validator](request-quotas.md): each key has a ration of work, which it earns back by being logged.
 
 ## Clients, gateways and tools
