@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
 )
@@ -47,16 +46,19 @@ func (c *payCommand) Run(ctx context.Context, out *output) error {
 
 	failure := c.pay(ctx, file, caller)
 	summary := file.Summary(before.Position)
-	switch {
-	case failure != nil:
+	if failure != nil {
 		failure = fmt.Errorf("%w\n%d rows have no result, and may be paid; run the same file again, which pays no row twice", failure, summary.Rows-file.Answered())
-	case summary.Posted < summary.Rows:
-		failure = fmt.Errorf("not every row is posted; %s says why", c.Results)
 	}
 	if file.Answered() == 0 { // an earlier run's results say more
 		return failure
 	}
-	return errors.Join(durable.WriteFile(c.Results, file.Results(), 0o600), c.report(out, summary), failure)
+	c.Results, err = file.Save(c.Results)
+	if forgotten := summary.Others[string(api.Forgotten)]; forgotten > 0 {
+		failure = errors.Join(failure, fmt.Errorf("%d rows are older than the gateway's horizon, and an earlier run may have paid them; find out before you give them new keys", forgotten))
+	} else if failure == nil && summary.Posted < summary.Rows {
+		failure = fmt.Errorf("not every row is posted; %s says why", c.Results)
+	}
+	return errors.Join(err, c.report(out, summary), failure)
 }
 
 func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {

@@ -3,6 +3,8 @@ package sheet
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -27,6 +29,8 @@ type Table struct {
 	csv      *csv.Reader
 	skipped  int // lines read before csv took over
 	row      []string
+	unended  bool  // the last line of a strict table has no end
+	cut      error // what is wrong if no line follows
 }
 
 var errBareReturn = errors.New("its lines end in a carriage return alone; save it with LF or CRLF")
@@ -41,9 +45,10 @@ func New(r io.Reader, names []string, comment func(string) error) (*Table, error
 }
 
 // NewStrict is New for a table of which no cell may be missed. It needs a heading with the first so many names, and may have a
-// title above that. A cell in any other column than the names' is an error.
-func NewStrict(r io.Reader, names []string, required int) (*Table, error) {
-	return (&Table{names: names, required: required}).open(r)
+// title above that. A cell in any other column than the names' is an error, as is a row that is wider than the heading or is cut off.
+func NewStrict(text []byte, names []string, required int) (*Table, error) {
+	ended := bytes.HasSuffix(text, []byte("\n")) || bytes.HasSuffix(text, []byte("\n\x00"))
+	return (&Table{names: names, required: required, unended: !ended}).open(bytes.NewReader(text))
 }
 
 func (t *Table) strict() bool { return t.Comment == nil }
@@ -149,8 +154,9 @@ func (t *Table) Next() ([]string, error) {
 		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
 			return nil, fmt.Errorf("line %d: %w", t.skipped+malformed.StartLine, malformed.Err)
 		} else if err != nil {
-			return nil, err
+			return nil, cmp.Or(t.cut, err)
 		}
+		t.cut = nil
 		if blank(cells) || t.isComment(cells) {
 			if err := t.remark(cells); err != nil {
 				return nil, t.At(err)
@@ -162,6 +168,12 @@ func (t *Table) Next() ([]string, error) {
 		}
 		if len(cells) <= slices.Max(t.columns[:t.required]) || len(cells) > t.width && !blank(cells[slices.Max(t.columns)+1:]) {
 			return nil, t.At(fmt.Errorf("%d fields, not %d", len(cells), t.width))
+		}
+		if t.strict() && len(cells) > t.width { // its cells may have moved over, as after an amount of 1,200
+			return nil, t.At(fmt.Errorf("%d fields, not %d; a cell that has a %q needs quotes", len(cells), t.width, t.csv.Comma))
+		}
+		if t.unended && len(cells) < t.width {
+			t.cut = t.At(errors.New("the file ends inside this row, so it may be cut off; if it is whole, end the line"))
 		}
 		for i, column := range t.columns {
 			if t.row[i] = ""; 0 <= column && column < len(cells) {

@@ -33,7 +33,7 @@ var columns = []string{"key", "from", "to", "amount", "reference"}
 // ReadCSV reads and checks a whole table, but for some columns. A request will have up to batch rows, unless that is zero.
 func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 	names := slices.Concat(columns, ignored)
-	table, err := sheet.NewStrict(bytes.NewReader(text), names, len(columns)-1)
+	table, err := sheet.NewStrict(text, names, len(columns)-1)
 	if err != nil {
 		return nil, err
 	}
@@ -71,10 +71,26 @@ func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 	if len(found) > 0 || len(f.Rows) == 0 {
 		return nil, cmp.Or(found.err(), errors.New("there are no rows under a heading such as key,from,to,amount"))
 	}
-	for rows := range slices.Chunk(f.Rows, cmp.Or(batch, usualBatch)) {
+	batch = cmp.Or(batch, usualBatch)
+	for rows := range slices.Chunk(f.Rows, batch) {
 		f.parts = append(f.parts, part{rows, transfers(rows).send})
 	}
+	first := leastWelcome(f.Rows) / batch
+	f.parts[0], f.parts[first] = f.parts[first], f.parts[0]
 	return f, nil
+}
+
+// leastWelcome returns a row whose key a gateway with a horizon refuses, if it refuses any: one that is dated ahead, or else undated.
+func leastWelcome(rows []Row) (row int) {
+	latest, ahead := time.Now().Add(ledger.KeyLead).UnixNano(), false
+	for i := len(rows) - 1; i >= 0; i-- {
+		if date, dated := rows[i].Key.Date(); dated && date > latest {
+			row, latest, ahead = i, date, true
+		} else if !dated && !ahead {
+			row = i
+		}
+	}
+	return row
 }
 
 func parseRow(cells []string) (Row, error) {

@@ -29,6 +29,7 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 	for i := 0; i < len(f.Rows) && !found.full(); i++ {
 		t, r := &whole.Transactions[i], &f.Rows[i]
 		*r = Row{Line: i + 1, Key: t.Entry.Key, keyless: t.Derived, From: t.Entry.From, To: t.Entry.To, Amount: t.Entry.Amount, Reference: t.EndToEnd}
+		r.fromRouted, r.toRouted = t.FromRouted, t.ToRouted
 		if t.Entry.HoldUntil != 0 {
 			f.atOnce, usual = 1, holdsAtOnce
 		}

@@ -26,6 +26,8 @@ type Row struct {
 	From, To  ledger.Account
 	Amount    int64
 	Reference string
+	// An account that is routed is that of today's directory, and an earlier run may have paid by another.
+	fromRouted, toRouted bool
 
 	Status   api.Status // empty until it may have been submitted
 	Position uint64
@@ -33,7 +35,7 @@ type Row struct {
 }
 
 // Posted reports whether the payee has the money.
-func (r *Row) Posted() bool { return r.Outcome == ledger.Posted.String() }
+func (r *Row) Posted() bool { return r.Status == api.Committed && r.Outcome == ledger.Posted.String() }
 
 // Final reports whether the gateway has given its last word.
 func (r *Row) Final() bool { return r.Status != "" && r.Status != api.Pending }

@@ -29,7 +29,7 @@ func TestACSVIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 	must(t, err)
 	for _, text := range []string{
 		clean, wide, "\ufeffsep=;\r\n" + strings.NewReplacer(",", ";", "\n", "\r\n").Replace(clean),
-		"March payroll,,,,\n\n" + clean + ",,,,\n", strings.TrimSuffix(clean, ",\n"),
+		"March payroll,,,,\n\n" + clean + ",,,,\n", strings.TrimSuffix(clean, ",\n") + "\n", strings.TrimSuffix(clean, "\n"),
 		"Name, Amount ,Reference,TO,From,Key,\nAda,\"1250\", =Jörg ,1:2,xt10 0000 0000 0000 007,1,\nBen,5,,1:3,0:8,2,",
 	} {
 		file, err := payfile.ReadCSV([]byte(text), []string{"name"}, 0)
@@ -50,6 +50,7 @@ func TestAFaultyCSVIsRefusedByLine(t *testing.T) {
 		{"Jörg", "J\xf6rg", "UTF-8"}, {"Jörg", "\x00", "NUL"}, {"Jörg", strings.Repeat("ö", 32), "64 bytes"}, {"Jörg", "a,b", "no heading"},
 		{"reference", "deadline", `"deadline" would not be read`}, {"reference", "amount", `one column "amount"`},
 		{"key,", "9,0:1,1:1,5\nkey,", "line 1: the heading"}, {clean, "", "no rows"},
+		{",5,", ",5,000,", "line 3: 6 fields"}, {",5,\n", ",5", "line 3: the file ends inside"},
 	} {
 		if _, err := payfile.ReadCSV([]byte(strings.Replace(clean, c[0], c[1], 1)), nil, 0); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%q gives %v, and not %q", c[1], err, c[2])

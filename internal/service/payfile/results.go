@@ -2,10 +2,13 @@ package payfile
 
 import (
 	"cmp"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 )
@@ -18,15 +21,21 @@ func (f *File) Results() []byte {
 	const usualRow = 128 // bytes
 	text := append(make([]byte, 0, usualRow*len(f.Rows)), "line,key,from,to,amount,status,position,outcome,reference\n"...)
 	for i := range f.Rows {
-		r, key, position := &f.Rows[i], "", ""
+		r, key, from, to, position := &f.Rows[i], "", "", "", ""
 		if !r.keyless {
 			key = r.Key.String()
+		}
+		if !r.fromRouted {
+			from = r.From.String()
+		}
+		if !r.toRouted {
+			to = r.To.String()
 		}
 		if r.Position != 0 {
 			position = strconv.FormatUint(r.Position, 10)
 		}
 		for _, cell := range [...]string{
-			strconv.Itoa(r.Line), key, r.From.String(), r.To.String(), strconv.FormatInt(r.Amount, 10),
+			strconv.Itoa(r.Line), key, from, to, strconv.FormatInt(r.Amount, 10),
 			string(cmp.Or(r.Status, unsent)), position, strings.Map(plain, r.Outcome),
 		} {
 			text = append(append(text, cell...), ',')
@@ -34,6 +43,14 @@ func (f *File) Results() []byte {
 		text = append(escape.AppendCell(text, r.Reference), '\n')
 	}
 	return text
+}
+
+// Save writes the results, and returns where. It keeps earlier ones if they may say what the gateway has forgotten.
+func (f *File) Save(name string) (string, error) {
+	if _, err := os.Stat(name); err == nil && slices.ContainsFunc(f.Rows, func(r Row) bool { return r.Status == api.Forgotten }) {
+		name += ".later.csv"
+	}
+	return name, durable.WriteFile(name, f.Results(), 0o600)
 }
 
 // plain keeps a payee's own code for a reason from being anything but a word.

@@ -1,7 +1,6 @@
 package iso20022
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +14,7 @@ type Directory map[string]ledger.Account
 
 // ParseDirectory reads a CSV with the columns bic and account.
 func ParseDirectory(text []byte) (Directory, error) {
-	table, err := sheet.NewStrict(bytes.NewReader(text), []string{"bic", "account", "name"}, 2)
+	table, err := sheet.NewStrict(text, []string{"bic", "account", "name"}, 2)
 	if err != nil {
 		return nil, err
 	}
