@@ -32,7 +32,7 @@ func TestAGatewayWithAHorizonTakesOnlyRecentDatedKeys(t *testing.T) {
 		ledger.KeyOf(7): api.UndatedKey, ledger.Key(uuid.New()): api.UndatedKey, keyDated(time.Now().Add(time.Hour)): api.FutureKey,
 	} {
 		body := fmt.Sprintf(`{"transfers": [{"key": "%s", "from": "0:1", "to": "1:1", "amount": "1"}]}`, key)
-		refused(t, c, "POST", "/v1/transfers", strings.NewReader(body), code, "")
+		refused(t, c, "POST", "/v1/transfers", strings.NewReader(body), code, "transfers[0].key")
 		refused(t, c, "POST", "/v1/rotations", strings.NewReader(fmt.Sprintf(`{"key": "%s"}`, key)), code, "")
 	}
 

@@ -81,6 +81,9 @@ func (r *reader) readCases(document node) {
 		recalled := make([]Transaction, len(r.Transactions))
 		for i, t := range r.Transactions {
 			recalled[i].Entry.Amount = cmp.Or(t.Original.amounts...)
+			if sum := control.at("CtrlSum"); sum.present() && t.Fault == nil && recalled[i].Entry.Amount == 0 {
+				sum.failf("give each transaction's OrgnlIntrBkSttlmAmt, or leave this out")
+			}
 		}
 		r.checkTotals(control, recalled)
 	}

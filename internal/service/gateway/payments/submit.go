@@ -68,7 +68,7 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		}
 		results, err := s.Commit(ctx, entries)
 		if err != nil {
-			return nil, err
+			return nil, s.atKey(f, entries, err)
 		}
 		answer := &call.Results{Form: in.Receipts}
 		if in.Receipts != "" {
@@ -83,6 +83,16 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		answer.Plain = api.Results{Results: out, Behind: behind}
 		return &call.Answer[*call.Results]{Body: answer}, nil
 	}
+}
+
+// atKey names the field of a key that is refused for its date, so that a caller can set that entry aside.
+func (s *Service) atKey(f *forms.Form, entries []ledger.Entry, err error) error {
+	if errors.Is(err, client.ErrUndatedKey) || errors.Is(err, client.ErrFutureKey) {
+		if i := slices.IndexFunc(entries, func(e ledger.Entry) bool { return s.Client.CheckDates(e) != nil }); i >= 0 {
+			return call.ProblemOf(err).At(f.At(i, "key"))
+		}
+	}
+	return err
 }
 
 // receiptsOf returns the receipt of each committed result. One whose receipt does not come in time becomes pending.
