@@ -69,7 +69,7 @@ func (b *banks) testRouting(t *testing.T) {
 	want(t, "the exit code", wait().Code, 1)
 	results, err := os.ReadFile(file + ".results.csv")
 	must(t, err)
-	want(t, "the row that a bank refused", strings.Split(string(results), "\n")[2], fmt.Sprintf(`2,,0:392,1:90,30000,rejected,%d,_1_1,"Invoice 32"`, held.position()))
+	want(t, "the row that a bank refused", strings.Split(string(results), "\n")[2], fmt.Sprintf(`2,,0:392,,30000,rejected,%d,Prtry__1_1,"Invoice 32"`, held.position()))
 }
 
 func (b *banks) testInquiries(t *testing.T) {
