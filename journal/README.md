@@ -126,6 +126,8 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [Cheaper signature checks](cheaper-signatures.md): one Miller loop, and the total of keys minus the missing.
 - [Tables for frequent keys](tables-for-frequent-keys.md): Ed25519 in half the time, with the same verdicts; BLS had little left.
 - [Hashing side by side](hashing-side-by-side.md): two small kernels for SHA-256 win back most of what salted leaves cost.
+- [Less between a draft and its vote, and after a seal](handing-over.md): credits are hashed as they come, and the prover takes over execution's work.
+- [Three million a second on four validators](millions.md): what capped the rate, and why four million is missed.
 - [Votes first, and what the runtime can still save](votes-first.md): votes overtake batches; the runtime had only 2% more to give.
 - [The runtime's wake-ups](wake-ups.md): half a millisecond of timer slack, and one thread on a crowded machine.
 - [What the gateway adds to the wait](gateway-wait.md): about 10 ms at the median, and a target for the p99 that is not shown to be met.
