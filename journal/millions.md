@@ -18,7 +18,9 @@ The busiest processor got a third of its rate. The aim was four million, with a 
 | | With `--busiest 0.2` | 2.10, 1.97, 2.52 | 7,610, 9,101, 4,956 | Unanswered |
 
 **Four million is missed.** The busiest client reaches about 1.6 million a second, with its loop four fifths busy, and needs 1.7 with bursts of 3.1.
-The last row has no such client, and shows that **overload lowers the rate.** Its cause was not found. "Unanswered" is after 6 s more.
+The last row has no such client, and shows that **overload lowers the rate.** "Unanswered" is after 6 s more.
+Six more such runs, with batches of 6 to 16 MiB, gave 1.6 to 2.5 million. Each had at least one slot fenced, and validators' loops were only a quarter to a half busy.
+So the likely cause is the room and the flight that shrink for a slow fleet. That was not confirmed.
 
 ## What each change gained
 
