@@ -41,7 +41,11 @@ func (k *Keeper) review(now time.Time) bool {
 		safe = max(safe, heard[len(heard)-1-k.faults()])
 	}
 	safe = max(safe, k.reach(agreeing, safe+1))
-	if safe > k.disk.Safe() && k.disk.SetSafe(safe) != nil {
+	if safe > k.disk.Safe() {
+		// The next slice drops them. The validator must first have seen Status, or it would fetch them again.
+		if k.disk.SetSafe(safe) == nil {
+			k.news, k.nextReview = true, now
+		}
 		return true
 	}
 	k.drop(agreeing)
@@ -56,7 +60,7 @@ func (k *Keeper) warnIfStuck(now time.Time) {
 		k.wasSafe, k.safeSince = k.safe(), now
 	} else if now.Sub(k.safeSince) > beats*k.period {
 		k.safeSince = now
-		k.note("too_few_shares", "blocks after %d stay whole: it takes at least %d validators that are complete, and %d are heard from",
+		k.note("too_few_shares", "blocks after %d stay whole: it takes %d validators that are complete, or more if regions are unequal, and %d are heard from",
 			max(k.safe()+1, k.origin)-1, k.code.Enough(len(k.places))+len(k.places)/4, len(k.claims))
 	}
 }

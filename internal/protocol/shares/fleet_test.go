@@ -36,6 +36,8 @@ type member struct {
 	shares  map[uint64]Share
 	marked  uint64
 	gone    catchup.Span // whole blocks
+	told    uint64       // the safe height, as of the last slice of work
+	early   int          // drops beyond that
 	down    bool
 	tell    func(wire.Message) wire.Message // if it lies
 	due     time.Time
@@ -127,6 +129,9 @@ func (m *member) Safe() uint64                { return m.marked }
 func (m *member) SetSafe(height uint64) error { m.marked = height; return nil }
 
 func (m *member) Drop(span catchup.Span) error {
+	if span.Last > m.told {
+		m.early++
+	}
 	if span.First <= m.gone.Last+1 {
 		m.gone = catchup.Span{First: 1, Last: max(m.gone.Last, span.Last)}
 	}
@@ -155,7 +160,7 @@ func (f *fleet) exchange() {
 				m.Work(f.now)
 			}
 			effects := m.Step(f.now)
-			m.due = effects.Work
+			m.due, m.told = effects.Work, m.Status().Safe
 			for _, e := range effects.Events {
 				m.events[e.Kind]++
 			}

@@ -279,3 +279,13 @@ func BenchmarkEncode960(b *testing.B) {
 		}
 	}
 }
+
+func TestABlockIsReportedSafeBeforeItIsDropped(t *testing.T) {
+	f := newFleet(t, 4, 4)
+	f.run(settling)
+	for _, m := range f.members {
+		if m.gone.Last == 0 || m.early > 0 {
+			t.Errorf("validator %d has dropped %d blocks, and %d times some that it would have fetched again", m.id, m.gone.Last, m.early)
+		}
+	}
+}
