@@ -236,7 +236,7 @@ func FuzzReader(f *testing.F) {
 func TestStalledAnswersGiveWay(t *testing.T) {
 	f := newFixture(t)
 	m, heard := f.start(0)
-	m.asked.limit = 4 * firstAllocation
+	m.asked.limit = 4 * askedAllocation
 	var stalled []*conn
 	for id := ledger.ValidatorID(1); id <= 5; id++ {
 		liar := f.raw(f.Identities[id])

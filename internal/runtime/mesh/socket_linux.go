@@ -15,6 +15,13 @@ func tune(fd int, patience time.Duration) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bufferBytes)
 }
 
+// openWindow lets a socket that is not connected yet take a large batch in its first round trip. Linux begins with 64 KiB, and
+// widens that only after a sender has had to wait. Raising the low-water mark enlarges the buffer, which, unlike with SO_RCVBUF, can still grow.
+func openWindow(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1<<20)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+}
+
 // A socket never blocks, so the scheduler need not hear of these calls. Telling it wakes Go's monitor thread,
 // which may then hand the only thread's work to another.
 

@@ -9,5 +9,7 @@ import (
 
 func tune(int, time.Duration) {}
 
+func openWindow(int) {}
+
 func readNow(fd uintptr, p []byte) (int, error)  { return syscall.Read(int(fd), p) }
 func writeNow(fd uintptr, p []byte) (int, error) { return syscall.Write(int(fd), p) }

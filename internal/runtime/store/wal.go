@@ -48,7 +48,7 @@ func (s *Store) beginSegment() error {
 		return err
 	}
 	head.active.close()
-	head.active, head.needed = next, 0
+	head.active, head.needed, next.streams = next, 0, true
 	s.blocks.begin(next.segment)
 	return nil
 }
