@@ -72,6 +72,30 @@ func (s *State) Anticipate(batch *ledger.Batch) {
 	_ = w.applyBatch(batch, time) // only a missing payload is an error, and Execute would report it
 }
 
+// sliceBytes is about how much Approach executes at a time. That takes a millisecond or two.
+const sliceBytes = 128 << 10
+
+// Approach executes the next few batches of a header that has a time, up to the first that is nil. It returns false if that is
+// all that it can do, or so little is left that Execute may as well follow at once.
+func (s *State) Approach(batches []*ledger.Batch, time int64) (more bool) {
+	if s.open != nil {
+		s.undo()
+	}
+	batches = slices.DeleteFunc(slices.Clone(batches), func(b *ledger.Batch) bool { return b != nil && len(b.Bundles) == 0 })
+	s.keepGuesses(batches, time)
+	done := 0
+	for _, batch := range batches[len(s.applied):] {
+		if batch != nil && done >= sliceBytes {
+			return true
+		}
+		if batch == nil || s.applyBatch(batch, time) != nil { // Execute would report the error
+			break
+		}
+		done += batch.Size()
+	}
+	return false
+}
+
 // keepGuesses moves the anticipated rounds to the header's time. It takes them back from the first that is not exactly
 // the beginning of batches, or that would have gone another way at that time.
 func (s *State) keepGuesses(batches []*ledger.Batch, time int64) {
