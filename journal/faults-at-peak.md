@@ -65,3 +65,7 @@ The first run found that a thaw collapses the log, which the model does not show
 a validator that is far behind keeps out of the present, and it replays from its own machine? And what do the rows cost that the collapse spoilt?
 
 The third: what does the whole table cost beside c7b185c on one set of machines, with a lying leader of the seal and through a checkpoint? Does a replay that yields help a thaw, and would a lower priority?
+
+The fourth: where does the time go after a death, a thaw and a step, message by message, and what do narrower waves change? The model gives a death a third of its real cost.
+
+The fifth: with execution ahead of slow heights, cheaper replay and no handshake for each pair, does the fleet still stay slow after a fault, and does a longer flight end that?

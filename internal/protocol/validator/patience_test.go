@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,8 +14,13 @@ import (
 func TestStretchedTimeoutsStillAgree(t *testing.T) {
 	s := restarted(t, newFleet(1, 4), 0)
 	s.run(0)
-	s.now = s.now.Add(time.Minute)
-	s.step()
+	for pauses := range 2 {
+		if s.env.Timing.Seal != s.timing().Seal {
+			t.Errorf("%d pauses have stretched the seal's timeout to %v", pauses, s.env.Timing.Seal)
+		}
+		s.now = s.now.Add(time.Minute)
+		s.step()
+	}
 	stretched := s.env.Timing
 	s.now = s.now.Add(time.Hour)
 	s.step()
@@ -102,6 +108,7 @@ func TestTheWorkAheadPassesOverAStalledCommittee(t *testing.T) {
 		"fenced once":          {before: []testnet.Content{fence}, next: fence},
 		"fenced, and then not": {before: []testnet.Content{fence, fence, {}}},
 		"never fenced":         {},
+		"fenced, and back":     {before: []testnet.Content{fence}},
 	} {
 		fleet := newFleet(4, 4)
 		w := fleet.Writer(0)
@@ -112,8 +119,10 @@ func TestTheWorkAheadPassesOverAStalledCommittee(t *testing.T) {
 		c.next.Bundles = []*ledger.Bundle{bulky(fleet, w, 1), bulky(fleet, w, 2)}
 		doubtful, later := s.batch(1, c.next.Bundles[0]), s.batch(2, c.next.Bundles[1])
 		batches := []*ledger.Batch{s.batch(0), doubtful, later, s.batch(3)}
-		for _, batch := range batches[:3] {
-			s.hear(s.proposal(batch, 0))
+		for committee, batch := range batches[:3] {
+			if !slices.Contains(c.next.Fenced, committee) {
+				s.hear(s.proposal(batch, 0))
+			}
 		}
 		s.run(s.timing().Fetch)
 

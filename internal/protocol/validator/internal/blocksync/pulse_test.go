@@ -17,18 +17,18 @@ func replayed(height, length time.Duration) (log time.Duration) {
 	for rested := began; e.Now.Sub(began) < length; e.Now = e.Now.Add(time.Millisecond) {
 		p.hear(e, 100+uint64(e.Now.Sub(began)/height))
 		if !e.Now.Before(rested) {
-			rested, log = e.Now.Add(p.stretch(e, usual, made)), log+made
+			rested, log = e.Now.Add(p.shorten(e, usual)), log+made
 		}
 	}
 	return log
 }
 
-func TestAReplayYieldsToSlowHeightsAndYetGainsOnTheLog(t *testing.T) {
+func TestAReplayGainsOnTheLogAndFasterBesideBriskHeights(t *testing.T) {
 	for name, c := range map[string]struct{ height, length, least, most time.Duration }{
 		"brisk":         {100 * time.Millisecond, 10 * time.Second, 28 * time.Second, 31 * time.Second},
 		"usual":         {250 * time.Millisecond, 10 * time.Second, 19 * time.Second, 21 * time.Second},
-		"slow":          {600 * time.Millisecond, 10 * time.Second, 3 * time.Second, 5 * time.Second},
-		"slow for long": {600 * time.Millisecond, 5 * time.Minute, 330 * time.Second, 6 * time.Minute},
+		"slow":          {600 * time.Millisecond, 10 * time.Second, 19 * time.Second, 21 * time.Second},
+		"slow for long": {600 * time.Millisecond, 5 * time.Minute, 590 * time.Second, 610 * time.Second},
 		"stopped":       {time.Hour, 10 * time.Second, 16 * time.Second, 20 * time.Second},
 	} {
 		if got := replayed(c.height, c.length); got < c.least || got > c.most {

@@ -117,7 +117,7 @@ func (m *Member) takeOwnFragment(a *assembly, p *wire.Proposal) error {
 	a.fragments[own] = f.Data
 	shown := &wire.Proposal{Statement: p.Statement, Fragment: &wire.Fragment{Data: f.Data}}
 	for _, id := range m.members {
-		if id != m.Leader() {
+		if id != m.Leader() && !m.parts.Peers.Declines(id) {
 			m.env.Send(id, shown)
 		}
 	}

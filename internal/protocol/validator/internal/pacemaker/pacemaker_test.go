@@ -20,7 +20,9 @@ func eachMeasure(try func(usual env.Timing, m Measures)) {
 			for _, lag := range some {
 				for _, sealing := range some {
 					lag = min(lag, maxLag*usual.Grace)
-					try(usual, Measures{Delay: delay, Lag: lag, Pace: max(delay, lag), Sealing: sealing})
+					for _, committing := range []time.Duration{sealing, sealing / 4} {
+						try(usual, Measures{Delay: delay, Lag: lag, Pace: max(delay, lag), Sealing: sealing, Committing: committing})
+					}
 				}
 			}
 		}

@@ -18,7 +18,7 @@ func current(blocks int) *Peers {
 		fleet.Seal()
 	}
 	p := New(&env.Env{Log: fleet.State, Params: fleet.State.Params(), Now: testnet.Start, Random: rand.New(rand.NewPCG(1, 2))})
-	p.Greet(true, nil)
+	p.Greet(true, false, nil)
 	return p
 }
 

@@ -1,6 +1,7 @@
 package votetree
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/pbft"
@@ -33,6 +34,11 @@ func (t *Tree) passOn(p *topic, question wire.Message) {
 			t.env.Send(id, m)
 		}
 	}, question, top)
+}
+
+// Aggregates reports whether this validator adds up its row's prepare votes.
+func (t *Tree) Aggregates() bool {
+	return slices.ContainsFunc(t.topics, func(p *topic) bool { return p.statement.Phase == proof.Prepare && p.sum.votes != nil })
 }
 
 // gather takes one vote of this row.
