@@ -309,4 +309,28 @@ A second reader still found it **less strict**, since it did not show that those
 `TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt` failed once on a busy machine. A merge had found the damage before a read did, so `Append` rightly asked for a rewind, which the test took for an error.
 The test now follows it. An independent reader found that as strict about "right or rebuilt", but noted that a needless or endless rewind would pass.
 Rewinds are now bounded by the number of restored files. So a needless one still passes here, and fails every other test of the package.
-In 2 of 384 crowded runs, a merge found the damage after the last block. The history then says `Rebuilding` and has no position, so the test read nothing, and took that for an empty answer. It now reads, and gets the error. No reader has seen these two changes.
+In 2 of 384 crowded runs, a merge found the damage after the last block. The history then says `Rebuilding` and has no position, so the test read nothing, and took that for an empty answer. It now reads, and gets the error.
+A later reader found the test as strict as before, though its allowance of rewinds is looser than its comment says.
+
+## Pauses, replay, the waypoint and files of payments
+
+Another model, which wrote none of these changes, read them. These are **less strict**:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestTheWorkAheadPassesOverAStalledCommittee` | The batch that will be fenced no longer arrives. A case "fenced, and back" is new | **Its workload changed with the rule.** A stalled committee's batch that comes and is fenced again now has later batches executed twice, and nothing bounds that. It is stricter for a committee that comes back |
+| `TestAReplayGainsOnTheLogAndFasterBesideBriskHeights` | Its two slow rows expect the usual pace | **A promise was withdrawn:** a replay no longer yields to slow heights. It is stricter about gaining on the log |
+| `TestStalledAnswersGiveWay` | Its budget is four times 5 MiB, not 512 KiB | It shows the same eviction. But a peer that was asked now holds ten times as much of the real budget by a length alone, and no test bounds that |
+| `testRouting` | A routed row's `to` is empty, and the payee's reason is marked `Prtry_` | Still an exact match, of what docs/files.md now says. That line no longer shows which account the directory chose |
+
+These are as strict, or stricter:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestStretchedTimeoutsStillAgree` | Two pauses, not one | The same checks, and one pause must stretch nothing |
+| `eachMeasure` | It also varies `Committing` | Stricter: every old combination gives the deadlines that it gave |
+| `TestDamageToAWaypointCostsNothing` | Files of changes went with their code | Stricter: the waypoint is now surely of the newest segment, and an intact one is tried too |
+| `TestACSVIsReadAsSpreadsheetsSaveIt`, `TestAFaultyCSVIsRefusedByLine` | A short last row without a line end was read, and must now be refused | As strict. Its amount may be cut off, and both neighbouring forms must still be read |
+| `TestAGatewayWithAHorizonTakesOnlyRecentDatedKeys` | The refusal must name the key's field | Stricter |
+
+`TestALagDoesNotLastForTheEpoch` was not changed, but its one pause no longer made a lag, so it tested nothing. That reader gave it a second pause, and a check that there is a lag. Nobody else has read that.

@@ -43,6 +43,7 @@ func (s *State) reopen(b *proof.Block, batches []*ledger.Batch) error {
 	}
 	executed, err := s.Execute(b.Header, b.Closings(), batches)
 	if err == nil && executed.Header != b.Header {
+		s.undo() // it may hold a forgery, and a voter takes the open block for a checked one
 		return rejected("executing block %d gives another header", b.Header.Height)
 	}
 	return err

@@ -33,7 +33,13 @@ func TestStretchedTimeoutsStillAgree(t *testing.T) {
 func TestALagDoesNotLastForTheEpoch(t *testing.T) {
 	fleet := newFleet(1, 4)
 	s := voting(t, fleet, follower(fleet, 0))
-	s.now = s.now.Add(time.Minute)
+	for range 2 {
+		s.now = s.now.Add(time.Minute)
+		s.step()
+	}
+	if s.env.Timing.Skip == s.timing().Skip {
+		t.Fatal("there is no lag")
+	}
 	s.run(20 * time.Second)
 	if s.env.Timing.Skip != s.timing().Skip {
 		t.Errorf("successors have %v to answer, not %v", s.env.Timing.Skip, s.timing().Skip)
@@ -43,8 +49,12 @@ func TestALagDoesNotLastForTheEpoch(t *testing.T) {
 // sealsSlowly has each of a leader's seals take some time from its draft, and returns after how many the validator
 // complains, or 0 if it does not. The headers are dated so far ahead.
 func (s *trial) sealsSlowly(delay, ahead time.Duration) (seals int) {
+	return s.sealsBatchesSlowly(delay, ahead, func() *ledger.Batch { return s.busy(0) })
+}
+
+func (s *trial) sealsBatchesSlowly(delay, ahead time.Duration, next func() *ledger.Batch) (seals int) {
 	for seals = 1; seals <= 40; seals++ {
-		batch := s.busy(0)
+		batch := next()
 		batch.Round = min(s.pace.Round()+1, s.pace.Gate())
 		h := proof.Header{
 			Height: s.state.Height() + 1, Previous: s.state.HeadHash(), Proposer: s.sealLeader(),

@@ -61,12 +61,35 @@ func TestAValidatorThatReplaysOldBlocksSaysThatItIsBehind(t *testing.T) {
 		s.until("it is replayed", func() bool { return s.state.Height() == block.Header.Height })
 		s.hear(peer, &wire.Presence{Current: true, Asks: true})
 		said := sentOf[*wire.Presence](s)
-		return said[len(said)-1].Current
+		last := said[len(said)-1]
+		if last.Far == last.Current {
+			t.Errorf("it should want batches exactly if it has caught up, and says %+v", last)
+		}
+		return last.Current
 	}
 	if answer(missed[0]) {
 		t.Error("it says that it has caught up, though more old blocks wait")
 	}
 	if !answer(missed[1]) {
 		t.Error("it says that it is behind, though no more blocks wait")
+	}
+}
+
+func TestAValidatorThatIsFarBehindIsSentNoBatches(t *testing.T) {
+	for name, last := range map[string]wire.Message{
+		"far": &wire.Presence{Far: true}, "near again": &wire.Presence{}, "at work": nil,
+	} {
+		fleet := newFleet(2, 4)
+		s := voting(t, fleet, follower(fleet, 0))
+		below := s.grids.Current.Source(s.config.Self, 1)
+		if last == nil {
+			_, last = s.proposal(s.busy(1), 0)
+		}
+		s.hear(below, &wire.Presence{Far: true})
+		s.hear(below, last)
+		s.hear(s.proposal(s.busy(0), 0))
+		if s.run(0); (timesSent[*wire.Proposal](s, below) == 0) != (name == "far") {
+			t.Errorf("one that is %s is sent %d batches", name, timesSent[*wire.Proposal](s, below))
+		}
 	}
 }

@@ -112,3 +112,19 @@ func TestARoundIsDueOnlyOnceASealHasOpenedIt(t *testing.T) {
 		t.Errorf("the slip has moved a round that was open by %v", p.Due(2).Sub(first))
 	}
 }
+
+func TestOnePauseRestartsOthersTimeAndTwoStretchIt(t *testing.T) {
+	p, _ := started()
+	usual := p.stepAt(p.Due(1))
+	pause := func() env.Deadlines {
+		p.env.Now = p.env.Now.Add(300 * ms)
+		return p.BeginStep(p.steppedAt)
+	}
+	once, first := pause(), p.env.Now
+	if once.Height != usual.Height || once.Skew != usual.Skew+300*ms || p.PausedUntil() != first {
+		t.Errorf("after one pause, others' time runs from %v, and the deadlines are %+v", p.PausedUntil(), once)
+	}
+	if twice := pause(); twice.Height <= usual.Height || p.PausedUntil() != first { // or pauses could put off a deadline for ever
+		t.Errorf("after two, others' time runs from %v, and the deadlines are %+v", p.PausedUntil(), twice)
+	}
+}
