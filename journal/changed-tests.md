@@ -320,7 +320,7 @@ Another model, which wrote none of these changes, read them. These are **less st
 |---|---|---|
 | `TestTheWorkAheadPassesOverAStalledCommittee` | The batch that will be fenced no longer arrives. A case "fenced, and back" is new | **Its workload changed with the rule.** A stalled committee's batch that comes and is fenced again now has later batches executed twice, and nothing bounds that. It is stricter for a committee that comes back |
 | `TestAReplayGainsOnTheLogAndFasterBesideBriskHeights` | Its two slow rows expect the usual pace | **A promise was withdrawn:** a replay no longer yields to slow heights. It is stricter about gaining on the log |
-| `TestStalledAnswersGiveWay` | Its budget is four times 5 MiB, not 512 KiB | It shows the same eviction. But a peer that was asked now holds ten times as much of the real budget by a length alone, and no test bounds that |
+| `TestStalledAnswersGiveWay` | Its budget is four times 5 MiB, not 512 KiB | **Its limit changed, and hid a fault:** a tenth as many liars could evict an honest answer by lengths alone. That is mended, and the old limit is back |
 | `testRouting` | A routed row's `to` is empty, and the payee's reason is marked `Prtry_` | Still an exact match, of what docs/files.md now says. That line no longer shows which account the directory chose |
 
 These are as strict, or stricter:

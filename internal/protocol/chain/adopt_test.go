@@ -97,3 +97,33 @@ func TestApproachExecutesInSlicesWhatExecuteThenKeeps(t *testing.T) {
 		t.Error("Execute gives another header, or does the work again")
 	}
 }
+
+// A liar chooses at which bundle the execution of its block breaks off.
+func TestAnExecutionThatBreaksOffLeavesNothingBehind(t *testing.T) {
+	testnet.UnderEachProtocol(t, func(t *testing.T, protocol ledger.Protocol) {
+		s := testnet.New(testnet.Shape{Protocol: protocol}).Sealer()
+		traffic := s.Traffic(1)
+		state := follower(t, s)
+		state.ExecuteOn(func(n int, do func(int)) {
+			for i := range n {
+				do(i)
+			}
+		})
+		for range 4 {
+			sealed := s.Seal(append(traffic.Payments(4, 100), traffic.Transfers(13, ledger.MaxEntries)...)...)
+			for i, result := range sealed.Slots[0].Results {
+				var b proof.Block
+				must(t, canon.Decode(canon.Encode(sealed), &b))
+				b.Slots[0].Results[i], b.Slots[0].Bundles()[i].Payload = ledger.Result{Skip: ledger.Repeated}, nil
+				if result.Skip == ledger.NotSkipped {
+					if _, err := state.Adopt(&b); err == nil {
+						t.Fatal("a logged bundle passes for a skipped one")
+					}
+				}
+			}
+			_, err := state.Adopt(sealed)
+			must(t, err)
+		}
+		sameState(t, state, s.State)
+	})
+}

@@ -49,6 +49,13 @@ func (b *budget) take(c *claim, from *conn, size int) {
 	}
 }
 
+// roomy reports whether memory may be claimed well ahead of its bytes. Liars could otherwise evict honest peers by lengths alone.
+func (b *budget) roomy(size int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used+size <= b.limit/4
+}
+
 func (b *budget) release(c *claim) {
 	if c.conn == nil {
 		return

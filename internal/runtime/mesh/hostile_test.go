@@ -233,11 +233,11 @@ func FuzzReader(f *testing.F) {
 	})
 }
 
-func TestStalledAnswersGiveWay(t *testing.T) {
+// stallFiveAnswers has five peers that were asked each announce a large answer, and send nothing more.
+func stallFiveAnswers(t *testing.T, limit int) *Mesh {
 	f := newFixture(t)
 	m, heard := f.start(0)
-	m.asked.limit = 4 * askedAllocation
-	var stalled []*conn
+	m.asked.limit = limit
 	for id := ledger.ValidatorID(1); id <= 5; id++ {
 		liar := f.raw(f.Identities[id])
 		heard.awaitLink(wire.ToValidator(id), true)
@@ -246,9 +246,23 @@ func TestStalledAnswersGiveWay(t *testing.T) {
 		must(t, err)
 		_, err = liar.tls.Write(lengths(bulkBit|1<<20, 32<<20, 0))
 		must(t, err)
-		stalled = append(stalled, liar)
 	}
-	eventually(t, "one of five is dropped", func() bool { return m.Stats().Connections[wire.Validator] == len(stalled)-1 })
+	return m
+}
+
+func TestStalledAnswersGiveWay(t *testing.T) {
+	m := stallFiveAnswers(t, 4*firstAllocation)
+	eventually(t, "one of five is dropped", func() bool { return m.Stats().Connections[wire.Validator] == 4 })
+}
+
+// The oldest answer may be honest, and its sender would be shunned.
+func TestLengthsAloneCrowdOutNoAnswer(t *testing.T) {
+	b := &stallFiveAnswers(t, 4*askedAllocation).asked
+	eventually(t, "all five are arriving", func() bool {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return len(b.claims) == 5 && b.used > askedAllocation
+	})
 }
 
 func TestASubnetIsOneHost(t *testing.T) {
