@@ -69,3 +69,5 @@ The third: what does the whole table cost beside c7b185c on one set of machines,
 The fourth: where does the time go after a death, a thaw and a step, message by message, and what do narrower waves change? The model gives a death a third of its real cost.
 
 The fifth: with execution ahead of slow heights, cheaper replay and no handshake for each pair, does the fleet still stay slow after a fault, and does a longer flight end that?
+
+The sixth: the seal's leader was the slowest step where it shared a slow machine with three voters. Does priority for it, and less for a replay, help more than it hurts those voters? And what does the table now cost beside c7b185c?
