@@ -50,6 +50,7 @@ func TestTheTableGivesEachFaultItsOwnWaitsAndCountsEachChangeOnce(t *testing.T) 
 			t.Errorf("no %s in\n%v", want, table)
 		}
 	}
+	table.Processors = append(table.Processors, &result.Processor{ID: 2, Seconds: []result.Second{{}, {Offered: 1}}})
 	whole := table.Complete()
 	table.Processors = append(table.Processors, &result.Processor{ID: 1})
 	if whole != nil || table.Complete() == nil {
