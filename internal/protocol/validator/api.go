@@ -69,6 +69,7 @@ type Status struct {
 	SealView      uint32 `json:"seal_view"`
 	KnownHeight   uint64 `json:"known_height"` // the highest that it has seen proof of
 	PooledBytes   int    `json:"pooled_bytes"`
+	FarBehind     bool   `json:"-"` // it replays old blocks
 	// Stalled lists the committees that are benched, or whose last slot was fenced.
 	Stalled []int `json:"stalled"`
 	// Protocol is the one in force, and LatestProtocol the last that this program knows.
@@ -83,7 +84,7 @@ func (v *Validator) Status() Status {
 		Position: v.state.Books().Position, Height: v.state.Height(), Round: at.Round, Epoch: at.Plan.Epoch,
 		Protocol: v.state.Roster().Protocol, LatestProtocol: ledger.LatestProtocol,
 		Committee: -1, LeadsSeal: sealing.Leading, Voting: sealing.Voting, Current: v.rejoiner.Current() && !v.syncer.Outlived(),
-		SealView: sealing.View, KnownHeight: v.syncer.Known(), PooledBytes: v.pool.Size(),
+		SealView: sealing.View, KnownHeight: v.syncer.Known(), PooledBytes: v.pool.Size(), FarBehind: v.syncer.Far(),
 		Stalled: slices.AppendSeq([]int{}, at.Stalled().All()),
 	}
 	if m := v.seats.current(); m != nil {

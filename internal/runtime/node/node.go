@@ -59,7 +59,7 @@ type Options struct {
 	// TrustJournal is as in validator.Config.
 	// It is off by default: see --trust-journal in cmd/tidewater/node.go.
 	TrustJournal bool
-	// OwnsProcess lets the node set the number of threads, their priority while it loads, and the pace of garbage collection.
+	// OwnsProcess lets the node set the number of threads, their priority, and the pace of garbage collection.
 	// With that, a validator with 1.2 GB of balances peaked at 1,474 MiB, where Go would let its heap double; no run without it
 	// was recorded. It is off since those settings are the whole process's, which tests share among nodes. Turn it on when the
 	// node is alone in its process. See journal/the-loop.md.

@@ -1,4 +1,4 @@
-// Package polite has a process that is starting give way to the others on its machine, which may be voting.
+// Package polite has a validator that is starting or replaying give way to the others on its machine, and those to the seal's leader.
 package polite
 
 import (

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"strconv"
 	"sync"
 	"time"
 
@@ -35,11 +36,28 @@ func (p *priority) lower() {
 	if now, err := unix.SchedGetAttr(p.id, 0); err == nil && now.Policy == unix.SCHED_NORMAL {
 		p.thread = set(p.id, p.lowest, longSlice) == nil
 	}
-	if session, _ := unix.Getsid(0); !p.group && session == os.Getpid() { // and so not a shell's
-		if now, _ := os.ReadFile(groupFile); bytes.HasSuffix(now, []byte(" nice 0\n")) {
-			p.group = os.WriteFile(groupFile, []byte("15"), 0) == nil
-		}
+	if !p.group && ownsGroup() {
+		p.group = os.WriteFile(groupFile, []byte("15"), 0) == nil
 	}
+}
+
+// ownsGroup reports whether the group is no shell's, and nobody else has given it a priority.
+var ownsGroup = sync.OnceValue(func() bool {
+	session, _ := unix.Getsid(0)
+	now, _ := os.ReadFile(groupFile)
+	return session == os.Getpid() && bytes.HasSuffix(now, []byte(" nice 0\n"))
+})
+
+// rankGroup returns false if it is to be tried again.
+func rankGroup(r Rank) bool {
+	if !ownsGroup() {
+		return true
+	}
+	err := os.WriteFile(groupFile, []byte(strconv.Itoa(int(r))), 0)
+	if errors.Is(err, unix.EPERM) && r < Voting {
+		return rankGroup(Voting)
+	}
+	return !errors.Is(err, unix.EAGAIN)
 }
 
 func (p *priority) restore() (err error) {

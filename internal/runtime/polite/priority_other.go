@@ -8,3 +8,5 @@ type priority struct{}
 func ownPriority() priority     { return priority{} }
 func (priority) lower()         {}
 func (priority) restore() error { return nil }
+
+func rankGroup(Rank) bool { return true }
