@@ -106,3 +106,17 @@ func TestALeaderThatFinishedAnothersHeaderIsExcusedOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+// No frame of protocol 3 can carry such a field, but the simulator's liars can set one.
+func TestAFieldThatIsNotHashedFramesNoLeader(t *testing.T) {
+	fleet := newFleet(2, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	leader, draft := s.draft(fleet.Execute(idle(fleet, 1)))
+	altered := *draft
+	altered.Header.History[0]++
+	s.hear(leader, draft)
+	s.hear(leader, &altered)
+	if s.run(0); len(s.evidence) > 0 || altered.Header.Hash() != draft.Header.Hash() {
+		t.Errorf("it holds %d proofs of equivocation, or the field is hashed", len(s.evidence))
+	}
+}
