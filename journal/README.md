@@ -151,6 +151,7 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 ## Superseded, and history
 
 - [Tests that were changed](changed-tests.md): each one since c7b185c, with its reason.
+- [Restarts and freezes in a wide fleet, checked from outside](restarts-in-a-wide-fleet.md): no wrong answer among 56 and 84 validators, and all voted again.
 - [Five levers on the wait](latency-levers.md): chained heights and the like lowered the real fleet's median and not its p99, so none was kept.
 - [A prototype of pacing](pacing-prototype.md): one estimate for every timeout ended the collapse, but slowed a starved fleet.
 - [The baseline](baseline.md): the first commit that passed the founding tests, and its figures.
