@@ -30,6 +30,9 @@ After nine of the returns, another third was frozen, so that every seal needed e
 | 8 × 7; 4,000,021 | A third are frozen for 3 s; 20 s; 60 s | 2.2 s; 4.6 s; 14.4 s |
 | | Two losses of power, which drop unsynced writes, the first just after a thaw | 15.4 s; 15.2 s |
 
+The second and the last ran again at 05c794a, which gives a replay less priority. No promise was broken. The times were 7.7 and 15.0 s; 2.3, 6.7 and 13.8 s; and 16.4 and 10.8 s.
+But the longest wait under the heavy load was 46.6 s, against 21.2 s, while the longest gap was 18.7 s, against 16.6 s. Some transfers probably waited through both losses of power. That was not looked into.
+
 **Small findings,** none of them mended:
 
 - After a blackout, validators that share one clock warn of `clock_skew`, for a header from before it. The guide tells their operators to check the clock, unless others log it too.
