@@ -29,7 +29,7 @@ func quickHeight(e *env.Env) time.Duration { return e.Timing.Heartbeat / 6 }
 // shorten returns how long to pause after a block, in place of the usual time: less beside a fleet that has time to spare.
 func (p *pulse) shorten(e *env.Env, usual time.Duration) time.Duration {
 	if p.brisk >= nearBlocks && e.Now.Sub(p.heardAt) < quickHeight(e) {
-		return usual * 2 / 3
+		return usual / 2
 	}
 	return usual
 }

@@ -25,7 +25,7 @@ func replayed(height, length time.Duration) (log time.Duration) {
 
 func TestAReplayGainsOnTheLogAndFasterBesideBriskHeights(t *testing.T) {
 	for name, c := range map[string]struct{ height, length, least, most time.Duration }{
-		"brisk":         {100 * time.Millisecond, 10 * time.Second, 28 * time.Second, 31 * time.Second},
+		"brisk":         {100 * time.Millisecond, 10 * time.Second, 38 * time.Second, 41 * time.Second},
 		"usual":         {250 * time.Millisecond, 10 * time.Second, 19 * time.Second, 21 * time.Second},
 		"slow":          {600 * time.Millisecond, 10 * time.Second, 19 * time.Second, 21 * time.Second},
 		"slow for long": {600 * time.Millisecond, 5 * time.Minute, 590 * time.Second, 610 * time.Second},
