@@ -1,6 +1,8 @@
 # Nine faults in every committee, at the full rate
 
-Date: 2027-01-08. Commit: 9ed71e6. Status: current. [A tight quorum](a-tight-quorum.md) changes the replay, and answers the last three questions.
+Date: 2027-01-08. Commit: 9ed71e6. Status: current.
+
+[A tight quorum](a-tight-quorum.md) changes the replay, and answers the last three questions.
 
 ## The problem
 
