@@ -64,6 +64,8 @@ type Console struct {
 	reader   *reader      // nil without an auditor's key
 	viewed   atomic.Int64 // when a browser last asked, in Unix nanoseconds
 
+	witnesses chan witness
+
 	mu       sync.Mutex
 	picture  *picture
 	recanted []landmark // what status ports had shown before they contradicted it
@@ -86,7 +88,7 @@ func New(config Config) (*Console, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Console{
-		config: config, founding: ledger.NewRoster(config.Genesis),
+		config: config, founding: ledger.NewRoster(config.Genesis), witnesses: queueWitnesses(len(config.StatusURLs)),
 		client: &http.Client{Timeout: askTimeout, Transport: &http.Transport{DialContext: dial.Context, IdleConnTimeout: attention}},
 	}
 	c.picture = newPicture(c.founding, config.StatusURLs)

@@ -13,8 +13,11 @@ import (
 // backups. Two verified headers prove it. So do two status ports that each contradict themselves; one may lie. The console then says
 // so and answers no look-up, until it is restarted.
 
-// maxWitnesses bounds the status ports whose blocks are compared with their earlier ones.
-const maxWitnesses = 5
+const (
+	maxWitnesses = 5
+	// witnessesOfNews are heard before a browser is shown new blocks, whose loss would otherwise pass unnoticed. One is spare.
+	witnessesOfNews = 3
+)
 
 // landmark is enough of a header to tell that another is not of its log, in which every header is later than the one before.
 type landmark struct {
@@ -38,20 +41,63 @@ func (a landmark) lost() error {
 		a.position, a.height, a.time.UTC().Format(time.RFC3339))
 }
 
+// witness is a status port whose blocks are compared with its earlier ones.
+type witness struct {
+	target int
+	shown  landmark
+}
+
+// queueWitnesses lines up some of so many targets. One leaves the queue while it is heard, and for good if it recants.
+func queueWitnesses(targets int) chan witness {
+	queue := make(chan witness, min(targets, maxWitnesses))
+	for i := range cap(queue) {
+		queue <- witness{target: i * targets / cap(queue)}
+	}
+	return queue
+}
+
 // hearWitnesses asks one each second, so that each comes round while it still lists the block that it showed last.
 func (c *Console) hearWitnesses(ctx context.Context) {
-	n := min(len(c.urls), maxWitnesses)
-	shown, recanted := make([]landmark, n), make([]bool, n)
-	for i := 0; pause(ctx, time.Second); i = (i + 1) % n {
-		target := i * len(c.urls) / n
-		if recanted[i] || c.upholds(ctx, target, &shown[i]) {
-			continue
-		}
-		c.config.Logger.Error("a validator shows another log than it did", "url", c.urls[target], "height", shown[i].height, "position", shown[i].position)
-		c.mu.Lock()
-		recanted[i], c.recanted = true, append(c.recanted, shown[i])
-		c.mu.Unlock()
+	for pause(ctx, time.Second) {
+		c.hear(ctx, 1)
 	}
+}
+
+// hear asks the next n witnesses side by side. A slow one is heard all the same, but is waited for only briefly.
+func (c *Console) hear(ctx context.Context, n int) {
+	heard, late := make(chan bool, n), time.After(followPace)
+	var next []witness
+	for range n {
+		select {
+		case w := <-c.witnesses:
+			next = append(next, w)
+		default:
+		}
+	}
+	for _, w := range next {
+		go func() {
+			c.examine(ctx, w)
+			heard <- true
+		}()
+	}
+	for range next {
+		select {
+		case <-heard:
+		case <-late:
+			return
+		}
+	}
+}
+
+func (c *Console) examine(ctx context.Context, w witness) {
+	if c.upholds(ctx, w.target, &w.shown) {
+		c.witnesses <- w
+		return
+	}
+	c.config.Logger.Error("a validator shows another log than it did", "url", c.urls[w.target], "height", w.shown.height, "position", w.shown.position)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recanted = append(c.recanted, w.shown)
 }
 
 // upholds reports false if a status port contradicts what it has shown, and otherwise moves that on.

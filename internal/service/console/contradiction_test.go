@@ -70,3 +70,43 @@ func TestItTakesTwoStatusPortsThatContradictThemselves(t *testing.T) {
 		}
 	})
 }
+
+// The log that is lost lasts only until the console has shown its block. One port never answers.
+func TestNoLogIsShownTooBrieflyForItsLossToBeNoticed(t *testing.T) {
+	for phase := time.Duration(0); phase < 4*time.Second; phase += 330 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := New(Config{Genesis: small.Genesis, StatusURLs: []string{"a", "b", "c", "silent"}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var log oneLog
+			c.client.Transport = &log
+			log.Store(&node.Block{Height: 20, Position: 22, Time: time.Now()})
+			go c.hearWitnesses(t.Context())
+			time.Sleep(5*time.Second + phase)
+			get(c, "/api/view", "")
+			paid := time.Now()
+			log.Store(&node.Block{Height: 21, Position: 23, Time: paid})
+			if err := c.read(t.Context(), 0); err != nil || c.picture.position != 23 || time.Since(paid) > followPace || c.contradiction() != nil {
+				t.Fatalf("position %d after %v: %v, %v", c.picture.position, time.Since(paid), err, c.contradiction())
+			}
+			log.Store(&node.Block{Height: 21, Position: 22, Time: paid.Add(time.Second)})
+			if time.Sleep(5 * time.Second); c.contradiction() == nil {
+				t.Errorf("it misses a loss %v into the witnesses' turns", phase)
+			}
+		})
+	}
+}
+
+// oneLog stands in for status ports that all show the same last block.
+type oneLog struct{ atomic.Pointer[node.Block] }
+
+func (l *oneLog) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Hostname() == "silent" {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	var status node.Status
+	status.Height = l.Load().Height
+	return pages{"/status": status, "/blocks": []*node.Block{l.Load()}, "/plan": struct{}{}}.RoundTrip(r)
+}

@@ -107,9 +107,13 @@ func (c *Console) read(ctx context.Context, source int) error {
 			return err
 		}
 	}
+	now := time.Now()
+	if len(blocks) > 0 && c.watched() {
+		c.hear(ctx, witnessesOfNews)
+	}
 	c.with(func(p *picture) {
 		for i := range blocks {
-			p.addBlock(&blocks[i], p.sealedBy(&blocks[i], time.Now()))
+			p.addBlock(&blocks[i], p.sealedBy(&blocks[i], now))
 		}
 	})
 	if status.Height < known.height || !known.replan && status.Epoch == known.plan.Epoch {
