@@ -147,10 +147,13 @@ Figures are as they were measured at the time; the latest are in [results/](../r
 - [A hostile review of the entrances](entrance-review.md): what strangers, liars and corrupt processors could exhaust, and the bound on each.
 - [An hour's load](an-hour.md): some processes are never restarted, so that a leak can show; two heaps did grow, by a few MiB.
 - [Running 4 to 960 validators as processes](test-networks.md): ports are claimed for a folder's life, and processes are found by their arguments.
-- [A hostile review of the consensus core](../results/review-of-the-core.md): one lying leader could halt the present core for ever, and no longer can.
+- [A hostile review of the consensus core](review-of-the-core.md): one lying leader could halt the present core for ever, and no longer can.
+- [Can tolerated liars stop the log?](review-of-progress.md): nine ways to cost time, and why a leader needs one budget for all its heights.
+- [A hostile review of the gateway, the ledger and the client](review-of-the-edge.md): a return of an open hold lost money, and a stream could skip events.
 
 ## Superseded, and history
 
+- [Past runs](past-runs.md): what each series on many machines showed, and which commit has its files.
 - [Tests that were changed](changed-tests.md): each one since c7b185c, with its reason.
 - [Restarts and freezes in a wide fleet, checked from outside](restarts-in-a-wide-fleet.md): no wrong answer among 56 and 84 validators, and all voted again.
 - [Five levers on the wait](latency-levers.md): chained heights and the like lowered the real fleet's median and not its p99, so none was kept.

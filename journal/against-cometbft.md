@@ -9,7 +9,7 @@ The aim: with 32 validators each, on one machine, five times CometBFT's highest 
 ## The second core: the lead has shrunk
 
 The lead was not to shrink, and **it has, by about 15%**. CometBFT was not run again. The two cores took turns on one idle machine,
-as 8 × 4 in the comparison's shape, audited ([every try](../results/44-small-networks.md#the-highest-rate)).
+as 8 × 4 in the comparison's shape, audited ([every try](past-runs.md#results-44)).
 
 | Files | First core, `c7ff9a5` | Second core, default quota | Medians |
 |---|---|---|---|

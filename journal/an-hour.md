@@ -3,7 +3,7 @@
 Date: 2027-01-05. Commit: 723db4f. Status: current.
 
 **Problem.** No run had lasted much over five minutes, so a leak of a file for each epoch, or of a megabyte a minute, could not have been seen.
-`test/e2e/soak` runs for as long as it is told. [Its first hour](../results/an-hour/README.md) gave no wrong answer, and **failed on the heaps of an archive and of a gateway
+`test/e2e/soak` runs for as long as it is told. [Its first hour](past-runs.md#an-hour) gave no wrong answer, and **failed on the heaps of an archive and of a gateway
 without a horizon**, which gained 2 and 6 MiB. That is not mended, and the limits have not been changed.
 
 | Question | Options | Choice |

@@ -32,7 +32,7 @@ The first three runs of `589d8d0` were like the others for 23 to 26 s, by when t
 answered for two seconds, and waits grew to 8 s. The cause is not known. We suspect the virtual disk: on another fresh machine,
 `dd conv=fsync` of new 1 GiB files took 3.3 s each for twelve of them, and then 5.4 s.
 
-It happened again at 2622ec0, on another machine, after about as many bytes ([the run](../results/43-one-machine-wipe-and-stall.txt)). Straight afterwards, with no validator running,
+It happened again at 2622ec0, on another machine, after about as many bytes (the run in `c7b185c:results/43-one-machine-wipe-and-stall.txt`). Straight afterwards, with no validator running,
 `dd bs=4M oflag=direct conv=fsync` wrote 32 such files there. Most took 0.9 to 1.6 s, but the 16th to 20th took 2.0, 3.4, 3.2, 3.5 and 1.8 s. That is 0.3 GB/s at worst, and these
 networks write 0.5 to 0.6. So the disk alone slows at that point, by enough to explain the stall. That is one trial.
 

@@ -33,7 +33,7 @@ that a p99 ignores. The price is that a liar who is only somewhat slow, or an ho
 
 **No ranking.** The next in a committee's line may be dead or slow. That costs it a slot or two, which stand-ins make up for.
 
-**One tenure for all heights.** We first gave each height a deadline, and thought that enough. A [hostile review](../results/checks/review-of-progress.md) showed a leader that sealed an empty header at the last moment of
+**One tenure for all heights.** We first gave each height a deadline, and thought that enough. A [hostile review](review-of-progress.md) showed a leader that sealed an empty header at the last moment of
 each second try, and so held a batch for 7 s. Counting from when the batch was due would have been simpler, but an honest leader of a slow fleet needs two slow heights in a row. So only heights that go wrong use up the tenure.
 Eleven trials of the cost model, on two seeds, gave the same p99 before and after, to within 0.1%.
 No test of the validator fails when any one of that change's three parts is taken out: the shorter deadline, deposing at four fifths of a tenure, and the debt for a header that lags. The first two cover

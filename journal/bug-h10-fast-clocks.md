@@ -26,7 +26,7 @@ So for D over 2B + 3 s one promise breaks, whatever validators know or do. A mon
 | Refuse a header that is long after the last | Not built | A blackout looks just the same (O4) |
 | Let the time go back | Not built | Entries that have expired would come before their deadlines again. Statements by date, and horizons, search by a time that only grows |
 
-Each of those makes final results by a false time, with nobody's consent, or stops the log although every clock is right. A halt does neither, so it stays. The [operators' guide](../docs/operators.md#clocks-that-were-all-fast) gives two ways out.
+Each of those makes final results by a false time, with nobody's consent, or stops the log although every clock is right. A halt does neither, so it stays. The [operators' guide](../docs/recovery.md#clocks-that-were-all-fast) gives two ways out.
 Its second is the second row above, chosen by people who know which clocks were right.
 
 **Horizons.** While the log's time is ahead by more than a gateway's horizon, that gateway calls new keys `forgotten`, and submits nothing. An independent tester of the promises saw it with clocks an hour fast and `--horizon 40s`.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-05. Commit: f94e435. Status: current.
 
-**How it showed.** In the [black-box check's](../results/checks/promise-list.md) scenario `unarchived`, seed 8301, at 32992f0. Ten validators shared one core of a busy machine. Two wiped archives rejoined in 3 s, and then fell
+**How it showed.** In the [black-box check's](past-runs.md#checks) scenario `unarchived`, seed 8301, at 32992f0. Ten validators shared one core of a busy machine. Two wiped archives rejoined in 3 s, and then fell
 behind while they fetched 1,033 old blocks. They kept up again after 54 and 63 s, where the check allows 60. Nothing was lost. With two busy loops on that core, the same seed took 63 s at f94e435.
 The independent check of the promises found it.
 

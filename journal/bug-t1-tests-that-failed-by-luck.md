@@ -18,7 +18,7 @@ that the second test watched. In the third, a reader that lost its core once mad
 **Fix.** Processor 0 sends the same transfers in irregular bursts, and a failure prints the receipts by processor and committee. The second test waits for the bench
 to end. The reader catches up after each turn. A flood that was too small is followed by a larger one.
 
-**Test.** Six faults were planted in the system, and the changed tests caught each ([the verdicts](../results/checks/changed-tests.md#four-tests-that-failed-now-and-then)).
+**Test.** Six faults were planted in the system, and the changed tests caught each (the verdicts in `c7b185c:results/checks/changed-tests.md`).
 
 **What is left.** `TestOneThreadOutlastsASiege` times a wait, and so needs cores of its own. It failed once on three cores that also ran a sweep of the simulator and 28 other validators.
 

@@ -4,7 +4,7 @@ Date: 2027-01-04. Commit: 40c4e6c. Status: superseded by [waves](waves.md).
 
 *Fillers are gone: a bundle's number no longer fixes its committee.*
 
-**Problem.** After a quarter of the fleet was wiped in [run 35](../results/README.md), 59 processors got all of their rate. The busiest got a third of
+**Problem.** After a quarter of the fleet was wiped in [run 35](past-runs.md#runs-01-to-43), 59 processors got all of their rate. The busiest got a third of
 its 86,000 a second, with whole seconds of nothing, and fell 71 s behind. The network had room: seals came every 670 ms or so, and their batches were far from full.
 
 **Wrong guess: that its limit on bytes in flight was too small for slow rounds.** That limit was near, and is now twice as large, but it does not explain seconds of
@@ -33,6 +33,6 @@ In the writer's own test, with one committee of four stuck for ten seconds, 168,
 
 All three had caught up a minute after the wipe. The new generation shows no gain there.
 
-**With 960 validators** ([run 42](../results/README.md): 60 machines, 30 million accounts), the busiest processor got 99.9% of its rate over the 32 s until all 240 voted again, and never had more than
+**With 960 validators** ([run 42](past-runs.md#runs-01-to-43): 60 machines, 30 million accounts), the busiest processor got 99.9% of its rate over the 32 s until all 240 voted again, and never had more than
 242,000 transfers waiting. The longest wait was 13 s, and the window did not jam, so the new generation was never taken. That is only 2 s of slack, and run 35's waits of 22 s would still jam it for a while.
 The run is also kinder than 35, with a fifth of the accounts and larger machines, so it does not show that 35 would now pass.

@@ -5,7 +5,7 @@ Date: 2027-01-05. Commit: 58b8106. Status: current.
 **The problem.** A quarter of the fleet must be able to fetch 40 GB while the log keeps its rate. That had never been run: 40 GB had been fetched only
 beside an idle log, and the fleet's wipes had only replayed blocks. On real machines, beside 200,000 transfers a second, profiles came at 20 MB/s, where a plain copy
 ran at 80 to 244. The machines were two thirds idle. The pace was a function of the log's rate, fitted to four validators on two cores, and the validator's
-replay had a second one of its own, a constant. [The results](../results/catching-up/README.md) have every run.
+replay had a second one of its own, a constant. [The results](past-runs.md#catching-up) have every run.
 
 ## The pace
 

@@ -3,7 +3,7 @@
 Date: 2027-01-05. Commit: 734e4f4. Status: current.
 
 **Problem.** Real schemes pay by holds that are accepted. On 960 validators, 200,000 of those a second collapsed to 134,000
-([results](../results/45-waves/holds.txt)). The aim was that a bare hold with its acceptance cost a validator at most three plain transfers.
+(results in `c7b185c:results/45-waves/holds.txt`). The aim was that a bare hold with its acceptance cost a validator at most three plain transfers.
 
 ## What took the time, and what replaced it
 

@@ -47,7 +47,7 @@ The p99 in ms under the cost model, at 16 × 7, for seeds 1 and 2. The second co
 
     go test -tags long ./internal/lab/sim -v -run OneStress -stress "very crowded" -table.seed 2
 
-Seed 2 of "healthy" differs because other validators lead. [Results 46](../results/46-pacing/README.md) has real machines.
+Seed 2 of "healthy" differs because other validators lead. [Results 46](past-runs.md#results-45-to-47) has real machines.
 
 ## Tuning, and wrong guesses
 
@@ -61,7 +61,7 @@ Seed 2 of "healthy" differs because other validators lead. [Results 46](../resul
 
 ## What the full fleet showed
 
-A quarter of the fleet agreed with the model, and we took that for the whole. [At 960 validators](../results/46-pacing/README.md) the collapses were gone too, but two things had become worse, and neither shows at the smaller size.
+A quarter of the fleet agreed with the model, and we took that for the whole. [At 960 validators](past-runs.md#results-45-to-47) the collapses were gone too, but two things had become worse, and neither shows at the smaller size.
 
 - **A healthy leader of the seal was replaced,** so the p99 of 13 healthy seconds was 1.0 s against 0.59 s. The logs of those runs do not say whether its deadline passed or voters withheld their votes. That is the first thing to find out.
 - **Nine deaths in every committee cost 4.9 s against 1.5 s.** With 672 alive, 33 voters who withhold their votes stop the seal, and it takes 320 to depose its leader. The new leader had left out about four batches of dead leaders, so about half of the voters

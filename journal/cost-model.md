@@ -116,7 +116,7 @@ a wipe still gave 1.5 s against 3.7 to 11.7, and no trial had a long freeze, a c
 
 | Added, at slowness 1 | | Source |
 |---|---|---|
-| Slowness; a packet; a pause about every 2 s | 1.05; 115 µs; 22 ms | **Fitted** to the healthy seconds of [results 46](../results/46-pacing/README.md) |
+| Slowness; a packet; a pause about every 2 s | 1.05; 115 µs; 22 ms | **Fitted** to the healthy seconds of [results 46](past-runs.md#results-45-to-47) |
 | The same on `rougher`, and stolen time | 1.2; 125 µs; 18 ms; 3% | **Fitted** to how busy a slower set was. Its waits are longer than that set's |
 | A handshake, at each end | 1.5 ms, and three round trips | Guessed |
 | Starting with 150 million accounts; ending | 550; 100 ms | Guessed, knowing that wiped validators reconnected after 0.8 s and left machines 86% busy |

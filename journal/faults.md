@@ -37,7 +37,7 @@ but a state that sustains itself. Lines printed by the seal's leader and aggrega
 | And a validator says when it is replaying old blocks (b4ceaa0) | 2.4 s, 2.7 s | **1.6 s, 2.9 s** |
 
 Each figure is from one run, and the last for nine dead, with another seed, shows how much they differ. We did not find why it was worse.
-[Results 45](../results/45-waves/README.md) has them all.
+[Results 45](past-runs.md#results-45-to-47) has them all.
 
 The timeout is sampled only when the leader shows a sign of life. Otherwise the backlog behind a dead leader would itself put off its replacement.
 

@@ -51,7 +51,7 @@ All 19 rules held, over 426,393 transfers and the logs of 12 validators. No
 validator's log shows a panic or a distrusted journal, though a power loss also takes the last lines of those logs.
 
 **Again on real machines**, at f1851bc, with the same faults at about the same times. All 20 rules that this mode can try held, over 435,411 transfers
-([output](../results/checks/real-machines.txt)). All 32 validators with full disks stopped and later voted again, and no log shows a panic or a
+(output in `c7b185c:results/checks/real-machines.txt`). All 32 validators with full disks stopped and later voted again, and no log shows a panic or a
 distrusted journal. The network was founded with `--committees 4 --committee-size 30 --processors 30 --accounts 150000 --epoch 10s --checkpoint-epochs 2`.
 
 **A third time on real machines**, at 5790538, by a reader of the documents alone. It was run once: `check record` for 282 s, and `check judge -audits 16`.
@@ -71,7 +71,7 @@ emptied or filled.
 | 229 s | 32 others are wiped | |
 | 233 s | All lose power | Two of the wiped had not yet rejoined. They came back without a journal, and rejoined once the others had sealed. All voted 12 s after the start |
 
-All 20 rules that this mode can try held, over 530,384 transfers ([output](../results/checks/real-machines-5790538.txt)). No log shows a panic, and only wiped
+All 20 rules that this mode can try held, over 530,384 transfers (output in `c7b185c:results/checks/real-machines-5790538.txt`). No log shows a panic, and only wiped
 validators distrusted their journals. The wipes came from outside, so `catch-up` did not judge them. Nobody lied, yet `censorship_suspected` was logged 50 times, 47 of
 them by validators that had restarted and did not yet vote, and `fence_unfair` once. So that warning can name an honest leader after a restart.
 
@@ -93,7 +93,7 @@ The older rules now also see every value of one proof changed, a wrong token, 16
 A flood beyond a whole machine's capacity is too large to record, so **overload** lowers the capacity: 28 validators share a
 core. So placed, 4 × 7 committed 45,000 a second for `bench --rate 100000 --burst 1 --duration 10s`, which reads no balances.
 
-| At e56bb4b, `go run ./test/check …` ([output](../results/checks/one-machine.txt)) | Rounds | Transfers | Result |
+| At e56bb4b, `go run ./test/check …` (output in `c7b185c:results/checks/one-machine.txt`) | Rounds | Transfers | Result |
 |---|---|---|---|
 | `-seed 65404907 -rounds 1` | 100 ms | 1,006,143 | 22 of 23. **Failed** `overload`: 90 requests of up to 8,192 had no answer after 120 s |
 | `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 200 ms | 980,300 | 22 of 23. **Failed** `overload`: 149 requests |
@@ -109,7 +109,7 @@ loop that also votes (42 to 89% at 4 × 30). The check sends only about 80 such 
 **Repeated after reads were rationed**, at f1851bc, by a fourth reader. The check was unchanged, and each run was made once.
 The first two are the commands that had failed, on the same cores.
 
-| `go run ./test/check …` ([output](../results/checks/one-machine.txt)) | Transfers | Logged during the flood | All answered after it | Result |
+| `go run ./test/check …` (output in `c7b185c:results/checks/one-machine.txt`) | Transfers | Logged during the flood | All answered after it | Result |
 |---|---|---|---|---|
 | `-seed 65404907 -rounds 1` | 1,856,261 | 139,478 (336 before) | 96 s | All 23 rules held |
 | `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 1,600,745 | 134,985 (14,665 before) | 75 s | All 23 rules held |
@@ -146,7 +146,7 @@ processor that opens accounts with full profiles, at ten times the bytes. The ch
 `certified`, `seats`, `bundles` and `opened`, and `shards`, which fails if a fault met no large batch. The fault **stuck** has a whole committee censor. It is
 not among the default faults, so old seeds draw what they drew before.
 
-| `go run ./test/check …` ([output](../results/checks/one-machine-451f2f5.txt)) | Transfers | Flood drained in | Result |
+| `go run ./test/check …` (output in `c7b185c:results/checks/one-machine-451f2f5.txt`) | Transfers | Flood drained in | Result |
 |---|---|---|---|
 | `-rounds 1`, seed 721263465 | 1,710,669 | 69 s | The 26 rules that it tries held |
 | `-committee-size 30 -rounds 1 -rate 1000`, seed 675139954 | 1,546,604 | 58 s | All 26 held |
@@ -174,7 +174,7 @@ lie about a shard itself: liars withheld, delayed, forged and equivocated on pro
 
 A sixth reader ran the programs of 2622ec0. Each run was made once, and none failed. The runs at 4 × 7 had 8 cores, not 16, and rounds of 200 ms.
 
-| `go run ./test/check …` ([output](../results/checks/one-machine-2622ec0.txt)) | Transfers | Flood drained in | Damaged proofs | Result |
+| `go run ./test/check …` (output in `c7b185c:results/checks/one-machine-2622ec0.txt`) | Transfers | Flood drained in | Damaged proofs | Result |
 |---|---|---|---|---|
 | `-seed 693368660 -committee-size 30 -rounds 1 -rate 1000` | 1,574,031 | 37 s | At 7 validators | All 26 rules that it tries held |
 | `-seed 65404907 -rounds 1` | 1,739,685 | 44 s | None reported | All 26 held |
@@ -207,7 +207,7 @@ guards coverage, still needs a batch rebuilt after the restart, and the added wa
 that is merely slow to write again is not caught. The failed run's record was gone by then, so its cause rests on its output and the account above.
 
 **A fourth time on real machines**, at 2622ec0, it was run once, with the third time's network and timetable of faults. All 23 rules that this mode can try held, over
-544,537 transfers and the logs of 16 validators ([output](../results/checks/real-machines-2622ec0.txt)); no log shows a panic, and only wiped validators distrusted
+544,537 transfers and the logs of 16 validators (output in `c7b185c:results/checks/real-machines-2622ec0.txt`); no log shows a panic, and only wiped validators distrusted
 their journals. Nobody lied, and `censorship_suspected` was logged 4 times (50 before), never by a validator that did not yet vote (47 before): all four came from the
 region that had been cut off, within 2 s of its return, and `fence_unfair` came 9 times (once before), all for one height as the cut began.
 
@@ -216,7 +216,7 @@ region that had been cut off, within 2 s of its return, and `fence_unfair` came 
 An eighth reader listed the promises again, and ran the programs of 5b80667 with the check unchanged. Each run was made once, with a fresh seed, on 24 cores of one machine.
 **This commit was not run on real machines**, so nothing here shows true power loss or slow links.
 
-| `go run ./test/check …` ([output](../results/checks/one-machine-5b80667.txt)) | Seed | Transfers | Restores from a checkpoint | Result |
+| `go run ./test/check …` (output in `c7b185c:results/checks/one-machine-5b80667.txt`) | Seed | Transfers | Restores from a checkpoint | Result |
 |---|---|---|---|---|
 | `-rounds 1` | 278511773 | 1,811,197 | 25 | All 26 rules that it tries held. The flood drained in 32 s |
 | `-committee-size 30 -rounds 1 -rate 1000` | 54880675 | 1,555,912 | 136 | All 26 held; 34 s |
@@ -240,7 +240,7 @@ and nothing shows whether it happened in these runs. The rest is under [not chec
 
 A ninth reader listed the promises again. The check knew nothing of payments, privilege or the horizon, so it gained eight rules for them.
 One replay now executes every kind of entry. A second model beside the first would have been less work, but holds and freezes change the
-outcomes of plain transfers too. [The output](../results/checks/one-machine-4f7167e.txt) has the list and every run, the failed ones included.
+outcomes of plain transfers too. The output in `c7b185c:results/checks/one-machine-4f7167e.txt` has the list and every run, the failed ones included.
 No run at 4f7167e gave a wrong answer, and 35 of the 36 rules held. **It was not run on real machines.**
 
 Before that, it found two small defects, which are fixed. `verify` did not say which hold a rejected answer was for. And under a horizon, the end

@@ -5,7 +5,7 @@ Date: 2027-01-04. Commit: b3518e7. Status: superseded by [waves](waves.md).
 *The limit of two rounds in flight and the validators' balance reads are gone. Smaller batches after a fence stay, and so do timeouts that follow a validator's own lateness.*
 
 A network that is briefly too slow should come back by itself. Ours did not, for three separate reasons. Each was a loop in
-which being late made more work. Run numbers are those of [results/](../results/README.md).
+which being late made more work. Run numbers are those of [results/](past-runs.md#runs-01-to-43).
 
 ## Batches too large to send
 

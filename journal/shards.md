@@ -27,7 +27,7 @@ member the hashes of all, and what they rebuild must have the digest that it sig
 
 | p99, ms | Whole (8cbc699) | Shards |
 |---|---|---|
-| 30 machines in four regions, taking turns ([run 40](../results/README.md), 3c31f63) | 693, 720, 847 | 663, 796, 724 |
+| 30 machines in four regions, taking turns ([run 40](past-runs.md#runs-01-to-43), 3c31f63) | 693, 720, 847 | 663, 796, 724 |
 | [One machine](baseline.md#with-shards), taking turns (730b933) | 562, 554, 537, 537 | 603, 632, 561, 561 |
 
 So on quick links shards gain nothing, and on one machine, where a link costs nothing, they **lose about 35 ms**. On the real machines a validator used

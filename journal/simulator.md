@@ -110,7 +110,7 @@ The rarest branches were a client doubting its stored
 cursor (9 runs), a view forgotten with a disk (22), and a restore given up for a newer checkpoint (51).
 
 At f1851bc, and again at 13dea14, the same 102,000 seeds were clean: 351 simulated hours each time. At f1851bc so were 1,000 each of
-`counterfeit` and `stale-report`, 2,000 of `quick`, and two each of `full` and `full-dead`. [The output](../results/checks/simulator.txt) is of these runs.
+`counterfeit` and `stale-report`, 2,000 of `quick`, and two each of `full` and `full-dead`. The output in `c7b185c:results/checks/simulator.txt` is of these runs.
 
 ## Three excuses taken back
 
@@ -189,9 +189,9 @@ and audits such batches with one member of four dead. The real liar's lies about
 With shards, the drain test [runs at half of the uplink again](protocol-review.md#its-verdict-on-the-drain-test), and the wait in the second row of its table above is gone.
 
 At 451f2f5 and again at 2622ec0, with shards and fillers, `go run ./cmd/tidewater-sim --seeds 102000` was clean: 351 simulated hours and 2.7 million blocks, in four minutes
-([the report](../results/checks/simulator-2622ec0.txt) lists the rare branches). Two seeds each of `full` and `full-dead` (32 × 30) were clean at d634520. There are now 32 planted bugs.
+(the report in `c7b185c:results/checks/simulator-2622ec0.txt` lists the rare branches). Two seeds each of `full` and `full-dead` (32 × 30) were clean at d634520. There are now 32 planted bugs.
 
-At 5b80667, with staggering, the same 102,000 seeds were clean, and so were two seeds each of `full` and `full-dead` ([the report](../results/checks/simulator-5b80667.txt)).
+At 5b80667, with staggering, the same 102,000 seeds were clean, and so were two seeds each of `full` and `full-dead` (the report in `c7b185c:results/checks/simulator-5b80667.txt`).
 
 ## The second core
 

@@ -2,7 +2,7 @@
 
 Date: 2027-01-08. Commit: 09d70f7. Status: current.
 
-**Problem.** After a blackout at 200,000 transfers a second, four validators on two cores [loaded for 25 to 35 s](../results/47-faults-at-peak/README.md).
+**Problem.** After a blackout at 200,000 transfers a second, four validators on two cores [loaded for 25 to 35 s](past-runs.md#results-45-to-47).
 First receipts within 10 s need about 5. Each read 1.2 GB of balances and up to 1.3 GB of log.
 
 **The roofline.** These virtual machines give free memory back to their host. Four programs that only touch 1,200 MiB each took 6.9 s on two cores, and one alone

@@ -5,7 +5,7 @@ Date: 2027-01-04. Commit: c953bbf. Status: superseded by [waves](waves.md).
 **Problem.** On one large machine the first complete version answered in about 300 ms. On two-core machines, four
 validators each, it collapsed: at 200,000/s the p99 was 23 s. Each validator records when a block passes each stage
 (`/blocks`, summed up by `scripts/stages.py`), and that is how each step below was chosen. The runs are in
-[results/](../results/README.md). Each is a single run on machines whose speed varies, so only large differences count.
+[results/](past-runs.md#runs-01-to-43). Each is a single run on machines whose speed varies, so only large differences count.
 
 ## Scaled down: 32 committees of 4, on 32 machines
 
@@ -130,7 +130,7 @@ run of ae70e5d on those machines separates the two. That control is the first th
 
 **Wrong guess: that run 35's batches and headers were in each other's way.** If so, it would help to let a round fall due only when the header before it
 has been accepted. That and three rounds in flight were built (ef24d95, chosen by `TW_X`; taken out again in 27c4cf0) and tried at 32 × 4 on 32 machines, with
-15 million accounts, for 25 s each ([run 36](../results/README.md)). A busy loop on every machine gave nearly the stages of run 35: 154 ms to the last batch, 187 to a quorum's
+15 million accounts, for 25 s each ([run 36](past-runs.md#runs-01-to-43)). A busy loop on every machine gave nearly the stages of run 35: 154 ms to the last batch, 187 to a quorum's
 prepares, and 296 between seals.
 
 | p99, ms (and the nominal round) | Quiet machines | With a busy loop |
@@ -156,7 +156,7 @@ and a committee that has been fenced twice in a row is expected to be again (0bc
 
 ## The checkpoint's minute
 
-The next run at full size [filled its disks](../results/README.md) (41), but until then it showed something that was in the older ones too. The worst minute is
+The next run at full size [filled its disks](past-runs.md#runs-01-to-43) (41), but until then it showed something that was in the older ones too. The worst minute is
 the one in which a checkpoint is scanned, when each validator copies, hashes and writes 20 MiB a second beside a log of 5.
 
 | Run | p99 from 110 to 200 s | While scanning |

@@ -31,7 +31,7 @@ The figures for paths that were not built are estimates, from [unit costs](unit-
 
 ## What was chosen
 
-[ARCHITECTURE.md](../ARCHITECTURE.md#the-rules) has the rules. Three choices carry the rest.
+[The protocol](../docs/protocol.md) has the rules. Three choices carry the rest.
 
 **The timetable never slips.** The old rounds stretched when the fleet was slow, and staggering, previews and early ends of epochs all
 served that. Now a slow fleet just seals more rounds under one header, at the same price for each header. So one default serves
@@ -48,7 +48,7 @@ committee's prepare certificate on disk, so it is PBFT's commit vote in every re
 
 On 960 validators the p99 fell from 675, 675 and 652 ms to 468, 442 and 452, in alternating runs. That is 68%, and the aim of 55% is missed.
 The highest rate within a second rose from about 400,000/s to at least 750,000/s. A height takes 95 to 125 ms, and a transfer pays for one and a half to two of them, so the rest must come from chaining heights.
-[Results 45](../results/45-waves/README.md) has every run. On 32 × 4, a height took 147 ms before execution ahead and 138 ms after.
+[Results 45](past-runs.md#results-45-to-47) has every run. On 32 × 4, a height took 147 ms before execution ahead and 138 ms after.
 
 ## Wrong guesses
 

@@ -43,7 +43,7 @@ type nodeStartCommand struct {
 	nodeFlags
 	// This restarts a log that has too few intact journals for a quorum. It gains no speed, and nothing was measured. It is off
 	// since a validator that has forgotten a vote may vote twice. Turn it on for one start, on only as many as the quorum lacks,
-	// by "A blackout" in docs/operators.md. No journal entry is about the flag itself; journal/rejoining.md says why such a
+	// by "A blackout" in docs/recovery.md. No journal entry is about the flag itself; journal/rejoining.md says why such a
 	// validator waits.
 	TrustJournal bool `help:"After a blackout, vote although the journal is empty or damaged. This validator then counts among the faulty."`
 }

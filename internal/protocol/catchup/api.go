@@ -42,8 +42,8 @@ type Config struct {
 
 // Retention says what a validator may prune. With no archives it keeps, and backfills, every block that is not safely coded.
 type Retention struct {
-	// Naming Archives turns pruning on, which bounds the disk: about 26 MiB after an hour's load, against an archive's 384
-	// (results/an-hour). It is off since a validator that prunes cannot be audited from genesis, and others must keep the log.
+	// Naming Archives turns pruning on, which bounds the disk: about 26 MiB after an hour's load, against an archive's 384.
+	// It is off since a validator that prunes cannot be audited from genesis, and others must keep the log.
 	// Turn it on when the disk would fill, and more validators and operators than may be faulty keep everything. See
 	// journal/an-hour.md and journal/bug-d2-two-archives-were-all-the-history.md.
 	Archives []ledger.ValidatorID // validators that keep everything

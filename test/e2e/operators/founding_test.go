@@ -45,7 +45,7 @@ func (f *founder) start(script string) {
 	background(f.t, f.shell(script[:last]+"exec "+script[last:]))
 }
 
-func foundingSteps(t *testing.T) []string { return commandsOf(t, "operators.md", 7) }
+func foundingSteps(t *testing.T) []string { return commandsOf(t, "founding.md", 7) }
 
 // commandsOf returns a guide's blocks of commands.
 func commandsOf(t *testing.T, name string, count int) (steps []string) {
