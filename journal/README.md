@@ -10,6 +10,7 @@ a date, a commit of that time, and a status.
 | history | A measurement or a trial that no code rests on. Likewise |
 
 Figures are as they were measured at the time; the latest are in [results/](../results/README.md).
+The readers, reviewers and testers in these entries were language models that had not written the code. No outside person has reviewed it.
 
 ## Ten to read first
 
