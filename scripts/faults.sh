@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures the table of faults: one network and one load, through which the rows' faults come one after another.
 #
-#   faults.sh [flags] [healthy] [leader] [freeze] [die] [wipe] [blackout] [lie]      all of them by default
+#   faults.sh [flags] [healthy] [leader] [freeze] [die] [wipe] [blackout] [lie] [repair]      by default, all but the last
 #
 #   --program PATH     the program under test, which may be an older one; PATH-liar is its liar (bin/tidewater)
 #   --shape FLAGS      those of host found (4 committees of 30, 60 processors, 1,500,000 accounts)
@@ -9,6 +9,7 @@
 #   --results FOLDER   where to leave this machine's results, logs and profiles, for tidewater bench table
 #   --dir FOLDER       where to keep the network, in a subfolder that each run replaces
 #   --healthy SECONDS  the length of that row (60)
+#   --repair SECONDS   the length of that row (330)
 #   --settle SECONDS   from the network's first blocks to the load (15)
 #   --lies LIST        what liars do (slow,censor,fence,attendance,withhold)
 #   --liars N          how many operators lie (18)
@@ -21,20 +22,21 @@
 #   --machine I        which line is this machine's, from 0; those that send load come after the last
 #   --loaders N        how many send load (1)
 #   --seed TEXT        of the network's keys; each run needs another
+#   --only found|run   one of the two steps, where founding takes so long that machines would not start together
 set -euo pipefail
-tool=bin/tidewater program=bin/tidewater load='--rate 20000 --audit' results='' dir='' healthy=60 settle=15 profile=''
+tool=bin/tidewater program=bin/tidewater load='--rate 20000 --audit' results='' dir='' healthy=60 repair=330 settle=15 profile=''
 shape='--committees 4 --committee-size 30 --processors 60 --accounts 1500000'
-lies=slow,censor,fence,attendance,withhold liars=18 machines=30 hosts='' machine='' loaders=1 seed=1 rows=()
+lies=slow,censor,fence,attendance,withhold liars=18 machines=30 hosts='' machine='' loaders=1 seed=1 only='' rows=()
 
-usage() { sed -n '2,23s/^# \?//p' "$0" >&2 && exit 2; }
+usage() { sed -n '2,25s/^# \?//p' "$0" >&2 && exit 2; }
 while (($#)); do
 	case $1 in
 	--profile) profile=yes ;;
-	--program | --shape | --load | --results | --dir | --healthy | --settle | --lies | --liars | --machines | --hosts | --machine | --loaders | --seed)
+	--program | --shape | --load | --results | --dir | --healthy | --repair | --settle | --lies | --liars | --machines | --hosts | --machine | --loaders | --seed | --only)
 		(($# > 1)) || usage
 		declare "${1#--}=$2" && shift
 		;;
-	healthy | leader | freeze | die | wipe | blackout | lie) rows+=("$1") ;;
+	healthy | leader | freeze | die | wipe | blackout | lie | repair) rows+=("$1") ;;
 	*) usage ;;
 	esac
 	shift
@@ -52,6 +54,7 @@ for row in "${rows[@]}"; do
 	wipe) spans+=(wipe:50) ;;
 	blackout) spans+=(blackout:5 power:45) ;;
 	lie) spans+=(lie:40) ;;
+	repair) spans+=("repair:$repair") ;;
 	esac
 done
 for span in "${spans[@]}"; do length=$((length + ${span#*:})); done
@@ -63,10 +66,12 @@ wait_until() {
 }
 
 found() {
+	[[ $only != run ]] || return 0
 	[[ ! -d $net ]] || host kill || true
 	rm -rf "$net" && mkdir -p "$out"
 	# shellcheck disable=SC2086
 	"$program" host --dir "$net" found --hosts "$hosts" --seed "$seed" $shape "$@"
+	[[ $only != found ]] || exit 0
 }
 
 # start starts those that do not run. Liars are honest until their row.
@@ -88,13 +93,27 @@ strike() {
 	blackout) host kill --at "$2" ;;
 	restart | power) start --at "$2" ;;
 	lie) wait_until "$2" && touch "$net/lying" && wait_until $(($2 + $3)) && rm "$net/lying" ;;
+	repair) keep_shares && touch "$net/lying" && strike wipe "$2" ;;
 	esac
 }
+
+# keep_shares links to the victims' shares, which never change, so that check_shares can compare the repaired ones with them.
+keep_shares() (
+	cd "$net" && mkdir -p former
+	for id in ${victims//,/ }; do
+		[[ ! -d data/validator-$id ]] || find "data/validator-$id" -regex '.*/\(volumes\|coded-profiles\)/[0-9]+/[0-9]+' -exec cp -l --parents -t former {} +
+	done
+)
+
+check_shares() (
+	cd "$net/former" && find . -type f -exec cksum {} + >../former.sums
+	cd .. && cut -d' ' -f3 former.sums | xargs -r cksum | cmp - former.sums && echo "All $(wc -l <former.sums) repaired shares are as before."
+)
 
 validate() {
 	local begin from=0 i name seconds lying='' victims='' jobs=() status=0
 	found --name "${names[machine]}"
-	[[ " ${rows[*]} " != *" lie "* ]] || lying=$(host choose --operators "$liars")
+	[[ " ${rows[*]} " != *" "@(lie|repair)" "* ]] || lying=$(host choose --operators "$liars")
 	start
 	begin=$(host began) && begin=$((begin + settle))
 	wait_until "$begin"
@@ -106,7 +125,7 @@ validate() {
 		case $name in
 		leader) victims=$(host choose --seal-leader) || status=1 ;;
 		freeze | die) victims=$(host choose --minority --draw "$i") || status=1 ;;
-		wipe) victims=$(host choose --quarter --draw "$i") || status=1 ;;
+		wipe | repair) victims=$(host choose --quarter --draw "$i") || status=1 ;;
 		lie) victims=$lying ;;
 		leader-thaws | thaw | restart) ;;
 		*) victims='' ;;
@@ -121,6 +140,7 @@ validate() {
 	done
 	for i in "${jobs[@]}"; do wait "$i" || status=1; done
 	tail -qn 2500 "$net"/logs/validator*.log | gzip >"$out/validators.log.gz"
+	[[ ! -d $net/former ]] || check_shares || status=1
 	df -h "$net"
 	return "$status"
 }

@@ -90,7 +90,7 @@ func (s *sampler) read(ctx context.Context) reading {
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
-	r.Voting = devnet.Count(devnet.Statuses(ctx, s.group)).Voting
+	r.Voting, r.Complete = devnet.CountReady(ctx, s.group)
 	return r
 }
 

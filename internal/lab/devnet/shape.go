@@ -40,7 +40,7 @@ type Shape struct {
 	BatchWork        *int64           `placeholder:"BYTES" help:"Each processor's quota of work in a batch. The default admits about 500,000 transfers a second."`
 
 	// Keep is a setting of the validators, and not of genesis, so a network may be resumed with another.
-	Keep *time.Duration `placeholder:"DURATION" help:"How long validators keep whole blocks, before only their coded shares. It takes 16 seats or more. Default: for ever."`
+	Keep *time.Duration `placeholder:"DURATION" help:"How long validators keep whole blocks, before only their coded shares. It takes 16 seats or more. Default: 24h."`
 }
 
 // paceFor returns the round for validators that share a machine. A seal follows every round or two, and each

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -35,11 +36,15 @@ func get(ctx context.Context, url string) ([]byte, error) {
 
 // Status asks a validator to describe itself.
 func Status(ctx context.Context, url string) (*validator.Status, error) {
+	return statusAs[validator.Status](ctx, url)
+}
+
+func statusAs[T any](ctx context.Context, url string) (*T, error) {
 	body, err := get(ctx, url)
 	if err != nil {
 		return nil, err
 	}
-	status := new(validator.Status)
+	status := new(T)
 	if err := json.Unmarshal(body, status); err != nil {
 		return nil, fmt.Errorf("GET %s: %w", url, err)
 	}
@@ -54,6 +59,23 @@ func Statuses(ctx context.Context, validators []Validator) []*validator.Status {
 		return nil
 	})
 	return statuses
+}
+
+// CountReady counts the validators that vote, and those of them that also hold all that they should.
+func CountReady(ctx context.Context, validators []Validator) (voting, complete int) {
+	statuses := make([]*catchup.Status, len(validators))
+	_ = each(len(validators), func(i int) error {
+		statuses[i], _ = statusAs[catchup.Status](ctx, validators[i].StatusURL)
+		return nil
+	})
+	for _, s := range statuses {
+		if s != nil && s.Voting && s.Current {
+			if voting++; s.Complete {
+				complete++
+			}
+		}
+	}
+	return voting, complete
 }
 
 // Census counts validators by their statuses.

@@ -9,16 +9,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// CodedByDefault has every validator of a large enough network code its history, whatever its retention says. At full size a disk
-// then grows by a 78th of the log, in place of all of it. It is off since four validators on two cores then recover from a fault
-// more slowly. Turn it on once coding waits while heights are slow. See journal/coded-history.md and journal/a-tight-quorum.md.
-const CodedByDefault = false
-
 // DefaultKeep is how long a validator that names no archives keeps whole the blocks that it has coded.
 const DefaultKeep = 24 * time.Hour
-
-// Codes reports whether the validator is to hold shares of coded history, if its network is large enough.
-func (r Retention) Codes() bool { return CodedByDefault || r.Keep > 0 || r.Whole }
 
 // KeepsWhole returns for how long coded blocks stay whole too.
 func (r Retention) KeepsWhole() time.Duration {

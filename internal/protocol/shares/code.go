@@ -39,6 +39,21 @@ func (c Code) encoder() (reedsolomon.Encoder, error) {
 	return reedsolomon.New(c.Needed, c.Shards-c.Needed, kind, reedsolomon.WithMaxGoroutines(1))
 }
 
+// Prepare builds the code's tables, which a process otherwise does at their first use, holding a thread for 0.2 s or more.
+func (c Code) Prepare() error {
+	_, err := c.encoder()
+	return err
+}
+
+// Memory returns about how many bytes a keeper holds for good: two volumes, and any tables.
+func (c Code) Memory() int64 {
+	size := 2 * int64(c.volumeBytes())
+	if c.Shards > maxMatrix {
+		size += 75 << 20
+	}
+	return size
+}
+
 // Deal returns the shard that each of so many places holds of a volume. Each layer of Shards places holds every shard once, and
 // is turned by its own amount, so that no few liars are anyone's twins for long. More places change nothing for the first.
 func (c Code) Deal(volume uint64, places int) []int {

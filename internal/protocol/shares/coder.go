@@ -13,8 +13,8 @@ import (
 // sliceBytes is about how much of the log is packed at a time. A block counts for blockWork more than its bytes.
 const sliceBytes, blockWork = 512 << 10, 16 << 10
 
-// A backlog is coded at backlogPace bytes a second, or four times as fast as it was logged if that is more. The whole fleet may have one.
-const backlogPace = 16 << 20
+// A backlog is coded at backlogPace bytes a second, or twice as fast as it was logged if that is more. The whole fleet may have one.
+const backlogPace = 12 << 20
 
 // coder packs blocks into the next volume as they are sealed, while it encodes the one before. That is spread over most of
 // the time that the volume took to fill, so the work is even, and validators finish at different moments.
@@ -68,7 +68,7 @@ func (k *Keeper) findOrigin(now time.Time) bool {
 }
 
 func (k *Keeper) pack(now time.Time) (worked bool) {
-	if k.origin == 0 || !k.stuckSince.IsZero() {
+	if k.origin == 0 || !k.stuckSince.IsZero() || k.rests(now) {
 		return false
 	}
 	for work := 0; work < sliceBytes && !k.ends(); worked = true {
@@ -117,19 +117,16 @@ func (k *Keeper) beginEncoding(now time.Time) {
 	k.encoding = &encoding{volume: v, data: k.data, share: Share{Index: uint16(k.indexOf(v.Number))}}
 	k.filling, k.data, k.spare = nil, k.spare[:0], nil
 	took, stripes := min(time.Duration(v.Time-k.first.Time), k.period/2), time.Duration(ceil(k.code.shardSize(v), k.code.stripe()))
-	k.pause, k.hurried = k.about(took/2)/stripes, min(took/4, time.Duration(v.Size)*time.Second/backlogPace)/stripes
-	if k.bench.rs == nil && k.code.Shards > maxMatrix { // the fleet must not build Leopard's tables all at once
-		k.tablesAt = now.Add(time.Duration(k.random.Int64N(int64(k.period / 2))))
-	}
+	k.pause, k.hurried = k.about(took/2)/stripes, min(took/2, time.Duration(v.Size)*time.Second/backlogPace)/stripes
 }
 
 // encode codes a stripe when that is due.
 func (k *Keeper) encode(now time.Time) bool {
 	e, due := k.encoding, k.coded.Add(k.pause)
 	if k.ends() {
-		due = k.coded.Add(k.hurried)
+		due = k.coded.Add(min(k.pause, k.hurried))
 	}
-	if e == nil || now.Before(k.tablesAt) {
+	if e == nil || now.Before(k.nextTry) || k.rests(now) {
 		return false
 	} else if now.Before(due) {
 		k.workAt(due)
@@ -139,7 +136,7 @@ func (k *Keeper) encode(now time.Time) bool {
 	done, err := e.step(&k.bench)
 	if err != nil {
 		k.note("coding_failed", "volume %d: %v", e.volume.Number, err)
-		k.coder, k.tablesAt = coder{}, now.Add(k.period)
+		k.coder, k.nextTry = coder{}, now.Add(k.period)
 	} else if done {
 		k.encoding, k.spare, k.last = nil, e.data, e.volume
 		k.recent = append(k.recent[max(0, len(k.recent)+1-maxRecent):], summarize(e.volume))

@@ -125,11 +125,12 @@ type Keeper struct {
 	coder
 	bench workbench
 	pass  pass
+	rest  rest
 
-	nextLook, nextReview, nextSearch, tablesAt time.Time
-	repairBytes                                uint64
-	turn                                       int // of the jobs
-	effects                                    Effects
+	nextLook, nextReview, nextSearch, nextTry time.Time
+	repairBytes                               uint64
+	turn                                      int // of the jobs
+	effects                                   Effects
 }
 
 type summary struct {
@@ -205,6 +206,7 @@ func (k *Keeper) See(now time.Time, view View) {
 	if k.view = view; old == nil || old.Roster.Hash != view.Books.Roster.Hash || old.Pending.Hash != view.Books.Pending.Hash {
 		k.seeRoster(view.Books.Roster)
 	}
+	k.watchPulse(now)
 	if beat := uint64(view.Time / int64(k.period)); beat != k.beat {
 		k.beat = beat
 		k.forgetStale()

@@ -58,7 +58,7 @@ func (n *Node) settings() []setting {
 		{"retention.archives", &n.Retention.Archives, "Validators that keep the whole log. This one prunes only what they show that they hold.\nDefault: none, and it keeps every block that is not safely coded."},
 		{"retention.copies", &n.Retention.Copies, "The fewest archives that must hold a block before it is pruned. They must also be more than may be faulty,\nand belong to more operators than may be. Default: 2."},
 		{"retention.accept_risk_of_loss", &n.Retention.AcceptRiskOfLoss, "Prune once retention.copies archives hold a block, however few that is. If they lie or lose their disks,\ncommitted blocks are gone for good. Default: false."},
-		{"retention.keep", &n.Retention.Keep, "How long to keep blocks whole, such as \"72h\", although they are coded or archives hold them. Setting it turns coding on.\nDefault: with archives, what the checkpoints need."},
+		{"retention.keep", &n.Retention.Keep, "How long to keep blocks whole, such as \"72h\", although they are coded or archives hold them.\nDefault: 24h or, with archives, what the checkpoints need."},
 		{"retention.whole", &n.Retention.Whole, "Keep every block for good, beside this validator's shares of coded history. Default: false."},
 	}
 }

@@ -98,6 +98,8 @@ type node struct {
 	metrics   *metrics
 	pacer     gcPacer
 
+	coderBytes int64 // of memory, that coding holds for good
+
 	keeper anchors.Keeper // for watch alone, once that runs
 
 	status    atomic.Pointer[Status] // nil until the first step; the fields above are set by then
@@ -146,6 +148,11 @@ func runOnce(ctx context.Context, setup *config.Setup, options Options) (err err
 	if options.OwnsProcess {
 		loaded = polite.Begin()
 		defer func() { _ = loaded() }() // if the start fails
+	}
+	if code, ok := shares.CodeOf(setup.Founding.Genesis); ok {
+		if n.coderBytes, err = code.Memory(), code.Prepare(); err != nil {
+			return err
+		}
 	}
 	options.Store.Log, options.Store.SegmentBytes = n.log, int64(setup.SegmentKiB)<<10
 	options.Store.Prepare, options.Store.Owner = n.prepareBalances, &setup.ID

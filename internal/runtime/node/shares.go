@@ -59,20 +59,20 @@ func (d recentFirst) Block(height uint64) (*proof.Block, error) {
 // segmentSpan is the most of the log's time in one file, so that whole blocks are not kept for much longer than was asked.
 func (n *node) segmentSpan() time.Duration {
 	genesis, retention := n.setup.Founding.Genesis, n.setup.Retention
-	if _, ok := shares.CodeOf(genesis); !ok || !retention.Codes() || retention.Whole {
+	if _, ok := shares.CodeOf(genesis); !ok || retention.Whole {
 		return 0
 	}
 	return max(retention.KeepsWhole()/4, time.Duration(genesis.Params.EpochRounds)*genesis.Params.Round)
 }
 
-// newCoded returns nil unless the validator codes its history. One that has shares goes on whatever its settings, since others count on it.
+// newCoded returns nil if the network is too small to code its history.
 func newCoded(n *node) *coded {
 	code, ok := shares.CodeOf(n.setup.Founding.Genesis)
 	if !ok && n.setup.Retention.Keep > 0 && len(n.setup.Retention.Archives) == 0 {
 		n.log.Warn("every block is kept whole, since this network is too small to code its history and retention.archives names none",
 			"least_seats", shares.MinSeats)
 	}
-	if !ok || !n.setup.Retention.Codes() && n.store.Volumes() == 0 {
+	if !ok {
 		return nil
 	}
 	c := startKeeper(n, code, recentFirst{n.store, n.feed})

@@ -154,14 +154,14 @@ func (t *Table) firstReceipts(r *row) string {
 }
 
 func (t *Table) bySecond(r *row) string {
-	lines := []string{"p99, ms", "thousands committed", "validators voting", "a victim's CPU, ms", "another's CPU, ms",
+	lines := []string{"p99, ms", "thousands committed", "validators voting", "and complete", "a victim's CPU, ms", "another's CPU, ms",
 		"median machine's CPU, ms", "busiest machine's CPU, ms"}
 	for i := range lines {
 		lines[i] = fmt.Sprintf("  %-25s", lines[i])
 	}
 	for from := r.From; from < r.To; from += time.Second {
 		s, u := t.Summarize(result.Span{From: from, To: from + time.Second}), t.usageAt(from, r.victims)
-		for i, figure := range []any{strings.TrimSuffix(s.P99.String(), " ms"), s.Committed / 1000, u.voting, u.victim, u.other, u.median, u.busiest} {
+		for i, figure := range []any{strings.TrimSuffix(s.P99.String(), " ms"), s.Committed / 1000, u.voting, u.complete, u.victim, u.other, u.median, u.busiest} {
 			lines[i] += fmt.Sprintf(" %4v", figure)
 		}
 	}
@@ -169,7 +169,7 @@ func (t *Table) bySecond(r *row) string {
 }
 
 // usage is what one second cost, in milliseconds of CPU.
-type usage struct{ voting, victim, other, median, busiest int }
+type usage struct{ voting, complete, victim, other, median, busiest int }
 
 func (t *Table) usageAt(second time.Duration, victims map[string]bool) (u usage) {
 	var machines []int
@@ -182,6 +182,7 @@ func (t *Table) usageAt(second time.Duration, victims map[string]bool) (u usage)
 		s := &host.Samples[i]
 		machines = append(machines, int(1000*s.HostCPU/s.Seconds))
 		u.voting += host.Samples[max(i-1, 0)].Voting // as the second began
+		u.complete += host.Samples[max(i-1, 0)].Complete
 		for id, millis := range s.MillisOf {
 			victim := victims[strconv.Itoa(int(id))]
 			used[victim] += float64(millis) / s.Seconds

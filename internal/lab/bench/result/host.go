@@ -16,10 +16,11 @@ type Host struct {
 // Sample describes the interval that ended at Time. It carries the time of day, so that a host can be
 // sampled without knowing when the load starts.
 type Sample struct {
-	Time    time.Time `json:"time"`
-	Seconds float64   `json:"seconds"`
-	Running int       `json:"running"` // validators
-	Voting  int       `json:"voting"`
+	Time     time.Time `json:"time"`
+	Seconds  float64   `json:"seconds"`
+	Running  int       `json:"running"` // validators
+	Voting   int       `json:"voting"`
+	Complete int       `json:"complete"`
 
 	CPU        float64 `json:"cpu_s"`         // of all validators
 	BusiestCPU float64 `json:"busiest_cpu_s"` // of any one
