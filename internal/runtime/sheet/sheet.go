@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -157,6 +158,9 @@ func (t *Table) Next() ([]string, error) {
 			return nil, cmp.Or(t.cut, err)
 		}
 		t.cut = nil
+		if slices.ContainsFunc(cells, t.hidesRow) {
+			return nil, t.At(errors.New(`a " that is closed only on a later line would make rows into one cell; remove it`))
+		}
 		if blank(cells) || t.isComment(cells) {
 			if err := t.remark(cells); err != nil {
 				return nil, t.At(err)
@@ -182,6 +186,14 @@ func (t *Table) Next() ([]string, error) {
 		}
 		return t.row, nil
 	}
+}
+
+// accountCell finds an account between separators. Every table has one in each row.
+var accountCell = regexp.MustCompile(`(?im)(^|[,;\t]) *(\d+:\d+|XT[\d ]{17,}) *($|[,;\t])`)
+
+// hidesRow tells rows between two stray quotes, such as ditto marks, from a cell of several lines, such as an address.
+func (t *Table) hidesRow(cell string) bool {
+	return strings.Contains(cell, "\n") && strings.Count(cell, string(t.csv.Comma)) >= t.required-1 && accountCell.MatchString(cell)
 }
 
 // ErrUnread marks a cell of a strict table whose column has a name, but none that was asked for.

@@ -58,6 +58,18 @@ func TestAFaultyCSVIsRefusedByLine(t *testing.T) {
 	}
 }
 
+func TestStrayQuotesHideNoRow(t *testing.T) {
+	for text, hidden := range map[string]bool{
+		"key,from,to,amount,reference\n1,0:7,1:2,5,\"\n2,0:7,1:3,5,\"\n":                         true,
+		"name;key;from;to;amount\r\n\"Ada;1;XT10000000000000007;x;5\r\nBen\";2;0:7;1:3;5\r\n":    true,
+		"key,from,to,amount,name\n1,0:7,1:2,5,\"Ada, Flat 2, 1 Quay St,\nCork, by 10:30, IE\"\n": false,
+	} {
+		if _, err := payfile.ReadCSV([]byte(text), []string{"name"}, 0); (err != nil) != hidden || hidden && !strings.HasPrefix(err.Error(), `line 2: a "`) {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
 func initiation(t *testing.T, changes ...string) (*payfile.File, error) {
 	text, err := os.ReadFile("../../../docs/pain.001.xml")
 	must(t, err)
