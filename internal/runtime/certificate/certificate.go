@@ -125,5 +125,5 @@ func isCut(text []byte) bool {
 	if block, rest := pem.Decode(text); block != nil {
 		return isCut(rest)
 	}
-	return bytes.HasPrefix(bytes.TrimSpace(text), []byte("-")) || bytes.Contains(text, []byte("-----BEGIN"))
+	return bytes.HasPrefix(bytes.TrimSpace(text), []byte("-")) || bytes.Contains(text, []byte("\n-----BEGIN")) // not one that is commented out
 }

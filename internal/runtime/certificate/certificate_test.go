@@ -91,3 +91,14 @@ func TestOnlyAWholeRenewalIsServed(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAuthorityCanBeCommentedOut(t *testing.T) {
+	kept, removed := issue(t, 1).chain, "# "+strings.ReplaceAll(issue(t, 2).chain, "\n", "\n# ")+"\n"
+	want, err := parseAuthorities("ca", []byte(kept))
+	must(t, err)
+	for _, text := range []string{kept + removed, removed + kept} {
+		if got, err := parseAuthorities("ca", []byte(text)); !want.Equal(got) {
+			t.Errorf("%s gives other authorities, or %v", text, err)
+		}
+	}
+}
