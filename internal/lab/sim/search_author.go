@@ -25,6 +25,7 @@ type author struct {
 
 	times       int
 	serial      uint64 // counts its messages
+	malformed   int    // of those, the last so many
 	bundles     []*ledger.Bundle
 	bundlesTurn int
 
@@ -64,8 +65,14 @@ func (a *author) situate(original wire.Message) {
 	}
 }
 
+// hopeless is after how many malformed messages in a row a move is given up. No link limits those, and each may take megabytes to write.
+const hopeless = 1000
+
 // write returns the move's edits of a message, or of one that it makes up. It returns nil if that gives nothing fit to send.
 func (a *author) write(original wire.Message) wire.Message {
+	if a.malformed == hopeless {
+		return nil
+	}
 	a.situate(original)
 	draft := reflect.New(a.kind.typ)
 	if original == nil {
@@ -79,7 +86,10 @@ func (a *author) write(original wire.Message) wire.Message {
 	}
 	a.serial++
 	m := draft.Interface().(wire.Message)
-	if !wellFormed(m) || !a.complete(m, original) && !a.Brazen {
+	if a.malformed++; wellFormed(m) {
+		a.malformed = 0
+	}
+	if a.malformed > 0 || !a.complete(m, original) && !a.Brazen {
 		a.w.result.Events["unfit "+a.Kind]++
 		return nil
 	}
