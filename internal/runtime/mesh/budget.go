@@ -1,31 +1,40 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"sync"
-
-	"github.com/tidewater-ledger/tidewater/keys"
+	"sync/atomic"
+	"time"
 )
 
 // freeBytes is the size up to which a frame needs no share of the budget.
 const freeBytes = 64 << 10
 
 // budget bounds the memory of all large frames that are arriving or being handled. Waiting for room
-// would let peers that stall in mid-frame shut everyone out, so instead the oldest frame loses its
-// connection. An honest peer's frames are young.
+// would let peers that stall in mid-frame shut everyone out, so instead the dearest frame loses its
+// connection. Its sender is not shunned, since others may have filled the budget.
 type budget struct {
-	limit   int
-	evicted func(keys.Public)
+	limit int
 
 	mu     sync.Mutex
 	used   int
-	claims []*claim // oldest first
+	claims []*claim
 }
 
 // claim is one frame's share. Its owner alone sets conn; the budget's lock guards size.
 type claim struct {
-	conn *conn
-	size int
+	conn    *conn
+	size    int
+	since   time.Time
+	arrived atomic.Int64 // bytes
+}
+
+// cost is the claim's memory, times how long that takes to fill at the frame's pace so far. So liars can
+// displace a frame only by really sending, each about as fast as its sender, or faster if theirs are larger.
+func (c *claim) cost(now time.Time) float64 {
+	const packet = 1 << 10 // which a frame is taken to have from the start
+	return float64(c.size) * float64(c.size) * now.Sub(c.since).Seconds() / float64(packet+c.arrived.Load())
 }
 
 // take raises a claim to size.
@@ -36,16 +45,16 @@ func (b *budget) take(c *claim, from *conn, size int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if c.conn == nil {
-		c.conn, b.claims = from, append(b.claims, c)
+		c.conn, c.since, b.claims = from, time.Now(), append(b.claims, c)
 	} else if c.size == 0 {
 		return // evicted: the next read fails
 	}
 	b.used, c.size = b.used+size-c.size, size
 	for b.used > b.limit {
-		oldest := b.claims[0]
-		b.remove(oldest)
-		b.evicted(oldest.conn.key)
-		go oldest.conn.close() // closing waits for calls in progress
+		now := time.Now()
+		dearest := slices.MaxFunc(b.claims, func(x, y *claim) int { return cmp.Compare(x.cost(now), y.cost(now)) })
+		b.remove(dearest)
+		go dearest.conn.close() // closing waits for calls in progress
 	}
 }
 

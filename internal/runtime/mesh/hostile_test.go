@@ -239,12 +239,7 @@ func stallFiveAnswers(t *testing.T, limit int) *Mesh {
 	m, heard := f.start(0)
 	m.asked.limit = limit
 	for id := ledger.ValidatorID(1); id <= 5; id++ {
-		liar := f.raw(f.Identities[id])
-		heard.awaitLink(wire.ToValidator(id), true)
-		m.Send(to(id, &wire.GetPage{}))
-		_, err := io.ReadFull(liar.tls, make([]byte, len(encode(&wire.GetPage{}))))
-		must(t, err)
-		_, err = liar.tls.Write(lengths(bulkBit|1<<20, 32<<20, 0))
+		_, err := f.askedPeer(m, heard, id).tls.Write(lengths(bulkBit|1<<20, 32<<20, 0))
 		must(t, err)
 	}
 	return m
@@ -255,7 +250,6 @@ func TestStalledAnswersGiveWay(t *testing.T) {
 	eventually(t, "one of five is dropped", func() bool { return m.Stats().Connections[wire.Validator] == 4 })
 }
 
-// The oldest answer may be honest, and its sender would be shunned.
 func TestLengthsAloneCrowdOutNoAnswer(t *testing.T) {
 	b := &stallFiveAnswers(t, 4*askedAllocation).asked
 	eventually(t, "all five are arriving", func() bool {
