@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
@@ -27,6 +28,7 @@ type alarm struct {
 	sentAt time.Time
 	number uint64 // of its first bundle
 	size   int
+	told   proof.Committees // of that bundle, by this alarm and those before it
 
 	silent []ledger.ValidatorID
 	spare  int // how many of those need not answer
@@ -58,7 +60,7 @@ func (o *Outbox) alarmIfKeptBack() {
 
 func anySlot(Slot) bool { return true }
 
-// raiseAlarm tells a slot's committee of a bundle, if that is the oldest and overdue. Under overload everything fails, so
+// raiseAlarm tells a committee of a slot's lane of a bundle, if that is the oldest and overdue. Under overload everything fails, so
 // this is done only a few times in a window.
 func (o *Outbox) raiseAlarm(f *parcel, at Slot) {
 	last := &o.alarm
@@ -67,16 +69,17 @@ func (o *Outbox) raiseAlarm(f *parcel, at Slot) {
 	if f != o.parcels[0] || !o.overdue(f) || lately {
 		return
 	}
-	o.env.Event("overdue", "bundle %d at committee %d", f.bundle.ID.Number, at.Committee)
+	committee, told := o.nextToTell(f, at)
+	o.env.Event("overdue", "bundle %d at committee %d", f.bundle.ID.Number, committee)
 	bundles, size := o.gatherOverdue(f)
-	members := at.Plan.Committees[at.Committee].Members
+	members := at.Plan.Committees[committee].Members
 	m := &wire.Submit{Bundles: bundles}
 	for _, id := range members {
 		o.env.Send(id, m)
 	}
 	pause := min(time.Duration(size*len(members))*time.Second/slowestLink, 4*o.window())
 	*last = alarm{
-		sealed: o.routes.sealedRound(), sentAt: o.env.Now, number: f.bundle.ID.Number, size: size,
+		sealed: o.routes.sealedRound(), sentAt: o.env.Now, number: f.bundle.ID.Number, size: size, told: told,
 		silent: slices.Clone(members), spare: (len(members) - 1) / 2, quietUntil: o.env.Now.Add(pause),
 	}
 	if m.Heavy() {
@@ -84,6 +87,18 @@ func (o *Outbox) raiseAlarm(f *parcel, at Slot) {
 	} else {
 		last.room = leastPayload
 	}
+}
+
+// nextToTell returns a slot's committee or, if that has been told of the bundle, the next of its lane that has not. A lying leader of
+// the seal may leave out three committees for ever, so the rest must hear of it too, although the writer avoids their leaders.
+func (o *Outbox) nextToTell(f *parcel, at Slot) (committee int, told proof.Committees) {
+	params, last := o.env.Params, &o.alarm
+	for later := uint64(0); later < params.Cycle() && last.number == f.bundle.ID.Number; later++ {
+		if c := params.CommitteeAt(at.Round+later, params.Lane(at.Committee)); !last.told.Has(c) {
+			return c, last.told.With(c)
+		}
+	}
+	return at.Committee, told.With(at.Committee)
 }
 
 func (o *Outbox) window() time.Duration {
