@@ -121,6 +121,9 @@ func (r *referee) event(m *machine, e validator.Event) {
 	switch e.Kind {
 	case "resumed": // to trust an old journal is to be faulty without knowing it
 		m.faulty, m.rolledBack = m.faulty || m.rolledBack, false
+		if r.w.onResume != nil {
+			r.w.onResume(m)
+		}
 	case "journal_old": // a false alarm in a blackout would leave the fleet waiting for its operators
 		if !m.faulty && !m.rolledBack {
 			r.w.fail("%s takes its sound write-ahead log for an old one: %s", m.name, e.Detail)

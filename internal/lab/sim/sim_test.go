@@ -138,6 +138,10 @@ func TestLiarsAimAtEachRuleOfSuccessionAndEachRace(t *testing.T) {
 	}
 }
 
+func TestNoFalseTestimonyMakesAValidatorResume(t *testing.T) {
+	requireReached(t, sweep(t, *seeds/100, only(t, "perjurers")), "testimony passed off", "peer_shunned", "resumed", "rejoined")
+}
+
 func TestShardsAmongFaultsAndLiars(t *testing.T) {
 	summary := sweep(t, *seeds/10, only(t, "shards"))
 	requireReached(t, summary, "batch_rebuilt", "false shard shown", "misdeal")

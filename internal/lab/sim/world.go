@@ -94,6 +94,7 @@ type world struct {
 	reseated bool                         // amendments add and remove validators, and count on being the only ones
 	amending *ledger.Bundle               // holds the latest amendment
 	onWrite  func(*machine, []wal.Record) // if not nil, it sees each write to a journal
+	onResume func(*machine)               // the same for each validator that resumes
 	smallest int                          // the fewest validators that the fleet has had, or may come to have
 
 	trace         io.Writer
