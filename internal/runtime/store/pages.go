@@ -56,11 +56,25 @@ func (p *profiles) readChecked(id wire.PageID, sum pageSum) ([]byte, error) {
 	}
 	p.setUnread(id, false)
 	if checksum(data) != sum.checksum {
-		p.log.Warn("a page of profiles is damaged, and will be fetched again", "book", id.Book, "page", id.Number)
+		if p.partial(id) { // a crash can come between fetching a page and indexing it
+			p.log.Debug("a page of profiles was not complete, and will be fetched again", "book", id.Book, "page", id.Number)
+		} else {
+			p.log.Warn("a page of profiles is damaged, and will be fetched again", "book", id.Book, "page", id.Number)
+		}
 		p.forget(id)
 		return nil, catchup.ErrGone
 	}
 	return data, nil
+}
+
+// partial reports whether the books show that the index lacks some of a page.
+func (p *profiles) partial(id wire.PageID) bool {
+	sum, books := p.sum(id)
+	if int(id.Book) >= len(books.Books) {
+		return false
+	}
+	book := &books.Books[id.Book]
+	return int(id.Number) < len(book.Profiles) && id.First()+uint32(sum.cells) <= book.Accounts && sum.hash != book.Profiles[id.Number]
 }
 
 func (p *profiles) setUnread(id wire.PageID, unread bool) (changed bool) {

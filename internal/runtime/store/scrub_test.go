@@ -131,6 +131,25 @@ func TestADamagedPageCountsUntilItIsReplaced(t *testing.T) {
 	})
 }
 
+func TestAPageThatWasFetchedJustBeforeACrashIsNotCalledDamaged(t *testing.T) {
+	s := told()
+	synctest.Test(t, func(t *testing.T) {
+		fs, id := s.written(t), wire.PageID{Book: uint16(ledger.ProcessorID(0).Book())}
+		first := s.start(t, fs)
+		defer first.Close()
+		scrubbed()
+		profiles, err := first.Page(id, ledger.ProfilePage)
+		gap := append(make([][]byte, len(profiles)-1), []byte("opened after a restoration"))
+		p := first.profiles
+		must(t, errors.Join(err, p.putPage(&wire.Page{ID: id, Profiles: gap}), p.settle(), p.putPage(&wire.Page{ID: id, Profiles: profiles})))
+		store := s.start(t, killed(fs))
+		defer store.Close()
+		if scrubbed(); store.warnings.Load() > 0 || !store.PageHash(id).IsZero() {
+			t.Errorf("it gave %d warnings, and has the page as %v", store.warnings.Load(), store.PageHash(id))
+		}
+	})
+}
+
 // A start that falls back to an old state keeps the pages of later ones, and they count as held once it has restored a checkpoint.
 func TestPagesAheadOfTheStateAreReadBack(t *testing.T) {
 	s := told()
