@@ -73,6 +73,16 @@ test("a refusal is final, and is a Refusal if no attempt can have arrived", asyn
   assert.equal(requests.length, 2);
 });
 
+test("a term that JSON would lose is refused", async (t) => {
+  const { requests, connect } = await serve(t, results(committed("1", 7)));
+  const pay = (terms: object) => connect().pay({ ...transfer("1"), ...terms });
+  for (const terms of [{ returns: NaN }, { amount: Infinity }, { hold_until: new Date("") }]) {
+    await assert.rejects(pay(terms), TypeError);
+  }
+  assert.equal(requests.length, 0);
+  await pay({ reference: null, deadline: new Date(1) });
+});
+
 const doubtful = {
   "a lost answer": hangUp,
   "an internal error": problem(500, "internal"),

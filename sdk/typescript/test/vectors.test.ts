@@ -28,6 +28,7 @@ function claimsIn(receipt: string): unknown {
 
 test("genesis has the published hash", () => {
   assert.equal(verifier.network, JSON.parse(vector("steps.json")).network);
+  assert.equal(new Verifier(`\uFEFF${vector("genesis.json")}`, { possessionChecked: true }).network, verifier.network);
 });
 
 test("a quorum is 20 of 30, and 640 of 960", () => {

@@ -7,7 +7,8 @@ export type Json = string | bigint | boolean | null | Json[] | JsonObject;
 export type JsonObject = Map<string, Json>;
 
 /** Parses a JSON object whose numbers are all plain unsigned integers, and in which no field is repeated. */
-export function parseObject(text: string): JsonObject {
+export function parseObject(saved: string): JsonObject {
+  const text = saved.replace(/^\uFEFF/, "");
   let json: Json;
   try {
     JSON.parse(text); // the platform has the last word on the grammar
