@@ -22,7 +22,7 @@ type checkpointCommand struct {
 	Genesis  string                        `placeholder:"FILE" help:"The network's genesis.json."`
 	KeyFile  string                        `placeholder:"FILE" help:"An auditor's key."`
 	Address  map[ledger.ValidatorID]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Reach a validator at another address than the roster's."`
-	Anchor   string                        `placeholder:"FILE" help:"A recent anchor that you trust, besides the one beside genesis."`
+	Anchor   string                        `nonempty:"" placeholder:"FILE" help:"A recent anchor that you trust, besides the one beside genesis."`
 	Patience time.Duration                 `default:"1m" help:"How long to try validators for each piece."`
 }
 

@@ -156,6 +156,7 @@ func run(ctx context.Context, out *output, args []string) error {
 
 // checkAsGiven refuses what the parser would quietly turn into something else. It replaces bytes that are not UTF-8, and gives
 // an empty list, as from a variable that is not set, the meaning of no flag: fresh keys, or every validator.
+// The tag nonempty marks text for which that would drop a check or a bound.
 func checkAsGiven(parsed *kong.Context, args []string) error {
 	for _, arg := range args {
 		if !utf8.ValidString(arg) {
@@ -163,7 +164,7 @@ func checkAsGiven(parsed *kong.Context, args []string) error {
 		}
 	}
 	for _, step := range parsed.Path {
-		if flag := step.Flag; flag != nil && flag.IsSlice() && flag.Target.Len() == 0 {
+		if flag := step.Flag; flag != nil && (flag.IsSlice() || flag.Tag.Has("nonempty")) && flag.Target.Len() == 0 {
 			return fmt.Errorf("--%s is empty", flag.Name)
 		}
 	}

@@ -22,8 +22,8 @@ func init() {
 }
 
 type periodFlags struct {
-	From string `placeholder:"TIME" help:"The first time to count: a date in UTC, or an RFC 3339 time."`
-	To   string `placeholder:"TIME" help:"The first time to leave out."`
+	From string `nonempty:"" placeholder:"TIME" help:"The first time to count: a date in UTC, or an RFC 3339 time."`
+	To   string `nonempty:"" placeholder:"TIME" help:"The first time to leave out."`
 	gatewayFlags
 }
 

@@ -184,6 +184,7 @@ func (b *banks) testExitCodes(t *testing.T) {
 	want(t, "a return of 0 fails", code("return", paid, "0", "--processor=1") != 0, true)
 	want(t, "a hold until the year 1 fails", code("transfer", "0:150", "1:150", "1", "--hold-until=0001-01-01T00:00:00Z") != 0, true)
 	want(t, "a chain with an empty list of keys", code("chain", "0:150", "1:150", "1", "0:150", "1:150", "2", "--keys", ""), 2)
+	want(t, "net positions until an empty time", code("net-positions", "--to", ""), 2)
 	want(t, "a reference in Latin-1", code("transfer", "0:150", "1:150", "1", "--reference", "M\xfcller"), 2)
 	want(t, "the balances", b.balances(t, 150), "-700 700")
 
