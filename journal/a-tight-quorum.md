@@ -49,5 +49,5 @@ Four runs lost a machine, so some committees had ten faults. A freeze then cost 
 
 - Certificates are still a third of the leader's work. Successors are not chosen for their speed.
 - A dead leader is noticed after 550 ms, and the next header has 18 rounds.
-- Testimonies have unit tests, but no model, and no liar on real processes.
+- Testimonies got their model and their liars [later](seeds-that-passed-by-luck.md).
 - An [independent check](restarts-in-a-wide-fleet.md) saw longer waits across two blackouts once ranks were in. It was one run of each.

@@ -49,13 +49,13 @@ These were tried in the cost model, but for the last. Their code was not kept.
 20,000 fresh seeds, from 7100000, found no fork and no wrong answer. Two passed the bound on a bundle's wait:
 
 - `seal-liars` 7110498. A successor had been frozen during a seal, took that for the fleet's pace, and would wait 6.5 s for one slot. Time spent frozen no longer counts.
-- `cartel` 7100565, **still failing**. The seal's leader left out three of a lane's four committees, which is one wrong too few. A liar led the fourth. The simulator's sender draws the committee that it tells of
+- `cartel` 7100565, [since traced to the writer too](seeds-that-passed-by-luck.md). The seal's leader left out three of a lane's four committees, which is one wrong too few. A liar led the fourth. The simulator's sender draws the committee that it tells of
   an overdue bundle, and in 12 s did not draw that one. The bound assumes that it does. Either the sender must take them in turn, or repeated wrongs must count.
 
 The searching liar broke a limit in 2 of 3,000 plots, from 7200000. The old core is well within both.
 
 - 7202013. After a leader had passed over successors, voters waited a tenure and more for further ones that they already shunned. Those no longer count. Dead ones still do.
-- 7200847, **still failing**. One of four validators sends malformed messages for 2 s, and is shunned. Ten seconds later transfers wait 257 ms, and before it 112, which is 104% of the limit. The cause is not known.
+- 7200847, **still failing**. One of four validators sends malformed messages for 2 s, and is shunned. Ten seconds later transfers wait 257 ms, and before it 112, which is 104% of the limit. The cause was [found later](seeds-that-passed-by-luck.md).
 
 ## The question for 240 machines
 
