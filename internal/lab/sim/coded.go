@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	library "github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
@@ -283,7 +282,7 @@ func (c *coding) check() {
 	for _, v := range c.volumes {
 		shards := map[uint16]bool{}
 		for _, m := range honest {
-			if share := m.disk.shares[v.Number]; len(shards) < c.Needed && !shards[share.Index] && canon.Sum("shard", share.Data) == v.Hashes[share.Index] {
+			if share := m.disk.shares[v.Number]; len(shards) < c.Needed && !shards[share.Index] && shares.HashShard(share.Data) == v.Hashes[share.Index] {
 				shards[share.Index] = true
 			}
 		}

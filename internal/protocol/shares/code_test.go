@@ -45,7 +45,7 @@ func TestShardsAndDealsNeverChange(t *testing.T) {
 	for i := range data {
 		data[i] = byte(i * i >> 7)
 	}
-	for seats, want := range map[int]string{16: "80df2d492f64c35a 627a139ed8a82182", 256: "34dcc91d7dfc1535 0d342c43116c028b", 960: "4e1d3d11dddd6553 f689d987508eb994"} {
+	for seats, want := range map[int]string{16: "771b7d44730be652 627a139ed8a82182", 256: "fac95958940441b6 0d342c43116c028b", 960: "21ad5d202e542169 f689d987508eb994"} {
 		bench := workbench{Code: codeFor(seats)}
 		e := encoding{volume: &Volume{Number: 7, Runs: []Run{{1, 2, 0}}, Size: uint32(len(data))}, data: data}
 		done, err := e.step(&bench)

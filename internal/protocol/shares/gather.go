@@ -87,7 +87,7 @@ func (g *Gathering) accepts(index int, data []byte) bool {
 	if g.volume == nil {
 		return len(data) <= maxDescriptor && canon.Sum(shardTag, data) == g.descriptor
 	}
-	return len(data) == g.bench.shardSize(g.volume) && canon.Sum(shardTag, data) == g.volume.Hashes[index]
+	return len(data) == g.bench.shardSize(g.volume) && HashShard(data) == g.volume.Hashes[index]
 }
 
 // gatherer runs a keeper's gatherings, and remembers who serves well.

@@ -43,7 +43,7 @@ func (k *Keeper) indexOf(volume uint64) int { return k.code.Deal(volume, k.place
 
 func (k *Keeper) holds(v *Volume) bool {
 	share, err := k.disk.Share(v.Number)
-	return err == nil && int(share.Index) == k.indexOf(v.Number) && canon.Sum(shardTag, share.Data) == v.Hashes[share.Index]
+	return err == nil && int(share.Index) == k.indexOf(v.Number) && HashShard(share.Data) == v.Hashes[share.Index]
 }
 
 // put reports whether a share is durable, and has been read back.

@@ -14,7 +14,31 @@ import (
 // Coding and decoding go stripe by stripe, so that neither holds a thread for much over a millisecond.
 
 // stripe returns how much of each shard is coded at a time.
-func (c Code) stripe() int { return 64 * ceil(256<<10, 64*c.Needed) }
+func (c Code) stripe() int { return leafBytes * ceil(256<<10, leafBytes*c.Needed) }
+
+// A shard's hash is that of its leaves' hashes. Those can be worked out side by side, which is over twice as quick.
+const leafBytes, leafTag = 4 << 10, "shard leaf"
+
+// hashLeaves adds the leaves of each piece to its sum. The pieces are equally long.
+func hashLeaves(sums []hash.Hash, pieces ...[]byte) {
+	leaves := canon.SumMany(func(m *canon.Many) {
+		for _, piece := range pieces {
+			for leaf := range slices.Chunk(piece, leafBytes) {
+				m.Add(leafTag, leaf)
+			}
+		}
+	})
+	for i := range leaves {
+		sums[i/(len(leaves)/len(pieces))].Write(leaves[i][:])
+	}
+}
+
+// HashShard returns the hash by which a descriptor names a shard.
+func HashShard(data []byte) canon.Hash {
+	sum := canon.Stream(shardTag)
+	hashLeaves([]hash.Hash{sum}, data)
+	return canon.Hash(sum.Sum(nil))
+}
 
 // workbench has room for one stripe of every shard.
 type workbench struct {
@@ -52,12 +76,10 @@ func (e *encoding) step(w *workbench) (done bool, err error) {
 	if err := w.rs.Encode(w.pieces); err != nil {
 		return false, err
 	}
-	for i, piece := range w.pieces {
-		if at == 0 {
-			e.sums = append(e.sums, canon.Stream(shardTag))
-		}
-		e.sums[i].Write(piece)
+	for len(e.sums) < w.Shards {
+		e.sums = append(e.sums, canon.Stream(shardTag))
 	}
+	hashLeaves(e.sums, w.pieces...)
 	if e.share.Data = append(slices.Grow(e.share.Data, size-at), w.pieces[e.share.Index]...); len(e.share.Data) < size {
 		return false, nil
 	}
@@ -115,7 +137,7 @@ func (g *Gathering) Decode() (done bool, err error) {
 		return false, nil
 	}
 	for i, shard := range g.made {
-		if canon.Sum(shardTag, shard) != g.volume.Hashes[i] {
+		if HashShard(shard) != g.volume.Hashes[i] {
 			return true, errors.New("the shards decode to others than the descriptor names")
 		}
 		g.shards[i] = shard
