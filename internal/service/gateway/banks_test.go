@@ -65,6 +65,7 @@ func (b *banks) testRouting(t *testing.T) {
 		"<CdtrAgt><FinInstnId><BICFI>QUAYIE2D</BICFI></FinInstnId></CdtrAgt><CdtrAcct><Id><IBAN>IE29AIBK93115212345678</IBAN>"))
 	wait := b.Go("pay", file, "--wait=2m")
 	held := b.receive(t, b.payee, position, "Invoice 32")
+	want(t, "the accounts of a routed row", held.all("IBAN|Id"), "0:392 1:90 IE29AIBK93115212345678")
 	b.send(t, b.payee, pacs002(held.all("UETR"), "RJCT", "<StsRsnInf><Rsn><Prtry>=1+1</Prtry></Rsn></StsRsnInf>"))
 	want(t, "the exit code", wait().Code, 1)
 	results, err := os.ReadFile(file + ".results.csv")

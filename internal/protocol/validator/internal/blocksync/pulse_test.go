@@ -36,3 +36,19 @@ func TestAReplayGainsOnTheLogAndFasterBesideBriskHeights(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayEasesOffAsSoonAsAHeightIsNotBrisk(t *testing.T) {
+	e := &env.Env{Now: time.Unix(1e9, 0), Timing: env.Deadlines{Timing: env.DefaultTiming(ledger.DefaultRound)}}
+	var p pulse
+	for range 2 {
+		for brisk := range nearBlocks + 2 {
+			e.Now = e.Now.Add(100 * time.Millisecond)
+			if p.hear(e, p.height+1); (p.shorten(e, time.Second) < time.Second) != (brisk >= nearBlocks) {
+				t.Errorf("after %d brisk heights it pauses for %v", brisk, p.shorten(e, time.Second))
+			}
+		}
+		if e.Now = e.Now.Add(250 * time.Millisecond); p.shorten(e, time.Second) != time.Second {
+			t.Error("it hurries on while a height is overdue")
+		}
+	}
+}
