@@ -78,10 +78,11 @@ func (b *banks) testSettlementAccounts(t *testing.T) {
 	guessed, _, position := through(176)
 	want(t, "an acceptance of what was not delivered", b.send(t, payee, pacs002(guessed, "ACSP", "")).statuses(), "RJCT AC01")
 	_, stray, _ := through(176)
-	uetr, _, _ := through(175)
+	uetr, payment, _ := through(175)
 	want(t, "the first that is delivered", b.receive(t, payee, position-1, iban).all("UETR"), uetr)
 	want(t, "the one before it", b.send(t, b.payer, stray).statuses(), "RJCT AC01")
 	want(t, "its acceptance", b.send(t, payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
+	want(t, "what the payer hears", b.send(t, b.payer, payment).statuses(), "ACSC")
 	want(t, "the balances", b.balances(t, 175)+", "+b.balances(t, 176), "-1000 1000, 0 0")
 }
 
