@@ -268,6 +268,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [T5: two kinds of damage stop a start, and nothing said what to do](bug-t5-what-stops-a-start.md): the errors and the guide now give the way out. That it needs an operator is H5d.
 - [T6: a store that was loaded twice had two scrubs](bug-t6-two-scrubs.md): they raced in tests that ran for over five seconds. Only the first load starts one.
 - [T7: tests with real sockets that needed a quick machine](bug-t7-tests-that-needed-a-quick-machine.md): their race builds no longer run beside all the others.
+- [T8: a console missed a replaced log, and other unsteady tests](bug-t8-unsteady-tests.md): it hears its witnesses before it shows new blocks.
 - [W1: one key was posted twice, by gateways with different horizons](bug-w1-a-key-posted-twice.md): the processor's tip now bounds the dates of keys that were logged early.
 - [W2: a chain was refused, and then posted](bug-w2-conflict-and-then-posted.md): a forgotten key is no conflict, and what a writer's own bundle may yet log is not called forgotten.
 - [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the log is searched for an old payment's earlier returns.

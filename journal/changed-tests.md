@@ -333,4 +333,19 @@ These are as strict, or stricter:
 | `TestACSVIsReadAsSpreadsheetsSaveIt`, `TestAFaultyCSVIsRefusedByLine` | A short last row without a line end was read, and must now be refused | As strict. Its amount may be cut off, and both neighbouring forms must still be read |
 | `TestAGatewayWithAHorizonTakesOnlyRecentDatedKeys` | The refusal must name the key's field | Stricter |
 
-`TestALagDoesNotLastForTheEpoch` was not changed, but its one pause no longer made a lag, so it tested nothing. That reader gave it a second pause, and a check that there is a lag. Nobody else has read that.
+`TestALagDoesNotLastForTheEpoch` was not changed, but its one pause no longer made a lag, so it tested nothing. That reader gave it a second pause, and a check that there is a lag.
+
+A second model, which wrote none of them, read the edits that came after those verdicts:
+
+| Test | Verdict |
+|---|---|
+| `TestALagDoesNotLastForTheEpoch` | Stricter. The lag must exist, and must still be gone in the same 20 s |
+| `TestAValidatorThatReplaysOldBlocksSaysThatItIsBehind` | Stricter. It only adds a check |
+| `TestAReplayGainsOnTheLogAndFasterBesideBriskHeights` | **Its limit moved with the rule:** beside brisk heights, 38 to 41 s of log in place of 28 to 31. The band is as narrow |
+| `TestTheTableGivesEachFaultItsOwnWaitsAndCountsEachChangeOnce` | As strict. But the rule that it tests is looser: a load host that gives up early goes unnoticed if each of its processors had one second without a transfer |
+
+That reader added tests for three that were less strict:
+
+- `TestAStalledCommitteesBatchIsFencedAgain` has the old workload. The batch must leave no trace, and the old requirement, that later work is kept, is **expected to fail**.
+- `TestAReplayEasesOffAsSoonAsAHeightIsNotBrisk` and `TestAValidatorThatReplaysGivesWayEvenIfItLeads` test what is left of yielding. The withdrawn promise stays withdrawn.
+- `testRouting` reads the account that the directory chose from the payee's message.
