@@ -88,6 +88,7 @@ def second_claim(record, log, exports):
 
 SENDERS = [("an ISO 20022 payment that nobody sent is logged", unasked(reference="iso-1")), ("a return has a claim too many", second_claim),
            ("a rotation that nobody asked for is logged", unasked(kind="rotate")), ("an amendment that nobody submitted is logged", unasked(kind="amend")),
+           ("a switch of protocol that nobody submitted is logged", unasked(kind="upgrade")),
            ("a balance is attested unasked", unasked(kind="attest", **{"from": "3:1"}))]
 
 

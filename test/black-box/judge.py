@@ -14,7 +14,8 @@ from urllib.parse import parse_qsl, urlsplit
 
 from net import quorum, tolerated
 
-IDS = [f"{letter}{n}" for letter, count in (("B", 15), ("G", 19), ("P", 30), ("A", 6), ("O", 10), ("I", 12), ("C", 5), ("N", 6)) for n in range(1, count + 1)]
+IDS = [f"{letter}{n}" for letter, count in (("B", 15), ("G", 19), ("P", 31), ("A", 6), ("O", 10), ("I", 12), ("C", 5), ("N", 6), ("K", 7), ("U", 6), ("E", 3))
+       for n in range(1, count + 1)]
 STALE, SILENT, SKEW, HEALED = 10, 20, 2, 60  # seconds: an old balance, a silent stream, the log's clock, a commit after healing
 TREASURY = "65535:0"
 MOVED = ("posted", "held", "released", "lapsed")
@@ -410,7 +411,7 @@ class Judge:
         answered = {(x["reference"], x["action"]) for x in self.lines["iso-answer"]}
         rotations = {(x["p"], number(json.loads(x["body"])["key"])) for x in self.lines["sent"] if x["path"] == "/v1/rotations"}
         proofs = Counter((c["p"], c["path"].split("/")[3]) for c in self.calls if c["path"].endswith("/proof"))
-        keys, amendments, claims, due = {key for key, _ in sent}, len(self.lines["amendment"]), [], 0
+        keys, amendments, claims, due = {key for key, _ in sent}, Counter(x.get("entry", "amend") for x in self.lines["amendment"]), [], 0
         marked: set[tuple[str, ...]] = set()
 
         def takes_mark(e: dict[str, str]) -> bool:
@@ -443,9 +444,9 @@ class Judge:
             elif kind == "attest":
                 proofs[p, e["from"]] -= 1
                 ok = proofs[p, e["from"]] >= 0
-            elif kind == "amend":
-                amendments -= 1
-                ok = amendments >= 0
+            elif kind in ("amend", "upgrade"):
+                amendments[kind] -= 1
+                ok = amendments[kind] >= 0
             else:
                 ok = kind == "rotate" and (p, key) in rotations
             self.check("B8", ok, lambda: f"nobody sent {e}")

@@ -64,7 +64,7 @@ class Operator(Script):
     def status_port(self):
         return until(lambda: next((v.url.removesuffix("/status") for v in self.net.validators if v.back), None), 30)
 
-    def amend(self, *changes, through=None, wait=True):
+    def amend(self, *changes, through=None, wait=True, risks=()):
         """By the guide. Gives (position, None), or (None, (step, why))."""
         tool, proposal = self.net.tool, self.path("proposal.json")
         approvals = [self.path(f"approval-{n}.json") for n in range(self.net.genesis["threshold"])]
@@ -73,7 +73,7 @@ class Operator(Script):
                 os.remove(old)
         steps = [["propose", "--status", self.status_port(), *changes, "--out", proposal]]
         steps += [["approve", proposal, "--key", self.path(f"keys/operator-{n}.key"), "--out", a] for n, a in enumerate(approvals)]
-        steps += [["submit", proposal, *approvals, *self.at(through or self.payer), "--json"]]
+        steps += [["submit", proposal, *approvals, *self.at(through or self.payer), *risks, "--json"]]
         for step in steps:
             done = tool("amend", *step, *self.genesis, timeout=60)
             if done.returncode:

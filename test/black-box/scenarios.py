@@ -19,10 +19,11 @@ from net import Network, Process, Record, fetch, now, quorum, tolerated, until
 ALL = {}
 
 
-def scenario(epoch="8s", bare=None, shape=None, rate=None):
-    """A bare scenario has no clients of ours, and gives its own flags for dev. One with a shape always has that, and that rate."""
+def scenario(epoch="8s", bare=None, shape=None, rate=None, keep=None, old=False):
+    """A bare scenario has no clients of ours, and gives its own flags for dev. One with a shape always has that, and that rate.
+    With keep, history is coded. With old, the previous release founds the network."""
     def register(f):
-        ALL[f.__name__.replace("_", "-")] = (f, epoch, bare, shape, rate)
+        ALL[f.__name__.replace("_", "-")] = (f, epoch, bare, shape, rate, keep, old)
     return register
 
 
@@ -30,6 +31,7 @@ class Run:
     def __init__(self, args, net, clients):
         self.args, self.net, self.clients, self.record = args, net, clients, net.record
         self.rng, self.archives, self.ruined = random.Random(args.seed), None, False
+        self.follower = None
         self.after = []  # what to undo once all processes have ended
         self.all, self.size = net.validators, net.params["committee_size"]
         self.f, self.spare = tolerated(self.size), len(self.all) - quorum(len(self.all))
@@ -63,6 +65,13 @@ class Run:
             self.record.claim(promise, took is not None and took <= within,
                               f"after {name}, " + (f"all voted in {took:.1f} s" if took is not None else f"{out} did not vote in {within + 60} s"))
         time.sleep(4)
+
+    def follow(self):
+        """Starts an audit that follows the log, or resumes it."""
+        net = self.net
+        with open(os.path.join(net.folder, "logs", "follow.log"), "a") as log:
+            self.follower = subprocess.Popen([net.binary, "audit", "--dir", net.dir, "--follow", "--state", os.path.join(net.dir, "audit"),
+                                              "--history", os.path.join(net.folder, "followed.csv")], stdout=log, stderr=log)
 
     def each_committee(self, n, leaders=True):
         return [v for c in self.net.committees() for v in (c[:1] + self.rng.sample(c[1:], n - 1) if leaders else self.rng.sample(c, n))]
@@ -516,15 +525,19 @@ def audits(r, follower):
 
 
 def play(name, args, folder):
-    faults, epoch, bare, shape, rate = ALL[name]
+    faults, epoch, bare, shape, rate, keep, old = ALL[name]
     committees, size = (shape or args.shape).split("x")
     flags = {"--committees": committees, "--committee-size": size, "--round": args.round, "--epoch": args.epoch or epoch, "--checkpoint-epochs": 2,
              "--processors": 5, "--gateways": 5, "--accounts": 5 * EACH, "--opening-balance": OPENING}
     if bare:
         flags |= {"--gateways": 0, "--opening-balance": 100000, **dict(zip(bare[::2], bare[1::2]))}
+    if keep := keep or args.keep:
+        flags["--keep"] = keep
     record = Record(os.path.join(folder, "record.jsonl"))
-    net = Network(args.binary, folder, record, [x for pair in flags.items() for x in pair])
-    follower = r = None
+    net = Network(args.old if old else args.binary, folder, record, [x for pair in flags.items() for x in pair])
+    for v in net.validators if keep or old else []:
+        v.command.append("--set=segment_kib=128")  # blocks are deleted a file at a time
+    r = None
     try:
         if not bare:
             for g in net.gateways[:3]:
@@ -539,9 +552,7 @@ def play(name, args, folder):
         r = Run(args, net, None if bare else Clients(net, args.seed))
         if bare:
             return faults(r)
-        with open(os.path.join(folder, "logs", "follow.log"), "w") as log:
-            follower = subprocess.Popen([args.binary, "audit", "--dir", net.dir, "--follow", "--state", os.path.join(net.dir, "audit"),
-                                         "--history", os.path.join(folder, "followed.csv")], stdout=log, stderr=log)
+        r.follow()
         time.sleep(2)
         r.clients.start(args.rate if rate is None else rate)
         time.sleep(6)
@@ -555,10 +566,10 @@ def play(name, args, folder):
             r.clients.working = r.clients.running = False
             return
         r.clients.finish()
-        audits(r, follower)
+        audits(r, r.follower)
     finally:
-        if follower:
-            follower.kill()
+        if r and r.follower:
+            r.follower.kill()
         net.close()
         each(r.after if r else [], lambda undo: undo())
         record.file.close()
