@@ -23,3 +23,7 @@ With the disks restored as soon as the payment was shown, the console missed it 
 | `TestLeadersAreReplaced`, `TestDeadCommitteeIsFencedAndOthersStandIn` | Their 28 validators had under half a core in all, and receipts stopped for 2.3 and 1.3 s, against a limit of 1.25. On three cores, the longest gap of 36 runs was 0.51 s | None to the tests. CI gives them cores of their own |
 
 To look for more reads like the first, half of all clients were made to hear everything 120 ms late. That broke no test.
+
+In a later crowded run, `TestTheConsoleInABrowser` found a second fault of the console. It stored a validator's height before it had that validator's blocks, and meanwhile could not tell where the log ends.
+Hearing the witnesses made that moment longer. Both are now stored in one step, which `TestTheEndOfTheLogIsKnownWhileNewBlocksAreRead` requires.
+`TestLeadersAreReplaced` failed there again, at 1.5 s.

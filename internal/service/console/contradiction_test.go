@@ -107,6 +107,31 @@ func (l *oneLog) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, r.Context().Err()
 	}
 	var status node.Status
-	status.Height = l.Load().Height
+	status.Height, status.Current, status.Voting = l.Load().Height, true, true
 	return pages{"/status": status, "/blocks": []*node.Block{l.Load()}, "/plan": struct{}{}}.RoundTrip(r)
+}
+
+// A silent witness draws the reading out.
+func TestTheEndOfTheLogIsKnownWhileNewBlocksAreRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := New(Config{Genesis: small.Genesis, StatusURLs: []string{"a", "silent"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var log oneLog
+		c.client.Transport = &log
+		log.Store(&node.Block{Height: 20, Time: time.Now(), Committed: time.Now()})
+		go c.follow(t.Context())
+		time.Sleep(time.Millisecond)
+		get(c, "/api/view", "")
+		for height := uint64(21); height < 60; height++ {
+			log.Store(&node.Block{Height: height, Time: time.Now(), Committed: time.Now()})
+			time.Sleep(followPace / 4)
+			c.with(func(p *picture) {
+				if !p.knowsEnd(time.Now()) {
+					t.Errorf("it does not know the end at height %d", height)
+				}
+			})
+		}
+	})
 }

@@ -98,24 +98,25 @@ func (c *Console) read(ctx context.Context, source int) error {
 	}
 	var blocks []node.Block
 	var known picture
-	c.with(func(p *picture) {
-		p.followed, p.source, p.heard = c.urls[source], *status, time.Now()
-		known = *p
-	})
+	c.with(func(p *picture) { known = *p })
 	if status.Height > known.height {
-		if err := c.getJSON(ctx, source, fmt.Sprint("/blocks?after=", known.height), &blocks); err != nil {
-			return err
+		if err = c.getJSON(ctx, source, fmt.Sprint("/blocks?after=", known.height), &blocks); err != nil {
+			blocks = nil
 		}
 	}
 	now := time.Now()
 	if len(blocks) > 0 && c.watched() {
 		c.hear(ctx, witnessesOfNews)
 	}
-	c.with(func(p *picture) {
+	c.with(func(p *picture) { // in one step, since a status without its blocks means that the picture is behind
+		p.followed, p.source, p.heard = c.urls[source], *status, now
 		for i := range blocks {
 			p.addBlock(&blocks[i], p.sealedBy(&blocks[i], now))
 		}
 	})
+	if err != nil {
+		return err
+	}
 	if status.Height < known.height || !known.replan && status.Epoch == known.plan.Epoch {
 		return nil
 	}
