@@ -144,6 +144,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Expected failures, fresh seeds, and plots for rare rules](expected-failures.md): a missed limit is listed and not loosened, and each change to the protocol meets new seeds.
 - [Models of the rules of agreement](models.md): five small models, checked exhaustively, in which liars sign everything.
 - [Checking real processes from outside](independent-check.md): written from the documents alone, it judges what clients saw against the audited log.
+- [Trying it as a user](trying-it-as-a-user.md): what held and what failed with other inputs than the tests use.
 - [The checks in twenty minutes](ci-in-twenty-minutes.md): stages run side by side, each on cores of its own.
 - [The table of faults, simulated](fault-table.md): each kind of failure has a target, and a trial under the cost model.
 - [Liars on real processes](liars-on-real-processes.md): a program of its own wraps an honest core, and is never part of `tidewater`.
