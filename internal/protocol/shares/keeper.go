@@ -79,6 +79,7 @@ type View struct {
 	Time       int64 // of that block
 	Books      *ledger.Books
 	Current    bool
+	Replaying  bool                 // it has fallen far behind since, and reaching the present comes first
 	Neighbours []ledger.ValidatorID // that it is connected to anyway
 }
 

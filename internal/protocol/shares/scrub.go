@@ -13,6 +13,8 @@ const (
 	repairPace, checkPace, scrubPace, fileWork = 16 << 20, 32 << 20, 2 << 20, 32 << 10
 	// maxRepairs is how many shares are fetched at once. Each may need a volume's worth of memory.
 	maxRepairs = 4
+	// maxCredit is how far a pass may make up for being behind its pace.
+	maxCredit = 100 * time.Millisecond
 )
 
 // pass goes down the chain of descriptors, from the newest. It reads back each share, and repairs what is missing or wrong for
@@ -51,16 +53,17 @@ func (k *Keeper) put(v *Volume, share Share) bool {
 	return k.disk.PutVolume(v, share) == nil && k.holds(v)
 }
 
+// spend holds the pass to a pace. Time that it has just spent in waiting for others counts towards that.
 func (p *pass) spend(now time.Time, bytes, pace int) {
-	if p.next.Before(now) {
-		p.next = now
+	if earliest := now.Add(-maxCredit); p.next.Before(earliest) {
+		p.next = earliest
 	}
 	p.next = p.next.Add(time.Duration(bytes) * time.Second / time.Duration(pace))
 }
 
 func (k *Keeper) scrub(now time.Time) bool {
 	p := &k.pass
-	if k.last == nil || len(p.repairs) >= maxRepairs || p.fetching != nil && !p.fetching.ended || p.left == 0 && len(p.repairs) > 0 {
+	if k.last == nil || k.view.Replaying || len(p.repairs) >= maxRepairs || p.fetching != nil && !p.fetching.ended || p.left == 0 && len(p.repairs) > 0 {
 		return false
 	} else if now.Before(p.next) {
 		k.workAt(p.next)
@@ -93,6 +96,7 @@ func (k *Keeper) scrub(now time.Time) bool {
 		repair := k.code.gathering(v, k.indexOf(v.Number))
 		k.heldFrom, p.repairs = max(k.heldFrom, v.Last+1), append(p.repairs, repair)
 		k.Gather(repair)
+		p.spend(now, k.code.shardSize(v), repairPace)
 	} else if k.heldFrom > k.origin {
 		p.spend(now, k.code.shardSize(v)+fileWork, checkPace)
 	} else {
@@ -123,7 +127,7 @@ func (k *Keeper) repair(now time.Time) bool {
 		p.flawed, p.lost = max(p.flawed, v.Last), p.lost+1
 	}
 	p.repairs = slices.Delete(p.repairs, i, i+1)
-	p.spend(now, g.Fetched, repairPace)
+	p.spend(now, max(g.Fetched-k.code.shardSize(v), 0), repairPace)
 	k.progress(now)
 	return true
 }

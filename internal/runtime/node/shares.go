@@ -96,8 +96,10 @@ func startKeeper(n *node, code shares.Code, disk shares.Disk) *coded {
 }
 
 func (c *coded) view() shares.View {
-	h := c.node.feed.latest()
-	return shares.View{Height: h.height, Time: h.time, Books: h.books, Current: h.current, Neighbours: *c.neighbours.Load()}
+	h, status := c.node.feed.latest(), c.node.status.Load()
+	return shares.View{
+		Height: h.height, Time: h.time, Books: h.books, Current: h.current, Replaying: status != nil && status.FarBehind, Neighbours: *c.neighbours.Load(),
+	}
 }
 
 func (c *coded) status() catchup.Coded {
