@@ -39,3 +39,11 @@ A receipt showed one entry, and could leave out known amendments. An operator jo
 An idle block's share is larger than the [packed block](idle-log.md).
 
 **Not tried.** A crash at every write of the switch, pruned folders of c7b185c, a block that exists only as votes, and the tuning of pacing.
+
+## From a fresh clone, on two cores
+
+At abfda84, `go test ./...` passed in 13 min 26 s with an empty build cache, on a busy machine. Its slowest package took 240 s.
+At f4d771b, a payment and its receipt worked from `go run`, the unpacked Debian package, `go install`, the packed TypeScript package and the Go example.
+
+One new fleet of four was not ready within 60 s, with one validator unreachable or catching up. Its log was not kept, so the cause is unknown.
+Other tests were taking ports meanwhile. The next 148 starts, some with a late validator, each took under 6 s.
