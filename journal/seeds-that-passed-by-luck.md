@@ -50,3 +50,13 @@ With all twelve, a transfer was logged within 5.3 s, and the audit passed. That 
 
 - A leader proposes its saved header again after a blackout, so `clock_skew` now takes two old headers in a row. Excusing headers from before the start would have hidden a clock that is an hour fast, for an hour.
 - A crash can come between fetching a page of profiles and indexing it. A page that the index has only in part is no longer called damaged.
+
+## Fresh seeds
+
+| Commit | Command | First seed | Seeds | Failed |
+|---|---|---|---|---|
+| dab1320 | `check` | 9100000 | 20,000 | 0 |
+| dab1320 | `search` | 9200000 | 20,000 | The 2 above |
+| abfda84 | `check` | 9300000 | 11,300 | 0 |
+| f4d771b | `check` | 417370640439 | 400 | 0 |
+| f4d771b | `search` | 9500000 | 500 | 0 |
