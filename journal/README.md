@@ -160,6 +160,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Past runs](past-runs.md): what each series on many machines showed, and which commit has its files.
 - [Tests that were changed](changed-tests.md): each one since c7b185c, with its reason.
 - [Restarts and freezes in a wide fleet, checked from outside](restarts-in-a-wide-fleet.md): no wrong answer among 56 and 84 validators, and all voted again.
+- [Coded history, an upgrade and the seal, checked from outside](two-hours-and-a-check.md): no false receipt or lost block, and in two hours each disk grew only by its share.
 - [Five levers on the wait](latency-levers.md): chained heights and the like lowered the real fleet's median and not its p99, so none was kept.
 - [A prototype of pacing](pacing-prototype.md): one estimate for every timeout ended the collapse, but slowed a starved fleet.
 - [The baseline](baseline.md): the first commit that passed the founding tests, and its figures.

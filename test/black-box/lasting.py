@@ -61,7 +61,7 @@ class Keeper(Operator):
 
     def complete(self, some, promise="K4"):
         each(some, Process.start)
-        late = lambda: [v.id for v in some if not (v.back and self.net.seen.get(v, {}).get("complete"))]
+        late = lambda: [v.id for v in some if not (v.back and (x := v.status()) and x["voting"] and x["complete"])]  # a sample may predate the start
         self.claim(promise, until(lambda: not late(), 60), f"{late()} are not complete in 60 s")
 
     def readable(self, when, promise="K1"):
