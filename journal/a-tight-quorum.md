@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Commit: 988623d. Status: current.
 
+*History is [coded by default](coded-history.md#the-default) now, and testimonies have [a model and a liar](seeds-that-passed-by-luck.md).*
+
 ## The problem
 
 With 288 of 960 gone, a seal needs 95% of those that are left, and a committee all of them. The cost model gave a death a third of its real cost, so we traced

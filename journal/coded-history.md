@@ -33,7 +33,7 @@ By calculation, an 8 TB validator is full after 58 days at 50,000 transfers a se
 
 ## Measurements
 
-All are from one shared AMD EPYC machine. Nothing has run on a fleet.
+These are from one shared AMD EPYC machine.
 
 Four one-thread validators shared two cores at 200,000 transfers a second, with the code forced to 81 of 240. Runs of 20 s alternated, each after 14 s of load. The machine's noise is larger than any difference in time.
 
@@ -43,6 +43,21 @@ Four one-thread validators shared two cores at 200,000 transfers a second, with 
 | On | 73, 82, 87 | 121, 136, 154 | 25, 31, 32 | 371, 396, 386 |
 
 An earlier pair had no warming up, so all four built Leopard's tables during it: p99 was 164 ms without coding, and 203 with it. The other figures are in [the guide](../docs/history.md#costs).
+
+## The default
+
+At 960 validators, the first coder [about doubled the waits after a fault](a-tight-quorum.md). Three things changed before coding became the default:
+
+| Change | Gain |
+|---|---|
+| A shard is hashed in leaves of 4 KiB, sixteen at a time | `BenchmarkEncode960`, alternating: 279, 313 and 308 MB/s before, and 684, 646 and 753 after |
+| Coding rests when a block is overdue, and catches up at twice the log's speed, not four times | Not measured apart |
+| Tables are built at the start, and the collector counts them with the balances | Not measured: only fleets of over 256 have tables |
+
+[At 120 validators](../results/fleet-120/README.md) it then cost 0.02 core, about 100 ms of the healthy p99, and no more than the noise after a fault. **It has not run at 960 since.**
+With 56 validators on five cores, it still about doubled the waits after faults, in three runs. The cause was not found. We took that cost, since a default that fills every disk in two months is worse.
+
+Coding only off-peak was not built. It would hide the cost from any short benchmark, and a wiped validator would have hours of whole blocks to fetch.
 
 ## Profiles
 
