@@ -14,7 +14,7 @@ Eleven copies of that state are 420 GB, which one machine here cannot hold. The 
 | Where most of a region lied, a replay ran at 1.1 times the log's speed | It remembered only its last four sources, and preferred near ones. So it asked the same silent liars again and again, with a timeout that doubled | A source is passed over for 64 times as long as it kept the replay waiting | `TestAReplayAsksEachSilentSourceOnlyOnce`: at most 3 requests in vain, where there were 33. Of 15 wiped among 60 real validators, 14 voted within 22 s in one run, and 10 to 12 in eight runs before |
 | Shares came at 20 a second, half of their pace | By reading: the pace was charged after each answer, so its pauses and the round trips added up | It is charged when the share is asked for | Not measured across regions |
 | Validators that had rejoined fell minutes behind again, and went on repairing | `Current` stays true | Repair waits during a long replay | Not measured |
-| In a trial on one machine, each change of epoch cost 3.3 s | Each new leader began at 640 KiB again, and batches were 1.1 MB | Leaders start from what half of the committees have ordered | `TestLargeBatchesFlowOnIntoTheNextEpoch`: the longest wait is 0.47 s, and was 1.52 |
+| In a trial on one machine, each change of epoch cost 3.3 s | Each new leader began at 640 KiB again, and batches were 1.1 MB | Leaders start from what half of the committees have ordered | `TestLargeBatchesFlowOnIntoTheNextEpoch`: the longest wait is 0.47 s, and was 1.52. Four real validators at a million a second lost their spike of 0.8 s at each epoch |
 
 ## Wrong guesses
 
