@@ -48,7 +48,7 @@ func TestFixturesHaveTheirHardCases(t *testing.T) {
 			Proof    struct{ Amendments []any }
 		}
 		check(t, json.Unmarshal(read(t, kept(dir, "last-receipt.json")), &receipt))
-		var withBlock, committed, pruned, checkpointed int
+		var withBlock, committed, pruned, checkpointed, coded int
 		for _, v := range noted.Validators {
 			if v.Position >= receipt.Position {
 				withBlock++
@@ -56,11 +56,15 @@ func TestFixturesHaveTheirHardCases(t *testing.T) {
 			if strings.Count(fmt.Sprint(v.Unsealed), "Prepared") >= 2 { // its committee's certificate, and the fleet's
 				committed++
 			}
+			if len(v.Shares) > 0 && len(v.Holes) > 0 {
+				coded++
+			}
 			pruned, checkpointed = pruned+len(v.Holes), checkpointed+len(v.Checkpoints)
 		}
 		if !map[string]bool{
 			"clean":   withBlock > 0 && checkpointed > 0 && pruned == 0,
 			"pruned":  pruned > 0,
+			"coded":   coded == len(noted.Validators),
 			"amended": len(receipt.Proof.Amendments) > 0,
 			"killed":  withBlock == 0 && committed >= ledger.Quorum(len(noted.Validators)),
 		}[path.Base(t.Name())] {
@@ -78,6 +82,7 @@ type validatorFacts struct {
 	Unsealed           []string // the kind and hash of each vote, header and batch that no block has settled
 	Headers, Balances  string   // hashes of all
 	Profiles           string
+	Shares             []string // the hash of each volume's descriptor and share
 }
 
 // gatewayFacts is what a gateway's folder gives by itself.
@@ -117,6 +122,13 @@ func openValidator(t *testing.T, folder string, genesis *ledger.Genesis, options
 		Floor: fmt.Sprint(live.Floor), Profiles: hashOfProfiles(t, disk, state.Books()),
 	}
 	facts.PrunedBelow, _ = disk.Pruned()
+	for number := range disk.Volumes() {
+		volume, err := disk.Volume(number)
+		check(t, err)
+		share, err := disk.Share(number)
+		check(t, err)
+		facts.Shares = append(facts.Shares, fmt.Sprintf("%.8x %d %.8x", sha256.Sum256(canon.Encode(volume)), share.Index, sha256.Sum256(share.Data)))
+	}
 	for _, record := range live.Records {
 		facts.Unsealed = append(facts.Unsealed, fmt.Sprintf("%T %.8x", record, sha256.Sum256(canon.Encode(record))))
 	}

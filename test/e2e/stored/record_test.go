@@ -36,6 +36,7 @@ func recordAll(t *testing.T) {
 	record(t, "pruned", brisk, (*recording).prune, (*recording).stop)
 	record(t, "amended", brisk, (*recording).amend, (*recording).stop)
 	record(t, "killed", nil, func(*recording) {}, (*recording).losePower)
+	record(t, "coded", append(brisk, "--committees", "4", "--keep", "1s"), (*recording).drop, (*recording).stop)
 }
 
 // recording is a network of the release, and the notes on it so far.
@@ -207,6 +208,13 @@ func (r *recording) prune() {
 		var s node.Status
 		return node.Get(r.t.Context(), r.Validators[2].StatusURL, "/status", &s) == nil && s.Voting && s.Complete
 	})
+}
+
+// drop waits until every validator has let its first blocks go, so that only the fleet's shares have them.
+func (r *recording) drop() {
+	for _, v := range r.Validators {
+		e2e.Eventually(r.t, "a drop", func() bool { return strings.Contains(string(read(r.t, v.Log)), "pruned a segment") })
+	}
 }
 
 // amend gives a validator and a processor new keys, and allows a hold that will be open for a century.
