@@ -243,3 +243,17 @@ func (n *Network) explain() {
 	}
 	n.t.Logf("logs are kept in %s (error: %v)", kept, err)
 }
+
+// EraseTrails takes from stopped validators all by which they could tell that their disks are old, as if whole machines had been set back.
+func (n *Network) EraseTrails() {
+	n.t.Helper()
+	for _, v := range n.Validators {
+		stamps, _ := filepath.Glob(filepath.Join(v.DataDir, "stamp-*")) // the patterns are valid
+		trails, _ := filepath.Glob(filepath.Join(filepath.Dir(n.Dir.ValidatorKey(v.ID)), "voted-*"))
+		for _, file := range append(stamps, trails...) {
+			if err := os.Remove(file); err != nil {
+				n.t.Fatal(err)
+			}
+		}
+	}
+}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -102,6 +103,10 @@ func (l *Local) start(ctx context.Context, options Options) error {
 		return err
 	}
 	for i := range l.Validators {
+		// A copy of the whole network has its trails with it, and those still tell an old data folder.
+		if err := stamp.Adopt(l.Validators[i].DataDir); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 		if err := errors.Join(ctx.Err(), l.spawn(&l.Validators[i].Process)); err != nil {
 			return err
 		}

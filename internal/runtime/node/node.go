@@ -36,6 +36,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/polite"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -85,6 +86,7 @@ type node struct {
 	stop context.CancelCauseFunc
 
 	store     *store.Store
+	stamps    *stamp.Keeper
 	mesh      *mesh.Mesh
 	checkers  *semaphore.Weighted
 	inbox     *inbox
@@ -165,6 +167,9 @@ func runOnce(ctx context.Context, setup *config.Setup, options Options) (err err
 			err = closing
 		}
 	}()
+	if err := n.judgeFolder(); err != nil {
+		return fmt.Errorf("finding out whether %s is an old copy: %w", setup.DataDir, err)
+	}
 	yielder, err := newYielder()
 	if err != nil {
 		return err
@@ -248,6 +253,7 @@ func (n *node) run(l *loop) {
 	workers.Go(n.mesh.Serve)
 	workers.Go(n.wal.run)
 	workers.Go(n.watch)
+	workers.Go(func() { n.stamps.Run(n.ctx, n.log) })
 	workers.Go(n.coded.run)
 	if n.options.OwnsProcess {
 		workers.Go(n.paceCollector)

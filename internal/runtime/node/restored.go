@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/keys"
 )
@@ -21,8 +22,7 @@ type Restored struct {
 	Time     time.Time `json:"time"`
 }
 
-// MarkRestored records that the data folder is a copy, which may lack votes. An old copy looks intact, so after a blackout
-// a quorum of unmarked ones would seal a second log.
+// MarkRestored records that the data folder may lack votes. A start finds that out by itself, unless the whole machine was set back.
 func MarkRestored(setup *config.Setup, log *slog.Logger) (_ Restored, err error) {
 	if _, err := os.Stat(filepath.Join(setup.DataDir, "log")); err != nil {
 		return Restored{}, fmt.Errorf("%s is not a copy of a validator's folder: %w", setup.DataDir, err)
@@ -38,4 +38,23 @@ func MarkRestored(setup *config.Setup, log *slog.Logger) (_ Restored, err error)
 	}
 	reached := Restored{state.Height(), state.Books().Position, time.Unix(0, state.Time()).UTC()}
 	return reached, errors.Join(disk.Append(new(wal.Lost)), disk.Flush())
+}
+
+// judgeFolder stops trusting the write-ahead log of a folder that is a copy, or old. Such a log looks intact, so after a
+// blackout a quorum of them would seal a second log.
+func (n *node) judgeFolder() (err error) {
+	trail := filepath.Join(filepath.Dir(n.setup.RosterFile), fmt.Sprintf("voted-%d-%x", n.setup.ID, n.setup.Founding.Network[:8]))
+	if n.stamps, err = stamp.Open(n.setup.DataDir, trail, n.setup.ID); err != nil || n.store.Live().Floor == nil {
+		return err
+	}
+	segment, offset, err := n.store.End()
+	if err != nil {
+		return err
+	}
+	doubt, err := n.stamps.Doubt(stamp.Reach{Segment: segment, Offset: offset})
+	if doubt != "" {
+		n.log.Warn("data_dir may lack votes, so this validator will vote once others have sealed without it", "reason", doubt)
+		n.store.Distrust()
+	}
+	return err
 }

@@ -63,7 +63,7 @@ func TestARunningConsoleSaysThatTheLogHasBeenReplaced(t *testing.T) {
 	e2e.Eventually(t, "the verdict", func() bool { return read() && strings.Contains(view.Verdict.Text, "contradicts") })
 }
 
-// backUp copies every validator's disk, and returns a function that starts them all on those copies.
+// backUp copies every validator's disk, and returns a function that starts them all on those copies, with no means to tell.
 func backUp(t *testing.T, n *e2e.Network) (restore func()) {
 	validators, backup := n.Processes()[:len(n.Validators)], t.TempDir()
 	n.Kill(validators...)
@@ -76,6 +76,7 @@ func backUp(t *testing.T, n *e2e.Network) (restore func()) {
 		for _, v := range validators {
 			check(t, os.CopyFS(v.DataDir, os.DirFS(filepath.Join(backup, filepath.Base(v.DataDir)))))
 		}
+		n.EraseTrails()
 		n.Restart(validators...)
 	}
 }

@@ -239,6 +239,7 @@ func (r *recording) losePower() {
 	r.Kill(all[:len(r.Validators)]...)
 	r.End(syscall.SIGTERM, &r.Gateways[0].Process)
 	r.KillAll()
+	r.EraseTrails()
 	var receipt struct {
 		Proof struct{ Header struct{ Height int } }
 	}

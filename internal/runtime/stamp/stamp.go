@@ -1,0 +1,89 @@
+// Package stamp lets a validator find out that its folder may lack votes that it has cast, although every checksum in it is sound.
+//
+// Before the first vote of a run, the folder gets a stamp: a file whose name has that run's number, and the file's own inode and
+// time of birth. No copy of the file has the same two. A snapshot of the volume does, so a trail on another disk also says which
+// run voted last, and how far the write-ahead log then reached. The trail is never ahead of what the folder has synced. So
+// neither accuses a folder that has only lost power.
+package stamp
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// All is in the name, so that a stamp cannot be damaged, and needs no read.
+const nameFormat = "stamp-%d-%d-%d-%d"
+
+type stamp struct {
+	validator ledger.ValidatorID
+	run       uint64
+	identity
+}
+
+// identity tells a file from its copies.
+type identity struct {
+	inode uint64
+	born  uint64 // zero if the file system does not say, which can change with the kernel
+}
+
+func (a identity) is(b identity) bool {
+	return a.inode == b.inode && (a.born == b.born || a.born == 0 || b.born == 0)
+}
+
+func (s stamp) name() string { return fmt.Sprintf(nameFormat, s.validator, s.run, s.inode, s.born) }
+
+// stampsIn returns several if a run ended between making its own and removing the last, or a copy was laid over the folder.
+func stampsIn(folder string) (found []stamp, err error) {
+	files, err := os.ReadDir(folder)
+	for _, file := range files {
+		var s stamp
+		if _, err := fmt.Sscanf(file.Name(), nameFormat, &s.validator, &s.run, &s.inode, &s.born); err == nil && s.name() == file.Name() {
+			found = append(found, s)
+		}
+	}
+	return found, err
+}
+
+// put leaves the folder with one stamp, which is durable.
+func put(folder string, validator ledger.ValidatorID, run uint64) error {
+	old, err := stampsIn(folder)
+	if err != nil {
+		return err
+	}
+	const text = "The validator tells by this file's name whether its folder is a copy. Do not delete it.\n"
+	draft, s := filepath.Join(folder, "stamp"), stamp{validator: validator, run: run}
+	if err := durable.WriteFile(draft, []byte(text), 0o644); err != nil {
+		return err
+	}
+	if s.identity, err = identityOf(draft); err != nil {
+		return err
+	}
+	if err := durable.Rename(draft, filepath.Join(folder, s.name())); err != nil {
+		return err
+	}
+	for _, o := range old {
+		if o != s {
+			err = errors.Join(err, os.Remove(filepath.Join(folder, o.name())))
+		}
+	}
+	return errors.Join(err, durable.SyncDir(folder))
+}
+
+// Adopt makes a copied folder count as the original, and leaves it to the trail to say whether it is old.
+// Only whoever knows that the trail is the true one may call it.
+func Adopt(folder string) error {
+	found, err := stampsIn(folder)
+	if err != nil || len(found) != 1 {
+		return err
+	}
+	s := found[0]
+	if actual, err := identityOf(filepath.Join(folder, s.name())); err != nil || actual.is(s.identity) {
+		return err
+	}
+	return put(folder, s.validator, s.run)
+}

@@ -1,0 +1,32 @@
+# 101: unmarked backups sealed a second log
+
+Date: 2027-01-08. Commit: e0575b3. Status: current.
+
+**How it showed.** All four validators were restored from copies without `mark-restored`. They resumed, and committed a key again with other contents.
+It was [known](backups-and-manifests.md), and the guarantees assumed it away. A model that checked every promise showed it on real processes.
+
+**Cause.** An old copy has sound checksums and a `Floor`, so a quorum of copies looks like a blackout.
+
+**Fix.** Package `internal/runtime/stamp`. Before a run's first vote leaves, the folder gets a file whose name has its own inode and time of birth.
+After each sync that releases votes, a trail beside `roster_file` notes the run and the end of the write-ahead log. A start that finds
+a copied stamp, or a trail that is ahead, withdraws the `Floor` in its first write. No rule of agreement changed: the validator is then as after a damaged disk.
+
+| Option | Verdict |
+|---|---|
+| The inode alone | ext4 gives a deleted file's number to the next, so a restore over a deleted folder can match |
+| The time of the last change | Kubernetes changes every file's group at a mount, so a blackout would need an operator |
+| The device's number | It can change at any boot |
+| A trail of heights | A snapshot at height H lacks the votes on H+1, which may have a receipt |
+| A trail that each start writes | A start on a volume that had not been mounted yet would condemn the true disk. So only a vote writes it |
+| Votes that wait for the trail's fsync | Two syncs in turn for each vote, and a second disk that can stop the validator |
+| **A stamp, and a trail that follows each vote and is synced every 5 s** | Only this was built |
+
+**What is left.** If every disk of a machine is set back block by block, all that the validator can read is just as after a loss of power at the
+moment of the snapshot. No local rule can tell the two apart, and a blackout must need no operator. A gateway that holds a later seal could tell;
+validators take no such message from a client yet. A backup that e0575b3 made has no stamp, so only the trail shows it, and only once a later program has voted there.
+
+**Tests.** `TestOldCopiesDoNotStartTheLogAgain` and `TestOnlyAFolderThatMayLackVotesIsDoubted`. `TestAGatewayKeepsItsEvidenceOfAReplacedLog` and
+`TestARunningConsoleSaysThatTheLogHasBeenReplaced` need a second log, so they now erase stamps and trails first. They assert what they did.
+
+**Cost.** Four syncs before a run's first vote, and one small write beside each later one. A fresh copy is doubted too, so a fleet that moves a third of its folders at once needs `--trust-journal`.
+`dev` adopts copied folders, since it has the trails with them: `TestDevGoesOnInACopyOfItsWholeFolder`.
