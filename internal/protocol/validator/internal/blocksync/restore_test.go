@@ -1,0 +1,31 @@
+package blocksync
+
+import (
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// The checkpoint has 32 MB.
+func TestAStateIsGivenUpOnlyForACheckpointThatIsSmallerThanTheBlocks(t *testing.T) {
+	sealer := testnet.New(testnet.Shape{EpochRounds: 80, Edit: func(g *ledger.Genesis) { g.Processors[0].Accounts = 4_000_000 }}).Sealer()
+	s := &Syncer{env: &env.Env{Params: sealer.State.Params()}, state: sealer.State}
+	restores := func(blocks, entries uint64) bool {
+		return s.worthRestoring(&proof.Header{Height: blocks + 100, Position: (blocks + 100) * entries, Checkpoint: proof.Checkpoint{Height: blocks}})
+	}
+	if !restores(400, 15) {
+		t.Error("an empty disk replays the log from its start")
+	}
+	sealer.Begin()
+	for _, c := range []struct {
+		blocks, entries uint64
+		restores        bool
+	}{{400, 15, false}, {400, 10_000, true}, {50, 100_000, false}, {100_000, 0, true}} {
+		if restores(c.blocks, c.entries) != c.restores {
+			t.Errorf("it is wrong about %+v", c)
+		}
+	}
+}
