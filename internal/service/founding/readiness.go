@@ -62,6 +62,9 @@ func (r *Readiness) Check(inForce *ledger.Roster, present []client.Presence) err
 		errs = append(errs, fmt.Errorf("%w: a seal would need %d validators, and only %d of the new fleet are voting now (not %v)",
 			ErrStall, quorum, voting, absent))
 	}
+	if !r.AcceptStall && len(errs) == 0 {
+		errs = append(errs, r.checkCommittees(inForce, present))
+	}
 	if !r.AcceptStall && before.Protocol != after.Protocol {
 		errs = append(errs, r.checkPrograms(inForce, present))
 	}
@@ -69,6 +72,32 @@ func (r *Readiness) Check(inForce *ledger.Roster, present []client.Presence) err
 		errs = append(errs, r.checkArchives(inForce, present))
 	}
 	return errors.Join(errs...)
+}
+
+// checkCommittees refuses to take a quorum from a committee as it sits now. A leaver's seat may go to a joiner, which has yet to start.
+func (r *Readiness) checkCommittees(inForce *ledger.Roster, present []client.Presence) error {
+	after := r.Review.After
+	params, joiners := after.Genesis.Params, len(slices.DeleteFunc(slices.Clone(after.Fleet), inForce.Has))
+	for c := range int(params.Committees) {
+		var lost []ledger.ValidatorID
+		voting, replaced := 0, 0
+		for _, p := range present {
+			switch leaves := !after.Has(p.Validator); {
+			case p.Committee != c:
+			case leaves && replaced < joiners:
+				lost, replaced = append(lost, p.Validator), replaced+1
+			case leaves || stays(inForce, after, p.Validator):
+				voting++
+			default:
+				lost = append(lost, p.Validator)
+			}
+		}
+		if quorum := ledger.Quorum(int(params.CommitteeSize)); len(lost) > 0 && voting < quorum {
+			return fmt.Errorf("%w: committee %d needs %d validators, and would have %d that are voting now; change fewer of %v at a time",
+				ErrStall, c, quorum, voting, lost)
+		}
+	}
+	return nil
 }
 
 // quorumWithSlack is a quorum of n and half of the rest, so that the group still bears a fault.

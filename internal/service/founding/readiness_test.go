@@ -3,6 +3,7 @@ package founding
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -145,6 +146,44 @@ func TestAnAmendmentCannotOutrunRepairs(t *testing.T) {
 		r = Readiness{Review: &Review{Before: network.Roster, After: moved}, AcceptStall: true}
 		if err := r.Check(network.Roster, present); !r.Matters() || strings.Contains(letters, "r") && !errors.Is(err, ErrLoss) {
 			t.Errorf("%s: 29 validators need 19 holders, but one may move: %v", letters, err)
+		}
+	}
+}
+
+// The first four validators sit in the one committee. The fleet has a quorum whatever two of them do.
+func TestNoCommitteeMayLoseItsQuorum(t *testing.T) {
+	before := testnet.New(testnet.Shape{Committees: 1, Size: 4, Reserves: 6}).Roster
+	for name, c := range map[string]struct {
+		moved, removed, joiners int
+		roll                    string
+		want                    error
+	}{
+		"one member moves":                  {1, 0, 0, "aaaaaaaaaa", nil},
+		"two move":                          {2, 0, 0, "aaaaaaaaaa", ErrStall},
+		"one moves, and another is dead":    {1, 0, 0, "aaa-aaaaaa", ErrStall},
+		"two dead ones move":                {2, 0, 0, "--aaaaaaaa", nil},
+		"two leave their seats to reserves": {0, 2, 0, "aaaaaaaaaa", nil},
+		"two leave their seats to joiners":  {0, 2, 2, "aaaaaaaaaa", ErrStall},
+	} {
+		after, present := *before, roll(c.roll)
+		after.Validators, after.Fleet = slices.Clone(before.Validators), slices.Clone(before.Fleet[c.removed:])
+		for id := range c.moved {
+			after.Validators[id].Address = "elsewhere:1"
+		}
+		for id := range c.removed {
+			after.Validators[id].Removed = true
+		}
+		for range c.joiners {
+			after.Fleet, after.Validators = append(after.Fleet, ledger.ValidatorID(len(after.Validators))), append(after.Validators, before.Validators[0])
+		}
+		for i := range present {
+			if present[i].Validator >= 4 {
+				present[i].Committee = -1
+			}
+		}
+		r := Readiness{Review: &Review{Before: before, After: &after}, AcceptLoss: true}
+		if err := r.Check(before, present); !errors.Is(err, c.want) {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
