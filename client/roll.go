@@ -55,7 +55,7 @@ type roll struct {
 	height   uint64
 }
 
-// CallRoll asks the whole fleet who is taking part: who has rejoined since its start, and so votes, and has every block
+// CallRoll asks the whole fleet who is taking part: who is casting votes, and has every block
 // that the client had. It is for those who are about to amend the fleet. It returns the roster that it went by, and those
 // who said so before ctx ended. Calls take turns, two a second at most. One that gets no turn returns ctx's error.
 func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, error) {
@@ -80,7 +80,7 @@ func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, erro
 	c.roll.Store(r)
 	defer c.roll.Store(nil)
 	c.pool.Send(&wire.GetHoldings{Request: r.request}, roster.Fleet...)
-	// A validator refuses a client even no updates until it has rejoined.
+	// A validator refuses a client even no updates unless its votes are leaving it.
 	c.pool.Send(&wire.GetUpdates{Request: r.request, Processor: c.options.Processor}, roster.Fleet...)
 	for {
 		present := r.present(roster)

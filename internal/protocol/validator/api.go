@@ -61,8 +61,12 @@ type Status struct {
 	Committee      int    `json:"committee"` // -1 without a seat
 	LeadsCommittee bool   `json:"leads_committee"`
 	LeadsSeal      bool   `json:"leads_seal"`
-	// Voting means that it votes on seals and, if it has a seat, in its committee.
+	// Voting means that it may vote on seals and, if it has a seat, in its committee. A node also requires that its votes leave.
 	Voting bool `json:"voting"`
+	// Asked counts the sealed heights whose draft it had while it might vote.
+	Asked uint64 `json:"-"`
+	// Untimely means that its clock did not fit the last fresh header. It then only commits what a quorum has prepared without it.
+	Untimely bool `json:"-"`
 	// Current means that it has reached the present since it started, and so may answer clients.
 	Current       bool   `json:"current"`
 	CommitteeView uint32 `json:"committee_view"`
@@ -85,7 +89,7 @@ func (v *Validator) Status() Status {
 		Protocol: v.state.Roster().Protocol, LatestProtocol: ledger.LatestProtocol,
 		Committee: -1, LeadsSeal: sealing.Leading, Voting: sealing.Voting, Current: v.rejoiner.Current() && !v.syncer.Outlived(),
 		SealView: sealing.View, KnownHeight: v.syncer.Known(), PooledBytes: v.pool.Size(), FarBehind: v.syncer.Far(),
-		Stalled: slices.AppendSeq([]int{}, at.Stalled().All()),
+		Stalled: slices.AppendSeq([]int{}, at.Stalled().All()), Asked: sealing.Asked, Untimely: sealing.Untimely,
 	}
 	if m := v.seats.current(); m != nil {
 		s.Committee, s.LeadsCommittee, s.Voting = int(m.Instance().Committee), m.Leading(), s.Voting && m.Voting()

@@ -32,6 +32,8 @@ const patience = 30 * time.Second
 
 // puppet stands in for the protocol: its effects are the test's, and the rest of the node is real.
 type puppet struct {
+	asked    atomic.Uint64
+	untimely atomic.Bool
 	effects  chan catchup.Effects
 	received chan delivery
 	current  atomic.Bool
@@ -56,7 +58,7 @@ func (p *puppet) Step(now time.Time) (e catchup.Effects, _ time.Time) {
 }
 
 func (p *puppet) Status() catchup.Status {
-	return catchup.Status{Status: validator.Status{Current: p.current.Load(), Voting: p.current.Load()}}
+	return catchup.Status{Status: validator.Status{Current: p.current.Load(), Voting: p.current.Load(), Asked: p.asked.Load(), Untimely: p.untimely.Load()}}
 }
 
 // fixture runs validator 0 on real sockets and a real store.
@@ -136,6 +138,7 @@ func startEdited(t *testing.T, options Options, historyMiB int, archives []ledge
 	}}
 	f.setup.HistoryMiB, f.setup.Retention.Archives = historyMiB, archives
 	f.setup.Genesis = filepath.Join(t.TempDir(), "genesis.json")
+	f.setup.RosterFile = filepath.Join(t.TempDir(), "roster.json")
 	must(t, anchors.Write(anchors.Beside(f.setup.Genesis), f.Trust()))
 	must(t, Create(f.setup))
 	options.Wrap = func(Core, validator.Config) Core { return f.puppet }

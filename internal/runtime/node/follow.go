@@ -161,7 +161,7 @@ func (n *node) update(ctx context.Context, h *head, height uint64, to wire.Peer,
 
 // refusal tells a peer no more of an error than it needs to choose another validator.
 func refusal(request uint64, err error) *wire.Refusal {
-	for _, lagging := range []error{errNotCurrent, catchup.ErrFuture} {
+	for _, lagging := range []error{errNotCurrent, errNotVoting, catchup.ErrFuture} {
 		if errors.Is(err, lagging) {
 			return &wire.Refusal{Request: request, Reason: wire.Lagging, Detail: lagging.Error()}
 		}

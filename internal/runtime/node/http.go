@@ -159,8 +159,10 @@ func probe(check func() error) http.HandlerFunc {
 
 // healthy fails only if a restart might help. Lagging and loading are no reason for one.
 func (n *node) healthy() error {
-	if since := n.busySince.Load(); since != 0 && time.Since(time.Unix(0, since)) > stuckAfter {
-		return fmt.Errorf("the loop has been held up for over %v, most likely by the disk", stuckAfter)
+	for _, since := range []int64{n.busySince.Load(), n.writingSince.Load()} {
+		if since != 0 && time.Since(time.Unix(0, since)) > stuckAfter {
+			return fmt.Errorf("it has been held up for over %v, most likely by the disk", stuckAfter)
+		}
 	}
 	return nil
 }
@@ -177,8 +179,10 @@ func (n *node) ready() error {
 		return errNotCurrent
 	case status.KnownHeight > status.Height+n.setup.Founding.Genesis.Params.Window, status.Replaying():
 		return fmt.Errorf("%d blocks behind", status.KnownHeight-status.Height)
+	case status.Mute:
+		return errMute
 	case !status.Voting:
-		return errors.New("not voting yet")
+		return errNotVoting
 	case silence > n.longestSilence():
 		return fmt.Errorf("no block for %v", silence.Round(time.Second))
 	}

@@ -93,7 +93,7 @@ func (r readings) collectStatus(s *Status, gauge sample) {
 	gauge("seal_view", "The seal's view, which names its leader. It outlasts blocks, so only a change is news.", float64(s.SealView))
 	gauge("leads_committee", "1 if this validator leads its committee.", oneIf(s.LeadsCommittee))
 	gauge("leads_seal", "1 if this validator leads the next seal.", oneIf(s.LeadsSeal))
-	gauge("voting", "1 if this validator votes. It stops while it is over four blocks behind.", oneIf(s.Voting))
+	gauge("voting", "1 if this validator votes. It stops while it is over four blocks behind, or its disk or clock keeps its votes from leaving.", oneIf(s.Voting))
 	gauge("current", "1 if this validator has reached the present since it started.", oneIf(s.Current))
 	gauge("pooled_bytes", "Bundles that wait to be sealed.", float64(s.PooledBytes))
 	gauge("missing_chunks", "Chunks still to fetch of the checkpoint being restored.", float64(s.MissingChunks))

@@ -106,6 +106,8 @@ type node struct {
 
 	status    atomic.Pointer[Status] // nil until the first step; the fields above are set by then
 	busySince atomic.Int64           // Unix nanoseconds at which the loop's turn began; zero while it waits
+	// writingSince is the same for the WAL writer.
+	writingSince atomic.Int64
 }
 
 // Create writes a new validator's first write-ahead log, which says that it has never voted. It must not be used

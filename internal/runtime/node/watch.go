@@ -21,12 +21,13 @@ const (
 
 // watch tells the operator of troubles that no single event shows, until the node stops.
 func (n *node) watch() {
-	var stall, filling trouble
+	var stall, filling, mute trouble
 	var disk diskTrend
 	for ticks := time.Tick(watchPeriod); ; {
 		select {
 		case now := <-ticks:
 			n.watchLog(now, &stall)
+			n.watchVotes(now, &mute)
 			n.watchDisk(now, &filling, &disk)
 			n.keepTrust()
 		case <-n.ctx.Done():
@@ -74,6 +75,16 @@ func (n *node) watchLog(now time.Time, stall *trouble) {
 		peers := n.mesh.Stats().Connections[wire.Validator]
 		n.log.Warn("the log has stalled", "height", h.height, "for", silence.Round(time.Second),
 			"connected_validators", peers, "action", stallAdvice(status, peers))
+	}
+}
+
+func (n *node) watchVotes(now time.Time, mute *trouble) {
+	switch status := n.status.Load(); {
+	case status == nil:
+	case status.Mute && mute.due(now):
+		n.log.Warn("this validator is not voting", "reason", errMute)
+	case status.Voting && mute.ended():
+		n.log.Info("this validator is voting again")
 	}
 }
 
