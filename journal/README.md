@@ -331,3 +331,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [S4d: a message's look-ups outlasted its wait, its caller and its token](bug-s4d-look-ups-that-outlived-their-request.md): they end with the request, and each costs far less.
 - [W4y: `send` could not read a report of over 1 MiB](bug-w4y-a-report-too-large-to-read.md): a report has bounds of its own.
 - [The black-box check under protocol 4](black-box-under-protocol-4.md): 56 of 60 scenarios break no promise.
+
+## Bugs that were open at e0575b3, or found since
+
+- [101: unmarked backups sealed a second log](bug-101-unmarked-backups.md)
+- [262: a restarted validator restored checkpoints for ever](bug-262-restores-for-ever.md)
+- [263: a validator that cast no vote was ready](bug-263-ready-without-a-vote.md)
+- [272: an amendment left a committee without a quorum](bug-272-amendment-stops-a-committee.md)
