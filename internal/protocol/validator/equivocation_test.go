@@ -40,6 +40,13 @@ func TestEquivocationConvictsOnlyTheGuilty(t *testing.T) {
 		"another view":     func(e *validator.Equivocation) { e.Statements[1].View++; sign(e) },
 		"another round":    func(e *validator.Equivocation) { e.Statements[1].Sequence++; sign(e) },
 		"another instance": func(e *validator.Equivocation) { e.Statements[1].Term++; sign(e) },
+		// An honest successor signs a lasting call and a plain one for the same view.
+		"two calls": func(e *validator.Equivocation) {
+			e.Statements[0].Phase, e.Statements[1].Phase = proof.Complaint, proof.Complaint
+			sign(e)
+		},
+		"a call and a proposal": func(e *validator.Equivocation) { e.Statements[0].Phase = proof.Complaint; sign(e) },
+		"a proposal and a call": func(e *validator.Equivocation) { e.Statements[1].Phase = proof.Complaint; sign(e) },
 	} {
 		spoilt := guilty
 		spoil(&spoilt)

@@ -125,6 +125,9 @@ func firstDifference(got, want *proof.Filled, position uint64) (at uint64, diffe
 		if index != noIndex {
 			return position + uint64(min(index, int(bundle.Count)-1)), true
 		}
+		if g.Entries != w.Entries {
+			return position, true
+		}
 		if g.Skip == ledger.NotSkipped {
 			position += uint64(bundle.Count)
 		}
