@@ -12,6 +12,8 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -103,7 +105,8 @@ func (b *banks) testAnotherZone(t *testing.T) {
 func (b *banks) testUnreadableMemo(t *testing.T) {
 	uetr, first := uuid.NewString(), transfer(0, "0:135", "1:135", 1000)
 	must(t, first.Key.UnmarshalText([]byte(uetr)))
-	first.Reference, first.Memo, first.HoldUntil = "E-135", "under a lost key", time.Now().Add(time.Hour)
+	first.Reference, first.Memo, first.HoldUntil = "E-135", ledger.Memo(strings.Repeat("x", keys.MemoOverhead+128)), time.Now().Add(time.Hour)
+	first.RawMemo = true
 	pay(t, b.payer, first)
 	want(t, "the first", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
 	second := pacs008(credit(135, tag("UETR", uetr), "1", "<RmtInf><Ustrd>April</Ustrd></RmtInf>"))

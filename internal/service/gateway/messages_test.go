@@ -62,6 +62,8 @@ func playInstantPayments(t *testing.T) [][]byte {
 			"exit codes": b.testExitCodes, "answers by position": b.testAnswersByPosition, "part of a payment": b.testPartOfAPayment,
 			"holds in statements": b.testHoldsInStatements, "identifiers as they were": b.testIdentifiersAsTheyWere,
 			"inquiries": b.testInquiries, "recalls": b.testRecalls, "a pain.001": b.testInitiation,
+			"checks that are new": b.testChecksThatAreNew, "others under one UETR": b.testOthersUnderOneUETR,
+			"inquiries about another": b.testInquiriesAboutAnother, "cursors that are wrong": b.testCursorsThatAreWrong,
 			"nothing is dropped": b.testNothingIsDropped, "refused but logged": b.testRefusedButLogged, "rules of statements": b.testRulesOfStatements,
 		} {
 			parts.Go(func() { t.Run(name, test) })
@@ -72,6 +74,9 @@ func playInstantPayments(t *testing.T) [][]byte {
 	t.Run("two gateways", b.testTwoGateways)
 	t.Run("settlement accounts", b.testSettlementAccounts)
 	t.Run("routing", b.testRouting)
+	t.Run("unlisted at one gateway", b.testUnlistedAtOneGateway)
+	t.Run("misdirected holds", b.testMisdirectedHolds)
+	t.Run("a return without an access log", b.testReturnWithoutAnAccessLog)
 	t.Run("false recalls", b.testFalseRecalls)
 	t.Run("a new key and a lost disk", b.testNewKeyAndLostDisk)
 	t.Run("validators read nothing", b.testValidatorsReadNothing)

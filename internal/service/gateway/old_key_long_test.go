@@ -110,6 +110,8 @@ func TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced(t *testing.T) {
 	answered(b.payer, b.payee, refused, unwanted, "RJCT")
 	back := strings.NewReplacer(">0:", ">1:", ">1:", ">0:").Replace(credit(1, tag("TxId", "T-1")+tag("UETR", in), "8", ""))
 	received := answered(b.payee, b.payer, in, pacs008(back), "ACSP")
+	named := uuid.NewString()
+	answered(b.payer, b.payee, named, pacs008(credit(2, tag("TxId", "T-9")+tag("UETR", named), "1", "")), "ACSP")
 	cases := []struct{ what, message, first, withoutFormer string }{
 		{"a payment", paid, "ACSC", "PDNG NARR"},
 		{"another under its UETR", strings.Replace(paid, "Ada", "Eve", 1), "RJCT AM05", "PDNG NARR"},
@@ -117,6 +119,9 @@ func TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced(t *testing.T) {
 		{"one without cover", pacs008(credit(1, tag("UETR", uuid.NewString()), "500", "")), "RJCT AM04", "RJCT NARR"},
 		{"an answer that repeats the memo", pacs002(in, "ACSP", tag("OrgnlTxId", "T-1")), "ACSC", "PDNG NARR"},
 		{"one that contradicts it", pacs002(in, "ACSP", tag("OrgnlTxId", "T-2")), "RJCT AG09", "PDNG NARR"},
+		{"an inquiry by TxId", pacs028(t, tag("OrgnlTxId", "T-9")), "ACSC", "PDNG NARR"},
+		{"one with the UETR too", pacs028(t, tag("OrgnlTxId", "T-9")+tag("OrgnlUETR", named)), "ACSC", "PDNG NARR"},
+		{"a recall by TxId", sample(t, "camt.056", tag("OrgnlUETR", routedUETR), tag("OrgnlTxId", "T-9")), "ACTC", "PDNG NARR"},
 		{"a return", pacs004("R-1", tag("OrgnlUETR", in), "3"), "ACSC", "PDNG NARR"},
 	}
 	for _, c := range cases {

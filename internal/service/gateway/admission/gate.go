@@ -132,6 +132,8 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFu
 		defer g.mu.Unlock()
 		v.cancel = nil
 	}()
+	asked := r
+	ctx = context.WithValue(ctx, authorizerKey{}, authorizer(func(scope tokens.Scope) *api.Problem { return g.Authorize(asked, scope) }))
 	ctx = call.Begin(v.charge(ctx, r.Method == http.MethodPost))
 	r = r.WithContext(context.WithValue(ctx, callerKey{}, v.caller))
 	if r.Method == http.MethodPost {

@@ -24,6 +24,7 @@ const (
 	Uploads               // bodies that are being read
 	MessageBytes          // of ISO 20022, until they are answered
 	QueuedBytes           // of those that were answered in a stall, until they are submitted
+	DrainedBytes          // of those, while they are being submitted
 	Parsers               // of those messages
 	Receipts              // that validators are being asked for
 	resources
@@ -31,7 +32,7 @@ const (
 
 var resourceNames = [resources]string{
 	"connections", "reads", "streams", "bodies that are still arriving", "bytes of messages that await answers",
-	"bytes of queued messages", "messages that are being read", "receipts",
+	"bytes of queued messages", "bytes of queued messages that are being submitted", "messages that are being read", "receipts",
 }
 
 // Limit bounds one resource. A field that is zero sets no bound.
@@ -52,6 +53,7 @@ func defaultLimits(connections int) Limits {
 		Uploads:      {Each: 128},
 		MessageBytes: {Each: 64 << 20},
 		QueuedBytes:  {Each: 64 << 20},
+		DrainedBytes: {Each: 2 << 20},
 		Parsers:      {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},
 		Receipts:     {Each: 64},
 	}

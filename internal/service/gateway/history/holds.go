@@ -32,7 +32,16 @@ func (s *Store) FirstHold(key ledger.Key) (hold Event, found bool, err error) {
 // End returns the event that ended a hold, searching after a position. If there is none yet its Position is zero, and the
 // next search can begin after through.
 func (s *Store) End(hold, after uint64) (end Event, through uint64, err error) {
-	return s.first(endList(hold), max(hold, after), func(e *Event) bool { return e.Hold.Position == hold })
+	end, through, err = s.first(endList(hold), max(hold, after), func(e *Event) bool { return e.Hold.Position == hold })
+	if end.Position != 0 || err != nil || hold > s.Floor() {
+		return end, through, err
+	}
+	// The index has the end of each hold whose start it has. The runs of e0575b3 and before kept neither if its key had a date.
+	start, err := s.firstAt(endList(hold), hold-1, false, func(*Event) bool { return true })
+	if err == nil && start != hold {
+		err = ErrNotIndexed
+	}
+	return end, through, err
 }
 
 // first returns the first event of a list that is wanted. If that is older than the horizon, and is known even so, the error is Forgotten.

@@ -14,9 +14,9 @@ const (
 	heldLists = ledger.MaxAccounts // by account: what its holds have set aside, as a running balance
 
 	listsOfAKind   = 1 << 61
-	endLists       = 1 * listsOfAKind // by a hold's position: the hold itself if its key is undated, and its end
+	endLists       = 1 * listsOfAKind // by a hold's position: the hold itself, and its end
 	returnLists    = 2 * listsOfAKind // by a payment's position: the transfers that name it in Returns
-	keyLists       = 3 * listsOfAKind // by the hash of an undated key: the holds that are payable to the processor
+	keyLists       = 3 * listsOfAKind // by the hash of an undated key: the holds that are payable to the processor; see also notices.go
 	referenceLists = 4 * listsOfAKind // by the hash of a reference: the payments that have it
 	markList       = 5 * listsOfAKind // and those after it: see totals.go
 )
@@ -79,11 +79,17 @@ func (s *Store) post(postings []posting, e *Event) []posting {
 	if e.EndsHold() {
 		add(endList(e.Hold.Position))
 	}
-	if _, dated := e.Key.Date(); e.Outcome == ledger.Held && !dated {
+	if e.Outcome == ledger.Held {
 		add(endList(e.Position))
-		if e.To.Processor == s.processor {
+		if _, dated := e.Key.Date(); !dated && e.To.Processor == s.processor {
 			add(keyList(e.Key))
 		}
+	}
+	if had == 0 {
+		add(noticedList)
+	}
+	if e.IsNotice() && e.To.Processor == s.processor {
+		add(noticeList(&e.Entry))
 	}
 	s.sinceCopy += max(1, len(postings)-had) + len(e.Memo)/recordBytes
 	return postings

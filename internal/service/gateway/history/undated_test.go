@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-func TestOnlyHoldsWithUndatedKeysOutlastTheHorizon(t *testing.T) {
+func TestOnlyHoldsOutlastTheHorizon(t *testing.T) {
 	const blocks = 400
 	f, dir := newFixture(100, 1), t.TempDir()
 	var holds []Event
@@ -56,6 +56,13 @@ func TestOnlyHoldsWithUndatedKeysOutlastTheHorizon(t *testing.T) {
 			thinnedUpTo, surplus = r.To.Position, surplus+r.postings
 		}
 	}
+	marks, v := query{list: noticedList, limit: blocks}, s.view()
+	must(t, s.search(&v, &marks))
+	for _, mark := range marks.found {
+		if mark.position <= thinnedUpTo {
+			surplus--
+		}
+	}
 	finds := func(want uint64, e Event, err error) {
 		if old, forgotten := errors.AsType[*Forgotten](err); forgotten && want <= s.Floor() {
 			e.Position, err = old.Position, nil
@@ -65,14 +72,15 @@ func TestOnlyHoldsWithUndatedKeysOutlastTheHorizon(t *testing.T) {
 		}
 	}
 	for _, hold := range holds {
-		if _, dated := hold.Key.Date(); dated {
-			continue
+		kept := []uint64{hold.Position, ends[hold.Position]}
+		if _, dated := hold.Key.Date(); !dated {
+			e, _, err := s.FirstHold(hold.Key)
+			finds(hold.Position, e, err)
+			kept = append(kept, hold.Position)
 		}
-		e, _, err := s.FirstHold(hold.Key)
-		finds(hold.Position, e, err)
-		e, _, err = s.End(hold.Position, 0)
+		e, _, err := s.End(hold.Position, 0)
 		finds(ends[hold.Position], e, err)
-		for _, position := range []uint64{hold.Position, hold.Position, ends[hold.Position]} {
+		for _, position := range kept {
 			if 0 < position && position <= thinnedUpTo {
 				surplus--
 			}

@@ -71,6 +71,9 @@ func (r *reader) answer(n node, a *answering) Transaction {
 	if !known {
 		status.failf("accept with ACSP, or refuse with RJCT")
 	}
+	t.Entry.Kind, t.Identified = kind, *n.fault == nil
+
+	r.particulars(&t.Original, n, group)
 	if ofAll, known := answers[all.word()]; kind != 0 && ofAll != 0 && kind != ofAll {
 		status.failf("GrpSts says the opposite")
 	} else if all.present() && !known && all.word() != "PART" {
@@ -84,7 +87,6 @@ func (r *reader) answer(n node, a *answering) Transaction {
 		}
 		r.checkCount(&t.Original, part.at("DtldNbOfTxs"), sum, a.among[its])
 	}
-	t.Entry.Kind, t.Identified = kind, *n.fault == nil
 
 	more := group.element.named("StsRsnInf")
 	if slices.Contains(qualified, status.word()) {
@@ -107,7 +109,7 @@ func (r *reader) checkCount(o *Original, count, sum node, answered int) {
 	if sum.present() && answered != 1 {
 		sum.failf("each message that is delivered has one payment, so give no sum of %d", answered)
 	} else if sum.present() {
-		o.amounts = append(o.amounts, r.number(sum))
+		o.sums = append(o.sums, r.number(sum))
 	}
 }
 
@@ -126,7 +128,7 @@ func (t *Transaction) Answering(s *Scheme, p *Payment) *Fault {
 		t.Details.root.take("OrgnlTxRef")
 		t.Details.root.add(branch("OrgnlTxRef", news...))
 	}
-	fault := checkSize(t.Details.root)
+	fault := checkSize(&t.Details)
 	if fault != nil {
 		fault.Path = "TxInfAndSts" + fault.Path
 	}

@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -17,6 +18,7 @@ type Details struct {
 	// Digest tells a transaction that is sent again from another with the same identifier.
 	Digest [16]byte
 	root   *element // nil if there are none
+	due    int64    // the ReqdExctnDt/DtTm of a pain.001, which Digest does not cover; or zero
 }
 
 const (
@@ -52,6 +54,7 @@ var (
 )
 
 // Encode returns the text of a memo: the version, the digest, the core, the elements that the core does not hold whole, and zeros.
+// A due time takes the place of the third to the tenth of those.
 // Processors upgrade one by one, and a gateway that knows only the core reads that much.
 func (d *Details) Encode() []byte {
 	data := append([]byte{detailsVersion}, d.Digest[:]...)
@@ -73,7 +76,15 @@ func (d *Details) Encode() []byte {
 			}
 		}
 	}
+	if d.due != 0 {
+		data = binary.BigEndian.AppendUint64(append(data, 0, 0), uint64(d.due))
+	}
 	return append(data, make([]byte, padding-len(data)%padding)...)
+}
+
+// MayHoldDetails reports whether a logged memo has a length that encrypted details can have.
+func MayHoldDetails(memo ledger.Memo) bool {
+	return len(memo) > keys.MemoOverhead && (len(memo)-keys.MemoOverhead)%padding == 0
 }
 
 var errDetails = errors.New("the memo does not hold the details of a payment")
@@ -98,6 +109,9 @@ func DecodeDetails(data []byte) (Details, error) {
 			return Details{}, errDetails
 		}
 		root.add(e)
+	}
+	if len(data) >= 2+8 {
+		d.due = int64(binary.BigEndian.Uint64(data[2:]))
 	}
 	fits := func(t *elementType) bool { _, fault := t.fit(root, lastEdition); return fault == nil }
 	if !fits(anyDetails) && !fits(carried[Recall]) && !fits(carried[Resolution]) {

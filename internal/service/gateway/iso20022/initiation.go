@@ -52,7 +52,7 @@ func (r *reader) readInitiation(document node) {
 
 func (r *reader) readInstruction(instruction node, transactions []node) (read bool) {
 	as := *r
-	as.Family, as.layout = CreditTransfer, layouts[CreditTransfer]
+	as.Family, as.layout, as.inFile = CreditTransfer, layouts[CreditTransfer], true
 	header := branch("GrpHdr", r.header.child("MsgId"), leaf("IntrBkSttlmDt", instruction.at("ReqdExctnDt/Dt").word()))
 	as.header = node{header, instruction.path, instruction.fault}
 	as.shared = append(r.header.named("InitgPty"), instruction.children...)
@@ -60,6 +60,9 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 		return false
 	}
 	as.shared = slices.DeleteFunc(as.shared, func(e *element) bool { return slices.Contains(ofTheInstruction, e.name.Local) })
+	if at := instruction.quiet().at("ReqdExctnDt/DtTm"); at.present() {
+		as.due = nanoseconds(r.moment(at, at.optional()))
+	}
 	scope := []string{r.ID, instruction.at("PmtInfId").optional(), accountName(instruction.at("DbtrAcct"))}
 	for _, sent := range transactions {
 		n := r.alone(sent)
@@ -90,7 +93,10 @@ func (r *reader) initiated(sent, instruction node) Transaction {
 	if id := n.at("PmtId/UETR"); atOnce && id.present() { // only a hold is delivered under its own
 		n.add(leaf(r.note, "PmtId/UETR: "+id.word()))
 	}
+	said := &element{children: slices.Clip(n.children)}
+	said.fill(r.shared...)
 	t := r.payment(n)
+	t.Debtor, t.Details.due = debtorOf(said), r.due
 	if atOnce {
 		t.Entry.HoldUntil = 0
 	}
@@ -98,11 +104,26 @@ func (r *reader) initiated(sent, instruction node) Transaction {
 		at.fault = n.fault
 		if wait := r.moment(at, at.optional()).Sub(r.now); wait > nearMidnight {
 			at.rejectf(wrongDate, "the ledger settles at once, so give a time that has come")
-		} else if wait > 0 {
-			t.Entry.Deadline = Void
+		} else {
+			t.noteEarly(wait)
 		}
 	}
 	return t
+}
+
+// debtorOf returns what tells a payment's debtor from another. An address does not, so a file in which one is corrected is the same.
+func debtorOf(payment *element) string {
+	n := node{element: payment}.quiet()
+	name := strconv.AppendQuote(nil, accountName(n.at("DbtrAcct")))
+	if _, ours := accountOf(n.at("DbtrAcct")); !ours {
+		name = strconv.AppendQuote(name, strings.TrimSuffix(bicOf(n, "Dbtr").optional(), "XXX"))
+	}
+	for _, path := range []string{"Dbtr/Nm", "Dbtr/Id", "UltmtDbtr/Nm", "UltmtDbtr/Id"} {
+		if part := n.at(path); part.present() {
+			part.walk(path, func(path string, e *element) { name = fmt.Appendf(name, "%s%q", path, e.text) })
+		}
+	}
+	return string(name)
 }
 
 // initiatedKey does not depend on a transaction's place, so a file can be split, or corrected and sent again. A customer's identifiers
@@ -153,7 +174,7 @@ func (s *Scheme) ReadFile(data []byte, now time.Time) (*File, *Fault) {
 		return nil, fault
 	}
 	for i := range r.Transactions {
-		if t := &r.Transactions[i]; t.Fault == nil && t.Entry.Deadline == Void {
+		if t := &r.Transactions[i]; t.Fault == nil && t.Entry.Deadline == Void && !t.Imminent {
 			t.Fault = &Fault{wrongDate, "ReqdExctnDt", "the ledger settles at once, so pay this file when that has come"}
 		}
 	}

@@ -15,7 +15,10 @@ func (r *reader) readInquiry(document node) {
 	}
 	for _, a := range all {
 		n := node{a.sent.element, a.sent.path, body.fault}
-		t := r.original(n, node{a.group.element, a.group.path, body.fault})
+		group := node{a.group.element, a.group.path, body.fault}
+		t := r.original(n, group)
+		r.particulars(&t.Original, n, group)
+		t.Original.accepted = parseStamp(n.at("AccptncDtTm").optional())
 		t.Original.takePosition(n, "ClrSysRef")
 		t.Original.requireName(n)
 		t.Identified = true

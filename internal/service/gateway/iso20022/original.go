@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -23,7 +24,13 @@ type Original struct {
 	amounts                            []int64
 	accounts                           map[string][]ledger.Account // by party: Dbtr or Cdtr
 	customers                          map[string][]string         // likewise, the accounts that a bank keeps itself
-	settledOn                          *ledger.Account             // one of its two accounts
+
+	// See Agrees.
+	settledOn *ledger.Account // one of its two accounts
+	sums      []int64
+	isReturn  bool
+	accepted  stamp
+	dates     []stamp // of its settlement, which may have come later
 }
 
 // deliveryPrefix and a position make the MsgId of a message that is delivered. So an answer in a version that has no UETR
@@ -49,7 +56,8 @@ func (o *Original) takePosition(n node, name string) {
 
 var familyForm = regexp.MustCompile(`^[a-z]{4}\.[0-9]{3}`)
 
-// original reads the elements that returns and answers share, and the message's own part on the payment's group.
+// original reads the names that a transaction gives its payment, also in the message's own part on the payment's group. The rest is
+// for particulars, which comes after Transaction.Identified is set: a release that checked less may have taken the transaction.
 func (r *reader) original(n, shared node) Transaction {
 	t := Transaction{IDs: IDs{
 		identifier(n.at("OrgnlInstrId")), identifier(n.at("OrgnlEndToEndId")), identifier(n.at("OrgnlTxId")), uetr(n.at("OrgnlUETR")),
@@ -65,15 +73,26 @@ func (r *reader) original(n, shared node) Transaction {
 	}
 	for _, group := range []node{n.at("OrgnlGrpInf"), shared} {
 		o.notePosition(group.at("OrgnlMsgId"), deliveryPrefix)
-		name := group.at("OrgnlMsgNmId")
-		if f := Family(familyForm.FindString(name.word())); f != "" && f != CreditTransfer && f != PaymentReturn &&
-			(f != Recall || r.Family != Resolution) {
-			name.failf("name the payment's own message, which is a %s or a %s", CreditTransfer, PaymentReturn)
-		}
 	}
 	o.takePosition(n, "OrgnlClrSysRef")
-	r.describe(o, n)
 	return t
+}
+
+// particulars reads all else that a transaction says of its payment.
+func (r *reader) particulars(o *Original, n, shared node) {
+	for _, group := range []node{n.at("OrgnlGrpInf"), shared} {
+		name := group.at("OrgnlMsgNmId")
+		f := Family(familyForm.FindString(name.word()))
+		if o.isReturn = o.isReturn || f == PaymentReturn; f != "" && !f.Pays() && f != PaymentReturn && (f != Recall || r.Family != Resolution) {
+			name.failf("name the payment's own message, which is a %s, a %s or a %s", CreditTransfer, Initiation, PaymentReturn)
+		}
+	}
+	for _, date := range []string{"OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt", "OrgnlTxRef/ReqdExctnDt/Dt"} {
+		if r.Family == Inquiry || r.Family == Recall { // a payee may give the day on which it booked the payment
+			o.dates = append(o.dates, parseDate(n.quiet().at(date).optional()))
+		}
+	}
+	r.describe(o, n)
 }
 
 // describe notes the amounts and accounts that a transaction says its payment had.
@@ -113,7 +132,6 @@ func accountText(n node) string { return n.at("Id/IBAN").or(n.at("Id/Othr/Id")).
 // that can be told without its memo.
 func (o *Original) FitsLog(p *Payment) bool {
 	return allAre(o.amounts, p.Amount) && allAre(o.accounts["Dbtr"], p.From) && allAre(o.accounts["Cdtr"], p.To) &&
-		(o.settledOn == nil || *o.settledOn == p.From || *o.settledOn == p.To) &&
 		(!p.showsReference() || fits(o.endToEnd, p.endToEnd()))
 }
 
@@ -122,6 +140,31 @@ func (o *Original) FitsDetails(p *Payment) bool {
 	isCustomer := func(party string) bool { return allAre(o.customers[party], accountText(p.Details.at(party+"Acct"))) }
 	return fits(o.instruction, p.Details.text("PmtId/InstrId")) && fits(o.endToEnd, p.endToEnd()) &&
 		fits(o.transaction, p.Details.text("PmtId/TxId")) && isCustomer("Dbtr") && isCustomer("Cdtr")
+}
+
+// Agrees holds the rest of what a transaction says against a payment that fits. Some release took transactions that fail here, so the
+// log's answer stands for them. Any further comparison belongs here, and not in FitsLog or FitsDetails.
+func (o *Original) Agrees(p *Payment) bool {
+	last := logTime(max(p.Time, p.HoldUntil)).Add(widestZone + nearMidnight)
+	return (o.settledOn == nil || *o.settledOn == p.From || *o.settledOn == p.To) && allAre(o.sums, p.Amount) &&
+		(!o.isReturn || p.Returns != 0) && o.agreesOnAcceptance(p) &&
+		(p.Deadline == Void || !slices.ContainsFunc(o.dates, func(date stamp) bool { return date.After(last) }))
+}
+
+// agreesOnAcceptance allows for a time that has lost its last digits, or its zone.
+func (o *Original) agreesOnAcceptance(p *Payment) bool {
+	stated := parseStamp(p.Details.text("AccptncDtTm"))
+	if !o.accepted.valid || !stated.valid {
+		return !o.accepted.zoned || o.accepted.Before(logTime(p.Time).Add(time.Second))
+	}
+	gap, unit := stated.Sub(o.accepted.Time), time.Second
+	if (!o.accepted.zoned || !stated.zoned) && gap.Round(zoneStep).Abs() <= widestZone {
+		gap -= gap.Round(zoneStep)
+	}
+	for time.Duration(o.accepted.Nanosecond())%unit != 0 {
+		unit /= 10
+	}
+	return gap.Abs() < unit
 }
 
 func fits(given, known string) bool { return given == "" || given == known }

@@ -71,6 +71,7 @@ func (r *reader) readCases(document node) {
 		t.Transaction = identifier(n.at("CxlId").or(n.at("CxlStsId")))
 		t.Entry.Key, t.Answer = r.key("Id", t.Transaction), answer
 		t.Identified, t.Derived = *n.fault == nil, true
+		r.particulars(&t.Original, n, node{fault: n.fault})
 		if own := n.at("TxCxlSts"); own.present() && own.word() != answer {
 			own.failf("Sts/Conf says otherwise")
 		}

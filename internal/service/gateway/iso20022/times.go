@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-const widestZone = 14 * time.Hour
+const (
+	widestZone = 14 * time.Hour
+	zoneStep   = 15 * time.Minute // every zone is a multiple of it
+)
 
 // stamp is a date and time as a message gives it. Without a zone it is on a local clock, and Time only has that clock's figures.
 type stamp struct {
@@ -93,10 +96,23 @@ const Void = 1
 // nearMidnight is longer than a copy can wait at a gateway.
 const nearMidnight = 10 * time.Minute
 
-// isLater reports whether a transaction's settlement date has not come on a clock that is so far ahead of UTC.
-func (r *reader) isLater(n node, ahead time.Duration) bool {
+// imminent is more than a sender's clock and the log's differ in plain use.
+const imminent = time.Minute
+
+// noteEarly takes the time that is left until a transaction may be paid.
+func (t *Transaction) noteEarly(left time.Duration) {
+	if left > 0 {
+		t.Entry.Deadline, t.Imminent = Void, left <= imminent
+	}
+}
+
+// untilDay returns the time that is left until a transaction's settlement date, on a clock that is so far ahead of UTC.
+func (r *reader) untilDay(n node, ahead time.Duration) time.Duration {
 	date := parseDate(r.settlementDate(n).optional())
-	return date.valid && date.Format(time.DateOnly) > r.now.UTC().Add(ahead).Format(time.DateOnly)
+	if !date.valid {
+		return 0
+	}
+	return date.Add(date.offset()).Sub(r.now.Add(ahead))
 }
 
 // ownZone returns the zone that a transaction has under any header: that of its date, or else of its acceptance.
@@ -109,17 +125,19 @@ func (r *reader) ownZone(n node) (ahead time.Duration, known bool) {
 	return widestZone, false
 }
 
-// isEarly reports whether the settlement date has not come for the sender. A fresh CreDtTm without a zone is a reading of the
-// sender's clock. A message that tells nothing of that clock is held to the ledger's own day.
-func (r *reader) isEarly(n node) bool {
+// untilItsDay is untilDay on the sender's clock. A message that tells nothing of that clock is held to the ledger's own day.
+//
+// A CreDtTm without a zone is a reading of that clock, which has gone on since. A file may have been made hours ago, so there
+// it can only bring the day forward.
+func (r *reader) untilItsDay(n node) time.Duration {
 	ahead, known := r.ownZone(n)
 	if !known {
 		ahead = r.created.offset()
-		if local := r.created.Sub(r.now); !r.created.zoned && local.Abs() <= widestZone {
-			ahead = local
+		if local := r.created.Sub(r.now); !r.created.zoned && local.Abs() <= widestZone && (local > 0 || !r.inFile) {
+			ahead = max(local, local.Round(zoneStep))
 		}
 	}
-	return r.isLater(n, ahead)
+	return r.untilDay(n, ahead)
 }
 
 // deadline returns the earliest of the times by which a transaction asks to be settled or rejected, or zero.
@@ -127,7 +145,7 @@ func (r *reader) isEarly(n node) bool {
 func (r *reader) deadline(n node) (deadline int64) {
 	dateNode := r.settlementDate(n)
 	date := parseDate(dateNode.optional())
-	if ahead, _ := r.ownZone(n); dateNode.present() && (!date.valid || r.isLater(n, ahead+nearMidnight)) {
+	if ahead, _ := r.ownZone(n); dateNode.present() && (!date.valid || r.untilDay(n, ahead) > nearMidnight) {
 		dateNode.rejectf(wrongDate, notToday)
 	}
 	request := n.at("SttlmTmReq")

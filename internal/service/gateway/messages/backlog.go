@@ -1,37 +1,33 @@
 package messages
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 )
 
 // A gateway that is behind the log encrypts nothing, since a memo key may have been replaced meanwhile. So a message whose wait
 // ends in a stall is queued here, and not in the client.
 
-// backlog holds one copy of each such message, by its hash.
-type backlog struct {
-	sync.Mutex
-	waiting map[[sha256.Size]byte]func()
-}
-
 // requestBytes is about what a queued message keeps besides its body.
 const requestBytes = 4096
 
-// mayEncrypt reports whether the gateway knows the present memo keys by the end of the wait. If not, the message is to be queued.
-func (x *exchange) mayEncrypt(ctx context.Context) bool {
-	x.tooFarBehind = x.Client.AwaitPresentMemoKeys(ctx) != nil
-	return !x.tooFarBehind
+// mayEncrypt reports whether the gateway knows the present memo keys by the end of the wait. If not, some sound transactions are to be queued.
+func (x *exchange) mayEncrypt(ctx context.Context, sound []int) bool {
+	if x.Client.AwaitPresentMemoKeys(ctx) != nil {
+		x.postponed = sound
+	}
+	return len(x.postponed) == 0
 }
 
 // submittable returns those of some payments or returns that are to be submitted now. Copies of logged ones wait for no stall.
@@ -48,55 +44,72 @@ func (x *exchange) submittable(ctx, overtime context.Context, indexes []int) []i
 			fresh = append(fresh, i)
 		}
 	}
-	if len(fresh) == 0 || !x.mayEncrypt(ctx) {
+	if len(fresh) == 0 || !x.mayEncrypt(ctx, fresh) {
 		return nil
 	}
 	return fresh
 }
 
-// queue takes a message again once the gateway has caught up, as of the same time, unless its token has been revoked by then. Until
-// then it counts against that token. Its final statuses stand, and so does PDNG if there is no room.
-func (s *Service) queue(r *http.Request, data []byte, now time.Time, told []iso20022.Status) {
-	who, size, name := admission.ShareOf(r), int64(len(data)+requestBytes), sha256.Sum256(data)
-	s.backlog.Lock()
-	defer s.backlog.Unlock()
-	if s.backlog.waiting[name] != nil || who.Take(admission.QueuedBytes, size) != nil {
-		return
-	}
-	if s.backlog.waiting == nil {
-		s.backlog.waiting = map[[sha256.Size]byte]func(){}
-		go s.drain()
-	}
-	s.backlog.waiting[name] = func() {
-		defer who.GiveBack(admission.QueuedBytes, size)
-		ctx, cancel := context.WithTimeout(call.Begin(context.WithoutCancel(r.Context())), s.MaxLag())
-		defer cancel()
-		message, err := s.parse(ctx, who, data, now)
-		if err != nil || admission.Authorize(r, tokens.Pay) != nil {
-			return
-		}
-		x := s.exchangeOf(ctx, message)
-		for i := range told {
-			if told[i].Final() {
-				x.statuses[i] = told[i]
-			}
-		}
-		_ = x.take(ctx, message.Family) // its sender learns the statuses by sending it again
-	}
+// queued is a message of which some transactions wait. The others are never submitted from here, since another gateway may reject them meanwhile.
+type queued struct {
+	request *http.Request
+	data    []byte
+	now     time.Time
+	waiting []int
 }
 
-func (s *Service) drain() {
-	for {
-		err := s.Client.AwaitPresentMemoKeys(context.Background())
-		if err == nil || errors.Is(err, client.ErrClosed) {
-			break
+// queuedName lets a token queue only one copy of a message.
+type queuedName struct {
+	who *admission.Share
+	sum canon.Hash
+}
+
+// queue takes a message again once the gateway has caught up, as of the same time, unless its token has been revoked by then. Until
+// then it counts against that token. If there is no room, PDNG stands.
+func (s *Service) queue(r *http.Request, data []byte, now time.Time, waiting []int) {
+	who, size := admission.ShareOf(r), int64(len(data)+requestBytes)
+	name := queuedName{who, canon.Sum("queued-message", data, fmt.Append(nil, waiting))}
+	if who.Take(admission.QueuedBytes, size) != nil {
+		return
+	}
+	if _, again := s.backlog.LoadOrStore(name, true); again {
+		who.GiveBack(admission.QueuedBytes, size)
+		return
+	}
+	go func() {
+		defer who.GiveBack(admission.QueuedBytes, size)
+		defer s.backlog.Delete(name)
+		ctx := call.Begin(context.WithoutCancel(r.Context()))
+		_ = who.Await(ctx, admission.DrainedBytes, size) // only the end of the context could refuse it
+		defer who.GiveBack(admission.DrainedBytes, size)
+		for s.retake(ctx, &queued{r, data, now, waiting}) {
+			time.Sleep(view.RecheckEvery)
 		}
-		time.Sleep(view.RecheckEvery)
+	}()
+}
+
+// retake submits a queued message once the log moves, and reports whether that has to be tried again. Its sender learns the statuses by sending it again.
+func (s *Service) retake(ctx context.Context, q *queued) (again bool) {
+	if err := s.Client.AwaitPresentMemoKeys(ctx); err != nil {
+		return !errors.Is(err, client.ErrClosed)
 	}
-	s.backlog.Lock()
-	defer s.backlog.Unlock()
-	for _, take := range s.backlog.waiting {
-		go take()
+	message, err := s.parse(ctx, admission.ShareOf(q.request), q.data, q.now)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, s.MaxLag())
+		defer cancel()
+		waiting := make([]iso20022.Transaction, len(q.waiting))
+		for n, i := range q.waiting {
+			waiting[n] = message.Transactions[i]
+		}
+		x := s.exchangeOf(ctx, &iso20022.Message{Transactions: waiting})
+		x.queued = true
+		if err = cmp.Or(x.take(ctx, message.Family), ctx.Err()); err == nil {
+			return len(x.postponed) > 0
+		}
 	}
-	s.backlog.waiting = nil
+	if errors.Is(err, client.ErrClosed) || !call.ProblemOf(err).Passing() {
+		s.Logger.Warn("a queued message is not submitted", "error", err)
+		return false
+	}
+	return true
 }

@@ -197,6 +197,8 @@ func (s *Service) entryOf(line *history.Line, hold *history.Event) (*iso20022.Li
 	}
 	if entry.Change < 0 {
 		payment.ShowToPayer()
+	} else if s.misdirected(payment) {
+		payment.ShowOnlyTheLedgersAccount()
 	}
 	entry.Payment = *payment
 	return entry, nil

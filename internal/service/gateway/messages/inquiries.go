@@ -1,6 +1,7 @@
 package messages
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,7 +19,10 @@ func (x *exchange) inquire(ctx context.Context) error {
 		o := &x.transactions[i].Original
 		switch payment, err := x.findEither(overtime, o); {
 		case err != nil:
-		case payment == nil || !o.FitsDetails(payment):
+			x.statuses[i] = undecidedBy(err)
+		case x.hasLostDetails(payment) && !o.FitsDetails(payment):
+			x.statuses[i] = incomparable(payment)
+		case payment == nil || !o.FitsDetails(payment) || !o.Agrees(payment):
 			x.statuses[i] = iso20022.NotLogged()
 		case payment.Deadline == iso20022.Void:
 			x.statuses[i] = iso20022.TooEarly()
@@ -66,16 +70,20 @@ func (s *Service) findEither(ctx context.Context, o *iso20022.Original) (payment
 	return payment, nil
 }
 
+var errLostName = errors.New("a payment with this TxId may be logged under a memo key that this gateway lacks; name it by only its UETR or its position")
+
 // sentUnder returns this processor's entry with a transaction's UETR or, if it gives none, its TxId.
 func (s *Service) sentUnder(ctx context.Context, o *iso20022.Original) (*iso20022.Payment, error) {
 	wanted := []ledger.Key{o.Key}
+	var doubt error
 	if o.Key == (ledger.Key{}) {
 		n, err := s.naming(ctx)
 		if err != nil || o.Claim() == (ledger.Key{}) {
 			return nil, err
 		}
-		m := n.of(&iso20022.Transaction{Claim: o.Claim()})
-		wanted = append(m.former, m.claim)
+		if wanted = n.spellings(o.Claim()); len(n.lost) > 0 && len(o.Positions) == 0 {
+			doubt = errLostName
+		}
 	}
 	known, err := s.Client.Known(ctx, wanted...)
 	for _, key := range wanted {
@@ -91,12 +99,14 @@ func (s *Service) sentUnder(ctx context.Context, o *iso20022.Original) (*iso2002
 		}
 		return entry, err
 	}
-	return nil, err
+	return nil, cmp.Or(err, doubt)
 }
 
 // sentAt returns the entry at a position, if this processor has sent it. Only validators have one that was rejected.
 func (s *Service) sentAt(ctx context.Context, position uint64) (*iso20022.Payment, error) {
-	if position == 0 || position > s.Client.Progress().Position {
+	if at := s.Client.Progress(); position > at.Position && at.State == client.Learning {
+		return nil, client.ErrPending
+	} else if position == 0 || position > at.Position {
 		return nil, nil
 	}
 	e, found, _ := s.History.Event(position)

@@ -47,16 +47,26 @@ func (s *Service) naming(ctx context.Context) (*naming, error) {
 	return n, err
 }
 
+// spellings returns the present key for a plain hash, and then those of earlier eras.
+func (n *naming) spellings(plain ledger.Key) []ledger.Key {
+	all := make([]ledger.Key, 0, len(n.secrets)+1)
+	for _, secret := range n.secrets {
+		all = append(all, iso20022.KeyLike(plain, secret.Tag(plain[:])))
+	}
+	return slices.Insert(all, min(1, len(all)), plain)
+}
+
 // names are the keys of one transaction.
 type names struct {
 	key, claim ledger.Key   // the claim is zero unless it has both a UETR and a TxId
 	former     []ledger.Key // of whichever of those is derived
 	mark       ledger.Key   // zero if it needs none
 	lostMarks  []ledger.Key
+	rejections []rejection // those under the present secret come first
 }
 
 func (n *naming) of(t *iso20022.Transaction) names {
-	m := names{key: t.Entry.Key, claim: t.Claim}
+	m := names{key: t.Entry.Key, claim: t.Claim, rejections: n.rejections(t)}
 	derived := &m.claim
 	if t.Derived {
 		derived = &m.key
@@ -65,10 +75,8 @@ func (n *naming) of(t *iso20022.Transaction) names {
 	if len(n.secrets) == 0 || plain == (ledger.Key{}) {
 		return m
 	}
-	*derived, m.former = iso20022.KeyLike(plain, n.secrets[0].Tag(plain[:])), []ledger.Key{plain}
-	for _, secret := range n.secrets[1:] {
-		m.former = append(m.former, iso20022.KeyLike(plain, secret.Tag(plain[:])))
-	}
+	all := n.spellings(plain)
+	*derived, m.former = all[0], all[1:]
 	if m.claim == m.key {
 		m.claim = ledger.Key{}
 	}
@@ -91,18 +99,42 @@ func (n *naming) of(t *iso20022.Transaction) names {
 }
 
 // others returns the keys that must be free, besides those that the transaction takes.
-func (m *names) others() []ledger.Key { return slices.Concat(m.former, m.lostMarks) }
+func (m *names) others() []ledger.Key {
+	all := slices.Concat(m.former, m.lostMarks)
+	for _, r := range m.rejections {
+		all = append(all, r.key)
+	}
+	return all
+}
+
+// all returns every key under which the log may have decided on the transaction.
+func (m *names) all() []ledger.Key {
+	all := append([]ledger.Key{m.key}, m.others()...)
+	if m.claim != (ledger.Key{}) {
+		all = append(all, m.claim)
+	}
+	return all
+}
 
 // outcome is what the log has under a transaction's names. It is zero if that is not known.
 type outcome struct {
 	client.Result
-	lookAlike bool // the result is that of a lost key's mark, which stands before its entry
+	lookAlike bool   // the result is that of a lost key's mark, which stands before its entry
+	rejection string // the code, if the result is that of a rejection
+}
+
+// isCopy reports whether the result is that of an entry which has to be compared with the transaction.
+func (o *outcome) isCopy() bool {
+	return o.Status == client.Conflict && o.Position != 0 && !o.lookAlike && o.rejection == ""
 }
 
 // outcomeOf takes the result that a transaction's entry has got, which may be that of any of its names.
 func (m *names) outcomeOf(t *iso20022.Transaction, r client.Result) outcome {
 	if r.Position != 0 && slices.Contains(m.lostMarks, r.Key) {
-		return outcome{r, true}
+		return outcome{Result: r, lookAlike: true}
+	}
+	if at := slices.IndexFunc(m.rejections, func(each rejection) bool { return each.key == r.Key }); r.Position != 0 && at >= 0 {
+		return outcome{Result: r, rejection: m.rejections[at].code}
 	}
 	if r.Status == client.Conflict && r.Key != m.key && !t.Derived { // its TxId is taken, and its UETR is not
 		return outcome{Result: client.Result{Status: client.Conflict}}
@@ -110,8 +142,11 @@ func (m *names) outcomeOf(t *iso20022.Transaction, r client.Result) outcome {
 	return outcome{Result: r}
 }
 
-// appendChain adds the entries that take all of a transaction's keys or none.
+// appendChain adds the entries that take all of a transaction's keys or none, or else its rejection.
 func (s *Service) appendChain(entries []ledger.Entry, t *iso20022.Transaction, m *names, era ledger.Era) []ledger.Entry {
+	if t.Fault != nil {
+		return append(entries, m.rejectionEntry(t.Fault.Code, era))
+	}
 	for _, key := range []ledger.Key{m.mark, m.claim} {
 		if key != (ledger.Key{}) {
 			entries = append(entries, ledger.Entry{Kind: ledger.Claim, Key: key, Linked: true})
@@ -177,9 +212,7 @@ func (x *exchange) recall(ctx context.Context, indexes []int) (unknown []int, er
 	named, wanted := make([]names, len(indexes)), make([][]ledger.Key, len(indexes))
 	for k, i := range indexes {
 		named[k] = n.of(&x.transactions[i])
-		if wanted[k] = append([]ledger.Key{named[k].key}, named[k].others()...); named[k].claim != (ledger.Key{}) {
-			wanted[k] = append(wanted[k], named[k].claim)
-		}
+		wanted[k] = named[k].all()
 	}
 	known, err := x.Client.Known(ctx, slices.Concat(wanted...)...)
 	if err != nil {

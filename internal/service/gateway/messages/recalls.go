@@ -1,16 +1,12 @@
 package messages
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -31,16 +27,22 @@ func (x *exchange) notify(ctx context.Context) error {
 		if payment == nil {
 			continue
 		}
-		fault, err := check(ctx, payment)
-		if err != nil {
-			continue
-		}
-		if x.Client.Progress().Protocol < ledger.Protocol4 {
-			fault = &iso20022.Fault{Code: iso20022.Forbidden, Reason: "the network carries recalls only once it has switched to protocol 4"}
-		}
 		c := iso20022.Case{Payment: payment.Position, Answer: t.Answer}
 		t.Entry.From, t.Entry.To = c.Accounts(payment)
-		if t.Entry.Reference, t.Fault = c.Reference(), cmp.Or(t.Fault, fault); t.Fault == nil {
+		t.Entry.Reference, x.placed[i] = c.Reference(), true
+		carried := func() bool { return x.Client.Progress().Protocol >= ledger.Protocol4 }
+		if !carried() && (x.caughtUp() != nil || x.IsLearning()) {
+			continue
+		}
+		switch fault, err := check(ctx, payment); {
+		case t.Fault != nil:
+		case !carried():
+			x.blame(i, iso20022.Forbidden, "the network carries recalls only once it has switched to protocol 4")
+		case err != nil:
+			x.statuses[i] = undecidedBy(err)
+		case fault != nil:
+			t.Fault, x.disputable[i] = fault, t.Answer == "" && payment.Outcome == ledger.Held
+		default:
 			sound = append(sound, i)
 		}
 	}
@@ -79,7 +81,8 @@ func (x *exchange) checkRecall(ctx context.Context, payment *iso20022.Payment) (
 }
 
 func (x *exchange) checkResolution(ctx context.Context, payment *iso20022.Payment) (*iso20022.Fault, error) {
-	find := func() (bool, error) { return x.mayBeRecalled(payment) }
+	recall := &ledger.Entry{From: payment.From, To: payment.To, Reference: iso20022.Case{Payment: payment.Position}.Reference()}
+	find := func() (bool, error) { return x.History.HasNotice(recall, payment.Position) }
 	recalled, err := persist(ctx, find)
 	if !recalled && err == nil {
 		if err = x.caughtUp(); err == nil {
@@ -90,19 +93,6 @@ func (x *exchange) checkResolution(ctx context.Context, payment *iso20022.Paymen
 		return &iso20022.Fault{Code: iso20022.NoOriginal, Reason: "that payment has not been recalled"}, nil
 	}
 	return nil, err
-}
-
-// mayBeRecalled reports whether the history has a recall of a payment, or may have forgotten one.
-func (s *Service) mayBeRecalled(payment *iso20022.Payment) (bool, error) {
-	reference := iso20022.Case{Payment: payment.Position}.Reference()
-	for after := payment.Position; after >= s.History.Floor(); {
-		page, err := s.History.WithReference(reference, after, view.EventsAtOnce)
-		found := slices.ContainsFunc(page.Lines, func(l history.Line) bool { return l.IsNotice() && l.From == payment.From && l.To == payment.To })
-		if after = page.Through; err != nil || found || !page.More {
-			return found, err
-		}
-	}
-	return true, nil
 }
 
 // noticeOf returns the message of a notice, or nil if that is not between the accounts of an earlier payment. Its sender may lie.

@@ -3,6 +3,8 @@
 package messages
 
 import (
+	"sync"
+
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/memos"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/payments"
@@ -18,7 +20,7 @@ type Service struct {
 	scheme   iso20022.Scheme
 
 	settlement []AccountRange
-	backlog    backlog
+	backlog    sync.Map // a set of queuedName
 }
 
 // New returns a service that submits through p, and takes payments for customers on the settlement accounts and those that
@@ -42,4 +44,13 @@ func (s *Service) decrypt(e *ledger.Entry, sender, receiver ledger.ProcessorID) 
 	}
 	details, err := iso20022.DecodeDetails(text)
 	return details, err == nil
+}
+
+// mayHoldDetails reports whether a memo that cannot be decrypted may be a message's, under a lost key, and not one that was sent in JSON.
+func (s *Service) mayHoldDetails(l ledger.Logged) bool {
+	if !iso20022.MayHoldDetails(l.Memo) {
+		return false
+	}
+	s.Client.OpenMemo(&l)
+	return l.RawMemo
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
-	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
@@ -62,18 +62,18 @@ func (s *Service) misdirected(p *iso20022.Payment) bool {
 }
 
 // screen reports whether a misdirected payment is delivered. One that is paid already is, as what it is: a payment to the account
-// that got the money. So is a hold that this processor has accepted. Any other is not, and is refused if it is still open.
-func (s *Service) screen(p *iso20022.Payment) (delivered bool, err error) {
-	if p.HoldUntil == 0 {
-		p.ShowOnlyTheLedgersAccount()
+// that got the money. So is a hold that this processor has accepted. Any other is not. It is refused if it is still open, and the
+// caller may pay.
+func (s *Service) screen(ctx context.Context, p *iso20022.Payment) (delivered bool, err error) {
+	if p.ShowOnlyTheLedgersAccount(); p.HoldUntil == 0 {
 		return true, nil
 	}
-	end, _, err := s.History.End(p.Position, 0)
+	end, _, err := s.End(ctx, p.Position, 0)
 	if err != nil || end.Position != 0 {
-		return end.Kind == ledger.Accept, err
+		return err == nil && end.Kind == ledger.Accept, err
 	}
 	reason := iso20022.Undeclared()
 	refusal := s.answerEntry(ledger.Refuse, p.Position, p.Processor, &reason, 0)
-	_ = s.Client.Submit([]ledger.Entry{refusal}, func(int, client.Result) {}) // or else the hold lapses
+	_, _ = s.payments.CommitBy(ctx, time.Now(), []ledger.Entry{refusal}) // or else the hold lapses
 	return false, nil
 }

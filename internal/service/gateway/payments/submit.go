@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/accesslog"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
@@ -129,11 +128,8 @@ func (s *Service) CommitBy(ctx context.Context, deadline time.Time, entries []le
 			return s.refuseIfNew(ctx, entries, call.ProblemOf(err).At(forms.Transfers.At(i, "returns")))
 		}
 	}
-	if err := accesslog.Submitting(ctx, entries...); err != nil {
+	if err := admission.Submitting(ctx, entries...); err != nil {
 		s.metrics.refused.Add(float64(len(entries)))
-		return nil, err
-	}
-	if err := call.BrokenOff(ctx); err != nil { // its token may have been revoked while it waited
 		return nil, err
 	}
 	if hasReturns {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/hsm"
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/accesslog"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
@@ -40,7 +39,7 @@ func (s *Service) Rotate(ctx context.Context, in *call.Upload) (*call.Answer[api
 	if err := s.Client.CheckDates(ledger.Entry{Key: key}); err != nil { // before a file is made for it
 		return nil, err
 	}
-	if err := accesslog.Submitting(ctx, ledger.Entry{Key: key}); err != nil {
+	if err := admission.Submitting(ctx, ledger.Entry{Key: key}); err != nil {
 		return nil, err
 	}
 	r, err := s.KeyFile.join(ctx, key, false)

@@ -12,6 +12,9 @@ import (
 // listParameters may be repeated, as generated clients do with a list.
 var listParameters = []string{"accounts", "positions"}
 
+// placeParameters say how far a caller has come. An empty one is a slip, and taking it for none would give everything again.
+var placeParameters = []string{"cursor", "after"}
+
 // normalizeQuery sees to it that no part of a query is silently ignored. The framework would read only the first
 // value of a parameter, and would skip one that it cannot parse.
 func normalizeQuery(r *http.Request) *api.Problem {
@@ -23,6 +26,9 @@ func normalizeQuery(r *http.Request) *api.Problem {
 		return api.Problemf(api.InvalidParameter, "the query cannot be read: %v", err)
 	}
 	for name, values := range query {
+		if values[0] == "" && slices.Contains(placeParameters, name) {
+			return api.Problemf(api.InvalidParameter, "%s is empty; give the one that you have saved, or 0 to begin at the start of the log", name).At(name)
+		}
 		if len(values) == 1 {
 			continue
 		}

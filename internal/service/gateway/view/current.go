@@ -99,8 +99,12 @@ func (v *View) AwaitPeriod(ctx context.Context, end int64) error {
 // CatchUp returns once the history has all that was logged before the call. That a key is not in the log is said only
 // after a seal that is younger than the question.
 func (v *View) CatchUp(ctx context.Context) error {
-	if _, err := v.Client.Lookup(ctx, client.NewKey()); !errors.Is(err, client.ErrNotFound) {
-		return err
+	for {
+		if _, err := v.Client.Lookup(ctx, client.NewKey()); !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		if at := v.Client.Progress(); at.State != client.Learning { // or it has begun again meanwhile, from an earlier position
+			return v.History.Await(ctx, at.Position)
+		}
 	}
-	return v.History.Await(ctx, v.Client.Progress().Position)
 }

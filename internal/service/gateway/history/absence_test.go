@@ -1,0 +1,74 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// These tests are of the times when the history must not say that an event is absent.
+
+func TestARebuiltHistoryAnswersOnlyOnceItHasAllThatItHad(t *testing.T) {
+	f := newFixture(40, 1)
+	for range 10 {
+		f.seal(40, 200)
+	}
+	options := f.options(0)
+	options.Pace.Records = 100
+	s, err := Open(t.TempDir(), options)
+	must(t, err)
+	defer s.Close()
+	f.feedPatiently(t, s)
+	s.damaged[s.chain()[0]] = true
+	if dropped, err := s.dropDamaged(); !dropped {
+		t.Fatal(err)
+	}
+	for _, block := range f.sealer.Blocks {
+		if _, found, err := s.Event(block.Header.Position); !errors.Is(err, ErrRebuilding) {
+			t.Fatalf("before height %d, a search gives %v and %v", block.Header.Height, found, err)
+		}
+		must(t, s.Append(newsOf(block)))
+	}
+	f.check(t, s)
+}
+
+func TestTheEndsOfHoldsAndNoticesOutlastTheHorizonOrAreCalledUnknown(t *testing.T) {
+	f := newFixture(100, 1)
+	hold, notice, other := testnet.Transfer(0, "1:1", "0:1", 1), testnet.Transfer(1<<40, "1:1", "0:1", 0), testnet.Transfer(0, "1:2", "0:1", 0)
+	hold.Key, hold.HoldUntil = ledger.DatedKey(testnet.Start, hold.Key), testnet.Start.Add(time.Hour).UnixNano()
+	notice.Memo, notice.Reference, other.Reference = "why", "recall", "recall"
+	held := f.sealer.Seal(f.writers[1].Bundle(hold)).Header.Position
+	f.sealer.Seal(f.writers[1].Bundle(notice))
+	ended := f.sealer.Seal(f.writers[0].Bundle(ledger.Entry{Kind: ledger.Refuse, Resolves: held})).Header.Position
+	for range 200 {
+		f.seal(100, 50)
+	}
+	options := f.options(0)
+	options.Horizon, options.KeepUndated, options.Pace.Records = time.Second, true, 200
+	s, err := Open(t.TempDir(), options)
+	must(t, err)
+	defer s.Close()
+	f.feedPatiently(t, s)
+	search := func() string {
+		_, _, end := s.End(held, 0)
+		return fmt.Sprintln(end, fmt.Sprint(s.HasNotice(&notice, held)), fmt.Sprint(s.HasNotice(&other, held)))
+	}
+	if got, want := search(), fmt.Sprintln(&Forgotten{ended}, "true <nil> false <nil>"); got != want {
+		t.Errorf("the searches give %s", got)
+	}
+
+	// e0575b3 kept nothing of these three.
+	s.beginMerge(s.next.runs[:1], true, func(context.Context, []*run, func(posting)) error { return nil })
+	f.sealer.Seal()
+	f.feedPatiently(t, s)
+	f.sealer.Seal()
+	f.feedPatiently(t, s)
+	if got, want := search(), fmt.Sprintln(ErrNotIndexed, false, ErrNotIndexed, false, ErrNotIndexed); got != want {
+		t.Errorf("in an older index, the searches give %s", got)
+	}
+}

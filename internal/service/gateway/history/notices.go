@@ -1,0 +1,48 @@
+package history
+
+import (
+	"errors"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// The notices to the processor are among the keyLists, and so outlast the horizon with Options.KeepUndated.
+
+// noticedList has the first event of each run that lists its notices. The runs of e0575b3 and before do not.
+var noticedList = keyLists + listOf(nil)
+
+func noticeList(e *ledger.Entry) uint64 {
+	return keyLists + listOf((&ledger.Entry{From: e.From, To: e.To, Reference: e.Reference}).Append(nil))
+}
+
+// HasNotice reports whether the processor has got a notice with the accounts and the reference of an entry, after the event at a position.
+func (s *Store) HasNotice(like *ledger.Entry, after uint64) (bool, error) {
+	fits := func(e *Event) bool {
+		return e.IsNotice() && e.From == like.From && e.To == like.To && e.Reference == like.Reference
+	}
+	if at, err := s.firstAt(referenceList(like.Reference), after, true, fits); at != 0 || err != nil || after >= s.Floor() {
+		return at != 0, err
+	}
+	if at, err := s.firstAt(noticeList(like), after, false, fits); at != 0 || err != nil {
+		return at != 0, err
+	}
+	since, err := s.firstAt(noticedList, 0, false, func(*Event) bool { return true })
+	if err == nil && (since == 0 || since > after) {
+		err = ErrNotIndexed
+	}
+	return false, err
+}
+
+// firstAt is first for only the position. An event beyond the horizon cannot be examined, and counts as wanted unless it must be.
+func (s *Store) firstAt(list, after uint64, examined bool, wanted func(*Event) bool) (uint64, error) {
+	for {
+		e, _, err := s.first(list, after, wanted)
+		old, forgotten := errors.AsType[*Forgotten](err)
+		if !forgotten {
+			return e.Position, err
+		} else if !examined {
+			return old.Position, nil
+		}
+		after = max(old.Position, s.Floor())
+	}
+}

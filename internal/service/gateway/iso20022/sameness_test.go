@@ -1,0 +1,77 @@
+package iso20022
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func changed(t *testing.T, name string, changes ...string) string {
+	return strings.NewReplacer(changes...).Replace(sample(t, name))
+}
+
+const executionDay = "<Dt>2026-03-02</Dt>"
+
+func TestWhatTellsOneTransactionOfAFileFromAnother(t *testing.T) {
+	at := func(clock string) []string { return []string{executionDay, "<DtTm>2026-03-02T" + clock + "Z</DtTm>"} }
+	for name, c := range map[string]struct {
+		first, second []string
+		old, same     bool
+	}{
+		"a copy":                   {same: true},
+		"another message":          {second: []string{"SUPPLIERS", "OTHERS"}, same: true},
+		"an address":               {second: []string{"Ada</Nm>", "Ada</Nm><PstlAdr><Ctry>NL</Ctry></PstlAdr>"}, same: true},
+		"the account as an IBAN":   {second: []string{"<Othr><Id>0:85</Id></Othr>", tagged("IBAN", IBAN(ledger.Account{Index: 85}))}, same: true},
+		"another debtor":           {second: []string{">Ada<", ">Eve<"}},
+		"another account":          {second: []string{"0:85", "0:86"}},
+		"another ultimate debtor":  {second: []string{"</DbtrAgt>", "</DbtrAgt><UltmtDbtr><Nm>Eve</Nm></UltmtDbtr>"}},
+		"the same time":            {first: at("09:00:00"), second: at("09:00:00"), same: true},
+		"another time":             {first: at("09:00:00"), second: at("09:00:01")},
+		"a time that was not kept": {first: at("09:00:00"), second: at("09:00:00"), old: true, same: true},
+		"one after such a payment": {first: at("09:00:00"), second: at("09:35:00"), old: true},
+	} {
+		first, second := read(t, changed(t, "pain.001", c.first...), now)[0], read(t, changed(t, "pain.001", c.second...), now)[0]
+		if c.old {
+			first.Details.due = 0
+		}
+		logged, err := DecodeDetails(first.Details.Encode())
+		if err != nil || second.Repeats(&logged, now.UnixNano()) != c.same {
+			t.Errorf("%s: it should be %v that it is the same: %v", name, c.same, err)
+		}
+	}
+}
+
+func TestAFileIsPaidOnceItsDayHasCome(t *testing.T) {
+	midnight := time.Date(2026, 3, 2, 0, 0, 0, 0, time.UTC)
+	for _, created := range []string{"2026-03-01T23:00:00", "2026-03-01T23:00:00Z"} {
+		for after, want := range map[time.Duration][2]bool{7 * time.Hour: {}, 0: {}, -time.Second: {true, true}, -5 * time.Minute: {true, false}} {
+			got := read(t, changed(t, "pain.001", "2026-03-02T08:00:00Z", created), midnight.Add(after))[0]
+			if got.Fault != nil || want != [2]bool{got.Entry.Deadline == Void, got.Imminent} {
+				t.Errorf("made at %s, and read %v after midnight: %+v", created, after, got)
+			}
+		}
+	}
+}
+
+func TestWhatIsSaidOfAMessageThatWasNotMet(t *testing.T) {
+	refusal := changed(t, "pacs.002", "ACSP", "RJCT")
+	paid := StatusOf(7, ledger.Posted, 1, Details{})
+	for _, c := range []struct {
+		message string
+		status  Status
+		want    string
+	}{
+		{sample(t, "sepa.008"), paid.InPart(940, 1000), "paid in part"},
+		{sample(t, "sepa.008"), Rejection(&Fault{Code: Duplicate}), "may have been paid"},
+		{refusal, paid, "too late"},
+		{strings.Replace(refusal, "</GrpHdr>", "<Novel/></GrpHdr>", 1), paid, "too late"},
+	} {
+		m := Message{Family: CreditTransfer, Definition: "pacs.008.001.08", ID: "M", Transactions: make([]Transaction, 1)}
+		if err := Unmet([]byte(c.message), m.Report([]Status{c.status}, now)); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%v does not say %q", err, c.want)
+		}
+	}
+}

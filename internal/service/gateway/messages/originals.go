@@ -1,0 +1,152 @@
+package messages
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file finds the payment that a transaction names, and the end of its hold.
+
+type finder func(context.Context, *iso20022.Original) (*iso20022.Payment, error)
+
+// original returns the payment that a transaction names. If it returns nil, the transaction is rejected or stays pending.
+func (x *exchange) original(ctx context.Context, i int, search finder) *iso20022.Payment {
+	o := &x.transactions[i].Original
+	find := func() (*iso20022.Payment, error) { return search(ctx, o) }
+	payment, err := persist(ctx, find)
+	if payment == nil && err == nil { // another gateway may have delivered what this one has not heard of yet
+		if err = x.caughtUp(); err == nil {
+			payment, err = persist(ctx, find)
+		}
+	}
+	switch {
+	case err != nil:
+		x.statuses[i] = undecidedBy(err)
+	case payment != nil && o.FitsDetails(payment):
+		if !o.Agrees(payment) {
+			x.blame(i, iso20022.NoOriginal, nothingFits)
+		}
+		return payment
+	case x.hasLostDetails(payment): // this very transaction may have taken effect while the memo could be read
+		x.statuses[i] = incomparable(payment)
+	default:
+		x.reject(i, iso20022.NoOriginal, nothingFits)
+	}
+	return nil
+}
+
+const nothingFits = "no payment to this processor, or from it for a recall, fits all that is said of it here"
+
+func (s *Service) hasLostDetails(p *iso20022.Payment) bool {
+	return p != nil && p.Unread && s.mayHoldDetails(p.Logged)
+}
+
+func incomparable(p *iso20022.Payment) iso20022.Status {
+	return iso20022.Undecided(fmt.Sprintf("the payment at position %d has a memo that this gateway's keys cannot read, so "+
+		"it cannot compare what is said of it here; name the payment by only its UETR. ", p.Position), giveFormerKey)
+}
+
+// undecidedBy returns the pending status after a search has failed. It has a reason if sending the same again will not help.
+func undecidedBy(err error) iso20022.Status {
+	switch {
+	case errors.Is(err, errLostName):
+		return iso20022.Undecided(err.Error(), giveFormerKey)
+	case errors.Is(err, history.ErrNotIndexed):
+		return iso20022.Undecided("What became of its payment is older than this gateway's horizon, and not in its index.",
+			"Send the same to a gateway that has no horizon, or that has started on an empty folder.")
+	}
+	return iso20022.Status{}
+}
+
+// lookForEnd gives a transaction the status of its hold's end, if that lies after a position. It returns how far it looked.
+func (x *exchange) lookForEnd(ctx context.Context, i int, after uint64) (through uint64, err error) {
+	hold := x.statuses[i].Position
+	if x.statuses[i].Final() {
+		return math.MaxUint64, nil
+	}
+	end, through, err := x.End(ctx, hold, after)
+	if errors.Is(err, history.ErrNotIndexed) {
+		x.statuses[i] = undecidedBy(err)
+		x.statuses[i].Position = hold
+	}
+	if end.Position == 0 {
+		return through, err
+	}
+	answer, _ := x.decrypt(&end.Entry, end.Hold.To.Processor, end.Hold.From.Processor)
+	x.statuses[i] = iso20022.StatusOf(hold, end.Outcome, end.Time, answer)
+	if paid := end.Hold.Settled(&end.Entry); paid < end.Hold.Amount {
+		x.statuses[i] = x.statuses[i].InPart(paid, end.Hold.Amount)
+	}
+	return math.MaxUint64, nil
+}
+
+// awaitEnds waits until the hold of every transaction has ended, apart from some.
+func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
+	overtime, _, cancel := x.Overtime(ctx)
+	defer cancel()
+	for after := uint64(0); !x.queued; {
+		through, failed := uint64(math.MaxUint64), false
+		for i := range x.open {
+			if overtime.Err() != nil {
+				return
+			}
+			if x.statuses[i].Position != 0 && !slices.Contains(except, i) {
+				looked, err := x.lookForEnd(ctx, i, after)
+				through, failed = min(through, looked), failed || err != nil
+			}
+		}
+		if failed { // the history has what it could not read, so Await would return at once
+			select {
+			case <-time.After(view.RecheckEvery):
+			case <-ctx.Done():
+			}
+		}
+		if through == math.MaxUint64 || ctx.Err() != nil || x.History.Await(ctx, through+1) != nil {
+			return
+		}
+		after = through
+	}
+}
+
+// paidAt returns the event that ended a payment: its own, unless it is a hold. That of an open hold is zero.
+func (x *exchange) paidAt(ctx context.Context, payment *iso20022.Payment) (history.Event, error) {
+	if payment.Outcome != ledger.Held {
+		return payment.Logged, nil
+	}
+	find := func() (history.Event, error) {
+		end, _, err := x.End(ctx, payment.Position, 0)
+		return end, err
+	}
+	end, err := persist(ctx, find)
+	if end.Position == 0 && err == nil {
+		if err = x.caughtUp(); err == nil {
+			end, err = persist(ctx, find)
+		}
+	}
+	return end, err
+}
+
+// persist repeats a search that fails, until the sender's wait ends or no validator has the entry. The history may be unreadable for a while.
+func persist[T any](ctx context.Context, search func() (T, error)) (T, error) {
+	for {
+		found, err := search()
+		if err == nil || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrClosed) {
+			return found, err
+		}
+		select {
+		case <-time.After(view.RecheckEvery):
+		case <-ctx.Done():
+			return found, err
+		}
+	}
+}

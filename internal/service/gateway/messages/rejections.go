@@ -1,0 +1,53 @@
+package messages
+
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Some faults come of a gateway's directory, or of the moment: a hold can be recalled only until it is refused. A copy that was found
+// sound may then be waiting at another gateway, so the log must decide between the two. The rejection is logged as a claim, whose key is
+// made of the whole transaction. It needs the transaction's keys to be free, and the transaction needs its key to be free. So at most one
+// of them is logged, and the identifiers stay free for a corrected transaction.
+
+// rejection is the key that rejects a transaction with a code.
+type rejection struct {
+	code string
+	key  ledger.Key
+}
+
+// rejections returns all that any gateway may have logged for a transaction.
+func (n *naming) rejections(t *iso20022.Transaction) (all []rejection) {
+	var codes []string
+	if isRouted(t) {
+		codes = []string{iso20022.WrongAccount, iso20022.Forbidden}
+	} else if t.Entry.Amount == 0 && t.Answer == "" { // a recall
+		codes = []string{iso20022.NotReturnable}
+	}
+	for _, code := range codes {
+		sum := canon.Sum("message-rejection", t.Entry.Key[:], t.Details.Digest[:], []byte(code), []byte(t.Debtor))
+		for _, key := range n.spellings(iso20022.KeyLike(t.Entry.Key, sum)) {
+			all = append(all, rejection{code, key})
+		}
+	}
+	return all
+}
+
+func (m *names) rejectionEntry(code string, era ledger.Era) ledger.Entry {
+	key := m.rejections[slices.IndexFunc(m.rejections, func(r rejection) bool { return r.code == code })].key
+	free := slices.DeleteFunc(m.all(), func(other ledger.Key) bool { return other == key })
+	return ledger.Entry{Kind: ledger.Claim, Key: key, Condition: &ledger.Condition{Free: free, Era: era}}
+}
+
+// disputed returns the transactions whose rejections must be logged.
+func (x *exchange) disputed() (indexes []int) {
+	for i, t := range x.open {
+		if t.Fault != nil && x.disputable[i] {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}

@@ -1,0 +1,69 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+func startBanks(t *testing.T) *banks {
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--currency=TND:3", "--time-limit=10m")}
+	b := &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1])}
+	awaitPath(t, b.payer, "/readyz")
+	awaitPath(t, b.payee, "/readyz")
+	return b
+}
+
+// queueAt stalls the log, and leaves some messages in a gateway's queue.
+func (b *banks) queueAt(t *testing.T, c *api.Caller, queued ...string) (resume func()) {
+	resume = b.halt()
+	e2e.Eventually(t, "the gateway to be behind", func() bool { return c.Get(t.Context(), "/readyz", new(any)) != nil })
+	for _, message := range queued {
+		report, _ := b.exchange(t, c, messages+"?wait=0s", []byte(message))
+		want(t, string(report), strings.Trim(report.statuses(), "PDNG "), "")
+	}
+	return resume
+}
+
+func TestARecallThatWaitsAtOneGatewayIsNotLoggedAfterAnotherHasRejectedIt(t *testing.T) {
+	t.Parallel()
+	b, uetr := startBanks(t), uuid.NewString()
+	first := b.another(t, &b.Gateways[0], "--standby")
+	awaitPath(t, callerOf(first), "/readyz")
+	b.begin(t, callerOf(first), pacs008(credit(1, tag("UETR", uetr), "1", "")))
+	recall := sample(t, "camt.056", routedUETR, uetr)
+	// The first gateway finds the recall sound, and cannot become the writer before it is paused.
+	deposed := pay(t, b.payer, transfer(1, "0:2", "0:3", 1))[0].Position
+	read[api.Balance](t, callerOf(first), "/v1/accounts/0:2?min_position=%d", deposed)
+	resume := b.halt()
+	b.exchange(t, callerOf(first), messages+"?wait=0s", []byte(recall))
+	b.Pause(&first.Process)
+	resume()
+	e2e.Eventually(t, "the refusal", func() bool { return b.send(t, b.payee, pacs002(uetr, "RJCT", "")).statuses() == "RJCT MS03" })
+	want(t, "the recall at another gateway", b.send(t, b.payer, recall).statuses(), "RJCT AM09")
+	b.Continue(&first.Process)
+	want(t, "at the first", b.send(t, callerOf(first), recall).statuses(), "RJCT AM09")
+}
+
+// The gateway has room for only a few of them at once.
+func TestEveryQueuedMessageIsSubmitted(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t)
+	small := callerOf(b.another(t, &b.Gateways[0], "--max-pending=40"))
+	awaitPath(t, small, "/readyz")
+	files := make([]string, 30)
+	for i := range files {
+		files[i] = sample(t, "pain.001", "SUPPLIERS", fmt.Sprint("Q", i), "42.50", "0.003", "12.50", "0.001", "30.00", "0.002")
+	}
+	b.queueAt(t, small, files...)()
+	e2e.Eventually(t, "all to be paid", func() bool {
+		return read[api.Balance](t, b.payee, "/v1/accounts/1:85").Balance == opening+int64(len(files))
+	})
+}
