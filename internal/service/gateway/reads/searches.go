@@ -110,7 +110,7 @@ func (s *Service) showPayment(ctx context.Context, e *history.Event) (api.Paymen
 	if e.Outcome != ledger.Held {
 		return payment, nil
 	}
-	end, _, err := s.History.End(e.Position, 0)
+	end, _, err := s.End(ctx, e.Position, 0)
 	if end.Position != 0 {
 		err = s.CheckReturn(ctx, &end)
 		payment.End = new(s.EventOf(&end, e))

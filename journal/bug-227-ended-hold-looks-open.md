@@ -1,0 +1,13 @@
+# Beyond the horizon, an ended hold looked open
+
+Date: 2027-01-08. Commit: e0575b3. Status: current.
+
+**Found by** a model that tested the ISO 20022 connector, and one that checked the promises. For a hold with a dated key, inquiries stayed `PDNG`, a refused hold could be recalled, and a paid return was told to pay again in JSON.
+
+**Cause.** The index kept the ends only of holds with undated keys, and the search gave the same zero for "open" and for "forgotten". A return gave up before it had looked up its own key.
+
+**Fix.** With `--keep-undated` the index keeps the start and the end of every hold. A hold whose start it lacks, as in an older folder, gives `ErrNotIndexed`, and the message is `PDNG` with that reason. A transaction's own key is looked up whatever is known of its payment's end.
+
+**Test.** `TestTheEndsOfHoldsAndNoticesOutlastTheHorizonOrAreCalledUnknown`. `TestOnlyHoldsOutlastTheHorizon` replaces a test which required that dated holds are forgotten, and counts the kept postings as strictly.
+
+**Cost.** Two postings for ever for each hold with a dated key.
