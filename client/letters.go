@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -56,20 +57,28 @@ func (c *Client) submitWithMemos(of *Backlog, entries []ledger.Entry, answer fun
 	if err := writer.CheckEntries(c.options.Processor, sent); err != nil {
 		return fmt.Errorf("%w, counting the %d that encryption adds to each", err, MemoOverhead)
 	}
-	atOnce, cancel := context.WithCancel(c.running)
-	cancel()
-	switch err := s.encryptAll(atOnce, sent, true); {
-	case err == nil:
+	if s.encryptAll(atOnce(), sent) == nil {
 		return c.inbox.put(c.clock.now(), of, sent, s.hear)
-	case errors.Is(err, ErrInvalid):
-		return err
 	}
 	return c.inbox.putLater(c.clock.now(), of, sent, s.hear, func() bool { return s.encryptLater(sent) })
 }
 
+// atOnce returns a context under which a read gives only what is at hand.
+func atOnce() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+// hasNoReader reports whether an entry's other party is known to be on the roster without a memo key.
+func (c *Client) hasNoReader(e *ledger.Entry) bool {
+	other, err := c.otherParty(atOnce(), e)
+	return err == nil && slices.Equal(c.MemoKeys(other), []keys.MemoPublic{{}})
+}
+
 // encryptLater tries until it succeeds or the client stops.
 func (s *letters) encryptLater(sent []ledger.Entry) bool {
-	for pause := askEvery; s.encryptAll(s.running, sent, false) != nil; pause = min(2*pause, time.Second) {
+	for pause := askEvery; s.encryptAll(s.running, sent) != nil; pause = min(2*pause, time.Second) {
 		select {
 		case <-time.After(pause):
 		case <-s.running.Done():
@@ -85,8 +94,8 @@ func (s *letters) encryptLater(sent []ledger.Entry) bool {
 }
 
 // encryptAll gives each entry its memo, for the other party's present key: a former one may have been stolen. If that party
-// has no sound key and it is too late to refuse, or it is not on the roster, the memo is for this processor alone.
-func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry, mayRefuse bool) error {
+// has no sound key, or is not on the roster, the memo is for this processor alone. A refusal would let a payee turn answers into errors.
+func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry) error {
 	if s.Progress().State == Learning { // its roster may be an old one
 		return ErrPending
 	}
@@ -107,9 +116,7 @@ func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry, mayRefuse
 			return err
 		}
 		to := append(s.MemoKeys(other), own[0].Public())[0]
-		if sent[i].Memo, err = s.encrypt(e, own[0], to); err != nil && mayRefuse {
-			return fmt.Errorf("%w: entry %d has a memo for processor %d, which has no memo key; leave it out, or send it raw", ErrInvalid, i, other)
-		} else if err != nil {
+		if sent[i].Memo, err = s.encrypt(e, own[0], to); err != nil {
 			sent[i].Memo, _ = s.encrypt(e, own[0], own[0].Public()) // its own key is sound
 		}
 	}
@@ -119,36 +126,36 @@ func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry, mayRefuse
 // awaitKeys waits for the present memo keys, unless every memo is a retry under a logged key. Those are not sent again, so they
 // get their first results even while the log is stalled.
 func (s *letters) awaitKeys(ctx context.Context) error {
-	atOnce, cancel := context.WithCancel(ctx)
-	cancel()
-	if err := s.AwaitPresentMemoKeys(atOnce); err == nil || ctx.Err() != nil { // to look up a new key takes a seal
+	if err := s.AwaitPresentMemoKeys(atOnce()); err == nil || ctx.Err() != nil {
 		return err
 	}
+	var withText []ledger.Key
 	for i := range s.given {
-		if !hasText(&s.given[i]) {
-			continue
+		if hasText(&s.given[i]) {
+			withText = append(withText, s.given[i].Key)
 		}
-		if first, err := s.Lookup(ctx, s.given[i].Key); err != nil || first.Status != Committed {
-			return s.AwaitPresentMemoKeys(ctx)
-		}
+	}
+	known, _ := s.Known(ctx, withText...) // after an error, none is
+	if slices.ContainsFunc(withText, func(key ledger.Key) bool { return known[key].Status != Committed }) {
+		return s.AwaitPresentMemoKeys(ctx)
 	}
 	return nil
 }
 
 // otherParty returns a transfer's payee, or the payer of the hold that an entry answers. If there is no such hold, it is this processor.
-func (s *letters) otherParty(ctx context.Context, e *ledger.Entry) (ledger.ProcessorID, error) {
+func (c *Client) otherParty(ctx context.Context, e *ledger.Entry) (ledger.ProcessorID, error) {
 	if !e.Kind.Resolves() {
 		return e.To.Processor, nil
 	}
-	hold, err := s.eventAt(ctx, e.Resolves)
+	hold, err := c.eventAt(ctx, e.Resolves)
 	if errors.Is(err, ErrUnavailable) { // a hold can outlast its block
 		var open Holds
-		if open, err = s.Holds(ctx, 0, e.Resolves-1, 1); len(open.Holds) > 0 && open.Holds[0].Position == e.Resolves {
+		if open, err = c.Holds(ctx, 0, e.Resolves-1, 1); len(open.Holds) > 0 && open.Holds[0].Position == e.Resolves {
 			return open.Holds[0].From.Processor, nil
 		}
 	}
 	if hold.Outcome != ledger.Held {
-		return s.options.Processor, err
+		return c.options.Processor, err
 	}
 	return hold.From.Processor, nil
 }

@@ -77,18 +77,17 @@ func (c *Client) AwaitMemoKeys(ctx context.Context, position uint64) error {
 // once. Only one who encrypts memos without the client needs it.
 func (c *Client) AwaitPresentMemoKeys(ctx context.Context) error {
 	// This holds under protocol 3 as well, since a client that is behind may have missed the switch too.
-	at := c.Progress()
-	if now, known := c.LogTime(); known && now.Sub(time.Unix(0, at.Time)) <= c.memoLag {
-		return c.AwaitMemoKeys(ctx, at.Position)
+	if position, near := c.nearPresent(); near {
+		return c.AwaitMemoKeys(ctx, position)
 	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	present, err := c.Totals(ctx, 0)
+	present, err := c.awaitPresent(ctx)
 	if err != nil {
 		return err
 	}
-	return c.AwaitMemoKeys(ctx, present.Position)
+	return c.AwaitMemoKeys(ctx, present)
 }
 
 // AwaitSettled returns once no processor's client can miss a memo key that was logged at a time, in Unix nanoseconds: any that is

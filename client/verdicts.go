@@ -19,8 +19,8 @@ import (
 const (
 	// maxVerdicts bounds the payments and returns that are remembered. Beyond it all are forgotten, and judged again as needed.
 	maxVerdicts = 1 << 20
-	// retryUnavailable is how long the client does not ask again for blocks that no validator gave.
-	retryUnavailable = time.Minute
+	// retryGone is how long the client does not ask again for a payment that every validator has pruned.
+	retryGone = time.Minute
 )
 
 type verdicts struct {
@@ -31,11 +31,11 @@ type verdicts struct {
 
 // returned is the returns of one payment, up to a position.
 type returned struct {
-	payment       Payment
-	through       uint64   // zero until the payment has been read
-	positions     []uint64 // of the true returns, in order
-	amount        int64    // of those
-	unavailableAt time.Time
+	payment   Payment
+	through   uint64   // zero until the payment has been read
+	positions []uint64 // of the true returns, in order
+	amount    int64    // of those
+	goneAt    time.Time
 }
 
 // IsReturn reports whether a logged entry truly gives back the payment that its field Returns names. That field is only its
@@ -43,9 +43,9 @@ type returned struct {
 // the same two accounts, and with the earlier true returns is no more than was paid. Any other transfer is a plain payment.
 //
 // What Options.History lacks is read from validators, back to the payment. That reading goes on where it was if ctx ends and the
-// call is repeated. The error is ErrUnavailable if they no longer have those blocks. Since it may wait, do not call it from the feed.
+// call is repeated. With any error, ErrUnavailable too, there is no verdict. Since it may wait, do not call it from the feed.
 func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
-	if l.Returns == 0 || l.Outcome != ledger.Posted {
+	if l.Returns == 0 || l.Returns >= l.Position || l.Outcome != ledger.Posted {
 		return false, nil
 	}
 	r := c.verdicts.of(l.Returns)
@@ -60,8 +60,8 @@ func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 			return found, nil
 		case known.through != 0 && !known.payment.admits(&l.Entry, 0):
 			return false, nil
-		case time.Since(known.unavailableAt) < retryUnavailable:
-			return false, fmt.Errorf("%w: the log since position %d", ErrUnavailable, l.Returns)
+		case time.Since(known.goneAt) < retryGone:
+			return false, fmt.Errorf("%w: the log since position %d", ErrGone, l.Returns)
 		case ctx.Err() != nil:
 			err = ctx.Err()
 		case known.through == 0:
@@ -69,9 +69,9 @@ func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 		default:
 			err = c.readReturns(ctx, r, l, known.through)
 		}
-		if errors.Is(err, ErrUnavailable) {
+		if errors.Is(err, ErrGone) {
 			c.verdicts.mu.Lock()
-			r.unavailableAt = time.Now()
+			r.goneAt = time.Now()
 			c.verdicts.mu.Unlock()
 		}
 		if err != nil {

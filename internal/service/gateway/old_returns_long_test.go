@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -130,6 +131,7 @@ func TestAGatewayWithAHorizonCountsTheReturnsThatItNeverSaw(t *testing.T) {
 	n := start(t)
 	whole, liar := callerOf(&n.Gateways[0]), n.library(t, 1, client.Options{})
 	payment := pay(t, whole, transfer(1, "0:1", "1:1", 100))[0].Position
+	other := pay(t, whole, transfer(2, "0:1", "1:1", 100))[0].Position
 	earlier := lie(t, liar, "1:1", "0:1", 95, payment, 0)
 	e2e.Eventually(t, "the earlier return to be out of reach", func() bool {
 		return read[api.Health](t, whole, "/v1/status").Time.Sub(time.Unix(0, earlier.Time)) > 4*horizon
@@ -140,4 +142,12 @@ func TestAGatewayWithAHorizonCountsTheReturnsThatItNeverSaw(t *testing.T) {
 	shownAsReturning(t, late, "0:1", lie(t, liar, "1:1", "0:1", 6, payment, 0), 0)
 	shownAsReturning(t, late, "0:1", lie(t, liar, "1:1", "0:1", 5, payment, 0), payment)
 	shownAsReturning(t, late, "0:1", lie(t, liar, "1:1", "0:1", 1, earlier.Position, 0), 0)
+
+	// While no validator can be asked for its payment, a true return is not shown at all.
+	unchecked := lie(t, liar, "1:1", "0:1", 5, other, 0)
+	e2e.Eventually(t, "the gateway to have it", func() bool { return read[api.Health](t, late, "/v1/status").Position >= unchecked.Position })
+	for i := range n.Validators {
+		n.Kill(&n.Validators[i].Process)
+	}
+	refused(t, late, "GET", fmt.Sprintf("/v1/accounts/0:1/statement?wait=8s&after=%d", unchecked.Position-1), nil, api.Unavailable, "")
 }

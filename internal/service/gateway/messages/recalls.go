@@ -2,7 +2,6 @@ package messages
 
 import (
 	"context"
-	"errors"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
@@ -102,11 +101,6 @@ func (s *Service) noticeOf(ctx context.Context, notice *iso20022.Payment) ([]byt
 		return nil, nil
 	}
 	payment, err := s.paymentAt(ctx, c.Payment)
-	if errors.Is(err, client.ErrUnavailable) { // an error would hold up every later message
-		s.Logger.Warn("a recall or its answer is not delivered, since its payment is beyond the horizon, and validators do not give it; "+
-			"ask a gateway that has no horizon", "position", notice.Position, "payment", c.Payment)
-		return nil, nil
-	}
 	if payment == nil || payment.Kind != ledger.Transfer || payment.IsNotice() {
 		return nil, err
 	}

@@ -96,6 +96,8 @@ type Fetch struct {
 	asked   int
 	askedAt time.Time
 	last    ledger.ValidatorID
+	lied    []ledger.ValidatorID
+	gone    []ledger.ValidatorID // who have said that they lack it
 }
 
 // maxAsks is how many validators are asked for one thing before it seems that nobody has it.
@@ -108,7 +110,10 @@ func (x *Fetch) Stuck() bool { return x.asked > maxAsks }
 // returns who gave it.
 func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 	for _, answer := range x.TakeAnswers() {
-		_, refused := answer.Message.(*wire.Refusal)
+		refusal, refused := answer.Message.(*wire.Refusal)
+		if refused && refusal.Reason == wire.Gone {
+			x.gone = with(x.gone, answer.From)
+		}
 		if refused || answer.Message == nil {
 			continue
 		}
@@ -117,6 +122,7 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 			return answer.From, true
 		}
 		f.env.Event("false_answer", "from validator %d: %v", answer.From, err)
+		x.lied = with(x.lied, answer.From)
 	}
 	wait := f.env.Unit / 8 // after a refusal or a lie
 	if x.Awaited() > 0 && (!x.Stuck() || slices.Contains(x.awaited, x.last)) {
@@ -125,13 +131,7 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 	if !f.env.Await(x.askedAt.Add(wait)) {
 		return 0, false
 	}
-	// The sources are passed over, since a large answer would hold up their updates. But it may be that only they have it,
-	// or only one that could not be reached when it was asked.
-	var except []ledger.ValidatorID
-	if !x.Stuck() {
-		except = append(f.sources.IDs(), x.awaited...)
-	}
-	to := f.peers.Pick(except...)
+	to := f.peers.Pick(f.passedOver(x)...)
 	if x.asked == 0 {
 		f.Open(&x.Request)
 		if x.First != nil {
@@ -142,6 +142,36 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 	x.asked, x.askedAt, x.last = x.asked+1, f.env.Now, to
 	f.env.WakeAfter(x.Patience)
 	return 0, false
+}
+
+// passedOver returns whom not to ask next. That includes the sources, since a large answer would hold up their updates. But it may be that
+// only they have it, or only one that could not be reached when it was asked.
+func (f *Fetcher) passedOver(x *Fetch) []ledger.ValidatorID {
+	failed := slices.Concat(x.lied, x.gone)
+	if all := slices.Concat(failed, f.sources.IDs(), x.awaited); !x.Stuck() && !f.isFleet(all) {
+		return all
+	}
+	return failed
+}
+
+func (f *Fetcher) isFleet(ids []ledger.ValidatorID) bool {
+	return !slices.ContainsFunc(f.peers.Roster().Fleet, func(id ledger.ValidatorID) bool { return !slices.Contains(ids, id) })
+}
+
+// Failure returns the error of a read that nobody has answered, given who have said that they lack its blocks. Silence, lies and
+// other refusals show nothing.
+func (f *Fetcher) Failure(gone []ledger.ValidatorID) error {
+	if f.isFleet(gone) {
+		return env.ErrGone
+	}
+	return env.ErrUnavailable
+}
+
+func with(ids []ledger.ValidatorID, id ledger.ValidatorID) []ledger.ValidatorID {
+	if slices.Contains(ids, id) {
+		return ids
+	}
+	return append(ids, id)
 }
 
 // Expect turns a check of one kind of answer into one that refuses all other kinds.

@@ -21,3 +21,6 @@ func (r *Review) Height() uint64 { return r.at.Height }
 
 // Position returns the position after which every entry has been visited.
 func (r *Review) Position() uint64 { return r.at.Position }
+
+// Retry has a Review that is stuck go on from where it is, with a single block, since a longer span may begin among pruned ones.
+func (r *Review) Retry() { r.fetch, r.server, r.length = nil, nil, 1 }

@@ -46,18 +46,24 @@ type earlyRequest struct {
 	entries []ledger.Entry
 }
 
-// ripe reports whether all of the entries may be bundled. Until the head is current, its time says nothing.
+// ripe reports whether each of the entries may be bundled, or need not be. Until the head is current, its time says nothing.
 func (s *Set) ripe(entries []ledger.Entry) bool {
 	if s.env.Config.Horizon == 0 {
 		return true
 	}
 	now, current := s.head.Cursor().Time, s.head.Current()
 	for i := range entries {
-		if _, dated := entries[i].Key.Date(); dated && (!current || premature(entries[i].Key, now)) {
+		if _, dated := entries[i].Key.Date(); dated && (!current || premature(entries[i].Key, now) && !s.isLogged(entries[i].Key)) {
 			return false
 		}
 	}
 	return true
+}
+
+// isLogged can be true of a premature key, since a Writer without a horizon takes any date.
+func (s *Set) isLogged(key ledger.Key) bool {
+	record, found := s.keys.Find(key)
+	return found && !record.Forgotten()
 }
 
 func (e *early) hold(request uint64, entries []ledger.Entry) {

@@ -2,7 +2,9 @@ package reads
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
@@ -10,11 +12,17 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// maxListedReturns bounds the memory of returnList.
-const maxListedReturns = 1 << 21
+const (
+	// maxListedReturns bounds the memory of returnList.
+	maxListedReturns = 1 << 21
+	// keepNarrowed is for how many units a narrowed list waits for its read to be repeated, while others wait for it.
+	keepNarrowed = 25
+)
 
 // returnList has the processor's posted transfers that name a payment in Returns, between two heights. It grows downwards and
-// upwards only as reads need, and is kept when they are cancelled, so no block is read twice however many returns are checked.
+// upwards only as reads need, and is kept when they fail or are cancelled, so no block is read twice however many returns are checked.
+//
+// Any payer can fill it. It is then narrowed to what one read needs, and starts afresh once that is answered.
 type returnList struct {
 	byPayment map[uint64][]env.Return // in no order
 	size      int
@@ -22,57 +30,94 @@ type returnList struct {
 	down      *follow.Review // nil until the first read
 	up        *follow.Review // if not nil, it reads from nextTop down to top
 	nextTop   proof.Mark
+
+	only    returnsOf // zero unless it is narrowed
+	ceiling uint64    // nothing after this position is listed
+	usedAt  time.Time
 }
 
-// Returns asks for the posted transfers after a position that name an earlier one in Returns. The reply is complete at least up to through.
+// returnsOf is what a read asks for.
+type returnsOf struct{ payment, after uint64 }
+
+// Returns asks for the posted transfers after a position that name an earlier one in Returns. The reply is complete at least up to
+// through, unless they are too many for one.
 func (rs *Reads) Returns(request, payment, after, through uint64) {
+	q := returnsOf{payment, after}
 	step := func() (env.Reply, bool) {
 		list, head := &rs.returns, rs.parts.Head
-		if !head.Current() || head.Cursor().Position < through {
+		taken := list.narrowed() && list.only != q
+		if !head.Current() || head.Cursor().Position < through || taken && !rs.env.Await(list.usedAt.Add(keepNarrowed*rs.env.Unit)) {
 			return env.Reply{}, false
 		}
-		if list.down == nil {
-			*list = returnList{byPayment: map[uint64][]env.Return{}, top: head.Cursor().Mark(), down: rs.parts.Fetcher.NewReview()}
+		if list.down == nil || taken {
+			*list = returnList{byPayment: map[uint64][]env.Return{}, top: head.Cursor().Mark(), down: rs.parts.Fetcher.NewReview(), ceiling: math.MaxUint64}
 		}
-		if list.up == nil && list.top.Position < through {
+		if list.usedAt = rs.env.Now; list.up == nil && list.top.Position < through {
 			list.up, list.nextTop = rs.parts.Fetcher.NewReview(), head.Cursor().Mark()
 		}
-		if !list.grow(after) {
-			*list = returnList{}
+		if !list.grow(q) {
 			return env.Reply{Err: env.ErrUnavailable}, true
 		}
 		if list.down.Position() > after || list.top.Position < through {
 			return env.Reply{}, false
 		}
-		found := slices.DeleteFunc(slices.Clone(list.byPayment[payment]), func(r env.Return) bool {
-			return r.Position <= after || r.Position > list.top.Position
-		})
-		slices.SortFunc(found, func(a, b env.Return) int { return cmp.Compare(a.Position, b.Position) })
-		return env.Reply{Returns: env.Returns{Through: list.top.Position, Returns: found}}, true
+		end := min(list.top.Position, list.ceiling)
+		found := list.find(q, end)
+		if list.narrowed() {
+			*list = returnList{}
+			rs.env.WakeAfter(time.Millisecond)
+		}
+		return env.Reply{Returns: env.Returns{Through: end, Returns: found}}, true
 	}
 	rs.begin(&read{request: request, step: step})
 }
 
-// grow goes on towards a position, and towards nextTop. It fails if no validator has the blocks, or the list is full.
-func (list *returnList) grow(after uint64) bool {
+func (list *returnList) narrowed() bool { return list.only != returnsOf{} }
+
+// find returns what is listed for a read, in order and up to a position.
+func (list *returnList) find(q returnsOf, end uint64) []env.Return {
+	found := slices.DeleteFunc(slices.Clone(list.byPayment[q.payment]), func(r env.Return) bool { return r.Position <= q.after || r.Position > end })
+	slices.SortFunc(found, func(a, b env.Return) int { return cmp.Compare(a.Position, b.Position) })
+	return found
+}
+
+// grow goes on towards the start of a read, and towards nextTop. It fails if no validator gives the blocks.
+func (list *returnList) grow(q returnsOf) bool {
 	if list.up != nil {
-		list.up.Step(list.top.Height, list.add)
-		if list.up.Stuck() {
+		if !list.step(list.up, list.top.Height, q) {
 			return false
 		}
 		if list.up.Height() <= list.top.Height {
 			list.top, list.up = list.nextTop, nil
 		}
 	}
-	if list.down.Position() > after {
-		list.down.Step(0, list.add)
+	return list.down.Position() <= q.after || list.step(list.down, 0, q)
+}
+
+func (list *returnList) step(review *follow.Review, floor uint64, q returnsOf) bool {
+	if review.Step(floor, list.add); list.size > maxListedReturns {
+		list.narrow(q)
 	}
-	return !list.down.Stuck() && list.size <= maxListedReturns
+	if review.Stuck() {
+		review.Retry()
+		return false
+	}
+	return true
+}
+
+// narrow keeps what one read needs or, if even that is too much, the first of it.
+func (list *returnList) narrow(q returnsOf) {
+	kept := list.find(q, list.ceiling)
+	if most := maxListedReturns / 2; len(kept) > most {
+		kept, list.ceiling = kept[:most], kept[most-1].Position
+	}
+	list.only, list.byPayment, list.size = q, map[uint64][]env.Return{q.payment: kept}, len(kept)
 }
 
 func (list *returnList) add(u *proof.Update) {
 	u.EachWithCredits(func(l *ledger.Logged) {
-		if l.Returns != 0 && l.Outcome == ledger.Posted {
+		wanted := !list.narrowed() || l.Returns == list.only.payment && l.Position <= list.ceiling
+		if l.Returns != 0 && l.Outcome == ledger.Posted && wanted {
 			r := env.Return{Position: l.Position, From: l.From, To: l.To, Amount: l.Amount}
 			list.byPayment[l.Returns], list.size = append(list.byPayment[l.Returns], r), list.size+1
 		}

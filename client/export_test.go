@@ -1,0 +1,12 @@
+package client
+
+import (
+	"context"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// CommitAny takes even a rotation that Rotate would not make.
+func (c *Client) CommitAny(ctx context.Context, e ledger.Entry) (Result, error) {
+	return c.commitOne(ctx, e)
+}

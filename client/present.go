@@ -1,0 +1,39 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// sounding is the last answer to the question how far the log has come.
+type sounding struct {
+	askedAt  time.Time
+	position uint64
+}
+
+// nearPresent returns the client's position, and whether that is known to be at most a few seconds old.
+func (c *Client) nearPresent() (position uint64, near bool) {
+	at := c.Progress()
+	now, known := c.LogTime()
+	return at.Position, known && now.Sub(time.Unix(0, at.Time)) <= c.memoLag
+}
+
+// awaitPresent returns a position that is no older than nearPresent allows. Callers take turns, and one answer serves all who were
+// waiting when it was asked for. So in a stall they take one read together, and not one each.
+func (c *Client) awaitPresent(ctx context.Context) (position uint64, err error) {
+	called := time.Now()
+	last, err := await(ctx, c, c.soundings)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { c.soundings <- last }()
+	if last.askedAt.Before(called) {
+		now := time.Now()
+		totals, err := c.Totals(ctx, 0)
+		if err != nil {
+			return 0, err
+		}
+		last = sounding{now, totals.Position}
+	}
+	return last.position, nil
+}
