@@ -1,0 +1,40 @@
+package mesh
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Validator 1 alone has the block that brings its new key into force.
+func TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse(t *testing.T) {
+	f := newFixture(t)
+	f.Identities[1] = keys.Generate()
+	next := *f.Roster
+	next.Hash[0]++
+	next.Amendments, next.Validators = []*ledger.Amendment{{}}, slices.Clone(next.Validators)
+	next.Validators[1].Identity = f.Identities[1].Public()
+	behind, heard := f.start(0)
+	ahead, asked := f.start(1)
+	books := ledger.NewBooks(f.Roster)
+	books.Pending = &next
+	behind.SetBooks(books)
+	if _, err := ahead.dial(wire.ToValidator(0)); err == nil {
+		t.Error("the new key could dial in")
+	}
+
+	behind.Send(to(1, &wire.GetBlocks{Request: 7, From: 1, Count: 1}))
+	asked.next()
+	ahead.Send(to(0, note(1)))
+	must(t, ahead.Stream(t.Context(), wire.ToValidator(0), &wire.Blocks{Request: 7}))
+	if got := heard.next(); wire.Name(got.message) != "Blocks" {
+		t.Errorf("before its key was in force, it was heard to say %+v", got)
+	}
+
+	behind.SetBooks(ledger.NewBooks(&next))
+	ahead.Send(to(0, note(2)))
+	heard.expect(2)
+}
