@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -32,6 +33,7 @@ type theft struct {
 	now                   time.Time
 	fatal                 error
 	noted                 *ledger.Roster
+	notedHeader           canon.Hash
 }
 
 // rekey logs an amendment that gives the four validators the keys from a number on.
@@ -110,7 +112,7 @@ func (w *theft) start(height uint64, keys int) {
 	w.own, state = w.truth.disk(w.t, live.Height)
 	_, identity, voter := w.truth.Validator(keys)
 	config := validator.Config{Self: victim, Identity: identity, Voter: voter, Scheme: w.truth.Scheme, Nonce: ledger.Nonce{1}, Timing: w.timing()}
-	config.Noted = w.noted
+	config.Noted, config.NotedHeader = w.noted, w.notedHeader
 	w.replica = catchup.New(w.now, catchup.Config{Config: config}, w.own, state, live)
 }
 
