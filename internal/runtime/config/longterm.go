@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -128,6 +129,16 @@ func (k *LongTermKey) Successor(protocol ledger.Protocol) (*LongTermKey, error) 
 		next.file.FormerMemoSeeds = append([]canon.Hex{seed[:]}, k.file.FormerMemoSeeds...)
 	}
 	return next, nil
+}
+
+// ReadsMemosOf reports whether this key is known to have every memo key of another.
+func (k *LongTermKey) ReadsMemosOf(other *LongTermKey) bool {
+	ours, ourErr := k.MemoKeys()
+	theirs, theirErr := other.MemoKeys()
+	lacks := func(wanted *keys.MemoPrivate) bool {
+		return !slices.ContainsFunc(ours, func(held *keys.MemoPrivate) bool { return held.Public() == wanted.Public() })
+	}
+	return ourErr == nil && theirErr == nil && !slices.ContainsFunc(theirs, lacks)
 }
 
 // sibling makes a fresh key that is kept as this one is, so that a rotation never leaves the HSM.

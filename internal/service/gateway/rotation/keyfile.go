@@ -34,7 +34,7 @@ const (
 	nextSuffix      = ".next-"
 	fromSuffix      = ".from-"      // the public key that the rotation replaces
 	unusedSuffix    = ".unused-"    // a next key that the log does not name
-	displacedSuffix = ".displaced-" // what the key file held, if that was not the key that the rotation replaced
+	displacedSuffix = ".displaced-" // what the key file held, unless that was the replaced key and the next has all its memo keys
 	lockSuffix      = ".lock"
 )
 
@@ -58,8 +58,8 @@ var errOvertaken = errors.New("the log has another key than the rotation began w
 //  3. If the log then has the next key, that file is renamed to FILE. Otherwise it is put aside.
 //
 // A start that finds the files of step 1 goes on from step 2, and so learns the entry's first result. Step 3 deletes the
-// key that was replaced, and no other is ever deleted. Gateways may share FILE, so steps 1 and 3 hold a lock. For keys in
-// an HSM the files hold URIs, and no key is deleted at all.
+// key that was replaced, if the next has all its memo keys, and no other is ever deleted. Gateways may share FILE, so
+// steps 1 and 3 hold a lock. For keys in an HSM the files hold URIs, and no key is deleted at all.
 type KeyFile struct {
 	file   string
 	first  *config.LongTermKey // the key at the start
@@ -184,7 +184,7 @@ func (r *KeyFile) join(ctx context.Context, key ledger.Key, fresh bool) (*rotati
 		return nil, api.Problemf(api.InvalidParameter, "%s is mounted by itself, so the next key could not take its place; "+
 			"mount its folder instead, and start the gateway again", r.file)
 	}
-	if next, err = r.generate(key); err != nil {
+	if next, err = r.generate(key, r.client.Progress().Key, r.client.Roster().Protocol); err != nil {
 		return nil, fmt.Errorf("saving the next key: %w", err)
 	}
 	return r.run(key, next), nil
@@ -256,20 +256,26 @@ func (r *KeyFile) loggedKey(ctx context.Context, key ledger.Key) (keys.Public, e
 	}
 }
 
-// from returns the key that a rotation replaces, if that is on record.
-func (r *KeyFile) from(key ledger.Key) (from keys.Public, known bool) {
+// from returns the key that a rotation replaces, or zero if that is not on record.
+func (r *KeyFile) from(key ledger.Key) (from keys.Public, err error) {
 	text, err := os.ReadFile(r.path(fromSuffix, key))
-	return from, err == nil && json.Unmarshal(text, &from) == nil
+	if errors.Is(err, os.ErrNotExist) || err == nil && json.Unmarshal(text, &from) != nil {
+		return keys.Public{}, nil
+	}
+	return from, err
 }
 
 // submit does step 2. Signed by a later key, the entry would replace one that nobody has asked to replace.
 func (r *KeyFile) submit(ctx context.Context, begun *rotation, next keys.Signer) error {
-	from, known := r.from(begun.key)
+	from, err := r.from(begun.key)
+	if err != nil {
+		return err
+	}
 	logged, err := r.loggedKey(ctx, begun.key)
 	if err != nil {
 		return err
 	}
-	if known && logged != from && logged != begun.next {
+	if from != (keys.Public{}) && logged != from && logged != begun.next {
 		return errOvertaken // no key comes back, so an entry that the old one signed cannot post any more
 	}
 	begun.result, err = r.client.Rotate(ctx, begun.key, next)
@@ -292,12 +298,15 @@ func (r *KeyFile) finish(ctx context.Context, done *rotation) error {
 	}
 	defer unlock()
 	next, unused := r.path(nextSuffix, done.key), r.path(unusedSuffix, done.key)
+	saved, err := config.ReadPublicKey(next, config.Processor)
 	switch {
-	case !holds(next, done.next) && logged == done.next && holds(unused, done.next):
+	case err != nil && !errors.Is(err, os.ErrNotExist):
+		return err
+	case saved != done.next && logged == done.next && holds(unused, done.next):
 		return r.install(done.key, unused)
-	case !holds(next, done.next) && logged == done.next && !holds(r.file, done.next):
+	case saved != done.next && logged == done.next && !holds(r.file, done.next):
 		return fmt.Errorf("the log has the key %x, but %s no longer holds it", logged, next)
-	case !holds(next, done.next):
+	case saved != done.next:
 		return nil
 	case logged == done.next:
 		err = r.install(done.key, next)
@@ -311,7 +320,7 @@ func (r *KeyFile) finish(ctx context.Context, done *rotation) error {
 }
 
 // install renames a file to the key file. Someone may have put another key there, so what it held is kept unless that
-// turns out to be the key that was replaced.
+// turns out to be the key that was replaced, and is of no more use.
 func (r *KeyFile) install(key ledger.Key, source string) error {
 	kept := freeName(r.path(displacedSuffix, key))
 	err := os.Link(r.file, kept) // unlike a copy, a link also gets what is written to the file from now on
@@ -330,12 +339,22 @@ func (r *KeyFile) install(key ledger.Key, source string) error {
 	if err := durable.Rename(source, r.file); err != nil {
 		return err
 	}
-	if from, known := r.from(key); known && holds(kept, from) {
-		_ = os.Remove(kept) // if it stays, it is only a key that the log refuses
+	if r.isSpent(key, kept) {
+		if os.Remove(kept) == nil { // if it stays, it is only a key that the log refuses
+			_ = durable.SyncDir(filepath.Dir(kept))
+		}
 	} else if _, err := os.Lstat(kept); err == nil {
-		r.log.Warn("the key file may have held another key than the rotation replaced, so that is kept", "file", kept)
+		r.log.Warn("the key file may have held a key or a memo key that the next one lacks, so it is kept", "file", kept)
 	}
 	return nil
+}
+
+// isSpent reports whether a file is known to hold just the key that a rotation has replaced, and memo keys that the key file has too.
+func (r *KeyFile) isSpent(key ledger.Key, file string) bool {
+	from, fromErr := r.from(key)
+	old, oldErr := config.LoadLongTermKey(file, config.Processor)
+	next, nextErr := config.LoadLongTermKey(r.file, config.Processor)
+	return errors.Join(fromErr, oldErr, nextErr) == nil && old.Public() == from && next.ReadsMemosOf(old)
 }
 
 // holds reports whether a file can be read, and has that key.
@@ -344,23 +363,32 @@ func holds(file string, key keys.Public) bool {
 	return err == nil && found == key
 }
 
-// freeName returns the name, or another like it if that is taken.
+// freeName returns the name, or another like it if that may be taken.
 func freeName(name string) string {
-	if _, err := os.Lstat(name); err == nil {
+	if _, err := os.Lstat(name); !errors.Is(err, os.ErrNotExist) {
 		return name + "-" + rand.Text()
 	}
 	return name
 }
 
-// generate does step 1, so that the file appears whole or not at all.
-func (r *KeyFile) generate(key ledger.Key) (*watchedKey, error) {
-	present, logged := r.first, r.client.Progress().Key
-	for _, later := range r.later {
-		if later.Public() == logged {
-			present = later
+// held returns the key with a public half, or nil if this gateway has never had it. The caller holds mu.
+func (r *KeyFile) held(public keys.Public) *config.LongTermKey {
+	for _, key := range append([]*config.LongTermKey{r.first}, r.later...) {
+		if key.Public() == public {
+			return key
 		}
 	}
-	next, err := present.Successor(r.client.Roster().Protocol)
+	return nil
+}
+
+// generate does step 1, so that the file appears whole or not at all.
+func (r *KeyFile) generate(key ledger.Key, logged keys.Public, protocol ledger.Protocol) (*watchedKey, error) {
+	present := r.held(logged)
+	if present == nil { // the successor of any other would lack its memo key
+		return nil, api.Problemf(api.WrongKey, "the log has another key than this gateway, so no rotation was begun; "+
+			"give it the present key file, and start it again")
+	}
+	next, err := present.Successor(protocol)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,54 @@
+package rotation
+
+import (
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newKey() *config.LongTermKey { return config.NewKey(config.Processor).LongTerm() }
+
+func openNew(t *testing.T) *KeyFile {
+	file, key := filepath.Join(t.TempDir(), "key"), newKey()
+	must(t, key.Write(file))
+	r, err := Open(file, key, slog.New(slog.DiscardHandler))
+	must(t, err)
+	return r
+}
+
+func TestOnlyTheHolderOfTheLoggedKeyBeginsARotation(t *testing.T) {
+	r := openNew(t)
+	_, err := r.generate(ledger.KeyOf(1), newKey().Public(), ledger.Protocol4)
+	if files, _ := filepath.Glob(r.file + ".*"); err == nil || len(files) > 0 {
+		t.Errorf("got %v, and the files %v", err, files)
+	}
+}
+
+func TestAReplacedKeyIsDeletedOnlyIfTheNextReadsItsMemos(t *testing.T) {
+	for _, inherits := range []bool{true, false} {
+		r, key := openNew(t), ledger.KeyOf(1)
+		parent := r.first
+		if !inherits {
+			parent = newKey()
+		}
+		next, err := parent.Successor(ledger.Protocol4)
+		must(t, err)
+		must(t, errors.Join(next.Write(r.path(nextSuffix, key)), durable.WriteJSON(r.path(fromSuffix, key), r.first.Public(), 0o600)))
+		must(t, r.install(key, r.path(nextSuffix, key)))
+		if kept := holds(r.path(displacedSuffix, key), r.first.Public()); kept == inherits {
+			t.Errorf("the next key inherits: %t; the old one is kept: %t", inherits, kept)
+		}
+	}
+}
