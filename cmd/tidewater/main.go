@@ -151,6 +151,9 @@ func run(ctx context.Context, out *output, args []string) error {
 		out.JSON = slices.Contains(args, "--json")
 		return usagef("%w (see --help)", err)
 	}
+	if err := spareKeys(parsed); err != nil {
+		return err
+	}
 	return parsed.Run()
 }
 

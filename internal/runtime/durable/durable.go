@@ -17,8 +17,11 @@ func WriteJSON(path string, value any, mode os.FileMode) error {
 	return WriteFile(path, append(data, '\n'), mode)
 }
 
-// WriteFile replaces a file in one step. The file has the mode from the first, whatever the umask.
+// WriteFile replaces a file in one step, unless that holds a key. The file has the mode from the first, whatever the umask.
 func WriteFile(path string, data []byte, mode os.FileMode) error {
+	if err := errors.Join(SpareKey(path), SpareKey(path+".new")); err != nil {
+		return err
+	}
 	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+)
+
+// keyReaders are the flags whose file may hold a key. A certificate often shares its file with one.
+var keyReaders = []string{"key", "key-file", "tls-key", "tls-cert", "tls-client-ca", "client-key", "client-cert", "ca"}
+
+// spareKeys refuses a key as the FILE of any other flag, before the command can write to it.
+func spareKeys(parsed *kong.Context) error {
+	for _, flag := range parsed.Flags() {
+		path, isText := flag.Target.Interface().(string)
+		if !isText || flag.PlaceHolder != "FILE" || slices.Contains(keyReaders, flag.Name) {
+			continue
+		}
+		switch err := durable.SpareKey(path); {
+		case errors.Is(err, durable.ErrKey):
+			return usagef("--%s: %w; name another file", flag.Name, err)
+		case err != nil && !errors.Is(err, fs.ErrPermission): // another user's key cannot be opened for writing either
+			return fmt.Errorf("--%s: %w", flag.Name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+)
+
+func TestNoCommandWritesOverAKey(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const pem = "-----BEGIN EC PRIVATE KEY-----\n"
+	if err := errors.Join(config.NewKey(config.Operator).Write("operator.key"), os.Symlink("operator.key", "link"),
+		os.Link("operator.key", "draft.new"), os.WriteFile("tls.key", []byte(pem), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range []string{"operator.key", "link", "tls.key"} {
+		for _, command := range []string{
+			"amend approve proposal.json --out", "amend propose --status http://127.0.0.1:0 --out", "audit --entries", "audit --result",
+			"pay payroll.csv --results", "bench --receipts", "bench --report", "keygen auditor new --descriptor",
+			"gateway --genesis g --processor 0 --key-file operator.key --token-file t --data-dir d --access-log",
+		} {
+			err := run(t.Context(), &output{stdout: io.Discard}, append(strings.Fields(command), key))
+			if err == nil || !strings.Contains(err.Error(), durable.ErrKey.Error()) {
+				t.Errorf("%s %s gives %v", command, key, err)
+			}
+		}
+	}
+	for _, path := range []string{"operator.key", "draft"} { // as a configuration might name them
+		if err := durable.WriteFile(path, nil, 0o600); !errors.Is(err, durable.ErrKey) {
+			t.Errorf("writing %s gives %v", path, err)
+		}
+	}
+}
