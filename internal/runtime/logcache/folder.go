@@ -73,7 +73,8 @@ type Folder struct {
 }
 
 // Open opens or creates a folder, and returns the chain of parts that reaches furthest. It deletes the owner's
-// other parts. It reads one page of each file, so damage to the others shows only when they are read.
+// other parts. It reads one page of each file, so damage to the others shows only when they are read. If a read
+// fails, and the chain might be longer with that file, it changes nothing and returns the failure.
 //
 // The chain starts at genesis or, if retention is not zero, anywhere that is at least that far in the past.
 func Open(dir string, owner Owner, retention time.Duration, log *slog.Logger) (*Folder, []*Part, error) {
@@ -85,16 +86,29 @@ func Open(dir string, owner Owner, retention time.Duration, log *slog.Logger) (*
 	if err != nil {
 		return nil, nil, errors.Join(err, f.Close())
 	}
-	f.tidy(found)
 	parts := found.parts
 	startBy := time.Now().Add(-retention).UnixNano()
 	chain := longestChain(parts, func(at writer.Cursor) bool { return at.Height == 0 || retention > 0 && at.Time <= startBy })
+	for _, failure := range found.unread {
+		if !outreaches(chain, failure.Part) {
+			return nil, nil, errors.Join(failure, f.Close())
+		}
+		log.Warn("a file cannot be read, and others have its blocks", "error", failure)
+	}
+	f.tidy(found)
 	chained := map[*Part]bool{}
 	for _, part := range chain {
 		chained[part] = true
 	}
 	f.Remove(slices.DeleteFunc(parts, func(part *Part) bool { return chained[part] })...)
 	return f, chain, nil
+}
+
+// outreaches reports whether a chain goes as far as the name of a part says that it does.
+func outreaches(chain []*Part, part *Part) bool {
+	var from, to uint64
+	_, err := fmt.Sscanf(filepath.Base(part.path), "%d-%d-", &from, &to)
+	return err == nil && len(chain) > 0 && chain[len(chain)-1].To.Height >= to
 }
 
 // claim makes the folder and locks it, unless that is done. It has to be done again if somebody has emptied the folder.
@@ -140,6 +154,7 @@ type listing struct {
 	parts   []*Part // the owner's
 	drafts  []string
 	damaged []*Damage
+	unread  []*Damage
 	foreign int
 }
 
@@ -166,6 +181,8 @@ func (l *listing) add(path string, owner Owner) error {
 	part, err := readPart(path)
 	damage, damaged := errors.AsType[*Damage](err)
 	switch {
+	case IsUnread(err):
+		l.unread = append(l.unread, damage)
 	case damaged:
 		l.damaged = append(l.damaged, damage)
 	case part != nil && !part.owner.Network.IsZero() && part.owner.Network != owner.Network:
@@ -228,7 +245,11 @@ func longestChain(parts []*Part, mayStart func(writer.Cursor) bool) []*Part {
 }
 
 // Remove deletes parts. One that survives, through a crash or an error, does no harm: it is still true.
+// Parts that are dropped along with one that could not be read are left for the next Open to judge.
 func (f *Folder) Remove(parts ...*Part) {
+	if slices.ContainsFunc(parts, func(part *Part) bool { return part.unread.Load() }) {
+		return
+	}
 	for _, part := range parts {
 		f.remove(part.path)
 	}

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -41,6 +43,8 @@ type Part struct {
 	owner Owner
 	path  string
 	seed  uint64 // of its checksums
+
+	unread atomic.Bool // a read has failed, which says nothing of its bytes
 }
 
 // Code implements canon.Value, for the last page.
@@ -70,13 +74,18 @@ func (p *Part) intact(number int64, page []byte) bool {
 	return binary.BigEndian.Uint64(page[PageData:]) == p.checksum(number, page[:PageData])
 }
 
-// Damage is the error that a part is not as it was written. Its owner must drop that part and all after it.
+// Damage is the error that a part is not as it was written, or cannot be read. Its owner must drop that part and all after it.
 type Damage struct {
 	Part *Part
 	Err  error
 }
 
-func (d *Damage) Error() string { return fmt.Sprintf("%s is damaged: %v", d.Part.path, d.Err) }
+func (d *Damage) Error() string {
+	if IsUnread(d) {
+		return fmt.Sprintf("%v; the file is kept, so move it aside if the disk has lost it for good", d.Err)
+	}
+	return fmt.Sprintf("%s is damaged: %v", d.Part.path, d.Err)
+}
 
 func (d *Damage) Unwrap() error { return d.Err }
 
@@ -85,7 +94,18 @@ func (p *Part) blame(err error) error {
 	if !disk.Unreadable(err) {
 		return err
 	}
-	return &Damage{p, err}
+	damage := &Damage{p, err}
+	if IsUnread(damage) {
+		p.unread.Store(true)
+	}
+	return damage
+}
+
+// IsUnread reports whether an error is Damage only in that the system has failed to read a file. Until a chain has been compared with
+// the log, its owner must not go on without such a part, which may be all that shows that log to be another.
+func IsUnread(err error) bool {
+	damage, is := errors.AsType[*Damage](err)
+	return is && errors.As(damage.Err, new(syscall.Errno)) && !errors.Is(damage.Err, fs.ErrNotExist)
 }
 
 // Decode decodes bytes that have been read from the part. They have passed their checksum, so a failure is not Damage.
@@ -104,7 +124,7 @@ func readPart(path string) (*Part, error) {
 		return nil, p.blame(err)
 	}
 	page := make([]byte, pageBytes)
-	_, err = r.file.ReadAt(page, max(0, info.Size()-pageBytes))
+	_, err = readAt(r.file, page, max(0, info.Size()-pageBytes))
 	if err != nil {
 		return nil, p.blame(err)
 	}
@@ -121,6 +141,9 @@ func readPart(path string) (*Part, error) {
 	}
 	return p, nil
 }
+
+// readAt is a variable so that tests can fail a read.
+var readAt = (*os.File).ReadAt
 
 // Reader reads a part's contents, and checks every page that it touches. It is safe for concurrent use.
 type Reader struct {
@@ -149,7 +172,7 @@ func (r *Reader) Read(buffer *[]byte, offset, length int64) ([]byte, error) {
 	size := int(end-first) * pageBytes
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
 	pages := *buffer
-	_, err := r.file.ReadAt(pages, first*pageBytes)
+	_, err := readAt(r.file, pages, first*pageBytes)
 	if err != nil {
 		return nil, r.part.blame(err)
 	}

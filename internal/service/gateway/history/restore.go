@@ -54,6 +54,7 @@ func (s *Store) dropDamaged() (bool, error) {
 // restore makes the history that of a chain of files, up to the first that is known or found to be damaged, and
 // deletes the rest. It keeps the runs that fit. The result is not proved.
 func (s *Store) restore(chain, damaged []*logcache.Part) error {
+	starting := damaged == nil
 	s.next.proved = false
 	for {
 		if err := s.stopMerges(); err != nil {
@@ -70,7 +71,7 @@ func (s *Store) restore(chain, damaged []*logcache.Part) error {
 		}
 		err := s.load(chain)
 		damage, found := errors.AsType[*logcache.Damage](err)
-		if !found {
+		if !found || starting && logcache.IsUnread(err) {
 			s.publish()
 			return err
 		}
