@@ -32,36 +32,56 @@ func Add(path, name string, scopes ...Scope) (token string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return token, edit(path, func(lines []string) ([]string, error) {
-		if slices.ContainsFunc(lines, named(name)) {
+	return token, edit(path, func(text string) ([]string, error) {
+		if slices.ContainsFunc(strings.Split(text, "\n"), named(name)) {
 			return nil, fmt.Errorf("there is a token named %s already; choose another name, or revoke that one", name)
 		}
-		return append(lines, grant.Line()), nil
+		if text != "" && !strings.HasSuffix(text, "\n") {
+			text += "\n"
+		}
+		return []string{text + "#" + grant.Line()[1:], text + grant.Line()}, nil
 	})
 }
 
-// Revoke takes a grant out of a file.
+// Revoke turns a grant's line into a comment of the same length.
 func Revoke(path, name string) error {
-	return edit(path, func(lines []string) ([]string, error) {
-		if !validName.MatchString(name) || !slices.ContainsFunc(lines, named(name)) {
+	return edit(path, func(text string) ([]string, error) {
+		var disabled, erased strings.Builder
+		for line := range strings.Lines(text) {
+			if !named(name)(line) {
+				disabled.WriteString(line)
+				erased.WriteString(line)
+				continue
+			}
+			start, end := strings.Index(line, name), len(strings.TrimRight(line, "\r\n"))
+			disabled.WriteString(line[:start] + "#" + line[start+1:])
+			erased.WriteString(line[:start] + ("# revoked" + strings.Repeat(" ", end))[:end-start] + line[end:])
+		}
+		if !validName.MatchString(name) || disabled.String() == text {
 			return nil, fmt.Errorf("%s has no token named %s", path, name)
 		}
-		return slices.DeleteFunc(lines, named(name)), nil
+		return []string{disabled.String(), erased.String()}, nil
 	})
 }
 
 func named(name string) func(line string) bool {
 	return func(line string) bool {
-		words := strings.Fields(line)
+		words := wordsOf(strings.TrimPrefix(line, byteOrderMark))
 		return len(words) > 0 && words[0] == name
 	}
 }
 
-// edit changes the file, and keeps its comments. Edits take turns, since otherwise adding one token could bring back
-// another that was being revoked. The file holds no secret, so a gateway that runs as another user may read a new one.
-func edit(path string, change func(lines []string) ([]string, error)) error {
+// edit takes the file through the texts that plan returns. It writes in place, since a gateway that has the file by a mount or a
+// hard link would never see a replacement. A crash or a failed write can leave any mixture of one text and the next. So no line ever
+// moves, and a single byte turns a grant into a comment or a comment into a grant.
+//
+// Edits take turns, since otherwise adding one token could bring back another that was being revoked. The file holds no secret, so a
+// gateway that runs as another user may read a new one.
+func edit(path string, plan func(text string) ([]string, error)) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil { // so that edits through a link take the same lock
 		path = target
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
 	lock := flock.New(path + ".lock")
 	if err := lock.Lock(); err != nil {
@@ -73,33 +93,33 @@ func edit(path string, change func(lines []string) ([]string, error)) error {
 	if err != nil && !isNew {
 		return err
 	}
-	var lines []string
-	for line := range strings.Lines(strings.TrimPrefix(string(old), byteOrderMark)) {
-		lines = append(lines, strings.TrimSuffix(line, "\n")+"\n")
+	steps, refusal := plan(string(old))
+	if refusal == nil {
+		if _, err := Parse(steps[len(steps)-1]); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 	}
-	lines, err = change(lines)
-	if err != nil {
-		return err
+	switch {
+	case isNew && refusal != nil:
+		return refusal
+	case isNew:
+		return durable.WriteFile(path, []byte(steps[len(steps)-1]), 0o644)
 	}
-	text := strings.Join(lines, "")
-	if _, err := Parse(text); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	// After a failed sync, what was read may be only in the page cache. So it is written again, even for a refusal.
+	for _, text := range append([]string{string(old)}, steps...) {
+		if err := overwrite(path, text); err != nil {
+			return fmt.Errorf("%w; the disk may not have what the file shows, so run this command again", err)
+		}
 	}
-	if isNew {
-		return durable.WriteFile(path, []byte(text), 0o644)
-	}
-	return overwrite(path, text, len(old))
+	return errors.Join(refusal, durable.SyncDir(filepath.Dir(path)))
 }
 
-// overwrite writes in place, since a gateway that has the file by a mount or a hard link would never see a replacement.
-// Empty lines cover the rest of the old text, so the file is valid even if it is never truncated.
-func overwrite(path, text string, oldLength int) error {
+// overwrite is a variable so that tests can tear a write.
+var overwrite = func(path, text string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteString(text + strings.Repeat("\n", max(0, oldLength-len(text)))); err != nil {
-		return errors.Join(err, file.Truncate(int64(oldLength)), file.Close()) // a full disk may have taken half a line
-	}
-	return errors.Join(file.Truncate(int64(len(text))), file.Sync(), file.Close())
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Sync(), file.Close())
 }

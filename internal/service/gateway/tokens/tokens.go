@@ -86,7 +86,7 @@ func (g *Grant) Line() string {
 func Parse(text string) ([]Grant, error) {
 	var grants []Grant
 	for i, line := range strings.Split(strings.TrimPrefix(text, byteOrderMark), "\n") {
-		words := strings.Fields(line)
+		words := wordsOf(line)
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
 			continue
 		}
@@ -101,6 +101,12 @@ func Parse(text string) ([]Grant, error) {
 		grants = append(grants, grant)
 	}
 	return grants, nil
+}
+
+// wordsOf ends a line at its first zero byte, which is what a crash leaves of text that was being appended.
+func wordsOf(line string) []string {
+	line, _, _ = strings.Cut(line, "\x00")
+	return strings.Fields(line)
 }
 
 var errForm = errors.New("a line is a name, scopes and a hash, never the token itself; write it with: tidewater token add")
