@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,9 +30,10 @@ func Watch(ctx context.Context, chainFile, keyFile string, log *slog.Logger) (fu
 	}
 	alarms := rate.Sometimes{Interval: remindEvery}
 	go repeat(ctx, func() {
-		if leaf := w.current.Load().Leaf; !isValidNow(leaf) {
+		if chain := w.current.Load(); !isValidNow(chain) {
 			alarms.Do(func() {
-				log.Error("the TLS certificate is not valid now, so clients will refuse it", "from", leaf.NotBefore, "expires", leaf.NotAfter)
+				from, until := Validity(chain)
+				log.Error("the TLS certificate is not valid now, so clients will refuse it", "from", from, "expires", until)
 			})
 		}
 	})
@@ -49,9 +49,13 @@ func ForClient(caFile, chainFile, keyFile string) (*tls.Config, error) {
 		if err != nil {
 			return nil, err
 		}
-		if settings.RootCAs, err = parseAuthorities(caFile, []byte(text)); err != nil {
+		found, err := parseCertificates(caFile, text)
+		if len(found) == 0 {
 			return nil, err
+		} else if err != nil { // as in some systems' bundles
+			slog.Warn("only those authorities that can be read are trusted", "error", err)
 		}
+		settings.RootCAs = poolOf(found)
 	}
 	if chainFile == "" {
 		return settings, nil
@@ -106,24 +110,31 @@ func (w *watcher) take(p pair) error {
 	if err != nil {
 		return err
 	}
-	if isCut([]byte(p.chain)) { // the parser would leave out the rest of the chain, and clients would refuse what remains
-		return fmt.Errorf("%s ends in the middle of a certificate", w.chainFile)
+	if _, err := parseCertificates(w.chainFile, p.chain); err != nil { // only the leaf has been parsed, and clients need the rest too
+		return err
 	}
-	if leaf, last := certificate.Leaf, w.current.Load(); last != nil && isValidNow(last.Leaf) && !isValidNow(leaf) {
-		return fmt.Errorf("%s is valid only from %v to %v", w.chainFile, leaf.NotBefore, leaf.NotAfter)
+	if last := w.current.Load(); last != nil && standing(&certificate) < standing(last) {
+		from, until := Validity(&certificate)
+		return fmt.Errorf("%s is valid only from %v to %v", w.chainFile, from, until)
 	}
 	w.current.Store(&certificate)
 	return nil
 }
 
-func isValidNow(leaf *x509.Certificate) bool {
-	now := time.Now()
-	return !now.Before(leaf.NotBefore) && !now.After(leaf.NotAfter)
+// standing ranks chains by how many clients take them. Some have their own copy of an issuer, so a valid leaf is better than none.
+func standing(chain *tls.Certificate) int {
+	switch {
+	case isValidNow(chain):
+		return 2
+	case includesNow(chain.Leaf.NotBefore, chain.Leaf.NotAfter):
+		return 1
+	}
+	return 0
 }
 
-func isCut(text []byte) bool {
-	if block, rest := pem.Decode(text); block != nil {
-		return isCut(rest)
-	}
-	return bytes.HasPrefix(bytes.TrimSpace(text), []byte("-")) || bytes.Contains(text, []byte("\n-----BEGIN")) // not one that is commented out
+func isValidNow(chain *tls.Certificate) bool { return includesNow(Validity(chain)) }
+
+func includesNow(from, until time.Time) bool {
+	now := time.Now()
+	return !now.Before(from) && !now.After(until)
 }

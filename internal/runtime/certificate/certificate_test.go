@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -68,6 +69,9 @@ func TestOnlyAWholeRenewalIsServed(t *testing.T) {
 			"with half a key":         {renewed.chain, renewed.key[:60]},
 			"with half a leaf":        {renewed.chain[:100], renewed.key},
 			"with half an issuer":     {renewed.chain + issuer[:100], renewed.key},
+			"with an expired issuer":  {renewed.chain + issueFrom(t, 6, time.Now().Add(-2*time.Hour)).chain, renewed.key},
+			"with a damaged issuer":   {renewed.chain + withoutLine(issuer, 2) + issuer, renewed.key},
+			"with a headless issuer":  {renewed.chain + withoutLine(issuer, 0), renewed.key},
 			"with an issuer's start":  {renewed.chain + issuer[:3], renewed.key},
 		} {
 			write(p)
@@ -92,13 +96,44 @@ func TestOnlyAWholeRenewalIsServed(t *testing.T) {
 	})
 }
 
-func TestAnAuthorityCanBeCommentedOut(t *testing.T) {
-	kept, removed := issue(t, 1).chain, "# "+strings.ReplaceAll(issue(t, 2).chain, "\n", "\n# ")+"\n"
-	want, err := parseAuthorities("ca", []byte(kept))
-	must(t, err)
-	for _, text := range []string{kept + removed, removed + kept} {
-		if got, err := parseAuthorities("ca", []byte(text)); !want.Equal(got) {
-			t.Errorf("%s gives other authorities, or %v", text, err)
+func withoutLine(text string, n int) string {
+	return strings.Join(slices.Delete(strings.Split(text, "\n"), n, n+1), "\n")
+}
+
+func TestExactlyTheAuthoritiesInTheFileAreTrusted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := map[rune]string{'a': issue(t, 1).chain, 'b': issue(t, 2).chain, 'c': issue(t, 3).chain}
+		a, b, c := all['a'], all['b'], all['c']
+		comment := "# " + strings.ReplaceAll(a, "\n", "\n# ") + "\n"
+		const deleted = "no file"
+		for name, change := range map[string]struct{ text, trusted string }{
+			"emptied":           {"", ""},
+			"deleted":           {deleted, ""},
+			"not PEM":           {"a slip", ""},
+			"cut short":         {b + c[:100], "b"},
+			"damaged":           {withoutLine(a, 2) + b, "b"},
+			"sharing lines":     {strings.TrimSpace(a) + strings.TrimSpace(b) + byteOrderMark + c, "abc"},
+			"from Windows":      {strings.ReplaceAll(b+c, "\n", "\r\n"), "bc"},
+			"a comment first":   {comment + b, "b"},
+			"a comment last":    {b + comment, "b"},
+			"nothing else left": {comment, ""},
+		} {
+			file := filepath.Join(t.TempDir(), "authorities")
+			must(t, os.WriteFile(file, []byte(a), 0o600))
+			authorities, err := WatchAuthorities(t.Context(), file, slog.New(slog.DiscardHandler))
+			must(t, err)
+			if must(t, os.WriteFile(file, []byte(change.text), 0o600)); change.text == deleted {
+				must(t, os.Remove(file))
+			}
+			time.Sleep(2 * readEvery)
+			for letter, text := range all {
+				shown, err := parseCertificates("shown", text)
+				must(t, err)
+				_, err = authorities.Verify(nil, func() []*x509.Certificate { return shown })
+				if (err == nil) != strings.ContainsRune(change.trusted, letter) {
+					t.Errorf("%s: authority %c gets %v", name, letter, err)
+				}
+			}
 		}
-	}
+	})
 }

@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -8,38 +9,72 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// ErrNoAuthority says that the fault is the server's, whatever the client has shown.
+var ErrNoAuthority = errors.New("the file of clients' authorities has none that can be read")
+
+const (
+	// settling is how long an editor is given to finish saving, once a change has been seen.
+	settling = 200 * time.Millisecond
+	// patience is how many turns a read may hang before the file counts as unreadable. Unlike time, a pause of the process uses none up.
+	patience = 5
 )
 
 // Authorities are those whose certificates a server takes from its clients. It is safe for concurrent use.
-type Authorities struct{ pool atomic.Pointer[x509.CertPool] }
-
-// WatchAuthorities follows a file of PEM certificates until ctx ends, as Watch follows a pair.
-func WatchAuthorities(ctx context.Context, file string, log *slog.Logger) (*Authorities, error) {
-	a := new(Authorities)
-	read := func() (string, error) { return readText(file) }
-	take := func(text string) error {
-		pool, err := parseAuthorities(file, []byte(text))
-		if err == nil {
-			a.pool.Store(pool)
-		}
-		return err
-	}
-	return a, follow(ctx, read, take,
-		func() { log.Info("trusting new authorities for clients' certificates", "file", file) },
-		func(err error) {
-			log.Error("the file of clients' authorities cannot be used, so the last ones stay", "error", err)
-		})
+type Authorities struct {
+	pool    atomic.Pointer[x509.CertPool] // nil while there are none
+	overdue atomic.Int64                  // turns since the last read ended
 }
 
-func parseAuthorities(file string, text []byte) (*x509.CertPool, error) {
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", file)
+// WatchAuthorities trusts exactly those certificates that can be read in a file, until ctx ends. Whatever is wrong with the file,
+// none stays from an earlier one, since the change may have been meant to remove it.
+func WatchAuthorities(ctx context.Context, file string, log *slog.Logger) (*Authorities, error) {
+	a := new(Authorities)
+	taken, err := readText(file)
+	if err != nil {
+		return nil, err
 	}
-	if isCut(text) {
-		return nil, fmt.Errorf("%s ends in the middle of a certificate", file)
+	fault := a.take(file, taken)
+	if a.pool.Load() == nil {
+		return nil, fault
 	}
-	return pool, nil
+	reminders := &rate.Sometimes{Interval: remindEvery}
+	go repeat(ctx, func() {
+		if a.overdue.Add(1) == patience {
+			log.Error("a read of the clients' authorities hangs, so none is trusted", "file", file)
+		}
+	})
+	go repeat(ctx, func() {
+		text, err := readText(file)
+		if text != taken {
+			time.Sleep(settling)
+			text, err = readText(file)
+		}
+		if text != taken {
+			taken, fault, reminders = text, a.take(file, text), &rate.Sometimes{Interval: remindEvery}
+			log.Info("trusting new authorities for clients' certificates", "file", file)
+		}
+		a.overdue.Store(0)
+		if fault != nil {
+			reminders.Do(func() {
+				log.Error("only those of the clients' authorities that can be read are trusted", "error", cmp.Or(err, fault))
+			})
+		}
+	})
+	return a, nil
+}
+
+func (a *Authorities) take(file, text string) error {
+	found, err := parseCertificates(file, text)
+	if len(found) == 0 {
+		a.pool.Store(nil)
+	} else {
+		a.pool.Store(poolOf(found))
+	}
+	return err
 }
 
 // Client is a certificate that was found to be sound.
@@ -54,6 +89,9 @@ type Client struct {
 // returns that at no cost while the chain has not expired and the authorities are the same.
 func (a *Authorities) Verify(last *Client, chain func() []*x509.Certificate) (*Client, error) {
 	pool := a.pool.Load()
+	if pool == nil || a.overdue.Load() >= patience {
+		return nil, ErrNoAuthority
+	}
 	if last != nil && last.pool == pool && time.Now().Before(last.until) {
 		return last, nil
 	}

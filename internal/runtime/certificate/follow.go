@@ -2,27 +2,18 @@ package certificate
 
 import (
 	"context"
-	"os"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
 const (
-	readEvery     = time.Second
-	remindEvery   = time.Minute
-	byteOrderMark = "\ufeff"
+	readEvery   = time.Second
+	remindEvery = time.Minute
 )
 
-// readText drops every byte-order mark, since a bundle may have been joined from files that each had one.
-func readText(file string) (string, error) {
-	text, err := os.ReadFile(file)
-	return strings.ReplaceAll(string(text), byteOrderMark, ""), err
-}
-
-// follow takes the text of some files now, and after each change until ctx ends. Text that is refused is offered again.
-func follow[T comparable](ctx context.Context, read func() (T, error), take func(T) error, renewed func(), failed func(error)) error {
+// follow takes the text of a pair of files now, and after each change until ctx ends. Text that is refused is offered again.
+func follow(ctx context.Context, read func() (pair, error), take func(pair) error, renewed func(), failed func(error)) error {
 	taken, err := read()
 	if err != nil {
 		return err

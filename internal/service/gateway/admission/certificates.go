@@ -2,6 +2,7 @@ package admission
 
 import (
 	"crypto/x509"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -34,6 +35,8 @@ func (g *Gate) checkCertificate(r *http.Request) (*certificate.Client, *api.Prob
 	case err == nil:
 		c.certified.Store(client)
 		return client, nil
+	case errors.Is(err, certificate.ErrNoAuthority):
+		return nil, api.Problemf(api.Unavailable, "%v, so this gateway admits nobody", err)
 	case last != nil: // its caller may well have a new one, so this must not be final
 		return nil, api.Problemf(api.Unavailable, "the certificate of this connection no longer holds (%v); ask again on a new one", err)
 	}
