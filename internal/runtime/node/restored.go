@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -32,6 +33,9 @@ func MarkRestored(setup *config.Setup, log *slog.Logger) (_ Restored, err error)
 		return Restored{}, err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	if err := syncCopy(setup.DataDir); err != nil {
+		return Restored{}, err
+	}
 	state, _, err := disk.Load(setup.Founding, keys.BLS)
 	if err != nil {
 		return Restored{}, fmt.Errorf("loading %s: %w", setup.DataDir, err)
@@ -55,6 +59,15 @@ func (n *node) judgeFolder() (err error) {
 	if doubt != "" {
 		n.log.Warn("data_dir may lack votes, so this validator will vote once others have sealed without it", "reason", doubt)
 		n.store.Distrust()
+		return syncCopy(n.setup.DataDir)
 	}
 	return err
+}
+
+// syncCopy makes a restored folder durable. The programs that copy files do not, and the store syncs only what it writes.
+func syncCopy(folder string) error {
+	if err := durable.SyncTree(folder); err != nil {
+		return fmt.Errorf("syncing the copy: %w", err)
+	}
+	return nil
 }
