@@ -335,6 +335,40 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 ## Bugs that were open at e0575b3, or found since
 
 - [101: unmarked backups sealed a second log](bug-101-unmarked-backups.md)
+- [A true return was shown as a new payment](bug-111-true-return-shown-as-a-payment.md)
+- [After a key is lost, older messages cannot be recognised](bug-113-a-lost-key.md)
+- [114: an unusable file of authorities left the old ones trusted](bug-114-old-authorities-stayed.md)
+- [205: the guide's backups kept only links](bug-205-backups-kept-links.md)
+- [206: the guide's restore wrote an old key over the present one](bug-206-restore-replaced-a-key.md)
+- [207: a rotation that met another, or an amendment, deleted a memo key](bug-207-rotation-lost-a-memo-key.md)
+- [208: an output flag wrote over a secret key](bug-208-output-over-a-key.md)
+- [212: a gateway deleted files that it could not read](bug-212-unread-files-deleted.md)
+- [An audit passed a log with a false outcome](bug-222-audit-passes-a-false-outcome.md)
+- [`tidewater evidence` convicted an honest validator](bug-223-evidence-names-an-honest-validator.md)
+- [A paid return was rejected while the folder was rebuilt](bug-224-paid-return-rejected-in-a-rebuild.md)
+- [A transaction was rejected at one gateway, and a copy at another took effect](bug-225-rejected-and-then-paid.md)
+- [Paid returns and acceptances were rejected after an upgrade](bug-226-paid-return-rejected-after-the-upgrade.md)
+- [Beyond the horizon, an ended hold looked open](bug-227-ended-hold-looks-open.md)
+- [A bank was told to credit a customer for money that went elsewhere](bug-228-misdirected-hold-shows-the-customer.md)
+- [A recall got `ACTC`, and was never delivered](bug-233-recall-is-skipped.md)
+- [A pain.001 of another debtor got the first one's status](bug-234-another-debtor-gets-acsc.md)
+- [An inquiry got the status of another transaction](bug-235-inquiry-answers-for-another.md)
+- [A chain got `conflict`, and was then paid](bug-238-conflict-for-a-chain-that-is-then-paid.md)
+- [A gateway that was not current refused committed requests](bug-239-stale-gateway-refuses.md)
+- [A payee's memo key had paid transfers refused](bug-240-payees-memo-key-refuses-paid-transfers.md)
+- [Messages that were queued in a stall were dropped](bug-245-queued-messages-are-dropped.md)
+- [An answer to a recall that nobody had sent was delivered](bug-246-answer-to-no-recall.md)
+- [`send` misreported a partial payment and a failed refusal](bug-247-send-misreports.md)
+- [An empty cursor delivered every message again](bug-260-an-empty-cursor.md)
 - [262: a restarted validator restored checkpoints for ever](bug-262-restores-for-ever.md)
 - [263: a validator that cast no vote was ready](bug-263-ready-without-a-vote.md)
+- [A cursor that was ahead of the log made a gateway spin](bug-264-a-cursor-ahead-spins.md)
+- [270: a log that stopped at a handover could not be started again](bug-270-stall-at-a-handover.md)
+- [271: a re-keyed validator that alone had the newest blocks was shut out](bug-271-last-seal-is-shut-out.md)
 - [272: an amendment left a committee without a quorum](bug-272-amendment-stops-a-committee.md)
+- [287: a revoked token came back, and a loss of power tore the token file](bug-287-revoked-token-came-back.md)
+- [A token with only `read` made a gateway refuse payments](bug-288-a-reader-refuses-payments.md)
+- [In a stall, one token's memos shut out every other token](bug-296-memos-in-a-stall-take-every-read.md)
+- [298: a bad intermediate was served, and joined authorities were dropped](bug-298-bad-intermediates.md)
+- [A return was pending while the access log failed](bug-299-return-pending-without-an-access-log.md)
+- [404: a restored folder was never synced](bug-404-restored-copy-is-never-synced.md)
