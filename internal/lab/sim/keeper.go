@@ -35,7 +35,7 @@ func (s *shelf) Volumes() (count uint64) {
 }
 
 func (s *shelf) Volume(number uint64) (*shares.Volume, error) { return held(s.volumes, number) }
-func (s *shelf) Share(number uint64) (shares.Share, error)    { return held(s.shares, number) }
+func (s *shelf) Share(v *shares.Volume) (shares.Share, error) { return held(s.shares, v.Number) }
 func (s *shelf) Safe() uint64                                 { return s.safe }
 func (s *shelf) SetSafe(height uint64) error                  { s.safe = height; return nil }
 
@@ -48,6 +48,12 @@ type keepersDisk struct {
 func (d keepersDisk) PutVolume(v *shares.Volume, share shares.Share) error {
 	d.volumes[v.Number], d.shares[v.Number] = v, share
 	d.m.w.coding.sawPut(d.m, v, share)
+	return nil
+}
+
+func (d keepersDisk) SetAside(v *shares.Volume) error {
+	delete(d.volumes, v.Number)
+	delete(d.shares, v.Number)
 	return nil
 }
 

@@ -90,7 +90,7 @@ func (k *Keeper) record(c wire.Claim) {
 // honest claims name the same head.
 func (k *Keeper) claim(time.Time) bool {
 	began := int64(k.beat) * int64(k.period)
-	if own := k.claims[k.Self]; k.unsettled || own != nil && (own.Beat == k.beat || k.view.Time < began+int64(k.phase)) {
+	if own := k.claims[k.Self]; k.unsettled || k.untied || own != nil && (own.Beat == k.beat || k.view.Time < began+int64(k.phase)) {
 		return false
 	}
 	c := wire.Claim{Validator: k.Self, Beat: k.beat, From: k.heldFrom, Safe: k.safe(), Whole: k.Retention.Whole}

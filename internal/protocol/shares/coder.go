@@ -46,6 +46,24 @@ func (k *Keeper) frontier() uint64 {
 	return max(k.origin, 1)
 }
 
+// behind reports whether the keeper has yet to code volumes that had ended when it reached the present, or that the fleet holds.
+func (k *Keeper) behind() bool {
+	next := k.frontier()
+	switch {
+	case k.place < 0:
+		return false
+	case k.series != ofProfiles && next <= k.disk.Safe() && k.disk.Safe() < k.view.Height:
+		return true
+	case k.encoding != nil:
+		next = k.encoding.volume.Last
+	case k.ends():
+		next = k.filling.Last
+	case k.filling != nil:
+		next = k.filling.Last + 1
+	}
+	return next < k.owed
+}
+
 // findOrigin looks above the highest hole for the first block of protocol 4, which is the only one with a blank ancestry.
 // Earlier blocks are never coded, since validators hold different votes for them.
 func (k *Keeper) findOrigin(now time.Time) bool {
@@ -68,7 +86,7 @@ func (k *Keeper) findOrigin(now time.Time) bool {
 }
 
 func (k *Keeper) pack(now time.Time) (worked bool) {
-	if k.origin == 0 || !k.stuckSince.IsZero() || k.rests(now) {
+	if k.origin == 0 || k.untied || !k.stuckSince.IsZero() || k.rests(now) {
 		return false
 	}
 	for work := 0; work < sliceBytes && !k.ends(); worked = true {

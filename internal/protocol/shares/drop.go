@@ -2,6 +2,7 @@ package shares
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -29,7 +30,7 @@ func (k *Keeper) review(now time.Time) bool {
 		if heard = append(heard, c.Safe); c.Whole && id != k.Self {
 			k.whole = append(k.whole, id)
 		}
-		if v := k.recalled(c.Volumes); v != nil && v.hash == c.Head && v.last == c.Through {
+		if v := k.recalled(c.Volumes); v != nil && !k.untied && v.hash == c.Head && v.last == c.Through {
 			agreeing = append(agreeing, c)
 		}
 	}
@@ -102,11 +103,11 @@ func (k *Keeper) drop(claims []*wire.Claim) {
 	}
 	last, cutoff := min(k.safe(), max(checkpoints[0].First, 1)-1), k.view.Time-int64(k.Retention.KeepsWhole())
 	if k.last.Time > cutoff {
-		young, err := search(k.disk, func(v *Volume) bool { return v.Time > cutoff })
-		if err != nil {
+		old, _ := search(k.disk, func(v *Volume) bool { return v.Time > cutoff || v.Number >= k.count() })
+		if old == nil {
 			return
 		}
-		last = min(last, young.First()-1)
+		last = min(last, old.Last)
 	}
 	c := k.decisive(claims, last, func(a, b *wire.Claim) int { return cmp.Compare(a.From, b.From) })
 	if c == nil {
@@ -118,8 +119,8 @@ func (k *Keeper) drop(claims []*wire.Claim) {
 	}
 }
 
-// weighWitnesses looks for the latest head that more have named than may be faulty. It is true, so the keeper takes it if it
-// cannot code that far by itself, or has coded something else.
+// weighWitnesses looks for the latest head that more have named than may be faulty. The keeper takes it if it cannot code
+// that far by itself, or has coded something else, unless its own log contradicts it.
 func (k *Keeper) weighWitnesses() {
 	var best *mark
 	for m, by := range k.witnesses {
@@ -135,7 +136,7 @@ func (k *Keeper) weighWitnesses() {
 	if differs {
 		k.note("volume_differs", "the fleet has coded volume %d otherwise, so this validator checks all its shares", own.number)
 	}
-	if differs || best.volumes > k.count() && !k.stuckSince.IsZero() {
+	if differs || best.volumes > k.count() && (k.untied || !k.stuckSince.IsZero()) {
 		k.adoption = descriptorGathering(best.volumes-1, best.head)
 		k.Gather(k.adoption)
 	} else {
@@ -147,7 +148,10 @@ func (k *Keeper) adopt(time.Time) bool {
 	if k.adoption == nil || !k.adoption.ended {
 		return false
 	}
-	if v, err := k.adoption.described(); err == nil {
+	if v, err := k.adoption.described(); err == nil && k.compare(v) == foreign {
+		k.note("volume_differs", "others name a volume %d that is not of this log", v.Number)
+		maps.DeleteFunc(k.witnesses, func(m mark, _ map[ledger.ValidatorID]bool) bool { return m.head == k.adoption.descriptor })
+	} else if err == nil {
 		k.resume(v)
 		k.note("volumes_adopted", "%d, up to block %d", k.count(), v.Last)
 		k.news, k.nextReview = true, time.Time{}

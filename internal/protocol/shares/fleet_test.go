@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,6 +40,7 @@ type member struct {
 	told    uint64       // the safe height, as of the last slice of work
 	early   int          // drops beyond that
 	down    bool
+	fails   func(volume uint64) bool        // whether a read does
 	tell    func(wire.Message) wire.Message // if it lies
 	due     time.Time
 	events  map[string]int
@@ -109,15 +111,28 @@ func (m *member) Volumes() (count uint64) {
 }
 
 func (m *member) Volume(number uint64) (*Volume, error) {
-	if m.volumes[number] == nil {
+	if m.fails != nil && m.fails(number) {
+		return nil, syscall.EIO
+	} else if m.volumes[number] == nil {
 		return nil, catchup.ErrGone
 	}
 	return m.volumes[number], nil
 }
 
-func (m *member) Share(number uint64) (Share, error) {
-	_, err := m.Volume(number)
-	return m.shares[number], err
+func (m *member) Share(v *Volume) (Share, error) {
+	share, ok := m.shares[v.Number]
+	if m.fails != nil && m.fails(v.Number) {
+		return Share{}, syscall.EIO
+	} else if !ok {
+		return Share{}, catchup.ErrGone
+	}
+	return share, nil
+}
+
+func (m *member) SetAside(v *Volume) error {
+	delete(m.volumes, v.Number)
+	delete(m.shares, v.Number)
+	return nil
 }
 
 func (m *member) PutVolume(v *Volume, share Share) error {

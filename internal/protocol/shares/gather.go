@@ -293,14 +293,16 @@ func (k *Keeper) answerOwn(now time.Time) bool {
 
 // Serve answers a validator, and nobody else may ask: a shard has every processor's entries. It may wait for the disk.
 func (c Code) Serve(disk Disk, m *wire.GetShard) *wire.Shard {
-	answer, number := &wire.Shard{Request: m.Request}, m.Volume&^ofProfiles
+	answer := &wire.Shard{Request: m.Request}
+	v, err := disk.Volume(m.Volume &^ ofProfiles)
+	if err != nil {
+		return answer
+	}
 	if m.Index == wire.Descriptor {
-		if v, err := disk.Volume(number); err == nil {
-			answer.Data = canon.Encode(v)
-		}
-	} else if share, err := disk.Share(number); err == nil && share.Index == m.Index && len(share.Data) > 0 {
+		answer.Data = canon.Encode(v)
+	} else if share, err := disk.Share(v); err == nil && share.Index == m.Index && len(share.Data) > 0 {
 		answer.Data = share.Data
-	} else if v, err := disk.Volume(number); err == nil && int(m.Index) < c.Needed && !ForProfiles(m) {
+	} else if int(m.Index) < c.Needed && !ForProfiles(m) {
 		answer.Data, _ = c.cut(disk, v, int(m.Index)) // none, if it lacks those blocks
 	}
 	return answer

@@ -40,13 +40,17 @@ func (s *Share) Code(c *canon.Codec) {
 	canon.Bytes(c, &s.Data, wire.MaxShard)
 }
 
-// Shelf holds one chain of volumes.
+// Shelf holds one chain of volumes. Its errors wrap catchup.ErrGone if a thing is absent or damaged. After any other, the thing
+// may be whole, and the only copy.
 type Shelf interface {
 	// Volumes returns the highest number that has been put, plus one.
 	Volumes() uint64
 	Volume(number uint64) (*Volume, error)
-	Share(number uint64) (Share, error)
+	// Share does not need the stored descriptor to be sound.
+	Share(v *Volume) (Share, error)
 	PutVolume(v *Volume, share Share) error
+	// SetAside takes a volume off the shelf, and keeps its bytes for people to look at.
+	SetAside(v *Volume) error
 }
 
 // Disk is a validator's store. Every write is durable when it returns.
@@ -109,8 +113,12 @@ type Keeper struct {
 	place   int                         // its own, or -1
 	staying map[ledger.ValidatorID]bool // in their places, under the pending roster
 
+	foundedCoded bool // so that the origin is 1
+
 	origin    uint64    // the first height that is ever coded; zero until known
 	last      *Volume   // nil until there is one
+	untied    bool      // last is from the disk, and has yet to be compared with the log
+	owed      uint64    // it is not complete before it has coded the volumes that end below this height
 	recent    []summary // consecutive, and ending with last
 	heldFrom  uint64    // it has read back its shares from this height to the end of last
 	dropped   uint64
@@ -128,10 +136,10 @@ type Keeper struct {
 	pass  pass
 	rest  rest
 
-	nextLook, nextReview, nextSearch, nextTry time.Time
-	repairBytes                               uint64
-	turn                                      int // of the jobs
-	effects                                   Effects
+	nextLook, nextReview, nextSearch, nextTry, nextTie time.Time
+	repairBytes                                        uint64
+	turn                                               int // of the jobs
+	effects                                            Effects
 }
 
 type summary struct {
@@ -152,21 +160,15 @@ func New(now time.Time, config Config, disk Disk, view View) *Keeper {
 	if _, profiles := disk.(ProfileDisk); profiles {
 		k.series = ofProfiles
 	}
-	if founding.Protocol >= ledger.Protocol4 {
-		k.origin, k.heldFrom = 1, 1
-	}
-	for n := disk.Volumes(); n > 0 && k.last == nil && disk.Volumes()-n < maxRecent; n-- {
-		if v, err := disk.Volume(n - 1); err == nil {
-			k.resume(v)
-		}
-	}
+	k.foundedCoded = founding.Protocol >= ledger.Protocol4
+	k.goBackTo(k.newest(0, disk.Volumes()))
 	k.See(now, view)
 	return k
 }
 
 // resume goes on from a volume that is known to be true.
 func (k *Keeper) resume(v *Volume) {
-	k.origin, k.last, k.recent, k.coder = v.Origin, v, []summary{summarize(v)}, coder{}
+	k.origin, k.last, k.recent, k.coder, k.untied = v.Origin, v, []summary{summarize(v)}, coder{}, false
 	k.doubt()
 }
 
@@ -188,6 +190,8 @@ func (k *Keeper) recalled(volumes uint64) *summary {
 func (k *Keeper) safe() uint64 {
 	if k.last == nil {
 		return 0
+	} else if k.untied { // so that the validator fetches the block to compare it with
+		return min(k.disk.Safe(), k.last.Last-1)
 	}
 	return min(k.disk.Safe(), k.last.Last)
 }
@@ -207,7 +211,9 @@ func (k *Keeper) See(now time.Time, view View) {
 	if k.view = view; old == nil || old.Roster.Hash != view.Books.Roster.Hash || old.Pending.Hash != view.Books.Pending.Hash {
 		k.seeRoster(view.Books.Roster)
 	}
-	k.watchPulse(now)
+	if k.watchPulse(now); (old == nil || !view.Current) && k.codes() && k.series != ofProfiles {
+		k.owed = view.Height
+	}
 	if beat := uint64(view.Time / int64(k.period)); beat != k.beat {
 		k.beat = beat
 		k.forgetStale()
@@ -265,7 +271,7 @@ func (k *Keeper) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 
 // Work does one slice of what takes computing or the disk. The jobs take turns. A caller may put it off, to leave time for votes.
 func (k *Keeper) Work(now time.Time) {
-	jobs := []func(time.Time) bool{k.answerOwn, k.findOrigin, k.pack, k.encode, k.scrub, k.repair, k.claim, k.checkClaims, k.review, k.adopt}
+	jobs := []func(time.Time) bool{k.answerOwn, k.tie, k.findOrigin, k.pack, k.encode, k.scrub, k.repair, k.claim, k.checkClaims, k.review, k.adopt}
 	if !k.active() {
 		jobs = jobs[:1]
 	}
@@ -297,6 +303,9 @@ func (k *Keeper) Status() catchup.Coded {
 	status := catchup.Coded{
 		Origin: k.origin, Next: k.frontier(), Safe: k.safe(), Dropped: k.dropped, Volumes: k.count(), Unsettled: k.unsettled,
 		Claims: len(k.claims), RepairBytes: k.repairBytes,
+	}
+	if k.behind() {
+		status.Unchecked = 1
 	}
 	if k.last == nil {
 		return status

@@ -67,9 +67,8 @@ func (l *Library) find(gathered *Gathering, reaches func(height, position uint64
 		}
 	}
 	if v == nil {
-		var err error
-		if v, err = search(l.Disk, func(v *Volume) bool { return reaches(v.Last, v.Position) }); err != nil {
-			return nil, nil, err
+		if _, v = search(l.Disk, func(v *Volume) bool { return reaches(v.Last, v.Position) }); v == nil {
+			return nil, nil, catchup.ErrGone
 		}
 	}
 	run := sort.Search(len(v.Runs), func(i int) bool { return reaches(v.Runs[i].First-1, v.Runs[i].Before) }) - 1

@@ -79,8 +79,8 @@ func (c Code) CodePages(number, first uint64, pages []*wire.Page, places []int) 
 
 // Page is Block for a library of profiles.
 func (l *Library) Page(height uint64, gathered *Gathering) (*wire.Page, *Gathering, error) {
-	v, err := search(l.Disk, func(v *Volume) bool { return v.Last >= height })
-	if err != nil || v.First() > height {
+	_, v := search(l.Disk, func(v *Volume) bool { return v.Last >= height })
+	if v == nil || v.First() > height {
 		return nil, nil, catchup.ErrGone
 	}
 	shards, _ := l.take(gathered)

@@ -1,10 +1,12 @@
 package shares
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 )
 
 const (
@@ -44,8 +46,9 @@ func (k *Keeper) doubt() {
 func (k *Keeper) indexOf(volume uint64) int { return k.code.Deal(volume, k.place+1)[k.place] }
 
 func (k *Keeper) holds(v *Volume) bool {
-	share, err := k.disk.Share(v.Number)
-	return err == nil && int(share.Index) == k.indexOf(v.Number) && HashShard(share.Data) == v.Hashes[share.Index]
+	share, err := k.disk.Share(v)
+	k.noteUnread(err)
+	return err == nil && int(share.Index) == k.indexOf(v.Number) && v.names(share)
 }
 
 // put reports whether a share is durable, and has been read back.
@@ -63,7 +66,7 @@ func (p *pass) spend(now time.Time, bytes, pace int) {
 
 func (k *Keeper) scrub(now time.Time) bool {
 	p := &k.pass
-	if k.last == nil || k.view.Replaying || len(p.repairs) >= maxRepairs || p.fetching != nil && !p.fetching.ended || p.left == 0 && len(p.repairs) > 0 {
+	if k.last == nil || k.untied || k.view.Replaying || len(p.repairs) >= maxRepairs || p.fetching != nil && !p.fetching.ended || p.left == 0 && len(p.repairs) > 0 {
 		return false
 	} else if now.Before(p.next) {
 		k.workAt(p.next)
@@ -75,6 +78,7 @@ func (k *Keeper) scrub(now time.Time) bool {
 	v, err := k.disk.Volume(p.left - 1)
 	described := err == nil && v.Hash() == p.want
 	if !described && p.fetching == nil {
+		k.noteUnread(err)
 		k.heldFrom, p.fetching = max(k.heldFrom, p.reached), descriptorGathering(p.left-1, p.want)
 		k.Gather(p.fetching)
 		return true
@@ -83,26 +87,74 @@ func (k *Keeper) scrub(now time.Time) bool {
 	}
 	if p.fetching = nil; err != nil {
 		k.note("share_missing", "the descriptor of volume %d: %v", p.left-1, err)
-		p.lost, p.left = p.lost+p.left, 0
+		k.crossGap()
 		return true
 	}
 	if p.left, p.want, p.reached = v.Number, v.Previous, v.First(); len(k.recent) < maxRecent && k.recent[0].number == v.Number+1 {
 		k.recent = slices.Insert(k.recent, 0, summarize(v))
 	}
-	if !described || !k.holds(v) {
-		if v.First() >= k.heldFrom {
+	k.check(now, v, described || k.holds(v) && k.describe(v))
+	return true
+}
+
+// crossGap deals with a descriptor that nobody gives. With the whole blocks, the keeper codes them again. Otherwise the pass
+// goes on from the next descriptor on its own disk.
+func (k *Keeper) crossGap() {
+	p := &k.pass
+	below, first, left := k.newest(0, p.left-1), k.origin, uint64(0)
+	if below != nil {
+		first, left, p.want = below.Last+1, below.Number+1, below.Hash()
+	}
+	p.flawed, p.lost, p.left = max(p.flawed, p.reached-1), p.lost+p.left-left, left
+	if holes := k.disk.Holes(); len(holes) == 0 || holes[len(holes)-1].Last+1 < first {
+		k.owed = k.frontier()
+		k.goBackTo(below)
+	}
+}
+
+// describe stores a true descriptor in front of whatever share the disk has, and reports whether it did. A file that cannot be
+// read is left alone, until there is a true share to put in its place.
+func (k *Keeper) describe(v *Volume) bool {
+	if _, err := k.disk.Volume(v.Number); unread(err) {
+		return false
+	}
+	share, err := k.disk.Share(v)
+	if unread(err) {
+		return false
+	} else if err != nil || !v.names(share) {
+		share = Share{}
+	}
+	return k.disk.PutVolume(v, share) == nil
+}
+
+func unread(err error) bool { return err != nil && !errors.Is(err, catchup.ErrGone) }
+
+func (k *Keeper) noteUnread(err error) {
+	if unread(err) {
+		k.note("share_unreadable", "it is kept, and will be tried again: %v", err)
+	}
+}
+
+// check reads a share back, and begins its repair if need be.
+func (k *Keeper) check(now time.Time, v *Volume, described bool) {
+	p, size, claimed := &k.pass, k.code.shardSize(v), v.First() >= k.heldFrom
+	switch {
+	case !claimed && k.compareEnd(v) == foreign:
+		k.note("volume_differs", "volume %d is not of this log, so blocks up to %d stay whole", v.Number, v.Last)
+		p.flawed, p.lost = max(p.flawed, v.Last), p.lost+1
+	case !described || !k.holds(v):
+		if claimed {
 			k.note("share_damaged", "of volume %d, which will be fetched again", v.Number)
 		}
 		repair := k.code.gathering(v, k.indexOf(v.Number))
 		k.heldFrom, p.repairs = max(k.heldFrom, v.Last+1), append(p.repairs, repair)
 		k.Gather(repair)
-		p.spend(now, k.code.shardSize(v), repairPace)
-	} else if k.heldFrom > k.origin {
-		p.spend(now, k.code.shardSize(v)+fileWork, checkPace)
-	} else {
-		p.spend(now, k.code.shardSize(v)+fileWork, scrubPace)
+		p.spend(now, size, repairPace)
+	case k.heldFrom > k.origin:
+		p.spend(now, size+fileWork, checkPace)
+	default:
+		p.spend(now, size+fileWork, scrubPace)
 	}
-	return true
 }
 
 // repair decodes a little, or stores a share that has come.
@@ -120,7 +172,7 @@ func (k *Keeper) repair(now time.Time) bool {
 	if err != nil {
 		k.note("share_missing", "of volume %d: %v", v.Number, err)
 		if had, err := k.disk.Volume(v.Number); err != nil || had.Hash() != v.Hash() {
-			_ = k.disk.PutVolume(v, Share{}) // others need the descriptor, and a disk that fails stops the validator
+			k.describe(v) // others need it
 		}
 	}
 	if err != nil || !k.put(v, Share{uint16(g.wanted[0]), g.shards[g.wanted[0]]}) {

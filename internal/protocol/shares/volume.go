@@ -1,13 +1,10 @@
 package shares
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -74,6 +71,11 @@ func (v *Volume) Hash() canon.Hash { return canon.SumOf(shardTag, v) }
 
 // First returns the height of its first block.
 func (v *Volume) First() uint64 { return v.Runs[0].First }
+
+// names reports whether a share is one of the volume's shards.
+func (v *Volume) names(share Share) bool {
+	return int(share.Index) < len(v.Hashes) && HashShard(share.Data) == v.Hashes[share.Index]
+}
 
 // shardSize is a multiple of 64, as Leopard's transform needs.
 func (c Code) shardSize(v *Volume) int { return 64 * ceil(int(v.Size), 64*c.Needed) }
@@ -175,17 +177,4 @@ func (v *Volume) unpack(run int, data []byte) ([]*proof.Block, error) {
 			before = blocks[i]
 		}
 	}))
-}
-
-// search returns the first of a disk's volumes that reaches far enough. Those that it lacks are taken for older, since
-// repair begins with the newest. The caller must check that the volume begins early enough.
-func search(disk Disk, reaches func(*Volume) bool) (*Volume, error) {
-	v, err := disk.Volume(uint64(sort.Search(int(disk.Volumes()), func(i int) bool {
-		v, err := disk.Volume(uint64(i))
-		return err == nil && reaches(v)
-	})))
-	if err != nil {
-		return nil, errors.Join(catchup.ErrGone, err)
-	}
-	return v, nil
 }

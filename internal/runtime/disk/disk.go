@@ -51,10 +51,13 @@ type File interface {
 	Uncache(length int64)
 }
 
+// ErrUnsynced marks a failed write that was met on the way to a read.
+var ErrUnsynced = errors.New("the file cannot be made durable")
+
 // Unreadable reports whether an error may be a fault of the file that was opened or read, such as a bad sector. The others
 // are the machine's or its operator's, and fetching the file's contents again would not cure them.
 func Unreadable(err error) bool {
-	others := []error{nil, fs.ErrPermission, unix.ELOOP, unix.EMFILE, unix.ENFILE, unix.ENOMEM}
+	others := []error{nil, ErrUnsynced, fs.ErrPermission, unix.ELOOP, unix.EMFILE, unix.ENFILE, unix.ENOMEM}
 	return !slices.ContainsFunc(others, func(other error) bool { return errors.Is(err, other) })
 }
 

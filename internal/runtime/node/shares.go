@@ -231,8 +231,8 @@ type shardDisk struct {
 
 func (d shardDisk) Block(height uint64) (*proof.Block, error) { return d.reading.Block(height) }
 
-func (d shardDisk) Share(number uint64) (shares.Share, error) {
-	share, err := d.Disk.Share(number)
+func (d shardDisk) Share(v *shares.Volume) (shares.Share, error) {
+	share, err := d.Disk.Share(v)
 	d.reading.charge(len(share.Data))
 	return share, err
 }

@@ -27,9 +27,10 @@ type catalog struct {
 
 	// Set when it opens.
 	newest *segment // of the write-ahead log; nil if there is none
-	behind bool     // there once was a newer one
+	behind bool     // it has an index: there once was a newer one, or its votes have been disowned
 	// unfinished were scanned whole, and wait for their indexes until the start may write.
 	unfinished []*segment
+	tails      map[*segment]tail // that wait to be written again
 
 	// For the start, and then the scrub.
 	aside      []*segment // could not be scanned whole
@@ -62,7 +63,7 @@ func openCatalog(root folder, log *slog.Logger) (*catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &catalog{dir: dir, log: log}
+	c := &catalog{dir: dir, log: log, tails: map[*segment]tail{}}
 	for _, name := range names {
 		name, isIndex := strings.CutSuffix(name, indexSuffix)
 		g, ok := parseSegment(name)
@@ -114,9 +115,17 @@ func (c *catalog) learnByScan(g *segment, from *waypoint) (*scanned, error) {
 	if c.add(g, found.entries...); found.unread != nil {
 		c.setAside(g, found)
 	} else {
-		c.unfinished = append(c.unfinished, g)
+		c.unfinished, c.tails[g] = append(c.unfinished, g), found.tail
 	}
 	return found, nil
+}
+
+func (c *catalog) rewriteTails() (err error) {
+	for g, t := range c.tails {
+		err = errors.Join(err, c.dir.rewrite(g.name(), t))
+	}
+	clear(c.tails)
+	return err
 }
 
 // finishScanned finishes the segments that the start has scanned, and still has.

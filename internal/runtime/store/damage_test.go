@@ -194,3 +194,27 @@ func TestARepairOutlastsARestart(t *testing.T) {
 		t.Errorf("after a restart, the damaged copy hides the repaired one: %v", again.Holes())
 	}
 }
+
+// No other disk may have that block, so the fleet must be able to seal it again.
+func TestALastBlockWithADamagedBatchSettlesNoVote(t *testing.T) {
+	s, fs := told(), created(t)
+	const height = 3
+	end := slices.IndexFunc(s.records, func(r wal.Record) bool { b, ok := r.(*wal.Sealed); return ok && b.Block == s.blocks[height] })
+	var block outline
+	must(t, s.runOn(Options{FS: options(fs).FS}, func(store *Store) error {
+		must(t, store.Append(s.records[:end+1]...))
+		file, err := store.blocks.dir.openSegment(store.wal.active.segment)
+		must(t, err)
+		return errors.Join(file.readFrame(store.wal.active.entries[height-1].at, &block), file.Close())
+	}))
+	path := newestSegment(t, fs)
+	data := readFile(t, fs, path)
+	data[block.batches[0].offset+headerBytes] ^= 1
+	writeFile(t, fs, path, data)
+	store := s.start(t, fs)
+	defer store.Close()
+	promises := store.live.Promises(s.blocks[height].Seal.Instance)
+	if live := store.live; live.Floor == nil || live.Height != height-1 || store.state.Height() != height-1 || len(promises.Prepared) == 0 {
+		t.Errorf("its state is at height %d, and it has %s", store.state.Height(), describe(live))
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
@@ -27,30 +28,34 @@ const draftSuffix = ".draft"
 
 // folder is a directory whose own name is durable.
 type folder struct {
-	fs   disk.FS
-	path string
+	fs     disk.FS
+	path   string
+	opened *sync.Map // the paths that openDurable has dealt with, in the whole store
 }
 
-func makeFolder(system disk.FS, path string) (folder, error) {
-	parent := folder{system, filepath.Dir(path)}
-	if _, err := system.Stat(path); err == nil {
+// at returns another folder of the same store.
+func (f folder) at(path string) folder { return folder{f.fs, path, f.opened} }
+
+func (f folder) make() error {
+	parent := f.at(filepath.Dir(f.path))
+	if _, err := f.fs.Stat(f.path); err == nil {
 		_ = parent.sync() // in case its maker died first; the parent need not be ours to read
-		return folder{system, path}, nil
+		return nil
 	}
-	if parent.path != path {
-		if _, err := makeFolder(system, parent.path); err != nil {
-			return folder{}, err
+	if parent.path != f.path {
+		if err := parent.make(); err != nil {
+			return err
 		}
 	}
-	if err := system.MkdirAll(path); err != nil {
-		return folder{}, err
+	if err := f.fs.MkdirAll(f.path); err != nil {
+		return err
 	}
-	return folder{system, path}, parent.sync()
+	return parent.sync()
 }
 
 // sub returns a folder inside f, which need not exist yet, and lists its whole files in order.
 func (f folder) sub(name string) (sub folder, names []string, err error) {
-	sub = folder{f.fs, f.join(name)}
+	sub = f.at(f.join(name))
 	if names, err = f.fs.List(sub.path); errors.Is(err, fs.ErrNotExist) {
 		return sub, nil, nil
 	}
@@ -77,14 +82,8 @@ func (f folder) prepare(sub folder) error {
 
 func (f folder) join(name string) string { return filepath.Join(f.path, name) }
 
-func (f folder) open(name string) (disk.File, error) { return f.fs.Open(f.join(name)) }
-
-// edit opens a file for writing, and makes it if need be.
-func (f folder) edit(name string) (disk.File, error) {
-	return f.fs.Edit(f.join(name))
-}
-
 func (f folder) remove(name string) error {
+	f.opened.Delete(f.join(name))
 	if err := f.fs.Remove(f.join(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -99,7 +98,7 @@ func (f folder) unreachable(name string) bool {
 
 // uncache drops a file from the page cache.
 func (f folder) uncache(name string) {
-	if file, err := f.open(name); err == nil {
+	if file, err := f.fs.Open(f.join(name)); err == nil {
 		file.Uncache(0)
 		_ = file.Close()
 	}
@@ -142,8 +141,11 @@ func (f folder) save(name string, values ...canon.Value) error {
 }
 
 // load reads a saved file. It stops at a nil value, and otherwise refuses a file that has more values.
-func (f folder) load(name string, values ...canon.Value) error {
-	file, err := f.open(name)
+func (f folder) load(name string, values ...canon.Value) error { return f.loadAt(name, 0, values...) }
+
+// loadAt is load from an offset on.
+func (f folder) loadAt(name string, at int64, values ...canon.Value) error {
+	file, err := f.fs.Open(f.join(name))
 	if err != nil {
 		return err
 	}
@@ -152,7 +154,6 @@ func (f folder) load(name string, values ...canon.Value) error {
 	if err != nil {
 		return err
 	}
-	var at int64
 	for _, v := range values {
 		if v == nil {
 			return nil

@@ -40,7 +40,7 @@ func (s *Store) beginTentative() error {
 	if err := s.dropTentative(); err != nil {
 		return err
 	}
-	return s.tentative.set(s.blocks.nextNumber())
+	return s.tentative.begin(s.blocks.nextNumber())
 }
 
 // dropTentative deletes the blocks of a restoration that was not finished. They may be of a log that retired keys made
@@ -51,7 +51,7 @@ func (s *Store) dropTentative() error {
 			return err
 		}
 	}
-	return s.tentative.clear()
+	return s.tentative.end()
 }
 
 func (s *Store) beginHistory() (err error) {

@@ -139,3 +139,42 @@ func TestBlocksOfAnInterimHideNoForgottenVote(t *testing.T) {
 		}
 	}
 }
+
+func TestVotesThatAreDisownedInAnInterimStayDisowned(t *testing.T) {
+	s := told()
+	for _, unreadable := range []string{walSeries, "validator"} {
+		fs := s.written(t)
+		must(t, s.startWith(t, owned(fs)).Close())
+		faulty, _ := badSectors(fs, errorfs.OpFileReadAt, unreadable)
+		must(t, s.runOn(owned(faulty), func(store *Store) error { return store.Append(new(wal.Lost)) }))
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		for range 2 {
+			after := s.startWith(t, owned(fs))
+			want := s.live(len(s.records))
+			if want.Floor = nil; describe(after.live) != describe(want) || after.state.Height() != s.height() {
+				t.Errorf("%s: at height %d it has %s", unreadable, after.state.Height(), describe(after.live))
+			}
+			must(t, after.Close())
+		}
+	}
+}
+
+func TestVotesCountAgainOnceTheirOwnerCanBeRead(t *testing.T) {
+	s := told()
+	synctest.Test(t, func(t *testing.T) {
+		fs := s.written(t)
+		must(t, s.startWith(t, owned(fs)).Close())
+		faulty, passed := badSectors(fs, errorfs.OpFileReadAt, "validator")
+		store := s.startWith(t, owned(faulty))
+		if time.Sleep(time.Minute); store.live.Floor != nil || store.WorthReloading(s.height()) {
+			t.Errorf("while the fault lasts it has the floor %v, or would start again", store.live.Floor)
+		}
+		if passed.Store(true); !store.WorthReloading(s.height()) {
+			t.Error("the fault has passed, and it would not start again")
+		}
+		must(t, store.Close())
+		after := s.startWith(t, owned(fs))
+		defer after.Close()
+		s.checkWhole(t, after, len(s.records), len(s.records))
+	})
+}

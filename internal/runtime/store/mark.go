@@ -37,6 +37,12 @@ func (m *mark) open(dir folder, name string) error {
 	return err
 }
 
+// staysUnread reports whether a file that the start could not read still cannot be read.
+func (m *mark) staysUnread() bool {
+	var again mark
+	return m.unread != nil && (again.open(m.dir, m.name) != nil || again.unread != nil)
+}
+
 // set returns once the number is durable. The caller holds the store's lock on keeping.
 func (m *mark) set(n uint64) error {
 	if n == m.value.Load() {

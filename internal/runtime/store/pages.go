@@ -98,10 +98,12 @@ func (p *profiles) indexed() (ids []wire.PageID) {
 		}
 	}
 	p.mu.Unlock()
-	slices.SortFunc(ids, func(a, b wire.PageID) int {
-		return cmp.Or(cmp.Compare(a.Book, b.Book), cmp.Compare(a.Number, b.Number))
-	})
+	slices.SortFunc(ids, inFileOrder)
 	return ids
+}
+
+func inFileOrder(a, b wire.PageID) int {
+	return cmp.Or(cmp.Compare(a.Book, b.Book), cmp.Compare(a.Number, b.Number))
 }
 
 // check reads a page back against the index alone. After damage the books may be older than the page, which will

@@ -55,11 +55,12 @@ type profiles struct {
 	names sync.Map
 
 	// For the background writer.
-	files     map[uint16]disk.File
-	dirty     map[uint16]bool
-	unsynced  int
-	unindexed int
-	buffer    []byte
+	unmeasured []string // files of which no index tells, and whose lengths are unknown
+	files      map[uint16]disk.File
+	dirty      map[uint16]bool
+	unsynced   int
+	unindexed  int
+	buffer     []byte
 
 	cells sync.RWMutex // held to keep the files in step with pages and books
 
@@ -71,7 +72,7 @@ type profiles struct {
 	// unread has the pages whose last read failed. They are fetched again, since writing mends a bad sector. But the
 	// fault may pass, and no peer may have them, so they keep their sums, and count again once they can be read.
 	unread map[wire.PageID]bool
-	// unsummed has those of them whose sums may be out of date. It changes only under the store's lock on keeping.
+	// unsummed has the pages whose sums may be out of date. It changes only under the store's lock on keeping.
 	unsummed map[wire.PageID]bool
 }
 
@@ -119,29 +120,46 @@ func openProfiles(root folder, log *slog.Logger) (*profiles, error) {
 
 // reindex reads every page. That is slow, but imported profiles may exist nowhere else.
 func (p *profiles) reindex(names []string) error {
-	for _, name := range names {
-		book, err := strconv.ParseUint(strings.TrimSuffix(name, spareSuffix), 10, 16)
-		if err != nil {
-			continue
-		}
-		info, err := p.dir.fs.Stat(p.dir.join(name))
-		if disk.Unreadable(err) {
-			p.setUnsummed(wire.PageID{Book: uint16(book)}, true) // so that no index is written without this book
-			continue
-		} else if err != nil {
+	p.unmeasured = names
+	if err := p.measure(); disk.Unreadable(err) {
+		p.log.Warn("a file of profiles cannot be read; it is kept, and will be tried again", "error", err)
+	} else if err != nil {
+		return err
+	}
+	for _, id := range p.toSum() {
+		if err := p.resum(id, ledger.ProfilePage); err != nil {
 			return err
-		}
-		for number := int64(0); number*pageBytes < info.Size(); number++ {
-			id := wire.PageID{Book: uint16(book), Number: uint32(number)}
-			if _, err := p.edit(id.Book); err != nil {
-				return err
-			}
-			if err := p.resum(id, ledger.ProfilePage); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+// measure notes that every page of the unmeasured files must be summed. A file whose length cannot be had stays unmeasured.
+func (p *profiles) measure() (failure error) {
+	p.unmeasured = slices.DeleteFunc(p.unmeasured, func(name string) bool {
+		book, err := strconv.ParseUint(strings.TrimSuffix(name, spareSuffix), 10, 16)
+		if err != nil {
+			return true
+		}
+		info, err := p.dir.fs.Stat(p.dir.join(name))
+		if err != nil {
+			failure = errors.Join(failure, err)
+			return errors.Is(err, fs.ErrNotExist)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for number := int64(0); number*pageBytes < info.Size(); number++ {
+			p.unsummed[wire.PageID{Book: uint16(book), Number: uint32(number)}] = true
+		}
+		return true
+	})
+	return failure
+}
+
+func (p *profiles) toSum() []wire.PageID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(p.unsummed), inFileOrder)
 }
 
 func (p *profiles) sum(id wire.PageID) (pageSum, *ledger.Books) {
@@ -394,7 +412,7 @@ func (p *profiles) settle() error {
 	if err := cmp.Or(p.sync(), p.dir.sync()); err != nil {
 		return err
 	}
-	if len(p.unsummed) > 0 { // an index that lacked them would outlast the fault
+	if len(p.unsummed)+len(p.unmeasured) > 0 { // an index that lacked them would outlast the fault
 		p.unindexed = 0
 		return errors.Join(p.dir.remove(pagesName), p.dir.sync())
 	}

@@ -35,7 +35,7 @@ func codeMark(protocol *uint64) canon.Value {
 
 // open refuses a folder that this program is too old for. A mark that cannot be read is written again by Load.
 func (m *protocolMark) open(root folder) error {
-	m.dir = folder{root.fs, root.join("log")}
+	m.dir = root.at(root.join("log"))
 	file, err := m.dir.openSegment(markSegment)
 	if err != nil {
 		return format.Refusal(err)

@@ -20,13 +20,13 @@ type scanned struct {
 	suspect bool // a vote may be missing from live
 	// unread is the first read that failed. What it missed may be whole, so nothing durable may be based on this scan.
 	unread error
+	tail   tail
 
 	from  uint32          // a waypoint stands for what is before this offset
 	sound map[extent]bool // batches
 }
 
-// scan reads a segment up to its torn tail, if any, and syncs it: after a process is killed, what can be
-// read need not be durable yet.
+// scan reads a segment up to its torn tail, if any.
 func scan(dir folder, g *segment) (*scanned, error) { return scanFrom(dir, g, nil) }
 
 func scanFrom(dir folder, g *segment, w *waypoint) (*scanned, error) {
@@ -49,6 +49,7 @@ func scanFrom(dir folder, g *segment, w *waypoint) (*scanned, error) {
 	for _, f := range frames {
 		durable = max(durable, f.durable)
 	}
+	believed := durable
 	for _, f := range frames {
 		body, err := newBody(f.kind), errDamaged
 		if !f.gap {
@@ -58,7 +59,9 @@ func scanFrom(dir folder, g *segment, w *waypoint) (*scanned, error) {
 			return nil, err
 		}
 		if err == nil {
-			found.add(f, body)
+			if found.add(f, body); f.kind != kindMark {
+				believed = max(believed, f.offset+f.length)
+			}
 		} else if f.offset >= durable && errors.Is(err, errDamaged) {
 			break // nobody was told that this, or anything after it, was durable
 		} else {
@@ -69,10 +72,11 @@ func scanFrom(dir folder, g *segment, w *waypoint) (*scanned, error) {
 			found.suspect = found.suspect || f.kind != kindBatch && f.kind != kindFilling && f.kind != kindBlock && f.kind != kindLull
 		}
 	}
-	if g.indexed {
-		return found, nil // it was synced before its index was written
+	if !g.indexed && found.unread == nil && believed > durable { // an index is written only after a sync
+		found.tail.offset = int64(durable)
+		found.tail.data, found.unread = readAt(file, int64(durable), int(believed-durable))
 	}
-	return found, file.SyncData()
+	return found, nil
 }
 
 func unopened(err error) (*scanned, error) {
@@ -89,8 +93,9 @@ func (s *scanned) add(f frame, body canon.Value) {
 		s.live.Height = body.(*start).height
 	case kindBlock:
 		o := body.(*outline)
-		s.live.Apply(&wal.Sealed{Block: &o.block})
+		// A block that lacks a batch settles no vote, since it may have to be sealed again.
 		if !slices.ContainsFunc(o.batches, func(at extent) bool { return at != extent{} && at.offset >= s.from && !s.sound[at] }) {
+			s.live.Apply(&wal.Sealed{Block: &o.block})
 			s.entries = append(s.entries, entryOf(&o.block, f.extent))
 		}
 	case kindLull:

@@ -3,9 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"runtime"
-	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -189,10 +187,10 @@ func (s *Store) scrubPages(pages []wire.PageID) (left []wire.PageID, failure err
 // resumPages returns to the pages that could not be read when they had to be summed.
 func (s *Store) resumPages() (failure error) {
 	p := s.profiles
-	p.mu.Lock()
-	pages := slices.Collect(maps.Keys(p.unsummed))
-	p.mu.Unlock()
-	for _, id := range pages {
+	s.keeping.Lock()
+	failure = p.measure()
+	s.keeping.Unlock()
+	for _, id := range p.toSum() {
 		s.keeping.Lock()
 		p.cells.Lock()
 		if p.unsummed[id] { // still

@@ -8,7 +8,7 @@
 //	pruned        the height below which blocks are gone on purpose, once some are
 //	pruned-fleet  the fleet for which that was safe, unless it is the founding one
 //	safe          the height up to which enough validators have shown their shares
-//	tentative     the first segment of a restoration that has not finished
+//	tentative     the first segment of a restoration that has not finished; an empty file has that number in its name
 //	validator     whose folder it is: the validator's ID, plus one
 //	volumes/      coded history: each volume's descriptor, with this validator's share
 //
@@ -76,7 +76,7 @@ type Store struct {
 	owner        mark
 	pruned       mark
 	prunedFleet  mark
-	tentative    mark
+	tentative    tentativeMark
 	safe         mark
 	shelf        // of history
 	profileShelf shelf
@@ -127,7 +127,8 @@ func Open(dir string, options Options) (*Store, error) {
 }
 
 func open(path string, options Options) (*Store, error) {
-	root, err := makeFolder(cmp.Or(options.FS, disk.OS), path)
+	root := folder{cmp.Or(options.FS, disk.OS), path, new(sync.Map)}
+	err := root.make()
 	if err != nil {
 		return nil, err
 	}
@@ -160,8 +161,8 @@ func (s *Store) read(root folder) (err error) {
 	if err := s.protocol.open(root); err != nil {
 		return err
 	}
-	marks := []*mark{&s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.tentative, &s.safe}
-	for i, name := range []string{"network", "validator", "pruned", "pruned-fleet", "tentative", "safe"} {
+	marks := []*mark{&s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.safe}
+	for i, name := range []string{"network", "validator", "pruned", "pruned-fleet", "safe"} {
 		if err := marks[i].open(root, name); err != nil {
 			return err
 		}
@@ -169,10 +170,7 @@ func (s *Store) read(root folder) (err error) {
 			s.log.Warn("a file cannot be read, and is kept", "file", root.join(name), "error", err)
 		}
 	}
-	if s.tentative.unread != nil { // nothing else tells an unfinished restoration's blocks from true ones
-		return s.tentative.unread
-	}
-	if err := cmp.Or(s.open(s, root, "volumes"), s.profileShelf.open(s, root, "coded-profiles")); err != nil {
+	if err := cmp.Or(s.tentative.read(root), s.open(s, root, "volumes"), s.profileShelf.open(s, root, "coded-profiles")); err != nil {
 		return err
 	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {
@@ -198,6 +196,9 @@ func (s *Store) recover(root folder) error {
 		return err
 	}
 	if err := errors.Join(root.prepare(s.blocks.dir), root.prepare(s.checkpoints.dir), root.prepare(s.profiles.dir)); err != nil {
+		return err
+	}
+	if err := errors.Join(s.syncNames(), s.profileShelf.syncNames(), s.blocks.rewriteTails()); err != nil {
 		return err
 	}
 	if err := s.dropTentative(); err != nil {

@@ -199,7 +199,12 @@ func (l *lines) Write(line []byte) (int, error) {
 
 func (s *story) start(t testing.TB, fs vfs.FS) started {
 	t.Helper()
-	o, warnings := options(fs), new(lines)
+	return s.startWith(t, options(fs))
+}
+
+func (s *story) startWith(t testing.TB, o Options) started {
+	t.Helper()
+	warnings := new(lines)
 	o.Log = slog.New(slog.NewTextHandler(warnings, nil))
 	store, err := Open(dir, o)
 	must(t, err)

@@ -15,7 +15,7 @@ import (
 //
 // If that is the newest of the write-ahead log, the validator has no Floor, and casts no vote. Its blocks go to interim
 // segments, so the unread one stays the newest, and still has every vote when a later start can read it. Only a new
-// Floor, after which no old vote can matter, ends the interim.
+// Floor, after which no old vote can matter, ends the interim. A start that cannot read whose folder it is does the same.
 
 // rescanShare is how many times longer than a failed scan the wait for the next one is.
 const rescanShare = 50
@@ -25,6 +25,15 @@ func (c *catalog) setAside(g *segment, found *scanned) {
 	c.log.Warn("a segment cannot be read; it is kept, and will be tried again", "segment", g.name(), "error", found.unread)
 	c.aside = append(c.aside, g)
 }
+
+// leaveNewest keeps the write-ahead log's newest segment as it is, although it has been read whole.
+func (c *catalog) leaveNewest() {
+	c.unfinished, c.votesBack = slices.DeleteFunc(c.unfinished, func(g *segment) bool { return g == c.newest }), true
+}
+
+// disownNewest keeps every later start from trusting the votes that an interim has left in place. An index says that there
+// once was a newer segment, and an empty one says nothing else.
+func (c *catalog) disownNewest() error { return c.dir.save(c.newest.name() + indexSuffix) }
 
 // rescan takes in the blocks of the segments that can be read at last. It is for the scrub alone.
 func (c *catalog) rescan() error {
@@ -68,6 +77,7 @@ func (s *Store) regained(height uint64) bool {
 	s.wal.mu.Lock()
 	interim := s.wal.series == interimSeries
 	s.wal.mu.Unlock()
+	interim = interim && !s.owner.staysUnread()
 	s.blocks.mu.Lock()
 	defer s.blocks.mu.Unlock()
 	return height < s.blocks.heightBack || interim && s.blocks.votesBack

@@ -391,3 +391,45 @@ func TestFilesThatCannotBeOpenedStopNoStart(t *testing.T) {
 		must(t, after.Close())
 	}
 }
+
+// Neither the index nor the files' lengths can be had. The story's book has two pages.
+func TestProfilesThatAStartCannotReachComeBack(t *testing.T) {
+	s := told()
+	synctest.Test(t, func(t *testing.T) {
+		var passed atomic.Bool
+		fs := s.prunedDisk(t)
+		store := s.start(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.Contains(op.Path, "profiles/") && !strings.HasSuffix(op.Path, spareSuffix) && isRead(op) && !passed.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		passed.Store(true)
+		time.Sleep(2 * scrubRetry)
+		_, running := s.checkTruth(t, store)
+		must(t, store.Close())
+		after := s.start(t, fs)
+		defer after.Close()
+		if _, pages := s.checkTruth(t, after); running+pages > 0 {
+			t.Errorf("%d pages are missing once the fault has passed, and %d after another start", running, pages)
+		}
+	})
+}
+
+func TestAnUnfinishedRestorationIsKnownWithoutReadingItsMark(t *testing.T) {
+	s := told()
+	for _, rotten := range []bool{false, true} {
+		fs := created(t)
+		must(t, s.runOn(options(fs), func(store *Store) error {
+			return errors.Join(store.Keep(catchup.Keep{Blocks: s.blocks[3:5]}), store.Keep(catchup.Keep{Restoring: true, Blocks: s.blocks[20:25]}))
+		}))
+		faulty, passed := badSectors(fs, errorfs.OpFileReadAt, tentativeName)
+		if passed.Store(rotten); rotten {
+			writeFile(t, fs, fs.PathJoin(dir, tentativeName), []byte("junk"))
+		}
+		store := s.start(t, faulty)
+		if must(t, store.Close()); store.Height() != 4 {
+			t.Errorf("the mark is rotten: %v; it has height %d, and the holes %v", rotten, store.Height(), store.Holes())
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +12,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 )
 
 // volumesInFolder keeps folders small, so that a start lists little however long the log is.
@@ -19,21 +19,25 @@ const volumesInFolder = 4096
 
 // shelf is coded history, or coded profiles: a file for each volume, with its descriptor and this validator's share. Nothing of them stays in memory.
 type shelf struct {
-	store *Store
-	dir   folder
-	count atomic.Uint64
-	ready folder // that put has last made durable
+	store  *Store
+	dir    folder
+	groups []string // the folders that the start found
+	count  atomic.Uint64
+	ready  folder // that put has last made durable
 }
 
 var _ shares.Disk = (*Store)(nil)
 
-// open finds the highest volume. What it cannot list counts as missing, and is fetched again.
+// open finds the highest volume.
 func (h *shelf) open(s *Store, root folder, name string) error {
 	dir, groups, err := root.sub(name)
 	h.store, h.dir = s, dir
-	for _, group := range slices.Backward(groups) {
-		var names []string
-		_, names, err = dir.sub(group)
+	h.groups = slices.DeleteFunc(groups, func(name string) bool { return errorOf(strconv.ParseUint(name, 10, 62)) != nil })
+	for _, group := range slices.Backward(h.groups) {
+		_, names, err := dir.sub(group)
+		if err != nil {
+			return err
+		}
 		for _, name := range slices.Backward(names) {
 			number, _ := strconv.ParseUint(name, 10, 62)
 			if in, file := h.locate(number); in.path == dir.join(group) && file == name {
@@ -42,39 +46,67 @@ func (h *shelf) open(s *Store, root folder, name string) error {
 			}
 		}
 	}
-	if disk.Unreadable(err) {
-		return nil
-	}
 	return err
 }
 
+// syncNames makes durable the name of any share that an earlier process put just before it died.
+func (h *shelf) syncNames() error {
+	for _, group := range h.groups {
+		if err := h.dir.at(h.dir.join(group)).sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (h *shelf) locate(number uint64) (folder, string) {
-	return folder{h.dir.fs, h.dir.join(fmt.Sprintf("%07d", number/volumesInFolder))}, fmt.Sprintf("%010d", number)
+	return h.dir.at(h.dir.join(fmt.Sprintf("%07d", number/volumesInFolder))), fmt.Sprintf("%010d", number)
 }
 
 // Volumes implements shares.Shelf.
 func (h *shelf) Volumes() uint64 { return h.count.Load() }
 
 // Volume implements shares.Shelf.
-func (h *shelf) Volume(number uint64) (*shares.Volume, error) { return h.loadVolume(number, nil) }
+func (h *shelf) Volume(number uint64) (*shares.Volume, error) {
+	v := new(shares.Volume)
+	if err := h.load(number, 0, v, nil); err != nil {
+		return nil, err
+	} else if v.Number != number {
+		return nil, fmt.Errorf("volume %d: %w: its file holds volume %d", number, catchup.ErrGone, v.Number)
+	}
+	return v, nil
+}
 
 // Share implements shares.Shelf. It leaves nothing in the page cache, so that the next reading is of the disk too.
-func (h *shelf) Share(number uint64) (share shares.Share, err error) {
-	_, err = h.loadVolume(number, &share)
-	dir, name := h.locate(number)
+func (h *shelf) Share(v *shares.Volume) (share shares.Share, err error) {
+	err = h.load(v.Number, int64(len(appendValue(nil, v))), &share)
+	dir, name := h.locate(v.Number)
 	dir.uncache(name)
 	return share, err
 }
 
-func (h *shelf) loadVolume(number uint64, share canon.Value) (*shares.Volume, error) {
-	v := new(shares.Volume)
+// load says that a volume is gone only if its file is absent, or has wrong bytes.
+func (h *shelf) load(number uint64, at int64, values ...canon.Value) error {
 	dir, name := h.locate(number)
-	if err := h.store.stopIfUnknown(dir.load(name, v, share)); err != nil {
-		return nil, err
-	} else if v.Number != number {
-		return nil, errDamaged
+	err := h.store.stopIfUnknown(dir.loadAt(name, at, values...))
+	if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("volume %d: %w: %w", number, catchup.ErrGone, err)
 	}
-	return v, nil
+	return err
+}
+
+// SetAside implements shares.Shelf. Only the goroutine that puts volumes may call it.
+func (h *shelf) SetAside(v *shares.Volume) error {
+	if err := h.store.Err(); err != nil {
+		return err
+	}
+	dir, name := h.locate(v.Number)
+	hash := v.Hash()
+	if err := cmp.Or(dir.fs.Rename(dir.join(name), dir.join(fmt.Sprintf("%s-%x.abandoned", name, hash[:8]))), dir.sync()); err != nil {
+		return h.store.fail(err)
+	}
+	h.count.CompareAndSwap(v.Number+1, v.Number)
+	return nil
 }
 
 // PutVolume implements shares.Shelf. Only one goroutine may call it.
@@ -84,7 +116,7 @@ func (h *shelf) PutVolume(v *shares.Volume, share shares.Share) error {
 	}
 	dir, name := h.locate(v.Number)
 	if dir.path != h.ready.path {
-		if _, err := makeFolder(dir.fs, h.dir.path); err != nil {
+		if err := h.dir.make(); err != nil {
 			return h.store.fail(err)
 		}
 		if err := h.dir.prepare(dir); err != nil {

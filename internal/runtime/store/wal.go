@@ -35,6 +35,9 @@ func (s *Store) readWAL() error {
 	}
 	if found.unread != nil {
 		head.series = interimSeries
+	} else if s.owner.unread != nil {
+		head.series = interimSeries
+		s.blocks.leaveNewest()
 	} else if lost || found.damaged > 0 {
 		s.log.Warn("the write-ahead log is damaged", "segment", newest.name(), "frames", found.damaged, "trusted", head.live.Floor != nil)
 	}
@@ -90,6 +93,9 @@ func (s *Store) appendRecord(record wal.Record) error {
 	}
 	head.active.record(record)
 	head.live.Apply(record)
+	if k == kindLost && head.series == interimSeries {
+		return s.blocks.disownNewest()
+	}
 	if k != kindFloor || head.series != interimSeries {
 		return nil
 	}

@@ -125,7 +125,7 @@ func openValidator(t *testing.T, folder string, genesis *ledger.Genesis, options
 	for number := range disk.Volumes() {
 		volume, err := disk.Volume(number)
 		check(t, err)
-		share, err := disk.Share(number)
+		share, err := disk.Share(volume)
 		check(t, err)
 		facts.Shares = append(facts.Shares, fmt.Sprintf("%.8x %d %.8x", sha256.Sum256(canon.Encode(volume)), share.Index, sha256.Sum256(share.Data)))
 	}

@@ -1,0 +1,180 @@
+package shares
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+)
+
+func (f *fleet) allShares() map[*member]map[uint64]Share {
+	all := map[*member]map[uint64]Share{}
+	for _, m := range f.members {
+		all[m] = maps.Clone(m.shares)
+	}
+	return all
+}
+
+// checkWhole fails unless every member is complete, has the shares that it had, and gives every block that it has dropped.
+func (f *fleet) checkWhole(had map[*member]map[uint64]Share) {
+	f.Helper()
+	for _, m := range f.members {
+		if m.Status().Unchecked > 0 || !m.holdsAll(had[m]) || !f.readsAll(m, m.gone.Last) {
+			f.Fatalf("validator %d has %+v, and the events %v", m.id, m.Status(), m.events)
+		}
+	}
+}
+
+func TestReadsThatFailForAWhileCostNoShare(t *testing.T) {
+	for name, fails := range map[string]func(volume uint64, read int) bool{
+		"an old volume":     func(volume uint64, _ int) bool { return volume == 2 },
+		"the newer volumes": func(volume uint64, _ int) bool { return volume > 2 },
+		"all":               func(uint64, int) bool { return true },
+		"every other read":  func(_ uint64, read int) bool { return read%2 == 0 },
+		"most reads":        func(_ uint64, read int) bool { return read%3 != 0 },
+	} {
+		for _, restart := range []bool{false, true} {
+			for spared := range 2 {
+				t.Run(fmt.Sprint(name, ", restart ", restart, ", spared ", spared), func(t *testing.T) {
+					t.Parallel()
+					f := newFleet(t, 4, 4)
+					f.run(settling)
+					had := f.allShares()
+					for _, m := range f.members[spared:] {
+						reads := 0
+						if m.fails = func(volume uint64) bool { reads++; return fails(volume, reads) }; restart {
+							m.start(m.Retention)
+						}
+					}
+					f.run(settling)
+					for _, m := range f.members {
+						m.fails = nil
+					}
+					f.run(2 * settling)
+					f.checkWhole(had)
+				})
+			}
+		}
+	}
+}
+
+func TestARottenDescriptorDoesNotCostTheShareBehindIt(t *testing.T) {
+	f := newFleet(t, 4, 4)
+	f.run(settling)
+	had := f.allShares()
+	for _, m := range f.members[1:] {
+		delete(m.volumes, 2)
+	}
+	f.run(settling)
+	f.checkWhole(had)
+}
+
+func TestALostDescriptorDropsNoYoungBlockAndHidesNoOther(t *testing.T) {
+	f := newFleet(t, 4, 4)
+	m := f.members[0]
+	m.start(catchup.Retention{})
+	f.run(settling)
+	for lost := range m.Volumes() {
+		m.fails = func(volume uint64) bool { return volume == lost }
+		for number, want := range m.volumes {
+			if _, v := search(m, func(v *Volume) bool { return v.Last >= want.Last }); number != lost && v != want {
+				t.Fatalf("without volume %d, volume %d is not found", lost, number)
+			}
+		}
+	}
+	m.fails = func(volume uint64) bool { return volume == m.Volumes()/2 }
+	if f.run(settling); m.Status().Dropped > 0 {
+		t.Errorf("it keeps blocks for a day, and has %+v", m.Status())
+	}
+}
+
+// The fleet goes back to an earlier block, and seals others. Some keep their volumes of the abandoned log.
+func TestVolumesOfAnAbandonedLogReplaceNoBlock(t *testing.T) {
+	for _, keeping := range []int{3, 6, 15, 16} {
+		for _, before := range []time.Duration{0, 2 * settling} { // the keepers start
+			t.Run(fmt.Sprint(keeping, " after ", before), func(t *testing.T) {
+				t.Parallel()
+				f := restoredFleet(t, keeping, before)
+				f.run(4 * settling)
+				if f.checkWhole(nil); f.members[0].gone.Last < f.State.Height()*3/4 {
+					t.Errorf("it has stopped dropping: %+v", f.members[0].Status())
+				}
+			})
+		}
+	}
+}
+
+func restoredFleet(t *testing.T, keeping int, before time.Duration) *fleet {
+	abandoned, f := newFleet(t, 4, 4), newFleet(t, 4, 4)
+	abandoned.run(2 * settling)
+	f.run(settling)
+	for _, m := range f.members {
+		m.down = true
+	}
+	f.Seal()
+	f.run(before)
+	for i, m := range f.members {
+		if old := abandoned.members[i]; i < keeping {
+			m.volumes, m.shares, m.marked = old.volumes, old.shares, old.marked
+		}
+		m.start(m.Retention)
+	}
+	return f
+}
+
+// Earlier programs built on such volumes, and named them.
+func TestAChainThatLeadsThroughAnAbandonedLogDropsNoneOfItsHeights(t *testing.T) {
+	f := restoredFleet(t, 16, 0)
+	fork := f.State.Height()
+	for _, m := range f.members {
+		m.untied, m.Retention.Keep = false, time.Hour
+	}
+	f.run(2 * settling)
+	for _, m := range f.members {
+		m.start(catchup.Retention{Keep: time.Millisecond})
+	}
+	f.run(2 * settling)
+	for _, m := range f.members {
+		if m.gone.Last >= fork || m.Status().Unchecked == 0 || m.events["volume_differs"] == 0 {
+			t.Fatalf("the logs part at block %d, and validator %d has %+v", fork, m.id, m.Status())
+		}
+	}
+}
+
+func TestAKeeperIsNotCompleteBeforeItHasCodedItsSharesAgain(t *testing.T) {
+	for _, safeIsLost := range []bool{false, true} {
+		f := newFleet(t, 4, 4)
+		m := f.members[0]
+		m.start(catchup.Retention{})
+		f.run(settling)
+		had := m.shares
+		if m.volumes, m.shares = map[uint64]*Volume{}, map[uint64]Share{}; safeIsLost {
+			m.marked = 0
+		}
+		for m.start(m.Retention); m.Status().Unchecked > 0 && f.State.Height() < 1000; {
+			f.run(time.Millisecond)
+		}
+		if m.Status().Unchecked > 0 || !m.holdsAll(had) {
+			t.Errorf("it has %d of %d shares, and says %+v", len(m.shares), len(had), m.Status())
+		}
+	}
+}
+
+func TestAWholeCopyCodesAgainWhatAllHaveLost(t *testing.T) {
+	for _, lost := range [][]uint64{{0}, {3}, {1, 2, 5}} {
+		f := newFleet(t, 4, 4)
+		f.members[0].start(catchup.Retention{Whole: true})
+		f.run(settling)
+		had := f.allShares()
+		for _, m := range f.members {
+			for _, number := range lost {
+				delete(m.volumes, number)
+				delete(m.shares, number)
+			}
+		}
+		f.run(3 * settling)
+		f.checkWhole(had)
+	}
+}
