@@ -45,6 +45,12 @@ export class Failure extends Error {
   get submittedNothing(): boolean {
     return this.cause instanceof Refusal && this.cause.code !== "internal";
   }
+
+  /** Whether the gateway may hold a copy of the request. None listens where a connection is refused. */
+  get mayHaveArrived(): boolean {
+    const reason = (this.cause as { cause?: { code?: string } } | undefined)?.cause;
+    return !this.submittedNothing && reason?.code !== "ECONNREFUSED";
+  }
 }
 
 type Silence = "read" | "submission" | "any";
@@ -59,7 +65,7 @@ export class Transport {
   private readonly urls: string[];
   private readonly headers: Headers;
   /** A processor has one writer at a time, so every call stays with one gateway until that fails. */
-  private current = 0;
+  current = 0;
   /**
    * For how long calls that were then given up have waited for the current gateway since it last answered, and until when.
    * Reads and submissions count apart, since a gateway that is cut off from the log still answers some reads.
@@ -88,14 +94,23 @@ export class Transport {
     return `${Math.min(Math.ceil((2 * this.attemptMs) / 3), LONGEST_WAIT_MS)}ms`;
   }
 
+  /** The places of all the gateways, for `exchange`. */
+  get gateways(): number[] {
+    return [...this.urls.keys()];
+  }
+
   /** Makes one attempt, and gives the body of a 200 to `read`. Whatever goes wrong, it throws a Failure. */
-  async exchange<T>(request: Request, signal: AbortSignal, read: (body: string) => T): Promise<T> {
+  async exchange<T>(
+    request: Request,
+    signal: AbortSignal,
+    read: (body: string) => T,
+    gateway = this.current,
+  ): Promise<T> {
     const attempt = new Watchdog(signal);
-    const gateway = this.current;
     const began = performance.now();
     attempt.arm(this.attemptMs);
     try {
-      const response = await this.open(request, attempt.signal);
+      const response = await this.open(gateway, request, attempt.signal);
       return read(await response.text());
     } catch (error) {
       throw this.blame(gateway, error, signal);
@@ -114,7 +129,7 @@ export class Transport {
     const silenceMs = this.options.silenceMs ?? 45_000;
     attempt.arm(silenceMs);
     try {
-      const response = await this.open(request, attempt.signal);
+      const response = await this.open(gateway, request, attempt.signal);
       const reader = response.body!.getReader();
       for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
         attempt.disarm(); // a slow consumer is not a silent gateway
@@ -142,8 +157,8 @@ export class Transport {
     timer.close();
   }
 
-  private async open({ path, query = {}, body }: Request, signal: AbortSignal): Promise<Response> {
-    const url = new URL(this.urls[this.current] + path);
+  private async open(gateway: number, { path, query = {}, body }: Request, signal: AbortSignal): Promise<Response> {
+    const url = new URL(this.urls[gateway] + path);
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) {
         url.searchParams.set(name, String(value));

@@ -67,6 +67,19 @@ test("a committed result is kept when a later attempt has forgotten its key", as
   assert.deepEqual(await connect().transfer([transfer("1"), transfer("2")]), [committed("1", 7), committed("2", 8)]);
 });
 
+test("a key is forgotten only if no gateway may hold a copy from the call", async (t) => {
+  const forgotten = { key: "1", status: "forgotten" };
+  const behind = json({ results: [pending("1")], behind: true });
+  const pay = async (timeoutMs: number, ...replies: Reply[]) => {
+    const [first, standby] = [await serve(t, ...replies), await serve(t, results(forgotten))];
+    return first.connect({ url: [first.url, standby.url], timeoutMs }).pay(transfer("1"));
+  };
+  assert.deepEqual(await pay(60_000, behind, results(committed("1", 7))), committed("1", 7));
+  assert.deepEqual(await pay(60_000, hangUp, results(forgotten)), forgotten);
+  assert.deepEqual(await pay(60_000, problem(503, "learning")), forgotten);
+  await assert.rejects(pay(500, hangUp), { name: "InDoubt", results: [pending("1")] });
+});
+
 test("a refusal is final, and is a Refusal if no attempt can have arrived", async (t) => {
   const { requests, connect } = await serve(t, problem(503, "learning"), problem(401, "unauthenticated"));
   await assert.rejects(connect().pay(transfer("1")), refusal("unauthenticated"));

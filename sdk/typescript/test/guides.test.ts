@@ -4,12 +4,15 @@ import { execFileSync, spawn, type ChildProcess, type SpawnOptions } from "node:
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { chownSync, existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
+import * as http from "node:http";
+import { createServer, type AddressInfo } from "node:net";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { text } from "node:stream/consumers";
+import { after, before, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { Gateway } from "../src/index.js";
+import { Webhook } from "standardwebhooks";
+import { Gateway, type Transfer } from "../src/index.js";
 import { Network, run } from "./network.js";
 
 const local = (path: string) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
@@ -72,7 +75,8 @@ async function freePort(): Promise<number> {
   return port;
 }
 
-test("the outbox pays each row once, and the inbox stores each event once", { skip: !postgres }, async (t) => {
+/** Starts PostgreSQL with the example's tables. */
+async function database(t: TestContext, encoding = "UTF8") {
   const services: Service[] = [];
   const serve = (...given: ConstructorParameters<typeof Service>) => services.push(new Service(...given));
   const folder = mkdtempSync("/tmp/tidewater-postgres-");
@@ -82,7 +86,7 @@ test("the outbox pays each row once, and the inbox stores each event once", { sk
   const owner = process.getuid!() === 0 ? { uid: id("-u"), gid: id("-g") } : undefined; // it refuses to run as root
   chownSync(folder, owner?.uid ?? -1, owner?.gid ?? -1);
   const asOwner = { ...owner, cwd: folder };
-  await run(join(postgres!, "initdb"), "-D data -U postgres -E UTF8 --no-locale --no-sync".split(" "), asOwner);
+  await run(join(postgres!, "initdb"), `-D data -U postgres -E ${encoding} --no-locale --no-sync`.split(" "), asOwner);
   serve([join(postgres!, "postgres"), "-D", "data", "-k", folder, "-h", "", "-p", "5432"], asOwner, "SIGQUIT");
   const env = { ...process.env, PGHOST: folder, PGPORT: "5432", PGUSER: "postgres", PGDATABASE: "postgres" };
   const sql = async (text: string) =>
@@ -90,7 +94,140 @@ test("the outbox pays each row once, and the inbox stores each event once", { sk
   const count = async (rows: string) => Number(await sql(`select count(*) from ${rows}`));
   await eventually("the database", () => sql("select 1"));
   await sql(readFileSync(local("examples/outbox/schema.sql"), "utf8"));
+  const relay = (...urls: string[]) =>
+    serve([process.execPath, local("examples/outbox/relay.mjs")], {
+      env: { ...env, TIDEWATER_URL: urls.join(), TIDEWATER_TOKEN: "token" },
+    });
+  const insert = (rows: number, payer = "0:1") =>
+    sql(`insert into outbox (payer, payee, amount) select '${payer}', '1:9', 7 from generate_series(1, ${rows})`);
+  const awaitRows = (rows: number, where: string) =>
+    eventually(`${rows} rows with ${where}`, async () => (await count(`outbox where ${where}`)) === rows);
+  return { services, serve, env, sql, count, relay, insert, awaitRows };
+}
 
+type Reply = [status: number, body: object];
+
+/** Starts a gateway that answers on cue, and returns its URL. */
+async function mock(t: TestContext, reply: (transfers: Transfer[]) => Reply | Promise<Reply>): Promise<string> {
+  const server = http.createServer(async (request, response) => {
+    const [status, body] = await text(request).then(
+      (body) => reply(JSON.parse(body).transfers),
+      (): Reply => [400, {}],
+    );
+    response.writeHead(status).end(JSON.stringify(body));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+const all = (transfers: Transfer[], result: (transfer: Transfer) => object): Reply => [
+  200,
+  { results: transfers.map((one) => ({ key: one.key, ...result(one) })) },
+];
+const posted = (position: number) => ({ status: "committed", outcome: "posted", position });
+const foreign = (i: number): Reply => [
+  403,
+  {
+    type: "urn:tidewater:problem:foreign_account",
+    code: "foreign_account",
+    status: 403,
+    field: `transfers[${i}].from`,
+  },
+];
+
+test("the relay writes a late result only on the payment that it sent", { skip: !postgres }, async (t) => {
+  const { sql, relay, insert, awaitRows } = await database(t);
+  let requests = 0;
+  const url = await mock(t, async (transfers) => {
+    switch (++requests) {
+      case 1: // The database fails over, and another payment gets the id.
+        await sql("update outbox set key = gen_random_uuid()");
+        return all(transfers, () => posted(1));
+      case 2: // The row is mended.
+        await sql("update outbox set payer = '0:2'");
+        return foreign(0);
+      case 3: // Another relay answers it.
+        await sql("update outbox set status = 'committed', position = 3");
+        await insert(1);
+        return foreign(0);
+    }
+    return all(transfers, () => posted(4));
+  });
+  await insert(1);
+  relay(url);
+  await awaitRows(2, "status is not null");
+  assert.equal(await sql("select status, position from outbox order by id"), "committed|3\ncommitted|4");
+});
+
+test("neither a limit on a request's size nor many bad rows stop the relay", { skip: !postgres }, async (t) => {
+  const { relay, insert, awaitRows } = await database(t);
+  let sent = 0;
+  const url = await mock(t, (transfers) => {
+    sent += transfers.length;
+    const bad = transfers.findIndex(({ from }) => from === "1:1");
+    return transfers.length > 600 ? [413, {}] : bad >= 0 ? foreign(bad) : all(transfers, () => posted(1));
+  });
+  await insert(500, "1:1");
+  await insert(500);
+  relay(url);
+  await awaitRows(500, "status = 'committed'");
+  await awaitRows(500, "status = 'refused'");
+  assert.ok(sent < 10_000, `${sent} rows were sent`);
+});
+
+test(
+  "a row that one gateway has forgotten waits for the others, and holds up no row",
+  { skip: !postgres },
+  async (t) => {
+    const { sql, relay, insert, awaitRows } = await database(t);
+    let cutOff = true;
+    const short = await mock(t, (transfers) =>
+      all(transfers, ({ from }) => (from === "0:1" ? posted(1) : { status: "forgotten" })),
+    );
+    const long = await mock(t, (transfers) =>
+      cutOff ? [502, {}] : all(transfers, ({ from }) => (from === "0:2" ? posted(2) : { status: "forgotten" })),
+    );
+    await insert(1, "0:2");
+    await insert(1, "0:3");
+    await insert(1);
+    relay(short, long);
+    await awaitRows(1, "status = 'committed'");
+    await insert(1);
+    await awaitRows(2, "status = 'committed'");
+    assert.equal(await sql("select payer from outbox where status is null order by id"), "0:2\n0:3");
+    cutOff = false;
+    await awaitRows(0, "status is null");
+    assert.equal(await sql("select status from outbox order by id limit 2"), "committed\nforgotten");
+  },
+);
+
+for (const encoding of ["LATIN1", "SQL_ASCII", "UTF8"]) {
+  test(`an inbox in ${encoding} stores any payer's text`, { skip: !postgres }, async (t) => {
+    const { serve, env, sql } = await database(t, encoding);
+    const [secret, port] = [randomBytes(32).toString("base64"), await freePort()];
+    serve([process.execPath, local("examples/outbox/inbox.mjs")], {
+      env: { ...env, PORT: `${port}`, WEBHOOK_SECRET: secret },
+    });
+    const event = { position: 1, reference: 'Less 5 € 🌊 "\\u0000"' };
+    const [body, now] = [JSON.stringify({ data: { events: [event] } }), new Date()];
+    const headers = {
+      "webhook-id": "1",
+      "webhook-timestamp": `${Math.floor(now.getTime() / 1000)}`,
+      "webhook-signature": new Webhook(secret).sign("1", now, body),
+    };
+    let status = 0;
+    await eventually(
+      "the inbox",
+      async () => ({ status } = await fetch(`http://127.0.0.1:${port}/`, { method: "POST", headers, body })),
+    );
+    assert.equal(status, 204);
+    assert.deepEqual(JSON.parse(await sql("select event from inbox")), event);
+  });
+}
+
+test("the outbox pays each row once, and the inbox stores each event once", { skip: !postgres }, async (t) => {
+  const { services, serve, env, sql, count } = await database(t);
   const [secret, port] = [`whsec_${randomBytes(32).toString("base64")}`, await freePort()];
   const inbox = `http://127.0.0.1:${port}/`;
   serve([process.execPath, local("examples/outbox/inbox.mjs")], {

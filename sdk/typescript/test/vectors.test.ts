@@ -241,6 +241,8 @@ test("a valid receipt for another transfer is refused", () => {
   const transfer: Transfer = JSON.parse(receipt).transfer;
   const respelt = { key: "00000000-0000-0000-0000-00000000001C", deadline: "2030-01-01T01:01:01.800+01:00" };
   assert.equal(verifier.verifyTransfer(receipt, { ...transfer, ...respelt, linked: false }).outcome, "posted");
+  const untyped: object = { deadline: new Date(transfer.deadline!), hold_until: null };
+  assert.equal(verifier.verifyTransfer(receipt, { ...transfer, ...untyped }).outcome, "posted");
 
   const changes: Partial<Transfer>[] = [
     { key: "29" },

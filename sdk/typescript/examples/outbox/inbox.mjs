@@ -8,17 +8,20 @@ const webhook = new Webhook(process.env.WEBHOOK_SECRET);
 const db = new pg.Pool({ connectionTimeoutMillis: 10_000, query_timeout: 20_000 });
 db.on("error", (error) => console.error(error.message));
 
+// A payer's text may have characters that the database's encoding lacks.
+const escaped = (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`;
+const inAscii = (event) => JSON.stringify(event).replace(/[^ -~]/g, escaped);
+
 async function receive(request) {
   if (!(Number(request.headers["content-length"]) <= 1_000_000)) {
     return 413;
   }
   try {
-    const message = webhook.verify(await buffer(request), request.headers);
-    await db.query(
-      `insert into inbox select (event->>'position')::bigint, event from jsonb_array_elements($1) event
-       on conflict do nothing`,
-      [JSON.stringify(message.data.events)],
-    );
+    const { events } = webhook.verify(await buffer(request), request.headers).data;
+    await db.query("insert into inbox select * from unnest($1::bigint[], $2::json[]) on conflict do nothing", [
+      events.map((event) => event.position),
+      events.map(inAscii),
+    ]);
     return 204;
   } catch (error) {
     console.error(error.message);

@@ -20,3 +20,9 @@ create table inbox (
     position bigint primary key,
     event    jsonb not null
 );
+-- Any payer's text must fit. Outside UTF-8, jsonb refuses some characters, but json keeps their escapes.
+do $$ begin
+    if getdatabaseencoding() <> 'UTF8' then
+        alter table inbox alter event type json;
+    end if;
+end $$;
