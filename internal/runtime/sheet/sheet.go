@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -30,8 +29,7 @@ type Table struct {
 	csv      *csv.Reader
 	skipped  int // lines read before csv took over
 	row      []string
-	unended  bool  // the last line of a strict table has no end
-	cut      error // what is wrong if no line follows
+	doubts   // of a strict table
 }
 
 var errBareReturn = errors.New("its lines end in a carriage return alone; save it with LF or CRLF")
@@ -46,10 +44,9 @@ func New(r io.Reader, names []string, comment func(string) error) (*Table, error
 }
 
 // NewStrict is New for a table of which no cell may be missed. It needs a heading with the first so many names, and may have a
-// title above that. A cell in any other column than the names' is an error, as is a row that is wider than the heading or is cut off.
+// title above that. A cell in any other column than the names' is an error, as is a row that is wider than the heading or may be misread.
 func NewStrict(text []byte, names []string, required int) (*Table, error) {
-	ended := bytes.HasSuffix(text, []byte("\n")) || bytes.HasSuffix(text, []byte("\n\x00"))
-	return (&Table{names: names, required: required, unended: !ended}).open(bytes.NewReader(text))
+	return (&Table{names: names, required: required, doubts: doubts{end: endOf(text)}}).open(bytes.NewReader(text))
 }
 
 func (t *Table) strict() bool { return t.Comment == nil }
@@ -173,11 +170,8 @@ func (t *Table) Next() ([]string, error) {
 		if len(cells) <= slices.Max(t.columns[:t.required]) || len(cells) > t.width && !blank(cells[slices.Max(t.columns)+1:]) {
 			return nil, t.At(fmt.Errorf("%d fields, not %d", len(cells), t.width))
 		}
-		if t.strict() && len(cells) > t.width { // its cells may have moved over, as after an amount of 1,200
-			return nil, t.At(fmt.Errorf("%d fields, not %d; a cell that has a %q needs quotes", len(cells), t.width, t.csv.Comma))
-		}
-		if t.unended && len(cells) < t.width {
-			t.cut = t.At(errors.New("the file ends inside this row, so it may be cut off; if it is whole, end the line"))
+		if err := t.checkDoubts(cells); err != nil {
+			return nil, err
 		}
 		for i, column := range t.columns {
 			if t.row[i] = ""; 0 <= column && column < len(cells) {
@@ -186,14 +180,6 @@ func (t *Table) Next() ([]string, error) {
 		}
 		return t.row, nil
 	}
-}
-
-// accountCell finds an account between separators. Every table has one in each row.
-var accountCell = regexp.MustCompile(`(?im)(^|[,;\t]) *(\d+:\d+|XT[\d ]{17,}) *($|[,;\t])`)
-
-// hidesRow tells rows between two stray quotes, such as ditto marks, from a cell of several lines, such as an address.
-func (t *Table) hidesRow(cell string) bool {
-	return strings.Contains(cell, "\n") && strings.Count(cell, string(t.csv.Comma)) >= t.required-1 && accountCell.MatchString(cell)
 }
 
 // ErrUnread marks a cell of a strict table whose column has a name, but none that was asked for.

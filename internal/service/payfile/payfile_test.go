@@ -58,6 +58,34 @@ func TestAFaultyCSVIsRefusedByLine(t *testing.T) {
 	}
 }
 
+func TestATableThatMayBeMisreadIsRefused(t *testing.T) {
+	const four, five = "key,from,to,amount\n1,0:1,1:2,950\n", "key,from,to,amount,reference\n"
+	for text, want := range map[string]string{
+		four + "2,0:1,1:3,12":                             "line 3: the file ends inside",
+		"key,amount,from,to\n1,5,0:1,1:2":                 "line 2: the file ends inside",
+		"amount,from,to,key\n5,0:1,1:2,70":                "line 2: the file ends inside",
+		four + `2,0:1,1:3,"12"`:                           "",
+		"key,amount,from,to\n1,5,0:1,XT10000000000000007": "",
+		five + "1,0:1,1:2,950,Wages":                      "",
+
+		five + "1,0:1,1:2,950\n2,0:1,1:3,1,200\n":                       `line 3: "1,200" may be one number`,
+		five + "2,0:1,1:3,1,200.00\n1,0:1,1:2,950\n":                    `line 2: "1,200.00" may be one number`,
+		"key,from,to,amount,name\n1,0:1,1:2,9\n2,0:1,1:3,12,50 €\n":     `line 3: "12,50 €" may be one number`,
+		"key,from,to,amount,reference,name\n2,0:1,1:3,1,200\n":          `line 2: "1,200" may be one number`,
+		"from,to,amount,key,name\n0:1,1:2,9,999\n0:1,1:3,9,1,000\n":     `line 3: "1,000" may be one number`,
+		five + "1,0:1,1:2,950,\n2,0:1,1:3,1,200\n":                      "",
+		five + "1,0:1,1:2,950\n2,0:1,1:3,1,Wages\n3,0:1,1:3,1,203017\n": "",
+
+		five + "1,0:1\u00a0,1:2\u00a0,5,\"\n2,0:1\u00a0,1:3\u00a0,5,\"\n":                     `line 2: a "`,
+		five + "1,0:1,1:2,5,\"\n2,XT10\u202f000000000000007,XT10\u202f000000000000008,5,\"\n": `line 2: a "`,
+		"key,from,to,name,unit,amount,reference\n1,0:1,1:2,\",\",950,12345\n":                 `line 2: two stray "`,
+	} {
+		if _, err := payfile.ReadCSV([]byte(text), []string{"name", "unit"}, 0); (err == nil) != (want == "") || err != nil && !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%q gives %v, and not %q", text, err, want)
+		}
+	}
+}
+
 func TestStrayQuotesHideNoRow(t *testing.T) {
 	for text, hidden := range map[string]bool{
 		"key,from,to,amount,reference\n1,0:7,1:2,5,\"\n2,0:7,1:3,5,\"\n":                         true,
