@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 func init() { register("pay", "Pay every row of a file.", &payCommand{}) }
@@ -22,8 +23,10 @@ type payCommand struct {
 	File         string   `arg:"" help:"A pain.001, or a CSV with the columns key, from, to, amount (in minor units) and optionally reference. It is safe to pay again."`
 	Results      string   `placeholder:"FILE" help:"Where to write each row's result (default: beside the file, with .results.csv added to its name)."`
 	IgnoreColumn []string `placeholder:"NAME" help:"Columns of the CSV that are no part of its payments."`
-	Batch        int      `placeholder:"N" help:"Rows in one request (default: 4096 of a CSV, 1000 of a pain.001, or 100 if payees must answer)."`
+	Batch        int      `placeholder:"N" help:"The most rows in one request (default: 4096 of a CSV, 1000 of a pain.001, or 100 if payees must answer)."`
 	gatewayFlags
+
+	reached *api.Caller
 }
 
 func (c *payCommand) Run(ctx context.Context, out *output) error {
@@ -37,15 +40,12 @@ func (c *payCommand) Run(ctx context.Context, out *output) error {
 	if err := c.checkResults(); err != nil {
 		return usagef("nothing is submitted, since the results could not be written: %w; give another file in --results", err)
 	}
-	caller, err := c.caller(file.Rows[0].From.Processor, false)
+	caller, err := c.gateway(file.Rows[0].From.Processor, false)
 	if err != nil {
 		return err
 	}
-	var before api.Health
-	_ = caller.Get(ctx, "/v1/status", &before) // a token that may only pay is not told which rows are old
-
 	failure := c.pay(ctx, file, caller)
-	summary := file.Summary(before.Position)
+	summary := file.Summary()
 	if failure != nil {
 		failure = fmt.Errorf("%w\n%d rows have no result, and may be paid; run the same file again, which pays no row twice", failure, summary.Rows-file.Answered())
 	}
@@ -59,6 +59,17 @@ func (c *payCommand) Run(ctx context.Context, out *output) error {
 		failure = fmt.Errorf("not every row is posted; %s says why", c.Results)
 	}
 	return errors.Join(err, c.report(out, summary), failure)
+}
+
+// gateway is caller, but stays with the gateway in --url that has answered.
+func (c *payCommand) gateway(p ledger.ProcessorID, orAny bool) (_ *api.Caller, err error) {
+	if c.reached == nil || c.isLocal() {
+		if c.reached, err = c.caller(p, orAny); err != nil {
+			return nil, err
+		}
+		c.reached.HTTP.Timeout = payfile.Timeout(c.Wait)
+	}
+	return c.reached, nil
 }
 
 func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {
@@ -75,15 +86,15 @@ func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {
 	if !bytes.HasPrefix(bytes.TrimLeft(text, "\ufeff\xff\x00 \t\r\n"), []byte("<")) {
 		return payfile.ReadCSV(text, c.IgnoreColumn, c.Batch)
 	}
-	caller, err := c.caller(0, true)
+	caller, err := c.gateway(0, true)
 	if err != nil {
 		return nil, err
 	}
-	var directory api.Directory
-	if err := caller.Get(ctx, "/v1/iso20022/directory", &directory); err != nil {
+	directory, err := payfile.Directory(ctx, caller, c.Wait)
+	if err != nil {
 		return nil, err
 	}
-	return payfile.ReadInitiation(text, &directory, c.Batch)
+	return payfile.ReadInitiation(text, directory, c.Batch)
 }
 
 // checkResults finds out, before anything is paid, whether the results can be written.
@@ -125,6 +136,8 @@ func (c *payCommand) report(out *output, s payfile.Summary) error {
 	fmt.Fprintf(&text, "%d of %d rows posted", s.Posted, s.Rows)
 	if s.PostedBefore > 0 {
 		fmt.Fprintf(&text, ", %d of them before this run", s.PostedBefore)
+	} else if s.BeforeUnknown {
+		text.WriteString(", perhaps all of them before this run: until it is upgraded, the gateway tells only a token that may read")
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Others)) {
 		fmt.Fprintf(&text, "\n%d %s", s.Others[name], name)

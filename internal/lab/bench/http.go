@@ -34,7 +34,7 @@ const (
 // an answer. The gateway verifies the receipts.
 type gatewaySender struct {
 	ctx      context.Context
-	caller   api.Caller
+	caller   *api.Caller
 	warnings io.Writer
 	picker   picker // without an outsider, no receipts are asked for
 
@@ -47,7 +47,7 @@ type gatewaySender struct {
 func newGatewaySender(ctx context.Context, url, token string, warnings io.Writer) *gatewaySender {
 	transport := &http.Transport{DialContext: dial.Context, MaxIdleConnsPerHost: maxRequests, DisableCompression: true}
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
-	caller := api.Caller{URL: url, Token: token, HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}}
+	caller := &api.Caller{URL: url, Token: token, HTTP: &http.Client{Transport: transport, Timeout: requestTimeout}}
 	return &gatewaySender{ctx: ctx, caller: caller, warnings: warnings}
 }
 

@@ -151,7 +151,7 @@ func (t *Target) UseGateways(ctx context.Context, share Share, warnings io.Write
 			return err
 		}
 		holds := newHoldSender(p)
-		holds.Sender, holds.accept, t.Senders[p], t.gateway = sender, sender.accept, holds, &sender.caller
+		holds.Sender, holds.accept, t.Senders[p], t.gateway = sender, sender.accept, holds, sender.caller
 		if t.Portable {
 			holds.proveWith(startProver(ctx, t.outsider, sender.receiptsAt))
 		}

@@ -39,7 +39,7 @@ func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 	}
 	withReference := !slices.ContainsFunc(ignored, func(name string) bool { return strings.EqualFold(name, "reference") })
 	expected := min(bytes.Count(text, []byte("\n")), len(text)/len("1,0:0,1:0,1"), MaxRows)
-	f, lines := &File{Rows: make([]Row, 0, expected), atOnce: partsAtOnce}, make(map[ledger.Key]int, expected)
+	f, lines := &File{Rows: make([]Row, 0, expected), batch: cmp.Or(batch, usualBatch)}, make(map[ledger.Key]int, expected)
 	var found faults
 	for !found.full() {
 		cells, err := table.Next()
@@ -71,12 +71,8 @@ func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 	if len(found) > 0 || len(f.Rows) == 0 {
 		return nil, cmp.Or(found.err(), errors.New("there are no rows under a heading such as key,from,to,amount"))
 	}
-	batch = cmp.Or(batch, usualBatch)
-	for rows := range slices.Chunk(f.Rows, batch) {
-		f.parts = append(f.parts, part{rows, transfers(rows).send})
-	}
-	first := leastWelcome(f.Rows) / batch
-	f.parts[0], f.parts[first] = f.parts[first], f.parts[0]
+	f.first = leastWelcome(f.Rows)
+	f.request = func(start, end int) (sender, int) { return transfers(f.Rows[start:end]).send, end - start }
 	return f, nil
 }
 
@@ -120,13 +116,14 @@ func checkReference(text string) error {
 type transfers []Row
 
 func (rows transfers) send(ctx context.Context, c *api.Caller, wait time.Duration) error {
-	request := make([]api.Transfer, len(rows))
+	request, again := make([]api.Transfer, len(rows)), false
 	for i := range rows {
 		r := &rows[i]
+		again = again || r.Status == api.Pending
 		request[i] = api.Transfer{Key: r.Key, From: r.From, To: r.To, Amount: r.Amount, Reference: r.Reference}
 	}
 	var answer api.Results
-	if err := c.Post(ctx, "/v1/transfers?wait="+wait.String(), api.Transfers{Transfers: request}, &answer); err != nil {
+	if err := c.Submit(ctx, "/v1/transfers?wait="+wait.String(), api.Transfers{Transfers: request}, &answer, again); err != nil {
 		return err
 	}
 	if !slices.EqualFunc(answer.Results, rows, func(result api.Result, r Row) bool { return result.Key == r.Key }) {

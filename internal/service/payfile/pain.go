@@ -9,10 +9,14 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// holdsAtOnce is as many as a slow bank answers within a time limit. A hold that lapses has spent its identifier.
-const holdsAtOnce = 100
+// Directory fetches what ReadInitiation needs. It rides out faults for so long.
+func Directory(ctx context.Context, c *api.Caller, wait time.Duration) (*api.Directory, error) {
+	directory := new(api.Directory)
+	return directory, persist(ctx, c, wait, func() error { return c.Get(ctx, "/v1/iso20022/directory", directory) })
+}
 
 // ReadInitiation checks a whole pain.001 as a gateway with a directory would. A request will have up to batch rows, unless that is zero.
 func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, error) {
@@ -24,14 +28,15 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 	if fault != nil {
 		return nil, fault
 	}
-	f, usual := &File{Rows: make([]Row, len(whole.Transactions)), atOnce: partsAtOnce}, iso20022.MaxTransactions
+	f := &File{Rows: make([]Row, len(whole.Transactions)), batch: min(cmp.Or(batch, iso20022.MaxTransactions), iso20022.MaxTransactions)}
 	var found faults
 	for i := 0; i < len(f.Rows) && !found.full(); i++ {
 		t, r := &whole.Transactions[i], &f.Rows[i]
 		*r = Row{Line: i + 1, Key: t.Entry.Key, keyless: t.Derived, From: t.Entry.From, To: t.Entry.To, Amount: t.Entry.Amount, Reference: t.EndToEnd}
 		r.fromRouted, r.toRouted = t.FromRouted, t.ToRouted
-		if t.Entry.HoldUntil != 0 {
-			f.atOnce, usual = 1, holdsAtOnce
+		if r.held = t.Entry.HoldUntil != 0; r.held {
+			f.timeLimit = cmp.Or(time.Duration(directory.TimeLimit)*time.Millisecond, ledger.DefaultTimeLimit)
+			f.batch = min(f.batch, cmp.Or(batch, usualWave))
 		}
 		if t.Fault != nil {
 			found = append(found, fmt.Errorf("transaction %d: %w", r.Line, t.Fault))
@@ -42,10 +47,9 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 	if len(found) > 0 {
 		return nil, found.err()
 	}
-	for start := 0; start < len(f.Rows); {
-		text, count := whole.Part(start, min(start+min(cmp.Or(batch, usual), iso20022.MaxTransactions), len(f.Rows)))
-		m := message{f.Rows[start : start+count], text}
-		f.parts, start = append(f.parts, part{m.rows, m.send}), start+count
+	f.request = func(start, end int) (sender, int) {
+		text, count := whole.Part(start, end)
+		return message{f.Rows[start : start+count], text}.send, count
 	}
 	return f, nil
 }

@@ -18,7 +18,13 @@ import (
 )
 
 func payThrough(t *testing.T, file *payfile.File, gateway http.HandlerFunc) error {
-	server := httptest.NewServer(gateway)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.CatchUpPath {
+			fmt.Fprint(w, "{}")
+		} else {
+			gateway(w, r)
+		}
+	}))
 	defer server.Close()
 	return file.Pay(t.Context(), &api.Caller{URL: server.URL, Token: "token"}, time.Minute)
 }
@@ -30,7 +36,7 @@ func TestAPayeesReasonNeverPassesForAnOutcome(t *testing.T) {
 		const refusal = "<TxInfAndSts><TxSts>RJCT</TxSts><StsRsnInf><Rsn><Prtry>%s</Prtry></Rsn></StsRsnInf><ClrSysRef>5</ClrSysRef></TxInfAndSts>"
 		fmt.Fprintf(w, "<Document>"+refusal+refusal+"</Document>", "posted", "pending")
 	}))
-	if s := file.Summary(0); s.Posted != 0 || s.Others["pending"] != 0 || !strings.Contains(string(file.Results()), ",rejected,5,Prtry_posted,") {
+	if s := file.Summary(); s.Posted != 0 || s.Others["pending"] != 0 || !strings.Contains(string(file.Results()), ",rejected,5,Prtry_posted,") {
 		t.Errorf("two refusals give %+v, and\n%s", s, file.Results())
 	}
 }

@@ -8,11 +8,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -28,6 +25,7 @@ type Row struct {
 	Reference string
 	// An account that is routed is that of today's directory, and an earlier run may have paid by another.
 	fromRouted, toRouted bool
+	held                 bool // until its payee answers
 
 	Status   api.Status // empty until it may have been submitted
 	Position uint64
@@ -42,97 +40,67 @@ func (r *Row) Final() bool { return r.Status != "" && r.Status != api.Pending }
 
 // File is rows that have all been checked.
 type File struct {
-	Rows   []Row
-	parts  []part
-	atOnce int // of them
+	Rows []Row
 
+	batch     int           // the most rows in one request
+	first     int           // a row that must be in the first request
+	timeLimit time.Duration // of the rows that are held
+	// request prepares the rows from start until end, or as many of them as a gateway takes at once.
+	request func(start, end int) (send sender, count int)
+
+	began    *uint64 // the log's position before this run, if that is known
 	answered atomic.Int64
 }
 
-// part is the rows of one request.
-type part struct {
-	rows []Row
-	// send submits them, and notes in each what the gateway knows by the end of a wait.
-	send func(ctx context.Context, c *api.Caller, wait time.Duration) error
-}
-
-const (
-	// partsAtOnce may await their results together.
-	partsAtOnce = 16
-	retryAfter  = 100 * time.Millisecond
-	// askFor is the wait of one request, and so how often a part that is slow shows its progress.
-	askFor = 5 * time.Second
-)
+// sender submits some rows, and notes in each what the gateway knows by the end of a wait.
+type sender func(ctx context.Context, c *api.Caller, wait time.Duration) error
 
 // Answered returns how many rows are final. It may be called during Pay.
 func (f *File) Answered() int { return int(f.answered.Load()) }
 
-// Pay submits every row, and notes its result. It rides out faults until a request has got nowhere for so long.
-// The first request goes alone, so a gateway that refuses the file's kind of request has taken none.
-func (f *File) Pay(ctx context.Context, c *api.Caller, patience time.Duration) error {
-	if err := f.persist(ctx, c, &f.parts[0], patience); err != nil {
+// Pay submits every row, and notes its result. It rides out faults until it has got nowhere for so long.
+func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error {
+	if err := f.begin(ctx, c, wait); err != nil {
 		return err
 	}
-	group, failed := errgroup.WithContext(ctx)
-	group.SetLimit(f.atOnce)
-	for i := 1; i < len(f.parts); i++ {
-		group.Go(func() error {
-			if failed.Err() != nil { // those that are under way still get their results
-				return failed.Err()
-			}
-			return f.persist(ctx, c, &f.parts[i], patience)
-		})
+	r := &run{File: f, caller: c, patience: newPatience(c, wait), window: firstWindow}
+	if f.timeLimit != 0 {
+		return r.payInWaves(ctx)
 	}
-	return group.Wait()
+	first := f.first - f.first%min(f.batch, firstWindow)
+	return r.finish(ctx, askFor, func(*Row) {}, span{first, len(f.Rows)}, span{0, first})
 }
 
-func (p *part) open() (count int) {
-	for i := range p.rows {
-		if !p.rows[i].Final() {
-			count++
-		}
-	}
-	return count
-}
-
-// persist sends a part until it is final.
-func (f *File) persist(ctx context.Context, c *api.Caller, p *part, patience time.Duration) error {
-	for open, progressed := p.open(), time.Now(); open > 0; {
-		err := p.send(ctx, c, min(askFor, patience))
-		if left := p.open(); left < open {
-			f.answered.Add(int64(open - left))
-			open, progressed = left, time.Now()
-		}
-		problem, refused := errors.AsType[*api.Problem](err)
-		switch {
-		case err == nil && open == 0:
-			return nil
-		case err == nil:
-			err = fmt.Errorf("no result has come for %v", patience)
-		case !refused || problem.Status == http.StatusInternalServerError:
-			p.doubt()
-		case !problem.Passing():
-			return fmt.Errorf("the gateway refuses the rows from line %d on: %w", p.rows[0].Line, err)
-		}
-		if time.Since(progressed) >= patience {
+// begin learns where the log stands, since a key's result does not say whether this run has logged it.
+func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) error {
+	var now api.Health
+	err := persist(ctx, c, wait, func() error {
+		err := c.Post(ctx, api.CatchUpPath+"?wait="+min(askFor, wait).String(), nil, &now)
+		if !isCode(err, api.NoSuchCall) {
+			now.Current = err == nil
 			return err
 		}
-		select {
-		case <-time.After(retryAfter):
-		case <-ctx.Done():
-			return ctx.Err()
+		// The gateway has yet to be upgraded, and tells only a token that may read.
+		if err = c.Get(ctx, "/v1/status", &now); isCode(err, api.MissingScope) {
+			return nil
+		} else if err == nil && !now.Current {
+			return errors.New("the gateway is behind the log")
 		}
+		return err
+	})
+	if err != nil || !now.Current {
+		return err
 	}
+	if payer := f.Rows[0].From; payer.Processor != now.Processor {
+		return fmt.Errorf("the file pays from %s, but the gateway is processor %d's; give the --url and --token of processor %d", payer, now.Processor, payer.Processor)
+	}
+	f.began = &now.Position
 	return nil
 }
 
-// doubt is for a request that had no answer, and may have arrived.
-func (p *part) doubt() {
-	for i := range p.rows {
-		if p.rows[i].Status == "" {
-			p.rows[i].Status = api.Pending
-		}
-	}
+func isCode(err error, code api.Code) bool {
+	problem, refused := errors.AsType[*api.Problem](err)
+	return refused && problem.Code == code
 }
 
 // faults gathers what is wrong with a file, so that one run shows more than the first.

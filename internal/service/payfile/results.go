@@ -2,13 +2,10 @@ package payfile
 
 import (
 	"cmp"
-	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 
-	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 )
@@ -45,14 +42,6 @@ func (f *File) Results() []byte {
 	return text
 }
 
-// Save writes the results, and returns where. It keeps earlier ones if they may say what the gateway has forgotten.
-func (f *File) Save(name string) (string, error) {
-	if _, err := os.Stat(name); err == nil && slices.ContainsFunc(f.Rows, func(r Row) bool { return r.Status == api.Forgotten }) {
-		name += ".later.csv"
-	}
-	return name, durable.WriteFile(name, f.Results(), 0o600)
-}
-
 // plain keeps a payee's own code for a reason from being anything but a word.
 func plain(r rune) rune {
 	if unicode.IsLetter(r) || unicode.IsDigit(r) {
@@ -67,18 +56,22 @@ type Summary struct {
 	Posted int `json:"posted"`
 	// PostedBefore is how many of those were in the log when the run began.
 	PostedBefore int `json:"posted_before,omitzero"`
+	// BeforeUnknown says that the gateway could not tell that, so any of them may have been.
+	BeforeUnknown bool `json:"posted_before_unknown,omitzero"`
 	// Others has the rest, by their outcome or else their status.
 	Others map[string]int `json:"others"`
 }
 
-// Summary takes the position that the log had when the run began.
-func (f *File) Summary(began uint64) Summary {
+// Summary counts the rows as Pay has left them.
+func (f *File) Summary() Summary {
 	s := Summary{Rows: len(f.Rows), Others: map[string]int{}}
 	for i := range f.Rows {
 		r := &f.Rows[i]
 		if !r.Posted() {
 			s.Others[cmp.Or(r.Outcome, string(cmp.Or(r.Status, unsent)))]++
-		} else if s.Posted++; r.Position <= began {
+		} else if s.Posted++; f.began == nil {
+			s.BeforeUnknown = true
+		} else if r.Position <= *f.began {
 			s.PostedBefore++
 		}
 	}

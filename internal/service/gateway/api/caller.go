@@ -5,12 +5,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -21,10 +23,12 @@ import (
 // gateway got the request, so send the same keys again.
 type Caller struct {
 	URL string
-	// Standbys take the same token. Each call turns to the next if a gateway is down, or says that it is not current.
+	// Standbys take the same token. Calls stay with one gateway until it is down, or says that it is not current.
 	Standbys []string
 	Token    string
 	HTTP     *http.Client // nil means http.DefaultClient
+
+	current atomic.Int64 // the place, among the URLs, of the gateway that answered last
 }
 
 const (
@@ -34,36 +38,6 @@ const (
 	firstPause, longestPause = 20 * time.Millisecond, time.Second
 )
 
-func (c *Caller) urls() []string { return append([]string{c.URL}, c.Standbys...) }
-
-// isGatewaysFault reports whether another gateway might do better. One that is only busy is kept, since a standby would depose it.
-func isGatewaysFault(err error) bool {
-	var problem *Problem
-	return err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError || problem.Behind)
-}
-
-// inTurn tries the gateways until one gives an answer that another would not better.
-func (c *Caller) inTurn(ctx context.Context, method string, try func(url string) error) error {
-	var err, doubt error
-	for _, url := range c.urls() {
-		err = try(url)
-		if !isGatewaysFault(err) || ctx.Err() != nil {
-			break
-		}
-		if problem := (*Problem)(nil); method != http.MethodGet && (!errors.As(err, &problem) || problem.Code == Internal) {
-			doubt = err
-		}
-	}
-	if err == nil || doubt == nil || errors.Is(err, doubt) {
-		return err
-	}
-	// A refusal would say that nothing was submitted, but speaks only for its own gateway.
-	return fmt.Errorf("%w; and then %s", doubt, err.Error())
-}
-
-// errBehind stands for results that are pending at a gateway that is not current, or a stream that it has ended.
-var errBehind = errors.New("the gateway is not current")
-
 // Get fetches a path, which may have a query, into answer.
 func (c *Caller) Get(ctx context.Context, path string, answer any) error {
 	return c.call(ctx, http.MethodGet, path, nil, answer)
@@ -71,6 +45,9 @@ func (c *Caller) Get(ctx context.Context, path string, answer any) error {
 
 // Post sends request to a path, and fills answer.
 func (c *Caller) Post(ctx context.Context, path string, request, answer any) error {
+	if results, submits := answer.(*Results); submits {
+		return c.Submit(ctx, path, request, results, false)
+	}
 	body, err := json.Marshal(request)
 	if err != nil {
 		return err
@@ -91,12 +68,11 @@ func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (ans
 			return err
 		}
 		defer response.Body.Close()
-		next = NextPage(path, response.Header)
-		text, err := io.ReadAll(response.Body)
+		text, err := readXML(response)
 		if err != nil {
 			return err
 		}
-		if answer = text; response.Header.Get("Tidewater-Behind") == "true" {
+		if answer, next = text, NextPage(path, response.Header); response.Header.Get("Tidewater-Behind") == "true" {
 			return errBehind
 		}
 		return nil
@@ -105,6 +81,18 @@ func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (ans
 		err = nil
 	}
 	return answer, next, err
+}
+
+// readXML returns a body, unless it is cut off. A proxy that asks in HTTP/1.0 cannot tell a gateway's death from an answer's end.
+func readXML(response *http.Response) ([]byte, error) {
+	text, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode == http.StatusNoContent {
+		return text, err
+	}
+	if err := xml.Unmarshal(text, new(struct{})); err != nil {
+		return nil, fmt.Errorf("the gateway's answer is cut off: %w", err)
+	}
+	return text, nil
 }
 
 // NextPage returns the path to which the answer for a path links, or "" if it is the last page. A link has only a query.
@@ -130,7 +118,7 @@ func (c *Caller) Receive(ctx context.Context, after uint64, wait time.Duration) 
 		if err != nil {
 			return err
 		}
-		text, err := io.ReadAll(response.Body)
+		text, err := readXML(response)
 		if err != nil {
 			return err
 		}
@@ -166,14 +154,18 @@ func (c *Caller) TransferWith(ctx context.Context, receipts ReceiptForm, transfe
 
 // Events calls visit for each event after a position, until visit returns false. It resumes by itself, at each gateway
 // in turn, for as long as any says that it is only behind or busy. It fails once all have broken off or refused, with no
-// sign of life from any since the first of them did.
+// sign of life from any since the first of them did. A connection that has brought events is always followed by another.
 func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) bool) error {
 	urls := c.urls()
 	for turn, broken, pause := 0, 0, firstPause; ; turn, pause = turn+1, min(2*pause, longestPause) {
+		from := after
 		err := c.stream(ctx, urls[turn%len(urls)], after, func() { broken = 0 }, func(e Event) bool {
-			after, broken, pause = e.Position, 0, firstPause
+			after, pause = e.Position, firstPause
 			return visit(e)
 		})
+		if after != from { // a sound gateway, or its proxy, hangs up on a consumer that is slow
+			broken = -1
+		}
 		var problem *Problem
 		if errors.Is(err, errBehind) || errors.As(err, &problem) && problem.Passing() && problem.Code != WrongKey {
 			broken = 0
@@ -201,6 +193,8 @@ func (c *Caller) stream(ctx context.Context, url string, after uint64, alive fun
 	}
 	defer response.Body.Close()
 	lines := bufio.NewScanner(response.Body)
+	// A line that the connection's end cuts short is dropped.
+	lines.Split(func(data []byte, _ bool) (int, []byte, error) { return bufio.ScanLines(data, false) })
 	for ; lines.Scan(); silence.Reset(maxSilence) {
 		silence.Stop() // a slow consumer is not a silent gateway
 		if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
@@ -216,33 +210,33 @@ func (c *Caller) stream(ctx context.Context, url string, after uint64, alive fun
 }
 
 func (c *Caller) call(ctx context.Context, method, path string, request []byte, answer any) error {
-	err := c.inTurn(ctx, method, func(url string) error {
-		response, err := c.open(ctx, method, url, path, jsonType, request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		results, submits := answer.(*Results)
-		if !submits {
-			var text jsontext.Value // read whole first, or the fields of a cut answer would stay beside those of the next
-			if err := json.UnmarshalRead(response.Body, &text); err != nil {
-				return err
-			}
-			return json.Unmarshal(text, answer)
-		}
-		var latest Results
-		if err := json.UnmarshalRead(response.Body, &latest); err != nil {
-			return err
-		}
-		if *results = latest; latest.Behind {
-			return errBehind
-		}
-		return nil
-	})
-	if errors.Is(err, errBehind) { // no gateway did better than those pending results
-		return nil
+	return c.inTurn(ctx, method, func(url string) error { return c.fetch(ctx, method, url, path, request, answer) })
+}
+
+// fetch fills answer from one gateway.
+func (c *Caller) fetch(ctx context.Context, method, url, path string, request []byte, answer any) error {
+	response, err := c.open(ctx, method, url, path, jsonType, request)
+	if err != nil {
+		return err
 	}
-	return err
+	defer response.Body.Close()
+	if results, own := answer.(*Results); own { // each attempt has its own
+		return json.UnmarshalRead(response.Body, results)
+	}
+	var text jsontext.Value // read whole first, or the fields of a cut answer would stay beside those of the next
+	if err := json.UnmarshalRead(response.Body, &text); err != nil {
+		return err
+	}
+	return json.Unmarshal(text, answer)
+}
+
+// errTooLarge is a proxy's refusal of a body.
+var errTooLarge = errors.New("413 Request Entity Too Large")
+
+// IsTooLarge reports whether a gateway, or a proxy before it, has refused a request for its size.
+func IsTooLarge(err error) bool {
+	problem, refused := errors.AsType[*Problem](err)
+	return refused && problem.Code == TooLarge || errors.Is(err, errTooLarge)
 }
 
 const jsonType = "application/json"
@@ -268,6 +262,9 @@ func (c *Caller) ask(ctx context.Context, method, url, path, mediaType string, b
 	defer response.Body.Close()
 	var problem Problem
 	if json.UnmarshalRead(response.Body, &problem) != nil || problem.Code == "" {
+		if response.StatusCode == http.StatusRequestEntityTooLarge {
+			return nil, fmt.Errorf("%s %s: %w", method, request.URL, errTooLarge)
+		}
 		return nil, fmt.Errorf("%s %s: %s", method, request.URL, response.Status)
 	}
 	return nil, &problem

@@ -26,7 +26,7 @@ func serve(t *testing.T, bodies ...any) string {
 			fmt.Fprintf(w, `{"code": %q, "status": %d}`, body, Statuses[body])
 		case http.Header:
 			maps.Copy(w.Header(), body)
-			fmt.Fprint(w, "PDNG")
+			fmt.Fprint(w, "<PDNG/>")
 		case func(*http.Request) string:
 			fmt.Fprint(w, body(r))
 		default:
@@ -76,10 +76,10 @@ func TestAMessageGoesToAStandbyIfItsGatewayIsBehind(t *testing.T) {
 		first, standby []any
 		want           string
 	}{
-		"behind":                {[]any{behind}, []any{"ACSC"}, "ACSC"},
-		"behind, and then down": {[]any{behind}, nil, "PDNG"},
-		"both behind":           {[]any{behind}, []any{behind}, "PDNG"},
-		"slow":                  {[]any{"PDNG"}, []any{"ACSC"}, "PDNG"},
+		"behind":                {[]any{behind}, []any{"<ACSC/>"}, "<ACSC/>"},
+		"behind, and then down": {[]any{behind}, nil, "<PDNG/>"},
+		"both behind":           {[]any{behind}, []any{behind}, "<PDNG/>"},
+		"slow":                  {[]any{"<PDNG/>"}, []any{"<ACSC/>"}, "<PDNG/>"},
 	} {
 		caller := Caller{URL: serve(t, c.first...), Standbys: []string{serve(t, c.standby...)}}
 		if got, _, err := caller.Exchange(t.Context(), "/", []byte("<Document/>")); string(got) != c.want || err != nil {
@@ -148,5 +148,62 @@ func TestNothingOfACutAnswerIsKept(t *testing.T) {
 	}).Get(t.Context(), "/v1/transfers/1", &result)
 	if result != (Result{Status: Pending}) || err != nil {
 		t.Errorf("the look-up gave %+v, and %v", result, err)
+	}
+}
+
+func TestAKeyIsForgottenOnlyIfNoGatewayMayHoldACopy(t *testing.T) {
+	const (
+		forgotten = `{"results": [{"key": "1", "status": "forgotten"}]}`
+		behind    = `{"results": [{"key": "1", "status": "pending"}], "behind": true}`
+		committed = `{"results": [{"key": "1", "status": "committed"}]}`
+	)
+	for name, c := range map[string]struct {
+		first, standby []any
+		arrived        bool
+		want           Status
+	}{
+		"never sent before":             {[]any{forgotten}, nil, false, Forgotten},
+		"pending at the first":          {[]any{behind}, []any{forgotten}, false, Pending},
+		"an answer was lost":            {nil, []any{forgotten}, false, Pending},
+		"refused by the first":          {[]any{Learning}, []any{forgotten}, false, Forgotten},
+		"sent before, and one silent":   {[]any{forgotten}, nil, true, Pending},
+		"sent before, and one refuses":  {[]any{forgotten}, []any{Overloaded}, true, Pending},
+		"sent before, and logged":       {[]any{forgotten}, []any{committed}, true, Committed},
+		"sent before, forgotten by all": {[]any{forgotten}, []any{forgotten}, true, Forgotten},
+	} {
+		caller := Caller{URL: serve(t, c.first...), Standbys: []string{serve(t, c.standby...)}}
+		var answer Results
+		if err := caller.Submit(t.Context(), "/", nil, &answer, c.arrived); err != nil || answer.Results[0].Status != c.want {
+			t.Errorf("%s: got %+v (%v), want %s", name, answer, err, c.want)
+		}
+	}
+}
+
+// Behind a proxy that asks in HTTP/1.0, such an answer ends as a whole one does.
+func TestXMLThatIsCutOffIsAnError(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Tidewater-Position", "9")
+		fmt.Fprint(w, "<Document><Ntry/>")
+	}))
+	defer gateway.Close()
+	caller := Caller{URL: gateway.URL}
+	if answer, _, err := caller.Exchange(t.Context(), "/", nil); err == nil {
+		t.Errorf("a statement is %s", answer)
+	}
+	if message, position, err := caller.Receive(t.Context(), 0, 0); err == nil || position != 0 {
+		t.Errorf("a message is %s, at position %d", message, position)
+	}
+}
+
+func TestEventsGoOnAtAGatewayThatHasHungUpOnASlowConsumer(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "1000")
+		next := map[string]int{"0": 1, "1": 2}[r.URL.Query().Get("after")]
+		fmt.Fprintf(w, "data: {\"position\": %d}\n\ndata: {\"posi", next)
+	}))
+	defer gateway.Close()
+	caller := Caller{URL: gateway.URL}
+	if err := caller.Events(t.Context(), 0, func(e Event) bool { return e.Position != 2 }); err != nil {
+		t.Error(err)
 	}
 }

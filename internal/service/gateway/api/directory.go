@@ -4,9 +4,10 @@ import "github.com/tidewater-ledger/tidewater/ledger"
 
 // Directory is what a gateway reads messages of ISO 20022 by.
 type Directory struct {
-	Currency string `json:"currency" doc:"The network's, by ISO 4217."`
-	Digits   int    `json:"digits" doc:"How many an amount has after the decimal point."`
-	Banks    []Bank `json:"banks" doc:"By BIC."`
+	Currency  string `json:"currency" doc:"The network's, by ISO 4217."`
+	Digits    int    `json:"digits" doc:"How many an amount has after the decimal point."`
+	TimeLimit int64  `json:"time_limit_ms" doc:"How long a payee has to answer a payment, in milliseconds."`
+	Banks     []Bank `json:"banks" doc:"By BIC."`
 }
 
 // Bank is a row of the directory.

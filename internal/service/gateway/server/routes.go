@@ -32,6 +32,10 @@ func (s *Server) routes(r router) {
 		"Accept or refuse holds that are payable to you", s.Payments.Submitter(forms.Resolutions))
 	post[string](pay, messages.Path, "submitMessage",
 		"Submit a pacs.008, pacs.002, pacs.004, pacs.028, camt.056, camt.029 or pain.001, and get the statuses in a pacs.002", s.Messages.SubmitMessage)
+	register(pay, huma.Operation{
+		Method: http.MethodPost, Path: api.CatchUpPath, OperationID: "catchUp",
+		Summary: "Wait for the log's present position, which tells the results of old keys from those of new ones",
+	}, s.Reads.Present)
 
 	get(read, "/v1/transfers", "findPayments", "Find the payments, sent or received, that have a reference or a UETR", s.Reads.FindPayments)
 	get(read, "/v1/net-positions", "getNetPositions", "Add up what you and each other processor have paid each other in a period", s.Reads.NetPositions)

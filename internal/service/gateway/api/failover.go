@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+)
+
+// This file chooses among a processor's gateways, and keeps one from speaking for a copy that another holds.
+
+// errBehind stands for results that another gateway might better, or a stream that a gateway has ended.
+var errBehind = errors.New("the gateway is not current")
+
+func (c *Caller) urls() []string { return append([]string{c.URL}, c.Standbys...) }
+
+// Gateway returns the URL at which the next call begins.
+func (c *Caller) Gateway() string { return c.urls()[c.current.Load()] }
+
+// isGatewaysFault reports whether another gateway might do better. One that is only busy is kept, since a standby would depose it.
+func isGatewaysFault(err error) bool {
+	var problem *Problem
+	return err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError || problem.Behind)
+}
+
+// SubmittedNothing reports whether a gateway has said so.
+func SubmittedNothing(err error) bool {
+	problem, refused := errors.AsType[*Problem](err)
+	return refused && problem.Code != Internal
+}
+
+// mayHaveArrived reports whether one attempt that failed may have left its entries at a gateway.
+func mayHaveArrived(err error) bool {
+	op, broken := errors.AsType[*net.OpError](err)
+	return !SubmittedNothing(err) && (!broken || op.Op != "dial")
+}
+
+// inTurn tries the gateways until one gives an answer that another would not better. The next call begins with that one.
+func (c *Caller) inTurn(ctx context.Context, method string, try func(url string) error) error {
+	var err, doubt error
+	urls, first := c.urls(), c.current.Load()
+	for i := range int64(len(urls)) {
+		turn := (first + i) % int64(len(urls))
+		if err = try(urls[turn]); err == nil {
+			c.current.CompareAndSwap(first, turn)
+		}
+		if !isGatewaysFault(err) || ctx.Err() != nil {
+			break
+		}
+		if method != http.MethodGet && !SubmittedNothing(err) {
+			doubt = err
+		}
+	}
+	if err == nil || doubt == nil || errors.Is(err, doubt) {
+		return err
+	}
+	// A refusal would say that nothing was submitted, but speaks only for its own gateway.
+	return fmt.Errorf("%w; and then %s", doubt, err.Error())
+}
+
+// Submit posts entries. A gateway that has forgotten a key speaks only for itself, and another may yet log a copy that it holds.
+// So once a copy may have arrived anywhere, such a key stays pending until every gateway has forgotten it.
+// Set arrived if that holds of an earlier call.
+func (c *Caller) Submit(ctx context.Context, path string, request any, answer *Results, arrived bool) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	var said [][]Result // by each gateway that has answered
+	err = c.inTurn(ctx, http.MethodPost, func(url string) error {
+		var latest Results
+		if err := c.fetch(ctx, http.MethodPost, url, path, body, &latest); err != nil {
+			arrived = arrived || mayHaveArrived(err)
+			return err
+		}
+		if len(said) > 0 && len(said[0]) != len(latest.Results) {
+			return errors.New("two gateways gave different numbers of results")
+		}
+		said, *answer = append(said, latest.Results), latest
+		open := latest.Behind
+		if arrived || len(said) > 1 {
+			answer.Results = slices.Clone(latest.Results)
+			for i, r := range latest.Results {
+				if r.Status == Forgotten {
+					answer.Results[i] = c.inPlaceOfForgotten(said, i, latest.Shared != nil)
+					open = open || answer.Results[i].Status == Pending
+				}
+			}
+		}
+		if open {
+			return errBehind
+		}
+		return nil
+	})
+	if len(said) > 0 { // at worst pending results, which no other gateway bettered
+		return nil
+	}
+	return err
+}
+
+// inPlaceOfForgotten returns what is known of an entry whose key the last gateway has forgotten. Shared receipts must all be of one answer.
+func (c *Caller) inPlaceOfForgotten(said [][]Result, i int, shared bool) Result {
+	r := said[len(said)-1][i]
+	for _, results := range said {
+		switch status := results[i].Status; {
+		case status == Conflict, status == Committed && !shared:
+			return results[i]
+		case status != Forgotten, len(said) <= len(c.Standbys):
+			r.Status = Pending
+		}
+	}
+	return r
+}

@@ -1,0 +1,187 @@
+package payfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+)
+
+// This file sends rows as fast as the link and the gateway take them.
+
+const (
+	requestsAtOnce = 16
+	retryAfter     = 100 * time.Millisecond
+	// askFor is the wait of one request. One that takes much longer has spent its time on the way.
+	askFor = 10 * time.Second
+	// firstWindow is few enough rows for a link of 200 kbit/s.
+	firstWindow = 256
+	// maxGrowth bounds what one quick answer is taken to show.
+	maxGrowth = 8
+)
+
+// Timeout returns how long one gateway may take over a request of a run that has so much patience.
+func Timeout(wait time.Duration) time.Duration { return min(askFor, wait) + askFor }
+
+// patience is the time that a run may get nowhere. Each gateway that it turns to gets all of it, once.
+type patience struct {
+	caller *api.Caller
+	wait   time.Duration
+	since  time.Time
+	tried  []string
+}
+
+func newPatience(c *api.Caller, wait time.Duration) *patience {
+	return &patience{c, wait, time.Now(), []string{c.Gateway()}}
+}
+
+func (p *patience) renew() { *p = *newPatience(p.caller, p.wait) }
+
+func (p *patience) spent() bool {
+	if gateway := p.caller.Gateway(); !slices.Contains(p.tried, gateway) {
+		p.since, p.tried = time.Now(), append(p.tried, gateway)
+	}
+	return time.Since(p.since) >= p.wait
+}
+
+// lasting reports whether a gateway would refuse the same request again.
+func lasting(err error) bool {
+	problem, refused := errors.AsType[*api.Problem](err)
+	return refused && !problem.Passing() && problem.Status != http.StatusInternalServerError && problem.Code != api.BodyTimeout
+}
+
+func pause(ctx context.Context) {
+	select {
+	case <-time.After(retryAfter):
+	case <-ctx.Done():
+	}
+}
+
+// persist repeats a call that submits nothing.
+func persist(ctx context.Context, c *api.Caller, wait time.Duration, call func() error) error {
+	for p := newPatience(c, wait); ; pause(ctx) {
+		if err := call(); err == nil || lasting(err) || ctx.Err() != nil || p.spent() {
+			return err
+		}
+	}
+}
+
+// scaled returns how many rows would take some time, if count have taken another.
+func scaled(count int, took, target time.Duration) int {
+	return max(1, int(math.Round(float64(count)*min(maxGrowth, target.Seconds()/took.Seconds()))))
+}
+
+// run is one call of Pay.
+type run struct {
+	*File
+	caller   *api.Caller
+	patience *patience
+	window   int // the most rows that may be under way, since they share one link
+	underWay int
+}
+
+// span is the rows from start until end.
+type span struct{ start, end int }
+
+func (s span) size() int { return s.end - s.start }
+
+// attempt is a request that has ended.
+type attempt struct {
+	span
+	among    int    // the rows that were under way as it began, with its own
+	answered []*Row // those that it has made final
+	open     bool   // others remain
+	took     time.Duration
+	err      error
+}
+
+// finish sends some rows until all are final, and passes each to answered then. The run's first request goes alone, so a gateway that
+// refuses the file's kind of request has taken none. After a failure, requests that are under way still get their results.
+func (r *run) finish(ctx context.Context, wait time.Duration, answered func(*Row), todo ...span) (failure error) {
+	ended, requests := make(chan attempt), 0
+	for {
+		todo = slices.DeleteFunc(todo, func(s span) bool { return s.size() == 0 })
+		if failure == nil && len(todo) > 0 {
+			start, size := todo[0].start, min(todo[0].size(), r.batch, r.window)
+			if requests == 0 || r.Answered() > 0 && requests < requestsAtOnce && r.underWay+size <= r.window {
+				send, count := r.request(start, start+size)
+				todo[0].start, r.underWay, requests = start+count, r.underWay+count, requests+1
+				a, wait := attempt{span: span{start, start + count}, among: r.underWay}, min(wait, r.patience.wait)
+				go func() { ended <- r.try(ctx, a, send, wait) }()
+				continue
+			}
+		}
+		if requests == 0 {
+			return failure
+		}
+		a := <-ended
+		for _, row := range a.answered {
+			answered(row)
+		}
+		if a.open {
+			todo = slices.Insert(todo, 0, a.span)
+		}
+		failure = cmp.Or(failure, r.judge(ctx, a))
+		r.underWay, requests = r.underWay-a.size(), requests-1
+	}
+}
+
+// try makes an attempt, and touches no other rows than its own.
+func (r *run) try(ctx context.Context, a attempt, send sender, wait time.Duration) attempt {
+	var open []*Row
+	for i := a.start; i < a.end; i++ {
+		if !r.Rows[i].Final() {
+			open = append(open, &r.Rows[i])
+		}
+	}
+	began := time.Now()
+	a.err = send(ctx, r.caller, wait)
+	a.took = time.Since(began)
+	inDoubt := !api.SubmittedNothing(a.err)
+	for _, row := range open {
+		if row.Final() {
+			a.answered = append(a.answered, row)
+		} else if a.open = true; inDoubt {
+			row.Status = api.Pending
+		}
+	}
+	if a.open {
+		pause(ctx)
+	}
+	return a
+}
+
+// judge learns from an attempt, and returns an error if the run must end.
+func (r *run) judge(ctx context.Context, a attempt) error {
+	if len(a.answered) > 0 {
+		r.answered.Add(int64(len(a.answered)))
+		r.patience.renew()
+	}
+	fitting := scaled(max(a.among, r.underWay), a.took, askFor/2)
+	switch {
+	case api.IsTooLarge(a.err) && a.size() > 1:
+		r.batch = min(r.batch, (a.size()+1)/2)
+		return nil
+	case isCode(a.err, api.BodyTimeout):
+		r.window = min(r.window, fitting, (a.among+1)/2)
+	case a.took > askFor+askFor/4:
+		r.window = min(r.window, fitting)
+	case !a.open:
+		r.window = max(r.window, fitting)
+	}
+	switch {
+	case !a.open:
+		return nil
+	case lasting(a.err):
+		return fmt.Errorf("the gateway refuses the rows from line %d on: %w", r.Rows[a.start].Line, a.err)
+	case r.patience.spent():
+		return cmp.Or(a.err, fmt.Errorf("no result has come for %v", r.patience.wait))
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,115 @@
+package payfile
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file paces holds. One that its payee does not reach within the time limit lapses, and has spent its identifier. So a payee gets
+// one hold at first, and then only as many as it would answer in good time if it took them one by one.
+
+const (
+	usualWave = 100
+	// watchEvery is the wait of a request that has holds, and so how closely a payee's time is known.
+	watchEvery = time.Second
+)
+
+// unanswered are the reasons with which the ledger itself ends or refuses a hold.
+var unanswered = []string{"AB05", "TM01", "AM04", "AM13", "AM02"}
+
+// payee is what a processor has shown of its pace.
+type payee struct {
+	most    int           // holds in one wave
+	fastest time.Duration // its quickest answer
+
+	sent, answered int           // in this wave
+	took           time.Duration // until its last hold ended
+}
+
+// endWave sizes the next so that it would end halfway between the payee's quickest answer and the limit.
+func (p *payee) endWave(limit time.Duration) {
+	target := (p.fastest + limit) / 2
+	switch {
+	case p.took == 0: // it got no new hold
+	case p.answered == 0: // no pace helps one that is away, and it must not hold up the file
+		p.most = max(p.most, 2*p.sent)
+	case p.took > target:
+		p.most = scaled(p.answered, p.took, target)
+	default:
+		p.most = max(p.most, scaled(p.answered, p.took, target))
+	}
+	p.sent, p.answered, p.took = 0, 0, 0
+}
+
+// waves pays a file that has holds. Each wave begins once all of the last have ended.
+type waves struct {
+	*run
+	payees map[ledger.ProcessorID]*payee
+}
+
+func (r *run) payInWaves(ctx context.Context) error {
+	w := waves{r, map[ledger.ProcessorID]*payee{}}
+	for start, tried := 0, 0; start < len(r.Rows); {
+		end := min(start+r.batch, len(r.Rows))
+		// An earlier run went in order too. So if it reached a later row, those before that need no pace.
+		skipping := start > tried && !r.isNew(&r.Rows[start-1])
+		if skipping {
+			if err := w.send(ctx, span{end - 1, end}); err != nil {
+				return err
+			}
+			tried, skipping = end-1, !r.isNew(&r.Rows[end-1])
+		}
+		if !skipping {
+			end = w.fit(start, end)
+		}
+		if err := w.send(ctx, span{start, end}); err != nil {
+			return err
+		}
+		start = end
+	}
+	return nil
+}
+
+// isNew reports whether this run may have logged a row that is final.
+func (f *File) isNew(row *Row) bool { return f.began == nil || row.Position > *f.began }
+
+func (w waves) payeeOf(row *Row) *payee {
+	if w.payees[row.To.Processor] == nil {
+		w.payees[row.To.Processor] = &payee{most: 1, fastest: w.timeLimit}
+	}
+	return w.payees[row.To.Processor]
+}
+
+// fit returns where a wave must end so that no payee gets too many.
+func (w waves) fit(start, end int) int {
+	for i := start; i < end; i++ {
+		if row := &w.Rows[i]; row.held && !row.Final() {
+			p := w.payeeOf(row)
+			if p.sent == p.most {
+				return i
+			}
+			p.sent++
+		}
+	}
+	return end
+}
+
+func (w waves) send(ctx context.Context, wave span) error {
+	began := time.Now()
+	err := w.finish(ctx, watchEvery, func(row *Row) {
+		if !row.held || !w.isNew(row) {
+			return
+		}
+		p := w.payeeOf(row)
+		if p.took = max(time.Since(began), 1); !slices.Contains(unanswered, row.Outcome) {
+			p.answered, p.fastest = p.answered+1, min(p.fastest, p.took)
+		}
+	}, wave)
+	for _, p := range w.payees {
+		p.endWave(w.timeLimit)
+	}
+	return err
+}
