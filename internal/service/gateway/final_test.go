@@ -40,6 +40,7 @@ func (b *banks) testChecksThatAreNew(t *testing.T) {
 		again := strings.Replace(accepted, "</GrpHdr>", "</GrpHdr>"+tag("OrgnlGrpInfAndSts", group("pacs.008.001.08", more)), 1)
 		want(t, "the acceptance with "+more, b.send(t, b.payee, again).statuses(), "ACSC")
 	}
+	want(t, "its identifier with too much", b.send(t, b.payee, pacs004("R-410", tag("OrgnlUETR", uetr), "11")).statuses(), "RJCT AM05")
 	want(t, "the balances", b.balances(t, 410), "-9000 9000")
 }
 
@@ -138,4 +139,27 @@ func (b *banks) testReturnWithoutAnAccessLog(t *testing.T) {
 	awaitPath(t, payee, "/v1/accounts/1:415")
 	_, text := send(t, payee, "POST", messages, strings.NewReader(pacs004("R-415", tag("OrgnlUETR", uetr), "1")))
 	want(t, string(text), strings.Contains(string(text), "cannot write its access log"), true)
+}
+
+func (b *banks) testSearchesOfBanks(t *testing.T) {
+	found := func(query string, least uint64) (positions []uint64) {
+		for _, payment := range read[api.Payments](t, b.payee, "/v1/transfers?%s&min_position=%d", query, least).Results {
+			positions = append(positions, payment.Position)
+		}
+		return positions
+	}
+	plain := transfer(4160, "0:416", "1:416", 1)
+	plain.Reference = "E-416"
+	received := pay(t, b.payer, plain)[0].Position
+	uetr := b.receive(t, b.payee, received-1, "E-416").all("UETR")
+	onward := b.begin(t, b.payee, pacs008(strings.NewReplacer(">0:", ">1:", ">1:", ">2:").Replace(credit(416, tag("UETR", uetr), "1", ""))))
+	want(t, "a payment that was passed on", fmt.Sprint(found("uetr="+uetr, onward)), fmt.Sprint([]uint64{received, onward}))
+
+	for key, reference := range map[uint64]string{4161: "Order-4161", 4162: "Booking-4162"} {
+		hold := held(key, "0:416", "1:416", 1, time.Hour)
+		hold.Reference = fmt.Sprint("Order-", key)
+		acceptance := answerTo(key, pay(t, b.payer, hold)[0].Position, "accept")
+		acceptance.Reference = reference
+		want(t, "by the acceptance's "+reference, fmt.Sprint(found("reference="+reference, resolve(t, b.payee, acceptance)[0].Position)), fmt.Sprint([]uint64{acceptance.Hold}))
+	}
 }

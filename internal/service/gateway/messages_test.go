@@ -63,7 +63,7 @@ func playInstantPayments(t *testing.T) [][]byte {
 			"holds in statements": b.testHoldsInStatements, "identifiers as they were": b.testIdentifiersAsTheyWere,
 			"inquiries": b.testInquiries, "recalls": b.testRecalls, "a pain.001": b.testInitiation,
 			"checks that are new": b.testChecksThatAreNew, "others under one UETR": b.testOthersUnderOneUETR,
-			"inquiries about another": b.testInquiriesAboutAnother, "cursors that are wrong": b.testCursorsThatAreWrong,
+			"inquiries about another": b.testInquiriesAboutAnother, "cursors that are wrong": b.testCursorsThatAreWrong, "searches": b.testSearchesOfBanks,
 			"nothing is dropped": b.testNothingIsDropped, "refused but logged": b.testRefusedButLogged, "rules of statements": b.testRulesOfStatements,
 		} {
 			parts.Go(func() { t.Run(name, test) })

@@ -134,6 +134,8 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFu
 	}()
 	asked := r
 	ctx = context.WithValue(ctx, authorizerKey{}, authorizer(func(scope tokens.Scope) *api.Problem { return g.Authorize(asked, scope) }))
+	ctx = context.WithValue(ctx, pagesKey{}, &pages{of: v.Share})
+	defer DropPage(ctx)
 	ctx = call.Begin(v.charge(ctx, r.Method == http.MethodPost))
 	r = r.WithContext(context.WithValue(ctx, callerKey{}, v.caller))
 	if r.Method == http.MethodPost {

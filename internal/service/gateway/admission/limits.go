@@ -26,13 +26,16 @@ const (
 	QueuedBytes           // of those that were answered in a stall, until they are submitted
 	DrainedBytes          // of those, while they are being submitted
 	Parsers               // of those messages
+	SmallParsers          // of those of them that are small
+	Lines                 // of pages that are being made or sent
 	Receipts              // that validators are being asked for
 	resources
 )
 
 var resourceNames = [resources]string{
 	"connections", "reads", "streams", "bodies that are still arriving", "bytes of messages that await answers",
-	"bytes of queued messages", "bytes of queued messages that are being submitted", "messages that are being read", "receipts",
+	"bytes of queued messages", "bytes of queued messages that are being submitted", "messages that are being read",
+	"small messages that are being read", "lines of pages that are being made or sent", "receipts",
 }
 
 // Limit bounds one resource. A field that is zero sets no bound.
@@ -55,6 +58,8 @@ func defaultLimits(connections int) Limits {
 		QueuedBytes:  {Each: 64 << 20},
 		DrainedBytes: {Each: 2 << 20},
 		Parsers:      {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},
+		SmallParsers: {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},
+		Lines:        {Each: 2 * LargestPage},
 		Receipts:     {Each: 64},
 	}
 }

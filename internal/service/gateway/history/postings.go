@@ -17,7 +17,7 @@ const (
 	endLists       = 1 * listsOfAKind // by a hold's position: the hold itself, and its end
 	returnLists    = 2 * listsOfAKind // by a payment's position: the transfers that name it in Returns
 	keyLists       = 3 * listsOfAKind // by the hash of an undated key: the holds that are payable to the processor; see also notices.go
-	referenceLists = 4 * listsOfAKind // by the hash of a reference: the payments that have it
+	referenceLists = 4 * listsOfAKind // by the hash of a reference: the events that have it
 	markList       = 5 * listsOfAKind // and those after it: see totals.go
 )
 
@@ -70,7 +70,7 @@ func (s *Store) post(postings []posting, e *Event) []posting {
 		postings = append(postings, posting{uint64(list), e.Position, s.balances.add(list, amount)})
 	})
 	add := func(list uint64) { postings = append(postings, posting{list: list, position: e.Position}) }
-	if e.Reference != "" && e.Kind.Moves() {
+	if e.Reference != "" {
 		add(referenceList(e.Reference))
 	}
 	if e.Returns != 0 {

@@ -33,7 +33,7 @@ func (s *Store) Event(position uint64) (Event, bool, error) {
 	return e, found && e.Position == position, nil
 }
 
-// WithReference returns up to limit payments that have a reference, after a position. Their lines have no balances.
+// WithReference returns up to limit events that have a reference, after a position. Their lines have no balances.
 func (s *Store) WithReference(reference string, after uint64, limit int) (Statement, error) {
 	v := s.view()
 	page, err := s.statement(&v, referenceList(reference), after, limit)

@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -17,14 +18,18 @@ import (
 type Details struct {
 	// Digest tells a transaction that is sent again from another with the same identifier.
 	Digest [16]byte
-	root   *element // nil if there are none
-	due    int64    // the ReqdExctnDt/DtTm of a pain.001, which Digest does not cover; or zero
+	// Trimmed is Digest without the space around texts, which a program that formats XML may change.
+	Trimmed [16]byte
+	root    *element // nil if there are none
+	due     int64    // the ReqdExctnDt/DtTm of a pain.001, which Digest does not cover; or zero
 }
 
 const (
 	detailsVersion = 1
 	// padding hides the exact length of a name. The text of a memo is a multiple of it.
 	padding = 64
+	// dueEnd is how far the due time reaches beyond the last element.
+	dueEnd = 2 + 8
 	// maxDetails leaves room in a memo for encryption.
 	maxDetails = (ledger.MaxMemo - keys.MemoOverhead) / padding * padding
 )
@@ -54,7 +59,7 @@ var (
 )
 
 // Encode returns the text of a memo: the version, the digest, the core, the elements that the core does not hold whole, and zeros.
-// A due time takes the place of the third to the tenth of those.
+// After two of those comes any due time, and after that Trimmed, if it differs from the digest and there is room.
 // Processors upgrade one by one, and a gateway that knows only the core reads that much.
 func (d *Details) Encode() []byte {
 	data := append([]byte{detailsVersion}, d.Digest[:]...)
@@ -76,8 +81,12 @@ func (d *Details) Encode() []byte {
 			}
 		}
 	}
-	if d.due != 0 {
+	spaced := d.Trimmed != d.Digest && len(data)+dueEnd+len(d.Trimmed) < maxDetails
+	if d.due != 0 || spaced {
 		data = binary.BigEndian.AppendUint64(append(data, 0, 0), uint64(d.due))
+	}
+	if spaced {
+		data = append(data, d.Trimmed[:]...)
 	}
 	return append(data, make([]byte, padding-len(data)%padding)...)
 }
@@ -110,7 +119,10 @@ func DecodeDetails(data []byte) (Details, error) {
 		}
 		root.add(e)
 	}
-	if len(data) >= 2+8 {
+	if d.Trimmed = d.Digest; len(data) >= dueEnd+len(d.Trimmed) {
+		d.Trimmed = cmp.Or([16]byte(data[dueEnd:]), d.Digest)
+	}
+	if len(data) >= dueEnd {
 		d.due = int64(binary.BigEndian.Uint64(data[2:]))
 	}
 	fits := func(t *elementType) bool { _, fault := t.fit(root, lastEdition); return fault == nil }

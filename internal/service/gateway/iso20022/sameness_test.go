@@ -22,6 +22,10 @@ func TestWhatTellsOneTransactionOfAFileFromAnother(t *testing.T) {
 		old, same     bool
 	}{
 		"a copy":                   {same: true},
+		"space in the first":       {first: []string{">12.50<", ">\n12.50\n<"}, same: true},
+		"space in the second":      {second: []string{">12.50<", ">\n12.50\n<"}, same: true},
+		"space and a time":         {first: append(at("09:00:00"), ">12.50<", "> 12.50<"), second: at("09:00:00"), same: true},
+		"space and another payee":  {first: []string{">12.50<", "> 12.50<"}, second: []string{">12.50<", "> 12.50<", "Ben", "Bea"}},
 		"another message":          {second: []string{"SUPPLIERS", "OTHERS"}, same: true},
 		"an address":               {second: []string{"Ada</Nm>", "Ada</Nm><PstlAdr><Ctry>NL</Ctry></PstlAdr>"}, same: true},
 		"the account as an IBAN":   {second: []string{"<Othr><Id>0:85</Id></Othr>", tagged("IBAN", IBAN(ledger.Account{Index: 85}))}, same: true},
@@ -73,5 +77,14 @@ func TestWhatIsSaidOfAMessageThatWasNotMet(t *testing.T) {
 		if err := Unmet([]byte(c.message), m.Report([]Status{c.status}, now)); !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%v does not say %q", err, c.want)
 		}
+	}
+}
+
+func TestElementsThatOlderVersionsHaveAsTextAreCarried(t *testing.T) {
+	file := changed(t, "pain.001", "001.001.09", "001.001.03", executionDay, "2026-03-02", "Ben</Nm></Cdtr>",
+		"Ben</Nm><CtctDtls><Othr>Release 7</Othr></CtctDtls></Cdtr>"+inside("RltdRmtInf/RmtLctnElctrncAdr", "ben@example.org"))
+	got, fault := passOn(t, file)
+	if !strings.Contains(got, "<ChanlTp>OTHR</ChanlTp><Id>Release 7</Id>") || !strings.Contains(got, "<Mtd>EMAL</Mtd><ElctrncAdr>ben@example.org<") {
+		t.Errorf("the payee gets %s, and the fault is %v", got, fault)
 	}
 }

@@ -96,10 +96,27 @@ func normalized(e *element, parent, namespace string) *element {
 		out.currency, out.text = "", nil
 	case parent == "OrgnlTxRef" && slices.Contains(parties, e.name.Local) && out.child("Pty") == nil && out.child("Agt") == nil:
 		out.children = []*element{nest("Pty", &element{children: out.children})}
+	case place == [2]string{"CtctDtls", "Othr"} && e.children == nil && len(bytes.TrimSpace(e.text)) > 0:
+		out.text, out.children = nil, []*element{leaf("ChanlTp", "OTHR"), leaf("Id", string(e.text))}
 	case e.name.Local == "RltdRmtInf":
-		out.add(branch("RmtLctnDtls", out.take("Mtd", "ElctrncAdr", "PstlAdr")...))
+		out.add(located(out.take("Mtd", "ElctrncAdr", "PstlAdr")))
 	}
 	return &out
+}
+
+// located returns the RmtLctnDtls that has some parts, or nil. It needs a method, which older versions leave to the address.
+func located(parts []*element) *element {
+	details := branch("RmtLctnDtls", parts...)
+	switch address := details.child("ElctrncAdr"); {
+	case details == nil:
+	case address == nil:
+		details.fill(leaf("Mtd", "POST"))
+	case bytes.ContainsRune(address.text, '@'):
+		details.fill(leaf("Mtd", "EMAL"))
+	default:
+		details.fill(leaf("Mtd", "URID"))
+	}
+	return details
 }
 
 // laterTimes are the elements of a payment that are inside AddtlDtTm, from an edition on.

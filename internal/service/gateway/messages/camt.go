@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
@@ -23,6 +24,9 @@ import (
 
 // StatementsPath is followed by an account.
 const StatementsPath = "/v1/iso20022/statements/"
+
+// linesInAnEntry is about how many lines in JSON cost as much as an entry of a camt.053.
+const linesInAnEntry = 5
 
 // xmlPage is an xmlAnswer that may have a sequel.
 type xmlPage struct {
@@ -49,6 +53,11 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 	if p.Since <= p.LogTime && (p.Before == 0 || p.Before > p.LogTime) {
 		before = p.LogTime + 1
 		in.Before = call.TimeOf(before).Format(time.RFC3339Nano)
+	}
+	overtime, _, cancel := s.Overtime(ctx)
+	defer cancel()
+	if err := admission.AwaitPage(overtime, linesInAnEntry*in.Limit); err != nil {
+		return nil, err
 	}
 	page, opening, err := s.bookings(ctx, p, in.Limit)
 	if err != nil {
@@ -77,8 +86,6 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 	} else if err := s.dateEmptyPage(&statement, &page, p.Since == 0 || in.After > 0); err != nil {
 		return nil, err
 	}
-	overtime, _, cancel := s.Overtime(ctx)
-	defer cancel()
 	for i := range page.Lines {
 		if err := call.SearchEnded(overtime); err != nil {
 			return nil, err

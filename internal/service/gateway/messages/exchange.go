@@ -52,7 +52,11 @@ func (x *exchange) blame(i int, code, reason string) {
 	x.transactions[i].Fault = cmp.Or(x.transactions[i].Fault, &iso20022.Fault{Code: code, Reason: reason})
 }
 
+// reject is blame that also gives the status. That an identifier is taken matters more than what is wrong with the payment that is named.
 func (x *exchange) reject(i int, code, reason string) {
+	if own := x.transactions[i].Fault; code == iso20022.Duplicate && own != nil && (own.Code == iso20022.NotReturnable || own.Code == iso20022.NoOriginal) {
+		x.transactions[i].Fault = nil
+	}
 	x.blame(i, code, reason)
 	x.statuses[i] = iso20022.Rejection(x.transactions[i].Fault)
 }

@@ -28,7 +28,7 @@ func (n *naming) rejections(t *iso20022.Transaction) (all []rejection) {
 		codes = []string{iso20022.NotReturnable}
 	}
 	for _, code := range codes {
-		sum := canon.Sum("message-rejection", t.Entry.Key[:], t.Details.Digest[:], []byte(code), []byte(t.Debtor))
+		sum := canon.Sum("message-rejection", t.Entry.Key[:], t.Details.Trimmed[:], []byte(code), []byte(t.Debtor))
 		for _, key := range n.spellings(iso20022.KeyLike(t.Entry.Key, sum)) {
 			all = append(all, rejection{code, key})
 		}

@@ -76,7 +76,7 @@ func (x *exchange) logReturns(ctx, overtime context.Context, deadline time.Time,
 		returning.Go(func() {
 			for _, i := range indexes {
 				if err := x.log(overtime, []int{i}, commit); errors.Is(err, client.ErrNotReturnable) {
-					x.reject(i, iso20022.NotReturnable, err.Error())
+					x.blame(i, iso20022.NotReturnable, err.Error())
 				} else if err != nil {
 					refusals <- err
 				}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
@@ -42,6 +43,9 @@ func (s *Service) Accounts(ctx context.Context, in *accountsInput) (*call.Answer
 			return nil, err
 		}
 		if next.Index == first {
+			if err := s.awaitPage(ctx, in.Limit); err != nil {
+				return nil, err
+			}
 			page.Position = read.Position
 		}
 		for i, amount := range read.Amounts {
@@ -77,6 +81,9 @@ func (s *Service) WholeStatement(ctx context.Context, in *wholeStatementInput) (
 	}
 	period, err := s.PlaceQuery(ctx, &in.PeriodQuery)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.awaitPage(ctx, in.Limit); err != nil {
 		return nil, err
 	}
 	lines, through, err := s.Lines(ctx, history.Selection{First: first, Last: last, After: period.After, Until: period.Last, Limit: in.Limit})
@@ -118,6 +125,9 @@ func (s *Service) LowBalances(ctx context.Context, in *lowBalancesInput) (*call.
 	defer stop()
 	of := history.Selection{First: first, Last: last, After: uint64(in.After), Until: period.Last, Limit: linesAtOnce, Below: in.Below}
 	for {
+		if err := s.awaitPage(ctx, linesAtOnce); err != nil {
+			return nil, err
+		}
 		at := s.History.Cursor()
 		period.LogPosition, period.LogTime = at.Position, at.Time
 		var lines []history.AccountLine
@@ -127,6 +137,7 @@ func (s *Service) LowBalances(ctx context.Context, in *lowBalancesInput) (*call.
 		if len(lines) > 0 {
 			return s.pageOf(overtime, period, lines, of.After)
 		}
+		admission.DropPage(ctx)
 		if s.History.Await(waiting, of.After+1) != nil || waiting.Err() != nil {
 			break
 		}

@@ -296,6 +296,9 @@ func (s *Service) Statement(ctx context.Context, in *view.StatementQuery) (*call
 	if err != nil {
 		return nil, err
 	}
+	if err := s.awaitPage(ctx, in.Limit); err != nil {
+		return nil, err
+	}
 	statement, err := s.Page(ctx, p, in.Limit)
 	return &call.Answer[api.Statement]{Body: statement}, err
 }

@@ -40,14 +40,14 @@ func (s *Service) FindPayments(ctx context.Context, in *searchInput) (*call.Answ
 	defer cancel()
 	found := api.Payments{NextAfter: page.Through, More: page.More}
 	for i := range page.Lines {
-		payment, err := s.showPayment(overtime, &page.Lines[i].Event)
+		payments, err := s.paymentsOf(overtime, &page.Lines[i].Event)
 		if err != nil && i == 0 {
 			return nil, err
 		} else if err != nil {
 			found.NextAfter, found.More = page.Lines[i-1].Position, true
 			break
 		}
-		found.Results = append(found.Results, payment)
+		found.Results = append(found.Results, payments...)
 	}
 	return &call.Answer[api.Payments]{Body: found}, nil
 }
@@ -57,6 +57,9 @@ func (s *Service) byReference(ctx context.Context, in *searchInput) (history.Sta
 		return history.Statement{}, api.Problemf(api.InvalidReference, "a reference has at most %d bytes", ledger.MaxReference).At("reference")
 	}
 	if _, err := s.Place(ctx, view.Period{}, in.Floor); err != nil {
+		return history.Statement{}, err
+	}
+	if err := s.awaitPage(ctx, in.Limit); err != nil {
 		return history.Statement{}, err
 	}
 	return s.History.WithReference(in.Reference, uint64(in.After), in.Limit)
@@ -76,30 +79,55 @@ func (s *Service) byUETR(ctx context.Context, in *searchInput) (page history.Sta
 	if _, err := s.Place(ctx, view.Period{}, in.Floor); err != nil {
 		return page, err
 	}
+	if err := s.awaitPage(ctx, in.Limit); err != nil {
+		return page, err
+	}
 	if page, err = s.History.HoldsWithKey(key, uint64(in.After), in.Limit); err != nil {
 		return page, err
 	}
-	if !isStandIn { // the keys are never behind the history
-		known, err := s.Client.Known(ctx, key)
-		if errors.Is(err, client.ErrPending) {
-			return page, call.Learning()
-		} else if err != nil {
+	known, err := s.Client.Known(ctx, key) // the keys are never behind the history
+	if errors.Is(err, client.ErrPending) {
+		return page, call.Learning()
+	} else if err != nil {
+		return page, err
+	}
+	if isStandIn { // a bank that passes that payment on may have used it as a key too
+		if err := s.addToPage(ctx, &page, in, position); err != nil {
 			return page, err
 		}
-		position = known[key].Position
 	}
+	err = s.addToPage(ctx, &page, in, known[key].Position)
+	return page, err
+}
+
+// addToPage adds the transfer at a position, if the processor has one there, and it belongs on the page.
+func (s *Service) addToPage(ctx context.Context, page *history.Statement, in *searchInput, position uint64) error {
 	i, listed := slices.BinarySearchFunc(page.Lines, position, func(l history.Line, p uint64) int { return cmp.Compare(l.Position, p) })
 	if listed || position <= uint64(in.After) || position > page.Through {
-		return page, nil
+		return nil
 	}
 	e, found, err := s.EventAt(ctx, position)
 	if found && e.Kind == ledger.Transfer {
 		page.Lines = slices.Insert(page.Lines, i, history.Line{Event: e})
 	}
 	if len(page.Lines) > in.Limit {
-		page = history.Statement{Lines: page.Lines[:in.Limit], Through: page.Lines[in.Limit-1].Position, More: true}
+		*page = history.Statement{Lines: page.Lines[:in.Limit], Through: page.Lines[in.Limit-1].Position, More: true}
 	}
-	return page, err
+	return err
+}
+
+// paymentsOf returns the payment of an event that a search has found. That of the end of a hold is the hold, unless that is found by itself.
+func (s *Service) paymentsOf(ctx context.Context, e *history.Event) ([]api.Payment, error) {
+	if !e.EndsHold() {
+		payment, err := s.showPayment(ctx, e)
+		return []api.Payment{payment}, err
+	}
+	hold, _, err := s.EventAt(ctx, e.Hold.Position)
+	if err != nil || hold.Reference == e.Reference && hold.Position > s.History.Floor() {
+		return nil, err
+	}
+	err = cmp.Or(s.CheckReturn(ctx, &hold), s.CheckReturn(ctx, e))
+	return []api.Payment{{Status: api.Committed, Event: s.EventOf(&hold, &hold), End: new(s.EventOf(e, &hold))}}, err
 }
 
 func (s *Service) showPayment(ctx context.Context, e *history.Event) (api.Payment, error) {
@@ -144,6 +172,9 @@ func (s *Service) NetPositions(ctx context.Context, in *netPositionsInput) (*cal
 		counterparties = append(counterparties, ledger.ProcessorID(p))
 	}
 	counterparties = append(counterparties, ledger.Authority)
+	if err := s.awaitPage(ctx, linesAtOnce); err != nil {
+		return nil, err
+	}
 	totals, err := s.History.Totals(ctx, period.After, min(period.Last, period.LogPosition), counterparties)
 	if err != nil {
 		return nil, err
