@@ -177,7 +177,8 @@ func (c *sendCommand) Run(ctx context.Context, out *output) error {
 
 type receiveCommand struct {
 	Processor ledger.ProcessorID `help:"The receiving processor, in a local network."`
-	After     uint64             `placeholder:"POSITION" help:"The position of the last message that you have handled, which is its ClrSysRef, or the number in its Assgnmt/Id."`
+	Cursor    *string            `xor:"from" help:"The cursor that came with the last message that you have handled, or at first a position. Payers take turns."`
+	After     uint64             `xor:"from" placeholder:"POSITION" help:"Take the first message after a position, in the log's order. That of a message is its ClrSysRef, or the number in its Assgnmt/Id."`
 	gatewayFlags
 }
 
@@ -186,14 +187,23 @@ func (c *receiveCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	message, position, err := caller.Receive(ctx, c.After, c.Wait)
+	var d api.Delivery
+	if c.Cursor != nil {
+		d, err = caller.ReceiveInTurn(ctx, *c.Cursor, c.Wait)
+	} else {
+		d.Message, d.Position, err = caller.Receive(ctx, c.After, c.Wait)
+	}
 	if err != nil {
 		return err
 	}
-	if message == nil {
-		return fmt.Errorf("no payment came after position %d within %v", c.After, c.Wait)
+	if d.Message == nil {
+		return fmt.Errorf("no payment came within %v", c.Wait)
 	}
-	return out.print(map[string]any{"position": position, "document": string(message)}, "%s", escape.TerminalXML(string(message)))
+	shown, text := map[string]any{"position": d.Position, "document": string(d.Message)}, string(d.Message)
+	if c.Cursor != nil {
+		shown["cursor"], text = d.Cursor, fmt.Sprintf("%s<!-- cursor %s -->\n", text, d.Cursor)
+	}
+	return out.print(shown, "%s", escape.TerminalXML(text))
 }
 
 type ibanCommand struct {

@@ -42,8 +42,12 @@ type search struct {
 }
 
 func (s *search) matches(r *proof.Receipt) bool {
-	return r.Entry.Kind.Moves() && (client.StorableReference(r.Entry.Reference) == client.StorableReference(s.text) ||
+	return r.Entry.Kind.Moves() && (s.isReferenceOf(r) ||
 		s.uetr != ledger.Key{} && (r.Entry.Key == s.uetr || s.scheme.StandIn(r.Position) == s.uetr))
+}
+
+func (s *search) isReferenceOf(r *proof.Receipt) bool {
+	return client.StorableReference(r.Entry.Reference) == client.StorableReference(s.text)
 }
 
 type foundPayment struct {
@@ -167,17 +171,20 @@ func (c *Console) prove(ctx context.Context, s *search, p *foundPayment, end uin
 	r, err := c.reader.receipt(ctx, roster, p.Position)
 	if err != nil {
 		return err
-	} else if !s.matches(r) {
+	}
+	p.From, p.To, p.Amount, p.Outcome = r.Entry.From, r.Entry.To, r.Entry.Amount, r.Outcome
+	matches := s.matches(r)
+	if end != 0 {
+		if r, err = c.reader.receipt(ctx, roster, end); err != nil {
+			return err
+		} else if !r.Outcome.Succeeded() || r.Hold.Position != p.Position {
+			return fmt.Errorf("a gateway has named position %d, which does not end the hold at %d", end, p.Position)
+		}
+		p.End = &foundPayment{Position: end, From: p.From, To: p.To, Amount: r.Hold.Settled(&r.Entry), Outcome: r.Outcome}
+		matches = matches || s.isReferenceOf(r)
+	}
+	if !matches {
 		return fmt.Errorf("a gateway has named position %d, which holds no such payment", p.Position)
 	}
-	if p.From, p.To, p.Amount, p.Outcome = r.Entry.From, r.Entry.To, r.Entry.Amount, r.Outcome; end == 0 {
-		return nil
-	}
-	if r, err = c.reader.receipt(ctx, roster, end); err != nil {
-		return err
-	} else if !r.Outcome.Succeeded() || r.Hold.Position != p.Position {
-		return fmt.Errorf("a gateway has named position %d, which does not end the hold at %d", end, p.Position)
-	}
-	p.End = &foundPayment{Position: end, From: p.From, To: p.To, Amount: r.Hold.Settled(&r.Entry), Outcome: r.Outcome}
 	return nil
 }

@@ -499,6 +499,14 @@ func (b *banks) testCommands(t *testing.T) {
 		return response.StatusCode == 204
 	})
 	want(t, "the exit code if nothing comes", b.Run("receive", "--processor=1", fmt.Sprint("--after=", position), "--wait=10ms").Code, 1)
+
+	pay(t, b.payer, transfer(9001, "0:90", "1:91", 1), transfer(9002, "0:90", "1:91", 1))
+	other, next := pay(t, b.meddler, transfer(9003, "2:90", "1:91", 1))[0].Position, map[string]any{"cursor": position}
+	read[api.Statement](t, b.payee, "/v1/accounts/1:91/statement?min_position=%d", other)
+	for range 2 {
+		b.Run("receive", "--processor=1", fmt.Sprint("--cursor=", next["cursor"]), "--json").Must(t).JSON(t, &next)
+	}
+	want(t, "the second message, with one payer's backlog", fmt.Sprint(next["position"]), fmt.Sprint(other))
 }
 
 // testAcceptanceThatFails fills the payee's account to the brim, and then makes room.

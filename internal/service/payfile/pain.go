@@ -24,7 +24,7 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 	for _, bank := range directory.Banks {
 		scheme.Directory[bank.BIC] = bank.Account
 	}
-	whole, fault := scheme.ReadFile(text, time.Now())
+	whole, fault := scheme.ReadFile(text, cmp.Or(directory.Time, time.Now())) // the log's clock decides whether the day has come
 	if fault != nil {
 		return nil, fault
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -107,7 +108,24 @@ func NextPage(path string, answer http.Header) string {
 
 // Receive waits for the first payment or return to the processor after a position. The message is nil if none came.
 func (c *Caller) Receive(ctx context.Context, after uint64, wait time.Duration) (message []byte, position uint64, err error) {
-	path := fmt.Sprintf("/v1/iso20022/messages?after=%d&wait=%dms", after, wait.Milliseconds())
+	d, err := c.receive(ctx, fmt.Sprint("after=", after), wait)
+	return d.Message, d.Position, err
+}
+
+// Delivery is a message of ISO 20022 to the processor.
+type Delivery struct {
+	Message  []byte // nil if none came
+	Position uint64
+	Cursor   string // for the next
+}
+
+// ReceiveInTurn is Receive from a cursor, with which payers take turns.
+func (c *Caller) ReceiveInTurn(ctx context.Context, cursor string, wait time.Duration) (Delivery, error) {
+	return c.receive(ctx, "cursor="+url.QueryEscape(cursor), wait)
+}
+
+func (c *Caller) receive(ctx context.Context, from string, wait time.Duration) (d Delivery, err error) {
+	path := fmt.Sprintf("/v1/iso20022/messages?%s&wait=%dms", from, wait.Milliseconds())
 	err = c.inTurn(ctx, http.MethodGet, func(url string) error {
 		response, err := c.open(ctx, http.MethodGet, url, path, "application/xml", nil)
 		if err != nil {
@@ -122,12 +140,12 @@ func (c *Caller) Receive(ctx context.Context, after uint64, wait time.Duration) 
 		if err != nil {
 			return err
 		}
-		if position = at; response.StatusCode == http.StatusOK {
-			message = text
+		if d.Position, d.Cursor = at, response.Header.Get("Tidewater-Cursor"); response.StatusCode == http.StatusOK {
+			d.Message = text
 		}
 		return nil
 	})
-	return message, position, err
+	return d, err
 }
 
 // Transfer submits transfers, and waits for as long as the gateway does by default.

@@ -1,13 +1,18 @@
 package api
 
-import "github.com/tidewater-ledger/tidewater/ledger"
+import (
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
 
 // Directory is what a gateway reads messages of ISO 20022 by.
 type Directory struct {
-	Currency  string `json:"currency" doc:"The network's, by ISO 4217."`
-	Digits    int    `json:"digits" doc:"How many an amount has after the decimal point."`
-	TimeLimit int64  `json:"time_limit_ms" doc:"How long a payee has to answer a payment, in milliseconds."`
-	Banks     []Bank `json:"banks" doc:"By BIC."`
+	Currency  string    `json:"currency" doc:"The network's, by ISO 4217."`
+	Digits    int       `json:"digits" doc:"How many an amount has after the decimal point."`
+	TimeLimit int64     `json:"time_limit_ms" doc:"How long a payee has to answer a payment, in milliseconds."`
+	Time      time.Time `json:"time,omitzero" doc:"The earliest that the log's clock can be showing now, once the gateway knows that."`
+	Banks     []Bank    `json:"banks" doc:"By BIC."`
 }
 
 // Bank is a row of the directory.

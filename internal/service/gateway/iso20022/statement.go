@@ -29,6 +29,8 @@ type Line struct {
 	Time     int64
 	Change   int64
 	Payment  Payment
+	// Incomplete says that only the position, the accounts and the amount of its hold are known.
+	Incomplete bool
 }
 
 // Statement returns a page as a camt.053. The first page opens the period and the last closes it. Any other balance is
@@ -79,6 +81,8 @@ func (s *Scheme) entry(line *Line) (*element, error) {
 	kind, note := p.Kind.String(), ""
 	if p.Returns != 0 {
 		kind, note = "return", "Returns the payment at position "+strconv.FormatUint(p.Returns, 10)
+	} else if line.Incomplete {
+		note = "The identifiers and details of this payment are older than the gateway's horizon, and no validator gives them"
 	}
 	var uetr string
 	if p.Kind == ledger.Transfer && p.UETR != (ledger.Key{}) {

@@ -42,6 +42,9 @@ func (r *AccountRange) UnmarshalText(text []byte) error {
 // Directory answers with the banks to which the gateway routes payments.
 func (s *Service) Directory(context.Context, *struct{}) (*call.Answer[api.Directory], error) {
 	d := api.Directory{Currency: s.scheme.Currency.Code, Digits: s.scheme.Currency.Digits, TimeLimit: s.scheme.TimeLimit.Milliseconds()}
+	if earliest, _, known := s.Client.LogTimeRange(); known {
+		d.Time = earliest.UTC()
+	}
 	for _, bic := range slices.Sorted(maps.Keys(s.scheme.Directory)) {
 		d.Banks = append(d.Banks, api.Bank{BIC: bic, Account: s.scheme.Directory[bic]})
 	}
