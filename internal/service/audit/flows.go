@@ -120,9 +120,9 @@ func ReadFlows(path string, since, before time.Time) (*Flows, error) {
 	start, end = cmp.Or(start, nothing), cmp.Or(end, nothing)
 
 	n := netting{Settlement: Settlement{Range: Range{Since: since, Before: before}, Closed: end.height < latest.height}}
+	atStart, atEnd := f.sumsAt(first.height, start.height), f.sumsAt(first.height, end.height)
 	if start.position < end.position {
-		n.First, n.Last, n.Sent = start.position+1, end.position, f.sumsAt(end.height)
-		atStart := f.sumsAt(start.height)
+		n.First, n.Last, n.Sent = start.position+1, end.position, atEnd
 		atStart.each(func(payer, payee ledger.ProcessorID, earlier ledger.Money) {
 			sum := n.Sent.of(payer, payee)
 			*sum = sum.Minus(earlier)
@@ -189,9 +189,19 @@ func (f *flowsFile) last(early func(*flowRecord) bool) (last *flowRecord) {
 	return last
 }
 
-// sumsAt returns the sums after a block.
-func (f *flowsFile) sumsAt(height uint64) (sums paid) {
-	f.scanFromLast(func(r *flowRecord) bool { return r.height <= height-height%wholeEvery }, func(r *flowRecord) bool {
+// sumsAt returns the sums after a block, in a file that begins with another. They rest on every line since the last that has them all.
+// The next line must be there too, or a period that seems to end with this block may have had more. A pipe may have repeated lines.
+func (f *flowsFile) sumsAt(first, height uint64) (sums paid) {
+	whole := height - height%wholeEvery
+	next := max(first, whole)
+	f.scanFromLast(func(r *flowRecord) bool { return r.height <= whole }, func(r *flowRecord) bool {
+		if r.height > next {
+			f.err = fmt.Errorf("%s lacks the line of block %d; have an audit write it afresh", f.Name(), next)
+		}
+		if r.height != next {
+			return f.err == nil
+		}
+		next++
 		if r.height > height {
 			return false
 		}

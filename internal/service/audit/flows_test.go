@@ -61,6 +61,13 @@ func TestFlowsGiveAnAuditsNetPositionsForAnyPeriod(t *testing.T) {
 	}
 
 	text := read(t, o.Files.Flows)
+	lines := strings.SplitAfter(text, "\n")
+	for _, lost := range []int{wholeEvery, wholeEvery + 1, wholeEvery + 3} {
+		write(t, o.Files.Flows, strings.Replace(text, lines[lost], "", 1))
+		if got, err := ReadFlows(o.Files.Flows, time.Time{}, time.Unix(0, l.Blocks[wholeEvery+3].Header.Time)); err == nil {
+			t.Errorf("without the line of block %d: %+v", lost, got)
+		}
+	}
 	write(t, o.Files.Flows, text[:len(text)-9])
 	if got, err := ReadFlows(o.Files.Flows, time.Time{}, time.Time{}); err != nil || got.Position != end-1 {
 		t.Errorf("with an unfinished line: %+v, %v", got, err)

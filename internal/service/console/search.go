@@ -105,6 +105,8 @@ type indexAnswer struct {
 	status api.Health
 	pages  []api.Payments
 	err    error
+	// noUETR is why only references were searched.
+	noUETR error
 }
 
 func (c *Console) askIndex(ctx context.Context, index Index, s *search) (a indexAnswer) {
@@ -115,19 +117,23 @@ func (c *Console) askIndex(ctx context.Context, index Index, s *search) (a index
 	if gateway.Token, a.err = readToken(index.TokenFile); a.err == nil {
 		a.err = gateway.Get(ctx, "/v1/status", &a.status)
 	}
-	queries := []string{"reference=" + url.QueryEscape(s.text)}
-	if s.uetr != (ledger.Key{}) {
-		queries = append(queries, "uetr="+s.uetr.String())
-	}
-	for _, query := range queries {
-		if a.err != nil {
-			break
-		}
+	ask := func(query string) error {
 		var page api.Payments
 		path := fmt.Sprintf("/v1/transfers?%s&after=%d&limit=%d&wait=%v", query, max(s.after, a.status.HorizonPosition), paymentsInAPage, lookupTimeout/5)
-		if a.err = gateway.Get(ctx, path, &page); a.err == nil {
-			a.pages = append(a.pages, page)
+		if err := gateway.Get(ctx, path, &page); err != nil {
+			return err
 		}
+		if page.More && page.NextAfter <= s.after { // it would cut off the other gateways' results
+			return errors.New("it says that it has more, but gets no further")
+		}
+		a.pages = append(a.pages, page)
+		return nil
+	}
+	if a.err == nil {
+		a.err = ask("reference=" + url.QueryEscape(s.text))
+	}
+	if a.err == nil && s.uetr != (ledger.Key{}) {
+		a.noUETR = ask("uetr=" + s.uetr.String())
 	}
 	return a
 }
@@ -141,6 +147,9 @@ func (c *Console) gather(answers []indexAnswer, after uint64) (found *foundPayme
 			found.Gaps = append(found.Gaps, fmt.Sprintf("%s could not be searched: %v", c.config.Indexes[i].URL, a.err))
 		} else if found.Processors = append(found.Processors, a.status.Processor); a.status.HorizonPosition > after {
 			found.Gaps = append(found.Gaps, fmt.Sprintf("Processor %d's gateway has forgotten all up to position %d.", a.status.Processor, a.status.HorizonPosition))
+		}
+		if a.noUETR != nil {
+			found.Gaps = append(found.Gaps, fmt.Sprintf("Processor %d's gateway was searched only for a reference: %v", a.status.Processor, a.noUETR))
 		}
 		for _, page := range a.pages {
 			if page.More {

@@ -2,6 +2,11 @@ package console
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +49,28 @@ func TestPagesOfSeveralGatewaysMissAndRepeatNothing(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestOneAnswerHidesNoOthersResults(t *testing.T) {
+	token := filepath.Join(t.TempDir(), "token")
+	if err := os.WriteFile(token, []byte("token"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c := &Console{config: Config{Indexes: make([]Index, 2)}, client: http.DefaultClient}
+	ask := func(page string) indexAnswer {
+		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.FormValue("uetr") != "" {
+				w.WriteHeader(http.StatusBadRequest)
+			}
+			fmt.Fprint(w, page)
+		}))
+		defer gateway.Close()
+		return c.askIndex(t.Context(), Index{URL: gateway.URL, TokenFile: token}, &search{text: "Rent", uetr: ledger.KeyOf(1)})
+	}
+	found, _ := c.gather([]indexAnswer{ask(`{"results": [{"position": 7}]}`), ask(`{"more": true, "next_after": 0}`)}, 0)
+	if len(found.Payments) != 1 || len(found.Processors) != 1 || len(found.Gaps) != 2 {
+		t.Errorf("the page is %+v", found)
 	}
 }
 

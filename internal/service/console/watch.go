@@ -46,7 +46,7 @@ func (c *Console) poll(ctx context.Context, i int) {
 	var asked time.Time
 	for wait := period * time.Duration(i) / n; pause(ctx, wait); wait = time.Second {
 		var nameless, suspect bool // once it is down, it is too late to ask who it is
-		c.with(func(p *picture) { nameless, suspect = p.targets[i].id < 0, p.suspects(i, time.Now()) })
+		c.with(func(p *picture) { nameless, suspect = p.nameless(i), p.suspects(i, time.Now()) })
 		if due := time.Since(asked) >= period; due && nameless || (due || suspect) && c.watched() {
 			asked = time.Now()
 			_, _ = c.ask(ctx, i) // the picture has the outcome

@@ -74,7 +74,10 @@ function show(found, text) {
   link.textContent = "Save the receipt";
 }
 
+let lookUps = 0;
+
 export async function lookUp(query, after = 0) {
+  const turn = ++lookUps; // an earlier answer may come last, and must not stand under a later query
   $("query").value = query;
   $("answer").className = "";
   $("answer").textContent = "Looking…";
@@ -83,11 +86,13 @@ export async function lookUp(query, after = 0) {
     const [path, options] = request(String(query).trim(), after);
     const response = await fetch(path, { ...options, headers: authorization() });
     const text = await response.text();
+    if (turn !== lookUps) return;
     if (!response.ok) throw new Error(text);
     const found = JSON.parse(text);
     if (found.payments) showPayments(found, query);
     else show(found, text);
   } catch (error) {
+    if (turn !== lookUps) return;
     $("answer").className = "refused";
     $("answer").textContent = error.message;
   }

@@ -2,6 +2,7 @@ package webhooks
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	fullBody = 990_000
 	// maxAnswer is how much of an answer is read, so that its connection can be used again.
 	maxAnswer = 64 << 10
+	// answerWait is how long that may take. A receiver that gives no length may never end its answer.
+	answerWait = 100 * time.Millisecond
 )
 
 // message has the events that follow a position. Its ID and body depend only on which those are.
@@ -88,6 +91,8 @@ func (r *refusal) Error() string {
 
 // post makes one attempt, with a fresh signature.
 func (s *sender) post(ctx context.Context, m message) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.URL, bytes.NewReader(m.body))
 	if err != nil {
 		return err
@@ -110,10 +115,20 @@ func (s *sender) post(ctx context.Context, m message) error {
 		return err
 	}
 	defer response.Body.Close()
+	defer time.AfterFunc(answerWait, cancel).Stop()
 	_, _ = io.CopyN(io.Discard, response.Body, maxAnswer) // only the status counts
 	if response.StatusCode/100 == 2 {
 		return nil
 	}
-	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // zero if there is none
-	return &refusal{response.StatusCode, time.Duration(seconds) * time.Second}
+	return &refusal{response.StatusCode, retryAfter(response.Header)}
+}
+
+// retryAfter is not positive if there is none. A date counts from the answer's own, since this machine's clock may differ.
+func retryAfter(answer http.Header) time.Duration {
+	if at, err := http.ParseTime(answer.Get("Retry-After")); err == nil {
+		now, _ := http.ParseTime(answer.Get("Date"))
+		return at.Sub(cmp.Or(now, time.Now()))
+	}
+	seconds, _ := strconv.ParseUint(answer.Get("Retry-After"), 10, 16)
+	return time.Duration(seconds) * time.Second
 }
