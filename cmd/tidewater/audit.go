@@ -240,7 +240,10 @@ func auditText(r *audit.Report) string {
 	if r.Embargoed > 0 {
 		fmt.Fprintf(w, "embargoes\t%d\n", r.Embargoed)
 	}
-	fmt.Fprintf(w, "log hash\t%s\nnetwork\t%s\n", r.LogHash, r.Network)
+	if r.LogHash != (canon.Hash{}) {
+		fmt.Fprintf(w, "log hash\t%s\n", r.LogHash)
+	}
+	fmt.Fprintf(w, "network\t%s\n", r.Network)
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(w, "warning\t%s\n", warning)
 	}

@@ -3,6 +3,7 @@ package audit
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -42,9 +43,10 @@ type exports struct {
 	history, entries, raw, seals *output
 	result, flows                *output
 	balances                     *whole
-	position                     uint64  // the last one recorded
-	atPosition                   extents // after the block that holds it
-	sent                         sent    // by an earlier run
+	position                     uint64    // the last one recorded
+	atPosition                   extents   // after the block that holds it
+	sent                         sent      // by an earlier run
+	unbegun                      []*output // still as an earlier audit left them
 	scratch                      []byte
 }
 
@@ -56,10 +58,11 @@ func openExports(files Files, state string, at extents) (*exports, error) {
 	e := new(exports)
 	var errs []error
 	open := func(path string, at extent, heading string) *output {
-		o, err := openOutput(path, at)
+		o, err := openUncut(path, at)
 		if errs = append(errs, err); o == nil {
 			return nil
 		}
+		e.unbegun = append(e.unbegun, o)
 		if o.state = state; at.Length == 0 {
 			o.write([]byte(heading))
 		}
@@ -74,10 +77,23 @@ func openExports(files Files, state string, at extents) (*exports, error) {
 	}
 	var err error
 	e.balances, err = prepareWhole(files.Balances)
-	if err := errors.Join(append(errs, err)...); err != nil {
+	err = errors.Join(append(errs, err)...)
+	if err == nil && (at != extents{} || !slices.ContainsFunc(e.unbegun, func(o *output) bool { return o.found > 0 })) {
+		err = e.begin()
+	}
+	if err != nil {
 		return nil, errors.Join(err, e.close())
 	}
 	return e, nil
+}
+
+// begin cuts the files back. An audit that starts afresh waits with that until it has something to put in their place.
+func (e *exports) begin() (err error) {
+	for _, o := range e.unbegun {
+		err = errors.Join(err, o.begin())
+	}
+	e.unbegun = nil
+	return err
 }
 
 // rows are a block's lines for the history and the entries: first those that an earlier run has sent, and then the others.
@@ -113,6 +129,9 @@ func appendAccount(row []byte, a ledger.Account) []byte {
 
 // block writes a block as far as its tally goes. Whoever follows the files sees it at once.
 func (e *exports) block(b *proof.Block, t *tally) error {
+	if err := e.begin(); err != nil {
+		return err
+	}
 	for i, part := range t.rows {
 		repeating(i == 0, e.history, e.entries)
 		e.history.writeLines(part.history)
@@ -141,7 +160,7 @@ func (e *exports) record(o *output, v canon.Value) {
 
 // headsAPipe reports whether a heading goes where it cannot be taken back.
 func (e *exports) headsAPipe() bool {
-	return e.history != nil && e.history.pipe || e.entries != nil && e.entries.pipe
+	return slices.ContainsFunc([]*output{e.history, e.entries, e.flows}, func(o *output) bool { return o != nil && o.pipe })
 }
 
 func (e *exports) extents() extents {
@@ -149,13 +168,16 @@ func (e *exports) extents() extents {
 }
 
 func (e *exports) sync() error {
-	return errors.Join(e.history.sync(), e.entries.sync(), e.raw.sync(), e.seals.sync(), e.result.sync(), e.flows.sync())
+	return errors.Join(e.begin(), e.history.sync(), e.entries.sync(), e.raw.sync(), e.seals.sync(), e.result.sync(), e.flows.sync())
 }
 
-// finish writes the balances, with or without the authority's.
+// finish writes the balances, with the authority's if it has money or if they are asked for.
 // If trim is set it drops the empty blocks after the last position, so that
 // the raw log depends on that position alone.
 func (e *exports) finish(balances [][]int64, withAuthority, trim bool) error {
+	if err := e.begin(); err != nil {
+		return err
+	}
 	if trim {
 		if err := errors.Join(e.raw.cut(e.atPosition.Raw.Length), e.seals.cut(e.atPosition.Seals.Length)); err != nil {
 			return err
@@ -167,7 +189,7 @@ func (e *exports) finish(balances [][]int64, withAuthority, trim bool) error {
 func (e *exports) writeBalances(o *output, balances [][]int64, withAuthority bool) {
 	o.write([]byte("account,balance\n"))
 	for book, accounts := range balances {
-		if book == ledger.Authority.Book() && !withAuthority {
+		if book == ledger.Authority.Book() && !withAuthority && !slices.ContainsFunc(accounts, func(balance int64) bool { return balance != 0 }) {
 			continue
 		}
 		for index, balance := range accounts {

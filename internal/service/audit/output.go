@@ -25,15 +25,17 @@ var crcTable = crc32.MakeTable(crc32.Castagnoli)
 // output is a file that grows by whole records. A nil one takes everything and keeps nothing. A failed write shows at
 // the next flush.
 type output struct {
-	file    *os.File
-	buffer  []byte
-	limit   int // of the buffer, unless it has only one record
-	err     error
-	state   string // the audit's folder, if it has one
-	written extent
-	dropped int64 // of that, by cut
-	pipe    bool  // or anything else that cannot be cut back
-	mute    bool  // it has had what is being written, which is only counted
+	file        *os.File
+	buffer      []byte
+	limit       int // of the buffer, unless it has only one record
+	err         error
+	state       string // the audit's folder, if it has one
+	written     extent
+	dropped     int64 // of that, by cut
+	pipe        bool  // or anything else that cannot be cut back
+	uncut       bool  // so nothing is written yet
+	found, keep int64 // the lengths before and after that cut
+	mute        bool  // it has had what is being written, which is only counted
 }
 
 // repeating tells outputs whether an earlier run has written what comes next.
@@ -47,6 +49,24 @@ func repeating(again bool, outputs ...*output) {
 
 // openOutput keeps the first bytes of a file, if they are the ones that it had, and writes after them.
 func openOutput(path string, keep extent) (*output, error) {
+	o, err := openUncut(path, keep)
+	if o == nil {
+		return nil, err
+	}
+	if err := o.begin(); err != nil {
+		return nil, errors.Join(err, o.file.Close())
+	}
+	return o, nil
+}
+
+func (o *output) begin() error {
+	err := o.cut(o.keep)
+	o.uncut, o.dropped = false, 0 // what has been written meanwhile is still in the buffer
+	return err
+}
+
+// openUncut is openOutput, but leaves the file as it is until begin.
+func openUncut(path string, keep extent) (*output, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -54,14 +74,14 @@ func openOutput(path string, keep extent) (*output, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &output{file: file, limit: fileBuffer, written: keep}
+	o := &output{file: file, limit: fileBuffer, written: keep, keep: keep.Length, uncut: true}
 	info, err := file.Stat()
 	if err = errors.Join(err, checkStart(path, keep)); err == nil {
 		o.pipe = !info.Mode().IsRegular()
 		if info.Mode()&fs.ModeNamedPipe != 0 {
 			o.limit = atomicWrite
 		}
-		err = o.cut(keep.Length)
+		o.found = info.Size()
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -136,7 +156,7 @@ func (o *output) writeRecord(data []byte) {
 // drain hands the buffer to the system.
 func (o *output) drain() {
 	switch {
-	case o.err != nil || len(o.buffer) == 0:
+	case o.err != nil || o.uncut || len(o.buffer) == 0:
 	case o.limit == atomicWrite && len(o.buffer) > atomicWrite:
 		o.err = writeLong(o.file, o.buffer, o.state)
 	default:
@@ -163,7 +183,7 @@ func (o *output) flush() error {
 	if o == nil {
 		return nil
 	}
-	if o.drain(); o.err != nil || o.pipe {
+	if o.drain(); o.err != nil || o.pipe || o.uncut {
 		return o.err
 	}
 	open, err := o.file.Stat()

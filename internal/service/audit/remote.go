@@ -156,11 +156,15 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 	}
 	began, arrived := time.Now(), time.Now()
 	pruned, lacking := map[contact]bool{}, map[contact]bool{}
+	var silent []contact
 	for asked := time.Now(); ; {
 		r.endTurnIfDue()
 		err := r.fetch(ctx, height)
 		r.waited, asked = r.waited+time.Since(asked), time.Now()
 		if err == nil || ctx.Err() != nil {
+			for _, c := range silent { // the time in which one has served is enough for the others
+				r.slow[c] = min(r.slow[c], r.slow[r.current])
+			}
 			for _, b := range r.blocks {
 				r.served += blockToll + catchup.BlockSize(b)
 			}
@@ -191,7 +195,7 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 		case waited > r.network.Patience:
 			return fmt.Errorf("%w: block %d: %w", ErrUnavailable, height, err)
 		case errors.Is(err, errNoAnswer):
-			r.slow[r.current] = min(r.slow[r.current]+1, 3)
+			r.slow[r.current], silent = min(r.slow[r.current]+1, 3), append(silent, r.current)
 		}
 		if !behind || exists || time.Since(arrived) > lagWait {
 			r.moveOn()

@@ -91,7 +91,9 @@ func (a *auditor) startStretch(ctx context.Context) error {
 	if n := a.Net; n != nil && (n.From > 0 || !n.Since.IsZero()) && n.From <= m.Position && !n.Since.After(time.Unix(0, state.Time())) {
 		return fmt.Errorf("the range for net positions begins before the checkpoint, which is at position %d", m.Position)
 	}
-	a.state, a.report.Position, a.report.LogHash = state, m.Position, LogHash(state.HeadHash(), m.Position)
+	if a.state, a.report.Position = state, m.Position; m.Position > 0 {
+		a.report.LogHash = canon.Hash{} // the block that holds that position may be long before the checkpoint
+	}
 	for _, h := range state.OpenHolds() {
 		a.report.Held.Add(h.Amount)
 	}

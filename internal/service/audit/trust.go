@@ -86,6 +86,9 @@ func (a *auditor) checkPresent(ctx context.Context) error {
 }
 
 func (r *Report) checkHash(given canon.Hash) error {
+	if r.LogHash == (canon.Hash{}) {
+		return fmt.Errorf("the stretch has no entry, so no log hash can confirm it; start from a checkpoint before position %d", r.Position)
+	}
 	if given != r.LogHash {
 		return fmt.Errorf("the log up to position %d has the hash %s, which contradicts the one that was given; %s", r.Position, r.LogHash, discard)
 	}
