@@ -24,6 +24,7 @@ type cursor struct {
 type cursorFile struct {
 	cursor
 	Check string `json:"check"` // against damage, and files of another ledger, which could skip events
+	origin
 }
 
 // digest names two positions of this processor in this ledger.
@@ -38,11 +39,11 @@ func (s *sender) load() {
 	var file cursorFile
 	text, err := os.ReadFile(s.cursorPath())
 	if err == nil && json.Unmarshal(text, &file) == nil && file.Check == s.digest(file.After, file.Sending) {
-		s.at = file.cursor
+		s.resume(file)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		s.log.Warn("a webhook's cursor is unreadable, damaged or of another ledger, so its events are sent again", "file", s.cursorPath())
 	}
-	s.at.After = max(s.at.After, uint64(s.After))
+	s.applySettings()
 	s.position.Set(float64(s.at.After))
 }
 
@@ -51,7 +52,7 @@ func (s *sender) save() {
 	s.saved = time.Now()
 	err := os.MkdirAll(s.Dir, 0o700)
 	if err == nil {
-		err = durable.WriteJSON(s.cursorPath(), cursorFile{s.at, s.digest(s.at.After, s.at.Sending)}, 0o600)
+		err = durable.WriteJSON(s.cursorPath(), cursorFile{s.at, s.digest(s.at.After, s.at.Sending), s.origin}, 0o600)
 	}
 	if err != nil {
 		s.diskReminders.Do(func() {

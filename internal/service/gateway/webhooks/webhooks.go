@@ -61,6 +61,7 @@ type sender struct {
 	position, failing prometheus.Gauge
 
 	at            cursor
+	origin        origin
 	saved         time.Time
 	diskReminders rate.Sometimes
 }
