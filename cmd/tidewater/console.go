@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/certificate"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
 	"github.com/tidewater-ledger/tidewater/internal/service/console"
@@ -36,6 +37,10 @@ type consoleCommand struct {
 	// searched for. Name the gateways of those who agree to that. See journal/settling-a-day.md.
 	Search map[string]string `placeholder:"URL=FILE" mapsep:"none" help:"A gateway in which to search for references and UETRs, and the file of a token that may read there. It can be repeated."`
 	rosterFileFlag
+
+	CA         string `name:"ca" placeholder:"FILE" help:"The PEM certificate to trust for gateways, in place of the system's."`
+	ClientCert string `and:"client" env:"TIDEWATER_CLIENT_CERT" placeholder:"FILE" help:"Your PEM certificate chain, for gateways that have mutual TLS."`
+	ClientKey  string `and:"client" env:"TIDEWATER_CLIENT_KEY" placeholder:"FILE" help:"That certificate's PEM key."`
 }
 
 func (c *consoleCommand) open() (*console.Console, error) {
@@ -44,6 +49,9 @@ func (c *consoleCommand) open() (*console.Console, error) {
 		return nil, err
 	}
 	settings := console.Config{Genesis: genesis, StatusURLs: c.StatusURLs, Gateways: c.Gateway, Logger: slog.Default()}
+	if settings.GatewayTLS, err = certificate.ForClient(c.CA, c.ClientCert, c.ClientKey); err != nil {
+		return nil, err
+	}
 	for _, gateway := range slices.Sorted(maps.Keys(c.Search)) {
 		url, err := new(gatewayFlags).gatewayURL(gateway)
 		if err != nil || c.KeyFile == "" {

@@ -3,6 +3,8 @@ package console
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -31,8 +33,38 @@ type tally struct {
 	position uint64
 }
 
+// tallies keeps balances from going back, and lets each look-up of an account go on from the last.
+type tallies struct {
+	mu     sync.Mutex
+	shown  uint64 // the highest position of any balance that was given
+	latest map[ledger.Account]tally
+}
+
+const keptTallies = 1024
+
+func (ts *tallies) recall(account ledger.Account) (_ tally, shown uint64) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.latest[account], ts.shown
+}
+
+func (ts *tallies) keep(t tally, shown bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.latest == nil || len(ts.latest) >= keptTallies {
+		ts.latest = map[ledger.Account]tally{}
+	}
+	if t.position > 0 && t.height > ts.latest[t.account].height {
+		ts.latest[t.account] = t
+	}
+	if shown {
+		ts.shown = max(ts.shown, t.position)
+	}
+}
+
 // balance starts from an account's sealed chunk in the latest checkpoint, or from genesis, and adds its
-// processor's updates. It stops at the given height or, on a busy log, wherever it has come to after catchUp.
+// processor's updates. It stops at the given height or, on a busy log, wherever it has come to after catchUp,
+// but never short of an earlier answer.
 // The amount is -1 for an account that had not been opened at that position.
 func (r *reader) balance(ctx context.Context, roster *ledger.Roster, height uint64, account ledger.Account) (amount int64, position uint64, err error) {
 	block, sealer, err := r.block(ctx, roster, height)
@@ -42,13 +74,20 @@ func (r *reader) balance(ctx context.Context, roster *ledger.Roster, height uint
 		roster = sealer
 	}
 	t := r.fromGenesis(account)
-	if checkpoint := block.Header.Checkpoint; checkpoint.Height > 0 {
+	last, shown := r.tallies.recall(account)
+	if checkpoint := block.Header.Checkpoint; last.height > checkpoint.Height {
+		t = last
+	} else if checkpoint.Height > 0 {
 		t, err = r.fromCheckpoint(ctx, roster, checkpoint, account)
 	}
 	// A checkpoint is older than the header that names it, so there is at least one update, with a position.
-	for began := time.Now(); err == nil && t.height < height && time.Since(began) < catchUp; {
+	for began := time.Now(); err == nil && t.height < height && (t.position < shown || time.Since(began) < catchUp); {
 		err = r.advance(ctx, roster, &t, int(min(height-t.height, accounts.MaxSpan)))
 	}
+	if err == nil && t.position < shown {
+		err = fmt.Errorf("the console has shown a balance at position %d, but its status ports reach only %d; ask again", shown, t.position)
+	}
+	r.tallies.keep(t, err == nil)
 	return t.amount, t.position, err
 }
 

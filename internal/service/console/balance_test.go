@@ -66,6 +66,10 @@ func TestABalanceIsBuiltFromASealedCheckpoint(t *testing.T) {
 			if err != nil || amount != want || at != head.Header.Position {
 				t.Errorf("got %d at %d, %v", amount, at, err)
 			}
+			r.tallies.keep(tally{position: at + 1}, true)
+			if _, at, err := r.balance(t.Context(), n.Roster, head.Header.Height, testnet.Account("1:3")); err == nil {
+				t.Errorf("a balance has gone back to position %d", at)
+			}
 		})
 	}
 }

@@ -11,6 +11,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"embed"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,7 +53,9 @@ type Config struct {
 	TokenFile string
 	// Indexes are the gateways in which to search for references and UETRs: see --search in cmd/tidewater/console.go.
 	Indexes []Index
-	Logger  *slog.Logger
+	// GatewayTLS, if not nil, is for Gateways and Indexes.
+	GatewayTLS *tls.Config
+	Logger     *slog.Logger
 }
 
 // Console is an http.Handler for the page and its data.
@@ -61,6 +65,7 @@ type Console struct {
 	urls     []string // by target
 	mux      http.ServeMux
 	client   *http.Client
+	gateways *http.Client
 	reader   *reader      // nil without an auditor's key
 	viewed   atomic.Int64 // when a browser last asked, in Unix nanoseconds
 
@@ -89,7 +94,8 @@ func New(config Config) (*Console, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Console{
 		config: config, founding: ledger.NewRoster(config.Genesis), witnesses: queueWitnesses(len(config.StatusURLs)),
-		client: &http.Client{Timeout: askTimeout, Transport: &http.Transport{DialContext: dial.Context, IdleConnTimeout: attention}},
+		client:   &http.Client{Timeout: askTimeout, Transport: &http.Transport{DialContext: dial.Context, IdleConnTimeout: attention}},
+		gateways: &http.Client{Timeout: askTimeout, Transport: &http.Transport{DialContext: dial.Context, IdleConnTimeout: attention, TLSClientConfig: config.GatewayTLS}},
 	}
 	c.picture = newPicture(c.founding, config.StatusURLs)
 	c.picture.gateways.Watched = len(config.Gateways)
@@ -133,6 +139,7 @@ func (c *Console) Run(ctx context.Context) {
 	group.Go(func() { c.hearWitnesses(ctx) })
 	group.Wait()
 	c.client.CloseIdleConnections()
+	c.gateways.CloseIdleConnections()
 	if c.reader != nil {
 		c.reader.pool.Close()
 	}
@@ -176,6 +183,11 @@ func (c *Console) serveFleet(w http.ResponseWriter, _ *http.Request) {
 	}
 	writeJSON(w, map[string]any{"roster": roster.Hash, "validators": validators})
 }
+
+var credentials = regexp.MustCompile(`^(\w+://)?[^/]*@`)
+
+// redacted returns a URL as anyone may see it: without a name and password.
+func redacted(url string) string { return credentials.ReplaceAllString(url, "$1") }
 
 func writeJSON(w http.ResponseWriter, value any) {
 	w.Header().Set("Content-Type", "application/json")

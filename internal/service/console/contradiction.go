@@ -94,7 +94,7 @@ func (c *Console) examine(ctx context.Context, w witness) {
 		c.witnesses <- w
 		return
 	}
-	c.config.Logger.Error("a validator shows another log than it did", "url", c.urls[w.target], "height", w.shown.height, "position", w.shown.position)
+	c.config.Logger.Error("a validator shows another log than it did", "url", redacted(c.urls[w.target]), "height", w.shown.height, "position", w.shown.position)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.recanted = append(c.recanted, w.shown)

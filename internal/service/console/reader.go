@@ -29,6 +29,8 @@ const (
 
 // reader reads the ledger as an auditor, and trusts no single validator.
 type reader struct {
+	tallies tallies
+
 	founding *ledger.Roster
 	pool     *mesh.Pool
 	send     func(wire.Message, ...ledger.ValidatorID) // the pool's

@@ -112,7 +112,7 @@ type indexAnswer struct {
 func (c *Console) askIndex(ctx context.Context, index Index, s *search) (a indexAnswer) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout/2)
 	defer cancel()
-	direct := &http.Client{Transport: c.client.Transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	direct := &http.Client{Transport: c.gateways.Transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	gateway := api.Caller{URL: index.URL, HTTP: direct}
 	if gateway.Token, a.err = readToken(index.TokenFile); a.err == nil {
 		a.err = gateway.Get(ctx, "/v1/status", &a.status)
@@ -144,7 +144,7 @@ func (c *Console) gather(answers []indexAnswer, after uint64) (found *foundPayme
 	through := uint64(math.MaxUint64)
 	for i, a := range answers {
 		if a.err != nil {
-			found.Gaps = append(found.Gaps, fmt.Sprintf("%s could not be searched: %v", c.config.Indexes[i].URL, a.err))
+			found.Gaps = append(found.Gaps, fmt.Sprintf("%s could not be searched: %v", redacted(c.config.Indexes[i].URL), a.err))
 		} else if found.Processors = append(found.Processors, a.status.Processor); a.status.HorizonPosition > after {
 			found.Gaps = append(found.Gaps, fmt.Sprintf("Processor %d's gateway has forgotten all up to position %d.", a.status.Processor, a.status.HorizonPosition))
 		}

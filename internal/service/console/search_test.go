@@ -57,7 +57,7 @@ func TestOneAnswerHidesNoOthersResults(t *testing.T) {
 	if err := os.WriteFile(token, []byte("token"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	c := &Console{config: Config{Indexes: make([]Index, 2)}, client: http.DefaultClient}
+	c := &Console{config: Config{Indexes: make([]Index, 2)}, gateways: http.DefaultClient}
 	ask := func(page string) indexAnswer {
 		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.FormValue("uetr") != "" {

@@ -97,7 +97,7 @@ func (p *picture) viewTargets(v *view) {
 			v.Health[t.id] = t.health
 		}
 		if t.health != inStep && t.health != unknown {
-			v.Laggards = append(v.Laggards, laggard{t.id, t.url, t.health, t.behind})
+			v.Laggards = append(v.Laggards, laggard{t.id, redacted(t.url), t.health, t.behind})
 		}
 	}
 	slices.SortStableFunc(v.Laggards, func(a, b laggard) int { return cmp.Or(cmp.Compare(a.Health, b.Health), cmp.Compare(a.ID, b.ID)) })

@@ -152,7 +152,7 @@ func (c *Console) sample(ctx context.Context) {
 				followed = []string{p.followed}
 			}
 		})
-		waits := receipts.read(ctx, c.client, c.config.Gateways...)
+		waits := receipts.read(ctx, c.gateways, c.config.Gateways...)
 		if c.watched() || tick%2 == 0 { // the metrics are a validator's longest page
 			sealing = seals.read(ctx, c.client, followed...)
 		}
