@@ -338,11 +338,21 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A true return was shown as a new payment](bug-111-true-return-shown-as-a-payment.md)
 - [After a key is lost, older messages cannot be recognised](bug-113-a-lost-key.md)
 - [114: an unusable file of authorities left the old ones trusted](bug-114-old-authorities-stayed.md)
+- [One payer's backlog made another's payments lapse](bug-115-one-payer-delays-another.md)
+- [201: after a failed sync, a start believed the page cache](bug-201-a-start-believed-the-page-cache.md)
+- [202: a share that could not be read was replaced by an empty one](bug-202-an-unread-share-was-written-over.md)
+- [203: volumes of an abandoned log replaced new blocks](bug-203-volumes-of-an-abandoned-log.md)
+- [204: `mark-restored` marked nothing after a failed read](bug-204-a-mark-that-went-to-an-interim.md)
 - [205: the guide's backups kept only links](bug-205-backups-kept-links.md)
 - [206: the guide's restore wrote an old key over the present one](bug-206-restore-replaced-a-key.md)
 - [207: a rotation that met another, or an amendment, deleted a memo key](bug-207-rotation-lost-a-memo-key.md)
 - [208: an output flag wrote over a secret key](bug-208-output-over-a-key.md)
+- [209: a rotten descriptor dropped blocks that were to stay whole](bug-209-a-rotten-descriptor-dropped-young-blocks.md)
+- [210: profiles that a start could not reach were left out of the index](bug-210-profiles-left-out-of-the-index.md)
+- [211: one failed read of the file `validator` gave up the votes](bug-211-an-unread-owner.md)
 - [212: a gateway deleted files that it could not read](bug-212-unread-files-deleted.md)
+- [218: a folder of volumes that could not be listed counted as empty](bug-218-an-unlisted-folder-of-volumes.md)
+- [219: a validator said `complete` without its shares](bug-219-complete-without-shares.md)
 - [An audit passed a log with a false outcome](bug-222-audit-passes-a-false-outcome.md)
 - [`tidewater evidence` convicted an honest validator](bug-223-evidence-names-an-honest-validator.md)
 - [A paid return was rejected while the folder was rebuilt](bug-224-paid-return-rejected-in-a-rebuild.md)
@@ -350,25 +360,58 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [Paid returns and acceptances were rejected after an upgrade](bug-226-paid-return-rejected-after-the-upgrade.md)
 - [Beyond the horizon, an ended hold looked open](bug-227-ended-hold-looks-open.md)
 - [A bank was told to credit a customer for money that went elsewhere](bug-228-misdirected-hold-shows-the-customer.md)
+- [`pay` reported an earlier run's rows as newly paid](bug-229-pay-counted-old-rows-as-new.md)
+- [`pay` paid wrong amounts from faulty tables](bug-230-pay-misread-faulty-tables.md)
+- [A rerun of `pay` wrote over the only record of paid rows](bug-231-pay-overwrote-results.md)
+- [Rows were reported as forgotten, and then paid](bug-232-forgotten-rows-were-paid-later.md)
 - [A recall got `ACTC`, and was never delivered](bug-233-recall-is-skipped.md)
 - [A pain.001 of another debtor got the first one's status](bug-234-another-debtor-gets-acsc.md)
 - [An inquiry got the status of another transaction](bug-235-inquiry-answers-for-another.md)
+- [The outbox wrote results on other payments](bug-236-outbox-marked-other-rows.md)
 - [A chain got `conflict`, and was then paid](bug-238-conflict-for-a-chain-that-is-then-paid.md)
 - [A gateway that was not current refused committed requests](bug-239-stale-gateway-refuses.md)
 - [A payee's memo key had paid transfers refused](bug-240-payees-memo-key-refuses-paid-transfers.md)
+- [A webhook skipped events in silence](bug-241-webhook-skipped-events.md)
+- [Sound rows of a pain.001 were rejected for their date](bug-243-sound-rows-get-dt01.md)
+- [`pay` made a third of a routed payroll lapse](bug-244-pay-made-holds-lapse.md)
 - [Messages that were queued in a stall were dropped](bug-245-queued-messages-are-dropped.md)
 - [An answer to a recall that nobody had sent was delivered](bug-246-answer-to-no-recall.md)
 - [`send` misreported a partial payment and a failed refusal](bug-247-send-misreports.md)
+- [`statement --camt` exited with 0 after part of a statement](bug-248-cut-xml-passed-for-whole.md)
+- [Settlement gave wrong sums if the flows lacked a line](bug-249-settlement-ignored-a-gap.md)
+- [A stretch's balances left out the authority's money](bug-250-stretch-lacked-the-authority.md)
+- [A stretch with no entry had a false log hash](bug-251-quiet-stretch-had-a-false-hash.md)
+- [The console's balances went backwards](bug-252-console-balances-went-back.md)
+- [A resumed audit gave a pipe of flows a second heading](bug-254-resumed-audit.md)
+- [The console hid results, and showed an earlier answer under a later query](bug-255-console-hid-or-misplaced-results.md)
+- [The console ignored a validator that had replaced another](bug-256-console-ignored-a-replacement.md)
+- [TypeScript refused a true receipt for a null or a Date](bug-258-true-receipt-refused-for-a-null.md)
 - [An empty cursor delivered every message again](bug-260-an-empty-cursor.md)
 - [262: a restarted validator restored checkpoints for ever](bug-262-restores-for-ever.md)
 - [263: a validator that cast no vote was ready](bug-263-ready-without-a-vote.md)
 - [A cursor that was ahead of the log made a gateway spin](bug-264-a-cursor-ahead-spins.md)
+- [The outbox stopped for good behind a stock nginx](bug-265-outbox-stuck-behind-a-proxy.md)
 - [270: a log that stopped at a handover could not be started again](bug-270-stall-at-a-handover.md)
 - [271: a re-keyed validator that alone had the newest blocks was shut out](bug-271-last-seal-is-shut-out.md)
 - [272: an amendment left a committee without a quorum](bug-272-amendment-stops-a-committee.md)
+- [A repeated message stayed pending](bug-279-a-message-stays-pending.md)
+- [`pay` gave up beside a healthy standby](bug-282-pay-gave-up-beside-a-standby.md)
+- [`pay` never finished over a narrow link](bug-283-pay-never-ended-on-a-narrow-link.md)
+- [Refused rows held up the outbox, and a euro sign stopped an inbox](bug-284-bad-rows-and-text-held-up-the-outbox.md)
+- [`tidewater events` died if it was read slowly](bug-285-events-died-when-read-slowly.md)
+- [A webhook waited 30 s for each answer's body](bug-286-webhook-waited-for-a-body.md)
 - [287: a revoked token came back, and a loss of power tore the token file](bug-287-revoked-token-came-back.md)
 - [A token with only `read` made a gateway refuse payments](bug-288-a-reader-refuses-payments.md)
+- [One validator held a following audit back](bug-293-liar-held-an-audit-back.md)
+- [One token's statements took gigabytes](bug-294-statements-take-unbounded-memory.md)
 - [In a stall, one token's memos shut out every other token](bug-296-memos-in-a-stall-take-every-read.md)
 - [298: a bad intermediate was served, and joined authorities were dropped](bug-298-bad-intermediates.md)
 - [A return was pending while the access log failed](bug-299-return-pending-without-an-access-log.md)
+- [Valid messages were refused](bug-300-valid-messages-are-refused.md)
+- [The console could not search with mutual TLS, or for a UUID](bug-302-console-could-not-search.md)
+- [The console showed a status URL's password](bug-305-console-showed-a-password.md)
+- [A search missed an acceptance by its own reference](bug-306-search-misses-an-acceptance.md)
+- [A paid message was rejected when only its layout differed](bug-401-another-layout-is-another-payment.md)
+- [A search by UETR missed a payment that was passed on](bug-402-search-misses-a-payment-passed-on.md)
 - [404: a restored folder was never synced](bug-404-restored-copy-is-never-synced.md)
+- [An audit that reached no validator emptied the last export](bug-406-failed-audit-emptied-exports.md)
