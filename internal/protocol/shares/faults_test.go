@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 )
 
 func (f *fleet) allShares() map[*member]map[uint64]Share {
@@ -176,5 +177,24 @@ func TestAWholeCopyCodesAgainWhatAllHaveLost(t *testing.T) {
 		}
 		f.run(3 * settling)
 		f.checkWhole(had)
+	}
+}
+
+func TestShardsOfProfilesAreCutFromWholePages(t *testing.T) {
+	f := newFleet(t, 4, 4)
+	var pages []*wire.Page
+	for number := range uint32(3) {
+		pages = append(pages, &wire.Page{ID: wire.PageID{Number: number}, Profiles: [][]byte{fmt.Appendf(nil, "%200d", number)}})
+	}
+	v, _, err := f.code.CodePages(0, 1, pages, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.members[0].volumes[0] = v
+	disk := ProfileDisk{Shelf: f.members[0], Whole: func(height uint64) (*wire.Page, error) { return pages[height-1], nil }}
+	for index := range uint16(f.code.Needed) {
+		if answer := f.code.Serve(disk, &wire.GetShard{Volume: ofProfiles, Index: index}); !v.names(Share{index, answer.Data}) {
+			t.Errorf("shard %d is not cut", index)
+		}
 	}
 }

@@ -17,8 +17,6 @@ const (
 	window = 16
 	// wholeSources is how many of the validators that keep every block are asked for a plain shard that no twin gives.
 	wholeSources = 3
-	// failed is the cost of a validator whose last answer was false, empty or missing.
-	failed = time.Hour
 	// giveUp is for how many times its patience a gathering that has nobody left to ask waits for late answers.
 	giveUp = 16
 )
@@ -52,16 +50,9 @@ type Gathering struct {
 
 // hunt is the search for one shard.
 type hunt struct {
-	gathering *Gathering
-	index     int
-	holders   []ledger.ValidatorID // not asked yet
-	waiting   *request             // nil once that has failed, or is late
-}
-
-type request struct {
-	hunt *hunt
-	to   ledger.ValidatorID
-	sent time.Time
+	shardName
+	twins, wholes []ledger.ValidatorID // not asked yet; the second may cut it from whole blocks
+	requests      []*request
 }
 
 func (c Code) gathering(v *Volume, wanted ...int) *Gathering {
@@ -82,18 +73,18 @@ func (g *Gathering) has(indexes []int) bool {
 	return !slices.ContainsFunc(indexes, func(i int) bool { return g.shards[i] == nil })
 }
 
-// accepts hashes nothing that is too long to be true.
-func (g *Gathering) accepts(index int, data []byte) bool {
+func (g *Gathering) name(index int) shardName {
 	if g.volume == nil {
-		return len(data) <= maxDescriptor && canon.Sum(shardTag, data) == g.descriptor
+		return shardName{g.number, index, 0, g.descriptor}
 	}
-	return len(data) == g.bench.shardSize(g.volume) && HashShard(data) == g.volume.Hashes[index]
+	return shardName{g.number, index, g.bench.shardSize(g.volume), g.volume.Hashes[index]}
 }
 
 // gatherer runs a keeper's gatherings, and remembers who serves well.
 type gatherer struct {
 	gatherings []*Gathering
 	requests   map[uint64]*request
+	asked      int              // bytes of those that are not late
 	own        []*wire.GetShard // to this validator itself
 	costs      map[ledger.ValidatorID]time.Duration
 	typical    time.Duration // of a true answer
@@ -131,30 +122,25 @@ func (k *Keeper) cost(id ledger.ValidatorID) time.Duration {
 }
 
 func (k *Keeper) hunt(g *Gathering, index int) {
-	holders, costs := g.holders[index], map[ledger.ValidatorID]time.Duration{}
+	h := &hunt{shardName: g.name(index), twins: g.holders[index]}
 	delete(g.holders, index)
-	for _, id := range holders {
-		costs[id] = k.cost(id)
-	}
-	k.random.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
-	slices.SortStableFunc(holders, func(a, b ledger.ValidatorID) int { return cmp.Compare(costs[a], costs[b]) })
+	k.random.Shuffle(len(h.twins), func(i, j int) { h.twins[i], h.twins[j] = h.twins[j], h.twins[i] })
 	if index < k.code.Needed {
-		holders = slices.Concat(holders, []ledger.ValidatorID{k.Self}, k.someWhole())
+		h.wholes = append([]ledger.ValidatorID{k.Self}, k.someWhole()...)
 	}
-	g.hunts = append(g.hunts, &hunt{gathering: g, index: index, holders: holders})
+	g.hunts = append(g.hunts, h)
 }
 
-// patience follows the typical answer, since the slow link may be this validator's. Those who crawl can stretch it only so far.
-func (k *Keeper) patience() time.Duration {
-	return min(max(k.Timing.Seal, 3*k.typical), 4*k.Timing.Seal)
+func (k *Keeper) cheapest(ids []ledger.ValidatorID) ledger.ValidatorID {
+	return slices.MinFunc(ids, func(a, b ledger.ValidatorID) int { return cmp.Compare(k.cost(a), k.cost(b)) })
 }
 
 func (k *Keeper) stepGatherings(now time.Time) {
+	k.watchRequests(now)
 	k.gatherings = slices.DeleteFunc(k.gatherings, func(g *Gathering) bool {
 		if g.ended = !k.pursue(now, g); !g.ended {
 			return false
 		}
-		maps.DeleteFunc(k.requests, func(_ uint64, r *request) bool { return r.hunt.gathering == g })
 		if g.forReading {
 			k.effects.Gathered = append(k.effects.Gathered, g)
 		} else {
@@ -173,7 +159,7 @@ func (k *Keeper) pursue(now time.Time, g *Gathering) bool {
 	for i := 0; i < len(g.hunts) || hopeless && k.widen(g, hopeful); i++ {
 		if h := g.hunts[i]; g.shards[h.index] != nil {
 			continue
-		} else if k.press(now, h) {
+		} else if k.press(now, g, h) {
 			hopeful++
 		} else {
 			hopeless = true
@@ -183,8 +169,8 @@ func (k *Keeper) pursue(now time.Time, g *Gathering) bool {
 		return true
 	}
 	end := g.asked.Add(giveUp * k.patience())
-	for _, r := range k.requests {
-		if r.hunt.gathering == g && now.Before(end) {
+	for _, h := range g.hunts {
+		if now.Before(end) && slices.ContainsFunc(h.requests, func(r *request) bool { return !r.answered }) {
 			k.wake(end)
 			return true
 		}
@@ -201,7 +187,7 @@ func (k *Keeper) widen(g *Gathering, hopeful int) bool {
 	if g.others == nil {
 		best := map[int]time.Duration{}
 		for index, holders := range g.holders {
-			best[index] = k.cost(slices.MinFunc(holders, func(a, b ledger.ValidatorID) int { return cmp.Compare(k.cost(a), k.cost(b)) }))
+			best[index] = k.cost(k.cheapest(holders))
 		}
 		g.others = slices.SortedFunc(maps.Keys(best), func(a, b int) int { return cmp.Or(cmp.Compare(best[a], best[b]), a-b) })
 	}
@@ -210,75 +196,27 @@ func (k *Keeper) widen(g *Gathering, hopeful int) bool {
 	return true
 }
 
-// press asks the next holder if need be, and reports whether a timely answer may still come.
-func (k *Keeper) press(now time.Time, h *hunt) bool {
-	if r := h.waiting; r != nil && !now.Before(k.lateAt(r)) {
-		k.rate(r.to, failed)
-		h.waiting = nil
+// press asks the next holder if need be, once there is room. It reports whether a timely answer may still come.
+func (k *Keeper) press(now time.Time, g *Gathering, h *hunt) bool {
+	var to ledger.ValidatorID
+	switch {
+	case slices.ContainsFunc(h.requests, func(r *request) bool { return r.timely(now) }):
+		return true
+	case len(h.twins) > 0:
+		to = k.cheapest(h.twins)
+	case len(h.wholes) > 0:
+		to = h.wholes[0]
+	default:
+		return false
 	}
-	if h.waiting == nil && len(h.holders) > 0 {
-		h.waiting, h.holders, h.gathering.asked = &request{h, h.holders[0], now}, h.holders[1:], now
-		m := &wire.GetShard{Request: k.random.Uint64(), Volume: k.series | h.gathering.number, Index: uint16(h.index)}
-		if k.requests[m.Request] = h.waiting; h.waiting.to == k.Self {
-			k.own = append(k.own, m)
-			k.workAt(now)
-		} else {
-			k.send(h.waiting.to, m)
-		}
+	if to == k.Self || k.hasRoom(h.size) {
+		isAsked := func(id ledger.ValidatorID) bool { return id == to }
+		h.twins, h.wholes = slices.DeleteFunc(h.twins, isAsked), slices.DeleteFunc(h.wholes, isAsked)
+		h.requests, g.asked = append(h.requests, k.ask(now, to, h.shardName)), now
+	} else {
+		k.asked += maxAsked // so that no smaller request overtakes it in this step
 	}
-	if h.waiting != nil {
-		k.wake(k.lateAt(h.waiting))
-	}
-	return h.waiting != nil
-}
-
-// lateAt is when a request is late. One who has failed before is hardly waited for.
-func (k *Keeper) lateAt(r *request) time.Time {
-	if k.costs[r.to] == failed {
-		return r.sent.Add(k.patience() / 8)
-	}
-	return r.sent.Add(k.patience())
-}
-
-func (k *Keeper) rate(id ledger.ValidatorID, cost time.Duration) {
-	if id != k.Self {
-		k.costs[id] = cost
-	}
-}
-
-func (k *Keeper) receiveShard(now time.Time, from ledger.ValidatorID, m *wire.Shard) {
-	r := k.requests[m.Request]
-	if r == nil || r.to != from {
-		return
-	}
-	delete(k.requests, m.Request)
-	h, g := r.hunt, r.hunt.gathering
-	if h.waiting == r {
-		h.waiting = nil
-	}
-	if !g.accepts(h.index, m.Data) {
-		if k.rate(from, failed); len(m.Data) > 0 {
-			k.note("false_source", "validator %d: not shard %d of volume %d", from, h.index, g.number)
-		}
-		return
-	}
-	took := now.Sub(r.sent)
-	k.rate(from, took)
-	k.typical += (min(took, 2*k.typical+time.Millisecond) - k.typical) / 8
-	g.shards[h.index], g.Fetched = m.Data, g.Fetched+len(m.Data)
-	if from != k.Self && !g.forReading {
-		k.repairBytes += uint64(len(m.Data))
-	}
-}
-
-// Unreachable gives up at once on what a validator has been asked.
-func (k *Keeper) Unreachable(id ledger.ValidatorID) {
-	for _, r := range k.requests {
-		if r.to == id && r.hunt.waiting == r {
-			k.rate(id, failed)
-			r.hunt.waiting = nil
-		}
-	}
+	return true
 }
 
 // answerOwn takes one shard from this validator's own disk.
@@ -302,7 +240,7 @@ func (c Code) Serve(disk Disk, m *wire.GetShard) *wire.Shard {
 		answer.Data = canon.Encode(v)
 	} else if share, err := disk.Share(v); err == nil && share.Index == m.Index && len(share.Data) > 0 {
 		answer.Data = share.Data
-	} else if int(m.Index) < c.Needed && !ForProfiles(m) {
+	} else if int(m.Index) < c.Needed {
 		answer.Data, _ = c.cut(disk, v, int(m.Index)) // none, if it lacks those blocks
 	}
 	return answer

@@ -75,6 +75,8 @@ type Config struct {
 	Seed      [32]byte // secret, and fresh for each process
 	Timing    validator.Timing
 	Retention catchup.Retention
+	// Arrived counts the bytes of large answers that have come from a validator, whole or not. It is nil if messages come in one piece.
+	Arrived func(ledger.ValidatorID) uint64
 }
 
 // View is what a keeper knows of its validator.
@@ -154,6 +156,9 @@ func summarize(v *Volume) summary { return summary{v.Number, v.Last, v.Time, v.H
 func New(now time.Time, config Config, disk Disk, view View) *Keeper {
 	founding := view.Books.Roster.After(0)
 	k := &Keeper{Config: config, period: beatOf(founding.Genesis), disk: disk, random: rand.New(rand.NewChaCha8(config.Seed))}
+	if k.Arrived == nil {
+		k.Arrived = func(ledger.ValidatorID) uint64 { return 0 }
+	}
 	k.code, _ = CodeOf(founding.Genesis)
 	k.bench.Code, k.blocks.Disk, k.phase = k.code, disk, time.Duration(k.random.Int64N(int64(k.period*3/4)))
 	k.requests, k.costs, k.told = map[uint64]*request{}, map[ledger.ValidatorID]time.Duration{}, map[ledger.ValidatorID]int{}

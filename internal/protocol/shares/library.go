@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// A library keeps so many volumes' worth of shards, and so many decoded runs.
+	// A library keeps so many volumes' worth of shards, and so many decoded runs, up to one volume's worth.
+	// A large block makes both larger, so what the latest reading needed stays whatever its size.
 	cachedVolumes, cachedRuns = 3, 8
 	// readAhead is how many bytes are gathered at once for one who reads run after run.
 	readAhead = 2 << 20
@@ -25,6 +26,28 @@ type Library struct {
 	mu     sync.Mutex
 	shards []cachedShard // least lately added first
 	runs   []cachedRun
+	used   bool // since the last call of Age
+}
+
+// Age forgets everything, unless the library has been used since the last call.
+func (l *Library) Age() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.used {
+		l.shards, l.runs = nil, nil
+	}
+	l.used = false
+}
+
+// latest returns a copy of as many of the last items as fit in some bytes, but no fewer than least.
+func latest[T any](items []T, least, bytes int, size func(T) int) []T {
+	first := len(items)
+	for ; first > 0; first-- {
+		if bytes -= size(items[first-1]); bytes < 0 && len(items)-first >= least {
+			break
+		}
+	}
+	return slices.Clone(items[first:])
 }
 
 type cachedShard struct {
@@ -35,6 +58,7 @@ type cachedShard struct {
 type cachedRun struct {
 	volume *Volume
 	blocks []*proof.Block
+	size   int
 }
 
 // Block returns a block, or else a gathering that it needs. Once that has been through Keeper.Gather and Decode, call
@@ -91,7 +115,8 @@ func (l *Library) find(gathered *Gathering, reaches func(height, position uint64
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.runs = append(slices.Clone(l.runs[max(0, len(l.runs)+1-cachedRuns):]), cachedRun{v, blocks})
+	runs = append(slices.Clone(l.runs[max(0, len(l.runs)+1-cachedRuns):]), cachedRun{v, blocks, len(data)})
+	l.runs = latest(runs, 1, l.Code.volumeBytes(), func(r cachedRun) int { return r.size })
 	return within(blocks), nil, nil
 }
 
@@ -99,7 +124,7 @@ func (l *Library) find(gathered *Gathering, reaches func(height, position uint64
 func (l *Library) take(g *Gathering) ([]cachedShard, []cachedRun) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if g == nil {
+	if l.used = true; g == nil {
 		return l.shards, l.runs
 	}
 	all := slices.Clone(l.shards)
@@ -108,7 +133,7 @@ func (l *Library) take(g *Gathering) ([]cachedShard, []cachedRun) {
 			all = append(slices.DeleteFunc(all, func(s cachedShard) bool { return s.hash == hash }), cachedShard{hash, data})
 		}
 	}
-	l.shards = slices.Clone(all[max(0, len(all)-cachedVolumes*l.Code.Needed):])
+	l.shards = latest(all, min(len(g.shards), l.Code.Needed), cachedVolumes*l.Code.volumeBytes(), func(s cachedShard) int { return len(s.data) })
 	return all, l.runs
 }
 

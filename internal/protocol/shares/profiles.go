@@ -24,6 +24,28 @@ func ForProfiles(m *wire.GetShard) bool { return m.Volume&ofProfiles != 0 }
 type ProfileDisk struct {
 	Shelf
 	Pages uint64 // as catchup.FoundingPages counts them
+	// Whole returns the founding page of a height, if the validator has it whole.
+	Whole func(height uint64) (*wire.Page, error)
+}
+
+func (d ProfileDisk) appendRun(data []byte, height, _ uint64) ([]byte, error) {
+	page, err := d.Whole(height)
+	if err != nil {
+		return nil, err
+	}
+	return canon.Append(data, page), nil
+}
+
+// PageAt is the inverse of catchup.FoundingPage.
+func PageAt(g *ledger.Genesis, height uint64) (_ wire.PageID, ok bool) {
+	for p := range g.Processors {
+		pages := catchup.FoundingPages(g.Processors[p : p+1])
+		if height <= pages {
+			return wire.PageID{Book: uint16(ledger.ProcessorID(p).Book()), Number: uint32(height - 1)}, height > 0
+		}
+		height -= pages
+	}
+	return wire.PageID{}, false
 }
 
 // Block implements Disk.

@@ -61,7 +61,7 @@ func (p *pass) spend(now time.Time, bytes, pace int) {
 	if earliest := now.Add(-maxCredit); p.next.Before(earliest) {
 		p.next = earliest
 	}
-	p.next = p.next.Add(time.Duration(bytes) * time.Second / time.Duration(pace))
+	p.next = p.next.Add(atPace(bytes, pace))
 }
 
 func (k *Keeper) scrub(now time.Time) bool {

@@ -140,9 +140,12 @@ func appendBlock(data []byte, b, before *proof.Block) []byte {
 	return canon.Append(data, canon.Func(func(c *canon.Codec) { codeInRun(c, b, before) }))
 }
 
-// cut makes one of the plain shards from whole blocks.
-func (c Code) cut(disk Disk, v *Volume, index int) ([]byte, error) {
-	size, blocks := c.shardSize(v), &inOrder{Disk: disk}
+// cut makes one of the plain shards from whole blocks, or whole pages.
+func (c Code) cut(disk Disk, v *Volume, index int) (_ []byte, err error) {
+	size, appendRun := c.shardSize(v), (&inOrder{Disk: disk}).appendRun
+	if profiles, ok := disk.(ProfileDisk); ok {
+		appendRun = profiles.appendRun
+	}
 	var data []byte
 	skip := 0
 	for i, run := range v.Runs {
@@ -152,18 +155,25 @@ func (c Code) cut(disk Disk, v *Volume, index int) ([]byte, error) {
 		if data == nil {
 			skip = index*size - int(run.Offset)
 		}
-		var before *proof.Block
-		for height := run.First; height < v.end(i).First; height++ {
-			b, err := named(blocks, height)
-			if err != nil {
-				return nil, err
-			}
-			data, before = appendBlock(data, b, before), b
+		if data, err = appendRun(data, run.First, v.end(i).First); err != nil {
+			return nil, err
 		}
 	}
 	shard := make([]byte, size)
 	copy(shard, data[min(skip, len(data)):])
 	return shard, nil
+}
+
+func (d *inOrder) appendRun(data []byte, first, end uint64) ([]byte, error) {
+	var before *proof.Block
+	for height := first; height < end; height++ {
+		b, err := named(d, height)
+		if err != nil {
+			return nil, err
+		}
+		data, before = appendBlock(data, b, before), b
+	}
+	return data, nil
 }
 
 // unpack decodes a run from its bytes.

@@ -15,6 +15,7 @@ type checked struct {
 	disk    *store.Store
 	sweep   time.Duration // a replica's step looks for holes if it has not for this long
 	stepped time.Time
+	spare   func(wire.PageID) bool // whether a page of profiles is one that the replica would not fetch again
 }
 
 func (c *checked) Step(now time.Time) (catchup.Effects, time.Time) {
@@ -31,6 +32,6 @@ func (c *checked) Step(now time.Time) (catchup.Effects, time.Time) {
 // Status is not Complete after damage either, until the replica is sure to have seen the hole.
 func (c *checked) Status() catchup.Status {
 	status := c.Core.Status()
-	status.Complete = status.Complete && c.disk.Checked(c.stepped.Add(-c.sweep))
+	status.Complete = status.Complete && c.disk.Checked(c.stepped.Add(-c.sweep), c.spare)
 	return status
 }

@@ -240,9 +240,9 @@ func (n *node) start(loaded func() error) (Core, error) {
 	}
 	rand.Read(c.Nonce[:])
 	replica := catchup.Config{
-		Config: c, Retention: n.setup.Retention, Coded: n.coded.status, Busy: measureBusy(), Collect: runtime.GC, Prepare: n.prepareBalances,
+		Config: c, Retention: n.retention(), Coded: n.coded.status, Busy: measureBusy(), Collect: runtime.GC, Prepare: n.prepareBalances,
 	}
-	var core Core = &checked{Core: catchup.New(time.Now(), replica, n.store, state, live), disk: n.store, sweep: c.Timing.Heartbeat}
+	var core Core = &checked{Core: catchup.New(time.Now(), replica, n.store, state, live), disk: n.store, sweep: c.Timing.Heartbeat, spare: n.sparePage}
 	if n.options.Wrap != nil {
 		core = n.options.Wrap(core, c)
 	}
@@ -286,6 +286,7 @@ func (n *node) receive(from wire.Peer, m wire.Message, size int) {
 	if from.Role != wire.Validator {
 		n.quotas.received(from, m)
 	}
+	n.noteReliance(from, m)
 	if follow, ok := m.(*wire.Follow); ok {
 		n.followers.follow(n, from, follow)
 		time.Sleep(breather)

@@ -22,6 +22,8 @@ const (
 	keeperRest, maxSlice = 3, 5 * time.Millisecond
 	// maxGatherings is how many readers may wait for shards at once. Each may need two volumes' worth of memory.
 	maxGatherings = 4
+	// libraryAge is the least time for which shards that have been read stay in memory.
+	libraryAge = 20 * time.Second
 )
 
 // coded runs the keeper of coded history, on a goroutine of its own. A nil one does nothing.
@@ -75,11 +77,26 @@ func newCoded(n *node) *coded {
 	if !ok {
 		return nil
 	}
-	c := startKeeper(n, code, recentFirst{n.store, n.feed})
+	c := startKeeper(n, code, recentFirst{archiveDisk{n.store, n}, n.feed})
 	if pages := catchup.FoundingPages(n.setup.Founding.Genesis.Processors); pages > 0 && n.setup.Founding.Protocol >= ledger.Protocol4 {
-		c.profiles = startKeeper(n, code, shares.ProfileDisk{Shelf: n.store.ProfileShelf(), Pages: pages})
+		c.profiles = startKeeper(n, code, shares.ProfileDisk{Shelf: n.store.ProfileShelf(), Pages: pages, Whole: n.wholePage})
 	}
 	return c
+}
+
+// sparePage reports whether the validator needs only its share of a page.
+func (n *node) sparePage(id wire.PageID) bool {
+	height := catchup.FoundingPage(n.setup.Founding.Genesis, id)
+	return !n.setup.Retention.Whole && height > 0 && height <= n.coded.status().Pages
+}
+
+func (n *node) wholePage(height uint64) (*wire.Page, error) {
+	id, ok := shares.PageAt(n.setup.Founding.Genesis, height)
+	if !ok {
+		return nil, catchup.ErrGone
+	}
+	profiles, err := n.store.Page(id, ledger.ProfilePage)
+	return &wire.Page{ID: id, Profiles: profiles}, err
 }
 
 func startKeeper(n *node, code shares.Code, disk shares.Disk) *coded {
@@ -88,7 +105,8 @@ func startKeeper(n *node, code shares.Code, disk shares.Disk) *coded {
 		gatherings: make(chan struct{}, maxGatherings), waiting: map[*shares.Gathering]chan struct{}{},
 	}
 	c.neighbours.Store(new([]ledger.ValidatorID))
-	config := shares.Config{Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Timing: n.setup.Timing, Retention: n.setup.Retention}
+	config := shares.Config{Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Timing: n.setup.Timing, Retention: n.retention()}
+	config.Arrived = func(id ledger.ValidatorID) uint64 { return n.mesh.Arrived(id) } // the mesh is made later
 	rand.Read(config.Seed[:])
 	c.keeper = shares.New(time.Now(), config, disk, c.view())
 	c.standing.Store(new(c.keeper.Status()))
@@ -131,7 +149,7 @@ func (c *coded) run() {
 	defer other.Wait()
 	n, timer := c.node, time.NewTimer(0)
 	defer timer.Stop()
-	events := eventLogs{}
+	events, aging := eventLogs{}, time.Tick(libraryAge)
 	for rested, due := time.Now(), time.Now(); ; {
 		select {
 		case <-n.ctx.Done():
@@ -140,6 +158,8 @@ func (c *coded) run() {
 		case o := <-c.orders:
 			c.waiting[o.gathering] = o.done
 			c.keeper.Gather(o.gathering)
+		case <-aging:
+			c.library.Age()
 		case <-c.inbox.ready:
 		case <-timer.C:
 		}
@@ -247,7 +267,14 @@ func (r *reading) shard(from wire.Peer, m *wire.GetShard) wire.Message {
 	} else if c == nil {
 		return &wire.Shard{Request: m.Request}
 	}
-	return c.library.Code.Serve(shardDisk{c.library.Disk, r}, m)
+	var disk shares.Disk = shardDisk{c.library.Disk, r}
+	if shares.ForProfiles(m) {
+		disk = shares.ProfileDisk{Shelf: disk, Whole: func(height uint64) (*wire.Page, error) {
+			r.charge(ledger.ProfilePage * ledger.MaxProfile)
+			return r.server.wholePage(height)
+		}}
+	}
+	return c.library.Code.Serve(disk, m)
 }
 
 // finder is Block, BlockAt or Page of a shares.Library.

@@ -123,12 +123,12 @@ func (p *profiles) forget(id wire.PageID) {
 }
 
 // mended reports whether every page that was found damaged is whole again. One of which the books know nothing
-// yet cannot be fetched, so it does not count until they do.
-func (p *profiles) mended() bool {
+// yet cannot be fetched, so it does not count until they do. Nor does one that the validator does without.
+func (p *profiles) mended(spare func(wire.PageID) bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for id := range p.damaged {
-		if int(id.Book) >= len(p.books.Books) {
+		if int(id.Book) >= len(p.books.Books) || spare != nil && spare(id) {
 			continue
 		}
 		hashes := p.books.Books[id.Book].Profiles

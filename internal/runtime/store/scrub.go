@@ -53,15 +53,15 @@ func (s *Store) Unchecked() (blocks uint64, pages int) {
 }
 
 // Checked reports whether all has been read back since Load, no block has been found damaged since a given time, and
-// every damaged page has been replaced. Whether a block that is gone is still wanted is for the replica to say.
-func (s *Store) Checked(since time.Time) bool {
+// every damaged page has been replaced, unless it is spare. Whether a block that is gone is still wanted is for the replica to say.
+func (s *Store) Checked(since time.Time, spare func(wire.PageID) bool) bool {
 	s.scrub.mu.Lock()
 	done := s.scrub.begun && s.scrub.blocks.First > s.scrub.blocks.Last && s.scrub.pages == 0
 	s.scrub.mu.Unlock()
 	s.blocks.mu.Lock() // only now, since the scrub records damage before progress
 	quiet := s.blocks.damaged.Before(since)
 	s.blocks.mu.Unlock()
-	return done && quiet && s.profiles.mended()
+	return done && quiet && s.profiles.mended(spare)
 }
 
 // Sound returns the height up to which every block is held, and has been written or read back by this process.
@@ -85,6 +85,7 @@ func (s *Store) startScrub(loading time.Duration) {
 	pages := s.profiles.indexed()
 	blocks := catchup.Span{First: 1, Last: s.Height()}
 	s.scrub.update(func() { s.scrub.begun, s.scrub.blocks, s.scrub.pages = true, blocks, len(pages) })
+	s.background.Go(s.patrol)
 	s.background.Go(func() {
 		for s.pause(delay); s.Err() == nil; {
 			var blockErr, pageErr error

@@ -57,7 +57,7 @@ func TestNothingIsVouchedForBeforeItIsRead(t *testing.T) {
 			t.Helper()
 			scrubbed()
 			blocks, pages := store.Unchecked()
-			if checked := store.Checked(time.Now()); blocks != wantBlocks || pages > 0 != wantPages || store.Sound() != sound || checked != (blocks == 0 && pages == 0) {
+			if checked := store.Checked(time.Now(), nil); blocks != wantBlocks || pages > 0 != wantPages || store.Sound() != sound || checked != (blocks == 0 && pages == 0) {
 				t.Fatalf("%d blocks and %d pages are unchecked; sound up to %d; checked: %v", blocks, pages, store.Sound(), checked)
 			}
 		}
@@ -84,14 +84,14 @@ func TestNoStartHidesADamagedBlock(t *testing.T) {
 				writeFile(t, fs, path, damage(readFile(t, fs, path), entries[len(entries)-1].at))
 				for starts := 2; starts > 0; starts-- {
 					began, store := time.Now(), s.start(t, fs)
-					if sound := store.Sound(); sound >= span.Last || store.Checked(began) {
+					if sound := store.Sound(); sound >= span.Last || store.Checked(began, nil) {
 						t.Errorf("at once, it vouches for %d blocks, but %d is damaged", sound, span.Last)
 					}
 					scrubbed()
 					if !slices.Equal(store.Holes(), []catchup.Span{{First: span.Last, Last: span.Last}}) || store.Sound() != span.Last-1 {
 						t.Errorf("it has the holes %v, and vouches for %d blocks", store.Holes(), store.Sound())
 					}
-					if store.Checked(began) || !store.Checked(time.Now()) {
+					if store.Checked(began, nil) || !store.Checked(time.Now(), nil) {
 						t.Error("it does not tell when it found the damage")
 					}
 					if starts == 1 {
@@ -121,11 +121,11 @@ func TestADamagedPageCountsUntilItIsReplaced(t *testing.T) {
 		writeFile(t, fs, path, data)
 		store := s.start(t, fs)
 		defer store.Close()
-		if scrubbed(); store.Checked(time.Now()) {
+		if scrubbed(); store.Checked(time.Now(), nil) {
 			t.Fatal("it vouches for a damaged page")
 		}
 		must(t, errors.Join(store.Keep(catchup.Keep{Pages: []*wire.Page{{ID: id, Profiles: profiles}}}), store.Flush()))
-		if !store.Checked(time.Now()) {
+		if !store.Checked(time.Now(), nil) {
 			t.Fatal("the page was replaced, and still counts")
 		}
 	})
@@ -178,7 +178,7 @@ func TestPagesAheadOfTheStateAreReadBack(t *testing.T) {
 				if hashes := store.state.Books().Books[book].Profiles; int(page) < len(hashes) && !hashes[page].IsZero() {
 					t.Fatalf("the state at height %d knows the page", store.state.Height())
 				}
-				if scrubbed(); !store.Checked(time.Now()) {
+				if scrubbed(); !store.Checked(time.Now(), nil) {
 					t.Error("it waits for a page that it cannot ask for")
 				}
 				restored := &chain.Committed{Block: s.blocks[s.height()], Books: books}
@@ -188,11 +188,11 @@ func TestPagesAheadOfTheStateAreReadBack(t *testing.T) {
 						t.Errorf("page %d is damaged, and page %d counts as held: %v", page, number, held)
 					}
 				}
-				if store.Checked(time.Now()) {
+				if store.Checked(time.Now(), nil) {
 					t.Error("it vouches for a damaged page")
 				}
 				must(t, errors.Join(store.Keep(catchup.Keep{Pages: []*wire.Page{{ID: id, Profiles: profiles}}}), store.Flush()))
-				if !store.Checked(time.Now()) {
+				if !store.Checked(time.Now(), nil) {
 					t.Error("the page was replaced, and still counts")
 				}
 			})

@@ -1,6 +1,7 @@
 // Package store is a validator's disk.
 //
 //	log/          segments: the write-ahead log, and blocks fetched later; an index beside each finished one; the protocol's mark
+//	archive       one, if others pruned on this validator's word before history was coded
 //	checkpoints/  chunks and manifests, and the latest bookmark and waypoint
 //	coded-profiles/  as volumes/, if the network was founded with its profiles coded
 //	network       the first bytes of the hash of the genesis under which it was loaded
@@ -78,6 +79,7 @@ type Store struct {
 	prunedFleet  mark
 	tentative    tentativeMark
 	safe         mark
+	archive      mark
 	shelf        // of history
 	profileShelf shelf
 	protocol     protocolMark
@@ -161,8 +163,8 @@ func (s *Store) read(root folder) (err error) {
 	if err := s.protocol.open(root); err != nil {
 		return err
 	}
-	marks := []*mark{&s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.safe}
-	for i, name := range []string{"network", "validator", "pruned", "pruned-fleet", "safe"} {
+	marks := []*mark{&s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.safe, &s.archive}
+	for i, name := range []string{"network", "validator", "pruned", "pruned-fleet", "safe", "archive"} {
 		if err := marks[i].open(root, name); err != nil {
 			return err
 		}

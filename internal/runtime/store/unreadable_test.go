@@ -132,18 +132,18 @@ func TestAPageThatCannotBeReadIsNotWrittenOver(t *testing.T) {
 		failing.Store(true)
 		missing := func() bool {
 			_, err := store.Page(id, 1)
-			return errors.Is(err, catchup.ErrGone) && store.PageHash(id).IsZero() && !store.profiles.mended()
+			return errors.Is(err, catchup.ErrGone) && store.PageHash(id).IsZero() && !store.profiles.mended(nil)
 		}
 		if !missing() {
 			t.Fatal("the page would not be fetched again")
 		}
 		must(t, errors.Join(store.Keep(catchup.Keep{Pages: []*wire.Page{fetched}}), store.Flush()))
-		if store.PageHash(id) != fetched.Hash() || !store.profiles.mended() || !missing() {
+		if store.PageHash(id) != fetched.Hash() || !store.profiles.mended(nil) || !missing() {
 			t.Fatal("a fetched page must count until a read fails again")
 		}
 	}
 	failing.Store(false)
-	if _, err := store.Page(id, ledger.ProfilePage); err != nil || !store.profiles.mended() {
+	if _, err := store.Page(id, ledger.ProfilePage); err != nil || !store.profiles.mended(nil) {
 		t.Errorf("the fault has passed, and the page is still missing: %v", err)
 	}
 	must(t, store.Close())
@@ -185,7 +185,7 @@ func TestARottenByteCostsNoOtherProfile(t *testing.T) {
 					t.Fatal("damage must be found just if the index covers it")
 				}
 			}
-			if _, err := store.Page(id, ledger.ProfilePage); !rotted || errors.Is(err, catchup.ErrGone) != c.stays || store.profiles.mended() == c.stays {
+			if _, err := store.Page(id, ledger.ProfilePage); !rotted || errors.Is(err, catchup.ErrGone) != c.stays || store.profiles.mended(nil) == c.stays {
 				t.Errorf("it has rotted: %v, and reading the page gives %v", rotted, err)
 			}
 			must(t, store.Close())

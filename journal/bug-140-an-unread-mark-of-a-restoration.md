@@ -1,0 +1,13 @@
+# 140: a validator did not start if `tentative` could not be read
+
+Date: 2027-01-08. Commit: e0575b3. Status: current.
+
+**How it showed.** It was known from the fix of H5d. One bad sector under that file needed an operator. By reading, a rotten one let the blocks of an unfinished restoration pass for true.
+
+**Cause.** Nothing else said which segments were those of the restoration.
+
+**Fix.** The number is also in the name of an empty file, which a listing gives. That listing also shows whether there is a mark at all.
+
+**Tests.** `TestAnUnfinishedRestorationIsKnownWithoutReadingItsMark`.
+
+**Cost.** One more file for each restoration. An unreadable mark that an earlier program has left still stops the start.

@@ -1,0 +1,13 @@
+# 273: a damaged last block kept a stall from ending
+
+Date: 2027-01-08. Commit: e0575b3. Status: current.
+
+**How it showed.** A model that tested losses of power and failing disks found it. Only one validator had synced the last block at a loss of power, and a bit of its batch was flipped. With another machine down, that validator never voted, even with `--trust-journal`.
+
+**Cause.** The scan raised the height, and dropped the votes, for a block that it could not give. The validator then waited to reach that height.
+
+**Fix.** A block that lacks a batch settles nothing. The validator resumes one height lower with its votes, as it does if the block's own frame is damaged.
+
+**Tests.** `TestALastBlockWithADamagedBatchSettlesNoVote`.
+
+**Cost.** None. The fix does not reach a block that a waypoint or a later segment has already counted, as when it rots after another start.
