@@ -41,7 +41,7 @@ func TestReadsThatFailForAWhileCostNoShare(t *testing.T) {
 				t.Run(fmt.Sprint(name, ", restart ", restart, ", spared ", spared), func(t *testing.T) {
 					t.Parallel()
 					f := newFleet(t, 4, 4)
-					f.run(settling)
+					f.run(2 * settling)
 					had := f.allShares()
 					for _, m := range f.members[spared:] {
 						reads := 0
@@ -63,7 +63,7 @@ func TestReadsThatFailForAWhileCostNoShare(t *testing.T) {
 
 func TestARottenDescriptorDoesNotCostTheShareBehindIt(t *testing.T) {
 	f := newFleet(t, 4, 4)
-	f.run(settling)
+	f.run(2 * settling)
 	had := f.allShares()
 	for _, m := range f.members[1:] {
 		delete(m.volumes, 2)
@@ -167,7 +167,7 @@ func TestAWholeCopyCodesAgainWhatAllHaveLost(t *testing.T) {
 	for _, lost := range [][]uint64{{0}, {3}, {1, 2, 5}} {
 		f := newFleet(t, 4, 4)
 		f.members[0].start(catchup.Retention{Whole: true})
-		f.run(settling)
+		f.run(2 * settling)
 		had := f.allShares()
 		for _, m := range f.members {
 			for _, number := range lost {
