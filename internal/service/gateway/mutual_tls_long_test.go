@@ -139,10 +139,14 @@ func TestMutualTLSThroughRenewals(t *testing.T) {
 	shown := issue(t, old, "brief", 10*time.Second, forClient)
 	caller := with(shown)
 	want("a brief one", caller, 200)
-	writeCertificates(t, dir+"/ca") // which leaves the last authorities
 	time.Sleep(time.Until(shown.Leaf.NotAfter.Add(time.Second)))
 	*shown = *good
 	want("a caller that has renewed", caller, 503, 200)
+
+	writeCertificates(t, dir+"/ca")
+	e2e.Eventually(t, "an empty file to admit nobody", func() bool { return status(with(good), "/v1/status") == 503 })
+	writeCertificates(t, dir+"/ca", old)
+	e2e.Eventually(t, "the mended file", func() bool { return status(with(good), "/v1/status") == 200 })
 
 	stream, err := get(with(good), "/v1/events")
 	must(t, err)
