@@ -16,4 +16,4 @@ One case has no fix in a gateway. A mount of a single file resolves a symbolic l
 
 **Cost.** A slip in that file shuts callers out until it is mended.
 
-**An old test was wrong.** `TestAWebhookShowsItsRenewedCertificate` required an emptied file to leave the last authorities. It requires 503 instead, and 200 once the file is mended.
+**An old test was wrong.** `TestMutualTLSThroughRenewals` required an emptied file to leave the last authorities. It requires 503 instead, and 200 once the file is mended.
