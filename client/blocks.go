@@ -20,6 +20,7 @@ type blocks struct {
 	byAge      []*block
 	bytes      int
 	now        int64 // the latest header's time
+	roster     *ledger.Roster
 }
 
 type block struct {
@@ -43,9 +44,13 @@ func (bs *blocks) search(position uint64) (index int, isLast bool) {
 func (bs *blocks) add(u *proof.Update, later *proof.Later, roster *ledger.Roster) (cutter *proof.Cutter) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
-	bs.now = max(bs.now, u.Header.Time)
+	bs.now, bs.roster = max(bs.now, u.Header.Time), roster
 	if len(u.Slots)+len(u.Salts) > 0 {
 		i, kept := bs.search(u.Header.Position)
+		if kept && bs.byPosition[i].stale(bs.now, roster) {
+			bs.drop(bs.byPosition[i])
+			kept = false
+		}
 		if !kept {
 			b := &block{proof.NewCutterUnder(later, u, roster.Amendments), u.Header.Position, bs.now, u.Sealed}
 			if later != nil {
@@ -55,20 +60,23 @@ func (bs *blocks) add(u *proof.Update, later *proof.Later, roster *ledger.Roster
 		}
 		cutter = bs.byPosition[i].Cutter
 	}
-	for len(bs.byAge) > 0 && (bs.bytes > blockBytes && len(bs.byAge) > 1 || bs.now-bs.byAge[0].added > int64(blockAge) ||
-		bs.byAge[0].stale(bs.now, roster)) {
-		old := bs.byAge[0]
-		i, _ := bs.search(old.last)
-		bs.byPosition, bs.byAge, bs.bytes = slices.Delete(bs.byPosition, i, i+1), slices.Delete(bs.byAge, 0, 1), bs.bytes-old.Size()
+	for len(bs.byAge) > 0 && (bs.bytes > blockBytes && len(bs.byAge) > 1 || bs.now-bs.byAge[0].added > int64(blockAge)) {
+		bs.drop(bs.byAge[0])
 	}
 	return cutter
+}
+
+func (bs *blocks) drop(b *block) {
+	i, _ := bs.search(b.last)
+	j := slices.Index(bs.byAge, b)
+	bs.byPosition, bs.byAge, bs.bytes = slices.Delete(bs.byPosition, i, i+1), slices.Delete(bs.byAge, j, j+1), bs.bytes-b.Size()
 }
 
 // find returns the only block that may have a position, or nil.
 func (bs *blocks) find(position uint64) *proof.Cutter {
 	bs.mu.RLock()
 	defer bs.mu.RUnlock()
-	if i, _ := bs.search(position); i < len(bs.byPosition) {
+	if i, _ := bs.search(position); i < len(bs.byPosition) && !bs.byPosition[i].stale(bs.now, bs.roster) {
 		return bs.byPosition[i].Cutter
 	}
 	return nil

@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -29,5 +30,20 @@ func TestKeptBlocksAreBoundedInSizeAndAge(t *testing.T) {
 	}
 	if add(200, 2+int64(blockAge), 0); bs.bytes != 0 || bs.find(1) != nil {
 		t.Errorf("%d bytes are kept beyond their time", bs.bytes)
+	}
+}
+
+func TestNoKeptBlockOutlastsTheFleetThatSealedIt(t *testing.T) {
+	s := testnet.New(testnet.Shape{Protocol: ledger.Protocol4}).Sealer()
+	present := testnet.New(testnet.Shape{Seed: 1}).Roster
+	retired := proof.NewProver(s.Seal(s.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 1)))).Update(0, true)
+	fresh := &proof.Update{Salts: []byte{0}}
+	fresh.Header.Position, fresh.Header.Time, fresh.Header.Roster = 100, retired.Header.Time, present.Hash
+	var bs blocks
+	bs.add(fresh, nil, present) // so the oldest in memory is not the stale one
+	first := bs.add(retired, nil, present)
+	fresh.Header.Time += int64(blockAge) / 2
+	if bs.add(fresh, nil, present); bs.find(retired.Header.Position) != nil || bs.add(retired, nil, present) == first {
+		t.Error("its receipts are still cut from memory")
 	}
 }

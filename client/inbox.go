@@ -26,9 +26,20 @@ const (
 	latePart, leastWhileLate = 8, 1 << 16
 )
 
+// MaxPending also suits entries of a few dozen bytes. So memos and profiles are accepted only while less than maxBulk of them are
+// pending, and less than half of that in their Backlog. Each Backlog can have leastBulk whatever the others have.
+const maxBulk, leastBulk = 32 << 20, 512 << 10
+
+func bulkOf(entries []ledger.Entry) (bytes int64) {
+	for i := range entries {
+		bytes += int64(len(entries[i].Memo) + len(entries[i].Body))
+	}
+	return bytes
+}
+
 // Backlog counts one user's unanswered entries. While the log is slow, a user is refused for its own backlog and not for
 // another's: see Options.MaxPending. The zero value is ready for use.
-type Backlog struct{ entries atomic.Int64 }
+type Backlog struct{ entries, bulk atomic.Int64 }
 
 type backlogKey struct{}
 
@@ -46,6 +57,7 @@ type inbox struct {
 	shared Backlog
 	// asides are goroutines that work on accepted entries before or after the loop does.
 	asides sync.WaitGroup
+	bulk   atomic.Int64 // of all backlogs
 
 	mu      sync.Mutex
 	pending int       // entries that are accepted and unanswered
@@ -63,55 +75,64 @@ type mail struct {
 
 type submission struct {
 	count  int
+	bulk   int64
 	at     time.Time
 	of     *Backlog
 	answer func(index int, result Result)
 }
 
 func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result)) error {
-	of = cmp.Or(of, &b.shared)
+	s := submission{len(entries), bulkOf(entries), now, cmp.Or(of, &b.shared), answer}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err := b.accept(now, of, len(entries)); err != nil {
+	if err := b.accept(&s); err != nil {
 		return err
 	}
-	b.add(submission{len(entries), now, of, answer}, entries)
+	b.add(s, entries)
 	return nil
 }
 
 // putLater accepts entries now, and puts them in the mail once prepare has finished them. If it fails, it must have them answered.
 func (b *inbox) putLater(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result), prepare func() bool) error {
-	of = cmp.Or(of, &b.shared)
+	s := submission{len(entries), bulkOf(entries), now, cmp.Or(of, &b.shared), answer}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err := b.accept(now, of, len(entries)); err != nil {
+	if err := b.accept(&s); err != nil {
 		return err
 	}
 	b.asides.Go(func() {
 		if prepare() {
 			b.mu.Lock()
 			defer b.mu.Unlock()
-			b.add(submission{len(entries), now, of, answer}, entries)
+			b.add(s, entries)
 		}
 	})
 	return nil
 }
 
 // accept counts entries as pending, if there is room. Like add, it needs mu.
-func (b *inbox) accept(now time.Time, of *Backlog, entries int) error {
+func (b *inbox) accept(s *submission) error {
 	switch {
 	case b.closed:
 		return ErrClosed
-	case b.pending+entries > b.most:
+	case b.pending+s.count > b.most:
 		return ErrOverloaded
-	case int(of.entries.Load()) >= max(b.most/latePart, leastWhileLate) && now.Sub(b.oldest) > lateAfter:
+	case s.bulk > 0 && s.of.bulk.Load()+s.bulk > leastBulk && (b.bulk.Load() >= maxBulk || s.of.bulk.Load() >= maxBulk/2):
+		return ErrOverloaded
+	case int(s.of.entries.Load()) >= max(b.most/latePart, leastWhileLate) && s.at.Sub(b.oldest) > lateAfter:
 		return ErrOverloaded
 	case b.pending == 0:
-		b.oldest = now
+		b.oldest = s.at
 	}
-	b.pending += entries
-	of.entries.Add(int64(entries))
+	b.pending += s.count
+	s.of.entries.Add(int64(s.count))
+	b.weigh(s.of, s.bulk)
 	return nil
+}
+
+func (b *inbox) weigh(of *Backlog, bulk int64) {
+	b.bulk.Add(bulk)
+	of.bulk.Add(bulk)
 }
 
 func (b *inbox) add(s submission, entries []ledger.Entry) {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -68,6 +70,39 @@ func (c *Client) MemoKeys(p ledger.ProcessorID) []keys.MemoPublic {
 	return append(changes.Of(p), c.Roster().MemoKeys(p)...)
 }
 
+// memoCount says that so many changes of memo keys had been logged by a position.
+type memoCount struct {
+	position uint64
+	changes  int
+}
+
+// formerMemoKeys is how often a processor may have changed its key between the encryption of a memo and its logging.
+const formerMemoKeys = 32
+
+// MemoKeysAt is MemoKeys without those that are known to have been replaced long before a position. A processor can have thousands,
+// and a memo that cannot be read costs a key agreement for each that is tried.
+func (c *Client) MemoKeysAt(p ledger.ProcessorID, position uint64) []keys.MemoPublic {
+	c.mu.Lock()
+	changes, counts := c.memoChanges, c.memoCounts
+	c.mu.Unlock()
+	before := 0
+	if i := sort.Search(len(counts), func(i int) bool { return counts[i].position >= position }); i > 0 {
+		before = min(counts[i-1].changes, len(changes))
+	}
+	if former := changes[:before].Of(p); len(former) > formerMemoKeys {
+		return append(changes[before:].Of(p), former[:formerMemoKeys]...)
+	}
+	return c.MemoKeys(p)
+}
+
+// countMemoKeys notes how many changes the present has. It needs mu.
+func (c *Client) countMemoKeys() {
+	n := len(c.memoCounts)
+	if c.progress.State != Learning && (n == 0 || c.memoCounts[n-1].changes < len(c.memoChanges)) {
+		c.memoCounts = append(c.memoCounts, memoCount{max(c.progress.Position, c.memoThrough), len(c.memoChanges)})
+	}
+}
+
 // AwaitMemoKeys returns once MemoKeys has all that were logged up to a position. It has those of the feed's news already.
 func (c *Client) AwaitMemoKeys(ctx context.Context, position uint64) error {
 	return c.until(ctx, func() bool { return c.memoThrough >= position })
@@ -96,6 +131,22 @@ func (c *Client) AwaitSettled(ctx context.Context, logged int64) error {
 	return c.until(ctx, func() bool {
 		return c.Roster().Protocol < ledger.Protocol4 || c.progress.Time > logged+int64(c.memoLag)
 	})
+}
+
+// settleKeys is AwaitSettled for the amendments among some entries that have replaced a processor's key. One that has not settled is made Pending.
+func (c *Client) settleKeys(ctx context.Context, entries []ledger.Entry, results []Result) (err error) {
+	for i, r := range results {
+		if entries[i].Kind != ledger.Amend || r.Status != Committed || r.Outcome != ledger.Posted {
+			continue
+		}
+		if a := new(ledger.Amendment); canon.Decode(entries[i].Body, a) != nil || len(a.ProcessorKeys) == 0 {
+			continue
+		}
+		if unsettled := c.AwaitSettled(ctx, r.Time); unsettled != nil {
+			results[i], err = Result{Key: r.Key}, unsettled
+		}
+	}
+	return err
 }
 
 // until waits for a condition on what mu guards.

@@ -65,13 +65,13 @@ func (c *Client) OpenMemo(l *ledger.Logged) {
 func (c *Client) readersOf(l *ledger.Logged) []keys.MemoPublic {
 	switch {
 	case !l.Kind.Resolves():
-		return c.MemoKeys(l.To.Processor)
+		return c.MemoKeysAt(l.To.Processor, l.Position)
 	case l.Hold.Position != 0:
-		return c.MemoKeys(l.Hold.From.Processor)
+		return c.MemoKeysAt(l.Hold.From.Processor, l.Position)
 	}
-	all := c.MemoKeys(ledger.Authority) // an answer that failed does not say whose hold it was for
+	all := c.MemoKeysAt(ledger.Authority, l.Position) // an answer that failed does not say whose hold it was for
 	for p := range c.Roster().Processors {
-		all = append(all, c.MemoKeys(ledger.ProcessorID(p))...)
+		all = append(all, c.MemoKeysAt(ledger.ProcessorID(p), l.Position)...)
 	}
 	return all
 }

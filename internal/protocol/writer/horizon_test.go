@@ -257,3 +257,24 @@ func TestWhatTheWritersOwnBundleMayYetLogIsNotCalledForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyIsForgottenOnlyOnceAnEarlierRunsBundlesAreVoid(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	earlier, entry := w.start(), payDated(w.now, 1)
+	earlier.reach(Writing)
+	earlier.submitted()
+	earlier.submit(entry)
+	w.censors = true
+	var sent []*ledger.Bundle
+	w.until("it is sent", func() bool { sent = earlier.submitted(); return len(sent) > 0 })
+	w.stop(earlier)
+	w.censors = false
+	w.run(time.Minute)
+
+	r := w.start(withHorizon(time.Second)).settle(entry)[0]
+	w.pool = append(w.pool, sent[0])
+	w.run(time.Second)
+	if logged := w.logged(); r.Status != Forgotten || len(logged) > 0 {
+		t.Errorf("it was %v, and then %d keys were logged", r.Status, len(logged))
+	}
+}

@@ -42,3 +42,30 @@ func TestOneValidatorIssuesAFormerFleetsReceiptAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALiarCannotKeepAReceiptUnderARetiredSeal(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	u := w.start()
+	early := u.commit(pay(1, 1))[0].Position
+	w.stop(u)
+	w.run(10 * time.Second)
+	w.replaceFleet(8)
+	w.run(time.Second)
+	u = w.start(withIndex(copyOfIndex(w)))
+	u.reach(Standby)
+	liar := u.sources.IDs()[0]
+	for _, id := range w.State.Roster().Fleet {
+		w.delay[id] = 300 * time.Millisecond
+	}
+	w.delay[liar] = 0
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		if m, ok := m.(*wire.Receipt); ok && from == liar {
+			m.Receipt = m.Receipt.Original()
+		}
+		return m
+	}
+	u.Receipt(u.request(), early)
+	if err := (proof.Trust{Roster: w.State.Roster(), AsOf: w.now}).Verify(w.Network.Scheme, u.reply(u.requests).Receipt, w.now); err != nil {
+		t.Error(err)
+	}
+}

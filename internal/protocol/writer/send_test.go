@@ -310,3 +310,18 @@ func TestASwapThatARotationVoidsIsSignedAgain(t *testing.T) {
 	w.stalled = false
 	w.await(results)
 }
+
+func TestLeadersThatStateATinyShareDoNotThrottleAWriter(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 1})
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if booking, ok := m.(*wire.Booking); ok {
+			booking.Share = 1
+		}
+		return m
+	}
+	u := w.start()
+	u.commit(pay(1, 1))
+	if took := w.await(u.submit(payments(2, 5000)...)); took > 10*round {
+		t.Errorf("they took %v", took)
+	}
+}

@@ -251,6 +251,7 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 			}
 			if sealer, err := given.Sealer(keys.BLS, q.roster); err == nil && r.believes(q, given.Proof.Latest(), sealer) {
 				receipt = given
+				receipt.Proof.Amendments = sealer.Amendments // whatever the validator has left out
 			}
 			return receipt != nil
 		})

@@ -155,6 +155,12 @@ func (b *banks) testOnlyPay(t *testing.T) {
 	refused(t, b.payee, "GET", "/v1/transfers/1401?wait=2m", nil, api.UnknownKey, "key")
 	want(t, "an answer by UETR", b.send(t, c, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
 	want(t, "a return by UETR", b.send(t, c, pacs004("R-140", tag("OrgnlUETR", uetr), "1")).statuses(), "ACSC")
+
+	uetr = uuid.NewString()
+	resolve(t, b.payee, partOf(1402, b.begin(t, b.payer, pacs008(credit(140, tag("UETR", uetr), "5", ""))), 437))
+	report := b.send(t, c, pacs002(uetr, "ACSP", ""))
+	want(t, "a payment that is accepted in part", report.statuses(), "ACWC NARR")
+	want(t, "whether the amount is told", strings.Contains(report.all("AddtlInf"), "437"), false)
 }
 
 // testDatesOfBalances ends a statement with an empty page, which must not date its balance before the lines of the others.

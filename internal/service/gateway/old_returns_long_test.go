@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -150,4 +151,27 @@ func TestAGatewayWithAHorizonCountsTheReturnsThatItNeverSaw(t *testing.T) {
 		n.Kill(&n.Validators[i].Process)
 	}
 	refused(t, late, "GET", fmt.Sprintf("/v1/accounts/0:1/statement?wait=8s&after=%d", unchecked.Position-1), nil, api.Unavailable, "")
+}
+
+func TestARecallWaitsWhileItsPaymentCannotBeRead(t *testing.T) {
+	t.Parallel()
+	const horizon = 5 * time.Second
+	n := start(t)
+	whole, e := callerOf(&n.Gateways[0]), transfer(1, "0:1", "1:1", 100)
+	paid := pay(t, whole, e)[0]
+	e2e.Eventually(t, "the payment to be out of reach", func() bool {
+		return read[api.Health](t, whole, "/v1/status").Time.Sub(paid.Time) > 4*horizon
+	})
+	short := callerOf(n.another(t, &n.Gateways[1], "--standby", "--horizon="+horizon.String(), "--keep-undated"))
+	awaitPath(t, short, "/readyz")
+	want(t, "whether it has skipped that", read[api.Health](t, short, "/v1/status").HorizonPosition >= paid.Position, true)
+	recall := ledger.Entry{Key: client.NewKey(), From: e.From, To: e.To, Reference: fmt.Sprint("recall of ", paid.Position), Memo: "m"}
+	sent, err := n.library(t, 0, client.Options{}).Commit(t.Context(), recall)
+	must(t, err)
+	read[api.Balance](t, short, "/v1/accounts/1:1?min_position=%d", sent[0].Position)
+	for i := range n.Validators {
+		n.Kill(&n.Validators[i].Process)
+	}
+	err = short.Get(t.Context(), fmt.Sprintf("%s?wait=2m&after=%d", messages, sent[0].Position-1), new(any))
+	want(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), client.ErrUnavailable.Error()), true)
 }

@@ -113,6 +113,8 @@ func (d day) testReports(t *testing.T) {
 	later := pay(t, d.callers[0], transfer(random.Uint64(), "0:0", "2:0", 2*opening))[0].Time.Add(time.Nanosecond).Format(time.RFC3339Nano)
 	read[api.NetPositions](t, authority, "/v1/net-positions?min_position=%d", pay(t, d.callers[0], transfer(random.Uint64(), "0:0", "2:0", 2*opening))[0].Position)
 	refused(t, authority, "GET", "/v1/settlement?wait=100ms&to="+later, nil, api.Unavailable, "")
+	given := read[api.Health](t, authority, "/v1/status").Position
+	want(t, "whether its position goes back", read[api.Settlement](t, authority, "/v1/settlement?from=%s&to=%s", from, to).Position < given, false)
 
 	const low = 60_000
 	for p, c := range d.callers {

@@ -148,7 +148,7 @@ describe("a live network", { timeout: 300_000 }, () => {
   });
 
   test("holds are accepted, refused and left to lapse, and the payee can prove each event", async () => {
-    const start = (await payer.status()).position;
+    const start = (await payer.status()).position ?? 0;
     const holdFor = (ms: number) => transfer("0:2", "1:2", 10, { hold_until: inFuture(ms) });
     const held = await payer.transfer([600_000, 600_000, 600_000, 5000].map(holdFor));
     assert.deepEqual(outcomes(held), ["held", "held", "held", "held"]);
@@ -192,7 +192,7 @@ describe("a live network", { timeout: 300_000 }, () => {
   });
 
   test("a hold that is accepted in part warns, is found by its UETR, and is settled", async () => {
-    const after = (await payer.status()).position;
+    const after = (await payer.status()).position ?? 0;
     const warnings = payer.lowBalances({ below: "500", after, first: "0:44" }, { signal: streams.signal });
     const warned = warnings.next();
     const uetr = randomUUID();

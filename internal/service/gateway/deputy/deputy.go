@@ -116,7 +116,7 @@ func mustWait(e ledger.Entry) bool {
 }
 
 // deputyFor returns the deputy that should get some entries, or nil. If one is needed, it waits for it.
-func (c *Clients) deputyFor(ctx context.Context, entries []ledger.Entry) (deputy *client.Client) {
+func (c *Clients) deputyFor(ctx context.Context, deadline time.Time, entries []ledger.Entry) (deputy *client.Client) {
 	if c.deputy.Load() == nil && !c.learning() || slices.ContainsFunc(entries, mustWait) {
 		return nil
 	}
@@ -128,14 +128,14 @@ func (c *Clients) deputyFor(ctx context.Context, entries []ledger.Entry) (deputy
 		case c.wanted <- struct{}{}:
 		default:
 		}
-		return false
+		return !deadline.IsZero() && time.Now().After(deadline)
 	})
 	return deputy
 }
 
 // CommitBy is that of a client.
 func (c *Clients) CommitBy(ctx context.Context, deadline time.Time, entries ...ledger.Entry) ([]client.Result, error) {
-	deputy := c.deputyFor(ctx, entries)
+	deputy := c.deputyFor(ctx, deadline, entries)
 	if deputy == nil {
 		return c.own.CommitBy(ctx, deadline, entries...)
 	}

@@ -3,6 +3,7 @@ package deputy
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -10,7 +11,7 @@ import (
 
 // Present returns the position of a seal that is younger than the call. A client waits for such a seal before it says that a key is not logged.
 func (c *Clients) Present(ctx context.Context) (uint64, error) {
-	c.deputyFor(ctx, nil)
+	c.deputyFor(ctx, time.Time{}, nil)
 	var asked *client.Client
 	var fresh ledger.Key
 	if !await(ctx, func() bool {

@@ -5,6 +5,7 @@ package memos
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -17,9 +18,9 @@ import (
 type Keyring struct {
 	Network   canon.Hash
 	Processor ledger.ProcessorID
-	// Own and Known are the client's OwnMemoKeys and MemoKeys.
+	// Own and Known are the client's OwnMemoKeys and MemoKeysAt.
 	Own   func() ([]*keys.MemoPrivate, error)
-	Known func(ledger.ProcessorID) []keys.MemoPublic
+	Known func(p ledger.ProcessorID, position uint64) []keys.MemoPublic
 }
 
 // own cannot fail, since a gateway derives each memo key before the log can name it.
@@ -35,7 +36,7 @@ func (k *Keyring) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.H
 
 // CheckKey returns a problem if other processors could not read this gateway's memos, nor it theirs.
 func (k *Keyring) CheckKey() *api.Problem {
-	if known := k.Known(k.Processor); len(known) > 0 && known[0] == k.own()[0].Public() {
+	if known := k.Known(k.Processor, math.MaxUint64); len(known) > 0 && known[0] == k.own()[0].Public() {
 		return nil
 	}
 	return api.Problemf(api.WrongKey, "the log has another memo key for processor %d than this gateway's key file; "+
@@ -45,7 +46,7 @@ func (k *Keyring) CheckKey() *api.Problem {
 // Encrypt gives an entry its memo. If the other party has no sound key, the memo is for this processor alone, which still
 // needs it to know the transaction again.
 func (k *Keyring) Encrypt(e *ledger.Entry, other ledger.ProcessorID, text []byte) {
-	k.encryptTo(e, k.Known(other), text)
+	k.encryptTo(e, k.Known(other, math.MaxUint64), text)
 }
 
 // encryptTo takes the other party's keys from the present one back. A former key is never used, since it may have been stolen.
@@ -61,15 +62,15 @@ func (k *Keyring) encryptTo(e *ledger.Entry, known []keys.MemoPublic, text []byt
 
 // Decrypt returns the text in the memo of an entry between two processors, of which this is one. A memo that cannot be
 // read holds up no payment: its sender may lie, and a key may have been lost since.
-func (k *Keyring) Decrypt(e *ledger.Entry, sender, receiver ledger.ProcessorID) (text []byte, read bool) {
+func (k *Keyring) Decrypt(e *ledger.Entry, position uint64, sender, receiver ledger.ProcessorID) (text []byte, read bool) {
 	if e.Memo == "" {
 		return nil, false
 	}
 	// Whoever stole a former key can make memos under it, but cannot log one in another's entry, nor any since its replacement.
 	for _, own := range k.own() {
-		candidates := k.Known(sender)
+		candidates := k.Known(sender, position)
 		if sender == k.Processor {
-			candidates = append(k.Known(receiver), own.Public())
+			candidates = append(k.Known(receiver, position), own.Public())
 		}
 		for _, key := range candidates {
 			text, err := own.Decrypt(key, k.memoContext(sender, e.Key), []byte(e.Memo))

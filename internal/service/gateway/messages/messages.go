@@ -139,7 +139,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	message, err := s.parse(ctx, who, data, now)
 	if err != nil {
 		if statuses := s.recallRefused(in.Request, message); statuses != nil {
-			return s.report(message, statuses), nil
+			return s.report(in.Request, message, statuses), nil
 		} else if message != nil && s.IsLearning() {
 			return nil, call.Learning()
 		}
@@ -163,10 +163,15 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	if len(x.postponed) > 0 {
 		s.queue(in.Request, data, now, x.postponed)
 	}
-	return s.report(message, x.statuses), nil
+	return s.report(in.Request, message, x.statuses), nil
 }
 
-func (s *Service) report(message *iso20022.Message, statuses []iso20022.Status) *xmlAnswer {
+func (s *Service) report(r *http.Request, message *iso20022.Message, statuses []iso20022.Status) *xmlAnswer {
+	if admission.Authorize(r, tokens.Read) != nil {
+		for i := range statuses {
+			statuses[i] = statuses[i].Discreet()
+		}
+	}
 	report := &xmlAnswer{ContentType: MediaType, Body: message.Report(statuses, time.Now())}
 	if slices.ContainsFunc(statuses, func(s iso20022.Status) bool { return !s.Final() }) && s.CheckCurrent() != nil {
 		report.Behind = "true"

@@ -109,7 +109,7 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 		if x.Client.AwaitMemoKeys(ctx, result.Position) != nil {
 			return
 		}
-		details, read := x.decrypt(&logged, x.Processor, logged.To.Processor)
+		details, read := x.decrypt(&logged, result.Position, x.Processor, logged.To.Processor)
 		if read && !t.Repeats(&details, result.Time) || !read && !x.mayHoldDetails(ledger.Logged{Entry: logged, Processor: x.Processor}) {
 			result.Status = client.Conflict
 		} else if !read {

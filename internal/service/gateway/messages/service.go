@@ -37,8 +37,8 @@ func (s *Service) encrypt(e *ledger.Entry, other ledger.ProcessorID, details *is
 }
 
 // decrypt returns the details in the memo of an entry between two processors, of which this is one.
-func (s *Service) decrypt(e *ledger.Entry, sender, receiver ledger.ProcessorID) (details iso20022.Details, read bool) {
-	text, read := s.memos.Decrypt(e, sender, receiver)
+func (s *Service) decrypt(e *ledger.Entry, position uint64, sender, receiver ledger.ProcessorID) (details iso20022.Details, read bool) {
+	text, read := s.memos.Decrypt(e, position, sender, receiver)
 	if !read {
 		return details, false
 	}

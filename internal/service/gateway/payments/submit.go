@@ -107,9 +107,14 @@ func (s *Service) receiptsOf(ctx context.Context, results []client.Result) []pro
 	return receipts
 }
 
-// Commit submits all of the entries or none. Those that have no answer when ctx ends are pending.
+// Commit submits all of the entries or none. Those that have no answer when ctx ends are pending, unless their keys are known to be logged.
 func (s *Service) Commit(ctx context.Context, entries []ledger.Entry) ([]client.Result, error) {
-	return s.CommitBy(ctx, time.Time{}, entries)
+	if slices.ContainsFunc(entries, isReturn) {
+		return s.CommitBy(ctx, time.Time{}, entries)
+	}
+	overtime, deadline, cancel := s.Overtime(ctx)
+	defer cancel()
+	return s.CommitBy(overtime, deadline, entries)
 }
 
 // CommitBy is commit with the deadline of overtime, for entries that are no returns. Those take their own.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
@@ -30,7 +31,11 @@ func (s *Service) Settlement(ctx context.Context, in *netPositionsInput) (*call.
 	for least := uint64(math.MaxUint64); ; { // a period that is final needs no news of the log
 		flows, err := s.readFlows(period, least)
 		if err == nil {
-			return &call.Answer[api.Settlement]{Body: SettlementOf(flows)}, nil
+			shown := SettlementOf(flows)
+			if flows.Closed { // its sums hold at every later position
+				shown.Position, err = s.latest(ctx, in.Floor, flows.Position)
+			}
+			return &call.Answer[api.Settlement]{Body: shown}, err
 		} else if errors.Is(err, audit.ErrBeforeFlows) {
 			return nil, api.Problemf(api.BeyondHorizon, "%v", err).At("from")
 		}
@@ -43,6 +48,15 @@ func (s *Service) Settlement(ctx context.Context, in *netPositionsInput) (*call.
 			return nil, api.Problemf(api.Unavailable, "%v; keep this running: tidewater audit --follow --state FOLDER --flows %s", err, s.FlowsFile)
 		}
 	}
+}
+
+// latest returns a position that the log has reached, and that is before none that this gateway has given, nor before a floor.
+func (s *Service) latest(ctx context.Context, floor call.Floor, reached uint64) (uint64, error) {
+	if p := s.Client.Progress(); p.State != client.Learning && max(p.Position, reached) >= s.Least(floor) {
+		return max(p.Position, reached), nil
+	}
+	totals, err := s.Client.Totals(ctx, s.Least(floor))
+	return max(totals.Position, reached), err
 }
 
 // readFlows fails unless the file has all of a period that may be over, and is current for any other.

@@ -8,6 +8,7 @@ import (
 	"net/http/pprof"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -21,6 +22,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 )
+
+// leastRead is the time that a read gets however short its wait, since even what the gateway knows takes a moment to tell.
+const leastRead = 250 * time.Millisecond
 
 // routes lists every call, by the scope that it needs.
 func (s *Server) routes(r router) {
@@ -209,6 +213,9 @@ func register[I, O any](a group, op huma.Operation, handle func(context.Context,
 			wait, err := api.HoldFor(d.MaxWait())
 			if err != nil {
 				return nil, err
+			}
+			if _, polls := any(in).(interface{ Polls() }); op.Method == http.MethodGet && !polls {
+				wait = max(wait, leastRead)
 			}
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, wait)

@@ -108,7 +108,7 @@ func (s *Set) findChain(chain []ledger.Entry, condition *ledger.Condition) (reco
 			broken = status
 		}
 	}
-	if !s.keys.Ready() {
+	if !s.keys.Ready() || broken == env.Forgotten && !s.swapped {
 		return records, env.Pending
 	}
 	return records, broken

@@ -91,6 +91,9 @@ func (s *Set) PutBack(unlogged Entries) {
 // Voided notes that no bundle whose entries were put back can be logged any more.
 func (s *Set) Voided() { s.recalled = false }
 
+// Swapped notes that the Writer's own swap has been logged.
+func (s *Set) Swapped() { s.swapped = true }
+
 // Recheck notes that the queue may have entries whose keys are logged. Nothing is Sendable until the next Step.
 func (s *Set) Recheck() { s.unchecked = true }
 
@@ -116,7 +119,7 @@ func (s *Set) deduplicate() {
 			continue
 		}
 		record, found := s.keys.Find(entry.Key)
-		if found && (!record.Forgotten() || !s.recalled) {
+		if found && (!record.Forgotten() || s.swapped && !s.recalled) {
 			s.Answer(&record)
 		} else {
 			s.queue.add(entry, old.Waiters[i])

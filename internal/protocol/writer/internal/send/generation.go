@@ -147,6 +147,7 @@ func (c *Generation) OnSwap(swap *ledger.Bundle) {
 	if c.signer != nil && swap.Label == c.swap.Label {
 		c.held = true
 		c.pending.Recheck()
+		c.pending.Swapped()
 		c.env.Event("writing", "generation %d", swap.ID.Generation)
 		return
 	}

@@ -32,7 +32,7 @@ func TestADeadCommitteesStandInIsUsedAfterOneLateAnswer(t *testing.T) {
 	const standIn, dead = 0, 2 // both of lane 0
 	r, due := fourCommittees(proof.Committees(0).With(dead))
 	answer := func(id ledger.ValidatorID, slack time.Duration) {
-		r.onBooking(Slot{Round: 100, Leader: id}, due.Add(-Margin), &wire.Booking{Slack: slack, Booked: slack > 0})
+		r.onBooking(Slot{Round: 100, Leader: id}, due.Add(-Margin), &wire.Booking{Slack: slack, Booked: slack > 0}, ledger.MaxProcessors)
 	}
 	for id := range ledger.ValidatorID(4) {
 		answer(id, Margin)

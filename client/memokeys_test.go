@@ -1,0 +1,61 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func idleClient(t *testing.T) *Client {
+	c := &Client{running: t.Context(), memoLag: time.Second}
+	c.trust.Store(new(testnet.New(testnet.Shape{Protocol: ledger.Protocol4}).Trust()))
+	c.feedStuck.Store(new(make(chan struct{})))
+	return c
+}
+
+func TestAMemoIsTriedOnlyWithTheKeysOfItsTime(t *testing.T) {
+	c := idleClient(t)
+	for i := range 200 {
+		c.memoChanges = append(c.memoChanges, ledger.MemoChange{Processor: 1, Key: keys.MemoPublic{byte(i)}})
+		c.progress = Progress{State: Standby, Position: uint64(10 * i)}
+		c.countMemoKeys()
+	}
+	for i := range 200 {
+		if tried := c.MemoKeysAt(1, uint64(10*i+5)); !slices.Contains(tried, keys.MemoPublic{byte(i)}) || len(tried) > 200-i+formerMemoKeys {
+			t.Fatalf("after key %d, %d are tried", i, len(tried))
+		}
+	}
+}
+
+func TestAnAmendmentOfAProcessorsKeyIsPendingUntilNoPayerCanMissIt(t *testing.T) {
+	c, a := idleClient(t), ledger.Amendment{ProcessorKeys: []ledger.ProcessorKey{{Processor: 1}}}
+	for since, want := range map[time.Duration]Status{c.memoLag: Pending, c.memoLag + 1: Committed} {
+		results := []Result{{Status: Committed, Outcome: ledger.Posted, Position: 1}}
+		c.progress.Time = int64(since)
+		if err := c.settleKeys(atOnce(), []ledger.Entry{a.Entry(ledger.Key{})}, results); results[0].Status != want || (err != nil) != (want == Pending) {
+			t.Errorf("after %v it is %v, with the error %v", since, results[0].Status, err)
+		}
+	}
+}
+
+func TestPendingMemosAreBoundedInBytes(t *testing.T) {
+	b, backlogs := inbox{most: 1 << 20}, new([3]Backlog)
+	memos := slices.Repeat([]ledger.Entry{{Memo: ledger.Memo(make([]byte, 1<<10))}}, 1<<10)
+	for i, want := range []int{16, 16, 0} {
+		taken := 0
+		for taken < 100 && !errors.Is(b.put(time.Time{}, &backlogs[i], memos, nil), ErrOverloaded) {
+			taken++
+		}
+		if err := b.put(time.Time{}, &backlogs[i], make([]ledger.Entry, 1), nil); taken != want || err != nil {
+			t.Errorf("backlog %d took %d MiB, and then a plain entry got %v", i, taken, err)
+		}
+	}
+	if err := b.put(time.Time{}, &backlogs[2], memos[:1], nil); err != nil {
+		t.Errorf("others' memos shut out a single one: %v", err)
+	}
+}
