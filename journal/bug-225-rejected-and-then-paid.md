@@ -14,4 +14,4 @@ Faults that can only go away, such as `AG09` for an answer before its recall, ar
 
 **Test.** `TestInstantPayments`, part "unlisted at one gateway", and `TestARecallThatWaitsAtOneGatewayIsNotLoggedAfterAnotherHasRejectedIt`.
 
-**Cost.** One entry for each such rejection, which makes a standby the writer. Once a bank is listed, the very same transaction stays rejected, and needs a change or a new identifier. A gateway of e0575b3 does not look for the claim.
+**Cost.** One entry for each such rejection, which makes a standby the writer. Once a bank is listed, the very same transaction stays rejected, and needs a change or a new identifier. A gateway of e0575b3 does not look for the claim, and only spending the identifier would stop it. So upgrade all gateways before their directories differ.

@@ -26,7 +26,7 @@ func group(family, more string) string {
 // testChecksThatAreNew repeats paid transactions under groups and headers that a release which checked less would have taken.
 func (b *banks) testChecksThatAreNew(t *testing.T) {
 	uetr, _ := b.settle(t, 410, "10")
-	returned, accepted := pacs004("R-410", tag("OrgnlUETR", uetr), "1"), pacs002(uetr, "ACSP", "")
+	returned := pacs004("R-410", tag("OrgnlUETR", uetr), "1")
 	want(t, "the return", b.send(t, b.payee, returned).statuses(), "ACSC")
 	for change, code := range map[string]string{
 		"</GrpHdr>" + tag("OrgnlGrpInf", group("camt.056.001.08", "")):                     "FF01",
@@ -36,12 +36,22 @@ func (b *banks) testChecksThatAreNew(t *testing.T) {
 		want(t, "the return with "+change, b.send(t, b.payee, again).statuses(), "ACSC")
 		want(t, "a new one", b.send(t, b.payee, strings.Replace(again, "R-410", "R-411", 1)).statuses(), "RJCT "+code)
 	}
-	for _, more := range []string{tag("OrgnlNbOfTxs", 2), tag("OrgnlCtrlSum", 3), tag("GrpSts", "WHAT")} {
-		again := strings.Replace(accepted, "</GrpHdr>", "</GrpHdr>"+tag("OrgnlGrpInfAndSts", group("pacs.008.001.08", more)), 1)
-		want(t, "the acceptance with "+more, b.send(t, b.payee, again).statuses(), "ACSC")
-	}
+	b.misfits(t, uetr, "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")
 	want(t, "its identifier with too much", b.send(t, b.payee, pacs004("R-410", tag("OrgnlUETR", uetr), "11")).statuses(), "RJCT AM05")
 	want(t, "the balances", b.balances(t, 410), "-9000 9000")
+}
+
+// misfits sends acceptances of a settled payment that only c7b185c would have taken. A mere question about a return never gets its status.
+func (b *banks) misfits(t *testing.T, uetr, statuses string) {
+	answer := func(status, said string) string {
+		return b.send(t, b.payee, strings.Replace(pacs002(uetr, status, ""), "</GrpHdr>", "</GrpHdr>"+tag("OrgnlGrpInfAndSts", said), 1)).statuses()
+	}
+	var got []string
+	for _, more := range []string{tag("OrgnlNbOfTxs", 2), tag("OrgnlCtrlSum", 3), tag("GrpSts", "WHAT")} {
+		got = append(got, answer("ACSP", group("pacs.008.001.08", more)))
+	}
+	want(t, "the acceptances", strings.Join(append(got, answer("ACSP", group("pacs.004.001.09", ""))), ", "), statuses)
+	want(t, "the question", answer("PDNG", group("pacs.004.001.09", "")), "RJCT AG09")
 }
 
 func (b *banks) testOthersUnderOneUETR(t *testing.T) {
@@ -98,6 +108,11 @@ func (b *banks) testUnlistedAtOneGateway(t *testing.T) {
 		b.begin(t, b.payer, strings.Replace(payment, "Order 52", "Order 53", 1))
 		want(t, "a changed one under its identifiers", b.send(t, b.payee, pacs002(uetr, "RJCT", "")).statuses(), "RJCT MS03")
 	}
+	file := sample(t, "pain.001", "SUPPLIERS", "UNLISTED", "1:85", "1:417", "1:86", "1:417", "<Othr><Id>0:85</Id></Othr>", tag("IBAN", "NL91ABNA0417164300"),
+		"<FinInstnId/>", tag("FinInstnId", tag("BICFI", "NONENL2A")))
+	want(t, "a file from an unlisted bank", b.send(t, b.payer, file).statuses(), "RJCT AC01 RJCT AC01")
+	file = strings.Replace(file, "</DbtrAgt>", "</DbtrAgt>"+account("DbtrAgtAcct", "0:417"), 1)
+	want(t, "once it has that bank's account", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
 }
 
 // testMisdirectedHolds has a payee's gateway that declares no account.

@@ -87,6 +87,7 @@ func (r *reader) answer(n node, a *answering) Transaction {
 		}
 		r.checkCount(&t.Original, part.at("DtldNbOfTxs"), sum, a.among[its])
 	}
+	t.Misfit = *n.fault != nil
 
 	more := group.element.named("StsRsnInf")
 	if slices.Contains(qualified, status.word()) {

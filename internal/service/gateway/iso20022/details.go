@@ -21,7 +21,7 @@ type Details struct {
 	// Trimmed is Digest without the space around texts, which a program that formats XML may change.
 	Trimmed [16]byte
 	root    *element // nil if there are none
-	due     int64    // the ReqdExctnDt/DtTm of a pain.001, which Digest does not cover; or zero
+	due     int64    // the ReqdExctnDt/DtTm of a pain.001, which Digest does not cover, without its header's zone; or zero
 }
 
 const (

@@ -61,7 +61,7 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 	}
 	as.shared = slices.DeleteFunc(as.shared, func(e *element) bool { return slices.Contains(ofTheInstruction, e.name.Local) })
 	if at := instruction.quiet().at("ReqdExctnDt/DtTm"); at.present() {
-		as.due = nanoseconds(r.moment(at, at.optional()))
+		as.due = nanoseconds(parseStamp(at.optional()).Time)
 	}
 	scope := []string{r.ID, instruction.at("PmtInfId").optional(), accountName(instruction.at("DbtrAcct"))}
 	for _, sent := range transactions {

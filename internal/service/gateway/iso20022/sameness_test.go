@@ -21,21 +21,26 @@ func TestWhatTellsOneTransactionOfAFileFromAnother(t *testing.T) {
 		first, second []string
 		old, same     bool
 	}{
-		"a copy":                   {same: true},
-		"space in the first":       {first: []string{">12.50<", ">\n12.50\n<"}, same: true},
-		"space in the second":      {second: []string{">12.50<", ">\n12.50\n<"}, same: true},
-		"space and a time":         {first: append(at("09:00:00"), ">12.50<", "> 12.50<"), second: at("09:00:00"), same: true},
-		"space and another payee":  {first: []string{">12.50<", "> 12.50<"}, second: []string{">12.50<", "> 12.50<", "Ben", "Bea"}},
-		"another message":          {second: []string{"SUPPLIERS", "OTHERS"}, same: true},
-		"an address":               {second: []string{"Ada</Nm>", "Ada</Nm><PstlAdr><Ctry>NL</Ctry></PstlAdr>"}, same: true},
-		"the account as an IBAN":   {second: []string{"<Othr><Id>0:85</Id></Othr>", tagged("IBAN", IBAN(ledger.Account{Index: 85}))}, same: true},
-		"another debtor":           {second: []string{">Ada<", ">Eve<"}},
-		"another account":          {second: []string{"0:85", "0:86"}},
-		"another ultimate debtor":  {second: []string{"</DbtrAgt>", "</DbtrAgt><UltmtDbtr><Nm>Eve</Nm></UltmtDbtr>"}},
-		"the same time":            {first: at("09:00:00"), second: at("09:00:00"), same: true},
-		"another time":             {first: at("09:00:00"), second: at("09:00:01")},
-		"a time that was not kept": {first: at("09:00:00"), second: at("09:00:00"), old: true, same: true},
-		"one after such a payment": {first: at("09:00:00"), second: at("09:35:00"), old: true},
+		"a copy":                       {same: true},
+		"space in the first":           {first: []string{">12.50<", ">\n12.50\n<"}, same: true},
+		"space in the second":          {second: []string{">12.50<", ">\n12.50\n<"}, same: true},
+		"space and a time":             {first: append(at("09:00:00"), ">12.50<", "> 12.50<"), second: at("09:00:00"), same: true},
+		"space and another payee":      {first: []string{">12.50<", "> 12.50<"}, second: []string{">12.50<", "> 12.50<", "Ben", "Bea"}},
+		"another message":              {second: []string{"SUPPLIERS", "OTHERS"}, same: true},
+		"an address":                   {second: []string{"Ada</Nm>", "Ada</Nm><PstlAdr><Ctry>NL</Ctry></PstlAdr>"}, same: true},
+		"the account as an IBAN":       {second: []string{"<Othr><Id>0:85</Id></Othr>", tagged("IBAN", IBAN(ledger.Account{Index: 85}))}, same: true},
+		"another debtor":               {second: []string{">Ada<", ">Eve<"}},
+		"another account":              {second: []string{"0:85", "0:86"}},
+		"another ultimate debtor":      {second: []string{"</DbtrAgt>", "</DbtrAgt><UltmtDbtr><Nm>Eve</Nm></UltmtDbtr>"}},
+		"the same time":                {first: at("09:00:00"), second: at("09:00:00"), same: true},
+		"another time":                 {first: at("09:00:00"), second: at("09:00:01")},
+		"a time that was not kept":     {first: at("09:00:00"), second: at("09:00:00"), old: true, same: true},
+		"one after such a payment":     {first: at("09:00:00"), second: []string{executionDay, "<DtTm>2026-03-03T09:00:00Z</DtTm>"}, old: true},
+		"one that was logged as early": {first: at("09:35:00"), second: at("09:35:00"), old: true, same: true},
+		"a local time under another header": {
+			first:  []string{executionDay, "<DtTm>2026-03-02T09:00:00</DtTm>", "08:00:00Z", "08:00:00+01:00"},
+			second: []string{executionDay, "<DtTm>2026-03-02T09:00:00</DtTm>", "08:00:00Z", "08:00:00-05:00"}, same: true,
+		},
 	} {
 		first, second := read(t, changed(t, "pain.001", c.first...), now)[0], read(t, changed(t, "pain.001", c.second...), now)[0]
 		if c.old {

@@ -28,6 +28,10 @@ func (x *exchange) answer(ctx context.Context) error {
 		if payment == nil {
 			continue
 		}
+		if (t.Misfit || !t.Original.Agrees(payment)) && (t.Entry.Kind == 0 || !x.hasOldAnswers()) {
+			x.statuses[i] = iso20022.Rejection(t.Fault)
+			continue
+		}
 		x.statuses[i], payers[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{}), payment.Processor
 		_, _ = x.lookForEnd(ctx, i, 0) // if that fails, the log itself tells that the hold has ended
 		if t.Fault == nil {
@@ -85,6 +89,9 @@ func (x *exchange) answer(ctx context.Context) error {
 	x.awaitEnds(ctx, undecided...)
 	return nil
 }
+
+// hasOldAnswers reports whether the log may have answers from c7b185c, which took those that misfit. It had only protocol 3.
+func (s *Service) hasOldAnswers() bool { return s.Genesis.Protocol < ledger.Protocol4 }
 
 // withoutContradictions rejects the answers to any hold that is both accepted and refused, and returns the others.
 func (x *exchange) withoutContradictions(answering []int) []int {

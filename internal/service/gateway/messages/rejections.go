@@ -27,8 +27,12 @@ func (n *naming) rejections(t *iso20022.Transaction) (all []rejection) {
 	} else if t.Entry.Amount == 0 && t.Answer == "" { // a recall
 		codes = []string{iso20022.NotReturnable}
 	}
+	debtor := t.Debtor
+	if !t.FromRouted { // a pain.001 gives that account outside the transaction
+		debtor += t.Entry.From.String()
+	}
 	for _, code := range codes {
-		sum := canon.Sum("message-rejection", t.Entry.Key[:], t.Details.Trimmed[:], []byte(code), []byte(t.Debtor))
+		sum := canon.Sum("message-rejection", t.Entry.Key[:], t.Details.Trimmed[:], []byte(code), []byte(debtor))
 		for _, key := range n.spellings(iso20022.KeyLike(t.Entry.Key, sum)) {
 			all = append(all, rejection{code, key})
 		}
