@@ -129,7 +129,7 @@ func (t *Transaction) Answering(s *Scheme, p *Payment) *Fault {
 		t.Details.root.take("OrgnlTxRef")
 		t.Details.root.add(branch("OrgnlTxRef", news...))
 	}
-	fault := checkSize(&t.Details)
+	fault := checkSize(t.Details.root)
 	if fault != nil {
 		fault.Path = "TxInfAndSts" + fault.Path
 	}

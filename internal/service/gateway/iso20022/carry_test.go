@@ -225,7 +225,7 @@ func TestAReportMayAnswerSeveralMessages(t *testing.T) {
 		inside("TxInfAndSts/OrgnlGrpInf/OrgnlMsgId", deliveryPrefix+"2")
 	var got []string
 	for _, a := range read(t, with(t, "pacs.002", "10", "<TxInfAndSts>", added), now) {
-		got = append(got, fmt.Sprint(a.Entry.Kind, a.Original.Positions, a.Original.sums, a.Fault))
+		got = append(got, fmt.Sprint(a.Entry.Kind, a.Original.Positions, slices.Concat(a.Original.amounts, a.Original.sums), a.Fault))
 	}
 	if want := []string{"refuse [2 2] [] <nil>", "accept [] [] <nil>", "accept [1] [200] <nil>"}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)

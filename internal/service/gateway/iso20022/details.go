@@ -59,7 +59,7 @@ var (
 )
 
 // Encode returns the text of a memo: the version, the digest, the core, the elements that the core does not hold whole, and zeros.
-// After two of those comes any due time, and after that Trimmed, if it differs from the digest and there is room.
+// As far as there is room, any due time comes after two of those, and then Trimmed if it differs from the digest.
 // Processors upgrade one by one, and a gateway that knows only the core reads that much.
 func (d *Details) Encode() []byte {
 	data := append([]byte{detailsVersion}, d.Digest[:]...)
@@ -82,7 +82,7 @@ func (d *Details) Encode() []byte {
 		}
 	}
 	spaced := d.Trimmed != d.Digest && len(data)+dueEnd+len(d.Trimmed) < maxDetails
-	if d.due != 0 || spaced {
+	if d.due != 0 && len(data)+dueEnd < maxDetails || spaced {
 		data = binary.BigEndian.AppendUint64(append(data, 0, 0), uint64(d.due))
 	}
 	if spaced {

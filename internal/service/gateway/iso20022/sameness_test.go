@@ -93,3 +93,21 @@ func TestElementsThatOlderVersionsHaveAsTextAreCarried(t *testing.T) {
 		t.Errorf("the payee gets %s, and the fault is %v", got, fault)
 	}
 }
+
+func TestATimeTakesNoRoomThatDetailsNeed(t *testing.T) {
+	refused := 0
+	for length := 1700; length < maxDetails; length++ {
+		full := changed(t, "pain.001", "Ben</Nm>", "Ben</Nm>"+inside("CtctDtls/EmailAdr", strings.Repeat("b", length)))
+		if _, fault := passOn(t, full); fault != nil {
+			refused++
+			continue
+		}
+		timed := read(t, strings.Replace(full, executionDay, "<DtTm>2026-03-02T09:00:00Z</DtTm>", 1), now)[0]
+		if timed.Fault != nil || len(timed.Details.Encode()) > maxDetails {
+			t.Fatalf("with an address of %d bytes, the memo has %d: %v", length, len(timed.Details.Encode()), timed.Fault)
+		}
+	}
+	if refused == 0 || refused == maxDetails-1700 {
+		t.Error("the limit is not among these lengths")
+	}
+}
