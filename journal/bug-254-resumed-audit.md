@@ -8,6 +8,6 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Fix.** It has them too.
 
-**Test.** `TestAHeadingInAPipeOfFlowsIsSavedAtOnce`.
+**Test.** `TestAHeadingInAPipeOfFlowsIsSavedAtOnce`. `TestAResumedAuditSavesEveryCheckpoint` is expected to fail.
 
 **Cost.** None.

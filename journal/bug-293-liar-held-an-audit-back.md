@@ -8,6 +8,6 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Fix.** Once one has served a block, those that were silent for it get no more time than that one.
 
-**Test.** None in the tree. It was checked on real processes with a lying validator.
+**Test.** `TestASilentLiarEarnsNoMoreTime`. `TestOnePortThatOverstatesItsHeightStopsNoLookUp` is expected to fail.
 
-**Cost.** A slow honest validator is not waited for while a quicker one serves.
+**Cost.** A slow honest validator is not waited for while a quicker one serves. Each trial of a silent one still takes 4 s: in one run of 150 s, 17 of 183 calls for settlement got 503.

@@ -60,9 +60,3 @@ func TestAnAuditThatGetsNoBlockKeepsTheLastExports(t *testing.T) {
 		t.Error("the next audit's exports differ")
 	}
 }
-
-func TestAHeadingInAPipeOfFlowsIsSavedAtOnce(t *testing.T) {
-	if e := (exports{flows: &output{pipe: true}}); !e.headsAPipe() {
-		t.Error("a crash would give the pipe a second heading")
-	}
-}

@@ -51,3 +51,18 @@ func TestASlowLiarServesOnlyItsTurn(t *testing.T) {
 		})
 	}
 }
+
+// The liar shows only the head, so that it is the first source.
+func TestASilentLiarEarnsNoMoreTime(t *testing.T) {
+	s, _ := payments(1, 20)
+	liar := func(request wire.Message) (wire.Message, time.Duration) {
+		if m, ok := request.(*wire.GetBlocks); ok && m.Count > 0 && m.From < s.State.Height() {
+			return nil, 0
+		}
+		return honestly(s, s.Blocks)(request)
+	}
+	source := fleet(t, s, liar, honestly(s, s.Blocks[:len(s.Blocks)-1])).Sources()[0]
+	if mustAudit(t, auditOf(s, source)); audit.Doublings(source) > 0 {
+		t.Error("its next trial would hold the audit up for twice as long")
+	}
+}

@@ -1,13 +1,18 @@
 package console
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 func TestTheViewHasNoPassword(t *testing.T) {
@@ -17,6 +22,35 @@ func TestTheViewHasNoPassword(t *testing.T) {
 	if v := p.view(time.Now()); len(v.Laggards) != 2 || strings.Contains(fmt.Sprint(*v), "cret") {
 		t.Errorf("the view is %+v", *v)
 	}
+}
+
+func TestOnePortThatOverstatesItsHeightStopsNoLookUp(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, BLS: true, Edit: func(g *ledger.Genesis) {
+		for id := range g.Validators {
+			g.Validators[id].Address = "127.0.0.1:1"
+		}
+	}})
+	sealer := n.Sealer()
+	head := sealer.Seal(sealer.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:2", 5)))
+	c := &Console{reader: newReader(n.Trust(), n.Auditor), picture: newPicture(n.Roster, make([]string, 4))}
+	t.Cleanup(c.reader.pool.Close)
+	c.picture.addBlock(&node.Block{Height: head.Header.Height + 2}, time.Now())
+	for i := range 3 {
+		var honest node.Status
+		honest.ID, honest.Height, honest.Voting = ledger.ValidatorID(i), head.Header.Height, true
+		c.picture.report(i, &honest, c.picture.height)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	go func() {
+		for pause(ctx, 20*time.Millisecond) {
+			for _, id := range n.Roster.Fleet {
+				c.reader.receive(id, &wire.Blocks{Request: c.reader.requests.Load(), Blocks: []*proof.Block{head}})
+			}
+		}
+	}()
+	_, _, err := c.lastBlock(ctx)
+	expected.Require(t, err == nil, "the look-up gives %v", err)
 }
 
 func TestAPortPassesOnlyFromAValidatorThatHasLeft(t *testing.T) {

@@ -80,6 +80,12 @@ test("a key is forgotten only if no gateway may hold a copy from the call", asyn
   await assert.rejects(pay(500, hangUp), { name: "InDoubt", results: [pending("1")] });
 });
 
+test("1,024 balances fit a stock nginx's request line", { todo: "the whole list is in the URL" }, async (t) => {
+  const { requests, connect } = await serve(t, json({}));
+  await connect().balances(Array.from({ length: 1024 }, (_, i) => `0:${i}`));
+  assert.ok(requests.every(({ url }) => url.search.length < 8000));
+});
+
 test("a refusal is final, and is a Refusal if no attempt can have arrived", async (t) => {
   const { requests, connect } = await serve(t, problem(503, "learning"), problem(401, "unauthenticated"));
   await assert.rejects(connect().pay(transfer("1")), refusal("unauthenticated"));
