@@ -69,7 +69,7 @@ func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (ans
 			return err
 		}
 		defer response.Body.Close()
-		text, err := readXML(response)
+		text, err := readWhole(response)
 		if err != nil {
 			return err
 		}
@@ -84,11 +84,14 @@ func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (ans
 	return answer, next, err
 }
 
-// readXML returns a body, unless it is cut off. A proxy that asks in HTTP/1.0 cannot tell a gateway's death from an answer's end.
-func readXML(response *http.Response) ([]byte, error) {
+// readWhole returns a body of XML or JSON, unless it is cut off. A proxy that asks in HTTP/1.0 cannot tell a gateway's death from an answer's end.
+func readWhole(response *http.Response) ([]byte, error) {
 	text, err := io.ReadAll(response.Body)
 	if err != nil || response.StatusCode == http.StatusNoContent {
 		return text, err
+	}
+	if jsontext.Value(text).IsValid() {
+		return text, nil
 	}
 	if err := xml.Unmarshal(text, new(struct{})); err != nil {
 		return nil, fmt.Errorf("the gateway's answer is cut off: %w", err)
@@ -136,7 +139,7 @@ func (c *Caller) receive(ctx context.Context, from string, wait time.Duration) (
 		if err != nil {
 			return err
 		}
-		text, err := readXML(response)
+		text, err := readWhole(response)
 		if err != nil {
 			return err
 		}
