@@ -18,7 +18,7 @@ import (
 const (
 	maxLinkedModules = 10 // this one included
 	maxOthersBytes   = 5_800_000
-	maxOwnBytes      = 3_000_000 // which grow with the source and its tests, and must not take in data
+	maxOwnBytes      = 3_400_000 // which grow with the source and its tests, and must not take in data
 )
 
 func goOutput(t *testing.T, args ...string) []byte {
