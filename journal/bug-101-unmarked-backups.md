@@ -27,6 +27,8 @@ validators take no such message from a client yet. A backup that e0575b3 made ha
 
 **Tests.** `TestOldCopiesDoNotStartTheLogAgain` and `TestOnlyAFolderThatMayLackVotesIsDoubted`. `TestAGatewayKeepsItsEvidenceOfAReplacedLog` and
 `TestARunningConsoleSaysThatTheLogHasBeenReplaced` need a second log, so they now erase stamps and trails first. They assert what they did.
+`TestBadDisksUnderLoad` now also requires that its old disk is doubted. The fault `strand` of `test/check` gave disks back as copies, which stalled the log; it gives back the files themselves.
+Trusting a copy that reaches the trail would have kept that test, but the trail can lag, after a failed write or a loss of power.
 
 **Cost.** Four syncs before a run's first vote, and one small write beside each later one. A fresh copy is doubted too, so a fleet that moves a third of its folders at once needs `--trust-journal`.
 `dev` adopts copied folders, since it has the trails with them: `TestDevGoesOnInACopyOfItsWholeFolder`.

@@ -43,7 +43,7 @@ func (f *fleet) strand(ctx context.Context) error {
 	ids := f.draw(n - (n+f.tolerated())/2)
 	err := f.outage(func() error {
 		f.rec.fault("take away the disks of %v", ids)
-		return errors.Join(each(f.processes(ids), (*process).backUp), each(f.processes(ids), (*process).wipe))
+		return each(f.processes(ids), (*process).takeDisk)
 	})
 	o := &op{Kind: opStranded, Start: f.rec.now()}
 	for f.rec.now() < o.Start+watched && sleep(ctx, 100*time.Millisecond) {
@@ -54,7 +54,16 @@ func (f *fleet) strand(ctx context.Context) error {
 		}
 	}
 	f.rec.add(o)
-	return errors.Join(err, f.restart("give their disks back to", ids, (*process).rollBack))
+	return errors.Join(err, f.restart("give their disks back to", ids, (*process).returnDisk))
+}
+
+// takeDisk leaves an empty folder, and keeps the very files. A validator would doubt a copy of them.
+func (p *process) takeDisk() error {
+	return errors.Join(os.Rename(p.dataDir, p.dataDir+".away"), os.Mkdir(p.dataDir, 0o700))
+}
+
+func (p *process) returnDisk() error {
+	return errors.Join(os.RemoveAll(p.dataDir), os.Rename(p.dataDir+".away", p.dataDir))
 }
 
 // offerOldFolder starts a validator on a folder of the older format, also with --trust-journal, and then on its own.

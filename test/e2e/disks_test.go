@@ -83,6 +83,9 @@ func TestBadDisksUnderLoad(t *testing.T) {
 	n.Restart(&a.Process, &b.Process)
 	tr.awaitAny()
 	awaitWhole(n, a, b)
+	if logged(a, "journal_intact=false") != 1 {
+		t.Error("the old disk was trusted")
+	}
 	if logged(b, "restore_done") == 0 || logged(b, "journal_intact=false") != 1 {
 		t.Error("the wiped validator trusted its journal, or did not restore a checkpoint")
 	}
@@ -99,7 +102,7 @@ func TestBadDisksUnderLoad(t *testing.T) {
 	tr.awaitAny()
 	awaitEpochs(n, a, 1)
 	awaitWhole(n, a, b)
-	if logged(a, "journal_intact=false") != 1 || logged(b, "a checkpoint cannot be used") == 0 {
+	if logged(a, "journal_intact=false") != 2 || logged(b, "a checkpoint cannot be used") == 0 {
 		t.Error("the damage went unnoticed")
 	}
 	checkServesTheLog(n, a)
@@ -115,7 +118,7 @@ func TestBadDisksUnderLoad(t *testing.T) {
 	}
 	a.Command = command
 	n.Restart(&a.Process)
-	if awaitWhole(n, a); logged(a, "journal_intact=false") != 1 {
+	if awaitWhole(n, a); logged(a, "journal_intact=false") != 2 {
 		t.Error("a full disk cost the journal")
 	}
 	checkServesTheLog(n, a)
