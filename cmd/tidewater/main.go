@@ -23,6 +23,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/regulars"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -49,6 +50,8 @@ func register(name, help string, flags any) {
 
 // usageError marks flags that parse but make no sense.
 type usageError struct{ error }
+
+func (e usageError) Unwrap() error { return e.error }
 
 // usagef returns an error that makes the exit code 2.
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
@@ -119,7 +122,7 @@ func (o *output) conclude(err error) int {
 	if o.JSON && !o.printed {
 		_ = o.print(map[string]string{"error": err.Error()}, "") // the exit code tells of the failure anyway
 	}
-	if errors.As(err, new(usageError)) || config.IsInvalid(err) {
+	if (errors.As(err, new(usageError)) || config.IsInvalid(err)) && !durable.IsFault(err) {
 		return exitUsage
 	}
 	return exitFailure

@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/hsm"
 )
 
@@ -43,13 +43,13 @@ func CheckAddress(address string) error {
 func MakeDataDir(path string) error {
 	err := os.MkdirAll(path, 0o700)
 	if err == nil {
-		err = unix.Access(path, unix.W_OK)
-	}
-	if err == nil {
-		return nil
+		if err = unix.Access(path, unix.W_OK); err == nil {
+			return nil
+		}
+		err = &fs.PathError{Op: "access", Path: path, Err: err}
 	}
 	err = fmt.Errorf("the data folder %s cannot be written: %w", path, err)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EROFS) {
+	if !durable.IsFault(err) {
 		return invalid(err)
 	}
 	return err
