@@ -80,7 +80,10 @@ func (c *anchorCommand) save(ctx context.Context) (trust proof.Trust, err error)
 	if err := cmp.Or(err, trust.Check(time.Now())); err != nil {
 		return trust, err
 	}
-	return trust, anchors.Write(c.Out, trust)
+	if err := anchors.Renew(c.Out, trust); err != nil {
+		return trust, err
+	}
+	return anchors.Read(trust, c.Out) // which fails if the file keeps a date that is ahead of this clock
 }
 
 func withPlan(ctx context.Context, trust proof.Trust, url string) (proof.Trust, error) {

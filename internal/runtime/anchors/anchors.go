@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -64,13 +65,34 @@ func Load(t proof.Trust, log *slog.Logger, paths ...string) (proof.Trust, error)
 	return t, nil
 }
 
-// Write replaces an anchor. Programs that share its folder take turns.
-func Write(path string, t proof.Trust) error {
+// Write replaces an anchor, whatever the file had.
+func Write(path string, t proof.Trust) error { return durable.WriteJSON(path, t.Anchor(), 0o644) }
+
+// endOfTime lets an anchor count however slow this machine's clock is.
+var endOfTime = time.Unix(0, math.MaxInt64)
+
+// Renew adds a trust to the anchor in a file, which so never goes back. It replaces a file that is damaged, but none that it cannot
+// read, or that contradicts the trust. Programs that share the folder take turns.
+func Renew(path string, t proof.Trust) error {
 	folder := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
 	if err := folder.Lock(); err != nil {
 		return err
 	}
-	return errors.Join(durable.WriteJSON(path, t.Anchor(), 0o644), folder.Close())
+	defer folder.Close()
+	text, err := ReadText(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	held, err := proof.Trust{Roster: t.Roster.After(0)}.WithJSON(keys.BLS, text, endOfTime)
+	if errors.Is(err, ledger.ErrOutdated) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if !held.AsOf.IsZero() { // one without a date only says whom to dial
+		if t, err = t.Join(held); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return Write(path, t)
 }
 
 // retryAfter is the pause after a file could not be written.
@@ -90,7 +112,7 @@ func (k *Keeper) Keep(t proof.Trust) {
 	if k.Path == "" || !t.Supersedes(k.saved) || time.Since(k.failedAt) < retryAfter {
 		return
 	}
-	err := Write(k.Path, t)
+	err := Renew(k.Path, t)
 	if err == nil {
 		k.saved, k.failedAt = t, time.Time{}
 		return

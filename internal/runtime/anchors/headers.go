@@ -48,9 +48,11 @@ func (path Headers) Write(t proof.Trust, fetch func(from uint64) ([]proof.Header
 		return err
 	}
 	defer func() { err = errors.Join(err, draft.Close()) }()
-	if err := fill(draft, t, fetch); errors.Is(err, errOtherHeaders) {
-		return errors.Join(err, os.Remove(draft.Name()))
-	} else if err = errors.Join(err, draft.Sync()); err != nil {
+	err = fill(draft, t, fetch)
+	// After a failed sync the page cache may show what the disk lacks, so no later call may go on from there.
+	if unsynced := draft.Sync(); unsynced != nil || errors.Is(err, errOtherHeaders) {
+		return errors.Join(err, unsynced, os.Remove(draft.Name()))
+	} else if err != nil {
 		return err
 	}
 	return durable.Rename(draft.Name(), string(path))
