@@ -1,6 +1,6 @@
 // Package accesslog gives each request an ID, and records which token did what, as lines of JSON.
 //
-// The keys that a request submits are written first, so no kill leaves a payment without its line. Its answer has a line too,
+// The keys that a request submits are synced first, so no crash leaves a payment without its line. Its answer has a line too,
 // for which nothing waits. No header but the request ID, and no part of a body but the keys, is ever written.
 package accesslog
 

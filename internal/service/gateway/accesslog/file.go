@@ -1,55 +1,66 @@
 package accesslog
 
 import (
+	"bytes"
+	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
 
 const (
-	maxQueued   = 32 << 20        // bytes; beyond that, lines are lost and submissions refused
-	patience    = 5 * time.Second // for a write that hangs
-	reopenEvery = time.Second     // so that a rotation needs no signal
-	remindEvery = 30 * time.Second
+	maxQueued     = 32 << 20        // bytes in each queue; beyond that, answers' lines are lost, or submissions refused
+	answersAtOnce = 128 << 10       // bytes, so that a submission never waits behind more
+	patience      = 5 * time.Second // for a write that hangs
+	reopenEvery   = time.Second     // so that a rotation needs no signal
+	remindEvery   = 30 * time.Second
 
 	// Lines of requests with no token are few, or anyone could fill the disk, and so stop payments.
 	strangersPerSecond, strangersAtOnce = 1, 1000
 )
 
-// File is an access log. One goroutine writes all the lines that have gathered at once. It is safe for concurrent use.
+// File is an access log. Submissions and answers have a queue each, from which one goroutine writes. It is safe for concurrent use.
 type File struct {
 	path      string
 	log       *slog.Logger
+	sync      func(*os.File) error
 	strangers *rate.Limiter
 	reminders rate.Sometimes
 	lost      atomic.Uint64
-	work      chan struct{} // has a value while next has lines
+	work      chan struct{} // has a value while a queue has lines
 	closed    chan struct{}
 
-	mu   sync.Mutex
-	next *batch
+	mu      sync.Mutex
+	next    *batch // of submissions
+	answers bytes.Buffer
 
 	// Only run uses these.
-	out    *os.File // nil after an error
-	opened time.Time
+	out     *os.File // nil after an error
+	opened  time.Time
+	regular bool // a pipe or a terminal cannot be synced
 }
 
 type batch struct {
-	text  []byte
-	lines uint64
-	err   error
-	done  chan struct{}
+	text   []byte
+	drains bool // it waits for every answer
+	err    error
+	done   chan struct{}
 }
 
 // Open appends to a file, which it makes if there is none.
 func Open(path string, log *slog.Logger) (*File, error) {
 	f := &File{
-		path: path, log: log, strangers: rate.NewLimiter(strangersPerSecond, strangersAtOnce), reminders: rate.Sometimes{Interval: remindEvery},
+		path: path, log: log, sync: (*os.File).Sync,
+		strangers: rate.NewLimiter(strangersPerSecond, strangersAtOnce), reminders: rate.Sometimes{Interval: remindEvery},
 		work: make(chan struct{}, 1), closed: make(chan struct{}), next: &batch{done: make(chan struct{})},
 	}
 	if err := f.open(); err != nil {
@@ -61,7 +72,12 @@ func Open(path string, log *slog.Logger) (*File, error) {
 
 // Close writes what is queued. Later submissions are refused.
 func (f *File) Close() {
-	f.write(nil)
+	f.mu.Lock()
+	last := f.next
+	last.drains = true
+	f.wake()
+	f.mu.Unlock()
+	f.await(last)
 	close(f.closed)
 }
 
@@ -76,28 +92,46 @@ func (f *File) admitStranger() bool {
 	return admitted
 }
 
-// add queues a line, and returns its batch, or nil if there is no room.
-func (f *File) add(line []byte) *batch {
+// add queues an answer's line, if there is room.
+func (f *File) add(line []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	b := f.next
-	if len(b.text) > maxQueued {
-		f.lost.Add(1)
-		f.complain("its disk or reader is too slow")
-		return nil
+	if f.admit(f.answers.Len()) {
+		f.answers.Write(line)
 	}
-	if b.text, b.lines = append(b.text, line...), b.lines+1; b.lines == 1 {
-		f.work <- struct{}{}
-	}
-	return b
 }
 
-// write reports whether the system has taken a line.
+// write reports whether a submission's line has been synced, or taken by a pipe.
 func (f *File) write(line []byte) bool {
-	b := f.add(line)
-	if b == nil {
+	f.mu.Lock()
+	b := f.next
+	admitted := f.admit(len(b.text))
+	if admitted {
+		b.text = append(b.text, line...)
+	}
+	f.mu.Unlock()
+	return admitted && f.await(b)
+}
+
+// admit reports whether a queue of some length takes another line. The caller holds mu.
+func (f *File) admit(queued int) bool {
+	if queued > maxQueued {
+		f.lost.Add(1)
+		f.complain("its disk or reader is too slow")
 		return false
 	}
+	f.wake()
+	return true
+}
+
+func (f *File) wake() {
+	select {
+	case f.work <- struct{}{}:
+	default:
+	}
+}
+
+func (f *File) await(b *batch) bool {
 	select {
 	case <-b.done:
 		return b.err == nil
@@ -115,24 +149,35 @@ func (f *File) complain(cause any) {
 
 func (f *File) run() {
 	defer f.release()
-	for spare := []byte(nil); ; {
+	for text := []byte(nil); ; {
 		select {
 		case <-f.closed:
 			return
 		case <-f.work:
 		}
-		f.mu.Lock()
-		b := f.next
-		f.next = &batch{text: spare[:0], done: make(chan struct{})}
-		f.mu.Unlock()
-		if b.err = f.flush(b.text); b.err != nil {
+		var b *batch
+		b, text = f.take(text[:0])
+		if b.err = f.flush(text); b.err != nil {
 			f.release()
-			f.lost.Add(b.lines)
+			f.lost.Add(uint64(bytes.Count(text, []byte("\n"))))
 			f.complain(b.err)
 		}
-		spare = b.text
 		close(b.done)
 	}
+}
+
+// take appends the oldest answers to a text, and then all submissions.
+func (f *File) take(text []byte) (*batch, []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	b := f.next
+	f.next = &batch{done: make(chan struct{})}
+	n := f.answers.Len()
+	if n > answersAtOnce && !b.drains {
+		n = answersAtOnce + bytes.IndexByte(f.answers.Bytes()[answersAtOnce:], '\n') + 1
+		f.wake()
+	}
+	return b, append(append(text, f.answers.Next(n)...), b.text...)
 }
 
 func (f *File) flush(text []byte) error {
@@ -141,8 +186,10 @@ func (f *File) flush(text []byte) error {
 			return err
 		}
 	}
-	_, err := f.out.Write(text)
-	return err
+	if _, err := f.out.Write(text); err != nil || !f.regular {
+		return err
+	}
+	return f.sync(f.out)
 }
 
 // open keeps the last file open until it has the next, or the reader of a pipe would see its end.
@@ -153,18 +200,33 @@ func (f *File) open() error {
 	}
 	f.release()
 	f.out, f.opened = out, time.Now()
-	if f.endsInMidLine() {
+	info, err := out.Stat()
+	if f.regular = err == nil && info.Mode().IsRegular(); !f.regular {
+		return err
+	}
+	if info.Size() == 0 {
+		if err := durable.SyncDir(filepath.Dir(f.path)); durable.IsFault(err) { // the folder need not be this user's to read
+			return err
+		}
+	} else if f.endsInMidLine(info) {
 		_, err = out.WriteString("\n")
 	}
+	return errors.Join(err, shareWith(unix.Stdout, info), shareWith(unix.Stderr, info))
+}
+
+// shareWith makes a standard stream append if it leads to the same file, where it would otherwise write over the lines.
+func shareWith(stream int, file os.FileInfo) error {
+	var theirs syscall.Stat_t
+	ours := file.Sys().(*syscall.Stat_t)
+	if same := syscall.Fstat(stream, &theirs) == nil && theirs.Dev == ours.Dev && theirs.Ino == ours.Ino; !same {
+		return nil
+	}
+	_, err := unix.FcntlInt(uintptr(stream), unix.F_SETFL, unix.O_APPEND)
 	return err
 }
 
 // endsInMidLine finds what a crash or a full disk has left, which would spoil the next line too.
-func (f *File) endsInMidLine() bool {
-	info, err := f.out.Stat()
-	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
-		return false
-	}
+func (f *File) endsInMidLine(info os.FileInfo) bool {
 	in, err := os.Open(f.path)
 	if err != nil {
 		return false
