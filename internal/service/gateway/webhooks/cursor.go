@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
@@ -35,16 +36,20 @@ func (s *sender) digest(a, b uint64) string {
 
 func (s *sender) cursorPath() string { return filepath.Join(s.Dir, s.Name+".json") }
 
-func (s *sender) load() {
+func (s *sender) load() error {
 	var file cursorFile
 	text, err := os.ReadFile(s.cursorPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		return err
+	}
 	if err == nil && json.Unmarshal(text, &file) == nil && file.Check == s.digest(file.After, file.Sending) {
 		s.resume(file)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		s.log.Warn("a webhook's cursor is unreadable, damaged or of another ledger, so its events are sent again", "file", s.cursorPath())
+	} else if err == nil {
+		s.log.Warn("a webhook's cursor is damaged or of another ledger, so its events are sent again", "file", s.cursorPath())
 	}
 	s.applySettings()
 	s.position.Set(float64(s.at.After))
+	return nil
 }
 
 // save does not hold up deliveries if it fails.

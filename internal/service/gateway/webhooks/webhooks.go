@@ -93,7 +93,9 @@ func Start(hooks []Webhook, o Options) (stop func()) {
 
 func (s *sender) run(ctx context.Context) {
 	defer s.http.CloseIdleConnections()
-	s.load()
+	if !s.persist(ctx, s.load) {
+		return
+	}
 	defer s.save()
 	for next := (message{}); s.Source.Await(ctx, s.at.After+1) == nil; {
 		m := next
