@@ -84,6 +84,9 @@ func (c *nodeCreateCommand) Run(out *output) error {
 	if err := config.MakeDataDir(setup.DataDir); err != nil {
 		return err
 	}
+	if err := setup.CheckFounder(); err != nil {
+		return err
+	}
 	if err := setup.UseMark(c.Config).Once(func() error { return node.Create(setup) }); err != nil {
 		return err
 	}

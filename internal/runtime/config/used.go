@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
@@ -27,19 +28,21 @@ func (s *Setup) UseMark(configFile string) (m UseMark) {
 	return m
 }
 
-// Find returns the mark's path, or "" if it is not set.
-func (m UseMark) Find() string {
+// Find returns the mark's path, or "" if it is not set or, with an error, if that cannot be told.
+func (m UseMark) Find() (found string, failures error) {
 	for _, path := range m.paths {
 		if _, err := os.Lstat(path); err == nil {
-			return path
+			return path, nil
+		} else if !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			failures = errors.Join(failures, err)
 		}
 	}
-	return ""
+	return "", failures
 }
 
 // Set makes the mark durable, unless it is set already.
 func (m UseMark) Set() (failures error) {
-	if m.Find() != "" {
+	if path, _ := m.Find(); path != "" { // a second mark does no harm
 		return nil
 	}
 	const text = "This validator may have voted. While this file exists, tidewater node create refuses to say that it has not.\n"
@@ -54,9 +57,26 @@ func (m UseMark) Set() (failures error) {
 		"it can write, on another disk: %w", failures))
 }
 
+// CheckFounder refuses a validator that may have voted although no mark is found. One that was not created with a mark has only
+// that of its starts, which may lie beside a roster_file that only its service knows.
+func (s *Setup) CheckFounder() error {
+	key, err := LoadKey(s.Key, Validator)
+	if err != nil {
+		return err
+	}
+	founders := s.Founding.Validators
+	if s.Founding.Genesis.Founded == 0 || int(s.ID) >= len(founders) || founders[s.ID].Identity != key.Public() {
+		return errors.New("this validator joins by amendment, or an earlier release has founded its network, so it may have voted; " +
+			"just start it on an empty data_dir")
+	}
+	return nil
+}
+
 // Once runs create under a new mark, which stays unless that fails.
 func (m UseMark) Once(create func() error) error {
-	if path := m.Find(); path != "" {
+	if path, err := m.Find(); err != nil {
+		return fmt.Errorf("this validator may have voted: %w", err)
+	} else if path != "" {
 		return fmt.Errorf("this validator has been created or started before, as %s records, and may have voted; "+
 			"after a lost disk, just start it on an empty data_dir", path)
 	}
@@ -64,7 +84,8 @@ func (m UseMark) Once(create func() error) error {
 		return err
 	}
 	if err := create(); err != nil {
-		return errors.Join(err, os.Remove(m.Find()))
+		path, failure := m.Find()
+		return errors.Join(err, failure, os.Remove(path))
 	}
 	return nil
 }
