@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -24,8 +25,10 @@ type configureCommand struct {
 }
 
 func (c *configureCommand) Run(ctx context.Context, out *output) error {
-	if _, err := os.Stat(c.Out); err == nil {
+	if _, err := os.Lstat(c.Out); err == nil {
 		return fmt.Errorf("%s exists already", c.Out)
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
 	roster, err := c.latest(ctx)
 	if err != nil {

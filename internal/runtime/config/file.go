@@ -190,7 +190,7 @@ func (n Node) Text() string {
 }
 
 // Write writes Text to a file.
-func (n Node) Write(path string) error { return os.WriteFile(path, []byte(n.Text()), 0o644) }
+func (n Node) Write(path string) error { return durable.WriteFile(path, []byte(n.Text()), 0o644) }
 
 // read returns just what a file says.
 func read(path string) (Node, error) {

@@ -188,5 +188,5 @@ func WriteGenesis(path string, g *ledger.Genesis) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644)
+	return durable.WriteFile(path, append(data, '\n'), 0o644)
 }

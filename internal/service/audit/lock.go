@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
 
 // An audit cuts its files back before it writes to them, so it must be their only writer. It locks its folder and every
@@ -102,7 +104,7 @@ func noteOwner(exports []string, state string) error {
 		if state == "" {
 			_ = os.Remove(ownerOf(export)) // if there is one, it is of a folder that has gone
 		} else if owner, _ := os.ReadFile(ownerOf(export)); string(owner) != folder {
-			err = errors.Join(err, os.WriteFile(ownerOf(export), []byte(folder), 0o600))
+			err = errors.Join(err, durable.WriteFile(ownerOf(export), []byte(folder), 0o600))
 		}
 	}
 	return err

@@ -9,6 +9,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
 
 // fileBuffer is how much is written to a file at once.
@@ -208,9 +211,17 @@ func (o *output) sync() error {
 	return errors.Join(o.flush(), o.file.Sync())
 }
 
+// close leaves a file durable, with its name.
 func (o *output) close() error {
 	if o == nil {
 		return nil
 	}
-	return errors.Join(o.flush(), o.file.Close())
+	err := errors.Join(o.sync(), o.file.Close())
+	if err != nil || o.pipe {
+		return err
+	}
+	if err := durable.SyncDir(filepath.Dir(resolve(o.file.Name(), maxLinks))); durable.IsFault(err) { // the folder need not be this user's to read
+		return err
+	}
+	return nil
 }

@@ -82,7 +82,16 @@ func (f Folder) Generate(m Member, descriptorFile, uri string) (Member, error) {
 		return m, err
 	}
 	descriptor.Members = append(descriptor.Members, m)
-	return m, Write(descriptorFile, descriptor)
+	if err = Write(descriptorFile, descriptor); err != nil && uri == "" && lacks(descriptorFile, m) {
+		err = errors.Join(err, os.Remove(path)) // nobody can have learnt of this key, and it would block the next attempt
+	}
+	return m, err
+}
+
+// lacks reports whether a descriptor is known not to name a member.
+func lacks(descriptorFile string, m Member) bool {
+	descriptor, err := Read[Descriptor](descriptorFile)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !slices.ContainsFunc(descriptor.Members, func(other Member) bool { return other.Key == m.Key })
 }
 
 func generateParty(m *Member, path, uri string) error {
