@@ -335,10 +335,15 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 ## Bugs that were open at e0575b3, or found since
 
 - [101: unmarked backups sealed a second log](bug-101-unmarked-backups.md)
+- [106: rot after the first check stayed hidden](bug-106-later-rot-stayed-hidden.md)
+- [109: the switch to protocol 4 made archives drop whole blocks](bug-109-archives-dropped-blocks-after-the-switch.md)
 - [A true return was shown as a new payment](bug-111-true-return-shown-as-a-payment.md)
 - [After a key is lost, older messages cannot be recognised](bug-113-a-lost-key.md)
 - [114: an unusable file of authorities left the old ones trusted](bug-114-old-authorities-stayed.md)
 - [One payer's backlog made another's payments lapse](bug-115-one-payer-delays-another.md)
+- [127: the cache of shards kept its memory](bug-127-the-cache-of-shards.md)
+- [135: the access log was not synced](bug-135-access-log-not-synced.md)
+- [140: a validator did not start if `tentative` could not be read](bug-140-an-unread-mark-of-a-restoration.md)
 - [201: after a failed sync, a start believed the page cache](bug-201-a-start-believed-the-page-cache.md)
 - [202: a share that could not be read was replaced by an empty one](bug-202-an-unread-share-was-written-over.md)
 - [203: volumes of an abandoned log replaced new blocks](bug-203-volumes-of-an-abandoned-log.md)
@@ -351,8 +356,12 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [210: profiles that a start could not reach were left out of the index](bug-210-profiles-left-out-of-the-index.md)
 - [211: one failed read of the file `validator` gave up the votes](bug-211-an-unread-owner.md)
 - [212: a gateway deleted files that it could not read](bug-212-unread-files-deleted.md)
+- [215: anchors were overwritten by older ones](bug-215-anchors-went-back.md)
+- [216: `node create` took a validator that had voted](bug-216-created-after-voting.md)
+- [217: a whole copy did not make up for every loss of shares](bug-217-a-whole-copy-did-not-mend-all.md)
 - [218: a folder of volumes that could not be listed counted as empty](bug-218-an-unlisted-folder-of-volumes.md)
 - [219: a validator said `complete` without its shares](bug-219-complete-without-shares.md)
+- [220: outputs were not synced](bug-220-outputs-not-synced.md)
 - [An audit passed a log with a false outcome](bug-222-audit-passes-a-false-outcome.md)
 - [`tidewater evidence` convicted an honest validator](bug-223-evidence-names-an-honest-validator.md)
 - [A paid return was rejected while the folder was rebuilt](bug-224-paid-return-rejected-in-a-rebuild.md)
@@ -372,6 +381,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A gateway that was not current refused committed requests](bug-239-stale-gateway-refuses.md)
 - [A payee's memo key had paid transfers refused](bug-240-payees-memo-key-refuses-paid-transfers.md)
 - [A webhook skipped events in silence](bug-241-webhook-skipped-events.md)
+- [242: a webhook's unread cursor was overwritten](bug-242-unread-cursor.md)
 - [Sound rows of a pain.001 were rejected for their date](bug-243-sound-rows-get-dt01.md)
 - [`pay` made a third of a routed payroll lapse](bug-244-pay-made-holds-lapse.md)
 - [Messages that were queued in a stall were dropped](bug-245-queued-messages-are-dropped.md)
@@ -387,6 +397,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [The console ignored a validator that had replaced another](bug-256-console-ignored-a-replacement.md)
 - [TypeScript refused a true receipt for a null or a Date](bug-258-true-receipt-refused-for-a-null.md)
 - [An empty cursor delivered every message again](bug-260-an-empty-cursor.md)
+- [261: requests for shards filled a narrow link](bug-261-requests-for-shards-filled-the-link.md)
 - [262: a restarted validator restored checkpoints for ever](bug-262-restores-for-ever.md)
 - [263: a validator that cast no vote was ready](bug-263-ready-without-a-vote.md)
 - [A cursor that was ahead of the log made a gateway spin](bug-264-a-cursor-ahead-spins.md)
@@ -394,6 +405,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [270: a log that stopped at a handover could not be started again](bug-270-stall-at-a-handover.md)
 - [271: a re-keyed validator that alone had the newest blocks was shut out](bug-271-last-seal-is-shut-out.md)
 - [272: an amendment left a committee without a quorum](bug-272-amendment-stops-a-committee.md)
+- [273: a damaged last block kept a stall from ending](bug-273-a-damaged-last-block.md)
+- [274: a passing read error gave exit code 2](bug-274-read-error-exit-code.md)
+- [277: a rotten spare page kept a validator from being `complete`](bug-277-a-rotten-spare-page.md)
 - [A repeated message stayed pending](bug-279-a-message-stays-pending.md)
 - [`pay` gave up beside a healthy standby](bug-282-pay-gave-up-beside-a-standby.md)
 - [`pay` never finished over a narrow link](bug-283-pay-never-ended-on-a-narrow-link.md)
@@ -404,14 +418,23 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A token with only `read` made a gateway refuse payments](bug-288-a-reader-refuses-payments.md)
 - [One validator held a following audit back](bug-293-liar-held-an-audit-back.md)
 - [One token's statements took gigabytes](bug-294-statements-take-unbounded-memory.md)
+- [295: a reader stopped payments through the access log](bug-295-reader-filled-the-access-log.md)
 - [In a stall, one token's memos shut out every other token](bug-296-memos-in-a-stall-take-every-read.md)
 - [298: a bad intermediate was served, and joined authorities were dropped](bug-298-bad-intermediates.md)
 - [A return was pending while the access log failed](bug-299-return-pending-without-an-access-log.md)
 - [Valid messages were refused](bug-300-valid-messages-are-refused.md)
 - [The console could not search with mutual TLS, or for a UUID](bug-302-console-could-not-search.md)
+- [303: other lines overwrote an access log on standard output](bug-303-access-log-overwritten.md)
 - [The console showed a status URL's password](bug-305-console-showed-a-password.md)
 - [A search missed an acceptance by its own reference](bug-306-search-misses-an-acceptance.md)
 - [A paid message was rejected when only its layout differed](bug-401-another-layout-is-another-payment.md)
 - [A search by UETR missed a payment that was passed on](bug-402-search-misses-a-payment-passed-on.md)
 - [404: a restored folder was never synced](bug-404-restored-copy-is-never-synced.md)
 - [An audit that reached no validator emptied the last export](bug-406-failed-audit-emptied-exports.md)
+- [407: an anchor that could not be read was written over](bug-407-unread-anchor.md)
+- [408: a full disk blocked founding](bug-408-full-disk-blocked-founding.md)
+- [409: a draft of headers was believed after a failed sync](bug-409-headers-after-a-failed-sync.md)
+- [A paid file was rejected under another header](bug-410-paid-file-rejected-under-another-header.md)
+- [An answer that did not fit its payment got `ACSC`](bug-411-misfitting-answer-gets-acsc.md)
+- [A corrected file stayed rejected](bug-412-corrected-file-stays-rejected.md)
+- [A file that e0575b3 had logged as early became a duplicate](bug-413-early-file-becomes-a-duplicate.md)
