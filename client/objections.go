@@ -74,7 +74,7 @@ func (c *Client) object(ctx context.Context, deadline time.Time, entries []ledge
 			continue
 		}
 		if errors.Is(err, context.DeadlineExceeded) && errors.Is(objection, ErrFutureKey) { // a pending result would say that the key was taken
-			return fmt.Errorf("%w: the client must catch up before it can judge the date of entry %d", ErrOverloaded, i)
+			return fmt.Errorf("%w: the client must catch up before it can judge the date of entry %d: %w", ErrOverloaded, i, err)
 		} else if err != nil && !errors.Is(err, ErrNotFound) {
 			return err
 		}

@@ -1,0 +1,65 @@
+package expected
+
+import (
+	"fmt"
+	"path"
+	"strings"
+)
+
+// Script shows an open bug on the real programs. Package test/known runs it.
+type Script struct {
+	Bug  int    // its number among the README's known issues
+	Path string // under test/known/scripts
+	// Heavy ones need minutes or gigabytes, and Old ones the program of c7b185c. Those run only on request.
+	Heavy, Old bool
+}
+
+// Name is that of the script's subtest.
+func (s Script) Name() string {
+	return fmt.Sprint(s.Bug, "-", strings.TrimSuffix(path.Base(s.Path), ".py"))
+}
+
+func init() {
+	for _, s := range Scripts {
+		failures = append(failures, failure{test: "TestKnownIssues/" + s.Name(), limit: "its promise", reason: fmt.Sprint("bug ", s.Bug), varies: true})
+	}
+}
+
+// Scripts is the list. A fix takes its script off it.
+var Scripts = []Script{
+	{Bug: 102, Path: "promises/known-102-killed-gateway-misses-a-second-log.py"},
+	{Bug: 213, Path: "operator/running-gateway-misses-a-shorter-log.py"},
+	{Bug: 214, Path: "operator/anchors-do-not-stop-a-second-log.py"},
+	{Bug: 110, Path: "promises/known-110-old-gateway-on-a-switched-folder.py", Old: true},
+	{Bug: 103, Path: "promises/known-103-founders-forge-a-receipt.py"},
+	{Bug: 259, Path: "leads/memo-retry-conflicts-after-going-back.py", Old: true},
+	{Bug: 266, Path: "stress/replay-discards-large-blocks.py", Heavy: true},
+	{Bug: 120, Path: "promises/known-120-burst-on-a-narrow-link.py", Heavy: true},
+	{Bug: 267, Path: "core/dead-reserves-are-seated.py"},
+	{Bug: 267, Path: "leads/joiners-are-seated-before-they-start.py"},
+	{Bug: 268, Path: "core/last-working-committee-benched.py"},
+	{Bug: 269, Path: "core/far-member-starves-its-committee.py"},
+	{Bug: 269, Path: "core/distant-fleet-deposes-its-leaders.py"},
+	{Bug: 119, Path: "promises/known-119-audit-before-a-rosters-first-seal.py"},
+	{Bug: 275, Path: "stress/open-holds-stop-the-log.py", Heavy: true},
+	{Bug: 104, Path: "promises/known-104-fast-clocks.py"},
+	{Bug: 276, Path: "operator/trust-runs-out-while-a-gateway-learns.py"},
+	{Bug: 276, Path: "leads/expired-console-ignores-an-anchor.py"},
+	{Bug: 276, Path: "leads/vouched-validator-exits.py"},
+	{Bug: 280, Path: "gateway/lost-hold-stops-the-stream.py"},
+	{Bug: 281, Path: "leads/deputy-has-no-key.py"},
+	{Bug: 281, Path: "access/forwarder-stops-without-hsm.py"},
+	{Bug: 125, Path: "stress/known-125-thawed-validator-is-needed.py", Heavy: true},
+	{Bug: 291, Path: "members/false-returns-hold-up-all-events.py"},
+	{Bug: 115, Path: "promises/known-115-one-payer-delays-another.py"},
+	{Bug: 133, Path: "promises/known-133-protocol-3-receipts.py"},
+	{Bug: 118, Path: "promises/known-118-committee-keeps-its-members.py"},
+	{Bug: 112, Path: "promises/known-112-time-limit-outlasted.py"},
+	{Bug: 301, Path: "connectors/long-lists-fail-behind-nginx.py"},
+	{Bug: 113, Path: "promises/known-113-lost-key.py"},
+	{Bug: 271, Path: "leads/restored-fleet-misses-a-survivor.py"},
+	{Bug: 405, Path: "tools/issue-hides-its-key-on-a-full-disk.py"},
+	{Bug: 241, Path: "connectors/after-lowered-to-0-skips-events.py"},
+	{Bug: 297, Path: "stress/others-holds-fill-a-gateway.py", Heavy: true},
+	{Bug: 230, Path: "connectors/every-amount-split-is-paid.py"},
+}
