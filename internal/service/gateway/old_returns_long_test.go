@@ -164,7 +164,7 @@ func TestARecallWaitsWhileItsPaymentCannotBeRead(t *testing.T) {
 	})
 	short := callerOf(n.another(t, &n.Gateways[1], "--standby", "--horizon="+horizon.String(), "--keep-undated"))
 	awaitPath(t, short, "/readyz")
-	want(t, "whether it has skipped that", read[api.Health](t, short, "/v1/status").HorizonPosition >= paid.Position, true)
+	e2e.Eventually(t, "it to forget that", func() bool { return read[api.Health](t, short, "/v1/status").HorizonPosition >= paid.Position })
 	recall := ledger.Entry{Key: client.NewKey(), From: e.From, To: e.To, Reference: fmt.Sprint("recall of ", paid.Position), Memo: "m"}
 	sent, err := n.library(t, 0, client.Options{}).Commit(t.Context(), recall)
 	must(t, err)
